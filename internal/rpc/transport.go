@@ -27,6 +27,17 @@ type Message interface {
 	UnmarshalMsg(data []byte) ([]byte, error)
 }
 
+// DefaultTimeout applies to a call that sets no Timeout.
+const DefaultTimeout = 30 * time.Second
+
+// ResolveTimeout returns timeout, or DefaultTimeout if it is not positive.
+func ResolveTimeout(timeout time.Duration) time.Duration {
+	if timeout <= 0 {
+		return DefaultTimeout
+	}
+	return timeout
+}
+
 // Call describes one outgoing call.
 type Call struct {
 	Node    layout.NodeIndex
