@@ -1,0 +1,127 @@
+package sigv4
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+)
+
+// DefaultMaxSkew is S3's limit on the difference between request time and server time.
+const DefaultMaxSkew = 15 * time.Minute
+
+// maxCachedKeyCount bounds the signing key cache, since clients choose the region freely.
+const maxCachedKeyCount = 4096
+
+// Options configures a Verifier.
+type Options struct {
+	// Keys resolves access key IDs. It is required.
+	Keys KeyStore
+	// Now returns the wall-clock time. The default is time.Now.
+	Now func() time.Time
+	// MaxSkew limits the difference between request time and Now. The default is DefaultMaxSkew.
+	MaxSkew time.Duration
+}
+
+// Verifier authenticates requests. It is safe for concurrent use.
+type Verifier struct {
+	options Options
+
+	mutex       sync.RWMutex // guards signingKeys
+	signingKeys map[signingKeyID]*signingKey
+}
+
+// signingKeyID contains the secret, so a rotated or revoked key needs no invalidation.
+type signingKeyID struct{ secret, scope string }
+
+// Identity is the authenticated sender of a request.
+type Identity struct {
+	AccessKeyID string
+	Permissions Permissions
+
+	payloadHash string
+	// The following fields seed chunk signatures. key is nil for Signature Version 2.
+	key       *signingKey
+	timestamp string
+	signature signature
+}
+
+// NewVerifier returns a Verifier.
+func NewVerifier(options Options) *Verifier {
+	options.MaxSkew = cmp.Or(options.MaxSkew, DefaultMaxSkew)
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	return &Verifier{options: options, signingKeys: map[signingKeyID]*signingKey{}}
+}
+
+// Authenticate verifies the signature of request. It does not read the body, which is
+// authentic only when read through Identity.OpenPayload. The x-amz-* parameters of a
+// presigned URL are copied into request.Header.
+//
+// A rejection is an *Error. Any other error comes from the KeyStore and is retryable.
+func (v *Verifier) Authenticate(request *http.Request) (Identity, error) {
+	if header := request.Header.Get("Authorization"); header != "" {
+		claimed, err := parseAuthorizationHeader(request, header)
+		if err != nil {
+			return Identity{}, err
+		}
+		return v.verifyVersion4(request, &claimed)
+	}
+	switch query := request.URL.Query(); {
+	case query.Has("X-Amz-Algorithm") || query.Has(signatureParameter):
+		claimed, err := parsePresignedQuery(request, query)
+		if err != nil {
+			return Identity{}, err
+		}
+		identity, err := v.verifyVersion4(request, &claimed)
+		copyQueryHeaders(request.Header, query)
+		return identity, err
+	case query.Has("AWSAccessKeyId"):
+		copyQueryHeaders(request.Header, query)
+		return v.verifyVersion2(request, query)
+	}
+	return Identity{}, ErrAnonymous
+}
+
+func (v *Verifier) verifyVersion4(request *http.Request, claimed *authorization) (Identity, error) {
+	if err := cmp.Or(claimed.checkTime(v.options.Now(), v.options.MaxSkew), claimed.checkSignedHeaders(request.Header)); err != nil {
+		return Identity{}, err
+	}
+	stored, err := v.options.Keys.LookupKey(request.Context(), claimed.accessKeyID)
+	if err != nil {
+		return Identity{}, err
+	}
+	v.mutex.RLock()
+	key, isCached := v.signingKeys[signingKeyID{stored.Secret, claimed.scope}]
+	v.mutex.RUnlock()
+	if !isCached {
+		key = deriveSigningKey(stored.Secret, strings.Clone(claimed.scope))
+	}
+	expected, err := key.signRequest(request, "", claimed.timestamp, claimed.signedHeaders, claimed.payloadHash)
+	if err == nil && !expected.matches(claimed.signature) {
+		// Some signers sign the path as sent. Both forms decode to the same key.
+		expected, err = key.signRequest(request, getRawPath(request), claimed.timestamp, claimed.signedHeaders, claimed.payloadHash)
+	}
+	if err != nil {
+		return Identity{}, err
+	}
+	if !expected.matches(claimed.signature) {
+		return Identity{}, ErrSignatureMismatch
+	}
+	if !isCached {
+		v.cacheSigningKey(stored.Secret, key)
+	}
+	return Identity{claimed.accessKeyID, stored.Permissions, claimed.payloadHash, key, claimed.timestamp, expected}, nil
+}
+
+// cacheSigningKey is called only after verification, so unauthenticated requests evict nothing.
+func (v *Verifier) cacheSigningKey(secret string, key *signingKey) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if len(v.signingKeys) >= maxCachedKeyCount {
+		clear(v.signingKeys)
+	}
+	v.signingKeys[signingKeyID{secret, key.scope}] = key
+}
