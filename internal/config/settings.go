@@ -1,0 +1,128 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+)
+
+// Settings are the values that may change between starts. GetFields documents each one.
+type Settings struct {
+	S3          S3Settings
+	Listing     ListingSettings
+	Storage     StorageSettings
+	Maintenance MaintenanceSettings
+	Runtime     RuntimeSettings
+}
+
+// S3Settings is the [s3] table.
+type S3Settings struct {
+	TLSCertificateFile string
+	TLSKeyFile         string
+	MaxClockSkew       time.Duration
+	MaxConnections     int
+}
+
+// ListingSettings is the [listing] table.
+type ListingSettings struct {
+	MemoryCacheBytes ByteSize
+	DiskCacheBytes   ByteSize
+	ForceWalk        bool
+	Rewalk           bool
+	ScanAllDisks     bool
+	ReadaheadBlocks  int
+}
+
+// StorageSettings is the [storage] table.
+type StorageSettings struct {
+	SmallObjectBytes ByteSize
+	DiskCacheBytes   ByteSize
+}
+
+// MaintenanceSettings is the [maintenance] table.
+type MaintenanceSettings struct {
+	PurgeInterval  time.Duration
+	ScrubInterval  time.Duration
+	OrphanInterval time.Duration
+}
+
+// RuntimeSettings is the [runtime] table.
+type RuntimeSettings struct {
+	MaxProcs         int
+	MemoryLimitBytes ByteSize
+	LogLevel         string
+}
+
+// GetDefaultSettings returns the settings of a node that has a machine to itself.
+func GetDefaultSettings() Settings {
+	return Settings{
+		S3:          S3Settings{MaxClockSkew: 15 * time.Minute, MaxConnections: 4096},
+		Listing:     ListingSettings{MemoryCacheBytes: 512 * MiB, DiskCacheBytes: 4 * GiB, ReadaheadBlocks: 4},
+		Storage:     StorageSettings{SmallObjectBytes: 16 * KiB, DiskCacheBytes: 256 * MiB},
+		Maintenance: MaintenanceSettings{PurgeInterval: time.Minute, ScrubInterval: 7 * 24 * time.Hour, OrphanInterval: time.Minute},
+		Runtime:     RuntimeSettings{MemoryLimitBytes: 1536 * MiB, LogLevel: "info"},
+	}
+}
+
+// GetFields binds every setting. A new row here adds the file key and the flags of server and dev.
+func (s *Settings) GetFields() []Field {
+	return []Field{
+		{"s3.tls_certificate_file", "PEM certificate chain of the S3 endpoint; empty serves plain HTTP", &s.S3.TLSCertificateFile},
+		{"s3.tls_key_file", "PEM private key of that certificate", &s.S3.TLSKeyFile},
+		{"s3.max_clock_skew", "largest accepted difference between a request's timestamp and the node's clock", &s.S3.MaxClockSkew},
+		{"s3.max_connections", "open client connections of a node; further ones wait", &s.S3.MaxConnections},
+		{"listing.memory_cache_bytes", "memory for a node's listing cache", &s.Listing.MemoryCacheBytes},
+		{"listing.disk_cache_bytes", "space for listing blocks in a node's cache directory", &s.Listing.DiskCacheBytes},
+		{"listing.force_walk", "serve every page from a fresh walk, without the cache", &s.Listing.ForceWalk},
+		{"listing.rewalk", "refresh a cached block by walking it again instead of revalidating it", &s.Listing.Rewalk},
+		{"listing.scan_all_disks", "scan all disks of a set instead of a quorum with hedging", &s.Listing.ScanAllDisks},
+		{"listing.readahead_blocks", "blocks fetched ahead of a lister", &s.Listing.ReadaheadBlocks},
+		{"storage.small_object_bytes", "objects up to this size get twice the parity, so their writes never wait for a slow disk", &s.Storage.SmallObjectBytes},
+		{"storage.disk_cache_bytes", "memory for the index block cache that a node's disks share", &s.Storage.DiskCacheBytes},
+		{"maintenance.purge_interval", "time between purges of a set's tombstones", &s.Maintenance.PurgeInterval},
+		{"maintenance.scrub_interval", "time between checksum scrubs of a disk", &s.Maintenance.ScrubInterval},
+		{"maintenance.orphan_interval", "time between clean-ups of shards whose write never committed", &s.Maintenance.OrphanInterval},
+		{"runtime.max_procs", "GOMAXPROCS of a node; 0 uses every core", &s.Runtime.MaxProcs},
+		{"runtime.memory_limit_bytes", "soft memory limit of a node, caches included; 0 sets none", &s.Runtime.MemoryLimitBytes},
+		{"runtime.log_level", "debug, info, warn or error", &s.Runtime.LogLevel},
+	}
+}
+
+// GetLogLevel parses LogLevel.
+func (s *RuntimeSettings) GetLogLevel() (slog.Level, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(s.LogLevel)); err != nil {
+		return 0, fmt.Errorf("%q is not a log level: write debug, info, warn or error", s.LogLevel)
+	}
+	return level, nil
+}
+
+// Validate checks the constraints that the parser of a single value cannot.
+func (s *Settings) Validate() error {
+	if _, err := s.Runtime.GetLogLevel(); err != nil {
+		return &keyError{"runtime.log_level", err}
+	}
+	cacheBytes := s.Listing.MemoryCacheBytes + s.Storage.DiskCacheBytes
+	switch {
+	case s.S3.TLSCertificateFile != "" && s.S3.TLSKeyFile == "":
+		return &keyError{"s3.tls_certificate_file", errors.New("set s3.tls_key_file too")}
+	case s.S3.TLSCertificateFile == "" && s.S3.TLSKeyFile != "":
+		return &keyError{"s3.tls_key_file", errors.New("set s3.tls_certificate_file too")}
+	case s.S3.MaxConnections == 0:
+		return &keyError{"s3.max_connections", errors.New("expected at least 1")}
+	case s.Runtime.MemoryLimitBytes != 0 && s.Runtime.MemoryLimitBytes <= cacheBytes:
+		return &keyError{"runtime.memory_limit_bytes", fmt.Errorf(
+			"%s does not exceed listing.memory_cache_bytes plus storage.disk_cache_bytes (%s): raise the limit or shrink a cache",
+			s.Runtime.MemoryLimitBytes, cacheBytes)}
+	}
+	return nil
+}
+
+// keyError is an invalid value. The file reader adds the line of key.
+type keyError struct {
+	key   string
+	cause error
+}
+
+func (e *keyError) Error() string { return e.key + ": " + e.cause.Error() }

@@ -1,0 +1,67 @@
+// Package devcluster runs a whole cluster as node processes on the loopback interface, and describes it
+// in a manifest file that other programs use to reach, kill and restart the nodes.
+package devcluster
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+)
+
+// ManifestFileName is the manifest's name in the data directory.
+const ManifestFileName = "dev.json"
+
+// Manifest describes a running local cluster. It is written atomically once every node is ready.
+type Manifest struct {
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
+	Region    string `json:"region"`
+	Parity    int    `json:"parity"`
+	// CACertificate is the path of the PEM certificate that clients must trust. It is empty without TLS.
+	CACertificate string `json:"ca_certificate,omitempty"`
+	Nodes         []Node `json:"nodes"`
+}
+
+// Node describes one node process. Its index in Manifest.Nodes is its layout.NodeIndex.
+type Node struct {
+	Name       string `json:"name"`
+	Endpoint   string `json:"endpoint"`
+	MetricsURL string `json:"metrics_url"`
+	// PID is the process that the cluster started. It is not updated when Command is run again.
+	PID int `json:"pid"`
+	// Command restarts the node from any working directory and with any environment.
+	Command  []string `json:"command"`
+	CacheDir string   `json:"cache_dir"`
+	Disks    []Disk   `json:"disks"`
+}
+
+// Disk describes one disk directory.
+type Disk struct {
+	Path string `json:"path"`
+	Set  int    `json:"set"`
+}
+
+// ReadManifest reads the manifest file at path.
+func ReadManifest(path string) (*Manifest, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the local cluster's manifest: %w", err)
+	}
+	manifest := new(Manifest)
+	if err := json.Unmarshal(content, manifest); err != nil {
+		return nil, fmt.Errorf("parse manifest %s: %w", path, err)
+	}
+	if len(manifest.Nodes) == 0 {
+		return nil, fmt.Errorf("manifest %s lists no nodes", path)
+	}
+	return manifest, nil
+}
+
+// GetEndpoints returns the nodes' S3 endpoints in node order.
+func (m *Manifest) GetEndpoints() []string {
+	endpoints := make([]string, len(m.Nodes))
+	for index, node := range m.Nodes {
+		endpoints[index] = node.Endpoint
+	}
+	return endpoints
+}
