@@ -1,0 +1,140 @@
+package history
+
+import (
+	"net/http"
+	"slices"
+	"time"
+)
+
+// minSuccessRatio is the share of each class of request that must succeed
+// during a phase that expects Available.
+const minSuccessRatio = 0.99
+
+// Tally counts the outcomes of one class of request.
+type Tally struct {
+	Succeeded  int           `json:"succeeded"`
+	Failed     int           `json:"failed"`
+	MaxLatency time.Duration `json:"max_latency"`
+	FirstError string        `json:"first_error,omitempty"`
+}
+
+func (t *Tally) add(request Request) {
+	t.MaxLatency = max(t.MaxLatency, request.Return-request.Call)
+	if request.Succeeded() {
+		t.Succeeded++
+		return
+	}
+	if t.Failed++; t.Failed == 1 {
+		t.FirstError = request.Error
+	}
+}
+
+// Outcomes counts requests by class.
+type Outcomes struct {
+	Writes Tally `json:"writes"`
+	Reads  Tally `json:"reads"`
+	Pages  Tally `json:"pages"`
+}
+
+// PhaseReport counts the requests that began during a phase, on endpoints that
+// were not faulty.
+type PhaseReport struct {
+	Phase
+	Outcomes
+}
+
+type requestClass string
+
+const (
+	writeClass requestClass = "write"
+	readClass  requestClass = "read"
+	pageClass  requestClass = "page"
+)
+
+func (o *Outcomes) getTally(class requestClass) *Tally {
+	switch class {
+	case writeClass:
+		return &o.Writes
+	case readClass:
+		return &o.Reads
+	default:
+		return &o.Pages
+	}
+}
+
+// iterateRequests yields every request, except those that a correct store must
+// or may refuse because of their token or bucket.
+func (h *History) iterateRequests(yield func(requestClass, Request) bool) {
+	for _, operation := range h.Operations {
+		class := writeClass
+		if operation.Kind == Read {
+			class = readClass
+		}
+		if operation.Status != http.StatusNotFound && !yield(class, operation.Request) {
+			return
+		}
+	}
+	for _, pass := range h.Passes {
+		for _, page := range pass.Pages {
+			if !page.CorruptedToken && page.Status != http.StatusBadRequest && !yield(pageClass, page.Request) {
+				return
+			}
+		}
+	}
+}
+
+func (c *checker) checkPhases() {
+	for class, request := range c.history.iterateRequests {
+		c.report.Total.getTally(class).add(request)
+	}
+	for _, phase := range c.history.Phases {
+		result := PhaseReport{Phase: phase}
+		for class, request := range c.history.iterateRequests {
+			if request.Call < phase.Start || request.Call >= phase.End {
+				continue
+			}
+			if phase.contains(request) && (phase.Expectation == AllRefused || phase.Expectation == ListingsRefused && class == pageClass) {
+				c.checkRefusal(phase, class, request)
+			}
+			if !slices.Contains(phase.FaultyEndpoints, request.Endpoint) && !c.isExcusedByLaterPhase(phase, request) {
+				result.getTally(class).add(request)
+			}
+		}
+		c.report.Phases = append(c.report.Phases, result)
+		c.checkOutcomes(result)
+	}
+}
+
+// isExcusedByLaterPhase reports whether request was still running when a phase
+// began in which it was allowed to fail.
+func (c *checker) isExcusedByLaterPhase(phase Phase, request Request) bool {
+	return request.Return > phase.End && slices.ContainsFunc(c.history.Phases, func(later Phase) bool {
+		return phase.End <= later.Start && later.Start <= request.Return &&
+			(later.Expectation != Available || slices.Contains(later.FaultyEndpoints, request.Endpoint))
+	})
+}
+
+func (c *checker) checkRefusal(phase Phase, class requestClass, request Request) {
+	if request.Succeeded() || (request.Status != 0 && request.Status != http.StatusServiceUnavailable) {
+		c.report.addViolation(G1, "phase %q: a %s during [%v, %v] on endpoint %d did not fail with 503 (error=%q)",
+			phase.Name, class, request.Call, request.Return, request.Endpoint, request.Error)
+	}
+}
+
+func (c *checker) checkOutcomes(result PhaseReport) {
+	switch result.Expectation {
+	case Available:
+		for _, class := range []requestClass{writeClass, readClass, pageClass} {
+			tally := result.getTally(class)
+			total := tally.Succeeded + tally.Failed
+			if total == 0 || float64(tally.Succeeded) < minSuccessRatio*float64(total) {
+				c.report.addViolation(Availability, "phase %q: %d of %d %s requests succeeded (first error: %q)",
+					result.Name, tally.Succeeded, total, class, tally.FirstError)
+			}
+		}
+	case ListingsRefused, AllRefused:
+		if result.Pages.Failed == 0 {
+			c.report.addViolation(Availability, "phase %q: no listing was refused before the phase ended", result.Name)
+		}
+	}
+}

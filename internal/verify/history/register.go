@@ -1,0 +1,215 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+// never is later than every recorded time.
+const never = time.Duration(math.MaxInt64)
+
+// interval is a closed range of time.
+type interval struct{ start, end time.Duration }
+
+// write is a Put or Delete. Its interval ends when it has certainly taken
+// effect, which is never for a failed write that no Read returned.
+type write struct {
+	interval
+	value Value
+	// supersededAt is when a later write has certainly replaced this one.
+	supersededAt time.Duration
+}
+
+// observation states that a key held value at some instant of the interval.
+type observation struct {
+	interval
+	value Value
+}
+
+// register is the history of one key.
+type register struct {
+	key        string
+	operations []*Operation
+	// writes is sorted by start. The first is the initial, absent state.
+	writes   []write
+	reads    observationSet
+	listings observationSet
+}
+
+// buildRegisters groups operations by bucket and key.
+func buildRegisters(operations []Operation) (map[string][]*register, error) {
+	type objectName struct{ bucket, key string }
+	byName := map[objectName]*register{}
+	buckets := map[string][]*register{}
+	for index := range operations {
+		operation := &operations[index]
+		name := objectName{operation.Bucket, operation.Key}
+		if byName[name] == nil {
+			byName[name] = &register{key: operation.Key}
+			buckets[name.bucket] = append(buckets[name.bucket], byName[name])
+		}
+		byName[name].operations = append(byName[name].operations, operation)
+	}
+	for bucket, registers := range buckets {
+		slices.SortFunc(registers, func(a, b *register) int { return strings.Compare(a.key, b.key) })
+		for _, register := range registers {
+			if err := register.indexOperations(); err != nil {
+				return nil, fmt.Errorf("key %s/%s: %w", bucket, register.key, err)
+			}
+		}
+	}
+	return buckets, nil
+}
+
+func (r *register) indexOperations() error {
+	slices.SortStableFunc(r.operations, func(a, b *Operation) int { return cmp.Compare(a.Call, b.Call) })
+	for _, operation := range r.operations {
+		if operation.Kind == Read && operation.Succeeded() {
+			r.reads.add(observation{interval{operation.Call, operation.Return}, operation.Value})
+		}
+	}
+	r.writes = []write{{interval: interval{-1, -1}}}
+	written := map[Value]bool{}
+	for _, operation := range r.operations {
+		if operation.Kind == Read || operation.Unsent {
+			continue
+		}
+		next := write{interval: interval{operation.Call, never}}
+		if operation.Succeeded() {
+			next.end = operation.Return
+		}
+		switch operation.Kind {
+		case Put:
+			if operation.Value.IsAbsent() || written[operation.Value] {
+				return fmt.Errorf("the put at %v has an empty or repeated value (%v)", operation.Call, operation.Value)
+			}
+			written[operation.Value] = true
+			next.value = operation.Value
+			next.end = max(next.start, min(next.end, r.reads.getFirstEnd(next.value)))
+		case Delete:
+		default:
+			return fmt.Errorf("the operation at %v has the unknown kind %q", operation.Call, operation.Kind)
+		}
+		r.writes = append(r.writes, next)
+	}
+	r.computeSupersededTimes()
+	return nil
+}
+
+func (r *register) computeSupersededTimes() {
+	// earliestEnds[i] is the earliest end among writes[i:].
+	earliestEnds := make([]time.Duration, len(r.writes)+1)
+	earliestEnds[len(r.writes)] = never
+	for index, current := range slices.Backward(r.writes) {
+		earliestEnds[index] = min(current.end, earliestEnds[index+1])
+	}
+	for index := range r.writes {
+		r.writes[index].supersededAt = earliestEnds[r.countWritesStartedBy(r.writes[index].end)]
+	}
+}
+
+func (r *register) countWritesStartedBy(limit time.Duration) int {
+	count, _ := slices.BinarySearchFunc(r.writes, limit, func(candidate write, limit time.Duration) int {
+		if candidate.start <= limit {
+			return -1
+		}
+		return 1
+	})
+	return count
+}
+
+// canHold reports whether the key can have held a matching value at some
+// instant of window.
+func (r *register) canHold(window interval, matches func(Value) bool) bool {
+	for _, candidate := range slices.Backward(r.writes[:r.countWritesStartedBy(window.end)]) {
+		if candidate.supersededAt >= window.start && matches(candidate.value) {
+			return true
+		}
+	}
+	return false
+}
+
+// describeOperations formats the last operations that began by limit.
+func (r *register) describeOperations(limit time.Duration) string {
+	const maxLineCount = 12
+	var lines []string
+	for _, operation := range slices.Backward(r.operations) {
+		if operation.Call > limit || (operation.Kind == Read && !operation.Succeeded()) || operation.Unsent {
+			continue
+		}
+		lines = append(lines, fmt.Sprintf("\n    [%v, %v] endpoint %d %s %s: %v %s", operation.Call,
+			operation.Return, operation.Endpoint, operation.Kind, operation.Method, operation.Value, operation.Error))
+		if len(lines) == maxLineCount {
+			break
+		}
+	}
+	slices.Reverse(lines)
+	return strings.Join(lines, "")
+}
+
+// observationSet keeps the observations of one key that constrain the order of
+// its writes. A present value is written once, so all its observations are
+// implied by two: the one that ends first and the one that starts last.
+type observationSet struct {
+	present map[Value]*extremeIntervals
+	absent  []interval
+}
+
+type extremeIntervals struct{ firstToEnd, lastToStart interval }
+
+func (s *observationSet) add(next observation) {
+	if next.value.IsAbsent() {
+		s.absent = append(s.absent, next.interval)
+		return
+	}
+	extremes := s.present[next.value]
+	if extremes == nil {
+		if s.present == nil {
+			s.present = map[Value]*extremeIntervals{}
+		}
+		s.present[next.value] = &extremeIntervals{next.interval, next.interval}
+		return
+	}
+	if next.end < extremes.firstToEnd.end {
+		extremes.firstToEnd = next.interval
+	}
+	if next.start > extremes.lastToStart.start {
+		extremes.lastToStart = next.interval
+	}
+}
+
+// getFirstEnd returns the earliest time by which value had been observed.
+func (s *observationSet) getFirstEnd(value Value) time.Duration {
+	if extremes := s.present[value]; extremes != nil {
+		return extremes.firstToEnd.end
+	}
+	return never
+}
+
+// mergeObservations returns observations that imply all those of sets.
+func mergeObservations(sets ...*observationSet) *observationSet {
+	merged := &observationSet{}
+	for _, set := range sets {
+		merged.absent = append(merged.absent, set.absent...)
+		for value, extremes := range set.present {
+			merged.add(observation{extremes.firstToEnd, value})
+			merged.add(observation{extremes.lastToStart, value})
+		}
+	}
+	// An absent interval that contains another is implied by it.
+	slices.SortFunc(merged.absent, func(a, b interval) int {
+		return cmp.Or(cmp.Compare(a.end, b.end), cmp.Compare(b.start, a.start))
+	})
+	minimal := merged.absent[:0]
+	for _, candidate := range merged.absent {
+		if len(minimal) == 0 || candidate.start > minimal[len(minimal)-1].start {
+			minimal = append(minimal, candidate)
+		}
+	}
+	merged.absent = minimal
+	return merged
+}
