@@ -1,0 +1,60 @@
+package s3client
+
+import (
+	"context"
+	"encoding/xml"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+)
+
+// Upload identifies a multipart upload. It is valid on any endpoint of the store.
+type Upload struct {
+	Bucket, Key, ID string
+}
+
+// Part is an uploaded part of a multipart upload.
+type Part struct {
+	PartNumber int
+	ETag       string
+}
+
+func (u Upload) buildRequest(method string) Request {
+	return Request{Method: method, Bucket: u.Bucket, Key: u.Key, Query: url.Values{"uploadId": {u.ID}}}
+}
+
+// CreateMultipartUpload starts a multipart upload.
+func (c *Client) CreateMultipartUpload(ctx context.Context, bucket, key string) (Upload, error) {
+	var output struct {
+		UploadID string `xml:"UploadId"`
+	}
+	err := c.exchangeXML(ctx, Request{Method: http.MethodPost, Bucket: bucket, Key: key, Query: url.Values{"uploads": {""}}}, nil, &output)
+	return Upload{Bucket: bucket, Key: key, ID: output.UploadID}, err
+}
+
+// UploadPart stores one part. Part numbers start at 1.
+func (c *Client) UploadPart(ctx context.Context, upload Upload, partNumber int, body []byte) (Part, error) {
+	request := upload.buildRequest(http.MethodPut)
+	request.Query.Set("partNumber", strconv.Itoa(partNumber))
+	request.Body = body
+	header, err := c.fetchHeader(ctx, request)
+	return Part{PartNumber: partNumber, ETag: getETag(header)}, err
+}
+
+// CompleteMultipartUpload publishes the object and returns its ETag.
+func (c *Client) CompleteMultipartUpload(ctx context.Context, upload Upload, parts []Part) (string, error) {
+	input := struct {
+		XMLName xml.Name `xml:"CompleteMultipartUpload"`
+		Parts   []Part   `xml:"Part"`
+	}{Parts: parts}
+	var output struct{ ETag string }
+	err := c.exchangeXML(ctx, upload.buildRequest(http.MethodPost), input, &output)
+	return strings.Trim(output.ETag, `"`), err
+}
+
+// AbortMultipartUpload discards an upload and its parts.
+func (c *Client) AbortMultipartUpload(ctx context.Context, upload Upload) error {
+	_, err := c.fetchHeader(ctx, upload.buildRequest(http.MethodDelete))
+	return err
+}

@@ -1,0 +1,161 @@
+package s3client
+
+import (
+	"context"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// ObjectInfo describes an object as the headers of a GET or HEAD report it.
+type ObjectInfo struct {
+	Size int64
+	// ETag has no quotes, here and everywhere else in this package.
+	ETag         string
+	LastModified time.Time
+	Header       http.Header
+}
+
+// DeleteFailure is a key that DeleteObjects could not delete.
+type DeleteFailure struct {
+	Key     string
+	Code    string
+	Message string
+}
+
+// CreateBucket creates a bucket.
+func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
+	_, err := c.fetchHeader(ctx, Request{Method: http.MethodPut, Bucket: bucket})
+	return err
+}
+
+// HeadBucket returns nil if the bucket exists.
+func (c *Client) HeadBucket(ctx context.Context, bucket string) error {
+	_, err := c.fetchHeader(ctx, Request{Method: http.MethodHead, Bucket: bucket})
+	return err
+}
+
+// DeleteBucket deletes an empty bucket.
+func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
+	_, err := c.fetchHeader(ctx, Request{Method: http.MethodDelete, Bucket: bucket})
+	return err
+}
+
+// PutObject stores body under key and returns its ETag.
+func (c *Client) PutObject(ctx context.Context, bucket, key string, body []byte) (string, error) {
+	header, err := c.fetchHeader(ctx, Request{Method: http.MethodPut, Bucket: bucket, Key: key, Body: body})
+	return getETag(header), err
+}
+
+// PutObjectStream stores size bytes from body under key, as an unsigned
+// payload, and returns the ETag.
+func (c *Client) PutObjectStream(ctx context.Context, bucket, key string, body io.Reader, size int64) (string, error) {
+	header, err := c.fetchHeader(ctx, Request{Method: http.MethodPut, Bucket: bucket, Key: key, Stream: body, StreamSize: size})
+	return getETag(header), err
+}
+
+// OpenObject starts a GET. The caller closes the returned body.
+func (c *Client) OpenObject(ctx context.Context, bucket, key string) (io.ReadCloser, ObjectInfo, error) {
+	response, err := c.Do(ctx, Request{Method: http.MethodGet, Bucket: bucket, Key: key})
+	if err != nil {
+		return nil, ObjectInfo{}, err
+	}
+	return response.Body, parseObjectInfo(response), nil
+}
+
+// GetObject returns the whole content of an object.
+func (c *Client) GetObject(ctx context.Context, bucket, key string) ([]byte, ObjectInfo, error) {
+	response, err := c.Do(ctx, Request{Method: http.MethodGet, Bucket: bucket, Key: key})
+	if err != nil {
+		return nil, ObjectInfo{}, err
+	}
+	content, err := readBody(response, nil)
+	if err != nil {
+		return nil, ObjectInfo{}, err
+	}
+	return content, parseObjectInfo(response), nil
+}
+
+// HeadObject returns an object's metadata.
+func (c *Client) HeadObject(ctx context.Context, bucket, key string) (ObjectInfo, error) {
+	response, err := c.Do(ctx, Request{Method: http.MethodHead, Bucket: bucket, Key: key})
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	closeBody(response)
+	return parseObjectInfo(response), nil
+}
+
+// DeleteObject deletes a key. Deleting an absent key succeeds.
+func (c *Client) DeleteObject(ctx context.Context, bucket, key string) error {
+	_, err := c.fetchHeader(ctx, Request{Method: http.MethodDelete, Bucket: bucket, Key: key})
+	return err
+}
+
+// DeleteObjects deletes up to 1,000 keys in one request and returns those that
+// the store failed to delete.
+func (c *Client) DeleteObjects(ctx context.Context, bucket string, keys []string) ([]DeleteFailure, error) {
+	type objectIdentifier struct{ Key string }
+	input := struct {
+		XMLName xml.Name `xml:"Delete"`
+		Quiet   bool
+		Objects []objectIdentifier `xml:"Object"`
+	}{Quiet: true}
+	for _, key := range keys {
+		input.Objects = append(input.Objects, objectIdentifier{key})
+	}
+	var output struct {
+		Failures []DeleteFailure `xml:"Error"`
+	}
+	err := c.exchangeXML(ctx, Request{Method: http.MethodPost, Bucket: bucket, Query: url.Values{"delete": {""}}}, input, &output)
+	return output.Failures, err
+}
+
+// CopyObject copies an object with its metadata and returns the copy's ETag.
+func (c *Client) CopyObject(ctx context.Context, bucket, key, sourceBucket, sourceKey string) (string, error) {
+	header := http.Header{"X-Amz-Copy-Source": {escapePath("/" + sourceBucket + "/" + sourceKey)}}
+	var output struct{ ETag string }
+	err := c.exchangeXML(ctx, Request{Method: http.MethodPut, Bucket: bucket, Key: key, Header: header}, nil, &output)
+	return strings.Trim(output.ETag, `"`), err
+}
+
+func getETag(header http.Header) string {
+	return strings.Trim(header.Get("Etag"), `"`)
+}
+
+func parseObjectInfo(response *http.Response) ObjectInfo {
+	// An absent or invalid Last-Modified is reported as the zero time.
+	lastModified, _ := http.ParseTime(response.Header.Get("Last-Modified"))
+	return ObjectInfo{Size: response.ContentLength, ETag: getETag(response.Header), LastModified: lastModified, Header: response.Header}
+}
+
+// GetSplitPoints asks a Shardwalk endpoint for at most rangeCount-1 ascending
+// keys that cut the keys under prefix into ranges of similar size. Range i is
+// (keys[i-1], keys[i]]. It returns ErrNoSplitPoints for other stores.
+func (c *Client) GetSplitPoints(ctx context.Context, bucket, prefix string, rangeCount int) ([]string, error) {
+	query := url.Values{"shardwalk-splits": {""}, "prefix": {prefix}, "count": {fmt.Sprint(rangeCount)}}
+	var output struct {
+		XMLName xml.Name
+		Keys    []string `xml:"Key"`
+	}
+	err := c.exchangeXML(ctx, Request{Method: http.MethodGet, Bucket: bucket, Query: query}, nil, &output)
+	// Other stores refuse the unknown subresource, or ignore it and list the bucket.
+	if GetStatusCode(err) == http.StatusNotImplemented || (err == nil && output.XMLName.Local != "SplitPoints") {
+		return nil, ErrNoSplitPoints
+	}
+	if err != nil {
+		return nil, err
+	}
+	for index, encodedKey := range output.Keys {
+		key, err := url.QueryUnescape(encodedKey)
+		if err != nil || (index > 0 && key <= output.Keys[index-1]) {
+			return nil, fmt.Errorf("%w: split point %q is not a percent-encoded key in ascending order", ErrMalformedResponse, encodedKey)
+		}
+		output.Keys[index] = key
+	}
+	return output.Keys, nil
+}
