@@ -1,0 +1,198 @@
+package quorum
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/record"
+)
+
+// writeSlack exceeds readSlack because sync times vary more, and giving up on a disk costs a re-encode.
+const writeSlack = 50 * time.Millisecond
+
+// Target is the key of a write.
+type Target struct {
+	Set layout.SetIndex
+	Key record.Key
+	// BucketGeneration, if not zero, makes the write fail once that generation of the key's bucket is fenced.
+	// An error that matches diskapi.ErrBucketFenced and not ErrNoQuorum means that nothing was committed.
+	BucketGeneration uint64
+}
+
+// WriteRecord writes a tombstone (value is ignored) or a KindValue record, and returns its version.
+func (c *Client) WriteRecord(ctx context.Context, target Target, kind record.Kind, value []byte) (record.Version, error) {
+	probes := round[diskapi.StateReply]{
+		client: c, set: target.Set, operation: "prepare", health: c.ReadHealth, slack: readSlack, getState: getReplyState,
+		send: func(disk layout.DiskID, done func(*diskapi.StateReply, error)) {
+			diskapi.Probe.Start(c.Transport, c.Layout.GetNode(disk), &diskapi.ProbeRequest{Disk: disk, Key: target.Key}, done)
+		},
+	}
+	write := c.BeginWrite(target)
+	selected, extra := c.ReadHealth.SelectDisks(target.Set, int(write.ID[len(write.ID)-1]))
+	replies, err := probes.run(ctx, selected|extra)
+	if err != nil {
+		return record.Version{}, err
+	}
+	if err := target.checkFence(replies.BucketFence); err != nil {
+		return record.Version{}, err
+	}
+	if kind != record.KindValue {
+		value = nil
+	}
+	write.highest = replies.highest
+	return write.commitRecord(ctx, record.Record{Kind: kind, Value: value}, nil)
+}
+
+func getReplyState(reply *diskapi.StateReply) *diskapi.State { return &reply.State }
+
+func (t Target) checkFence(fence uint64) error {
+	if t.BucketGeneration != 0 && t.BucketGeneration <= fence {
+		return fmt.Errorf("%w: generation=%d, fence=%d", diskapi.ErrBucketFenced, t.BucketGeneration, fence)
+	}
+	return nil
+}
+
+// Write is one attempt to write an object: one or more calls of Prepare, then at most one of Commit.
+// An abandoned Write leaves prepares that the orphan clean-up removes.
+type Write struct {
+	ID     record.WriteID
+	client *Client
+	target Target
+	// highest and prepared are from the last Prepare.
+	highest  uint64
+	prepared *Replies[diskapi.PrepareReply]
+
+	mutex sync.Mutex // guards the fields below
+	// preparing are the disks with a prepare in flight, and skipped those that missed a later Prepare because of it.
+	preparing, skipped layout.DiskMask
+	// deferredCommits holds the commits that wait for their disk's prepare.
+	deferredCommits map[layout.DiskIndex]func()
+}
+
+// BeginWrite returns a write with a new id.
+func (c *Client) BeginWrite(target Target) *Write {
+	return &Write{ID: record.NewWriteID(c.Now()), client: c, target: target}
+}
+
+// Prepare sends each disk the payload and segments that build returns for it. It returns once shardCount
+// disks have synced them, or else once a quorum has and the others have failed or are late; the caller
+// checks the replies against I1. build is called before Prepare returns, and its buffers are not retained.
+func (w *Write) Prepare(ctx context.Context, shardCount int, build func(layout.DiskIndex) (diskapi.Payload, []diskapi.Segment)) (*Replies[diskapi.PrepareReply], error) {
+	client := w.client
+	w.mutex.Lock()
+	w.skipped |= w.preparing
+	skipped := w.skipped
+	w.preparing |= client.Layout.AllDisks() &^ skipped
+	w.mutex.Unlock()
+	prepares := round[diskapi.PrepareReply]{
+		client: client, set: w.target.Set, operation: "prepare", health: client.WriteHealth, slack: writeSlack,
+		getState: func(reply *diskapi.PrepareReply) *diskapi.State { return &reply.State },
+		send: func(disk layout.DiskID, done func(*diskapi.PrepareReply, error)) {
+			if skipped.Has(disk.Index) {
+				done(nil, fmt.Errorf("%v has not answered an earlier prepare", disk))
+				return
+			}
+			request := &diskapi.PrepareRequest{Disk: disk, Key: w.target.Key, WriteID: w.ID}
+			request.Payload, request.Segments = build(disk.Index)
+			diskapi.Prepare.Start(client.Transport, client.Layout.GetNode(disk), request, func(reply *diskapi.PrepareReply, err error) {
+				w.finishPrepare(disk.Index)
+				done(reply, err)
+			})
+		},
+	}
+	if shardCount > client.Layout.Quorum() {
+		prepares.isSufficient = func(replies *Replies[diskapi.PrepareReply]) bool { return replies.Disks.Count() >= shardCount }
+	}
+	w.prepared = nil
+	replies, err := prepares.run(ctx, client.Layout.AllDisks())
+	if err != nil {
+		return nil, err
+	}
+	if err := w.target.checkFence(replies.BucketFence); err != nil {
+		return nil, err
+	}
+	w.prepared, w.highest = replies, replies.highest
+	return replies, nil
+}
+
+func (w *Write) finishPrepare(disk layout.DiskIndex) {
+	w.mutex.Lock()
+	w.preparing = w.preparing.Without(disk)
+	sendCommit := w.deferredCommits[disk]
+	w.mutex.Unlock()
+	if sendCommit != nil {
+		sendCommit()
+	}
+}
+
+// Commit commits the prepared object and returns its version. shardCount is k + P: the write is acknowledged
+// only if that many of its prepares are not known to have been lost since (I1).
+func (w *Write) Commit(ctx context.Context, summary record.Summary, shardCount int) (record.Version, error) {
+	prepared := w.prepared
+	if prepared == nil {
+		panic("quorum: Commit needs a successful Prepare, and runs at most once")
+	}
+	w.prepared = nil
+	// A disk that restarted after its prepare may have been wiped, so it counts only if it also commits.
+	hasShards := func(commits *Replies[diskapi.StateReply]) bool {
+		holders := commits.Disks
+		for index := range prepared.Disks.All() {
+			if prepared.boots.own[index] >= commits.boots.latest[index] {
+				holders = holders.With(index)
+			}
+		}
+		return holders.Count() >= shardCount
+	}
+	if shardCount <= w.client.Layout.Quorum() {
+		hasShards = nil
+	}
+	return w.commitRecord(ctx, record.Record{Kind: record.KindObject, Summary: summary}, hasShards)
+}
+
+func (w *Write) commitRecord(ctx context.Context, committed record.Record, hasShards func(*Replies[diskapi.StateReply]) bool) (record.Version, error) {
+	if err := ctx.Err(); err != nil {
+		return record.Version{}, err
+	}
+	client := w.client
+	committed.Version = record.Version{Counter: max(uint64(max(client.Now().UnixMicro(), 0)), w.highest+1), WriteID: w.ID}
+	commits := round[diskapi.StateReply]{
+		client: client, set: w.target.Set, operation: "commit", health: client.WriteHealth, slack: writeSlack,
+		getState: getReplyState, isSufficient: hasShards,
+		send: func(disk layout.DiskID, done func(*diskapi.StateReply, error)) {
+			w.sendCommit(&diskapi.CommitRequest{Disk: disk, Key: w.target.Key, Record: committed, BucketGeneration: w.target.BucketGeneration}, done)
+		},
+	}
+	replies, err := commits.run(ctx, client.Layout.AllDisks())
+	if err != nil {
+		return record.Version{}, err
+	}
+	if hasShards != nil && !hasShards(replies) {
+		return record.Version{}, fmt.Errorf("%w: disks of set %d restarted between the prepare and the commit", ErrNoQuorum, w.target.Set)
+	}
+	return committed.Version, nil
+}
+
+// sendCommit sends a disk its commit, after its prepare if that is still in flight.
+func (w *Write) sendCommit(request *diskapi.CommitRequest, done func(*diskapi.StateReply, error)) {
+	disk := request.Disk
+	send := func() { diskapi.Commit.Start(w.client.Transport, w.client.Layout.GetNode(disk), request, done) }
+	w.mutex.Lock()
+	isSkipped, isPreparing := w.skipped.Has(disk.Index), w.preparing.Has(disk.Index)
+	if isPreparing && !isSkipped {
+		if w.deferredCommits == nil {
+			w.deferredCommits = make(map[layout.DiskIndex]func())
+		}
+		w.deferredCommits[disk.Index] = send
+	}
+	w.mutex.Unlock()
+	switch {
+	case isSkipped:
+		done(nil, fmt.Errorf("%v missed the last prepare", disk))
+	case !isPreparing:
+		send()
+	}
+}
