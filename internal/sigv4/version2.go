@@ -2,7 +2,7 @@ package sigv4
 
 import (
 	"crypto/hmac"
-	"crypto/sha1" //nolint:gosec // Signature Version 2 is defined as HMAC-SHA1.
+	"crypto/sha1"
 	"encoding/base64"
 	"maps"
 	"net/http"
