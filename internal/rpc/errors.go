@@ -3,6 +3,8 @@ package rpc
 import (
 	"errors"
 	"fmt"
+
+	"shardwalk/internal/layout"
 )
 
 // Code classifies an error across the wire. Codes 1 to 19 belong to this package, 20 to 49 to diskapi,
@@ -43,4 +45,8 @@ func ToWireError(err error) *Error {
 
 func newBadRequestError(method MethodID, cause any) error {
 	return fmt.Errorf("%w: method=%d: %v", ErrBadRequest, method, cause)
+}
+
+func newUnreachableError(node layout.NodeIndex, cause error) error {
+	return fmt.Errorf("%w: node=%d: %v", ErrUnreachable, node, cause)
 }

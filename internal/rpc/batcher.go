@@ -1,0 +1,91 @@
+package rpc
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minBatchDelay is the resolution of the runtime's timers in an idle process.
+	minBatchDelay = time.Millisecond
+	// batchLevelCount makes the possible delays 0, 1, 2, 4 and 8 ms.
+	batchLevelCount = 5
+	// batchLatencyRatio is the least ratio of call latency to delay.
+	batchLatencyRatio = 3
+	// minBatchCallRate is the calls a second below which frames are too rare to share writes.
+	minBatchCallRate    = 2000
+	batchAdjustInterval = 100 * time.Millisecond
+)
+
+// batcher delays small frames on the control lane, so that several share a socket write and a wake-up
+// of the receiver, which are most of a call's cost. It does so only while calls are frequent and
+// already slow, because they queue for a CPU or a disk: the delay is a fraction of the latency that
+// three quarters of recent calls exceeded. See journal/transport.md.
+type batcher struct {
+	delay atomic.Int64
+	// latencyCounts counts recent calls by the highest level of delay that their latency justifies.
+	latencyCounts [batchLevelCount]atomic.Int64
+	// lastAdjustTime belongs to the monitor.
+	lastAdjustTime time.Duration
+
+	// mutex guards connections. A flush is scheduled whenever it is not empty.
+	mutex       sync.Mutex
+	connections []*connection
+}
+
+func (b *batcher) getDelay() time.Duration { return time.Duration(b.delay.Load()) }
+
+func (b *batcher) recordLatency(latency time.Duration) {
+	level := bits.Len64(uint64(max(latency, 0) / (batchLatencyRatio * minBatchDelay)))
+	b.latencyCounts[min(level, batchLevelCount-1)].Add(1)
+}
+
+// adjustDelay reports whether the delay is positive, in which case it must be called again.
+func (b *batcher) adjustDelay(now time.Duration) bool {
+	elapsed := now - b.lastAdjustTime
+	if elapsed < batchAdjustInterval {
+		return b.getDelay() > 0
+	}
+	b.lastAdjustTime = now
+	var counts [batchLevelCount]int64
+	var callCount int64
+	for level := range counts {
+		counts[level] = b.latencyCounts[level].Swap(0)
+		callCount += counts[level]
+	}
+	var delay time.Duration
+	if float64(callCount) >= minBatchCallRate*elapsed.Seconds() {
+		for level, fasterCount := 1, counts[0]; level < batchLevelCount && fasterCount <= callCount/4; level++ {
+			delay = minBatchDelay << (level - 1)
+			fasterCount += counts[level]
+		}
+	}
+	b.delay.Store(int64(delay))
+	return delay > 0
+}
+
+// tryAdd reports whether c.flushBatch will be called after the current delay.
+func (b *batcher) tryAdd(c *connection) bool {
+	delay := b.getDelay()
+	if delay == 0 {
+		return false
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.connections = append(b.connections, c); len(b.connections) == 1 {
+		time.AfterFunc(delay, b.flushConnections)
+	}
+	return true
+}
+
+func (b *batcher) flushConnections() {
+	b.mutex.Lock()
+	connections := b.connections
+	b.connections = make([]*connection, 0, len(connections))
+	b.mutex.Unlock()
+	for _, batched := range connections {
+		batched.flushBatch()
+	}
+}

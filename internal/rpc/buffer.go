@@ -1,0 +1,35 @@
+package rpc
+
+import (
+	"math/bits"
+	"sync"
+)
+
+// Buffers are pooled in power-of-two size classes from 256 B to 8 MiB.
+const (
+	minBufferShift = 8
+	maxBufferShift = 23
+)
+
+var bufferPools [maxBufferShift + 1]sync.Pool
+
+type buffer struct{ data []byte }
+
+// acquireBuffer returns an empty buffer of at least the given capacity.
+func acquireBuffer(capacity int) *buffer {
+	shift := bits.Len(uint(max(capacity, 1<<minBufferShift) - 1))
+	if shift > maxBufferShift {
+		return &buffer{make([]byte, 0, capacity)}
+	}
+	if pooled, found := bufferPools[shift].Get().(*buffer); found {
+		return pooled
+	}
+	return &buffer{make([]byte, 0, 1<<shift)}
+}
+
+func (b *buffer) release() {
+	if shift := bits.Len(uint(cap(b.data))) - 1; shift >= minBufferShift && shift <= maxBufferShift {
+		b.data = b.data[:0]
+		bufferPools[shift].Put(b)
+	}
+}

@@ -1,0 +1,58 @@
+package rpc
+
+import (
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// metrics has no label for the peer, so its size is independent of the cluster's.
+type metrics struct {
+	calls, rejectedCalls, refusedHandshakes, suspicions prometheus.Counter
+	sentBytes, receivedBytes, sentFrames, socketWrites  prometheus.Counter
+	failedCalls                                         *prometheus.CounterVec
+}
+
+func newMetrics(registerer prometheus.Registerer, endpoint *Endpoint) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_rpc_" + name, Help: help})
+	}
+	registerGauge := func(name, help string, getValue func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardwalk_rpc_" + name, Help: help}, getValue)
+	}
+	registerGauge("connections", "Connections that are open or being opened.", func() float64 { return float64(len(endpoint.listConnections())) })
+	registerGauge("suspect_peers", "Peers that appear down, paused or unreachable.", func() float64 { return float64(endpoint.countSuspects()) })
+	registerGauge("send_queue_bytes", "Memory held by frames that await a socket write.", func() float64 { return float64(endpoint.sendBudget.usedBytes.Load()) })
+	registerGauge("serving_bytes", "Memory charged to incoming calls that have not been answered.", func() float64 { return float64(endpoint.serveBudget.usedBytes.Load()) })
+	registerGauge("batch_delay_seconds", "Time for which small frames currently wait to share a socket write.", func() float64 { return endpoint.batcher.getDelay().Seconds() })
+	return &metrics{
+		calls:             newCounter("calls_total", "Outgoing calls, local ones included."),
+		rejectedCalls:     newCounter("rejected_calls_total", "Incoming calls refused, or replies discarded, at a memory limit."),
+		refusedHandshakes: newCounter("refused_handshakes_total", "Handshakes with a peer of another cluster, index or protocol version."),
+		suspicions:        newCounter("suspicions_total", "Transitions of a peer from healthy to suspect."),
+		sentBytes:         newCounter("sent_bytes_total", "Bytes written to sockets after the handshake."),
+		receivedBytes:     newCounter("received_bytes_total", "Bytes read from sockets after the handshake."),
+		sentFrames:        newCounter("sent_frames_total", "Requests, replies, pings and pongs sent."),
+		socketWrites:      newCounter("socket_writes_total", "Socket writes. Each carries one or more frames, or part of a large one."),
+		failedCalls: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "shardwalk_rpc_failed_calls_total", Help: "Outgoing calls that the transport failed.",
+		}, []string{"reason"}),
+	}
+}
+
+// failCall counts a failure of the transport and reports it to the caller.
+func (m *metrics) failCall(done func(error), err error) {
+	reason := "unreachable"
+	switch {
+	case errors.Is(err, ErrTimeout):
+		reason = "timeout"
+	case errors.Is(err, ErrOverloaded):
+		reason = "overloaded"
+	case errors.Is(err, ErrBadRequest):
+		reason = "bad_request"
+	}
+	m.failedCalls.WithLabelValues(reason).Inc()
+	done(err)
+}

@@ -1,0 +1,143 @@
+package rpc
+
+import "slices"
+
+const (
+	// maxInlineFlushBytes is the most that a sender encrypts and writes on its own goroutine.
+	maxInlineFlushBytes = 64 << 10
+	// maxBatchedBytes is the queue size at which waiting for more frames gains nothing.
+	maxBatchedBytes = 32 << 10
+)
+
+// enqueueFrame takes ownership of a frame that has been charged to sendAccount.
+func (c *connection) enqueueFrame(frame *buffer) {
+	c.sendMutex.Lock()
+	if c.isClosed {
+		c.sendMutex.Unlock()
+		c.releaseFrames(frame)
+		return
+	}
+	c.queue = append(c.queue, frame)
+	c.queuedBytes += len(frame.data)
+	c.unlockAndFlush(true)
+}
+
+func (c *connection) releaseFrames(frames ...*buffer) {
+	for _, frame := range frames {
+		c.sendAccount.refund(cap(frame.data))
+		frame.release()
+	}
+}
+
+func (c *connection) setCorked(isCorked bool) {
+	c.sendMutex.Lock()
+	c.isCorked = isCorked
+	c.unlockAndFlush(true)
+}
+
+// flushBatch is the batcher's callback.
+func (c *connection) flushBatch() {
+	c.sendMutex.Lock()
+	c.isBatched = false
+	c.unlockAndFlush(false)
+}
+
+// unlockAndFlush releases sendMutex and ensures that some goroutine writes the queue.
+func (c *connection) unlockAndFlush(mayDelay bool) {
+	shouldFlush := len(c.queue) > 0 && !c.isFlushing && (!c.isCorked || !mayDelay)
+	if shouldFlush && mayDelay && c.lane == LaneControl && c.queuedBytes < maxBatchedBytes {
+		c.isBatched = c.isBatched || c.endpoint.batcher.tryAdd(c)
+		shouldFlush = !c.isBatched
+	}
+	c.isFlushing = c.isFlushing || shouldFlush
+	c.sendMutex.Unlock()
+	if shouldFlush {
+		c.flushQueue(false)
+	}
+}
+
+// flushQueue writes the queue until it is empty, then clears isFlushing. Unless mayBlock is set, it
+// makes one non-blocking write of a small queue and leaves anything more to a new goroutine.
+func (c *connection) flushQueue(mayBlock bool) {
+	var frames []*buffer
+	for {
+		c.sendMutex.Lock()
+		hasWritten := frames != nil
+		if hasWritten {
+			clear(frames)
+			c.spareQueue = frames[:0]
+		}
+		if len(c.queue) == 0 {
+			c.isFlushing = false
+			c.sendMutex.Unlock()
+			return
+		}
+		if !mayBlock && (hasWritten || c.queuedBytes > maxInlineFlushBytes) {
+			c.sendMutex.Unlock()
+			go c.flushQueue(true)
+			return
+		}
+		frames, c.queue, c.spareQueue, c.queuedBytes = c.queue, c.spareQueue, nil, 0
+		c.sendMutex.Unlock()
+
+		opened := c.stream.Load()
+		ciphertext := c.encryptFrames(opened, frames)
+		if ciphertext == nil {
+			continue
+		}
+		remainder := opened.socket.tryWrite(ciphertext.data)
+		if len(remainder) > 0 && !mayBlock {
+			go func() {
+				c.writeRemainder(opened, ciphertext, remainder)
+				c.flushQueue(true)
+			}()
+			return
+		}
+		c.writeRemainder(opened, ciphertext, remainder)
+	}
+}
+
+// encryptFrames releases frames and returns the end of their ciphertext, or nil. It blocks to write the
+// beginning only if they exceed socketWriteBytes, which an inline flush never does.
+func (c *connection) encryptFrames(opened *stream, frames []*buffer) *buffer {
+	c.endpoint.metrics.sentFrames.Add(float64(len(frames)))
+	// Small frames are concatenated, so that they share TLS records.
+	plaintext := acquireBuffer(socketWriteBytes)
+	defer plaintext.release()
+	for _, frame := range frames {
+		for chunk := range slices.Chunk(frame.data, socketWriteBytes) {
+			if len(plaintext.data)+len(chunk) > socketWriteBytes {
+				if ciphertext := c.encrypt(opened, plaintext); ciphertext != nil {
+					c.writeRemainder(opened, ciphertext, ciphertext.data)
+				}
+			}
+			plaintext.data = append(plaintext.data, chunk...)
+		}
+		c.releaseFrames(frame)
+	}
+	return c.encrypt(opened, plaintext)
+}
+
+// encrypt empties plaintext. It returns nil if the connection has failed.
+func (c *connection) encrypt(opened *stream, plaintext *buffer) *buffer {
+	_, err := opened.tls.Write(plaintext.data)
+	plaintext.data = plaintext.data[:0]
+	if err != nil {
+		c.fail(err)
+		return nil
+	}
+	return opened.socket.takeOutput()
+}
+
+// writeRemainder blocks until remainder, a possibly empty suffix of ciphertext, is written, and releases ciphertext.
+func (c *connection) writeRemainder(opened *stream, ciphertext *buffer, remainder []byte) {
+	defer ciphertext.release()
+	c.endpoint.metrics.socketWrites.Inc()
+	c.endpoint.metrics.sentBytes.Add(float64(len(ciphertext.data)))
+	if len(remainder) > 0 {
+		c.endpoint.monitor.scheduleCheck()
+		if _, err := opened.socket.Conn.Write(remainder); err != nil {
+			c.fail(err)
+		}
+	}
+}
