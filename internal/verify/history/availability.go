@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -12,8 +13,10 @@ const minSuccessRatio = 0.99
 
 // Tally counts the outcomes of one class of request.
 type Tally struct {
-	Succeeded  int           `json:"succeeded"`
-	Failed     int           `json:"failed"`
+	Succeeded int `json:"succeeded"`
+	Failed    int `json:"failed"`
+	// Refused counts the failures with status 503.
+	Refused    int           `json:"refused"`
 	MaxLatency time.Duration `json:"max_latency"`
 	FirstError string        `json:"first_error,omitempty"`
 }
@@ -23,6 +26,9 @@ func (t *Tally) add(request Request) {
 	if request.Succeeded() {
 		t.Succeeded++
 		return
+	}
+	if request.Status == http.StatusServiceUnavailable {
+		t.Refused++
 	}
 	if t.Failed++; t.Failed == 1 {
 		t.FirstError = request.Error
@@ -62,21 +68,20 @@ func (o *Outcomes) getTally(class requestClass) *Tally {
 	}
 }
 
-// iterateRequests yields every request, except those that a correct store must
-// or may refuse because of their token or bucket.
+// iterateRequests yields every request that is not exempt from expectations.
 func (h *History) iterateRequests(yield func(requestClass, Request) bool) {
 	for _, operation := range h.Operations {
 		class := writeClass
 		if operation.Kind == Read {
 			class = readClass
 		}
-		if operation.Status != http.StatusNotFound && !yield(class, operation.Request) {
+		if !operation.MayFail && !yield(class, operation.Request) {
 			return
 		}
 	}
 	for _, pass := range h.Passes {
 		for _, page := range pass.Pages {
-			if !page.CorruptedToken && page.Status != http.StatusBadRequest && !yield(pageClass, page.Request) {
+			if !page.CorruptedToken && !page.MayFail && !yield(pageClass, page.Request) {
 				return
 			}
 		}
@@ -133,8 +138,28 @@ func (c *checker) checkOutcomes(result PhaseReport) {
 			}
 		}
 	case ListingsRefused, AllRefused:
-		if result.Pages.Failed == 0 {
-			c.report.addViolation(Availability, "phase %q: no listing was refused before the phase ended", result.Name)
+		if result.Pages.Refused == 0 {
+			c.report.addViolation(Availability, "phase %q: no listing was answered with 503 (first error: %q)",
+				result.Name, result.Pages.FirstError)
+		}
+	case Readable:
+		c.checkReadable(result.Phase)
+	}
+}
+
+func (c *checker) checkReadable(phase Phase) {
+	for _, bucket := range slices.Sorted(maps.Keys(c.buckets)) {
+		for _, r := range c.buckets[bucket] {
+			var reads Tally
+			for _, operation := range r.operations {
+				if operation.Kind == Read && !operation.MayFail && phase.contains(operation.Request) {
+					reads.add(operation.Request)
+				}
+			}
+			if reads.Failed > 0 && reads.Succeeded == 0 {
+				c.report.addViolation(G1, "phase %q: %d reads of %s/%s all failed (first error: %q)%s",
+					phase.Name, reads.Failed, bucket, r.key, reads.FirstError, r.describeOperations(phase.Start))
+			}
 		}
 	}
 }

@@ -114,6 +114,8 @@ func TestCheckClassifiesHistories(t *testing.T) {
 		{"refusal beyond parity", "phase all-refused 0 9; list - 2 3 failed; read a 2 3 failed", ""},
 		{"listing beyond parity", "phase listings-refused 0 9; list - 2 3 failed; list - 2 3 complete", G1},
 		{"500 beyond parity", "phase all-refused 0 9; list - 2 3 failed; read a 2 3 internal", G1},
+		{"read succeeds on retry", "phase readable 0 9; put a=1 0 1; read a 2 3 failed; read a=1 4 5", ""},
+		{"unreadable key", "phase readable 0 9; put a=1 0 1; read a 2 3 failed", G1},
 		{"available", "phase available 0 9; put a=1 0 1; read a=1 2 3; list a=1 2 3", ""},
 		{"writes fail", "phase available 0 9; put a=1 0 1 failed; read a 2 3; list - 2 3", Availability},
 		{"no listing finishes", "phase available 0 9; put a=1 0 1; read a=1 2 3", Availability},

@@ -50,6 +50,9 @@ type Request struct {
 	Error string `json:"error,omitempty"`
 	// Status is the HTTP status of an error response, or 0 if there was none.
 	Status int `json:"status,omitempty"`
+	// MayFail exempts the request from the expectation of its phase, for
+	// example because it races with the deletion of its bucket.
+	MayFail bool `json:"may_fail,omitempty"`
 }
 
 // Succeeded reports whether the request was acknowledged.
@@ -133,6 +136,8 @@ const (
 	ListingsRefused Expectation = "listings-refused"
 	// AllRefused requires every listing, read and write to fail with 503.
 	AllRefused Expectation = "all-refused"
+	// Readable requires a successful read of every key that is requested.
+	Readable Expectation = "readable"
 )
 
 // Phase is an interval during which the injected faults did not change.
