@@ -1,0 +1,71 @@
+package s3api
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/base64"
+	"io"
+
+	"shardwalk/internal/object"
+)
+
+// newChecksummedBody returns a body whose Finish returns the checksum of the content. algorithm may be nil.
+func newChecksummedBody(reader io.Reader, size int64, algorithm *checksumAlgorithm) object.Body {
+	if algorithm == nil {
+		return object.Body{Reader: reader, Size: size, Finish: func([md5.Size]byte) (object.Checksum, error) { return object.Checksum{}, nil }}
+	}
+	digest := algorithm.newHash()
+	return object.Body{Reader: io.TeeReader(reader, digest), Size: size, Finish: func([md5.Size]byte) (object.Checksum, error) {
+		return algorithm.newChecksum(digest.Sum(nil)), nil
+	}}
+}
+
+// openContent returns the body of a request whose x-amz-checksum-* headers describe that body.
+func (r *request) openContent() (object.Body, error) {
+	claim, err := parseChecksumClaim(r.http.Header)
+	if err != nil {
+		return object.Body{}, err
+	}
+	return r.openBody(claim)
+}
+
+// openBody returns the request body. Its Reader verifies the signature, and its Finish verifies Content-MD5 and claim.
+func (r *request) openBody(claim checksumClaim) (object.Body, error) {
+	var claimedMD5 []byte
+	if values := r.http.Header["Content-Md5"]; values != nil {
+		var err error
+		if claimedMD5, err = base64.StdEncoding.DecodeString(values[0]); err != nil || len(claimedMD5) != md5.Size {
+			return object.Body{}, newBadRequest("InvalidDigest", "Content-MD5 %.80q is not the base64 of 16 bytes.", values[0])
+		}
+	}
+	withStream := *r.http
+	withStream.Body = &r.stream
+	payload, err := r.identity.OpenPayload(&withStream)
+	if err != nil {
+		return object.Body{}, err
+	}
+	body := newChecksummedBody(payload, payload.Size(), claim.algorithm)
+	computeChecksum := body.Finish
+	body.Interrupt = r.stream.interrupt
+	body.Finish = func(actualMD5 [md5.Size]byte) (object.Checksum, error) {
+		if claimedMD5 != nil && !bytes.Equal(claimedMD5, actualMD5[:]) {
+			return object.Checksum{}, newBadDigest("MD5", r.http.Header.Get("Content-Md5"), base64.StdEncoding.EncodeToString(actualMD5[:]))
+		}
+		actual, err := computeChecksum(actualMD5)
+		if err != nil {
+			return actual, err
+		}
+		if claim.isInTrailer {
+			if claim.value = payload.Trailer().Get(checksumHeaderPrefix + actual.Algorithm); claim.value == "" {
+				return actual, newBadRequest("MalformedTrailerError", "The trailer lacks the %s checksum that x-amz-trailer announces.", actual.Algorithm)
+			}
+		} else if len(payload.Trailer()) > 0 {
+			return actual, newBadRequest("MalformedTrailerError", "The body has a trailer that x-amz-trailer does not announce.")
+		}
+		if claim.value != "" && claim.value != actual.Value {
+			return actual, newBadDigest(actual.Algorithm, claim.value, actual.Value)
+		}
+		return actual, nil
+	}
+	return body, nil
+}

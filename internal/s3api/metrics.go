@@ -1,0 +1,49 @@
+package s3api
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	requests                 *prometheus.CounterVec
+	requestSeconds           *prometheus.HistogramVec
+	receivedBytes, sentBytes prometheus.Counter
+	queuedRequests           prometheus.Gauge
+	rejections, evictions    prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		requests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "shardwalk_s3_requests_total",
+			Help: "Finished S3 requests. Status 499 means that the client disconnected.",
+		}, []string{"operation", "status"}),
+		requestSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "shardwalk_s3_request_seconds",
+			Help:    "Duration of S3 requests, including queueing and the transfer of bodies.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
+		}, []string{"operation"}),
+		queuedRequests: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "shardwalk_s3_queued_requests", Help: "Requests that wait for admission.",
+		}),
+		receivedBytes: newCounter("shardwalk_s3_received_bytes_total", "Bytes of request bodies."),
+		sentBytes:     newCounter("shardwalk_s3_sent_bytes_total", "Bytes of response bodies."),
+		rejections:    newCounter("shardwalk_s3_admission_rejections_total", "Requests that admission control answered with SlowDown."),
+		evictions:     newCounter("shardwalk_s3_stalled_client_evictions_total", "Requests of stalled clients that were interrupted to admit others."),
+	}
+}
+
+func (m *metrics) observe(r *request, duration time.Duration) {
+	m.requests.WithLabelValues(r.operationName, strconv.Itoa(r.statusCode)).Inc()
+	m.requestSeconds.WithLabelValues(r.operationName).Observe(duration.Seconds())
+	m.receivedBytes.Add(float64(r.stream.receivedBytes))
+	m.sentBytes.Add(float64(r.stream.sentBytes))
+}

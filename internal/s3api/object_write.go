@@ -1,0 +1,134 @@
+package s3api
+
+import (
+	"cmp"
+	"encoding/xml"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"shardwalk/internal/object"
+	"shardwalk/internal/record"
+	"shardwalk/internal/sigv4"
+)
+
+const copySourceHeader = "X-Amz-Copy-Source"
+
+func (h *Handler) putObject(r *request) error {
+	metadata, err := extractMetadata(r.http.Header)
+	if err != nil {
+		return err
+	}
+	body, err := r.openContent()
+	if err != nil {
+		return err
+	}
+	info, err := h.options.Objects.Put(r.ctx, r.bucket, r.key, metadata, body)
+	if err != nil {
+		return err
+	}
+	return r.writeUploadResult(&info.Summary, info.Checksum)
+}
+
+func (r *request) writeUploadResult(summary *record.Summary, checksum object.Checksum) error {
+	setETagHeader(r.header, summary)
+	setChecksumHeaders(r.header, checksum)
+	r.writeStatus(http.StatusOK)
+	return nil
+}
+
+// copySource is the object that x-amz-copy-source names.
+type copySource struct{ bucket, key string }
+
+// parseCopySource returns the request's source, validated and authorized.
+func (r *request) parseCopySource() (copySource, error) {
+	header := r.http.Header.Get(copySourceHeader)
+	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
+	path, err := url.PathUnescape(escapedPath)
+	var source copySource
+	source.bucket, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || source.key == "" {
+		return source, newInvalidArgument("x-amz-copy-source must be a percent-encoded bucket/key, not %.200q.", header)
+	}
+	return source, cmp.Or(r.authorize(source.bucket, sigv4.ReadOnly), validateBucketName(source.bucket), validateObjectName(source.key, versionID))
+}
+
+// openCopySource opens source, or its range requested if that is not nil, under the x-amz-copy-source-if-* conditions.
+func (h *Handler) openCopySource(r *request, source copySource, requested *byteRange) (*object.Reader, error) {
+	return h.options.Objects.Get(r.ctx, source.bucket, source.key, func(info *object.Info) (object.Range, error) {
+		selected := object.Range{Length: info.Size}
+		if err := checkConditions(r.http.Header, copySourceHeader+"-", &info.Summary); err != nil {
+			return selected, errPreconditionFailed
+		}
+		if requested != nil {
+			if requested.last >= info.Size {
+				return selected, newInvalidArgument("x-amz-copy-source-range exceeds the source object of %d bytes.", info.Size)
+			}
+			selected, _ = requested.resolve(info.Size)
+		}
+		if selected.Length > object.MaxPutSize {
+			return selected, newBadRequest("InvalidRequest", "The copy has %d bytes; the limit for one request is %d.", selected.Length, int64(object.MaxPutSize))
+		}
+		return selected, nil
+	})
+}
+
+// copyResult is a CopyObjectResult or a CopyPartResult.
+type copyResult struct {
+	XMLName      xml.Name
+	LastModified string
+	ETag         string
+	Checksum     *checksumElement
+}
+
+func (r *request) writeCopyResult(elementName string, summary *record.Summary, checksum object.Checksum) error {
+	return r.writeXML(copyResult{
+		XMLName:      xml.Name{Space: "http://s3.amazonaws.com/doc/2006-03-01/", Local: elementName},
+		LastModified: formatXMLTime(time.UnixMilli(summary.ModifiedMillis)),
+		ETag:         formatETag(summary),
+		Checksum:     newChecksumElement(checksum),
+	})
+}
+
+func (h *Handler) copyObject(r *request) error {
+	source, err := r.parseCopySource()
+	if err != nil {
+		return err
+	}
+	if r.http.Header.Get(copySourceHeader+"-Range") != "" {
+		return newInvalidArgument("x-amz-copy-source-range is valid only for UploadPartCopy.")
+	}
+	var metadata object.Metadata
+	directive := cmp.Or(r.http.Header.Get("X-Amz-Metadata-Directive"), "COPY")
+	switch {
+	case directive == "REPLACE":
+		metadata, err = extractMetadata(r.http.Header)
+	case directive != "COPY":
+		err = newInvalidArgument("x-amz-metadata-directive must be COPY or REPLACE, not %.32q.", directive)
+	case source == copySource{r.bucket, r.key}:
+		err = newBadRequest("InvalidRequest", "A copy of an object onto itself requires x-amz-metadata-directive: REPLACE.")
+	}
+	if err != nil {
+		return err
+	}
+	reader, err := h.openCopySource(r, source, nil)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if directive == "COPY" {
+		metadata = reader.Info.Metadata
+	}
+	algorithm, err := findChecksumAlgorithm(cmp.Or(r.http.Header.Get(checksumAlgorithmHeader), reader.Info.Checksum.Algorithm))
+	if err != nil {
+		return err
+	}
+	stopKeepAlive := r.keepAlive()
+	info, err := h.options.Objects.Put(r.ctx, r.bucket, r.key, metadata, newChecksummedBody(reader, reader.Range.Length, algorithm))
+	stopKeepAlive()
+	if err != nil {
+		return err
+	}
+	return r.writeCopyResult("CopyObjectResult", &info.Summary, info.Checksum)
+}

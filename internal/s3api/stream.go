@@ -1,0 +1,133 @@
+package s3api
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"shardwalk/internal/sigv4"
+)
+
+const (
+	// A client is stalled for as long as the server has been blocked on it since it last
+	// transferred minProgressBytes. Counting bytes, not calls, catches a client that sends a byte at a time.
+	minProgressBytes = 32 << 10
+	stallTimeout     = 60 * time.Second
+	// maxWriteBytes divides large writes, so that each gets its own deadline. A listing page is one write.
+	maxWriteBytes = 512 << 10
+	// drainTimeout bounds the time that net/http spends discarding an unread request body.
+	drainTimeout = 2 * time.Second
+)
+
+// clientStream reads the request body and writes the response body under deadlines.
+// interrupt and getStallTime may be called concurrently with Read or Write.
+type clientStream struct {
+	body       io.ReadCloser
+	writer     http.ResponseWriter
+	controller *http.ResponseController
+	createdAt  time.Time
+
+	// readErr is permanent. After io.EOF the read deadline must stay unset, since net/http
+	// then reads in the background and cancels the request's context if that read fails.
+	readErr                  error
+	receivedBytes, sentBytes int64
+	progressBytes            int
+	stallTime                time.Duration
+
+	// stallStart is the start of the stall in nanoseconds after createdAt, plus 1, or 0 outside a transfer.
+	stallStart    atomic.Int64
+	isInterrupted atomic.Bool
+}
+
+func (s *clientStream) initialize(writer http.ResponseWriter, httpRequest *http.Request) {
+	s.body, s.writer, s.controller, s.createdAt = httpRequest.Body, writer, http.NewResponseController(writer), time.Now()
+	if httpRequest.ContentLength == 0 {
+		s.readErr = io.EOF
+	}
+}
+
+// transfer runs one read or write. Errors of setDeadline are ignored: on a closed connection the transfer fails too.
+func (s *clientStream) transfer(setDeadline func(time.Time) error, run func([]byte) (int, error), buffer []byte) (int, error) {
+	stallStart := time.Now().Add(-s.stallTime)
+	_ = setDeadline(stallStart.Add(stallTimeout))
+	if s.isInterrupted.Load() { // Checked after setDeadline, which would otherwise undo a concurrent interrupt.
+		_ = setDeadline(stallStart)
+		return 0, os.ErrDeadlineExceeded
+	}
+	s.stallStart.Store(int64(stallStart.Sub(s.createdAt)) + 1)
+	count, err := run(buffer)
+	s.stallStart.Store(0)
+	if s.progressBytes += count; s.progressBytes >= minProgressBytes || errors.Is(err, io.EOF) {
+		s.progressBytes, s.stallTime = 0, 0
+	} else {
+		s.stallTime = time.Since(stallStart)
+	}
+	return count, err
+}
+
+// Read returns io.EOF or an error that wraps an *apiError.
+func (s *clientStream) Read(buffer []byte) (int, error) {
+	if s.readErr != nil {
+		return 0, s.readErr
+	}
+	count, err := s.transfer(s.controller.SetReadDeadline, s.body.Read, buffer)
+	s.receivedBytes += int64(count)
+	switch {
+	case err == nil || errors.Is(err, io.EOF):
+		s.readErr = err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		s.readErr = errRequestTimeout
+	default:
+		s.readErr = fmt.Errorf("%w: %v", sigv4.ErrIncompleteBody, err)
+	}
+	return count, s.readErr
+}
+
+// Close does nothing: net/http closes the original body.
+func (s *clientStream) Close() error { return nil }
+
+// Write returns an error that wraps errClientClosed if it fails.
+func (s *clientStream) Write(buffer []byte) (int, error) {
+	total := 0
+	for total < len(buffer) {
+		count, err := s.transfer(s.controller.SetWriteDeadline, s.writer.Write, buffer[total:min(len(buffer), total+maxWriteBytes)])
+		total += count
+		s.sentBytes += int64(count)
+		if err != nil {
+			return total, fmt.Errorf("%w: %v", errClientClosed, err)
+		}
+	}
+	return total, nil
+}
+
+// startResponse bounds what net/http does on its own: draining the request body and flushing the response.
+func (s *clientStream) startResponse(statusCode int) {
+	now := time.Now()
+	if s.readErr == nil {
+		_ = s.controller.SetReadDeadline(now.Add(drainTimeout))
+	}
+	if !s.isInterrupted.Load() {
+		_ = s.controller.SetWriteDeadline(now.Add(stallTimeout))
+	}
+	s.writer.WriteHeader(statusCode)
+}
+
+// getStallTime returns the length of the client's stall, or zero if the server is not blocked on it.
+func (s *clientStream) getStallTime() time.Duration {
+	stallStart := s.stallStart.Load()
+	if stallStart == 0 {
+		return 0
+	}
+	return time.Since(s.createdAt) - time.Duration(stallStart-1)
+}
+
+// interrupt makes the current and all later reads and writes fail. Clients retry after a closed connection.
+func (s *clientStream) interrupt() {
+	s.isInterrupted.Store(true)
+	_ = s.controller.SetReadDeadline(s.createdAt)
+	_ = s.controller.SetWriteDeadline(s.createdAt)
+}

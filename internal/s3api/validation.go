@@ -1,0 +1,70 @@
+package s3api
+
+import (
+	"net/http"
+	"net/netip"
+	"strings"
+	"unicode/utf8"
+)
+
+const maxKeyBytes = 1024
+
+// validateBucketName applies S3's naming rules, which also keep internal names out of reach.
+func validateBucketName(name string) error {
+	isValid := len(name) >= 3 && len(name) <= 63 && !strings.Contains(name, "..")
+	for index, char := range name {
+		isInterior := index > 0 && index < len(name)-1
+		isValid = isValid && ('a' <= char && char <= 'z' || '0' <= char && char <= '9' || isInterior && (char == '-' || char == '.'))
+	}
+	if isValid && strings.Count(name, ".") == 3 {
+		_, err := netip.ParseAddr(name)
+		isValid = err != nil
+	}
+	if !isValid {
+		return newBadRequest("InvalidBucketName", "The bucket name %.80q is invalid: use 3 to 63 lower-case letters, digits, "+
+			"hyphens and single dots, begin and end with a letter or digit, and do not use an IP address.", name)
+	}
+	return nil
+}
+
+// validateObjectName accepts the version ID "null", which S3 gives to objects of unversioned buckets.
+func validateObjectName(key, versionID string) error {
+	switch {
+	case len(key) > maxKeyBytes:
+		return newBadRequest("KeyTooLongError", "The key has %d bytes; the limit is %d.", len(key), maxKeyBytes)
+	case key == "":
+		return newInvalidArgument("The key is empty.")
+	case !utf8.ValidString(key):
+		return newBadRequest("InvalidURI", "The key %q is not valid UTF-8.", key)
+	case versionID != "" && versionID != "null":
+		return newInvalidArgument("The version ID %.80q is invalid: buckets are not versioned.", versionID)
+	}
+	return nil
+}
+
+// checkUnsupportedHeaders refuses headers that ask for a guarantee or a feature that is not implemented.
+func checkUnsupportedHeaders(header http.Header, isWrite bool) error {
+	for name, values := range header {
+		if value := values[0]; value != "" &&
+			(strings.Contains(name, "-Server-Side-Encryption") || isWrite && isUnsupportedWriteHeader(name, value)) {
+			return newNotImplemented("The feature that the header %s requests", strings.ToLower(name))
+		}
+	}
+	return nil
+}
+
+func isUnsupportedWriteHeader(name, value string) bool {
+	switch name {
+	case "If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range",
+		"X-Amz-Tagging", "X-Amz-Website-Redirect-Location", "X-Amz-Write-Offset-Bytes":
+		return true
+	case "X-Amz-Acl":
+		return value != "private" && value != "bucket-owner-full-control"
+	case "X-Amz-Storage-Class":
+		return value != "STANDARD"
+	case "X-Amz-Bucket-Object-Lock-Enabled":
+		return !strings.EqualFold(value, "false")
+	}
+	return strings.HasPrefix(name, "X-Amz-Object-Lock-") || strings.HasPrefix(name, "X-Amz-Grant-") ||
+		strings.HasPrefix(name, "X-Amz-If-Match-")
+}

@@ -1,0 +1,64 @@
+package s3api
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/xml"
+	"errors"
+	"io"
+)
+
+const (
+	// maxDocumentBytes admits 1,000 keys of 1,024 escaped bytes, or 10,000 parts with checksums.
+	maxDocumentBytes = 8 << 20
+	// maxDocumentTagCount bounds the parser's memory, which grows with nesting and repetition.
+	maxDocumentTagCount = 200_000
+	// A document above smallDocumentBytes needs one of maxLargeDocumentCount slots.
+	smallDocumentBytes    = 64 << 10
+	maxLargeDocumentCount = 16
+)
+
+// readDocument returns the verified body of a request whose body is XML.
+func (h *Handler) readDocument(r *request, claim checksumClaim) ([]byte, error) {
+	errTooLarge := newBadRequest("MaxMessageLengthExceeded", "The XML body is larger than %d bytes.", maxDocumentBytes)
+	body, err := r.openBody(claim)
+	if err != nil {
+		return nil, err
+	}
+	if body.Size > maxDocumentBytes {
+		return nil, errTooLarge
+	}
+	if body.Size < 0 || body.Size > smallDocumentBytes {
+		if err := r.acquireSlot(h.largeDocuments); err != nil {
+			return nil, err
+		}
+	}
+	content, err := io.ReadAll(io.LimitReader(body.Reader, maxDocumentBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(content) > maxDocumentBytes {
+		return nil, errTooLarge
+	}
+	_, err = body.Finish(md5.Sum(content))
+	return content, err
+}
+
+func newMalformedXML(format string, args ...any) *apiError {
+	return newBadRequest("MalformedXML", "The XML body is invalid: "+format+".", args...)
+}
+
+// parseDocument decodes content, which must be exactly one element, into document.
+func parseDocument(content []byte, document any) error {
+	if bytes.Count(content, []byte("<")) > maxDocumentTagCount {
+		return newMalformedXML("it has more than %d tags", maxDocumentTagCount)
+	}
+	decoder := xml.NewDecoder(bytes.NewReader(content))
+	if err := decoder.Decode(document); err != nil {
+		return newMalformedXML("%.200v", err)
+	}
+	if err := decoder.Decode(new(struct{})); !errors.Is(err, io.EOF) {
+		return newMalformedXML("data follows the root element")
+	}
+	return nil
+}
