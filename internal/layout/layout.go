@@ -48,6 +48,9 @@ type Shape struct {
 	Parity     int
 	// PlacementSeed keys the placement hash, so clients cannot aim keys at one set.
 	PlacementSeed uint64
+	// SampleSpacing is the mean number of a bucket's keys for each key in its sample index. Zero selects
+	// 1000; tests lower it to get small listing blocks.
+	SampleSpacing int
 }
 
 // Layout is immutable and safe for concurrent use.
@@ -141,6 +144,9 @@ func (l *Layout) Quorum() int { return l.shape.SetSize - l.shape.Parity }
 
 // SetCount returns the number of sets.
 func (l *Layout) SetCount() int { return len(l.setNodes) }
+
+// SampleSpacing returns Shape.SampleSpacing or its default. A bucket has at most one sample for each key of its home set.
+func (l *Layout) SampleSpacing() int { return max(cmp.Or(l.shape.SampleSpacing, 1000), l.SetCount()) }
 
 // NodeCount returns the number of nodes, gateway-only nodes included.
 func (l *Layout) NodeCount() int { return len(l.nodeDisks) }

@@ -8,9 +8,6 @@ type Sampler struct {
 	Layout *layout.Layout
 }
 
-// SampleSpacing is the mean number of keys in a bucket for each sampled key, in a cluster of at most that many sets.
-const SampleSpacing = 1000
-
 // LocateHomeSet returns the set that holds a bucket's listing marker and samples.
 func LocateHomeSet(cluster *layout.Layout, bucket BucketID) layout.SetIndex {
 	return cluster.LocateSet(uint64(bucket), "")
@@ -29,5 +26,5 @@ func (s Sampler) Rank(key Key) uint32 {
 // IsSampled reports whether the disks of set keep key in their sample index.
 func (s Sampler) IsSampled(set layout.SetIndex, key Key) bool {
 	return key.Space() == SpaceObject && set == LocateHomeSet(s.Layout, key.Bucket()) &&
-		uint64(s.Rank(key))*SampleSpacing>>32 < uint64(s.Layout.SetCount())
+		uint64(s.Rank(key))*uint64(s.Layout.SampleSpacing())>>32 < uint64(s.Layout.SetCount())
 }

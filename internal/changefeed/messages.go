@@ -1,0 +1,53 @@
+// Package changefeed tells a gateway what changed in a key range since a block was walked, and whether
+// every set still has a quorum. One node of each group, the holder, polls the change logs of the group's
+// disks on behalf of all gateways, so a revalidation costs one call for each group.
+//
+// Guarantee: if a walk began after a Position was issued, then the walk's result, patched with the changes
+// since that Position, reflects every write acknowledged before the revalidation began. A write that the
+// walk missed is on Q disks, the walk read Q disks and the poll reads Q disks; since N > 3P, one disk is in
+// all three, and it stored the write after its scan, so its change log has it.
+package changefeed
+
+import (
+	"time"
+
+	"shardwalk/internal/layout"
+	"shardwalk/internal/record"
+	"shardwalk/internal/rpc"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:tuple Position syncRequest syncReply change
+//msgp:replace record.BucketID with:uint64
+//msgp:replace layout.NodeIndex with:uint16
+
+var syncMethod = rpc.Method[syncRequest, syncReply]{ID: 71, Timeout: 5 * time.Second}
+
+// Position is a point in the feed of one holder.
+type Position struct {
+	Node layout.NodeIndex
+	// FeedID is random. It changes when the holder restarts or discards its state.
+	FeedID uint64
+	Clock  uint64
+}
+
+// syncRequest asks for a report of quorum and, unless Bucket is zero, the changes of [Start, End) since a position.
+type syncRequest struct {
+	Since      Position
+	Bucket     record.BucketID
+	Start, End string
+}
+
+type change struct {
+	Name   string
+	Record record.Record
+}
+
+type syncReply struct {
+	Position Position
+	// IsCovered is false if the holder cannot tell what changed since the requested position.
+	IsCovered   bool
+	Changes     []change
+	BucketFence uint64
+}

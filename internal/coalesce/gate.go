@@ -1,0 +1,75 @@
+// Package coalesce lets concurrent requests share one execution without weakening freshness.
+package coalesce
+
+import (
+	"context"
+	"sync"
+)
+
+// Gate runs one execution at a time. A caller shares only an execution that starts after it arrived,
+// never one in flight. The zero value is ready.
+type Gate[Result any] struct {
+	mutex     sync.Mutex // guards isRunning and next
+	isRunning bool
+	next      *execution[Result]
+}
+
+type execution[Result any] struct {
+	run      func() (Result, error)
+	finished chan struct{}
+	result   Result
+	err      error
+}
+
+func (e *execution[Result]) wait(ctx context.Context) (Result, error) {
+	select {
+	case <-e.finished:
+		return e.result, e.err
+	case <-ctx.Done():
+		var zero Result
+		return zero, ctx.Err()
+	}
+}
+
+// Do returns the result of an execution of run, or of another caller's equivalent function, that starts
+// after this call. The execution continues if ctx ends.
+func (g *Gate[Result]) Do(ctx context.Context, run func() (Result, error)) (Result, error) {
+	g.mutex.Lock()
+	shared := g.enqueueLocked(run)
+	g.mutex.Unlock()
+	return shared.wait(ctx)
+}
+
+// StartIfIdle starts run in the background unless an execution is in flight.
+func (g *Gate[Result]) StartIfIdle(run func() (Result, error)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.isRunning {
+		g.enqueueLocked(run)
+	}
+}
+
+func (g *Gate[Result]) enqueueLocked(run func() (Result, error)) *execution[Result] {
+	if g.next == nil {
+		g.next = &execution[Result]{run: run, finished: make(chan struct{})}
+	}
+	if !g.isRunning {
+		g.isRunning = true
+		go g.runAll()
+	}
+	return g.next
+}
+
+func (g *Gate[Result]) runAll() {
+	for {
+		g.mutex.Lock()
+		current := g.next
+		g.next, g.isRunning = nil, current != nil
+		g.mutex.Unlock()
+		if current == nil {
+			return
+		}
+		current.result, current.err = current.run()
+		close(current.finished)
+	}
+}
