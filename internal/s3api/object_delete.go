@@ -57,7 +57,14 @@ type deleteOutcome struct {
 func parseDeleteRequest(content []byte) (*deleteRequest, error) {
 	var document deleteRequest
 	if err := parseDocument(content, &document); err != nil {
-		return nil, err
+		document = deleteRequest{}
+		substituted, isReversible := substituteForbiddenCharacters(content)
+		if !isReversible || parseDocument(substituted, &document) != nil {
+			return nil, err
+		}
+		for index, target := range document.Objects {
+			document.Objects[index].Key = restoreForbiddenCharacters(target.Key)
+		}
 	}
 	if len(document.Objects) == 0 || len(document.Objects) > maxDeleteKeyCount {
 		return nil, newMalformedXML("it names %d objects; the valid range is 1 to %d", len(document.Objects), maxDeleteKeyCount)
