@@ -87,5 +87,5 @@ func formatETag(summary *record.Summary) string {
 
 // setETagHeader uses S3's spelling of the name, which some clients match exactly.
 func setETagHeader(header http.Header, summary *record.Summary) {
-	header["ETag"] = []string{formatETag(summary)} //nolint:staticcheck // The canonical key is "Etag".
+	header["ETag"] = []string{formatETag(summary)}
 }

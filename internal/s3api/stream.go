@@ -61,7 +61,7 @@ func (s *clientStream) transfer(setDeadline func(time.Time) error, run func([]by
 	s.stallStart.Store(int64(stallStart.Sub(s.createdAt)) + 1)
 	count, err := run(buffer)
 	s.stallStart.Store(0)
-	if s.progressBytes += count; s.progressBytes >= minProgressBytes || errors.Is(err, io.EOF) {
+	if s.progressBytes += count; s.progressBytes >= minProgressBytes || err != nil {
 		s.progressBytes, s.stallTime = 0, 0
 	} else {
 		s.stallTime = time.Since(stallStart)
