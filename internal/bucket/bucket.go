@@ -46,7 +46,7 @@ func (b Bucket) CheckFence(fence uint64) error {
 	if fence < b.Generation {
 		return nil
 	}
-	return fmt.Errorf("bucket %q, generation=%d: %w", b.Name, b.Generation, diskapi.ErrBucketFenced)
+	return fmt.Errorf("%w: generation=%d, fence=%d", diskapi.ErrBucketFenced, b.Generation, fence)
 }
 
 // Query selects a page of buckets. After is exclusive. A Limit of zero means all.

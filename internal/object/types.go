@@ -28,6 +28,7 @@ var (
 	ErrInvalidRange     = errors.New("range is outside the object")
 	ErrBusy             = errors.New("all stream buffers are in use")
 	ErrUnreadable       = errors.New("too few intact shards")
+	ErrDamaged          = errors.New("payload is missing or corrupt")
 )
 
 // Header is a stored HTTP header. Name is in lower case.
@@ -59,7 +60,7 @@ type Info struct {
 	Metadata Metadata
 	Checksum Checksum
 
-	manifest manifest
+	segments []segment
 }
 
 // Range is a span of an object's bytes.
