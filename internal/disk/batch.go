@@ -1,0 +1,254 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/record"
+)
+
+// maxCachedRecords bounds batch.records between batches.
+const maxCachedRecords = 1024
+
+// batch is the committer's state: the changes of the next sync, and caches that outlive it. Its methods
+// see the earlier changes of the same batch, and only the committer may call them. After an error that is
+// not an *rpc.Error the batch is unusable, and the disk goes offline.
+type batch struct {
+	disk *Disk
+	// view becomes the next view. Change view.state only through editState.
+	view
+	// prepares and writeFences mirror their keyspaces.
+	prepares    map[record.WriteID]preparedWrite
+	writeFences map[record.WriteID]writeFence
+	// hasSegments is false while keyspaceSegments is empty, which saves a lookup for each overwrite.
+	hasSegments bool
+	// records has the records that this batch changed, and recent lookups: a commit reuses its prepare's.
+	records map[record.Key]record.Record
+	// tailChangeCount is the number of changes and entries in logTail.
+	tailChangeCount int
+
+	writes *pebble.Batch
+	// iterator reads the index as it was before this batch. It is opened on demand.
+	iterator *pebble.Iterator
+	// overlay has the values from setTracked.
+	overlay map[string][]byte
+	changes []diskapi.Change
+	// pinned lists the write ids whose shard files must outlive the sync.
+	pinned                                   []record.WriteID
+	isIsolated, isStateEdited, needsLogEntry bool
+	keyBuffer, valueBuffer                   []byte
+}
+
+// preparedWrite is an uncommitted prepare.
+type preparedWrite struct {
+	key record.Key
+	// preparedAt is the monotonic time of the prepare, or of the boot if that is later.
+	preparedAt    time.Time
+	lacksSegments bool
+}
+
+func (b *batch) begin(previous *view) {
+	b.view = *previous
+	b.changes, b.isIsolated, b.isStateEdited, b.needsLogEntry = nil, false, false, false
+}
+
+// seal adds the protocol state and the log entry.
+func (b *batch) seal(previous *view) error {
+	if b.isStateEdited {
+		b.set(stateKey(), b.state.encode())
+	}
+	if b.isStateEdited || b.needsLogEntry || len(b.changes) > 0 || b.totals != previous.totals {
+		if err := b.appendLogEntry(); err != nil {
+			return err
+		}
+	}
+	return b.closeIterator()
+}
+
+func (b *batch) end() {
+	_ = b.closeIterator() // It is open only after an error, which has taken the disk offline.
+	for _, id := range b.pinned {
+		b.disk.shards.unpin(id, supersededGracePeriod)
+	}
+	b.pinned = b.pinned[:0]
+	b.writes.Reset()
+	clear(b.overlay)
+	if len(b.records) > maxCachedRecords {
+		clear(b.records)
+	}
+}
+
+func (b *batch) closeIterator() error {
+	if b.iterator == nil {
+		return nil
+	}
+	iterator := b.iterator
+	b.iterator = nil
+	return iterator.Close()
+}
+
+// editState returns the protocol state for modification. The batch must come from Disk.mutate.
+func (b *batch) editState() *protocolState {
+	if !b.isStateEdited {
+		b.state, b.isStateEdited = b.state.clone(), true
+	}
+	return b.state
+}
+
+// set and remove ignore errors, which only an indexed pebble.Batch returns.
+func (b *batch) set(key, value []byte) { _ = b.writes.Set(key, value, nil) }
+func (b *batch) remove(key []byte)     { _ = b.writes.Delete(key, nil) }
+
+// setTracked writes a key that get may read in the same batch. An empty value deletes the key.
+func (b *batch) setTracked(key, value []byte) {
+	if len(value) == 0 {
+		b.overlay[string(key)] = nil
+		b.remove(key)
+		return
+	}
+	b.overlay[string(key)] = bytes.Clone(value)
+	b.set(key, value)
+}
+
+// get returns the value of key, valid until the next call, or nil.
+func (b *batch) get(key []byte) ([]byte, error) {
+	if value, found := b.overlay[string(key)]; found {
+		return value, nil
+	}
+	if b.iterator == nil {
+		var err error
+		if b.iterator, err = b.disk.database.NewIter(newLookupOptions()); err != nil {
+			return nil, err
+		}
+	}
+	return lookUp(b.iterator, key)
+}
+
+// encodeKey and encodeWriteID return an index key that is valid until the next call of either.
+func (b *batch) encodeKey(space keyspace, key record.Key) []byte {
+	b.keyBuffer = append(append(b.keyBuffer[:0], byte(space)), key...)
+	return b.keyBuffer
+}
+
+func (b *batch) encodeWriteID(space keyspace, id record.WriteID) []byte {
+	b.keyBuffer = append(append(b.keyBuffer[:0], byte(space)), id[:]...)
+	return b.keyBuffer
+}
+
+// setMetadata stores a named value for Disk.getMetadata. An empty value deletes it. It does not advance the cursor.
+func (b *batch) setMetadata(name string, value []byte) {
+	b.setTracked(b.encodeKey(keyspaceMetadata, record.Key(name)), value)
+}
+
+// setWriteFence stores the fence of a write id. writeUnfenced deletes it.
+func (b *batch) setWriteFence(id record.WriteID, fence writeFence) {
+	if b.writeFences[id] == fence {
+		return
+	}
+	b.needsLogEntry = true
+	if fence == writeUnfenced {
+		delete(b.writeFences, id)
+		b.remove(b.encodeWriteID(keyspaceWriteFence, id))
+		return
+	}
+	b.writeFences[id] = fence
+	b.set(b.encodeWriteID(keyspaceWriteFence, id), []byte{byte(fence)})
+}
+
+// getRecord returns the record of key, which is the zero Record if there is none.
+func (b *batch) getRecord(key record.Key) (record.Record, error) {
+	if cached, found := b.records[key]; found {
+		return cached, nil
+	}
+	value, err := b.get(b.encodeKey(keyspaceRecord, key))
+	if err != nil {
+		return record.Record{}, err
+	}
+	stored, err := decodeRecord(value)
+	b.records[key] = stored
+	return stored, err
+}
+
+// storeIfNewer stores incoming unless the disk has that version or a higher one. Either way the write's
+// prepare, if held, ends. It applies no acceptance rule.
+func (b *batch) storeIfNewer(key record.Key, incoming record.Record) error {
+	current, err := b.getRecord(key)
+	if err != nil {
+		return err
+	}
+	if current.Kind == record.KindAbsent || incoming.Version.Compare(current.Version) > 0 {
+		return b.replaceRecord(key, incoming)
+	}
+	return b.dropPrepare(incoming.Version.WriteID)
+}
+
+// replaceRecord stores incoming whatever the current version is; the zero Record removes the key. It drops
+// the old payload, adopts a held prepare or else marks the payload as missing, and maintains the
+// tombstone index, the sample index, the bucket fences, the totals and the change log.
+func (b *batch) replaceRecord(key record.Key, incoming record.Record) error {
+	current, err := b.getRecord(key)
+	if err != nil || current.Kind == incoming.Kind && current.Version == incoming.Version {
+		return err
+	}
+	if err := b.releaseRecord(key, &current); err != nil {
+		return err
+	}
+	b.records[key] = incoming
+	isSampled := b.disk.sampler.IsSampled(b.disk.id.Set, key)
+	if incoming.Kind == record.KindAbsent {
+		b.remove(b.encodeKey(keyspaceRecord, key))
+		if isSampled {
+			b.remove(b.encodeKey(keyspaceSample, key))
+		}
+		return nil
+	}
+	b.valueBuffer = incoming.Append(b.valueBuffer[:0])
+	b.set(b.encodeKey(keyspaceRecord, key), b.valueBuffer)
+	if isSampled {
+		b.set(b.encodeKey(keyspaceSample, key), []byte{byte(incoming.Kind)})
+	}
+	b.highest = max(b.highest, incoming.Version.Counter)
+	b.changes = append(b.changes, diskapi.Change{Key: key, Record: incoming})
+	if incoming.Kind == record.KindTombstone {
+		b.tombstones++
+		b.set(encodeTombstoneKey(key, incoming.Version.Counter), nil)
+		return nil
+	}
+	b.liveRecords++
+	if isFenceKey(key) && key.FenceGeneration() > b.bucketFences[key.Bucket()] {
+		b.bucketFences = maps.Clone(b.bucketFences)
+		b.bucketFences[key.Bucket()] = key.FenceGeneration()
+	}
+	if incoming.Kind != record.KindObject {
+		return nil
+	}
+	prepared, isPrepared := b.takePrepare(incoming.Version.WriteID)
+	if isPrepared && !prepared.lacksSegments {
+		return nil
+	}
+	return b.setPayloadMissing(key, incoming.Version.WriteID, true)
+}
+
+func isFenceKey(key record.Key) bool {
+	return key.Space() == record.SpaceFence && len(key) == record.KeyPrefixSize+8
+}
+
+// releaseRecord removes what belongs to the record that key is losing.
+func (b *batch) releaseRecord(key record.Key, current *record.Record) error {
+	switch current.Kind {
+	case record.KindTombstone:
+		b.tombstones--
+		b.remove(encodeTombstoneKey(key, current.Version.Counter))
+	case record.KindValue:
+		b.liveRecords--
+	case record.KindObject:
+		b.liveRecords--
+		return errors.Join(b.setPayloadMissing(key, current.Version.WriteID, false), b.dropPayload(current.Version.WriteID))
+	}
+	return nil
+}

@@ -1,0 +1,201 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/record"
+	"shardwalk/internal/rpc"
+)
+
+// maxTasks bounds the reads and shard file operations in progress on one disk.
+const maxTasks = 4096
+
+var (
+	errClosed    = errors.New("disk is closed")
+	errDiscarded = errors.New("index is discarded")
+)
+
+// Disk is one boot of a disk: it lasts from one open to the next failure or close, and never comes back online.
+type Disk struct {
+	id        layout.DiskID
+	path      string
+	options   *HostOptions
+	logger    *slog.Logger
+	metrics   *metrics
+	sampler   record.Sampler
+	directory *directory
+
+	guard    *guardedFS
+	database *pebble.DB
+	// lockInfo identifies the index's lock file as it was at the open.
+	lockInfo vfs.FileInfo
+	shards   shardStore
+	space    spaceMonitor
+	queue    mutationQueue
+
+	view atomic.Pointer[view]
+	// snapshotMutex guards snapshot, and makes its changes atomic with those of view.
+	snapshotMutex sync.RWMutex
+	snapshot      *pebble.Snapshot
+
+	readLatency, syncLatency movingAverage
+	droppedSinceCompaction   atomic.Uint64
+	taskCount                atomic.Int32
+	// usersMutex orders each addition to users before the wait in close.
+	usersMutex sync.RWMutex
+	users      sync.WaitGroup
+}
+
+// GetID returns the disk's position.
+func (d *Disk) GetID() layout.DiskID { return d.id }
+
+// Context returns a context that ends when this boot goes offline.
+func (d *Disk) Context() context.Context { return d.guard.ctx }
+
+// GetState returns the current protocol state.
+func (d *Disk) GetState() diskapi.State { return d.view.Load().getState("") }
+
+// acquire keeps the database open until release.
+func (d *Disk) acquire() error {
+	d.usersMutex.RLock()
+	defer d.usersMutex.RUnlock()
+	if d.guard.ctx.Err() != nil {
+		return d.getOfflineError()
+	}
+	d.users.Add(1)
+	return nil
+}
+
+func (d *Disk) release() { d.users.Done() }
+
+// startTask runs task(nil) on its own goroutine, during which the disk stays open, or else task(err) at once.
+func (d *Disk) startTask(task func(error)) {
+	if d.taskCount.Load() >= maxTasks {
+		task(fmt.Errorf("%w: %s has %d operations in progress", rpc.ErrOverloaded, d.id, maxTasks))
+		return
+	}
+	if err := d.acquire(); err != nil {
+		task(err)
+		return
+	}
+	d.taskCount.Add(1)
+	go func() {
+		defer d.release()
+		defer d.taskCount.Add(-1)
+		task(nil)
+	}()
+}
+
+func (d *Disk) getOfflineError() error {
+	return fmt.Errorf("%w: %s: %v", diskapi.ErrOffline, d.id, d.guard.getFailure())
+}
+
+// isRefusal reports whether err is an answer to the caller, and no fault of the disk.
+func isRefusal(err error) bool {
+	_, isRPCError := errors.AsType[*rpc.Error](err)
+	return isRPCError
+}
+
+// containError takes the disk offline unless err is nil or a refusal. It returns ErrOffline if the disk is
+// offline for any reason, and otherwise err.
+func (d *Disk) containError(err error) error {
+	if err != nil && !isRefusal(err) {
+		d.guard.fail(classifyIndexError(err))
+	}
+	if d.guard.ctx.Err() != nil {
+		return d.getOfflineError()
+	}
+	return err
+}
+
+// Reopen ends this boot for the given reason. The Host starts a new one, which does not vote.
+func (d *Disk) Reopen(reason error) { d.guard.fail(reason) }
+
+// ReopenBlank is Reopen with a blank index: the next boot is not complete, and keeps only the shard files.
+func (d *Disk) ReopenBlank(reason error) { d.guard.fail(fmt.Errorf("%w: %w", errDiscarded, reason)) }
+
+func (d *Disk) statLockFile() (vfs.FileInfo, error) {
+	return d.options.FS.Stat(d.options.FS.PathJoin(d.path, indexDirectory, "LOCK"))
+}
+
+// verifyDirectory checks that the disk's path still leads to the open index. Open files outlive their
+// directory, so writes would keep succeeding. The lock file is open, so its inode cannot be reused.
+func (d *Disk) verifyDirectory() error {
+	info, err := d.statLockFile()
+	if err != nil {
+		return fmt.Errorf("directory %s was emptied or removed, or is unreadable: %w", d.path, err)
+	}
+	isSame := info.ModTime().Equal(d.lockInfo.ModTime())
+	if current, hasInode := info.Sys().(*syscall.Stat_t); hasInode {
+		original, _ := d.lockInfo.Sys().(*syscall.Stat_t)
+		isSame = original != nil && current.Dev == original.Dev && current.Ino == original.Ino
+	}
+	if !isSame {
+		return fmt.Errorf("directory %s was replaced", d.path)
+	}
+	return nil
+}
+
+// checkHealth takes the disk offline if its directory is gone, and refreshes the free space.
+func (d *Disk) checkHealth() {
+	err := d.verifyDirectory()
+	if err == nil {
+		err = d.space.refresh()
+	}
+	if !isOutOfSpace(err) {
+		_ = d.containError(err) // The directory's supervisor reports the failure.
+	}
+}
+
+// runMaintenance reclaims space until the disk is offline.
+func (d *Disk) runMaintenance() {
+	const interval = 5 * time.Second
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	hasSearched := false
+	for {
+		select {
+		case <-d.guard.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		// Until it has caught up, a disk that lost its index does not know which shard files it needs.
+		current := d.view.Load()
+		if !current.isVoting {
+			continue
+		}
+		err := errors.Join(d.shards.collectExpired(), d.compactAfterPurge())
+		if !hasSearched && current.missingPayloadCount == 0 {
+			hasSearched = true
+			err = errors.Join(err, d.guard.RemoveAll(d.options.FS.PathJoin(d.path, quarantineDirectory)), d.shards.findLeftovers())
+		}
+		_ = d.containError(err) // The loop ends with the disk.
+	}
+}
+
+// close takes the disk offline, waits for its goroutines and closes the index. It writes nothing: every
+// acknowledged change is synced already.
+func (d *Disk) close() {
+	d.usersMutex.Lock()
+	d.guard.fail(errClosed)
+	d.usersMutex.Unlock()
+	d.users.Wait()
+	if d.snapshot != nil {
+		_ = d.snapshot.Close() // It always returns nil.
+	}
+	if err := d.database.Close(); err != nil {
+		d.logger.Debug("close index", "error", err)
+	}
+}

@@ -1,0 +1,106 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/layout"
+)
+
+// Format creates the directory path if necessary, and formats it as the empty, complete disk id of a new
+// set. It refuses a directory that has foreign entries or is formatted already. An interrupted Format may be repeated.
+func Format(fileSystem vfs.FS, path string, clusterID [16]byte, id layout.DiskID) error {
+	if err := createDirectory(fileSystem, path); err != nil {
+		return fmt.Errorf("create disk directory %s: %w", path, err)
+	}
+	if err := CheckFormattable(fileSystem, path, clusterID); err != nil {
+		return err
+	}
+	if err := createIndex(fileSystem, path, protocolState{ClusterID: clusterID, Disk: id, WasComplete: true}); err != nil {
+		return fmt.Errorf("format %s: %w", path, err)
+	}
+	if err := writeIdentity(fileSystem, path, newIdentity(clusterID, id)); err != nil {
+		return fmt.Errorf("format %s: %w", path, err)
+	}
+	return nil
+}
+
+// CheckFormattable returns nil if path is missing or blank. The error wraps fs.ErrExist for a disk of this
+// cluster, and ErrRefused for a disk of another cluster or format version and for foreign entries.
+func CheckFormattable(fileSystem vfs.FS, path string, clusterID [16]byte) error {
+	if _, err := fileSystem.Stat(path); err != nil {
+		return ignoreNotExist(err)
+	}
+	found, err := inspectDirectory(fileSystem, path, clusterID)
+	if found.identity != nil {
+		return fmt.Errorf("%s is formatted as %s: %w", path, found.identity.getDiskID(), fs.ErrExist)
+	}
+	return err
+}
+
+// createDirectory creates path and its missing parents, and syncs their entries.
+func createDirectory(fileSystem vfs.FS, path string) error {
+	parent := fileSystem.PathDir(path)
+	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(fileSystem, parent); err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(path, directoryMode); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, parent)
+}
+
+const directoryMode = 0o700
+
+// createIndex creates an index that holds only state. An existing index is quarantined.
+func createIndex(fileSystem vfs.FS, path string, state protocolState) error {
+	if err := quarantineIndex(fileSystem, path); err != nil {
+		return err
+	}
+	// The index gets its name only when it is whole, so that an interrupted creation does not look like corruption.
+	temporaryPath := fileSystem.PathJoin(path, indexDirectory+".tmp")
+	if err := errors.Join(fileSystem.RemoveAll(temporaryPath), fileSystem.MkdirAll(temporaryPath, directoryMode)); err != nil {
+		return err
+	}
+	guard := newGuardedFS(fileSystem)
+	database, err := pebble.Open(temporaryPath, newPebbleOptions(guard, slog.New(slog.DiscardHandler)))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(database.Set(stateKey(), state.encode(), pebble.Sync), database.Close(), guard.getFailure()); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(temporaryPath, fileSystem.PathJoin(path, indexDirectory)); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, path)
+}
+
+// quarantineIndex renames the index, if there is one. It is kept until the disk is complete again, because
+// it may hold the last copy of some data.
+func quarantineIndex(fileSystem vfs.FS, path string) error {
+	indexPath, quarantinePath := fileSystem.PathJoin(path, indexDirectory), fileSystem.PathJoin(path, quarantineDirectory)
+	if _, err := fileSystem.Stat(indexPath); err != nil {
+		return ignoreNotExist(err)
+	}
+	// An existing quarantined index precedes this one, which was therefore never complete.
+	if _, err := fileSystem.Stat(quarantinePath); err == nil {
+		return fileSystem.RemoveAll(indexPath)
+	}
+	return fileSystem.Rename(indexPath, quarantinePath)
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,204 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// guardedFS is the file system under one Pebble database. Pebble answers a failed WAL or MANIFEST write
+// with a panic or Logger.Fatalf, so no write error may reach it. The guard records the first error, and
+// from then on reports every write as successful without touching the directory, which stays as a crash
+// would leave it. A commit is therefore durable only if getFailure returns nil after it.
+type guardedFS struct {
+	vfs.FS
+	// ctx ends at the first failure, which is its cause.
+	ctx  context.Context
+	fail context.CancelCauseFunc
+	// verifyDirectory, once set, precedes each change of a directory entry: the path may lead to another disk by now.
+	verifyDirectory atomic.Pointer[func() error]
+}
+
+func newGuardedFS(fileSystem vfs.FS) *guardedFS {
+	ctx, fail := context.WithCancelCause(context.Background())
+	return &guardedFS{FS: fileSystem, ctx: ctx, fail: fail}
+}
+
+func (g *guardedFS) getFailure() error {
+	if g.ctx.Err() == nil {
+		return nil
+	}
+	return context.Cause(g.ctx)
+}
+
+// runWrite runs operation unless the guard has failed, records its error, and reports whether it succeeded.
+func (g *guardedFS) runWrite(operation func() error) bool {
+	if g.ctx.Err() != nil {
+		return false
+	}
+	err := operation()
+	if err != nil {
+		g.fail(err)
+	}
+	return err == nil
+}
+
+// changeDirectory is runWrite for an operation that changes directory entries.
+func (g *guardedFS) changeDirectory(operation func() error) bool {
+	if verify := g.verifyDirectory.Load(); verify != nil {
+		g.runWrite(*verify)
+	}
+	return g.runWrite(operation)
+}
+
+// recordReadError records err unless it is a regular outcome of a read, and returns it.
+func (g *guardedFS) recordReadError(err error) error {
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist) {
+		g.fail(err)
+	}
+	return err
+}
+
+// openForWrite returns the file from open or, after a failure, a file whose writes are discarded.
+func (g *guardedFS) openForWrite(open func() (vfs.File, error)) (vfs.File, error) {
+	var file vfs.File
+	var err error
+	if !g.changeDirectory(func() error { file, err = open(); return err }) {
+		if file, err = vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified); err != nil {
+			return nil, fmt.Errorf("create in-memory file: %w", err)
+		}
+	}
+	return &guardedFile{File: file, guard: g}, nil
+}
+
+func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return g.openForWrite(func() (vfs.File, error) { return g.FS.Create(name, category) })
+}
+
+func (g *guardedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return g.openForWrite(func() (vfs.File, error) { return g.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (g *guardedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return g.openForWrite(func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
+	return g.openForWrite(func() (vfs.File, error) { return g.FS.OpenDir(name) })
+}
+
+func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := g.FS.Open(name, options...)
+	if err != nil {
+		return nil, g.recordReadError(err)
+	}
+	return &guardedFile{File: file, guard: g}, nil
+}
+
+func (g *guardedFS) List(directory string) ([]string, error) {
+	names, err := g.FS.List(directory)
+	return names, g.recordReadError(err)
+}
+
+func (g *guardedFS) Stat(name string) (vfs.FileInfo, error) {
+	info, err := g.FS.Stat(name)
+	return info, g.recordReadError(err)
+}
+
+func (g *guardedFS) Lock(name string) (io.Closer, error) {
+	lock, err := g.FS.Lock(name)
+	if err != nil {
+		g.fail(fmt.Errorf("lock %s (is another process using this disk?): %w", name, err))
+	}
+	return lock, err
+}
+
+func (g *guardedFS) Link(oldName, newName string) error {
+	g.changeDirectory(func() error { return g.FS.Link(oldName, newName) })
+	return nil
+}
+
+func (g *guardedFS) Remove(name string) error {
+	g.changeDirectory(func() error { return ignoreNotExist(g.FS.Remove(name)) })
+	return nil
+}
+
+func (g *guardedFS) RemoveAll(name string) error {
+	g.changeDirectory(func() error { return g.FS.RemoveAll(name) })
+	return nil
+}
+
+func (g *guardedFS) Rename(oldName, newName string) error {
+	g.changeDirectory(func() error { return g.FS.Rename(oldName, newName) })
+	return nil
+}
+
+func (g *guardedFS) MkdirAll(directory string, mode os.FileMode) error {
+	g.changeDirectory(func() error { return g.FS.MkdirAll(directory, mode) })
+	return nil
+}
+
+func (g *guardedFS) Unwrap() vfs.FS { return g.FS }
+
+// guardedFile is a file of a guardedFS.
+type guardedFile struct {
+	vfs.File
+	guard *guardedFS
+}
+
+func (f *guardedFile) Read(buffer []byte) (int, error) {
+	size, err := f.File.Read(buffer)
+	return size, f.guard.recordReadError(err)
+}
+
+func (f *guardedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	size, err := f.File.ReadAt(buffer, offset)
+	return size, f.guard.recordReadError(err)
+}
+
+func (f *guardedFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	return info, f.guard.recordReadError(err)
+}
+
+func (f *guardedFile) Write(data []byte) (int, error) {
+	f.guard.runWrite(func() error { _, err := f.File.Write(data); return err })
+	return len(data), nil
+}
+
+func (f *guardedFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.guard.runWrite(func() error { _, err := f.File.WriteAt(data, offset); return err })
+	return len(data), nil
+}
+
+// Preallocate does nothing. Pebble would reserve a whole memtable's size for each WAL of each disk, and
+// recycled WALs already avoid allocation on the commit path.
+func (f *guardedFile) Preallocate(_, _ int64) error { return nil }
+
+func (f *guardedFile) Sync() error {
+	f.guard.runWrite(f.File.Sync)
+	return nil
+}
+
+func (f *guardedFile) SyncData() error {
+	f.guard.runWrite(f.File.SyncData)
+	return nil
+}
+
+func (f *guardedFile) SyncTo(length int64) (isFullSync bool, _ error) {
+	f.guard.runWrite(func() (err error) { isFullSync, err = f.File.SyncTo(length); return err })
+	return isFullSync, nil
+}
+
+func (f *guardedFile) Close() error {
+	if err := f.File.Close(); err != nil {
+		f.guard.fail(err)
+	}
+	return nil
+}

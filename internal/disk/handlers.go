@@ -1,0 +1,143 @@
+package disk
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/rpc"
+)
+
+// Register serves every method of diskapi on mux.
+func (h *Host) Register(mux *rpc.Mux) {
+	getPrepareDisk := func(r *diskapi.PrepareRequest) layout.DiskID { return r.Disk }
+	handleAsync(h, mux, diskapi.Probe, func(r *diskapi.ProbeRequest) layout.DiskID { return r.Disk }, (*Disk).probe)
+	handleAsync(h, mux, diskapi.Prepare, getPrepareDisk, (*Disk).prepare)
+	handleAsync(h, mux, diskapi.StorePayload, getPrepareDisk, (*Disk).storePayload)
+	handleAsync(h, mux, diskapi.Commit, func(r *diskapi.CommitRequest) layout.DiskID { return r.Disk }, (*Disk).commit)
+	handleAsync(h, mux, diskapi.WriteBack, func(r *diskapi.WriteBackRequest) layout.DiskID { return r.Disk }, (*Disk).writeBack)
+	handleBlocking(h, mux, diskapi.Read, func(r *diskapi.ReadRequest) layout.DiskID { return r.Disk }, (*Disk).read)
+	handleBlocking(h, mux, diskapi.ReadPayload, func(r *diskapi.ReadPayloadRequest) layout.DiskID { return r.Disk }, (*Disk).readPayload)
+	handleBlocking(h, mux, diskapi.WriteSegment, func(r *diskapi.WriteSegmentRequest) layout.DiskID { return r.Disk }, (*Disk).writeSegment)
+	handleBlocking(h, mux, diskapi.ReadSegment, func(r *diskapi.ReadSegmentRequest) layout.DiskID { return r.Disk }, (*Disk).readSegment)
+	handleBlocking(h, mux, diskapi.Samples, func(r *diskapi.SamplesRequest) layout.DiskID { return r.Disk }, (*Disk).readSamples)
+	diskapi.Scan.HandleInline(mux, h.serveScan)
+	diskapi.Changes.HandleInline(mux, h.serveChanges)
+}
+
+// handleAsync routes a method to its disk's handler, which must not block.
+func handleAsync[Request, Reply any](h *Host, mux *rpc.Mux, method rpc.Method[Request, Reply],
+	getID func(*Request) layout.DiskID, handler func(*Disk, *Request, func(*Reply, error)),
+) {
+	method.HandleInline(mux, func(request *Request, respond func(*Reply, error)) {
+		d, err := h.GetDisk(getID(request))
+		if err != nil {
+			respond(nil, err)
+			return
+		}
+		handler(d, request, respond)
+	})
+}
+
+// handleBlocking routes a method to its disk's handler, which runs as a task.
+func handleBlocking[Request, Reply any](h *Host, mux *rpc.Mux, method rpc.Method[Request, Reply],
+	getID func(*Request) layout.DiskID, handler func(*Disk, *Request) (*Reply, error),
+) {
+	handleAsync(h, mux, method, getID, func(d *Disk, request *Request, respond func(*Reply, error)) {
+		d.startTask(func(err error) {
+			if err != nil {
+				respond(nil, err)
+				return
+			}
+			respond(handler(d, request))
+		})
+	})
+}
+
+// startDiskTask runs task as a task of disk id, or else at once with the error.
+func (h *Host) startDiskTask(id layout.DiskID, task func(*Disk, error)) {
+	d, err := h.GetDisk(id)
+	if err != nil {
+		task(nil, err)
+		return
+	}
+	d.startTask(func(err error) { task(d, err) })
+}
+
+// newCountdown returns a function whose count-th call runs finish.
+func newCountdown(count int, finish func()) func() {
+	var remaining atomic.Int64
+	remaining.Store(int64(count))
+	return func() {
+		if remaining.Add(-1) == 0 {
+			finish()
+		}
+	}
+}
+
+var runBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// serveScan scans the requested disks concurrently.
+func (h *Host) serveScan(request *diskapi.ScanRequest, respond func(*diskapi.ScanReply, error)) {
+	results := make([]diskapi.ScanResult, len(request.Disks))
+	buffers := make([]*[]byte, len(request.Disks))
+	countDown := newCountdown(len(results)+1, func() {
+		respond(&diskapi.ScanReply{Results: results}, nil)
+		for _, buffer := range buffers {
+			runBuffers.Put(buffer)
+		}
+	})
+	defer countDown()
+	for index, id := range request.Disks {
+		buffers[index] = runBuffers.Get().(*[]byte)
+		h.startDiskTask(id, func(d *Disk, err error) {
+			defer countDown()
+			if err == nil {
+				results[index], err = d.scan(request, *buffers[index])
+			}
+			if err != nil {
+				results[index] = diskapi.ScanResult{Failure: diskapi.NewFailure(err)}
+				return
+			}
+			*buffers[index] = results[index].Run
+		})
+	}
+}
+
+// serveChanges answers recent cursors from memory on the calling goroutine, and reads the log for the others.
+func (h *Host) serveChanges(request *diskapi.ChangesRequest, respond func(*diskapi.ChangesReply, error)) {
+	limit := request.Limit
+	if limit <= 0 {
+		limit = defaultChangeLimit
+	}
+	results := make([]diskapi.ChangesResult, len(request.Cursors))
+	countDown := newCountdown(len(results)+1, func() { respond(&diskapi.ChangesReply{Results: results}, nil) })
+	defer countDown()
+	setResult := func(index int, result diskapi.ChangesResult, err error) {
+		if results[index] = result; err != nil {
+			results[index] = diskapi.ChangesResult{Failure: diskapi.NewFailure(err), State: result.State}
+		}
+		countDown()
+	}
+	for index, requested := range request.Cursors {
+		d, err := h.GetDisk(requested.Disk)
+		if err != nil {
+			setResult(index, diskapi.ChangesResult{}, err)
+			continue
+		}
+		if result, isAnswered, err := d.readRecentChanges(requested.Cursor, limit); isAnswered {
+			setResult(index, result, err)
+			continue
+		}
+		d.startTask(func(err error) {
+			var result diskapi.ChangesResult
+			if start := time.Now(); err == nil {
+				result, err = d.readChanges(requested.Cursor, limit)
+				d.applySlowdown(start)
+			}
+			setResult(index, result, err)
+		})
+	}
+}

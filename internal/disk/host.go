@@ -1,0 +1,154 @@
+package disk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/layout"
+)
+
+const (
+	defaultCacheBytes = 64 << 20
+	// MaxSlowdown is the highest factor that SetSlowdown accepts.
+	MaxSlowdown = 1e6
+)
+
+// HostOptions configures a Host.
+type HostOptions struct {
+	// FS defaults to the operating system's file system.
+	FS        vfs.FS
+	ClusterID [16]byte
+	Layout    *layout.Layout
+	Node      layout.NodeIndex
+	// Paths has the node's disk directories, in the order of Layout.GetDisks.
+	Paths []string
+	// CacheBytes is the size of the block cache that the disks share. The default is 64 MiB.
+	CacheBytes int64
+	// ChangeLogBytes bounds each disk's change log. The default is 32 MiB.
+	ChangeLogBytes int64
+	// Logger and Registerer may be nil.
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Host keeps a node's disks open and serves them. It is safe for concurrent use.
+type Host struct {
+	options     HostOptions
+	ids         []layout.DiskID
+	directories []*directory
+	// disks has the current boot of each of ids, or nil.
+	disks       []atomic.Pointer[Disk]
+	cache       *pebble.Cache
+	metrics     *metrics
+	openedAt    time.Time
+	ctx         context.Context
+	cancel      context.CancelFunc
+	supervisors sync.WaitGroup
+	closeOnce   sync.Once
+
+	mutex sync.Mutex // Guards diskOpened, and the fields of directories that name it.
+	// diskOpened is closed and replaced whenever a disk opens.
+	diskOpened chan struct{}
+}
+
+// OpenHost tries once to open each disk, and keeps retrying in the background. A disk that cannot be opened
+// is offline and is no error; GetStatus has the cause. Disks open non-voting.
+func OpenHost(options HostOptions) (*Host, error) {
+	ids := options.Layout.GetDisks(options.Node)
+	if len(options.Paths) != len(ids) {
+		return nil, fmt.Errorf("node %d has %d disk directories, and the layout has %d disks for it", options.Node, len(options.Paths), len(ids))
+	}
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.ChangeLogBytes = cmp.Or(options.ChangeLogBytes, defaultChangeLogBytes)
+	h := &Host{
+		options: options, ids: ids, disks: make([]atomic.Pointer[Disk], len(ids)),
+		cache:   pebble.NewCache(cmp.Or(options.CacheBytes, defaultCacheBytes) + int64(len(ids))*memTableReservation),
+		metrics: newMetrics(options.Registerer), diskOpened: make(chan struct{}), openedAt: time.Now(),
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	for index, path := range options.Paths {
+		h.directories = append(h.directories, &directory{path: path, id: ids[index], defaultID: ids[index]})
+	}
+	var firstAttempts sync.WaitGroup
+	for _, supervised := range h.directories {
+		firstAttempts.Add(1)
+		h.supervisors.Go(func() { h.superviseDirectory(supervised, sync.OnceFunc(firstAttempts.Done)) })
+	}
+	firstAttempts.Wait()
+	return h, nil
+}
+
+// Close closes the disks and ends every goroutine. It may be repeated.
+func (h *Host) Close() {
+	h.closeOnce.Do(func() {
+		h.cancel()
+		h.supervisors.Wait()
+		h.cache.Unref()
+	})
+}
+
+// GetDisk returns the current boot of a disk, or an error that wraps diskapi.ErrOffline.
+func (h *Host) GetDisk(id layout.DiskID) (*Disk, error) {
+	index := slices.Index(h.ids, id)
+	if index < 0 {
+		return nil, fmt.Errorf("%w: %s is not on node %d", diskapi.ErrOffline, id, h.options.Node)
+	}
+	d := h.disks[index].Load()
+	if d == nil {
+		return nil, fmt.Errorf("%w: %s is not open on node %d", diskapi.ErrOffline, id, h.options.Node)
+	}
+	if err := d.containError(nil); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// WaitForDisk returns the current boot of a disk as soon as one is online. It fails when ctx ends or the Host closes.
+func (h *Host) WaitForDisk(ctx context.Context, id layout.DiskID) (*Disk, error) {
+	for {
+		h.mutex.Lock()
+		diskOpened := h.diskOpened
+		h.mutex.Unlock()
+		d, err := h.GetDisk(id)
+		if err == nil {
+			return d, nil
+		}
+		select {
+		case <-diskOpened:
+		case <-ctx.Done():
+			return nil, errors.Join(ctx.Err(), err)
+		case <-h.ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+// SetSlowdown injects a fault: each read, scan and sync of the disk in directory path takes factor times
+// its measured time, and at least factor times 100 microseconds. A factor of 1 ends the fault.
+func (h *Host) SetSlowdown(path string, factor float64) error {
+	if !(factor >= 1 && factor <= MaxSlowdown) {
+		return fmt.Errorf("slowdown factor %v is outside 1 to %v", factor, MaxSlowdown)
+	}
+	index := slices.Index(h.options.Paths, path)
+	if index < 0 {
+		return fmt.Errorf("%q is not a disk directory of this node, which has %q", path, h.options.Paths)
+	}
+	h.directories[index].slowdown.Store(math.Float64bits(factor))
+	return nil
+}

@@ -1,0 +1,151 @@
+package disk
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"shardwalk/internal/layout"
+)
+
+// FormatVersion is the version of a disk directory's layout and of its index's keys and values.
+const FormatVersion = 1
+
+// The entries of a disk directory. All start with entryPrefix.
+const (
+	entryPrefix         = "shardwalk-"
+	indexDirectory      = entryPrefix + "index"
+	quarantineDirectory = entryPrefix + "index-corrupt"
+	shardDirectory      = entryPrefix + "shards"
+	ballastFile         = entryPrefix + "ballast"
+	identityFile        = entryPrefix + "disk.json"
+	identityBackupFile  = entryPrefix + "disk-backup.json"
+)
+
+// ErrRefused marks a directory that is not a disk of this node, and is left unchanged.
+var ErrRefused = errors.New("directory is refused")
+
+// identity is the content of the identity file.
+type identity struct {
+	FormatVersion int              `json:"format_version"`
+	ClusterID     string           `json:"cluster_id"`
+	Pool          int              `json:"pool"`
+	Set           layout.SetIndex  `json:"set"`
+	Index         layout.DiskIndex `json:"index"`
+	Checksum      string           `json:"checksum"`
+}
+
+func newIdentity(clusterID [16]byte, id layout.DiskID) identity {
+	created := identity{FormatVersion: FormatVersion, ClusterID: hex.EncodeToString(clusterID[:]), Set: id.Set, Index: id.Index}
+	created.Checksum = created.computeChecksum()
+	return created
+}
+
+func (i identity) computeChecksum() string {
+	return fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprintf("%d %s %d %d %d", i.FormatVersion, i.ClusterID, i.Pool, i.Set, i.Index)))
+}
+
+func (i identity) getDiskID() layout.DiskID { return layout.DiskID{Set: i.Set, Index: i.Index} }
+
+// inspection is what a directory holds.
+type inspection struct {
+	// identity is nil for a blank directory: one without an identity file or foreign entries.
+	identity *identity
+	// hasBothCopies is set if the identity file and its backup are intact.
+	hasBothCopies bool
+}
+
+// inspectDirectory reads a directory's identity without changing anything.
+func inspectDirectory(fileSystem vfs.FS, path string, clusterID [16]byte) (inspection, error) {
+	names, err := fileSystem.List(path)
+	if err != nil {
+		return inspection{}, fmt.Errorf("list disk directory %s: %w", path, err)
+	}
+	found, primaryErr := readIdentity(fileSystem, fileSystem.PathJoin(path, identityFile))
+	backup, backupErr := readIdentity(fileSystem, fileSystem.PathJoin(path, identityBackupFile))
+	switch {
+	case primaryErr == nil:
+	case backupErr == nil && !errors.Is(primaryErr, ErrRefused):
+		found = backup
+	case errors.Is(primaryErr, fs.ErrNotExist) && errors.Is(backupErr, fs.ErrNotExist):
+		return inspection{}, checkBlank(path, names)
+	default:
+		return inspection{}, errors.Join(primaryErr, backupErr)
+	}
+	if expected := hex.EncodeToString(clusterID[:]); found.ClusterID != expected {
+		return inspection{}, fmt.Errorf("%w: %s is a disk of cluster %s, not of this cluster %s", ErrRefused, path, found.ClusterID, expected)
+	}
+	return inspection{identity: &found, hasBothCopies: primaryErr == nil && backupErr == nil}, nil
+}
+
+func checkBlank(path string, names []string) error {
+	for _, name := range names {
+		if !strings.HasPrefix(name, entryPrefix) && name != "lost+found" {
+			return fmt.Errorf("%w: %s has no %s and is not empty: it contains %q", ErrRefused, path, identityFile, name)
+		}
+	}
+	return nil
+}
+
+func readIdentity(fileSystem vfs.FS, path string) (identity, error) {
+	const maxIdentitySize = 64 << 10
+	var found identity
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return found, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxIdentitySize))
+	if err != nil {
+		return found, fmt.Errorf("read %s: %w", path, err)
+	}
+	err = json.Unmarshal(content, &found)
+	// A checksum that matches under this version shows a damaged version field, not another format.
+	asCurrentVersion := found
+	asCurrentVersion.FormatVersion = FormatVersion
+	if found.FormatVersion > FormatVersion && found.Checksum != asCurrentVersion.computeChecksum() {
+		return found, fmt.Errorf("%w: %s has disk format version %d, and this program supports version %d", ErrRefused, path, found.FormatVersion, FormatVersion)
+	}
+	if err != nil || found.Checksum != found.computeChecksum() {
+		return found, fmt.Errorf("identity file %s is damaged or has an unsupported format version (%d); empty the directory to replace the disk", path, found.FormatVersion)
+	}
+	return found, nil
+}
+
+// writeIdentity atomically replaces both copies of the identity file.
+func writeIdentity(fileSystem vfs.FS, path string, written identity) error {
+	content, err := json.MarshalIndent(written, "", "  ")
+	if err != nil {
+		return err
+	}
+	temporaryPath := fileSystem.PathJoin(path, identityFile+".tmp")
+	for _, name := range []string{identityFile, identityBackupFile} {
+		file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(file, "%s\n", content)
+		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+			return err
+		}
+		if err := fileSystem.Rename(temporaryPath, fileSystem.PathJoin(path, name)); err != nil {
+			return err
+		}
+	}
+	return syncDirectory(fileSystem, path)
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,91 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// errCorrupt marks a failure after which the index cannot be trusted, so the disk rejoins as if blank.
+var errCorrupt = errors.New("index is corrupt")
+
+const (
+	memTableSize = 4 << 20
+	// memTableReservation is what one database's memtables, which Pebble charges to the block cache, usually occupy.
+	memTableReservation = 2 * memTableSize
+)
+
+// newPebbleOptions returns the options of an index. journal/disk-engine.md has the measurements behind them.
+func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
+	options := &pebble.Options{
+		FS:     guard,
+		Logger: pebbleLogger{guard, logger},
+		// This version tells a torn WAL tail from corruption of synced data.
+		FormatMajorVersion:          pebble.FormatWALSyncChunks,
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: 3,
+		L0CompactionThreshold:       4,
+		// A write stall would block the committer, and with it Close, for as long as compactions fail.
+		L0StopWritesThreshold: 1 << 20,
+		LBaseMaxBytes:         32 << 20,
+		MaxManifestFileSize:   1 << 20,
+		MaxOpenFiles:          500,
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				guard.fail(fmt.Errorf("%w: %s: %v", errCorrupt, info.Path, info.Details))
+			},
+			BackgroundError: func(err error) { guard.fail(classifyIndexError(err)) },
+		},
+	}
+	options.Levels[0] = pebble.LevelOptions{
+		BlockSize:      8 << 10,
+		IndexBlockSize: 64 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		// Write ids, ETags and shards are incompressible, and keys are prefix-compressed.
+		Compression: func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	options.Experimental.FileCacheShards = 1
+	// Only the default scheduler's 100 ms ticker is omitted; with a constant concurrency it has nothing to grant.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	// Tables end at keyspace boundaries, so that compacting records does not rewrite payloads or the change log.
+	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		for _, boundary := range [...]keyspace{keyspaceLog + 1, keyspaceRecord, keyspaceRecord + 1} {
+			if len(start) == 0 || keyspace(start[0]) < boundary {
+				return pebble.SpanPolicy{}, []byte{byte(boundary)}, nil
+			}
+		}
+		return pebble.SpanPolicy{}, nil, nil
+	}
+	return options
+}
+
+// classifyIndexError marks an error that Pebble attributes to corruption.
+func classifyIndexError(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %v", errCorrupt, err)
+	}
+	return err
+}
+
+// pebbleLogger takes the disk offline where Pebble would end the process.
+type pebbleLogger struct {
+	guard  *guardedFS
+	logger *slog.Logger
+}
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	if l.guard.getFailure() == nil {
+		l.logger.Warn("index error", "error", fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Fatalf returns, which is safe only because the failed guard discards all further writes.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.guard.fail(fmt.Errorf("fatal index error: "+format, arguments...))
+}

@@ -1,0 +1,145 @@
+package disk
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/record"
+)
+
+// maxRunBytes ends a scan early, whatever its limit.
+const maxRunBytes = 1 << 20
+
+func (d *Disk) probe(request *diskapi.ProbeRequest, respond func(*diskapi.StateReply, error)) {
+	current := d.view.Load()
+	if err := d.containError(current.checkVoting()); err != nil {
+		respond(nil, err)
+		return
+	}
+	respond(&diskapi.StateReply{State: current.getState(request.Key)}, nil)
+}
+
+func (d *Disk) read(request *diskapi.ReadRequest) (*diskapi.ReadReply, error) {
+	defer d.finishRead(time.Now())
+	reply := new(diskapi.ReadReply)
+	return reply, d.readIndex(newLookupOptions(), func(index reader) error {
+		if err := index.view.checkVoting(); err != nil {
+			return err
+		}
+		reply.State = index.view.getState(request.Key)
+		reply.IsSynced = !slices.ContainsFunc(index.view.unsyncedChanges, func(change diskapi.Change) bool { return change.Key == request.Key })
+		value, err := lookUp(index.Iterator, keyspaceRecord.encodeKey(request.Key))
+		if err != nil {
+			return err
+		}
+		if reply.Record, err = decodeRecord(value); err != nil {
+			return err
+		}
+		if reply.Record.Kind == record.KindObject && request.Detail != diskapi.DetailRecord {
+			reply.Payload, _, err = lookUpPayload(index.Iterator, reply.Record.Version.WriteID, request.Detail)
+		}
+		return err
+	})
+}
+
+// lookUpPayload returns a copy of a payload.
+func lookUpPayload(iterator *pebble.Iterator, id record.WriteID, detail diskapi.Detail) (payload diskapi.Payload, found bool, err error) {
+	value, err := lookUp(iterator, keyspacePayload.encodeWriteID(id))
+	if value == nil || err != nil {
+		return payload, false, err
+	}
+	if detail == diskapi.DetailShard {
+		payload, err = decodePayload(bytes.Clone(value))
+		return payload, true, err
+	}
+	payload, err = decodePayload(value)
+	return diskapi.Payload{Manifest: bytes.Clone(payload.Manifest)}, true, err
+}
+
+func (d *Disk) readPayload(request *diskapi.ReadPayloadRequest) (*diskapi.Payload, error) {
+	defer d.finishRead(time.Now())
+	reply := new(diskapi.Payload)
+	return reply, d.readIndex(newLookupOptions(), func(index reader) (err error) {
+		var found bool
+		if *reply, found, err = lookUpPayload(index.Iterator, request.WriteID, diskapi.DetailShard); !found && err == nil {
+			return fmt.Errorf("%w: write %s", diskapi.ErrNoPayload, request.WriteID)
+		}
+		return err
+	})
+}
+
+// scan answers a ScanRequest for this disk. The result's Run is appended to buffer[:0].
+func (d *Disk) scan(request *diskapi.ScanRequest, buffer []byte) (diskapi.ScanResult, error) {
+	start := time.Now()
+	result := diskapi.ScanResult{Next: request.End}
+	bounds := &pebble.IterOptions{
+		LowerBound: keyspaceRecord.encodeKey(min(request.Start, request.End)),
+		UpperBound: keyspaceRecord.encodeKey(request.End),
+	}
+	err := d.readIndex(bounds, func(index reader) error {
+		if !request.AllowsNonVoting && !index.view.isVoting {
+			return diskapi.ErrNotVoting
+		}
+		result.State, result.Cursor = index.view.getState(request.Start), index.cursor
+		writer := record.RunWriter{Run: buffer[:0]}
+		rollup := record.Rollup{Offset: max(request.DelimiterOffset, 0), Delimiter: request.Delimiter}
+		recordCount, valid := 0, index.First()
+		for ; valid && recordCount < max(request.Limit, 1) && len(writer.Run) < maxRunBytes; recordCount++ {
+			key, value := index.Key()[1:], index.Value()
+			writer.Add(key, value)
+			if prefix := rollup.FindCommonPrefix(key); prefix != nil && record.GetEncodedKind(value).IsLive() {
+				valid = index.SeekGE(keyspaceRecord.encodeKey(record.PrefixEnd(record.Key(prefix))))
+			} else {
+				valid = index.Next()
+			}
+		}
+		if result.Run = writer.Run; valid {
+			result.Next = record.Key(index.Key()[1:])
+		}
+		for _, change := range index.view.unsyncedChanges {
+			if request.Start <= change.Key && change.Key < result.Next {
+				result.UnsyncedKeys = append(result.UnsyncedKeys, change.Key)
+			}
+		}
+		d.metrics.scannedRecords.Add(float64(recordCount))
+		return nil
+	})
+	d.finishRead(start)
+	result.Elapsed = time.Since(start)
+	return result, err
+}
+
+func (d *Disk) readSamples(request *diskapi.SamplesRequest) (*diskapi.SamplesReply, error) {
+	if err := validateKey(request.Key); err != nil {
+		return nil, err
+	}
+	defer d.finishRead(time.Now())
+	bucketPrefix := request.Key[:record.KeyPrefixSize]
+	bounds := &pebble.IterOptions{
+		LowerBound: keyspaceSample.encodeKey(bucketPrefix),
+		UpperBound: keyspaceSample.encodeKey(record.PrefixEnd(bucketPrefix)),
+	}
+	reply := new(diskapi.SamplesReply)
+	return reply, d.readIndex(bounds, func(index reader) error {
+		if !index.view.state.WasComplete {
+			return diskapi.ErrNotVoting
+		}
+		collect := func(valid bool, count int, advance func() bool) {
+			for ; valid && count > 0; valid, count = advance(), count-1 {
+				reply.Samples = append(reply.Samples, diskapi.Sample{Key: record.Key(index.Key()[1:]), IsLive: record.GetEncodedKind(index.Value()).IsLive()})
+			}
+		}
+		pivot := keyspaceSample.encodeKey(request.Key)
+		if collect(index.SeekLT(pivot), request.CountBefore, index.Prev); index.Error() != nil {
+			return index.Error()
+		}
+		slices.Reverse(reply.Samples)
+		collect(index.SeekGE(pivot), request.CountAfter, index.Next)
+		return nil
+	})
+}

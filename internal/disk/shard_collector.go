@@ -1,0 +1,260 @@
+package disk
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/record"
+)
+
+const (
+	// supersededGracePeriod is how long the files of a dropped payload outlive it and their last read.
+	supersededGracePeriod = 20 * time.Second
+	// unpreparedTimeout is how long files that no prepare lists outlive the last WriteSegment of their write.
+	unpreparedTimeout = 15 * time.Minute
+)
+
+// shardStore holds a disk's shard files. The index alone says which files are needed: every file that is
+// written, released or found at boot becomes a candidate, and is deleted at its deadline unless the index lists it.
+type shardStore struct {
+	disk               *Disk
+	fileSystem         vfs.FS
+	root               string
+	isDirectoryCreated [256]atomic.Bool
+
+	mutex      sync.Mutex // Guards candidates and their fields.
+	candidates map[record.WriteID]*candidate
+}
+
+// candidate is the files of one write that may have to be deleted.
+type candidate struct {
+	// files has, by segment index, the sorted and disjoint ranges that this boot has written.
+	files    map[uint32][]byteRange
+	deadline time.Time
+	pinCount int
+	// deletionDone is set while files are being deleted, and is closed afterwards.
+	deletionDone chan struct{}
+}
+
+type byteRange struct{ start, end int64 }
+
+// pin makes segments candidates, and postpones deletions for the write until unpin. It returns deletionDone.
+func (s *shardStore) pin(id record.WriteID, segments []diskapi.Segment) <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pinned := s.candidates[id]
+	if pinned == nil {
+		pinned = &candidate{files: map[uint32][]byteRange{}}
+		s.candidates[id] = pinned
+	}
+	pinned.pinCount++
+	for _, segment := range segments {
+		if _, found := pinned.files[segment.Index]; !found {
+			pinned.files[segment.Index] = nil
+		}
+	}
+	return pinned.deletionDone
+}
+
+// pinAndWait is pin, and waits for a deletion in progress.
+func (s *shardStore) pinAndWait(id record.WriteID, segments []diskapi.Segment) {
+	if deletionDone := s.pin(id, segments); deletionDone != nil {
+		<-deletionDone
+	}
+}
+
+// unpin ends a pin and sets the write's deadline to delay from now.
+func (s *shardStore) unpin(id record.WriteID, delay time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pinned := s.candidates[id]
+	pinned.pinCount--
+	pinned.deadline = time.Now().Add(delay)
+}
+
+func (s *shardStore) extendGracePeriod(id record.WriteID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if read := s.candidates[id]; read != nil && time.Until(read.deadline) < supersededGracePeriod {
+		read.deadline = time.Now().Add(supersededGracePeriod)
+	}
+}
+
+// addCoverage records a write to a pinned file.
+func (s *shardStore) addCoverage(segment diskapi.SegmentID, written byteRange) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	files := s.candidates[segment.WriteID].files
+	ranges := append(files[segment.Index], written)
+	slices.SortFunc(ranges, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
+	merged := ranges[:1]
+	for _, next := range ranges[1:] {
+		if last := &merged[len(merged)-1]; next.start <= last.end {
+			last.end = max(last.end, next.end)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	files[segment.Index] = merged
+}
+
+// isCovered reports whether this boot has written each byte of a pinned file.
+func (s *shardStore) isCovered(id record.WriteID, segment diskapi.Segment) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Equal(s.candidates[id].files[segment.Index], []byteRange{{0, segment.Size}})
+}
+
+// references is what the index says about the files of a write.
+type references struct {
+	segments              []diskapi.Segment
+	isPrepared, isMissing bool
+}
+
+func (r *references) listUnreferenced(indexes []uint32) []uint32 {
+	listed := make(map[uint32]bool, len(r.segments))
+	for _, segment := range r.segments {
+		listed[segment.Index] = true
+	}
+	return slices.DeleteFunc(indexes, func(index uint32) bool { return listed[index] })
+}
+
+func (d *Disk) lookUpReferences(id record.WriteID) (found references, err error) {
+	err = d.readIndex(newLookupOptions(), func(index reader) error {
+		prepared, prepareErr := lookUp(index.Iterator, keyspacePrepare.encodeWriteID(id))
+		missing, missingErr := lookUp(index.Iterator, keyspaceMissing.encodeWriteID(id))
+		value, segmentsErr := lookUp(index.Iterator, keyspaceSegments.encodeWriteID(id))
+		segments, decodeErr := decodeSegments(value)
+		found = references{segments: segments, isPrepared: prepared != nil, isMissing: missing != nil}
+		return errors.Join(prepareErr, missingErr, segmentsErr, decodeErr)
+	})
+	return found, err
+}
+
+// collectExpired deletes the unreferenced files of the candidates whose deadline has passed.
+func (s *shardStore) collectExpired() error {
+	var expired []record.WriteID
+	now := time.Now()
+	s.mutex.Lock()
+	for id, listed := range s.candidates {
+		if listed.pinCount == 0 && listed.deadline.Before(now) {
+			expired = append(expired, id)
+		}
+	}
+	s.mutex.Unlock()
+	for _, id := range expired {
+		found, err := s.disk.lookUpReferences(id)
+		if err == nil {
+			err = s.collectWrite(id, found, now)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collectWrite deletes a write's files that found, which was read after expiredAt, does not list.
+func (s *shardStore) collectWrite(id record.WriteID, found references, expiredAt time.Time) error {
+	s.mutex.Lock()
+	collected := s.candidates[id]
+	// Each change of the references holds a pin until its sync, and then moves the deadline.
+	if collected.pinCount > 0 || !collected.deadline.Before(expiredAt) {
+		s.mutex.Unlock()
+		return nil
+	}
+	if found.isPrepared || found.isMissing {
+		// A repeated prepare or the healer may still list the files.
+		collected.deadline = time.Now().Add(supersededGracePeriod)
+		s.mutex.Unlock()
+		return nil
+	}
+	var indexes []uint32
+	for index := range collected.files {
+		indexes, collected.files[index] = append(indexes, index), nil
+	}
+	collected.deletionDone = make(chan struct{})
+	s.mutex.Unlock()
+
+	err := s.disk.verifyDirectory()
+	for _, index := range found.listUnreferenced(indexes) {
+		if err == nil {
+			err = ignoreNotExist(s.fileSystem.Remove(s.getPath(id, index)))
+		}
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	close(collected.deletionDone)
+	if collected.deletionDone = nil; collected.pinCount == 0 && collected.deadline.Before(expiredAt) {
+		delete(s.candidates, id)
+	}
+	return err
+}
+
+// findLeftovers makes candidates of the files that earlier boots left unreferenced.
+func (s *shardStore) findLeftovers() error {
+	directories, err := s.fileSystem.List(s.root)
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	for _, directory := range directories {
+		if _, err := hex.DecodeString(directory); err != nil {
+			continue
+		}
+		names, err := s.fileSystem.List(s.fileSystem.PathJoin(s.root, directory))
+		if err != nil {
+			return err
+		}
+		for id, indexes := range groupShardFiles(names) {
+			found, err := s.disk.lookUpReferences(id)
+			if err != nil {
+				return err
+			}
+			s.addLeftovers(id, found.listUnreferenced(indexes))
+		}
+	}
+	return nil
+}
+
+func (s *shardStore) addLeftovers(id record.WriteID, indexes []uint32) {
+	if len(indexes) == 0 {
+		return
+	}
+	segments := make([]diskapi.Segment, len(indexes))
+	for position, index := range indexes {
+		segments[position].Index = index
+	}
+	s.pin(id, segments)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	leftover := s.candidates[id]
+	// An upload of this boot keeps its own deadline.
+	if leftover.pinCount--; leftover.deadline.IsZero() {
+		leftover.deadline = time.Now().Add(supersededGracePeriod)
+	}
+}
+
+// groupShardFiles parses file names into segment indexes by write id, and skips other names.
+func groupShardFiles(names []string) map[record.WriteID][]uint32 {
+	groups := map[record.WriteID][]uint32{}
+	for _, name := range names {
+		idText, indexText, _ := strings.Cut(name, "-")
+		id, idErr := hex.DecodeString(idText)
+		index, indexErr := strconv.ParseUint(indexText, 10, 32)
+		if idErr == nil && indexErr == nil && len(id) == len(record.WriteID{}) {
+			groups[record.WriteID(id)] = append(groups[record.WriteID(id)], uint32(index))
+		}
+	}
+	return groups
+}

@@ -1,0 +1,163 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/record"
+	"shardwalk/internal/rpc"
+)
+
+// maxSegmentReadSize bounds the memory of one ReadSegment.
+const maxSegmentReadSize = 64 << 20
+
+// getDirectory returns the directory of a write's shard files. The last byte of a write id is random.
+func (s *shardStore) getDirectory(id record.WriteID) string {
+	return s.fileSystem.PathJoin(s.root, fmt.Sprintf("%02x", id[len(id)-1]))
+}
+
+func (s *shardStore) getPath(id record.WriteID, index uint32) string {
+	return s.fileSystem.PathJoin(s.getDirectory(id), fmt.Sprintf("%s-%d", id, index))
+}
+
+// containWriteError returns ErrFull for a lack of space, and takes the disk offline for any other error.
+func (s *shardStore) containWriteError(err error) error {
+	if isOutOfSpace(err) {
+		return fmt.Errorf("%w: %v", diskapi.ErrFull, err)
+	}
+	return s.disk.containError(err)
+}
+
+// createDirectory creates and syncs the directory of a write's shard files, once in each boot.
+func (s *shardStore) createDirectory(id record.WriteID) error {
+	isCreated := &s.isDirectoryCreated[id[len(id)-1]]
+	if isCreated.Load() {
+		return nil
+	}
+	// MkdirAll would recreate a removed disk directory.
+	if err := s.disk.verifyDirectory(); err != nil {
+		return err
+	}
+	if err := s.fileSystem.MkdirAll(s.getDirectory(id), directoryMode); err != nil {
+		return err
+	}
+	err := errors.Join(syncDirectory(s.fileSystem, s.root), syncDirectory(s.fileSystem, s.disk.path))
+	isCreated.Store(err == nil)
+	return err
+}
+
+func (d *Disk) writeSegment(request *diskapi.WriteSegmentRequest) (*diskapi.EmptyReply, error) {
+	if request.Offset < 0 || request.Offset > maxSegmentOffset {
+		return nil, fmt.Errorf("%w: segment offset %d is outside 0 to %d", rpc.ErrBadRequest, request.Offset, int64(maxSegmentOffset))
+	}
+	if err := d.space.reserve(len(request.Data)); err != nil {
+		return nil, err
+	}
+	defer d.applySlowdown(time.Now())
+	id, index := request.Segment.WriteID, request.Segment.Index
+	d.shards.pinAndWait(id, []diskapi.Segment{{Index: index}})
+	defer d.shards.unpin(id, unpreparedTimeout)
+	if err := d.shards.containWriteError(d.shards.writeFile(request)); err != nil {
+		return nil, err
+	}
+	d.shards.addCoverage(request.Segment, byteRange{request.Offset, request.Offset + int64(len(request.Data))})
+	return &diskapi.EmptyReply{}, nil
+}
+
+// maxSegmentOffset is far above the largest shard, and below any file system's limit.
+const maxSegmentOffset = 1 << 40
+
+func (s *shardStore) writeFile(request *diskapi.WriteSegmentRequest) error {
+	if err := errors.Join(s.disk.verifyDirectory(), s.createDirectory(request.Segment.WriteID)); err != nil {
+		return err
+	}
+	file, err := s.fileSystem.OpenReadWrite(s.getPath(request.Segment.WriteID, request.Segment.Index), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(request.Data, request.Offset)
+	return errors.Join(err, file.Close())
+}
+
+func (d *Disk) readSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error) {
+	if request.Offset < 0 || request.Size < 0 || request.Size > maxSegmentReadSize {
+		return nil, fmt.Errorf("%w: segment read has offset=%d, size=%d; the maximum size is %d", rpc.ErrBadRequest, request.Offset, request.Size, maxSegmentReadSize)
+	}
+	defer d.applySlowdown(time.Now())
+	d.shards.extendGracePeriod(request.Segment.WriteID)
+	file, err := d.shards.fileSystem.Open(d.shards.getPath(request.Segment.WriteID, request.Segment.Index))
+	if err == nil {
+		defer file.Close()
+		data := make([]byte, request.Size)
+		var size int
+		if size, err = file.ReadAt(data, request.Offset); size == len(data) {
+			return &diskapi.ReadSegmentReply{Data: data}, nil
+		}
+	}
+	// An unreadable shard is a missing shard. One bad sector does not take the disk offline.
+	return nil, fmt.Errorf("%w: read %d bytes at %d of write %s segment %d: %v",
+		diskapi.ErrNoPayload, request.Size, request.Offset, request.Segment.WriteID, request.Segment.Index, err)
+}
+
+// syncSegments links and syncs a pinned write's files, and returns those that the disk does not hold in full.
+// With requiresCoverage a file counts only if this boot wrote each of its bytes: a file of the right size
+// can have holes from a lost request or a crash.
+func (s *shardStore) syncSegments(id record.WriteID, segments []diskapi.Segment, requiresCoverage bool) ([]uint32, error) {
+	defer s.disk.applySlowdown(time.Now())
+	if err := errors.Join(s.disk.verifyDirectory(), s.createDirectory(id)); err != nil {
+		return nil, s.containWriteError(err)
+	}
+	var missing []uint32
+	for _, segment := range segments {
+		var isHeld bool
+		var err error
+		if segment.LinkFrom != nil {
+			isHeld, err = s.linkSegment(id, segment)
+		} else if !requiresCoverage || s.isCovered(id, segment) {
+			isHeld, err = s.syncSegment(id, segment)
+		}
+		if err != nil {
+			return nil, s.containWriteError(err)
+		}
+		if !isHeld {
+			missing = append(missing, segment.Index)
+		}
+	}
+	return missing, s.containWriteError(syncDirectory(s.fileSystem, s.getDirectory(id)))
+}
+
+func (s *shardStore) syncSegment(id record.WriteID, segment diskapi.Segment) (isHeld bool, err error) {
+	file, err := s.fileSystem.Open(s.getPath(id, segment.Index))
+	if err != nil {
+		return false, ignoreNotExist(err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() != segment.Size {
+		return false, err
+	}
+	return true, file.Sync()
+}
+
+func (s *shardStore) linkSegment(id record.WriteID, segment diskapi.Segment) (isHeld bool, err error) {
+	// A source that is in need of healing may have holes.
+	if references, err := s.disk.lookUpReferences(segment.LinkFrom.WriteID); references.isMissing || err != nil {
+		return false, err
+	}
+	path := s.getPath(id, segment.Index)
+	err = s.fileSystem.Link(s.getPath(segment.LinkFrom.WriteID, segment.LinkFrom.Index), path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EMLINK) {
+		return false, nil
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return false, err
+	}
+	info, err := s.fileSystem.Stat(path)
+	return err == nil && info.Size() == segment.Size, ignoreNotExist(err)
+}

@@ -1,0 +1,80 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/diskapi"
+)
+
+// ballastSize is the space that a disk holds back in case another program fills its file system.
+const ballastSize = 4 << 20
+
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// computeReserve returns the free space below which payloads are refused. It is left for records,
+// tombstones and compactions: 2% of the capacity, within 128 MiB to 4 GiB, and at most a quarter.
+func computeReserve(totalBytes uint64) uint64 {
+	return min(max(totalBytes/50, 128<<20), 4<<30, totalBytes/4)
+}
+
+// spaceMonitor tracks the free space of a disk's file system.
+type spaceMonitor struct {
+	fileSystem vfs.FS
+	path       string
+	usage      atomic.Pointer[vfs.DiskUsage]
+	// budget is the space above the reserve at the last refresh, less the payloads accepted since.
+	budget atomic.Int64
+	// hasBallast and isBallastKnown belong to the caller of refresh.
+	hasBallast, isBallastKnown bool
+}
+
+// reserve accounts for a payload, or returns ErrFull.
+func (m *spaceMonitor) reserve(size int) error {
+	if m.budget.Add(-int64(size)) >= 0 {
+		return nil
+	}
+	m.budget.Add(int64(size))
+	usage := m.usage.Load()
+	return fmt.Errorf("%w: %s has %d bytes available, of which %d are reserved", diskapi.ErrFull, m.path, usage.AvailBytes, computeReserve(usage.TotalBytes))
+}
+
+// refresh reads the free space, and creates or releases the ballast file. A file system that does not
+// report its usage counts as unlimited.
+func (m *spaceMonitor) refresh() error {
+	usage, err := m.fileSystem.GetDiskUsage(m.path)
+	if err != nil || usage.TotalBytes == 0 {
+		m.usage.Store(&vfs.DiskUsage{})
+		m.budget.Store(math.MaxInt64)
+		return nil
+	}
+	reserve := computeReserve(usage.TotalBytes)
+	m.usage.Store(&usage)
+	m.budget.Store(int64(usage.AvailBytes) - int64(reserve))
+	path := m.fileSystem.PathJoin(m.path, ballastFile)
+	if !m.isBallastKnown {
+		_, err := m.fileSystem.Stat(path)
+		m.hasBallast, m.isBallastKnown = err == nil, true
+	}
+	switch {
+	case m.hasBallast && usage.AvailBytes < min(reserve/2, 4*ballastSize):
+		m.hasBallast = false
+		return ignoreNotExist(m.fileSystem.Remove(path))
+	case !m.hasBallast && usage.AvailBytes > reserve+ballastSize:
+		m.hasBallast = true
+		file, err := m.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_ = file.Preallocate(0, ballastSize) // Without support for preallocation, only the reserve protects the disk.
+		return file.Close()
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package disk
+
+import (
+	"encoding/json"
+	"slices"
+
+	"shardwalk/internal/layout"
+)
+
+// protocolState is the persistent state that changes rarely. It is stored as JSON, so fields can be added.
+type protocolState struct {
+	ClusterID [16]byte
+	Disk      layout.DiskID
+	// KnownBoots has N elements. The one at Disk.Index is this disk's last registered boot number.
+	KnownBoots  []uint32
+	WasComplete bool
+	// Floor is the purge floor, and Fence the counter at or below which client commits are refused.
+	Floor, Fence uint64
+	Retired      layout.DiskMask
+	// BootID identifies the current boot in cursors.
+	BootID uint64
+	// PastBoots has the most recent earlier boots, oldest first.
+	PastBoots []pastBoot
+}
+
+// pastBoot is an earlier boot and the last log entry that it synced.
+type pastBoot struct{ BootID, LastSequence uint64 }
+
+const maxPastBoots = 64
+
+func (s *protocolState) clone() *protocolState {
+	cloned := *s
+	cloned.KnownBoots, cloned.PastBoots = slices.Clone(s.KnownBoots), slices.Clone(s.PastBoots)
+	return &cloned
+}
+
+func (s *protocolState) encode() []byte {
+	encoded, err := json.Marshal(s)
+	if err != nil {
+		panic(err) // The type has only numbers, slices and structs.
+	}
+	return encoded
+}
+
+// totals is the persistent state that changes with most batches. Each log entry starts with it.
+type totals struct {
+	// highest is the highest version counter that the disk has stored or learned from a catch-up.
+	highest                                      uint64
+	liveRecords, tombstones, missingPayloadCount uint64
+	// The log has the entries after trimmedSequence, whose sizes, as logEntryOverhead counts them, add up to logBytes.
+	trimmedSequence, logBytes uint64
+}
+
+// listFields returns the fields in the order of the disk format.
+func (t *totals) listFields() [6]*uint64 {
+	return [...]*uint64{&t.highest, &t.liveRecords, &t.tombstones, &t.missingPayloadCount, &t.trimmedSequence, &t.logBytes}
+}
+
+// writeFence is the progress of an orphan clean-up for one write id (I4). Its values are part of the disk format.
+type writeFence byte
+
+const (
+	writeUnfenced writeFence = iota
+	// writeFenced refuses the write's commit.
+	writeFenced
+	// writeAborted refuses its write-back too.
+	writeAborted
+)

@@ -1,0 +1,60 @@
+package disk
+
+import (
+	"context"
+	"encoding/binary"
+
+	"shardwalk/internal/record"
+)
+
+// tombstonesPerBatch bounds the delay that a purge adds to client writes.
+const tombstonesPerBatch = 256
+
+// dropTombstones removes the tombstones at or below the synced floor, and returns their number.
+func (d *Disk) dropTombstones(ctx context.Context) (int, error) {
+	floor, droppedCount := d.view.Load().state.Floor, 0
+	var start []byte
+	for {
+		var keys []record.Key
+		err := d.scanKeyspace(keyspaceTombstone, start, func(key, _ []byte) bool {
+			if binary.BigEndian.Uint64(key) > floor {
+				return false
+			}
+			keys, start = append(keys, record.Key(key[8:])), append(append(start[:0], key...), 0)
+			return len(keys) < tombstonesPerBatch
+		})
+		if err != nil || len(keys) == 0 {
+			return droppedCount, err
+		}
+		if _, err := d.mutate(ctx, func(b *batch) error { return b.dropTombstones(keys) }); err != nil {
+			return droppedCount, err
+		}
+		droppedCount += len(keys)
+		d.droppedSinceCompaction.Add(uint64(len(keys)))
+	}
+}
+
+func (b *batch) dropTombstones(keys []record.Key) error {
+	for _, key := range keys {
+		current, err := b.getRecord(key)
+		if err == nil && current.Kind == record.KindTombstone && current.Version.Counter <= b.state.Floor {
+			err = b.replaceRecord(key, record.Record{})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compactAfterPurge rewrites the records once purges have removed a large share of them. Until then each
+// scan steps over Pebble's deletion markers, and an idle database would keep them indefinitely.
+func (d *Disk) compactAfterPurge() error {
+	const minDroppedCount = 4096
+	current, droppedCount := d.view.Load(), d.droppedSinceCompaction.Load()
+	if droppedCount < max(minDroppedCount, (current.liveRecords+current.tombstones)/2) {
+		return nil
+	}
+	d.droppedSinceCompaction.Add(-droppedCount)
+	return d.database.Compact(d.guard.ctx, []byte{byte(keyspaceRecord)}, []byte{byte(keyspaceTombstone) + 1}, false)
+}

@@ -1,0 +1,132 @@
+package disk
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/record"
+)
+
+// view is a disk's state after its last synced batch. A published view and all that it refers to are immutable.
+type view struct {
+	state *protocolState
+	totals
+	isVoting bool
+	// sequence is the number of the last log entry.
+	sequence uint64
+	// logTail has the changes of the last log entries, ending with sequence.
+	logTail [][]diskapi.Change
+	// bucketFences has the highest fenced generation of each bucket that has one.
+	bucketFences map[record.BucketID]uint64
+	// unsyncedChanges belong to the batch in flight. Pebble shows them to readers before they are synced.
+	unsyncedChanges []diskapi.Change
+}
+
+// getState returns the State for a request about key, which may be empty.
+func (v *view) getState(key record.Key) diskapi.State {
+	state := diskapi.State{
+		KnownBoots: v.state.KnownBoots, IsVoting: v.isVoting, WasComplete: v.state.WasComplete,
+		Floor: v.state.Floor, Highest: max(v.highest, v.state.Fence, v.state.Floor),
+	}
+	if len(v.bucketFences) > 0 && len(key) >= record.KeyPrefixSize {
+		state.BucketFence = v.bucketFences[key.Bucket()]
+	}
+	return state
+}
+
+func (v *view) getCursor() diskapi.Cursor {
+	return diskapi.Cursor{BootID: v.state.BootID, Sequence: v.sequence}
+}
+
+// reader is one consistent read of the index.
+type reader struct {
+	*pebble.Iterator
+	// view has the protocol state that is valid for the iterator's data, and every unsynced change in it.
+	view *view
+	// cursor precedes every change that the iterator lacks or that is unsynced.
+	cursor diskapi.Cursor
+}
+
+// readIndex runs read with an iterator, without waiting for the committer. Any error of read other than an
+// *rpc.Error takes the disk offline.
+//
+// Batches that only store prepares and records are visible before their sync, and are reported through
+// view.unsyncedChanges. Any other batch is isolated: until it is synced, readers use a snapshot from before it.
+// A snapshot for every batch would be simpler, but closing one runs Pebble's compaction picker.
+func (d *Disk) readIndex(options *pebble.IterOptions, read func(reader) error) error {
+	if err := d.acquire(); err != nil {
+		return err
+	}
+	defer d.release()
+	d.snapshotMutex.RLock()
+	var source pebble.Reader = d.database
+	if d.snapshot != nil {
+		source = d.snapshot
+	}
+	cursor := d.view.Load().getCursor()
+	iterator, err := source.NewIter(options)
+	current := d.view.Load()
+	d.snapshotMutex.RUnlock()
+	if err != nil {
+		return d.containError(err)
+	}
+	err = read(reader{iterator, current, cursor})
+	if closeErr := iterator.Close(); closeErr != nil {
+		err = closeErr
+	}
+	return d.containError(err)
+}
+
+// scanKeyspace calls visit for the keys of space from start on, without their first byte, until it returns false.
+// The slices are valid during the call.
+func (d *Disk) scanKeyspace(space keyspace, start []byte, visit func(key, value []byte) bool) error {
+	return d.readIndex(space.getBounds(), func(index reader) error {
+		for valid := index.SeekGE(append([]byte{byte(space)}, start...)); valid; valid = index.Next() {
+			if !visit(index.Key()[1:], index.Value()) {
+				break
+			}
+		}
+		return nil
+	})
+}
+
+// getMetadata returns the value from batch.setMetadata, or nil.
+func (d *Disk) getMetadata(name string) ([]byte, error) {
+	var value []byte
+	err := d.readIndex(newLookupOptions(), func(index reader) error {
+		found, err := lookUp(index.Iterator, keyspaceMetadata.encodeKey(record.Key(name)))
+		value = append(value, found...)
+		return err
+	})
+	return value, err
+}
+
+// isolateReaders makes readers use a snapshot until publishView.
+func (d *Disk) isolateReaders() {
+	snapshot := d.database.NewSnapshot()
+	d.snapshotMutex.Lock()
+	defer d.snapshotMutex.Unlock()
+	d.snapshot = snapshot
+}
+
+// publishView makes next the current view, and ends isolateReaders in the same step.
+func (d *Disk) publishView(next *view) error {
+	snapshot := d.snapshot // Only the committer, which is the caller, writes the field.
+	if snapshot == nil {
+		d.view.Store(next)
+		return nil
+	}
+	d.snapshotMutex.Lock()
+	d.view.Store(next)
+	d.snapshot = nil
+	d.snapshotMutex.Unlock()
+	return snapshot.Close()
+}
+
+// checkVoting returns ErrNotVoting unless the disk votes.
+func (v *view) checkVoting() error {
+	if v.isVoting {
+		return nil
+	}
+	return diskapi.ErrNotVoting
+}

@@ -1,0 +1,249 @@
+package disk
+
+import (
+	"context"
+	"fmt"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/record"
+	"shardwalk/internal/rpc"
+)
+
+// This file has the acceptance rules of the calls that change a disk.
+
+func validateKey(key record.Key) error {
+	if len(key) < record.KeyPrefixSize {
+		return fmt.Errorf("%w: key %s is shorter than %d bytes", rpc.ErrBadRequest, key, record.KeyPrefixSize)
+	}
+	return nil
+}
+
+func validateRecord(key record.Key, incoming *record.Record) error {
+	if incoming.Kind == record.KindAbsent {
+		return fmt.Errorf("%w: the record for key %s is absent", rpc.ErrBadRequest, key)
+	}
+	return validateKey(key)
+}
+
+func holdsWrite(current *record.Record, id record.WriteID) bool {
+	return current.Kind == record.KindObject && current.Version.WriteID == id
+}
+
+// applyPrepare stores the payload of a client's write.
+func (b *batch) applyPrepare(request *diskapi.PrepareRequest, lacksSegments bool) error {
+	if err := b.checkVoting(); err != nil {
+		return err
+	}
+	current, err := b.getRecord(request.Key)
+	if err != nil {
+		return err
+	}
+	if holdsWrite(&current, request.WriteID) {
+		// A write-back or the commit came first. The payload is only added, never replaced.
+		if isMissing, err := b.isPayloadMissing(request.WriteID); !isMissing || err != nil {
+			return err
+		}
+		return b.applyStorePayload(request, lacksSegments)
+	}
+	if b.writeFences[request.WriteID] != writeUnfenced {
+		return fmt.Errorf("%w: write %s", diskapi.ErrCommitFenced, request.WriteID)
+	}
+	prepared, isRepeated := b.prepares[request.WriteID]
+	if isRepeated && prepared.key != request.Key {
+		return fmt.Errorf("%w: write %s is prepared for key %s, not %s", rpc.ErrBadRequest, request.WriteID, prepared.key, request.Key)
+	}
+	b.holdPrepare(request.Key, request.WriteID, lacksSegments)
+	return b.writePayload(request, isRepeated)
+}
+
+// applyStorePayload stores the payload of a record that the disk holds.
+func (b *batch) applyStorePayload(request *diskapi.PrepareRequest, lacksSegments bool) error {
+	current, err := b.getRecord(request.Key)
+	if err != nil {
+		return err
+	}
+	if !holdsWrite(&current, request.WriteID) {
+		return fmt.Errorf("%w: the record of key %s is not from write %s", diskapi.ErrNoPayload, request.Key, request.WriteID)
+	}
+	if err := b.writePayload(request, true); err != nil {
+		return err
+	}
+	return b.setPayloadMissing(request.Key, request.WriteID, lacksSegments)
+}
+
+// applyCommit stores a client's record.
+func (b *batch) applyCommit(request *diskapi.CommitRequest) error {
+	if err := b.checkVoting(); err != nil {
+		return err
+	}
+	version := request.Record.Version
+	if limit := max(b.state.Fence, b.state.Floor); version.Counter <= limit {
+		return fmt.Errorf("%w: version %d is not above the purge fence %d", diskapi.ErrCommitFenced, version.Counter, limit)
+	}
+	if b.writeFences[version.WriteID] != writeUnfenced {
+		return fmt.Errorf("%w: write %s", diskapi.ErrCommitFenced, version.WriteID)
+	}
+	if fence := b.bucketFences[request.Key.Bucket()]; request.BucketGeneration != 0 && request.BucketGeneration <= fence {
+		return fmt.Errorf("%w: generation=%d, fence=%d", diskapi.ErrBucketFenced, request.BucketGeneration, fence)
+	}
+	if request.Record.Kind == record.KindObject && b.prepares[version.WriteID].key != request.Key {
+		// A write-back may have adopted the prepare.
+		if hasVersion, err := b.hasVersion(request.Key, version); hasVersion || err != nil {
+			return err
+		}
+		return fmt.Errorf("%w: write %s is not prepared", diskapi.ErrNoPayload, version.WriteID)
+	}
+	return b.storeIfNewer(request.Key, request.Record)
+}
+
+// hasVersion reports whether key has version or a higher one.
+func (b *batch) hasVersion(key record.Key, version record.Version) (bool, error) {
+	current, err := b.getRecord(key)
+	return current.Kind != record.KindAbsent && current.Version.Compare(version) >= 0, err
+}
+
+// applyWriteBack applies the rules of diskapi.WriteBackRequest to one item, and reports whether it is accepted.
+func (b *batch) applyWriteBack(item *diskapi.WriteBackItem) (bool, error) {
+	version := item.Record.Version
+	// A superseded write's prepare is left to its commit or to the orphan clean-up.
+	if hasVersion, err := b.hasVersion(item.Key, version); hasVersion || err != nil {
+		return hasVersion, err
+	}
+	if version.Counter <= b.state.Floor || b.writeFences[version.WriteID] == writeAborted || !b.hasCurrentHolder(item.HolderBoots) {
+		return false, nil
+	}
+	return true, b.replaceRecord(item.Key, item.Record)
+}
+
+// hasCurrentHolder reports whether any holder's boot is not known to be superseded.
+func (b *batch) hasCurrentHolder(holderBoots []uint32) bool {
+	for index, known := range b.state.KnownBoots {
+		if index < len(holderBoots) && holderBoots[index] != 0 && holderBoots[index] >= known {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *Disk) prepare(request *diskapi.PrepareRequest, respond func(*diskapi.PrepareReply, error)) {
+	if err := d.view.Load().checkVoting(); err != nil {
+		respond(nil, err)
+		return
+	}
+	d.acceptPayload(request, true, (*batch).applyPrepare, respond)
+}
+
+func (d *Disk) storePayload(request *diskapi.PrepareRequest, respond func(*diskapi.PrepareReply, error)) {
+	// The healer verifies checksums, so files from an earlier boot count.
+	d.acceptPayload(request, false, (*batch).applyStorePayload, respond)
+}
+
+// acceptPayload syncs the shard files of request off the committer, and then runs apply.
+func (d *Disk) acceptPayload(request *diskapi.PrepareRequest, requiresCoverage bool,
+	apply func(*batch, *diskapi.PrepareRequest, bool) error, respond func(*diskapi.PrepareReply, error),
+) {
+	size := len(request.Key) + len(request.Payload.Manifest) + len(request.Payload.Shard)
+	err := validateKey(request.Key)
+	// The parts of a completed multipart upload and the files of a copy are links, which take no space.
+	if err == nil && (len(request.Segments) == 0 || request.Segments[0].LinkFrom == nil) {
+		err = d.space.reserve(size)
+	}
+	if err != nil {
+		respond(nil, err)
+		return
+	}
+	enqueue := func(missingSegments []uint32) {
+		d.enqueue(mutation{
+			size:  size,
+			apply: func(b *batch) error { return apply(b, request, len(missingSegments) > 0) },
+			finish: func(synced *view, err error) {
+				if len(request.Segments) > 0 {
+					d.shards.unpin(request.WriteID, supersededGracePeriod)
+				}
+				if err != nil {
+					respond(nil, err)
+					return
+				}
+				respond(&diskapi.PrepareReply{State: synced.getState(request.Key), MissingSegments: missingSegments}, nil)
+			},
+		})
+	}
+	if len(request.Segments) == 0 {
+		enqueue(nil)
+		return
+	}
+	d.startTask(func(err error) {
+		if err != nil {
+			respond(nil, err)
+			return
+		}
+		d.shards.pinAndWait(request.WriteID, request.Segments)
+		missingSegments, err := d.shards.syncSegments(request.WriteID, request.Segments, requiresCoverage)
+		if err != nil {
+			d.shards.unpin(request.WriteID, supersededGracePeriod)
+			respond(nil, err)
+			return
+		}
+		enqueue(missingSegments)
+	})
+}
+
+func (d *Disk) commit(request *diskapi.CommitRequest, respond func(*diskapi.StateReply, error)) {
+	if err := validateRecord(request.Key, &request.Record); err != nil {
+		respond(nil, err)
+		return
+	}
+	d.enqueue(mutation{
+		size:  len(request.Key) + len(request.Record.Value),
+		apply: func(b *batch) error { return b.applyCommit(request) },
+		finish: func(synced *view, err error) {
+			if err != nil {
+				respond(nil, err)
+				return
+			}
+			respond(&diskapi.StateReply{State: synced.getState(request.Key)}, nil)
+		},
+	})
+}
+
+func (d *Disk) writeBack(request *diskapi.WriteBackRequest, respond func(*diskapi.WriteBackReply, error)) {
+	size := 0
+	for index := range request.Items {
+		item := &request.Items[index]
+		if err := validateRecord(item.Key, &item.Record); err != nil {
+			respond(nil, err)
+			return
+		}
+		size += len(item.Key) + item.Record.Msgsize() + 4*len(item.HolderBoots)
+	}
+	isAccepted := make([]bool, len(request.Items))
+	d.enqueue(mutation{
+		size: size,
+		apply: func(b *batch) error {
+			err := b.checkVoting()
+			for index := 0; index < len(request.Items) && err == nil; index++ {
+				isAccepted[index], err = b.applyWriteBack(&request.Items[index])
+			}
+			return err
+		},
+		finish: func(synced *view, err error) {
+			if err != nil {
+				respond(nil, err)
+				return
+			}
+			respond(&diskapi.WriteBackReply{State: synced.getState(""), IsAccepted: isAccepted}, nil)
+		},
+	})
+}
+
+// VoteWithoutCatchUp makes the disk vote under a new boot number that no other disk knows. It violates I5
+// unless the disk has missed nothing, and serves tests and benchmarks that run no catch-up.
+func (d *Disk) VoteWithoutCatchUp(ctx context.Context) error {
+	_, err := d.mutate(ctx, func(b *batch) error {
+		state := b.editState()
+		state.KnownBoots[d.id.Index]++
+		state.WasComplete, b.isVoting = true, true
+		return nil
+	})
+	return err
+}
