@@ -1,0 +1,224 @@
+package bench
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strings"
+)
+
+const (
+	// MaxObjectCount keeps a key index within the 32 bits of a keyPosition.
+	MaxObjectCount = 2_000_000_000
+
+	maxProjectCount = 100
+	minLeafFiles    = 20
+	maxLeafFiles    = 200
+
+	// fileNameTemplate holds the file's ordinal and 8 pseudo-random hex digits.
+	fileNameTemplate = "reads-000-00000000"
+	ordinalOffset    = len("reads-")
+	hashOffset       = len("reads-000-")
+)
+
+var (
+	projectNames   = []string{"exome", "rnaseq", "oncology", "microbiome", "methylation", "rare-disease"}
+	fileExtensions = []string{".bam", ".vcf.gz", ".fastq.gz", ".metrics.json"}
+)
+
+// Dataset is a sorted list of keys with their contents, reproducible from a
+// seed and a count. It stores directories only, about 1 byte for each key. A
+// key has six levels and about 100 bytes:
+//
+//	p007-oncology-3fa9/cohort-00002/run-03-9c1d02aa/sample-04-7e3a9b10/lane-1/reads-017-0a1b2c3d.fastq.gz
+type Dataset struct {
+	Seed        uint64
+	ObjectCount int
+
+	leaves   []leaf // In key order.
+	contents *contentTable
+}
+
+// leaf is a directory that holds files.
+type leaf struct {
+	directory  string
+	seed       uint64
+	firstIndex int
+	fileCount  int
+}
+
+// NewDataset generates the dataset of objectCount keys for seed.
+func NewDataset(seed uint64, objectCount int) (*Dataset, error) {
+	if objectCount < 1 || objectCount > MaxObjectCount {
+		return nil, fmt.Errorf("object count %d must be between 1 and %d", objectCount, MaxObjectCount)
+	}
+	dataset := &Dataset{Seed: seed, contents: newContentTable(seed, objectCount)}
+	random := rand.New(rand.NewPCG(seed, uint64(objectCount)))
+	for projectIndex, fileCount := range computeProjectSizes(random, objectCount) {
+		dataset.appendProject(random, projectIndex, fileCount)
+	}
+	return dataset, nil
+}
+
+// computeProjectSizes divides objectCount by Zipf's law, in shuffled order.
+func computeProjectSizes(random *rand.Rand, objectCount int) []int {
+	const scale = 1 << 30 // Integer weights give the same sizes on every platform.
+	sizes := make([]int, min(maxProjectCount, max(1, objectCount/1000)))
+	totalWeight := 0
+	for rank := range sizes {
+		totalWeight += scale / (rank + 1)
+	}
+	sizes[0] = objectCount
+	for rank := 1; rank < len(sizes); rank++ {
+		sizes[rank] = objectCount * (scale / (rank + 1)) / totalWeight
+		sizes[0] -= sizes[rank]
+	}
+	random.Shuffle(len(sizes), func(i, j int) { sizes[i], sizes[j] = sizes[j], sizes[i] })
+	return sizes
+}
+
+func (d *Dataset) appendProject(random *rand.Rand, projectIndex, remaining int) {
+	project := fmt.Sprintf("p%03d-%s-%04x/", projectIndex, projectNames[random.IntN(len(projectNames))], random.IntN(1<<16))
+	for cohortIndex := 0; ; cohortIndex++ {
+		for runIndex := range 2 + random.IntN(11) {
+			run := fmt.Sprintf("%scohort-%05d/run-%02d-%08x/", project, cohortIndex, runIndex, random.Uint32())
+			for sampleIndex := range 4 + random.IntN(13) {
+				sample := fmt.Sprintf("%ssample-%02d-%08x/", run, sampleIndex, random.Uint32())
+				for laneIndex := range 1 + random.IntN(4) {
+					fileCount := remaining
+					if remaining > maxLeafFiles {
+						fileCount = min(minLeafFiles+random.IntN(maxLeafFiles-minLeafFiles+1), remaining-minLeafFiles)
+					}
+					d.appendLeaf(leaf{directory: fmt.Sprintf("%slane-%d/", sample, laneIndex), seed: random.Uint64(), fileCount: fileCount})
+					if remaining -= fileCount; remaining == 0 {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func (d *Dataset) appendLeaf(next leaf) {
+	next.firstIndex = d.ObjectCount
+	d.leaves = append(d.leaves, next)
+	d.ObjectCount += next.fileCount
+}
+
+// selectLeaves returns the dataset that consists of leaves, which are in key order.
+func (d *Dataset) selectLeaves(leaves []leaf) *Dataset {
+	subset := &Dataset{Seed: d.Seed, contents: d.contents}
+	for _, selected := range leaves {
+		subset.appendLeaf(selected)
+	}
+	return subset
+}
+
+// getKey returns the key at index.
+func (d *Dataset) getKey(index int) string {
+	cursor := d.newCursor(index)
+	return string(cursor.key)
+}
+
+// findIndex returns the index of the first key that is not less than key.
+func (d *Dataset) findIndex(key string) int {
+	cursor := d.newCursor(0)
+	return sort.Search(d.ObjectCount, func(index int) bool {
+		cursor.seek(index)
+		return string(cursor.key) >= key
+	})
+}
+
+// indexRange is the key indexes from start up to but excluding end.
+type indexRange struct{ start, end int }
+
+// findRange returns the indexes of the keys under prefix.
+func (d *Dataset) findRange(prefix string) indexRange {
+	return indexRange{d.findIndex(prefix), d.findIndex(prefix + "\xff")}
+}
+
+// getDirectory returns the first depth levels of the key at index, with the final slash.
+func (d *Dataset) getDirectory(index, depth int) string {
+	return strings.Join(strings.SplitAfter(d.getKey(index), "/")[:depth], "")
+}
+
+// listProjects returns the top-level directories in key order.
+func (d *Dataset) listProjects() []string {
+	var projects []string
+	for index := 0; index < d.ObjectCount; index = d.findRange(projects[len(projects)-1]).end {
+		projects = append(projects, d.getDirectory(index, 1))
+	}
+	return projects
+}
+
+// keyCursor generates consecutive keys by rewriting 11 bytes of one buffer.
+type keyCursor struct {
+	dataset *Dataset
+	index   int
+	// key is empty once index is past the last key.
+	key []byte
+	// size identifies the object's content in the dataset's contentTable.
+	size int
+
+	leafIndex int
+	leaf      leaf
+}
+
+func (d *Dataset) newCursor(index int) keyCursor {
+	cursor := keyCursor{dataset: d, key: make([]byte, 0, 128)}
+	cursor.seek(index)
+	return cursor
+}
+
+func (c *keyCursor) seek(index int) {
+	c.index = index
+	leafIndex, _ := slices.BinarySearchFunc(c.dataset.leaves, index, func(candidate leaf, index int) int {
+		return candidate.firstIndex + candidate.fileCount - 1 - index
+	})
+	c.enterLeaf(leafIndex)
+}
+
+func (c *keyCursor) advance() {
+	if c.index++; c.index < c.leaf.firstIndex+c.leaf.fileCount {
+		c.generateFileName()
+	} else {
+		c.enterLeaf(c.leafIndex + 1)
+	}
+}
+
+func (c *keyCursor) enterLeaf(leafIndex int) {
+	c.leafIndex, c.key = leafIndex, c.key[:0]
+	if leafIndex >= len(c.dataset.leaves) {
+		return
+	}
+	c.leaf = c.dataset.leaves[leafIndex]
+	c.key = append(append(c.key, c.leaf.directory...), fileNameTemplate...)
+	c.key = append(c.key, fileExtensions[c.leaf.seed%uint64(len(fileExtensions))]...)
+	c.generateFileName()
+}
+
+func (c *keyCursor) generateFileName() {
+	ordinal := uint(c.index - c.leaf.firstIndex)
+	hash := mixBits(c.leaf.seed + uint64(ordinal))
+	name := (*[len(fileNameTemplate)]byte)(c.key[len(c.leaf.directory):])
+	name[ordinalOffset], name[ordinalOffset+1], name[ordinalOffset+2] = byte('0'+ordinal/100), byte('0'+ordinal/10%10), byte('0'+ordinal%10)
+	binary.LittleEndian.PutUint64(name[hashOffset:], formatNibbles(hash))
+	c.size = minObjectBytes + int((hash>>32)*contentCount>>32)
+}
+
+// mixBits is the SplitMix64 finalizer.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+// formatNibbles replaces each byte of value with the hex digit of its low 4 bits.
+func formatNibbles(value uint64) uint64 {
+	const eachByte = 0x0101010101010101
+	nibbles := value & (0x0f * eachByte)
+	isLetter := (nibbles + 6*eachByte) >> 4 & eachByte
+	return nibbles + '0'*eachByte + isLetter*('a'-'0'-10)
+}

@@ -1,0 +1,163 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+// keysPerPage is the page size that S3 stores use by default.
+const keysPerPage = 1000
+
+// ListAPI is the way in which a lister asks for the next page.
+type ListAPI string
+
+// The ways of listing that stock clients use.
+const (
+	// APIV2 follows ListObjectsV2 continuation tokens.
+	APIV2 ListAPI = "v2"
+	// APIV1 follows ListObjects markers.
+	APIV1 ListAPI = "v1"
+	// APIStartAfter sends the last key as start-after, with no token.
+	APIStartAfter ListAPI = "start-after"
+	// APIDirectories lists each directory with delimiter=/, depth first.
+	APIDirectories ListAPI = "directories"
+)
+
+// WaveOptions describes a listing wave. ListerCount and WritesPerSecond are
+// totals over all client machines.
+type WaveOptions struct {
+	Name            string
+	ListerCount     int
+	WritesPerSecond float64
+	API             ListAPI
+	// Stagger spreads the listers' starts evenly over this time.
+	Stagger time.Duration
+	// Duration, if set, makes each lister repeat passes and stop in mid-pass when it is over.
+	Duration time.Duration
+	// Rotate sends each page to the next endpoint.
+	Rotate    bool
+	ForceWalk bool
+	Gzip      bool
+	// Cold drops every node's listing cache before the wave.
+	Cold  bool
+	Share ClientShare
+
+	// repeatCount makes a pass list the bucket that many times.
+	repeatCount int
+	// onStart runs concurrently with the wave; its context ends with the last lister.
+	onStart func(context.Context)
+}
+
+// Validate returns an error that names the first invalid option.
+func (o *WaveOptions) Validate() error {
+	switch {
+	case o.ListerCount < o.Share.getCount():
+		return fmt.Errorf("lister count %d must be at least the client count %d", o.ListerCount, o.Share.getCount())
+	case !(o.WritesPerSecond >= 0 && o.WritesPerSecond <= 1e6):
+		return fmt.Errorf("writes per second %g must be between 0 and 1000000", o.WritesPerSecond)
+	case o.Stagger < 0 || o.Duration < 0:
+		return fmt.Errorf("stagger %s and duration %s must not be negative", o.Stagger, o.Duration)
+	case !slices.Contains([]ListAPI{APIV2, APIV1, APIStartAfter, APIDirectories}, o.API):
+		return fmt.Errorf("list API %q must be v2, v1, start-after or directories", o.API)
+	}
+	return nil
+}
+
+// estimateDuration sizes the writers' supply of keys. A wave that takes longer
+// keeps its write rate, with fewer overwrites.
+func (o *WaveOptions) estimateDuration(objectCount int) time.Duration {
+	const pageLatency = 10 * time.Millisecond
+	if o.Duration > 0 {
+		return min(o.Duration, 2*time.Minute)
+	}
+	return o.Stagger + time.Duration(objectCount/keysPerPage)*pageLatency
+}
+
+// wave is the state that the listers of one run share.
+type wave struct {
+	options  WaveOptions
+	target   *Target
+	ledger   *ledger
+	recorder *recorder
+	writer   *writer
+	// deadline is zero when each lister makes one pass.
+	deadline time.Time
+}
+
+// RunWave runs a wave on a bucket that holds dataset. An error means that no
+// measurement was made; violations and failed passes are in the result.
+func RunWave(ctx context.Context, target *Target, dataset *Dataset, options WaveOptions) (*Result, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	run := &wave{options: options, target: target, ledger: newLedger(dataset), recorder: newRecorder(target, options.Name, dataset)}
+	run.writer = newWriter(target, run.ledger, run.recorder, options.WritesPerSecond/float64(options.Share.getCount()))
+	defer run.writer.removeKeys(ctx)
+	listers, err := run.prepare(ctx)
+	if err != nil {
+		return nil, err
+	}
+	expectedPageCount := 0
+	if options.Duration == 0 && options.API != APIDirectories {
+		expectedPageCount = len(listers) * max(options.repeatCount, 1) * (1 + dataset.ObjectCount/keysPerPage)
+	}
+	run.recorder.result.Concurrency = len(listers)
+	err = run.recorder.measure(ctx, options.Share, expectedPageCount, func(start time.Time) { run.runListers(ctx, start, listers) })
+	return run.recorder.result, err
+}
+
+func (w *wave) prepare(ctx context.Context) ([]*lister, error) {
+	var listers []*lister
+	var probes []*transientKey
+	for index := range w.options.ListerCount {
+		if !w.options.Share.ownsItem(index) {
+			continue
+		}
+		next := &lister{wave: w, index: index, endpointIndex: index}
+		if w.options.ListerCount < len(w.target.clients) {
+			next.endpointIndex = index * len(w.target.clients) / w.options.ListerCount
+		}
+		if w.options.WritesPerSecond > 0 {
+			next.olderProbe, next.newerProbe = next.addProbeKey(), next.addProbeKey()
+			probes = append(probes, next.olderProbe, next.newerProbe)
+		}
+		listers = append(listers, next)
+	}
+	if err := w.writer.createKeys(ctx, probes); err != nil {
+		return nil, err
+	}
+	if err := w.writer.prepare(ctx, w.options.estimateDuration(w.ledger.dataset.ObjectCount)); err != nil {
+		return nil, err
+	}
+	if w.options.Cold && w.options.Share.Index == 0 {
+		return listers, w.target.DropCaches(ctx)
+	}
+	return listers, nil
+}
+
+func (w *wave) runListers(ctx context.Context, start time.Time, listers []*lister) {
+	if w.options.Duration > 0 {
+		w.deadline = start.Add(w.options.Duration)
+	}
+	stopWriter := w.writer.start(ctx, start)
+	hookContext, cancelHook := context.WithCancel(ctx)
+	var hookGroup, listerGroup sync.WaitGroup
+	if w.options.onStart != nil {
+		hookGroup.Go(func() { w.options.onStart(hookContext) })
+	}
+	for _, next := range listers {
+		listerGroup.Go(func() {
+			if sleepUntil(ctx, start.Add(w.options.Stagger*time.Duration(next.index)/time.Duration(w.options.ListerCount))) {
+				next.run(ctx)
+			}
+		})
+	}
+	listerGroup.Wait()
+	w.recorder.recordEnd()
+	cancelHook()
+	stopWriter()
+	hookGroup.Wait()
+}
