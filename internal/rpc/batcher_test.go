@@ -1,0 +1,33 @@
+package rpc
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBatchDelayFollowsTheLatencyOfFrequentCalls(t *testing.T) {
+	testCases := map[string]struct {
+		callCounts map[time.Duration]int
+		expected   time.Duration
+	}{
+		"fast calls":        {map[time.Duration]int{time.Millisecond: 5000}, 0},
+		"rare slow calls":   {map[time.Duration]int{time.Second: 50}, 0},
+		"some slow calls":   {map[time.Duration]int{time.Millisecond: 2000, time.Second: 3000}, 0},
+		"mostly slow calls": {map[time.Duration]int{time.Millisecond: 1000, 13 * time.Millisecond: 4000}, 4 * time.Millisecond},
+		"very slow calls":   {map[time.Duration]int{time.Second: 5000}, 16 * time.Millisecond},
+	}
+	for name, testCase := range testCases {
+		var subject batcher
+		for latency, callCount := range testCase.callCounts {
+			for range callCount {
+				subject.recordLatency(latency)
+			}
+		}
+		if subject.adjustDelay(time.Second); subject.getDelay() != testCase.expected {
+			t.Errorf("%s: expected delay %s, actual %s", name, testCase.expected, subject.getDelay())
+		}
+		if subject.adjustDelay(2 * time.Second) {
+			t.Errorf("%s: the delay outlasts the calls", name)
+		}
+	}
+}
