@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -21,7 +23,7 @@ type S3Settings struct {
 	TLSCertificateFile string
 	TLSKeyFile         string
 	MaxClockSkew       time.Duration
-	MaxConnections     int
+	MaxRequests        int
 }
 
 // ListingSettings is the [listing] table.
@@ -42,9 +44,12 @@ type StorageSettings struct {
 
 // MaintenanceSettings is the [maintenance] table.
 type MaintenanceSettings struct {
-	PurgeInterval  time.Duration
-	ScrubInterval  time.Duration
-	OrphanInterval time.Duration
+	PurgeInterval         time.Duration
+	ScrubInterval         time.Duration
+	OrphanInterval        time.Duration
+	RetireAfter           time.Duration
+	RebuildBytesPerSecond ByteSize
+	ScrubBytesPerSecond   ByteSize
 }
 
 // RuntimeSettings is the [runtime] table.
@@ -57,11 +62,14 @@ type RuntimeSettings struct {
 // GetDefaultSettings returns the settings of a node that has a machine to itself.
 func GetDefaultSettings() Settings {
 	return Settings{
-		S3:          S3Settings{MaxClockSkew: 15 * time.Minute, MaxConnections: 4096},
-		Listing:     ListingSettings{MemoryCacheBytes: 512 * MiB, DiskCacheBytes: 4 * GiB, ReadaheadBlocks: 4},
-		Storage:     StorageSettings{SmallObjectBytes: 16 * KiB, DiskCacheBytes: 256 * MiB},
-		Maintenance: MaintenanceSettings{PurgeInterval: time.Minute, ScrubInterval: 7 * 24 * time.Hour, OrphanInterval: time.Minute},
-		Runtime:     RuntimeSettings{MemoryLimitBytes: 1536 * MiB, LogLevel: "info"},
+		S3:      S3Settings{MaxClockSkew: 15 * time.Minute, MaxRequests: 512},
+		Listing: ListingSettings{MemoryCacheBytes: 512 * MiB, DiskCacheBytes: 4 * GiB, ReadaheadBlocks: 4},
+		Storage: StorageSettings{SmallObjectBytes: 16 * KiB, DiskCacheBytes: 256 * MiB},
+		Maintenance: MaintenanceSettings{
+			PurgeInterval: time.Minute, ScrubInterval: 7 * 24 * time.Hour, OrphanInterval: time.Minute, RetireAfter: time.Hour,
+			RebuildBytesPerSecond: 256 * MiB, ScrubBytesPerSecond: 128 * MiB,
+		},
+		Runtime: RuntimeSettings{MemoryLimitBytes: 1536 * MiB, LogLevel: "info"},
 	}
 }
 
@@ -71,7 +79,7 @@ func (s *Settings) GetFields() []Field {
 		{"s3.tls_certificate_file", "PEM certificate chain of the S3 endpoint; empty serves plain HTTP", &s.S3.TLSCertificateFile},
 		{"s3.tls_key_file", "PEM private key of that certificate", &s.S3.TLSKeyFile},
 		{"s3.max_clock_skew", "largest accepted difference between a request's timestamp and the node's clock", &s.S3.MaxClockSkew},
-		{"s3.max_connections", "open client connections of a node; further ones wait", &s.S3.MaxConnections},
+		{"s3.max_requests", "requests in progress on a node; four times as many may wait, and further ones get 503 SlowDown", &s.S3.MaxRequests},
 		{"listing.memory_cache_bytes", "memory for a node's listing cache", &s.Listing.MemoryCacheBytes},
 		{"listing.disk_cache_bytes", "space for listing blocks in a node's cache directory", &s.Listing.DiskCacheBytes},
 		{"listing.force_walk", "serve every page from a fresh walk, without the cache", &s.Listing.ForceWalk},
@@ -83,6 +91,9 @@ func (s *Settings) GetFields() []Field {
 		{"maintenance.purge_interval", "time between purges of a set's tombstones", &s.Maintenance.PurgeInterval},
 		{"maintenance.scrub_interval", "time between checksum scrubs of a disk", &s.Maintenance.ScrubInterval},
 		{"maintenance.orphan_interval", "time between clean-ups of shards whose write never committed", &s.Maintenance.OrphanInterval},
+		{"maintenance.retire_after", "time for which a disk may be absent before its set purges without it", &s.Maintenance.RetireAfter},
+		{"maintenance.rebuild_bytes_per_second", "limit on the object bytes that a node rebuilds", &s.Maintenance.RebuildBytesPerSecond},
+		{"maintenance.scrub_bytes_per_second", "limit on the disk bytes that a node scrubs", &s.Maintenance.ScrubBytesPerSecond},
 		{"runtime.max_procs", "GOMAXPROCS of a node; 0 uses every core", &s.Runtime.MaxProcs},
 		{"runtime.memory_limit_bytes", "soft memory limit of a node, caches included; 0 sets none", &s.Runtime.MemoryLimitBytes},
 		{"runtime.log_level", "debug, info, warn or error", &s.Runtime.LogLevel},
@@ -109,8 +120,8 @@ func (s *Settings) Validate() error {
 		return &keyError{"s3.tls_certificate_file", errors.New("set s3.tls_key_file too")}
 	case s.S3.TLSCertificateFile == "" && s.S3.TLSKeyFile != "":
 		return &keyError{"s3.tls_key_file", errors.New("set s3.tls_certificate_file too")}
-	case s.S3.MaxConnections == 0:
-		return &keyError{"s3.max_connections", errors.New("expected at least 1")}
+	case s.S3.MaxRequests == 0:
+		return &keyError{"s3.max_requests", errors.New("expected at least 1")}
 	case s.Runtime.MemoryLimitBytes != 0 && s.Runtime.MemoryLimitBytes <= cacheBytes:
 		return &keyError{"runtime.memory_limit_bytes", fmt.Errorf(
 			"%s does not exceed listing.memory_cache_bytes plus storage.disk_cache_bytes (%s): raise the limit or shrink a cache",
@@ -126,3 +137,27 @@ type keyError struct {
 }
 
 func (e *keyError) Error() string { return e.key + ": " + e.cause.Error() }
+
+// Overrides maps setting keys to the text of values that replace those of the cluster file.
+type Overrides map[string]string
+
+// ApplyOverrides changes the settings and validates the result.
+func (s *Settings) ApplyOverrides(overrides Overrides) error {
+	values := make(map[string]any, len(overrides))
+	for key, text := range overrides {
+		values[key] = text
+	}
+	if err := assignFields(values, "", s.GetFields()); err != nil {
+		return err
+	}
+	return s.Validate()
+}
+
+// FormatFlags returns the overrides as command-line flags, in a fixed order.
+func (o Overrides) FormatFlags() []string {
+	var flags []string
+	for _, key := range slices.Sorted(maps.Keys(o)) {
+		flags = append(flags, "--"+Field{Key: key}.GetFlagName()+"="+o[key])
+	}
+	return flags
+}

@@ -1,0 +1,137 @@
+package accesskey
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"shardwalk/internal/config"
+)
+
+// revocationSuffix follows the id in the name of a revocation record. That record is permanent and separate
+// from the key's, because the register has no compare-and-swap: a concurrent rotation could overwrite a tombstone.
+const revocationSuffix = "/revoked"
+
+// Records is linearizable storage for small named values.
+type Records interface {
+	// WriteValue stores value under name. A nil value deletes the name.
+	WriteValue(ctx context.Context, name string, value []byte) error
+	// ReadValues returns every value, as of some time after the call began.
+	ReadValues(ctx context.Context) (map[string][]byte, error)
+}
+
+// Store reads and changes the stored keys, without a cache. It is safe for concurrent use.
+type Store struct {
+	records Records
+	codec   codec
+	now     func() time.Time
+	logger  *slog.Logger
+}
+
+// NewStore returns a store that encrypts its records with encryptionKey.
+func NewStore(records Records, encryptionKey [32]byte, now func() time.Time, logger *slog.Logger) (*Store, error) {
+	codec, err := newCodec(encryptionKey)
+	return &Store{records, codec, now, logger}, err
+}
+
+// readKeys returns the keys that are not revoked. An undecodable record disables its own key only.
+func (s *Store) readKeys(ctx context.Context) (map[string]*Key, error) {
+	values, err := s.records.ReadValues(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the access keys: %w", err)
+	}
+	keys := make(map[string]*Key, len(values))
+	for id, value := range values {
+		if _, isRevoked := values[id+revocationSuffix]; isRevoked || strings.HasSuffix(id, revocationSuffix) {
+			continue
+		}
+		key, err := s.codec.decodeKey(id, value)
+		if err != nil {
+			s.logger.Error("access key is unusable", "error", err)
+			continue
+		}
+		keys[id] = key
+	}
+	return keys, nil
+}
+
+// ListKeys returns the keys without their secrets, oldest first.
+func (s *Store) ListKeys(ctx context.Context) ([]Key, error) {
+	keys, err := s.readKeys(ctx)
+	if err != nil {
+		return nil, err
+	}
+	listed := make([]Key, 0, len(keys))
+	for _, key := range keys {
+		key.Secret = ""
+		listed = append(listed, *key)
+	}
+	slices.SortFunc(listed, func(a, b Key) int { return cmp.Or(a.Created.Compare(b.Created), strings.Compare(a.ID, b.ID)) })
+	return listed, nil
+}
+
+// AddKey creates a key with a random id and secret.
+func (s *Store) AddKey(ctx context.Context, grant Grant) (*Key, error) {
+	if err := grant.validate(); err != nil {
+		return nil, err
+	}
+	keys, err := s.readKeys(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(keys) >= MaxKeyCount {
+		return nil, fmt.Errorf("%w: the cluster has %d keys, which is the limit: revoke unused ones", ErrInvalid, len(keys))
+	}
+	return s.writeWithNewSecret(ctx, &Key{ID: config.GenerateAccessKey(), Created: s.now().UTC().Truncate(time.Second), Grant: grant})
+}
+
+// RotateKey replaces a key's secret.
+func (s *Store) RotateKey(ctx context.Context, id string) (*Key, error) {
+	keys, err := s.readKeys(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if keys[id] == nil {
+		return nil, newNotFoundError(id)
+	}
+	return s.writeWithNewSecret(ctx, keys[id])
+}
+
+func (s *Store) writeWithNewSecret(ctx context.Context, key *Key) (*Key, error) {
+	key.Secret = config.GenerateSecretKey()
+	value, err := s.codec.encodeKey(key)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.records.WriteValue(ctx, key.ID, value); err != nil {
+		return nil, fmt.Errorf("write access key %s: %w", key.ID, err)
+	}
+	return key, nil
+}
+
+// RevokeKey disables a key permanently. Repeating it succeeds.
+func (s *Store) RevokeKey(ctx context.Context, id string) error {
+	values, err := s.records.ReadValues(ctx)
+	if err != nil {
+		return fmt.Errorf("read the access keys: %w", err)
+	}
+	if values[id] == nil && values[id+revocationSuffix] == nil || strings.HasSuffix(id, revocationSuffix) {
+		return newNotFoundError(id)
+	}
+	if err := s.records.WriteValue(ctx, id+revocationSuffix, []byte{formatVersion}); err != nil {
+		return fmt.Errorf("revoke access key %s: %w", id, err)
+	}
+	if err := s.records.WriteValue(ctx, id, nil); err != nil {
+		return fmt.Errorf("access key %s is revoked, but its record is not deleted: %w", id, err)
+	}
+	return nil
+}
+
+// newNotFoundError omits id, since a user may have passed a secret key in its position.
+func newNotFoundError(id string) error {
+	return fmt.Errorf("%w with that id of %d characters: see \"shardwalk key list\"; the root key changes only in the secrets file", ErrNotFound, len(id))
+}

@@ -1,0 +1,82 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"shardwalk/internal/config"
+)
+
+const (
+	readyPollInterval   = 25 * time.Millisecond
+	readyRequestTimeout = 5 * time.Second
+	progressInterval    = 10 * time.Second
+	maxReasonLength     = 512
+)
+
+// NewHTTPClient returns a client that trusts the cluster's certificate and uses no proxy.
+func (m *Manifest) NewHTTPClient() (*http.Client, error) {
+	tlsConfig, err := config.NewClientTLSConfig(m.CACertificate)
+	if err != nil {
+		return nil, err
+	}
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}, nil
+}
+
+// WaitUntilReady returns once every node has reported ready. It fails if a process that this Cluster
+// started has exited.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	client, err := c.Manifest.NewHTTPClient()
+	if err != nil {
+		return err
+	}
+	client.Timeout = readyRequestTimeout
+	defer client.CloseIdleConnections()
+	lastProgress := time.Now()
+	for readyCount := 0; readyCount < len(c.processes); {
+		member := c.Manifest.Nodes[readyCount]
+		reason := CheckReady(ctx, client, member.Endpoint)
+		if reason == nil {
+			readyCount++
+			continue
+		}
+		for index, started := range c.processes {
+			if started.hasExited() {
+				return fmt.Errorf("node %s ended with %s", c.Manifest.Nodes[index].Name, started.describeExit())
+			}
+		}
+		if time.Since(lastProgress) >= progressInterval {
+			fmt.Fprintf(c.options.Progress, "waiting for %s: %v\n", member.Name, reason)
+			lastProgress = time.Now()
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("node %s is not ready (%v): %w", member.Name, reason, ctx.Err())
+		case <-time.After(readyPollInterval):
+		}
+	}
+	return nil
+}
+
+// CheckReady returns nil if the node at endpoint is ready, and otherwise the reason.
+func CheckReady(ctx context.Context, client *http.Client, endpoint string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/-/ready", nil)
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	reason, err := io.ReadAll(io.LimitReader(response.Body, maxReasonLength))
+	if err != nil || response.StatusCode == http.StatusOK {
+		return err
+	}
+	return errors.New(strings.TrimSpace(string(reason)))
+}

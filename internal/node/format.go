@@ -1,0 +1,36 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/config"
+	"shardwalk/internal/disk"
+	"shardwalk/internal/layout"
+)
+
+// formatConcurrency is high because formatting mostly waits for syncs.
+const formatConcurrency = 32
+
+// FormatDisks formats the disks of nodes as complete and empty. It changes nothing unless all are blank.
+func FormatDisks(cluster *config.Cluster, nodes []layout.NodeIndex) error {
+	for _, node := range nodes {
+		for _, path := range cluster.Nodes[node].Disks {
+			if err := disk.CheckFormattable(vfs.Default, path, cluster.ClusterID); err != nil {
+				return fmt.Errorf("no disk was formatted, because one is not blank: %w", err)
+			}
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(formatConcurrency)
+	for _, node := range nodes {
+		for position, id := range cluster.Layout.GetDisks(node) {
+			group.Go(func() error {
+				return disk.Format(vfs.Default, cluster.Nodes[node].Disks[position], cluster.ClusterID, id)
+			})
+		}
+	}
+	return group.Wait()
+}
