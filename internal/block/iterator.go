@@ -40,6 +40,9 @@ func (it *Iterator) Next() bool {
 	return true
 }
 
+// IsLast reports whether the current entry is the block's last.
+func (it *Iterator) IsLast() bool { return len(it.remaining) == 0 }
+
 // ETag returns the current entry's record.Summary.ETag.
 func (it *Iterator) ETag() *[16]byte { return (*[16]byte)(it.header[offsetETag:]) }
 
@@ -54,7 +57,9 @@ func (it *Iterator) Size() int64 {
 }
 
 // PartCount returns the current entry's record.Summary.PartCount.
-func (it *Iterator) PartCount() uint16 { return binary.LittleEndian.Uint16(it.header[offsetPartCount:]) }
+func (it *Iterator) PartCount() uint16 {
+	return binary.LittleEndian.Uint16(it.header[offsetPartCount:])
+}
 
 // NeedsXMLEscape reports whether Name may contain a byte for which IsXMLSafe is false.
 func (it *Iterator) NeedsXMLEscape() bool { return it.header[offsetFlags]&flagNeedsXMLEscape != 0 }

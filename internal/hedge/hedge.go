@@ -42,6 +42,11 @@ func SelectNodes(transport rpc.Transport, nodes []layout.NodeIndex, roleHash uin
 // Call sends request to nodes[0], and to each next node when the last one fails, becomes suspect or is
 // slow. It returns the first reply, or the first error if all fail.
 func Call[Request, Reply any](ctx context.Context, policy *Policy, method rpc.Method[Request, Reply], nodes []layout.NodeIndex, request *Request) (*Reply, error) {
+	return CallEach(ctx, policy, method, nodes, func(int) *Request { return request })
+}
+
+// CallEach is Call with a request that depends on the node's index in nodes.
+func CallEach[Request, Reply any](ctx context.Context, policy *Policy, method rpc.Method[Request, Reply], nodes []layout.NodeIndex, getRequest func(int) *Request) (*Reply, error) {
 	type outcome struct {
 		reply *Reply
 		err   error
@@ -55,7 +60,7 @@ func Call[Request, Reply any](ctx context.Context, policy *Policy, method rpc.Me
 		sendTime := time.Now()
 		hedgeTime, delay = sendTime.Add(delay), 2*delay
 		sentCount++
-		method.Start(policy.Transport, nodes[sentCount-1], request, func(reply *Reply, err error) {
+		method.Start(policy.Transport, nodes[sentCount-1], getRequest(sentCount-1), func(reply *Reply, err error) {
 			if err == nil {
 				// One paused node must not raise the delay for long, so a sample is capped.
 				mean := policy.meanLatency.Load()

@@ -17,15 +17,17 @@ import (
 	"golang.org/x/time/rate"
 
 	"shardwalk/internal/bucket"
+	"shardwalk/internal/listing"
 	"shardwalk/internal/object"
 	"shardwalk/internal/sigv4"
 )
 
-// Options configures a Handler. Verifier, Objects and Buckets are required.
+// Options configures a Handler. Verifier, Objects, Buckets and Listing are required.
 type Options struct {
 	Verifier *sigv4.Verifier
 	Objects  *object.Store
 	Buckets  *bucket.Store
+	Listing  *listing.Service
 
 	// MaxConcurrentRequests bounds the requests in progress. The default is 512.
 	// Four times as many may wait for admission.

@@ -1,0 +1,73 @@
+package listcache
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"shardwalk/internal/coalesce"
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/quorum"
+	"shardwalk/internal/record"
+)
+
+// marker is a node's view of one bucket's marker key. Evicting it costs only extra refreshes.
+type marker struct {
+	writes, reads coalesce.Gate[uint64]
+	// highestEpoch is the highest version of the marker that this node knows to be on a quorum.
+	highestEpoch atomic.Uint64
+}
+
+// observe records an epoch and returns the highest known. A walk or revalidation that begins afterwards may
+// take the result as its stamp: a pass that begins later still writes a higher epoch (I2).
+func (m *marker) observe(epoch uint64) uint64 {
+	for {
+		highest := m.highestEpoch.Load()
+		if epoch <= highest || m.highestEpoch.CompareAndSwap(highest, epoch) {
+			return max(epoch, highest)
+		}
+	}
+}
+
+func (c *Cache) getMarker(bucket record.BucketID) *marker {
+	if known, exists := c.markers.Get(bucket); exists {
+		return known
+	}
+	added := new(marker)
+	if previous, exists, _ := c.markers.PeekOrAdd(bucket, added); exists {
+		return previous
+	}
+	return added
+}
+
+func (c *Cache) getMarkerTarget(bucket record.BucketID) quorum.Target {
+	return quorum.Target{Set: record.LocateHomeSet(c.client.Layout, bucket), Key: record.NewKey(record.SpaceMarker, bucket, "")}
+}
+
+// TakeEpoch returns the version of a marker write that began after the call did.
+// The marker is a tombstone, so a full disk accepts it and the purge removes it.
+func (c *Cache) TakeEpoch(ctx context.Context, bucket record.BucketID) (uint64, error) {
+	state := c.getMarker(bucket)
+	epoch, err := state.writes.Do(ctx, func() (uint64, error) {
+		version, err := c.client.WriteRecord(c.lifetime, c.getMarkerTarget(bucket), record.KindTombstone, nil)
+		return version.Counter, err
+	})
+	if err != nil {
+		return 0, fmt.Errorf("write the listing marker: %w", err)
+	}
+	state.observe(epoch)
+	return epoch, nil
+}
+
+// readStamp returns the stamp of a walk that has not begun yet. It is at least epoch.
+func (c *Cache) readStamp(ctx context.Context, bucket record.BucketID, epoch uint64) (uint64, error) {
+	state, target := c.getMarker(bucket), c.getMarkerTarget(bucket)
+	current, err := state.reads.Do(ctx, func() (uint64, error) {
+		result, err := c.client.Read(c.lifetime, target.Set, target.Key, diskapi.DetailRecord)
+		if err != nil {
+			return 0, fmt.Errorf("read the listing marker: %w", err)
+		}
+		return result.Record.Version.Counter, nil
+	})
+	return state.observe(max(current, epoch)), err
+}

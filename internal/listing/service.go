@@ -1,0 +1,217 @@
+// Package listing assembles pages. Following a listing's pages returns every key that was acknowledged
+// before the first page and not deleted since, exactly once and in ascending order (G2 to G4), whether the
+// pages come from the cache or from fresh walks. Without a quorum in every set it returns an error.
+package listing
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"shardwalk/internal/block"
+	"shardwalk/internal/boundary"
+	"shardwalk/internal/bucket"
+	"shardwalk/internal/listcache"
+	"shardwalk/internal/record"
+	"shardwalk/internal/token"
+	"shardwalk/internal/walk"
+)
+
+const (
+	// MaxPageSize is the most entries that a page has.
+	MaxPageSize = 1000
+	// maxTrackedPasses bounds the passes whose next request a gateway recognizes.
+	maxTrackedPasses = 4096
+)
+
+// Source says where a page's entries came from.
+type Source string
+
+// The sources. A page is from the cache only if no part of it was walked for it alone.
+const (
+	SourceCache Source = "cache"
+	SourceWalk  Source = "walk"
+)
+
+// Options configure a Service.
+type Options struct {
+	Buckets    *bucket.Store
+	Walker     *walk.Walker
+	Boundaries *boundary.Index
+	Cache      *listcache.Cache
+	TokenKey   []byte
+	Now        func() time.Time
+	// ForcesWalk serves every page from a fresh walk. It needs no cache memory, and is off because each page
+	// then costs tens of times more. Turn it on to rule out the cache in a diagnosis (journal/listing-wave.md).
+	ForcesWalk bool
+	Registerer prometheus.Registerer
+}
+
+// Service lists buckets from one gateway. It is safe for concurrent use.
+type Service struct {
+	options Options
+	tokens  *token.Codec
+	// nextPages maps where each recent truncated page ended to its pass's page count, which shows the listers that stay on this gateway.
+	nextPages *lru.Cache[pageStart, uint32]
+
+	walkSlots       *semaphore.Weighted
+	queuedWalkCount atomic.Int32
+
+	pages       map[Source]prometheus.Counter
+	fallbacks   *prometheus.CounterVec
+	pageSeconds prometheus.Histogram
+}
+
+type pageStart struct {
+	bucket   record.BucketID
+	position string
+}
+
+// New returns a service.
+func New(options Options) *Service {
+	factory := promauto.With(options.Registerer)
+	pages := factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_list_pages_total", Help: "Listing pages served, by source."}, []string{"source"})
+	service := &Service{
+		options: options, tokens: token.NewCodec(options.TokenKey), walkSlots: semaphore.NewWeighted(maxConcurrentWalks),
+		pages:     map[Source]prometheus.Counter{SourceCache: pages.WithLabelValues(string(SourceCache)), SourceWalk: pages.WithLabelValues(string(SourceWalk))},
+		fallbacks: factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_list_fallbacks_total", Help: "Pages that used a fresh walk in place of the cache, by reason."}, []string{"reason"}),
+		pageSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "shardwalk_list_page_seconds", Help: "Time to assemble a listing page.", Buckets: prometheus.ExponentialBuckets(0.0001, 2, 18),
+		}),
+	}
+	for _, reason := range fallbackReasons {
+		service.fallbacks.WithLabelValues(string(reason))
+	}
+	service.nextPages, _ = lru.New[pageStart, uint32](maxTrackedPasses) // It fails only for a size below 1.
+	return service
+}
+
+// Request asks for one page.
+type Request struct {
+	token.Listing
+	// After is an exclusive lower bound. Token, if not nil, overrides it.
+	After string
+	Token *string
+	// MaxEntries counts keys and common prefixes. It is capped at MaxPageSize.
+	MaxEntries int
+	// ReturnsToken is false for the APIs that continue from the page's last entry.
+	ReturnsToken bool
+	ForcesWalk   bool
+}
+
+// Sink receives the entries of a page in ascending order. They are valid only if List succeeds.
+type Sink interface {
+	// AddObject adds the current entry of source.
+	AddObject(source *block.Iterator)
+	AddCommonPrefix(prefix []byte)
+	// Reset discards the entries so far.
+	Reset()
+}
+
+// Page describes the entries that a Sink received.
+type Page struct {
+	EntryCount  int
+	IsTruncated bool
+	// LastEntry is the last key or common prefix. It is set on a truncated page, unless that has a NextToken and no entries.
+	LastEntry string
+	NextToken string
+	Source    Source
+}
+
+// List writes one page to sink. An error from the token matches token.ErrInvalid.
+func (s *Service) List(ctx context.Context, request *Request, sink Sink) (Page, error) {
+	startTime := time.Now()
+	pass := token.Token{Position: getFirstPosition(request)}
+	if request.Token != nil {
+		var err error
+		if pass, err = s.tokens.Decode(request.Listing, *request.Token, s.options.Now()); err != nil {
+			return Page{}, err
+		}
+	}
+	var page Page
+	err := s.options.Buckets.WithBucket(ctx, request.BucketName, func(current bucket.Bucket) (err error) {
+		if request.Token != nil && pass.Bucket != current.ID {
+			// The cached record may be the stale one of the two.
+			if current, err = s.options.Buckets.Get(ctx, request.BucketName); err != nil {
+				return err
+			}
+			if pass.Bucket != current.ID {
+				return fmt.Errorf("%w, since the bucket was deleted and created again", token.ErrWrongListing)
+			}
+		}
+		sink.Reset()
+		page, err = s.listBucket(ctx, request, current, pass, sink)
+		return err
+	})
+	if err == nil {
+		s.pages[page.Source].Inc()
+		s.pageSeconds.Observe(time.Since(startTime).Seconds())
+	}
+	return page, err
+}
+
+// getFirstPosition returns the smallest name that a request without a token may list.
+func getFirstPosition(request *Request) string {
+	if request.After < request.Prefix || request.After == "" {
+		return request.Prefix
+	}
+	// A common prefix that is not greater than After is omitted, with all keys under it.
+	if commonPrefix := getRollup(request).FindCommonPrefix([]byte(request.After)); commonPrefix != nil {
+		return max(record.PrefixEnd(string(commonPrefix)), record.Successor(request.After))
+	}
+	return record.Successor(request.After)
+}
+
+func getRollup(request *Request) record.Rollup {
+	return record.Rollup{Offset: len(request.Prefix), Delimiter: []byte(request.Delimiter)}
+}
+
+func (s *Service) listBucket(ctx context.Context, request *Request, current bucket.Bucket, pass token.Token, sink Sink) (Page, error) {
+	pass.Bucket = current.ID
+	assembly := pageAssembly{
+		sink: sink, rollup: getRollup(request), maxEntries: min(request.MaxEntries, MaxPageSize),
+		position: pass.Position, end: min(record.PrefixEnd(request.Prefix), block.EndOfBucket),
+	}
+	if assembly.maxEntries == 0 || assembly.position >= assembly.end {
+		// No disk is scanned, so no fence would reveal a deleted bucket.
+		_, err := s.options.Buckets.Get(ctx, request.BucketName)
+		return Page{Source: SourceWalk}, err
+	}
+	reader := s.newPageReader(ctx, request, &pass)
+	if err := reader.fillPage(ctx, current, &assembly); err != nil {
+		return Page{}, err
+	}
+	page := Page{EntryCount: assembly.entryCount, IsTruncated: assembly.position < assembly.end, LastEntry: assembly.lastEntry, Source: reader.source}
+	if page.IsTruncated {
+		pass.Position, pass.PageCount = assembly.position, pass.PageCount+1
+		if request.ReturnsToken {
+			page.NextToken = s.tokens.Encode(request.Listing, pass, s.options.Now())
+			s.nextPages.Add(pageStart{pass.Bucket, pass.Position}, pass.PageCount)
+		}
+		// A V2 lister may ignore the token and send start-after.
+		if request.Token == nil {
+			next := *request
+			next.After = page.LastEntry
+			s.nextPages.Add(pageStart{pass.Bucket, getFirstPosition(&next)}, pass.PageCount)
+		}
+	}
+	return page, nil
+}
+
+// FindSplitPoints returns at most rangeCount-1 ascending keys that cut the objects under prefix into ranges of similar size.
+func (s *Service) FindSplitPoints(ctx context.Context, bucketName, prefix string, rangeCount int) ([]string, error) {
+	current, err := s.options.Buckets.Get(ctx, bucketName)
+	if err != nil {
+		return nil, err
+	}
+	return s.options.Boundaries.FindSplitPoints(ctx, current.ID, prefix, rangeCount)
+}
+
+// DropCache discards the node's listing blocks, in memory and on disk.
+func (s *Service) DropCache() { s.options.Cache.Drop() }
