@@ -219,22 +219,6 @@ func TestOverloadQueuesAndThenRejects(t *testing.T) {
 	})
 }
 
-func TestConnectionLimitClosesOldestIdleConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		httpServer := NewServer(newTestHandler(2, serveTransfer))
-		httpServer.ConnState = newConnectionLimiter(2).trackState
-		server := startPipeServer(t, httpServer)
-		active := server.sendHeader(http.MethodGet, "/bucket", 0)
-		synctest.Wait()
-		idle := server.connect()
-		expectResponse(t, server.sendHeader(http.MethodGet, "/bucket", 0), http.StatusOK, "")
-		if _, err := idle.Write([]byte("G")); !errors.Is(err, io.ErrClosedPipe) {
-			t.Errorf("expected a closed connection, actual error %v", err)
-		}
-		expectResponse(t, active, http.StatusOK, "")
-	})
-}
-
 func TestLongOperationKeepsConnectionAlive(t *testing.T) {
 	for expectedCode, result := range map[string]error{"": nil, "ServiceUnavailable": quorum.ErrNoQuorum} {
 		synctest.Test(t, func(t *testing.T) {

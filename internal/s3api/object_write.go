@@ -51,7 +51,7 @@ func (r *request) parseCopySource() (copySource, error) {
 	if err != nil || source.key == "" {
 		return source, newInvalidArgument("x-amz-copy-source must be a percent-encoded bucket/key, not %.200q.", header)
 	}
-	return source, cmp.Or(r.authorize(source.bucket, sigv4.ReadOnly), validateBucketName(source.bucket), validateObjectName(source.key, versionID))
+	return source, cmp.Or(r.authorize(source.bucket, sigv4.ReadOnly), ValidateBucketName(source.bucket), validateObjectName(source.key, versionID))
 }
 
 // openCopySource opens source, or its range requested if that is not nil, under the x-amz-copy-source-if-* conditions.

@@ -104,7 +104,7 @@ func TestValidateBucketName(t *testing.T) {
 		"abc": true, "a.b-c.d.e": true, strings.Repeat("a", 63): true, strings.Repeat("a", 64): false,
 		"": false, "ab": false, "Abc": false, "a_b": false, "-ab": false, "ab.": false, "a..b": false, "10.0.0.1": false, "aéb": false,
 	} {
-		if err := validateBucketName(name); (err == nil) != expected {
+		if err := ValidateBucketName(name); (err == nil) != expected {
 			t.Errorf("%q: expected valid=%t, actual error %v", name, expected, err)
 		}
 	}

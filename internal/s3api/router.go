@@ -120,7 +120,7 @@ func (o *operation) validate(r *request) error {
 	if err := r.authorize(r.bucket, access); err != nil {
 		return err
 	}
-	if err := validateBucketName(r.bucket); err != nil {
+	if err := ValidateBucketName(r.bucket); err != nil {
 		return err
 	}
 	if o.resource == objectResource {

@@ -9,8 +9,8 @@ import (
 
 const maxKeyBytes = 1024
 
-// validateBucketName applies S3's naming rules, which also keep internal names out of reach.
-func validateBucketName(name string) error {
+// ValidateBucketName applies S3's naming rules, which also keep internal names out of reach.
+func ValidateBucketName(name string) error {
 	isValid := len(name) >= 3 && len(name) <= 63 && !strings.Contains(name, "..")
 	for index, char := range name {
 		isInterior := index > 0 && index < len(name)-1
