@@ -63,7 +63,7 @@ type RuntimeSettings struct {
 func GetDefaultSettings() Settings {
 	return Settings{
 		S3:      S3Settings{MaxClockSkew: 15 * time.Minute, MaxRequests: 512},
-		Listing: ListingSettings{MemoryCacheBytes: 512 * MiB, DiskCacheBytes: 4 * GiB, ReadaheadBlocks: 4},
+		Listing: ListingSettings{MemoryCacheBytes: 512 * MiB, DiskCacheBytes: 4 * GiB, ReadaheadBlocks: 24},
 		Storage: StorageSettings{SmallObjectBytes: 16 * KiB, DiskCacheBytes: 256 * MiB},
 		Maintenance: MaintenanceSettings{
 			PurgeInterval: time.Minute, ScrubInterval: 7 * 24 * time.Hour, OrphanInterval: time.Minute, RetireAfter: time.Hour,
@@ -85,7 +85,7 @@ func (s *Settings) GetFields() []Field {
 		{"listing.force_walk", "serve every page from a fresh walk, without the cache", &s.Listing.ForceWalk},
 		{"listing.rewalk", "refresh a cached block by walking it again instead of revalidating it", &s.Listing.Rewalk},
 		{"listing.scan_all_disks", "scan all disks of a set instead of a quorum with hedging", &s.Listing.ScanAllDisks},
-		{"listing.readahead_blocks", "blocks fetched ahead of a lister", &s.Listing.ReadaheadBlocks},
+		{"listing.readahead_blocks", "blocks walked ahead of a lister", &s.Listing.ReadaheadBlocks},
 		{"storage.small_object_bytes", "objects up to this size get twice the parity, so their writes never wait for a slow disk", &s.Storage.SmallObjectBytes},
 		{"storage.disk_cache_bytes", "memory for the index block cache that a node's disks share", &s.Storage.DiskCacheBytes},
 		{"maintenance.purge_interval", "time between purges of a set's tombstones", &s.Maintenance.PurgeInterval},

@@ -11,8 +11,11 @@ import (
 	"shardwalk/internal/record"
 )
 
-// writeSlack exceeds readSlack because sync times vary more, and giving up on a disk costs a re-encode.
-const writeSlack = 50 * time.Millisecond
+const (
+	// writeSlack exceeds readSlack because sync times vary more, and giving up on a disk costs a re-encode.
+	writeSlack       = 50 * time.Millisecond
+	slackPerMebibyte = 20 * time.Millisecond
+)
 
 // Target is the key of a write.
 type Target struct {
@@ -56,19 +59,19 @@ func (t Target) checkFence(fence uint64) error {
 	return nil
 }
 
-// Write is one attempt to write an object: one or more calls of Prepare, then at most one of Commit.
+// Write is one attempt to write an object: one call of Prepare, then at most one of Commit.
 // An abandoned Write leaves prepares that the orphan clean-up removes.
 type Write struct {
 	ID     record.WriteID
 	client *Client
 	target Target
-	// highest and prepared are from the last Prepare.
+	// highest and prepared are set by Prepare.
 	highest  uint64
 	prepared *Replies[diskapi.PrepareReply]
 
 	mutex sync.Mutex // guards the fields below
-	// preparing are the disks with a prepare in flight, and skipped those that missed a later Prepare because of it.
-	preparing, skipped layout.DiskMask
+	// preparing are the disks with a prepare in flight.
+	preparing layout.DiskMask
 	// deferredCommits holds the commits that wait for their disk's prepare.
 	deferredCommits map[layout.DiskIndex]func()
 }
@@ -83,19 +86,17 @@ func (c *Client) BeginWrite(target Target) *Write {
 // checks the replies against I1. build is called before Prepare returns, and its buffers are not retained.
 func (w *Write) Prepare(ctx context.Context, shardCount int, build func(layout.DiskIndex) (diskapi.Payload, []diskapi.Segment)) (*Replies[diskapi.PrepareReply], error) {
 	client := w.client
-	w.mutex.Lock()
-	w.skipped |= w.preparing
-	skipped := w.skipped
-	w.preparing |= client.Layout.AllDisks() &^ skipped
-	w.mutex.Unlock()
+	w.preparing = client.Layout.AllDisks()
+	// Giving up on a disk that is syncing large files costs a re-encode of all of them.
+	_, segments := build(0)
+	slack := writeSlack
+	for _, segment := range segments {
+		slack += time.Duration(segment.Size>>20) * slackPerMebibyte
+	}
 	prepares := round[diskapi.PrepareReply]{
-		client: client, set: w.target.Set, operation: "prepare", health: client.WriteHealth, slack: writeSlack,
+		client: client, set: w.target.Set, operation: "prepare", health: client.WriteHealth, slack: slack,
 		getState: func(reply *diskapi.PrepareReply) *diskapi.State { return &reply.State },
 		send: func(disk layout.DiskID, done func(*diskapi.PrepareReply, error)) {
-			if skipped.Has(disk.Index) {
-				done(nil, fmt.Errorf("%v has not answered an earlier prepare", disk))
-				return
-			}
 			request := &diskapi.PrepareRequest{Disk: disk, Key: w.target.Key, WriteID: w.ID}
 			request.Payload, request.Segments = build(disk.Index)
 			diskapi.Prepare.Start(client.Transport, client.Layout.GetNode(disk), request, func(reply *diskapi.PrepareReply, err error) {
@@ -104,10 +105,17 @@ func (w *Write) Prepare(ctx context.Context, shardCount int, build func(layout.D
 			})
 		},
 	}
-	if shardCount > client.Layout.Quorum() {
-		prepares.isSufficient = func(replies *Replies[diskapi.PrepareReply]) bool { return replies.Disks.Count() >= shardCount }
+	if shardCount > client.Layout.Quorum() || len(segments) > 0 {
+		prepares.isSufficient = func(replies *Replies[diskapi.PrepareReply]) bool {
+			completeCount := 0
+			for index := range replies.Disks.All() {
+				if len(replies.ByDisk[index].MissingSegments) == 0 {
+					completeCount++
+				}
+			}
+			return completeCount >= shardCount
+		}
 	}
-	w.prepared = nil
 	replies, err := prepares.run(ctx, client.Layout.AllDisks())
 	if err != nil {
 		return nil, err
@@ -181,18 +189,15 @@ func (w *Write) sendCommit(request *diskapi.CommitRequest, done func(*diskapi.St
 	disk := request.Disk
 	send := func() { diskapi.Commit.Start(w.client.Transport, w.client.Layout.GetNode(disk), request, done) }
 	w.mutex.Lock()
-	isSkipped, isPreparing := w.skipped.Has(disk.Index), w.preparing.Has(disk.Index)
-	if isPreparing && !isSkipped {
+	isPreparing := w.preparing.Has(disk.Index)
+	if isPreparing {
 		if w.deferredCommits == nil {
 			w.deferredCommits = make(map[layout.DiskIndex]func())
 		}
 		w.deferredCommits[disk.Index] = send
 	}
 	w.mutex.Unlock()
-	switch {
-	case isSkipped:
-		done(nil, fmt.Errorf("%v missed the last prepare", disk))
-	case !isPreparing:
+	if !isPreparing {
 		send()
 	}
 }

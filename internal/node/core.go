@@ -1,0 +1,117 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"shardwalk/internal/boundary"
+	"shardwalk/internal/bucket"
+	"shardwalk/internal/changefeed"
+	"shardwalk/internal/config"
+	"shardwalk/internal/disk"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/listcache"
+	"shardwalk/internal/listing"
+	"shardwalk/internal/object"
+	"shardwalk/internal/quorum"
+	"shardwalk/internal/rpc"
+	"shardwalk/internal/walk"
+)
+
+// CoreOptions configure a Core. Logger and Registerer may be nil.
+type CoreOptions struct {
+	ClusterID [16]byte
+	Layout    *layout.Layout
+	Node      layout.NodeIndex
+	Settings  config.Settings
+	TokenKey  []byte
+
+	FileSystem     vfs.FS
+	DiskPaths      []string
+	CacheDirectory string
+	Transport      rpc.Transport
+	// Mux receives the node's handlers. It must not serve calls before NewCore returns.
+	Mux *rpc.Mux
+	// Now is the wall clock.
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Core is a node's storage and protocol code, without sockets.
+type Core struct {
+	Disks   *disk.Host
+	Client  *quorum.Client
+	Walker  *walk.Walker
+	Buckets *bucket.Store
+	Objects *object.Store
+	Cache   *listcache.Cache
+	Listing *listing.Service
+
+	node     layout.NodeIndex
+	lifetime context.Context
+	cancel   context.CancelFunc
+	tasks    sync.WaitGroup
+}
+
+// NewCore opens the node's disks and registers its handlers. The disks do not vote until Start.
+func NewCore(options CoreOptions) (*Core, error) {
+	settings := options.Settings
+	disks, err := disk.OpenHost(disk.HostOptions{
+		FS: options.FileSystem, ClusterID: options.ClusterID, Layout: options.Layout, Node: options.Node, Paths: options.DiskPaths,
+		CacheBytes: int64(settings.Storage.DiskCacheBytes), Logger: options.Logger, Registerer: options.Registerer,
+	})
+	if err != nil {
+		return nil, err
+	}
+	disks.Register(options.Mux)
+	core := &Core{Disks: disks, Client: quorum.NewClient(options.Layout, options.Transport, options.Now), node: options.Node}
+	core.lifetime, core.cancel = context.WithCancel(context.Background())
+	core.Walker = walk.NewWalker(walk.Options{Client: core.Client, Self: options.Node, ScansAllDisks: settings.Listing.ScanAllDisks, Registerer: options.Registerer})
+	core.Walker.Register(options.Mux)
+	core.Buckets = bucket.New(core.Client, core.Walker)
+	core.Objects = object.New(object.Options{
+		Quorum: core.Client, Walker: core.Walker, Buckets: core.Buckets, SmallObjectBytes: int64(settings.Storage.SmallObjectBytes),
+		Logger: options.Logger, Registerer: options.Registerer,
+	})
+	core.addListing(&options)
+	return core, nil
+}
+
+func (c *Core) addListing(options *CoreOptions) {
+	settings := options.Settings.Listing
+	changefeed.RegisterHolder(c.lifetime, options.Mux, c.Client, options.Node)
+	boundaries := boundary.NewIndex(c.lifetime, c.Client)
+	c.Cache = listcache.New(c.lifetime, options.Mux, listcache.Options{
+		Client: c.Client, Walker: c.Walker, Boundaries: boundaries,
+		MemoryBytes: int64(settings.MemoryCacheBytes), FileBytes: int64(settings.DiskCacheBytes),
+		FileSystem: options.FileSystem, Directory: options.CacheDirectory,
+		ReadaheadBlocks: settings.ReadaheadBlocks, Rewalks: settings.Rewalk, Logger: options.Logger, Registerer: options.Registerer,
+	})
+	c.Listing = listing.New(listing.Options{
+		Buckets: c.Buckets, Walker: c.Walker, Boundaries: boundaries, Cache: c.Cache,
+		TokenKey: options.TokenKey, Now: options.Now, ForcesWalk: settings.ForceWalk, Registerer: options.Registerer,
+	})
+}
+
+// Start begins the background work. The transport must be serving the Mux.
+func (c *Core) Start() {
+	for _, id := range c.Client.Layout.GetDisks(c.node) {
+		if opened, err := c.Disks.GetDisk(id); err == nil {
+			_ = opened.VoteWithoutCatchUp(c.lifetime)
+		}
+	}
+	c.tasks.Go(func() { c.Objects.RunExpiry(c.lifetime, c.node) })
+}
+
+// Close ends the background work and closes the disks.
+func (c *Core) Close() {
+	c.cancel()
+	c.tasks.Wait()
+	c.Disks.Close()
+}
