@@ -132,10 +132,11 @@ func (r *references) listUnreferenced(indexes []uint32) []uint32 {
 func (d *Disk) lookUpReferences(id record.WriteID) (found references, err error) {
 	err = d.readIndex(newLookupOptions(), func(index reader) error {
 		prepared, prepareErr := lookUp(index.Iterator, keyspacePrepare.encodeWriteID(id))
+		lacksSegments := len(prepared) > 0 && prepared[0] != 0
 		missing, missingErr := lookUp(index.Iterator, keyspaceMissing.encodeWriteID(id))
 		value, segmentsErr := lookUp(index.Iterator, keyspaceSegments.encodeWriteID(id))
 		segments, decodeErr := decodeSegments(value)
-		found = references{segments: segments, isPrepared: prepared != nil, isMissing: missing != nil}
+		found = references{segments: segments, isPrepared: prepared != nil, isMissing: missing != nil || lacksSegments}
 		return errors.Join(prepareErr, missingErr, segmentsErr, decodeErr)
 	})
 	return found, err

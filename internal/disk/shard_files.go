@@ -146,8 +146,9 @@ func (s *shardStore) syncSegment(id record.WriteID, segment diskapi.Segment) (is
 }
 
 func (s *shardStore) linkSegment(id record.WriteID, segment diskapi.Segment) (isHeld bool, err error) {
-	// A source that is in need of healing may have holes.
-	if references, err := s.disk.lookUpReferences(segment.LinkFrom.WriteID); references.isMissing || err != nil {
+	// Only a file that a whole payload lists is known to be synced and to have no holes.
+	source, err := s.disk.lookUpReferences(segment.LinkFrom.WriteID)
+	if err != nil || source.isMissing || len(source.listUnreferenced([]uint32{segment.LinkFrom.Index})) > 0 {
 		return false, err
 	}
 	path := s.getPath(id, segment.Index)
