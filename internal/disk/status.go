@@ -58,7 +58,7 @@ func (h *Host) GetStatus() []Status {
 }
 
 type metrics struct {
-	scannedRecords, batches, mutations, failures prometheus.Counter
+	scannedRecords, purgedTombstones, batches, mutations, failures prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -66,9 +66,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Namespace: "shardwalk", Subsystem: "disk", Name: name, Help: help})
 	}
 	return &metrics{
-		scannedRecords: newCounter("scanned_records_total", "Records that scans read from this node's disks."),
-		batches:        newCounter("synced_batches_total", "Batches that this node's disks synced."),
-		mutations:      newCounter("batched_writes_total", "Prepares, commits and other writes in those batches."),
-		failures:       newCounter("failures_total", "Times that a disk went offline or failed to open for a new reason."),
+		scannedRecords:   newCounter("scanned_records_total", "Records that scans read from this node's disks."),
+		purgedTombstones: newCounter("purged_tombstones_total", "Tombstones that purges dropped from this node's disks."),
+		batches:          newCounter("synced_batches_total", "Batches that this node's disks synced."),
+		mutations:        newCounter("batched_writes_total", "Prepares, commits and other writes in those batches."),
+		failures:         newCounter("failures_total", "Times that a disk went offline or failed to open for a new reason."),
 	}
 }

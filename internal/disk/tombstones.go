@@ -30,6 +30,7 @@ func (d *Disk) dropTombstones(ctx context.Context) (int, error) {
 			return droppedCount, err
 		}
 		droppedCount += len(keys)
+		d.metrics.purgedTombstones.Add(float64(len(keys)))
 		d.droppedSinceCompaction.Add(uint64(len(keys)))
 	}
 }
