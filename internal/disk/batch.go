@@ -145,21 +145,6 @@ func (b *batch) setMetadata(name string, value []byte) {
 	b.setTracked(b.encodeKey(keyspaceMetadata, record.Key(name)), value)
 }
 
-// setWriteFence stores the fence of a write id. writeUnfenced deletes it.
-func (b *batch) setWriteFence(id record.WriteID, fence writeFence) {
-	if b.writeFences[id] == fence {
-		return
-	}
-	b.needsLogEntry = true
-	if fence == writeUnfenced {
-		delete(b.writeFences, id)
-		b.remove(b.encodeWriteID(keyspaceWriteFence, id))
-		return
-	}
-	b.writeFences[id] = fence
-	b.set(b.encodeWriteID(keyspaceWriteFence, id), []byte{byte(fence)})
-}
-
 // getRecord returns the record of key, which is the zero Record if there is none.
 func (b *batch) getRecord(key record.Key) (record.Record, error) {
 	if cached, found := b.records[key]; found {

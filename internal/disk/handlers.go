@@ -25,6 +25,7 @@ func (h *Host) Register(mux *rpc.Mux) {
 	handleBlocking(h, mux, diskapi.Samples, func(r *diskapi.SamplesRequest) layout.DiskID { return r.Disk }, (*Disk).readSamples)
 	diskapi.Scan.HandleInline(mux, h.serveScan)
 	diskapi.Changes.HandleInline(mux, h.serveChanges)
+	h.registerRecovery(mux)
 }
 
 // handleAsync routes a method to its disk's handler, which must not block.

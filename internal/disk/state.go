@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"slices"
 
+	"shardwalk/internal/diskapi"
 	"shardwalk/internal/layout"
+	"shardwalk/internal/record"
 )
 
 // protocolState is the persistent state that changes rarely. It is stored as JSON, so fields can be added.
@@ -16,7 +18,10 @@ type protocolState struct {
 	WasComplete bool
 	// Floor is the purge floor, and Fence the counter at or below which client commits are refused.
 	Floor, Fence uint64
-	Retired      layout.DiskMask
+	// SyncCursors, WriteFenceDigest and ExpiredWriteID are those of diskapi.Status.
+	SyncCursors      []diskapi.Cursor
+	WriteFenceDigest uint64
+	ExpiredWriteID   record.WriteID
 	// BootID identifies the current boot in cursors.
 	BootID uint64
 	// PastBoots has the most recent earlier boots, oldest first.

@@ -45,7 +45,7 @@ func (b *batch) applyPrepare(request *diskapi.PrepareRequest, lacksSegments bool
 		}
 		return b.applyStorePayload(request, lacksSegments)
 	}
-	if b.writeFences[request.WriteID] != writeUnfenced {
+	if b.isWriteFenced(request.WriteID) {
 		return fmt.Errorf("%w: write %s", diskapi.ErrCommitFenced, request.WriteID)
 	}
 	prepared, isRepeated := b.prepares[request.WriteID]
@@ -80,7 +80,7 @@ func (b *batch) applyCommit(request *diskapi.CommitRequest) error {
 	if limit := max(b.state.Fence, b.state.Floor); version.Counter <= limit {
 		return fmt.Errorf("%w: version %d is not above the purge fence %d", diskapi.ErrCommitFenced, version.Counter, limit)
 	}
-	if b.writeFences[version.WriteID] != writeUnfenced {
+	if b.isWriteFenced(version.WriteID) {
 		return fmt.Errorf("%w: write %s", diskapi.ErrCommitFenced, version.WriteID)
 	}
 	if fence := b.bucketFences[request.Key.Bucket()]; request.BucketGeneration != 0 && request.BucketGeneration <= fence {

@@ -1,0 +1,97 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/record"
+)
+
+// This file has the changes that only a disk's own catch-up may make (I5). Each names the start that it
+// belongs to, and fails with diskapi.ErrBootChanged in another one or once the disk votes.
+
+// Inspect returns the recovery state of an online disk.
+func (h *Host) Inspect(id layout.DiskID) (*diskapi.Status, error) {
+	d, err := h.GetDisk(id)
+	if err != nil {
+		return nil, err
+	}
+	return d.view.Load().getRecoveryStatus(), nil
+}
+
+func (h *Host) mutateDisk(ctx context.Context, id layout.DiskID, apply func(*batch) error) error {
+	d, err := h.GetDisk(id)
+	if err == nil {
+		_, err = d.mutate(ctx, apply)
+	}
+	return err
+}
+
+func (h *Host) mutateBeforeVoting(ctx context.Context, id layout.DiskID, bootID uint64, apply func(*batch) error) error {
+	return h.mutateDisk(ctx, id, func(b *batch) error {
+		if err := b.checkBootID(bootID); err != nil {
+			return err
+		}
+		if b.isVoting {
+			return fmt.Errorf("%w: %s votes already", diskapi.ErrBootChanged, id)
+		}
+		return apply(b)
+	})
+}
+
+// SetBoot syncs the disk's own boot number.
+func (h *Host) SetBoot(ctx context.Context, id layout.DiskID, bootID uint64, boot uint32) error {
+	return h.mutateBeforeVoting(ctx, id, bootID, func(b *batch) error {
+		b.editState().KnownBoots[id.Index] = boot
+		return nil
+	})
+}
+
+// MarkIncomplete makes the disk rejoin as if blank, but keeps its records and payloads for the catch-up to
+// compare. It reopens the disk, so that no catch-up of a peer goes on using it as a source.
+func (h *Host) MarkIncomplete(ctx context.Context, id layout.DiskID, bootID uint64) error {
+	var marked *Disk
+	err := h.mutateBeforeVoting(ctx, id, bootID, func(b *batch) error {
+		state := b.editState()
+		state.WasComplete, state.Floor, state.SyncCursors, marked = false, 0, nil, b.disk
+		return nil
+	})
+	if err == nil {
+		marked.Reopen(errors.New("it was retired, and rejoins as if blank"))
+	}
+	return err
+}
+
+// StoreCatchUpRecords stores each change that has a higher version or, with overwrites, any change; an
+// absent record then removes the key. Removals are logged too, so that a peer's catch-up looks at the key.
+func (h *Host) StoreCatchUpRecords(ctx context.Context, id layout.DiskID, bootID uint64, changes []diskapi.Change, overwrites bool) error {
+	return h.mutateBeforeVoting(ctx, id, bootID, func(b *batch) error {
+		for _, change := range changes {
+			hasVersion, err := b.hasVersion(change.Key, change.Record.Version)
+			if err == nil && (overwrites || !hasVersion) {
+				err = b.replaceRecord(change.Key, change.Record)
+			}
+			if err != nil {
+				return err
+			}
+			if change.Record.Kind == record.KindAbsent {
+				b.changes = append(b.changes, change)
+			}
+		}
+		return nil
+	})
+}
+
+// FinishCatchUp adopts the sources' state and highest version, and lets the disk vote once that is synced.
+func (h *Host) FinishCatchUp(ctx context.Context, state *diskapi.AdvanceRequest, highest uint64) error {
+	return h.mutateBeforeVoting(ctx, state.Disk, state.BootID, func(b *batch) error {
+		if err := b.validateStep(state); err != nil {
+			return err
+		}
+		b.editState().WasComplete, b.isVoting, b.highest = true, true, max(b.highest, highest)
+		return b.applyStep(state)
+	})
+}

@@ -1,0 +1,146 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/record"
+)
+
+// This file has the operations that the healing service runs on its own node's disks.
+
+const scrubStateName = "scrub"
+
+// DropTombstones removes the tombstones at or below the disk's floor.
+func (h *Host) DropTombstones(ctx context.Context, id layout.DiskID) error {
+	d, err := h.GetDisk(id)
+	if err == nil {
+		_, err = d.dropTombstones(ctx)
+	}
+	return err
+}
+
+// ListMissingPayloads returns up to limit records that lack their payload, in the order of their write ids above after.
+func (h *Host) ListMissingPayloads(id layout.DiskID, after record.WriteID, limit int) ([]diskapi.Change, error) {
+	d, err := h.GetDisk(id)
+	if err != nil {
+		return nil, err
+	}
+	var missing []diskapi.Change
+	err = d.readIndex(newLookupOptions(), func(index reader) error {
+		// The list and the records come from one iterator, so each entry matches its record.
+		index.SetBounds(append(keyspaceMissing.encodeWriteID(after), 0), []byte{byte(keyspaceMissing) + 1})
+		for valid := index.First(); valid && len(missing) < limit; valid = index.Next() {
+			missing = append(missing, diskapi.Change{Key: record.Key(index.Value())})
+		}
+		if err := index.Error(); err != nil {
+			return err
+		}
+		index.SetBounds(nil, nil)
+		for position := range missing {
+			value, err := lookUp(index.Iterator, keyspaceRecord.encodeKey(missing[position].Key))
+			if err == nil {
+				missing[position].Record, err = decodeRecord(value)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return missing, err
+}
+
+// MarkPayloadMissing lists a record as in need of healing, and reports whether the disk still has it.
+func (h *Host) MarkPayloadMissing(ctx context.Context, id layout.DiskID, key record.Key, writeID record.WriteID) (bool, error) {
+	var isHeld bool
+	err := h.mutateDisk(ctx, id, func(b *batch) error {
+		current, err := b.getRecord(key)
+		if isHeld = holdsWrite(&current, writeID); !isHeld || err != nil {
+			return err
+		}
+		return b.setPayloadMissing(key, writeID, true)
+	})
+	return err == nil && isHeld, err
+}
+
+// DiscardIndex makes the disk rejoin as if blank.
+func (h *Host) DiscardIndex(id layout.DiskID, reason error) error {
+	d, err := h.GetDisk(id)
+	if err == nil {
+		d.ReopenBlank(reason)
+	}
+	return err
+}
+
+// LoadScrubState returns the bytes of the last StoreScrubState, or nil.
+func (h *Host) LoadScrubState(id layout.DiskID) ([]byte, error) {
+	d, err := h.GetDisk(id)
+	if err != nil {
+		return nil, err
+	}
+	return d.getMetadata(scrubStateName)
+}
+
+// StoreScrubState syncs the progress of the disk's scrub.
+func (h *Host) StoreScrubState(ctx context.Context, id layout.DiskID, state []byte) error {
+	return h.mutateDisk(ctx, id, func(b *batch) error {
+		b.setMetadata(scrubStateName, state)
+		return nil
+	})
+}
+
+// VerifyIndex checks every block of the index's tables, from the files and not the block cache, and
+// describes the first damage. throttle is called with the size of each table.
+func (h *Host) VerifyIndex(ctx context.Context, id layout.DiskID, throttle func(context.Context, int) error) (damage string, err error) {
+	d, err := h.GetDisk(id)
+	if err == nil {
+		err = d.acquire()
+	}
+	if err != nil {
+		return "", err
+	}
+	levels, err := d.database.SSTables()
+	d.release()
+	if err != nil {
+		return "", err
+	}
+	for _, table := range slices.Concat(levels...) {
+		if err := throttle(ctx, int(table.Size)); err != nil {
+			return "", err
+		}
+		path := h.options.FS.PathJoin(d.path, indexDirectory, table.BackingSSTNum.String()+".sst")
+		if damage, err := d.verifyTable(ctx, path); damage != nil {
+			return fmt.Sprintf("%s: %v", path, damage), nil
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) { // A compaction may have removed the table.
+			return "", err
+		}
+	}
+	return "", nil
+}
+
+func (d *Disk) verifyTable(ctx context.Context, path string) (damage, err error) {
+	file, err := d.options.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	options := newPebbleOptions(d.guard, d.logger)
+	options.EnsureDefaults()
+	table, damage := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
+	if damage != nil {
+		return damage, readable.Close()
+	}
+	defer table.Close()
+	return table.ValidateBlockChecksums(), nil
+}
