@@ -49,12 +49,10 @@ func TestWholeSetRestartsWithParityDisksBlank(t *testing.T) {
 				c.wipeNode(index)
 			}
 		}
-		startTime := time.Now()
 		for index := range layout.NodeIndex(16) {
 			c.StartNode(index)
 		}
 		c.waitUntilReady()
-		t.Log(time.Since(startTime))
 		c.expectEqualDisks(20)
 	})
 }
@@ -67,7 +65,7 @@ func TestSetBeyondParityNeverVotes(t *testing.T) {
 		c.StartNode(0)
 		c.StartNode(1)
 		time.Sleep(time.Minute)
-		if _, err := c.client.Read(t.Context(), 0, newKey("a"), diskapi.DetailRecord); !errors.Is(err, quorum.ErrNoQuorum) {
+		if _, err := c.client.Read(c.t.Context(), 0, newKey("a"), diskapi.DetailRecord); !errors.Is(err, quorum.ErrNoQuorum) {
 			c.t.Fatalf("expected ErrNoQuorum, actual %v", err)
 		}
 		for index, service := range c.services {
