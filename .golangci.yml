@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [clients, browser]
+  build-tags: [clients, browser, packaging]
 
 linters:
   default: standard

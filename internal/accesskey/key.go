@@ -9,12 +9,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 	"unicode"
 
+	"shardwalk/internal/s3api"
 	"shardwalk/internal/sigv4"
 )
 
@@ -31,8 +31,6 @@ var (
 	ErrNotFound = errors.New("no such access key")
 	ErrInvalid  = errors.New("invalid access key request")
 )
-
-var bucketNamePattern = regexp.MustCompile(`^[a-z0-9.-]{3,63}$`)
 
 // Grant is what a key may do.
 type Grant struct {
@@ -64,7 +62,7 @@ func (g *Grant) validate() error {
 		return fmt.Errorf("%w: the description must be one line of at most %d bytes", ErrInvalid, maxDescriptionLength)
 	}
 	for index, name := range buckets {
-		if !bucketNamePattern.MatchString(name) {
+		if s3api.ValidateBucketName(name) != nil {
 			return fmt.Errorf("%w: %q is not a bucket name; patterns and s3:// prefixes are not accepted", ErrInvalid, name)
 		}
 		if slices.Contains(buckets[:index], name) {

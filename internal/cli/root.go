@@ -44,7 +44,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")
 	})
 
-	// One AddCommand line for each command group.
+	root.AddCommand(newInitCommand(), newServerCommand(), newDevCommand())
 
 	return root
 }

@@ -23,6 +23,7 @@ type S3Settings struct {
 	TLSCertificateFile string
 	TLSKeyFile         string
 	MaxClockSkew       time.Duration
+	MaxConnections     int
 	MaxRequests        int
 }
 
@@ -62,7 +63,7 @@ type RuntimeSettings struct {
 // GetDefaultSettings returns the settings of a node that has a machine to itself.
 func GetDefaultSettings() Settings {
 	return Settings{
-		S3:      S3Settings{MaxClockSkew: 15 * time.Minute, MaxRequests: 512},
+		S3:      S3Settings{MaxClockSkew: 15 * time.Minute, MaxConnections: 4096, MaxRequests: 512},
 		Listing: ListingSettings{MemoryCacheBytes: 512 * MiB, DiskCacheBytes: 4 * GiB, ReadaheadBlocks: 24},
 		Storage: StorageSettings{SmallObjectBytes: 16 * KiB, DiskCacheBytes: 256 * MiB},
 		Maintenance: MaintenanceSettings{
@@ -79,6 +80,7 @@ func (s *Settings) GetFields() []Field {
 		{"s3.tls_certificate_file", "PEM certificate chain of the S3 endpoint; empty serves plain HTTP", &s.S3.TLSCertificateFile},
 		{"s3.tls_key_file", "PEM private key of that certificate", &s.S3.TLSKeyFile},
 		{"s3.max_clock_skew", "largest accepted difference between a request's timestamp and the node's clock", &s.S3.MaxClockSkew},
+		{"s3.max_connections", "open client connections of a node; at the limit the longest idle one is closed", &s.S3.MaxConnections},
 		{"s3.max_requests", "requests in progress on a node; four times as many may wait, and further ones get 503 SlowDown", &s.S3.MaxRequests},
 		{"listing.memory_cache_bytes", "memory for a node's listing cache", &s.Listing.MemoryCacheBytes},
 		{"listing.disk_cache_bytes", "space for listing blocks in a node's cache directory", &s.Listing.DiskCacheBytes},
@@ -120,6 +122,8 @@ func (s *Settings) Validate() error {
 		return &keyError{"s3.tls_certificate_file", errors.New("set s3.tls_key_file too")}
 	case s.S3.TLSCertificateFile == "" && s.S3.TLSKeyFile != "":
 		return &keyError{"s3.tls_key_file", errors.New("set s3.tls_certificate_file too")}
+	case s.S3.MaxConnections == 0:
+		return &keyError{"s3.max_connections", errors.New("expected at least 1")}
 	case s.S3.MaxRequests == 0:
 		return &keyError{"s3.max_requests", errors.New("expected at least 1")}
 	case s.Runtime.MemoryLimitBytes != 0 && s.Runtime.MemoryLimitBytes <= cacheBytes:

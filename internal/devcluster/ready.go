@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"shardwalk/internal/admin"
 	"shardwalk/internal/config"
 )
 
@@ -65,7 +66,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 
 // CheckReady returns nil if the node at endpoint is ready, and otherwise the reason.
 func CheckReady(ctx context.Context, client *http.Client, endpoint string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/-/ready", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+admin.ReadyPath, nil)
 	if err != nil {
 		return err
 	}

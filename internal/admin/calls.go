@@ -1,0 +1,118 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/tinylib/msgp/msgp"
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/layout"
+	"shardwalk/internal/rpc"
+	"shardwalk/internal/version"
+)
+
+const (
+	// samplingWindow is the time over which a node measures rates while it answers a status call.
+	samplingWindow = time.Second
+	// callConcurrency bounds the connections that one admin request opens at a time.
+	callConcurrency = 256
+)
+
+// jsonMessage carries a value as JSON, so that nodes of different releases ignore each other's new fields.
+type jsonMessage[T any] struct{ Value T }
+
+func (m *jsonMessage[T]) MarshalMsg(buffer []byte) ([]byte, error) {
+	encoded, err := json.Marshal(m.Value)
+	return msgp.AppendBytes(buffer, encoded), err
+}
+
+func (m *jsonMessage[T]) UnmarshalMsg(data []byte) ([]byte, error) {
+	encoded, rest, err := msgp.ReadBytesZC(data)
+	if err != nil {
+		return data, err
+	}
+	return rest, json.Unmarshal(encoded, &m.Value)
+}
+
+type (
+	emptyMessage = jsonMessage[struct{}]
+	diskMessage  = jsonMessage[layout.DiskID]
+)
+
+var (
+	statusMethod  = rpc.Method[emptyMessage, jsonMessage[nodeReport]]{ID: 100, Timeout: samplingWindow + 2*time.Second}
+	scrubMethod   = rpc.Method[diskMessage, emptyMessage]{ID: 101, Timeout: 10 * time.Second}
+	replaceMethod = rpc.Method[diskMessage, emptyMessage]{ID: 102, Timeout: time.Minute}
+)
+
+// Register makes the node answer the admin calls of other nodes.
+func (h *Handler) Register(mux *rpc.Mux) {
+	statusMethod.Handle(mux, func(ctx context.Context, _ *emptyMessage) (*jsonMessage[nodeReport], error) {
+		report, err := h.buildNodeReport(ctx)
+		return &jsonMessage[nodeReport]{report}, err
+	})
+}
+
+func sampleMetrics(gatherer prometheus.Gatherer) metricSample {
+	// Gather returns the metrics that it could collect even with an error, and a status is useful without the rest.
+	families, _ := gatherer.Gather()
+	return newMetricSample(families)
+}
+
+func (h *Handler) buildNodeReport(ctx context.Context) (nodeReport, error) {
+	first, windowStart := sampleMetrics(h.options.Gatherer), time.Now()
+	select {
+	case <-time.After(samplingWindow):
+	case <-ctx.Done():
+		return nodeReport{}, ctx.Err()
+	}
+	last, window := sampleMetrics(h.options.Gatherer), time.Since(windowStart)
+	return nodeReport{
+		Node: NodeStatus{
+			IsReady: h.options.Node.CheckReady() == nil, Version: version.Get(), UptimeSeconds: time.Since(h.startTime).Seconds(),
+			ResidentBytes: last.sumValues("process_resident_memory_bytes"),
+		},
+		Disks:   h.options.Node.GetDiskStatuses(),
+		Listing: buildListingReport(first, last, window.Seconds()),
+	}, nil
+}
+
+// callEach runs call for every index below count, and returns the errors by index.
+func callEach(count int, call func(index int) error) []error {
+	failures := make([]error, count)
+	var group errgroup.Group
+	group.SetLimit(callConcurrency)
+	for index := range count {
+		group.Go(func() error {
+			failures[index] = call(index)
+			return nil
+		})
+	}
+	_ = group.Wait() // The goroutines report through failures.
+	return failures
+}
+
+// gatherStatus asks every node. Concurrent requests share one round of calls.
+func (h *Handler) gatherStatus() *Status {
+	status, _, _ := h.statusRounds.Do("", func() (any, error) {
+		reports := make([]nodeReport, len(h.options.Cluster.Nodes))
+		for index, err := range callEach(len(reports), func(index int) error {
+			reply, err := statusMethod.Call(context.Background(), h.options.Transport, layout.NodeIndex(index), new(emptyMessage))
+			if err == nil {
+				reports[index] = reply.Value
+			}
+			return err
+		}) {
+			if err != nil {
+				reports[index].Node.Error = err.Error()
+			}
+		}
+		status := buildStatus(h.options.Cluster, reports)
+		status.Time = time.Now().UTC()
+		return status, nil
+	})
+	return status.(*Status)
+}

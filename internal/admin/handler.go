@@ -1,0 +1,195 @@
+// Package admin serves a node's paths under /-/: readiness, status, the status page, access keys, disk
+// operations, profiles and fault injection. Every path but readiness needs the signature of an admin key.
+// Parameters travel in the query, which the signature covers; no request has a body.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
+
+	"shardwalk/internal/accesskey"
+	"shardwalk/internal/config"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/rpc"
+	"shardwalk/internal/sigv4"
+)
+
+// The paths. No bucket name can start with "-", so they hide no S3 resource.
+const (
+	PathPrefix = "/-/"
+	ReadyPath  = "/-/ready"
+	PagePath   = "/-/status"
+
+	statusPath    = "/-/admin/status"
+	keysPath      = "/-/admin/keys"
+	rotateKeyPath = "/-/admin/keys/rotate"
+	revokeKeyPath = "/-/admin/keys/revoke"
+	diskPath      = "/-/admin/disk/"
+	pageLinkPath  = "/-/admin/status/link"
+	recoverPath   = "/-/admin/set/recover"
+	dropCachePath = "/-/admin/cache/drop"
+	faultPath     = "/-/admin/fault"
+	profilePath   = "/-/debug/pprof/"
+)
+
+const (
+	jsonContentType = "application/json"
+	writeTimeout    = time.Minute
+)
+
+// errInvalid marks a request that the operator must change.
+var errInvalid = errors.New("invalid request")
+
+// Node is the local node, as the handler uses it.
+type Node interface {
+	// CheckReady returns nil if the node serves and its disks are voting and healed.
+	CheckReady() error
+	// GetDiskStatuses describes the local disks in the order of Layout.GetDisks.
+	GetDiskStatuses() []DiskStatus
+	DropListingCache()
+}
+
+// Options configures a Handler. Only Faults may be nil.
+type Options struct {
+	Cluster   *config.Cluster
+	Self      layout.NodeIndex
+	Node      Node
+	Transport rpc.Transport
+	Verifier  *sigv4.Verifier
+	// Credentials is the key store of Verifier.
+	Credentials sigv4.KeyStore
+	Keys        *accesskey.Store
+	Gatherer    prometheus.Gatherer
+	Logger      *slog.Logger
+	// Faults is nil unless fault injection is allowed.
+	Faults FaultInjector
+}
+
+// Handler serves the paths under PathPrefix.
+type Handler struct {
+	options      Options
+	startTime    time.Time
+	routes       http.ServeMux
+	statusRounds singleflight.Group
+}
+
+// operation returns a value to send as JSON.
+type operation func(ctx context.Context, query url.Values) (any, error)
+
+// NewHandler returns a handler. Register must precede its first request.
+func NewHandler(options Options) *Handler {
+	h := &Handler{options: options, startTime: time.Now()}
+	h.addRoute("GET "+statusPath, func(context.Context, url.Values) (any, error) { return h.gatherStatus(), nil })
+	h.addRoute("GET "+keysPath, func(ctx context.Context, _ url.Values) (any, error) { return options.Keys.ListKeys(ctx) })
+	h.addRoute("POST "+dropCachePath, func(context.Context, url.Values) (any, error) {
+		options.Node.DropListingCache()
+		return struct{}{}, nil
+	})
+	h.addRoute("POST "+faultPath, h.injectFault, "disk", "slowdown", "clock-offset", "partition")
+	h.routes.HandleFunc("GET "+PagePath, h.servePage)
+	h.routes.Handle("GET "+profilePath, http.StripPrefix("/-", http.HandlerFunc(pprof.Index)))
+	h.routes.HandleFunc("GET "+profilePath+"profile", pprof.Profile)
+	h.routes.HandleFunc("GET "+profilePath+"trace", pprof.Trace)
+	return h
+}
+
+// addRoute refuses any parameter but parameterNames and those of a presigned URL: a misspelled one must not
+// widen an operation, for example from one disk to all.
+func (h *Handler) addRoute(pattern string, run operation, parameterNames ...string) {
+	h.routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		query := request.URL.Query()
+		for name := range query {
+			if !slices.Contains(parameterNames, name) && !strings.HasPrefix(name, "X-Amz-") {
+				writeError(writer, fmt.Errorf("%w: unknown parameter %q, expected one of %q", errInvalid, name, parameterNames))
+				return
+			}
+		}
+		result, err := run(request.Context(), query)
+		if err != nil {
+			writeError(writer, err)
+			return
+		}
+		writeJSON(writer, result)
+	})
+}
+
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("Cache-Control", "no-store")
+	if request.ContentLength != 0 {
+		// The expired deadline keeps net/http from waiting for the body.
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now())
+		writeError(writer, fmt.Errorf("%w: requests under %s take no body", errInvalid, PathPrefix))
+		return
+	}
+	if request.URL.Path == ReadyPath {
+		h.serveReadiness(writer)
+		return
+	}
+	identity, err := h.options.Verifier.Authenticate(request)
+	if err == nil && !identity.Permissions.Admin {
+		err = &sigv4.Error{StatusCode: http.StatusForbidden, Code: "AccessDenied", Message: "This request needs the root key or an admin key."}
+	}
+	if err != nil {
+		if request.URL.Path == PagePath {
+			err = fmt.Errorf("%w\nRun \"shardwalk status --link\" for a signed link to this page", err)
+		}
+		writeError(writer, err)
+		return
+	}
+	if request.Method == http.MethodPost {
+		// The query is omitted, since it may hold a signature.
+		h.options.Logger.Info("admin request", "path", request.URL.Path, "access_key_id", identity.AccessKeyID, "remote_address", request.RemoteAddr)
+	}
+	if request.Method == http.MethodPost && request.URL.Path == pageLinkPath {
+		h.servePageLink(writer, request, identity.AccessKeyID)
+		return
+	}
+	h.routes.ServeHTTP(writer, request)
+}
+
+func (h *Handler) serveReadiness(writer http.ResponseWriter) {
+	setWriteDeadline(writer)
+	if err := h.options.Node.CheckReady(); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ready")
+}
+
+// setWriteDeadline keeps a client that does not read from holding its connection.
+func setWriteDeadline(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only on a closed connection.
+}
+
+func writeJSON(writer http.ResponseWriter, value any) {
+	setWriteDeadline(writer)
+	writer.Header().Set("Content-Type", jsonContentType)
+	_ = json.NewEncoder(writer).Encode(value) // The values are encodable, so this fails only if the client has disconnected.
+}
+
+// writeError answers with plain text.
+func writeError(writer http.ResponseWriter, err error) {
+	statusCode := http.StatusServiceUnavailable
+	if rejection, found := errors.AsType[*sigv4.Error](err); found {
+		statusCode = rejection.StatusCode
+	} else if errors.Is(err, errInvalid) || errors.Is(err, accesskey.ErrInvalid) {
+		statusCode = http.StatusBadRequest
+	} else if errors.Is(err, accesskey.ErrNotFound) {
+		statusCode = http.StatusNotFound
+	}
+	setWriteDeadline(writer)
+	http.Error(writer, err.Error(), statusCode)
+}

@@ -1,0 +1,235 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"shardwalk/internal/config"
+	"shardwalk/internal/layout"
+)
+
+// StatusFormatVersion changes when a field of Status is removed or changes its meaning.
+const StatusFormatVersion = 1
+
+// A disk is slow if a mean latency exceeds its set's median by both this factor and this margin.
+const (
+	slowLatencyFactor = 3
+	slowLatencyMargin = 500 * time.Microsecond
+)
+
+// Health summarizes a set or the cluster.
+type Health string
+
+// The values of Health.
+const (
+	// HealthOK means that every node answers and every disk is healthy.
+	HealthOK Health = "healthy"
+	// HealthDegraded means that everything is served, with less redundancy or fewer nodes.
+	HealthDegraded Health = "degraded"
+	// HealthUnavailable means that a set has no quorum.
+	HealthUnavailable Health = "unavailable"
+)
+
+// DiskState is the phase of a disk.
+type DiskState string
+
+// The values of DiskState.
+const (
+	DiskHealthy     DiskState = "healthy"
+	DiskHealing     DiskState = "healing"
+	DiskCatchingUp  DiskState = "catching-up"
+	DiskOffline     DiskState = "offline"
+	DiskUnreachable DiskState = "unreachable"
+)
+
+// IsVoting reports whether a disk in this state counts toward a quorum.
+func (s DiskState) IsVoting() bool { return s == DiskHealthy || s == DiskHealing }
+
+// Status is the state of the cluster, as one node gathered it.
+type Status struct {
+	FormatVersion int       `json:"format_version"`
+	Time          time.Time `json:"time"`
+	Health        Health    `json:"health"`
+	SetSize       int       `json:"set_size"`
+	Parity        int       `json:"parity"`
+	// Capacity counts each file system once, however many disk directories it holds.
+	Capacity Capacity      `json:"capacity"`
+	Listing  ListingStatus `json:"listing"`
+	Sets     []SetStatus   `json:"sets"`
+	Nodes    []NodeStatus  `json:"nodes"`
+}
+
+// Capacity is raw space, parity included.
+type Capacity struct {
+	TotalBytes uint64 `json:"total_bytes"`
+	FreeBytes  uint64 `json:"free_bytes"`
+}
+
+// SetStatus is the state of one erasure set.
+type SetStatus struct {
+	Index  layout.SetIndex `json:"index"`
+	Health Health          `json:"health"`
+	// FaultTolerance is the parity minus the disks that are not healthy: how many more disks may be lost.
+	FaultTolerance int          `json:"fault_tolerance"`
+	VotingCount    int          `json:"voting_disks"`
+	Disks          []DiskStatus `json:"disks"`
+}
+
+// DiskStatus is the state of one disk.
+type DiskStatus struct {
+	Set   layout.SetIndex  `json:"set"`
+	Index layout.DiskIndex `json:"index"`
+	Node  string           `json:"node"`
+	Path  string           `json:"path"`
+	State DiskState        `json:"state"`
+	// Detail describes whatever needs attention: the reason for the state, progress and warnings.
+	Detail    string `json:"detail,omitempty"`
+	IsSlow    bool   `json:"slow"`
+	IsFull    bool   `json:"full"`
+	IsRetired bool   `json:"retired"`
+	Capacity
+	// FileSystem identifies the file system within the node's host.
+	FileSystem         string  `json:"file_system,omitempty"`
+	ReadLatencySeconds float64 `json:"read_latency_seconds"`
+	SyncLatencySeconds float64 `json:"sync_latency_seconds"`
+	RecordCount        uint64  `json:"records"`
+	TombstoneCount     uint64  `json:"tombstones"`
+	// MissingObjects await a rebuilt shard, and RebuiltObjects have received one since the disk was opened.
+	MissingObjects       int64    `json:"missing_objects"`
+	RebuiltObjects       int64    `json:"rebuilt_objects"`
+	UnrecoverableObjects int      `json:"unrecoverable_objects"`
+	UnrecoverableKeys    []string `json:"unrecoverable_keys,omitempty"`
+	// RetiredPeers has the indexes of the set's disks that this disk knows as retired.
+	RetiredPeers []int `json:"retired_peers,omitempty"`
+}
+
+// NodeStatus is the state of one node process.
+type NodeStatus struct {
+	Name     string `json:"name"`
+	Endpoint string `json:"endpoint"`
+	// Error is set if the node did not answer. The fields below are then zero.
+	Error         string  `json:"error,omitempty"`
+	IsReady       bool    `json:"ready"`
+	Version       string  `json:"version,omitempty"`
+	UptimeSeconds float64 `json:"uptime_seconds"`
+	ResidentBytes uint64  `json:"resident_bytes"`
+}
+
+// nodeReport is a node's reply to the status call.
+type nodeReport struct {
+	Node    NodeStatus
+	Disks   []DiskStatus
+	Listing listingReport
+}
+
+// addDetails extends Detail with what the other fields show.
+func (d *DiskStatus) addDetails() {
+	var details []string
+	addDetail := func(applies bool, format string, arguments ...any) {
+		if applies {
+			details = append(details, fmt.Sprintf(format, arguments...))
+		}
+	}
+	objectCount := d.RebuiltObjects + d.MissingObjects
+	addDetail(d.Detail != "", "%s", d.Detail)
+	addDetail(d.State == DiskCatchingUp, "holds %d records", d.RecordCount)
+	addDetail(d.State == DiskHealing && objectCount > 0, "rebuilt %d of %d objects (%d%%)", d.RebuiltObjects, objectCount, 100*d.RebuiltObjects/max(objectCount, 1))
+	addDetail(d.IsRetired, "retired")
+	addDetail(d.IsFull, "full: refuses new objects")
+	addDetail(d.IsSlow, "slow: a read takes %.1f ms and a sync %.1f ms", 1000*d.ReadLatencySeconds, 1000*d.SyncLatencySeconds)
+	addDetail(d.UnrecoverableObjects > 0, "%d objects cannot be rebuilt", d.UnrecoverableObjects)
+	d.Detail = strings.Join(details, "; ")
+}
+
+// buildStatus combines the reports, which are indexed by node. A node that failed has only Node.Error set.
+func buildStatus(cluster *config.Cluster, reports []nodeReport) *Status {
+	placement := cluster.Layout
+	status := &Status{
+		FormatVersion: StatusFormatVersion, Health: HealthOK, SetSize: placement.SetSize(), Parity: placement.Parity(),
+		Sets: make([]SetStatus, placement.SetCount()), Listing: summarizeListing(reports),
+	}
+	for index := range status.Sets {
+		status.Sets[index] = SetStatus{Index: layout.SetIndex(index), Disks: make([]DiskStatus, placement.SetSize())}
+	}
+	type fileSystemID struct {
+		host, device string
+	}
+	fileSystems := map[fileSystemID]Capacity{}
+	for index, report := range reports {
+		nodeIndex, member := layout.NodeIndex(index), cluster.Nodes[index]
+		report.Node.Name, report.Node.Endpoint = member.Name, cluster.GetEndpoint(nodeIndex)
+		status.Nodes = append(status.Nodes, report.Node)
+		if !report.Node.IsReady {
+			status.Health = HealthDegraded
+		}
+		for position, id := range placement.GetDisks(nodeIndex) {
+			disk := DiskStatus{State: DiskUnreachable, Path: member.Disks[position]}
+			if position < len(report.Disks) {
+				disk = report.Disks[position]
+			}
+			disk.Set, disk.Index, disk.Node = id.Set, id.Index, member.Name
+			status.Sets[id.Set].Disks[id.Index] = disk
+			if disk.TotalBytes > 0 {
+				fileSystems[fileSystemID{member.Host, disk.FileSystem}] = disk.Capacity
+			}
+		}
+	}
+	for _, capacity := range fileSystems {
+		status.Capacity.TotalBytes += capacity.TotalBytes
+		status.Capacity.FreeBytes += capacity.FreeBytes
+	}
+	for index := range status.Sets {
+		set := &status.Sets[index]
+		set.assessHealth(placement)
+		if set.Health != HealthOK && status.Health != HealthUnavailable {
+			status.Health = set.Health
+		}
+	}
+	return status
+}
+
+func (s *SetStatus) assessHealth(placement *layout.Layout) {
+	s.markSlowDisks(func(disk *DiskStatus) float64 { return disk.ReadLatencySeconds })
+	s.markSlowDisks(func(disk *DiskStatus) float64 { return disk.SyncLatencySeconds })
+	healthyCount, hasProblem := 0, false
+	for index := range s.Disks {
+		disk := &s.Disks[index]
+		disk.IsRetired = !disk.State.IsVoting() && slices.ContainsFunc(s.Disks, func(peer DiskStatus) bool { return slices.Contains(peer.RetiredPeers, index) })
+		disk.addDetails()
+		if disk.State == DiskHealthy {
+			healthyCount++
+		}
+		if disk.State.IsVoting() {
+			s.VotingCount++
+		}
+		hasProblem = hasProblem || disk.State != DiskHealthy || disk.IsFull || disk.UnrecoverableObjects > 0
+	}
+	s.FaultTolerance = healthyCount - placement.Quorum()
+	switch {
+	case s.VotingCount < placement.Quorum():
+		s.Health = HealthUnavailable
+	case hasProblem:
+		s.Health = HealthDegraded
+	default:
+		s.Health = HealthOK
+	}
+}
+
+func (s *SetStatus) markSlowDisks(getLatency func(*DiskStatus) float64) {
+	var measured []*DiskStatus
+	for index := range s.Disks {
+		if disk := &s.Disks[index]; getLatency(disk) > 0 {
+			measured = append(measured, disk)
+		}
+	}
+	slices.SortFunc(measured, func(a, b *DiskStatus) int { return cmp.Compare(getLatency(a), getLatency(b)) })
+	for _, disk := range measured {
+		median := getLatency(measured[(len(measured)-1)/2])
+		if getLatency(disk) > max(slowLatencyFactor*median, median+slowLatencyMargin.Seconds()) {
+			disk.IsSlow = true
+		}
+	}
+}

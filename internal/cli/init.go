@@ -1,0 +1,205 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/atomicfile"
+	"shardwalk/internal/config"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/node"
+)
+
+const (
+	peerProbeTimeout     = 2 * time.Second
+	peerProbeConcurrency = 256
+	replacementAdvice    = "A replaced disk needs no formatting: start the server and it heals the empty directory. For a set beyond parity, see \"shardwalk recover --help\""
+)
+
+type initOptions struct {
+	clusterPath, cacheDir, nodeName string
+	hosts, gateways, disks          []string
+	setSize, parity, basePort       int
+	format                          bool
+}
+
+func newInitCommand() *cobra.Command {
+	var options initOptions
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create a cluster: write its files and format its disks",
+		Long: `Create a cluster.
+
+With --disks, write the cluster file and the secrets file. Without --hosts the cluster is this
+machine alone, and its disks are formatted at once. Otherwise copy both files to every machine,
+and run "shardwalk init --format" on each before any server starts.
+
+Formatting declares that the disks are complete and empty, so it is only for a new cluster.`,
+		Example: `  shardwalk init --disks '/mnt/disk{1..8}/shardwalk'
+  shardwalk init --hosts 'store{01..48}' --disks '/mnt/disk{1..8}/shardwalk'
+  shardwalk init --format`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	addClusterFlag(command, &options.clusterPath)
+	flags.StringSliceVar(&options.hosts, "hosts", nil, "storage nodes, with ranges such as 'store{01..48}' (default this machine, on loopback)")
+	flags.StringSliceVar(&options.gateways, "gateways", nil, "nodes without disks")
+	flags.StringSliceVar(&options.disks, "disks", nil, "disk directories of each storage node, with ranges")
+	flags.StringVar(&options.cacheDir, "cache-dir", "/var/cache/shardwalk", "directory of each node's listing cache")
+	addCodeFlags(command, &options.setSize, &options.parity)
+	flags.IntVar(&options.basePort, "base-port", config.DefaultS3Port, "S3 port; the next two are for RPC and metrics")
+	flags.BoolVar(&options.format, "format", false, "format one node's disks from an existing cluster file")
+	flags.StringVar(&options.nodeName, "node", "", "node to format (default the machine's host name)")
+	command.MarkFlagsOneRequired("disks", "format")
+	command.MarkFlagsMutuallyExclusive("disks", "node")
+	for _, name := range []string{"hosts", "gateways", "disks", "cache-dir", "set-size", "parity", "base-port"} {
+		command.MarkFlagsMutuallyExclusive("format", name)
+	}
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if options.format {
+			return formatExistingNode(command.Context(), command.OutOrStdout(), &options)
+		}
+		if err := checkPositiveFlags(command, "set-size"); err != nil {
+			return err
+		}
+		return createCluster(command.OutOrStdout(), &options, flags.Changed("parity"))
+	}
+	return command
+}
+
+// buildFile returns the cluster file that the flags describe.
+func (o *initOptions) buildFile(hasParity bool) (*config.File, error) {
+	hostPatterns := o.hosts
+	if len(hostPatterns) == 0 {
+		hostPatterns = []string{"127.0.0.1"}
+	}
+	hosts, hostsErr := config.ExpandAllRanges(hostPatterns)
+	disks, disksErr := config.ExpandAllRanges(o.disks)
+	cacheDir, cacheErr := filepath.Abs(o.cacheDir)
+	if err := errors.Join(hostsErr, disksErr, cacheErr); err != nil {
+		return nil, err
+	}
+	diskPatterns := make([]string, len(o.disks))
+	for index, pattern := range o.disks {
+		if pattern == "" {
+			return nil, errors.New("--disks has an empty path")
+		}
+		var err error
+		if diskPatterns[index], err = filepath.Abs(pattern); err != nil {
+			return nil, err
+		}
+	}
+	var entries []config.NodeEntry
+	addEntries := func(hostPatterns, diskPatterns []string) {
+		for _, pattern := range hostPatterns {
+			entry := config.NewNodeEntry(pattern, cacheDir, diskPatterns)
+			entry.S3Port, entry.RPCPort, entry.MetricsPort = o.basePort, o.basePort+1, o.basePort+2
+			entries = append(entries, entry)
+		}
+	}
+	addEntries(hostPatterns, diskPatterns)
+	addEntries(o.gateways, nil)
+	setSize := cmp.Or(o.setSize, config.ChooseSetSize(len(hosts), len(disks)))
+	if !hasParity {
+		return config.NewFile(setSize, config.ChooseParity(setSize), entries), nil
+	}
+	return config.NewFile(setSize, o.parity, entries), nil
+}
+
+func createCluster(output io.Writer, options *initOptions, hasParity bool) error {
+	file, err := options.buildFile(hasParity)
+	if err != nil {
+		return err
+	}
+	isLocal := len(options.hosts) == 0
+	if isLocal && len(options.gateways) > 0 {
+		return errors.New("--gateways needs --hosts, because other machines cannot reach a node on loopback")
+	}
+	cluster, err := file.CreateFiles(options.clusterPath, func(cluster *config.Cluster) error {
+		if !isLocal {
+			return nil
+		}
+		return formatNodeOnce(cluster, 0, options.clusterPath)
+	})
+	if err != nil {
+		return err
+	}
+	placement, clusterFlag := cluster.Layout, "--cluster "+quoteShellWord(options.clusterPath)
+	fmt.Fprintf(output, "Wrote %s: %d x (%d data + %d parity) disks.\nWrote %s with the root credentials. Keep a backup of both files.\n",
+		options.clusterPath, placement.SetCount(), placement.Quorum(), placement.Parity(), cluster.SecretsFile)
+	if groupSize := len(placement.Groups()[0].Nodes); groupSize*placement.Parity() < placement.SetSize() {
+		fmt.Fprintln(output, "Note: a node holds more disks of a set than its parity, so the cluster does not tolerate the loss of a node.")
+	}
+	if isLocal {
+		fmt.Fprintf(output, "Formatted %d disks. Start the node with: shardwalk server %s\n", len(cluster.Nodes[0].Disks), clusterFlag)
+	} else {
+		fmt.Fprintf(output, "Copy both files to every machine, then run on each storage node: shardwalk init --format %s\n", clusterFlag)
+	}
+	return nil
+}
+
+func formatExistingNode(ctx context.Context, output io.Writer, options *initOptions) error {
+	cluster, err := config.Load(options.clusterPath)
+	if err != nil {
+		return err
+	}
+	index, err := findLocalNode(cluster, options.nodeName)
+	if err != nil {
+		return err
+	}
+	if err := checkNoNodeRunning(ctx, cluster); err != nil {
+		return err
+	}
+	if err := formatNodeOnce(cluster, index, options.clusterPath); err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "Formatted %d disks of %s as empty disks of a new cluster. Start the servers once every node is formatted.\n",
+		len(cluster.Nodes[index].Disks), cluster.Nodes[index].Name)
+	return nil
+}
+
+// formatNodeOnce records the formatting beside the cluster file, where it outlasts the loss of the disks.
+func formatNodeOnce(cluster *config.Cluster, index layout.NodeIndex, clusterPath string) error {
+	name := cluster.Nodes[index].Name
+	markerPath := filepath.Join(filepath.Dir(clusterPath), fmt.Sprintf("formatted-%x-%s", cluster.ClusterID[:4], name))
+	err := atomicfile.Create(markerPath, []byte(time.Now().UTC().Format(time.RFC3339)+"\n"), 0o644)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("node %s was formatted before (%s), and formatting it again could present lost data as an empty set. %s", name, markerPath, replacementAdvice)
+	}
+	if err != nil {
+		return err
+	}
+	if err := node.FormatDisks(cluster, []layout.NodeIndex{index}); err != nil {
+		return errors.Join(err, os.Remove(markerPath))
+	}
+	return nil
+}
+
+// checkNoNodeRunning detects a cluster that is in use from a machine that has lost its own marker file.
+func checkNoNodeRunning(ctx context.Context, cluster *config.Cluster) error {
+	var group errgroup.Group
+	group.SetLimit(peerProbeConcurrency)
+	dialer := net.Dialer{Timeout: peerProbeTimeout}
+	for _, member := range cluster.Nodes {
+		group.Go(func() error {
+			connection, err := dialer.DialContext(ctx, "tcp", member.GetAddress(member.RPCPort))
+			if err != nil {
+				return ctx.Err()
+			}
+			defer connection.Close()
+			return fmt.Errorf("node %s is running, so the cluster may hold data; if it is new, stop every server and format again. %s", member.Name, replacementAdvice)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"shardwalk/internal/config"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/node"
+	"shardwalk/internal/pidfile"
+)
+
+func newServerCommand() *cobra.Command {
+	var clusterPath, nodeName, logPath, pidPath string
+	var options node.Options
+	command := &cobra.Command{
+		Use:   "server",
+		Short: "Run one node",
+		Long: `Run one node of the cluster until SIGINT or SIGTERM, then finish its requests and stop.
+
+A setting flag replaces the value in the cluster file.`,
+		Args: cobra.NoArgs,
+	}
+	addClusterFlag(command, &clusterPath)
+	command.Flags().StringVar(&nodeName, "node", "", "name of this node in the cluster file (default the machine's host name)")
+	command.Flags().StringVar(&logPath, "log-file", "", "append the log to this file instead of standard error")
+	command.Flags().StringVar(&pidPath, "pid-file", "", "write the process id to this file, and lock it while running")
+	command.Flags().BoolVar(&options.AllowFaultInjection, "allow-fault-injection", false, "let admin requests slow disks, skew the clock and drop traffic; for tests only")
+	getOverrides := addSettingFlags(command, config.GetDefaultSettings())
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		overrides, err := getOverrides()
+		if err != nil {
+			return err
+		}
+		if options.Cluster, err = config.Load(clusterPath); err != nil {
+			return err
+		}
+		if err := options.Cluster.ApplyOverrides(overrides); err != nil {
+			return err
+		}
+		if options.Index, err = findLocalNode(options.Cluster, nodeName); err != nil {
+			return err
+		}
+		if options.Secrets, err = config.LoadSecrets(options.Cluster.SecretsFile); err != nil {
+			return err
+		}
+		level, err := options.Cluster.Runtime.GetLogLevel()
+		if err != nil {
+			return err
+		}
+		if pidPath != "" {
+			lock, err := pidfile.Acquire(pidPath)
+			if err != nil {
+				return err
+			}
+			defer lock.Close()
+		}
+		logOutput := command.ErrOrStderr()
+		if logPath != "" {
+			logFile, err := openLogFile(logPath)
+			if err != nil {
+				return err
+			}
+			defer logFile.Close()
+			logOutput = logFile
+		}
+		options.Logger = slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: level})).
+			With("node", options.Cluster.Nodes[options.Index].Name)
+		ignoreRepeatedTermination()
+		return node.Run(command.Context(), options)
+	}
+	return command
+}
+
+func openLogFile(path string) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+}
+
+// findLocalNode returns the named node. An empty name selects the only node, or the one that is named
+// like this machine, with or without its domain.
+func findLocalNode(cluster *config.Cluster, name string) (layout.NodeIndex, error) {
+	if name != "" {
+		return cluster.FindNode(name)
+	}
+	if len(cluster.Nodes) == 1 {
+		return 0, nil
+	}
+	hostName, err := os.Hostname()
+	if err != nil {
+		return 0, err
+	}
+	if index, err := cluster.FindNode(hostName); err == nil {
+		return index, nil
+	}
+	shortName, _, _ := strings.Cut(hostName, ".")
+	var matches []layout.NodeIndex
+	for index, member := range cluster.Nodes {
+		if memberName, _, _ := strings.Cut(member.Name, "."); strings.EqualFold(memberName, shortName) {
+			matches = append(matches, layout.NodeIndex(index))
+		}
+	}
+	if len(matches) != 1 {
+		return 0, fmt.Errorf("this machine's host name %q matches %d nodes of the cluster file, expected 1: pass --node NAME", hostName, len(matches))
+	}
+	return matches[0], nil
+}
+
+// ignoreRepeatedTermination keeps a second SIGTERM from ending a shutdown, whose duration is bounded. A node
+// of a local cluster receives two signals on Ctrl-C: the terminal's and its supervisor's.
+func ignoreRepeatedTermination() { signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM) }

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// drainTimeout bounds the wait for active requests at shutdown.
+	drainTimeout = 20 * time.Second
+	// requestGracePeriod is how long a connection that has sent no request may delay a shutdown.
+	requestGracePeriod = 100 * time.Millisecond
+)
+
+// serveHTTP serves until ctx ends, then finishes the active requests. It uses TLS if server.TLSConfig is set.
+func serveHTTP(ctx context.Context, server *http.Server, listener net.Listener, connectionLimit int, logger *slog.Logger) error {
+	limiter := newConnectionLimiter(connectionLimit)
+	server.ConnState = limiter.trackState
+	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
+	failure := make(chan error, 1)
+	go func() {
+		if server.TLSConfig != nil {
+			failure <- server.ServeTLS(listener, "", "")
+		} else {
+			failure <- server.Serve(listener)
+		}
+	}()
+	select {
+	case err := <-failure:
+		return errors.Join(err, server.Close())
+	case <-ctx.Done():
+	}
+	close(limiter.stopped)
+	// Shutdown would wait 5 s for the spare connections that clients open and never use.
+	eviction := time.AfterFunc(requestGracePeriod, func() {
+		for hasEvicted := true; hasEvicted; {
+			hasEvicted = limiter.evictOldest(requestGracePeriod / 2)
+		}
+	})
+	defer eviction.Stop()
+	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if err := server.Shutdown(drainContext); errors.Is(err, context.DeadlineExceeded) {
+		logger.Warn("closing connections with unfinished requests", "timeout", drainTimeout.String())
+		return server.Close()
+	}
+	return nil
+}

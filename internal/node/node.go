@@ -1,0 +1,177 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/accesskey"
+	"shardwalk/internal/admin"
+	"shardwalk/internal/config"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/rpc"
+	"shardwalk/internal/s3api"
+	"shardwalk/internal/sigv4"
+	"shardwalk/internal/version"
+)
+
+const (
+	metricsTimeout        = 30 * time.Second
+	maxMetricsConnections = 16
+)
+
+// Options configures Run.
+type Options struct {
+	Cluster *config.Cluster
+	Secrets *config.Secrets
+	Index   layout.NodeIndex
+	Logger  *slog.Logger
+	// AllowFaultInjection enables the admin requests that slow disks, skew the clock and drop traffic.
+	AllowFaultInjection bool
+}
+
+// server is a Core with its sockets.
+type server struct {
+	Options
+	registry *prometheus.Registry
+	endpoint *rpc.Endpoint
+	core     *Core
+	// clockOffset is the injected skew in nanoseconds.
+	clockOffset atomic.Int64
+}
+
+type listeners struct{ s3, rpc, metrics net.Listener }
+
+// Run serves one node until ctx ends. It then finishes the active S3 requests, for which its disks and
+// RPC stay available, and closes the disks. It sets the limits of the process's Go runtime.
+func Run(ctx context.Context, options Options) error {
+	configureRuntime(options.Cluster.Runtime)
+	tlsConfig, err := newTLSConfig(options.Cluster.S3, certificateReloadInterval, options.Logger)
+	if err != nil {
+		return err
+	}
+	// Binding first keeps a second process of the same node away from the disks.
+	member := options.Cluster.Nodes[options.Index]
+	var bound listeners
+	for port, listener := range map[int]*net.Listener{member.S3Port: &bound.s3, member.RPCPort: &bound.rpc, member.MetricsPort: &bound.metrics} {
+		if *listener, err = net.Listen("tcp", member.GetListenAddress(port)); err != nil {
+			return fmt.Errorf("start node %s: %w", member.Name, err)
+		}
+		defer (*listener).Close()
+	}
+
+	s := &server{Options: options, registry: prometheus.NewRegistry()}
+	if err := s.openEndpoint(); err != nil {
+		return err
+	}
+	defer s.endpoint.Close()
+	mux := new(rpc.Mux)
+	if err := s.openCore(mux); err != nil {
+		return fmt.Errorf("start node %s: %w", member.Name, err)
+	}
+	err = s.serve(ctx, bound, mux, tlsConfig)
+	// Peers see the connections close and turn to other disks before the local ones start to refuse calls.
+	s.endpoint.Close()
+	s.core.Close()
+	s.Logger.Info("node stopped")
+	return err
+}
+
+func configureRuntime(settings config.RuntimeSettings) {
+	if settings.MaxProcs > 0 {
+		runtime.GOMAXPROCS(settings.MaxProcs)
+	}
+	if settings.MemoryLimitBytes > 0 {
+		debug.SetMemoryLimit(int64(settings.MemoryLimitBytes))
+	}
+}
+
+func (s *server) getTime() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load())) }
+
+func (s *server) openEndpoint() (err error) {
+	addresses := make([]string, len(s.Cluster.Nodes))
+	for index, member := range s.Cluster.Nodes {
+		addresses[index] = member.GetAddress(member.RPCPort)
+	}
+	secret := s.Secrets.DeriveKey(config.PurposeRPC)
+	s.endpoint, err = rpc.NewEndpoint(rpc.Config{Node: s.Index, Addresses: addresses, Secret: secret[:], Logger: s.Logger, Registerer: s.registry})
+	return err
+}
+
+func (s *server) openCore(mux *rpc.Mux) (err error) {
+	member, tokenKey := s.Cluster.Nodes[s.Index], s.Secrets.DeriveKey(config.PurposeToken)
+	s.core, err = NewCore(CoreOptions{
+		ClusterID: s.Cluster.ClusterID, Layout: s.Cluster.Layout, Node: s.Index, Settings: s.Cluster.Settings, TokenKey: tokenKey[:],
+		FileSystem: vfs.Default, DiskPaths: member.Disks, CacheDirectory: member.CacheDir,
+		Transport: s.endpoint, Mux: mux, Now: s.getTime, Logger: s.Logger, Registerer: s.registry,
+	})
+	return err
+}
+
+func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsConfig *tls.Config) error {
+	records := accesskey.QuorumRecords{Client: s.core.Client, Walker: s.core.Walker}
+	keyStore, err := accesskey.NewStore(records, s.Secrets.DeriveKey(config.PurposeAccessKeys), s.getTime, s.Logger)
+	if err != nil {
+		return err
+	}
+	keyCache := accesskey.NewCache(keyStore, s.Secrets.RootAccessKey, s.Secrets.RootSecretKey)
+	// Draining requests still need key lookups, so the cache outlives ctx.
+	cacheContext, stopCache := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopCache()
+	go keyCache.Run(cacheContext)
+
+	verifier := sigv4.NewVerifier(sigv4.Options{Keys: keyCache, MaxSkew: s.Cluster.S3.MaxClockSkew})
+	adminOptions := admin.Options{
+		Cluster: s.Cluster, Self: s.Index, Node: s, Transport: s.endpoint,
+		Verifier: verifier, Credentials: keyCache, Keys: keyStore, Gatherer: s.registry, Logger: s.Logger,
+	}
+	if s.AllowFaultInjection {
+		adminOptions.Faults = s
+	}
+	adminHandler := admin.NewHandler(adminOptions)
+	adminHandler.Register(mux)
+	s3Handler := s3api.NewHandler(s3api.Options{
+		Verifier: verifier, Objects: s.core.Objects, Buckets: s.core.Buckets, Listing: s.core.Listing,
+		MaxConcurrentRequests: s.Cluster.S3.MaxRequests, Logger: s.Logger, Registerer: s.registry,
+	})
+	s3Server := s3api.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, admin.PathPrefix) {
+			adminHandler.ServeHTTP(writer, request)
+		} else {
+			s3Handler.ServeHTTP(writer, request)
+		}
+	}))
+	s3Server.TLSConfig = tlsConfig
+	metricsServer := s.newMetricsServer()
+
+	s.endpoint.Serve(bound.rpc, mux)
+	s.core.Start()
+	s.Logger.Info("node started", "version", version.Get(), "endpoint", s.Cluster.GetEndpoint(s.Index), "max_procs", runtime.GOMAXPROCS(0))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return serveHTTP(ctx, s3Server, bound.s3, s.Cluster.S3.MaxConnections, s.Logger) })
+	group.Go(func() error { return serveHTTP(ctx, metricsServer, bound.metrics, maxMetricsConnections, s.Logger) })
+	return group.Wait()
+}
+
+func (s *server) newMetricsServer() *http.Server {
+	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
+	metricsServer := s3api.NewServer(routes)
+	metricsServer.ReadTimeout, metricsServer.WriteTimeout = metricsTimeout, metricsTimeout
+	return metricsServer
+}
