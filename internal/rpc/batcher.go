@@ -21,8 +21,8 @@ const (
 
 // batcher delays small frames on the control lane, so that several share a socket write and a wake-up
 // of the receiver, which are most of a call's cost. It does so only while calls are frequent and
-// already slow, because they queue for a CPU or a disk: the delay is a fraction of the latency that
-// three quarters of recent calls exceeded. See journal/transport.md.
+// already slow, because they queue for a CPU or a disk: the delay is a fraction of the median
+// latency of recent calls. See journal/transport.md.
 type batcher struct {
 	delay atomic.Int64
 	// latencyCounts counts recent calls by the highest level of delay that their latency justifies.
@@ -57,7 +57,7 @@ func (b *batcher) adjustDelay(now time.Duration) bool {
 	}
 	var delay time.Duration
 	if float64(callCount) >= minBatchCallRate*elapsed.Seconds() {
-		for level, fasterCount := 1, counts[0]; level < batchLevelCount && fasterCount <= callCount/4; level++ {
+		for level, fasterCount := 1, counts[0]; level < batchLevelCount && fasterCount <= callCount/2; level++ {
 			delay = minBatchDelay << (level - 1)
 			fasterCount += counts[level]
 		}

@@ -12,7 +12,7 @@ func TestBatchDelayFollowsTheLatencyOfFrequentCalls(t *testing.T) {
 	}{
 		"fast calls":        {map[time.Duration]int{time.Millisecond: 5000}, 0},
 		"rare slow calls":   {map[time.Duration]int{time.Second: 50}, 0},
-		"some slow calls":   {map[time.Duration]int{time.Millisecond: 2000, time.Second: 3000}, 0},
+		"some slow calls":   {map[time.Duration]int{time.Millisecond: 3000, time.Second: 2000}, 0},
 		"mostly slow calls": {map[time.Duration]int{time.Millisecond: 1000, 13 * time.Millisecond: 4000}, 4 * time.Millisecond},
 		"very slow calls":   {map[time.Duration]int{time.Second: 5000}, 16 * time.Millisecond},
 	}

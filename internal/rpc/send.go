@@ -101,31 +101,36 @@ func (c *connection) flushQueue(mayBlock bool) {
 // beginning only if they exceed socketWriteBytes, which an inline flush never does.
 func (c *connection) encryptFrames(opened *stream, frames []*buffer) *buffer {
 	c.endpoint.metrics.sentFrames.Add(float64(len(frames)))
-	// Small frames are concatenated, so that they share TLS records.
-	plaintext := acquireBuffer(socketWriteBytes)
-	defer plaintext.release()
-	for _, frame := range frames {
-		for chunk := range slices.Chunk(frame.data, socketWriteBytes) {
-			if len(plaintext.data)+len(chunk) > socketWriteBytes {
-				if ciphertext := c.encrypt(opened, plaintext); ciphertext != nil {
+	unwrittenSize := 0
+	encrypt := func(plaintext []byte) {
+		for chunk := range slices.Chunk(plaintext, socketWriteBytes) {
+			if unwrittenSize += len(chunk); unwrittenSize > socketWriteBytes {
+				if ciphertext := opened.socket.takeOutput(); ciphertext != nil {
 					c.writeRemainder(opened, ciphertext, ciphertext.data)
 				}
+				unwrittenSize = len(chunk)
 			}
-			plaintext.data = append(plaintext.data, chunk...)
+			if _, err := opened.tls.Write(chunk); err != nil {
+				c.fail(err)
+			}
+		}
+	}
+	// Small frames are concatenated, so that they share TLS records.
+	shared := acquireBuffer(tlsRecordBytes)
+	defer shared.release()
+	for _, frame := range frames {
+		if len(shared.data)+len(frame.data) > tlsRecordBytes {
+			encrypt(shared.data)
+			shared.data = shared.data[:0]
+		}
+		if len(frame.data) > tlsRecordBytes {
+			encrypt(frame.data)
+		} else {
+			shared.data = append(shared.data, frame.data...)
 		}
 		c.releaseFrames(frame)
 	}
-	return c.encrypt(opened, plaintext)
-}
-
-// encrypt empties plaintext. It returns nil if the connection has failed.
-func (c *connection) encrypt(opened *stream, plaintext *buffer) *buffer {
-	_, err := opened.tls.Write(plaintext.data)
-	plaintext.data = plaintext.data[:0]
-	if err != nil {
-		c.fail(err)
-		return nil
-	}
+	encrypt(shared.data)
 	return opened.socket.takeOutput()
 }
 
