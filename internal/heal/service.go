@@ -55,6 +55,7 @@ type LocalDisks interface {
 // Payloads rebuilds and verifies the payloads of objects. object.Store implements it.
 type Payloads interface {
 	RebuildPayload(ctx context.Context, set layout.SetIndex, key record.Key, held *record.Record, targets layout.DiskMask) (layout.DiskMask, error)
+	CheckReadable(ctx context.Context, set layout.SetIndex, held *record.Record) error
 	VerifyPayload(ctx context.Context, disk layout.DiskID, held *record.Record, throttle Throttle) error
 }
 

@@ -87,6 +87,24 @@ func (p *payload) storeOnDisks(ctx context.Context, targets layout.DiskMask, fil
 	return stored, cause
 }
 
+// CheckReadable reads the whole payload of stored from any intact shards. The error wraps ErrUnreadable if too few are left.
+func (s *Store) CheckReadable(ctx context.Context, set layout.SetIndex, stored *record.Record) error {
+	source := s.newPayload(set, "", stored, true)
+	if err := source.fetch(ctx); err != nil {
+		return errors.Join(ctx.Err(), err)
+	}
+	for _, held := range source.getSegments() {
+		code := s.getCode(held.segment)
+		dataDisks := layout.DiskMask(uint64(1)<<code.DataShards - 1)
+		for offset := int64(0); offset < held.size; offset += int64(code.GetStripeSize()) {
+			if _, err := source.readStripe(ctx, &held, code.FindStripe(held.size, offset), dataDisks); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // VerifyPayload reads one disk's whole copy of the payload of stored and verifies every checksum. The error wraps
 // ErrDamaged if the copy is missing or corrupt; any other error means that it could not be checked.
 // throttle, which may be nil, is called with the size of each read, which is at most 1 MiB and a checksum.
