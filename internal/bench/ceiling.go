@@ -146,7 +146,7 @@ func (s *ceilingServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 // ceiling servers that all hold the same pages.
 func RunCeilingWave(ctx context.Context, target *Target, options WaveOptions) (*Result, error) {
 	var spec CeilingSpec
-	err := target.retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error {
+	err := target.Retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error {
 		body, err := client.Fetch(ctx, s3client.Request{Method: http.MethodGet, Path: ceilingSpecPath})
 		if err == nil && json.Unmarshal(body, &spec) != nil {
 			return s3client.ErrMalformedResponse

@@ -85,7 +85,7 @@ func (l closedLoop) run(ctx context.Context, target *Target, dataset *Dataset) (
 
 func (l closedLoop) sendRequest(ctx context.Context, recorder *recorder, index int) error {
 	start, byteCount := time.Now(), 0
-	last := recorder.target.sendWithFailover(ctx, index, func(ctx context.Context, client *s3client.Client) (err error) {
+	last := recorder.target.Send(ctx, index, func(ctx context.Context, client *s3client.Client) (err error) {
 		byteCount, err = l.send(ctx, client, index)
 		if violation, ok := errors.AsType[*Violation](err); ok {
 			recorder.recordViolation(violation)
@@ -93,8 +93,8 @@ func (l closedLoop) sendRequest(ctx context.Context, recorder *recorder, index i
 		}
 		return err
 	}, s3client.IsTransient, recorder.recordFailure)
-	if end := time.Now(); last.err == nil {
+	if end := time.Now(); last.Err == nil {
 		recorder.update(func(result *Result) { result.addRequest(start, last, end, byteCount) })
 	}
-	return last.err
+	return last.Err
 }

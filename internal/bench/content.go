@@ -73,7 +73,7 @@ func (t *contentTable) matchesEntry(entry *s3client.ListEntry, size int) bool {
 func DiscoverDataset(ctx context.Context, target *Target) (*Dataset, error) {
 	var key string
 	var body []byte
-	err := target.retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error {
+	err := target.Retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error {
 		page, err := client.ListObjects(ctx, s3client.ListRequest{Bucket: target.Bucket, MaxKeys: 1})
 		if err != nil || len(page.Objects) == 0 {
 			return err

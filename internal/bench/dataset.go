@@ -49,6 +49,11 @@ type leaf struct {
 	fileCount  int
 }
 
+// NewSeed returns a random seed that is short enough to type.
+func NewSeed() uint64 {
+	return uint64(rand.Uint32())
+}
+
 // NewDataset generates the dataset of objectCount keys for seed.
 func NewDataset(seed uint64, objectCount int) (*Dataset, error) {
 	if objectCount < 1 || objectCount > MaxObjectCount {

@@ -170,16 +170,16 @@ func (l *lister) fetchPage(ctx context.Context, request s3client.ListRequest) (p
 	if !l.deadline.IsZero() && start.After(l.deadline) {
 		return nil, errPassCut
 	}
-	last := l.target.sendWithFailover(ctx, l.endpointIndex, func(ctx context.Context, client *s3client.Client) (err error) {
+	last := l.target.Send(ctx, l.endpointIndex, func(ctx context.Context, client *s3client.Client) (err error) {
 		page, err = client.ListObjects(ctx, request)
 		return err
 	}, s3client.IsTransient, l.recorder.recordFailure)
 	end := time.Now()
-	if last.err != nil {
-		if request.ContinuationToken != "" && s3client.GetStatusCode(last.err) == http.StatusBadRequest {
-			l.recorder.recordViolation(newViolation(RejectedToken, "%s refused the token of the previous page: %v", l.target.clients[last.endpointIndex].Endpoint(), last.err))
+	if last.Err != nil {
+		if request.ContinuationToken != "" && s3client.GetStatusCode(last.Err) == http.StatusBadRequest {
+			l.recorder.recordViolation(newViolation(RejectedToken, "%s refused the token of the previous page: %v", l.target.Clients[last.EndpointIndex].Endpoint(), last.Err))
 		}
-		return nil, last.err
+		return nil, last.Err
 	}
 	l.recorder.update(func(result *Result) {
 		result.addRequest(start, last, end, page.WireBytes)
@@ -190,7 +190,7 @@ func (l *lister) fetchPage(ctx context.Context, request s3client.ListRequest) (p
 			result.Sources[page.Source]++
 		}
 	})
-	l.isFirstPage, l.endpointIndex = false, last.endpointIndex
+	l.isFirstPage, l.endpointIndex = false, last.EndpointIndex
 	if l.options.Rotate {
 		l.endpointIndex++
 	}

@@ -65,7 +65,7 @@ func (o loadOrder) getKeyIndex(requestIndex int) int {
 }
 
 func prepareBucket(ctx context.Context, target *Target, dataset *Dataset) error {
-	err := target.retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error {
+	err := target.Retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error {
 		return client.CreateBucket(ctx, target.Bucket)
 	})
 	if code := s3client.GetErrorCode(err); err != nil && code != "BucketAlreadyOwnedByYou" && code != "BucketAlreadyExists" {
@@ -91,7 +91,7 @@ func deleteKeys(ctx context.Context, target *Target, keyCount int, getKey func(i
 		for index := batchIndex * deleteBatchSize; index < min((batchIndex+1)*deleteBatchSize, keyCount); index++ {
 			keys = append(keys, getKey(index))
 		}
-		return target.retry(ctx, batchIndex, func(ctx context.Context, client *s3client.Client) error {
+		return target.Retry(ctx, batchIndex, func(ctx context.Context, client *s3client.Client) error {
 			failures, err := client.DeleteObjects(ctx, target.Bucket, keys)
 			if len(failures) > 0 {
 				return &s3client.Error{StatusCode: http.StatusServiceUnavailable, Code: failures[0].Code, Message: fmt.Sprintf("delete %q: %s", failures[0].Key, failures[0].Message)}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"shardwalk/internal/s3client"
 )
 
 const (
@@ -29,7 +31,7 @@ type recorder struct {
 
 func newRecorder(target *Target, name string, dataset *Dataset) *recorder {
 	result := &Result{Name: name, Seed: dataset.Seed, ObjectCount: dataset.ObjectCount, Sources: map[string]int{}, Violations: map[ViolationKind]int{}}
-	for _, client := range target.clients {
+	for _, client := range target.Clients {
 		result.Endpoints = append(result.Endpoints, &EndpointResult{Endpoint: client.Endpoint()})
 	}
 	return &recorder{target: target, result: result}
@@ -98,27 +100,27 @@ func (r *Result) getCurrentPoint() *seriesPoint {
 }
 
 // addRequest records a successful request whose first attempt began at start.
-func (r *Result) addRequest(start time.Time, last attempt, end time.Time, byteCount int) {
+func (r *Result) addRequest(start time.Time, last s3client.Attempt, end time.Time, byteCount int) {
 	r.Latency.Record(end.Sub(start))
 	r.getCurrentPoint().latency.Record(end.Sub(start))
-	r.Endpoints[last.endpointIndex].Latency.Record(last.latency)
+	r.Endpoints[last.EndpointIndex].Latency.Record(last.Latency)
 	r.Bytes += int64(byteCount)
 }
 
-func (r *recorder) recordWrite(scheduled time.Time, last attempt) {
+func (r *recorder) recordWrite(scheduled time.Time, last s3client.Attempt) {
 	latency := time.Since(scheduled)
 	r.update(func(result *Result) {
 		result.WriteLatency.Record(latency)
 		result.getCurrentPoint().writeLatency.Record(latency)
-		result.Endpoints[last.endpointIndex].WriteLatency.Record(latency)
+		result.Endpoints[last.EndpointIndex].WriteLatency.Record(latency)
 	})
 }
 
-func (r *recorder) recordFailure(failed attempt) {
+func (r *recorder) recordFailure(failed s3client.Attempt) {
 	r.update(func(result *Result) {
 		result.ErrorCount++
 		result.getCurrentPoint().errorCount++
-		result.Endpoints[failed.endpointIndex].merge(&EndpointResult{ErrorCount: 1, FirstError: failed.err.Error()})
+		result.Endpoints[failed.EndpointIndex].merge(&EndpointResult{ErrorCount: 1, FirstError: failed.Err.Error()})
 	})
 }
 

@@ -117,8 +117,8 @@ func (w *wave) prepare(ctx context.Context) ([]*lister, error) {
 			continue
 		}
 		next := &lister{wave: w, index: index, endpointIndex: index}
-		if w.options.ListerCount < len(w.target.clients) {
-			next.endpointIndex = index * len(w.target.clients) / w.options.ListerCount
+		if w.options.ListerCount < len(w.target.Clients) {
+			next.endpointIndex = index * len(w.target.Clients) / w.options.ListerCount
 		}
 		if w.options.WritesPerSecond > 0 {
 			next.olderProbe, next.newerProbe = next.addProbeKey(), next.addProbeKey()

@@ -80,7 +80,7 @@ func (w *writer) createKeys(ctx context.Context, keys []*transientKey) error {
 	return runConcurrently(ctx, setupConcurrency, len(keys), func(ctx context.Context, index int) error {
 		size := pickObjectSize()
 		request := w.buildRequest(w.ledger.formatKey(keys[index].position), size)
-		err := w.target.retry(ctx, index, func(ctx context.Context, client *s3client.Client) error {
+		err := w.target.Retry(ctx, index, func(ctx context.Context, client *s3client.Client) error {
 			return w.ledger.recordWrite(keys[index], size, func() error { return request(ctx, client) })
 		})
 		if err != nil {
@@ -107,7 +107,7 @@ func (w *writer) start(ctx context.Context, startTime time.Time) (stop func()) {
 			case slots <- struct{}{}:
 				group.Go(func() {
 					defer func() { <-slots }()
-					if last := w.performWrite(ctx, index); last.err == nil {
+					if last := w.performWrite(ctx, index); last.Err == nil {
 						w.recorder.recordWrite(scheduled, last)
 					}
 				})
@@ -121,7 +121,7 @@ func (w *writer) start(ctx context.Context, startTime time.Time) (stop func()) {
 	}
 }
 
-func (w *writer) performWrite(ctx context.Context, index int) attempt {
+func (w *writer) performWrite(ctx context.Context, index int) s3client.Attempt {
 	var key *transientKey
 	size := pickObjectSize()
 	switch choice := rand.Float64(); {
@@ -138,7 +138,7 @@ func (w *writer) performWrite(ctx context.Context, index int) attempt {
 		key = w.ledger.addKey(w.pickAnchor())
 	}
 	last := w.writeKey(ctx, key, size)
-	if last.err == nil && size != absentSize {
+	if last.Err == nil && size != absentSize {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.idleKeys = append(w.idleKeys, key)
@@ -167,20 +167,20 @@ func (w *writer) takeIdleKey(reserveCount int) *transientKey {
 }
 
 // writeKey writes size to key, or deletes it, and records that in the ledger.
-func (w *writer) writeKey(ctx context.Context, key *transientKey, size int) (last attempt) {
+func (w *writer) writeKey(ctx context.Context, key *transientKey, size int) (last s3client.Attempt) {
 	_ = w.ledger.recordWrite(key, size, func() error {
 		last = w.send(ctx, w.ledger.formatKey(key.position), size)
-		return last.err
+		return last.Err
 	})
 	return last
 }
 
 // send fails over only when the request provably never left the client.
-func (w *writer) send(ctx context.Context, key string, size int) attempt {
-	return w.target.sendWithFailover(ctx, rand.IntN(len(w.target.clients)), w.buildRequest(key, size), s3client.IsNotSent, w.recorder.recordFailure)
+func (w *writer) send(ctx context.Context, key string, size int) s3client.Attempt {
+	return w.target.Send(ctx, rand.IntN(len(w.target.Clients)), w.buildRequest(key, size), s3client.IsNotSent, w.recorder.recordFailure)
 }
 
-func (w *writer) buildRequest(key string, size int) requestFunc {
+func (w *writer) buildRequest(key string, size int) s3client.RequestFunc {
 	return func(ctx context.Context, client *s3client.Client) error {
 		if size == absentSize {
 			return client.DeleteObject(ctx, w.target.Bucket, key)

@@ -45,6 +45,8 @@ func newRootCommand() *cobra.Command {
 	})
 
 	root.AddCommand(newInitCommand(), newServerCommand(), newDevCommand())
+	// One AddCommand line for each command group.
+	root.AddCommand(newBenchCommand())
 
 	return root
 }

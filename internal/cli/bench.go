@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"shardwalk/internal/bench"
+)
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure and check listings on any S3 store",
+		Long: `Measure and check listings on any S3 store.
+
+"load" fills a bucket and "wave" lists it with many listers under writes. Every pass is checked
+for missing, repeated and stale keys. The exit status is nonzero after a violation, a failed
+pass, or fewer than 99% of the offered writes acknowledged.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newBenchLoadCommand(), newBenchWaveCommand(), newBenchCeilingCommand(), newBenchMergeCommand(), newBenchDemoCommand())
+	return command
+}
+
+func newBenchLoadCommand() *cobra.Command {
+	var targetFlags benchTargetFlags
+	var shareFlags benchShareFlags
+	var outputFlags benchOutputFlags
+	var options bench.LoadOptions
+	command := &cobra.Command{Use: "load", Short: "Fill a bucket with the benchmark's dataset", Args: cobra.NoArgs}
+	flags := command.Flags()
+	objectCount := flags.Int("objects", defaultBenchObjectCount, "objects in the dataset")
+	seed := flags.Uint64("seed", 0, "seed of the dataset (default random; required with several clients)")
+	flags.IntVar(&options.Concurrency, "concurrency", defaultBenchConcurrency, "PUTs in flight on this machine")
+	targetFlags.register(flags)
+	shareFlags.register(flags)
+	outputFlags.register(flags)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.Share, err = shareFlags.parse(); err != nil {
+			return err
+		}
+		if !flags.Changed("seed") {
+			if options.Share.Count > 1 {
+				return errors.New("--client-count above 1 needs the same --seed on every client")
+			}
+			*seed = bench.NewSeed()
+		}
+		target, err := targetFlags.buildTarget(command)
+		if err != nil {
+			return err
+		}
+		defer target.Close()
+		dataset, err := bench.NewDataset(*seed, *objectCount)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "loading bucket %q with --objects %d --seed %d\n", target.Bucket, *objectCount, *seed)
+		result, err := bench.Load(command.Context(), target, dataset, options)
+		if err != nil {
+			return err
+		}
+		return outputFlags.writeReport(command, bench.NewReport(options.Share, result))
+	}
+	return command
+}
+
+func newBenchWaveCommand() *cobra.Command {
+	var targetFlags benchTargetFlags
+	var shareFlags benchShareFlags
+	var outputFlags benchOutputFlags
+	options := bench.WaveOptions{Name: "wave"}
+	command := &cobra.Command{Use: "wave", Short: "List a loaded bucket with many listers under writes, and check every pass", Args: cobra.NoArgs}
+	flags := command.Flags()
+	registerWaveFlags(flags, &options)
+	flags.BoolVar(&options.Cold, "cold", false, "drop every node's listing cache first (Shardwalk only)")
+	withCeiling := flags.Bool("with-ceiling", false, "then run the same listers against a ceiling server on this machine, and print the ratios")
+	targetFlags.register(flags)
+	shareFlags.register(flags)
+	outputFlags.register(flags)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.Share, err = shareFlags.parse(); err != nil {
+			return err
+		}
+		if *withCeiling && (options.Share.Count > 1 || options.API == bench.APIDirectories) {
+			return errors.New("--with-ceiling excludes --client-count above 1 and --api directories")
+		}
+		if err := options.Validate(); err != nil {
+			return err
+		}
+		target, err := targetFlags.buildTarget(command)
+		if err != nil {
+			return err
+		}
+		defer target.Close()
+		dataset, err := bench.DiscoverDataset(command.Context(), target)
+		if err != nil {
+			return err
+		}
+		report, err := runWave(command, target, dataset, options, *withCeiling)
+		if err != nil {
+			return err
+		}
+		return outputFlags.writeReport(command, report)
+	}
+	return command
+}
+
+func runWave(command *cobra.Command, target *bench.Target, dataset *bench.Dataset, options bench.WaveOptions, withCeiling bool) (*bench.Report, error) {
+	result, err := bench.RunWave(command.Context(), target, dataset, options)
+	if err != nil || !withCeiling {
+		return bench.NewReport(options.Share, result), err
+	}
+	ceiling, err := runLocalCeiling(command, bench.NewCeilingSpec(dataset, options), options)
+	if err != nil {
+		return nil, err
+	}
+	report := bench.NewReport(options.Share, result, ceiling)
+	report.CompareWaves(result, ceiling)
+	return report, nil
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	var outputFlags benchOutputFlags
+	command := &cobra.Command{Use: "merge FILE...", Short: "Combine the JSON reports of several client machines", Args: cobra.MinimumNArgs(1)}
+	command.Flags().BoolVar(&outputFlags.useJSON, "json", false, "print JSON instead of a table")
+	command.RunE = func(command *cobra.Command, paths []string) (err error) {
+		documents := make([][]byte, len(paths))
+		for index, path := range paths {
+			if documents[index], err = os.ReadFile(path); err != nil {
+				return err
+			}
+		}
+		report, err := bench.MergeReports(documents)
+		if err != nil {
+			return err
+		}
+		return outputFlags.writeReport(command, report)
+	}
+	return command
+}

@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	awsconfig "github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
+	"github.com/spf13/pflag"
+
+	"shardwalk/internal/config"
+	"shardwalk/internal/devcluster"
+	"shardwalk/internal/s3client"
+)
+
+// s3ConnectionFlags select the endpoints and credentials of a command that is an S3 client.
+type s3ConnectionFlags struct {
+	devDirectory string
+	endpoints    []string
+	profile      string
+}
+
+func (f *s3ConnectionFlags) register(flags *pflag.FlagSet) {
+	flags.StringVar(&f.devDirectory, "dev-dir", "", `data directory of a running "shardwalk dev", which supplies endpoints and credentials`)
+	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "S3 endpoints, comma-separated, with ranges as in http://store{01..48}:9000 (default AWS_ENDPOINT_URL or the profile's endpoint_url)")
+	flags.StringVar(&f.profile, "profile", "", "AWS profile (default AWS_PROFILE, or the AWS environment variables)")
+}
+
+// connect returns one client for each endpoint, and the manifest if --dev-dir is set.
+func (f *s3ConnectionFlags) connect(ctx context.Context) (clients []*s3client.Client, manifest *devcluster.Manifest, err error) {
+	var clientConfig s3client.Config
+	var endpoints []string
+	if f.devDirectory == "" {
+		clientConfig, endpoints, err = f.loadAWSConfig(ctx)
+	} else if f.profile != "" || len(f.endpoints) > 0 {
+		err = errors.New("--dev-dir supplies the endpoints and credentials, so it excludes --endpoints and --profile")
+	} else if manifest, err = devcluster.ReadManifest(filepath.Join(f.devDirectory, devcluster.ManifestFileName)); err == nil {
+		clientConfig = s3client.Config{AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey, Region: manifest.Region}
+		endpoints = manifest.GetEndpoints()
+		clientConfig.TLS, err = config.NewClientTLSConfig(manifest.CACertificate)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	clients, err = s3client.NewClients(clientConfig, endpoints)
+	return clients, manifest, err
+}
+
+// loadAWSConfig reads the AWS environment variables and shared files. It never
+// asks the instance metadata service, and has no default endpoint.
+func (f *s3ConnectionFlags) loadAWSConfig(ctx context.Context) (result s3client.Config, endpoints []string, err error) {
+	loaded, err := awsconfig.LoadDefaultConfig(ctx, awsconfig.WithSharedConfigProfile(f.profile), awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled))
+	if err != nil {
+		return result, nil, fmt.Errorf("load the AWS configuration: %w", err)
+	}
+	patterns := f.endpoints
+	if len(patterns) == 0 {
+		patterns = []string{findConfiguredEndpoint(ctx, loaded)}
+	}
+	if patterns[0] == "" {
+		return result, nil, errors.New("no endpoint: pass --endpoints or --dev-dir, or set AWS_ENDPOINT_URL")
+	}
+	if endpoints, err = expandURLs(patterns); err != nil {
+		return result, nil, err
+	}
+	credentials, err := loaded.Credentials.Retrieve(ctx)
+	if err != nil {
+		return result, nil, fmt.Errorf("no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --profile (%w)", err)
+	}
+	result = s3client.Config{AccessKey: credentials.AccessKeyID, SecretKey: credentials.SecretAccessKey, SessionToken: credentials.SessionToken, Region: loaded.Region}
+	if httpClient, ok := loaded.HTTPClient.(*awshttp.BuildableClient); ok { // It carries AWS_CA_BUNDLE or ca_bundle.
+		result.TLS = httpClient.GetTransport().TLSClientConfig
+	}
+	return result, endpoints, nil
+}
+
+// findConfiguredEndpoint follows the SDKs' precedence: AWS_ENDPOINT_URL_S3,
+// AWS_ENDPOINT_URL, the profile's services section, the profile's endpoint_url.
+func findConfiguredEndpoint(ctx context.Context, loaded aws.Config) string {
+	for _, source := range loaded.ConfigSources {
+		if provider, ok := source.(interface {
+			GetServiceBaseEndpoint(ctx context.Context, serviceID string) (string, bool, error)
+		}); ok {
+			if endpoint, found, _ := provider.GetServiceBaseEndpoint(ctx, "S3"); found {
+				return endpoint
+			}
+			if os.Getenv("AWS_ENDPOINT_URL") != "" {
+				break
+			}
+		}
+	}
+	return aws.ToString(loaded.BaseEndpoint)
+}
+
+// expandURLs expands the ranges in a list flag, ignoring spaces after its commas.
+func expandURLs(patterns []string) ([]string, error) {
+	urls, err := config.ExpandAllRanges(patterns)
+	for index := range urls {
+		urls[index] = strings.TrimSpace(urls[index])
+	}
+	return urls, err
+}
