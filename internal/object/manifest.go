@@ -55,7 +55,11 @@ func (m *manifest) encode(writeID record.WriteID) []byte {
 			buffer = binary.LittleEndian.AppendUint64(buffer, segment.seed)
 		}
 	}
-	return binary.LittleEndian.AppendUint32(buffer, computeManifestChecksum(buffer, writeID))
+	return appendManifestChecksum(buffer, writeID)
+}
+
+func appendManifestChecksum(encoded []byte, writeID record.WriteID) []byte {
+	return binary.LittleEndian.AppendUint32(encoded, computeManifestChecksum(encoded, writeID))
 }
 
 // decodeManifest decodes the manifest of stored and checks it against the record and the set size.
