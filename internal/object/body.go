@@ -23,7 +23,7 @@ func newSizedReader(body *Body) (*sizedReader, error) {
 func (r *sizedReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
 	r.readSize += int64(count)
-	isEnd := err == io.EOF //nolint:errorlint // A wrapped io.EOF is a failure, not the end of the body.
+	isEnd := err == io.EOF // A wrapped io.EOF is a failure, not the end of the body.
 	switch {
 	case errors.Is(err, io.EOF) && !isEnd:
 		return count, fmt.Errorf("%w: %v", io.ErrUnexpectedEOF, err)

@@ -37,7 +37,6 @@ func runFixture(t *testing.T, shape disktest.Options, options Options, test func
 		f.check(f.store.options.Buckets.Create(t.Context(), testBucket))
 		test(f)
 		f.Network.SetFilter(nil)
-		f.Network.ReleaseHeld()
 		time.Sleep(time.Minute)
 		for _, b := range []*budget{&f.store.uploadBudget, &f.store.downloadBudget} {
 			b.mutex.Lock()
@@ -123,21 +122,21 @@ func (f *fixture) expectAbsent(key string) {
 	f.expectError(err, ErrNotFound)
 }
 
-func (f *fixture) readStored(key string) (quorum.Target, *record.Record) {
+func (f *fixture) readStored() (quorum.Target, *record.Record) {
 	f.Helper()
 	current, err := f.store.options.Buckets.Get(f.Context(), testBucket)
 	f.check(err)
-	target := f.store.locateObject(current, key)
+	target := f.store.locateObject(current, "key")
 	result, err := f.store.readRecord(f.Context(), target, diskapi.DetailRecord)
 	f.check(err)
 	return target, &result.Record
 }
 
-// filterRequests applies action to the requests of method for the nodes in disks.
-func (f *fixture) filterRequests(method rpc.MethodID, disks layout.DiskMask, action rpctest.Action) {
+// dropRequests drops the requests of method for the nodes in disks.
+func (f *fixture) dropRequests(method rpc.MethodID, disks layout.DiskMask) {
 	f.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
 		if envelope.Method == method && !envelope.IsReply && disks.Has(layout.DiskIndex(envelope.To)) {
-			return action
+			return rpctest.Drop
 		}
 		return rpctest.Deliver
 	})

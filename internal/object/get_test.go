@@ -16,10 +16,10 @@ import (
 	"shardwalk/internal/rpc/rpctest"
 )
 
-// corruptShard flips a bit in the last block of one disk's shard.
-func (f *fixture) corruptShard(key string, index layout.DiskIndex) {
+// corruptShard flips a bit in the last block of one disk's shard of "key".
+func (f *fixture) corruptShard(index layout.DiskIndex) {
 	f.Helper()
-	target, stored := f.readStored(key)
+	target, stored := f.readStored()
 	disk, writeID := layout.DiskID{Set: target.Set, Index: index}, stored.Version.WriteID
 	node := f.Layout.GetNode(disk)
 	copied, err := diskapi.ReadPayload.Call(f.Context(), f.Client, node, &diskapi.ReadPayloadRequest{Disk: disk, WriteID: writeID})
@@ -48,13 +48,13 @@ func TestCorruptShardsAreReportedAndRebuilt(t *testing.T) {
 			data := newData(size)
 			f.put("key", data)
 			time.Sleep(time.Second)
-			f.corruptShard("key", 1)
-			f.corruptShard("key", 7)
+			f.corruptShard(1)
+			f.corruptShard(7)
 			f.expectContent("key", data)
 			if !layout.DiskMask(reported.Load()).Has(1) {
 				f.Errorf("size=%d: expected a report for disk 1, actual mask %b", size, reported.Load())
 			}
-			target, stored := f.readStored("key")
+			target, stored := f.readStored()
 			verify := func(index layout.DiskIndex) error {
 				return f.store.VerifyPayload(f.Context(), layout.DiskID{Set: target.Set, Index: index}, stored, nil)
 			}
@@ -65,11 +65,11 @@ func TestCorruptShardsAreReportedAndRebuilt(t *testing.T) {
 			f.check(err)
 			f.check(verify(1))
 			f.check(verify(7))
-			f.corruptShard("key", 2)
-			f.corruptShard("key", 3)
+			f.corruptShard(2)
+			f.corruptShard(3)
 			f.expectContent("key", data)
 
-			f.corruptShard("key", 4)
+			f.corruptShard(4)
 			actual, err := f.readRange("key", nil)
 			f.expectError(err, ErrUnreadable)
 			if !bytes.HasPrefix(data, actual) {
@@ -85,7 +85,7 @@ func TestReadDoesNotWaitForStalledDisks(t *testing.T) {
 	runDefaultFixture(t, func(f *fixture) {
 		data := newData(3_000_000)
 		f.put("key", data)
-		f.filterRequests(diskapi.ReadSegment.ID, 0b101, rpctest.Drop)
+		f.dropRequests(diskapi.ReadSegment.ID, 0b101)
 		start := time.Now()
 		f.expectRange("key", data, 10, 10)
 		f.expectContent("key", data)
@@ -117,7 +117,7 @@ func TestReadUsesShardsOfDisksThatMissedTheCommit(t *testing.T) {
 	for _, size := range testSizes {
 		runFixture(t, disktest.Options{SetSize: 8, Parity: 2}, Options{}, func(f *fixture) {
 			data := newData(size)
-			f.filterRequests(diskapi.Commit.ID, 0b11, rpctest.Drop)
+			f.dropRequests(diskapi.Commit.ID, 0b11)
 			f.put("key", data)
 			f.swapFaultyDisks()
 			f.expectContent("key", data)
@@ -150,7 +150,7 @@ func TestReadsDuringOverwritesReturnWholeVersions(t *testing.T) {
 
 func TestManifestFormat(t *testing.T) {
 	inline := manifest{inlineDataShards: 8, metadata: Metadata{{"content-type", "binary/octet-stream"}}, checksum: Checksum{"CRC32", "AAAAAA=="}}
-	if actual, expected := fmt.Sprintf("%x", inline.encode(record.WriteID{1})), "GOLDEN"; actual != expected {
+	if actual, expected := fmt.Sprintf("%x", inline.encode(record.WriteID{1})), "01080101080c1b4141414141413d3d48fbcb12"; actual != expected {
 		t.Errorf("expected manifest %s, actual %s", expected, actual)
 	}
 	if _, err := decodeManifest(inline.encode(record.WriteID{1}), &record.Record{}, 16); err == nil {

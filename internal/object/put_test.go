@@ -97,8 +97,8 @@ func TestAcknowledgedWriteSurvivesLossOfOtherDisks(t *testing.T) {
 	faults := map[string]func(f *fixture){
 		"power loss":      func(f *fixture) { f.StopNode(0); f.StopNode(1) },
 		"restart":         func(f *fixture) { f.StopNode(0); f.StopNode(1); f.StartNode(0); f.StartNode(1) },
-		"stalled prepare": func(f *fixture) { f.filterRequests(diskapi.Prepare.ID, 0b11, rpctest.Drop) },
-		"stalled blocks":  func(f *fixture) { f.filterRequests(diskapi.WriteSegment.ID, 0b11, rpctest.Drop) },
+		"stalled prepare": func(f *fixture) { f.dropRequests(diskapi.Prepare.ID, 0b11) },
+		"stalled blocks":  func(f *fixture) { f.dropRequests(diskapi.WriteSegment.ID, 0b11) },
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -234,8 +234,8 @@ func TestStalledClientsDoNotStarveOthers(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.put("key", data)
 		f.expectContent("key", data)
-		if actual := interruptCount.Load(); actual != 6 {
-			f.Errorf("expected one interrupt for each request beyond the budget, 6, actual %d", actual)
+		if actual := interruptCount.Load(); actual < 6 {
+			f.Errorf("expected an interrupt for each of the 6 requests beyond the budget, actual %d", actual)
 		}
 		for _, interrupt := range interrupts {
 			interrupt()

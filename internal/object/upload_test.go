@@ -147,7 +147,7 @@ func TestExpiry(t *testing.T) {
 		f.putParts("abandoned", f.createUpload("abandoned"), newData(1), newData(2))
 		orphanID := f.createUpload("orphan")
 		f.putParts("orphan", orphanID, newData(1))
-		f.filterRequests(diskapi.Scan.ID, f.Layout.AllDisks(), rpctest.Drop)
+		f.dropRequests(diskapi.Scan.ID, f.Layout.AllDisks())
 		f.check(f.store.AbortUpload(f.Context(), testBucket, "orphan", orphanID))
 		f.Network.SetFilter(nil)
 		f.expectRecordCounts(2, 4)
