@@ -40,15 +40,6 @@ func (g *Gate[Result]) Do(ctx context.Context, run func() (Result, error)) (Resu
 	return shared.wait(ctx)
 }
 
-// StartIfIdle starts run in the background unless an execution is in flight.
-func (g *Gate[Result]) StartIfIdle(run func() (Result, error)) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if !g.isRunning {
-		g.enqueueLocked(run)
-	}
-}
-
 func (g *Gate[Result]) enqueueLocked(run func() (Result, error)) *execution[Result] {
 	if g.next == nil {
 		g.next = &execution[Result]{run: run, finished: make(chan struct{})}

@@ -1,0 +1,78 @@
+package token
+
+import (
+	"encoding/base64"
+	"errors"
+	"testing"
+	"time"
+)
+
+var (
+	testListing = Listing{BucketName: "bucket", Prefix: "a/", Delimiter: "/"}
+	testToken   = Token{Bucket: 7, Position: "a/b\x00", Epoch: 99, PageCount: 3}
+	issueTime   = time.UnixMilli(1_800_000_000_000)
+)
+
+func TestDecode(t *testing.T) {
+	codec := NewCodec([]byte("key"))
+	text := codec.Encode(testListing, testToken, issueTime)
+	future := []byte{formatVersion + 1, 0}
+	for name, test := range map[string]struct {
+		codec    *Codec
+		listing  Listing
+		text     string
+		age      time.Duration
+		expected error
+	}{
+		"at the lifetime":   {codec, testListing, text, Lifetime, nil},
+		"clock behind":      {codec, testListing, text, -time.Hour, nil},
+		"expired":           {codec, testListing, text, 16 * time.Minute, ErrExpired},
+		"other cluster":     {NewCodec([]byte("other")), testListing, text, 0, ErrCorrupted},
+		"other bucket":      {codec, Listing{"other", "a/", "/"}, text, 0, ErrWrongListing},
+		"shifted delimiter": {codec, Listing{"bucket", "a", "//"}, text, 0, ErrWrongListing},
+		"empty":             {codec, testListing, "", 0, ErrCorrupted},
+		"line break":        {codec, testListing, text + "\n", 0, ErrCorrupted},
+		"later version":     {codec, testListing, base64.RawURLEncoding.EncodeToString(append(future, codec.computeMAC(future)...)), 0, ErrUnknownVersion},
+	} {
+		actual, err := test.codec.Decode(test.listing, test.text, issueTime.Add(test.age))
+		if !errors.Is(err, test.expected) || err == nil && actual != testToken {
+			t.Errorf("%s: expected error %v, actual %+v, %v", name, test.expected, actual, err)
+		}
+	}
+}
+
+func TestEverySingleCharacterChangeIsRefused(t *testing.T) {
+	codec := NewCodec([]byte("key"))
+	// The three lengths leave 0, 2 and 4 unused bits in the last character.
+	for _, position := range []string{"a", "ab", "abc"} {
+		text := codec.Encode(testListing, Token{Position: position}, issueTime)
+		for index := range len(text) {
+			changes := []string{text[:index] + text[index+1:]}
+			for character := range 256 {
+				replacement := string([]byte{byte(character)})
+				changes = append(changes, text[:index]+replacement+text[index+1:], text[:index]+replacement+text[index:])
+			}
+			for _, changed := range changes {
+				if _, err := codec.Decode(testListing, changed, issueTime); changed != text && !errors.Is(err, ErrCorrupted) {
+					t.Fatalf("%q, changed from %q: expected ErrCorrupted, actual %v", changed, text, err)
+				}
+			}
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	codec := NewCodec([]byte("key"))
+	valid := codec.Encode(testListing, testToken, issueTime)
+	f.Add(valid)
+	f.Fuzz(func(t *testing.T, text string) {
+		if _, err := codec.Decode(testListing, text, issueTime); text != valid && !errors.Is(err, ErrInvalid) {
+			t.Fatalf("%q: expected ErrInvalid, actual %v", text, err)
+		}
+		// Signed content of any shape must not be read out of bounds.
+		signed := base64.RawURLEncoding.EncodeToString(append([]byte(text), codec.computeMAC([]byte(text))...))
+		if _, err := codec.Decode(testListing, signed, issueTime); err != nil && !errors.Is(err, ErrInvalid) {
+			t.Fatalf("%q: unclassified error %v", signed, err)
+		}
+	})
+}
