@@ -7,8 +7,11 @@ import (
 	"shardwalk/internal/record"
 )
 
-// samplesPerSplit is the precision that FindSplitPoints keeps when a prefix has too many samples to hold them all.
-const samplesPerSplit = 64
+const (
+	maxRangeCount = 100_000
+	// maxKeptSamples bounds the memory of FindSplitPoints. Beyond it, it keeps every second sample, then every fourth, and so on.
+	maxKeptSamples = 2 * maxRangeCount
+)
 
 // FindSplitPoints returns at most rangeCount-1 ascending names that cut the objects under prefix into
 // ranges of similar size. It reads only the sample index.
@@ -33,12 +36,12 @@ func (i *Index) FindSplitPoints(ctx context.Context, bucket record.BucketID, pre
 			if liveCount++; liveCount%stride == 0 {
 				kept = append(kept, name)
 			}
-			if len(kept) == 2*samplesPerSplit*rangeCount {
+			if len(kept) == maxKeptSamples {
 				kept, stride = selectEvenly(kept, len(kept)/2), 2*stride
 			}
 		}
 	}
-	return selectEvenly(kept, min(len(kept), rangeCount-1)), nil
+	return selectEvenly(kept, min(len(kept), rangeCount-1, maxRangeCount-1)), nil
 }
 
 // selectEvenly returns count of names that leave count+1 gaps of similar size.

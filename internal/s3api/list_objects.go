@@ -16,7 +16,6 @@ const (
 	listModeHeader   = "X-Shardwalk-List-Mode"
 	// maxListParameterBytes is twice the longest key, which leaves room for markers that clients derive from one.
 	maxListParameterBytes = 2 * maxKeyBytes
-	maxSplitCount         = 10_000
 )
 
 // listVariant is what distinguishes one listing API from the others.
@@ -146,8 +145,8 @@ func parseListRequest(r *request, variant *listVariant) (*listing.Request, error
 
 func (h *Handler) listSplitPoints(r *request) error {
 	count, err := r.parseCount("count", 0)
-	if err != nil || count < 1 || count > maxSplitCount {
-		return newInvalidArgument("count must be an integer from 1 to %d, not %.80q.", maxSplitCount, r.query.Get("count"))
+	if err != nil || count < 1 {
+		return newInvalidArgument("count must be a positive integer, not %.80q.", r.query.Get("count"))
 	}
 	keys, err := h.options.Listing.FindSplitPoints(r.ctx, r.bucket, r.query.Get("prefix"), count)
 	if err != nil {
