@@ -47,6 +47,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newInitCommand(), newServerCommand(), newDevCommand())
 	// One AddCommand line for each command group.
 	root.AddCommand(newBenchCommand())
+	root.AddCommand(newSplitsCommand(), newLsCommand(), newDuCommand())
 
 	return root
 }

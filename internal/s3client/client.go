@@ -221,13 +221,22 @@ func (c *Client) exchangeXML(ctx context.Context, request Request, input, output
 		return err
 	}
 	// Copies and completions can fail after the status line has said 200.
-	var root struct{ XMLName xml.Name }
-	if xml.Unmarshal(body, &root) == nil && root.XMLName.Local == "Error" {
+	if getRootName(body) == "Error" {
 		responseError := parseError(response, body)
 		responseError.StatusCode = http.StatusInternalServerError
 		return responseError
 	}
-	if err := xml.Unmarshal(body, output); err != nil {
+	return decodeXML(body, output)
+}
+
+func getRootName(document []byte) string {
+	scanner := newXMLScanner(document)
+	name, _ := scanner.openChild()
+	return string(name)
+}
+
+func decodeXML(document []byte, output any) error {
+	if err := xml.Unmarshal(document, output); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformedResponse, err)
 	}
 	return nil

@@ -3,7 +3,6 @@ package s3client
 import (
 	"context"
 	"encoding/xml"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -131,31 +130,4 @@ func parseObjectInfo(response *http.Response) ObjectInfo {
 	// An absent or invalid Last-Modified is reported as the zero time.
 	lastModified, _ := http.ParseTime(response.Header.Get("Last-Modified"))
 	return ObjectInfo{Size: response.ContentLength, ETag: getETag(response.Header), LastModified: lastModified, Header: response.Header}
-}
-
-// GetSplitPoints asks a Shardwalk endpoint for at most rangeCount-1 ascending
-// keys that cut the keys under prefix into ranges of similar size. Range i is
-// (keys[i-1], keys[i]]. It returns ErrNoSplitPoints for other stores.
-func (c *Client) GetSplitPoints(ctx context.Context, bucket, prefix string, rangeCount int) ([]string, error) {
-	query := url.Values{"shardwalk-splits": {""}, "prefix": {prefix}, "count": {fmt.Sprint(rangeCount)}}
-	var output struct {
-		XMLName xml.Name
-		Keys    []string `xml:"Key"`
-	}
-	err := c.exchangeXML(ctx, Request{Method: http.MethodGet, Bucket: bucket, Query: query}, nil, &output)
-	// Other stores refuse the unknown subresource, or ignore it and list the bucket.
-	if GetStatusCode(err) == http.StatusNotImplemented || (err == nil && output.XMLName.Local != "SplitPoints") {
-		return nil, ErrNoSplitPoints
-	}
-	if err != nil {
-		return nil, err
-	}
-	for index, encodedKey := range output.Keys {
-		key, err := url.QueryUnescape(encodedKey)
-		if err != nil || (index > 0 && key <= output.Keys[index-1]) {
-			return nil, fmt.Errorf("%w: split point %q is not a percent-encoded key in ascending order", ErrMalformedResponse, encodedKey)
-		}
-		output.Keys[index] = key
-	}
-	return output.Keys, nil
 }
