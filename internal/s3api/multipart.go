@@ -76,7 +76,7 @@ func (h *Handler) uploadPartCopy(r *request) error {
 	if err != nil {
 		return err
 	}
-	source, err := r.parseCopySource()
+	source, err := h.resolveCopySource(r)
 	if err != nil {
 		return err
 	}

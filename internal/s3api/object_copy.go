@@ -3,7 +3,7 @@ package s3api
 import (
 	"cmp"
 	"encoding/xml"
-	"net/http"
+	"errors"
 	"net/url"
 	"strings"
 	"time"
@@ -15,43 +15,40 @@ import (
 
 const copySourceHeader = "X-Amz-Copy-Source"
 
-func (h *Handler) putObject(r *request) error {
-	metadata, err := extractMetadata(r.http.Header)
-	if err != nil {
-		return err
-	}
-	body, err := r.openContent()
-	if err != nil {
-		return err
-	}
-	info, err := h.options.Objects.Put(r.ctx, r.bucket, r.key, metadata, body)
-	if err != nil {
-		return err
-	}
-	return r.writeUploadResult(&info.Summary, info.Checksum)
-}
-
-func (r *request) writeUploadResult(summary *record.Summary, checksum object.Checksum) error {
-	setETagHeader(r.header, summary)
-	setChecksumHeaders(r.header, checksum)
-	r.writeStatus(http.StatusOK)
-	return nil
-}
-
 // copySource is the object that x-amz-copy-source names.
 type copySource struct{ bucket, key string }
 
-// parseCopySource returns the request's source, validated and authorized.
-func (r *request) parseCopySource() (copySource, error) {
+// resolveCopySource returns the request's source, validated and authorized.
+func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 	header := r.http.Header.Get(copySourceHeader)
 	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
-	path, err := url.PathUnescape(escapedPath)
-	var source copySource
-	source.bucket, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	if err != nil || source.key == "" {
-		return source, newInvalidArgument("x-amz-copy-source must be a percent-encoded bucket/key, not %.200q.", header)
+	withPlus, isValid := parseCopySource(escapedPath)
+	if !isValid {
+		return withPlus, newInvalidArgument("x-amz-copy-source must be a percent-encoded bucket/key, not %.200q.", header)
 	}
-	return source, cmp.Or(r.authorize(source.bucket, sigv4.ReadOnly), ValidateBucketName(source.bucket), validateObjectName(source.key, versionID))
+	err := cmp.Or(r.authorize(withPlus.bucket, sigv4.ReadOnly), ValidateBucketName(withPlus.bucket), validateObjectName(withPlus.key, versionID))
+	if err != nil || !strings.Contains(escapedPath, "+") {
+		return withPlus, err
+	}
+	// An unescaped "+" is a space from s5cmd and a plus from a path encoder. Guessing
+	// while both keys exist would make a move delete an object that it never copied.
+	withSpace, _ := parseCopySource(strings.ReplaceAll(escapedPath, "+", " "))
+	if _, err := h.options.Objects.Head(r.ctx, withPlus.bucket, withPlus.key); errors.Is(err, object.ErrNotFound) {
+		return withSpace, nil
+	} else if err != nil {
+		return withPlus, err
+	}
+	if _, err = h.options.Objects.Head(r.ctx, withPlus.bucket, withSpace.key); errors.Is(err, object.ErrNotFound) {
+		return withPlus, nil
+	}
+	return withPlus, cmp.Or[error](err, newInvalidArgument(
+		"x-amz-copy-source is ambiguous: both %q and %q exist. Encode a plus as %%2B and a space as %%20.", withPlus.key, withSpace.key))
+}
+
+func parseCopySource(escapedPath string) (source copySource, isValid bool) {
+	path, err := url.PathUnescape(escapedPath)
+	source.bucket, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	return source, err == nil && source.key != ""
 }
 
 // openCopySource opens source, or its range requested if that is not nil, under the x-amz-copy-source-if-* conditions.
@@ -92,7 +89,7 @@ func (r *request) writeCopyResult(elementName string, summary *record.Summary, c
 }
 
 func (h *Handler) copyObject(r *request) error {
-	source, err := r.parseCopySource()
+	source, err := h.resolveCopySource(r)
 	if err != nil {
 		return err
 	}
