@@ -78,6 +78,10 @@ func classifyError(r *request, err error) *apiError {
 		}
 	}
 	if r.ctx.Err() != nil {
+		// A failed read of the body also cancels the context, and the client may still be listening.
+		if failure, found := errors.AsType[*apiError](r.stream.readErr); found {
+			return failure
+		}
 		return errClientClosed
 	}
 	if r.identity.AccessKeyID == "" {
