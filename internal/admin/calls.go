@@ -54,6 +54,12 @@ func (h *Handler) Register(mux *rpc.Mux) {
 		report, err := h.buildNodeReport(ctx)
 		return &jsonMessage[nodeReport]{report}, err
 	})
+	scrubMethod.Handle(mux, func(_ context.Context, request *diskMessage) (*emptyMessage, error) {
+		return new(emptyMessage), h.options.Heal.StartScrub(request.Value)
+	})
+	replaceMethod.Handle(mux, func(ctx context.Context, request *diskMessage) (*emptyMessage, error) {
+		return new(emptyMessage), h.options.Heal.ReplaceDisk(ctx, request.Value)
+	})
 }
 
 func sampleMetrics(gatherer prometheus.Gatherer) metricSample {

@@ -64,11 +64,3 @@ func (h *Handler) applyFault(query url.Values) error {
 	}
 	return nil
 }
-
-func parseIndex(parameterName, text string, count int) (int, error) {
-	index, err := strconv.Atoi(text)
-	if err != nil || index < 0 || index >= count {
-		return 0, fmt.Errorf("%s is %q, expected an index from 0 to %d", parameterName, text, count-1)
-	}
-	return index, nil
-}

@@ -21,6 +21,7 @@ import (
 
 	"shardwalk/internal/accesskey"
 	"shardwalk/internal/config"
+	"shardwalk/internal/heal"
 	"shardwalk/internal/layout"
 	"shardwalk/internal/rpc"
 	"shardwalk/internal/sigv4"
@@ -66,6 +67,7 @@ type Options struct {
 	Cluster   *config.Cluster
 	Self      layout.NodeIndex
 	Node      Node
+	Heal      *heal.Service
 	Transport rpc.Transport
 	Verifier  *sigv4.Verifier
 	// Credentials is the key store of Verifier.
@@ -93,6 +95,12 @@ func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, startTime: time.Now()}
 	h.addRoute("GET "+statusPath, func(context.Context, url.Values) (any, error) { return h.gatherStatus(), nil })
 	h.addRoute("GET "+keysPath, func(ctx context.Context, _ url.Values) (any, error) { return options.Keys.ListKeys(ctx) })
+	h.addRoute("POST "+keysPath, h.addKey, "description", "admin", "read-only", "read-write")
+	h.addRoute("POST "+rotateKeyPath, h.rotateKey, "id")
+	h.addRoute("POST "+revokeKeyPath, h.revokeKey, "id")
+	h.addRoute("POST "+diskPath+string(ScrubDisk), h.startScrub, "node", "disk")
+	h.addRoute("POST "+diskPath+string(ReplaceDisk), h.replaceDisk, "node", "disk")
+	h.addRoute("POST "+diskPath+string(RetireDisk), h.retireDisk, "node", "disk")
 	h.addRoute("POST "+dropCachePath, func(context.Context, url.Values) (any, error) {
 		options.Node.DropListingCache()
 		return struct{}{}, nil

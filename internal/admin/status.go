@@ -7,7 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"shardwalk/internal/config"
+	"shardwalk/internal/heal"
 	"shardwalk/internal/layout"
 )
 
@@ -103,7 +106,8 @@ type DiskStatus struct {
 	UnrecoverableObjects int      `json:"unrecoverable_objects"`
 	UnrecoverableKeys    []string `json:"unrecoverable_keys,omitempty"`
 	// RetiredPeers has the indexes of the set's disks that this disk knows as retired.
-	RetiredPeers []int `json:"retired_peers,omitempty"`
+	RetiredPeers []int            `json:"retired_peers,omitempty"`
+	Scrub        heal.ScrubStatus `json:"scrub"`
 }
 
 // NodeStatus is the state of one node process.
@@ -141,6 +145,8 @@ func (d *DiskStatus) addDetails() {
 	addDetail(d.IsFull, "full: refuses new objects")
 	addDetail(d.IsSlow, "slow: a read takes %.1f ms and a sync %.1f ms", 1000*d.ReadLatencySeconds, 1000*d.SyncLatencySeconds)
 	addDetail(d.UnrecoverableObjects > 0, "%d objects cannot be rebuilt", d.UnrecoverableObjects)
+	addDetail(d.Scrub.IsRunning, "scrub has verified %s", humanize.IBytes(uint64(d.Scrub.VerifiedBytes)))
+	addDetail(d.Scrub.DamagedCount > 0, "the latest scrub found %d damaged shards", d.Scrub.DamagedCount)
 	d.Detail = strings.Join(details, "; ")
 }
 

@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 	// One AddCommand line for each command group.
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newSplitsCommand(), newLsCommand(), newDuCommand())
+	root.AddCommand(newStatusCommand(), newKeyCommand(), newDiskCommand())
 
 	return root
 }

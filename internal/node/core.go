@@ -14,11 +14,13 @@ import (
 	"shardwalk/internal/changefeed"
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk"
+	"shardwalk/internal/heal"
 	"shardwalk/internal/layout"
 	"shardwalk/internal/listcache"
 	"shardwalk/internal/listing"
 	"shardwalk/internal/object"
 	"shardwalk/internal/quorum"
+	"shardwalk/internal/record"
 	"shardwalk/internal/rpc"
 	"shardwalk/internal/walk"
 )
@@ -50,6 +52,7 @@ type Core struct {
 	Walker  *walk.Walker
 	Buckets *bucket.Store
 	Objects *object.Store
+	Heal    *heal.Service
 	Cache   *listcache.Cache
 	Listing *listing.Service
 
@@ -77,10 +80,25 @@ func NewCore(options CoreOptions) (*Core, error) {
 	core.Buckets = bucket.New(core.Client, core.Walker)
 	core.Objects = object.New(object.Options{
 		Quorum: core.Client, Walker: core.Walker, Buckets: core.Buckets, SmallObjectBytes: int64(settings.Storage.SmallObjectBytes),
-		Logger: options.Logger, Registerer: options.Registerer,
+		OnDamage: func(id layout.DiskID, key record.Key, held record.Record) { core.Heal.ReportDamage(id, key, held) },
+		Logger:   options.Logger, Registerer: options.Registerer,
 	})
+	core.addHealing(&options)
 	core.addListing(&options)
 	return core, nil
+}
+
+func (c *Core) addHealing(options *CoreOptions) {
+	settings := options.Settings.Maintenance
+	c.Heal = heal.New(heal.Options{
+		Layout: options.Layout, Node: options.Node, Transport: options.Transport, Disks: c.Disks, Payloads: c.Objects,
+		Now: options.Now, Logger: options.Logger, Registerer: options.Registerer,
+		Settings: heal.Settings{
+			PurgeInterval: settings.PurgeInterval, OrphanInterval: settings.OrphanInterval, ScrubInterval: settings.ScrubInterval, RetireAfter: settings.RetireAfter,
+			RebuildBytesPerSecond: int64(settings.RebuildBytesPerSecond), ScrubBytesPerSecond: int64(settings.ScrubBytesPerSecond),
+		},
+	})
+	c.Heal.Register(options.Mux)
 }
 
 func (c *Core) addListing(options *CoreOptions) {
@@ -101,11 +119,7 @@ func (c *Core) addListing(options *CoreOptions) {
 
 // Start begins the background work. The transport must be serving the Mux.
 func (c *Core) Start() {
-	for _, id := range c.Client.Layout.GetDisks(c.node) {
-		if opened, err := c.Disks.GetDisk(id); err == nil {
-			_ = opened.VoteWithoutCatchUp(c.lifetime)
-		}
-	}
+	c.tasks.Go(func() { c.Heal.Run(c.lifetime) })
 	c.tasks.Go(func() { c.Objects.RunExpiry(c.lifetime, c.node) })
 }
 

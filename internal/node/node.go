@@ -136,7 +136,7 @@ func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsCo
 
 	verifier := sigv4.NewVerifier(sigv4.Options{Keys: keyCache, MaxSkew: s.Cluster.S3.MaxClockSkew})
 	adminOptions := admin.Options{
-		Cluster: s.Cluster, Self: s.Index, Node: s, Transport: s.endpoint,
+		Cluster: s.Cluster, Self: s.Index, Node: s, Heal: s.core.Heal, Transport: s.endpoint,
 		Verifier: verifier, Credentials: keyCache, Keys: keyStore, Gatherer: s.registry, Logger: s.Logger,
 	}
 	if s.AllowFaultInjection {
@@ -168,7 +168,7 @@ func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsCo
 }
 
 func (s *server) newMetricsServer() *http.Server {
-	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s})
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
 	metricsServer := s3api.NewServer(routes)

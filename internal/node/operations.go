@@ -2,32 +2,63 @@ package node
 
 import (
 	"fmt"
+	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"shardwalk/internal/admin"
+	"shardwalk/internal/disk"
+	"shardwalk/internal/heal"
 	"shardwalk/internal/layout"
 )
 
 // CheckReady implements admin.Node. Its error is shown without credentials, so it names no path or key.
 func (s *server) CheckReady() error {
-	for _, status := range s.core.Disks.GetStatus() {
-		if !status.IsVoting {
-			return fmt.Errorf("%v does not vote", status.ID)
+	var reasons []string
+	for _, status := range s.core.Heal.GetStatus() {
+		if status.Phase != heal.PhaseHealthy {
+			reasons = append(reasons, fmt.Sprintf("%v is %s", status.Disk, status.Phase))
 		}
 	}
-	return nil
+	if reasons == nil {
+		return nil
+	}
+	return fmt.Errorf("%s; \"shardwalk status\" has the details", strings.Join(reasons, ", "))
 }
 
 // GetDiskStatuses implements admin.Node.
-func (s *server) GetDiskStatuses() (statuses []admin.DiskStatus) {
-	for _, status := range s.core.Disks.GetStatus() {
-		state := admin.DiskOffline
-		if status.IsVoting {
-			state = admin.DiskHealthy
+func (s *server) GetDiskStatuses() []admin.DiskStatus {
+	directories := s.core.Disks.GetStatus()
+	var statuses []admin.DiskStatus
+	for position, healing := range s.core.Heal.GetStatus() {
+		// Directories of one node may have been swapped, and a refused one may name another's disk.
+		directory := directories[position]
+		if index := slices.IndexFunc(directories, func(status disk.Status) bool { return status.ID == healing.Disk && status.Err == nil }); index >= 0 {
+			directory = directories[index]
 		}
-		statuses = append(statuses, admin.DiskStatus{Path: status.Path, State: state})
+		statuses = append(statuses, describeDisk(&directory, &healing))
 	}
 	return statuses
+}
+
+func describeDisk(directory *disk.Status, healing *heal.DiskStatus) admin.DiskStatus {
+	status := admin.DiskStatus{
+		Set: healing.Disk.Set, Index: healing.Disk.Index, Path: directory.Path, State: admin.DiskState(healing.Phase), Detail: healing.Detail,
+		IsFull: directory.IsFull, Capacity: admin.Capacity{TotalBytes: directory.TotalBytes, FreeBytes: directory.AvailableBytes},
+		ReadLatencySeconds: directory.ReadLatency.Seconds(), SyncLatencySeconds: directory.SyncLatency.Seconds(),
+		RecordCount: directory.LiveRecords, TombstoneCount: directory.Tombstones,
+		MissingObjects: healing.MissingPayloads, RebuiltObjects: healing.RebuiltPayloads,
+		UnrecoverableObjects: healing.UnrecoverableCount, UnrecoverableKeys: healing.UnrecoverableKeys,
+		RetiredPeers: healing.RetiredPeers, Scrub: healing.Scrub,
+	}
+	var info syscall.Stat_t
+	if directory.Err != nil {
+		status.Detail = directory.Err.Error()
+	} else if syscall.Stat(directory.Path, &info) == nil {
+		status.FileSystem = fmt.Sprint(info.Dev)
+	}
+	return status
 }
 
 // DropListingCache implements admin.Node.

@@ -1,0 +1,126 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"shardwalk/internal/accesskey"
+	"shardwalk/internal/s3client"
+)
+
+const (
+	probeTimeout     = 5 * time.Second
+	probeConcurrency = 8
+)
+
+// Client sends admin requests to one node, which acts for the whole cluster.
+type Client struct{ S3 *s3client.Client }
+
+// Connect returns a client for the first of candidates that answers, ready or not.
+func Connect(ctx context.Context, candidates []*s3client.Client) (*Client, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var firstErr error
+	for batch := range slices.Chunk(candidates, probeConcurrency) {
+		type outcome struct {
+			candidate *s3client.Client
+			err       error
+		}
+		outcomes := make(chan outcome, len(batch))
+		for _, candidate := range batch {
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+				defer cancel()
+				_, err := candidate.Fetch(ctx, s3client.Request{Method: http.MethodGet, Path: ReadyPath})
+				outcomes <- outcome{candidate, err}
+			}()
+		}
+		for range batch {
+			result := <-outcomes
+			if result.err == nil || s3client.GetStatusCode(result.err) != 0 {
+				return &Client{result.candidate}, nil
+			}
+			firstErr = cmp.Or(firstErr, result.err)
+		}
+	}
+	return nil, fmt.Errorf("none of %d nodes answers: %w", len(candidates), firstErr)
+}
+
+func sendRequest[Result any](ctx context.Context, client *Client, method, path string, query url.Values) (result Result, err error) {
+	body, err := client.S3.Fetch(ctx, s3client.Request{Method: method, Path: path, Query: query})
+	if err != nil {
+		return result, err
+	}
+	if err := json.Unmarshal(body, &result); err != nil {
+		return result, fmt.Errorf("%s is not a Shardwalk endpoint: %w", client.S3.Endpoint(), err)
+	}
+	return result, nil
+}
+
+// GetStatus gathers the status of all nodes. It takes at least a second, over which rates are measured.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return sendRequest[*Status](ctx, c, http.MethodGet, statusPath, nil)
+}
+
+// CreatePageLink returns a URL that shows the status page, and permits nothing else, for lifetime.
+func (c *Client) CreatePageLink(ctx context.Context, lifetime time.Duration) (string, error) {
+	query, err := sendRequest[string](ctx, c, http.MethodPost, pageLinkPath, url.Values{"lifetime": {lifetime.String()}})
+	return c.S3.Endpoint() + PagePath + "?" + query, err
+}
+
+// ListKeys returns the stored keys without their secrets.
+func (c *Client) ListKeys(ctx context.Context) ([]accesskey.Key, error) {
+	return sendRequest[[]accesskey.Key](ctx, c, http.MethodGet, keysPath, nil)
+}
+
+// AddKey creates a key.
+func (c *Client) AddKey(ctx context.Context, grant accesskey.Grant) (*accesskey.Key, error) {
+	return sendRequest[*accesskey.Key](ctx, c, http.MethodPost, keysPath, url.Values{
+		"description": {grant.Description}, "admin": {strconv.FormatBool(grant.IsAdmin)},
+		"read-only": grant.ReadOnlyBuckets, "read-write": grant.ReadWriteBuckets,
+	})
+}
+
+// RotateKey replaces a key's secret.
+func (c *Client) RotateKey(ctx context.Context, id string) (*accesskey.Key, error) {
+	return sendRequest[*accesskey.Key](ctx, c, http.MethodPost, rotateKeyPath, url.Values{"id": {id}})
+}
+
+// RevokeKey disables a key permanently.
+func (c *Client) RevokeKey(ctx context.Context, id string) error {
+	_, err := sendRequest[struct{}](ctx, c, http.MethodPost, revokeKeyPath, url.Values{"id": {id}})
+	return err
+}
+
+// RunDiskOperation applies operation to the disks that selector names: none for all, a node, or a node and a path.
+func (c *Client) RunDiskOperation(ctx context.Context, operation DiskOperation, selector ...string) ([]DiskResult, error) {
+	parameterNames := []string{"node", "disk"}
+	if len(selector) > len(parameterNames) {
+		return nil, errors.New("a disk selector is at most a node and a path")
+	}
+	query := url.Values{}
+	for index, value := range selector {
+		query.Set(parameterNames[index], value)
+	}
+	return sendRequest[[]DiskResult](ctx, c, http.MethodPost, diskPath+string(operation), query)
+}
+
+// DropListingCache empties the listing cache of this client's node.
+func (c *Client) DropListingCache(ctx context.Context) error {
+	_, err := sendRequest[struct{}](ctx, c, http.MethodPost, dropCachePath, nil)
+	return err
+}
+
+// InjectFault applies one fault to this client's node: disk with slowdown, clock-offset, or partition.
+func (c *Client) InjectFault(ctx context.Context, fault url.Values) error {
+	_, err := sendRequest[struct{}](ctx, c, http.MethodPost, faultPath, fault)
+	return err
+}

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"shardwalk/internal/admin"
+	"shardwalk/internal/config"
+	"shardwalk/internal/devcluster"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/s3client"
+)
+
+// adminFlags select the cluster and the output format of an admin command.
+type adminFlags struct {
+	s3ConnectionFlags
+	clusterPath string
+	isJSON      bool
+}
+
+// adminAction returns a result for --json, and a function that prints it for people.
+type adminAction func(ctx context.Context, client *admin.Client, arguments []string) (result any, printText func(io.Writer) error, err error)
+
+// bindAdminAction gives command the connection flags, and makes it run action. An action may return both
+// a result and an error.
+func bindAdminAction(command *cobra.Command, action adminAction) *cobra.Command {
+	var flags adminFlags
+	flags.register(command.Flags())
+	command.Flags().StringVar(&flags.clusterPath, "cluster", "", "cluster file, which supplies endpoints and root credentials (default "+
+		clusterFileVariable+", "+systemClusterFile+" or that of ./"+devcluster.DefaultDataDir+")")
+	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
+	for _, name := range []string{"dev-dir", "endpoints", "profile"} {
+		command.MarkFlagsMutuallyExclusive("cluster", name)
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		client, err := flags.connectToAnyNode(command.Context())
+		if err != nil {
+			return err
+		}
+		defer client.S3.Close()
+		result, printText, err := action(command.Context(), client, arguments)
+		switch {
+		case printText == nil:
+			return err
+		case flags.isJSON:
+			encoder := json.NewEncoder(command.OutOrStdout())
+			encoder.SetIndent("", "  ")
+			encoder.SetEscapeHTML(false)
+			return errors.Join(encoder.Encode(result), err)
+		default:
+			return errors.Join(printText(command.OutOrStdout()), err)
+		}
+	}
+	return command
+}
+
+// findClusterFile returns "" if the endpoints and credentials are to come from the AWS configuration.
+func (f *adminFlags) findClusterFile() string {
+	switch {
+	case f.clusterPath != "":
+		return f.clusterPath
+	case len(f.endpoints) > 0 || f.profile != "":
+		return ""
+	case f.devDirectory != "":
+		// The manifest is absent while a set is beyond parity, which is when the admin commands are needed.
+		return filepath.Join(f.devDirectory, config.ClusterFileName)
+	case os.Getenv(clusterFileVariable) != "":
+		return os.Getenv(clusterFileVariable)
+	}
+	for _, path := range []string{systemClusterFile, filepath.Join(devcluster.DefaultDataDir, config.ClusterFileName)} {
+		if _, err := os.Stat(path); err == nil {
+			return path
+		}
+	}
+	return ""
+}
+
+func (f *adminFlags) connectToAnyNode(ctx context.Context) (*admin.Client, error) {
+	var candidates []*s3client.Client
+	var err error
+	if path := f.findClusterFile(); path != "" {
+		candidates, err = newRootClients(path)
+	} else {
+		candidates, _, err = f.connect(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return admin.Connect(ctx, candidates)
+}
+
+func newRootClients(clusterPath string) ([]*s3client.Client, error) {
+	cluster, err := config.Load(clusterPath)
+	if err != nil {
+		return nil, err
+	}
+	secrets, err := config.LoadSecrets(cluster.SecretsFile)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := config.NewClientTLSConfig(cluster.S3.TLSCertificateFile)
+	if err != nil {
+		return nil, err
+	}
+	endpoints := make([]string, len(cluster.Nodes))
+	for index := range endpoints {
+		endpoints[index] = cluster.GetEndpoint(layout.NodeIndex(index))
+	}
+	return s3client.NewClients(s3client.Config{AccessKey: secrets.RootAccessKey, SecretKey: secrets.RootSecretKey, TLS: tlsConfig}, endpoints)
+}
+
+// newCommandGroup returns a command that only holds others. Unlike cobra's default, it refuses an unknown subcommand.
+func newCommandGroup(name, summary string, members ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(members...)
+	return group
+}
