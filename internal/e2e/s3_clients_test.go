@@ -33,8 +33,8 @@ type clientProgram struct {
 	upload, download, copy, move, deleteTree, presignFile string
 }
 
-// rclone and mc start multipart uploads at 200 MiB and 16 MiB; the other clients do so earlier, except s5cmd at 50 MiB.
-// The two flags below lower those thresholds to keep the test small. All other settings are the defaults.
+// rclone and s5cmd start multipart uploads at 200 MiB and 50 MiB. Their flags below lower
+// those thresholds to keep the test small. All other settings are the defaults.
 var clientPrograms = []clientProgram{
 	{"aws", "s3://", "aws s3 sync $1 $2", "aws s3 sync $1 $2", "aws s3 cp --recursive $1 $2", "aws s3 mv --recursive $1 $2", "aws s3 rm --recursive $1", "aws s3 presign $1"},
 	{
@@ -162,7 +162,12 @@ func (s *clientSession) runWorkflows() {
 	for index := range *smallFileCount {
 		s.writeFile(fmt.Sprintf("small/project-%d/run-%d/sample-%d.txt", index%5, index%7, index), generateContent(256+index*97%3840))
 	}
-	const presignedName = "a b+c=d&é日本.txt"
+	presignedName := "a b+c=d&é日本.txt"
+	if *clientsManifest != "" {
+		presignedName = "plain.txt" // s5cmd cannot copy a key with a space on MinIO.
+	} else if s.program.name == "boto3" {
+		s.runStep("control-key", "python testdata/boto3_client.py check_control_key $1", *s.bucket)
+	}
 	for _, name := range []string{presignedName, "a-b", "a.b", "a/b", "a0", "100%.txt"} {
 		s.writeFile("small/"+name, []byte(name))
 	}

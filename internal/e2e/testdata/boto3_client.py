@@ -69,14 +69,17 @@ def move_tree(source_url, destination_url):
 
 
 def presign_url(url):
-    """Print a presigned GET, after checking the parts of the API that only boto3 exercises."""
     bucket, key = split_url(url)
-    control_key = "control/\x01\r\n"
-    client.put_object(Bucket=bucket, Key=control_key, Metadata={"Mixed-Case": "value"})
-    assert client.head_object(Bucket=bucket, Key=control_key)["Metadata"] == {"mixed-case": "value"}
-    client.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": control_key}], "Quiet": True})
-    assert not list_objects(f"s3://{bucket}/control/")
     print(client.generate_presigned_url("get_object", {"Bucket": bucket, "Key": key, "ResponseContentType": "text/plain"}))
+
+
+def check_control_key(bucket):
+    """boto3 exposes metadata names verbatim, and sends control characters raw in DeleteObjects."""
+    key = "control/\x01\r\n"
+    client.put_object(Bucket=bucket, Key=key, Metadata={"Mixed-Case": "value"})
+    assert client.head_object(Bucket=bucket, Key=key)["Metadata"] == {"mixed-case": "value"}
+    delete_tree(f"s3://{bucket}/control/")
+    assert not list_objects(f"s3://{bucket}/control/")
 
 
 globals()[sys.argv[1]](*sys.argv[2:])
