@@ -40,7 +40,7 @@ func (m *message) arriveLocked() (callback func()) {
 		return nil
 	}
 	if network.filter != nil {
-		switch network.filter(Envelope{m.sender.node, m.receiver.node, m.call.Method, m.isReply, m.payload}) {
+		switch network.filter(Envelope{m.sender.node, m.receiver.node, m.call.Method, m.isReply, m.payload, m.err}) {
 		case Drop:
 			return nil
 		case Hold:

@@ -39,6 +39,7 @@ type Envelope struct {
 	IsReply  bool
 	// Payload is the encoded message, or nil for an error reply. It must not be modified.
 	Payload []byte
+	Err     error
 }
 
 // Action is a Filter's decision.

@@ -1,0 +1,325 @@
+package simulation
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/rpc"
+	"shardwalk/internal/rpc/rpctest"
+)
+
+type faultKind struct {
+	name   string
+	inject func(*injector, *machine)
+}
+
+func (k faultKind) String() string { return k.name }
+
+func listFaultKinds() []faultKind {
+	return []faultKind{
+		{"crash", (*injector).crashNode},
+		{"crash-all", (*injector).crashAllNodes},
+		{"pause", (*injector).pauseNode},
+		{"partition", (*injector).partitionNodes},
+		{"one-way-partition", (*injector).blockLinks},
+		{"partial-commits", (*injector).disturbCommits},
+		{"late-messages", (*injector).disturbMethod},
+		{"wipe", (*injector).wipeNode},
+		{"restore", (*injector).restoreNode},
+		{"corrupt", (*injector).corruptDisk},
+		{"io-error", (*injector).failSync},
+		{"slow-disk", (*injector).slowDownDisk},
+		{"cache-loss", (*injector).damageCache},
+		{"clock-skew", (*injector).skewClock},
+	}
+}
+
+// injector injects a run's faults. Crashes, pauses and network faults are unlimited, since they may cost
+// only time. Loss of stored data stays within the parity: see mayDamage.
+type injector struct {
+	*cluster
+	// repairs holds the ends of the faults in progress, by time.
+	repairs []repair
+	filters []*rpctest.Filter
+	backups map[*machine][]*vfs.MemFS
+	// damageTimes has the nodes that have lost data and are not known to have healed.
+	damageTimes map[*machine]time.Time
+	// isCorrupt has the nodes whose files may have flipped bits. Readiness does not show that those are gone.
+	isCorrupt       map[*machine]bool
+	lastRepairTime  time.Time
+	hasSkewedClocks bool
+	counts          map[string]int
+}
+
+type repair struct {
+	dueTime time.Time
+	run     func()
+}
+
+func newInjector(c *cluster) *injector {
+	return &injector{
+		cluster: c, backups: map[*machine][]*vfs.MemFS{}, damageTimes: map[*machine]time.Time{},
+		isCorrupt: map[*machine]bool{}, counts: map[string]int{},
+	}
+}
+
+// injectFaults runs the phase with faults. Those in progress at its end last until endFaults.
+func (i *injector) injectFaults() {
+	i.network.SetConditions(i.scenario.conditions)
+	endTime := time.Now().Add(i.scenario.duration)
+	takesBackups := slices.ContainsFunc(i.scenario.faults, func(kind faultKind) bool { return kind.name == "restore" })
+	for time.Now().Before(endTime) {
+		if takesBackups {
+			source := pick(i.random, i.getStorageMachines()...)
+			if !i.isCorrupt[source] {
+				i.trace.addEvent("back up node %d", source.index)
+				i.backups[source] = append(i.backups[source], i.copyStorage(source, 0))
+			}
+		}
+		i.runRepairsUntil(time.Now().Add(drawInterval(i.random, i.scenario.faultInterval)))
+		kind := pick(i.random, i.scenario.faults...)
+		i.counts[kind.name]++
+		kind.inject(i, pick(i.random, i.machines...))
+	}
+}
+
+func (i *injector) runRepairsUntil(endTime time.Time) {
+	for len(i.repairs) > 0 && i.repairs[0].dueTime.Before(endTime) {
+		time.Sleep(time.Until(i.repairs[0].dueTime))
+		i.runNextRepair()
+	}
+	time.Sleep(time.Until(endTime))
+}
+
+func (i *injector) runNextRepair() {
+	next := i.repairs[0]
+	i.repairs, i.lastRepairTime = i.repairs[1:], time.Now()
+	next.run()
+}
+
+func (i *injector) scheduleRepair(run func()) {
+	duration := drawInterval(i.random, pick(i.random, 20*time.Millisecond, i.scenario.faultInterval, 3*i.scenario.faultInterval))
+	i.repairs = append(i.repairs, repair{time.Now().Add(duration), run})
+	slices.SortStableFunc(i.repairs, func(a, b repair) int { return a.dueTime.Compare(b.dueTime) })
+}
+
+// endFaults restores the network, the clocks and the power.
+func (i *injector) endFaults() {
+	for len(i.repairs) > 0 {
+		i.runNextRepair()
+	}
+	i.network.SetConditions(newQuietScenario(i.scenario.topology).conditions)
+	for _, m := range i.machines {
+		m.clockOffset.Store(0)
+		if running := m.process.Load(); running != nil {
+			running.fileSystem.failsNextSync.Store(false)
+		}
+	}
+	i.trace.addEvent("all faults have ended")
+}
+
+// mayDamage reports whether m can lose its data while at most P disks of each set lack theirs.
+func (i *injector) mayDamage(m *machine) bool {
+	// A node needs some time to notice that its directories were emptied, or that it was retired.
+	const detectionTime = 2 * time.Second
+	// A retired disk counts as lost, and any fault in progress may be retiring one.
+	mayRetire := i.scenario.settings.Maintenance.RetireAfter != neverRetire
+	if len(m.paths) == 0 || mayRetire && (len(i.repairs) > 0 || time.Since(i.lastRepairTime) < detectionTime) {
+		return false
+	}
+	lostCount := 1
+	for _, other := range i.getStorageMachines() {
+		damageTime, isDamaged := i.damageTimes[other]
+		if isDamaged && time.Since(damageTime) > detectionTime && other.isReady() {
+			delete(i.damageTimes, other)
+			isDamaged = false
+		}
+		if other != m && (isDamaged || i.isCorrupt[other] || mayRetire && !other.isReady()) {
+			lostCount++
+		}
+	}
+	return lostCount <= i.scenario.getNodeTolerance()
+}
+
+// claimDamage is mayDamage, and counts m as damaged from now on.
+func (i *injector) claimDamage(m *machine) bool {
+	if !i.mayDamage(m) {
+		return false
+	}
+	i.damageTimes[m] = time.Now()
+	i.counts["data-loss"]++
+	return true
+}
+
+func (i *injector) crashNode(m *machine) {
+	i.crash(m)
+	i.scheduleRepair(func() { i.start(m) })
+}
+
+func (i *injector) crashAllNodes(*machine) {
+	for _, m := range i.machines {
+		i.crash(m)
+	}
+	i.scheduleRepair(i.startAll)
+}
+
+func (i *injector) pauseNode(m *machine) {
+	i.trace.addEvent("pause node %d", m.index)
+	i.network.Pause(m.index)
+	i.scheduleRepair(func() {
+		i.trace.addEvent("resume node %d", m.index)
+		i.network.Resume(m.index)
+	})
+}
+
+// drawMinority returns m and often more nodes, usually no more than the cluster tolerates.
+func (i *injector) drawMinority(m *machine) []layout.NodeIndex {
+	nodes := []layout.NodeIndex{m.index}
+	for range i.random.IntN(i.scenario.getNodeTolerance() + pick(i.random, 0, 0, 0, 1)) {
+		nodes = append(nodes, pick(i.random, i.machines...).index)
+	}
+	return nodes
+}
+
+func (i *injector) blockWhere(isBlocked func(from, to layout.NodeIndex) bool) {
+	var links [][2]layout.NodeIndex
+	for _, from := range i.machines {
+		for _, to := range i.machines {
+			if from != to && isBlocked(from.index, to.index) {
+				links = append(links, [2]layout.NodeIndex{from.index, to.index})
+				i.network.Block(from.index, to.index)
+			}
+		}
+	}
+	i.trace.addEvent("block links %v", links)
+	i.scheduleRepair(func() {
+		i.trace.addEvent("unblock links %v", links)
+		for _, link := range links {
+			i.network.Unblock(link[0], link[1])
+		}
+	})
+}
+
+func (i *injector) partitionNodes(m *machine) {
+	side := i.drawMinority(m)
+	i.blockWhere(func(from, to layout.NodeIndex) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
+}
+
+func (i *injector) blockLinks(m *machine) {
+	side, isOutbound, percent := i.drawMinority(m), i.random.IntN(2) == 0, pick(i.random, 50, 100)
+	i.blockWhere(func(from, to layout.NodeIndex) bool {
+		if !isOutbound {
+			from = to
+		}
+		return slices.Contains(side, from) && i.random.IntN(100) < percent
+	})
+}
+
+// disturbCommits leaves writes on some disks only, or delays their commits beyond purges and clean-ups.
+func (i *injector) disturbCommits(*machine) {
+	i.disturbMessages(diskapi.Commit.ID, false, pick(i.random, rpctest.Drop, rpctest.Hold))
+}
+
+// disturbMethod delays the requests or the replies of one method.
+func (i *injector) disturbMethod(*machine) {
+	method := pick(i.random,
+		diskapi.Probe.ID, diskapi.Prepare.ID, diskapi.Commit.ID, diskapi.Read.ID, diskapi.WriteBack.ID, diskapi.Scan.ID, diskapi.Scan.ID,
+		diskapi.Changes.ID, diskapi.Register.ID, diskapi.Inspect.ID, diskapi.Lookup.ID, diskapi.Advance.ID, diskapi.WriteSegment.ID)
+	i.disturbMessages(method, i.random.IntN(2) == 0, rpctest.Hold)
+}
+
+func (i *injector) disturbMessages(method rpc.MethodID, isReply bool, action rpctest.Action) {
+	percent := pick(i.random, 30, 60, 90)
+	random := rand.New(rand.NewPCG(i.random.Uint64(), 0)) // The network's mutex guards it.
+	filter := rpctest.Filter(func(envelope rpctest.Envelope) rpctest.Action {
+		if envelope.Method == method && envelope.IsReply == isReply && random.IntN(100) < percent {
+			return action
+		}
+		return rpctest.Deliver
+	})
+	i.trace.addEvent("disturb method=%d isReply=%t action=%d percent=%d", method, isReply, action, percent)
+	i.applyFilters(append(i.filters, &filter))
+	i.scheduleRepair(func() {
+		i.trace.addEvent("stop disturbing method=%d", method)
+		i.applyFilters(slices.DeleteFunc(i.filters, func(other *rpctest.Filter) bool { return other == &filter }))
+	})
+}
+
+func (i *injector) applyFilters(filters []*rpctest.Filter) {
+	i.filters = slices.Clone(filters)
+	applied := slices.Clone(filters)
+	i.setFilter(func(envelope rpctest.Envelope) (action rpctest.Action) {
+		for _, filter := range applied {
+			action = cmp.Or(action, (*filter)(envelope))
+		}
+		return action
+	})
+}
+
+func (i *injector) wipeNode(m *machine) {
+	if !i.claimDamage(m) {
+		return
+	}
+	if i.random.IntN(3) > 0 {
+		i.crashNode(m)
+	}
+	i.emptyDisks(m)
+	delete(i.isCorrupt, m)
+}
+
+func (i *injector) restoreNode(m *machine) {
+	if len(i.backups[m]) > 0 && i.claimDamage(m) {
+		i.crashNode(m)
+		i.restore(m, pick(i.random, i.backups[m]...))
+		delete(i.isCorrupt, m)
+	}
+}
+
+func (i *injector) corruptDisk(m *machine) {
+	if !i.claimDamage(m) {
+		return
+	}
+	if i.random.IntN(3) > 0 {
+		i.crashNode(m)
+	}
+	i.corruptFiles(m, pick(i.random, m.paths...), 1+i.random.IntN(3))
+	i.isCorrupt[m] = true
+}
+
+func (i *injector) failSync(m *machine) {
+	if running := m.process.Load(); running != nil {
+		i.trace.addEvent("fail the next sync of node %d", m.index)
+		running.fileSystem.failsNextSync.Store(true)
+		i.scheduleRepair(func() { running.fileSystem.failsNextSync.Store(false) })
+	}
+}
+
+func (i *injector) slowDownDisk(m *machine) {
+	if running := m.process.Load(); running != nil {
+		i.trace.addEvent("slow down the syncs of node %d", m.index)
+		running.fileSystem.maxSyncDelay.Store(int64(time.Second))
+		i.scheduleRepair(func() { running.fileSystem.maxSyncDelay.Store(int64(i.scenario.maxSyncDelay)) })
+	}
+}
+
+func (i *injector) damageCache(m *machine) {
+	if running := m.process.Load(); running != nil && i.random.IntN(2) == 0 {
+		i.trace.addEvent("drop the cache of node %d", m.index)
+		running.Listing.DropCache()
+		return
+	}
+	i.corruptFiles(m, cacheDirectory, 4)
+}
+
+func (i *injector) skewClock(m *machine) {
+	offset := time.Duration(i.random.NormFloat64() * float64(pick(i.random, time.Second, time.Hour)))
+	i.trace.addEvent("offset the clock of node %d by %v", m.index, offset)
+	m.clockOffset.Store(int64(offset))
+	i.hasSkewedClocks = i.hasSkewedClocks || offset.Abs() > 10*time.Second
+}

@@ -1,0 +1,103 @@
+package simulation
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+)
+
+// slowFileSystem makes each sync of a write-ahead log take simulated time, so that crashes and reads
+// meet unsynced data. Other syncs stay instant: Pebble makes them under a mutex, and simulated time
+// cannot advance while a goroutine waits for a mutex.
+type slowFileSystem struct {
+	vfs.FS
+	seed         uint64
+	maxSyncDelay atomic.Int64
+	syncCount    atomic.Uint64
+	// failsNextSync injects one I/O error.
+	failsNextSync atomic.Bool
+}
+
+func (s *slowFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.FS.Create(name, category)
+	return s.wrapLog(name, file), err
+}
+
+func (s *slowFileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.FS.ReuseForWrite(oldName, newName, category)
+	return s.wrapLog(newName, file), err
+}
+
+func (s *slowFileSystem) wrapLog(name string, file vfs.File) vfs.File {
+	// The log of an index under construction is synced by DB.Close, under a mutex.
+	if file == nil || !strings.HasSuffix(name, ".log") || strings.Contains(name, ".tmp/") {
+		return file
+	}
+	return &slowLog{file, s}
+}
+
+type slowLog struct {
+	vfs.File
+	owner *slowFileSystem
+}
+
+func (l *slowLog) SyncData() error {
+	if limit := uint64(l.owner.maxSyncDelay.Load()); limit > 0 {
+		time.Sleep(time.Duration(xxh3.HashStringSeed("", l.owner.seed+l.owner.syncCount.Add(1)) % limit))
+	}
+	if l.owner.failsNextSync.Swap(false) {
+		return syscall.EIO
+	}
+	return l.File.SyncData()
+}
+
+// listFiles returns the paths of the files under directory that are not empty, in order.
+func listFiles(fileSystem vfs.FS, directory string) (paths []string) {
+	names, _ := fileSystem.List(directory) // A missing directory has no files.
+	slices.Sort(names)
+	for _, name := range names {
+		path := fileSystem.PathJoin(directory, name)
+		switch info, err := fileSystem.Stat(path); {
+		case err != nil:
+		case info.IsDir():
+			paths = append(paths, listFiles(fileSystem, path)...)
+		case info.Size() > 0:
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// flipRandomBit changes one bit of a file that is not empty, durably.
+func flipRandomBit(fileSystem vfs.FS, path string, random *rand.Rand) (offset int64, err error) {
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	content, err := io.ReadAll(file)
+	if err == nil {
+		offset = random.Int64N(int64(len(content)))
+		_, err = file.WriteAt([]byte{content[offset] ^ 1<<random.IntN(8)}, offset)
+	}
+	return offset, errors.Join(err, file.Sync(), file.Close())
+}
+
+// emptyDirectory durably replaces a top-level directory with an empty one.
+func emptyDirectory(fileSystem vfs.FS, path string) error {
+	if err := errors.Join(fileSystem.RemoveAll(path), fileSystem.MkdirAll(path, 0o700)); err != nil {
+		return err
+	}
+	root, err := fileSystem.OpenDir("/")
+	if err != nil {
+		return err
+	}
+	return errors.Join(root.Sync(), root.Close())
+}
