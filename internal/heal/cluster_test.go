@@ -7,20 +7,27 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"shardwalk/internal/bucket"
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/diskapi"
 	"shardwalk/internal/layout"
 	"shardwalk/internal/object"
 	"shardwalk/internal/quorum"
 	"shardwalk/internal/record"
+	"shardwalk/internal/rpc"
+	"shardwalk/internal/rpc/rpctest"
+	"shardwalk/internal/walk"
 )
 
 // testCluster is one set of real disks, one on each node, with a healing service on every node.
@@ -28,6 +35,8 @@ type testCluster struct {
 	*disktest.Cluster
 	t        *testing.T
 	client   *quorum.Client
+	objects  *object.Store
+	buckets  *bucket.Store
 	services map[layout.NodeIndex]*Service
 	stops    map[layout.NodeIndex]func()
 }
@@ -35,6 +44,8 @@ type testCluster struct {
 type testOptions struct {
 	disktest.Options
 	settings Settings
+	// now is the wall clock of the healing services. The default is time.Now.
+	now func() time.Time
 }
 
 // runCluster runs test on a fake clock, once all nodes are ready. The default set is 3+1.
@@ -45,8 +56,11 @@ func runCluster(t *testing.T, options testOptions, test func(*testCluster)) {
 		if options.SetSize == 0 {
 			options.SetSize, options.Parity = 4, 1
 		}
+		if options.now == nil {
+			options.now = time.Now
+		}
 		options.LeavesNonVoting = true
-		options.OnStart = func(node *disktest.Node) { c.startService(node, options.settings) }
+		options.OnStart = func(node *disktest.Node) { c.startService(node, &options) }
 		c.Cluster = disktest.NewCluster(t, options.Options)
 		t.Cleanup(func() {
 			for index := range c.stops {
@@ -54,18 +68,20 @@ func runCluster(t *testing.T, options testOptions, test func(*testCluster)) {
 			}
 		})
 		c.client = quorum.NewClient(c.Layout, c.Client, time.Now)
+		c.buckets = bucket.New(c.client, walk.NewWalker(walk.Options{Client: c.client, Self: layout.NodeIndex(len(c.Nodes))}))
+		c.objects = object.New(object.Options{Quorum: c.client, Buckets: c.buckets})
 		c.waitUntilReady()
 		test(c)
 	})
 }
 
-func (c *testCluster) startService(node *disktest.Node, settings Settings) {
+func (c *testCluster) startService(node *disktest.Node, options *testOptions) {
 	var output io.Writer = io.Discard
 	if testing.Verbose() {
 		output = os.Stderr
 	}
 	service := New(Options{
-		Layout: node.Layout, Node: node.Index, Transport: node.Transport, Disks: node.Host, Now: time.Now, Settings: settings,
+		Layout: node.Layout, Node: node.Index, Transport: node.Transport, Disks: node.Host, Now: options.now, Settings: options.settings,
 		Payloads: object.New(object.Options{Quorum: quorum.NewClient(node.Layout, node.Transport, time.Now)}),
 		Logger:   slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	})
@@ -220,5 +236,124 @@ func (c *testCluster) expectCatchUpMethod(index layout.NodeIndex, method string)
 	synctest.Wait()
 	if count := testutil.ToFloat64(c.services[index].metrics.catchUps.WithLabelValues(method)); count != 1 {
 		c.t.Fatalf("disk %d: expected 1 catch-up by %s, actual %v", index, method, count)
+	}
+}
+
+// copyNode returns a backup of a running node's disk.
+func (c *testCluster) copyNode(index layout.NodeIndex) *vfs.MemFS {
+	return c.Nodes[index].FS.CrashClone(vfs.CrashCloneCfg{})
+}
+
+func (c *testCluster) restoreNode(index layout.NodeIndex, backup *vfs.MemFS) {
+	c.stopNode(index)
+	c.Nodes[index].FS = backup.CrashClone(vfs.CrashCloneCfg{})
+	c.StartNode(index)
+}
+
+// isolateNode cuts a node off from all others, the client included, until Network.Heal.
+func (c *testCluster) isolateNode(index layout.NodeIndex) {
+	for other := range layout.NodeIndex(c.Layout.NodeCount()) {
+		c.Network.Partition([]layout.NodeIndex{index}, []layout.NodeIndex{other})
+	}
+}
+
+// filterRequests applies action to the requests of methods that go to nodes, or to any node if there are none.
+func (c *testCluster) filterRequests(action rpctest.Action, methods []rpc.MethodID, nodes ...layout.NodeIndex) {
+	c.Network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
+		if !message.IsReply && slices.Contains(methods, message.Method) && (len(nodes) == 0 || slices.Contains(nodes, message.To)) {
+			return action
+		}
+		return rpctest.Deliver
+	})
+}
+
+// commitOnDisk leaves a partial write: a commit that reached one disk.
+func (c *testCluster) commitOnDisk(index layout.NodeIndex, key record.Key, committed record.Record) error {
+	_, err := diskapi.Commit.Call(c.t.Context(), c.Client, index, &diskapi.CommitRequest{Disk: getDiskID(index), Key: key, Record: committed})
+	return err
+}
+
+func newRecord(kind record.Kind, value string) record.Record {
+	time.Sleep(time.Millisecond)
+	created := record.Record{Kind: kind, Version: record.Version{Counter: uint64(time.Now().UnixMicro()), WriteID: record.NewWriteID(time.Now())}}
+	if kind == record.KindValue {
+		created.Value = []byte(value)
+	}
+	return created
+}
+
+func (c *testCluster) waitUntilPurged(timeout time.Duration) {
+	c.t.Helper()
+	c.waitUntil("no running disk has a tombstone", timeout, func() bool {
+		for index := range c.services {
+			if c.inspectDisk(index).TombstoneCount != 0 {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+const (
+	bucketName = "bucket"
+	// largeSize is the size of an object that is stored in shard files.
+	largeSize = 1 << 20
+)
+
+func generateBody(size int) []byte {
+	body := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(body) // It never returns an error.
+	return body
+}
+
+// putObjects writes one object of each size, named by the size.
+func (c *testCluster) putObjects(sizes ...int) {
+	c.t.Helper()
+	c.check(c.buckets.Create(c.t.Context(), bucketName))
+	for _, size := range sizes {
+		_, err := c.objects.Put(c.t.Context(), bucketName, fmt.Sprint(size), nil, object.Body{Reader: bytes.NewReader(generateBody(size)), Size: int64(size)})
+		c.check(err)
+	}
+}
+
+func (c *testCluster) getObject(size int) ([]byte, error) {
+	reader, err := c.objects.Get(c.t.Context(), bucketName, fmt.Sprint(size), func(info *object.Info) (object.Range, error) {
+		return object.Range{Length: info.Size}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return io.ReadAll(reader)
+}
+
+func (c *testCluster) expectObjects(sizes ...int) {
+	c.t.Helper()
+	for _, size := range sizes {
+		if body, err := c.getObject(size); err != nil || !bytes.Equal(body, generateBody(size)) {
+			c.t.Fatalf("object of size %d: actual size %d, error %v", size, len(body), err)
+		}
+	}
+}
+
+// readObjectRecord returns the key and record of an object from putObjects.
+func (c *testCluster) readObjectRecord(size int) (record.Key, record.Record) {
+	c.t.Helper()
+	found, err := c.buckets.Get(c.t.Context(), bucketName)
+	c.check(err)
+	key := record.NewKey(record.SpaceObject, found.ID, fmt.Sprint(size))
+	result, err := c.client.Read(c.t.Context(), 0, key, diskapi.DetailRecord)
+	c.check(err)
+	return key, result.Record
+}
+
+// expectIntactPayloads verifies every running disk's own copy of the objects.
+func (c *testCluster) expectIntactPayloads(sizes ...int) {
+	c.t.Helper()
+	for _, size := range sizes {
+		_, held := c.readObjectRecord(size)
+		for index := range c.services {
+			c.check(c.objects.VerifyPayload(c.t.Context(), getDiskID(index), &held, nil))
+		}
 	}
 }

@@ -229,7 +229,9 @@ func deleteObjects(ctx context.Context, client setClient, lost []LostObject, ver
 		}
 		_, err := setCall[diskapi.WriteBackRequest, diskapi.WriteBackReply]{
 			operation: "delete lost objects", method: diskapi.WriteBack, disks: statuses.disks, required: client.layout.Quorum(),
-			build: func(id layout.DiskID) *diskapi.WriteBackRequest { return &diskapi.WriteBackRequest{Disk: id, Items: items} },
+			build: func(id layout.DiskID) *diskapi.WriteBackRequest {
+				return &diskapi.WriteBackRequest{Disk: id, Items: items}
+			},
 			check: func(_ layout.DiskIndex, reply *diskapi.WriteBackReply) error {
 				if slices.Contains(reply.IsAccepted, false) {
 					return errors.New("a purge has passed the version of the deletes; run the recovery again")
