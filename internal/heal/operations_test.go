@@ -2,6 +2,8 @@ package heal
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -141,7 +143,7 @@ func TestRecoverSetReportsExactlyWhatIsLost(t *testing.T) {
 	options := testOptions{}
 	options.SetSize, options.Parity = 8, 2
 	runCluster(t, options, func(c *testCluster) {
-		// An object of 100 bytes has k = 4, and the others k = 6.
+		// An object of 100 bytes has k = 4, and one of 200 bytes k = 6.
 		c.objects = object.New(object.Options{Quorum: c.client, Buckets: c.buckets, SmallObjectBytes: 100})
 		c.putObjects(100, 200, largeSize)
 		for index := range layout.NodeIndex(3) {
@@ -154,18 +156,26 @@ func TestRecoverSetReportsExactlyWhatIsLost(t *testing.T) {
 		for index := range layout.NodeIndex(3) {
 			c.StartNode(index)
 		}
+		var report *RecoveryReport
 		for _, isDryRun := range []bool{true, false} {
 			if time.Sleep(5 * time.Second); c.inspectDisk(0).State.IsVoting {
 				c.t.Fatal("a blank disk votes before the recovery")
 			}
-			report, err := operator.RecoverSet(c.t.Context(), 0, RecoverOptions{DryRun: isDryRun, DeleteLost: true})
-			c.check(err)
-			if report.IntactCount != 1 || len(report.Lost) != 2 || report.Lost[1].Name != "200" || report.IsApplied == isDryRun {
-				c.t.Fatalf("isDryRun=%v: unexpected report %+v", isDryRun, report)
+			var err error
+			if report, err = operator.RecoverSet(c.t.Context(), 0, RecoverOptions{DryRun: isDryRun}); err != nil || report.IsApplied == isDryRun {
+				c.t.Fatalf("isDryRun=%v: report %+v, error %v", isDryRun, report, err)
 			}
 		}
 		c.waitUntilReady()
+		for _, size := range []int{100, 200, largeSize} {
+			isReported := slices.ContainsFunc(report.Lost, func(lost LostObject) bool { return lost.Name == fmt.Sprint(size) })
+			if _, err := c.getObject(size); isReported != (err != nil) {
+				c.t.Errorf("object %d: isReported=%v, read error %v", size, isReported, err)
+			}
+		}
 		c.expectIntactPayloads(100)
+		_, err := operator.RecoverSet(c.t.Context(), 0, RecoverOptions{DeleteLost: true})
+		c.check(err)
 		if _, err := c.getObject(200); !errors.Is(err, object.ErrNotFound) {
 			c.t.Fatalf("expected ErrNotFound, actual %v", err)
 		}
