@@ -83,8 +83,8 @@ func TestAcceptanceRulesSurvivePowerLoss(t *testing.T) {
 	f.mutate(func(b *batch) {
 		state := b.editState()
 		state.Floor, state.Fence, state.KnownBoots[1] = 10, 20, 5
-		b.setWriteFence(fenced.getID(), writeFenced)
-		b.setWriteFence(aborted.getID(), writeAborted)
+		b.setWriteFence(fenced.getID(), "", writeFenced)
+		b.setWriteFence(aborted.getID(), "", writeAborted)
 	})
 	f.restartAfterPowerLoss(memory)
 
