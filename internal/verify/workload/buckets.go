@@ -19,7 +19,7 @@ const raceClientCount = 3
 func (a *actor) runBucketRace(ctx context.Context) {
 	key := fmt.Sprintf("client-%d", a.index)
 	// Requests are often released together, so that they overlap in the store.
-	for a.waitForLimiter(ctx) {
+	a.runWriter(ctx, func(ctx context.Context) {
 		var group sync.WaitGroup
 		if a.random.IntN(2) == 0 {
 			group.Go(func() { a.createRaceBucket(ctx) })
@@ -37,7 +37,7 @@ func (a *actor) runBucketRace(ctx context.Context) {
 			_ = a.getObject(ctx, a.raceBucket, key, byteRange{}) // The history has the errors.
 			_ = a.deleteObject(ctx, a.raceBucket, key)
 		}
-	}
+	})
 }
 
 func (w *Workload) createRaceBucket(ctx context.Context) {

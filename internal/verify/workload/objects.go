@@ -21,9 +21,9 @@ type objectClient struct {
 
 func (a *actor) runObjectRequests(ctx context.Context) {
 	client := objectClient{actor: a, zipf: rand.NewZipf(a.random, 1.1, 2, hotKeyCount-1)}
-	for a.waitForLimiter(ctx) {
+	a.runWriter(ctx, func(ctx context.Context) {
 		_ = client.sendRandomRequest(ctx) // The history has the error.
-	}
+	})
 }
 
 func (c *objectClient) sendRandomRequest(ctx context.Context) error {

@@ -71,6 +71,8 @@ type Workload struct {
 	contents           contentTable
 	// writtenKeys has every key of bucket that a request has tried to write.
 	writtenKeys sync.Map
+	// writerLock is held for reading by each client of Run while it may be writing.
+	writerLock sync.RWMutex
 }
 
 // New returns a workload for clients, one for each endpoint. It sends nothing.
@@ -137,6 +139,22 @@ func (w *Workload) Run(ctx context.Context, stop <-chan struct{}) {
 	startClients(w.config.ListerCount, w.config.PagesPerSecond, (*actor).runListings)
 	startClients(raceClientCount, max(w.config.OperationsPerSecond/20, 1), (*actor).runBucketRace)
 	group.Wait()
+}
+
+// SuspendWrites waits for the writes of Run that are in flight, and holds back
+// its clients other than the listers until resume is called.
+func (w *Workload) SuspendWrites() (resume func()) {
+	w.writerLock.Lock()
+	return w.writerLock.Unlock
+}
+
+// runWriter calls send at the limited rate, except while writes are suspended.
+func (a *actor) runWriter(ctx context.Context, send func(context.Context)) {
+	for a.waitForLimiter(ctx) {
+		a.writerLock.RLock()
+		send(ctx)
+		a.writerLock.RUnlock()
+	}
 }
 
 // actor is one sequential client.

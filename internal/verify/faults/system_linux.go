@@ -1,0 +1,30 @@
+package faults
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// readCommandLine returns the arguments of pid, separated by spaces.
+func readCommandLine(pid int) (string, error) {
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	return strings.ReplaceAll(strings.TrimSuffix(string(content), "\x00"), "\x00", " "), err
+}
+
+func mountTmpfs(path string, sizeBytes int64, isReadOnly bool) error {
+	var flags uintptr
+	if isReadOnly {
+		flags = unix.MS_RDONLY
+	}
+	if err := unix.Mount("tmpfs", path, "tmpfs", flags, fmt.Sprintf("size=%d", sizeBytes)); err != nil {
+		return fmt.Errorf("%w: mount a tmpfs on %s: %w", ErrUnsupported, path, err)
+	}
+	return nil
+}
+
+func unmount(path string) error {
+	return os.NewSyscallError("unmount "+path, unix.Unmount(path, unix.MNT_DETACH))
+}
