@@ -175,7 +175,7 @@ func isIndexFile(relativePath string) bool {
 	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "MANIFEST")
 }
 
-func isShardFile(relativePath string) bool { return strings.HasPrefix(relativePath, "shards") }
+func isShardFile(relativePath string) bool { return strings.Contains(relativePath, "shards/") }
 
 func runBitFlips(r *scenarioRun) {
 	for _, target := range []struct {
