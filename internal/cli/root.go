@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newSplitsCommand(), newLsCommand(), newDuCommand())
 	root.AddCommand(newStatusCommand(), newKeyCommand(), newDiskCommand())
+	root.AddCommand(newVerifyCommand())
 
 	return root
 }

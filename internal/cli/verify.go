@@ -47,7 +47,7 @@ passes. You may inject faults of your own meanwhile.
 
 With --scenario, inject faults as well. Each scenario gets a new local cluster in the temporary
 directory, which is kept if the scenario fails. With --dev-dir it uses that cluster instead: this
-can destroy its data, and leaves its nodes stopped.
+can destroy its data, and restarts its nodes with other settings.
 
 Scenarios ("all" omits quick and token-real-clock):
 ` + describeScenarios(),

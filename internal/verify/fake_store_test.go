@@ -15,6 +15,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"shardwalk/internal/s3client/s3test"
 )
 
 // defect is a deliberate bug of fakeStore.
@@ -55,11 +57,6 @@ func newFakeStore(defect defect) *fakeStore {
 	return &fakeStore{defect: defect, buckets: map[string]map[string]fakeObject{}, uploads: map[string][][]byte{}, tokens: map[string]string{}}
 }
 
-func writeError(writer http.ResponseWriter, status int, code string) {
-	writer.WriteHeader(status)
-	fmt.Fprintf(writer, "<Error><Code>%s</Code></Error>", code)
-}
-
 func (s *fakeStore) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(request.Body)
 	if err != nil {
@@ -75,7 +72,7 @@ func (s *fakeStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 			s.buckets[bucketName] = map[string]fakeObject{}
 		}
 	case objects == nil:
-		writeError(writer, http.StatusNotFound, "NoSuchBucket")
+		s3test.WriteError(writer, http.StatusNotFound, "NoSuchBucket")
 	case key != "":
 		s.serveObject(writer, request, objects, key, body)
 	case request.Method == http.MethodGet:
@@ -91,7 +88,7 @@ func (s *fakeStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 			fmt.Fprint(writer, "<DeleteResult/>")
 		}
 	case s.defect != deletesFullBuckets && slices.ContainsFunc(slices.Collect(maps.Values(objects)), func(o fakeObject) bool { return !o.isDeleted }):
-		writeError(writer, http.StatusConflict, "BucketNotEmpty")
+		s3test.WriteError(writer, http.StatusConflict, "BucketNotEmpty")
 	default:
 		delete(s.buckets, bucketName)
 	}
@@ -140,7 +137,7 @@ func (s *fakeStore) serveObject(writer http.ResponseWriter, request *http.Reques
 	case request.Method == http.MethodDelete:
 		deleteObject(objects, key)
 	case !found || object.isDeleted:
-		writeError(writer, http.StatusNotFound, "NoSuchKey")
+		s3test.WriteError(writer, http.StatusNotFound, "NoSuchKey")
 	default:
 		if s.defect == corruptsBodies {
 			object.body = bytes.Clone(object.body)
@@ -171,7 +168,7 @@ func (s *fakeStore) serveListing(writer http.ResponseWriter, query url.Values, o
 		var isValid bool
 		position, isValid = s.tokens[query.Get("continuation-token")]
 		if s.defect == refusesValidTokens || !isValid && s.defect != acceptsInvalidTokens {
-			writeError(writer, http.StatusBadRequest, "InvalidArgument")
+			s3test.WriteError(writer, http.StatusBadRequest, "InvalidArgument")
 			return
 		}
 	}

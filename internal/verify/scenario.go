@@ -65,13 +65,11 @@ func getCommonSettings() config.Overrides {
 		"maintenance.purge_interval":  maintenanceInterval.String(),
 		"maintenance.orphan_interval": maintenanceInterval.String(),
 		"maintenance.scrub_interval":  scrubInterval.String(),
-		// The client's clock is not shifted along with those of the nodes.
-		"s3.max_clock_skew": "3h",
 	}
 }
 
 // Run runs the scenario on the local cluster in dataDirectory. It can destroy
-// the cluster's data, and leaves every node stopped.
+// the cluster's data, and leaves its nodes running with the scenario's settings.
 func (s Scenario) Run(ctx context.Context, dataDirectory string, options Options) (result *Result, err error) {
 	if err := options.Load.Validate(); err != nil {
 		return nil, err

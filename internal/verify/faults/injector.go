@@ -1,7 +1,7 @@
 // Package faults injects faults into a local cluster, from outside: it uses
 // only the cluster's manifest, signals, directories and admin requests.
 //
-// It signals only processes whose command line is that of a node, and modifies
+// It signals only processes that hold the pid file of a node, and modifies
 // only the disk and cache directories that the manifest names, and copies of
 // them under the cluster's data directory.
 package faults
@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -80,13 +81,15 @@ func Open(ctx context.Context, dataDirectory string, seed uint64) (*Injector, er
 	return injector, os.MkdirAll(injector.workDirectory, 0o700)
 }
 
-// Close kills every node, since the cluster's supervisor would not stop those
-// that were restarted, and removes the Injector's mounts.
+// Close resumes any paused node and removes the Injector's mounts. Restarted
+// nodes keep running until the cluster's supervisor stops them.
 func (i *Injector) Close() error {
 	i.cancel(nil)
 	var errs []error
-	for node := range i.processes {
-		errs = append(errs, i.stopNode(node, os.Kill))
+	for node, process := range i.processes {
+		if process != nil {
+			_ = process.Signal(syscall.SIGCONT) // It fails only if the process has exited.
+		}
 		i.Clients[node].Close()
 	}
 	for _, path := range i.mountPoints {

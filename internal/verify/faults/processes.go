@@ -7,11 +7,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	"shardwalk/internal/devcluster"
+	"shardwalk/internal/pidfile"
 )
 
 const (
@@ -19,17 +19,18 @@ const (
 	exitTimeout      = time.Minute
 )
 
-// findProcess returns the process of node, or nil if its pid has exited or now
-// belongs to another command.
+// findProcess returns the process that holds the pid file of node, or nil.
+// Unlike the pid in the manifest, that file follows restarts.
 func findProcess(node devcluster.Node) *os.Process {
-	process, err := os.FindProcess(node.PID)
-	if err != nil || node.PID <= 0 || !isRunning(process) {
+	flagIndex := slices.Index(node.Command, "--pid-file")
+	if flagIndex < 0 || flagIndex+1 == len(node.Command) {
 		return nil
 	}
-	commandLine, err := readCommandLine(node.PID)
-	if err != nil || commandLine != strings.Join(node.Command, " ") {
+	pid, found := pidfile.FindHolder(node.Command[flagIndex+1])
+	if !found {
 		return nil
 	}
+	process, _ := os.FindProcess(pid) // It always succeeds on Unix.
 	return process
 }
 

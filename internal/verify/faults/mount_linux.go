@@ -3,16 +3,9 @@ package faults
 import (
 	"fmt"
 	"os"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
-
-// readCommandLine returns the arguments of pid, separated by spaces.
-func readCommandLine(pid int) (string, error) {
-	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-	return strings.ReplaceAll(strings.TrimSuffix(string(content), "\x00"), "\x00", " "), err
-}
 
 func mountTmpfs(path string, sizeBytes int64, isReadOnly bool) error {
 	var flags uintptr
