@@ -62,7 +62,7 @@ Scenarios ("all" omits quick and token-real-clock):
 	flags.DurationVar(&options.duration, "duration", time.Minute, "duration of the load, without --scenario")
 	flags.BoolVar(&options.skewedClocks, "skewed-clocks", false, "do not check token lifetimes, because the nodes' clocks differ")
 	flags.StringSliceVar(&options.scenarioNames, "scenario", nil, "fault scenarios to run, comma-separated, or all")
-	flags.IntVar(&options.cluster.NodeCount, "nodes", devcluster.DefaultNodeCount, "storage nodes of a scenario's cluster; one gateway is added")
+	flags.IntVar(&options.cluster.NodeCount, "nodes", devcluster.DefaultNodeCount, "storage nodes of a scenario's cluster")
 	flags.IntVar(&options.cluster.DisksPerNode, "disks-per-node", 0, "disks of each storage node (default 2)")
 	addCodeFlags(command, &options.cluster.SetSize, &parity)
 	flags.IntVar(&options.cluster.BasePort, "base-port", 0, "first port of a scenario's cluster (default any free range)")
@@ -160,7 +160,6 @@ func (o *verifyOptions) runScenarios(ctx context.Context) error {
 
 func (o *verifyOptions) runOnNewCluster(ctx context.Context, scenario verify.Scenario) (err error) {
 	cluster := o.cluster
-	cluster.GatewayCount = 1
 	if cluster.DataDir, err = os.MkdirTemp("", "shardwalk-verify-"+scenario.Name+"-"); err != nil {
 		return err
 	}

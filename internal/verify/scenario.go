@@ -32,6 +32,8 @@ type Scenario struct {
 	// settings are applied to every node, in addition to getCommonSettings.
 	settings config.Overrides
 	run      func(*scenarioRun)
+	// gatewayCount is the number of nodes without disks that RunOnNewCluster adds.
+	gatewayCount int
 	// isExplicit excludes the scenario from "all".
 	isExplicit bool
 }
@@ -214,6 +216,7 @@ func (r *scenarioRun) checkRedundancy(repairedNodes []int) {
 // RunOnNewCluster runs the scenario on a cluster that it creates in
 // cluster.DataDir, with free ports unless cluster.BasePort is set.
 func (s Scenario) RunOnNewCluster(ctx context.Context, cluster devcluster.Options, options Options) (result *Result, err error) {
+	cluster.GatewayCount = s.gatewayCount
 	if cluster.BasePort == 0 {
 		if cluster.BasePort, err = devcluster.FindFreeBasePort(cluster.NodeCount + cluster.GatewayCount); err != nil {
 			return nil, err

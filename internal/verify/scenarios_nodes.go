@@ -28,7 +28,7 @@ func getNodeScenarios() []Scenario {
 		{Name: "kill-all", Description: "SIGKILL all nodes at once, in mid-pass, three times", run: runKillAll},
 		{Name: "partition", Description: "isolate nodes in both directions and in each one, then split the cluster in halves", run: runPartition},
 		{Name: "beyond-parity", Description: "kill, pause or isolate one disk more than parity, with a warm cache", run: runBeyondParity},
-		{Name: "paused-gateway", Description: "pause a gateway in mid-write for many clean-up intervals", run: runPausedGateway},
+		{Name: "paused-gateway", Description: "pause a gateway in mid-write for many clean-up intervals", run: runPausedGateway, gatewayCount: 1},
 		{Name: "clock-skew", Description: "clocks an hour apart, which also jump, with restarts", run: runClockSkew},
 		{Name: "random", Description: "overlapping kills, pauses, partitions and clock jumps, beyond parity too", run: runRandomFaults},
 	}

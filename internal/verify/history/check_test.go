@@ -20,7 +20,7 @@ func parseHistory(t *testing.T, script string) *History {
 	var passes []Pass
 	for line := range strings.SplitSeq(script, ";") {
 		var verb, subject string
-		var start, end time.Duration
+		var start, end int
 		if _, err := fmt.Sscan(line, &verb, &subject, &start, &end); err != nil {
 			t.Fatalf("line %q: %v", line, err)
 		}
@@ -30,7 +30,7 @@ func parseHistory(t *testing.T, script string) *History {
 			options[name] = value
 		}
 		hasOption := func(name string) bool { _, found := options[name]; return found }
-		request := Request{Call: start * time.Second, Return: end * time.Second}
+		request := Request{Call: time.Duration(start) * time.Second, Return: time.Duration(end) * time.Second}
 		for name, status := range map[string]int{"failed": 503, "refused": 400, "internal": 500, "unsent": 0} {
 			if hasOption(name) {
 				request.Error, request.Status = name, status
