@@ -71,7 +71,7 @@ def list_range(bucket, prefix, start_after, last_key):
 
 
 def write_listing(bucket, prefix, process_count, output):
-    points = get_split_points(bucket, prefix, min(process_count * RANGES_PER_PROCESS, 10_000))
+    points = get_split_points(bucket, prefix, process_count * RANGES_PER_PROCESS)
     if not points:
         output.writelines(generate_lines(bucket, prefix, "", ""))
         return

@@ -23,26 +23,26 @@ const (
 	RejectedToken ViolationKind = "rejected_token" // G5
 )
 
-// Violation is one wrong answer.
-type Violation struct {
+// ViolationError is one wrong answer.
+type ViolationError struct {
 	Kind   ViolationKind `json:"kind"`
 	Detail string        `json:"detail"`
 }
 
 // Error implements the error interface.
-func (v *Violation) Error() string {
+func (v *ViolationError) Error() string {
 	return fmt.Sprintf("%s: %s", v.Kind, v.Detail)
 }
 
-func newViolation(kind ViolationKind, format string, arguments ...any) *Violation {
-	return &Violation{Kind: kind, Detail: fmt.Sprintf(format, arguments...)}
+func newViolation(kind ViolationKind, format string, arguments ...any) *ViolationError {
+	return &ViolationError{Kind: kind, Detail: fmt.Sprintf(format, arguments...)}
 }
 
 // passChecker checks the pages of one pass as they arrive. A dataset key costs
 // two comparisons with generated values; only transient keys consult the ledger.
 type passChecker struct {
 	ledger *ledger
-	report func(*Violation)
+	report func(*ViolationError)
 	// startTime is the ledger time before the pass's first request.
 	startTime int64
 	// expected is the next dataset key.
@@ -57,7 +57,7 @@ type passChecker struct {
 }
 
 // newPassChecker prepares a pass from the dataset key at startIndex to the end.
-func newPassChecker(ledger *ledger, startIndex int, report func(*Violation)) *passChecker {
+func newPassChecker(ledger *ledger, startIndex int, report func(*ViolationError)) *passChecker {
 	pending := ledger.listUndeleted()
 	skipCount, _ := slices.BinarySearch(pending, makePosition(startIndex, 0))
 	return &passChecker{

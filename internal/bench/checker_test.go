@@ -66,14 +66,14 @@ func TestCheckerDetectsEverySingleEntryChange(t *testing.T) {
 		}
 	}
 	countViolations := func(listing []s3client.ListEntry, boundary int) (count int) {
-		checker := newPassChecker(ledger, 0, func(*Violation) { count++ })
+		checker := newPassChecker(ledger, 0, func(*ViolationError) { count++ })
 		checker.begin()
 		if checker.checkPage(listing[:boundary]) && checker.checkPage(listing[boundary:]) {
 			checker.finish()
 		}
 		return count
 	}
-	for boundary := range len(entries) {
+	for boundary := range entries {
 		if count := countViolations(entries, boundary); count != 0 {
 			t.Fatalf("boundary=%d: a correct listing has %d violations", boundary, count)
 		}
@@ -101,7 +101,7 @@ func BenchmarkParseAndCheckPage(b *testing.B) {
 	ledger, document := newLedger(dataset), renderPage(dataset, 0)
 	var page s3client.ListPage
 	for b.Loop() {
-		checker := newPassChecker(ledger, 0, func(violation *Violation) { b.Fatal(violation) })
+		checker := newPassChecker(ledger, 0, func(violation *ViolationError) { b.Fatal(violation) })
 		if err := page.Parse(document); err != nil {
 			b.Fatal(err)
 		}

@@ -46,7 +46,7 @@ type closedLoop struct {
 	writesPerSecond float64
 	share           ClientShare
 	// send makes request number index and returns the payload bytes that it
-	// moved. It returns a *Violation for a wrong answer.
+	// moved. It returns a *ViolationError for a wrong answer.
 	send func(ctx context.Context, client *s3client.Client, index int) (byteCount int, err error)
 }
 
@@ -87,7 +87,7 @@ func (l closedLoop) sendRequest(ctx context.Context, recorder *recorder, index i
 	start, byteCount := time.Now(), 0
 	last := recorder.target.Send(ctx, index, func(ctx context.Context, client *s3client.Client) (err error) {
 		byteCount, err = l.send(ctx, client, index)
-		if violation, ok := errors.AsType[*Violation](err); ok {
+		if violation, ok := errors.AsType[*ViolationError](err); ok {
 			recorder.recordViolation(violation)
 			return nil
 		}

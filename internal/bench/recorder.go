@@ -124,7 +124,7 @@ func (r *recorder) recordFailure(failed s3client.Attempt) {
 	})
 }
 
-func (r *recorder) recordViolation(violation *Violation) {
+func (r *recorder) recordViolation(violation *ViolationError) {
 	r.update(func(result *Result) {
 		result.Violations[violation.Kind]++
 		if len(result.ViolationExamples) < maxViolationExamples {

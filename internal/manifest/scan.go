@@ -24,7 +24,7 @@ import (
 const (
 	// scanRangeCount asks for ranges as small as the store can give, about one
 	// block each, so that a whole range usually fits its buffer.
-	scanRangeCount = 10_000
+	scanRangeCount = 1_000_000
 	// bufferedPageCount bounds the pages that a range holds until its turn.
 	// Memory is at most Concurrency times this many converted pages.
 	bufferedPageCount = 32

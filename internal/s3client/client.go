@@ -191,6 +191,7 @@ func (c *Client) Fetch(ctx context.Context, request Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer response.Body.Close()
 	return readBody(response, nil)
 }
 
@@ -216,6 +217,7 @@ func (c *Client) exchangeXML(ctx context.Context, request Request, input, output
 	if err != nil {
 		return err
 	}
+	defer response.Body.Close()
 	body, err := readBody(response, nil)
 	if err != nil {
 		return err
@@ -242,9 +244,8 @@ func decodeXML(document []byte, output any) error {
 	return nil
 }
 
-// readBody reads the whole body into buffer, which it overwrites, and closes it.
+// readBody reads the whole body into buffer, which it overwrites.
 func readBody(response *http.Response, buffer []byte) ([]byte, error) {
-	defer closeBody(response)
 	buffer, err := readAll(response.Body, buffer, int(min(max(response.ContentLength, 0), maxPreallocatedBytes)))
 	if err != nil {
 		return nil, fmt.Errorf("read response body: %w", err)

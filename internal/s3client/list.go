@@ -137,6 +137,7 @@ func (c *Client) ListObjects(ctx context.Context, request ListRequest) (*ListPag
 	if err != nil {
 		return nil, err
 	}
+	defer response.Body.Close()
 	page, _ := pagePool.Get().(*ListPage)
 	err = page.readResponse(response)
 	if err == nil && page.IsTruncated && page.NextContinuationToken == "" && (!request.V1 || page.GetNextMarker() == "") {

@@ -72,6 +72,7 @@ func (c *Client) GetObject(ctx context.Context, bucket, key string) ([]byte, Obj
 	if err != nil {
 		return nil, ObjectInfo{}, err
 	}
+	defer response.Body.Close()
 	content, err := readBody(response, nil)
 	if err != nil {
 		return nil, ObjectInfo{}, err
