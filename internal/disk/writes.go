@@ -93,6 +93,10 @@ func (b *batch) applyCommit(request *diskapi.CommitRequest) error {
 		}
 		return fmt.Errorf("%w: write %s is not prepared", diskapi.ErrNoPayload, version.WriteID)
 	}
+	if currentCount := b.countCurrentBoots(request.PrepareBoots); currentCount < request.ShardCount {
+		return fmt.Errorf("%w: disks restarted after they prepared write %s: currentCount=%d, shardCount=%d",
+			diskapi.ErrNoPayload, version.WriteID, currentCount, request.ShardCount)
+	}
 	return b.storeIfNewer(request.Key, request.Record)
 }
 
@@ -109,20 +113,20 @@ func (b *batch) applyWriteBack(item *diskapi.WriteBackItem) (bool, error) {
 	if hasVersion, err := b.hasVersion(item.Key, version); hasVersion || err != nil {
 		return hasVersion, err
 	}
-	if version.Counter <= b.state.Floor || b.writeFences[version.WriteID] == writeAborted || !b.hasCurrentHolder(item.HolderBoots) {
+	if version.Counter <= b.state.Floor || b.writeFences[version.WriteID] == writeAborted || b.countCurrentBoots(item.HolderBoots) == 0 {
 		return false, nil
 	}
 	return true, b.replaceRecord(item.Key, item.Record)
 }
 
-// hasCurrentHolder reports whether any holder's boot is not known to be superseded.
-func (b *batch) hasCurrentHolder(holderBoots []uint32) bool {
+// countCurrentBoots counts the elements of boots, by disk index, that are neither zero nor known to be superseded.
+func (b *batch) countCurrentBoots(boots []uint32) (count int) {
 	for index, known := range b.state.KnownBoots {
-		if index < len(holderBoots) && holderBoots[index] != 0 && holderBoots[index] >= known {
-			return true
+		if index < len(boots) && boots[index] != 0 && boots[index] >= known {
+			count++
 		}
 	}
-	return false
+	return count
 }
 
 func (d *Disk) prepare(request *diskapi.PrepareRequest, respond func(*diskapi.PrepareReply, error)) {

@@ -120,6 +120,11 @@ type CommitRequest struct {
 	Record record.Record
 	// BucketGeneration is refused with ErrBucketFenced if it is not zero and at most State.BucketFence.
 	BucketGeneration uint64
+	// PrepareBoots has, for each disk index, the boot in which that disk prepared the payload, or zero. The
+	// commit is refused with ErrNoPayload if fewer than ShardCount of them are current: the others may have
+	// been wiped and healed since, and a write that has lost its shards must not replace an intact one.
+	PrepareBoots []uint32
+	ShardCount   int
 }
 
 // Detail selects how much of a payload a read returns.

@@ -338,8 +338,8 @@ func (z *ChangesResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CommitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -352,6 +352,11 @@ func (z *CommitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.BucketGeneration)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PrepareBoots)))
+	for za0001 := range z.PrepareBoots {
+		o = msgp.AppendUint32(o, z.PrepareBoots[za0001])
+	}
+	o = msgp.AppendInt(o, z.ShardCount)
 	return
 }
 
@@ -363,8 +368,8 @@ func (z *CommitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
@@ -391,13 +396,36 @@ func (z *CommitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "BucketGeneration")
 		return
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PrepareBoots")
+		return
+	}
+	if cap(z.PrepareBoots) >= int(zb0003) {
+		z.PrepareBoots = (z.PrepareBoots)[:zb0003]
+	} else {
+		z.PrepareBoots = make([]uint32, zb0003)
+	}
+	for za0001 := range z.PrepareBoots {
+		z.PrepareBoots[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PrepareBoots", za0001)
+			return
+		}
+	}
+	z.ShardCount, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ShardCount")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CommitRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + z.Record.Msgsize() + msgp.Uint64Size
+	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + z.Record.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PrepareBoots) * (msgp.Uint32Size)) + msgp.IntSize
 	return
 }
 

@@ -115,7 +115,8 @@ func (s *session) serveTokens(ctx context.Context, tokens [layout.MaxSetSize]uin
 	if !isRequested {
 		return nil
 	}
-	heads, err := s.inspectMembers(ctx)
+	// After its head, each member knows the current boots, and so refuses a commit that relies on the prepares of earlier ones.
+	heads, err := s.advanceMembers(ctx, diskapi.AdvanceRequest{})
 	if err != nil {
 		return err
 	}

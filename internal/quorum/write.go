@@ -47,7 +47,7 @@ func (c *Client) WriteRecord(ctx context.Context, target Target, kind record.Kin
 		value = nil
 	}
 	write.highest = replies.highest
-	return write.commitRecord(ctx, record.Record{Kind: kind, Value: value}, nil)
+	return write.commitRecord(ctx, diskapi.CommitRequest{Record: record.Record{Kind: kind, Value: value}}, nil)
 }
 
 func getReplyState(reply *diskapi.StateReply) *diskapi.State { return &reply.State }
@@ -158,20 +158,27 @@ func (w *Write) Commit(ctx context.Context, summary record.Summary, shardCount i
 	if shardCount <= w.client.Layout.Quorum() {
 		hasShards = nil
 	}
-	return w.commitRecord(ctx, record.Record{Kind: record.KindObject, Summary: summary}, hasShards)
+	return w.commitRecord(ctx, diskapi.CommitRequest{
+		Record:       record.Record{Kind: record.KindObject, Summary: summary},
+		PrepareBoots: prepared.boots.GetHolderBoots(prepared.Disks, w.client.Layout.SetSize()), ShardCount: shardCount,
+	}, hasShards)
 }
 
-func (w *Write) commitRecord(ctx context.Context, committed record.Record, hasShards func(*Replies[diskapi.StateReply]) bool) (record.Version, error) {
+// commitRecord adds the target and a version to template, and sends it to every disk.
+func (w *Write) commitRecord(ctx context.Context, template diskapi.CommitRequest, hasShards func(*Replies[diskapi.StateReply]) bool) (record.Version, error) {
 	if err := ctx.Err(); err != nil {
 		return record.Version{}, err
 	}
 	client := w.client
-	committed.Version = record.Version{Counter: max(uint64(max(client.Now().UnixMicro(), 0)), w.highest+1), WriteID: w.ID}
+	template.Key, template.BucketGeneration = w.target.Key, w.target.BucketGeneration
+	template.Record.Version = record.Version{Counter: max(uint64(max(client.Now().UnixMicro(), 0)), w.highest+1), WriteID: w.ID}
 	commits := round[diskapi.StateReply]{
 		client: client, set: w.target.Set, operation: "commit", health: client.WriteHealth, slack: writeSlack,
 		getState: getReplyState, isSufficient: hasShards,
 		send: func(disk layout.DiskID, done func(*diskapi.StateReply, error)) {
-			w.sendCommit(&diskapi.CommitRequest{Disk: disk, Key: w.target.Key, Record: committed, BucketGeneration: w.target.BucketGeneration}, done)
+			request := template
+			request.Disk = disk
+			w.sendCommit(&request, done)
 		},
 	}
 	replies, err := commits.run(ctx, client.Layout.AllDisks())
@@ -181,7 +188,7 @@ func (w *Write) commitRecord(ctx context.Context, committed record.Record, hasSh
 	if hasShards != nil && !hasShards(replies) {
 		return record.Version{}, fmt.Errorf("%w: disks of set %d restarted between the prepare and the commit", ErrNoQuorum, w.target.Set)
 	}
-	return committed.Version, nil
+	return template.Record.Version, nil
 }
 
 // sendCommit sends a disk its commit, after its prepare if that is still in flight.
