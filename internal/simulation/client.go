@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/binary"
@@ -57,6 +58,8 @@ type client struct {
 	gateways []*machine
 	// isStrict makes every failed request fail the test.
 	isStrict bool
+	// timeout is drawn for each request if it is zero.
+	timeout time.Duration
 }
 
 func (w *workload) newClient(id uint64, gateways ...*machine) *client {
@@ -65,7 +68,7 @@ func (w *workload) newClient(id uint64, gateways ...*machine) *client {
 
 func (w *workload) newStrictClient(gateways ...*machine) *client {
 	strict := w.newClient(w.cluster.random.Uint64(), gateways...)
-	strict.isStrict = true
+	strict.isStrict, strict.timeout = true, strictTimeout
 	return strict
 }
 
@@ -116,10 +119,7 @@ func (c *client) drawGateway() *machine { return pick(c.random, c.gateways...) }
 
 // send runs one request on a gateway. The client of a gateway that crashes meanwhile learns nothing.
 func (c *client) send(gateway *machine, description string, execute func(context.Context, *process) error) (history.Request, error) {
-	trace, timeout := c.cluster.trace, pick(c.random, 300*time.Millisecond, time.Second, 4*time.Second)
-	if c.isStrict {
-		timeout = strictTimeout
-	}
+	trace, timeout := c.cluster.trace, cmp.Or(c.timeout, pick(c.random, 300*time.Millisecond, time.Second, 4*time.Second))
 	request, err := history.Request{Call: trace.takeInstant(), Endpoint: int(gateway.index)}, errGatewayDown
 	if running := gateway.process.Load(); running != nil {
 		trace.addEvent("node %d begins %s", gateway.index, description)
@@ -222,13 +222,14 @@ func (c *client) uploadObject(key string) {
 	})
 }
 
-func (c *client) getObject(key string) {
+func (c *client) getObject(key string) history.Value {
 	operation := history.Operation{Kind: history.Read, Method: "GET", Bucket: mainBucket, Key: key}
 	operation.Request, _ = c.send(c.drawGateway(), fmt.Sprintf("GET %q", key), func(ctx context.Context, gateway *process) (err error) {
 		operation.Value, err = c.readValue(ctx, gateway, mainBucket, key)
 		return err
 	})
 	c.recorder.AddOperation(operation)
+	return operation.Value
 }
 
 // readValue reads an object, and fails the test if its bytes do not match its description.

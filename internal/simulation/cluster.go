@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -160,23 +162,23 @@ func (c *cluster) emptyDisks(m *machine) {
 	}
 }
 
-// wipe crashes a node and empties its disk directories.
-func (c *cluster) wipe(m *machine) {
-	c.crash(m)
-	c.emptyDisks(m)
-}
-
-// restore crashes a node and replaces its files with a result of copyStorage.
+// restore replaces a node's disk directories with those of a result of copyStorage, whether or not it is running.
 func (c *cluster) restore(m *machine, backup *vfs.MemFS) {
-	c.crash(m)
 	c.trace.addEvent("restore node %d", m.index)
-	m.storage = backup.CrashClone(vfs.CrashCloneCfg{})
+	synctest.Wait()
+	for _, path := range m.paths {
+		c.requireNoError(emptyDirectory(m.storage, path))
+		_, err := vfs.Clone(backup, m.storage, path, path, vfs.CloneSync)
+		c.requireNoError(err)
+	}
 }
 
 // corruptFiles flips a bit in up to count files under directory.
 func (c *cluster) corruptFiles(m *machine, directory string, count int) {
 	synctest.Wait()
-	paths := listFiles(m.storage, directory)
+	// Each node spares one copy of its identity files. A disk that has lost both is refused until an operator empties it.
+	sparedName := [...]string{"disk.json", "disk-backup.json"}[m.index%2]
+	paths := slices.DeleteFunc(listFiles(m.storage, directory), func(path string) bool { return strings.HasSuffix(path, sparedName) })
 	for range min(count, len(paths)) {
 		path := pick(c.random, paths...)
 		offset, err := flipRandomBit(m.storage, path, c.random)

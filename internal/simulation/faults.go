@@ -46,7 +46,7 @@ type injector struct {
 	*cluster
 	// repairs holds the ends of the faults in progress, by time.
 	repairs []repair
-	filters []*rpctest.Filter
+	filters []rpctest.Filter
 	backups map[*machine][]*vfs.MemFS
 	// damageTimes has the nodes that have lost data and are not known to have healed.
 	damageTimes map[*machine]time.Time
@@ -147,13 +147,16 @@ func (i *injector) mayDamage(m *machine) bool {
 	return lostCount <= i.scenario.getNodeTolerance()
 }
 
-// claimDamage is mayDamage, and counts m as damaged from now on.
+// claimDamage is mayDamage, and counts m as damaged from now on. It usually crashes m; otherwise the damage meets a running process.
 func (i *injector) claimDamage(m *machine) bool {
 	if !i.mayDamage(m) {
 		return false
 	}
 	i.damageTimes[m] = time.Now()
 	i.counts["data-loss"]++
+	if i.random.IntN(3) > 0 {
+		i.crashNode(m)
+	}
 	return true
 }
 
@@ -237,37 +240,41 @@ func (i *injector) disturbMethod(*machine) {
 func (i *injector) disturbMessages(method rpc.MethodID, isReply bool, action rpctest.Action) {
 	percent := pick(i.random, 30, 60, 90)
 	random := rand.New(rand.NewPCG(i.random.Uint64(), 0)) // The network's mutex guards it.
-	filter := rpctest.Filter(func(envelope rpctest.Envelope) rpctest.Action {
+	filterIndex := len(i.filters)
+	i.filters = append(i.filters, func(envelope rpctest.Envelope) rpctest.Action {
 		if envelope.Method == method && envelope.IsReply == isReply && random.IntN(100) < percent {
 			return action
 		}
 		return rpctest.Deliver
 	})
 	i.trace.addEvent("disturb method=%d isReply=%t action=%d percent=%d", method, isReply, action, percent)
-	i.applyFilters(append(i.filters, &filter))
+	i.applyFilters()
 	i.scheduleRepair(func() {
 		i.trace.addEvent("stop disturbing method=%d", method)
-		i.applyFilters(slices.DeleteFunc(i.filters, func(other *rpctest.Filter) bool { return other == &filter }))
+		i.filters[filterIndex] = nil
+		i.applyFilters()
 	})
 }
 
-func (i *injector) applyFilters(filters []*rpctest.Filter) {
-	i.filters = slices.Clone(filters)
-	applied := slices.Clone(filters)
-	i.setFilter(func(envelope rpctest.Envelope) (action rpctest.Action) {
-		for _, filter := range applied {
-			action = cmp.Or(action, (*filter)(envelope))
+func (i *injector) applyFilters() {
+	i.setFilter(combineFilters(slices.Clone(i.filters)))
+}
+
+// combineFilters returns a filter that takes the first action other than Deliver. It skips nil filters.
+func combineFilters(filters []rpctest.Filter) rpctest.Filter {
+	return func(envelope rpctest.Envelope) (action rpctest.Action) {
+		for _, filter := range filters {
+			if filter != nil {
+				action = cmp.Or(action, filter(envelope))
+			}
 		}
 		return action
-	})
+	}
 }
 
 func (i *injector) wipeNode(m *machine) {
 	if !i.claimDamage(m) {
 		return
-	}
-	if i.random.IntN(3) > 0 {
-		i.crashNode(m)
 	}
 	i.emptyDisks(m)
 	delete(i.isCorrupt, m)
@@ -275,7 +282,6 @@ func (i *injector) wipeNode(m *machine) {
 
 func (i *injector) restoreNode(m *machine) {
 	if len(i.backups[m]) > 0 && i.claimDamage(m) {
-		i.crashNode(m)
 		i.restore(m, pick(i.random, i.backups[m]...))
 		delete(i.isCorrupt, m)
 	}
@@ -284,9 +290,6 @@ func (i *injector) restoreNode(m *machine) {
 func (i *injector) corruptDisk(m *machine) {
 	if !i.claimDamage(m) {
 		return
-	}
-	if i.random.IntN(3) > 0 {
-		i.crashNode(m)
 	}
 	i.corruptFiles(m, pick(i.random, m.paths...), 1+i.random.IntN(3))
 	i.isCorrupt[m] = true

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -84,9 +85,9 @@ func runSeed(t *testing.T, seed uint64) (counts map[string]int) {
 func runConcurrently(keys []string, template *client, send func(*client, string)) {
 	var group sync.WaitGroup
 	for _, key := range keys {
-		sender := template.newClient(template.random.Uint64(), template.gateways...)
-		sender.isStrict = template.isStrict
-		group.Go(func() { send(sender, key) })
+		sender := *template
+		sender.random = rand.New(rand.NewPCG(template.random.Uint64(), 0))
+		group.Go(func() { send(&sender, key) })
 	}
 	group.Wait()
 }
@@ -143,7 +144,7 @@ func (w *workload) checkTolerance(faults *injector) {
 		}
 	}
 	survivor := w.newStrictClient(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(absent, m) })...)
-	runConcurrently(w.keys, survivor, (*client).getObject)
+	runConcurrently(w.keys, survivor, func(c *client, key string) { c.getObject(key) })
 	survivor.sendLifecycleAction(getKey)
 	survivor.putObject(w.keys[0])
 	survivor.deleteObject(w.keys[1])

@@ -1,0 +1,222 @@
+package simulation
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/rpc/rpctest"
+)
+
+// Each test in this file is a schedule that breaks a guarantee if one rule of the protocol is removed.
+// mutations_test.go removes them. The history of the clients is checked after each script.
+
+// Disk 0 is blank and reads each of disks 1, 2 and 3 while that disk is restored from before a delete.
+// At most P = 2 disks are damaged at a time.
+func TestCatchUpSpansSeveralRestores(t *testing.T) {
+	runScript(t, newQuietScenario(topology5Plus2), func(s *script) {
+		backups := []*vfs.MemFS{1: s.backUp(1), 2: s.backUp(2), 3: s.backUp(3)}
+		s.setRules(dropWriteBacks(), matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 5, 6))
+		s.strict.deleteObject(scriptKey)
+
+		hideDisk4 := matchRequests(rpctest.Drop, diskapi.Register.ID, func(e rpctest.Envelope) bool { return e.From == 0 && e.To == 4 })
+		holdScansFrom := func(first layout.NodeIndex) rule {
+			return matchRequests(rpctest.Hold, diskapi.Scan.ID, func(e rpctest.Envelope) bool { return e.From == 0 && first <= e.To && e.To <= 3 })
+		}
+		s.setRules(dropWriteBacks(), hideDisk4, holdScansFrom(1))
+		s.replaceDisk(0, nil)
+		time.Sleep(time.Second)
+		for node := layout.NodeIndex(1); node <= 3; node++ {
+			delayCatchUp := matchRequests(rpctest.Hold, diskapi.Register.ID, func(e rpctest.Envelope) bool { return e.From == node })
+			s.setRules(dropWriteBacks(), hideDisk4, holdScansFrom(node), delayCatchUp)
+			s.replaceDisk(int(node), backups[node])
+			s.setRules(dropWriteBacks(), hideDisk4, holdScansFrom(node+1), delayCatchUp)
+			time.Sleep(10 * time.Millisecond)
+			s.setRules(dropWriteBacks(), hideDisk4, holdScansFrom(node+1))
+			s.waitUntilVoting(int(node))
+		}
+		s.waitUntilVoting(0)
+
+		s.setRules(dropWriteBacks(), isolateNodes(3, 4, 1, 2))
+		s.replaceDisk(1, backups[1])
+		s.replaceDisk(2, backups[2])
+		s.setRules(isolateNodes(3, 4))
+		s.waitUntilVoting(1)
+		s.waitUntilVoting(2)
+		s.strict.getObject(scriptKey)
+	})
+}
+
+// Disk 0 acknowledges a commit, is wiped and catches up before the commit reaches disks 1 and 2.
+func TestAcknowledgementFromSupersededBoot(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		backup := s.backUp(1)
+		s.setRules(dropWriteBacks(), matchRequestsTo(rpctest.Hold, diskapi.Commit.ID, 1, 2), matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 3))
+		s.tolerant.timeout = 9 * time.Second
+		waitForDelete := startTask(func() bool { return s.tolerant.deleteObject(scriptKey) })
+		s.replaceAndHeal(0, nil)
+		s.setRules(dropWriteBacks())
+		waitForDelete()
+
+		s.setRules(isolateNodes(2))
+		s.replaceDisk(1, backup)
+		s.waitUntilVoting(1)
+		s.strict.getObject(scriptKey)
+	})
+}
+
+// Disk 0 is restored from a copy that holds a partial write which a purge did not observe.
+func TestRestoredRecordBelowFloor(t *testing.T) {
+	for name, write := range map[string]func(*client, string) bool{"PUT": (*client).putObject, "DELETE": (*client).deleteObject} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, newPurgingScenario(), func(s *script) {
+				s.setRules(dropWriteBacks(), matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 1, 2, 3))
+				write(s.tolerant, scriptKey)
+				backup := s.backUp(0)
+				s.replaceAndHeal(0, nil)
+				s.setRules()
+				s.purgeTombstones()
+				s.replaceAndHeal(0, backup)
+				s.purgeTombstones()
+				s.readFromEveryQuorum()
+				if expected, actual := s.recorder.Snapshot().Operations[0].Value, s.strict.getObject(scriptKey); actual != expected {
+					s.test.Errorf("the write that the purge passed has returned: expected %v, actual %v", expected, actual)
+				}
+			})
+		})
+	}
+}
+
+// Disk 0 is wiped between the fence and the floor of a purge, then receives a delayed commit below the fence.
+func TestFenceLostByWipe(t *testing.T) {
+	runScript(t, newPurgingScenario(), func(s *script) {
+		s.setRules(matchRequestsTo(rpctest.Hold, diskapi.Commit.ID, 0), matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 1, 2, 3))
+		s.tolerant.deleteObject(scriptKey)
+		holdDelete := matchRequests(rpctest.Hold, diskapi.Commit.ID, func(e rpctest.Envelope) bool {
+			var request diskapi.CommitRequest
+			_, err := request.UnmarshalMsg(e.Payload)
+			return err == nil && request.Key.Name() == scriptKey
+		})
+		var isFloorHeld, isCommitFenced atomic.Bool
+		holdFloor := matchRequests(rpctest.Hold, diskapi.Advance.ID, func(e rpctest.Envelope) bool {
+			var request diskapi.AdvanceRequest
+			_, err := request.UnmarshalMsg(e.Payload)
+			isFloorHeld.CompareAndSwap(false, request.Floor != 0)
+			return err == nil && request.Floor != 0
+		})
+		s.setRules(holdDelete)
+		s.strict.deleteObject("other")
+		isFenceRaised := func() bool { return s.inspectDisk(1).Fence == s.inspectDisk(1).State.Highest }
+		s.setRules(holdDelete, holdFloor)
+		s.waitUntil("a purge has fenced the delete and awaits its floor", func() bool { return isFloorHeld.Load() && isFenceRaised() })
+		s.replaceDisk(0, nil)
+		s.waitUntilVoting(0)
+
+		s.setRules(holdFloor, func(e rpctest.Envelope) rpctest.Action {
+			isCommitFenced.CompareAndSwap(false, e.From == 0 && errors.Is(e.Err, diskapi.ErrCommitFenced))
+			return rpctest.Deliver
+		})
+		time.Sleep(10 * time.Millisecond)
+		if !isCommitFenced.Load() {
+			s.test.Error("the wiped disk accepted a commit below the fence")
+		}
+		s.readFromEveryQuorum()
+	})
+}
+
+// A write reaches disk 0 only. Once a read or a listing has shown it, a quorum without disk 0 must too.
+func TestPartialWriteIsWrittenBack(t *testing.T) {
+	observers := map[string]func(*client){
+		"GET":  func(c *client) { c.getObject(scriptKey) },
+		"LIST": func(c *client) { c.listObjects(newListing(100)) },
+	}
+	for name, observe := range observers {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+				s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 1, 2, 3))
+				s.tolerant.putObject(scriptKey)
+				s.setRules(isolateNodes(3))
+				observe(s.strict)
+				s.setRules(isolateNodes(0))
+				observe(s.strict)
+			})
+		})
+	}
+}
+
+// Disk 3 misses the prepare of a 3+1 encoding, and disk 0 is lost right after the acknowledgement.
+func TestWriteWithAbsentDiskSurvivesParityLosses(t *testing.T) {
+	settings := newQuietScenario(topology3Plus1)
+	settings.settings.Storage.SmallObjectBytes = 0
+	runScript(t, settings, func(s *script) {
+		s.setRules(isolateNodes(3))
+		s.strict.putObject(scriptKey)
+		s.setRules()
+		s.replaceAndHeal(0, nil)
+		s.strict.getObject(scriptKey)
+	})
+}
+
+// A block's scans are answered, every key is overwritten, and a second pass takes its epoch before the walk ends.
+func TestBlockWalkedBeforeAPassDoesNotServeIt(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		overwriteKeys := func() { runConcurrently(s.keys, s.strict, func(c *client, key string) { c.putObject(key) }) }
+		overwriteKeys()
+		gateway := s.strict.gateways[0]
+		var holdsScans atomic.Bool
+		s.setRules(func(e rpctest.Envelope) rpctest.Action {
+			if e.Method == diskapi.Scan.ID && e.IsReply && holdsScans.Load() {
+				return rpctest.Hold
+			}
+			return rpctest.Deliver
+		})
+		startPass := func(holdsSecondPage bool) (wait func() bool) {
+			lister, request := s.newStrictClient(gateway), newListing(1)
+			pass := newPass(&request)
+			lister.listPage(gateway, &request, &pass)
+			holdsScans.Store(holdsSecondPage)
+			defer holdsScans.Store(false)
+			return startTask(func() bool {
+				_, isListed := lister.listPage(gateway, &request, &pass)
+				s.recorder.AddPass(pass)
+				return isListed
+			})
+		}
+		waitForFirstPass := startPass(true)
+		overwriteKeys()
+		waitForSecondPass := startPass(false)
+		s.setRules()
+		waitForFirstPass()
+		waitForSecondPass()
+	})
+}
+
+// Disk 0 is restored from a copy that holds a key whose tombstone has since been purged.
+func TestPurgedKeyDoesNotReturnFromABackup(t *testing.T) {
+	runScript(t, newPurgingScenario(), func(s *script) {
+		backup := s.backUp(0)
+		s.strict.deleteObject(scriptKey)
+		s.purgeTombstones()
+		s.replaceAndHeal(0, backup)
+		s.readFromEveryQuorum()
+	})
+}
+
+// A gateway pauses between prepare and commit while two disks are replaced and healed in turn. The write
+// has then lost its shards, and must not replace the acknowledged version.
+func TestCommitAfterItsPreparesWereLost(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Prepare.ID, 3), matchRequestsTo(rpctest.Hold, diskapi.Commit.ID, 0, 1, 2, 3))
+		s.tolerant.putObject(scriptKey)
+		s.replaceAndHeal(1, nil)
+		s.replaceAndHeal(2, nil)
+		s.setRules()
+		time.Sleep(10 * time.Millisecond)
+		s.readFromEveryQuorum()
+	})
+}
