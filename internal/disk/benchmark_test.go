@@ -91,8 +91,10 @@ func BenchmarkRead(b *testing.B) {
 	for _, objectCount := range []int{83_000, 1_670_000} {
 		b.Run(fmt.Sprintf("objects=%d", objectCount), func(b *testing.B) {
 			d := openBenchmarkDisk(b, objectCount)
-			time.Sleep(time.Second) // Compactions finish.
 			metrics := d.database.Metrics()
+			for ; metrics.Compact.NumInProgress+metrics.Flush.NumInProgress > 0; metrics = d.database.Metrics() {
+				time.Sleep(time.Second)
+			}
 			b.Logf("bytes for each object: %d, read amplification: %d", int(metrics.DiskSpaceUsage())/objectCount, metrics.ReadAmp())
 			random := rand.New(rand.NewPCG(1, 1))
 			starts := make([]record.Key, 1<<14)

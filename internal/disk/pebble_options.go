@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // errCorrupt marks a failure after which the index cannot be trusted, so the disk rejoins as if blank.
@@ -31,7 +32,7 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 		L0CompactionThreshold:       4,
 		// A write stall would block the committer, and with it Close, for as long as compactions fail.
 		L0StopWritesThreshold: 1 << 20,
-		LBaseMaxBytes:         32 << 20,
+		LBaseMaxBytes:         64 << 20,
 		MaxManifestFileSize:   1 << 20,
 		MaxOpenFiles:          500,
 		EventListener: &pebble.EventListener{
@@ -48,6 +49,9 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 		// Write ids, ETags and shards are incompressible, and keys are prefix-compressed.
 		Compression: func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
+	// Row blocks seek and scan faster than columnar ones for long keys with shared prefixes. Their writer
+	// pools channels, which testing/synctest forbids, so simulated file systems get columnar blocks.
+	options.Experimental.EnableColumnarBlocks = func() bool { return guard.FS != vfs.Default }
 	options.Experimental.FileCacheShards = 1
 	// Only the default scheduler's 100 ms ticker is omitted; with a constant concurrency it has nothing to grant.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
