@@ -6,11 +6,15 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"shardwalk/internal/s3client"
 )
+
+// maxProbeWait bounds how long a pass waits for its probes. They go through
+// other nodes, and one paused node must not hold back every lister.
+const maxProbeWait = 500 * time.Millisecond
 
 // errPassCut ends a pass that is still running when the wave's duration is over.
 var errPassCut = errors.New("the wave's duration is over")
@@ -26,6 +30,7 @@ type lister struct {
 	endpointIndex int
 	// olderProbe and newerProbe exist, and only this lister writes them.
 	olderProbe, newerProbe *transientKey
+	probesInFlight         atomic.Int32
 
 	checker     *passChecker
 	isFirstPage bool
@@ -88,20 +93,33 @@ func (l *lister) pickStart() (startAfter string) {
 // prepareChecker creates, overwrites and deletes one probe key each, directly
 // before the pass begins: the writes that a stale cache is most likely to miss.
 func (l *lister) prepareChecker(ctx context.Context, startIndex int) {
-	if l.options.WritesPerSecond == 0 {
-		l.checker = newPassChecker(l.ledger, startIndex, l.recorder.recordViolation)
-		l.checker.begin()
-		return
+	var probes map[*transientKey]int
+	if l.options.WritesPerSecond > 0 && l.probesInFlight.Load() == 0 {
+		created, overwritten, deleted := l.addProbeKey(), l.newerProbe, l.olderProbe
+		l.olderProbe, l.newerProbe = overwritten, created
+		probes = map[*transientKey]int{created: pickObjectSize(), overwritten: pickObjectSize(), deleted: absentSize}
 	}
-	created, overwritten, deleted := l.addProbeKey(), l.newerProbe, l.olderProbe
-	l.olderProbe, l.newerProbe = overwritten, created
 	l.checker = newPassChecker(l.ledger, startIndex, l.recorder.recordViolation)
-	var group sync.WaitGroup
-	group.Go(func() { l.writer.writeKey(ctx, created, pickObjectSize()) })
-	group.Go(func() { l.writer.writeKey(ctx, overwritten, pickObjectSize()) })
-	group.Go(func() { l.writer.writeKey(ctx, deleted, absentSize) })
-	group.Wait()
+	if len(probes) > 0 {
+		l.writeProbes(ctx, probes)
+	}
 	l.checker.begin()
+}
+
+// writeProbes writes the given size to each key, and waits for at most maxProbeWait.
+func (l *lister) writeProbes(ctx context.Context, probes map[*transientKey]int) {
+	waitContext, cancel := context.WithTimeout(ctx, maxProbeWait)
+	defer cancel()
+	l.probesInFlight.Store(int32(len(probes)))
+	for key, size := range probes {
+		l.probeGroup.Go(func() {
+			l.writer.writeKey(ctx, key, size)
+			if l.probesInFlight.Add(-1) == 0 {
+				cancel()
+			}
+		})
+	}
+	<-waitContext.Done()
 }
 
 // listPrefix lists every key under prefix in order, and returns how many entries the prefix itself has.

@@ -80,6 +80,9 @@ func MergeReports(documents [][]byte) (*Report, error) {
 		if report.Version != reportVersion || len(report.Results) != 1 || report.Results[0] == nil {
 			return nil, fmt.Errorf("report %d has version %d and %d results, expected version %d and 1 result", index+1, report.Version, len(report.Results), reportVersion)
 		}
+		if slices.Contains(report.Results[0].Endpoints, nil) {
+			return nil, fmt.Errorf("report %d has a null endpoint", index+1)
+		}
 		if merged == nil {
 			merged = report
 		} else if err := merged.Results[0].merge(report.Results[0]); err != nil {

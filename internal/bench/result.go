@@ -44,7 +44,7 @@ type Result struct {
 
 	FreshnessCheckCount int                   `json:"freshness_checks,omitzero"`
 	Violations          map[ViolationKind]int `json:"violations"`
-	ViolationExamples   []*ViolationError          `json:"violation_examples,omitempty"`
+	ViolationExamples   []*ViolationError     `json:"violation_examples,omitempty"`
 
 	ClientCPUSeconds float64           `json:"client_cpu_seconds"`
 	Server           *ServerUsage      `json:"server,omitempty"`

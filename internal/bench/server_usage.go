@@ -39,7 +39,7 @@ type ServerUsage struct {
 }
 
 func (u *ServerUsage) getPeakResidentMiB() float64 {
-	return float64(slices.Max(u.ResidentMiB))
+	return float64(slices.Max(append([]int{0}, u.ResidentMiB...)))
 }
 
 // metricValues maps a metric's name to its sum over all labels.

@@ -78,11 +78,12 @@ func (o *WaveOptions) estimateDuration(objectCount int) time.Duration {
 
 // wave is the state that the listers of one run share.
 type wave struct {
-	options  WaveOptions
-	target   *Target
-	ledger   *ledger
-	recorder *recorder
-	writer   *writer
+	options    WaveOptions
+	target     *Target
+	ledger     *ledger
+	recorder   *recorder
+	writer     *writer
+	probeGroup sync.WaitGroup
 	// deadline is zero when each lister makes one pass.
 	deadline time.Time
 }
@@ -159,5 +160,6 @@ func (w *wave) runListers(ctx context.Context, start time.Time, listers []*liste
 	w.recorder.recordEnd()
 	cancelHook()
 	stopWriter()
+	w.probeGroup.Wait()
 	hookGroup.Wait()
 }

@@ -22,7 +22,7 @@ pass, or fewer than 99% of the offered writes acknowledged.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newBenchLoadCommand(), newBenchWaveCommand(), newBenchCeilingCommand(), newBenchMergeCommand(), newBenchDemoCommand())
+	command.AddCommand(newBenchLoadCommand(), newBenchWaveCommand(), newBenchCeilingCommand(), newBenchMergeCommand(), newBenchScenarioCommand(), newBenchDemoCommand())
 	return command
 }
 

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"shardwalk/internal/bench"
+)
+
+func newBenchScenarioCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "scenario",
+		Short: "Run a fixed comparison, such as a slow disk beside a healthy cluster",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	var targetFlags benchTargetFlags
+	var outputFlags benchOutputFlags
+	var options bench.ScenarioOptions
+	flags := command.PersistentFlags()
+	registerWaveFlags(flags, &options.Wave)
+	flags.BoolVar(&options.Wave.Cold, "cold", false, "drop every node's listing cache before each wave (default true with --dev-dir)")
+	flags.IntVar(&options.Concurrency, "concurrency", defaultBenchConcurrency, "requests in flight for small objects")
+	flags.IntVar(&options.ObjectCount, "objects", defaultBenchObjectCount/10, "objects in the temporary bucket of after-delete and small-objects")
+	flags.Int64Var(&options.LargeObjectBytes, "large-object-bytes", 1<<30, "size of the object of large-object")
+	flags.DurationVar(&options.PurgeWait, "purge-wait", 3*time.Minute, "time that after-delete gives the store to purge tombstones")
+	targetFlags.register(flags)
+	outputFlags.register(flags)
+	for _, scenario := range bench.ListScenarios() {
+		command.AddCommand(&cobra.Command{Use: scenario.Name, Short: scenario.Summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+			target, err := targetFlags.buildTarget(command)
+			if err != nil {
+				return err
+			}
+			defer target.Close()
+			if options.DevDirectory = targetFlags.connection.devDirectory; !flags.Changed("cold") {
+				options.Wave.Cold = options.DevDirectory != ""
+			}
+			options.RunCeiling = func(spec bench.CeilingSpec, options bench.WaveOptions) (*bench.Result, error) {
+				return runLocalCeiling(command, spec, options)
+			}
+			report, err := scenario.Run(command.Context(), target, options)
+			if len(report.Results) == 0 {
+				return err
+			}
+			return errors.Join(err, outputFlags.writeReport(command, report))
+		}})
+	}
+	return command
+}
