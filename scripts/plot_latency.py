@@ -39,7 +39,8 @@ def draw_figure(runs, column, title):
         interval = seconds[0]
         # An interval in which no request ended has no latency, and is left as a gap.
         latency_axes.plot(seconds, [float(row[column]) or math.nan for row in rows], label=name)
-        rate_axes.plot(seconds, [int(row["requests"]) / interval for row in rows])
+        # The last interval is shorter than the others, so its count is not a rate.
+        rate_axes.plot(seconds[:-1], [int(row["requests"]) / interval for row in rows[:-1]])
     latency_axes.set(title=title, ylabel=LATENCY_LABELS[column], yscale="log")
     latency_axes.legend()
     rate_axes.set(xlabel="seconds since the start", ylabel="pages/s", ylim=(0, None))

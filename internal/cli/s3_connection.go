@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -74,8 +75,11 @@ func (f *s3ConnectionFlags) loadAWSConfig(ctx context.Context) (result s3client.
 		return result, nil, fmt.Errorf("no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --profile (%w)", err)
 	}
 	result = s3client.Config{AccessKey: credentials.AccessKeyID, SecretKey: credentials.SecretAccessKey, SessionToken: credentials.SessionToken, Region: loaded.Region}
-	if httpClient, ok := loaded.HTTPClient.(*awshttp.BuildableClient); ok { // It carries AWS_CA_BUNDLE or ca_bundle.
-		result.TLS = httpClient.GetTransport().TLSClientConfig
+	if httpClient, ok := loaded.HTTPClient.(*awshttp.BuildableClient); ok {
+		// Only the pool from AWS_CA_BUNDLE or ca_bundle is taken: the rest offers HTTP/2, which s3client does not speak.
+		if tlsConfig := httpClient.GetTransport().TLSClientConfig; tlsConfig != nil {
+			result.TLS = &tls.Config{RootCAs: tlsConfig.RootCAs}
+		}
 	}
 	return result, endpoints, nil
 }

@@ -100,9 +100,9 @@ func TestCommandsOnALoadedCluster(t *testing.T) {
 
 func TestBadInputNamesItsCause(t *testing.T) {
 	for commandLine, expected := range map[string]string{
-		"bench wave":                                   "no endpoint",
-		"bench wave --api v3":                          `list API "v3"`,
-		"bench wave --listers 0":                       "lister count 0",
+		"bench wave":             "no endpoint",
+		"bench wave --api v3":    `list API "v3"`,
+		"bench wave --listers 0": "lister count 0",
 		"bench wave --client-index 2 --client-count 2": "--client-index 2",
 		"bench wave --start-at tomorrow":               `--start-at "tomorrow"`,
 		"bench load --client-count 2":                  "--seed",
