@@ -118,7 +118,7 @@ func (k *keeper) runRebuildPass(ctx context.Context, pass *rebuildPass) {
 			item := &missing[index]
 			after = item.Record.Version.WriteID
 			if pass.skipsUnrecoverable && pass.previousFailures[after] >= unrecoverableAfter {
-				pass.recordResult(item, object.ErrUnreadable)
+				pass.recordResult(item, object.ErrShardsLost)
 				continue
 			}
 			slotCount := min(1+item.Record.Size/bytesPerSlot, maxSlotsPerObject)
@@ -159,7 +159,8 @@ func (p *rebuildPass) recordResult(item *diskapi.Change, err error) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if errors.Is(err, object.ErrUnreadable) {
+	// Shards on unreachable disks are not lost. Giving up on them would report this disk as healed too early.
+	if errors.Is(err, object.ErrShardsLost) {
 		id := item.Record.Version.WriteID
 		if p.failures[id] = min(p.previousFailures[id]+1, unrecoverableAfter); p.failures[id] == unrecoverableAfter {
 			if p.unrecoverableCount++; len(p.unrecoverableKeys) < maxUnrecoverableKeys {

@@ -97,18 +97,22 @@ func (p *payload) fetch(ctx context.Context) error {
 		})
 	}
 	var cause error
+	var damaged layout.DiskMask
 	for !p.isComplete() {
 		if (p.intact|pending).Count() < p.getRequiredCount() || ctx.Err() != nil {
-			return p.newUnreadableError(p.stored.Version.WriteID, p.intact.Count(), p.getRequiredCount(), errors.Join(cause, ctx.Err()))
+			return p.newUnreadableError(p.stored.Version.WriteID, p.intact.Count(), p.getRequiredCount(), damaged, errors.Join(cause, ctx.Err()))
 		}
 		select {
 		case received := <-results:
 			pending = pending.Without(received.disk)
 			if received.err != nil {
 				cause = received.err
-			} else if err := p.add(received.disk, received.copied); err != nil {
-				cause = err
-				p.reportDamage(received.disk, err)
+			} else if received.err = p.add(received.disk, received.copied); received.err != nil {
+				cause = received.err
+				p.reportDamage(received.disk, cause)
+			}
+			if isDamage(received.err) {
+				damaged = damaged.With(received.disk)
 			}
 		case <-ctx.Done():
 		}

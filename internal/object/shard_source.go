@@ -49,9 +49,14 @@ func (s *shardSource) reportDamage(disk layout.DiskIndex, cause error) {
 	}
 }
 
-func (s *shardSource) newUnreadableError(writeID record.WriteID, shardCount, dataShards int, cause error) error {
+// newUnreadableError describes a failed read. damaged are the disks that answered with a missing or corrupt copy.
+func (s *shardSource) newUnreadableError(writeID record.WriteID, shardCount, dataShards int, damaged layout.DiskMask, cause error) error {
+	class := ErrUnreadable
+	if s.store.layout.SetSize()-damaged.Count() < dataShards {
+		class = ErrShardsLost
+	}
 	// The cause is text only: the error of one disk must not classify the read.
-	return fmt.Errorf("%w: set=%d, writeID=%v, shardCount=%d, dataShards=%d: %v", ErrUnreadable, s.set, writeID, shardCount, dataShards, cause)
+	return fmt.Errorf("%w: set=%d, writeID=%v, shardCount=%d, dataShards=%d: %v", class, s.set, writeID, shardCount, dataShards, cause)
 }
 
 // selectDisks returns count of candidates, or all of them: the preferred ones first, each by index.
@@ -73,7 +78,7 @@ func (s *shardSource) readStripe(ctx context.Context, stored *storedSegment, str
 	preferred := s.store.client.ReadHealth.GetHealthy(s.set) &^ layout.DiskMask(s.avoided.Load()) &^ stored.dropped
 	results, blocks := make(chan blockResult, cluster.SetSize()), make(erasure.Blocks, cluster.SetSize())
 	unasked := cluster.AllDisks()
-	var pending, intact, late layout.DiskMask
+	var pending, intact, late, damaged layout.DiskMask
 	ask := func(disks layout.DiskMask) {
 		unasked, pending = unasked&^disks, pending|disks
 		for disk := range disks.All() {
@@ -99,13 +104,15 @@ func (s *shardSource) readStripe(ctx context.Context, stored *storedSegment, str
 	var cause error
 	for required&^intact != 0 && intact.Count() < stripe.DataShards {
 		if (intact|pending|unasked).Count() < stripe.DataShards && required&^(intact|pending) != 0 {
-			return nil, s.newUnreadableError(stored.file.WriteID, (intact | pending | unasked).Count(), stripe.DataShards, cause)
+			return nil, s.newUnreadableError(stored.file.WriteID, (intact | pending | unasked).Count(), stripe.DataShards, damaged, cause)
 		}
 		select {
 		case result := <-results:
 			pending = pending.Without(result.disk)
 			if blocks[result.disk], result.err = s.checkBlock(stripe, result); result.err != nil {
-				cause = result.err
+				if cause = result.err; isDamage(cause) {
+					damaged = damaged.With(result.disk)
+				}
 				askForDecoding()
 			} else if intact = intact.With(result.disk); intact.Count() == referenceCount {
 				hedgeTimer.Reset((hedgeFactor-1)*time.Since(start) + hedgeSlack)

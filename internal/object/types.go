@@ -2,6 +2,7 @@ package object
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -29,6 +30,8 @@ var (
 	ErrBusy             = errors.New("all stream buffers are in use")
 	ErrUnreadable       = errors.New("too few intact shards")
 	ErrDamaged          = errors.New("payload is missing or corrupt")
+	// ErrShardsLost is an ErrUnreadable that would remain if every disk were reachable.
+	ErrShardsLost = fmt.Errorf("%w, counting those of unreachable disks", ErrUnreadable)
 )
 
 // Header is a stored HTTP header. Name is in lower case.
