@@ -64,8 +64,11 @@ func (s *Service) newPageReader(ctx context.Context, request *Request, pass *tok
 		return reader
 	}
 	if request.Token != nil && pass.Epoch == 0 {
+		// The marker write may queue behind one that waits for lost messages.
+		epochCtx, cancel := context.WithTimeout(ctx, cacheTimeout)
+		defer cancel()
 		var err error
-		if pass.Epoch, err = s.options.Cache.TakeEpoch(ctx, pass.Bucket); err != nil {
+		if pass.Epoch, err = s.options.Cache.TakeEpoch(epochCtx, pass.Bucket); err != nil {
 			reader.fallBack(reasonNoEpoch)
 			return reader
 		}
