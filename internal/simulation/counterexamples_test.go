@@ -220,3 +220,30 @@ func TestCommitAfterItsPreparesWereLost(t *testing.T) {
 		s.readFromEveryQuorum()
 	})
 }
+
+// A replaced disk cannot reach one of the k remaining shards. It is not healed until it has.
+func TestUnreachableShardIsNotGivenUp(t *testing.T) {
+	settings := newQuietScenario(topology3Plus1)
+	settings.settings.Storage.SmallObjectBytes = 0
+	runScript(t, settings, func(s *script) {
+		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.ReadPayload.ID, 3))
+		s.replaceDisk(0, nil)
+		s.waitUntilVoting(0)
+		time.Sleep(time.Minute)
+		s.setRules()
+		s.waitUntilReady(s.machines[0])
+		s.replaceAndHeal(1, nil)
+		s.readFromEveryQuorum()
+	})
+}
+
+// A gateway's marker write has lost its commits. Later passes on that gateway must not wait for it.
+func TestPassDoesNotWaitForAStuckMarkerWrite(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		s.strict.putObject("other")
+		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 0, 1))
+		s.tolerant.listObjects(newListing(1))
+		s.setRules()
+		s.strict.listObjects(newListing(1))
+	})
+}

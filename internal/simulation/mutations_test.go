@@ -54,6 +54,9 @@ func listMutations() []mutation {
 		{"superseded boots count", "TestAcknowledgementFromSupersededBoot", []sourceEdit{
 			{"quorum/boots.go", "t.own[disk] < t.latest[disk]", "false"},
 		}},
+		{"unreachable shards count as lost", "TestUnreachableShardIsNotGivenUp", []sourceEdit{
+			{"heal/rebuild.go", "errors.Is(err, object.ErrShardsLost)", "errors.Is(err, object.ErrUnreadable)"},
+		}},
 		{"commit ignores lost prepares", "TestCommitAfterItsPreparesWereLost", []sourceEdit{
 			{"disk/writes.go", "currentCount < request.ShardCount", "false"},
 		}},
