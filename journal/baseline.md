@@ -1,6 +1,6 @@
 # The baseline
 
-The commit whose subject starts with "baseline:" has the code of 6e377aa, the first that ran the wave with healing wired in. Later speed claims are measured against it.
+The baseline is commit 6308f90. It has the code of 6e377aa, the first that ran the wave with healing wired in. Later speed claims are measured against it.
 
 Rig: one otherwise idle machine with 32 virtual AMD EPYC cores; 48 node processes with 8 disk directories each (24 sets of 12+4) on tmpfs; 2 million objects; 200 listers from a cold cache; 3,000 writes a second.
 
