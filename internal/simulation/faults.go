@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +13,12 @@ import (
 	"shardwalk/internal/layout"
 	"shardwalk/internal/rpc"
 	"shardwalk/internal/rpc/rpctest"
+)
+
+// A node is still ready for these times after its directories were replaced, or after it was retired.
+const (
+	damageDetectionTime     = 500 * time.Millisecond
+	retirementDetectionTime = 2 * time.Second
 )
 
 type faultKind struct {
@@ -30,6 +37,7 @@ func listFaultKinds() []faultKind {
 		{"one-way-partition", (*injector).blockLinks},
 		{"partial-commits", (*injector).disturbCommits},
 		{"late-messages", (*injector).disturbMethod},
+		{"late-scans", (*injector).delayScans},
 		{"wipe", (*injector).wipeNode},
 		{"restore", (*injector).restoreNode},
 		{"corrupt", (*injector).corruptDisk},
@@ -47,7 +55,10 @@ type injector struct {
 	// repairs holds the ends of the faults in progress, by time.
 	repairs []repair
 	filters []rpctest.Filter
-	backups map[*machine][]*vfs.MemFS
+	// messageSignal receives a value when a message of awaitedMethod arrives.
+	awaitedMethod atomic.Uint32
+	messageSignal chan struct{}
+	backups       map[*machine][]*vfs.MemFS
 	// damageTimes has the nodes that have lost data and are not known to have healed.
 	damageTimes map[*machine]time.Time
 	// isCorrupt has the nodes whose files may have flipped bits. Readiness does not show that those are gone.
@@ -65,13 +76,15 @@ type repair struct {
 func newInjector(c *cluster) *injector {
 	return &injector{
 		cluster: c, backups: map[*machine][]*vfs.MemFS{}, damageTimes: map[*machine]time.Time{},
-		isCorrupt: map[*machine]bool{}, counts: map[string]int{},
+		isCorrupt: map[*machine]bool{}, counts: map[string]int{}, messageSignal: make(chan struct{}),
 	}
 }
 
 // injectFaults runs the phase with faults. Those in progress at its end last until endFaults.
 func (i *injector) injectFaults() {
 	i.network.SetConditions(i.scenario.conditions)
+	i.filters = []rpctest.Filter{i.signalMessage}
+	i.applyFilters()
 	endTime := time.Now().Add(i.scenario.duration)
 	takesBackups := slices.ContainsFunc(i.scenario.faults, func(kind faultKind) bool { return kind.name == "restore" })
 	for time.Now().Before(endTime) {
@@ -83,6 +96,9 @@ func (i *injector) injectFaults() {
 			}
 		}
 		i.runRepairsUntil(time.Now().Add(drawInterval(i.random, i.scenario.faultInterval)))
+		if i.random.IntN(2) == 0 {
+			i.waitForMessage(pick(i.random, diskapi.Commit.ID, diskapi.Commit.ID, diskapi.WriteBack.ID, diskapi.Register.ID, diskapi.Advance.ID, diskapi.Scan.ID))
+		}
 		kind := pick(i.random, i.scenario.faults...)
 		i.counts[kind.name]++
 		kind.inject(i, pick(i.random, i.machines...))
@@ -95,6 +111,27 @@ func (i *injector) runRepairsUntil(endTime time.Time) {
 		i.runNextRepair()
 	}
 	time.Sleep(time.Until(endTime))
+}
+
+// waitForMessage aligns the next fault with a step of the protocol, which a random time would rarely interrupt.
+func (i *injector) waitForMessage(method rpc.MethodID) {
+	i.awaitedMethod.Store(uint32(method))
+	defer i.awaitedMethod.Store(0)
+	select {
+	case <-i.messageSignal:
+		time.Sleep(drawInterval(i.random, pick(i.random, 0, i.scenario.conditions.MaxDelay)))
+	case <-time.After(i.scenario.faultInterval):
+	}
+}
+
+func (i *injector) signalMessage(envelope rpctest.Envelope) rpctest.Action {
+	if uint32(envelope.Method) == i.awaitedMethod.Load() {
+		select {
+		case i.messageSignal <- struct{}{}:
+		default:
+		}
+	}
+	return rpctest.Deliver
 }
 
 func (i *injector) runNextRepair() {
@@ -126,17 +163,15 @@ func (i *injector) endFaults() {
 
 // mayDamage reports whether m can lose its data while at most P disks of each set lack theirs.
 func (i *injector) mayDamage(m *machine) bool {
-	// A node needs some time to notice that its directories were emptied, or that it was retired.
-	const detectionTime = 2 * time.Second
 	// A retired disk counts as lost, and any fault in progress may be retiring one.
 	mayRetire := i.scenario.settings.Maintenance.RetireAfter != neverRetire
-	if len(m.paths) == 0 || mayRetire && (len(i.repairs) > 0 || time.Since(i.lastRepairTime) < detectionTime) {
+	if len(m.paths) == 0 || mayRetire && (len(i.repairs) > 0 || time.Since(i.lastRepairTime) < retirementDetectionTime) {
 		return false
 	}
 	lostCount := 1
 	for _, other := range i.getStorageMachines() {
 		damageTime, isDamaged := i.damageTimes[other]
-		if isDamaged && time.Since(damageTime) > detectionTime && other.isReady() {
+		if isDamaged && time.Since(damageTime) > damageDetectionTime && other.isReady() {
 			delete(i.damageTimes, other)
 			isDamaged = false
 		}
@@ -225,29 +260,43 @@ func (i *injector) blockLinks(m *machine) {
 }
 
 // disturbCommits leaves writes on some disks only, or delays their commits beyond purges and clean-ups.
-func (i *injector) disturbCommits(*machine) {
-	i.disturbMessages(diskapi.Commit.ID, false, pick(i.random, rpctest.Drop, rpctest.Hold))
+func (i *injector) disturbCommits(m *machine) {
+	i.disturbMessages(m, diskapi.Commit.ID, false, pick(i.random, rpctest.Drop, rpctest.Hold))
+	if i.random.IntN(2) == 0 {
+		// Repairs would otherwise end the disagreement within about a second.
+		i.disturbMessages(m, diskapi.WriteBack.ID, false, rpctest.Hold)
+	}
 }
+
+// delayScans stalls walks after the disks have been read.
+func (i *injector) delayScans(m *machine) { i.disturbMessages(m, diskapi.Scan.ID, true, rpctest.Hold) }
 
 // disturbMethod delays the requests or the replies of one method.
-func (i *injector) disturbMethod(*machine) {
+func (i *injector) disturbMethod(m *machine) {
 	method := pick(i.random,
-		diskapi.Probe.ID, diskapi.Prepare.ID, diskapi.Commit.ID, diskapi.Read.ID, diskapi.WriteBack.ID, diskapi.Scan.ID, diskapi.Scan.ID,
+		diskapi.Probe.ID, diskapi.Prepare.ID, diskapi.Commit.ID, diskapi.Read.ID, diskapi.WriteBack.ID, diskapi.Scan.ID, diskapi.ReadPayload.ID,
 		diskapi.Changes.ID, diskapi.Register.ID, diskapi.Inspect.ID, diskapi.Lookup.ID, diskapi.Advance.ID, diskapi.WriteSegment.ID)
-	i.disturbMessages(method, i.random.IntN(2) == 0, rpctest.Hold)
+	i.disturbMessages(m, method, i.random.IntN(2) == 0, rpctest.Hold)
 }
 
-func (i *injector) disturbMessages(method rpc.MethodID, isReply bool, action rpctest.Action) {
-	percent := pick(i.random, 30, 60, 90)
+// disturbMessages applies action to a share of all messages of one kind, or to those of a subset of the links, which m defines.
+func (i *injector) disturbMessages(m *machine, method rpc.MethodID, isReply bool, action rpctest.Action) {
+	scope, percent := pick(i.random, "random", "random", "from", "to", "not-to"), pick(i.random, 30, 60, 90)
 	random := rand.New(rand.NewPCG(i.random.Uint64(), 0)) // The network's mutex guards it.
+	isInScope := map[string]func(rpctest.Envelope) bool{
+		"random": func(rpctest.Envelope) bool { return random.IntN(100) < percent },
+		"from":   func(envelope rpctest.Envelope) bool { return envelope.From == m.index },
+		"to":     func(envelope rpctest.Envelope) bool { return envelope.To == m.index },
+		"not-to": func(envelope rpctest.Envelope) bool { return envelope.To != m.index },
+	}[scope]
 	filterIndex := len(i.filters)
 	i.filters = append(i.filters, func(envelope rpctest.Envelope) rpctest.Action {
-		if envelope.Method == method && envelope.IsReply == isReply && random.IntN(100) < percent {
+		if envelope.Method == method && envelope.IsReply == isReply && isInScope(envelope) {
 			return action
 		}
 		return rpctest.Deliver
 	})
-	i.trace.addEvent("disturb method=%d isReply=%t action=%d percent=%d", method, isReply, action, percent)
+	i.trace.addEvent("disturb method=%d isReply=%t action=%d scope=%s node=%d percent=%d", method, isReply, action, scope, m.index, percent)
 	i.applyFilters()
 	i.scheduleRepair(func() {
 		i.trace.addEvent("stop disturbing method=%d", method)

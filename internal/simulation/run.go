@@ -116,8 +116,7 @@ func (w *workload) runFaultPhase(faults *injector) {
 // checkRecovery requires the cluster to heal and to purge without help.
 func (w *workload) checkRecovery() {
 	c := w.cluster
-	// A node is still ready for a moment after its directories were emptied.
-	time.Sleep(time.Second)
+	time.Sleep(damageDetectionTime)
 	c.waitUntilReady(c.machines...)
 	c.waitUntil("all tombstones are purged", func() bool { return c.countTombstones() == 0 })
 	c.waitUntilReady(c.machines...)

@@ -93,7 +93,25 @@ func drawScenario(seed uint64) scenario {
 	s.clientCount, s.hotKeyCount = 3+random.IntN(4), pick(random, 1, 3, 8)
 	s.requestInterval = s.duration / 25
 	s.faults, s.requests = drawSubset(random, listFaultKinds()), drawSubset(random, listRequestKinds())
+	// Half of the runs concentrate on one part of the protocol.
+	switch random.IntN(6) {
+	case 0, 1:
+		s.faults = append(s.faults[:2], selectByName(listFaultKinds(), "wipe", "restore", "restore", "partial-commits", "late-messages")...)
+		s.requests = append(s.requests[:2], selectByName(listRequestKinds(), "delete", "read-twice")...)
+		s.duration, s.faultInterval, s.requestInterval = 12*time.Second, 300*time.Millisecond, 300*time.Millisecond
+		maintenance.RetireAfter = neverRetire
+	case 2:
+		s.faults = append(s.faults[:2], selectByName(listFaultKinds(), "late-scans", "late-scans", "partial-commits")...)
+		s.requests = append(s.requests[:1], selectByName(listRequestKinds(), "write-and-list", "write-and-list", "delete")...)
+	}
 	return s
+}
+
+func selectByName[Kind fmt.Stringer](kinds []Kind, names ...string) (selected []Kind) {
+	for _, name := range names {
+		selected = append(selected, kinds[slices.IndexFunc(kinds, func(kind Kind) bool { return kind.String() == name })])
+	}
+	return selected
 }
 
 func (s *scenario) newLayout() (*layout.Layout, error) {
