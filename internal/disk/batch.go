@@ -13,7 +13,7 @@ import (
 )
 
 // maxCachedRecords bounds batch.records between batches.
-const maxCachedRecords = 1024
+const maxCachedRecords = 128
 
 // batch is the committer's state: the changes of the next sync, and caches that outlive it. Its methods
 // see the earlier changes of the same batch, and only the committer may call them. After an error that is
@@ -29,6 +29,7 @@ type batch struct {
 	hasSegments bool
 	// records has the records that this batch changed, and recent lookups: a commit reuses its prepare's.
 	records map[record.Key]record.Record
+	filters keyFilters
 	// tailChangeCount is the number of changes and entries in logTail.
 	tailChangeCount int
 
@@ -54,6 +55,7 @@ type preparedWrite struct {
 
 func (b *batch) begin(previous *view) {
 	b.view = *previous
+	b.filters.refresh(b.disk, b.liveRecords+b.tombstones)
 	b.changes, b.isIsolated, b.isStateEdited, b.needsLogEntry = nil, false, false, false
 }
 
@@ -147,12 +149,18 @@ func (b *batch) setMetadata(name string, value []byte) {
 
 // getRecord returns the record of key, which is the zero Record if there is none.
 func (b *batch) getRecord(key record.Key) (record.Record, error) {
+	if b.filters.isAbsent(key) {
+		return record.Record{}, nil
+	}
 	if cached, found := b.records[key]; found {
 		return cached, nil
 	}
 	value, err := b.get(b.encodeKey(keyspaceRecord, key))
 	if err != nil {
 		return record.Record{}, err
+	}
+	if value == nil {
+		b.filters.missCount++
 	}
 	stored, err := decodeRecord(value)
 	b.records[key] = stored
@@ -184,6 +192,7 @@ func (b *batch) replaceRecord(key record.Key, incoming record.Record) error {
 		return err
 	}
 	b.records[key] = incoming
+	b.filters.add(key)
 	isSampled := b.disk.sampler.IsSampled(b.disk.id.Set, key)
 	if incoming.Kind == record.KindAbsent {
 		b.remove(b.encodeKey(keyspaceRecord, key))

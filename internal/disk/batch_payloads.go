@@ -50,6 +50,7 @@ func (b *batch) writePayload(request *diskapi.PrepareRequest, mayExist bool) err
 
 func (b *batch) dropPayload(id record.WriteID) error {
 	b.remove(b.encodeWriteID(keyspacePayload, id))
+	b.disk.droppedPayloads.Add(1)
 	return b.releaseSegments(id)
 }
 

@@ -108,6 +108,7 @@ func (d *Disk) runCommitter(b *batch) {
 	for isLast := false; !isLast; {
 		if d.guard.ctx.Err() == nil {
 			<-d.queue.wakeUp
+			d.waitForCommitTime()
 		}
 		isLast = d.guard.ctx.Err() != nil
 		mutations = d.queue.takeAll(mutations, isLast)
@@ -124,6 +125,15 @@ func (d *Disk) runCommitter(b *batch) {
 			}
 		}
 		clear(mutations)
+	}
+}
+
+// waitForCommitTime lets the queue grow. The disks of a node wake together, so their replies share socket writes.
+func (d *Disk) waitForCommitTime() {
+	if getInterval := d.host.options.GetCommitInterval; getInterval != nil {
+		if interval := getInterval(); interval > 0 {
+			time.Sleep(d.host.getTimeUntilTick(interval))
+		}
 	}
 }
 

@@ -63,14 +63,12 @@ func (h *Host) superviseDirectory(supervised *directory, onAttempt func()) {
 // monitorDisk returns when the disk is offline or the Host closes.
 func (h *Host) monitorDisk(d *Disk) {
 	for {
-		// The disks of a node share their deadlines, so an idle process wakes once for all of them.
-		untilNextCheck := healthCheckInterval - time.Since(h.openedAt)%healthCheckInterval
 		select {
 		case <-h.ctx.Done():
 			return
 		case <-d.guard.ctx.Done():
 			return
-		case <-time.After(untilNextCheck):
+		case <-time.After(h.getTimeUntilTick(healthCheckInterval)):
 			d.checkHealth()
 		}
 	}

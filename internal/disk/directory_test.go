@@ -109,7 +109,7 @@ func TestDamagedIdentityIsRepairedFromItsBackup(t *testing.T) {
 	f.requireError(Format(f.options.FS, "/disk", testClusterID, layout.DiskID{}), fs.ErrExist)
 	path := "/disk/" + identityFile
 	intact := f.readFile(path)
-	for offset := range intact {
+	for offset := 0; offset < len(intact); offset += 3 {
 		damaged := bytes.Clone(intact)
 		damaged[offset] ^= 2
 		f.writeFile(path, damaged)

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,6 +30,7 @@ var (
 type Disk struct {
 	id        layout.DiskID
 	path      string
+	host      *Host
 	options   *HostOptions
 	logger    *slog.Logger
 	metrics   *metrics
@@ -51,8 +51,9 @@ type Disk struct {
 	snapshot      *pebble.Snapshot
 
 	readLatency, syncLatency movingAverage
-	droppedSinceCompaction   atomic.Uint64
-	taskCount                atomic.Int32
+	// droppedTombstones and droppedPayloads count removals since the last forced compaction.
+	droppedTombstones, droppedPayloads atomic.Uint64
+	taskCount                          atomic.Int32
 	// usersMutex orders each addition to users before the wait in close.
 	usersMutex sync.RWMutex
 	users      sync.WaitGroup
@@ -156,32 +157,6 @@ func (d *Disk) checkHealth() {
 	}
 	if !isOutOfSpace(err) {
 		_ = d.containError(err) // The directory's supervisor reports the failure.
-	}
-}
-
-// runMaintenance reclaims space until the disk is offline.
-func (d *Disk) runMaintenance() {
-	const interval = 5 * time.Second
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	hasSearched := false
-	for {
-		select {
-		case <-d.guard.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		// Until it has caught up, a disk that lost its index does not know which shard files it needs.
-		current := d.view.Load()
-		if !current.isVoting {
-			continue
-		}
-		err := errors.Join(d.shards.collectExpired(), d.compactAfterPurge())
-		if !hasSearched && current.missingPayloadCount == 0 {
-			hasSearched = true
-			err = errors.Join(err, d.guard.RemoveAll(d.options.FS.PathJoin(d.path, quarantineDirectory)), d.shards.findLeftovers())
-		}
-		_ = d.containError(err) // The loop ends with the disk.
 	}
 }
 

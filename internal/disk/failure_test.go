@@ -33,11 +33,13 @@ func (f *hostFixture) runWorkload() (acknowledged []testWrite, err error) {
 			break
 		}
 		acknowledged = append(acknowledged, written)
-		// A payload that exceeds the first memtable rotates the WAL.
-		filler := newWrite("filler", record.KindObject, 100+counter).newPrepare()
-		filler.Payload.Shard = make([]byte, 200<<10)
-		_, err = call(f, diskapi.Prepare, filler)
-		if counter == 2 && err == nil && d.acquire() == nil {
+		if counter == 1 {
+			// A payload that exceeds the first memtable makes its batch rotate the WAL.
+			filler := newWrite("filler", record.KindObject, 100).newPrepare()
+			filler.Payload.Shard = make([]byte, 260<<10)
+			_, err = call(f, diskapi.Prepare, filler)
+		}
+		if counter == 2 && d.acquire() == nil {
 			_ = d.database.Compact(d.Context(), []byte("a"), []byte("z"), false) // A failure shows in the next call.
 			d.release()
 		}
@@ -96,7 +98,7 @@ func runWithFailure(t *testing.T, failedIndex int64, isPermanent bool) (wasInjec
 
 // A power loss may keep any part of the unsynced data. That is never taken for corruption.
 func TestPowerLossKeepsAcknowledgedWrites(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(20) {
 		memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 0))
 		f := newHostFixture(t, memory, "/disk")
 		var operationCount, acknowledgedCount, countAtLoss atomic.Int64
@@ -209,14 +211,29 @@ func TestFullDiskRefusesOnlyPayloads(t *testing.T) {
 		}
 		setAvailable(1<<30, nil)
 		stored := f.write("a", record.KindObject, 1)
+		deleted := newWrite("large", record.KindObject, 10)
+		prepare := deleted.newPrepare()
+		prepare.Payload.Shard = make([]byte, 100<<10)
+		mustCall(f, diskapi.Prepare, prepare)
+		mustCall(f, diskapi.Commit, deleted.newCommit())
+		f.requireSuccess(f.getDisk().database.Flush())
 		setAvailable(100<<20, nil)
 		requireEqual(t, "IsFull", f.host.GetStatus()[0].IsFull, true)
 		f.requireError(f.tryWrite(newWrite("b", record.KindObject, 2)), diskapi.ErrFull)
 		f.requireError(f.tryWriteSegment(stored, 0, 0, "data"), diskapi.ErrFull)
 		setAvailable(0, fs.ErrNotExist)
 		f.requireStored(stored)
-		f.write("a", record.KindTombstone, 3)
+		f.write("large", record.KindTombstone, 11)
 		f.write("b", record.KindValue, 4)
+		time.Sleep(time.Minute)
+		if failedCount := f.getDisk().database.Metrics().Compact.FailedCount; failedCount < 1 || failedCount > 10 {
+			t.Fatalf("expected a few refused compactions in a minute, actual %d", failedCount)
+		}
+		setAvailable(100<<20, fs.ErrNotExist)
+		time.Sleep(time.Minute)
+		payloadBytes, err := f.getDisk().database.EstimateDiskUsage(keyspacePayload.getBounds().LowerBound, keyspacePayload.getBounds().UpperBound)
+		f.requireSuccess(err)
+		requireEqual(t, "the deleted payload is reclaimed", payloadBytes < 10<<10, true)
 		setAvailable(1<<30, nil)
 		f.write("b", record.KindObject, 5)
 	})

@@ -81,8 +81,8 @@ func (f *hostFixture) closeHost() {
 	}
 }
 
-// restartAfterPowerLoss loses the unsynced data of memory, and returns the file system of the voting disk that follows.
-func (f *hostFixture) restartAfterPowerLoss(memory *vfs.MemFS) *vfs.MemFS {
+// restartAfterPowerLoss loses the unsynced data of memory, and starts a voting disk on what is left.
+func (f *hostFixture) restartAfterPowerLoss(memory *vfs.MemFS) {
 	f.Helper()
 	survivor := memory.CrashClone(vfs.CrashCloneCfg{})
 	f.closeHost()
@@ -90,7 +90,6 @@ func (f *hostFixture) restartAfterPowerLoss(memory *vfs.MemFS) *vfs.MemFS {
 	f.openHost()
 	requireEqual(f, "WasComplete after a power loss", f.getDisk().GetState().WasComplete, true)
 	f.startVoting()
-	return survivor
 }
 
 func (f *hostFixture) getDisk() *Disk {

@@ -23,6 +23,9 @@ type guardedFS struct {
 	fail context.CancelCauseFunc
 	// verifyDirectory, once set, precedes each change of a directory entry: the path may lead to another disk by now.
 	verifyDirectory atomic.Pointer[func() error]
+	// admitCompaction, if set before the first use, precedes each output file of a compaction. Pebble
+	// abandons the compaction after its error, and tries again.
+	admitCompaction func(context.Context) error
 }
 
 func newGuardedFS(fileSystem vfs.FS) *guardedFS {
@@ -78,6 +81,11 @@ func (g *guardedFS) openForWrite(open func() (vfs.File, error)) (vfs.File, error
 }
 
 func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" && g.admitCompaction != nil {
+		if err := g.admitCompaction(g.ctx); err != nil {
+			return nil, err
+		}
+	}
 	return g.openForWrite(func() (vfs.File, error) { return g.FS.Create(name, category) })
 }
 

@@ -39,6 +39,9 @@ type HostOptions struct {
 	CacheBytes int64
 	// ChangeLogBytes bounds each disk's change log. The default is 32 MiB.
 	ChangeLogBytes int64
+	// GetCommitInterval, if set, returns the period at which the disks start their batches, or zero to start
+	// each at once. Under load a period trades a little latency for fewer, larger batches.
+	GetCommitInterval func() time.Duration
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -101,6 +104,11 @@ func (h *Host) Close() {
 		h.supervisors.Wait()
 		h.cache.Unref()
 	})
+}
+
+// getTimeUntilTick returns the time until the next multiple of interval. Disks that share their deadlines wake the process once.
+func (h *Host) getTimeUntilTick(interval time.Duration) time.Duration {
+	return interval - time.Since(h.openedAt)%interval
 }
 
 // GetDisk returns the current boot of a disk, or an error that wraps diskapi.ErrOffline.

@@ -21,12 +21,13 @@ import (
 func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 	fileSystem := h.options.FS
 	d := &Disk{
-		id: id, path: directory.path, options: &h.options, metrics: h.metrics, directory: directory,
+		id: id, host: h, path: directory.path, options: &h.options, metrics: h.metrics, directory: directory,
 		logger: h.options.Logger.With("disk", directory.path), sampler: record.Sampler{Layout: h.options.Layout},
 		guard: newGuardedFS(fileSystem), queue: mutationQueue{wakeUp: make(chan struct{}, 1)},
 		space: spaceMonitor{fileSystem: fileSystem, path: directory.path},
 	}
 	d.shards = shardStore{disk: d, fileSystem: fileSystem, root: fileSystem.PathJoin(d.path, shardDirectory), candidates: map[record.WriteID]*candidate{}}
+	d.guard.admitCompaction = d.space.admitCompaction
 	if err := d.space.refresh(); err != nil && !isOutOfSpace(err) {
 		return nil, err
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/diskapi"
 )
 
 // errCorrupt marks a failure after which the index cannot be trusted, so the disk rejoins as if blank.
@@ -39,7 +41,11 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				guard.fail(fmt.Errorf("%w: %s: %v", errCorrupt, info.Path, info.Details))
 			},
-			BackgroundError: func(err error) { guard.fail(classifyIndexError(err)) },
+			BackgroundError: func(err error) {
+				if !errors.Is(err, diskapi.ErrFull) {
+					guard.fail(classifyIndexError(err))
+				}
+			},
 		},
 	}
 	options.Levels[0] = pebble.LevelOptions{

@@ -95,7 +95,8 @@ func (s *shardStore) addCoverage(segment diskapi.SegmentID, written byteRange) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	files := s.candidates[segment.WriteID].files
-	ranges := append(files[segment.Index], written)
+	ranges := files[segment.Index]
+	ranges = append(ranges, written)
 	slices.SortFunc(ranges, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
 	merged := ranges[:1]
 	for _, next := range ranges[1:] {

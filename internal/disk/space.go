@@ -1,11 +1,13 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +27,10 @@ func computeReserve(totalBytes uint64) uint64 {
 	return min(max(totalBytes/50, 128<<20), 4<<30, totalBytes/4)
 }
 
+// computeMinimum returns the free space that is left for the WAL and flushes alone: below it, compactions
+// stop and the ballast is released.
+func computeMinimum(totalBytes uint64) uint64 { return min(computeReserve(totalBytes)/2, 32<<20) }
+
 // spaceMonitor tracks the free space of a disk's file system.
 type spaceMonitor struct {
 	fileSystem vfs.FS
@@ -32,6 +38,8 @@ type spaceMonitor struct {
 	usage      atomic.Pointer[vfs.DiskUsage]
 	// budget is the space above the reserve at the last refresh, less the payloads accepted since.
 	budget atomic.Int64
+	// nextCompaction is the time before which admitCompaction waits.
+	nextCompaction atomic.Pointer[time.Time]
 	// hasBallast and isBallastKnown belong to the caller of refresh.
 	hasBallast, isBallastKnown bool
 }
@@ -44,6 +52,27 @@ func (m *spaceMonitor) reserve(size int) error {
 	m.budget.Add(int64(size))
 	usage := m.usage.Load()
 	return fmt.Errorf("%w: %s has %d bytes available, of which %d are reserved", diskapi.ErrFull, m.path, usage.AvailBytes, computeReserve(usage.TotalBytes))
+}
+
+// isFull reports whether the disk refuses a payload of the largest usual size.
+func (m *spaceMonitor) isFull() bool { return m.budget.Load() < 1<<20 }
+
+// admitCompaction returns ErrFull if a compaction could take the last free space, which would fail the WAL.
+// Pebble retries at once, so the call after a refusal waits.
+func (m *spaceMonitor) admitCompaction(ctx context.Context) error {
+	const retryDelay = 10 * time.Second
+	if next := m.nextCompaction.Swap(nil); next != nil {
+		select {
+		case <-time.After(time.Until(*next)):
+		case <-ctx.Done():
+		}
+	}
+	usage, err := m.fileSystem.GetDiskUsage(m.path)
+	if err != nil || usage.AvailBytes >= computeMinimum(usage.TotalBytes) {
+		return nil
+	}
+	m.nextCompaction.Store(new(time.Now().Add(retryDelay)))
+	return fmt.Errorf("%w: %s has %d bytes available, too few for a compaction", diskapi.ErrFull, m.path, usage.AvailBytes)
 }
 
 // refresh reads the free space, and creates or releases the ballast file. A file system that does not
@@ -64,7 +93,7 @@ func (m *spaceMonitor) refresh() error {
 		m.hasBallast, m.isBallastKnown = err == nil, true
 	}
 	switch {
-	case m.hasBallast && usage.AvailBytes < min(reserve/2, 4*ballastSize):
+	case m.hasBallast && usage.AvailBytes < computeMinimum(usage.TotalBytes):
 		m.hasBallast = false
 		return ignoreNotExist(m.fileSystem.Remove(path))
 	case !m.hasBallast && usage.AvailBytes > reserve+ballastSize:

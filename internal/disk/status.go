@@ -49,7 +49,7 @@ func (h *Host) GetStatus() []Status {
 			continue
 		}
 		current, usage := d.view.Load(), d.space.usage.Load()
-		status.IsVoting, status.WasComplete, status.IsFull = current.isVoting, current.state.WasComplete, d.space.budget.Load() <= 0
+		status.IsVoting, status.WasComplete, status.IsFull = current.isVoting, current.state.WasComplete, d.space.isFull()
 		status.ReadLatency, status.SyncLatency = d.readLatency.get(), d.syncLatency.get()
 		status.TotalBytes, status.AvailableBytes = usage.TotalBytes, usage.AvailBytes
 		status.LiveRecords, status.Tombstones, status.MissingPayloads = current.liveRecords, current.tombstones, current.missingPayloadCount

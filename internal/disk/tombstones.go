@@ -31,7 +31,7 @@ func (d *Disk) dropTombstones(ctx context.Context) (int, error) {
 		}
 		droppedCount += len(keys)
 		d.metrics.purgedTombstones.Add(float64(len(keys)))
-		d.droppedSinceCompaction.Add(uint64(len(keys)))
+		d.droppedTombstones.Add(uint64(len(keys)))
 	}
 }
 
@@ -46,16 +46,4 @@ func (b *batch) dropTombstones(keys []record.Key) error {
 		}
 	}
 	return nil
-}
-
-// compactAfterPurge rewrites the records once purges have removed a large share of them. Until then each
-// scan steps over Pebble's deletion markers, and an idle database would keep them indefinitely.
-func (d *Disk) compactAfterPurge() error {
-	const minDroppedCount = 4096
-	current, droppedCount := d.view.Load(), d.droppedSinceCompaction.Load()
-	if droppedCount < max(minDroppedCount, (current.liveRecords+current.tombstones)/2) {
-		return nil
-	}
-	d.droppedSinceCompaction.Add(-droppedCount)
-	return d.database.Compact(d.guard.ctx, []byte{byte(keyspaceRecord)}, []byte{byte(keyspaceTombstone) + 1}, false)
 }

@@ -37,6 +37,8 @@ type CoreOptions struct {
 	DiskPaths      []string
 	CacheDirectory string
 	Transport      rpc.Transport
+	// GetBatchDelay, which may be nil, returns the delay that the transport adds under load. The disks batch for as long.
+	GetBatchDelay func() time.Duration
 	// Mux receives the node's handlers. It must not serve calls before NewCore returns.
 	Mux *rpc.Mux
 	// Now is the wall clock.
@@ -67,7 +69,8 @@ func NewCore(options CoreOptions) (*Core, error) {
 	settings := options.Settings
 	disks, err := disk.OpenHost(disk.HostOptions{
 		FS: options.FileSystem, ClusterID: options.ClusterID, Layout: options.Layout, Node: options.Node, Paths: options.DiskPaths,
-		CacheBytes: int64(settings.Storage.DiskCacheBytes), Logger: options.Logger, Registerer: options.Registerer,
+		CacheBytes: int64(settings.Storage.DiskCacheBytes), GetCommitInterval: options.GetBatchDelay,
+		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	if err != nil {
 		return nil, err

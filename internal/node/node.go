@@ -117,7 +117,7 @@ func (s *server) openCore(mux *rpc.Mux) (err error) {
 	s.core, err = NewCore(CoreOptions{
 		ClusterID: s.Cluster.ClusterID, Layout: s.Cluster.Layout, Node: s.Index, Settings: s.Cluster.Settings, TokenKey: tokenKey[:],
 		FileSystem: vfs.Default, DiskPaths: member.Disks, CacheDirectory: member.CacheDir,
-		Transport: s.endpoint, Mux: mux, Now: s.getTime, Logger: s.Logger, Registerer: s.registry,
+		Transport: s.endpoint, GetBatchDelay: s.endpoint.GetBatchDelay, Mux: mux, Now: s.getTime, Logger: s.Logger, Registerer: s.registry,
 	})
 	return err
 }

@@ -35,6 +35,10 @@ type batcher struct {
 	connections []*connection
 }
 
+// GetBatchDelay returns the time for which small frames currently wait for others. It is zero unless calls
+// are frequent and already take several times as long.
+func (e *Endpoint) GetBatchDelay() time.Duration { return e.batcher.getDelay() }
+
 func (b *batcher) getDelay() time.Duration { return time.Duration(b.delay.Load()) }
 
 func (b *batcher) recordLatency(latency time.Duration) {

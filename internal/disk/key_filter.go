@@ -1,0 +1,87 @@
+package disk
+
+import (
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"shardwalk/internal/record"
+)
+
+const (
+	// filterBitsPerKey leaves room for growth: a new filter has under 1% false positives.
+	filterBitsPerKey = 20
+	// A filter is sized for at least minFilterKeys. A disk with more than maxFilterKeys has none.
+	minFilterKeys = 1 << 16
+	maxFilterKeys = 1 << 23
+	// A build scans every key, at about 1/32 of the cost of a lookup each.
+	keysScannedPerLookup = 32
+)
+
+// keyFilter is a Bloom filter whose bits for one key share a word, so a test costs one cache miss.
+type keyFilter struct {
+	words []atomic.Uint64
+	// isComplete is set once the filter has every key that the disk had when its build began.
+	isComplete atomic.Bool
+}
+
+func (f *keyFilter) locate(hash uint64) (word *atomic.Uint64, mask uint64) {
+	mask = 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
+	return &f.words[(hash>>32)*uint64(len(f.words))>>32], mask
+}
+
+func (f *keyFilter) add(hash uint64) {
+	word, mask := f.locate(hash)
+	word.Or(mask)
+}
+
+// keyFilters lets the committer skip the index lookup for a new key, which costs a memtable search and a
+// filter block for each level. The filter is in memory only, and is built or rebuilt in the background
+// whenever fruitless lookups have cost as much as a build.
+type keyFilters struct {
+	// Invariant: current, if not nil, has every key that has a record.
+	current, building *keyFilter
+	// missCount counts the lookups that found no record since the last build.
+	missCount uint64
+}
+
+// isAbsent reports whether key certainly has no record.
+func (f *keyFilters) isAbsent(key record.Key) bool {
+	if f.current == nil {
+		return false
+	}
+	word, mask := f.current.locate(xxh3.HashString(string(key)))
+	return word.Load()&mask != mask
+}
+
+func (f *keyFilters) add(key record.Key) {
+	hash := xxh3.HashString(string(key))
+	for _, filter := range [...]*keyFilter{f.current, f.building} {
+		if filter != nil {
+			filter.add(hash)
+		}
+	}
+}
+
+// refresh adopts a finished build or starts a new one. It runs between batches, so each key is either
+// visible to the build's scan or passed to add later.
+func (f *keyFilters) refresh(d *Disk, keyCount uint64) {
+	switch {
+	case f.building != nil:
+		if f.building.isComplete.Load() {
+			*f = keyFilters{current: f.building}
+		}
+	case keyCount > maxFilterKeys:
+		f.current = nil
+	case f.missCount > max(keyCount/keysScannedPerLookup, 256):
+		built := &keyFilter{words: make([]atomic.Uint64, max(keyCount, minFilterKeys)*filterBitsPerKey/64)}
+		f.building = built
+		d.users.Go(func() {
+			err := d.scanKeyspace(keyspaceRecord, nil, func(key, _ []byte) bool {
+				built.add(xxh3.Hash(key))
+				return d.guard.ctx.Err() == nil
+			})
+			built.isComplete.Store(err == nil)
+		})
+	}
+}
