@@ -13,6 +13,9 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"shardwalk/internal/accesskey"
+	"shardwalk/internal/admin"
+	"shardwalk/internal/s3client"
 	"shardwalk/internal/sigv4"
 )
 
@@ -160,4 +163,34 @@ func testAuthentication(f *s3Fixture) {
 	otherService.bucket = new("")
 	f.expectEqual("POST /", http.StatusMethodNotAllowed, f.sendRequest(otherService.newRequest(http.MethodPost, "", "Action=ListUsers")).statusCode)
 	f.expectContent("key", []byte("original"))
+}
+
+func testPermissions(f *s3Fixture) {
+	ctx, readable, private := f.Context(), newS3Fixture(f.T, f.manifest), newS3Fixture(f.T, f.manifest)
+	readable.putObject("key", []byte("readable"))
+	private.putObject("key", []byte("private"))
+	root, err := s3client.New(s3client.Config{Endpoint: f.manifest.Nodes[0].Endpoint, AccessKey: f.manifest.AccessKey, SecretKey: f.manifest.SecretKey})
+	f.expectSuccess(err)
+	key, err := (&admin.Client{S3: root}).AddKey(ctx, accesskey.Grant{ReadWriteBuckets: []string{*f.bucket}, ReadOnlyBuckets: []string{*readable.bucket}})
+	f.expectSuccess(err)
+	client := f.newClient(1, key.ID, key.Secret)
+
+	_, err = client.CopyObject(ctx, &s3.CopyObjectInput{Bucket: f.bucket, Key: new("copy"), CopySource: new(*readable.bucket + "/key")})
+	f.expectSuccess(err)
+	_, err = client.CopyObject(ctx, &s3.CopyObjectInput{Bucket: f.bucket, Key: new("copy"), CopySource: new(*private.bucket + "/key")})
+	f.expectCode(err, "AccessDenied")
+	upload := f.createUpload("copy", "", "")
+	_, err = client.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
+		Bucket: f.bucket, Key: upload.key, UploadId: upload.id, PartNumber: new(int32(1)), CopySource: new(*private.bucket + "/key"),
+	})
+	f.expectCode(err, "AccessDenied")
+	f.expectContent("copy", []byte("readable"))
+
+	listed, err := client.ListBuckets(ctx, &s3.ListBucketsInput{})
+	f.expectSuccess(err)
+	var names []string
+	for _, entry := range listed.Buckets {
+		names = append(names, *entry.Name)
+	}
+	f.expectEqual("visible buckets", []string{min(*f.bucket, *readable.bucket), max(*f.bucket, *readable.bucket)}, names)
 }

@@ -40,7 +40,7 @@ func TestS3OverHTTP(t *testing.T) {
 		"copy": testCopy, "delete objects": testDeleteObjects, "presigned URLs": testPresignedURLs,
 		"multipart": testMultipart, "multipart errors": testMultipartErrors, "multipart checksums": testMultipartChecksums,
 		"upload listing": testUploadListing, "bad requests": testBadRequests, "truncated uploads": testTruncatedUploads,
-		"unknown size": testUnknownSize, "authentication": testAuthentication,
+		"unknown size": testUnknownSize, "authentication": testAuthentication, "permissions": testPermissions,
 	}.runAll(t, devcluster.Options{})
 }
 

@@ -22,6 +22,9 @@ import (
 	"shardwalk/internal/sigv4"
 )
 
+// maxUnstreamedBytes is the size above which package object needs stream buffers.
+const maxUnstreamedBytes = 256 << 10
+
 // Options configures a Handler. Verifier, Objects, Buckets and Listing are required.
 type Options struct {
 	Verifier *sigv4.Verifier
@@ -29,8 +32,8 @@ type Options struct {
 	Buckets  *bucket.Store
 	Listing  *listing.Service
 
-	// MaxConcurrentRequests bounds the requests in progress. The default is 512.
-	// Four times as many may wait for admission.
+	// MaxConcurrentRequests bounds the small requests in progress and, separately, the large
+	// transfers. The default is 512. Four times as many may wait for admission.
 	MaxConcurrentRequests int
 	// Logger receives failed requests. The default discards them.
 	Logger *slog.Logger
@@ -44,8 +47,11 @@ type Handler struct {
 	operations []operation
 	metrics    *metrics
 	logLimiter *rate.Limiter
-	// requests admits every operation; largeDocuments also admits large XML bodies.
-	requests, largeDocuments *admission
+	// A request holds a slot of requests or, if it transfers more than maxUnstreamedBytes, of streams.
+	// Streams can wait long for buffers, so in one pool they would exclude listings and small requests.
+	requests, streams *admission
+	// largeDocuments additionally admits large XML bodies.
+	largeDocuments *admission
 }
 
 // NewHandler returns a Handler.
@@ -58,6 +64,7 @@ func NewHandler(options Options) *Handler {
 		metrics:        metrics,
 		logLimiter:     rate.NewLimiter(10, 100),
 		requests:       newAdmission(slotCount, 4*slotCount, metrics),
+		streams:        newAdmission(slotCount, 4*slotCount, metrics),
 		largeDocuments: newAdmission(maxLargeDocumentCount, slotCount/4, metrics),
 	}
 	handler.operations = handler.listOperations()
@@ -93,10 +100,24 @@ func (h *Handler) serve(r *request) error {
 	if err := selected.validate(r); err != nil {
 		return err
 	}
-	if err := r.acquireSlot(h.requests); err != nil {
+	if err := h.admitRequest(r, r.http.ContentLength); err != nil {
 		return err
 	}
 	return selected.serve(r)
+}
+
+// admitRequest acquires the slot for a transfer of byteCount bytes, which is -1 if it is unknown.
+// A read calls it again once it knows the size of the object.
+func (h *Handler) admitRequest(r *request, byteCount int64) error {
+	pool := h.requests
+	if byteCount < 0 || byteCount > maxUnstreamedBytes {
+		pool = h.streams
+	}
+	if len(r.slots) > 0 && (pool == h.requests || r.slots[0].admission == pool) {
+		return nil
+	}
+	r.releaseSlots()
+	return r.acquireSlot(pool)
 }
 
 // reportError logs err and sends it to the client. It reports whether the connection must

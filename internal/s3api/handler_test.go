@@ -178,14 +178,15 @@ func TestStalledClientsDoNotStarveOthers(t *testing.T) {
 	}
 }
 
-func TestProgressingClientIsNotEvicted(t *testing.T) {
+func TestProgressingStreamExcludesOnlyOtherStreams(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := startPipeServer(t, NewServer(newTestHandler(1, serveTransfer)))
 		const chunkCount = 400
 		upload := server.sendHeader(http.MethodPut, "/bucket/key", chunkCount*minProgressBytes)
 		go sendPeriodically(upload, minProgressBytes, chunkCount, evictionStallTime/2)
 		synctest.Wait()
-		expectResponse(t, server.sendHeader(http.MethodGet, "/bucket/key", 0), http.StatusServiceUnavailable, "SlowDown")
+		expectResponse(t, server.sendHeader(http.MethodPut, "/bucket/key", maxUnstreamedBytes+1), http.StatusServiceUnavailable, "SlowDown")
+		expectResponse(t, server.sendHeader(http.MethodGet, "/bucket", 0), http.StatusOK, "")
 		expectResponse(t, upload, http.StatusOK, "")
 	})
 }

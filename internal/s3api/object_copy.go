@@ -67,7 +67,7 @@ func (h *Handler) openCopySource(r *request, source copySource, requested *byteR
 		if selected.Length > object.MaxPutSize {
 			return selected, newBadRequest("InvalidRequest", "The copy has %d bytes; the limit for one request is %d.", selected.Length, int64(object.MaxPutSize))
 		}
-		return selected, nil
+		return selected, h.admitRequest(r, info.Size)
 	})
 }
 

@@ -59,8 +59,10 @@ func (h *Handler) headObject(r *request) error {
 func (h *Handler) getObject(r *request) error {
 	var selected selection
 	reader, err := h.options.Objects.Get(r.ctx, r.bucket, r.key, func(info *object.Info) (_ object.Range, err error) {
-		selected, err = r.selectRange(info)
-		return selected.Range, err
+		if selected, err = r.selectRange(info); err != nil {
+			return selected.Range, err
+		}
+		return selected.Range, h.admitRequest(r, info.Size)
 	})
 	if err := r.writeObjectHeader(selected, err); err != nil {
 		return err

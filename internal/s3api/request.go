@@ -57,7 +57,7 @@ func (r *request) parseTarget() error {
 	return nil
 }
 
-// acquireSlot admits the request. The slot is held until the request ends.
+// acquireSlot admits the request. The slot is held until releaseSlots.
 func (r *request) acquireSlot(pool *admission) error {
 	acquired, err := pool.acquire(r.ctx, &r.stream)
 	if err == nil {
@@ -70,6 +70,7 @@ func (r *request) releaseSlots() {
 	for _, held := range r.slots {
 		held.release()
 	}
+	r.slots = r.slots[:0]
 }
 
 // parseCount returns the non-negative integer parameter name, or defaultValue if it is absent.
