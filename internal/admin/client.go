@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"shardwalk/internal/accesskey"
+	"shardwalk/internal/heal"
 	"shardwalk/internal/s3client"
 )
 
@@ -111,6 +112,13 @@ func (c *Client) RunDiskOperation(ctx context.Context, operation DiskOperation, 
 		query.Set(parameterNames[index], value)
 	}
 	return sendRequest[[]DiskResult](ctx, c, http.MethodPost, diskPath+string(operation), query)
+}
+
+// RecoverSet reports what a set beyond parity has lost and, unless options say DryRun, accepts the loss.
+func (c *Client) RecoverSet(ctx context.Context, set int, options heal.RecoverOptions) (*RecoveryReport, error) {
+	return sendRequest[*RecoveryReport](ctx, c, http.MethodPost, recoverPath, url.Values{
+		"set": {strconv.Itoa(set)}, "confirm": {strconv.FormatBool(!options.DryRun)}, "delete-lost": {strconv.FormatBool(options.DeleteLost)},
+	})
 }
 
 // DropListingCache empties the listing cache of this client's node.

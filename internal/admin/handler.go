@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"shardwalk/internal/accesskey"
+	"shardwalk/internal/bucket"
 	"shardwalk/internal/config"
 	"shardwalk/internal/heal"
 	"shardwalk/internal/layout"
@@ -68,6 +69,7 @@ type Options struct {
 	Self      layout.NodeIndex
 	Node      Node
 	Heal      *heal.Service
+	Buckets   *bucket.Store
 	Transport rpc.Transport
 	Verifier  *sigv4.Verifier
 	// Credentials is the key store of Verifier.
@@ -101,6 +103,7 @@ func NewHandler(options Options) *Handler {
 	h.addRoute("POST "+diskPath+string(ScrubDisk), h.startScrub, "node", "disk")
 	h.addRoute("POST "+diskPath+string(ReplaceDisk), h.replaceDisk, "node", "disk")
 	h.addRoute("POST "+diskPath+string(RetireDisk), h.retireDisk, "node", "disk")
+	h.addRoute("POST "+recoverPath, h.recoverSet, "set", "confirm", "delete-lost")
 	h.addRoute("POST "+dropCachePath, func(context.Context, url.Values) (any, error) {
 		options.Node.DropListingCache()
 		return struct{}{}, nil
@@ -195,6 +198,8 @@ func writeError(writer http.ResponseWriter, err error) {
 		statusCode = rejection.StatusCode
 	} else if errors.Is(err, errInvalid) || errors.Is(err, accesskey.ErrInvalid) {
 		statusCode = http.StatusBadRequest
+	} else if errors.Is(err, heal.ErrRefused) {
+		statusCode = http.StatusConflict
 	} else if errors.Is(err, accesskey.ErrNotFound) {
 		statusCode = http.StatusNotFound
 	}

@@ -17,10 +17,11 @@ import (
 // StatusFormatVersion changes when a field of Status is removed or changes its meaning.
 const StatusFormatVersion = 1
 
-// A disk is slow if a mean latency exceeds its set's median by both this factor and this margin.
+// A disk is slow if a mean latency exceeds its set's median by both this factor and this margin. The margin
+// hides the scheduling delays of a busy machine.
 const (
 	slowLatencyFactor = 3
-	slowLatencyMargin = 500 * time.Microsecond
+	slowLatencyMargin = 2 * time.Millisecond
 )
 
 // Health summarizes a set or the cluster.
@@ -89,10 +90,11 @@ type DiskStatus struct {
 	Path  string           `json:"path"`
 	State DiskState        `json:"state"`
 	// Detail describes whatever needs attention: the reason for the state, progress and warnings.
-	Detail    string `json:"detail,omitempty"`
-	IsSlow    bool   `json:"slow"`
-	IsFull    bool   `json:"full"`
-	IsRetired bool   `json:"retired"`
+	Detail           string  `json:"detail,omitempty"`
+	IsSlow           bool    `json:"slow"`
+	IsFull           bool    `json:"full"`
+	InjectedSlowdown float64 `json:"injected_slowdown,omitempty"`
+	IsRetired        bool    `json:"retired"`
 	Capacity
 	// FileSystem identifies the file system within the node's host.
 	FileSystem         string  `json:"file_system,omitempty"`
@@ -141,6 +143,7 @@ func (d *DiskStatus) addDetails() {
 	addDetail(d.Detail != "", "%s", d.Detail)
 	addDetail(d.State == DiskCatchingUp, "holds %d records", d.RecordCount)
 	addDetail(d.State == DiskHealing && objectCount > 0, "rebuilt %d of %d objects (%d%%)", d.RebuiltObjects, objectCount, 100*d.RebuiltObjects/max(objectCount, 1))
+	addDetail(d.InjectedSlowdown > 0, "injected slowdown of %gx", d.InjectedSlowdown)
 	addDetail(d.IsRetired, "retired")
 	addDetail(d.IsFull, "full: refuses new objects")
 	addDetail(d.IsSlow, "slow: a read takes %.1f ms and a sync %.1f ms", 1000*d.ReadLatencySeconds, 1000*d.SyncLatencySeconds)

@@ -45,11 +45,10 @@ func newRootCommand() *cobra.Command {
 	})
 
 	root.AddCommand(newInitCommand(), newServerCommand(), newDevCommand())
-	// One AddCommand line for each command group.
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newSplitsCommand(), newLsCommand(), newDuCommand())
-	root.AddCommand(newStatusCommand(), newKeyCommand(), newDiskCommand())
 	root.AddCommand(newVerifyCommand())
+	root.AddCommand(newStatusCommand(), newKeyCommand(), newDiskCommand(), newRecoverCommand())
 
 	return root
 }

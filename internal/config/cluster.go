@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"shardwalk/internal/layout"
 )
 
@@ -32,8 +34,10 @@ type File struct {
 	PlacementSeed [8]byte
 	SetSize       int
 	Parity        int
-	SecretsFile   string
-	NodeEntries   []NodeEntry
+	// LayoutChecksum, unless it is empty, must match the values that placement depends on.
+	LayoutChecksum string
+	SecretsFile    string
+	NodeEntries    []NodeEntry
 	Settings
 }
 
@@ -60,6 +64,7 @@ func (f *File) getHeaderFields(version *int) []Field {
 		{"placement_seed", "key of the hash that maps objects to sets; never change it", hexBytes(f.PlacementSeed[:])},
 		{"set_size", "disks in an erasure set; never change it", &f.SetSize},
 		{"parity", "disks that a set may lose; never change it", &f.Parity},
+		{"layout_checksum", "detects a change to the values above, or to the number of storage nodes or disks", &f.LayoutChecksum},
 		{"secrets_file", "relative paths start at this file's directory", &f.SecretsFile},
 	}
 }
@@ -148,7 +153,17 @@ func (f *File) Resolve(directory string) (*Cluster, error) {
 	if cluster.Layout, err = layout.New(shape); err != nil {
 		return nil, &keyError{"set_size", err}
 	}
+	if f.LayoutChecksum != "" && !strings.EqualFold(f.LayoutChecksum, cluster.computeLayoutChecksum()) {
+		return nil, &keyError{"layout_checksum", errors.New("cluster_id, placement_seed, set_size, parity or the number of storage nodes or disks " +
+			"differs from what \"shardwalk init\" wrote, so stored objects would not be found: restore those values, or create a new cluster")}
+	}
 	return cluster, nil
+}
+
+// computeLayoutChecksum covers what the disks' identity files do not record. Hosts, ports, paths and gateways may change.
+func (c *Cluster) computeLayoutChecksum() string {
+	disksPerNode := len(c.Nodes[c.Layout.GetNode(layout.DiskID{})].Disks)
+	return fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprintf("%x %x %d %d %d %d", c.ClusterID, c.PlacementSeed, c.SetSize, c.Parity, c.Layout.SetCount(), disksPerNode)))
 }
 
 func resolvePath(directory, path string) string {

@@ -81,7 +81,7 @@ func TestLoadAcceptsEditorVariants(t *testing.T) {
 		"UTF-16":           utf16Text,
 		"no final newline": strings.TrimSpace(exampleFile),
 		"key case":         strings.NewReplacer("parity", "Parity", "[listing]", "[LISTING]", "[[nodes]]", "[[Nodes]]").Replace(exampleFile),
-		"formatted":        string((&File{expected.ClusterID, expected.PlacementSeed, 16, 4, SecretsFileName, expected.NodeEntries, expected.Settings}).Format()),
+		"formatted":        string((&File{expected.ClusterID, expected.PlacementSeed, 16, 4, "", SecretsFileName, expected.NodeEntries, expected.Settings}).Format()),
 	} {
 		actual, err := loadText(t, directory, text)
 		if err != nil || !reflect.DeepEqual(actual, expected) {
@@ -95,6 +95,7 @@ func TestLoadNamesLineAndFix(t *testing.T) {
 		{"parity = 4", "parity = 6", "cluster.toml:4: set_size: set size 16 must exceed 3 times the parity 6"},
 		{"parity = 4", "parity = four", "cluster.toml:5: invalid TOML"},
 		{"parity = 4", "parity = 4\nparity = 3", "cluster.toml:6: invalid TOML"},
+		{"parity = 4", "parity =\u00a04", "cluster.toml:5: invalid TOML: replace the line's no-break spaces"},
 		{"parity = 4", "parity = [4]", "cluster.toml:5: parity: expected a single value"},
 		{"parity = 4", "", "parity: this required key is missing"},
 		{"parity = 4", "parity = 4\nforce_walk = true", "cluster.toml:6: force_walk: unknown key: move it under [listing]"},
@@ -120,6 +121,45 @@ func TestLoadNamesLineAndFix(t *testing.T) {
 		_, err := loadText(t, t.TempDir(), strings.Replace(exampleFile, test.original, test.replacement, 1))
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("replacement %q: expected an error with %q, actual %v", test.replacement, test.expected, err)
+		}
+	}
+}
+
+func TestLayoutChecksumDetectsPlacementChanges(t *testing.T) {
+	directory := t.TempDir()
+	file := NewFile(8, 2, []NodeEntry{NewNodeEntry("store{1..8}", "/cache", []string{"/disk{1..2}"})})
+	if _, err := file.CreateFiles(filepath.Join(directory, ClusterFileName), func(*Cluster) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		replacements []string
+		isRefused    bool
+	}{
+		{[]string{"parity = 2", "parity = 1"}, true},
+		{[]string{"set_size = 8", "set_size = 16"}, true},
+		{[]string{fmt.Sprintf("%x", file.PlacementSeed), "0000000000000000"}, true},
+		{[]string{"{1..8}", "{1..16}"}, true},
+		{[]string{"{1..8}", "{1..4}", "{1..2}", "{1..4}"}, true},
+		{[]string{"store{", "host{", "/disk", "/mnt/disk", "9000", "443"}, false},
+		{[]string{"[s3]", "[[nodes]]\nhost = 'gateway'\ndisks = []\ncache_dir = '/cache'\n[s3]"}, false},
+	} {
+		_, err := loadText(t, directory, strings.NewReplacer(test.replacements...).Replace(string(file.Format())))
+		if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), "layout_checksum") {
+			t.Errorf("replacements %q: isRefused=%v, actual error %v", test.replacements, test.isRefused, err)
+		}
+	}
+}
+
+// The table of settings in the manual must match GetFields.
+func TestSettingsAreDocumented(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/configuration.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	settings := GetDefaultSettings()
+	for _, field := range settings.GetFields() {
+		if row := fmt.Sprintf("| `%s` | `%s` |", field.Key, field.formatTOML()); !strings.Contains(string(manual), row) {
+			t.Errorf("docs/configuration.md lacks the row: %s %s |", row, field.Help)
 		}
 	}
 }

@@ -47,6 +47,10 @@ func readDocument(path string) (*document, error) {
 	if err := toml.Unmarshal(content, &parsed.root); err != nil {
 		if syntaxErr, found := errors.AsType[*toml.DecodeError](err); found {
 			line, column := syntaxErr.Position()
+			// The parser reports only the first byte of a character, and this one is invisible.
+			if lines := strings.Split(string(content), "\n"); line <= len(lines) && strings.ContainsRune(lines[line-1], '\u00a0') {
+				return nil, fmt.Errorf("%s:%d: invalid TOML: replace the line's no-break spaces (U+00A0) with ordinary spaces", path, line)
+			}
 			return nil, fmt.Errorf(`%s:%d: invalid TOML at column %d (%s): write each key once, as key = value, with text and sizes in straight quotes (")`,
 				path, line, column, strings.TrimPrefix(syntaxErr.Error(), "toml: "))
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -30,6 +31,9 @@ func (s ByteSize) String() string {
 	}
 	return strconv.FormatInt(int64(s), 10) + units[0]
 }
+
+// zeroUnitsPattern shortens 1h0m0s to 1h, and 15m0s to 15m.
+var zeroUnitsPattern = regexp.MustCompile(`(h)0m0s$|(m)0s$`)
 
 // hexBytes is a fixed-length byte string whose text form is hexadecimal.
 type hexBytes []byte
@@ -111,6 +115,8 @@ func (f Field) String() string {
 		return strconv.FormatBool(*target)
 	case *int:
 		return strconv.Itoa(*target)
+	case *time.Duration:
+		return zeroUnitsPattern.ReplaceAllString(target.String(), "$1$2")
 	case fmt.Stringer:
 		return target.String()
 	case *string:

@@ -97,7 +97,7 @@ func GetDefaultSettings() config.Settings {
 	settings.Listing.MemoryCacheBytes = 160 * config.MiB
 	settings.Listing.DiskCacheBytes = 512 * config.MiB
 	settings.Storage.DiskCacheBytes = 32 * config.MiB
-	settings.Runtime.MemoryLimitBytes = 448 * config.MiB
+	settings.Runtime.MemoryLimitBytes = 480 * config.MiB
 	return settings
 }
 

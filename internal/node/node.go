@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"runtime"
-	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -59,13 +58,13 @@ type listeners struct{ s3, rpc, metrics net.Listener }
 // Run serves one node until ctx ends. It then finishes the active S3 requests, for which its disks and
 // RPC stay available, and closes the disks. It sets the limits of the process's Go runtime.
 func Run(ctx context.Context, options Options) error {
-	configureRuntime(options.Cluster.Runtime)
+	member := options.Cluster.Nodes[options.Index]
+	configureRuntime(&options.Cluster.Settings, len(member.Disks))
 	tlsConfig, err := newTLSConfig(options.Cluster.S3, certificateReloadInterval, options.Logger)
 	if err != nil {
 		return err
 	}
 	// Binding first keeps a second process of the same node away from the disks.
-	member := options.Cluster.Nodes[options.Index]
 	var bound listeners
 	for port, listener := range map[int]*net.Listener{member.S3Port: &bound.s3, member.RPCPort: &bound.rpc, member.MetricsPort: &bound.metrics} {
 		if *listener, err = net.Listen("tcp", member.GetListenAddress(port)); err != nil {
@@ -89,15 +88,6 @@ func Run(ctx context.Context, options Options) error {
 	s.core.Close()
 	s.Logger.Info("node stopped")
 	return err
-}
-
-func configureRuntime(settings config.RuntimeSettings) {
-	if settings.MaxProcs > 0 {
-		runtime.GOMAXPROCS(settings.MaxProcs)
-	}
-	if settings.MemoryLimitBytes > 0 {
-		debug.SetMemoryLimit(int64(settings.MemoryLimitBytes))
-	}
 }
 
 func (s *server) getTime() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load())) }
@@ -136,7 +126,7 @@ func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsCo
 
 	verifier := sigv4.NewVerifier(sigv4.Options{Keys: keyCache, MaxSkew: s.Cluster.S3.MaxClockSkew})
 	adminOptions := admin.Options{
-		Cluster: s.Cluster, Self: s.Index, Node: s, Heal: s.core.Heal, Transport: s.endpoint,
+		Cluster: s.Cluster, Self: s.Index, Node: s, Heal: s.core.Heal, Buckets: s.core.Buckets, Transport: s.endpoint,
 		Verifier: verifier, Credentials: keyCache, Keys: keyStore, Gatherer: s.registry, Logger: s.Logger,
 	}
 	if s.AllowFaultInjection {

@@ -52,6 +52,9 @@ func describeDisk(directory *disk.Status, healing *heal.DiskStatus) admin.DiskSt
 		UnrecoverableObjects: healing.UnrecoverableCount, UnrecoverableKeys: healing.UnrecoverableKeys,
 		RetiredPeers: healing.RetiredPeers, Scrub: healing.Scrub,
 	}
+	if directory.Slowdown > 1 {
+		status.InjectedSlowdown = directory.Slowdown
+	}
 	var info syscall.Stat_t
 	if directory.Err != nil {
 		status.Detail = directory.Err.Error()

@@ -61,7 +61,9 @@ func TestInitFormatsEachNodeOfExistingFile(t *testing.T) {
 	for _, node := range cluster.Nodes[1:] {
 		startProcess(t, newCommand(t, "server", "--cluster", clusterPath, "--node", node.Name))
 	}
-	waitUntil(t, func() error { return devcluster.CheckReady(t.Context(), http.DefaultClient, cluster.GetEndpoint(layout.NodeIndex(1))) })
+	waitUntil(t, func() error {
+		return devcluster.CheckReady(t.Context(), http.DefaultClient, cluster.GetEndpoint(layout.NodeIndex(1)))
+	})
 
 	// A reinstalled machine has neither disks nor a marker, but its peers show that the cluster is in use.
 	emptyDirectory(t, cluster.Nodes[0].Disks[0])

@@ -54,13 +54,14 @@ func TestAccessKeys(t *testing.T) {
 	waitForErrorCode(auditor, "InvalidAccessKeyId")
 	assertRefused(t, "no such access key", "key", "revoke", cluster.Manifest.AccessKey, "--cluster", path)
 
-	published := listing
+	texts := []string{listing}
 	for index, node := range cluster.Manifest.Nodes {
 		log, err := os.ReadFile(cluster.GetLogPath(index))
 		requireNoError(t, err)
 		_, metrics := fetchUnsigned(t, http.MethodGet, node.MetricsURL)
-		published += string(log) + metrics + strings.Join(node.Command, " ")
+		texts = append(append(texts, string(log), metrics), node.Command...)
 	}
+	published := strings.Join(texts, "\n")
 	assertContains(t, published, "access key revoked", `"request_id"`)
 	for _, secret := range []string{key.Secret, rotated.Secret, cluster.Manifest.SecretKey} {
 		if strings.Contains(published, secret) {

@@ -1,42 +1,67 @@
 package operations
 
 import (
-	"bytes"
+	"context"
 	"fmt"
-	"net/http"
-	"path/filepath"
-	"strings"
+	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
-	"shardwalk/internal/devcluster"
-	"shardwalk/internal/devcluster/devtest"
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/s3client"
 )
 
-// The wave exits with an error if a pass fails or is inexact.
-func TestRollingRestartFailsNoPass(t *testing.T) {
-	cluster := devtest.StartCluster(t, devcluster.Options{})
-	directory := filepath.Dir(cluster.ManifestPath)
-	runShardwalk(t, "bench", "load", "--dev-dir", directory, "--objects", "3000")
-	var output bytes.Buffer
-	wave := newCommand(t, "bench", "wave", "--dev-dir", directory, "--listers", "8", "--writes-per-second", "50", "--duration", "6s")
-	wave.Stdout, wave.Stderr = &output, &output
-	requireNoError(t, wave.Start())
-	finished := make(chan error, 1)
-	go func() { finished <- wave.Wait() }()
-	waitUntil(t, func() error {
-		if _, metrics := fetchUnsigned(t, http.MethodGet, cluster.Manifest.Nodes[0].MetricsURL); strings.Contains(metrics, `shardwalk_list_pages_total{source="cache"} 0`) {
-			return fmt.Errorf("the wave has not started")
+// listWithFailover runs one pass. As an SDK behind a load balancer does, it asks the next node if no
+// response arrives. Any error response fails the pass.
+func listWithFailover(ctx context.Context, clients []*s3client.Client, nodeIndex int) (keys []string, err error) {
+	request := s3client.ListRequest{Bucket: testBucket, MaxKeys: 7}
+	for failureCount := 0; ; {
+		page, err := clients[nodeIndex%len(clients)].ListObjects(ctx, request)
+		if err != nil {
+			if failureCount++; s3client.GetStatusCode(err) != 0 || failureCount == len(clients) {
+				return nil, err
+			}
+			nodeIndex++
+			continue
 		}
-		return nil
-	})
-	restartCount := 0
-	for ; len(finished) == 0; restartCount++ {
-		index := restartCount % len(cluster.Manifest.Nodes)
+		for _, entry := range page.Objects {
+			keys = append(keys, string(entry.Key))
+		}
+		if !page.IsTruncated {
+			return keys, nil
+		}
+		request.Advance(page)
+		failureCount = 0
+	}
+}
+
+func TestRollingRestartFailsNoPass(t *testing.T) {
+	cluster, client := startSmallCluster(t)
+	expected := putObjects(t, client, 100)
+	var clients []*s3client.Client
+	for index := range cluster.Manifest.Nodes {
+		clients = append(clients, newRootClient(t, cluster.Manifest, index))
+	}
+	var isFinished atomic.Bool
+	defer isFinished.Store(true)
+	var listers errgroup.Group
+	for index := range clients {
+		listers.Go(func() error {
+			for !isFinished.Load() {
+				if actual, err := listWithFailover(t.Context(), clients, index); err != nil || !slices.Equal(actual, expected) {
+					return fmt.Errorf("lister %d: actual keys %q, error=%v", index, actual, err)
+				}
+			}
+			return nil
+		})
+	}
+	for index := range clients {
 		cluster.StopNode(index, syscall.SIGTERM)
 		requireNoError(t, cluster.StartNode(index))
 		requireNoError(t, cluster.WaitUntilReady(t.Context()))
 	}
-	t.Logf("%d restarts:\n%s", restartCount, &output)
-	requireNoError(t, <-finished)
+	isFinished.Store(true)
+	requireNoError(t, listers.Wait())
 }

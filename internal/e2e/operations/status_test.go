@@ -7,6 +7,7 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -24,7 +25,7 @@ func injectFault(t *testing.T, client *s3client.Client, query string) error {
 
 func listKeys(t *testing.T, client *s3client.Client, pageSize int) (keys []string) {
 	t.Helper()
-	requireNoError(t, client.VisitPages(t.Context(), s3client.ListRequest{Bucket: testBucket, MaxKeys: pageSize}, func(page *s3client.ListPage) error {
+	requireNoError(t, client.VisitPages(t.Context(), s3client.ListRequest{Bucket: testBucket, MaxKeys: pageSize, EncodeURL: true}, func(page *s3client.ListPage) error {
 		for _, entry := range page.Objects {
 			keys = append(keys, string(entry.Key))
 		}
@@ -49,7 +50,9 @@ func TestStatusFollowsFailures(t *testing.T) {
 	assertRefused(t, "the cluster is degraded", "status", "--check", "--cluster", path)
 	assertContains(t, runShardwalk(t, "disk", "retire", "node0", "--cluster", path), "retired")
 	client = newRootClient(t, cluster.Manifest, 3)
-	waitForStatus(t, client, func(status *admin.Status) bool { return status.Sets[0].Disks[0].IsRetired && status.Sets[0].FaultTolerance == 0 })
+	waitForStatus(t, client, func(status *admin.Status) bool {
+		return status.Sets[0].Disks[0].IsRetired && status.Sets[0].FaultTolerance == 0
+	})
 	assertRefused(t, "cannot spare", "disk", "replace", "node1", cluster.Manifest.Nodes[1].Disks[0].Path, "--cluster", path)
 
 	// The root key and the status need no quorum.
@@ -99,5 +102,48 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 		if !strings.Contains(metrics, "\n"+name+"{") && !strings.Contains(metrics, "\n"+name+" ") {
 			t.Errorf("the alert rules use %s, which a node does not export", name)
 		}
+	}
+}
+
+func TestRecoverSetBeyondParity(t *testing.T) {
+	t.Parallel()
+	cluster, client := startSmallCluster(t)
+	path := cluster.ClusterFilePath
+	// Small objects need 2 of the 4 shards, and the large one needs 3.
+	keys := putObjects(t, client, 3)
+	_, err := client.PutObject(t.Context(), testBucket, "large", make([]byte, 64<<10))
+	requireNoError(t, err)
+	for index := range cluster.Manifest.Nodes {
+		cluster.StopNode(index, syscall.SIGTERM)
+	}
+	for index, node := range cluster.Manifest.Nodes {
+		if index >= 2 {
+			emptyDirectory(t, node.Disks[0].Path)
+		}
+		requireNoError(t, cluster.StartNode(index))
+	}
+	waitForStatus(t, client, func(status *admin.Status) bool {
+		return !slices.ContainsFunc(status.Sets[0].Disks, func(disk admin.DiskStatus) bool { return disk.State != admin.DiskCatchingUp })
+	})
+	assertRefused(t, "expected an index from 0 to 0", "recover", "--set", "1", "--cluster", path)
+	preview := runForJSON[admin.RecoveryReport](t, path, "recover", "--set", "0")
+	if _, _, err := client.GetObject(t.Context(), testBucket, keys[0]); s3client.GetStatusCode(err) != http.StatusServiceUnavailable || preview.IsApplied {
+		t.Errorf("expected status 503 after a dry run, actual %v", err)
+	}
+
+	output := runShardwalk(t, "recover", "--set", "0", "--confirm", "--delete-lost", "--cluster", path)
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	// A write that found a disk late has more parity, so the report, not the size, says which keys remain.
+	remaining := append([]string{"large"}, keys...)
+	for _, lost := range preview.Lost {
+		assertContains(t, output, fmt.Sprintf("lost object: %s %q", testBucket, lost.Name))
+		remaining = slices.DeleteFunc(remaining, func(key string) bool { return key == lost.Name })
+	}
+	if actual := listKeys(t, client, 10); !slices.Equal(actual, remaining) || len(actual) != preview.IntactCount {
+		t.Errorf("expected keys %q, actual %q", remaining, actual)
+	}
+	for _, key := range remaining {
+		_, _, err := client.GetObject(t.Context(), testBucket, key)
+		requireNoError(t, err)
 	}
 }

@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"math"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"shardwalk/internal/config"
+)
+
+func TestBuildStatus(t *testing.T) {
+	cluster, err := config.NewFile(8, 2, []config.NodeEntry{config.NewNodeEntry("store{1..8}", "/cache", []string{"/disk"})}).Resolve("/")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, test := range map[string]struct {
+		// disks replace the first healthy ones. Nil marks an unreachable node.
+		disks          []*DiskStatus
+		health         Health
+		faultTolerance int
+		detail         string
+	}{
+		"healthy":     {nil, HealthOK, 2, ""},
+		"jitter":      {[]*DiskStatus{{State: DiskHealthy, ReadLatencySeconds: 0.001}}, HealthOK, 2, ""},
+		"slow":        {[]*DiskStatus{{State: DiskHealthy, SyncLatencySeconds: 0.05}}, HealthOK, 2, "slow: a read takes 0.0 ms and a sync 50.0 ms"},
+		"full":        {[]*DiskStatus{{State: DiskHealthy, IsFull: true}}, HealthDegraded, 2, "full: refuses new objects"},
+		"healing":     {[]*DiskStatus{{State: DiskHealing, RebuiltObjects: 1, MissingObjects: 3}, nil, nil}, HealthDegraded, -1, "rebuilt 1 of 4 objects (25%)"},
+		"retired":     {[]*DiskStatus{nil, {State: DiskHealthy, RetiredPeers: []int{0}}}, HealthDegraded, 1, "retired"},
+		"unavailable": {[]*DiskStatus{{State: DiskCatchingUp}, {State: DiskOffline}, nil}, HealthUnavailable, -1, "holds 0 records"},
+	} {
+		reports := make([]nodeReport, len(cluster.Nodes))
+		for index := range reports {
+			disk := &DiskStatus{State: DiskHealthy, ReadLatencySeconds: 0.00005, SyncLatencySeconds: 0.005}
+			if index < len(test.disks) {
+				disk = test.disks[index]
+			}
+			if disk != nil {
+				reports[index] = nodeReport{Node: NodeStatus{IsReady: disk.State == DiskHealthy}, Disks: []DiskStatus{*disk}}
+			}
+		}
+		status := buildStatus(cluster, reports)
+		if set := status.Sets[0]; status.Health != test.health || set.FaultTolerance != test.faultTolerance || set.Disks[0].Detail != test.detail {
+			t.Errorf("%s: expected %s, %d, %q; actual %s, %d, %q", name, test.health, test.faultTolerance, test.detail, status.Health, set.FaultTolerance, set.Disks[0].Detail)
+		}
+	}
+}
+
+func TestListingRatesCoverOnlyTheWindow(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	factory := promauto.With(registry)
+	pages := factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_list_pages_total"}, []string{"source"})
+	fallbacks := factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_list_fallbacks_total"}, []string{"reason"})
+	latencies := factory.NewHistogram(prometheus.HistogramOpts{Name: "shardwalk_list_page_seconds", Buckets: []float64{0.01, 0.02, 1}})
+	recordPages := func(source string, count int, seconds float64) {
+		for range count {
+			pages.WithLabelValues(source).Inc()
+			latencies.Observe(seconds)
+		}
+	}
+	recordPages("walk", 25, 5)
+	fallbacks.WithLabelValues("timeout").Add(5)
+	first := sampleMetrics(registry)
+	recordPages("cache", 100, 0.015)
+	report := nodeReport{Listing: buildListingReport(first, sampleMetrics(registry), 2)}
+
+	status := summarizeListing([]nodeReport{report, {}, report})
+	for name, values := range map[string][2]float64{
+		"hit rate": {0.8, status.HitRate}, "fallback rate": {0.04, status.FallbackRate}, "fallbacks": {10, float64(status.FallbacksByReason["timeout"])},
+		"page rate": {100, status.PagesPerSecond}, "p50": {0.015, status.PageP50Seconds}, "p99": {0.0199, status.PageP99Seconds},
+	} {
+		if math.Abs(values[0]-values[1]) > 1e-9 {
+			t.Errorf("%s: expected %v, actual %v", name, values[0], values[1])
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"shardwalk/internal/admin"
+	"shardwalk/internal/heal"
+)
+
+func newRecoverCommand() *cobra.Command {
+	var set int
+	var isConfirmed, deletesLost bool
+	command := &cobra.Command{
+		Use:   "recover --set INDEX",
+		Short: "Report what a set beyond parity has lost, and return it to service",
+		Long: `Report what a set has lost after more disks than its parity were destroyed. Every disk of the set
+must be online, so first provide an empty directory for each destroyed one.
+
+Without --confirm nothing changes. With it, the set returns to service with what its surviving disks
+hold. That cannot be undone: bring back any disk that may still work before you confirm.`,
+		Args: cobra.NoArgs,
+	}
+	command.Flags().IntVar(&set, "set", 0, "index of the set, from \"shardwalk status\"")
+	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept the loss and return the set to service")
+	command.Flags().BoolVar(&deletesLost, "delete-lost", false, "also delete the lost objects, so that a sync uploads them again; otherwise they stay listed and fail to read")
+	command.MarkFlagsOneRequired("set")
+	return bindAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) (any, func(io.Writer) error, error) {
+		if deletesLost && !isConfirmed {
+			return nil, nil, errors.New("--delete-lost needs --confirm")
+		}
+		report, err := client.RecoverSet(ctx, set, heal.RecoverOptions{DryRun: !isConfirmed, DeleteLost: deletesLost})
+		if err != nil {
+			return nil, nil, err
+		}
+		return report, func(output io.Writer) error { return printRecoveryReport(output, report, deletesLost) }, nil
+	})
+}
+
+func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletesLost bool) error {
+	buffered := bufio.NewWriter(output)
+	for _, lost := range report.Lost {
+		kind := "object"
+		if !lost.IsObject {
+			kind = "upload part"
+		}
+		bucketName := cmp.Or(report.BucketNames[lost.BucketID], fmt.Sprintf("(bucket id %d)", lost.BucketID))
+		fmt.Fprintf(buffered, "lost %s: %s %q, %d bytes\n", kind, bucketName, lost.Name, lost.Size)
+	}
+	fmt.Fprintf(buffered, "Set %d: surviving disks %v, blank disks %v; %d objects intact, %d lost.\n%s\n",
+		report.Set, report.Survivors, report.BlankDisks, report.IntactCount, len(report.Lost), report.Unknown)
+	switch {
+	case !report.IsApplied:
+		fmt.Fprintln(buffered, "Nothing was changed. Add --confirm to accept this loss.")
+	case deletesLost || len(report.Lost) == 0:
+		fmt.Fprintln(buffered, "The set is in service, and lists no lost object.")
+	default:
+		fmt.Fprintln(buffered, "The set is in service. The lost objects stay listed and fail to read until you overwrite them or add --delete-lost.")
+	}
+	return buffered.Flush()
+}

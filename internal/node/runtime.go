@@ -1,0 +1,31 @@
+package node
+
+import (
+	"runtime"
+	"runtime/debug"
+	"slices"
+
+	"shardwalk/internal/config"
+)
+
+// Resident memory that the Go runtime does not count.
+const (
+	programBytes = 32 * config.MiB
+	// memTableBytes is what one disk's memtables usually occupy.
+	memTableBytes = 8 * config.MiB
+)
+
+// configureRuntime applies the runtime settings, so that the memory limit holds for the whole process.
+func configureRuntime(settings *config.Settings, diskCount int) {
+	if settings.Runtime.MaxProcs > 0 {
+		runtime.GOMAXPROCS(settings.Runtime.MaxProcs)
+	}
+	if limit := settings.Runtime.MemoryLimitBytes; limit > 0 {
+		uncountedBytes := programBytes
+		// With cgo, Pebble allocates its block cache and memtables outside the Go heap.
+		if info, found := debug.ReadBuildInfo(); found && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
+			uncountedBytes += settings.Storage.DiskCacheBytes + config.ByteSize(diskCount)*memTableBytes
+		}
+		debug.SetMemoryLimit(int64(max(limit-uncountedBytes, limit/2)))
+	}
+}
