@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	defaultRangeConcurrency = 128
+	defaultRangeConcurrency = 64
 	defaultPageTimeout      = 15 * time.Second
 	progressBarInterval     = 100 * time.Millisecond
 )

@@ -47,8 +47,12 @@ func ParseFormat(name string) (Format, error) {
 }
 
 func (s lineSyntax) formatEntries(entries []s3client.ListEntry) []byte {
-	const bytesBesidesKey = 128
-	lines := make([]byte, 0, len(entries)*(len(entries[0].Key)+bytesBesidesKey))
+	const sizeAndQuoteBytes = 12
+	capacity := len(entries) * (len(s.beforeKey) + len(s.beforeSize) + len(s.beforeETag) + len(s.beforeLastModified) + len(s.end) + sizeAndQuoteBytes)
+	for index := range entries {
+		capacity += len(entries[index].Key) + len(entries[index].ETag) + len(entries[index].LastModified)
+	}
+	lines := make([]byte, 0, capacity)
 	for index := range entries {
 		entry := &entries[index]
 		lines = s.appendString(append(lines, s.beforeKey...), entry.Key)

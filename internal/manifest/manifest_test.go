@@ -33,10 +33,10 @@ type fixture struct {
 	keys    []string
 }
 
-// limitSplitPoints makes the store cut the bucket into rangeCount ranges.
+// limitSplitPoints makes a scan cut the bucket into rangeCount ranges.
 func limitSplitPoints(rangeCount int, intercept func(http.ResponseWriter, *http.Request) bool) s3test.Hooks {
 	return s3test.Hooks{HasSplitPoints: true, Intercept: func(writer http.ResponseWriter, request *http.Request) bool {
-		request.URL.RawQuery = strings.Replace(request.URL.RawQuery, fmt.Sprint("count=", scanRangeCount), fmt.Sprint("count=", rangeCount), 1)
+		request.URL.RawQuery = strings.Replace(request.URL.RawQuery, fmt.Sprint("count=", scanRangeCount), fmt.Sprint("count=", rangeCount*joinedRangeCount), 1)
 		return intercept != nil && intercept(writer, request)
 	}}
 }
@@ -116,6 +116,12 @@ func TestManifestIsExactInEveryFormat(t *testing.T) {
 
 func TestManifestIsExactForAnySplitPoints(t *testing.T) {
 	fixture := newFixture(t)
+	var absentKeys strings.Builder
+	for _, start := range []string{"%01", "d1", "d1%20", "d1/e1/3", "%F0%9F%98%80"} {
+		for index := range joinedRangeCount {
+			fmt.Fprintf(&absentKeys, "<Key>%s%%01%02d</Key>", start, index)
+		}
+	}
 	respond := func(status int, body string) s3test.Hooks {
 		return s3test.Hooks{Intercept: func(writer http.ResponseWriter, request *http.Request) bool {
 			if !request.URL.Query().Has("shardwalk-splits") {
@@ -130,7 +136,7 @@ func TestManifestIsExactForAnySplitPoints(t *testing.T) {
 		"request ignored":         {},
 		"request not implemented": respond(http.StatusNotImplemented, ""),
 		"request invalid":         respond(http.StatusBadRequest, ""),
-		"absent keys":             respond(http.StatusOK, "<SplitPoints><Key>%01</Key><Key>d1</Key><Key>d1%20</Key><Key>%F0%9F%98%80</Key></SplitPoints>"),
+		"absent keys":             respond(http.StatusOK, "<SplitPoints>"+absentKeys.String()+"</SplitPoints>"),
 		"many ranges":             limitSplitPoints(40, nil),
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -22,9 +22,11 @@ import (
 )
 
 const (
-	// scanRangeCount asks for ranges as small as the store can give, about one
-	// block each, so that a whole range usually fits its buffer.
-	scanRangeCount = 1_000_000
+	// scanRangeCount asks for every split point of up to 100 million keys, about 1,000 keys apart.
+	scanRangeCount = 100_000
+	// joinedRangeCount of those make one range: enough pages to amortize the fresh
+	// walk of the first and the overshoot of the last, and few enough to fit the buffer.
+	joinedRangeCount = 16
 	// bufferedPageCount bounds the pages that a range holds until its turn.
 	// Memory is at most Concurrency times this many converted pages.
 	bufferedPageCount = 32
@@ -93,6 +95,16 @@ func (s *Source) GetRanges(ctx context.Context, rangeCount int) ([]KeyRange, err
 	return ranges, nil
 }
 
+func joinRanges(ranges []KeyRange) (joined []KeyRange) {
+	if len(ranges) == scanRangeCount { // The store has left points out, so the ranges are already larger.
+		return ranges
+	}
+	for chunk := range slices.Chunk(ranges, joinedRangeCount) {
+		joined = append(joined, KeyRange{chunk[0].StartAfter, chunk[len(chunk)-1].LastKey})
+	}
+	return joined
+}
+
 // convertedPage is a non-empty run of consecutive keys, in the form that the scan's consumer needs.
 type convertedPage[Value any] struct {
 	value       Value
@@ -112,7 +124,7 @@ func scan[Value any](ctx context.Context, source *Source, startAfter string, con
 	} else if err != nil {
 		return err
 	}
-	ranges = slices.DeleteFunc(ranges, func(keys KeyRange) bool { return keys.LastKey != "" && keys.LastKey <= startAfter })
+	ranges = slices.DeleteFunc(joinRanges(ranges), func(keys KeyRange) bool { return keys.LastKey != "" && keys.LastKey <= startAfter })
 	ranges[0].StartAfter = startAfter
 
 	group, ctx := errgroup.WithContext(ctx)
