@@ -41,6 +41,9 @@ type ListingSettings struct {
 type StorageSettings struct {
 	SmallObjectBytes ByteSize
 	DiskCacheBytes   ByteSize
+	// DirectWrites saves a small write two network hops in each phase. It is off because relayed writes cost
+	// less CPU under load. Turn it on where writes are few and their latency matters most (journal/write-relay.md).
+	DirectWrites bool
 }
 
 // MaintenanceSettings is the [maintenance] table.
@@ -90,6 +93,7 @@ func (s *Settings) GetFields() []Field {
 		{"listing.readahead_blocks", "blocks walked ahead of a lister", &s.Listing.ReadaheadBlocks},
 		{"storage.small_object_bytes", "objects up to this size get twice the parity, so their writes never wait for a slow disk", &s.Storage.SmallObjectBytes},
 		{"storage.disk_cache_bytes", "memory for the index block cache that a node's disks share", &s.Storage.DiskCacheBytes},
+		{"storage.direct_writes", "send small writes to each disk directly instead of through a relay in its group", &s.Storage.DirectWrites},
 		{"maintenance.purge_interval", "time between purges of a set's tombstones", &s.Maintenance.PurgeInterval},
 		{"maintenance.scrub_interval", "time between checksum scrubs of a disk", &s.Maintenance.ScrubInterval},
 		{"maintenance.orphan_interval", "time between clean-ups of shards whose write never committed", &s.Maintenance.OrphanInterval},

@@ -25,6 +25,17 @@ type Policy struct {
 	meanLatency atomic.Int64
 }
 
+// GetDelay returns how long a request waits for one node.
+func (p *Policy) GetDelay() time.Duration {
+	return max(p.MinDelay, 3*time.Duration(p.meanLatency.Load()))
+}
+
+// RecordLatency notes a successful call. One paused node must not raise the delay for long, so a sample is capped.
+func (p *Policy) RecordLatency(latency time.Duration) {
+	mean := p.meanLatency.Load()
+	p.meanLatency.Store(mean + (min(int64(latency), 4*mean+int64(p.MinDelay))-mean)/8)
+}
+
 // SelectNodes returns up to count of nodes in the rendezvous order of roleHash, suspect nodes last.
 func SelectNodes(transport rpc.Transport, nodes []layout.NodeIndex, roleHash uint64, count int) []layout.NodeIndex {
 	ranked := layout.RankNodes(nodes, roleHash, count)
@@ -52,7 +63,7 @@ func CallEach[Request, Reply any](ctx context.Context, policy *Policy, method rp
 		err   error
 	}
 	outcomes := make(chan outcome, len(nodes))
-	delay := max(policy.MinDelay, 3*time.Duration(policy.meanLatency.Load()))
+	delay := policy.GetDelay()
 	var hedgeTime time.Time
 	var firstErr error
 	sentCount, failedCount := 0, 0
@@ -62,9 +73,7 @@ func CallEach[Request, Reply any](ctx context.Context, policy *Policy, method rp
 		sentCount++
 		method.Start(policy.Transport, nodes[sentCount-1], getRequest(sentCount-1), func(reply *Reply, err error) {
 			if err == nil {
-				// One paused node must not raise the delay for long, so a sample is capped.
-				mean := policy.meanLatency.Load()
-				policy.meanLatency.Store(mean + (min(int64(time.Since(sendTime)), 4*mean+int64(policy.MinDelay))-mean)/8)
+				policy.RecordLatency(time.Since(sendTime))
 			}
 			outcomes <- outcome{reply, err}
 		})

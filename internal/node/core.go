@@ -21,6 +21,7 @@ import (
 	"shardwalk/internal/object"
 	"shardwalk/internal/quorum"
 	"shardwalk/internal/record"
+	"shardwalk/internal/relay"
 	"shardwalk/internal/rpc"
 	"shardwalk/internal/walk"
 )
@@ -78,6 +79,10 @@ func NewCore(options CoreOptions) (*Core, error) {
 	disks.Register(options.Mux)
 	core := &Core{Disks: disks, Client: quorum.NewClient(options.Layout, options.Transport, options.Now), node: options.Node}
 	core.lifetime, core.cancel = context.WithCancel(context.Background())
+	relay.Register(options.Mux, options.Layout, options.Transport)
+	if !settings.Storage.DirectWrites {
+		core.Client.Relay = relay.NewClient(options.Layout, options.Transport)
+	}
 	core.Walker = walk.NewWalker(walk.Options{Client: core.Client, Self: options.Node, ScansAllDisks: settings.Listing.ScanAllDisks, Registerer: options.Registerer})
 	core.Walker.Register(options.Mux)
 	core.Buckets = bucket.New(core.Client, core.Walker)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shardwalk/internal/layout"
+	"shardwalk/internal/relay"
 	"shardwalk/internal/rpc"
 )
 
@@ -21,6 +22,8 @@ type Client struct {
 	Now func() time.Time
 	// ReadHealth and WriteHealth are separate because a disk with slow syncs may still read quickly.
 	ReadHealth, WriteHealth *Health
+	// Relay, if set, carries small writes.
+	Relay *relay.Client
 }
 
 // NewClient returns a client for the cluster.

@@ -8,6 +8,8 @@ import (
 
 	"shardwalk/internal/diskapi"
 	"shardwalk/internal/layout"
+	"shardwalk/internal/relay"
+	"shardwalk/internal/rpc"
 )
 
 // round sends one request to the disks of a set and collects the replies until they suffice.
@@ -52,6 +54,24 @@ type Replies[Reply any] struct {
 	boots       BootTally
 }
 
+func (r *Replies[Reply]) add(disk layout.DiskIndex, reply *Reply, state *diskapi.State) {
+	r.ByDisk[disk] = reply
+	r.boots.Add(disk, state)
+	r.Disks, r.BucketFence, r.highest = r.boots.GetCurrent(), max(r.BucketFence, state.BucketFence), max(r.highest, state.Highest)
+}
+
+// tryRelay sends all N requests through a relay. It returns nil unless that yields a quorum.
+func tryRelay[Request, Reply any](ctx context.Context, client *Client, set layout.SetIndex, method rpc.Method[Request, Reply],
+	build func(layout.DiskID) *Request, getState func(*Reply) *diskapi.State,
+) *Replies[Reply] {
+	replies := new(Replies[Reply])
+	relay.Send(ctx, client.Relay, set, method, build, func(disk layout.DiskIndex, reply *Reply) { replies.add(disk, reply, getState(reply)) })
+	if replies.Disks.Count() < client.Layout.Quorum() {
+		return nil
+	}
+	return replies
+}
+
 // run asks the disks in first, and all others as soon as one of them fails or is late.
 func (r *round[Reply]) run(ctx context.Context, first layout.DiskMask) (*Replies[Reply], error) {
 	r.startTime, r.finished = time.Now(), make(chan struct{})
@@ -88,11 +108,7 @@ func (r *round[Reply]) receive(index layout.DiskIndex, reply *Reply, err error) 
 	switch {
 	case r.isFinished:
 	case err == nil:
-		state := r.getState(reply)
-		r.replies.ByDisk[index] = reply
-		r.replies.boots.Add(index, state)
-		r.replies.Disks = r.replies.boots.GetCurrent()
-		r.replies.BucketFence, r.replies.highest = max(r.replies.BucketFence, state.BucketFence), max(r.replies.highest, state.Highest)
+		r.replies.add(index, reply, r.getState(reply))
 	case r.cause == nil || errors.Is(err, diskapi.ErrFull):
 		r.cause = err
 	}

@@ -28,15 +28,8 @@ type Target struct {
 
 // WriteRecord writes a tombstone (value is ignored) or a KindValue record, and returns its version.
 func (c *Client) WriteRecord(ctx context.Context, target Target, kind record.Kind, value []byte) (record.Version, error) {
-	probes := round[diskapi.StateReply]{
-		client: c, set: target.Set, operation: "prepare", health: c.ReadHealth, slack: readSlack, getState: getReplyState,
-		send: func(disk layout.DiskID, done func(*diskapi.StateReply, error)) {
-			diskapi.Probe.Start(c.Transport, c.Layout.GetNode(disk), &diskapi.ProbeRequest{Disk: disk, Key: target.Key}, done)
-		},
-	}
 	write := c.BeginWrite(target)
-	selected, extra := c.ReadHealth.SelectDisks(target.Set, int(write.ID[len(write.ID)-1]))
-	replies, err := probes.run(ctx, selected|extra)
+	replies, err := write.probe(ctx)
 	if err != nil {
 		return record.Version{}, err
 	}
@@ -49,6 +42,27 @@ func (c *Client) WriteRecord(ctx context.Context, target Target, kind record.Kin
 	write.highest = replies.highest
 	return write.commitRecord(ctx, diskapi.CommitRequest{Record: record.Record{Kind: kind, Value: value}}, nil)
 }
+
+func (w *Write) probe(ctx context.Context) (*Replies[diskapi.StateReply], error) {
+	client, set := w.client, w.target.Set
+	build := func(disk layout.DiskID) *diskapi.ProbeRequest {
+		return &diskapi.ProbeRequest{Disk: disk, Key: w.target.Key}
+	}
+	if replies := tryRelay(ctx, client, set, diskapi.Probe, build, getReplyState); replies != nil {
+		w.isRelayed = true
+		return replies, nil
+	}
+	probes := round[diskapi.StateReply]{
+		client: client, set: set, operation: "prepare", health: client.ReadHealth, slack: readSlack, getState: getReplyState,
+		send: func(disk layout.DiskID, done func(*diskapi.StateReply, error)) {
+			diskapi.Probe.Start(client.Transport, client.Layout.GetNode(disk), build(disk), done)
+		},
+	}
+	selected, extra := client.ReadHealth.SelectDisks(set, int(w.ID[len(w.ID)-1]))
+	return probes.run(ctx, selected|extra)
+}
+
+func getPrepareState(reply *diskapi.PrepareReply) *diskapi.State { return &reply.State }
 
 func getReplyState(reply *diskapi.StateReply) *diskapi.State { return &reply.State }
 
@@ -68,6 +82,8 @@ type Write struct {
 	// highest and prepared are set by Prepare.
 	highest  uint64
 	prepared *Replies[diskapi.PrepareReply]
+	// isRelayed sends the commit through the relay too, whose connections deliver it after each disk's prepare.
+	isRelayed bool
 
 	mutex sync.Mutex // guards the fields below
 	// preparing are the disks with a prepare in flight.
@@ -85,21 +101,42 @@ func (c *Client) BeginWrite(target Target) *Write {
 // disks have synced them, or else once a quorum has and the others have failed or are late; the caller
 // checks the replies against I1. build is called before Prepare returns, and its buffers are not retained.
 func (w *Write) Prepare(ctx context.Context, shardCount int, build func(layout.DiskIndex) (diskapi.Payload, []diskapi.Segment)) (*Replies[diskapi.PrepareReply], error) {
+	request := &diskapi.PrepareRequest{Key: w.target.Key, WriteID: w.ID}
+	buildRequest := func(disk layout.DiskID) *diskapi.PrepareRequest {
+		request.Disk = disk
+		request.Payload, request.Segments = build(disk.Index)
+		return request
+	}
+	var replies *Replies[diskapi.PrepareReply]
+	_, segments := build(0)
+	if len(segments) == 0 && shardCount <= w.client.Layout.Quorum() {
+		replies = tryRelay(ctx, w.client, w.target.Set, diskapi.Prepare, buildRequest, getPrepareState)
+	}
+	if w.isRelayed = replies != nil; !w.isRelayed {
+		var err error
+		if replies, err = w.prepareDirectly(ctx, shardCount, segments, buildRequest); err != nil {
+			return nil, err
+		}
+	}
+	if err := w.target.checkFence(replies.BucketFence); err != nil {
+		return nil, err
+	}
+	w.prepared, w.highest = replies, replies.highest
+	return replies, nil
+}
+
+func (w *Write) prepareDirectly(ctx context.Context, shardCount int, segments []diskapi.Segment, build func(layout.DiskID) *diskapi.PrepareRequest) (*Replies[diskapi.PrepareReply], error) {
 	client := w.client
 	w.preparing = client.Layout.AllDisks()
 	// Giving up on a disk that is syncing large files costs a re-encode of all of them.
-	_, segments := build(0)
 	slack := writeSlack
 	for _, segment := range segments {
 		slack += time.Duration(segment.Size>>20) * slackPerMebibyte
 	}
 	prepares := round[diskapi.PrepareReply]{
-		client: client, set: w.target.Set, operation: "prepare", health: client.WriteHealth, slack: slack,
-		getState: func(reply *diskapi.PrepareReply) *diskapi.State { return &reply.State },
+		client: client, set: w.target.Set, operation: "prepare", health: client.WriteHealth, slack: slack, getState: getPrepareState,
 		send: func(disk layout.DiskID, done func(*diskapi.PrepareReply, error)) {
-			request := &diskapi.PrepareRequest{Disk: disk, Key: w.target.Key, WriteID: w.ID}
-			request.Payload, request.Segments = build(disk.Index)
-			diskapi.Prepare.Start(client.Transport, client.Layout.GetNode(disk), request, func(reply *diskapi.PrepareReply, err error) {
+			diskapi.Prepare.Start(client.Transport, client.Layout.GetNode(disk), build(disk), func(reply *diskapi.PrepareReply, err error) {
 				w.finishPrepare(disk.Index)
 				done(reply, err)
 			})
@@ -116,15 +153,7 @@ func (w *Write) Prepare(ctx context.Context, shardCount int, build func(layout.D
 			return completeCount >= shardCount
 		}
 	}
-	replies, err := prepares.run(ctx, client.Layout.AllDisks())
-	if err != nil {
-		return nil, err
-	}
-	if err := w.target.checkFence(replies.BucketFence); err != nil {
-		return nil, err
-	}
-	w.prepared, w.highest = replies, replies.highest
-	return replies, nil
+	return prepares.run(ctx, client.Layout.AllDisks())
 }
 
 func (w *Write) finishPrepare(disk layout.DiskIndex) {
@@ -172,13 +201,19 @@ func (w *Write) commitRecord(ctx context.Context, template diskapi.CommitRequest
 	client := w.client
 	template.Key, template.BucketGeneration = w.target.Key, w.target.BucketGeneration
 	template.Record.Version = record.Version{Counter: max(uint64(max(client.Now().UnixMicro(), 0)), w.highest+1), WriteID: w.ID}
+	buildShared := func(disk layout.DiskID) *diskapi.CommitRequest {
+		template.Disk = disk
+		return &template
+	}
+	// The fallback below repeats the same version, so the request still commits under one version only (I2).
+	if w.isRelayed && hasShards == nil && tryRelay(ctx, client, w.target.Set, diskapi.Commit, buildShared, getReplyState) != nil {
+		return template.Record.Version, nil
+	}
 	commits := round[diskapi.StateReply]{
 		client: client, set: w.target.Set, operation: "commit", health: client.WriteHealth, slack: writeSlack,
 		getState: getReplyState, isSufficient: hasShards,
 		send: func(disk layout.DiskID, done func(*diskapi.StateReply, error)) {
-			request := template
-			request.Disk = disk
-			w.sendCommit(&request, done)
+			w.sendCommit(new(*buildShared(disk)), done)
 		},
 	}
 	replies, err := commits.run(ctx, client.Layout.AllDisks())

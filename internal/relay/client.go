@@ -1,0 +1,129 @@
+// Package relay sends the N requests of a small write through one node of the set's group. Socket writes
+// and thread wake-ups are most of a call's cost, and a gateway's calls are too sparse to share them; at the
+// relay, the calls of all gateways do (journal/write-relay.md).
+//
+// A relay keeps no state and decides nothing. If it fails or is slow, the gateway sends the same requests
+// directly, so only idempotent requests may be relayed.
+package relay
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shardwalk/internal/hedge"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/rpc"
+)
+
+const (
+	// minGroupSize is the number of nodes below which a gateway's own calls share writes well enough.
+	minGroupSize = 8
+	// maxInFlight bounds a gateway's relayed requests. Beyond it the gateway has enough traffic to batch by
+	// itself, and the relays would limit the cluster's rate.
+	maxInFlight = 64
+	// maxRequestBytes is the size beyond which copying through the relay costs more than it saves.
+	maxRequestBytes = 48 << 10
+	minTimeout      = 100 * time.Millisecond
+	// avoidanceTime is how long a gateway avoids a relay that was slow.
+	avoidanceTime = time.Second
+)
+
+// Client is a gateway's access to the relays. A nil *Client relays nothing.
+type Client struct {
+	layout        *layout.Layout
+	transport     rpc.Transport
+	policy        *hedge.Policy
+	inFlightCount atomic.Int32
+	// relays has each group's candidates, in order of preference.
+	relays [][]candidate
+}
+
+type candidate struct {
+	node         layout.NodeIndex
+	avoidedUntil atomic.Pointer[time.Time]
+}
+
+// NewClient returns a client.
+func NewClient(cluster *layout.Layout, transport rpc.Transport) *Client {
+	client := &Client{layout: cluster, transport: transport, policy: &hedge.Policy{MinDelay: minTimeout}, relays: make([][]candidate, len(cluster.Groups()))}
+	for index, group := range cluster.Groups() {
+		if len(group.Nodes) >= minGroupSize {
+			client.relays[index] = make([]candidate, cluster.Parity()+1)
+			for rank, node := range layout.RankNodes(group.Nodes, ^uint64(index), cluster.Parity()+1) {
+				client.relays[index][rank].node = node
+			}
+		}
+	}
+	return client
+}
+
+func (c *Client) selectRelay(set layout.SetIndex) *candidate {
+	candidates := c.relays[c.layout.GetGroup(set)]
+	for rank := range candidates {
+		if until := candidates[rank].avoidedUntil.Load(); (until == nil || time.Now().After(*until)) && !c.transport.IsSuspect(candidates[rank].node) {
+			return &candidates[rank]
+		}
+	}
+	return nil
+}
+
+var requestPool = sync.Pool{New: func() any { return new(fanOutRequest) }}
+
+// Send sends each disk of set the request that build returns, and calls receive for up to Q successful replies.
+// It does nothing if relaying would not pay. Whenever the replies do not suffice, the caller sends the requests directly.
+func Send[Request, Reply any](ctx context.Context, c *Client, set layout.SetIndex, method rpc.Method[Request, Reply], build func(layout.DiskID) *Request, receive func(layout.DiskIndex, *Reply)) {
+	if c == nil {
+		return
+	}
+	defer c.inFlightCount.Add(-1)
+	relay := c.selectRelay(set)
+	if c.inFlightCount.Add(1) > maxInFlight || relay == nil {
+		return
+	}
+	request := requestPool.Get().(*fanOutRequest)
+	defer requestPool.Put(request)
+	*request = fanOutRequest{Set: set, Method: method.ID, Requests: request.Requests[:0], Sizes: request.Sizes[:0]}
+	for index := range c.layout.AllDisks().All() {
+		encoded, err := any(build(layout.DiskID{Set: set, Index: index})).(rpc.Message).MarshalMsg(request.Requests)
+		size := len(encoded) - len(request.Requests)
+		if err != nil || size*c.layout.SetSize() > maxRequestBytes {
+			return
+		}
+		request.Requests, request.Sizes = encoded, append(request.Sizes, uint32(size))
+	}
+	reply := c.callRelay(ctx, relay, request)
+	if reply == nil {
+		return
+	}
+	replies, remaining := make([]Reply, len(reply.Disks)), reply.Replies
+	for index, disk := range reply.Disks {
+		var err error
+		if remaining, err = any(&replies[index]).(rpc.Message).UnmarshalMsg(remaining); err != nil || int(disk) >= c.layout.SetSize() {
+			return
+		}
+		receive(disk, &replies[index])
+	}
+}
+
+// callRelay returns nil if the relay fails or is slow.
+func (c *Client) callRelay(ctx context.Context, relay *candidate, request *fanOutRequest) *fanOutReply {
+	replies, startTime := make(chan *fanOutReply, 1), time.Now()
+	fanOutMethod.Start(c.transport, relay.node, request, func(reply *fanOutReply, err error) {
+		if err == nil {
+			c.policy.RecordLatency(time.Since(startTime))
+		}
+		replies <- reply
+	})
+	timer := time.NewTimer(c.policy.GetDelay())
+	defer timer.Stop()
+	select {
+	case reply := <-replies:
+		return reply
+	case <-timer.C:
+		relay.avoidedUntil.Store(new(time.Now().Add(avoidanceTime)))
+	case <-ctx.Done():
+	}
+	return nil
+}
