@@ -34,7 +34,7 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 		L0CompactionThreshold:       4,
 		// A write stall would block the committer, and with it Close, for as long as compactions fail.
 		L0StopWritesThreshold: 1 << 20,
-		LBaseMaxBytes:         64 << 20,
+		LBaseMaxBytes:         128 << 20,
 		MaxManifestFileSize:   1 << 20,
 		MaxOpenFiles:          500,
 		EventListener: &pebble.EventListener{
