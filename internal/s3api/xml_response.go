@@ -2,10 +2,10 @@ package s3api
 
 import (
 	"encoding/xml"
-	"fmt"
 	"net/http"
-	"strings"
 	"time"
+
+	"shardwalk/internal/listxml"
 )
 
 const (
@@ -25,17 +25,9 @@ type xmlKey string
 
 // MarshalXML implements xml.Marshaler.
 func (k xmlKey) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
-	var escaped strings.Builder
-	for _, char := range k {
-		if char < ' ' || char == '<' || char == '>' || char == '&' {
-			fmt.Fprintf(&escaped, "&#x%X;", char)
-		} else {
-			escaped.WriteRune(char)
-		}
-	}
 	return encoder.EncodeElement(struct {
-		Text string `xml:",innerxml"`
-	}{escaped.String()}, start)
+		Text []byte `xml:",innerxml"`
+	}{listxml.AppendEscaped(nil, string(k))}, start)
 }
 
 func formatXMLTime(instant time.Time) string {
