@@ -161,10 +161,14 @@ func (r *scenarioRun) iterateNodeBatches(yield func([]int) bool) {
 // injectTolerableFault requires the other nodes to serve while nodes have a
 // fault and while they recover from it.
 func (r *scenarioRun) injectTolerableFault(name string, nodes []int, inject, repair func([]int)) {
+	r.holdFault(name, nodes, inject)
+	r.recoverNodes(nodes, repair)
+}
+
+func (r *scenarioRun) holdFault(name string, nodes []int, inject func([]int)) {
 	r.beginPhase(fmt.Sprint(name, " ", nodes), history.Available, nodes...)
 	inject(nodes)
 	r.sleep(faultDuration)
-	r.recoverNodes(nodes, repair)
 }
 
 // recoverNodes repairs nodes, and returns the time until every node is ready.
@@ -203,14 +207,18 @@ func (r *scenarioRun) readEveryKey(faultyNodes ...int) {
 	r.Abort(r.load.ReadBack(r.ctx))
 }
 
+// readDuringFault is injectTolerableFault, and reads every key before the repair.
+func (r *scenarioRun) readDuringFault(name string, nodes []int, inject, repair func([]int)) {
+	r.holdFault(name, nodes, inject)
+	r.readEveryKey(nodes...)
+	r.recoverNodes(nodes, repair)
+}
+
 // checkRedundancy requires the data to survive without as many other nodes as
 // the sets can lose, which proves that the disks of repairedNodes are complete.
 func (r *scenarioRun) checkRedundancy(repairedNodes []int) {
 	others := r.pickTolerableNodes(repairedNodes...)
-	r.injectTolerableFault("kill", others, r.Kill, func([]int) {
-		r.readEveryKey(others...)
-		r.Start(others)
-	})
+	r.readDuringFault("kill", others, r.Kill, r.Start)
 }
 
 // RunOnNewCluster runs the scenario on a cluster that it creates in

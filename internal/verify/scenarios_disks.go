@@ -34,9 +34,7 @@ func runUnreachableThenLost(r *scenarioRun) {
 	for diskLimit < r.parity && r.ctx.Err() == nil {
 		diskLimit += r.CountDisksBySet([]int{0})[0]
 		unreachable := r.PickNodes(r.allNodes, min(diskLimit, r.parity))
-		r.beginPhase(fmt.Sprint("kill ", unreachable), history.Available, unreachable...)
-		r.Kill(unreachable)
-		r.sleep(faultDuration)
+		r.holdFault("kill", unreachable, r.Kill)
 
 		// The others are lost first, so that nothing can be healed from them.
 		lost := r.pickTolerableNodes(unreachable...)
@@ -162,10 +160,7 @@ func runSwappedDisks(r *scenarioRun) {
 			r.SwapDirectories(first[0].Path, other)
 			r.Start(nodes)
 		}
-		r.injectTolerableFault("swap disks of", nodes, swap, func(nodes []int) {
-			r.readEveryKey(nodes...)
-			swap(nodes)
-		})
+		r.readDuringFault("swap disks of", nodes, swap, swap)
 	}
 	r.checkRedundancy(nodes)
 }
@@ -188,12 +183,13 @@ func runBitFlips(r *scenarioRun) {
 		{"all index files", isIndexFile},
 	} {
 		nodes := r.pickTolerableNodes()
-		r.beginPhase(fmt.Sprint("flip bits in the ", target.name, " of ", nodes), history.Available, nodes...)
-		r.Kill(nodes)
-		fileCount := r.FlipDiskBits(nodes, target.matches)
-		r.require(fileCount > 0, "nodes %v have no %s", nodes, target.name)
-		r.addMeasurement("flipped a bit in each of %d %s", fileCount, target.name)
-		r.Start(nodes)
+		r.holdFault("flip bits in the "+target.name+" of", nodes, func(nodes []int) {
+			r.Kill(nodes)
+			fileCount := r.FlipDiskBits(nodes, target.matches)
+			r.require(fileCount > 0, "nodes %v have no %s", nodes, target.name)
+			r.addMeasurement("flipped a bit in each of %d %s", fileCount, target.name)
+			r.Start(nodes)
+		})
 		r.readEveryKey(nodes...)
 		r.beginPhase("wait for a scrub", history.Available, nodes...)
 		r.sleep(2 * scrubInterval)

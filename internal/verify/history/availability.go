@@ -113,7 +113,7 @@ func (c *checker) checkPhases() {
 // isExcusedByLaterPhase reports whether request was still running when a phase
 // began in which it was allowed to fail.
 func (c *checker) isExcusedByLaterPhase(phase Phase, request Request) bool {
-	return request.Return > phase.End && slices.ContainsFunc(c.history.Phases, func(later Phase) bool {
+	return phase.Expectation == Available && request.Return > phase.End && slices.ContainsFunc(c.history.Phases, func(later Phase) bool {
 		return phase.End <= later.Start && later.Start <= request.Return &&
 			(later.Expectation != Available || slices.Contains(later.FaultyEndpoints, request.Endpoint))
 	})
