@@ -74,6 +74,7 @@ func runAmplification(ctx context.Context, run *scenarioRun) error {
 		return err
 	}
 	run.report.addRatio(last, first, p50Measure, serverCPUMeasure, scannedRecordsMeasure)
+	run.Wave.Duration = 0 // A loop would spread the cold walks over more passes of the smaller bucket.
 	return run.compareWithTenth(ctx, func(run *scenarioRun, name string) (*Result, error) { return run.runWave(ctx, name, nil) })
 }
 
