@@ -12,7 +12,7 @@ import (
 )
 
 // StripeBufferSize bounds the size of the N blocks of a stripe, without their checksums.
-const StripeBufferSize = 1 << 20
+const StripeBufferSize = 2 << 20
 
 // blockAlignment is the width of the widest vector instructions.
 const blockAlignment = 64

@@ -76,7 +76,7 @@ func TestVerifyRejectsMisplacedAndCorruptBlocks(t *testing.T) {
 
 func TestGetShardSize(t *testing.T) {
 	code := NewCodec(16).NewCode(12, 0)
-	const block = 64 << 10
+	const block = 128 << 10
 	for dataSize, expected := range map[int64]int64{0: 0, 1: 9, 13: 10, 12 * block: block + 8, 12*block + 1: block + 17} {
 		if actual := code.GetShardSize(dataSize); actual != expected {
 			t.Errorf("dataSize=%d: expected %d, actual %d", dataSize, expected, actual)

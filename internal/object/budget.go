@@ -11,7 +11,7 @@ import (
 const (
 	// clientStallTimeout is how long one transfer of clientTransferSize bytes may block while requests wait for buffers.
 	clientStallTimeout = time.Second
-	clientTransferSize = 64 << 10
+	clientTransferSize = 128 << 10
 	budgetWaitTimeout  = 20 * time.Second
 )
 

@@ -106,7 +106,7 @@ func TestRangeReadsOnlyItsBlocks(t *testing.T) {
 			}
 			return rpctest.Deliver
 		})
-		f.expectRange("key", data, 768<<10-1, 2)
+		f.expectRange("key", data, 1536<<10-1, 2)
 		if actual := readCount.Load(); actual != 2 {
 			f.Errorf("expected 2 block reads for a range across a stripe boundary, actual %d", actual)
 		}

@@ -21,14 +21,14 @@ import (
 )
 
 // The sizes of a small inline object, a large inline object and a streamed object.
-var testSizes = []int{1000, 100_000, 3_000_000}
+var testSizes = []int{1000, 100_000, 4_000_000}
 
 func TestRoundTrip(t *testing.T) {
 	for _, shape := range []disktest.Options{{SetSize: 1}, {SetSize: 4, Parity: 1}, {SetSize: 16, Parity: 4}} {
 		runFixture(t, shape, Options{SmallObjectBytes: 16 << 10}, func(f *fixture) {
 			random := rand.New(rand.NewPCG(1, 2))
 			metadata, checksum := Metadata{{"content-type", "text/plain"}, {"x-amz-meta-a", "b"}}, Checksum{"CRC32", "AAAAAA=="}
-			for index, size := range []int{0, 1, 13, 16 << 10, maxInlineSize, maxInlineSize + 1, 768 << 10, 1 << 20, 2_000_001} {
+			for index, size := range []int{0, 1, 13, 16 << 10, maxInlineSize, maxInlineSize + 1, 1536 << 10, 2 << 20, 3_500_001} {
 				data, key := newData(size), fmt.Sprint(size)
 				body := newBody(data)
 				body.Finish = func([16]byte) (Checksum, error) { return checksum, nil }
@@ -204,7 +204,7 @@ func TestAcknowledgedPutIsNeverInADeletedBucket(t *testing.T) {
 }
 
 func TestStalledClientsDoNotStarveOthers(t *testing.T) {
-	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{BufferBytes: 4 << 20}, func(f *fixture) {
+	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{BufferBytes: 8 << 20}, func(f *fixture) {
 		data := newData(1_000_000)
 		f.put("source", data)
 		var interruptCount atomic.Int32
@@ -245,8 +245,8 @@ func TestStalledClientsDoNotStarveOthers(t *testing.T) {
 }
 
 func TestConcurrentCopiesDoNotDeadlock(t *testing.T) {
-	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{BufferBytes: 2 << 20}, func(f *fixture) {
-		data := newData(2_000_000)
+	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{BufferBytes: 4 << 20}, func(f *fixture) {
+		data := newData(3_500_000)
 		f.put("source", data)
 		var copies sync.WaitGroup
 		for index := range 6 {

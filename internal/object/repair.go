@@ -107,7 +107,7 @@ func (s *Store) CheckReadable(ctx context.Context, set layout.SetIndex, stored *
 
 // VerifyPayload reads one disk's whole copy of the payload of stored and verifies every checksum. The error wraps
 // ErrDamaged if the copy is missing or corrupt; any other error means that it could not be checked.
-// throttle, which may be nil, is called with the size of each read, which is at most 1 MiB and a checksum.
+// throttle, which may be nil, is called with the size of each read, which is at most 2 MiB and a checksum.
 func (s *Store) VerifyPayload(ctx context.Context, disk layout.DiskID, stored *record.Record, throttle func(ctx context.Context, byteCount int) error) error {
 	if throttle == nil {
 		throttle = func(context.Context, int) error { return nil }

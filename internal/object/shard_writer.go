@@ -17,7 +17,7 @@ const (
 	// A disk is dropped once it alone has delayed the stream for about as long as a re-encode would take:
 	// stallAllowance, plus stallAllowancePerStripe for each stripe so far.
 	stallAllowance          = 300 * time.Millisecond
-	stallAllowancePerStripe = 3 * time.Millisecond
+	stallAllowancePerStripe = 6 * time.Millisecond
 	// spareDiskDivisor shortens the allowance of a disk whose loss costs healing but no re-encode.
 	spareDiskDivisor = 8
 )
