@@ -16,7 +16,7 @@ trap 'rm -rf "$work_directory"' EXIT
 package_root=$work_directory/package
 
 build_binary() {
-  CGO_ENABLED=0 GOOS=$1 GOARCH=$2 go build -trimpath -ldflags=-s -o "$3" ./cmd/shardwalk
+  CGO_ENABLED=0 GOOS=$1 GOARCH=$2 go build -buildvcs=auto -trimpath -ldflags=-s -o "$3" ./cmd/shardwalk
 }
 
 install_file() {

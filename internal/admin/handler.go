@@ -6,6 +6,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,6 +26,7 @@ import (
 	"shardwalk/internal/heal"
 	"shardwalk/internal/layout"
 	"shardwalk/internal/rpc"
+	"shardwalk/internal/s3client"
 	"shardwalk/internal/sigv4"
 )
 
@@ -153,10 +155,13 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err == nil && !identity.Permissions.Admin {
 		err = &sigv4.Error{StatusCode: http.StatusForbidden, Code: "AccessDenied", Message: "This request needs the root key or an admin key."}
 	}
+	if err != nil && request.URL.Path == PagePath {
+		failure := classifyError(err)
+		setWriteDeadline(writer)
+		http.Error(writer, failure.Message+"\nRun \"shardwalk status --link\" for a signed link to this page.", failure.StatusCode)
+		return
+	}
 	if err != nil {
-		if request.URL.Path == PagePath {
-			err = fmt.Errorf("%w\nRun \"shardwalk status --link\" for a signed link to this page", err)
-		}
 		writeError(writer, err)
 		return
 	}
@@ -191,18 +196,27 @@ func writeJSON(writer http.ResponseWriter, value any) {
 	_ = json.NewEncoder(writer).Encode(value) // The values are encodable, so this fails only if the client has disconnected.
 }
 
-// writeError answers with plain text.
+// writeError answers with an S3 error document.
 func writeError(writer http.ResponseWriter, err error) {
-	statusCode := http.StatusServiceUnavailable
-	if rejection, found := errors.AsType[*sigv4.Error](err); found {
-		statusCode = rejection.StatusCode
-	} else if errors.Is(err, errInvalid) || errors.Is(err, accesskey.ErrInvalid) {
-		statusCode = http.StatusBadRequest
-	} else if errors.Is(err, heal.ErrRefused) {
-		statusCode = http.StatusConflict
-	} else if errors.Is(err, accesskey.ErrNotFound) {
-		statusCode = http.StatusNotFound
-	}
+	failure := classifyError(err)
 	setWriteDeadline(writer)
-	http.Error(writer, err.Error(), statusCode)
+	writer.Header().Set("Content-Type", "application/xml")
+	writer.WriteHeader(failure.StatusCode)
+	_ = xml.NewEncoder(writer).Encode(failure) // This fails only if the client has disconnected.
+}
+
+func classifyError(err error) *s3client.Error {
+	failure := &s3client.Error{StatusCode: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Message: err.Error()}
+	rejection, isRejection := errors.AsType[*sigv4.Error](err)
+	switch {
+	case isRejection:
+		failure.StatusCode, failure.Code, failure.Message = rejection.StatusCode, rejection.Code, rejection.Message
+	case errors.Is(err, errInvalid), errors.Is(err, accesskey.ErrInvalid):
+		failure.StatusCode, failure.Code = http.StatusBadRequest, "InvalidArgument"
+	case errors.Is(err, heal.ErrRefused):
+		failure.StatusCode, failure.Code = http.StatusConflict, "OperationAborted"
+	case errors.Is(err, accesskey.ErrNotFound):
+		failure.StatusCode, failure.Code = http.StatusNotFound, "NoSuchEntity"
+	}
+	return failure
 }

@@ -19,7 +19,7 @@ func FormatDisks(cluster *config.Cluster, nodes []layout.NodeIndex) error {
 	for _, node := range nodes {
 		for _, path := range cluster.Nodes[node].Disks {
 			if err := disk.CheckFormattable(vfs.Default, path, cluster.ClusterID); err != nil {
-				return fmt.Errorf("no disk was formatted, because one is not blank: %w", err)
+				return fmt.Errorf("no disk was formatted, because every directory must be accessible and empty or missing: %w", err)
 			}
 		}
 	}

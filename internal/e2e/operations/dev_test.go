@@ -83,7 +83,7 @@ func TestDevLifecycle(t *testing.T) {
 	// Without its cluster file, the directory is not taken for a new one.
 	requireNoError(t, os.Remove(filepath.Join(directory, "cluster.toml")))
 	requireNoError(t, os.Remove(filepath.Join(directory, "secrets.toml")))
-	assertRefused(t, "not blank", append([]string{"dev", "--data-dir", directory}, flags...)...)
+	assertRefused(t, "no disk was formatted", append([]string{"dev", "--data-dir", directory}, flags...)...)
 }
 
 func TestDevRefusesInvalidFlags(t *testing.T) {

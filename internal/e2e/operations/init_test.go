@@ -19,7 +19,7 @@ func TestInitSingleMachine(t *testing.T) {
 	flags := []string{"init", "--disks", directory + "/disk{1..4}", "--cache-dir", directory + "/cache", "--base-port", findBasePort(t, 1)}
 	assertContains(t, runShardwalk(t, append(flags, "--cluster", clusterPath)...), "1 x (3 data + 1 parity)", "Formatted 4 disks")
 	assertRefused(t, "already exists", append(flags, "--cluster", clusterPath)...)
-	assertRefused(t, "not blank", append(flags, "--cluster", filepath.Join(directory, "other", "cluster.toml"))...)
+	assertRefused(t, "no disk was formatted", append(flags, "--cluster", filepath.Join(directory, "other", "cluster.toml"))...)
 
 	cluster, err := config.Load(clusterPath)
 	requireNoError(t, err)
