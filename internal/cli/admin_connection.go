@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -105,7 +104,7 @@ func newRootClients(clusterPath string) ([]*s3client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig, err := config.NewClientTLSConfig(cmp.Or(os.Getenv("AWS_CA_BUNDLE"), cluster.S3.TLSCertificateFile))
+	tlsConfig, err := config.NewClientTLSConfig(os.Getenv("AWS_CA_BUNDLE"), cluster.S3.TLSCertificateFile)
 	if err != nil {
 		return nil, err
 	}

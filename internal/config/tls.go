@@ -7,21 +7,23 @@ import (
 	"os"
 )
 
-// NewClientTLSConfig trusts the system's certificates and, unless path is empty, those in the PEM file at path.
-func NewClientTLSConfig(path string) (*tls.Config, error) {
-	if path == "" {
-		return new(tls.Config), nil
+// NewClientTLSConfig trusts the system's certificates and those in the PEM files at paths. It skips empty paths.
+func NewClientTLSConfig(paths ...string) (*tls.Config, error) {
+	tlsConfig := new(tls.Config)
+	for _, path := range paths {
+		if path == "" {
+			continue
+		}
+		content, err := os.ReadFile(path)
+		if err == nil && tlsConfig.RootCAs == nil {
+			tlsConfig.RootCAs, err = x509.SystemCertPool()
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !tlsConfig.RootCAs.AppendCertsFromPEM(content) {
+			return nil, fmt.Errorf("%s contains no PEM certificate", path)
+		}
 	}
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	pool, err := x509.SystemCertPool()
-	if err != nil {
-		return nil, err
-	}
-	if !pool.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("%s contains no PEM certificate", path)
-	}
-	return &tls.Config{RootCAs: pool}, nil
+	return tlsConfig, nil
 }
