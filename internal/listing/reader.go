@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// cacheTimeout is how long a page waits for blocks before it falls back to a fresh walk.
+	// cacheTimeout is how long a page waits for its epoch and its blocks, in all, before it falls back to a fresh walk.
 	cacheTimeout = 5 * time.Second
 	// A page that has spent shortPageTime on tombstones is returned short. An empty one continues until
 	// emptyPageTime, because some clients take it for the end.
@@ -48,24 +48,25 @@ var fallbackReasons = []fallbackReason{reasonForced, reasonNoEpoch, reasonTimeou
 
 // pageReader supplies the blocks of one page: from the cache while it can, then from fresh walks.
 type pageReader struct {
-	service *Service
-	request *Request
-	query   listcache.Query
-	source  Source
+	service       *Service
+	request       *Request
+	query         listcache.Query
+	source        Source
+	cacheDeadline time.Time
 	// blockCount counts the blocks so far, and walkRecords is the size of the last walk.
 	blockCount, walkRecords int
 }
 
 // newPageReader takes an epoch for a pass that has a token but none yet, and adds the page count of a pass without a token.
 func (s *Service) newPageReader(ctx context.Context, request *Request, pass *token.Token) *pageReader {
-	reader := &pageReader{service: s, request: request, source: SourceCache}
+	reader := &pageReader{service: s, request: request, source: SourceCache, cacheDeadline: time.Now().Add(cacheTimeout)}
 	if request.ForcesWalk || s.options.ForcesWalk {
 		reader.fallBack(reasonForced)
 		return reader
 	}
 	if request.Token != nil && pass.Epoch == 0 {
 		// The marker write may queue behind one that waits for lost messages.
-		epochCtx, cancel := context.WithTimeout(ctx, cacheTimeout)
+		epochCtx, cancel := context.WithDeadline(ctx, reader.cacheDeadline)
 		defer cancel()
 		var err error
 		if pass.Epoch, err = s.options.Cache.TakeEpoch(epochCtx, pass.Bucket); err != nil {
@@ -143,7 +144,7 @@ func (r *pageReader) readCache(ctx context.Context, assembly *pageAssembly, entr
 	if r.request.Delimiter != "" && r.blockCount > 0 {
 		r.query.EntryCount = maxWalkRecords
 	}
-	cacheCtx, cancel := context.WithTimeout(ctx, cacheTimeout)
+	cacheCtx, cancel := context.WithDeadline(ctx, r.cacheDeadline)
 	defer cancel()
 	objects, err := r.service.options.Cache.Get(cacheCtx, &r.query)
 	switch {
