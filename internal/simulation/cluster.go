@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk"
+	"shardwalk/internal/diskapi"
 	"shardwalk/internal/layout"
 	"shardwalk/internal/node"
 	"shardwalk/internal/rpc"
@@ -225,6 +226,38 @@ func (c *cluster) countTombstones() (count uint64) {
 		}
 	}
 	return count
+}
+
+// hasOrphans reports whether any disk holds an uncommitted write, or cannot tell.
+func (c *cluster) hasOrphans() bool {
+	transport := c.machines[0].process.Load().Client.Transport
+	for _, m := range c.machines {
+		for _, id := range c.layout.GetDisks(m.index) {
+			reply, err := diskapi.ListOrphans.Call(context.Background(), transport, m.index, &diskapi.OrphansRequest{Disk: id, Limit: 1})
+			if err != nil || len(reply.Fences) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// waitForScrub waits until each disk of a node has finished two scrubs, the second of which began after the call.
+// It compares end times only for equality, because a skewed clock may have set the first.
+func (c *cluster) waitForScrub(m *machine) {
+	healer := m.process.Load().Heal
+	for range 2 {
+		previous := healer.GetStatus()
+		c.waitUntil("a scrub has finished", func() bool {
+			for position, status := range healer.GetStatus() {
+				if finished := status.Scrub.LastFinished; finished.IsZero() || finished.Equal(previous[position].Scrub.LastFinished) {
+					return false
+				}
+			}
+			return true
+		})
+	}
+	c.waitUntilReady(m)
 }
 
 func (c *cluster) describeDisks() (text string) {

@@ -247,3 +247,14 @@ func TestPassDoesNotWaitForAStuckMarkerWrite(t *testing.T) {
 		s.strict.listObjects(newListing(1))
 	})
 }
+
+// The harness depends on a function name in Pebble to slow down commits, without which no crash would meet unsynced data.
+func TestCommitsTakeSimulatedTime(t *testing.T) {
+	settings := newQuietScenario(topology3Plus1)
+	settings.maxSyncDelay = 100 * time.Millisecond
+	runScript(t, settings, func(s *script) {
+		if syncCount := s.machines[0].process.Load().fileSystem.syncCount.Load(); syncCount == 0 {
+			s.test.Error("no sync was delayed")
+		}
+	})
+}

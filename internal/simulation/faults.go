@@ -43,6 +43,8 @@ func listFaultKinds() []faultKind {
 		{"corrupt", (*injector).corruptDisk},
 		{"io-error", (*injector).failSync},
 		{"slow-disk", (*injector).slowDownDisk},
+		{"full-disk", (*injector).fillDisk},
+		{"swapped-disks", (*injector).swapDisks},
 		{"cache-loss", (*injector).damageCache},
 		{"clock-skew", (*injector).skewClock},
 	}
@@ -358,6 +360,22 @@ func (i *injector) slowDownDisk(m *machine) {
 		running.fileSystem.maxSyncDelay.Store(int64(time.Second))
 		i.scheduleRepair(func() { running.fileSystem.maxSyncDelay.Store(int64(i.scenario.maxSyncDelay)) })
 	}
+}
+
+func (i *injector) fillDisk(m *machine) {
+	if running := m.process.Load(); running != nil {
+		i.trace.addEvent("fill the disks of node %d", m.index)
+		running.fileSystem.isFull.Store(true)
+		i.scheduleRepair(func() { running.fileSystem.isFull.Store(false) })
+	}
+}
+
+// swapDisks restarts a node with each of its disks in another one's directory.
+func (i *injector) swapDisks(m *machine) {
+	i.crashNode(m)
+	i.trace.addEvent("swap the directories of node %d", m.index)
+	m.paths = slices.Clone(m.paths)
+	slices.Reverse(m.paths)
 }
 
 func (i *injector) damageCache(m *machine) {

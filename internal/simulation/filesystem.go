@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,7 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// slowFileSystem makes each sync of a write-ahead log take simulated time, so that crashes and reads
+// slowFileSystem makes the sync of each commit take simulated time, so that crashes and reads
 // meet unsynced data. Other syncs stay instant: Pebble makes them under a mutex, and simulated time
 // cannot advance while a goroutine waits for a mutex.
 type slowFileSystem struct {
@@ -24,6 +25,15 @@ type slowFileSystem struct {
 	syncCount    atomic.Uint64
 	// failsNextSync injects one I/O error.
 	failsNextSync atomic.Bool
+	isFull        atomic.Bool
+}
+
+// GetDiskUsage reports too little space for new payloads while isFull is set. Writes still succeed.
+func (s *slowFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if s.isFull.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 30, UsedBytes: 1<<30 - 1<<20, AvailBytes: 1 << 20}, nil
+	}
+	return s.FS.GetDiskUsage(path)
 }
 
 func (s *slowFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -37,8 +47,7 @@ func (s *slowFileSystem) ReuseForWrite(oldName, newName string, category vfs.Dis
 }
 
 func (s *slowFileSystem) wrapLog(name string, file vfs.File) vfs.File {
-	// The log of an index under construction is synced by DB.Close, under a mutex.
-	if file == nil || !strings.HasSuffix(name, ".log") || strings.Contains(name, ".tmp/") {
+	if file == nil || !strings.HasSuffix(name, ".log") {
 		return file
 	}
 	return &slowLog{file, s}
@@ -50,13 +59,21 @@ type slowLog struct {
 }
 
 func (l *slowLog) SyncData() error {
-	if limit := uint64(l.owner.maxSyncDelay.Load()); limit > 0 {
+	if limit := uint64(l.owner.maxSyncDelay.Load()); limit > 0 && isCommitSync() {
 		time.Sleep(time.Duration(xxh3.HashStringSeed("", l.owner.seed+l.owner.syncCount.Add(1)) % limit))
 	}
 	if l.owner.failsNextSync.Swap(false) {
 		return syscall.EIO
 	}
 	return l.File.SyncData()
+}
+
+// isCommitSync reports whether the caller is the goroutine that syncs Pebble's commits, as opposed to one that closes a log.
+func isCommitSync() bool {
+	var callers [16]uintptr
+	return slices.ContainsFunc(callers[:runtime.Callers(2, callers[:])], func(caller uintptr) bool {
+		return strings.HasSuffix(runtime.FuncForPC(caller-1).Name(), "(*LogWriter).flushLoop")
+	})
 }
 
 // listFiles returns the paths of the files under directory that are not empty, in order.

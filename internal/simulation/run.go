@@ -68,7 +68,7 @@ func runSeed(t *testing.T, seed uint64) (counts map[string]int) {
 		loader := w.newStrictClient(w.cluster.machines...)
 		runConcurrently(w.keys[:len(w.keys)*3/4], loader, func(c *client, key string) { c.putObject(key) })
 		w.runFaultPhase(faults)
-		w.checkRecovery()
+		w.checkRecovery(faults)
 		w.checkTolerance(faults)
 		counts["messages"] = w.cluster.network.CountMessages()
 	})
@@ -113,11 +113,22 @@ func (w *workload) runFaultPhase(faults *injector) {
 	w.recorder.AddPhase(history.Phase{Name: "faults", End: c.trace.takeInstant(), SkewedClocks: faults.hasSkewedClocks})
 }
 
-// checkRecovery requires the cluster to heal and to purge without help.
-func (w *workload) checkRecovery() {
+// checkRecovery requires the cluster to heal, purge, clean up and scrub without help.
+func (w *workload) checkRecovery(faults *injector) {
 	c := w.cluster
 	time.Sleep(damageDetectionTime)
 	c.waitUntilReady(c.machines...)
+	// Only short intervals are waited for, because simulated idle time still costs heartbeats.
+	settings := c.scenario.settings.Maintenance
+	if settings.ScrubInterval < time.Minute {
+		for m := range faults.isCorrupt {
+			c.waitForScrub(m)
+		}
+		clear(faults.isCorrupt)
+	}
+	if settings.OrphanInterval < time.Minute {
+		c.waitUntil("all orphaned prepares are dropped", func() bool { return !c.hasOrphans() })
+	}
 	c.waitUntil("all tombstones are purged", func() bool { return c.countTombstones() == 0 })
 	c.waitUntilReady(c.machines...)
 }

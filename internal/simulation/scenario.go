@@ -65,7 +65,7 @@ func newQuietScenario(hardware topology) scenario {
 	settings.Storage.DiskCacheBytes, settings.Maintenance.RetireAfter = config.MiB, neverRetire
 	return scenario{
 		topology: hardware, sampleSpacing: 1, settings: settings, hotKeyCount: 1,
-		conditions: rpctest.Conditions{MinDelay: 100 * time.Microsecond, MaxDelay: 200 * time.Microsecond},
+		conditions: rpctest.Conditions{MinDelay: 100 * time.Microsecond, MaxDelay: 200 * time.Microsecond, InlineProbability: 0.5},
 	}
 }
 

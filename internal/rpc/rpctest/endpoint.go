@@ -49,21 +49,28 @@ func (e *Endpoint) Start(call rpc.Call) {
 		return
 	}
 	call.Request = nil
+	e.network.runStep(func() func() { return e.startLocked(call, payload) })
+}
+
+func (e *Endpoint) startLocked(call rpc.Call, payload []byte) (callback func()) {
 	network := e.network
-	network.mutex.Lock()
-	defer network.mutex.Unlock()
+	isInline := network.drawChanceLocked(network.conditions.InlineProbability)
 	pending := &pendingCall{Call: call, sequence: network.events.nextSequence, caller: e, callee: network.endpoints[call.Node]}
 	if e.isCrashed || pending.callee == nil || pending.callee.dispatcher == nil {
 		pending.callee = e
+		if isInline {
+			return pending.newFailure(rpc.ErrUnreachable)()
+		}
 		pending.failLaterLocked(network.drawDelayLocked(), rpc.ErrUnreachable)
-		return
+		return nil
 	}
 	e.calls[pending], pending.callee.calls[pending] = struct{}{}, struct{}{}
 	pending.timeoutEvent = pending.failLaterLocked(rpc.ResolveTimeout(call.Timeout), rpc.ErrTimeout)
-	(&message{call: pending, sender: e, receiver: pending.callee, payload: payload}).sendLocked()
 	if pending.callee != e && network.drawChanceLocked(network.conditions.ResetProbability) {
 		pending.failLaterLocked(network.drawDelayLocked(), rpc.ErrUnreachable)
 	}
+	pending.isInline = isInline && pending.callee == e
+	return (&message{call: pending, sender: e, receiver: pending.callee, payload: payload}).sendLocked()
 }
 
 // IsSuspect implements rpc.Transport. It reports a node that is down at once, and one that is paused
@@ -110,10 +117,10 @@ func (e *Endpoint) deferIfPausedLocked(run step) bool {
 
 type pendingCall struct {
 	rpc.Call
-	sequence       uint64
-	caller, callee *Endpoint
-	timeoutEvent   *event
-	isComplete     bool
+	sequence             uint64
+	caller, callee       *Endpoint
+	timeoutEvent         *event
+	isInline, isComplete bool
 }
 
 // completeLocked reports whether the call was incomplete, in which case the caller must run Done.
@@ -129,6 +136,10 @@ func (c *pendingCall) completeLocked() bool {
 }
 
 func (c *pendingCall) failLaterLocked(delay time.Duration, class error) *event {
+	return c.caller.network.events.scheduleLocked(delay, c.newFailure(class))
+}
+
+func (c *pendingCall) newFailure(class error) step {
 	var fail step
 	fail = func() func() {
 		if c.caller.deferIfPausedLocked(fail) || !c.completeLocked() {
@@ -136,5 +147,5 @@ func (c *pendingCall) failLaterLocked(delay time.Duration, class error) *event {
 		}
 		return func() { c.Done(fmt.Errorf("%w: node=%d method=%d", class, c.Node, c.Method)) }
 	}
-	return c.caller.network.events.scheduleLocked(delay, fail)
+	return fail
 }

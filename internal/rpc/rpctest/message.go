@@ -22,6 +22,9 @@ func (m *message) sendLocked() (callback func()) {
 		return nil
 	}
 	network.messageCount++
+	if m.call.isInline {
+		return m.arriveLocked()
+	}
 	var delay time.Duration
 	if m.sender != m.receiver {
 		_, isBlocked := network.blockedSince[link{m.sender.node, m.receiver.node}]
@@ -69,9 +72,7 @@ func (m *message) sendReply(body rpc.Message, err error) {
 	if err != nil {
 		reply.payload, reply.err = nil, rpc.ToWireError(err)
 	}
-	m.sender.network.mutex.Lock()
-	defer m.sender.network.mutex.Unlock()
-	reply.sendLocked()
+	m.sender.network.runStep(reply.sendLocked)
 }
 
 func (m *message) deliverReply() {

@@ -2,7 +2,7 @@
 // passes through its codec, a call completes exactly once, and a request is executed at most once.
 //
 // A Network has no permanent goroutine and needs no Close. It works inside a testing/synctest bubble,
-// if it is created there, and outside one. One goroutine at a time runs all Dispatch and Done
+// if it is created there, and outside one. By default one goroutine at a time runs all Dispatch and Done
 // callbacks, so a callback that blocks, against the contract, stops the whole network.
 package rpctest
 
@@ -18,7 +18,7 @@ import (
 // SuspicionDelay is how long a pause or a partition lasts before IsSuspect reports it.
 const SuspicionDelay = 300 * time.Millisecond
 
-// Conditions apply to each message between two different nodes. The zero value is a perfect network.
+// Conditions apply to each message between two different nodes, except where noted. The zero value is a perfect network.
 type Conditions struct {
 	// MinDelay and MaxDelay bound a uniformly distributed delay. Unequal delays reorder messages.
 	MinDelay, MaxDelay time.Duration
@@ -30,6 +30,9 @@ type Conditions struct {
 	// ResetProbability is the chance that a call fails with rpc.ErrUnreachable, as after a connection
 	// reset. Its request may still be executed, even after the failure.
 	ResetProbability float64
+	// InlineProbability is the chance that a local call, or one to a node that is down, runs on the
+	// caller's goroutine, as in the TCP transport. Done may then run before Start returns.
+	InlineProbability float64
 }
 
 // Envelope describes a message to a Filter. A reply travels from the callee to the caller.
@@ -192,6 +195,16 @@ func (n *Network) CountMessages() int {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.messageCount
+}
+
+// runStep runs a step at once, on the caller's goroutine.
+func (n *Network) runStep(run step) {
+	n.mutex.Lock()
+	callback := run()
+	n.mutex.Unlock()
+	if callback != nil {
+		callback()
+	}
 }
 
 func (n *Network) drawChanceLocked(probability float64) bool {

@@ -123,6 +123,19 @@ func TestHeldMessageArrivesOnRelease(t *testing.T) {
 	})
 }
 
+func TestInlineCallCompletesBeforeStartReturns(t *testing.T) {
+	runWithTwoNodes(t, func(t *testing.T, network *Network, caller, _ *testNode) {
+		network.SetConditions(Conditions{InlineProbability: 1})
+		for target, expected := range map[layout.NodeIndex]error{0: nil, 2: rpc.ErrUnreachable} {
+			result := caller.startIncrement(target)
+			if len(result) != 1 {
+				t.Errorf("the call to node %d is still pending", target)
+			}
+			expectResult(t, result, expected)
+		}
+	})
+}
+
 func TestSeedDeterminesDelaysAndLosses(t *testing.T) {
 	measureCalls := func(seed uint64) (durations []time.Duration) {
 		synctest.Test(t, func(*testing.T) {

@@ -1,0 +1,35 @@
+#!/usr/bin/env bash
+# Runs many simulation schedules in parallel processes, and prints the failed seeds and the total coverage.
+# Usage: scripts/simulate.sh OUTPUT_DIRECTORY [FIRST_SEED [SEED_COUNT [PROCESS_COUNT]]]
+# The logs, and the trace of each failed schedule, stay in OUTPUT_DIRECTORY, which must not exist.
+set -euo pipefail
+
+mkdir "${1:?usage: $0 OUTPUT_DIRECTORY [FIRST_SEED [SEED_COUNT [PROCESS_COUNT]]]}"
+output_directory=$(cd "$1" && pwd)
+first_seed=${2:-0} seed_count=${3:-100000} process_count=${4:-$(nproc)}
+batch_size=100 end_seed=$((first_seed + seed_count))
+
+cd "$(dirname "$0")/.."
+CGO_ENABLED=0 go test -c -o "$output_directory/simulation.test" ./internal/simulation
+cd "$output_directory"
+
+# A schedule is sequential in simulated time, so separate single-threaded processes are the fastest.
+export GOMAXPROCS=1 GOGC=300 TMPDIR=$output_directory
+for ((seed = first_seed; seed < end_seed; seed += batch_size)); do
+  echo "./simulation.test -test.run=Seeds -test.v -test.timeout=20m -seed=$seed" \
+    "-seeds=$((end_seed - seed < batch_size ? end_seed - seed : batch_size)) >$seed.log 2>&1 || true"
+done | xargs -P "$process_count" -I{} sh -c {}
+
+awk -v expected_count="$seed_count" '
+  /--- PASS: TestSeeds\// { passed_count++ }
+  /--- FAIL: TestSeeds\/|^panic:|^fatal error:/ { print FILENAME ": " $0 }
+  /coverage: map\[/ {
+    gsub(/.*\[|\]/, "")
+    for (field = 1; field <= NF; field++) { split($field, pair, ":"); totals[pair[1]] += pair[2] }
+  }
+  END {
+    for (name in totals) printf "%-20s %.0f\n", name, totals[name] | "sort"
+    close("sort")
+    printf "%d of %d schedules passed\n", passed_count, expected_count
+    exit passed_count != expected_count
+  }' ./*.log
