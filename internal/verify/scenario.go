@@ -204,7 +204,7 @@ func (r *scenarioRun) restartCluster(whileStopped func()) {
 // readEveryKey requires every key to be readable without faultyNodes.
 func (r *scenarioRun) readEveryKey(faultyNodes ...int) {
 	r.beginPhase(fmt.Sprint("read every key without ", faultyNodes), history.Available, faultyNodes...)
-	r.Abort(r.load.ReadBack(r.ctx))
+	r.Abort(r.load.ReadBack(r.ctx, r.skewedClocks))
 }
 
 // readDuringFault is injectTolerableFault, and reads every key before the repair.

@@ -91,7 +91,7 @@ func runFullDisks(r *scenarioRun) {
 	r.addMeasurement("a full cluster answered a PUT with: %v", err)
 	r.beginPhase("read, list and delete in a full cluster", history.Readable)
 	r.Abort(r.load.DeleteStableKeys(r.ctx, 10))
-	r.Abort(r.load.ReadBack(r.ctx))
+	r.Abort(r.load.ReadBack(r.ctx, r.skewedClocks))
 	r.recoverCluster(func() { r.FillDisks(r.allNodes, volumeBytes) })
 }
 

@@ -143,7 +143,7 @@ func (r *recording) finish(ctx context.Context, name string) (*Result, error) {
 	r.stopLoad()
 	if runErr == nil {
 		r.beginPhase("read every key", history.Readable)
-		runErr = r.load.ReadBack(ctx)
+		runErr = r.load.ReadBack(ctx, r.skewedClocks)
 	}
 	r.endPhase()
 	result := &Result{Name: name, Seed: r.options.Load.Seed, History: r.load.GetHistory()}

@@ -16,6 +16,9 @@ type Pass struct {
 	record   history.Pass
 	// nextMarker is the marker or start-after value that follows the last page.
 	nextMarker string
+	// keepsEndpoint sends each token to the endpoint that issued it, tokenIssuer.
+	keepsEndpoint bool
+	tokenIssuer   int
 }
 
 // NewPass returns a pass over the main bucket. It sends nothing.
@@ -41,6 +44,11 @@ func (p *Pass) Record() { p.workload.recorder.AddPass(p.record) }
 
 // FetchPage requests the next page. After an error, it sends the same token again.
 func (p *Pass) FetchPage(ctx context.Context) error {
+	if p.keepsEndpoint && p.GetToken() != "" {
+		ctx, cancel := context.WithTimeout(ctx, p.workload.config.RequestTimeout)
+		defer cancel()
+		return p.FetchPageThrough(ctx, p.tokenIssuer)
+	}
 	return p.fetchPage(func(send sendFunc) (history.Request, error) { return p.workload.sendRequest(ctx, send) })
 }
 
@@ -62,7 +70,7 @@ func (p *Pass) fetchPage(dispatch func(sendFunc) (history.Request, error)) error
 	})
 	page := history.Page{Request: request}
 	if err == nil {
-		page.Source = response.Source
+		page.Source, p.tokenIssuer = response.Source, request.Endpoint
 		page.EntryIndexes = p.workload.recorder.InternEntries(mergeEntries(response))
 		p.record.Complete, p.record.NextMarker = !response.IsTruncated, response.NextMarker
 		p.request.ContinuationToken, p.nextMarker = response.NextContinuationToken, response.GetNextMarker()

@@ -184,7 +184,9 @@ func (w *Workload) getWrittenKeys() (keys []string) {
 }
 
 // ReadBack reads every key that was ever written, and lists the whole bucket.
-func (w *Workload) ReadBack(ctx context.Context) error {
+// With skewedClocks the listing stays on one endpoint, since the others may
+// regard its tokens as expired.
+func (w *Workload) ReadBack(ctx context.Context, skewedClocks bool) error {
 	keys := w.getWrittenKeys()
 	err := w.retryEach(ctx, len(keys), func(ctx context.Context, index int) error {
 		return w.getObject(ctx, w.bucket, keys[index], byteRange{})
@@ -194,6 +196,7 @@ func (w *Workload) ReadBack(ctx context.Context) error {
 	}
 	pass := w.NewPass(s3client.ListRequest{})
 	defer pass.Record()
+	pass.keepsEndpoint = skewedClocks
 	return pass.FetchRemainingPages(ctx)
 }
 
