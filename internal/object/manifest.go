@@ -74,7 +74,7 @@ func decodeManifest(encoded []byte, stored *record.Record, setSize int) (manifes
 	}
 	m := manifest{inlineDataShards: int(fields.readByte()), metadata: fields.readMetadata()}
 	m.checksum = Checksum{Algorithm: fields.readString(), Value: fields.readString()}
-	isConsistent := m.inlineDataShards <= setSize && stored.Size >= 0 && stored.Size <= maxInlineSize
+	isConsistent := m.inlineDataShards <= setSize && stored.Size >= 0 && stored.Size <= MaxInlineSize
 	if m.inlineDataShards == 0 {
 		m.uploadID, m.segments = fields.readString(), make([]segment, fields.readCount())
 		var totalSize int64

@@ -14,8 +14,8 @@ import (
 	"shardwalk/internal/record"
 )
 
-// maxInlineSize fits one stripe for every k, because k > N / 3.
-const maxInlineSize = 256 << 10
+// MaxInlineSize is the size above which a body is streamed. It fits one stripe for every k, because k > N / 3.
+const MaxInlineSize = 256 << 10
 
 var inlineBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
@@ -29,17 +29,17 @@ func (s *Store) Put(ctx context.Context, bucketName, key string, metadata Metada
 	if err := s.options.Buckets.WithBucket(ctx, bucketName, func(bucket.Bucket) error { return nil }); err != nil {
 		return nil, err
 	}
-	if body.Size > maxInlineSize {
+	if body.Size > MaxInlineSize {
 		return s.putStream(ctx, bucketName, key, metadata, source, &body)
 	}
 	// The buffer grows with the bytes that arrive, so a client that stalls after its headers holds no memory.
 	buffer := inlineBuffers.Get().(*bytes.Buffer)
 	defer inlineBuffers.Put(buffer)
 	buffer.Reset()
-	if _, err := buffer.ReadFrom(io.LimitReader(source, maxInlineSize+1)); err != nil {
+	if _, err := buffer.ReadFrom(io.LimitReader(source, MaxInlineSize+1)); err != nil {
 		return nil, err
 	}
-	if buffer.Len() > maxInlineSize {
+	if buffer.Len() > MaxInlineSize {
 		return s.putStream(ctx, bucketName, key, metadata, io.MultiReader(buffer, source), &body)
 	}
 	summary := record.Summary{ETag: md5.Sum(buffer.Bytes()), Size: int64(buffer.Len()), ModifiedMillis: s.client.Now().UnixMilli()}

@@ -28,7 +28,7 @@ func TestRoundTrip(t *testing.T) {
 		runFixture(t, shape, Options{SmallObjectBytes: 16 << 10}, func(f *fixture) {
 			random := rand.New(rand.NewPCG(1, 2))
 			metadata, checksum := Metadata{{"content-type", "text/plain"}, {"x-amz-meta-a", "b"}}, Checksum{"CRC32", "AAAAAA=="}
-			for index, size := range []int{0, 1, 13, 16 << 10, maxInlineSize, maxInlineSize + 1, 1536 << 10, 2 << 20, 3_500_001} {
+			for index, size := range []int{0, 1, 13, 16 << 10, MaxInlineSize, MaxInlineSize + 1, 1536 << 10, 2 << 20, 3_500_001} {
 				data, key := newData(size), fmt.Sprint(size)
 				body := newBody(data)
 				body.Finish = func([16]byte) (Checksum, error) { return checksum, nil }
@@ -120,6 +120,26 @@ func TestAcknowledgedWriteSurvivesLossOfOtherDisks(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Disks 0 and 1 store blocks but never prepare, like disks that are catching up, so the slow disk 2 is needed.
+func TestSlowDiskIsKeptWhileOthersDoNotVote(t *testing.T) {
+	runDefaultFixture(t, func(f *fixture) {
+		recovery := time.Now().Add(9 * time.Second)
+		f.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
+			if envelope.Method == diskapi.Prepare.ID && envelope.To < 2 {
+				return rpctest.Drop
+			}
+			if envelope.Method == diskapi.WriteSegment.ID && envelope.To == 2 && time.Now().Before(recovery) {
+				return rpctest.Hold
+			}
+			return rpctest.Deliver
+		})
+		defer time.AfterFunc(time.Until(recovery), f.Network.ReleaseHeld).Stop()
+		data := newData(1_000_000)
+		f.put("key", data)
+		f.expectContent("key", data)
+	})
 }
 
 // swapFaultyDisks restores disks 0 and 1, and loses disks 2 and 3.

@@ -57,6 +57,8 @@ type segmentedWrite struct {
 	summary  record.Summary
 	manifest manifest
 	segments []storedSegment
+	// unprepared are the disks that did not confirm the last Prepare.
+	unprepared layout.DiskMask
 }
 
 // commitBody streams source as the only segment, unless an earlier call has done so, and commits it.
@@ -138,6 +140,7 @@ func (w *segmentedWrite) prepare(ctx context.Context, write *quorum.Write) (prep
 	if err != nil {
 		return 0, nil, err
 	}
+	w.unprepared = w.store.layout.AllDisks() &^ replies.Disks
 	lacking := make([]layout.DiskMask, len(w.segments))
 	for disk := range replies.Disks.All() {
 		for _, index := range replies.ByDisk[disk].MissingSegments {
@@ -160,7 +163,7 @@ func (w *segmentedWrite) reencode(ctx context.Context, target quorum.Target, wri
 	reader := store.newSegmentReader(ctx, &shardSource{store: store, set: old.set}, []storedSegment{old}, Range{Length: old.size})
 	defer reader.Close()
 	stream := store.newShardStream(target, diskapi.SegmentID{WriteID: write.ID, Index: uint32(index)}, diskCount)
-	stream.skipsMD5 = true
+	stream.skipsMD5, stream.writer.excluded = true, w.unprepared
 	stored, _, err := stream.writeFrom(ctx, reader, nil)
 	if err != nil {
 		return fmt.Errorf("re-encode segment %d of %v: %w", index, target.Key, err)

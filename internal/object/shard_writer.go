@@ -32,6 +32,9 @@ type shardWriter struct {
 	// segment needs a re-encode below sufficientCount.
 	live                      layout.DiskMask
 	minCount, sufficientCount int
+	// excluded are disks that count toward neither number while others are late, because they failed a Prepare.
+	// A disk that is catching up stores blocks but does not vote.
+	excluded layout.DiskMask
 
 	results     chan blockResult
 	inFlight    [layout.MaxSetSize]int
@@ -117,11 +120,11 @@ func (w *shardWriter) waitForDisks(ctx context.Context, maxInFlight int) error {
 // waitForResult waits for one reply. If the stream could go on without the disks that are behind, it charges
 // them with the delay, and drops those that have used their allowance.
 func (w *shardWriter) waitForResult(ctx context.Context, behind layout.DiskMask) {
-	readyCount := (w.live &^ behind).Count()
+	ready := w.live &^ behind &^ w.excluded
 	var expired <-chan time.Time
-	if readyCount >= w.minCount {
+	if ready.Count() >= w.minCount {
 		allowance := stallAllowance + time.Duration(w.stripeCount)*stallAllowancePerStripe
-		if readyCount >= w.sufficientCount {
+		if (ready & w.store.client.WriteHealth.GetHealthy(w.set)).Count() >= w.sufficientCount {
 			allowance /= spareDiskDivisor
 		}
 		timeout := allowance
