@@ -3,7 +3,6 @@
 package listxml
 
 import (
-	"strconv"
 	"sync"
 
 	"shardwalk/internal/block"
@@ -93,9 +92,9 @@ func (p *Page) AddObject(source *block.Iterator) {
 	putHex((*[8]byte)(fields[etagOffset+16:]), (*[4]byte)(etag[8:]))
 	putHex((*[8]byte)(fields[etagOffset+24:]), (*[4]byte)(etag[12:]))
 	if partCount := source.PartCount(); partCount != 0 {
-		body = strconv.AppendUint(append(body, '-'), uint64(partCount), 10)
+		body = appendDecimal(append(body, '-'), uint64(partCount))
 	}
-	body = strconv.AppendUint(append(body, beforeSize...), uint64(source.Size()), 10)
+	body = appendDecimal(append(body, beforeSize...), uint64(source.Size()))
 	switch {
 	case p.format.IsVersions:
 		p.body = append(body, afterSize+`<VersionId>null</VersionId><IsLatest>true</IsLatest>`+ownerElement+`</Version>`...)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -76,5 +77,19 @@ func BenchmarkPage(b *testing.B) {
 		page := renderBlock(Format{}, source)
 		b.SetBytes(int64(len(page.Finish("ListBucketResult"))))
 		page.Release()
+	}
+}
+
+func TestDecimalAndTimeMatchStandardLibrary(t *testing.T) {
+	var dates dateCache
+	for value := uint64(0); value < 2e8; value += 1 + value/50_000 {
+		if expected, actual := strconv.FormatUint(value, 10), appendDecimal(nil, value); expected != string(actual) {
+			t.Fatalf("expected %s, actual %s", expected, actual)
+		}
+		text := [23]byte([]byte(template[timeOffset:]))
+		dates.putTime(&text, int64(value))
+		if expected := time.UnixMilli(int64(value)).UTC().Format("2006-01-02T15:04:05.000"); expected != string(text[:]) {
+			t.Fatalf("expected %s, actual %s", expected, text)
+		}
 	}
 }

@@ -2,6 +2,8 @@ package listxml
 
 import (
 	"encoding/binary"
+	"math/bits"
+	"strconv"
 	"time"
 
 	"shardwalk/internal/block"
@@ -71,16 +73,29 @@ func (c *dateCache) putTime(destination *[23]byte, millis int64) {
 		copy(slot.text[:], time.UnixMilli(millis).UTC().Format(time.DateOnly))
 	}
 	*(*[10]byte)(destination[:]) = slot.text
-	seconds, fraction := rest/1000, rest%1000
+	seconds, fraction := rest/1000, uint64(rest%1000)
 	minutes := seconds / 60
-	putTwoDigits((*[2]byte)(destination[11:]), minutes/60)
-	putTwoDigits((*[2]byte)(destination[14:]), minutes%60)
-	putTwoDigits((*[2]byte)(destination[17:]), seconds%60)
-	putTwoDigits((*[2]byte)(destination[20:]), fraction/10)
-	destination[22] = byte('0' + fraction%10)
+	hours := minutes / 60
+	// Hours, minutes and seconds are three lanes of one word, each divided by 10 in one multiplication.
+	lanes := uint64(hours) | uint64(minutes-60*hours)<<24 | uint64(seconds-60*minutes)<<48
+	tens := lanes * 103 >> 10 & 0x000f00000f00000f
+	binary.LittleEndian.PutUint64(destination[11:], 0x30303a30303a3030+tens+(lanes-10*tens)<<8)
+	hundredths, tenths := fraction*205>>11, fraction*41>>12
+	binary.LittleEndian.PutUint32(destination[19:], uint32(0x3030302e+tenths<<8+(hundredths-10*tenths)<<16+(fraction-10*hundredths)<<24))
 }
 
-func putTwoDigits(destination *[2]byte, value uint32) {
-	tens := value * 205 >> 11
-	binary.LittleEndian.PutUint16(destination[:], uint16(0x3030+tens+(value-10*tens)<<8))
+// appendDecimal is strconv.AppendUint without the branches on the number of digits, which object sizes make unpredictable.
+func appendDecimal(buffer []byte, value uint64) []byte {
+	if value >= 1e8 || value == 0 {
+		return strconv.AppendUint(buffer, value, 10)
+	}
+	// Each step splits every lane of the word into a quotient and a remainder.
+	quads := value/10000 | value%10000<<32
+	high := quads * 10486 >> 20 & 0x0000007f0000007f
+	pairs := high | (quads-100*high)<<16
+	tens := pairs * 103 >> 10 & 0x000f000f000f000f
+	digits := tens | (pairs-10*tens)<<8
+	leadingZeroCount := bits.TrailingZeros64(digits) / 8
+	buffer = binary.LittleEndian.AppendUint64(buffer, (digits+0x3030303030303030)>>(8*leadingZeroCount))
+	return buffer[:len(buffer)-leadingZeroCount]
 }
