@@ -22,11 +22,16 @@ const (
 // batcher delays small frames on the control lane, so that several share a socket write and a wake-up
 // of the receiver, which are most of a call's cost. It does so only while calls are frequent and
 // already slow, because they queue for a CPU or a disk: the delay is a fraction of the median
-// latency of recent calls. See journal/transport.md.
+// latency of recent calls. Each request carries its caller's level of delay, so that a node that mostly
+// serves calls, as behind a relay, batches its replies too. See journal/transport.md.
 type batcher struct {
 	delay atomic.Int64
 	// latencyCounts counts recent calls by the highest level of delay that their latency justifies.
-	latencyCounts [batchLevelCount]atomic.Int64
+	latencyCounts levelCounts
+	// requestCounts counts recent incoming requests by their level.
+	requestCounts levelCounts
+	// callLevel follows from latencyCounts alone. If it included requestCounts, two nodes would sustain each other's delay.
+	callLevel atomic.Int32
 	// lastAdjustTime belongs to the monitor.
 	lastAdjustTime time.Duration
 
@@ -46,6 +51,31 @@ func (b *batcher) recordLatency(latency time.Duration) {
 	b.latencyCounts[min(level, batchLevelCount-1)].Add(1)
 }
 
+func (b *batcher) recordRequest(level uint8) {
+	b.requestCounts[min(level, batchLevelCount-1)].Add(1)
+}
+
+// levelCounts is a histogram of levels of delay.
+type levelCounts [batchLevelCount]atomic.Int64
+
+// takeMedian empties the histogram and returns its median, or zero if it grew too slowly during elapsed.
+func (c *levelCounts) takeMedian(elapsed time.Duration) int {
+	var counts [batchLevelCount]int64
+	var callCount int64
+	for level := range counts {
+		counts[level] = c[level].Swap(0)
+		callCount += counts[level]
+	}
+	if float64(callCount) < minBatchCallRate*elapsed.Seconds() {
+		return 0
+	}
+	level := 0
+	for fasterCount := counts[0]; level < batchLevelCount-1 && fasterCount <= callCount/2; fasterCount += counts[level] {
+		level++
+	}
+	return level
+}
+
 // adjustDelay reports whether the delay is positive, in which case it must be called again.
 func (b *batcher) adjustDelay(now time.Duration) bool {
 	elapsed := now - b.lastAdjustTime
@@ -53,18 +83,11 @@ func (b *batcher) adjustDelay(now time.Duration) bool {
 		return b.getDelay() > 0
 	}
 	b.lastAdjustTime = now
-	var counts [batchLevelCount]int64
-	var callCount int64
-	for level := range counts {
-		counts[level] = b.latencyCounts[level].Swap(0)
-		callCount += counts[level]
-	}
+	callLevel := b.latencyCounts.takeMedian(elapsed)
+	b.callLevel.Store(int32(callLevel))
 	var delay time.Duration
-	if float64(callCount) >= minBatchCallRate*elapsed.Seconds() {
-		for level, fasterCount := 1, counts[0]; level < batchLevelCount && fasterCount <= callCount/2; level++ {
-			delay = minBatchDelay << (level - 1)
-			fasterCount += counts[level]
-		}
+	if level := max(callLevel, b.requestCounts.takeMedian(elapsed)); level > 0 {
+		delay = minBatchDelay << (level - 1)
 	}
 	b.delay.Store(int64(delay))
 	return delay > 0

@@ -31,3 +31,13 @@ func TestBatchDelayFollowsTheLatencyOfFrequentCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestServingNodeAdoptsItsCallersDelayWithoutEchoingIt(t *testing.T) {
+	var subject batcher
+	for range 5000 {
+		subject.recordRequest(3)
+	}
+	if subject.adjustDelay(time.Second); subject.getDelay() != 4*time.Millisecond || subject.callLevel.Load() != 0 {
+		t.Errorf("expected delay 4ms and call level 0, actual %s and %d", subject.getDelay(), subject.callLevel.Load())
+	}
+}

@@ -133,7 +133,10 @@ func (c *connection) sendRequest(call pendingCall, frame *buffer, timeout time.D
 		c.releaseFrames(frame)
 		return err
 	}
-	frame.setHeader(frameHeader{kind: frameRequest, methodOrCode: uint16(call.method), timeoutMillis: encodeTimeout(timeout), callID: callID})
+	frame.setHeader(frameHeader{
+		kind: frameRequest, methodOrCode: uint16(call.method), timeoutMillis: encodeTimeout(timeout),
+		batchLevel: uint8(c.endpoint.batcher.callLevel.Load()), callID: callID,
+	})
 	c.enqueueFrame(frame)
 	return nil
 }

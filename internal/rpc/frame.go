@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 )
 
@@ -17,11 +16,13 @@ const MaxMessageBytes = 64 << 20
 //	offset 1  uint8   frameKind
 //	offset 2  uint16  MethodID of a request, Code of an error
 //	offset 4  uint32  payload size
-//	offset 8  uint32  timeout of a request, in milliseconds
+//	offset 8  uint24  timeout of a request, in milliseconds
+//	offset 11 uint8   batch level that the caller's latency justifies (batcher.go)
 //	offset 12 uint64  call id, unique among the caller's calls on this connection
 const (
 	frameVersion     = 1
 	frameHeaderBytes = 20
+	maxTimeoutMillis = 1<<24 - 1
 )
 
 type frameKind uint8
@@ -42,6 +43,7 @@ type frameHeader struct {
 	methodOrCode  uint16
 	payloadSize   int
 	timeoutMillis uint32
+	batchLevel    uint8
 	callID        uint64
 }
 
@@ -50,6 +52,7 @@ func (h frameHeader) encode(destination []byte) {
 	binary.LittleEndian.PutUint16(destination[2:], h.methodOrCode)
 	binary.LittleEndian.PutUint32(destination[4:], uint32(h.payloadSize))
 	binary.LittleEndian.PutUint32(destination[8:], h.timeoutMillis)
+	destination[11] = h.batchLevel
 	binary.LittleEndian.PutUint64(destination[12:], h.callID)
 }
 
@@ -65,12 +68,13 @@ func decodeFrameHeader(source []byte) (frameHeader, error) {
 	}
 	return frameHeader{
 		kind: kind, methodOrCode: binary.LittleEndian.Uint16(source[2:]), payloadSize: int(payloadSize),
-		timeoutMillis: binary.LittleEndian.Uint32(source[8:]), callID: binary.LittleEndian.Uint64(source[12:]),
+		timeoutMillis: binary.LittleEndian.Uint32(source[8:]) & maxTimeoutMillis, batchLevel: source[11],
+		callID: binary.LittleEndian.Uint64(source[12:]),
 	}, nil
 }
 
 func encodeTimeout(timeout time.Duration) uint32 {
-	return uint32(min(max(timeout.Milliseconds(), 1), math.MaxUint32))
+	return uint32(min(max(timeout.Milliseconds(), 1), maxTimeoutMillis))
 }
 
 // encodeMessage returns a frame that holds message, with its header still to be set.

@@ -106,6 +106,9 @@ func (r *receiver) handleFrame(header frameHeader, payload []byte) {
 	c := r.connection
 	switch header.kind {
 	case frameRequest:
+		if c.endpoint.batcher.recordRequest(header.batchLevel); header.batchLevel > 0 {
+			c.endpoint.monitor.scheduleCheck()
+		}
 		timeout := time.Duration(header.timeoutMillis) * time.Millisecond
 		c.endpoint.dispatch(MethodID(header.methodOrCode), timeout, payload, func(reply Message, err error) {
 			c.serveAccount.refund(getServingCost(header))
