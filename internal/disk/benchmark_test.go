@@ -52,7 +52,7 @@ func putObjects(b *testing.B, d *Disk, count, groupSize int) {
 
 func openBenchmarkDisk(b *testing.B, objectCount int) *Disk {
 	f := newHostFixture(b, vfs.Default, b.TempDir())
-	f.options.CacheBytes = 8 << 20 // One disk's share of a node's default.
+	f.options.CacheBytes = 32 << 20 // One disk's share of a node's default.
 	f.openHost()
 	f.startVoting()
 	putObjects(b, f.getDisk(), objectCount, 100)

@@ -97,7 +97,7 @@ func loadLogEnd(iterator *pebble.Iterator, loaded *view) error {
 	}
 	// A gap ends where the replayed WALs begin.
 	verifiedBytes := 0
-	for expected := loaded.sequence - 1; expected > loaded.trimmedSequence && verifiedBytes < memTableReservation; expected-- {
+	for expected := loaded.sequence - 1; expected > loaded.trimmedSequence && verifiedBytes < memTableCount*maxMemTableSize; expected-- {
 		if !iterator.Prev() || decodeLogSequence(iterator.Key()) != expected {
 			if err := iterator.Error(); err != nil {
 				return err

@@ -53,14 +53,15 @@ type Host struct {
 	ids         []layout.DiskID
 	directories []*directory
 	// disks has the current boot of each of ids, or nil.
-	disks       []atomic.Pointer[Disk]
-	cache       *pebble.Cache
-	metrics     *metrics
-	openedAt    time.Time
-	ctx         context.Context
-	cancel      context.CancelFunc
-	supervisors sync.WaitGroup
-	closeOnce   sync.Once
+	disks        []atomic.Pointer[Disk]
+	cache        *pebble.Cache
+	memTableSize uint64
+	metrics      *metrics
+	openedAt     time.Time
+	ctx          context.Context
+	cancel       context.CancelFunc
+	supervisors  sync.WaitGroup
+	closeOnce    sync.Once
 
 	mutex sync.Mutex // Guards diskOpened, and the fields of directories that name it.
 	// diskOpened is closed and replaced whenever a disk opens.
@@ -79,9 +80,11 @@ func OpenHost(options HostOptions) (*Host, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.ChangeLogBytes = cmp.Or(options.ChangeLogBytes, defaultChangeLogBytes)
+	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
+	memTableSize := computeMemTableSize(options.CacheBytes, len(ids))
 	h := &Host{
 		options: options, ids: ids, disks: make([]atomic.Pointer[Disk], len(ids)),
-		cache:   pebble.NewCache(cmp.Or(options.CacheBytes, defaultCacheBytes) + int64(len(ids))*memTableReservation),
+		cache: pebble.NewCache(options.CacheBytes + int64(len(ids))*memTableCount*memTableSize), memTableSize: uint64(memTableSize),
 		metrics: newMetrics(options.Registerer), diskOpened: make(chan struct{}), openedAt: time.Now(),
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

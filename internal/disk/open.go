@@ -31,7 +31,7 @@ func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 	if err := d.space.refresh(); err != nil && !isOutOfSpace(err) {
 		return nil, err
 	}
-	if err := d.openIndex(h.cache); err != nil {
+	if err := d.openIndex(); err != nil {
 		return nil, err
 	}
 	b, err := d.loadBatch()
@@ -48,7 +48,7 @@ func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 	return d, nil
 }
 
-func (d *Disk) openIndex(cache *pebble.Cache) (err error) {
+func (d *Disk) openIndex() (err error) {
 	path := d.options.FS.PathJoin(d.path, indexDirectory)
 	if _, err = d.options.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		err = createIndex(d.options.FS, d.path, protocolState{ClusterID: d.options.ClusterID, Disk: d.id})
@@ -57,7 +57,7 @@ func (d *Disk) openIndex(cache *pebble.Cache) (err error) {
 		return err
 	}
 	options := newPebbleOptions(d.guard, d.logger)
-	options.Cache, options.ErrorIfNotExists = cache, true
+	options.Cache, options.MemTableSize, options.ErrorIfNotExists = d.host.cache, d.host.memTableSize, true
 	if d.database, err = pebble.Open(path, options); err != nil {
 		// Pebble marks only some damage as corruption. The guard has seen every I/O error, so any other error is in the data.
 		d.guard.fail(fmt.Errorf("%w: %v", errCorrupt, err))

@@ -17,10 +17,16 @@ import (
 var errCorrupt = errors.New("index is corrupt")
 
 const (
-	memTableSize = 4 << 20
-	// memTableReservation is what one database's memtables, which Pebble charges to the block cache, usually occupy.
-	memTableReservation = 2 * memTableSize
+	minMemTableSize = 2 << 20
+	maxMemTableSize = 4 << 20
+	// memTableCount is the number of memtables that a database usually holds. Pebble charges them to the block cache.
+	memTableCount = 2
 )
+
+// computeMemTableSize saves memory on a node with a small cache, and compactions on the others.
+func computeMemTableSize(cacheBytes int64, diskCount int) int64 {
+	return min(max(cacheBytes/int64(max(diskCount, 1))/4, minMemTableSize), maxMemTableSize)
+}
 
 // newPebbleOptions returns the options of an index. journal/disk-engine.md has the measurements behind them.
 func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
@@ -29,7 +35,7 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 		Logger: pebbleLogger{guard, logger},
 		// This version tells a torn WAL tail from corruption of synced data.
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
-		MemTableSize:                memTableSize,
+		MemTableSize:                minMemTableSize,
 		MemTableStopWritesThreshold: 3,
 		L0CompactionThreshold:       4,
 		// A write stall would block the committer, and with it Close, for as long as compactions fail.
