@@ -56,6 +56,8 @@ func (d *Disk) writeSegment(request *diskapi.WriteSegmentRequest) (*diskapi.Empt
 	if request.Offset < 0 || request.Offset > maxSegmentOffset {
 		return nil, fmt.Errorf("%w: segment offset %d is outside 0 to %d", rpc.ErrBadRequest, request.Offset, int64(maxSegmentOffset))
 	}
+	// Large uploads to disks that share a file system could use up its reserve between two health checks.
+	d.space.refreshUsage()
 	if err := d.space.reserve(len(request.Data)); err != nil {
 		return nil, err
 	}

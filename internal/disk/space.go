@@ -67,26 +67,29 @@ func (m *spaceMonitor) admitCompaction(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}
-	usage, err := m.fileSystem.GetDiskUsage(m.path)
-	if err != nil || usage.AvailBytes >= computeMinimum(usage.TotalBytes) {
+	usage := m.refreshUsage()
+	if usage.AvailBytes >= computeMinimum(usage.TotalBytes) {
 		return nil
 	}
 	m.nextCompaction.Store(new(time.Now().Add(retryDelay)))
 	return fmt.Errorf("%w: %s has %d bytes available, too few for a compaction", diskapi.ErrFull, m.path, usage.AvailBytes)
 }
 
-// refresh reads the free space, and creates or releases the ballast file. A file system that does not
-// report its usage counts as unlimited.
-func (m *spaceMonitor) refresh() error {
+// refreshUsage reads the free space. A file system that does not report it counts as unlimited, and has zero usage.
+func (m *spaceMonitor) refreshUsage() vfs.DiskUsage {
 	usage, err := m.fileSystem.GetDiskUsage(m.path)
+	budget := int64(usage.AvailBytes) - int64(computeReserve(usage.TotalBytes))
 	if err != nil || usage.TotalBytes == 0 {
-		m.usage.Store(&vfs.DiskUsage{})
-		m.budget.Store(math.MaxInt64)
-		return nil
+		usage, budget = vfs.DiskUsage{}, math.MaxInt64
 	}
-	reserve := computeReserve(usage.TotalBytes)
 	m.usage.Store(&usage)
-	m.budget.Store(int64(usage.AvailBytes) - int64(reserve))
+	m.budget.Store(budget)
+	return usage
+}
+
+// refresh reads the free space, and creates or releases the ballast file.
+func (m *spaceMonitor) refresh() error {
+	usage := m.refreshUsage()
 	path := m.fileSystem.PathJoin(m.path, ballastFile)
 	if !m.isBallastKnown {
 		_, err := m.fileSystem.Stat(path)
@@ -96,7 +99,7 @@ func (m *spaceMonitor) refresh() error {
 	case m.hasBallast && usage.AvailBytes < computeMinimum(usage.TotalBytes):
 		m.hasBallast = false
 		return ignoreNotExist(m.fileSystem.Remove(path))
-	case !m.hasBallast && usage.AvailBytes > reserve+ballastSize:
+	case !m.hasBallast && usage.AvailBytes > computeReserve(usage.TotalBytes)+ballastSize:
 		m.hasBallast = true
 		file, err := m.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
