@@ -28,8 +28,11 @@ type connection struct {
 	receiver     receiver
 
 	// The reader sets hasReceived and clears isPongExpected; the monitor does the opposite.
-	hasReceived    atomic.Bool
-	isPongExpected atomic.Bool
+	hasReceived      atomic.Bool
+	isPongExpected   atomic.Bool
+	hasReceivedFrame atomic.Bool
+	// lastReadTime is the uptime at the latest socket read.
+	lastReadTime atomic.Int64
 	// silentCheckCount belongs to the monitor.
 	silentCheckCount int
 
@@ -104,6 +107,21 @@ func (c *connection) fail(cause error) {
 	delete(c.endpoint.connections, c)
 	c.endpoint.mutex.Unlock()
 	c.calls.failAll(err)
+}
+
+// retireIfClosedByPeer keeps new calls off a connection that the peer has closed, and reports whether it did.
+// Peers close their connections to a paused process. When it resumes, a call could be written before the
+// reader reaches the end of the stream, and could then not be repeated, because it might have been executed.
+func (c *connection) retireIfClosedByPeer(now time.Duration) bool {
+	const minIdleTime = time.Second
+	opened := c.stream.Load()
+	if now-time.Duration(c.lastReadTime.Load()) < minIdleTime || opened == nil || !opened.socket.isClosedByPeer() {
+		return false
+	}
+	if c.peer.routes[c.lane].CompareAndSwap(c, nil) {
+		c.sendPing() // The reset that answers it ends the reader, after the replies that it has yet to read.
+	}
+	return true
 }
 
 func (c *connection) sendPing() {

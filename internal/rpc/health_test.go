@@ -17,11 +17,40 @@ func TestKilledPeerFailsCallsAndIsRedialled(t *testing.T) {
 	callee.Close()
 	expectResult(t, pending, ErrUnreachable)
 	expectResult(t, startEcho(echoMethod, caller, 1, 1), ErrUnreachable)
-	waitUntil(t, "the peer is suspect", func() bool { return caller.IsSuspect(1) })
+	if !caller.IsSuspect(1) {
+		t.Error("the peer that refuses connections is not suspect")
+	}
 
 	startNode(t, Config{Node: 1, Addresses: addresses}, listenOn(t, addresses[1]))
 	waitUntil(t, "a probe reaches the restarted peer", func() bool { return !caller.IsSuspect(1) && caller.peers[1].suspectUntil.Load() == 0 })
 	expectResult(t, startEcho(echoMethod, caller, 1, 1), nil)
+}
+
+func TestConnectionClosedByALivePeerFailsNoLaterCall(t *testing.T) {
+	nodes := startCluster(t, 2)
+	expectResult(t, startEcho(echoMethod, nodes[0], 1, 1), nil)
+	closeAtPeer := func() {
+		nodes[1].listConnections()[0].fail(errSilent)
+		time.Sleep(10 * time.Millisecond)
+	}
+	closeAtPeer()
+	waitUntil(t, "the reader notices", func() bool { return len(nodes[0].listConnections()) == 0 })
+	expectResult(t, startEcho(echoMethod, nodes[0], 1, 1), nil)
+
+	// The reader is now stopped in a callback, as if the process were paused, and does not notice.
+	isReaderStopped, resumeReader := make(chan struct{}), make(chan struct{})
+	defer close(resumeReader)
+	echoMethod.Start(nodes[0], 1, newPayload(1), func(*rawMessage, error) {
+		close(isReaderStopped)
+		<-resumeReader
+	})
+	<-isReaderStopped
+	closeAtPeer()
+	time.Sleep(time.Second)
+	expectResult(t, startEcho(echoMethod, nodes[0], 1, 1), nil)
+	if nodes[0].IsSuspect(1) {
+		t.Error("the live peer is suspect")
+	}
 }
 
 func TestOneWayPartitionMakesThePeerSuspectUntilItEnds(t *testing.T) {

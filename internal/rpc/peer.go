@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// redialDelay is the pause after a lost connection, during which calls fail at once, and the interval of probes.
+	// redialDelay is the pause after a failed dial, during which calls fail at once, and the interval of probes.
 	redialDelay = 50 * time.Millisecond
-	// Nothing probes a peer that nobody asks about, so suspicion expires. A closed or refused
+	// Nothing probes a peer that nobody asks about, so suspicion expires. A refused
 	// connection is cheap to discover again; silence costs the caller a delay.
 	disconnectSuspicionLifetime = time.Second
 	silenceSuspicionLifetime    = 30 * time.Second
@@ -23,7 +23,7 @@ type peer struct {
 	node     layout.NodeIndex
 	address  string
 
-	// routes holds each lane's connection for new calls, or nil. It is written under mutex.
+	// routes holds each lane's connection for new calls, or nil. It is set under mutex.
 	routes [len(laneProtocols)]atomic.Pointer[connection]
 	// suspectUntil is 0 if the peer has sent data since its last failure.
 	suspectUntil  atomic.Int64
@@ -38,7 +38,7 @@ type peer struct {
 
 // getConnection returns the lane's connection, which may still be opening.
 func (p *peer) getConnection(lane Lane, now time.Duration) (*connection, error) {
-	if route := p.routes[lane].Load(); route != nil {
+	if route := p.routes[lane].Load(); route != nil && !route.retireIfClosedByPeer(now) {
 		return route, nil
 	}
 	p.mutex.Lock()
@@ -68,11 +68,12 @@ func (p *peer) adoptConnection(accepted *connection) {
 	}
 }
 
-// removeConnection records the failure of a connection whose context has ended.
+// removeConnection records the failure of a connection whose context has ended. The loss of one that has
+// worked says little, since the peer may have closed it while this process was paused. The next call dials at once.
 func (p *peer) removeConnection(failed *connection, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.routes[failed.lane].CompareAndSwap(failed, nil) && p.endpoint.ctx.Err() == nil {
+	if p.routes[failed.lane].CompareAndSwap(failed, nil) && !failed.hasReceivedFrame.Load() && p.endpoint.ctx.Err() == nil {
 		now := p.endpoint.getUptime()
 		p.nextDialTime, p.lastErr = now+redialDelay, err
 		p.markSuspect(now+disconnectSuspicionLifetime, err)

@@ -46,6 +46,10 @@ func (r *receiver) consumeInput(opened *stream) error {
 		return err
 	}
 	r.readTime = c.endpoint.getUptime()
+	if c.hasReceivedFrame.Load() {
+		c.retireIfClosedByPeer(r.readTime)
+	}
+	c.lastReadTime.Store(int64(r.readTime))
 	c.setCorked(true)
 	defer c.setCorked(false)
 	if inputSize := len(opened.socket.input); inputSize > 0 {
@@ -92,6 +96,7 @@ func getServingCost(header frameHeader) int { return header.payloadSize + servin
 
 func (r *receiver) admitFrame(header frameHeader) bool {
 	c := r.connection
+	c.hasReceivedFrame.Store(true)
 	c.isPongExpected.Store(false)
 	c.peer.clearSuspicion()
 	if header.kind != frameRequest || c.serveAccount.tryCharge(getServingCost(header)) {

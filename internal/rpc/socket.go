@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -128,6 +130,16 @@ func (s *socket) receiveLoop(consume func() error) error {
 		return loopErr != nil
 	})
 	return errors.Join(err, loopErr)
+}
+
+// isClosedByPeer reports whether the end of the stream has arrived, even behind unread data.
+func (s *socket) isClosedByPeer() (isClosed bool) {
+	_ = s.raw.Control(func(descriptor uintptr) { // The failure of a socket that is closed here has been handled.
+		request := []unix.PollFd{{Fd: int32(descriptor), Events: pollPeerClosed}}
+		readyCount, err := unix.Poll(request, 0)
+		isClosed = err == nil && readyCount > 0
+	})
+	return isClosed
 }
 
 // hasUnreadInput reports whether the kernel holds data that the reader goroutine has not yet read.

@@ -3,7 +3,11 @@ package rpc
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
+
+const pollPeerClosed = unix.POLLRDHUP
 
 // The descriptors are non-blocking, so these calls bypass the scheduler's system call hooks, which
 // wake the runtime's monitor thread after every idle period. See journal/transport.md.

@@ -2,7 +2,13 @@
 
 package rpc
 
-import "syscall"
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const pollPeerClosed = unix.POLLHUP
 
 func readDescriptor(descriptor uintptr, data []byte) (int, error) {
 	return syscall.Read(int(descriptor), data)
