@@ -97,8 +97,13 @@ func (c *coordinator) run(ctx context.Context) {
 			if c.keeper.getTakeoverDelay() > 0 {
 				return
 			}
-			for index := range c.client.selectSuspects(c.inFlight).All() {
+			suspects := c.client.selectSuspects(c.inFlight)
+			for index := range suspects.All() {
 				c.markOffline(index)
+			}
+			// A heartbeat that was lost before its node returned must not get the disk retired.
+			for index := range (c.inFlight &^ suspects).All() {
+				c.offlineSince[index] = time.Time{}
 			}
 			if awaited != 0 {
 				c.updateSession(ctx)

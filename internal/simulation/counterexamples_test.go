@@ -258,3 +258,21 @@ func TestCommitsTakeSimulatedTime(t *testing.T) {
 		}
 	})
 }
+
+// A retired disk rejoins while the coordinator still waits for a heartbeat that the partition lost.
+func TestRejoinedDiskIsNotRetiredAgain(t *testing.T) {
+	settings := newQuietScenario(topology3Plus1)
+	settings.settings.Maintenance.RetireAfter = time.Second
+	runScript(t, settings, func(s *script) {
+		getBoot := func() uint32 { return s.inspectDisk(0).State.KnownBoots[3] }
+		s.network.Block(0, 3)
+		s.waitUntil("the disk is retired", func() bool { return diskapi.IsRetiredBoot(getBoot()) })
+		s.network.Heal()
+		s.waitUntil("the disk has rejoined", func() bool { return !diskapi.IsRetiredBoot(getBoot()) })
+		expected := getBoot()
+		time.Sleep(20 * time.Second)
+		if actual := getBoot(); actual != expected {
+			s.test.Errorf("expected boot %d of the rejoined disk, actual %d", expected, actual)
+		}
+	})
+}

@@ -57,6 +57,9 @@ func listMutations() []mutation {
 		{"unreachable shards count as lost", "TestUnreachableShardIsNotGivenUp", []sourceEdit{
 			{"heal/rebuild.go", "errors.Is(err, object.ErrShardsLost)", "errors.Is(err, object.ErrUnreadable)"},
 		}},
+		{"a lost heartbeat retires a disk", "TestRejoinedDiskIsNotRetiredAgain", []sourceEdit{
+			{"heal/coordinator.go", "(c.inFlight &^ suspects).All()", "layout.DiskMask(0).All()"},
+		}},
 		{"commit ignores lost prepares", "TestCommitAfterItsPreparesWereLost", []sourceEdit{
 			{"disk/writes.go", "currentCount < request.ShardCount", "false"},
 		}},
