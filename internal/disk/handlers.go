@@ -52,7 +52,11 @@ func handleBlocking[Request, Reply any](h *Host, mux *rpc.Mux, method rpc.Method
 				respond(nil, err)
 				return
 			}
-			respond(handler(d, request))
+			reply, err := handler(d, request)
+			respond(reply, err)
+			if segment, isSegment := any(reply).(*diskapi.ReadSegmentReply); isSegment && err == nil {
+				segment.Data.Release()
+			}
 		})
 	})
 }

@@ -53,6 +53,7 @@ func (s *shardStore) createDirectory(id record.WriteID) error {
 }
 
 func (d *Disk) writeSegment(request *diskapi.WriteSegmentRequest) (*diskapi.EmptyReply, error) {
+	defer request.Data.Release()
 	if request.Offset < 0 || request.Offset > maxSegmentOffset {
 		return nil, fmt.Errorf("%w: segment offset %d is outside 0 to %d", rpc.ErrBadRequest, request.Offset, int64(maxSegmentOffset))
 	}
@@ -96,7 +97,7 @@ func (d *Disk) readSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSe
 	file, err := d.shards.fileSystem.Open(d.shards.getPath(request.Segment.WriteID, request.Segment.Index))
 	if err == nil {
 		defer file.Close()
-		data := make([]byte, request.Size)
+		data := diskapi.NewBlock(request.Size)
 		var size int
 		if size, err = file.ReadAt(data, request.Offset); size == len(data) {
 			return &diskapi.ReadSegmentReply{Data: data}, nil

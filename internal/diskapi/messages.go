@@ -187,7 +187,7 @@ type WriteSegmentRequest struct {
 	Key     record.Key
 	Segment SegmentID
 	Offset  int64
-	Data    []byte
+	Data    Block
 }
 
 // ReadSegmentRequest reads Size bytes at Offset. The error is ErrNoPayload if the file is missing or too short.
@@ -199,7 +199,7 @@ type ReadSegmentRequest struct {
 }
 
 // ReadSegmentReply holds the bytes read.
-type ReadSegmentReply struct{ Data []byte }
+type ReadSegmentReply struct{ Data Block }
 
 // ScanRequest reads the records in [Start, End), tombstones included, from each of Disks.
 type ScanRequest struct {

@@ -1101,7 +1101,11 @@ func (z *ReadSegmentReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
 	o = append(o, 0x91)
-	o = msgp.AppendBytes(o, z.Data)
+	o, err = z.Data.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Data")
+		return
+	}
 	return
 }
 
@@ -1117,7 +1121,7 @@ func (z *ReadSegmentReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
 		return
 	}
-	z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+	bts, err = z.Data.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Data")
 		return
@@ -1128,7 +1132,7 @@ func (z *ReadSegmentReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadSegmentReply) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + z.Data.Msgsize()
 	return
 }
 
@@ -2185,7 +2189,11 @@ func (z *WriteSegmentRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Segment.Index)
 	o = msgp.AppendInt64(o, z.Offset)
-	o = msgp.AppendBytes(o, z.Data)
+	o, err = z.Data.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Data")
+		return
+	}
 	return
 }
 
@@ -2240,7 +2248,7 @@ func (z *WriteSegmentRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Offset")
 		return
 	}
-	z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+	bts, err = z.Data.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Data")
 		return
@@ -2251,7 +2259,7 @@ func (z *WriteSegmentRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteSegmentRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + 1 + (*wireWriteID)(&z.Segment.WriteID).Msgsize() + msgp.Uint32Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + 1 + (*wireWriteID)(&z.Segment.WriteID).Msgsize() + msgp.Uint32Size + msgp.Int64Size + z.Data.Msgsize()
 	return
 }
 

@@ -103,6 +103,7 @@ func (r *Reader) peek(waitsForBudget bool) ([]byte, error) {
 
 func (r *Reader) releaseCurrent() {
 	if r.holdsUnit {
+		releaseBlocks(r.current.blocks)
 		r.budget.release()
 	}
 	r.current, r.holdsUnit = extent{}, false

@@ -51,7 +51,7 @@ func (p *payload) rebuildSegment(ctx context.Context, stored *storedSegment, wri
 		if err != nil {
 			return err
 		}
-		if err := writer.write(ctx, stripe, blocks, func() {}); err != nil {
+		if err := writer.write(ctx, stripe, blocks, func() { releaseBlocks(blocks) }); err != nil {
 			return err
 		}
 	}

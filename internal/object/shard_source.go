@@ -129,6 +129,10 @@ func (s *shardSource) readStripe(ctx context.Context, stored *storedSegment, str
 	for disk := range (late & pending).All() {
 		s.store.client.ReadHealth.RecordLate(s.getDisk(disk))
 	}
+	// The decoder writes into the capacity of an empty block.
+	for disk := range (required &^ intact).All() {
+		blocks[disk] = diskapi.NewBlock(stripe.GetBlockSize())[:0]
+	}
 	return blocks, stripe.Reconstruct(blocks, required)
 }
 
@@ -167,4 +171,11 @@ func isDamage(err error) bool {
 
 func newBlockRequest(disk layout.DiskID, file diskapi.SegmentID, stripe erasure.Stripe) *diskapi.ReadSegmentRequest {
 	return &diskapi.ReadSegmentRequest{Disk: disk, Segment: file, Offset: stripe.GetShardOffset(), Size: stripe.GetStoredSize()}
+}
+
+// releaseBlocks recycles the result of readStripe.
+func releaseBlocks(blocks erasure.Blocks) {
+	for _, block := range blocks {
+		diskapi.Block(block).Release()
+	}
 }
