@@ -20,7 +20,9 @@ const (
 
 var blockPools [maxBlockShift + 1]sync.Pool
 
-func getBlockShift(size int) int { return max(bits.Len(uint(max(size-blockSlack, 1)-1)), minBlockShift) }
+func getBlockShift(size int) int {
+	return max(bits.Len(uint(max(size-blockSlack, 1)-1)), minBlockShift)
+}
 
 // NewBlock returns a block of size bytes with arbitrary content.
 func NewBlock(size int) Block {
