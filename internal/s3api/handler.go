@@ -22,9 +22,6 @@ import (
 	"shardwalk/internal/sigv4"
 )
 
-// maxUnstreamedBytes is the size above which package object needs stream buffers.
-const maxUnstreamedBytes = 256 << 10
-
 // Options configures a Handler. Verifier, Objects, Buckets and Listing are required.
 type Options struct {
 	Verifier *sigv4.Verifier
@@ -47,7 +44,7 @@ type Handler struct {
 	operations []operation
 	metrics    *metrics
 	logLimiter *rate.Limiter
-	// A request holds a slot of requests or, if it transfers more than maxUnstreamedBytes, of streams.
+	// A request holds a slot of requests or, if it transfers more than object.MaxInlineSize, of streams.
 	// Streams can wait long for buffers, so in one pool they would exclude listings and small requests.
 	requests, streams *admission
 	// largeDocuments additionally admits large XML bodies.
@@ -110,7 +107,7 @@ func (h *Handler) serve(r *request) error {
 // A read calls it again once it knows the size of the object.
 func (h *Handler) admitRequest(r *request, byteCount int64) error {
 	pool := h.requests
-	if byteCount < 0 || byteCount > maxUnstreamedBytes {
+	if byteCount < 0 || byteCount > object.MaxInlineSize {
 		pool = h.streams
 	}
 	if len(r.slots) > 0 && (pool == h.requests || r.slots[0].admission == pool) {
@@ -129,6 +126,8 @@ func (h *Handler) reportError(r *request, err error) (mustAbort bool) {
 		r.statusCode = failure.StatusCode
 		return true
 	}
+	r.releaseSlots()
+	r.stream.discardBody(r.http)
 	return r.writeError(failure) != nil
 }
 

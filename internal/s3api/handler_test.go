@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shardwalk/internal/object"
 	"shardwalk/internal/quorum"
 	"shardwalk/internal/sigv4"
 )
@@ -185,7 +186,7 @@ func TestProgressingStreamExcludesOnlyOtherStreams(t *testing.T) {
 		upload := server.sendHeader(http.MethodPut, "/bucket/key", chunkCount*minProgressBytes)
 		go sendPeriodically(upload, minProgressBytes, chunkCount, evictionStallTime/2)
 		synctest.Wait()
-		expectResponse(t, server.sendHeader(http.MethodPut, "/bucket/key", maxUnstreamedBytes+1), http.StatusServiceUnavailable, "SlowDown")
+		expectResponse(t, server.sendHeader(http.MethodPut, "/bucket/key", object.MaxInlineSize+1), http.StatusServiceUnavailable, "SlowDown")
 		expectResponse(t, server.sendHeader(http.MethodGet, "/bucket", 0), http.StatusOK, "")
 		expectResponse(t, upload, http.StatusOK, "")
 	})
@@ -195,6 +196,18 @@ func TestStalledUploadTimesOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := startPipeServer(t, NewServer(newTestHandler(1, serveTransfer)))
 		expectResponse(t, server.sendHeader(http.MethodPut, "/bucket/key", 10), http.StatusBadRequest, "RequestTimeout")
+	})
+}
+
+func TestRejectedUploadIsConsumedBeforeTheError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startPipeServer(t, NewServer(newTestHandler(1, func(*request) error { return errSlowDown })))
+		body := make([]byte, 2<<20)
+		connection := server.sendHeader(http.MethodPut, "/bucket/key", len(body))
+		if _, err := connection.Write(body); err != nil {
+			t.Fatal(err)
+		}
+		expectResponse(t, connection, http.StatusServiceUnavailable, "SlowDown")
 	})
 }
 

@@ -21,6 +21,12 @@ const (
 	maxWriteBytes = 512 << 10
 	// drainTimeout bounds the time that net/http spends discarding an unread request body.
 	drainTimeout = 2 * time.Second
+
+	// The body of a rejected request is discarded within these limits, which cover the parts of all common clients.
+	maxDiscardedBytes = 64 << 20
+	discardTimeout    = 10 * time.Second
+	// continueTimeout is below the 1 s after which SDKs send the body without a 100 Continue.
+	continueTimeout = 500 * time.Millisecond
 )
 
 // clientStream reads the request body and writes the response body under deadlines.
@@ -102,6 +108,17 @@ func (s *clientStream) Write(buffer []byte) (int, error) {
 		}
 	}
 	return total, nil
+}
+
+// discardBody consumes the rest of a rejected request's body. Closing a socket with unread
+// data resets the connection, and the client would see that reset instead of the error.
+func (s *clientStream) discardBody(httpRequest *http.Request) {
+	awaitsContinue := httpRequest.Header["Expect"] != nil && s.receivedBytes == 0 && time.Since(s.createdAt) < continueTimeout
+	if s.readErr != nil || awaitsContinue || s.isInterrupted.Load() || httpRequest.ContentLength-s.receivedBytes > maxDiscardedBytes {
+		return
+	}
+	_ = s.controller.SetReadDeadline(time.Now().Add(discardTimeout))
+	_, s.readErr = io.CopyN(io.Discard, s.body, maxDiscardedBytes+1)
 }
 
 // startResponse bounds what net/http does on its own: draining the request body and flushing the response.
