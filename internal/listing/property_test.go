@@ -30,7 +30,7 @@ func generateName(random *rand.Rand, maxSegments int) (name string) {
 func generateRequest(random *rand.Rand) s3client.ListRequest {
 	request := s3client.ListRequest{
 		Prefix: generateName(random, random.IntN(3)), Delimiter: []string{"", "", "/", "/", "a", "/a"}[random.IntN(6)],
-		MaxKeys: []int{1, 2, 7, 30, 100, 1000}[random.IntN(6)], V1: random.IntN(2) == 0, EncodeURL: random.IntN(2) == 0,
+		MaxKeys: []int{1, 2, 7, 30, 100, 1000}[random.IntN(6)], V1: random.IntN(2) == 0, EncodeURL: random.IntN(2) == 0, Gzip: random.IntN(2) == 0,
 	}
 	if random.IntN(3) == 0 {
 		request.StartAfter = generateName(random, 4)

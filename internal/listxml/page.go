@@ -3,7 +3,10 @@
 package listxml
 
 import (
+	"bytes"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"shardwalk/internal/block"
 )
@@ -16,6 +19,8 @@ type Format struct {
 	HasOwner bool
 	// IsVersions renders objects as the Version entries of ListObjectVersions.
 	IsVersions bool
+	// IsCompressed prepares the page for a Compressor.
+	IsCompressed bool
 }
 
 const (
@@ -44,6 +49,9 @@ type Page struct {
 	// body holds headroom and the objects. S3 lists common prefixes after them, and the other elements before.
 	body, prefixes, header []byte
 	dates                  dateCache
+	// cuts are the offsets in body at which a Compressor starts a chunk.
+	cuts       []int
+	compressed bytes.Buffer
 }
 
 var pagePool = sync.Pool{New: func() any { return &Page{body: make([]byte, headroom, 320<<10)} }}
@@ -65,12 +73,15 @@ func (p *Page) Release() {
 
 // Reset discards the entries and elements.
 func (p *Page) Reset() {
-	p.body, p.prefixes, p.header = p.body[:headroom], p.prefixes[:0], p.header[:0]
+	p.body, p.prefixes, p.header, p.cuts = p.body[:headroom], p.prefixes[:0], p.header[:0], p.cuts[:0]
 }
 
 // AddObject appends the current entry of source.
 func (p *Page) AddObject(source *block.Iterator) {
 	body := p.body
+	if p.format.IsCompressed && xxh3.Hash(source.Name)%cutSpacing == 0 {
+		p.cuts = append(p.cuts, len(body))
+	}
 	if p.format.IsVersions {
 		body = append(body, `<Version><Key>`...)
 	} else {

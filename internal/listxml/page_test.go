@@ -1,6 +1,7 @@
 package listxml
 
 import (
+	"crypto/md5"
 	"encoding/xml"
 	"fmt"
 	"math/rand/v2"
@@ -66,13 +67,17 @@ func TestPageMatchesStandardLibrary(t *testing.T) {
 	})
 }
 
-func BenchmarkPage(b *testing.B) {
+func buildTypicalBlock() *block.Block {
 	var builder block.Builder
 	for index := range 1000 {
 		name := fmt.Appendf(nil, "projects/p0042-oncology/2027/run-000123/sample-%06d/lane-01/reads-%06d-%08x.fastq.gz", index/100, index, rand.Uint32())
-		builder.Add(name, &record.Summary{Size: 256 + rand.Int64N(3840), ModifiedMillis: 1_800_000_000_000 + rand.Int64N(1e9)})
+		builder.Add(name, &record.Summary{ETag: md5.Sum(name), Size: 256 + rand.Int64N(3840), ModifiedMillis: 1_800_000_000_000 + rand.Int64N(1e9)})
 	}
-	source := builder.Finish("", block.EndOfBucket)
+	return builder.Finish("", block.EndOfBucket)
+}
+
+func BenchmarkPage(b *testing.B) {
+	source := buildTypicalBlock()
 	for b.Loop() {
 		page := renderBlock(Format{}, source)
 		b.SetBytes(int64(len(page.Finish("ListBucketResult"))))

@@ -32,17 +32,8 @@ type ReadResult struct {
 
 // Read returns the record of key. Every later read returns the same version or a higher one.
 func (c *Client) Read(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*ReadResult, error) {
-	return c.readKey(ctx, set, key, detail, false)
-}
-
-// ReadAll is Read for a caller that is short of shards: it asks all N disks and waits for each reply or failure.
-func (c *Client) ReadAll(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*ReadResult, error) {
-	return c.readKey(ctx, set, key, detail, true)
-}
-
-func (c *Client) readKey(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail, asksAll bool) (*ReadResult, error) {
 	for attempt := 1; ; attempt++ {
-		replies, err := c.collectReads(ctx, set, key, detail, asksAll)
+		replies, err := c.collectReads(ctx, set, key, detail)
 		if err != nil {
 			return nil, err
 		}
@@ -53,17 +44,13 @@ func (c *Client) readKey(ctx context.Context, set layout.SetIndex, key record.Ke
 	}
 }
 
-func (c *Client) collectReads(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail, asksAll bool) (*Replies[diskapi.ReadReply], error) {
+func (c *Client) collectReads(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*Replies[diskapi.ReadReply], error) {
 	reads := round[diskapi.ReadReply]{
 		client: c, set: set, operation: "read", health: c.ReadHealth, slack: readSlack,
 		send: func(disk layout.DiskID, done func(*diskapi.ReadReply, error)) {
 			diskapi.Read.Start(c.Transport, c.Layout.GetNode(disk), &diskapi.ReadRequest{Disk: disk, Key: key, Detail: detail}, done)
 		},
 		getState: func(reply *diskapi.ReadReply) *diskapi.State { return &reply.State },
-	}
-	if asksAll {
-		reads.slack, reads.isSufficient = 0, func(*Replies[diskapi.ReadReply]) bool { return false }
-		return reads.run(ctx, c.Layout.AllDisks())
 	}
 	// The data shards are on the first disks, and reading them avoids decoding. Other reads spread over the set.
 	offset := 0

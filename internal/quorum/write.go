@@ -133,6 +133,9 @@ func (w *Write) prepareDirectly(ctx context.Context, shardCount int, segments []
 	for _, segment := range segments {
 		slack += time.Duration(segment.Size>>20) * slackPerMebibyte
 	}
+	if shardCount <= client.Layout.Quorum() && len(segments) > 0 {
+		slack = 0 // A re-encode cannot lower k any further, so late disks are waited for.
+	}
 	prepares := round[diskapi.PrepareReply]{
 		client: client, set: w.target.Set, operation: "prepare", health: client.WriteHealth, slack: slack, getState: getPrepareState,
 		send: func(disk layout.DiskID, done func(*diskapi.PrepareReply, error)) {

@@ -18,6 +18,7 @@ import (
 
 	"shardwalk/internal/bucket"
 	"shardwalk/internal/listing"
+	"shardwalk/internal/listxml"
 	"shardwalk/internal/object"
 	"shardwalk/internal/sigv4"
 )
@@ -45,6 +46,7 @@ type Handler struct {
 	metrics    *metrics
 	logLimiter *rate.Limiter
 	// A request holds a slot of requests or, if it transfers more than object.MaxInlineSize, of streams.
+	compressor *listxml.Compressor
 	// Streams can wait long for buffers, so in one pool they would exclude listings and small requests.
 	requests, streams *admission
 	// largeDocuments additionally admits large XML bodies.
@@ -60,6 +62,7 @@ func NewHandler(options Options) *Handler {
 		options:        options,
 		metrics:        metrics,
 		logLimiter:     rate.NewLimiter(10, 100),
+		compressor:     listxml.NewCompressor(),
 		requests:       newAdmission(slotCount, 4*slotCount, metrics),
 		streams:        newAdmission(slotCount, 4*slotCount, metrics),
 		largeDocuments: newAdmission(maxLargeDocumentCount, slotCount/4, metrics),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"shardwalk/internal/listing"
 	"shardwalk/internal/listxml"
@@ -16,6 +17,8 @@ const (
 	listModeHeader   = "X-Shardwalk-List-Mode"
 	// maxListParameterBytes is twice the longest key, which leaves room for markers that clients derive from one.
 	maxListParameterBytes = 2 * maxKeyBytes
+	// minCompressedBytes is the size below which a page fits a few packets anyway.
+	minCompressedBytes = 8 << 10
 )
 
 // listVariant is what distinguishes one listing API from the others.
@@ -112,10 +115,15 @@ func (h *Handler) serveListing(r *request, variant listVariant) error {
 	}
 	document.AddElement("IsTruncated", strconv.FormatBool(page.IsTruncated))
 	r.header[listSourceHeader] = []string{string(page.Source)}
-	return r.writeCompressible(document.Finish(variant.root))
+	body := document.Finish(variant.root)
+	if variant.format.IsCompressed && len(body) >= minCompressedBytes {
+		r.header["Content-Encoding"], r.header["Vary"] = []string{"gzip"}, []string{"Accept-Encoding"}
+		body = h.compressor.Compress(document, body)
+	}
+	return r.writeBody(http.StatusOK, body)
 }
 
-// parseListRequest also sets the variant's encoding.
+// parseListRequest also sets the variant's encodings.
 func parseListRequest(r *request, variant *listVariant) (*listing.Request, error) {
 	query := &listing.Request{
 		Listing: token.Listing{BucketName: r.bucket, Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter")},
@@ -140,6 +148,7 @@ func parseListRequest(r *request, variant *listVariant) (*listing.Request, error
 	var countErr, encodingErr error
 	query.MaxEntries, countErr = r.parseCount("max-keys", listing.MaxPageSize)
 	variant.format.IsURLEncoded, encodingErr = r.parseEncodingType()
+	variant.format.IsCompressed = acceptsGzip(r.http.Header["Accept-Encoding"])
 	return query, cmp.Or(countErr, encodingErr)
 }
 
@@ -158,4 +167,17 @@ func (h *Handler) listSplitPoints(r *request) error {
 		document.AddKeyElement("Key", key)
 	}
 	return r.writeBody(http.StatusOK, document.Finish("SplitPoints"))
+}
+
+func acceptsGzip(headerValues []string) bool {
+	for _, value := range headerValues {
+		for coding := range strings.SplitSeq(value, ",") {
+			if name, parameter, _ := strings.Cut(coding, ";"); strings.EqualFold(strings.TrimSpace(name), "gzip") {
+				_, text, _ := strings.Cut(parameter, "=")
+				quality, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+				return err != nil || quality > 0
+			}
+		}
+	}
+	return false
 }
