@@ -45,8 +45,8 @@ type Handler struct {
 	operations []operation
 	metrics    *metrics
 	logLimiter *rate.Limiter
-	// A request holds a slot of requests or, if it transfers more than object.MaxInlineSize, of streams.
 	compressor *listxml.Compressor
+	// A request holds a slot of requests or, if it transfers more than object.MaxInlineSize, of streams.
 	// Streams can wait long for buffers, so in one pool they would exclude listings and small requests.
 	requests, streams *admission
 	// largeDocuments additionally admits large XML bodies.
