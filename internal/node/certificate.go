@@ -15,7 +15,7 @@ import (
 const certificateReloadInterval = time.Minute
 
 // newTLSConfig returns nil if settings name no certificate. A renewed certificate is picked up without a restart.
-func newTLSConfig(settings config.S3Settings, reloadInterval time.Duration, logger *slog.Logger) (*tls.Config, error) {
+func newTLSConfig(settings config.S3Settings, logger *slog.Logger) (*tls.Config, error) {
 	if settings.TLSCertificateFile == "" {
 		return nil, nil
 	}
@@ -28,7 +28,7 @@ func newTLSConfig(settings config.S3Settings, reloadInterval time.Duration, logg
 		current.Store(&certificate)
 		return nil
 	}
-	reload := rate.Sometimes{Interval: reloadInterval}
+	reload := rate.Sometimes{Interval: certificateReloadInterval}
 	getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		reload.Do(func() {
 			if err := loadCertificate(); err != nil {

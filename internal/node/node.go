@@ -60,7 +60,7 @@ type listeners struct{ s3, rpc, metrics net.Listener }
 func Run(ctx context.Context, options Options) error {
 	member := options.Cluster.Nodes[options.Index]
 	configureRuntime(&options.Cluster.Settings, len(member.Disks))
-	tlsConfig, err := newTLSConfig(options.Cluster.S3, certificateReloadInterval, options.Logger)
+	tlsConfig, err := newTLSConfig(options.Cluster.S3, options.Logger)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ package operations
 
 import (
 	"cmp"
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,20 +16,23 @@ import (
 	"shardwalk/internal/devcluster/devtest"
 )
 
-// renderPage returns the document after the page's script has polled a few times. SHARDWALK_BROWSER selects
+// renderPage returns the document after the page's script has polled once. SHARDWALK_BROWSER selects
 // the Chromium binary, and SHARDWALK_SCREENSHOT a path for a screenshot.
 func renderPage(t *testing.T, link string) string {
 	t.Helper()
 	profile := t.TempDir()
+	// The budget ends before the second poll. With a budget of several polls, Chromium may never exit.
 	arguments := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--user-data-dir=" + profile, "--window-size=1280,900", "--virtual-time-budget=1500", "--dump-dom",
+		"--disable-sync", "--user-data-dir=" + profile, "--window-size=1280,900", "--virtual-time-budget=500", "--dump-dom",
 		"--screenshot=" + cmp.Or(os.Getenv("SHARDWALK_SCREENSHOT"), filepath.Join(profile, "page.png")),
 	}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
-	document := requireOutput(t, exec.CommandContext(t.Context(), cmp.Or(os.Getenv("SHARDWALK_BROWSER"), "chromium"), append(arguments, link)...))
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	document := requireOutput(t, exec.CommandContext(ctx, cmp.Or(os.Getenv("SHARDWALK_BROWSER"), "chromium"), append(arguments, link)...))
 	document, _, _ = strings.Cut(document, "<script>")
 	return document
 }
