@@ -67,3 +67,5 @@ than on Shardwalk. The AWS CLI, boto3 and s3cmd therefore have no valid comparis
   copied. The key that exists is used, and the copy is refused if both do. Only a source with an unescaped `+` pays for the lookups.
 - boto3 puts control characters raw into the XML of DeleteObjects. `encoding/xml` rejects them, as does MinIO, so a clean-up script
   could not empty such a bucket. After a failed parse they are replaced with private-use characters, and restored in the keys.
+  The response first echoed them as character references. boto3 cannot parse those, and reported the successful delete as a 500, so
+  echoed keys now show U+FFFD.

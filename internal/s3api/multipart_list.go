@@ -14,7 +14,6 @@ const maxMultipartPageSize = 1000
 
 // uploadDescription is what ListParts and ListMultipartUploads both report of an upload.
 type uploadDescription struct {
-	Key               xmlKey
 	UploadID          string `xml:"UploadId"`
 	Initiator, Owner  owner
 	StorageClass      string
@@ -22,13 +21,13 @@ type uploadDescription struct {
 	ChecksumType      string `xml:",omitempty"`
 }
 
-func describeUpload(upload *object.Upload, key xmlKey) uploadDescription {
-	return uploadDescription{key, upload.ID, getOwner(), getOwner(), "STANDARD", upload.ChecksumAlgorithm, upload.ChecksumType}
+func describeUpload(upload *object.Upload) uploadDescription {
+	return uploadDescription{upload.ID, getOwner(), getOwner(), "STANDARD", upload.ChecksumAlgorithm, upload.ChecksumType}
 }
 
 type partList struct {
-	XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListPartsResult"`
-	Bucket  string
+	XMLName     xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListPartsResult"`
+	Bucket, Key string
 	uploadDescription
 	PartNumberMarker, NextPartNumberMarker, MaxParts int
 	IsTruncated                                      bool
@@ -54,7 +53,7 @@ func (h *Handler) listParts(r *request) error {
 		return err
 	}
 	result := partList{
-		Bucket: r.bucket, uploadDescription: describeUpload(&page.Upload, xmlKey(r.key)),
+		Bucket: r.bucket, Key: r.key, uploadDescription: describeUpload(&page.Upload),
 		PartNumberMarker: marker, MaxParts: limit, IsTruncated: page.IsTruncated && limit > 0,
 	}
 	for _, part := range page.Parts[:min(limit, len(page.Parts))] {
@@ -83,6 +82,7 @@ type uploadList struct {
 }
 
 type uploadEntry struct {
+	Key xmlKey
 	uploadDescription
 	Initiated string
 }
@@ -118,7 +118,7 @@ func (h *Handler) listMultipartUploads(r *request) error {
 		MaxUploads: limit, IsTruncated: page.IsTruncated,
 	}
 	for _, upload := range page.Uploads {
-		result.Uploads = append(result.Uploads, uploadEntry{describeUpload(&upload, encodeKey(upload.Key)), formatXMLTime(upload.Initiated)})
+		result.Uploads = append(result.Uploads, uploadEntry{encodeKey(upload.Key), describeUpload(&upload), formatXMLTime(upload.Initiated)})
 	}
 	for _, prefix := range page.CommonPrefixes {
 		result.CommonPrefixes = append(result.CommonPrefixes, struct{ Prefix xmlKey }{encodeKey(prefix)})

@@ -48,7 +48,7 @@ type deleteResult struct {
 }
 
 type deleteOutcome struct {
-	Key       xmlKey
+	Key       string
 	VersionID string `xml:"VersionId,omitempty"`
 	Code      string `xml:",omitempty"`
 	Message   string `xml:",omitempty"`
@@ -93,7 +93,7 @@ func (h *Handler) deleteObjects(r *request) error {
 	var result deleteResult
 	var unavailableCount int
 	for index, err := range h.deleteConcurrently(r, document.Objects) {
-		outcome := deleteOutcome{Key: xmlKey(document.Objects[index].Key), VersionID: document.Objects[index].VersionID}
+		outcome := deleteOutcome{Key: document.Objects[index].Key, VersionID: document.Objects[index].VersionID}
 		if err == nil {
 			if !document.Quiet {
 				result.Deleted = append(result.Deleted, outcome)

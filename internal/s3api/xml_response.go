@@ -19,8 +19,9 @@ type owner struct{ ID, DisplayName string }
 
 func getOwner() owner { return owner{ID: "shardwalk", DisplayName: "shardwalk"} }
 
-// xmlKey is a key in a response. As in S3, control characters become character references;
-// encoding/xml would replace them with U+FFFD and so name a different key.
+// xmlKey is a key in a listing. As in S3, control characters become character references;
+// encoding/xml would replace them with U+FFFD and so name a different key. A response that only
+// echoes a key uses a string, because SDKs reject those references and it has no encoding-type.
 type xmlKey string
 
 // MarshalXML implements xml.Marshaler.
