@@ -276,3 +276,23 @@ func TestRejoinedDiskIsNotRetiredAgain(t *testing.T) {
 		}
 	})
 }
+
+// Only disk 6 has committed a failed write, and it is absent while five other disks are replaced and healed
+// in turn, which destroys the write's shards. Its retirement keeps that record from replacing the
+// acknowledged version. Without one, this schedule is a limit of G1: see docs/operations.md.
+func TestRetirementVoidsAPartialWriteWithoutShards(t *testing.T) {
+	settings := newQuietScenario(topology5Plus2)
+	settings.settings.Maintenance.RetireAfter = time.Second
+	runScript(t, settings, func(s *script) {
+		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 0, 1, 2, 3, 4, 5))
+		s.tolerant.putObject(scriptKey)
+		s.crash(s.machines[6])
+		s.setRules()
+		for node := range 5 {
+			s.replaceAndHeal(node, nil)
+		}
+		s.start(s.machines[6])
+		s.waitUntilReady(s.machines...)
+		s.readFromEveryQuorum()
+	})
+}
