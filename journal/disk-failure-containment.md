@@ -42,4 +42,4 @@ The first version had only a reserve and a ballast file. Reading it again showed
 
 On a 400 MiB tmpfs with four disks: PUTs were refused with 86 MiB free. Another program then filled it to zero; the
 ballast files freed 16 MiB, and listings, GETs and 490 deletes succeeded. Within 3 s of that program's file being
-removed, 178 MiB were free and PUTs succeeded. No disk logged that it was offline.
+removed, 178 MiB were free and PUTs succeeded.
