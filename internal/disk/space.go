@@ -65,6 +65,8 @@ func (m *spaceMonitor) admitCompaction(ctx context.Context) error {
 		select {
 		case <-time.After(time.Until(*next)):
 		case <-ctx.Done():
+			// Pebble keeps retrying until the offline disk is closed.
+			time.Sleep(10 * time.Millisecond)
 		}
 	}
 	usage := m.refreshUsage()
