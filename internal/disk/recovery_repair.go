@@ -58,17 +58,21 @@ func (h *Host) ListMissingPayloads(id layout.DiskID, after record.WriteID, limit
 	return missing, err
 }
 
-// MarkPayloadMissing lists a record as in need of healing, and reports whether the disk still has it.
+// MarkPayloadMissing lists a record as in need of healing, and reports whether the disk still has it and had not listed it.
 func (h *Host) MarkPayloadMissing(ctx context.Context, id layout.DiskID, key record.Key, writeID record.WriteID) (bool, error) {
-	var isHeld bool
+	var isMarked bool
 	err := h.mutateDisk(ctx, id, func(b *batch) error {
 		current, err := b.getRecord(key)
-		if isHeld = holdsWrite(&current, writeID); !isHeld || err != nil {
+		if !holdsWrite(&current, writeID) || err != nil {
+			return err
+		}
+		wasMissing, err := b.isPayloadMissing(writeID)
+		if isMarked = !wasMissing; err != nil {
 			return err
 		}
 		return b.setPayloadMissing(key, writeID, true)
 	})
-	return err == nil && isHeld, err
+	return err == nil && isMarked, err
 }
 
 // DiscardIndex makes the disk rejoin as if blank.

@@ -179,6 +179,7 @@ func (k *keeper) checkPayload(ctx context.Context, key record.Key, held *record.
 		return false, damage
 	}
 	// The payload of a record that has been overwritten since is missing too, and that is no damage.
+	// Nor is one that awaits its rebuild: disks that fail to rebuild it would wake each other endlessly with reports.
 	if isDamaged, err = k.service.options.Disks.MarkPayloadMissing(ctx, k.id, key, held.Version.WriteID); isDamaged {
 		k.service.metrics.damagedPayloads.Inc()
 		k.logger.Warn("payload is damaged and will be rebuilt", "key", key, "error", damage)

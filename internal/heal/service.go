@@ -41,7 +41,7 @@ type LocalDisks interface {
 	DropTombstones(ctx context.Context, id layout.DiskID) error
 	// ListMissingPayloads returns up to limit records that lack their payload, in the order of their write ids above after.
 	ListMissingPayloads(id layout.DiskID, after record.WriteID, limit int) ([]diskapi.Change, error)
-	// MarkPayloadMissing adds a record to that list, and reports whether the disk still has the record.
+	// MarkPayloadMissing adds a record to that list, and reports whether the disk still has the record and had not listed it.
 	MarkPayloadMissing(ctx context.Context, id layout.DiskID, key record.Key, writeID record.WriteID) (bool, error)
 	// VerifyIndex reads the index files past any cache. It returns a description of the first damage, or "".
 	VerifyIndex(ctx context.Context, id layout.DiskID, throttle Throttle) (damage string, err error)
