@@ -26,6 +26,8 @@ const (
 	cacheDirectory = "/cache"
 	// recoveryTimeout bounds each wait for the cluster, in simulated time.
 	recoveryTimeout = 3 * time.Minute
+	// maxMessageCount is about a hundred times that of a usual run. It ends one in which nodes loop without pause.
+	maxMessageCount = 1_000_000
 )
 
 // process is one run of a node's software.
@@ -193,12 +195,25 @@ func (m *machine) isReady() bool {
 	return running != nil && running.Heal.IsReady()
 }
 
+// inspect returns nil while the disk is offline or its node is down.
+func (c *cluster) inspect(id layout.DiskID) *diskapi.Status {
+	running := c.machines[c.layout.GetNode(id)].process.Load()
+	if running == nil {
+		return nil
+	}
+	status, _ := running.Disks.Inspect(id)
+	return status
+}
+
 // waitUntil fails the test if condition does not hold within recoveryTimeout.
 func (c *cluster) waitUntil(description string, condition func() bool) {
 	c.test.Helper()
 	for deadline := time.Now().Add(recoveryTimeout); !condition(); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			c.test.Fatalf("liveness: %v passed while waiting until %s%s", recoveryTimeout, description, c.describeDisks())
+		}
+		if messageCount := c.network.CountMessages(); messageCount > maxMessageCount {
+			c.test.Fatalf("liveness: %d messages were sent before %s%s", messageCount, description, c.describeDisks())
 		}
 	}
 	c.trace.addEvent("reached: %s", description)

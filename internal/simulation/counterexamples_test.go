@@ -296,3 +296,19 @@ func TestRetirementVoidsAPartialWriteWithoutShards(t *testing.T) {
 		s.readFromEveryQuorum()
 	})
 }
+
+// Two disks of a 3+1 object lose their shard files. Each one's failed rebuild reports the other's as damaged.
+func TestLostObjectCausesNoMessageStorm(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		s.strict.uploadObject(scriptKey)
+		for _, m := range s.machines[:2] {
+			s.requireNoError(m.storage.RemoveAll(m.paths[0] + "/shardwalk-shards"))
+		}
+		s.tolerant.getObject(scriptKey)
+		time.Sleep(time.Second)
+		if messageCount := s.network.CountMessages(); messageCount > 2000 {
+			s.test.Fatalf("%d messages were sent, expected a few rebuild passes", messageCount)
+		}
+		s.waitUntilReady(s.machines...)
+	})
+}

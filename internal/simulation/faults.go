@@ -15,12 +15,6 @@ import (
 	"shardwalk/internal/rpc/rpctest"
 )
 
-// A node is still ready for these times after its directories were replaced, or after it was retired.
-const (
-	damageDetectionTime     = 500 * time.Millisecond
-	retirementDetectionTime = 2 * time.Second
-)
-
 type faultKind struct {
 	name   string
 	inject func(*injector, *machine)
@@ -163,40 +157,6 @@ func (i *injector) endFaults() {
 	i.trace.addEvent("all faults have ended")
 }
 
-// mayDamage reports whether m can lose its data while at most P disks of each set lack theirs.
-func (i *injector) mayDamage(m *machine) bool {
-	// A retired disk counts as lost, and any fault in progress may be retiring one.
-	mayRetire := i.scenario.settings.Maintenance.RetireAfter != neverRetire
-	if len(m.paths) == 0 || mayRetire && (len(i.repairs) > 0 || time.Since(i.lastRepairTime) < retirementDetectionTime) {
-		return false
-	}
-	lostCount := 1
-	for _, other := range i.getStorageMachines() {
-		damageTime, isDamaged := i.damageTimes[other]
-		if isDamaged && time.Since(damageTime) > damageDetectionTime && other.isReady() {
-			delete(i.damageTimes, other)
-			isDamaged = false
-		}
-		if other != m && (isDamaged || i.isCorrupt[other] || mayRetire && !other.isReady()) {
-			lostCount++
-		}
-	}
-	return lostCount <= i.scenario.getNodeTolerance()
-}
-
-// claimDamage is mayDamage, and counts m as damaged from now on. It usually crashes m; otherwise the damage meets a running process.
-func (i *injector) claimDamage(m *machine) bool {
-	if !i.mayDamage(m) {
-		return false
-	}
-	i.damageTimes[m] = time.Now()
-	i.counts["data-loss"]++
-	if i.random.IntN(3) > 0 {
-		i.crashNode(m)
-	}
-	return true
-}
-
 func (i *injector) crashNode(m *machine) {
 	i.crash(m)
 	i.scheduleRepair(func() { i.start(m) })
@@ -321,29 +281,6 @@ func combineFilters(filters []rpctest.Filter) rpctest.Filter {
 		}
 		return action
 	}
-}
-
-func (i *injector) wipeNode(m *machine) {
-	if !i.claimDamage(m) {
-		return
-	}
-	i.emptyDisks(m)
-	delete(i.isCorrupt, m)
-}
-
-func (i *injector) restoreNode(m *machine) {
-	if len(i.backups[m]) > 0 && i.claimDamage(m) {
-		i.restore(m, pick(i.random, i.backups[m]...))
-		delete(i.isCorrupt, m)
-	}
-}
-
-func (i *injector) corruptDisk(m *machine) {
-	if !i.claimDamage(m) {
-		return
-	}
-	i.corruptFiles(m, pick(i.random, m.paths...), 1+i.random.IntN(3))
-	i.isCorrupt[m] = true
 }
 
 func (i *injector) failSync(m *machine) {

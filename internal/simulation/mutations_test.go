@@ -60,6 +60,9 @@ func listMutations() []mutation {
 		{"a lost heartbeat retires a disk", "TestRejoinedDiskIsNotRetiredAgain", []sourceEdit{
 			{"heal/coordinator.go", "(c.inFlight &^ suspects).All()", "layout.DiskMask(0).All()"},
 		}},
+		{"a repeated damage report restarts the rebuild", "TestLostObjectCausesNoMessageStorm", []sourceEdit{
+			{"disk/recovery_repair.go", "isMarked = !wasMissing", "isMarked = !wasMissing || true"},
+		}},
 		{"commit ignores lost prepares", "TestCommitAfterItsPreparesWereLost", []sourceEdit{
 			{"disk/writes.go", "currentCount < request.ShardCount", "false"},
 		}},

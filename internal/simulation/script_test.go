@@ -83,8 +83,7 @@ func (s *script) backUp(node int) *vfs.MemFS { return s.copyStorage(s.machines[n
 
 // inspectDisk returns nil while the disk is offline.
 func (s *script) inspectDisk(node int) *diskapi.Status {
-	status, _ := s.machines[node].process.Load().Disks.Inspect(layout.DiskID{Index: layout.DiskIndex(node)})
-	return status
+	return s.inspect(layout.DiskID{Index: layout.DiskIndex(node)})
 }
 
 // replaceDisk restores a running node's disk from backup, or empties it if that is nil, and waits until it has been reopened.

@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"time"
+
+	"shardwalk/internal/layout"
+)
+
+// This file has the faults that destroy stored data, and their budget.
+
+// A node is still ready for these times after its directories were replaced, or after it was retired.
+const (
+	damageDetectionTime     = 500 * time.Millisecond
+	retirementDetectionTime = 2 * time.Second
+)
+
+// mayDamage reports whether m can lose its data while at most P disks of each set lack theirs.
+func (i *injector) mayDamage(m *machine) bool {
+	// A retired disk counts as lost, and any fault in progress may be retiring one.
+	mayRetire := i.scenario.settings.Maintenance.RetireAfter != neverRetire
+	if len(m.paths) == 0 || mayRetire && (len(i.repairs) > 0 || time.Since(i.lastRepairTime) < retirementDetectionTime) {
+		return false
+	}
+	lostCount := 1
+	for _, other := range i.getStorageMachines() {
+		damageTime, isDamaged := i.damageTimes[other]
+		if isDamaged && time.Since(damageTime) > damageDetectionTime && i.hasHealed(other) {
+			delete(i.damageTimes, other)
+			isDamaged = false
+		}
+		if other != m && (isDamaged || i.isCorrupt[other] || mayRetire && !other.isReady()) {
+			lostCount++
+		}
+	}
+	return lostCount <= i.scenario.getNodeTolerance()
+}
+
+// hasHealed reports whether a node that lost data no longer counts against the parity. With P = 1 its catch-up
+// has read every other disk. Otherwise it may be ready while a peer is absent, and replacing more than P disks
+// during one absence is a documented limit (docs/operations.md), so every peer must have seen it and be ready.
+func (i *injector) hasHealed(m *machine) bool {
+	if !m.isReady() || i.scenario.parity == 1 {
+		return m.isReady()
+	}
+	for _, id := range i.layout.GetDisks(m.index) {
+		for index := range i.layout.AllDisks().All() {
+			peerID := layout.DiskID{Set: id.Set, Index: index}
+			own, peer := i.inspect(id), i.inspect(peerID)
+			if own == nil || peer == nil || peer.State.KnownBoots[id.Index] != own.State.KnownBoots[id.Index] || !i.machines[i.layout.GetNode(peerID)].isReady() {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// claimDamage is mayDamage, and counts m as damaged from now on. It usually crashes m; otherwise the damage meets a running process.
+func (i *injector) claimDamage(m *machine) bool {
+	if !i.mayDamage(m) {
+		return false
+	}
+	i.damageTimes[m] = time.Now()
+	i.counts["data-loss"]++
+	if i.random.IntN(3) > 0 {
+		i.crashNode(m)
+	}
+	return true
+}
+
+func (i *injector) wipeNode(m *machine) {
+	if !i.claimDamage(m) {
+		return
+	}
+	i.emptyDisks(m)
+	delete(i.isCorrupt, m)
+}
+
+func (i *injector) restoreNode(m *machine) {
+	if len(i.backups[m]) > 0 && i.claimDamage(m) {
+		i.restore(m, pick(i.random, i.backups[m]...))
+		delete(i.isCorrupt, m)
+	}
+}
+
+func (i *injector) corruptDisk(m *machine) {
+	if !i.claimDamage(m) {
+		return
+	}
+	i.corruptFiles(m, pick(i.random, m.paths...), 1+i.random.IntN(3))
+	i.isCorrupt[m] = true
+}
