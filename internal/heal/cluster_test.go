@@ -187,7 +187,18 @@ func (c *testCluster) deleteKey(name string) {
 // expectValue reads name from all disks. An empty expected value stands for a deleted key.
 func (c *testCluster) expectValue(name, expected string) {
 	c.t.Helper()
-	result, err := c.client.ReadAll(c.t.Context(), 0, newKey(name), diskapi.DetailRecord)
+	// A quorum read could miss the one disk that would revive or replace the key.
+	var answers []record.Answer
+	for index := range c.Layout.AllDisks().All() {
+		request := &diskapi.ReadRequest{Disk: layout.DiskID{Index: index}, Key: newKey(name)}
+		if reply, err := diskapi.Read.Call(c.t.Context(), c.Client, c.Layout.GetNode(request.Disk), request); err == nil {
+			answers = append(answers, record.Answer{Disks: newMask(index), Record: &reply.Record, Floor: reply.State.Floor})
+		}
+	}
+	if winner, _ := record.Resolve(answers); winner != nil && string(winner.Value) != expected {
+		c.t.Fatalf("key %q: expected value %q, actual winner of all disks %+v", name, expected, winner)
+	}
+	result, err := c.client.Read(c.t.Context(), 0, newKey(name), diskapi.DetailRecord)
 	c.check(err)
 	if !bytes.Equal(result.Record.Value, []byte(expected)) {
 		c.t.Fatalf("key %q: expected value %q, actual record %+v", name, expected, result.Record)
