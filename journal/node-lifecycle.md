@@ -32,3 +32,13 @@ far below the limit to test it.
 The first idea was to report the penalties that hedged reads keep. They change only with traffic, so a restarted node would stay "slow" on
 an idle cluster. Each disk reports its own recent mean latency instead, which is compared with its set's median. With a margin of 0.5 ms, a
 healthy disk on a busy machine was marked slow in the first screenshot of the page; the margin is now 2 ms.
+With 992 processes starting at once, a few healthy disks were still marked, since the mean only moves when the disk is used.
+
+## Testing the page
+
+`chromium --dump-dom --virtual-time-budget` needs no library, but hung in 1 of 8 runs with a short budget and in both runs with a long one, while the
+page kept polling normally in real time. The test drives the browser with chromedp instead, which also lets it watch the page change.
+
+## 992 local nodes
+
+`dev --nodes 992 --disks-per-node 1` on tmpfs, once, on the same busy machine: ready in 16 s, `shardwalk status` in 4.7 s, stopped in 2 s.

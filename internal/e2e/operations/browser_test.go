@@ -6,33 +6,40 @@ import (
 	"cmp"
 	"context"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/chromedp/chromedp"
+
+	"shardwalk/internal/admin"
 	"shardwalk/internal/devcluster"
 	"shardwalk/internal/devcluster/devtest"
 )
 
-// renderPage returns the document after the page's script has polled once. SHARDWALK_BROWSER selects
-// the Chromium binary, and SHARDWALK_SCREENSHOT a path for a screenshot.
-func renderPage(t *testing.T, link string) string {
+// openPage returns the context of a tab that shows link. SHARDWALK_BROWSER selects the Chromium binary.
+func openPage(t *testing.T, link string) context.Context {
 	t.Helper()
-	profile := t.TempDir()
-	// The budget ends before the second poll. With a budget of several polls, Chromium may never exit.
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--user-data-dir=" + profile, "--window-size=1280,900", "--virtual-time-budget=500", "--dump-dom",
-		"--screenshot=" + cmp.Or(os.Getenv("SHARDWALK_SCREENSHOT"), filepath.Join(profile, "page.png")),
-	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
-	document := requireOutput(t, exec.CommandContext(ctx, cmp.Or(os.Getenv("SHARDWALK_BROWSER"), "chromium"), append(arguments, link)...))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
+	t.Cleanup(cancel)
+	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(cmp.Or(os.Getenv("SHARDWALK_BROWSER"), "chromium")), chromedp.WindowSize(1280, 900), chromedp.DisableGPU,
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))...)
+	t.Cleanup(cancel)
+	ctx, cancel = chromedp.NewContext(ctx)
+	t.Cleanup(cancel)
+	requireNoError(t, chromedp.Do(ctx, chromedp.Navigate(link)))
+	return ctx
+}
+
+// waitForElement returns the document, without its script, once selector matches a visible element.
+func waitForElement(tab context.Context, t *testing.T, selector chromedp.CSS) string {
+	t.Helper()
+	requireNoError(t, chromedp.Do(tab, chromedp.WaitVisible(selector)))
+	document, err := chromedp.Run(tab, chromedp.Evaluate[string]("document.body.innerHTML"))
+	requireNoError(t, err)
 	document, _, _ = strings.Cut(document, "<script>")
 	return document
 }
@@ -43,9 +50,14 @@ func TestBrowserShowsStatus(t *testing.T) {
 	requireNoError(t, client.CreateBucket(t.Context(), testBucket))
 	putObjects(t, client, 10)
 	listKeys(t, client, 2)
-	cluster.StopNode(5, syscall.SIGKILL)
+	link, err := (&admin.Client{S3: client}).CreatePageLink(t.Context(), time.Hour)
+	requireNoError(t, err)
+	tab := openPage(t, link)
+	assertContains(t, waitForElement(tab, t, "#health.healthy"), "8 of 8 nodes ready", "2 of 2 disks")
 
-	document := renderPage(t, strings.TrimSpace(runShardwalk(t, "status", "--link", "--cluster", cluster.ClusterFilePath)))
+	// The page follows the cluster without a reload.
+	cluster.StopNode(5, syscall.SIGKILL)
+	document := waitForElement(tab, t, "#health.degraded")
 	assertContains(t, document, `class="badge degraded"`, "7 of 8 nodes ready", "1 of 2 disks", "may lose 1", "&lt;b&gt;data/node5/disk0", `<polyline points="0,`)
 	// The legend has one more cell of each state.
 	for class, expected := range map[string]int{`class="disk healthy"`: 14 + 1, `class="disk unreachable"`: 2 + 1} {
@@ -53,4 +65,12 @@ func TestBrowserShowsStatus(t *testing.T) {
 			t.Errorf("%s: expected %d cells, actual %d", class, expected, actual)
 		}
 	}
+	if path := os.Getenv("SHARDWALK_SCREENSHOT"); path != "" {
+		picture, err := chromedp.Run(tab, chromedp.CaptureScreenshot())
+		requireNoError(t, err)
+		requireNoError(t, os.WriteFile(path, picture, 0o644))
+	}
+
+	requireNoError(t, cluster.Stop())
+	assertContains(t, waitForElement(tab, t, "#error"), "out of date")
 }
