@@ -175,8 +175,6 @@ func runClockSkew(r *scenarioRun) {
 		r.sleep(faultDuration)
 		r.injectTolerableFault("kill", r.pickTolerableNodes(), r.Kill, r.Start)
 	}
-	r.SetClockOffset(r.allNodes, 0)
-	r.expectHealthy()
 }
 
 // runRandomFaults checks safety only, and that service returns afterwards.

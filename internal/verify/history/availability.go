@@ -69,8 +69,8 @@ func (o *Outcomes) getTally(class requestClass) *Tally {
 }
 
 // iterateRequests yields every request that is not exempt from expectations.
-func (h *History) iterateRequests(yield func(requestClass, Request) bool) {
-	for _, operation := range h.Operations {
+func (c *checker) iterateRequests(yield func(requestClass, Request) bool) {
+	for _, operation := range c.history.Operations {
 		class := writeClass
 		if operation.Kind == Read {
 			class = readClass
@@ -79,22 +79,25 @@ func (h *History) iterateRequests(yield func(requestClass, Request) bool) {
 			return
 		}
 	}
-	for _, pass := range h.Passes {
+	for _, pass := range c.history.Passes {
+		hasToken := false
 		for _, page := range pass.Pages {
-			if !page.CorruptedToken && !page.MayFail && !yield(pageClass, page.Request) {
+			isExempt := page.CorruptedToken || page.MayFail || hasToken && c.isExpiredByClockSkew(page)
+			if !isExempt && !yield(pageClass, page.Request) {
 				return
 			}
+			hasToken = hasToken || page.Succeeded()
 		}
 	}
 }
 
 func (c *checker) checkPhases() {
-	for class, request := range c.history.iterateRequests {
+	for class, request := range c.iterateRequests {
 		c.report.Total.getTally(class).add(request)
 	}
 	for _, phase := range c.history.Phases {
 		result := PhaseReport{Phase: phase}
-		for class, request := range c.history.iterateRequests {
+		for class, request := range c.iterateRequests {
 			if request.Call < phase.Start || request.Call >= phase.End {
 				continue
 			}

@@ -31,7 +31,7 @@ func parseHistory(t *testing.T, script string) *History {
 		}
 		hasOption := func(name string) bool { _, found := options[name]; return found }
 		request := Request{Call: time.Duration(start) * time.Second, Return: time.Duration(end) * time.Second}
-		for name, status := range map[string]int{"failed": 503, "refused": 400, "internal": 500, "unsent": 0} {
+		for name, status := range map[string]int{"failed": 503, "refused": 400, "expired": 400, "internal": 500, "unsent": 0} {
 			if hasOption(name) {
 				request.Error, request.Status = name, status
 			}
@@ -70,6 +70,7 @@ func parseEntries(text string) (entries []Entry) {
 }
 
 func TestCheckClassifiesHistories(t *testing.T) {
+	const skewedPass = "phase available 0 9 skewed; put a=1 0 1; read a=1 2 3; list a=1 2 3; "
 	const threeKeys = "put a=1 0 1; put b=1 0 1; put c=1 0 1; "
 	for _, test := range []struct {
 		name, script string
@@ -117,6 +118,9 @@ func TestCheckClassifiesHistories(t *testing.T) {
 		{"read succeeds on retry", "phase readable 0 9; put a=1 0 1; read a 2 3 failed; read a=1 4 5", ""},
 		{"unreadable key", "phase readable 0 9; put a=1 0 1; read a 2 3 failed", G1},
 		{"available", "phase available 0 9; put a=1 0 1; read a=1 2 3; list a=1 2 3", ""},
+		{"token expires under clock skew", skewedPass + "next - 4 5 expired", ""},
+		{"token is refused for another reason", skewedPass + "next - 4 5 refused", Availability},
+		{"first page is refused under clock skew", skewedPass + "list - 4 5 expired", Availability},
 		{"writes fail", "phase available 0 9; put a=1 0 1 failed; read a 2 3; list - 2 3", Availability},
 		{"no listing finishes", "phase available 0 9; put a=1 0 1; read a=1 2 3", Availability},
 	} {

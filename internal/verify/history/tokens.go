@@ -3,6 +3,7 @@ package history
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -39,6 +40,13 @@ func (c *checker) checkTokens(passIndex int) {
 			issuer = page
 		}
 	}
+}
+
+// isExpiredByClockSkew reports whether page got the explicit error that G5
+// permits a node whose clock is ahead.
+func (c *checker) isExpiredByClockSkew(page Page) bool {
+	return page.Status == http.StatusBadRequest && strings.Contains(page.Error, "expired") &&
+		c.hasSkewedClocks(interval{page.Call, page.Return})
 }
 
 func (c *checker) hasSkewedClocks(window interval) bool {
