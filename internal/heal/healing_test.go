@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/diskapi"
 	"shardwalk/internal/layout"
 	"shardwalk/internal/record"
+	"shardwalk/internal/rpc"
 	"shardwalk/internal/rpc/rpctest"
 )
 
@@ -141,5 +142,21 @@ func TestUnrecoverableObjectIsReportedAndBlocksNothing(t *testing.T) {
 		c.expectIntactPayloads(10)
 		c.deleteKey("a")
 		c.waitUntilPurged(70 * time.Second)
+	})
+}
+
+// Disk 3 has an object's record without its payload, and has not yet received the delete that the others have.
+func TestDeletedObjectIsNotReportedAsUnrecoverable(t *testing.T) {
+	runCluster(t, testOptions{}, func(c *testCluster) {
+		c.putObjects(10)
+		key, held := c.readObjectRecord(10)
+		c.filterRequests(rpctest.Drop, []rpc.MethodID{diskapi.Commit.ID, diskapi.WriteBack.ID}, 3)
+		c.check(c.objects.Delete(c.t.Context(), bucketName, "10"))
+		_, err := c.Nodes[3].Host.MarkPayloadMissing(c.t.Context(), getDiskID(3), key, held.Version.WriteID)
+		c.check(err)
+		time.Sleep(8 * time.Second)
+		if status := c.services[3].GetStatus()[0]; status.MissingPayloads != 1 || status.UnrecoverableCount != 0 {
+			c.t.Errorf("expected 1 missing payload and none unrecoverable, actual %+v", status)
+		}
 	})
 }

@@ -23,7 +23,6 @@ const (
 	// backlogThreshold is how long a healthy disk may lack payloads before it counts as healing.
 	backlogThreshold = 2 * time.Second
 	// unrecoverableAfter is the number of passes that find too few shards before an object is reported.
-	// An object that is being overwritten fails one or two.
 	unrecoverableAfter = 4
 	// unrecoverableRetryInterval is the time between further attempts while the set's disks stay the same.
 	unrecoverableRetryInterval = 5 * time.Minute
@@ -146,9 +145,10 @@ func (k *keeper) rebuildPayload(ctx context.Context, item *diskapi.Change) error
 		k.progress.RebuiltPayloads++
 		return nil
 	}
-	current, readErr := diskapi.Read.Call(ctx, k.client.transport, k.service.options.Node, &diskapi.ReadRequest{Disk: k.id, Key: item.Key})
-	if readErr == nil && current.Record.Version != item.Record.Version {
-		return nil
+	// Only a quorum can tell whether the record still wins: this disk may not have the newer version yet.
+	current, readErr := k.service.register.Read(ctx, k.id.Set, item.Key, diskapi.DetailRecord)
+	if readErr != nil || current.Record.Version != item.Record.Version {
+		return readErr
 	}
 	return err
 }

@@ -144,33 +144,28 @@ func (s *Service) findLostObjects(ctx context.Context, client setClient, statuse
 	return err
 }
 
-// selectUnreadable reads each object, and reads those that fail again, in case a call was lost.
+// selectUnreadable returns the objects whose shards are lost. A read that fails for another reason is an error.
 func (s *Service) selectUnreadable(ctx context.Context, set layout.SetIndex, objects []diskapi.Change) ([]diskapi.Change, error) {
-	for range 2 {
-		isUnreadable := make([]bool, len(objects))
-		group, groupContext := errgroup.WithContext(ctx)
-		group.SetLimit(recoveryConcurrency)
-		for index := range objects {
-			group.Go(func() error {
-				err := s.options.Payloads.CheckReadable(groupContext, set, &objects[index].Record)
-				if isUnreadable[index] = errors.Is(err, object.ErrUnreadable); isUnreadable[index] {
-					return groupContext.Err()
-				}
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return nil, err
-		}
-		var unreadable []diskapi.Change
-		for index, item := range objects {
-			if isUnreadable[index] {
-				unreadable = append(unreadable, item)
+	isLost := make([]bool, len(objects))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(recoveryConcurrency)
+	for index := range objects {
+		group.Go(func() error {
+			err := s.options.Payloads.CheckReadable(groupContext, set, &objects[index].Record)
+			if isLost[index] = errors.Is(err, object.ErrShardsLost); isLost[index] {
+				return nil
 			}
-		}
-		objects = unreadable
+			return err
+		})
 	}
-	return objects, nil
+	err := group.Wait()
+	var lost []diskapi.Change
+	for index, item := range objects {
+		if isLost[index] {
+			lost = append(lost, item)
+		}
+	}
+	return lost, err
 }
 
 // selectCurrent returns those of objects that have not been overwritten or deleted.

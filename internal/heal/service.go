@@ -20,6 +20,7 @@ import (
 
 	"shardwalk/internal/diskapi"
 	"shardwalk/internal/layout"
+	"shardwalk/internal/quorum"
 	"shardwalk/internal/record"
 	"shardwalk/internal/rpc"
 )
@@ -98,9 +99,10 @@ type Options struct {
 
 // Service heals the disks of one node. Its methods are safe for concurrent use.
 type Service struct {
-	options Options
-	metrics *metrics
-	keepers []*keeper
+	options  Options
+	metrics  *metrics
+	keepers  []*keeper
+	register *quorum.Client
 	// The node's disks share the limits.
 	rebuildThrottle, scrubThrottle Throttle
 	rebuildSlots                   *semaphore.Weighted
@@ -112,6 +114,7 @@ func New(options Options) *Service {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	service := &Service{
 		options: options, metrics: newMetrics(options.Registerer), rebuildSlots: semaphore.NewWeighted(rebuildSlotCount),
+		register:        quorum.NewClient(options.Layout, options.Transport, options.Now),
 		rebuildThrottle: newThrottle(options.Settings.RebuildBytesPerSecond), scrubThrottle: newThrottle(options.Settings.ScrubBytesPerSecond),
 	}
 	for _, id := range options.Layout.GetDisks(options.Node) {
