@@ -76,7 +76,7 @@ func runCluster(t *testing.T, options testOptions, test func(*testCluster)) {
 }
 
 func (c *testCluster) startService(node *disktest.Node, options *testOptions) {
-	var output io.Writer = io.Discard
+	output := io.Discard
 	if testing.Verbose() {
 		output = os.Stderr
 	}
@@ -184,24 +184,20 @@ func (c *testCluster) deleteKey(name string) {
 	c.check(err)
 }
 
-// expectValue reads name from all disks. An empty expected value stands for a deleted key.
+// expectValue reads name from any quorum, and then without each disk in turn, which may leave no quorum.
+// An empty expected value stands for a deleted key.
 func (c *testCluster) expectValue(name, expected string) {
 	c.t.Helper()
-	// A quorum read could miss the one disk that would revive or replace the key.
-	var answers []record.Answer
-	for index := range c.Layout.AllDisks().All() {
-		request := &diskapi.ReadRequest{Disk: layout.DiskID{Index: index}, Key: newKey(name)}
-		if reply, err := diskapi.Read.Call(c.t.Context(), c.Client, c.Layout.GetNode(request.Disk), request); err == nil {
-			answers = append(answers, record.Answer{Disks: newMask(index), Record: &reply.Record, Floor: reply.State.Floor})
+	defer c.Network.SetFilter(nil)
+	for attempt := range layout.NodeIndex(len(c.Nodes) + 1) {
+		result, err := c.client.Read(c.t.Context(), 0, newKey(name), diskapi.DetailRecord)
+		if attempt == 0 {
+			c.check(err)
 		}
-	}
-	if winner, _ := record.Resolve(answers); winner != nil && string(winner.Value) != expected {
-		c.t.Fatalf("key %q: expected value %q, actual winner of all disks %+v", name, expected, winner)
-	}
-	result, err := c.client.Read(c.t.Context(), 0, newKey(name), diskapi.DetailRecord)
-	c.check(err)
-	if !bytes.Equal(result.Record.Value, []byte(expected)) {
-		c.t.Fatalf("key %q: expected value %q, actual record %+v", name, expected, result.Record)
+		if err == nil && !bytes.Equal(result.Record.Value, []byte(expected)) {
+			c.t.Fatalf("key %q: expected value %q, actual record %+v", name, expected, result.Record)
+		}
+		c.filterRequests(rpctest.Drop, []rpc.MethodID{diskapi.Read.ID}, attempt)
 	}
 }
 
@@ -293,9 +289,9 @@ func newRecord(kind record.Kind, value string) record.Record {
 	return created
 }
 
-func (c *testCluster) waitUntilPurged(timeout time.Duration) {
+func (c *testCluster) waitUntilPurged() {
 	c.t.Helper()
-	c.waitUntil("no running disk has a tombstone", timeout, func() bool {
+	c.waitUntil("no running disk has a tombstone", 70*time.Second, func() bool {
 		for index := range c.services {
 			if c.inspectDisk(index).TombstoneCount != 0 {
 				return false

@@ -141,7 +141,7 @@ func TestUnrecoverableObjectIsReportedAndBlocksNothing(t *testing.T) {
 		}
 		c.expectIntactPayloads(10)
 		c.deleteKey("a")
-		c.waitUntilPurged(70 * time.Second)
+		c.waitUntilPurged()
 	})
 }
 

@@ -25,7 +25,7 @@ func TestPurgeFencesNoNormalCommit(t *testing.T) {
 		if count := c.inspectDisk(0).TombstoneCount; count >= 200 {
 			c.t.Errorf("expected a purge under load, actual tombstoneCount=%d", count)
 		}
-		c.waitUntilPurged(70 * time.Second)
+		c.waitUntilPurged()
 		c.expectEqualDisks(0)
 	})
 }
@@ -38,7 +38,7 @@ func TestPurgeWaitsForAnAbsentDisk(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		c.expectEqualDisks(1)
 		c.StartNode(3)
-		c.waitUntilPurged(70 * time.Second)
+		c.waitUntilPurged()
 		c.waitUntilReady()
 		c.expectEqualDisks(0)
 	})
@@ -71,7 +71,7 @@ func TestInterruptedPurgeRevivesNothing(t *testing.T) {
 				c.restoreNode(2, backup)
 				c.waitUntilReady()
 				c.expectValue("a", "")
-				c.waitUntilPurged(70 * time.Second)
+				c.waitUntilPurged()
 				c.expectEqualDisks(0)
 			})
 		})
@@ -119,7 +119,7 @@ func TestRetireDiskOnCommand(t *testing.T) {
 		c.stopNode(3)
 		c.deleteKey("a")
 		c.check(c.services[1].RetireDisk(c.t.Context(), getDiskID(3)))
-		c.waitUntilPurged(70 * time.Second)
+		c.waitUntilPurged()
 	})
 }
 
