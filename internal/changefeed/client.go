@@ -48,7 +48,7 @@ type report struct {
 
 // NewClient returns a client whose background work ends with lifetime.
 func NewClient(lifetime context.Context, cluster *layout.Layout, transport rpc.Transport) *Client {
-	return &Client{lifetime: lifetime, layout: cluster, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: 250 * time.Millisecond}}
+	return &Client{lifetime: lifetime, layout: cluster, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: 500 * time.Millisecond}}
 }
 
 // CheckQuorum fails unless every set had a quorum within the last maxReportAge. It returns a position for

@@ -44,6 +44,8 @@ type Holder struct {
 	busyNodes                            map[layout.NodeIndex]bool
 	round                                uint64
 	isPolling, hasNewCursors, isSweeping bool
+	// oldestClock is the oldest position that the requests of the next round ask about, or zero.
+	oldestClock uint64
 	// reportTime is the start of the last round that found a quorum in every set.
 	reportTime, sweepTime time.Time
 }
@@ -76,6 +78,9 @@ func (h *Holder) getPositionLocked() Position { return Position{h.self, h.log.id
 func (h *Holder) sync(ctx context.Context, request *syncRequest) (*syncReply, error) {
 	h.mutex.Lock()
 	reply := &syncReply{Position: h.getPositionLocked()}
+	if request.Bucket != 0 && h.isCoveredLocked(request.Since, 0) && (h.oldestClock == 0 || request.Since.Clock < h.oldestClock) {
+		h.oldestClock = request.Since.Clock
+	}
 	isRecent := time.Since(h.reportTime) < maxReportReuse
 	h.mutex.Unlock()
 	if isRecent && (request.Bucket == 0 || request.Since.FeedID != reply.Position.FeedID) {
@@ -134,6 +139,7 @@ func (h *Holder) collectChangesLocked(request *syncRequest, round uint64) (*sync
 }
 
 // isCoveredLocked reports whether a quorum of each set has been followed without a gap from since through round.
+// With round zero it reports whether a later round could be.
 func (h *Holder) isCoveredLocked(since Position, round uint64) bool {
 	if since.FeedID != h.log.id || since.Clock < h.log.evictedClock {
 		return false
@@ -141,7 +147,7 @@ func (h *Holder) isCoveredLocked(since Position, round uint64) bool {
 	for _, set := range h.sets {
 		coveredCount := 0
 		for index := range set.disks {
-			if disk := &set.disks[index]; disk.answeredRound >= round && disk.coveredClock <= since.Clock {
+			if disk := &set.disks[index]; disk.answeredRound >= round && disk.coveredClock != 0 && disk.coveredClock <= since.Clock {
 				coveredCount++
 			}
 		}

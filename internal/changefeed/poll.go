@@ -3,6 +3,7 @@ package changefeed
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"shardwalk/internal/diskapi"
@@ -15,8 +16,9 @@ const (
 	pollLimit = 1024
 	// pollTimeout ends a round in which more than P disks of a set neither answer nor fail.
 	pollTimeout = 2 * time.Second
-	// lingerTime is how long a round that started new cursors waits, beyond its quorum, for the other disks' cursors.
-	lingerTime = 30 * time.Millisecond
+	// lingerTime is how long a round waits, beyond its quorum, for a quorum of the disks that have been
+	// followed since oldestClock, or for the first cursors of all disks.
+	lingerTime = 200 * time.Millisecond
 )
 
 // diskFeed is the polling state of one disk.
@@ -47,6 +49,8 @@ func (h *Holder) poll() (uint64, error) {
 	h.round++
 	round, startTime := h.round, time.Now()
 	h.isPolling, h.hasNewCursors = true, false
+	since := Position{FeedID: h.log.id, Clock: h.oldestClock}
+	h.oldestClock = 0
 	var idleNodes []layout.NodeIndex
 	for _, node := range h.group.Nodes {
 		if !h.busyNodes[node] {
@@ -57,7 +61,7 @@ func (h *Holder) poll() (uint64, error) {
 	for _, node := range idleNodes {
 		h.pollNode(node)
 	}
-	err := h.waitForRound(round)
+	err := h.waitForRound(round, since)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.isPolling = false
@@ -68,13 +72,14 @@ func (h *Holder) poll() (uint64, error) {
 	return round, err
 }
 
-func (h *Holder) waitForRound(round uint64) error {
+func (h *Holder) waitForRound(round uint64, since Position) error {
 	timer := time.NewTimer(pollTimeout)
 	defer timer.Stop()
 	for isLingering, hasExpired := false, false; ; {
 		h.mutex.Lock()
 		pendingCount, err := h.checkRoundLocked(round)
-		shouldLinger := h.hasNewCursors && pendingCount > 0
+		shouldLinger := pendingCount > 0 &&
+			(h.hasNewCursors && h.hasUnfollowedNodeLocked() || since.Clock != 0 && h.isCoveredLocked(since, 0) && !h.isCoveredLocked(since, round))
 		h.mutex.Unlock()
 		switch {
 		case hasExpired || err == nil && !shouldLinger || err != nil && pendingCount < 0:
@@ -91,6 +96,14 @@ func (h *Holder) waitForRound(round uint64) error {
 			return h.lifetime.Err()
 		}
 	}
+}
+
+// hasUnfollowedNodeLocked reports whether a responsive node's first cursors are yet to arrive.
+func (h *Holder) hasUnfollowedNodeLocked() bool {
+	return slices.ContainsFunc(h.group.Nodes, func(node layout.NodeIndex) bool {
+		disk := h.client.Layout.GetDisks(node)[0]
+		return h.busyNodes[node] && h.sets[disk.Set].disks[disk.Index].coveredClock == 0 && !h.client.Transport.IsSuspect(node)
+	})
 }
 
 var errRoundIncomplete = fmt.Errorf("%w: disks did not answer a poll within %v", quorum.ErrNoQuorum, pollTimeout)

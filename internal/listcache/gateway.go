@@ -61,7 +61,6 @@ func (c *Cache) Get(ctx context.Context, query *Query) (walk.Objects, error) {
 	if found != nil && query.IsSparse && found.Block.End < query.End {
 		found = nil
 	}
-	isLocal := found != nil
 	c.readAhead(query, found)
 	found, err := c.findEntry(ctx, query, found)
 	if err != nil {
@@ -72,10 +71,14 @@ func (c *Cache) Get(ctx context.Context, query *Query) (walk.Objects, error) {
 		return walk.Objects{Block: found.Block, BucketFence: found.BucketFence}, err
 	}
 	current, err := c.revalidate(ctx, found, found.Block.Slice(query.Start, query.End, query.EntryCount), 0)
-	if err != nil {
-		if isLocal && errors.Is(err, changefeed.ErrNotCovered) {
-			c.memory.remove(found.getKey())
+	if errors.Is(err, changefeed.ErrNotCovered) {
+		// An epoch taken now proves freshness too, and all listers then share one new walk of the block.
+		withEpoch := *query
+		if withEpoch.Epoch, err = c.TakeEpoch(ctx, query.Bucket); err == nil {
+			return c.Get(ctx, &withEpoch)
 		}
+	}
+	if err != nil {
 		return walk.Objects{}, err
 	}
 	return walk.Objects{Block: current.Block, BucketFence: current.BucketFence}, nil

@@ -75,12 +75,6 @@ func (m *memoryTier) put(added *entry) {
 	}
 }
 
-func (m *memoryTier) remove(key blockKey) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.removeLocked(key)
-}
-
 func (m *memoryTier) removeLocked(key blockKey) {
 	if item, exists := m.ordered.Delete(memoryItem{key: key}); exists {
 		m.size -= m.recency.Remove(item.element).(*entry).Block.GetMemorySize()

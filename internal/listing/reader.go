@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"shardwalk/internal/bucket"
-	"shardwalk/internal/changefeed"
 	"shardwalk/internal/listcache"
 	"shardwalk/internal/rpc"
 	"shardwalk/internal/token"
@@ -37,14 +36,13 @@ const (
 type fallbackReason string
 
 const (
-	reasonForced    fallbackReason = "forced"
-	reasonNoEpoch   fallbackReason = "no_epoch"
-	reasonTimeout   fallbackReason = "timeout"
-	reasonUncovered fallbackReason = "change_feed_gap"
-	reasonNoBlock   fallbackReason = "block_unavailable"
+	reasonForced  fallbackReason = "forced"
+	reasonNoEpoch fallbackReason = "no_epoch"
+	reasonTimeout fallbackReason = "timeout"
+	reasonNoBlock fallbackReason = "block_unavailable"
 )
 
-var fallbackReasons = []fallbackReason{reasonForced, reasonNoEpoch, reasonTimeout, reasonUncovered, reasonNoBlock}
+var fallbackReasons = []fallbackReason{reasonForced, reasonNoEpoch, reasonTimeout, reasonNoBlock}
 
 // pageReader supplies the blocks of one page: from the cache while it can, then from fresh walks.
 type pageReader struct {
@@ -152,8 +150,6 @@ func (r *pageReader) readCache(ctx context.Context, assembly *pageAssembly, entr
 		return objects, true
 	case errors.Is(err, listcache.ErrNotWorthwhile) || ctx.Err() != nil:
 		r.source = SourceWalk
-	case errors.Is(err, changefeed.ErrNotCovered):
-		r.fallBack(reasonUncovered)
 	case cacheCtx.Err() != nil:
 		r.fallBack(reasonTimeout)
 	default:

@@ -12,6 +12,8 @@ const (
 	firstProbeInterval = 100 * time.Millisecond
 	// maxPenalty caps the probe interval at firstProbeInterval << maxPenalty.
 	maxPenalty = 5
+	// toleratedPenalty has no effect: on a busy machine, any disk is late now and then.
+	toleratedPenalty = 1
 )
 
 // Health remembers which disks recently failed or were late, from this node's own traffic.
@@ -60,14 +62,17 @@ func (h *Health) GetPenalty(disk layout.DiskID) int {
 	if h.transport.IsSuspect(h.layout.GetNode(disk)) {
 		return maxPenalty + 1
 	}
-	return int(h.getDisk(disk).penalty.Load())
+	if penalty := int(h.getDisk(disk).penalty.Load()); penalty > toleratedPenalty {
+		return penalty
+	}
+	return 0
 }
 
-// GetHealthy returns the disks of set with no sign of lasting trouble. One late call is not such a sign.
+// GetHealthy returns the disks of set with no sign of lasting trouble.
 func (h *Health) GetHealthy(set layout.SetIndex) layout.DiskMask {
 	var healthy layout.DiskMask
 	for index := range h.layout.AllDisks().All() {
-		if h.GetPenalty(layout.DiskID{Set: set, Index: index}) <= 1 {
+		if h.GetPenalty(layout.DiskID{Set: set, Index: index}) == 0 {
 			healthy = healthy.With(index)
 		}
 	}

@@ -14,8 +14,10 @@ import (
 
 const (
 	// hedgeSlack is added to the time after which the disks that were not selected are asked too.
-	hedgeSlack = 3 * time.Millisecond
-	// isolationDelay is the least time after which each unanswered disk is asked in a call of its own,
+	hedgeSlack = 5 * time.Millisecond
+	// hedgeFactor times the latency of the median call is the latency at which a call is late.
+	hedgeFactor = 3
+	// isolationDelay is the least time after which every unanswered disk is asked, in a call of its own,
 	// in case it shares a call with a disk that hangs.
 	isolationDelay = 400 * time.Millisecond
 	// A disk is late if its service time exceeds slowFactor times its set's median plus slowSlack.
@@ -72,11 +74,12 @@ func (w *Walker) scanSets(ctx context.Context, sets []layout.SetIndex, request d
 	}
 	round.untilHedgeTimer = (len(batches.calls) + 1) / 2
 	round.mutex.Lock()
-	round.timers = append(round.timers, time.AfterFunc(isolationDelay, round.isolateDisks))
+	round.timers = append(round.timers, time.AfterFunc(w.scanPolicy.GetDelay(), round.isolateDisks))
 	round.mutex.Unlock()
 	round.sendCalls(append(batches.calls, probes...))
 	select {
 	case <-round.finished:
+		w.scanPolicy.RecordLatency(time.Since(round.startTime))
 		return round.scans, round.err
 	case <-ctx.Done():
 		round.mutex.Lock()
@@ -165,7 +168,7 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 	if callErr == nil {
 		if r.untilHedgeTimer--; r.untilHedgeTimer == 0 {
 			elapsed := time.Since(r.startTime)
-			if r.lateAfter = 2*elapsed + hedgeSlack; !r.isFinished {
+			if r.lateAfter = hedgeFactor*elapsed + hedgeSlack; !r.isFinished {
 				r.timers = append(r.timers, time.AfterFunc(r.lateAfter-elapsed, r.hedge))
 			}
 		}
@@ -222,7 +225,8 @@ func (s *setScan) getPending() layout.DiskMask {
 	return pending
 }
 
-// hedge asks the disks that were not selected, in each set that still lacks a quorum.
+// hedge asks one more disk for each that a set still lacks. Asking all the others would add a third to
+// the load just when a saturated machine makes every call late (journal/walk-hedging.md).
 func (r *scanRound) hedge() {
 	var hedges callPlan
 	r.mutex.Lock()
@@ -231,12 +235,26 @@ func (r *scanRound) hedge() {
 			for index := range scan.getPending().All() {
 				r.walker.health.RecordLate(layout.DiskID{Set: scan.set, Index: index})
 			}
-			hedges.add(r.walker.layout, scan, r.walker.layout.AllDisks()&^scan.asked)
+			hedges.add(r.walker.layout, scan, r.selectSpares(scan))
 			r.walker.metrics.hedgedSets.Inc()
 		}
 	}
 	r.mutex.Unlock()
 	r.sendCalls(hedges.calls)
+}
+
+// selectSpares returns as many of the disks not yet asked as the set lacks answers, healthy ones first.
+func (r *scanRound) selectSpares(scan *setScan) (spares layout.DiskMask) {
+	cluster := r.walker.layout
+	missingCount, unasked := cluster.Quorum()-scan.boots.GetCurrent().Count(), cluster.AllDisks()&^scan.asked
+	for _, candidates := range [...]layout.DiskMask{unasked & r.walker.health.GetHealthy(scan.set), unasked} {
+		for index := range candidates.All() {
+			if spares.Count() < missingCount {
+				spares = spares.With(index)
+			}
+		}
+	}
+	return spares
 }
 
 func (r *scanRound) isolateDisks() {

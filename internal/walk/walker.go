@@ -50,6 +50,7 @@ type Walker struct {
 	health        *quorum.Health
 	// pagePolicy and blockPolicy are separate because the latencies of the two kinds of walk differ tenfold.
 	pagePolicy, blockPolicy *hedge.Policy
+	scanPolicy              *hedge.Policy
 	metrics                 struct{ hedgedSets, writeBacks prometheus.Counter }
 }
 
@@ -59,8 +60,9 @@ func NewWalker(options Options) *Walker {
 	walker := &Walker{
 		client: client, layout: client.Layout, self: options.Self, scansAllDisks: options.ScansAllDisks,
 		health:      quorum.NewHealth(client.Layout, client.Transport),
-		pagePolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 100 * time.Millisecond},
-		blockPolicy: &hedge.Policy{Transport: client.Transport, MinDelay: 250 * time.Millisecond},
+		scanPolicy:  &hedge.Policy{MinDelay: isolationDelay},
+		pagePolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 250 * time.Millisecond},
+		blockPolicy: &hedge.Policy{Transport: client.Transport, MinDelay: 400 * time.Millisecond},
 	}
 	factory := promauto.With(options.Registerer)
 	walker.metrics.hedgedSets = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_hedged_sets_total", Help: "Set scans in which a late disk made the walker ask the remaining disks."})
