@@ -154,6 +154,9 @@ func (l *Layout) NodeCount() int { return len(l.nodeDisks) }
 // Groups returns the groups by GroupIndex. The caller must not modify them.
 func (l *Layout) Groups() []Group { return l.groups }
 
+// IsWide reports whether the cluster has so many groups that a node should connect to few nodes of each.
+func (l *Layout) IsWide() bool { return len(l.groups) > 8 }
+
 // GetGroup returns the group that holds set.
 func (l *Layout) GetGroup(set SetIndex) GroupIndex { return l.setGroups[set] }
 

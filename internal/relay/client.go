@@ -28,6 +28,8 @@ const (
 	minTimeout      = 100 * time.Millisecond
 	// avoidanceTime is how long a gateway avoids a relay that was slow.
 	avoidanceTime = time.Second
+	// wideTimeout is how long a gateway of a wide cluster tries a group's relays before it sends directly.
+	wideTimeout = 2 * time.Second
 )
 
 // Client is a gateway's access to the relays. A nil *Client relays nothing.
@@ -47,11 +49,11 @@ type candidate struct {
 
 // NewClient returns a client.
 func NewClient(cluster *layout.Layout, transport rpc.Transport) *Client {
-	client := &Client{layout: cluster, transport: transport, policy: &hedge.Policy{MinDelay: minTimeout}, relays: make([][]candidate, len(cluster.Groups()))}
+	client := &Client{layout: cluster, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: minTimeout}, relays: make([][]candidate, len(cluster.Groups()))}
 	for index, group := range cluster.Groups() {
 		if len(group.Nodes) >= minGroupSize {
 			client.relays[index] = make([]candidate, cluster.Parity()+1)
-			for rank, node := range layout.RankNodes(group.Nodes, ^uint64(index), cluster.Parity()+1) {
+			for rank, node := range layout.RankNodes(group.Nodes, getRoleHash(layout.GroupIndex(index)), cluster.Parity()+1) {
 				client.relays[index][rank].node = node
 			}
 		}
@@ -79,7 +81,7 @@ func Send[Request, Reply any](ctx context.Context, c *Client, set layout.SetInde
 	}
 	defer c.inFlightCount.Add(-1)
 	relay := c.selectRelay(set)
-	if c.inFlightCount.Add(1) > maxInFlight || relay == nil {
+	if c.inFlightCount.Add(1) > maxInFlight && !c.layout.IsWide() || relay == nil {
 		return
 	}
 	request := requestPool.Get().(*fanOutRequest)
@@ -93,7 +95,12 @@ func Send[Request, Reply any](ctx context.Context, c *Client, set layout.SetInde
 		}
 		request.Requests, request.Sizes = encoded, append(request.Sizes, uint32(size))
 	}
-	reply := c.callRelay(ctx, relay, request)
+	var reply *fanOutReply
+	if c.layout.IsWide() {
+		reply = c.callAnyRelay(ctx, request)
+	} else {
+		reply = c.callRelay(ctx, relay, request)
+	}
 	if reply == nil {
 		return
 	}
@@ -127,3 +134,16 @@ func (c *Client) callRelay(ctx context.Context, relay *candidate, request *fanOu
 	}
 	return nil
 }
+
+// callAnyRelay hedges to the group's other relays, and returns nil if none answers within wideTimeout. In a wide
+// cluster, direct requests would open a connection to each disk, whose handshakes make more relays slow.
+func (c *Client) callAnyRelay(ctx context.Context, request *fanOutRequest) *fanOutReply {
+	ctx, cancel := context.WithTimeout(ctx, wideTimeout)
+	defer cancel()
+	group := c.layout.GetGroup(request.Set)
+	relays := hedge.SelectNodes(c.transport, c.layout.Groups()[group].Nodes, getRoleHash(group), c.layout.Parity()+1)
+	reply, _ := hedge.Call(ctx, c.policy, fanOutMethod, relays, request) // The direct requests report the cause of a failure.
+	return reply
+}
+
+func getRoleHash(group layout.GroupIndex) uint64 { return ^uint64(group) }

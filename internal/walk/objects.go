@@ -64,7 +64,7 @@ func (w *Walker) requestGroupWalk(ctx context.Context, policy *hedge.Policy, gro
 	}
 	// Each node keeps to one walker in a large cluster, so that it needs one connection for each group.
 	roleHash := uint64(w.self)
-	if len(w.layout.Groups()) <= 8 {
+	if !w.layout.IsWide() {
 		roleHash = rand.Uint64()
 	}
 	return hedge.Call(ctx, policy, walkGroupMethod, hedge.SelectNodes(w.client.Transport, group.Nodes, roleHash, w.layout.Parity()+1), request)
