@@ -108,12 +108,13 @@ func (p *Page) AddObject(source *block.Iterator) {
 	body = appendDecimal(append(body, beforeSize...), uint64(source.Size()))
 	switch {
 	case p.format.IsVersions:
-		p.body = append(body, afterSize+`<VersionId>null</VersionId><IsLatest>true</IsLatest>`+ownerElement+`</Version>`...)
+		body = append(body, afterSize+`<VersionId>null</VersionId><IsLatest>true</IsLatest>`+ownerElement+`</Version>`...)
 	case p.format.HasOwner:
-		p.body = append(body, afterSize+ownerElement+`</Contents>`...)
+		body = append(body, afterSize+ownerElement+`</Contents>`...)
 	default:
-		p.body = append(body, contentsEnd...)
+		body = append(body, contentsEnd...)
 	}
+	p.body = body
 }
 
 // AddCommonPrefix appends a common prefix.
