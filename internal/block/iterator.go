@@ -71,3 +71,18 @@ func (it *Iterator) NeedsURLEscape() bool { return it.header[offsetFlags]&flagNe
 func (it *Iterator) GetSummary() record.Summary {
 	return record.Summary{ETag: *it.ETag(), ModifiedMillis: it.ModifiedMillis(), Size: it.Size(), PartCount: it.PartCount()}
 }
+
+// PeekRun returns the encoding of the restartInterval entries from the current one, if it is a restart and that many follow.
+func (it *Iterator) PeekRun() (identity *byte, entryCount int, rest []byte) {
+	if it.header[offsetFlags]&flagRestart == 0 {
+		return nil, 0, nil
+	}
+	rest = it.remaining
+	for entryCount = 1; len(rest) > 0 && rest[offsetFlags]&flagRestart == 0; entryCount++ {
+		rest = rest[entryHeaderSize+int(binary.LittleEndian.Uint16(rest[offsetSuffixSize:])):]
+	}
+	return &it.header[0], entryCount, rest
+}
+
+// SkipRun makes Next continue at the rest that PeekRun returned.
+func (it *Iterator) SkipRun(rest []byte) { it.remaining = rest }

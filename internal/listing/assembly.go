@@ -20,6 +20,10 @@ type pageAssembly struct {
 	iterator     block.Iterator
 }
 
+type runSink interface {
+	AddRun(source *block.Iterator, identity *byte, entryCount int, rest []byte)
+}
+
 func (a *pageAssembly) isFinished() bool { return a.hasNextEntry || a.position >= a.end }
 
 // addBlock consumes source, which contains position, until either of them is exhausted.
@@ -30,6 +34,14 @@ func (a *pageAssembly) addBlock(source *block.Block) {
 		if a.entryCount == a.maxEntries {
 			a.hasNextEntry = true
 			return
+		}
+		if runs, addsRuns := a.sink.(runSink); addsRuns && len(a.rollup.Delimiter) == 0 && !checksEnd {
+			if identity, count, rest := iterator.PeekRun(); len(rest) > 0 && a.entryCount+count < a.maxEntries {
+				runs.AddRun(iterator, identity, count, rest)
+				a.entryCount += count
+				hasEntry = iterator.Next()
+				continue
+			}
 		}
 		a.entryCount++
 		if len(a.rollup.Delimiter) != 0 {
