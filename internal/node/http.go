@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"shardwalk/internal/s3api"
 )
 
 const (
@@ -26,7 +28,7 @@ func serveHTTP(ctx context.Context, server *http.Server, listener net.Listener, 
 		if server.TLSConfig != nil {
 			failure <- server.ServeTLS(listener, "", "")
 		} else {
-			failure <- server.Serve(listener)
+			failure <- server.Serve(s3api.WrapListener(listener))
 		}
 	}()
 	select {

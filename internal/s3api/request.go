@@ -104,6 +104,9 @@ func (r *request) writeBody(statusCode int, body []byte) error {
 	r.header["Content-Type"] = []string{xmlContentType}
 	r.header["Content-Length"] = []string{strconv.Itoa(len(body))}
 	r.writeStatus(statusCode)
+	if len(body) >= minJoinedBytes && r.http.Method != http.MethodHead {
+		joinNextWrites(r.ctx)
+	}
 	_, err := r.stream.Write(body)
 	return err
 }

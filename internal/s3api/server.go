@@ -15,5 +15,5 @@ const (
 // NewServer returns a server for handler that bounds the size of headers and the time to
 // send them. Handler sets the deadlines of bodies; the caller bounds the number of connections.
 func NewServer(handler http.Handler) *http.Server {
-	return &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout}
+	return &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, ConnContext: addConnection}
 }
