@@ -94,9 +94,9 @@ func formatDirectory(path string, options *Options) (*config.Cluster, error) {
 // GetDefaultSettings returns the settings of a new local cluster. They keep a node under 512 MiB resident.
 func GetDefaultSettings() config.Settings {
 	settings := config.GetDefaultSettings()
-	settings.Listing.MemoryCacheBytes = 160 * config.MiB
+	settings.Listing.MemoryCacheBytes = 64 * config.MiB
 	settings.Listing.DiskCacheBytes = 512 * config.MiB
-	settings.Storage.DiskCacheBytes = 32 * config.MiB
+	settings.Storage.DiskCacheBytes = 64 * config.MiB
 	settings.Runtime.MemoryLimitBytes = 480 * config.MiB
 	return settings
 }

@@ -15,6 +15,9 @@ const (
 	memTableBytes = 8 * config.MiB
 )
 
+// gcPercent trades memory below the limit for a tenth of a busy node's CPU (journal/listing-wave.md).
+const gcPercent = 300
+
 // configureRuntime applies the runtime settings, so that the memory limit holds for the whole process.
 func configureRuntime(settings *config.Settings, diskCount int) {
 	if settings.Runtime.MaxProcs > 0 {
@@ -26,6 +29,7 @@ func configureRuntime(settings *config.Settings, diskCount int) {
 		if info, found := debug.ReadBuildInfo(); found && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
 			uncountedBytes += settings.Storage.DiskCacheBytes + config.ByteSize(diskCount)*memTableBytes
 		}
+		debug.SetGCPercent(gcPercent)
 		debug.SetMemoryLimit(int64(max(limit-uncountedBytes, limit/2)))
 	}
 }
