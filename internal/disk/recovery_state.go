@@ -127,7 +127,7 @@ func (b *batch) applyStep(step *diskapi.AdvanceRequest) error {
 	return nil
 }
 
-// isWriteFenced reports whether a write may no longer be prepared or committed.
+// isWriteFenced reports whether a write may no longer be committed.
 func (b *batch) isWriteFenced(id record.WriteID) bool {
 	return b.writeFences[id] != writeUnfenced || b.isWriteExpired(id)
 }

@@ -45,7 +45,8 @@ func (b *batch) applyPrepare(request *diskapi.PrepareRequest, lacksSegments bool
 		}
 		return b.applyStorePayload(request, lacksSegments)
 	}
-	if b.isWriteFenced(request.WriteID) {
+	// A write that is only fenced may have been committed elsewhere, and healing then restores its shards.
+	if b.writeFences[request.WriteID] == writeAborted || b.isWriteExpired(request.WriteID) {
 		return fmt.Errorf("%w: write %s", diskapi.ErrCommitFenced, request.WriteID)
 	}
 	prepared, isRepeated := b.prepares[request.WriteID]

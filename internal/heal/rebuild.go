@@ -63,7 +63,7 @@ func (k *keeper) rebuildPayloads(ctx context.Context) {
 		}
 		status := k.getStatus()
 		k.mutex.Lock()
-		isSynced, absenceCount := k.syncToken == 0, k.absenceCount
+		isSynced, isHealed, absenceCount := k.syncToken == 0, k.isHealed, k.absenceCount
 		k.mutex.Unlock()
 		pass := &rebuildPass{previousFailures: failures, failures: map[record.WriteID]uint8{}}
 		if status.Phase == PhaseHealthy && time.Since(lastRetry) < unrecoverableRetryInterval {
@@ -72,6 +72,9 @@ func (k *keeper) rebuildPayloads(ctx context.Context) {
 			}
 		} else {
 			lastRetry = time.Now()
+		}
+		if isSynced && !isHealed {
+			pass.err = k.rebuildPrepares(ctx)
 		}
 		k.runRebuildPass(ctx, pass)
 		if ctx.Err() != nil {

@@ -64,9 +64,29 @@ func appendManifestChecksum(encoded []byte, writeID record.WriteID) []byte {
 
 // decodeManifest decodes the manifest of stored and checks it against the record and the set size.
 func decodeManifest(encoded []byte, stored *record.Record, setSize int) (manifest, error) {
+	m, err := parseManifest(encoded, stored.Version.WriteID, setSize)
+	if err != nil {
+		return manifest{}, err
+	}
+	isConsistent := stored.Size >= 0 && stored.Size <= MaxInlineSize
+	if m.inlineDataShards == 0 {
+		var totalSize int64
+		for _, segment := range m.segments {
+			totalSize += segment.size
+		}
+		isConsistent = totalSize == stored.Size && len(m.segments) == max(int(stored.PartCount), 1)
+	}
+	if !isConsistent {
+		return manifest{}, fmt.Errorf("%w: manifest of write %v does not match its record", record.ErrMalformed, stored.Version.WriteID)
+	}
+	return m, nil
+}
+
+// parseManifest is decodeManifest without the check against a record.
+func parseManifest(encoded []byte, writeID record.WriteID, setSize int) (manifest, error) {
 	bodySize := len(encoded) - manifestChecksumSize
-	if bodySize < 0 || binary.LittleEndian.Uint32(encoded[bodySize:]) != computeManifestChecksum(encoded[:bodySize], stored.Version.WriteID) {
-		return manifest{}, fmt.Errorf("%w: manifest of write %v has a wrong checksum", record.ErrMalformed, stored.Version.WriteID)
+	if bodySize < 0 || binary.LittleEndian.Uint32(encoded[bodySize:]) != computeManifestChecksum(encoded[:bodySize], writeID) {
+		return manifest{}, fmt.Errorf("%w: manifest of write %v has a wrong checksum", record.ErrMalformed, writeID)
 	}
 	fields := decoder{remaining: encoded[:bodySize]}
 	if format := fields.readByte(); format != manifestFormat {
@@ -74,21 +94,17 @@ func decodeManifest(encoded []byte, stored *record.Record, setSize int) (manifes
 	}
 	m := manifest{inlineDataShards: int(fields.readByte()), metadata: fields.readMetadata()}
 	m.checksum = Checksum{Algorithm: fields.readString(), Value: fields.readString()}
-	isConsistent := m.inlineDataShards <= setSize && stored.Size >= 0 && stored.Size <= MaxInlineSize
+	isValid := m.inlineDataShards <= setSize
 	if m.inlineDataShards == 0 {
 		m.uploadID, m.segments = fields.readString(), make([]segment, fields.readCount())
-		var totalSize int64
-		isConsistent = true
 		for index := range m.segments {
 			size, dataShards := fields.readUvarint(), int(fields.readByte())
 			m.segments[index] = segment{size: int64(size), dataShards: dataShards, seed: fields.readUint64()}
-			isConsistent = isConsistent && size <= MaxPutSize && dataShards >= 1 && dataShards <= setSize
-			totalSize += int64(size)
+			isValid = isValid && size <= MaxPutSize && dataShards >= 1 && dataShards <= setSize
 		}
-		isConsistent = isConsistent && totalSize == stored.Size && len(m.segments) == max(int(stored.PartCount), 1)
 	}
-	if !fields.isComplete() || !isConsistent {
-		return manifest{}, fmt.Errorf("%w: manifest of write %v does not match its record", record.ErrMalformed, stored.Version.WriteID)
+	if !fields.isComplete() || !isValid {
+		return manifest{}, fmt.Errorf("%w: manifest of write %v is invalid for set size %d", record.ErrMalformed, writeID, setSize)
 	}
 	return m, nil
 }

@@ -44,7 +44,7 @@ func (s *Store) getInlineStripe(writeID record.WriteID, inline *manifest, size i
 // add verifies one disk's copy and keeps what is intact.
 func (p *payload) add(disk layout.DiskIndex, copied *diskapi.Payload) (err error) {
 	if !p.hasManifest {
-		if p.manifest, err = decodeManifest(copied.Manifest, &p.stored, p.store.layout.SetSize()); err != nil {
+		if err := p.adoptManifest(copied); err != nil {
 			return err
 		}
 		p.hasManifest = true
@@ -60,6 +60,17 @@ func (p *payload) add(disk layout.DiskIndex, copied *diskapi.Payload) (err error
 	}
 	p.intact = p.intact.With(disk)
 	return nil
+}
+
+func (p *payload) adoptManifest(copied *diskapi.Payload) (err error) {
+	if !p.isUncommitted {
+		p.manifest, err = decodeManifest(copied.Manifest, &p.stored, p.store.layout.SetSize())
+		return err
+	}
+	// Without a record the size of inline data is unknown. The size with its padding gives the same blocks.
+	p.manifest, err = parseManifest(copied.Manifest, p.stored.Version.WriteID, p.store.layout.SetSize())
+	p.stored.Size = int64(p.manifest.inlineDataShards * max(len(copied.Shard)-erasure.ChecksumSize, 0))
+	return err
 }
 
 func (p *payload) getRequiredCount() int { return max(p.stripe.DataShards, 1) }

@@ -16,28 +16,42 @@ import (
 func (s *Store) RebuildPayload(ctx context.Context, set layout.SetIndex, key record.Key, stored *record.Record, targets layout.DiskMask) (layout.DiskMask, error) {
 	source := s.newPayload(set, key, stored, true)
 	source.reported.Store(uint32(targets))
-	if err := source.fetch(ctx); err != nil {
+	return source.rebuild(ctx, targets)
+}
+
+// RebuildPrepare is RebuildPayload for a write whose record no reachable disk has: it prepares the write on target.
+// The error wraps ErrShardsLost if the write cannot have been committed while at most P disks are out.
+func (s *Store) RebuildPrepare(ctx context.Context, target layout.DiskID, key record.Key, writeID record.WriteID) error {
+	source := s.newPayload(target.Set, key, &record.Record{Version: record.Version{WriteID: writeID}}, true)
+	source.isUncommitted = true
+	source.reported.Store(uint32(s.layout.AllDisks()))
+	_, err := source.rebuild(ctx, layout.DiskMask(0).With(target.Index))
+	return err
+}
+
+func (p *payload) rebuild(ctx context.Context, targets layout.DiskMask) (layout.DiskMask, error) {
+	if err := p.fetch(ctx); err != nil {
 		return 0, errors.Join(ctx.Err(), err)
 	}
-	if source.blocks != nil {
-		if err := source.stripe.Reconstruct(source.blocks, targets); err != nil {
+	if p.blocks != nil {
+		if err := p.stripe.Reconstruct(p.blocks, targets); err != nil {
 			return 0, err
 		}
 	}
-	segments, live := source.getSegments(), targets
+	segments, live := p.getSegments(), targets
 	var cause error
 	for index := range segments {
-		writer := &shardWriter{store: s, set: set, key: key, file: segments[index].file, live: live, minCount: 1, sufficientCount: live.Count()}
-		if err := source.rebuildSegment(ctx, &segments[index], writer); err != nil {
+		writer := &shardWriter{store: p.store, set: p.set, key: p.key, file: segments[index].file, live: live, minCount: 1, sufficientCount: live.Count()}
+		if err := p.rebuildSegment(ctx, &segments[index], writer); err != nil {
 			return 0, err
 		}
 		if live != writer.live {
 			live, cause = writer.live, errors.Join(fmt.Errorf("a disk was dropped from segment %d", index), writer.cause)
 		}
 	}
-	rebuilt, err := source.storeOnDisks(ctx, live, s.listFiles(stored.Version.WriteID, segments))
+	rebuilt, err := p.storeOnDisks(ctx, live, p.store.listFiles(p.stored.Version.WriteID, segments))
 	if rebuilt != targets {
-		return rebuilt, fmt.Errorf("rebuild %v in set %d: %w", key, set, errors.Join(cause, err))
+		return rebuilt, fmt.Errorf("rebuild %v in set %d: %w", p.key, p.set, errors.Join(cause, err))
 	}
 	return rebuilt, nil
 }
@@ -58,16 +72,19 @@ func (p *payload) rebuildSegment(ctx context.Context, stored *storedSegment, wri
 	return writer.flush(ctx)
 }
 
-// storeOnDisks calls StorePayload on targets and returns those that hold all of it.
+// storeOnDisks calls StorePayload, or for an uncommitted write Prepare, on targets and returns those that hold all of it.
 func (p *payload) storeOnDisks(ctx context.Context, targets layout.DiskMask, files []diskapi.Segment) (stored layout.DiskMask, cause error) {
-	writeID := p.stored.Version.WriteID
+	writeID, method := p.stored.Version.WriteID, diskapi.StorePayload
+	if p.isUncommitted {
+		method = diskapi.Prepare
+	}
 	encoded, results := p.manifest.encode(writeID), make(chan blockResult, targets.Count())
 	for index := range targets.All() {
 		request := &diskapi.PrepareRequest{Disk: p.getDisk(index), Key: p.key, WriteID: writeID, Payload: diskapi.Payload{Manifest: encoded}, Segments: files}
 		if p.blocks != nil {
 			request.Payload.Shard = p.stripe.AppendStored(nil, index, p.blocks[index])
 		}
-		diskapi.StorePayload.Start(p.store.client.Transport, p.store.layout.GetNode(request.Disk), request, func(reply *diskapi.PrepareReply, err error) {
+		method.Start(p.store.client.Transport, p.store.layout.GetNode(request.Disk), request, func(reply *diskapi.PrepareReply, err error) {
 			if err == nil && len(reply.MissingSegments) != 0 {
 				err = fmt.Errorf("%v lacks segments %v after they were written", request.Disk, reply.MissingSegments)
 			}
