@@ -182,8 +182,9 @@ func (c *client) sendWrite(kind history.Kind, method, key string, value history.
 	return err == nil
 }
 
-func (c *client) putObject(key string) bool {
-	content := c.newContent()
+func (c *client) putObject(key string) bool { return c.putContent(key, c.newContent()) }
+
+func (c *client) putContent(key string, content []byte) bool {
 	return c.sendWrite(history.Put, "PUT", key, describeContent(content, false), func(ctx context.Context, gateway *process) error {
 		_, err := gateway.Objects.Put(ctx, mainBucket, key, nil, newBody(content))
 		return err

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -278,22 +280,37 @@ func TestRejoinedDiskIsNotRetiredAgain(t *testing.T) {
 }
 
 // Only disk 6 has committed a failed write, and it is absent while five other disks are replaced and healed
-// in turn, which destroys the write's shards. Its retirement keeps that record from replacing the
-// acknowledged version. Without one, this schedule is a limit of G1: see docs/operations.md.
-func TestRetirementVoidsAPartialWriteWithoutShards(t *testing.T) {
-	settings := newQuietScenario(topology5Plus2)
-	settings.settings.Maintenance.RetireAfter = time.Second
-	runScript(t, settings, func(s *script) {
-		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 0, 1, 2, 3, 4, 5))
+// in turn. The write wins when the disk returns, so it must still have its shards.
+func TestPartialWriteOnAnAbsentDiskKeepsItsShards(t *testing.T) {
+	for _, size := range []int{1, 1000, 300 << 10} {
+		t.Run(fmt.Sprint(size, " bytes"), func(t *testing.T) {
+			runScript(t, newQuietScenario(topology5Plus2), func(s *script) {
+				s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 0, 1, 2, 3, 4, 5))
+				s.tolerant.putContent(scriptKey, bytes.Repeat([]byte{1}, size))
+				s.crash(s.machines[6])
+				s.setRules()
+				for node := range 5 {
+					s.replaceAndHeal(node, nil)
+				}
+				s.start(s.machines[6])
+				s.waitUntilReady(s.machines...)
+				s.readFromEveryQuorum()
+				if actual := s.strict.getObject(scriptKey); actual.Size != int64(size) {
+					s.test.Errorf("expected the partial write of %d bytes to win, actual %v", size, actual)
+				}
+			})
+		})
+	}
+}
+
+// A write has reached too few disks to commit, and one of them is absent. It must not keep a replaced disk from healing.
+func TestAbandonedPrepareDoesNotBlockHealing(t *testing.T) {
+	runScript(t, newQuietScenario(topology5Plus2), func(s *script) {
+		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Prepare.ID, 1, 2, 3))
 		s.tolerant.putObject(scriptKey)
 		s.crash(s.machines[6])
 		s.setRules()
-		for node := range 5 {
-			s.replaceAndHeal(node, nil)
-		}
-		s.start(s.machines[6])
-		s.waitUntilReady(s.machines...)
-		s.readFromEveryQuorum()
+		s.replaceAndHeal(0, nil)
 	})
 }
 

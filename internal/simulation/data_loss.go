@@ -1,10 +1,6 @@
 package simulation
 
-import (
-	"time"
-
-	"shardwalk/internal/layout"
-)
+import "time"
 
 // This file has the faults that destroy stored data, and their budget.
 
@@ -24,7 +20,7 @@ func (i *injector) mayDamage(m *machine) bool {
 	lostCount := 1
 	for _, other := range i.getStorageMachines() {
 		damageTime, isDamaged := i.damageTimes[other]
-		if isDamaged && time.Since(damageTime) > damageDetectionTime && i.hasHealed(other) {
+		if isDamaged && time.Since(damageTime) > damageDetectionTime && other.isReady() {
 			delete(i.damageTimes, other)
 			isDamaged = false
 		}
@@ -33,25 +29,6 @@ func (i *injector) mayDamage(m *machine) bool {
 		}
 	}
 	return lostCount <= i.scenario.getNodeTolerance()
-}
-
-// hasHealed reports whether a node that lost data no longer counts against the parity. With P = 1 its catch-up
-// has read every other disk. Otherwise it may be ready while a peer is absent, and replacing more than P disks
-// during one absence is a documented limit (docs/operations.md), so every peer must have seen it and be ready.
-func (i *injector) hasHealed(m *machine) bool {
-	if !m.isReady() || i.scenario.parity == 1 {
-		return m.isReady()
-	}
-	for _, id := range i.layout.GetDisks(m.index) {
-		for index := range i.layout.AllDisks().All() {
-			peerID := layout.DiskID{Set: id.Set, Index: index}
-			own, peer := i.inspect(id), i.inspect(peerID)
-			if own == nil || peer == nil || peer.State.KnownBoots[id.Index] != own.State.KnownBoots[id.Index] || !i.machines[i.layout.GetNode(peerID)].isReady() {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // claimDamage is mayDamage, and counts m as damaged from now on. It usually crashes m; otherwise the damage meets a running process.
@@ -83,7 +60,8 @@ func (i *injector) restoreNode(m *machine) {
 }
 
 func (i *injector) corruptDisk(m *machine) {
-	if !i.claimDamage(m) {
+	// Flipped bits may be noticed only after P other disks have been retired, which is a loss beyond parity.
+	if i.scenario.settings.Maintenance.RetireAfter != neverRetire || !i.claimDamage(m) {
 		return
 	}
 	i.corruptFiles(m, pick(i.random, m.paths...), 1+i.random.IntN(3))

@@ -63,6 +63,9 @@ func listMutations() []mutation {
 		{"a repeated damage report restarts the rebuild", "TestLostObjectCausesNoMessageStorm", []sourceEdit{
 			{"disk/recovery_repair.go", "isMarked = !wasMissing", "isMarked = !wasMissing || true"},
 		}},
+		{"healing ignores uncommitted prepares", "TestPartialWriteOnAnAbsentDiskKeepsItsShards", []sourceEdit{
+			{"heal/rebuild.go", "pass.err = k.rebuildPrepares(ctx)", ""},
+		}},
 		{"commit ignores lost prepares", "TestCommitAfterItsPreparesWereLost", []sourceEdit{
 			{"disk/writes.go", "currentCount < request.ShardCount", "false"},
 		}},
