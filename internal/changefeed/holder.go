@@ -44,7 +44,7 @@ type Holder struct {
 	busyNodes                            map[layout.NodeIndex]bool
 	round                                uint64
 	isPolling, hasNewCursors, isSweeping bool
-	// oldestClock is the oldest position that the requests of the next round ask about, or zero.
+	// oldestClock is the lowest WalkClock that the requests of the next round ask about, or zero.
 	oldestClock uint64
 	// reportTime is the start of the last round that found a quorum in every set.
 	reportTime, sweepTime time.Time
@@ -73,13 +73,15 @@ func (h *Holder) resetLocked() {
 	}
 }
 
-func (h *Holder) getPositionLocked() Position { return Position{h.self, h.log.id, h.log.clock} }
+func (h *Holder) getPositionLocked() Position {
+	return Position{Node: h.self, FeedID: h.log.id, Clock: h.log.clock, WalkClock: h.log.clock}
+}
 
 func (h *Holder) sync(ctx context.Context, request *syncRequest) (*syncReply, error) {
 	h.mutex.Lock()
 	reply := &syncReply{Position: h.getPositionLocked()}
-	if request.Bucket != 0 && h.isCoveredLocked(request.Since, 0) && (h.oldestClock == 0 || request.Since.Clock < h.oldestClock) {
-		h.oldestClock = request.Since.Clock
+	if request.Bucket != 0 && h.isCoveredLocked(request.Since, 0) && (h.oldestClock == 0 || request.Since.WalkClock < h.oldestClock) {
+		h.oldestClock = request.Since.WalkClock
 	}
 	isRecent := time.Since(h.reportTime) < maxReportReuse
 	h.mutex.Unlock()
@@ -123,7 +125,7 @@ func (h *Holder) collectChangesLocked(request *syncRequest, round uint64) (*sync
 	}
 	var reads []*unstableRead
 	start, end := record.NewKey(record.SpaceObject, request.Bucket, request.Start), record.NewKey(record.SpaceObject, request.Bucket, request.End)
-	reply.IsCovered = true
+	reply.IsCovered, reply.Position.WalkClock = true, request.Since.WalkClock
 	h.log.visitChanges(start, end, request.Since.Clock, func(changed *entry) bool {
 		if changed.stableClock == 0 {
 			reads = append(reads, h.newReadLocked(changed, len(reply.Changes)))
@@ -138,16 +140,18 @@ func (h *Holder) collectChangesLocked(request *syncRequest, round uint64) (*sync
 	return reply, reads
 }
 
-// isCoveredLocked reports whether a quorum of each set has been followed without a gap from since through round.
-// With round zero it reports whether a later round could be.
+// isCoveredLocked reports whether the log has every change from since through round.
+// With round zero it reports whether a later round could have.
 func (h *Holder) isCoveredLocked(since Position, round uint64) bool {
-	if since.FeedID != h.log.id || since.Clock < h.log.evictedClock {
-		return false
-	}
+	return since.FeedID == h.log.id && since.Clock >= h.log.evictedClock && h.isFollowedLocked(since.WalkClock, round)
+}
+
+// isFollowedLocked reports whether a quorum of each set has been followed without a gap from walkClock through round.
+func (h *Holder) isFollowedLocked(walkClock, round uint64) bool {
 	for _, set := range h.sets {
 		coveredCount := 0
 		for index := range set.disks {
-			if disk := &set.disks[index]; disk.answeredRound >= round && disk.coveredClock != 0 && disk.coveredClock <= since.Clock {
+			if disk := &set.disks[index]; disk.answeredRound >= round && disk.coveredClock != 0 && disk.coveredClock <= walkClock {
 				coveredCount++
 			}
 		}

@@ -4,8 +4,8 @@
 //
 // Guarantee: if a walk began after a Position was issued, then the walk's result, patched with the changes
 // since that Position, reflects every write acknowledged before the revalidation began. A write that the
-// walk missed is on Q disks, the walk read Q disks and the poll reads Q disks; since N > 3P, one disk is in
-// all three, and it stored the write after its scan, so its change log has it.
+// walk missed is on Q disks, the walk read Q disks and the poll reads Q disks that have been followed since
+// before the walk. Since N > 3P, one disk is in all three, and it stored the write after its scan, so it reports it.
 package changefeed
 
 import (
@@ -29,7 +29,11 @@ type Position struct {
 	Node layout.NodeIndex
 	// FeedID is random. It changes when the holder restarts or discards its state.
 	FeedID uint64
-	Clock  uint64
+	// Clock is the point up to which changes have been applied.
+	Clock uint64
+	// WalkClock is the Clock that the walk began with. A revalidation keeps it, because it proves nothing
+	// about what a disk stored before the holder began to follow that disk.
+	WalkClock uint64
 }
 
 // syncRequest asks for a report of quorum and, unless Bucket is zero, the changes of [Start, End) since a position.

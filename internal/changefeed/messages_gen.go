@@ -10,13 +10,14 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z Position) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Position) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint16(o, uint16(z.Node))
 	o = msgp.AppendUint64(o, z.FeedID)
 	o = msgp.AppendUint64(o, z.Clock)
+	o = msgp.AppendUint64(o, z.WalkClock)
 	return
 }
 
@@ -28,8 +29,8 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	{
@@ -51,13 +52,18 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Clock")
 		return
 	}
+	z.WalkClock, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WalkClock")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Position) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *Position) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -112,11 +118,11 @@ func (z *syncReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint16(o, uint16(z.Position.Node))
-	o = msgp.AppendUint64(o, z.Position.FeedID)
-	o = msgp.AppendUint64(o, z.Position.Clock)
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
 	o = msgp.AppendBool(o, z.IsCovered)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
 	for za0001 := range z.Changes {
@@ -145,33 +151,9 @@ func (z *syncReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Position.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Position")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	{
-		var zb0003 uint16
-		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position", "Node")
-			return
-		}
-		z.Position.Node = layout.NodeIndex(zb0003)
-	}
-	z.Position.FeedID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position", "FeedID")
-		return
-	}
-	z.Position.Clock, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position", "Clock")
 		return
 	}
 	z.IsCovered, bts, err = msgp.ReadBoolBytes(bts)
@@ -179,26 +161,26 @@ func (z *syncReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsCovered")
 		return
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Changes")
 		return
 	}
-	if cap(z.Changes) >= int(zb0004) {
-		z.Changes = (z.Changes)[:zb0004]
+	if cap(z.Changes) >= int(zb0002) {
+		z.Changes = (z.Changes)[:zb0002]
 	} else {
-		z.Changes = make([]change, zb0004)
+		z.Changes = make([]change, zb0002)
 	}
 	for za0001 := range z.Changes {
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Changes", za0001)
 			return
 		}
-		if zb0005 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
 			return
 		}
 		z.Changes[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
@@ -223,7 +205,7 @@ func (z *syncReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *syncReply) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + z.Position.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Changes {
 		s += 1 + msgp.StringPrefixSize + len(z.Changes[za0001].Name) + z.Changes[za0001].Record.Msgsize()
 	}
@@ -236,11 +218,11 @@ func (z *syncRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint16(o, uint16(z.Since.Node))
-	o = msgp.AppendUint64(o, z.Since.FeedID)
-	o = msgp.AppendUint64(o, z.Since.Clock)
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendString(o, z.Start)
 	o = msgp.AppendString(o, z.End)
@@ -259,43 +241,19 @@ func (z *syncRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Since.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Since")
 		return
 	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
 	{
-		var zb0003 uint16
-		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Since", "Node")
-			return
-		}
-		z.Since.Node = layout.NodeIndex(zb0003)
-	}
-	z.Since.FeedID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Since", "FeedID")
-		return
-	}
-	z.Since.Clock, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Since", "Clock")
-		return
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Bucket")
 			return
 		}
-		z.Bucket = record.BucketID(zb0004)
+		z.Bucket = record.BucketID(zb0002)
 	}
 	z.Start, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
@@ -313,6 +271,6 @@ func (z *syncRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *syncRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End)
+	s = 1 + z.Since.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End)
 	return
 }

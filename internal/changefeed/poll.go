@@ -49,7 +49,7 @@ func (h *Holder) poll() (uint64, error) {
 	h.round++
 	round, startTime := h.round, time.Now()
 	h.isPolling, h.hasNewCursors = true, false
-	since := Position{FeedID: h.log.id, Clock: h.oldestClock}
+	oldestClock := h.oldestClock
 	h.oldestClock = 0
 	var idleNodes []layout.NodeIndex
 	for _, node := range h.group.Nodes {
@@ -61,7 +61,7 @@ func (h *Holder) poll() (uint64, error) {
 	for _, node := range idleNodes {
 		h.pollNode(node)
 	}
-	err := h.waitForRound(round, since)
+	err := h.waitForRound(round, oldestClock)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.isPolling = false
@@ -72,14 +72,14 @@ func (h *Holder) poll() (uint64, error) {
 	return round, err
 }
 
-func (h *Holder) waitForRound(round uint64, since Position) error {
+func (h *Holder) waitForRound(round, oldestClock uint64) error {
 	timer := time.NewTimer(pollTimeout)
 	defer timer.Stop()
 	for isLingering, hasExpired := false, false; ; {
 		h.mutex.Lock()
 		pendingCount, err := h.checkRoundLocked(round)
 		shouldLinger := pendingCount > 0 &&
-			(h.hasNewCursors && h.hasUnfollowedNodeLocked() || since.Clock != 0 && h.isCoveredLocked(since, 0) && !h.isCoveredLocked(since, round))
+			(h.hasNewCursors && h.hasUnfollowedNodeLocked() || h.isFollowedLocked(oldestClock, 0) && !h.isFollowedLocked(oldestClock, round))
 		h.mutex.Unlock()
 		switch {
 		case hasExpired || err == nil && !shouldLinger || err != nil && pendingCount < 0:
