@@ -68,6 +68,11 @@ func (h *Holder) poll() (uint64, error) {
 	if err == nil {
 		h.reportTime = startTime
 		h.startSweepLocked()
+		return round, nil
+	}
+	// The recovery of a lost set may lower its boot numbers. Each round's replies name the superseded boots again.
+	for _, set := range h.sets {
+		clear(set.latestBoots)
 	}
 	return round, err
 }
