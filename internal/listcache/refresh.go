@@ -17,6 +17,9 @@ import (
 // It keeps short the list of changes that each such page must fetch.
 const recentAge = 2 * time.Second
 
+// maxPatchedFactor times the mean block is the size beyond which a refreshed block is cut.
+const maxPatchedFactor = 2 * maxBlockFactor
+
 // satisfies reports whether the entry may serve a pass with epoch. For epoch zero it is only a basis, which each page revalidates.
 func (e *entry) satisfies(epoch uint64) bool {
 	if epoch == 0 {
@@ -59,8 +62,21 @@ func (c *Cache) refreshStale(stale *entry, epoch uint64, replace func() (*entry,
 	if err != nil {
 		return nil, err
 	}
+	refreshed = c.cutOversized(refreshed)
 	c.memory.put(refreshed)
 	return refreshed, nil
+}
+
+// cutOversized keeps only the start of a block that patches have made too large. The rest of its range is walked as other blocks.
+func (c *Cache) cutOversized(source *entry) *entry {
+	whole := source.Block
+	if whole.Count() <= maxPatchedFactor*c.blockRecords {
+		return source
+	}
+	cut := *source
+	// Concatenate copies the slice, which would otherwise retain the whole block.
+	cut.Block = block.Concatenate([]*block.Block{whole.Slice(whole.Start, whole.End, c.blockRecords)})
+	return &cut
 }
 
 // revalidate returns part, which is stale's block or a slice of it, as of a time after the call began.
