@@ -38,4 +38,5 @@ that burst. 2,000 stalled *small* PUTs share the pool of listings, and delayed t
 - A failed body read cancels the context too. A truncated streamed upload was first reported as a vanished client, with no response; it is now `IncompleteBody`.
 - The stall time of a read that had timed out also expired the write of its own `RequestTimeout` response. It is reset on every error.
 - The server discards at most 256 KiB of an unread body and then closes the socket. Under overload, a 2 MiB PUT got a connection reset instead of its 503. The handler now releases its slot and discards up to 64 MiB, for up to 10 s, before it answers.
+- An evicted upload first got a closed connection. In the `overload` scenario on a busy machine that hit a client that had merely been descheduled for a second. It now gets the same discard and 503 as a rejected one.
 - A waiter that leaves its `select` to look for stalled clients loses its position in the channel's queue, so the scan runs on a separate timer.

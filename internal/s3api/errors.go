@@ -66,6 +66,9 @@ var storeErrors = []struct {
 
 // classifyError returns the response for err. An unknown error is a 503, so that a lost quorum never looks like absence.
 func classifyError(r *request, err error) *apiError {
+	if r.statusCode == 0 && r.stream.isInterrupted.Load() {
+		return errSlowDown
+	}
 	if failure, found := errors.AsType[*apiError](err); found {
 		return failure
 	}

@@ -130,6 +130,9 @@ func (h *Handler) reportError(r *request, err error) (mustAbort bool) {
 		return true
 	}
 	r.releaseSlots()
+	if r.statusCode == 0 && r.stream.clearInterrupt() {
+		r.header.Set("Connection", "close") // The failed read has cancelled the connection's context.
+	}
 	r.stream.discardBody(r.http)
 	return r.writeError(failure) != nil
 }

@@ -211,6 +211,20 @@ func TestRejectedUploadIsConsumedBeforeTheError(t *testing.T) {
 	})
 }
 
+func TestEvictedUploadIsAnsweredWithSlowDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startPipeServer(t, NewServer(newTestHandler(1, serveTransfer)))
+		body := make([]byte, 1000)
+		upload := server.sendHeader(http.MethodPut, "/bucket/key", len(body))
+		synctest.Wait()
+		expectResponse(t, server.sendHeader(http.MethodGet, "/bucket", 0), http.StatusOK, "")
+		if _, err := upload.Write(body); err != nil {
+			t.Fatal(err)
+		}
+		expectResponse(t, upload, http.StatusServiceUnavailable, "SlowDown")
+	})
+}
+
 func TestOverloadQueuesAndThenRejects(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := startPipeServer(t, NewServer(newTestHandler(1, func(r *request) error {

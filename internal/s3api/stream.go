@@ -142,7 +142,16 @@ func (s *clientStream) getStallTime() time.Duration {
 	return time.Since(s.createdAt) - time.Duration(stallStart-1)
 }
 
-// interrupt makes the current and all later reads and writes fail. Clients retry after a closed connection.
+// clearInterrupt lets an interrupted request that holds no slot any more be answered, and reports whether it was interrupted.
+func (s *clientStream) clearInterrupt() bool {
+	wasInterrupted := s.isInterrupted.Swap(false)
+	if wasInterrupted && !errors.Is(s.readErr, io.EOF) {
+		s.readErr = nil
+	}
+	return wasInterrupted
+}
+
+// interrupt makes the current and all later reads and writes fail, until clearInterrupt.
 func (s *clientStream) interrupt() {
 	s.isInterrupted.Store(true)
 	_ = s.controller.SetReadDeadline(s.createdAt)

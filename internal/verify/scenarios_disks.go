@@ -180,7 +180,7 @@ func runBitFlips(r *scenarioRun) {
 		{"shard files", isShardFile},
 		{"index tables", func(path string) bool { return strings.HasSuffix(path, ".sst") }},
 		{"write-ahead logs", func(path string) bool { return strings.HasSuffix(path, ".log") }},
-		{"all index files", isIndexFile},
+		{"index files of any kind", isIndexFile},
 	} {
 		nodes := r.pickTolerableNodes()
 		r.holdFault("flip bits in the "+target.name+" of", nodes, func(nodes []int) {
