@@ -1,0 +1,69 @@
+# The seeded simulation
+
+## Problem
+
+The protocol had been checked only as a model of one key, without shards, cursors or scans, and with boot numbers from an oracle.
+Fault tests on real processes run a few schedules a minute. `docs/simulation.md` describes what was built; this entry has the choices and the findings.
+
+## Choices
+
+- **The real code on Pebble, not a model of the disk.** A schedule costs about 0.2 s of one core, with a flat profile: opening indexes is 10%,
+  the network 16%, stack growth 10%. That is cheap enough, and three of the findings below are in code that a disk model would have replaced.
+- **No exact replay.** `testing/synctest` fakes time, but not goroutine order, `select`, map order or `math/rand`. Patching the runtime was not tried.
+  Each run keeps its messages undecoded and writes them out on failure; every finding was diagnosed from that trace, without a rerun.
+  For the same reason a finding is kept as a script, not as a seed: a seed stops reproducing with any change of the code.
+- **Only the syncs of commits take time.** Simulated time stops while a goroutine waits for a mutex. Delaying every sync of the WAL hung a run,
+  when a manual compaction closed the log under Pebble's commit lock.
+- **Broken variants are build overlays**, so the product has no switch for them.
+
+## What the random schedules catch
+
+Failed schedules with a broken variant. The second column is after three changes, made together: faults are aligned with the arrival of a protocol
+message, a delay can affect all messages from or to one node, and half of the runs concentrate on data loss or on listings.
+
+| variant | uniform faults, of 300 | aimed faults, of 600 |
+| --- | --- | --- |
+| no write-back | 4 | 9 |
+| acknowledgement with k shards | 8 | 9 |
+| a merge that ignores the purge floor | 1 | 33 |
+| a stamp taken after the scan | 0 | 1 |
+| superseded boots count; catch-up accepts restarted sources, copies no fence, or has no authority below the floor | 0 each | 0 each |
+
+Random hedging hides a late stamp: the walk must stall as a whole, and be joined by a later pass. The last row holds the model's four counterexamples, which need
+several faults in one order within about a second. A clean random run says little about them, so each variant also has a script that always catches it.
+
+The purge floor is enforced twice, in `record.Resolve` and in the catch-up's choice of an authority, and the variant removes both.
+Without the copied fence the real code loses nothing in the model's schedule, because a wiped disk's new boot fails the purge; that script asserts the refusal itself.
+
+## Findings
+
+Each has a script in `counterexamples_test.go`, except the last.
+
+| seed | failure | cause | fix |
+| --- | --- | --- | --- |
+| 615 | **An acknowledged object was lost.** | A commit was delayed while disks were replaced and healed. Its record won without shards. | A commit names the boots of its prepares, and is refused unless k + P are current. |
+| 5949 | **An acknowledged object was lost** at the next failure. | A rebuild that failed four times because peers were down counted as unrecoverable, and the disk became ready. | Only shards that disks report missing count as lost. |
+| 2321 | **An acknowledged object was lost.** | Only an absent disk had committed a failed write, and more than P of its peers were replaced in turn. | Healing also rebuilds uncommitted prepares. |
+| 2321 | Three disks never became ready, and sent messages without pause (a 3.4 GB trace). | Each failed rebuild reported the others' missing files, which restarted their rebuilds. | A report for a payload that is already listed is ignored. |
+| 19940 | Four healthy disks were retired. | A heartbeat that was lost before they returned was still in flight. | It no longer counts once the node is not suspect. |
+| 371, 12593 | Pages failed for 10 s after the network had healed. | A marker write with lost messages blocked the later ones, and the wait for blocks came on top. | One 5 s deadline for a page's epoch and blocks, then a fresh walk. |
+| 2498, 7465 | A full disk that was closing used a whole core. | Pebble retries a refused compaction at once. | The wait between attempts outlasts the disk. |
+
+### The absent disk
+
+This was first written down as a limit, and the fault budget was narrowed to avoid it. That was wrong: no more than P disks are ever out.
+The budget is back to what it was. Options:
+
+| option | verdict |
+| --- | --- |
+| Retire the absent disk when a blank peer has healed | Rejected. A retired disk is no source, so a short absence could push a set beyond parity. |
+| Keep the replaced disk unready while a peer is absent and orphans exist | Rejected. One killed gateway would block readiness for an hour. |
+| Roll back a record that only the returning disk has | Rejected. It needs Q other sources, and races with write-backs. |
+| Rebuild the shards of uncommitted prepares | Chosen. It only adds correct shards, and changes no decision about versions. |
+
+### Failures that were not bugs
+
+- Seeds 210 and 380 flipped bits in both identity files of a disk. It is refused until an operator empties it, as intended, so one copy is now spared.
+- Seeds 25022 and 25145 flipped bits in a MANIFEST, which a running disk does not read. P other disks were retired before its restart found the damage.
+  A retired disk counts as lost, so that is beyond parity, and runs with retirement no longer flip bits. It does show the price of retirement:
+  such a set needs `shardwalk recover` although the retired disks come back intact.
