@@ -2,6 +2,7 @@ package listing_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 
 	"shardwalk/internal/listcache"
@@ -28,6 +29,27 @@ func TestPatchedBlockDoesNotGrowWithTheBucket(t *testing.T) {
 			if count := objects.Block.Count(); count > 200 {
 				t.Fatalf("the block of key %q has %d of the bucket's %d objects", key, count, len(reference.objects))
 			}
+		}
+	})
+}
+
+// Keys are UTF-8, but clients send bytes such as 0xff to skip past a prefix.
+func TestParametersThatAreNotUTF8(t *testing.T) {
+	runWithObjects(t, 60, func(t *testing.T, cluster *testCluster, reference *referenceBucket) {
+		for _, key := range []string{"é", "é/a", "éa", "d1/\U0010ffff", "\U0010ffff"} {
+			reference.put(key)
+		}
+		values := []string{"", "\xff", "\xff\xff", "d1/\xff", "d1\xff/", "\xc3", "\x00"}
+		for _, prefix := range values {
+			for index, after := range values {
+				for _, delimiter := range []string{"", "/"} {
+					request := s3client.ListRequest{Prefix: prefix, StartAfter: after, Delimiter: delimiter, MaxKeys: 7, V1: index%2 == 0, EncodeURL: true}
+					reference.requireExactPass(request, selectFirstNode)
+				}
+			}
+		}
+		if _, err := cluster.newPass(s3client.ListRequest{Delimiter: "\xc3"}).readPage(0); s3client.GetStatusCode(err) != http.StatusBadRequest {
+			t.Fatalf("expected 400 for a delimiter that is not UTF-8, actual %v", err)
 		}
 	})
 }

@@ -4,6 +4,7 @@ package listxml
 
 import (
 	"bytes"
+	"strings"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -128,10 +129,11 @@ func (p *Page) AddCommonPrefix(prefix []byte) {
 	p.prefixes = append(p.prefixes, `</Prefix></CommonPrefixes>`...)
 }
 
-// AddElement adds an element before the entries. Its value is never percent-encoded.
+// AddElement adds an element before the entries. Its value is never percent-encoded, and bytes that are
+// not UTF-8 become U+FFFD, because a parser would reject the whole page for them.
 func (p *Page) AddElement(name, value string) {
 	p.header = append(append(append(p.header, '<'), name...), '>')
-	p.header = append(append(append(AppendEscaped(p.header, value), "</"...), name...), '>')
+	p.header = append(append(append(AppendEscaped(p.header, strings.ToValidUTF8(value, "\uFFFD")), "</"...), name...), '>')
 }
 
 // AddKeyElement is AddElement for a value that is encoded as keys are.

@@ -98,3 +98,17 @@ func TestDecimalAndTimeMatchStandardLibrary(t *testing.T) {
 		}
 	}
 }
+
+func TestEchoedParameterKeepsDocumentWellFormed(t *testing.T) {
+	for _, isURLEncoded := range []bool{false, true} {
+		page := NewPage(Format{IsURLEncoded: isURLEncoded})
+		page.AddElement("Prefix", "a\xc3")
+		page.AddKeyElement("Marker", "a/\xff")
+		page.AddCommonPrefix([]byte("a/"))
+		var parsed struct{ Prefix string }
+		if err := xml.Unmarshal(page.Finish("Result"), &parsed); err != nil || parsed.Prefix != "a\ufffd" {
+			t.Errorf("isURLEncoded=%v: prefix=%q, error %v", isURLEncoded, parsed.Prefix, err)
+		}
+		page.Release()
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"shardwalk/internal/listing"
 	"shardwalk/internal/listxml"
@@ -131,6 +132,10 @@ func parseListRequest(r *request, variant *listVariant) (*listing.Request, error
 	}
 	if size := max(len(query.Prefix), len(query.Delimiter), len(query.After)); size > maxListParameterBytes {
 		return nil, newInvalidArgument("prefix, delimiter and %s may have %d bytes each, not %d.", variant.afterParameter, maxListParameterBytes, size)
+	}
+	// Such a delimiter could end a common prefix inside a character.
+	if !utf8.ValidString(query.Delimiter) {
+		return nil, newInvalidArgument("delimiter must be valid UTF-8, not %.80q.", query.Delimiter)
 	}
 	if values := r.query["continuation-token"]; values != nil {
 		if !variant.usesTokens {
