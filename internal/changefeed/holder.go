@@ -23,8 +23,7 @@ const (
 	maxChanges = 8192
 	maxReads   = 128
 	// sweepAge is the age at which an unstable entry is taken for an abandoned write and resolved.
-	sweepAge           = 2 * time.Second
-	maxConcurrentReads = 16
+	sweepAge = 2 * time.Second
 )
 
 // Holder keeps the feed of the local node's group. It polls only while it is asked.
@@ -165,7 +164,8 @@ func (h *Holder) isFollowedLocked(walkClock, round uint64) bool {
 // readUnstable fills in each read's result. A result that raced with no report also settles its entry.
 func (h *Holder) readUnstable(ctx context.Context, reads []*unstableRead) error {
 	var tasks errgroup.Group
-	tasks.SetLimit(maxConcurrentReads)
+	// A read may wait for a write-back's sync, so those of one request run together.
+	tasks.SetLimit(maxReads)
 	for _, read := range reads {
 		tasks.Go(func() error {
 			result, err := h.client.Read(ctx, read.entry.set, read.entry.key, diskapi.DetailRecord)

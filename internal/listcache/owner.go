@@ -65,10 +65,7 @@ func (c *Cache) walkBlock(span boundary.Span, epoch uint64) (*entry, error) {
 	}
 	defer c.walks.Release(1)
 	// The stamp and the positions are taken before any disk is scanned (I8).
-	stamp, err := c.readStamp(ctx, span.Bucket, epoch)
-	if err != nil {
-		return nil, err
-	}
+	stamp := c.readStamp(ctx, span.Bucket, epoch)
 	positions, err := c.feed.CheckQuorum(ctx)
 	if err != nil {
 		return nil, err
