@@ -49,36 +49,53 @@ type Page struct {
 	format Format
 	// body holds headroom and the objects. S3 lists common prefixes after them, and the other elements before.
 	body, prefixes, header []byte
-	dates                  dateCache
+	// pooledBody is nil, and body too, until the first object or Finish.
+	pooledBody *[]byte
+	dates      dateCache
 	// cuts are the offsets in body at which a Compressor starts a chunk.
 	cuts       []int
 	compressed bytes.Buffer
 }
 
-var pagePool = sync.Pool{New: func() any { return &Page{body: make([]byte, headroom, 320<<10)} }}
+var (
+	pagePool = sync.Pool{New: func() any { return new(Page) }}
+	// bodyPool is separate so that a request that waits for its first block holds no body.
+	bodyPool = sync.Pool{New: func() any { return new(make([]byte, headroom, 320<<10)) }}
+)
 
 // NewPage returns an empty page. The caller must Release it.
 func NewPage(format Format) *Page {
 	page := pagePool.Get().(*Page)
 	page.format = format
-	page.Reset()
 	return page
 }
 
 // Release makes the page, and the result of Finish, invalid.
 func (p *Page) Release() {
-	if cap(p.body)+cap(p.prefixes) <= maxPooledSize {
+	if p.Reset(); cap(p.prefixes) <= maxPooledSize {
 		pagePool.Put(p)
 	}
 }
 
 // Reset discards the entries and elements.
 func (p *Page) Reset() {
-	p.body, p.prefixes, p.header, p.cuts = p.body[:headroom], p.prefixes[:0], p.header[:0], p.cuts[:0]
+	if p.pooledBody != nil && cap(p.body) <= maxPooledSize {
+		*p.pooledBody = p.body[:headroom]
+		bodyPool.Put(p.pooledBody)
+	}
+	p.pooledBody, p.body, p.prefixes, p.header, p.cuts = nil, nil, p.prefixes[:0], p.header[:0], p.cuts[:0]
+}
+
+func (p *Page) acquireBody() {
+	p.pooledBody = bodyPool.Get().(*[]byte)
+	p.body = *p.pooledBody
 }
 
 // AddObject appends the current entry of source.
 func (p *Page) AddObject(source *block.Iterator) {
+	if p.body == nil {
+		p.acquireBody()
+	}
 	body := p.body
 	if p.format.IsCompressed && xxh3.Hash(source.Name)%cutSpacing == 0 {
 		p.cuts = append(p.cuts, len(body))
@@ -146,6 +163,9 @@ func (p *Page) AddKeyElement(name, value string) {
 
 // Finish returns the document with the given root element.
 func (p *Page) Finish(root string) []byte {
+	if p.body == nil {
+		p.acquireBody()
+	}
 	p.body = append(append(append(append(p.body, p.prefixes...), "</"...), root...), '>')
 	start := append(append(p.prefixes[:0], `<?xml version="1.0" encoding="UTF-8"?>`+"\n<"...), root...)
 	start = append(append(start, ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/">`...), p.header...)
