@@ -123,7 +123,9 @@ func (c *Cache) locate(ctx context.Context, bucket record.BucketID, name string,
 
 // fetchSpan returns the block that starts span, or only a slice of it if the gateway is unlikely to need the rest.
 func (c *Cache) fetchSpan(ctx context.Context, query *Query, span boundary.Span, isLocal bool) (*entry, error) {
-	if c.keepsCopies && (isLocal || query.Access == AccessSticky || query.Access == AccessRoaming && c.sliceFetches.add(getSpanKey(span)) >= minSliceFetches) {
+	// A page that skips common prefixes may ask for the whole block, and each such slice costs as much as a copy.
+	mayCopy := query.Access == AccessRoaming || query.EntryCount >= c.blockRecords
+	if c.keepsCopies && (isLocal || query.Access == AccessSticky || mayCopy && c.sliceFetches.add(getSpanKey(span)) >= minSliceFetches) {
 		return c.obtain(ctx, &c.copyRefreshes, c.refreshCopy, span, query.Epoch)
 	}
 	c.metrics.sliceFetches.Inc()
