@@ -7,6 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -102,6 +104,16 @@ func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	// A sequential open is a long scan's second handle of a table that is open already.
+	if strings.HasSuffix(name, tableSuffix) && !slices.Contains(options, vfs.SequentialReadsOption) {
+		if err := g.checkTableFooter(name); err != nil {
+			return nil, err
+		}
+	}
+	return g.openForRead(name, options...)
+}
+
+func (g *guardedFS) openForRead(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := g.FS.Open(name, options...)
 	if err != nil {
 		return nil, g.recordReadError(err)

@@ -65,7 +65,9 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 	// pools channels, which testing/synctest forbids, so simulated file systems get columnar blocks.
 	options.Experimental.EnableColumnarBlocks = func() bool { return guard.FS != vfs.Default }
 	options.Experimental.FileCacheShards = 1
-	// Only the default scheduler's 100 ms ticker is omitted; with a constant concurrency it has nothing to grant.
+	// Despite its name, this is the default scheduler without its 100 ms ticker. The ticker only notices a
+	// rise in the allowed concurrency, so that must stay constant.
+	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	// Tables end at keyspace boundaries, so that compacting records does not rewrite payloads or the change log.
 	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {

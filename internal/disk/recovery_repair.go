@@ -120,7 +120,7 @@ func (h *Host) VerifyIndex(ctx context.Context, id layout.DiskID, throttle func(
 		if err := throttle(ctx, int(table.Size)); err != nil {
 			return "", err
 		}
-		path := h.options.FS.PathJoin(d.path, indexDirectory, table.BackingSSTNum.String()+".sst")
+		path := h.options.FS.PathJoin(d.path, indexDirectory, table.BackingSSTNum.String()+tableSuffix)
 		if damage, err := d.verifyTable(ctx, path); damage != nil {
 			return fmt.Sprintf("%s: %v", path, damage), nil
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) { // A compaction may have removed the table.
@@ -135,16 +135,5 @@ func (d *Disk) verifyTable(ctx context.Context, path string) (damage, err error)
 	if err != nil {
 		return nil, err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	options := newPebbleOptions(d.guard, d.logger)
-	options.EnsureDefaults()
-	table, damage := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
-	if damage != nil {
-		return damage, readable.Close()
-	}
-	defer table.Close()
-	return table.ValidateBlockChecksums(), nil
+	return d.guard.verifyTable(ctx, file, (*sstable.Reader).ValidateBlockChecksums)
 }
