@@ -44,6 +44,8 @@ type candidate struct {
 	pinCount int
 	// deletionDone is set while files are being deleted, and is closed afterwards.
 	deletionDone chan struct{}
+	// openSlot holds a token during each openForWrite.
+	openSlot chan struct{}
 }
 
 type byteRange struct{ start, end int64 }
@@ -54,7 +56,7 @@ func (s *shardStore) pin(id record.WriteID, segments []diskapi.Segment) <-chan s
 	defer s.mutex.Unlock()
 	pinned := s.candidates[id]
 	if pinned == nil {
-		pinned = &candidate{files: map[uint32][]byteRange{}}
+		pinned = &candidate{files: map[uint32][]byteRange{}, openSlot: make(chan struct{}, 1)}
 		s.candidates[id] = pinned
 	}
 	pinned.pinCount++

@@ -80,12 +80,23 @@ func (s *shardStore) writeFile(request *diskapi.WriteSegmentRequest) error {
 	if err := errors.Join(s.disk.verifyDirectory(), s.createDirectory(request.Segment.WriteID)); err != nil {
 		return err
 	}
-	file, err := s.fileSystem.OpenReadWrite(s.getPath(request.Segment.WriteID, request.Segment.Index), vfs.WriteCategoryUnspecified)
+	file, err := s.openForWrite(request.Segment)
 	if err != nil {
 		return err
 	}
 	_, err = file.WriteAt(request.Data, request.Offset)
 	return errors.Join(err, file.Close())
+}
+
+// openForWrite opens or creates a file of a pinned write. The write's opens are serialized, because
+// vfs.FS does not promise an atomic creation: in vfs.MemFS, a concurrent one replaces the file.
+func (s *shardStore) openForWrite(segment diskapi.SegmentID) (vfs.File, error) {
+	s.mutex.Lock()
+	openSlot := s.candidates[segment.WriteID].openSlot
+	s.mutex.Unlock()
+	openSlot <- struct{}{}
+	defer func() { <-openSlot }()
+	return s.fileSystem.OpenReadWrite(s.getPath(segment.WriteID, segment.Index), vfs.WriteCategoryUnspecified)
 }
 
 func (d *Disk) readSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error) {

@@ -6,6 +6,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
 	"shardwalk/internal/diskapi"
 	"shardwalk/internal/record"
 )
@@ -33,6 +36,31 @@ func (f *hostFixture) tryWriteLargeObject(written testWrite) error {
 		return err
 	}
 	return f.tryWrite(written, diskapi.Segment{Size: 4})
+}
+
+// slowCreateFS widens the interval between the lookup and the creation in vfs.MemFS.OpenReadWrite.
+type slowCreateFS struct{ vfs.FS }
+
+func (s slowCreateFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	if _, err := s.Stat(name); err == nil {
+		return s.FS.OpenReadWrite(name, category, options...)
+	}
+	time.Sleep(time.Millisecond)
+	return s.Create(name, category)
+}
+
+func TestConcurrentFirstBlocksShareOneFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newHostFixture(t, slowCreateFS{vfs.NewMem()}, "/disk")
+		f.openHost()
+		f.startVoting()
+		written := newWrite("a", record.KindObject, 1)
+		var writes errgroup.Group
+		writes.Go(func() error { return f.tryWriteSegment(written, 0, 0, "da") })
+		writes.Go(func() error { return f.tryWriteSegment(written, 0, 2, "ta") })
+		f.requireSuccess(writes.Wait())
+		requireEqual(t, "segment", f.readSegment(written, 0), "data")
+	})
 }
 
 func TestFilesWithHolesAreMissing(t *testing.T) {
