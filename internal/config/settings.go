@@ -52,6 +52,7 @@ type MaintenanceSettings struct {
 	ScrubInterval         time.Duration
 	OrphanInterval        time.Duration
 	RetireAfter           time.Duration
+	UploadLifetime        time.Duration
 	RebuildBytesPerSecond ByteSize
 	ScrubBytesPerSecond   ByteSize
 }
@@ -71,7 +72,7 @@ func GetDefaultSettings() Settings {
 		Storage: StorageSettings{SmallObjectBytes: 16 * KiB, DiskCacheBytes: 256 * MiB},
 		Maintenance: MaintenanceSettings{
 			PurgeInterval: time.Minute, ScrubInterval: 7 * 24 * time.Hour, OrphanInterval: time.Minute, RetireAfter: time.Hour,
-			RebuildBytesPerSecond: 256 * MiB, ScrubBytesPerSecond: 128 * MiB,
+			UploadLifetime: 7 * 24 * time.Hour, RebuildBytesPerSecond: 256 * MiB, ScrubBytesPerSecond: 128 * MiB,
 		},
 		Runtime: RuntimeSettings{MemoryLimitBytes: 1536 * MiB, LogLevel: "info"},
 	}
@@ -84,7 +85,7 @@ func (s *Settings) GetFields() []Field {
 		{"s3.tls_key_file", "PEM private key of that certificate", &s.S3.TLSKeyFile},
 		{"s3.max_clock_skew", "largest accepted difference between a request's timestamp and the node's clock", &s.S3.MaxClockSkew},
 		{"s3.max_connections", "open client connections of a node; at the limit the longest idle one is closed", &s.S3.MaxConnections},
-		{"s3.max_requests", "requests in progress on a node; four times as many may wait, and further ones get 503 SlowDown", &s.S3.MaxRequests},
+		{"s3.max_requests", "requests in progress on a node in each of three classes (large transfers, small bodies, the rest); four times as many may wait, and further ones get 503 SlowDown", &s.S3.MaxRequests},
 		{"listing.memory_cache_bytes", "memory for a node's listing cache", &s.Listing.MemoryCacheBytes},
 		{"listing.disk_cache_bytes", "space for listing blocks in a node's cache directory", &s.Listing.DiskCacheBytes},
 		{"listing.force_walk", "serve every page from a fresh walk, without the cache", &s.Listing.ForceWalk},
@@ -98,6 +99,7 @@ func (s *Settings) GetFields() []Field {
 		{"maintenance.scrub_interval", "time between checksum scrubs of a disk", &s.Maintenance.ScrubInterval},
 		{"maintenance.orphan_interval", "time between clean-ups of shards whose write never committed", &s.Maintenance.OrphanInterval},
 		{"maintenance.retire_after", "time for which a disk may be absent before its set purges without it", &s.Maintenance.RetireAfter},
+		{"maintenance.upload_lifetime", "age at which an incomplete multipart upload is aborted; checked every 10 minutes", &s.Maintenance.UploadLifetime},
 		{"maintenance.rebuild_bytes_per_second", "limit on the object bytes that a node rebuilds", &s.Maintenance.RebuildBytesPerSecond},
 		{"maintenance.scrub_bytes_per_second", "limit on the disk bytes that a node scrubs", &s.Maintenance.ScrubBytesPerSecond},
 		{"runtime.max_procs", "GOMAXPROCS of a node; 0 uses every core", &s.Runtime.MaxProcs},

@@ -88,8 +88,9 @@ func NewCore(options CoreOptions) (*Core, error) {
 	core.Buckets = bucket.New(core.Client, core.Walker)
 	core.Objects = object.New(object.Options{
 		Quorum: core.Client, Walker: core.Walker, Buckets: core.Buckets, SmallObjectBytes: int64(settings.Storage.SmallObjectBytes),
-		OnDamage: func(id layout.DiskID, key record.Key, held record.Record) { core.Heal.ReportDamage(id, key, held) },
-		Logger:   options.Logger, Registerer: options.Registerer,
+		UploadLifetime: settings.Maintenance.UploadLifetime,
+		OnDamage:       func(id layout.DiskID, key record.Key, held record.Record) { core.Heal.ReportDamage(id, key, held) },
+		Logger:         options.Logger, Registerer: options.Registerer,
 	})
 	core.addHealing(&options)
 	core.addListing(&options)
