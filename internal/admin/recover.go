@@ -5,18 +5,12 @@ import (
 	"fmt"
 	"net/url"
 
-	"shardwalk/internal/bucket"
 	"shardwalk/internal/heal"
 	"shardwalk/internal/layout"
-	"shardwalk/internal/record"
 )
 
 // RecoveryReport says what a set has lost.
-type RecoveryReport struct {
-	*heal.RecoveryReport
-	// BucketNames is empty while a set has no quorum, because listing the buckets needs every set.
-	BucketNames map[record.BucketID]string `json:"bucket_names"`
-}
+type RecoveryReport = heal.RecoveryReport
 
 func (h *Handler) recoverSet(ctx context.Context, query url.Values) (any, error) {
 	set, err := parseIndex("set", query.Get("set"), h.options.Cluster.Layout.SetCount())
@@ -24,15 +18,13 @@ func (h *Handler) recoverSet(ctx context.Context, query url.Values) (any, error)
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
 	}
 	options := heal.RecoverOptions{DryRun: query.Get("confirm") != "true", DeleteLost: query.Get("delete-lost") == "true"}
-	losses, err := h.options.Heal.RecoverSet(ctx, layout.SetIndex(set), options)
+	report, err := h.options.Heal.RecoverSet(ctx, layout.SetIndex(set), options)
 	if err != nil {
 		return nil, err
 	}
-	report := RecoveryReport{losses, map[record.BucketID]string{}}
-	if page, err := h.options.Buckets.List(ctx, bucket.Query{}); err == nil {
-		for _, listed := range page.Buckets {
-			report.BucketNames[listed.ID] = listed.Name
-		}
+	if len(report.Lost) > 0 {
+		// A set without a quorum, such as this one in a dry run, is skipped. A bucket without a name is shown by its id.
+		_ = h.options.Buckets.CollectNames(ctx, report.BucketNames)
 	}
 	return report, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shardwalk/internal/bucket"
 	"shardwalk/internal/diskapi"
 	"shardwalk/internal/layout"
 	"shardwalk/internal/object"
@@ -35,6 +36,8 @@ type RecoveryReport struct {
 	// IntactCount counts the objects and upload parts that can be read in full. Lost has all the others.
 	IntactCount int          `json:"intact_count"`
 	Lost        []LostObject `json:"lost"`
+	// BucketNames has the buckets whose records are on the survivors. The caller may add those of other sets.
+	BucketNames bucket.Names `json:"bucket_names"`
 	// Unknown says what the survivors cannot show.
 	Unknown string `json:"unknown"`
 	// IsApplied is false after a dry run.
@@ -65,7 +68,7 @@ func (s *Service) RecoverSet(ctx context.Context, set layout.SetIndex, options R
 	if err != nil {
 		return nil, fmt.Errorf("%w: an offline disk may still have the data; start it, or provide an empty directory at its path: %v", ErrRefused, err)
 	}
-	report, knownBoots := &RecoveryReport{Set: set}, client.mergeKnownBoots(statuses)
+	report, knownBoots := &RecoveryReport{Set: set, BucketNames: bucket.Names{}}, client.mergeKnownBoots(statuses)
 	var survivors layout.DiskMask
 	var highest uint64
 	for index := range statuses.disks.All() {
@@ -117,6 +120,14 @@ func (s *Service) findLostObjects(ctx context.Context, client setClient, statuse
 	}
 	err := reader.scanFrom(ctx, "", func(scanned *page) error {
 		objects, err := scanned.listObjects()
+		if err != nil {
+			return err
+		}
+		err = scanned.forEachKey(func(key []byte, answers []record.Answer) {
+			if winner, _ := record.Resolve(answers); winner != nil && winner.Kind == record.KindValue {
+				report.BucketNames.AddRecord(record.Key(key), *winner)
+			}
+		})
 		if err != nil {
 			return err
 		}

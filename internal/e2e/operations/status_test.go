@@ -136,6 +136,7 @@ func TestRecoverSetBeyondParity(t *testing.T) {
 	// A write that found a disk late has more parity, so the report, not the size, says which keys remain.
 	remaining := append([]string{"large"}, keys...)
 	for _, lost := range preview.Lost {
+		assertContains(t, preview.BucketNames[lost.BucketID], testBucket)
 		assertContains(t, output, fmt.Sprintf("lost object: %s %q", testBucket, lost.Name))
 		remaining = slices.DeleteFunc(remaining, func(key string) bool { return key == lost.Name })
 	}
