@@ -30,7 +30,8 @@ each row) did not. The probe opened 2,000 connections to one node, stalled each 
 The wrong guess was that a stalled client is always blocked in its socket. Most of the 512 were waiting for a stream buffer of
 package `object`, which evicts at its own, lower rate, so they did not look stalled. Transfers above 256 KiB now have a pool of
 their own; a GET moves there once it knows the size. Other *large* transfers still got `SlowDown` or waited during the first 13 s of
-that burst. 2,000 stalled *small* PUTs share the pool of listings, and delayed the probe by 3 s: one second for each 512.
+that burst. 2,000 stalled *small* PUTs shared the pool of listings, and delayed the probe by 3 s: one second for each 512.
+Requests with a small body therefore have a third pool ([reference-review.md](reference-review.md)).
 
 ## Details that net/http forced
 

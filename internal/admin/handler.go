@@ -122,7 +122,11 @@ func NewHandler(options Options) *Handler {
 // widen an operation, for example from one disk to all.
 func (h *Handler) addRoute(pattern string, run operation, parameterNames ...string) {
 	h.routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-		query := request.URL.Query()
+		query, err := sigv4.ParseQuery(request.URL.RawQuery)
+		if err != nil {
+			writeError(writer, err)
+			return
+		}
 		for name := range query {
 			if !slices.Contains(parameterNames, name) && !strings.HasPrefix(name, "X-Amz-") {
 				writeError(writer, fmt.Errorf("%w: unknown parameter %q, expected one of %q", errInvalid, name, parameterNames))

@@ -67,6 +67,9 @@ func testBadRequests(f *s3Fixture) {
 		{"PUT /key", "2\r\nxx\r\n0\r\n\r\n", "400 IncompleteBody", chunked},
 		{"PUT /key", "1;chunk-signature=0\r\nx\r\n0;chunk-signature=0\r\n\r\n", "403 SignatureDoesNotMatch", []string{chunked[0], "STREAMING-AWS4-HMAC-SHA256-PAYLOAD"}},
 		{"PUT /key", "x", "400 EntityTooLarge", []string{chunked[0], chunked[1], chunked[2], strconv.Itoa(5<<30 + 1)}},
+		{"PUT /key", "1\r\nx\r\n0\r\n\r\n", "400 InvalidRequest", []string{chunked[2], chunked[3]}},
+		{"DELETE /key", "", "403 AccessDenied", []string{"X-Amz-Expected-Bucket-Owner", "111122223333"}},
+		{"PUT /copy", "", "403 AccessDenied", []string{"X-Amz-Copy-Source", source, "X-Amz-Source-Expected-Bucket-Owner", "111122223333"}},
 		{"PUT /key", "x", "400 MetadataTooLarge", []string{"X-Amz-Meta-A", strings.Repeat("v", 2048)}},
 
 		{"POST ?delete", deletion[:40], "400 MalformedXML", nil},

@@ -41,6 +41,8 @@ func TestS3OverHTTP(t *testing.T) {
 		"multipart": testMultipart, "multipart errors": testMultipartErrors, "multipart checksums": testMultipartChecksums,
 		"upload listing": testUploadListing, "bad requests": testBadRequests, "truncated uploads": testTruncatedUploads,
 		"unknown size": testUnknownSize, "authentication": testAuthentication, "permissions": testPermissions,
+		"semicolons in queries": testSemicolonsInQueries, "uploads without a length": testUploadsWithoutLength, "unusual reads": testUnusualReads,
+		"presigned empty checksum": testPresignedEmptyChecksum, "checksum vectors": testChecksumVectors, "part algorithm": testPartAlgorithm,
 	}.runAll(t, devcluster.Options{})
 }
 

@@ -27,6 +27,18 @@ func (s *Store) CreateUpload(ctx context.Context, bucketName, key string, option
 	})
 }
 
+// GetUpload returns an upload in progress, or ErrNoSuchUpload.
+func (s *Store) GetUpload(ctx context.Context, bucketName, key, uploadID string) (found *Upload, err error) {
+	err = s.withUpload(ctx, bucketName, key, uploadID, func(_ bucket.Bucket, upload quorum.Target) error {
+		started, err := s.readUpload(ctx, upload)
+		if err == nil {
+			found = &started.Upload
+		}
+		return err
+	})
+	return found, err
+}
+
 // PutPart stores a part, replacing one with the same number.
 func (s *Store) PutPart(ctx context.Context, bucketName, key, uploadID string, number int, body Body) (*Part, error) {
 	if number < 1 || number > MaxPartNumber {

@@ -2,12 +2,16 @@ package s3api
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"encoding/base64"
 	"io"
+	"net/http"
 
 	"shardwalk/internal/object"
 )
+
+const emptyCRC32 = "AAAAAA=="
 
 // newChecksummedBody returns a body whose Finish returns the checksum of the content. algorithm may be nil.
 func newChecksummedBody(reader io.Reader, size int64, algorithm *checksumAlgorithm) object.Body {
@@ -20,11 +24,22 @@ func newChecksummedBody(reader io.Reader, size int64, algorithm *checksumAlgorit
 	}}
 }
 
-// openContent returns the body of a request whose x-amz-checksum-* headers describe that body.
-func (r *request) openContent() (object.Body, error) {
+// openContent returns the body of an object or a part. Its checksum has the algorithm required, unless that is nil.
+func (r *request) openContent(required *checksumAlgorithm) (object.Body, error) {
+	// net/http takes such a request for one with an empty body, which would replace the object.
+	if r.http.ContentLength == 0 && r.http.Header["Content-Length"] == nil {
+		return object.Body{}, newError(http.StatusLengthRequired, "MissingContentLength", "An upload needs Content-Length or Transfer-Encoding: chunked.")
+	}
 	claim, err := parseChecksumClaim(r.http.Header)
 	if err != nil {
 		return object.Body{}, err
+	}
+	// The JavaScript SDK presigns without a body, and adds the checksum of that empty body to the URL.
+	if claim.value == emptyCRC32 && r.query.Get("x-amz-checksum-crc32") == emptyCRC32 {
+		claim = checksumClaim{}
+	}
+	if claim.algorithm = cmp.Or(claim.algorithm, required); required != nil && claim.algorithm != required {
+		return object.Body{}, newBadRequest("InvalidRequest", "The part has a %s checksum, but the upload was created with %s.", claim.algorithm.name, required.name)
 	}
 	return r.openBody(claim)
 }

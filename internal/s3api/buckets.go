@@ -12,7 +12,11 @@ import (
 	"shardwalk/internal/sigv4"
 )
 
-const maxBucketPageSize = 10000
+const (
+	maxBucketPageSize = 10000
+	// reportedRegion is the region that an empty LocationConstraint stands for.
+	reportedRegion = "us-east-1"
+)
 
 // createBucket accepts any location constraint, as authentication accepts any region.
 func (h *Handler) createBucket(r *request) error {
@@ -44,6 +48,7 @@ func (h *Handler) headBucket(r *request) error {
 	if _, err := h.options.Buckets.Get(r.ctx, r.bucket); err != nil {
 		return err
 	}
+	r.header.Set("X-Amz-Bucket-Region", reportedRegion)
 	r.writeStatus(http.StatusOK)
 	return nil
 }

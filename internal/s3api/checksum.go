@@ -1,8 +1,10 @@
 package s3api
 
 import (
+	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/xml"
@@ -12,7 +14,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/minio/crc64nvme"
+	"github.com/zeebo/xxh3"
 
 	"shardwalk/internal/object"
 )
@@ -43,6 +47,11 @@ var checksumAlgorithms = []checksumAlgorithm{
 	{"CRC64NVME", crc64nvme.Size, func() hash.Hash { return crc64nvme.New() }, crc64nvme.NVME},
 	{"SHA1", sha1.Size, sha1.New, 0},
 	{"SHA256", sha256.Size, sha256.New, 0},
+	{"SHA512", sha512.Size, sha512.New, 0},
+	{"MD5", md5.Size, md5.New, 0},
+	{"XXHASH64", 8, func() hash.Hash { return xxhash.New() }, 0},
+	{"XXHASH3", 8, func() hash.Hash { return xxh3.New() }, 0},
+	{"XXHASH128", 16, func() hash.Hash { return xxh3.New128() }, 0},
 }
 
 // findChecksumAlgorithm returns nil without an error for an empty name.

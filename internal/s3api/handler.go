@@ -30,8 +30,8 @@ type Options struct {
 	Buckets  *bucket.Store
 	Listing  *listing.Service
 
-	// MaxConcurrentRequests bounds the small requests in progress and, separately, the large
-	// transfers. The default is 512. Four times as many may wait for admission.
+	// MaxConcurrentRequests bounds the requests in progress in each of three classes: large transfers,
+	// small bodies and the rest. The default is 512. Four times as many may wait for admission.
 	MaxConcurrentRequests int
 	// Logger receives failed requests. The default discards them.
 	Logger *slog.Logger
@@ -46,9 +46,10 @@ type Handler struct {
 	metrics    *metrics
 	logLimiter *rate.Limiter
 	compressor *listxml.Compressor
-	// A request holds a slot of requests or, if it transfers more than object.MaxInlineSize, of streams.
-	// Streams can wait long for buffers, so in one pool they would exclude listings and small requests.
-	requests, streams *admission
+	// A request holds a slot of streams if it transfers more than object.MaxInlineSize, of smallBodies if it
+	// has a smaller body, and otherwise of requests. Streams can wait long for buffers, and a client can
+	// withhold a body, so in one pool either would exclude listings and small reads.
+	requests, smallBodies, streams *admission
 	// largeDocuments additionally admits large XML bodies.
 	largeDocuments *admission
 }
@@ -64,6 +65,7 @@ func NewHandler(options Options) *Handler {
 		logLimiter:     rate.NewLimiter(10, 100),
 		compressor:     listxml.NewCompressor(),
 		requests:       newAdmission(slotCount, 4*slotCount, metrics),
+		smallBodies:    newAdmission(slotCount, 4*slotCount, metrics),
 		streams:        newAdmission(slotCount, 4*slotCount, metrics),
 		largeDocuments: newAdmission(maxLargeDocumentCount, slotCount/4, metrics),
 	}
@@ -112,8 +114,10 @@ func (h *Handler) admitRequest(r *request, byteCount int64) error {
 	pool := h.requests
 	if byteCount < 0 || byteCount > object.MaxInlineSize {
 		pool = h.streams
+	} else if r.http.ContentLength > 0 {
+		pool = h.smallBodies
 	}
-	if len(r.slots) > 0 && (pool == h.requests || r.slots[0].admission == pool) {
+	if len(r.slots) > 0 && (pool != h.streams || r.slots[0].admission == pool) {
 		return nil
 	}
 	r.releaseSlots()

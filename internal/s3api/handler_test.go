@@ -123,6 +123,13 @@ func (s *pipeServer) sendHeader(method, target string, bodySize int) net.Conn {
 	return connection
 }
 
+// sendSmallUpload sends a complete request of the admission class of small bodies.
+func (s *pipeServer) sendSmallUpload() net.Conn {
+	connection := s.sendHeader(http.MethodPut, "/bucket/key", 1)
+	go sendPeriodically(connection, 1, 1, 0)
+	return connection
+}
+
 func readResponse(connection net.Conn) (statusCode int, body string, err error) {
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 	if err != nil {
@@ -174,6 +181,7 @@ func TestStalledClientsDoNotStarveOthers(t *testing.T) {
 					synctest.Wait()
 				}
 				expectResponse(t, server.sendHeader(http.MethodGet, "/bucket/key", 0), http.StatusOK, "")
+				expectResponse(t, server.sendSmallUpload(), http.StatusOK, "")
 			})
 		})
 	}
@@ -189,6 +197,21 @@ func TestProgressingStreamExcludesOnlyOtherStreams(t *testing.T) {
 		expectResponse(t, server.sendHeader(http.MethodPut, "/bucket/key", object.MaxInlineSize+1), http.StatusServiceUnavailable, "SlowDown")
 		expectResponse(t, server.sendHeader(http.MethodGet, "/bucket", 0), http.StatusOK, "")
 		expectResponse(t, upload, http.StatusOK, "")
+	})
+}
+
+func TestWithheldBodiesDoNotDelayListings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startPipeServer(t, NewServer(newTestHandler(2, serveTransfer)))
+		for range 8 {
+			server.sendHeader(http.MethodPut, "/bucket/key", 1000)
+		}
+		synctest.Wait()
+		start := time.Now()
+		expectResponse(t, server.sendHeader(http.MethodGet, "/bucket", 0), http.StatusOK, "")
+		if waited := time.Since(start); waited != 0 {
+			t.Errorf("the listing waited for %s of simulated time", waited)
+		}
 	})
 }
 
@@ -217,7 +240,7 @@ func TestEvictedUploadIsAnsweredWithSlowDown(t *testing.T) {
 		body := make([]byte, 1000)
 		upload := server.sendHeader(http.MethodPut, "/bucket/key", len(body))
 		synctest.Wait()
-		expectResponse(t, server.sendHeader(http.MethodGet, "/bucket", 0), http.StatusOK, "")
+		expectResponse(t, server.sendSmallUpload(), http.StatusOK, "")
 		if _, err := upload.Write(body); err != nil {
 			t.Fatal(err)
 		}

@@ -37,8 +37,12 @@ func (h *Handler) listObjectsV1(r *request) error {
 	return h.serveListing(r, listVariant{
 		root: "ListBucketResult", afterParameter: "marker",
 		addElements: func(document *listxml.Page, query *listing.Request, page *listing.Page) {
-			// boto3 does not decode the Prefix of this version.
-			document.AddElement("Prefix", query.Prefix)
+			// boto3 does not decode the Prefix of this version, but cannot parse a page with a forbidden character.
+			if strings.ContainsFunc(query.Prefix, isForbiddenInXML) {
+				document.AddKeyElement("Prefix", query.Prefix)
+			} else {
+				document.AddElement("Prefix", query.Prefix)
+			}
 			document.AddKeyElement("Marker", query.After)
 			if page.IsTruncated && query.Delimiter != "" {
 				document.AddKeyElement("NextMarker", page.LastEntry)

@@ -55,12 +55,25 @@ func (h *Handler) createMultipartUpload(r *request) error {
 	}{Bucket: r.bucket, Key: r.key, UploadID: uploadID})
 }
 
+// findUploadAlgorithm returns the checksum algorithm that every part of the request's upload needs, or nil.
+func (h *Handler) findUploadAlgorithm(r *request) (*checksumAlgorithm, error) {
+	upload, err := h.options.Objects.GetUpload(r.ctx, r.bucket, r.key, r.getUploadID())
+	if err != nil {
+		return nil, err
+	}
+	return findChecksumAlgorithm(upload.ChecksumAlgorithm)
+}
+
 func (h *Handler) uploadPart(r *request) error {
 	partNumber, err := r.parsePartNumber()
 	if err != nil {
 		return err
 	}
-	body, err := r.openContent()
+	algorithm, err := h.findUploadAlgorithm(r)
+	if err != nil {
+		return err
+	}
+	body, err := r.openContent(algorithm)
 	if err != nil {
 		return err
 	}
@@ -88,12 +101,7 @@ func (h *Handler) uploadPartCopy(r *request) error {
 		}
 		requested = &parsed
 	}
-	// The client cannot compute the checksum of a copied part, so the upload's algorithm is looked up.
-	page, err := h.options.Objects.ListParts(r.ctx, r.bucket, r.key, r.getUploadID(), object.MaxPartNumber, 1)
-	if err != nil {
-		return err
-	}
-	algorithm, err := findChecksumAlgorithm(page.Upload.ChecksumAlgorithm)
+	algorithm, err := h.findUploadAlgorithm(r)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ func (h *Handler) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	body, err := r.openContent()
+	body, err := r.openContent(nil)
 	if err != nil {
 		return err
 	}

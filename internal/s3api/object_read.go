@@ -12,6 +12,9 @@ import (
 	"shardwalk/internal/object"
 )
 
+// overridePrefix starts a query parameter that replaces a header of the response.
+const overridePrefix = "response-"
+
 // selection is the span of an object that a GET or HEAD asks for.
 type selection struct {
 	object.Range
@@ -39,7 +42,9 @@ func (r *request) selectRange(info *object.Info) (selection, error) {
 		selected.isPartial = selected.Length > 0 || info.Size > 0
 		return selected, err
 	}
-	if hasRange && isRangeCurrent(r.http.Header, &info.Summary) {
+	// By RFC 9110 a suffix of an empty object is satisfiable, but no Content-Range can describe it.
+	isEmptySuffix := info.Size == 0 && requested.first < 0 && requested.last > 0
+	if hasRange && !isEmptySuffix && isRangeCurrent(r.http.Header, &info.Summary) {
 		if selected.Range, selected.isPartial = requested.resolve(info.Size); !selected.isPartial {
 			return selected, fmt.Errorf("%w: the object has %d bytes", object.ErrInvalidRange, info.Size)
 		}
@@ -77,17 +82,12 @@ func (r *request) writeObjectHeader(selected selection, readErr error) error {
 	if readErr == nil || errors.Is(readErr, errNotModified) {
 		setETagHeader(r.header, &info.Summary)
 		r.header["Last-Modified"] = []string{time.UnixMilli(info.ModifiedMillis).UTC().Format(http.TimeFormat)}
+		r.setObjectMetadata(info.Metadata)
 	} else if info != nil && errors.Is(readErr, object.ErrInvalidRange) {
 		r.header.Set("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
 	}
 	if readErr != nil {
 		return readErr
-	}
-	setMetadataHeaders(r.header, info.Metadata)
-	for parameter, values := range r.query {
-		if name, found := strings.CutPrefix(parameter, "response-"); found && isStoredHeader(http.CanonicalHeaderKey(name)) {
-			r.header.Set(name, values[0])
-		}
 	}
 	r.header["Accept-Ranges"] = []string{"bytes"}
 	r.header["Content-Length"] = []string{strconv.FormatInt(selected.Length, 10)}
@@ -104,6 +104,16 @@ func (r *request) writeObjectHeader(selected selection, readErr error) error {
 	}
 	r.writeStatus(http.StatusOK)
 	return nil
+}
+
+// setObjectMetadata sets the stored headers, and the response-* parameters that override them.
+func (r *request) setObjectMetadata(metadata object.Metadata) {
+	setMetadataHeaders(r.header, metadata)
+	for parameter, values := range r.query {
+		if name, found := strings.CutPrefix(parameter, overridePrefix); found && values[0] != "" && isStoredHeader(http.CanonicalHeaderKey(name)) {
+			r.header.Set(name, values[0])
+		}
+	}
 }
 
 // getObjectTagging returns an empty set, which is exact because every attempt to set tags is refused.

@@ -47,14 +47,10 @@ func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request 
 	return r
 }
 
-func (r *request) parseTarget() error {
+func (r *request) parseTarget() (err error) {
 	r.bucket, r.key, _ = strings.Cut(strings.TrimPrefix(r.http.URL.Path, "/"), "/")
-	var err error
-	// S3 takes a semicolon literally, whereas url.ParseQuery rejects it.
-	if r.query, err = url.ParseQuery(strings.ReplaceAll(r.http.URL.RawQuery, ";", "%3B")); err != nil {
-		return newBadRequest("InvalidURI", "The query string is malformed: %v.", err)
-	}
-	return nil
+	r.query, err = sigv4.ParseQuery(r.http.URL.RawQuery)
+	return err
 }
 
 // acquireSlot admits the request. The slot is held until releaseSlots.

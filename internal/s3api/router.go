@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -76,7 +77,7 @@ func (h *Handler) route(r *request) (*operation, error) {
 		if candidate.resource == resource && candidate.method == r.http.Method &&
 			(candidate.selector == "" || r.query.Has(candidate.selector)) &&
 			(!candidate.isCopy || r.http.Header[copySourceHeader] != nil) {
-			return candidate, candidate.checkParameters(r)
+			return candidate, h.checkParameters(r, candidate)
 		}
 	}
 	if r.http.Method == http.MethodPost && resource != serviceResource {
@@ -89,14 +90,20 @@ func (o *operation) isRead() bool { return o.method == http.MethodGet || o.metho
 
 // checkParameters refuses an unknown subresource, which must never run as a listing or a write.
 // Subresources have no value, so a read ignores other unknown parameters, as S3 does.
-func (o *operation) checkParameters(r *request) error {
+func (h *Handler) checkParameters(r *request, selected *operation) error {
 	for name, values := range r.query {
-		isKnown := name == o.selector || slices.Contains(o.parameters, name) || isSigningParameter(name)
-		if !isKnown && (!o.isRead() || values[0] == "") {
+		isKnown := name == selected.selector || slices.Contains(selected.parameters, name) || isSigningParameter(name)
+		if !isKnown && (!selected.isRead() || values[0] == "" && !h.isOrdinaryParameter(name)) {
 			return newNotImplemented("%s with the query parameter %q", r.http.Method, name)
 		}
 	}
 	return nil
+}
+
+// isOrdinaryParameter reports whether name is known not to be a subresource, even if its value is empty.
+func (h *Handler) isOrdinaryParameter(name string) bool {
+	return strings.HasPrefix(name, overridePrefix) ||
+		slices.ContainsFunc(h.operations, func(other operation) bool { return slices.Contains(other.parameters, name) })
 }
 
 // isSigningParameter reports whether name is added by an SDK or a presigner and selects nothing.
@@ -128,7 +135,7 @@ func (o *operation) validate(r *request) error {
 			return err
 		}
 	}
-	return checkUnsupportedHeaders(r.http.Header, !o.isRead())
+	return cmp.Or(checkExpectedOwner(r.http.Header), checkUnsupportedHeaders(r.http.Header, !o.isRead()))
 }
 
 func (r *request) authorize(bucketName string, access sigv4.Access) error {

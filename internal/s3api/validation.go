@@ -42,6 +42,16 @@ func validateObjectName(key, versionID string) error {
 	return nil
 }
 
+// checkExpectedOwner enforces the headers with which a client guards against addressing the wrong bucket.
+func checkExpectedOwner(header http.Header) error {
+	for _, name := range [...]string{"X-Amz-Expected-Bucket-Owner", "X-Amz-Source-Expected-Bucket-Owner"} {
+		if expected, actual := header.Get(name), getOwner().ID; expected != "" && expected != actual {
+			return newError(http.StatusForbidden, "AccessDenied", "%s is %.80q, but every bucket is owned by %q.", strings.ToLower(name), expected, actual)
+		}
+	}
+	return nil
+}
+
 // checkUnsupportedHeaders refuses headers that ask for a guarantee or a feature that is not implemented.
 func checkUnsupportedHeaders(header http.Header, isWrite bool) error {
 	for name, values := range header {

@@ -15,6 +15,10 @@ const firstSubstitute = 0x10FF00
 
 var substitutionCandidates = regexp.MustCompile(`&#x?[[:xdigit:]]+;|[\x00-\x1F\x{FFFE}\x{FFFF}\x{10FF00}-\x{10FFFF}]`)
 
+func isForbiddenInXML(char rune) bool {
+	return char >= 0 && char < ' ' && char != '\t' && char != '\n' && char != '\r' || char == 0xFFFE || char == 0xFFFF
+}
+
 // substituteForbiddenCharacters reports isReversible=false if content already contains a
 // substitute, or a CDATA section, in which a character reference is ordinary text.
 func substituteForbiddenCharacters(content []byte) (substituted []byte, isReversible bool) {
@@ -24,7 +28,7 @@ func substituteForbiddenCharacters(content []byte) (substituted []byte, isRevers
 		if char >= firstSubstitute {
 			isReversible = false
 		}
-		if char >= 0 && char < ' ' && char != '\t' && char != '\n' && char != '\r' || char == 0xFFFE || char == 0xFFFF {
+		if isForbiddenInXML(char) {
 			return utf8.AppendRune(nil, firstSubstitute|char&0xFF)
 		}
 		return match

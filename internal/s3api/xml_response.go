@@ -17,7 +17,7 @@ const (
 // owner is the single owner of all buckets, objects and uploads.
 type owner struct{ ID, DisplayName string }
 
-func getOwner() owner { return owner{ID: "shardwalk", DisplayName: "shardwalk"} }
+func getOwner() owner { return owner{ID: listxml.OwnerName, DisplayName: listxml.OwnerName} }
 
 // xmlKey is a key in a listing. As in S3, control characters become character references;
 // encoding/xml would replace them with U+FFFD and so name a different key. A response that only

@@ -35,6 +35,20 @@ func isUnreserved(char byte) bool {
 		char == '-' || char == '_' || char == '.' || char == '~'
 }
 
+// ParseQuery returns the parameters that a signature covers. As in S3, a semicolon is ordinary text, whereas
+// url.URL.Query silently omits a parameter that has one, or a malformed escape.
+func ParseQuery(rawQuery string) (url.Values, error) {
+	query, err := url.ParseQuery(strings.ReplaceAll(rawQuery, ";", "%3B"))
+	if err != nil {
+		return nil, newMalformedQuery(err)
+	}
+	return query, nil
+}
+
+func newMalformedQuery(cause error) error {
+	return newBadRequest("InvalidURI", "The query string is malformed: %v.", cause)
+}
+
 // canonicalizeQueryComponent re-encodes a name or value of a raw query.
 func canonicalizeQueryComponent(raw string) (string, error) {
 	for index := range len(raw) {
@@ -43,7 +57,7 @@ func canonicalizeQueryComponent(raw string) (string, error) {
 		}
 		decoded, err := url.QueryUnescape(raw)
 		if err != nil {
-			return "", newBadRequest("InvalidURI", "The query string is malformed: %v.", err)
+			return "", newMalformedQuery(err)
 		}
 		var buffer [256]byte
 		return string(AppendEscapedQuery(buffer[:0], decoded)), nil

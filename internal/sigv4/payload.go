@@ -34,13 +34,6 @@ func (i *Identity) OpenPayload(request *http.Request) (*Payload, error) {
 	case signedChunks, signedChunksWithTrailer, unsignedChunksWithTrailer:
 		payload.chunks = newChunkReader(request.Body, i)
 		payload.source, payload.size = payload.chunks, -1
-		if declared := request.Header.Get("X-Amz-Decoded-Content-Length"); declared != "" {
-			size, err := strconv.ParseUint(declared, 10, 63)
-			if err != nil {
-				return nil, newBadRequest("InvalidArgument", "x-amz-decoded-content-length %q is not a byte count.", declared)
-			}
-			payload.size = int64(size)
-		}
 	default:
 		expectedSum, err := hex.DecodeString(i.payloadHash)
 		if err != nil || len(expectedSum) != sha256.Size {
@@ -49,6 +42,19 @@ func (i *Identity) OpenPayload(request *http.Request) (*Payload, error) {
 		}
 		payload.digest, payload.expectedSum = sha256.New(), expectedSum
 	}
+	decodedLength := request.Header.Get("X-Amz-Decoded-Content-Length")
+	if decodedLength == "" {
+		return payload, nil
+	}
+	size, err := strconv.ParseUint(decodedLength, 10, 63)
+	if err != nil {
+		return nil, newBadRequest("InvalidArgument", "x-amz-decoded-content-length %q is not a byte count.", decodedLength)
+	}
+	// Otherwise framing that x-amz-content-sha256 does not announce would be stored as content.
+	if payload.size >= 0 && payload.size != int64(size) {
+		return nil, newBadRequest("InvalidRequest", "x-amz-decoded-content-length is %d and Content-Length is %d, but x-amz-content-sha256 announces no aws-chunked framing.", size, payload.size)
+	}
+	payload.size = int64(size)
 	return payload, nil
 }
 

@@ -69,7 +69,10 @@ func (v *Verifier) Authenticate(request *http.Request) (Identity, error) {
 		}
 		return v.verifyVersion4(request, &claimed)
 	}
-	switch query := request.URL.Query(); {
+	query, err := ParseQuery(request.URL.RawQuery)
+	switch {
+	case err != nil:
+		return Identity{}, err
 	case query.Has("X-Amz-Algorithm") || query.Has(signatureParameter):
 		claimed, err := parsePresignedQuery(request, query)
 		if err != nil {
