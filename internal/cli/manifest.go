@@ -51,8 +51,9 @@ func newSourceCommand(name, short, long string, run func(*cobra.Command, *manife
 	return command
 }
 
-func addRangeConcurrencyFlag(command *cobra.Command, concurrency *int) {
+func addScanFlags(command *cobra.Command, concurrency *int, useGzip *bool) {
 	command.Flags().IntVar(concurrency, "concurrency", defaultRangeConcurrency, "key ranges listed at once")
+	command.Flags().BoolVar(useGzip, "gzip", false, "accept compressed pages, for a slow network")
 }
 
 func isTerminal(stream io.Writer) bool {
@@ -110,7 +111,7 @@ A small bucket, or a store without split points, gives fewer ranges than --count
 func newLsCommand() *cobra.Command {
 	var formatName, path string
 	var concurrency int
-	var resume bool
+	var resume, useGzip bool
 	command := newSourceCommand("ls", "List key ranges in parallel and write one ordered manifest",
 		`The columns are key, size, etag and last_modified. With --output, the file appears only when it
 is complete, and --resume continues an interrupted run. On standard output, only the exit status
@@ -123,7 +124,7 @@ tells a complete manifest from a partial one.`,
 			if resume && path == "" {
 				return errors.New("--resume needs --output")
 			}
-			source.Concurrency = concurrency
+			source.Concurrency, source.Gzip = concurrency, useGzip
 			start, clearBar := time.Now(), func() {}
 			if path != "" || !isTerminal(command.OutOrStdout()) {
 				clearBar = showProgress(command.ErrOrStderr(), source)
@@ -144,17 +145,17 @@ tells a complete manifest from a partial one.`,
 	command.Flags().StringVar(&formatName, "format", string(manifest.Text), "text (tab-separated), csv or jsonl")
 	command.Flags().StringVarP(&path, "output", "o", "", "file to write (default standard output)")
 	command.Flags().BoolVar(&resume, "resume", false, "continue an interrupted run with the same --output, if there was one")
-	addRangeConcurrencyFlag(command, &concurrency)
+	addScanFlags(command, &concurrency, &useGzip)
 	return command
 }
 
 func newDuCommand() *cobra.Command {
 	var depth, concurrency int
-	var useJSON, exactBytes bool
+	var useJSON, exactBytes, useGzip bool
 	command := newSourceCommand("du", "Print object counts and bytes by prefix",
 		`Each line holds the objects and bytes under a directory, at any depth. The last line is the total.`,
 		func(command *cobra.Command, source *manifest.Source) error {
-			source.Concurrency = concurrency
+			source.Concurrency, source.Gzip = concurrency, useGzip
 			clearBar := showProgress(command.ErrOrStderr(), source)
 			defer clearBar()
 			output := command.OutOrStdout()
@@ -177,6 +178,6 @@ func newDuCommand() *cobra.Command {
 	command.Flags().IntVar(&depth, "depth", 1, "directory levels below the prefix to print; 0 prints the total only")
 	command.Flags().BoolVar(&exactBytes, "bytes", false, "print sizes in bytes")
 	command.Flags().BoolVar(&useJSON, "json", false, "print JSON Lines with prefix, objects and bytes")
-	addRangeConcurrencyFlag(command, &concurrency)
+	addScanFlags(command, &concurrency, &useGzip)
 	return command
 }

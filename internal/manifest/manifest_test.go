@@ -166,6 +166,19 @@ func TestManifestSurvivesFailuresAndRefusedTokens(t *testing.T) {
 	fixture.requireExactManifest(t, Text)
 }
 
+func TestGzipIsAcceptedOnlyOnRequest(t *testing.T) {
+	fixture := newFixture(t)
+	fixture.store.SetHooks(limitSplitPoints(2, func(_ http.ResponseWriter, request *http.Request) bool {
+		if encoding := request.Header.Get("Accept-Encoding"); request.URL.Query().Has("list-type") && (encoding == "gzip") != fixture.source.Gzip {
+			t.Errorf("Accept-Encoding=%q with Gzip=%t", encoding, fixture.source.Gzip)
+		}
+		return false
+	}))
+	fixture.requireExactManifest(t, Text)
+	fixture.source.Gzip = true
+	fixture.requireExactManifest(t, Text)
+}
+
 func TestUnorderedListingIsAnError(t *testing.T) {
 	fixture := newFixture(t)
 	fixture.store.SetHooks(s3test.Hooks{ChangePage: func(page *s3test.Page) { slices.Reverse(page.Objects[:2]) }})

@@ -65,6 +65,9 @@ type Source struct {
 	Endpoints *s3client.EndpointGroup
 	// Concurrency is the number of ranges that are listed or buffered at once.
 	Concurrency int
+	// Gzip accepts compressed pages. It is off because it costs CPU at both ends. Turn it on
+	// if the network limits the client (journal/full-rig.md).
+	Gzip bool
 	// OnProgress, if set, is called after each range and page, from one goroutine.
 	OnProgress func(Progress)
 }
@@ -176,7 +179,7 @@ func scan[Value any](ctx context.Context, source *Source, startAfter string, con
 // listRange calls deliver with each non-empty page of the range.
 func (s *Source) listRange(ctx context.Context, rangeIndex int, keys KeyRange, deliver func([]s3client.ListEntry)) error {
 	// request.StartAfter is always the last key received, so the range can continue without its token.
-	request := s3client.ListRequest{Bucket: s.Bucket, Prefix: s.Prefix, StartAfter: keys.StartAfter, EncodeURL: true}
+	request := s3client.ListRequest{Bucket: s.Bucket, Prefix: s.Prefix, StartAfter: keys.StartAfter, EncodeURL: true, Gzip: s.Gzip}
 	for endpointIndex := rangeIndex; ; {
 		var page *s3client.ListPage
 		last := s.Endpoints.Send(ctx, endpointIndex, func(ctx context.Context, client *s3client.Client) (err error) {
