@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	testBucket record.BucketID = 7
-	setSize                    = 4
+	testBucket = record.BucketID(7)
+	setSize    = 4
 )
 
 // testWalker walks two 3+1 sets on four nodes from a node without disks. Nothing heals the disks.
