@@ -180,3 +180,32 @@ func TestHolderAcceptsRecoveredSet(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyCurrentVotingDisksMakeQuorum(t *testing.T) {
+	for name, disqualify := range map[string]func(feed *testFeed, id layout.DiskID){
+		"not voting": func(feed *testFeed, id layout.DiskID) {
+			feed.cluster.GetDisk(id).Reopen(errors.New("test"))
+			time.Sleep(10 * time.Second)
+		},
+		"superseded": func(feed *testFeed, id layout.DiskID) {
+			request := &diskapi.RegisterRequest{Disk: feed.cluster.Layout.GetDisks(feed.ranked[1])[0], Index: id.Index, Boot: 10}
+			if _, err := diskapi.Register.Call(feed.t.Context(), feed.cluster.Client, feed.ranked[1], request); err != nil {
+				feed.t.Fatal(err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFeed(t, func(t *testing.T, feed *testFeed) {
+				feed.cluster.StopNode(feed.ranked[3])
+				feed.getPositions()
+				disqualify(feed, feed.cluster.Layout.GetDisks(feed.ranked[2])[0])
+				for range 2 {
+					time.Sleep(maxReportReuse)
+					if _, err := feed.client.fetchReport(); !errors.Is(err, quorum.ErrNoQuorum) {
+						t.Fatalf("expected ErrNoQuorum, actual %v", err)
+					}
+				}
+			})
+		})
+	}
+}
