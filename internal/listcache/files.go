@@ -26,6 +26,8 @@ const (
 	fileSuffix   = ".block"
 	maxFileSize  = 256 << 20
 	saveBacklog  = 16
+	// filePageSize is the unit in which a file system allocates space.
+	filePageSize = 4096
 )
 
 var errBadFile = errors.New("saved block is corrupted, of another cluster or of another format version")
@@ -71,12 +73,14 @@ func (f *fileTier) getName(key blockKey) string {
 
 func (f *fileTier) getPath(name string) string { return f.fileSystem.PathJoin(f.directory, name) }
 
+func roundUpToPages(size int64) int64 { return (size + filePageSize - 1) / filePageSize * filePageSize }
+
 // addFile accounts for a file and evicts the least recently used ones beyond the capacity.
 func (f *fileTier) addFile(name string, size int64) {
 	f.mutex.Lock()
 	previousSize, _ := f.sizes.Peek(name)
 	f.sizes.Add(name, size)
-	f.size += size - previousSize
+	f.size += roundUpToPages(size) - roundUpToPages(previousSize)
 	f.mutex.Unlock()
 	f.shrink(f.capacity)
 }
@@ -86,7 +90,7 @@ func (f *fileTier) shrink(capacity int64) {
 	f.mutex.Lock()
 	for f.size > capacity {
 		name, size, _ := f.sizes.RemoveOldest()
-		f.size, evicted = f.size-size, append(evicted, name)
+		f.size, evicted = f.size-roundUpToPages(size), append(evicted, name)
 	}
 	f.mutex.Unlock()
 	for _, name := range evicted {

@@ -2,10 +2,15 @@ package listcache
 
 import (
 	"bytes"
+	"strconv"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/block"
 	"shardwalk/internal/changefeed"
+	"shardwalk/internal/layout"
+	"shardwalk/internal/quorum"
 	"shardwalk/internal/record"
 )
 
@@ -46,12 +51,34 @@ func FuzzDecodeFile(f *testing.F) {
 
 func TestMemoryTierEvictsLeastRecentlyUsed(t *testing.T) {
 	first, second, third := newTestEntry("a", "b"), newTestEntry("b", "c"), newTestEntry("c", "d")
-	tier := newMemoryTier(2 * first.Block.GetMemorySize())
+	tier := newMemoryTier(2 * first.getMemorySize())
 	tier.put(first)
 	tier.put(second)
 	tier.find(1, "ax")
 	tier.put(third)
 	if tier.find(1, "ax") != first || tier.find(1, "b") != nil || tier.find(1, "c") != third || tier.find(2, "c") != nil || tier.getSize() != tier.capacity {
 		t.Fatalf("unexpected content with size=%d", tier.getSize())
+	}
+}
+
+// Many small buckets make blocks of a few bytes, each of which still takes a page of the file system and an index entry.
+func TestSmallBlocksCountTheirOverhead(t *testing.T) {
+	const capacity = 64 << 10
+	cluster, err := layout.New(layout.Shape{DiskCounts: []int{1}, SetSize: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	fileSystem, memory := vfs.NewMem(), newMemoryTier(capacity)
+	files := newFileTier(&Options{Client: &quorum.Client{Layout: cluster}, FileSystem: fileSystem, Directory: "/cache", FileBytes: capacity}, nil)
+	for index := range 1000 {
+		added := newTestEntry(strconv.Itoa(index), "a")
+		memory.put(added)
+		if err := files.save(added); err != nil {
+			t.Fatal(err)
+		}
+	}
+	names, err := fileSystem.List("/cache")
+	if err != nil || len(names) != capacity/filePageSize || memory.recency.Len() > capacity/entryOverhead {
+		t.Fatalf("fileCount=%d, entryCount=%d, error %v", len(names), memory.recency.Len(), err)
 	}
 }

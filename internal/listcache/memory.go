@@ -17,6 +17,13 @@ type blockKey struct {
 
 func (e *entry) getKey() blockKey { return blockKey{e.Bucket, e.Block.Start} }
 
+// entryOverhead is the size of an entry and its index items, and positionSize that of a changefeed.Position.
+const entryOverhead, positionSize = 256, 32
+
+func (e *entry) getMemorySize() int64 {
+	return e.Block.GetMemorySize() + entryOverhead + positionSize*int64(len(e.Positions))
+}
+
 type memoryItem struct {
 	key blockKey
 	// element's value is the *entry.
@@ -70,14 +77,14 @@ func (m *memoryTier) put(added *entry) {
 	defer m.mutex.Unlock()
 	m.removeLocked(added.getKey())
 	m.ordered.ReplaceOrInsert(memoryItem{added.getKey(), m.recency.PushFront(added)})
-	for m.size += added.Block.GetMemorySize(); m.size > m.capacity && m.recency.Len() > 1; {
+	for m.size += added.getMemorySize(); m.size > m.capacity && m.recency.Len() > 1; {
 		m.removeLocked(m.recency.Back().Value.(*entry).getKey())
 	}
 }
 
 func (m *memoryTier) removeLocked(key blockKey) {
 	if item, exists := m.ordered.Delete(memoryItem{key: key}); exists {
-		m.size -= m.recency.Remove(item.element).(*entry).Block.GetMemorySize()
+		m.size -= m.recency.Remove(item.element).(*entry).getMemorySize()
 	}
 }
 
