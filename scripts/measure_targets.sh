@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# shellcheck disable=SC2329 # The start functions are called as "start_$store".
 # Starts a local cluster, runs benchmarks against it, prints one line for each run, and stops the cluster.
 # Usage: scripts/measure_targets.sh DIRECTORY [DEV_FLAG...] [-- STEP...]
 #
