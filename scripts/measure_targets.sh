@@ -19,7 +19,7 @@ directory=$(realpath --canonicalize-missing "${1:?usage: $0 DIRECTORY [DEV_FLAG.
 
 # A peer runs in a private network namespace, so nothing else can reach it and it can reach nothing else.
 # Distributed MinIO refuses 127.0.0.1 inside a container, so the loopback device gets a second address.
-peer_address=10.77.0.1
+peer_address=192.0.2.1
 if [[ $store != shardwalk ]]; then
   [[ -v HAS_NETWORK_NAMESPACE ]] || HAS_NETWORK_NAMESPACE=1 exec unshare --net "$0" "$@"
   ip link set lo up
