@@ -33,6 +33,8 @@ type catchUp struct {
 	// candidates may be sources, and required of them must be.
 	candidates layout.DiskMask
 	required   int
+	// minHighest is the least highest version that the disk adopts. Only a recovery sets it.
+	minHighest uint64
 
 	// registered holds the sources' replies to the registration. sources shrinks as they fail.
 	registered *replies[diskapi.Status]
@@ -201,7 +203,7 @@ func (c *catchUp) finish(ctx context.Context, boot uint32) error {
 	}
 	// A higher number for this disk makes it superseded, which its coordinator notices and resolves.
 	state.KnownBoots[c.id.Index] = boot
-	var highest uint64
+	highest := c.minHighest
 	for index := range confirmed.disks.All() {
 		status := confirmed.byDisk[index]
 		highest, state.Fence = max(highest, status.State.Highest), max(state.Fence, status.Fence)

@@ -168,6 +168,7 @@ func (k *keeper) newCatchUp(own *diskapi.Status) *catchUp {
 	k.progress.Detail = "copying records"
 	if k.recoveryBootID == own.Head.BootID {
 		attempt.candidates, attempt.required = k.survivors, k.survivors.Count()
+		attempt.minHighest = getRecoveryVersion(k.service.options.Now())
 	}
 	return attempt
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -95,6 +96,11 @@ func (s *Service) RecoverSet(ctx context.Context, set layout.SetIndex, options R
 	report.IsApplied = err == nil
 	return report, err
 }
+
+// getRecoveryVersion returns the version counter from which a recovered set continues. The lost disks may have
+// issued higher versions than any survivor knows, and those live on as the stamps of cached blocks. The result
+// exceeds every clock's microseconds, and the counters since an earlier recovery, which grow by one for each write.
+func getRecoveryVersion(now time.Time) uint64 { return 1<<62 + uint64(max(now.UnixNano(), 0)) }
 
 func describeUnknownLoss(cluster *layout.Layout, survivorCount int) string {
 	switch {
