@@ -75,6 +75,9 @@ func TestCutsDoNotDependOnTheFirstNameLocated(t *testing.T) {
 			if actual := requireSpan(t, index, testBucket, record.Successor(expected.Start)); actual != expected {
 				t.Fatalf("expected %+v, actual %+v", expected, actual)
 			}
+			if actual := requireSpan(t, index, testBucket, ""); actual != spans[0] {
+				t.Fatalf("after locating %q: expected %+v, actual %+v", expected.Start, spans[0], actual)
+			}
 		}
 	})
 }
@@ -83,7 +86,7 @@ func TestCachedCutsExpireAndAreBounded(t *testing.T) {
 	var samples []diskapi.Sample
 	runWithSamples(t, &samples, func(t *testing.T, index *Index) {
 		for bucket := range record.BucketID(2 * maxWindows) {
-			if span := requireSpan(t, index, bucket, "a\xff"); span != (Span{bucket, "", block.EndOfBucket}) || len(index.windows) > maxWindows {
+			if span := requireSpan(t, index, bucket, "a\xff"); span != (Span{bucket, "", block.EndOfBucket}) || len(index.windows) != min(int(bucket)+1, maxWindows) {
 				t.Fatalf("empty bucket %d: span=%+v, windowCount=%d", bucket, span, len(index.windows))
 			}
 		}

@@ -188,6 +188,12 @@ func TestOnlyCurrentVotingDisksMakeQuorum(t *testing.T) {
 			time.Sleep(10 * time.Second)
 		},
 		"superseded": func(feed *testFeed, id layout.DiskID) {
+			// The superseded disk answers last, after the holder has learned of its later boot.
+			feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 2))
+			time.AfterFunc(maxReportReuse+time.Millisecond, func() {
+				feed.cluster.Network.SetFilter(nil)
+				feed.cluster.Network.ReleaseHeld()
+			})
 			request := &diskapi.RegisterRequest{Disk: feed.cluster.Layout.GetDisks(feed.ranked[1])[0], Index: id.Index, Boot: 10}
 			if _, err := diskapi.Register.Call(feed.t.Context(), feed.cluster.Client, feed.ranked[1], request); err != nil {
 				feed.t.Fatal(err)
