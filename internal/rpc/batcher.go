@@ -10,8 +10,8 @@ import (
 const (
 	// minBatchDelay is the resolution of the runtime's timers in an idle process.
 	minBatchDelay = time.Millisecond
-	// batchLevelCount makes the possible delays 0, 1, 2, 4, 8 and 16 ms.
-	batchLevelCount = 6
+	// batchLevelCount makes the possible delays 0, 1, 2 and 4 ms.
+	batchLevelCount = 4
 	// batchLatencyRatio is the least ratio of call latency to delay.
 	batchLatencyRatio = 3
 	// minBatchCallRate is the calls a second below which frames are too rare to share writes.
