@@ -173,7 +173,7 @@ func (c *Cluster) buildManifest(configuration *config.Cluster) (*Manifest, error
 	if configuration.Runtime.MaxProcs == 0 {
 		// Many processes with a scheduler thread for every core would spend their time spinning.
 		coreCount := runtime.GOMAXPROCS(0)
-		overrides[maxProcsKey] = strconv.Itoa(max(1, min(coreCount, 2*coreCount/len(configuration.Nodes))))
+		overrides[maxProcsKey] = strconv.Itoa(max(2, min(coreCount, 2*coreCount/len(configuration.Nodes))))
 	}
 	maps.Copy(overrides, c.options.Settings)
 	manifest := &Manifest{

@@ -106,7 +106,7 @@ func TestPurgeRemovesTombstonesAndTheirSamples(t *testing.T) {
 		expected := []diskapi.Sample{{Key: sampled[0]}, {Key: sampled[1], IsLive: true}, {Key: sampled[2]}}
 		requireEqual(t, "samples", fmt.Sprint(mustCall(f, diskapi.Samples, request).Samples), fmt.Sprint(expected))
 
-		droppedCount, err := d.dropTombstones(t.Context())
+		droppedCount, err := d.dropTombstones(t.Context(), 0)
 		f.requireSuccess(err)
 		requireEqual(t, "dropped tombstones", droppedCount, tombstoneCount-2)
 		requireEqual(t, "samples", fmt.Sprint(mustCall(f, diskapi.Samples, request).Samples), fmt.Sprint(expected[1:2]))

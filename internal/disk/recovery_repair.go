@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
@@ -18,11 +19,11 @@ import (
 
 const scrubStateName = "scrub"
 
-// DropTombstones removes the tombstones at or below the disk's floor.
-func (h *Host) DropTombstones(ctx context.Context, id layout.DiskID) error {
+// DropTombstones removes the tombstones at or below the disk's floor, and spreads the work over the given time.
+func (h *Host) DropTombstones(ctx context.Context, id layout.DiskID, spread time.Duration) error {
 	d, err := h.GetDisk(id)
 	if err == nil {
-		_, err = d.dropTombstones(ctx)
+		_, err = d.dropTombstones(ctx, spread)
 	}
 	return err
 }

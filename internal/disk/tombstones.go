@@ -3,16 +3,20 @@ package disk
 import (
 	"context"
 	"encoding/binary"
+	"time"
 
 	"shardwalk/internal/record"
 )
 
 // tombstonesPerBatch bounds the delay that a purge adds to client writes.
-const tombstonesPerBatch = 256
+const tombstonesPerBatch = 64
 
 // dropTombstones removes the tombstones at or below the synced floor, and returns their number.
-func (d *Disk) dropTombstones(ctx context.Context) (int, error) {
+// Its pauses add up to at most spread: all disks purge at about the same time, and at full speed they
+// stalled every request for a second (journal/listing-wave.md).
+func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, error) {
 	floor, droppedCount := d.view.Load().state.Floor, 0
+	pause := spread / time.Duration(d.view.Load().tombstones/tombstonesPerBatch+1)
 	var start []byte
 	for {
 		var keys []record.Key
@@ -32,6 +36,12 @@ func (d *Disk) dropTombstones(ctx context.Context) (int, error) {
 		droppedCount += len(keys)
 		d.metrics.purgedTombstones.Add(float64(len(keys)))
 		d.droppedTombstones.Add(uint64(len(keys)))
+		if len(keys) == tombstonesPerBatch {
+			select {
+			case <-time.After(pause):
+			case <-ctx.Done():
+			}
+		}
 	}
 }
 

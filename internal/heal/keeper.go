@@ -118,7 +118,7 @@ func (k *keeper) dropTombstones(ctx context.Context) {
 			return
 		case <-k.floorSignal:
 		}
-		for k.service.options.Disks.DropTombstones(ctx, k.id) != nil && sleepFor(ctx, heartbeatInterval) {
+		for k.service.options.Disks.DropTombstones(ctx, k.id, k.service.options.Settings.PurgeInterval/2) != nil && sleepFor(ctx, heartbeatInterval) {
 			k.logger.Debug("retrying the removal of purged tombstones")
 		}
 	}

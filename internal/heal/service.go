@@ -38,8 +38,8 @@ type LocalDisks interface {
 	StoreCatchUpRecords(ctx context.Context, id layout.DiskID, bootID uint64, changes []diskapi.Change, overwrites bool) error
 	// FinishCatchUp syncs the records, then state, and lets the disk vote.
 	FinishCatchUp(ctx context.Context, state *diskapi.AdvanceRequest, highest uint64) error
-	// DropTombstones removes the tombstones at or below the floor.
-	DropTombstones(ctx context.Context, id layout.DiskID) error
+	// DropTombstones removes the tombstones at or below the floor, and spreads the work over the given time.
+	DropTombstones(ctx context.Context, id layout.DiskID, spread time.Duration) error
 	// ListMissingPayloads returns up to limit records that lack their payload, in the order of their write ids above after.
 	ListMissingPayloads(id layout.DiskID, after record.WriteID, limit int) ([]diskapi.Change, error)
 	// MarkPayloadMissing adds a record to that list, and reports whether the disk still has the record and had not listed it.

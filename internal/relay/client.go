@@ -22,7 +22,7 @@ const (
 	minGroupSize = 8
 	// maxInFlight bounds a gateway's relayed requests. Beyond it the gateway has enough traffic to batch by
 	// itself, and the relays would limit the cluster's rate.
-	maxInFlight = 64
+	maxInFlight = 12
 	// maxRequestBytes is the size beyond which copying through the relay costs more than it saves.
 	maxRequestBytes = 48 << 10
 	minTimeout      = 100 * time.Millisecond

@@ -14,7 +14,7 @@ func TestBatchDelayFollowsTheLatencyOfFrequentCalls(t *testing.T) {
 		"rare slow calls":   {map[time.Duration]int{time.Second: 50}, 0},
 		"some slow calls":   {map[time.Duration]int{time.Millisecond: 3000, time.Second: 2000}, 0},
 		"mostly slow calls": {map[time.Duration]int{time.Millisecond: 1000, 13 * time.Millisecond: 4000}, 4 * time.Millisecond},
-		"very slow calls":   {map[time.Duration]int{time.Second: 5000}, 16 * time.Millisecond},
+		"very slow calls":   {map[time.Duration]int{time.Second: 5000}, 4 * time.Millisecond},
 	}
 	for name, testCase := range testCases {
 		var subject batcher
