@@ -61,6 +61,10 @@ The budget is back to what it was. Options:
 | Roll back a record that only the returning disk has | Rejected. It needs Q other sources, and races with write-backs. |
 | Rebuild the shards of uncommitted prepares | Chosen. It only adds correct shards, and changes no decision about versions. |
 
+The rebuild also covers the schedule of seed 615, and no schedule within parity is known that still needs the refusal of stale commits.
+The refusal stays, because it protects a key when a disk is replaced before the previous one is ready. Its script now blocks the rebuild.
+It costs a failed PUT when a disk restarts and rejoins between that write's prepare and its commit.
+
 ### Failures that were not bugs
 
 - Seeds 210 and 380 flipped bits in both identity files of a disk. It is refused until an operator empties it, as intended, so one copy is now spared.

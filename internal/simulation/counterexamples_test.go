@@ -209,15 +209,20 @@ func TestPurgedKeyDoesNotReturnFromABackup(t *testing.T) {
 	})
 }
 
-// A gateway pauses between prepare and commit while two disks are replaced and healed in turn. The write
-// has then lost its shards, and must not replace the acknowledged version.
+// A gateway pauses between prepare and commit while two disks are replaced in turn. They rebuild the committed
+// payloads but cannot list their peers' prepares, so the write loses its shards. Only the refusal of its
+// commit protects the acknowledged version.
 func TestCommitAfterItsPreparesWereLost(t *testing.T) {
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
-		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Prepare.ID, 3), matchRequestsTo(rpctest.Hold, diskapi.Commit.ID, 0, 1, 2, 3))
+		dropOrphanLists := matchRequestsTo(rpctest.Drop, diskapi.ListOrphans.ID, 0, 1, 2, 3)
+		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Prepare.ID, 3), matchRequestsTo(rpctest.Hold, diskapi.Commit.ID, 0, 1, 2, 3), dropOrphanLists)
 		s.tolerant.putObject(scriptKey)
-		s.replaceAndHeal(1, nil)
-		s.replaceAndHeal(2, nil)
-		s.setRules()
+		for _, node := range []int{1, 2} {
+			s.replaceDisk(node, nil)
+			s.waitUntilVoting(node)
+			s.waitUntil("the committed payloads are rebuilt", func() bool { return s.inspectDisk(node).MissingPayloadCount == 0 })
+		}
+		s.setRules(dropOrphanLists)
 		time.Sleep(10 * time.Millisecond)
 		s.readFromEveryQuorum()
 	})
