@@ -33,6 +33,7 @@ type Holder struct {
 	self     layout.NodeIndex
 	group    layout.Group
 	rounds   coalesce.Gate[uint64]
+	reads    coalesce.Flights[readKey, record.Record]
 	// progress wakes the round in flight after each reply.
 	progress chan struct{}
 
@@ -94,13 +95,18 @@ func (h *Holder) sync(ctx context.Context, request *syncRequest) (*syncReply, er
 	h.mutex.Lock()
 	reply, reads := h.collectChangesLocked(request, round)
 	h.mutex.Unlock()
-	if err := h.readUnstable(ctx, reads); err != nil {
+	if err := h.readUnstable(ctx, reads, round); err != nil {
 		return nil, err
 	}
 	for _, read := range reads {
 		reply.Changes[read.changeIndex].Record = read.result
 	}
 	return reply, nil
+}
+
+type readKey struct {
+	entry *entry
+	round uint64
 }
 
 // unstableRead is a quorum read of an unstable entry, with the state in which the read began.
@@ -161,28 +167,33 @@ func (h *Holder) isFollowedLocked(walkClock, round uint64) bool {
 	return true
 }
 
-// readUnstable fills in each read's result. A result that raced with no report also settles its entry.
-func (h *Holder) readUnstable(ctx context.Context, reads []*unstableRead) error {
+// readUnstable fills in each read's result. The requests that shared round share the reads, which start after it.
+func (h *Holder) readUnstable(ctx context.Context, reads []*unstableRead, round uint64) error {
 	var tasks errgroup.Group
 	// A read may wait for a write-back's sync, so those of one request run together.
 	tasks.SetLimit(maxReads)
 	for _, read := range reads {
-		tasks.Go(func() error {
-			result, err := h.client.Read(ctx, read.entry.set, read.entry.key, diskapi.DetailRecord)
-			if err != nil {
-				return fmt.Errorf("resolve %v: %w", read.entry.key, err)
-			}
-			read.result = result.Record
-			h.mutex.Lock()
-			defer h.mutex.Unlock()
-			if read.log == h.log && read.entry.stableClock == 0 && read.entry.reportCount == read.reportCount && h.sets[read.entry.set].gapCount == read.gapCount {
-				read.entry.record = result.Record
-				h.log.markStable(read.entry)
-			}
-			return nil
+		tasks.Go(func() (err error) {
+			read.result, err = h.reads.Do(ctx, readKey{read.entry, round}, func() (record.Record, error) { return h.readEntry(read) })
+			return err
 		})
 	}
 	return tasks.Wait()
+}
+
+// readEntry reads an unstable entry by quorum. A result that raced with no report also settles the entry.
+func (h *Holder) readEntry(read *unstableRead) (record.Record, error) {
+	result, err := h.client.Read(h.lifetime, read.entry.set, read.entry.key, diskapi.DetailRecord)
+	if err != nil {
+		return record.Record{}, fmt.Errorf("resolve %v: %w", read.entry.key, err)
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if read.log == h.log && read.entry.stableClock == 0 && read.entry.reportCount == read.reportCount && h.sets[read.entry.set].gapCount == read.gapCount {
+		read.entry.record = result.Record
+		h.log.markStable(read.entry)
+	}
+	return result.Record, nil
 }
 
 func (h *Holder) startSweepLocked() {
@@ -198,7 +209,7 @@ func (h *Holder) startSweepLocked() {
 	}
 	h.isSweeping = true
 	go func() {
-		_ = h.readUnstable(h.lifetime, reads) // An entry that stays unstable is read again by the next sweep.
+		_ = h.readUnstable(h.lifetime, reads, 0) // An entry that stays unstable is read again by the next sweep.
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		h.isSweeping = false
