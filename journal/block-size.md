@@ -1,0 +1,29 @@
+# Block size and readahead
+
+Problem: all nodes must cut a bucket at the same keys without coordination, and the next block must be ready when 200 listers reach it.
+
+**Boundaries.** Taking each key with probability 1/8,000 gives exponentially distributed blocks: one in a hundred would be 4.6 times the mean. Instead one key in 1,000 is sampled, and a sample is a boundary if its hash is the lowest within `neighborCount` samples on each side. That bounds blocks from below and thins the tail, and the denser samples also give better split points.
+
+48 nodes, 1 million objects, cold wave, alternating runs. The first table is from an idle machine with 200 listers and 3,000 writes a second. The second is from a busy one with 100 listers and 1,000 writes a second.
+
+| mean block | readahead | slowest pass (s) | page p99 (ms) | write p99 (ms) | one lister (pages/s) |
+| --- | --- | --- | --- | --- | --- |
+| 9,000 | 24 | 10.1, 7.90, 7.81 | 53, 36, 33 | 440, 245, 238 | 619, 454, 624 |
+| 3,000 | 24 | 8.10, 8.16 | 37, 35 | 217, 228 | 536, 409 |
+| 33,000 | 24 | 9.78, 9.51 | 55, 54 | 849, 746 | 652, 603 |
+| 9,000 | 4 | 8.06, 8.51 | 34, 36 | 199, 343 | 621, 394 |
+| 9,000 | 0 | 9.33, 9.41 | 84, 78 | 187, 143 | 274, 238 |
+
+| mean block | readahead | slowest pass (s) | page p99 (ms) | server CPU (ms a page) |
+| --- | --- | --- | --- | --- |
+| 9,000 | 24 | 11.8, 10.1, 8.94 | 52, 46, 43 | 1.62, 1.57, 1.38 |
+| 3,000 | 24 | 13.7, 13.7, 9.56 | 58, 71, 45 | 1.79, 1.87, 1.54 |
+| 33,000 | 24 | 14.3, 12.1, 10.6 | 86, 65, 68 | 2.07, 1.94, 1.71 |
+| 9,000 | 4 | 13.5, 10.5, 10.3 | 62, 48, 47 | 1.63, 1.60, 1.56 |
+| 9,000 | 0 | 14.8, 12.5, 13.2 | 144, 112, 120 | 1.98, 1.82, 1.88 |
+
+Kept: 9,000 keys and 24 blocks. Small blocks pay the fixed cost of 288 seeks more often. Large ones take long enough to be hedged (three times the records were read), and 24 of them at once starve the writes. Readahead more than halves p99 and doubles a single lister; from 4 to 24 it gains little on loopback, and is meant for networks where a block takes longer to arrive.
+
+Unexplained: V1 listers were twice as fast with the largest blocks (8,677 and 8,935 pages a second against 2,861 to 4,165) in 4 s runs.
+
+**A cache of a quarter of the listing** leaves each node about one block. Gateways then keep no copies and fetch a slice for each page. The wave ran at 0.42 to 0.44 of the uncapped rate, and read 1,150 to 1,380 records a page. Wrong guess: that readahead evicted blocks in use. Depths of 1, 2 and 24 gave 10,260, 10,277 and 10,652 pages a second. The remaining suspect, not confirmed, is that listers in step all fetch from one owner, which limits them until they spread out, and spread listers need more walks.

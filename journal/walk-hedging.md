@@ -1,0 +1,29 @@
+# Scanning Q disks with hedging, or all N
+
+Problem: one disk that is 10 times slower must not slow a merge, and scans are the largest cost of a walk.
+
+The walker asks the Q least penalized disks of each set, with one call for each node, and learns which disks are slow from the service times in the replies. A penalized disk is probed in a call that nobody waits for. `listing.scan_all_disks` asks all N and takes the first Q.
+
+## The first version hedged itself into overload
+
+It asked all remaining disks once a call took twice the median, penalized a disk after one late answer, and repeated unanswered scans after a fixed 400 ms. On a saturated machine every call is sometimes late. A forced fresh page needs 19,400 records:
+
+| 200 listers, forced walks | records a page: healthy, slow disk in one set, in every set | pages a second | p99 (ms) |
+| --- | --- | --- | --- |
+| first version | 27,634, 38,030, 46,591 | 526, 649, 558 | 1,637, 1,167, 2,319 |
+| now | about 21,000 in all three | 887, 1,067, 1,008 | 739, 427, 501 |
+
+The changes were made together, and not timed singly: one spare disk for each missing answer; a threshold of three times the median; no effect from a single late answer; and the last resort waits three times the recent mean. One run each; the healthy run was the first after a restart, which is always the slowest.
+
+## Q against N
+
+| 20 listers, forced walks, idle machine, one run | Q with hedging | all N |
+| --- | --- | --- |
+| records a page | 19,800 | 25,900 |
+| healthy: pages a second, p99 | 756, 55 ms | 741, 69 ms |
+| slow disk in one set | 779, 55 ms | 793, 61 ms |
+| slow disk in every set | 510, 189 ms | 614, 104 ms |
+
+With 8 listers on a busy machine, three alternating runs: 264, 332 and 330 pages a second against 321, 367 and 341; p99 64, 47 and 49 ms against 69, 56 and 56; write p99 91, 80 and 88 ms against 126, 116 and 110.
+
+Scanning all N is level or slightly faster for small fresh pages, whose cost is mostly seeks and calls, and it is better while 24 disks have just turned slow: in those 4 s runs each of 48 walkers is still learning them. Hedging stays the default because the main job's walks are blocks, whose cost is records, and because it leaves more for the writes. Sharing what one walker has learned with the others would close the gap, and was not built.
