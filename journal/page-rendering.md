@@ -2,7 +2,7 @@
 
 Problem: the wave sends 400,000 pages of 290 KB. The ceiling spends 0.23 ms of server CPU on each, nearly all in the socket write. Whatever rendering costs comes on top.
 
-**Method for small effects.** The machine was shared, and whole runs varied by tens of percent. So node `i` of one 48-node cluster ran variant `i mod k`, and the median CPU time of each variant's nodes was compared within the same wave (192 listers, 1 million objects, no writers, three waves). Identical variants differ by under 1%.
+**Method for small effects.** The machine was shared, and whole runs varied by tens of percent. So node `i` of one 48-node cluster ran variant `i mod k`, and the median CPU time of each variant's nodes was compared within the same wave (192 listers, 1 million objects, no writers, three waves). Two variants that made no difference agreed within 1%.
 
 | try | result | kept |
 | --- | --- | --- |

@@ -121,12 +121,6 @@ func (c *Client) RecoverSet(ctx context.Context, set int, options heal.RecoverOp
 	})
 }
 
-// DropListingCache empties the listing cache of this client's node.
-func (c *Client) DropListingCache(ctx context.Context) error {
-	_, err := sendRequest[struct{}](ctx, c, http.MethodPost, dropCachePath, nil)
-	return err
-}
-
 // InjectFault applies one fault to this client's node: disk with slowdown, clock-offset, or partition.
 func (c *Client) InjectFault(ctx context.Context, fault url.Values) error {
 	_, err := sendRequest[struct{}](ctx, c, http.MethodPost, faultPath, fault)
