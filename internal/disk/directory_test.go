@@ -51,6 +51,18 @@ func TestEmptiedDirectoryRejoinsBlankAndAlone(t *testing.T) {
 	f.requireSuccess(neighbor.Context().Err())
 }
 
+func TestVerifyDirectoriesFindsEmptiedDirectoryAtOnce(t *testing.T) {
+	root := t.TempDir()
+	f := newHostFixture(t, vfs.Default, filepath.Join(root, "a"), filepath.Join(root, "b"))
+	f.openHost()
+	f.startVoting()
+	emptied := f.getDisk()
+	f.requireSuccess(os.Rename(filepath.Join(emptied.path, indexDirectory), filepath.Join(root, "moved")))
+	f.host.VerifyDirectories()
+	requireEqual(t, "the emptied disk is offline", emptied.Context().Err() != nil, true)
+	f.requireSuccess(f.host.GetStatus()[1].Err)
+}
+
 func TestSwappedDirectoriesAreServedByIdentity(t *testing.T) {
 	root := t.TempDir()
 	f := newHostFixture(t, vfs.Default, filepath.Join(root, "a"), filepath.Join(root, "b"))

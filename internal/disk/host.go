@@ -150,6 +150,16 @@ func (h *Host) WaitForDisk(ctx context.Context, id layout.DiskID) (*Disk, error)
 	}
 }
 
+// VerifyDirectories takes each disk offline whose directory was emptied or replaced, without waiting for
+// the next health check.
+func (h *Host) VerifyDirectories() {
+	for index := range h.disks {
+		if d := h.disks[index].Load(); d != nil {
+			_ = d.containError(d.verifyDirectory()) // The directory's supervisor reports the failure.
+		}
+	}
+}
+
 // SetSlowdown injects a fault: each read, scan and sync of the disk in directory path takes factor times
 // its measured time, and at least factor times 100 microseconds. A factor of 1 ends the fault.
 func (h *Host) SetSlowdown(path string, factor float64) error {

@@ -15,6 +15,8 @@ import (
 
 // CheckReady implements admin.Node. Its error is shown without credentials, so it names no path or key.
 func (s *server) CheckReady() error {
+	// A caller that has just emptied a directory must not take the old boot's state for the end of healing.
+	s.core.Disks.VerifyDirectories()
 	var reasons []string
 	for _, status := range s.core.Heal.GetStatus() {
 		if status.Phase != heal.PhaseHealthy {
