@@ -28,6 +28,9 @@ func (k *keeper) rebuildPrepares(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	k.mutex.Lock()
+	wasBlank := k.wasBlank
+	k.mutex.Unlock()
 	var tasks errgroup.Group
 	tasks.SetLimit(maxConcurrentPrepares)
 	for writeID, key := range lacking {
@@ -35,7 +38,7 @@ func (k *keeper) rebuildPrepares(ctx context.Context) error {
 			if err := k.service.rebuildThrottle(ctx, minRebuildCost); err != nil {
 				return err
 			}
-			err := k.service.options.Payloads.RebuildPrepare(ctx, k.id, key, writeID)
+			err := k.service.options.Payloads.RebuildPrepare(ctx, k.id, key, writeID, wasBlank)
 			// Such a write never had enough shards to commit, or has been overwritten or aborted.
 			if errors.Is(err, object.ErrShardsLost) || errors.Is(err, diskapi.ErrCommitFenced) {
 				return nil

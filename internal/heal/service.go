@@ -57,7 +57,7 @@ type LocalDisks interface {
 type Payloads interface {
 	RebuildPayload(ctx context.Context, set layout.SetIndex, key record.Key, held *record.Record, targets layout.DiskMask) (layout.DiskMask, error)
 	CheckReadable(ctx context.Context, set layout.SetIndex, held *record.Record) error
-	RebuildPrepare(ctx context.Context, target layout.DiskID, key record.Key, writeID record.WriteID) error
+	RebuildPrepare(ctx context.Context, target layout.DiskID, key record.Key, writeID record.WriteID, wasBlank bool) error
 	VerifyPayload(ctx context.Context, disk layout.DiskID, held *record.Record, throttle Throttle) error
 }
 

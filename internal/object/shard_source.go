@@ -30,6 +30,8 @@ type shardSource struct {
 	stored record.Record
 	// isUncommitted is set if stored has only a write id.
 	isUncommitted bool
+	// requiredSurplus is how many more than k disks must still be able to hold a shard, or the write counts as lost.
+	requiredSurplus int
 	// avoided are the disks whose last block failed or was late, and reported those that are known as damaged.
 	avoided, reported atomic.Uint32
 }
@@ -53,12 +55,8 @@ func (s *shardSource) reportDamage(disk layout.DiskIndex, cause error) {
 
 // newUnreadableError describes a failed read. damaged are the disks that answered with a missing or corrupt copy.
 func (s *shardSource) newUnreadableError(writeID record.WriteID, shardCount, dataShards int, damaged layout.DiskMask, cause error) error {
-	class, requiredCount := ErrUnreadable, dataShards
-	if s.isUncommitted {
-		// A write that could commit had k + P shards, of which the disk under repair may have lost one.
-		requiredCount += s.store.layout.Parity() - 1
-	}
-	if s.store.layout.SetSize()-damaged.Count() < requiredCount {
+	class := ErrUnreadable
+	if s.store.layout.SetSize()-damaged.Count() < dataShards+s.requiredSurplus {
 		class = ErrShardsLost
 	}
 	// The cause is text only: the error of one disk must not classify the read.

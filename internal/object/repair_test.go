@@ -1,0 +1,35 @@
+package object
+
+import (
+	"errors"
+	"testing"
+
+	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/diskapi"
+	"shardwalk/internal/layout"
+)
+
+// A failed write has k - 1 shards on reachable disks, and none on disk 0, which is under repair. P disks are
+// down. Only if disk 0 was blank can the write have had k + P shards, and then P + 1 disks are out.
+func TestRebuildPrepareWaitsOnlyBeyondParity(t *testing.T) {
+	for _, size := range []int{100, 100_000} {
+		runFixture(t, disktest.Options{SetSize: 8, Parity: 2}, Options{}, func(f *fixture) {
+			f.dropRequests(diskapi.Prepare.ID, 0b111)
+			_, err := f.store.Put(f.Context(), testBucket, "key", nil, newBody(newData(size)))
+			if err == nil {
+				f.Fatal("expected a Put without 3 of 8 disks to fail")
+			}
+			prepared, err := diskapi.ListOrphans.Call(f.Context(), f.Client, 7, &diskapi.OrphansRequest{Disk: layout.DiskID{Index: 7}, Limit: 1})
+			f.check(err)
+			f.StopNode(1)
+			f.StopNode(2)
+			rebuild := func(wasBlank bool) error {
+				return f.store.RebuildPrepare(f.Context(), layout.DiskID{}, prepared.Fences[0].Key, prepared.Fences[0].WriteID, wasBlank)
+			}
+			f.expectError(rebuild(false), ErrShardsLost)
+			if err := rebuild(true); !errors.Is(err, ErrUnreadable) || errors.Is(err, ErrShardsLost) {
+				f.Errorf("size=%d, wasBlank=true: expected ErrUnreadable but not ErrShardsLost, actual %v", size, err)
+			}
+		})
+	}
+}
