@@ -71,3 +71,19 @@ It costs a failed PUT when a disk restarts and rejoins between that write's prep
 - Seeds 25022 and 25145 flipped bits in a MANIFEST, which a running disk does not read. P other disks were retired before its restart found the damage.
   A retired disk counts as lost, so that is beyond parity, and runs with retirement no longer flip bits. It does show the price of retirement:
   such a set needs `shardwalk recover` although the retired disks come back intact.
+
+## The long run
+
+`scripts/simulate.sh DIRECTORY 0 100000` at commit 5b34196, which has every fix above, took 39 minutes on 10 shared cores. **All 100,000 schedules passed.**
+
+| covered | count |
+| --- | --- |
+| schedules at 3+1, 6+2 and 12+4 | 80,000, 15,000 and 5,000 |
+| object requests | 16.5 million, of which 1.3 million failed under faults |
+| pages from the cache, and from fresh walks | 2.4 and 2.6 million |
+| messages | 858 million |
+| wipes, restores and corruptions that the budget admitted | 266,189 |
+
+Two earlier attempts stopped after about 11,000 and 27,000 schedules, at findings above. The change feed, the listing cache and the purge changed
+during the run, so seeds from 100,000 were run at ea66886 for 7 minutes: about 8,500 schedules finished, and all passed.
+The detection rates in the first table were measured earlier, before the faults of full and swapped disks were added.
