@@ -25,10 +25,12 @@ All 384 disks were healthy at the end.
 | --- | --- |
 | first, 50 clients | Lost to the rig script's 400 s timeout, with 7.58 of 8 million pages listed. The servers' counters show 4,527 block walks, 12.5 scanned records for each key (the floor is 12) and no fallback. |
 | second, 34 clients | 200 exact passes. Slowest 593 s, median 353 s, page p99 24.8 ms, slowest page 439 ms. |
-| ceiling, the same 34 clients | CEILINGROW |
+| ceiling, the same 34 clients | Stopped at 428 s, when the machine budget ran out, with 14 clients unfinished and the slowest at 57%. So the wave took less than 593 / 428 = 1.39 times the ceiling's slowest pass. 47 servers were left by then. |
 
 For the second run I dropped the 16 clients that were slowest against the ceiling. That was a wrong guess: a client that had listed 700 pages/s then
 listed 266, with 41% of its CPU time stolen by its host. **The slowest pass on these VMs measures the busiest host**, and that changes from one minute to the next.
+
+In its first 20 s the ceiling sent 27,672 pages/s, and the 20 s reference wave below sent 0.89 times that, which is the steadier comparison.
 
 Two other measurements overlapped the second run to save machine time: the boto3 example from 0:40, and the healing of a disk from 5:17. A client also stops its share
 of the writes when its own listers finish, so the run averaged 2,224 writes a second: 3,000 for about the first 5 minutes, and fewer in the tail.
@@ -59,7 +61,7 @@ Four earlier runs were void because `--cold` rightly fails when it cannot drop a
 | run | pages/s | page p99 | slowest answered page | writes acknowledged | violations |
 | --- | --- | --- | --- | --- | --- |
 | reference | 24,561 | 20.8 ms | 338 ms | 100% | 0 |
-| one server's disk capped at 100 operations and 5 MiB a second, page cache dropped before | 24,794 | 21.0 ms | 335 ms | 100% | 0 |
+| one server's disk capped at 100 operations and 5 MiB a second, page cache dropped 3 minutes before | 24,794 | 21.0 ms | 335 ms | 100% | 0 |
 | one server loses power 9 s in, and restarts 5 s later | 23,900 over the 20 s | 23.9 ms | 391 ms | 99.8% | 0 |
 | gzip, 12 s | 31,525 | 16.2 ms | 351 ms | 100% | 0 |
 
