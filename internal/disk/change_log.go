@@ -63,7 +63,9 @@ func (b *batch) trimLog(targetBytes uint64) error {
 	start := keyspaceLog.encodeNumber(b.trimmedSequence + 1)
 	for valid := iterator.SeekGE(start); valid && b.logBytes > targetBytes; valid = iterator.Next() {
 		_, changes := decodeLogTotals(iterator.Value())
-		b.logBytes -= uint64(len(changes.remaining) + logEntryOverhead)
+		entryBytes := uint64(len(changes.remaining) + logEntryOverhead)
+		b.logBytes -= entryBytes
+		b.disk.trimmedLogBytes.Add(entryBytes)
 		b.trimmedSequence++
 	}
 	return errors.Join(iterator.Close(), b.writes.DeleteRange(start, keyspaceLog.encodeNumber(b.trimmedSequence+1), nil))

@@ -53,7 +53,9 @@ type Disk struct {
 	readLatency, syncLatency movingAverage
 	// droppedTombstones and droppedPayloads count removals since the last forced compaction.
 	droppedTombstones, droppedPayloads atomic.Uint64
-	taskCount                          atomic.Int32
+	// trimmedLogBytes counts the bytes trimmed from the change log since its last forced compaction.
+	trimmedLogBytes atomic.Uint64
+	taskCount       atomic.Int32
 	// usersMutex orders each addition to users before the wait in close.
 	usersMutex sync.RWMutex
 	users      sync.WaitGroup

@@ -37,6 +37,10 @@ func (d *Disk) forceCompactions(current *view) error {
 	const minDroppedTombstones = 4096
 	// Until then, each scan steps over Pebble's deletion markers.
 	err := d.compactAfterRemovals(&d.droppedTombstones, max(minDroppedTombstones, (current.liveRecords+current.tombstones)/2), keyspaceRecord, keyspaceTombstone)
+	if err == nil {
+		// The log's tables hardly overlap, so Pebble would keep hundreds of trimmed ones.
+		err = d.compactAfterRemovals(&d.trimmedLogBytes, uint64(d.options.ChangeLogBytes), keyspaceLog, keyspaceLog)
+	}
 	if err != nil || !d.space.isFull() {
 		return err
 	}
