@@ -153,8 +153,9 @@ func runPausedGateway(r *scenarioRun) {
 		r.Pause(gateway)
 		isPaused.Store(true)
 		// The tombstones of these deletes are purged before the gateway resumes.
+		runningNodes := r.GetNodesExcept(gateway...)
 		for writer := range writerCount / 2 {
-			r.Abort(r.load.DeleteKey(r.ctx, getKey(writer)))
+			r.Abort(r.load.DeleteThrough(r.ctx, runningNodes[writer%len(runningNodes)], getKey(writer)))
 		}
 		r.sleep(8 * maintenanceInterval)
 		r.recoverNodes(gateway, r.Resume)

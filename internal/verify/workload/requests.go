@@ -69,9 +69,15 @@ func (w *Workload) PutThrough(ctx context.Context, endpoint int, key string, siz
 	return err
 }
 
-// DeleteKey deletes key from the main bucket.
-func (w *Workload) DeleteKey(ctx context.Context, key string) error {
-	return w.deleteObject(ctx, w.bucket, key)
+// DeleteThrough deletes key from the main bucket through one endpoint.
+func (w *Workload) DeleteThrough(ctx context.Context, endpoint int, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, w.config.RequestTimeout)
+	defer cancel()
+	request, err := w.sendRequestTo(ctx, endpoint, func(ctx context.Context, client *s3client.Client) error {
+		return client.DeleteObject(ctx, w.bucket, key)
+	})
+	w.recordOperation(history.Operation{Kind: history.Delete, Method: "DeleteObject", Bucket: w.bucket, Key: key}, request, err)
+	return err
 }
 
 // putMultipart sends each request of the upload to an endpoint of its own. The
