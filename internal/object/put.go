@@ -99,7 +99,10 @@ func (s *Store) encodeInline(writeID record.WriteID, inline *manifest, data *byt
 		}
 	}
 	stripe := s.getInlineStripe(writeID, inline, int64(data.Len()))
-	data.Grow(stripe.GetBufferSize() + stripe.GetStoredSize() - data.Len())
+	// Buffer.Grow would double the capacity, for every admitted upload and again after each drop of k.
+	if size := stripe.GetBufferSize() + stripe.GetStoredSize(); cap(data.Bytes()) < size {
+		*data = *bytes.NewBuffer(append(make([]byte, 0, size), data.Bytes()...))
+	}
 	blocks := stripe.Encode(data.Bytes()[:stripe.GetBufferSize()])
 	scratch := data.Bytes()[stripe.GetBufferSize():stripe.GetBufferSize()]
 	return func(disk layout.DiskIndex) (diskapi.Payload, []diskapi.Segment) {
