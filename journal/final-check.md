@@ -53,7 +53,7 @@ The scripts were temporary, and are not in the repository.
 | `unreachable-then-lost`: a restarted disk was still healing after 3 minutes | a failed write had 11 of 12 shards, P disks were down, and the rebuild of prepares assumed that this disk might have lost one | product: only a disk that was blank assumes that. The saved disks reproduced it |
 | `churn`: disk use grew by 29 MB, against a limit of 26 MB | the 16 change logs were still filling their 32 MiB, and shard files in their grace period move the total by 100 MB or more | **none**: the test is unchanged, and its limit is within the noise at 12+4. Its later pass proves little |
 | found through that: after 2.2 million keys were written and deleted, one empty disk's index held 393 MiB and was growing | tables of the trimmed log hardly overlap, so Pebble did not compact them | product: a compaction after each 32 MiB trimmed. The same load then kept the index at or below 71 MiB |
-| `paused-gateway`: a required DELETE timed out | test: it was sent to the paused gateway | the same deletes go to the running nodes. No second reader had reviewed this when it was written down |
+| `paused-gateway`: a required DELETE timed out | test: it was sent to the paused gateway | the same deletes go to the running nodes. A second model reviewed the change |
 | `overload`: 570 MiB resident, and 586 MiB in a profiled run; 499 MiB in round 1 | 218 MiB were buffers of inline uploads, which `bytes.Buffer.Grow` doubled when parity was added | product, **incomplete**: exact allocation gives 513 MiB, against a limit of 512. Inline uploads are limited by count and not by bytes, and RPC buffers held another 75 MiB |
 
 Wrong guess: the first fix for the stuck disk dropped the allowance for a lost shard altogether. A wiped disk would then have given up on a
