@@ -15,6 +15,8 @@ const (
 	readSlack = 2 * time.Millisecond
 	// maxReadAttempts bounds the restarts after a write-back that raced with a purge, an abort or a reboot.
 	maxReadAttempts = 4
+	// manifestCopyCount is the number of disks that are first asked for a manifest.
+	manifestCopyCount = 2
 )
 
 // ErrWriteBackRefused means that disks refused a write-back because their state moved on. The caller reads again.
@@ -45,19 +47,34 @@ func (c *Client) Read(ctx context.Context, set layout.SetIndex, key record.Key, 
 }
 
 func (c *Client) collectReads(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*Replies[diskapi.ReadReply], error) {
-	reads := round[diskapi.ReadReply]{
-		client: c, set: set, operation: "read", health: c.ReadHealth, slack: readSlack,
-		send: func(disk layout.DiskID, done func(*diskapi.ReadReply, error)) {
-			diskapi.Read.Start(c.Transport, c.Layout.GetNode(disk), &diskapi.ReadRequest{Disk: disk, Key: key, Detail: detail}, done)
-		},
-		getState: func(reply *diskapi.ReadReply) *diskapi.State { return &reply.State },
-	}
 	// The data shards are on the first disks, and reading them avoids decoding. Other reads spread over the set.
 	offset := 0
 	if detail != diskapi.DetailShard {
 		offset = int(c.Layout.HashName(0, string(key)) % layout.MaxSetSize)
 	}
 	selected, probes := c.ReadHealth.SelectDisks(set, offset)
+	// The last selected disks skip the payload lookup. A caller that then lacks payloads fetches them by write id.
+	var recordOnly layout.DiskMask
+	payloadCount := manifestCopyCount
+	if detail == diskapi.DetailShard {
+		payloadCount = c.Layout.Quorum() - c.Layout.Parity()
+	}
+	for index := range selected.All() {
+		if payloadCount--; payloadCount < 0 {
+			recordOnly = recordOnly.With(index)
+		}
+	}
+	reads := round[diskapi.ReadReply]{
+		client: c, set: set, operation: "read", health: c.ReadHealth, slack: readSlack,
+		send: func(disk layout.DiskID, done func(*diskapi.ReadReply, error)) {
+			request := &diskapi.ReadRequest{Disk: disk, Key: key, Detail: detail}
+			if recordOnly.Has(disk.Index) {
+				request.Detail = diskapi.DetailRecord
+			}
+			diskapi.Read.Start(c.Transport, c.Layout.GetNode(disk), request, done)
+		},
+		getState: func(reply *diskapi.ReadReply) *diskapi.State { return &reply.State },
+	}
 	return reads.run(ctx, selected|probes)
 }
 
