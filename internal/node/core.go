@@ -81,7 +81,7 @@ func NewCore(options CoreOptions) (*Core, error) {
 	core.lifetime, core.cancel = context.WithCancel(context.Background())
 	relay.Register(options.Mux, options.Layout, options.Transport)
 	if !settings.Storage.DirectWrites {
-		core.Client.Relay = relay.NewClient(options.Layout, options.Transport)
+		core.Client.Relay = relay.NewClient(options.Layout, options.Node, options.Transport)
 	}
 	core.Walker = walk.NewWalker(walk.Options{Client: core.Client, Self: options.Node, ScansAllDisks: settings.Listing.ScanAllDisks, Registerer: options.Registerer})
 	core.Walker.Register(options.Mux)

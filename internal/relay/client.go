@@ -35,6 +35,7 @@ const (
 // Client is a gateway's access to the relays. A nil *Client relays nothing.
 type Client struct {
 	layout        *layout.Layout
+	self          layout.NodeIndex
 	transport     rpc.Transport
 	policy        *hedge.Policy
 	inFlightCount atomic.Int32
@@ -47,13 +48,13 @@ type candidate struct {
 	avoidedUntil atomic.Pointer[time.Time]
 }
 
-// NewClient returns a client.
-func NewClient(cluster *layout.Layout, transport rpc.Transport) *Client {
-	client := &Client{layout: cluster, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: minTimeout}, relays: make([][]candidate, len(cluster.Groups()))}
+// NewClient returns the client of the gateway self.
+func NewClient(cluster *layout.Layout, self layout.NodeIndex, transport rpc.Transport) *Client {
+	client := &Client{layout: cluster, self: self, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: minTimeout}, relays: make([][]candidate, len(cluster.Groups()))}
 	for index, group := range cluster.Groups() {
 		if len(group.Nodes) >= minGroupSize {
 			client.relays[index] = make([]candidate, cluster.Parity()+1)
-			for rank, node := range layout.RankNodes(group.Nodes, getRoleHash(layout.GroupIndex(index)), cluster.Parity()+1) {
+			for rank, node := range layout.RankNodes(group.Nodes, client.getRoleHash(layout.GroupIndex(index)), cluster.Parity()+1) {
 				client.relays[index][rank].node = node
 			}
 		}
@@ -141,9 +142,16 @@ func (c *Client) callAnyRelay(ctx context.Context, request *fanOutRequest) *fanO
 	ctx, cancel := context.WithTimeout(ctx, wideTimeout)
 	defer cancel()
 	group := c.layout.GetGroup(request.Set)
-	relays := hedge.SelectNodes(c.transport, c.layout.Groups()[group].Nodes, getRoleHash(group), c.layout.Parity()+1)
+	relays := hedge.SelectNodes(c.transport, c.layout.Groups()[group].Nodes, c.getRoleHash(group), c.layout.Parity()+1)
 	reply, _ := hedge.Call(ctx, c.policy, fanOutMethod, relays, request) // The direct requests report the cause of a failure.
 	return reply
 }
 
-func getRoleHash(group layout.GroupIndex) uint64 { return ^uint64(group) }
+// getRoleHash selects a group's relays. The gateways of a wide cluster spread over all of its nodes, because
+// one small node would limit the group's write rate (journal/wide-rig.md).
+func (c *Client) getRoleHash(group layout.GroupIndex) uint64 {
+	if c.layout.IsWide() {
+		return uint64(c.self)
+	}
+	return ^uint64(group)
+}

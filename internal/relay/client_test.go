@@ -41,7 +41,7 @@ func TestSendWithPausedRelays(t *testing.T) {
 					endpoint.Serve(mux)
 					defer network.Detach(node)
 				}
-				client := NewClient(cluster, network.Attach(gateway, nil))
+				client := NewClient(cluster, gateway, network.Attach(gateway, nil))
 				defer network.Detach(gateway)
 				for rank := range test.pausedCount {
 					network.Pause(client.relays[0][rank].node)

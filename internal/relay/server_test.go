@@ -35,7 +35,7 @@ func runOnGroup(t *testing.T, failedCount int, test func(*testing.T, *rpctest.Ne
 			endpoint.Serve(mux)
 		}
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // Calls in flight reach their timeouts.
-		test(t, network, NewClient(cluster, network.Attach(minGroupSize, nil)))
+		test(t, network, NewClient(cluster, 0, network.Attach(minGroupSize, nil)))
 	})
 }
 
