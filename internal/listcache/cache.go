@@ -108,12 +108,7 @@ func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
 	cache.keepsCopies = capacityBlocks >= minCopyBlocks
 	cache.ownerDepth = min(options.ReadaheadBlocks, int(capacityBlocks*float64(len(cache.owners))/8))
 	if cache.keepsCopies {
-		copyDepth := (cache.ownerDepth + 3) / 4
-		if client.Layout.IsWide() {
-			// An owner sends its block to hundreds of gateways, so the rate of a wave is that of the owners that send at once.
-			copyDepth = cache.ownerDepth
-		}
-		cache.copyDepth = min(copyDepth, int(capacityBlocks)/minCopyBlocks)
+		cache.copyDepth = min((cache.ownerDepth+3)/4, int(capacityBlocks)/minCopyBlocks)
 	}
 	cache.metrics = newMetrics(options.Registerer, cache)
 	cache.files = newFileTier(&options, cache.metrics)
