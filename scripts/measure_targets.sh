@@ -11,10 +11,10 @@
 # Environment:
 #   SHARDWALK                   the executable (default: shardwalk in PATH)
 #   STORE                       shardwalk (default), minio or seaweedfs; a peer needs its server in PATH, and root
-#   NODE_COUNT, DISKS_PER_NODE  the layout, in sets of 12+4 (default 48 and 8, for 32 cores and 64 GiB)
+#   RIG_NODES, DISKS_PER_NODE   the layout, in sets of 12+4 (default 48 and 8, for 32 cores and 64 GiB)
 set -euo pipefail
 
-shardwalk=${SHARDWALK:-shardwalk} store=${STORE:-shardwalk} node_count=${NODE_COUNT:-48} disks_per_node=${DISKS_PER_NODE:-8}
+shardwalk=${SHARDWALK:-shardwalk} store=${STORE:-shardwalk} node_count=${RIG_NODES:-48} disks_per_node=${DISKS_PER_NODE:-8}
 directory=$(realpath --canonicalize-missing "${1:?usage: $0 DIRECTORY [DEV_FLAG...] [-- STEP...]}")
 
 # A peer runs in a private network namespace, so nothing else can reach it and it can reach nothing else.

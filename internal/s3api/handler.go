@@ -23,6 +23,8 @@ import (
 	"shardwalk/internal/sigv4"
 )
 
+const maxSmallBodyBytes = 32 << 10
+
 // Options configures a Handler. Verifier, Objects, Buckets and Listing are required.
 type Options struct {
 	Verifier *sigv4.Verifier
@@ -50,6 +52,8 @@ type Handler struct {
 	// has a smaller body, and otherwise of requests. Streams can wait long for buffers, and a client can
 	// withhold a body, so in one pool either would exclude listings and small reads.
 	requests, smallBodies, streams *admission
+	// mediumBodies replaces smallBodies above maxSmallBodyBytes. It has fewer slots, because such a body is held in memory with its parity.
+	mediumBodies *admission
 	// largeDocuments additionally admits large XML bodies.
 	largeDocuments *admission
 }
@@ -66,6 +70,7 @@ func NewHandler(options Options) *Handler {
 		compressor:     listxml.NewCompressor(),
 		requests:       newAdmission(slotCount, 4*slotCount, metrics),
 		smallBodies:    newAdmission(slotCount, 4*slotCount, metrics),
+		mediumBodies:   newAdmission(max(slotCount/8, 1), 4*slotCount, metrics),
 		streams:        newAdmission(slotCount, 4*slotCount, metrics),
 		largeDocuments: newAdmission(maxLargeDocumentCount, slotCount/4, metrics),
 	}
@@ -115,7 +120,9 @@ func (h *Handler) admitRequest(r *request, byteCount int64) error {
 	if byteCount < 0 || byteCount > object.MaxInlineSize {
 		pool = h.streams
 	} else if r.http.ContentLength > 0 {
-		pool = h.smallBodies
+		if pool = h.smallBodies; byteCount > maxSmallBodyBytes {
+			pool = h.mediumBodies
+		}
 	}
 	if len(r.slots) > 0 && (pool != h.streams || r.slots[0].admission == pool) {
 		return nil
