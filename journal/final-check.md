@@ -72,3 +72,8 @@ With one disk on each node the scenario cannot swap within a node, so it also ra
 - `token-real-clock`, and `fsync`: local kills keep the page cache.
 - Only round 1 ran every scenario on one commit. Rounds 2 and 3 together repeat each of them.
 - The checks beyond parity accept a timeout in place of 503, since the paused nodes are asked too.
+
+## Afterwards: the overload failure
+
+- Lowering the local nodes' memory limit from 480 to 440 MiB made it worse: 634 MiB, and the run did not finish in 170 s. Reverted.
+- Uploads of 32 to 256 KiB now have an admission pool of their own, an eighth the size. One run of `overload` then passed at 509 MiB; a 100 s limit on the command interrupted it after its last phase. The other scenarios were not repeated on this change.

@@ -120,3 +120,7 @@ root-listing
  tenth: rate=79.5 ms=12.2/18.4/24.1 cpu=214 scan=29737
  full: rate=82.5 ms=11.8/20.8/50 cpu=191 scan=29583
 ```
+
+## A 30-minute loop on a small cluster
+
+At 533b41a, built with cgo: 4 nodes with 8 disks on 4 shared cores, 60,000 objects, 16 listers, 300 writes a second. 49,835 passes had no error or violation. Peak memory was 493 MiB, but the last quarter's peak was 1.23 times the second quarter's, so this run does not show flat memory. It does not tell a leak from a heap that grows toward its soft limit. The 48-node loop ran for only 200 s.
