@@ -85,7 +85,7 @@ func (s *Settings) GetFields() []Field {
 		{"s3.tls_key_file", "PEM private key of that certificate", &s.S3.TLSKeyFile},
 		{"s3.max_clock_skew", "largest accepted difference between a request's timestamp and the node's clock", &s.S3.MaxClockSkew},
 		{"s3.max_connections", "open client connections of a node; at the limit the longest idle one is closed", &s.S3.MaxConnections},
-		{"s3.max_requests", "requests in progress on a node in each of three classes (large transfers, small bodies, the rest); four times as many may wait, and further ones get 503 SlowDown", &s.S3.MaxRequests},
+		{"s3.max_requests", "requests in progress on a node in each of three classes (large transfers, bodies up to 32 KiB, the rest), and an eighth as many with a body of 32 to 256 KiB; in each class four times the setting may wait, and further ones get 503 SlowDown", &s.S3.MaxRequests},
 		{"listing.memory_cache_bytes", "memory for a node's listing cache", &s.Listing.MemoryCacheBytes},
 		{"listing.disk_cache_bytes", "space for listing blocks in a node's cache directory", &s.Listing.DiskCacheBytes},
 		{"listing.force_walk", "serve every page from a fresh walk, without the cache", &s.Listing.ForceWalk},
