@@ -38,12 +38,8 @@ func newBenchDemoCommand() *cobra.Command {
 			return err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-		basePort, err := devcluster.FindFreeBasePort(devcluster.DefaultNodeCount)
-		if err != nil {
-			return err
-		}
 		fmt.Fprintf(command.ErrOrStderr(), "starting %d nodes in %s\n", devcluster.DefaultNodeCount, directory)
-		cluster, err := devcluster.Start(command.Context(), devcluster.Options{DataDir: directory, BasePort: basePort, Progress: command.ErrOrStderr()})
+		cluster, err := devcluster.Start(command.Context(), devcluster.Options{DataDir: directory, ReservesPorts: true, Progress: command.ErrOrStderr()})
 		if err != nil {
 			return err
 		}

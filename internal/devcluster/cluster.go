@@ -20,6 +20,7 @@ import (
 	"shardwalk/internal/config"
 	"shardwalk/internal/layout"
 	"shardwalk/internal/pidfile"
+	"shardwalk/internal/ports"
 )
 
 const (
@@ -43,6 +44,9 @@ type Options struct {
 	Parity       *int
 	// BasePort is the first of the consecutive ports, three for each node. It may change between starts.
 	BasePort int
+	// ReservesPorts replaces a zero BasePort with free ports that stay reserved until Stop, also while a node is
+	// down. NodeCount and GatewayCount must then be those of an existing DataDir.
+	ReservesPorts bool
 	// TLS serves S3 with a self-signed certificate. It may change between starts.
 	TLS *bool
 	// Settings become flags of the nodes' commands. They are not stored.
@@ -95,10 +99,11 @@ type Cluster struct {
 	ClusterFilePath string
 	Layout          *layout.Layout
 
-	options   Options
-	lock      io.Closer
-	processes []*process
-	stopOnce  sync.Once
+	options     Options
+	lock        io.Closer
+	reservation *ports.Reservation
+	processes   []*process
+	stopOnce    sync.Once
 }
 
 // Start formats or reopens the data directory, starts the nodes, waits until all are ready and writes the
@@ -122,12 +127,18 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	if err := cluster.start(ctx); err != nil {
 		cluster.stopProcesses()
-		return nil, errors.Join(err, lock.Close())
+		return nil, errors.Join(err, cluster.reservation.Close(), lock.Close())
 	}
 	return cluster, nil
 }
 
-func (c *Cluster) start(ctx context.Context) error {
+func (c *Cluster) start(ctx context.Context) (err error) {
+	if c.options.ReservesPorts && c.options.BasePort == 0 {
+		if c.reservation, err = ports.Reserve(PortsPerNode * (cmp.Or(c.options.NodeCount, DefaultNodeCount) + c.options.GatewayCount)); err != nil {
+			return err
+		}
+		c.options.BasePort = c.reservation.FirstPort
+	}
 	configuration, err := openDirectory(&c.options)
 	if err != nil {
 		return err
@@ -235,7 +246,7 @@ func (c *Cluster) Stop() (err error) {
 			err = nil
 		}
 		c.stopProcesses()
-		err = errors.Join(err, c.lock.Close())
+		err = errors.Join(err, c.reservation.Close(), c.lock.Close())
 	})
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/config"
 	"shardwalk/internal/layout"
 	"shardwalk/internal/node"
+	"shardwalk/internal/ports"
 )
 
 // Defaults and limits of Options.
@@ -19,10 +20,10 @@ const (
 	DefaultNodeCount = 4
 	DefaultBasePort  = 9000
 	MaxNodeCount     = 992
+	PortsPerNode     = 3
 
 	minDefaultDisksPerNode = 2
 	loopbackHost           = "127.0.0.1"
-	portsPerNode           = 3
 )
 
 // openDirectory formats a new data directory or checks an existing one against options.
@@ -154,7 +155,7 @@ func checkStartable(cluster *config.Cluster, options *Options) error {
 		return err
 	}
 	for _, member := range cluster.Nodes {
-		if err := checkPortsFree(member.S3Port, member.RPCPort, member.MetricsPort); err != nil {
+		if err := ports.CheckFree(member.S3Port, member.RPCPort, member.MetricsPort); err != nil {
 			return fmt.Errorf("%w: stop the process that uses the port, or choose another --base-port", err)
 		}
 	}

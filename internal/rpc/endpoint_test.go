@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"shardwalk/internal/layout"
+	"shardwalk/internal/ports"
 )
 
 // rawMessage is its own encoding.
@@ -76,8 +77,14 @@ func listenOn(t testing.TB, address string) net.Listener {
 
 func openListeners(t testing.TB, count int) (listeners []net.Listener, addresses []string) {
 	t.Helper()
-	for range count {
-		listener := listenOn(t, "127.0.0.1:0")
+	// Tests close a listener and then expect a refusal, or listen again.
+	reservation, err := ports.Reserve(count)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = reservation.Close() })
+	for index := range count {
+		listener := listenOn(t, fmt.Sprint("127.0.0.1:", reservation.FirstPort+index))
 		listeners, addresses = append(listeners, listener), append(addresses, listener.Addr().String())
 	}
 	return listeners, addresses

@@ -223,17 +223,12 @@ func (r *scenarioRun) checkRedundancy(repairedNodes []int) {
 
 // RunOnNewCluster runs the scenario on a cluster that it creates in
 // cluster.DataDir, with free ports unless cluster.BasePort is set.
-func (s Scenario) RunOnNewCluster(ctx context.Context, cluster devcluster.Options, options Options) (result *Result, err error) {
-	cluster.GatewayCount = s.gatewayCount
-	if cluster.BasePort == 0 {
-		if cluster.BasePort, err = devcluster.FindFreeBasePort(cluster.NodeCount + cluster.GatewayCount); err != nil {
-			return nil, err
-		}
-	}
+func (s Scenario) RunOnNewCluster(ctx context.Context, cluster devcluster.Options, options Options) (*Result, error) {
+	cluster.GatewayCount, cluster.ReservesPorts = s.gatewayCount, true
 	started, err := devcluster.Start(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	result, err = s.Run(ctx, cluster.DataDir, options)
+	result, err := s.Run(ctx, cluster.DataDir, options)
 	return result, errors.Join(err, started.Stop())
 }

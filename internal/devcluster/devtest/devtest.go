@@ -3,7 +3,6 @@
 package devtest
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -63,12 +62,7 @@ func StartCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster 
 	if options.DataDir == "" {
 		options.DataDir = t.TempDir()
 	}
-	if options.BasePort == 0 {
-		var err error
-		if options.BasePort, err = devcluster.FindFreeBasePort(cmp.Or(options.NodeCount, devcluster.DefaultNodeCount) + options.GatewayCount); err != nil {
-			t.Fatal(err)
-		}
-	}
+	options.ReservesPorts = true
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	cluster, err := devcluster.Start(ctx, options)

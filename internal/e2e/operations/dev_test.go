@@ -13,6 +13,7 @@ import (
 
 	"shardwalk/internal/devcluster"
 	"shardwalk/internal/devcluster/devtest"
+	"shardwalk/internal/ports"
 )
 
 func startDev(t *testing.T, directory string, flags ...string) (manifest *devcluster.Manifest, stop func() error) {
@@ -25,17 +26,19 @@ func startDev(t *testing.T, directory string, flags ...string) (manifest *devclu
 	return manifest, stop
 }
 
-func findBasePort(t *testing.T, nodeCount int) string {
+// reserveBasePort returns the first of the ports of nodeCount nodes, which stay reserved until the test ends.
+func reserveBasePort(t *testing.T, nodeCount int) int {
 	t.Helper()
-	port, err := devcluster.FindFreeBasePort(nodeCount)
+	reservation, err := ports.Reserve(devcluster.PortsPerNode * nodeCount)
 	requireNoError(t, err)
-	return strconv.Itoa(port)
+	t.Cleanup(func() { requireNoError(t, reservation.Close()) })
+	return reservation.FirstPort
 }
 
 func TestDevLifecycle(t *testing.T) {
 	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "data {1..2} with spaces")
-	flags := []string{"--nodes", "4", "--disks-per-node", "2", "--set-size", "4", "--parity", "1", "--base-port", findBasePort(t, 4)}
+	flags := []string{"--nodes", "4", "--disks-per-node", "2", "--set-size", "4", "--parity", "1", "--base-port", strconv.Itoa(reserveBasePort(t, 4))}
 	manifest, stop := startDev(t, directory, flags...)
 	info, err := os.Stat(filepath.Join(directory, devcluster.ManifestFileName))
 	requireNoError(t, err)

@@ -16,7 +16,7 @@ func TestInitSingleMachine(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	clusterPath := filepath.Join(directory, "etc", "cluster.toml")
-	flags := []string{"init", "--disks", directory + "/disk{1..4}", "--cache-dir", directory + "/cache", "--base-port", findBasePort(t, 1)}
+	flags := []string{"init", "--disks", directory + "/disk{1..4}", "--cache-dir", directory + "/cache", "--base-port", fmt.Sprint(reserveBasePort(t, 1))}
 	assertContains(t, runShardwalk(t, append(flags, "--cluster", clusterPath)...), "1 x (3 data + 1 parity)", "Formatted 4 disks")
 	assertRefused(t, "already exists", append(flags, "--cluster", clusterPath)...)
 	assertRefused(t, "no disk was formatted", append(flags, "--cluster", filepath.Join(directory, "other", "cluster.toml"))...)
@@ -42,8 +42,7 @@ func TestInitSingleMachine(t *testing.T) {
 func TestInitFormatsEachNodeOfExistingFile(t *testing.T) {
 	t.Parallel()
 	const nodeCount = 4
-	basePort, err := devcluster.FindFreeBasePort(nodeCount)
-	requireNoError(t, err)
+	basePort := reserveBasePort(t, nodeCount)
 	var entries []config.NodeEntry
 	for index := range nodeCount {
 		name, port := fmt.Sprint("store", index), basePort+3*index
