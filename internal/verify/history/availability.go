@@ -104,7 +104,7 @@ func (c *checker) checkPhases() {
 			if phase.contains(request) && (phase.Expectation == AllRefused || phase.Expectation == ListingsRefused && class == pageClass) {
 				c.checkRefusal(phase, class, request)
 			}
-			if !slices.Contains(phase.FaultyEndpoints, request.Endpoint) && !c.isExcusedByLaterPhase(phase, request) {
+			if !slices.Contains(phase.FaultyEndpoints, request.Endpoint) && c.isCountedInPhase(phase, request) {
 				result.getTally(class).add(request)
 			}
 		}
@@ -113,10 +113,25 @@ func (c *checker) checkPhases() {
 	}
 }
 
+// isCountedInPhase reports whether request, which began during phase, counts towards its expectation.
+func (c *checker) isCountedInPhase(phase Phase, request Request) bool {
+	if request.Return <= phase.End {
+		return true
+	}
+	switch phase.Expectation {
+	case ListingsRefused, AllRefused:
+		return false // The required 503 must arrive during the outage.
+	case Available:
+		return !c.isExcusedByLaterPhase(phase, request)
+	default:
+		return true
+	}
+}
+
 // isExcusedByLaterPhase reports whether request was still running when a phase
 // began in which it was allowed to fail.
 func (c *checker) isExcusedByLaterPhase(phase Phase, request Request) bool {
-	return phase.Expectation == Available && request.Return > phase.End && slices.ContainsFunc(c.history.Phases, func(later Phase) bool {
+	return slices.ContainsFunc(c.history.Phases, func(later Phase) bool {
 		return phase.End <= later.Start && later.Start <= request.Return &&
 			(later.Expectation != Available || slices.Contains(later.FaultyEndpoints, request.Endpoint))
 	})

@@ -113,6 +113,8 @@ func TestCheckClassifiesHistories(t *testing.T) {
 		{"expired token is accepted", threeKeys + "list a=1 2 3; next b=1 970 971", G5},
 		{"corrupted token is accepted", threeKeys + "list a=1 2 3; next a=1 4 5 corrupted", G5},
 		{"refusal beyond parity", "phase all-refused 0 9; list - 2 3 failed; read a 2 3 failed", ""},
+		{"refusal only after the outage", "phase all-refused 0 9; phase none 9 20; list - 2 10 failed", Availability},
+		{"listing refused only after the outage", "phase listings-refused 0 9; list - 2 10 failed", Availability},
 		{"listing beyond parity", "phase listings-refused 0 9; list - 2 3 failed; list - 2 3 complete", G1},
 		{"500 beyond parity", "phase all-refused 0 9; list - 2 3 failed; read a 2 3 internal", G1},
 		{"read succeeds on retry", "phase readable 0 9; put a=1 0 1; read a 2 3 failed; read a=1 4 5", ""},
