@@ -27,3 +27,19 @@ The changes were made together, and not timed singly: one spare disk for each mi
 With 8 listers on a busy machine, three alternating runs: 264, 332 and 330 pages a second against 321, 367 and 341; p99 64, 47 and 49 ms against 69, 56 and 56; write p99 91, 80 and 88 ms against 126, 116 and 110.
 
 Scanning all N is level or slightly faster for small fresh pages, whose cost is mostly seeks and calls, and it is better while 24 disks have just turned slow: in those 4 s runs each of 48 walkers is still learning them. Hedging stays the default because the main job's walks are blocks, whose cost is records, and because it leaves more for the writes. Sharing what one walker has learned with the others would close the gap, and was not built.
+
+## Digests
+
+A cold pass of one lister without writers is almost only walks. In its profile the disks' scans were 42%, encrypting, sending and receiving their replies about 30%, and the merges 6%. Eleven of a set's twelve replies are normally the same bytes as the twelfth. Now one disk sends its run and the others its XXH3-128. The walker starts its selection at its own disk, so normally no run crosses the network. A digest that matches no run is discarded and the disk is asked again, which takes a second round trip and a second scan.
+
+2 million objects, three alternating rounds. The host was about four times slower in the first round.
+
+| | all runs | digests |
+| --- | --- | --- |
+| one lister, no writers: server CPU (ms a page) | 19.3, 8.04, 7.22 | 19.0, 4.91, 4.86 |
+| one lister, no writers: pages a second | 593, 1,845, 2,020 | 685, 2,300, 2,295 |
+| one lister, 3,000 writes a second: pages a second | 266, 1,368, 1,520 | 344, 1,541, 1,578 |
+| the same, bytes between nodes (GB) | 2.91, 2.54, 2.55 | 0.89, 0.55, 0.54 |
+| 20 listers, forced walks: pages a second | 308, 1,632, 1,760 | 532, 1,830, 1,979 |
+
+Wrong guess: that 3,000 writes a second would make many digests differ. A pass had 14 to 89 unmatched digests among 61,000, because only the few hot blocks have a write in flight. In the worst case, where every range differs, a walk scans twice. These runs sent any run below 1 KiB in full; that exception was then removed, so that the simulation's small runs take the same path as large ones.

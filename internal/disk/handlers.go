@@ -7,6 +7,7 @@ import (
 
 	"shardwalk/internal/diskapi"
 	"shardwalk/internal/layout"
+	"shardwalk/internal/record"
 	"shardwalk/internal/rpc"
 )
 
@@ -106,7 +107,11 @@ func (h *Host) serveScan(request *diskapi.ScanRequest, respond func(*diskapi.Sca
 				results[index] = diskapi.ScanResult{Failure: diskapi.NewFailure(err)}
 				return
 			}
-			*buffers[index] = results[index].Run
+			result := &results[index]
+			*buffers[index] = result.Run
+			if index < len(request.SendsDigest) && request.SendsDigest[index] {
+				result.Run, result.Digest = nil, record.Run(result.Run).ComputeDigest()
+			}
 		})
 	}
 }

@@ -212,6 +212,8 @@ type ScanRequest struct {
 	Delimiter       []byte
 	// AllowsNonVoting lets any online disk answer, for catch-up and healing.
 	AllowsNonVoting bool
+	// SendsDigest, which may be shorter than Disks, marks the disks that answer with a Digest in place of a Run.
+	SendsDigest []bool
 }
 
 // ScanResult is one disk's answer to a scan, read from one consistent view.
@@ -221,6 +223,8 @@ type ScanResult struct {
 	// Run is a record.Run that covers [Start, Next), apart from skipped prefixes. Next is at most End, and equals it if nothing follows.
 	Run  []byte
 	Next record.Key
+	// Digest, if not empty, is the record.Run.ComputeDigest of the omitted Run.
+	Digest string
 	// UnsyncedKeys includes every key of Run whose record may not be synced yet.
 	UnsyncedKeys []record.Key
 	// Cursor precedes every change that Run does not reflect, and every unsynced change.

@@ -1463,8 +1463,8 @@ func (z *ScanReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Disks)))
 	for za0001 := range z.Disks {
 		o, err = (*wireDiskID)(&z.Disks[za0001]).MarshalMsg(o)
@@ -1479,6 +1479,10 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.DelimiterOffset)
 	o = msgp.AppendBytes(o, z.Delimiter)
 	o = msgp.AppendBool(o, z.AllowsNonVoting)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SendsDigest)))
+	for za0002 := range z.SendsDigest {
+		o = msgp.AppendBool(o, z.SendsDigest[za0002])
+	}
 	return
 }
 
@@ -1490,8 +1494,8 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -1550,6 +1554,24 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "AllowsNonVoting")
 		return
 	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SendsDigest")
+		return
+	}
+	if cap(z.SendsDigest) >= int(zb0005) {
+		z.SendsDigest = (z.SendsDigest)[:zb0005]
+	} else {
+		z.SendsDigest = make([]bool, zb0005)
+	}
+	for za0002 := range z.SendsDigest {
+		z.SendsDigest[za0002], bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SendsDigest", za0002)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -1560,15 +1582,15 @@ func (z *ScanRequest) Msgsize() (s int) {
 	for za0001 := range z.Disks {
 		s += (*wireDiskID)(&z.Disks[za0001]).Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(string(z.Start)) + msgp.StringPrefixSize + len(string(z.End)) + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Delimiter) + msgp.BoolSize
+	s += msgp.StringPrefixSize + len(string(z.Start)) + msgp.StringPrefixSize + len(string(z.End)) + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Delimiter) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.SendsDigest) * (msgp.BoolSize))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint16(o, uint16(z.Failure.Code))
@@ -1580,6 +1602,7 @@ func (z *ScanResult) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, z.Run)
 	o = msgp.AppendString(o, string(z.Next))
+	o = msgp.AppendString(o, z.Digest)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.UnsyncedKeys)))
 	for za0001 := range z.UnsyncedKeys {
 		o = msgp.AppendString(o, string(z.UnsyncedKeys[za0001]))
@@ -1600,8 +1623,8 @@ func (z *ScanResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -1646,6 +1669,11 @@ func (z *ScanResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		z.Next = record.Key(zb0004)
+	}
+	z.Digest, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Digest")
+		return
 	}
 	var zb0005 uint32
 	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1700,7 +1728,7 @@ func (z *ScanResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanResult) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Failure.Message) + z.State.Msgsize() + msgp.BytesPrefixSize + len(z.Run) + msgp.StringPrefixSize + len(string(z.Next)) + msgp.ArrayHeaderSize
+	s = 1 + 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Failure.Message) + z.State.Msgsize() + msgp.BytesPrefixSize + len(z.Run) + msgp.StringPrefixSize + len(string(z.Next)) + msgp.StringPrefixSize + len(z.Digest) + msgp.ArrayHeaderSize
 	for za0001 := range z.UnsyncedKeys {
 		s += msgp.StringPrefixSize + len(string(z.UnsyncedKeys[za0001]))
 	}

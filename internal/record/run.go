@@ -4,11 +4,20 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+
+	"github.com/zeebo/xxh3"
 )
 
 // Run is a front-coded sequence of keys and encoded records in ascending key order. The encoding is
 // deterministic, so disks with the same records produce the same bytes.
 type Run []byte
+
+// ComputeDigest returns a 128-bit hash of the run. It need not be cryptographic, because every record
+// contains a random write id that no client chooses.
+func (r Run) ComputeDigest() string {
+	digest := xxh3.Hash128(r).Bytes()
+	return string(digest[:])
+}
 
 // RunWriter builds a Run.
 type RunWriter struct {

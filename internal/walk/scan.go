@@ -9,7 +9,6 @@ import (
 
 	"shardwalk/internal/diskapi"
 	"shardwalk/internal/layout"
-	"shardwalk/internal/quorum"
 )
 
 const (
@@ -24,18 +23,6 @@ const (
 	slowFactor = 4
 	slowSlack  = 300 * time.Microsecond
 )
-
-// setScan holds the answers of one set's disks for the same key range.
-type setScan struct {
-	set     layout.SetIndex
-	results [layout.MaxSetSize]*diskapi.ScanResult
-	boots   quorum.BootTally
-	// asked includes failed. batched are the disks that were asked in one call with other disks.
-	asked, failed, batched layout.DiskMask
-	// medianElapsed is set, and results are frozen, once hasQuorum is.
-	hasQuorum     bool
-	medianElapsed time.Duration
-}
 
 // scanRound scans the same key range on a quorum of each of several sets, with one call for each node.
 type scanRound struct {
@@ -58,25 +45,24 @@ type scanRound struct {
 func (w *Walker) scanSets(ctx context.Context, sets []layout.SetIndex, request diskapi.ScanRequest) ([]*setScan, error) {
 	round := &scanRound{walker: w, request: request, startTime: time.Now(), finished: make(chan struct{})}
 	// One offset for all sets selects the same nodes in each, and so the fewest calls.
-	offset := rand.IntN(w.layout.SetSize())
-	var batches callPlan
-	var probes [][]layout.DiskID
+	offset := w.selectOffset(sets[0])
+	batches, probes := callPlan{layout: w.layout}, callPlan{layout: w.layout}
 	for _, set := range sets {
-		scan := &setScan{set: set}
-		round.scans = append(round.scans, scan)
 		selected, probed := w.health.SelectDisks(set, offset)
 		if w.scansAllDisks {
 			selected |= w.health.GetHealthy(set)
 			probed = w.layout.AllDisks() &^ selected
 		}
-		batches.add(w.layout, scan, selected)
-		probes = appendSingleCalls(probes, scan, probed)
+		scan := &setScan{set: set, source: selectSource(selected, offset)}
+		round.scans = append(round.scans, scan)
+		batches.addBatched(scan, selected, selected.Without(scan.source))
+		probes.addSingly(scan, probed)
 	}
 	round.untilHedgeTimer = (len(batches.calls) + 1) / 2
 	round.mutex.Lock()
 	round.timers = append(round.timers, time.AfterFunc(w.scanPolicy.GetDelay(), round.isolateDisks))
 	round.mutex.Unlock()
-	round.sendCalls(append(batches.calls, probes...))
+	round.sendCalls(append(batches.calls, probes.calls...))
 	select {
 	case <-round.finished:
 		w.scanPolicy.RecordLatency(time.Since(round.startTime))
@@ -89,47 +75,41 @@ func (w *Walker) scanSets(ctx context.Context, sets []layout.SetIndex, request d
 	}
 }
 
-// callPlan groups disks by node.
-type callPlan struct {
-	nodes []layout.NodeIndex
-	calls [][]layout.DiskID
-}
-
-func (p *callPlan) add(cluster *layout.Layout, scan *setScan, disks layout.DiskMask) {
-	scan.asked, scan.batched = scan.asked|disks, scan.batched|disks
-	for index := range disks.All() {
-		disk := layout.DiskID{Set: scan.set, Index: index}
-		callIndex := slices.Index(p.nodes, cluster.GetNode(disk))
-		if callIndex < 0 {
-			callIndex, p.nodes, p.calls = len(p.nodes), append(p.nodes, cluster.GetNode(disk)), append(p.calls, nil)
+// selectOffset returns the index of the local disk of set, whose run then needs no transfer, or else a random index.
+func (w *Walker) selectOffset(set layout.SetIndex) int {
+	offset := rand.IntN(w.layout.SetSize())
+	for range w.layout.SetSize() {
+		if w.layout.GetNode(layout.DiskID{Set: set, Index: layout.DiskIndex(offset)}) == w.self {
+			break
 		}
-		p.calls[callIndex] = append(p.calls[callIndex], disk)
+		offset = (offset + 1) % w.layout.SetSize()
 	}
+	return offset
 }
 
-func appendSingleCalls(calls [][]layout.DiskID, scan *setScan, disks layout.DiskMask) [][]layout.DiskID {
-	scan.asked, scan.batched = scan.asked|disks, scan.batched&^disks
-	for index := range disks.All() {
-		calls = append(calls, []layout.DiskID{{Set: scan.set, Index: index}})
+// selectSource returns the first of selected from offset on, in cyclic order.
+func selectSource(selected layout.DiskMask, offset int) layout.DiskIndex {
+	for !selected.Has(layout.DiskIndex(offset)) {
+		offset = (offset + 1) % layout.MaxSetSize
 	}
-	return calls
+	return layout.DiskIndex(offset)
 }
 
-func (r *scanRound) sendCalls(calls [][]layout.DiskID) {
-	for _, disks := range calls {
+func (r *scanRound) sendCalls(calls []scanCall) {
+	for _, call := range calls {
 		request, sendTime := r.request, time.Now()
-		request.Disks = disks
-		diskapi.Scan.Start(r.walker.client.Transport, r.walker.layout.GetNode(disks[0]), &request, func(reply *diskapi.ScanReply, err error) {
-			if err == nil && len(reply.Results) != len(disks) {
+		request.Disks, request.SendsDigest = call.disks, call.sendsDigest
+		diskapi.Scan.Start(r.walker.client.Transport, call.node, &request, func(reply *diskapi.ScanReply, err error) {
+			if err == nil && len(reply.Results) != len(call.disks) {
 				err = diskapi.ErrOffline
 			}
-			r.sendCalls(r.receive(disks, reply, err, time.Since(sendTime)))
+			r.sendCalls(r.receive(call.disks, reply, err, time.Since(sendTime)))
 		})
 	}
 }
 
-// receive records one call's outcome and returns the calls that replace its failed disks.
-func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, callErr error, latency time.Duration) [][]layout.DiskID {
+// receive records one call's outcome and returns the calls that replace its failed disks and unmatched digests.
+func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, callErr error, latency time.Duration) []scanCall {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// The node itself is late if the latency is long even without the time of its slowest disk.
@@ -140,7 +120,7 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 		}
 	}
 	isNodeLate := r.lateAfter != 0 && nodeLatency > r.lateAfter
-	var replacements callPlan
+	replacements := callPlan{layout: r.walker.layout}
 	for resultIndex, disk := range disks {
 		scan := r.scans[slices.IndexFunc(r.scans, func(scan *setScan) bool { return scan.set == disk.Set })]
 		err := callErr
@@ -154,11 +134,14 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 		case isNodeLate && scan.hasQuorum:
 			r.walker.health.RecordLate(disk)
 		case scan.hasQuorum:
-			r.rateDiskLocked(scan, disk.Index, reply.Results[resultIndex].Elapsed)
+			r.rateDiskLocked(scan, disk.Index, &reply.Results[resultIndex])
 		case !r.isFinished:
 			r.addResultLocked(scan, disk.Index, &reply.Results[resultIndex])
 		}
 		if !r.isFinished && !scan.hasQuorum {
+			unmatched := scan.takeUnmatched()
+			r.walker.metrics.unmatchedDigests.Add(float64(unmatched.Count()))
+			replacements.addBatched(scan, unmatched, 0)
 			r.replaceFailedLocked(scan, &replacements, err)
 		}
 	}
@@ -177,25 +160,20 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 }
 
 func (r *scanRound) addResultLocked(scan *setScan, index layout.DiskIndex, result *diskapi.ScanResult) {
-	scan.results[index], scan.failed = result, scan.failed.Without(index)
-	scan.boots.Add(index, &result.State)
+	scan.addResult(index, result)
 	current := scan.boots.GetCurrent()
 	if current.Count() < r.walker.layout.Quorum() {
 		return
 	}
-	serviceTimes := make([]time.Duration, 0, layout.MaxSetSize)
+	scan.hasQuorum = true
+	scan.medianElapsed = scan.computeMedian(func(result *diskapi.ScanResult) time.Duration { return result.Elapsed })
 	for disk := range current.All() {
-		serviceTimes = append(serviceTimes, scan.results[disk].Elapsed)
-	}
-	slices.Sort(serviceTimes)
-	scan.hasQuorum, scan.medianElapsed = true, serviceTimes[len(serviceTimes)/2]
-	for disk := range current.All() {
-		r.rateDiskLocked(scan, disk, scan.results[disk].Elapsed)
+		r.rateDiskLocked(scan, disk, scan.results[disk])
 	}
 }
 
-func (r *scanRound) rateDiskLocked(scan *setScan, index layout.DiskIndex, elapsed time.Duration) {
-	if disk := (layout.DiskID{Set: scan.set, Index: index}); elapsed > slowFactor*scan.medianElapsed+slowSlack {
+func (r *scanRound) rateDiskLocked(scan *setScan, index layout.DiskIndex, result *diskapi.ScanResult) {
+	if disk := (layout.DiskID{Set: scan.set, Index: index}); result.Elapsed > slowFactor*scan.medianElapsed+slowSlack {
 		r.walker.health.RecordLate(disk)
 	} else {
 		r.walker.health.RecordTimely(disk)
@@ -209,33 +187,23 @@ func (r *scanRound) replaceFailedLocked(scan *setScan, replacements *callPlan, c
 	if (current | scan.getPending()).Count() >= cluster.Quorum() {
 		return
 	}
-	replacements.add(cluster, scan, cluster.AllDisks()&^scan.asked)
+	replacements.addBatched(scan, cluster.AllDisks()&^scan.asked, 0)
 	if (current | scan.getPending()).Count() < cluster.Quorum() {
 		r.finishLocked(r.walker.client.NewNoQuorumError("scan", scan.set, current.Count(), cause))
 	}
 }
 
-func (s *setScan) getPending() layout.DiskMask {
-	pending := s.asked &^ s.failed
-	for index := range pending.All() {
-		if s.results[index] != nil {
-			pending = pending.Without(index)
-		}
-	}
-	return pending
-}
-
 // hedge asks one more disk for each that a set still lacks. Asking all the others would add a third to
 // the load just when a saturated machine makes every call late (journal/walk-hedging.md).
 func (r *scanRound) hedge() {
-	var hedges callPlan
+	hedges := callPlan{layout: r.walker.layout}
 	r.mutex.Lock()
 	for _, scan := range r.scans {
 		if !r.isFinished && !scan.hasQuorum {
-			for index := range scan.getPending().All() {
+			for index := range (scan.getPending() &^ scan.digested).All() {
 				r.walker.health.RecordLate(layout.DiskID{Set: scan.set, Index: index})
 			}
-			hedges.add(r.walker.layout, scan, r.selectSpares(scan))
+			hedges.addBatched(scan, r.selectSpares(scan), 0)
 			r.walker.metrics.hedgedSets.Inc()
 		}
 	}
@@ -246,7 +214,7 @@ func (r *scanRound) hedge() {
 // selectSpares returns as many of the disks not yet asked as the set lacks answers, healthy ones first.
 func (r *scanRound) selectSpares(scan *setScan) (spares layout.DiskMask) {
 	cluster := r.walker.layout
-	missingCount, unasked := cluster.Quorum()-scan.boots.GetCurrent().Count(), cluster.AllDisks()&^scan.asked
+	missingCount, unasked := max(1, cluster.Quorum()-(scan.boots.GetCurrent()|scan.digested).Count()), cluster.AllDisks()&^scan.asked
 	for _, candidates := range [...]layout.DiskMask{unasked & r.walker.health.GetHealthy(scan.set), unasked} {
 		for index := range candidates.All() {
 			if spares.Count() < missingCount {
@@ -258,15 +226,15 @@ func (r *scanRound) selectSpares(scan *setScan) (spares layout.DiskMask) {
 }
 
 func (r *scanRound) isolateDisks() {
-	var calls [][]layout.DiskID
+	isolated := callPlan{layout: r.walker.layout}
 	r.mutex.Lock()
 	for _, scan := range r.scans {
 		if !r.isFinished && !scan.hasQuorum {
-			calls = appendSingleCalls(calls, scan, scan.getPending()&scan.batched|r.walker.layout.AllDisks()&^scan.asked)
+			isolated.addSingly(scan, scan.getPending()&^scan.digested&scan.batched|r.walker.layout.AllDisks()&^scan.asked)
 		}
 	}
 	r.mutex.Unlock()
-	r.sendCalls(calls)
+	r.sendCalls(isolated.calls)
 }
 
 func (r *scanRound) finishLocked(err error) {

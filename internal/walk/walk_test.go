@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -163,6 +164,57 @@ func TestWalkWritesBackWhatItLists(t *testing.T) {
 		for _, excluded := range []layout.NodeIndex{3, 0} {
 			walker.excludeFromScans(excluded)
 			walker.requireNames("", 10, "created")
+		}
+	})
+}
+
+// countRuns returns a counter of the runs that scan replies carry from now on.
+func (w *testWalker) countRuns() *atomic.Int32 {
+	runCount := new(atomic.Int32)
+	w.cluster.Network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
+		var reply diskapi.ScanReply
+		if message.Method == diskapi.Scan.ID && message.IsReply {
+			if _, err := reply.UnmarshalMsg(message.Payload); err != nil {
+				w.t.Error(err)
+			}
+		}
+		for _, result := range reply.Results {
+			if len(result.Run) > 0 {
+				runCount.Add(1)
+			}
+		}
+		return rpctest.Deliver
+	})
+	return runCount
+}
+
+func TestIdenticalDisksSendOneRunForEachSet(t *testing.T) {
+	runWithWalker(t, func(t *testing.T, walker *testWalker) {
+		var expected []string
+		for index := range 40 {
+			expected = append(expected, fmt.Sprint(10+index))
+			walker.commit(expected[index], record.KindValue, 0, 1, 2, 3)
+		}
+		runCount := walker.countRuns()
+		walker.requireNames("", 200, expected...)
+		if actual := int(runCount.Load()); actual != walker.cluster.Layout.SetCount() {
+			t.Fatalf("%d sets sent %d runs", walker.cluster.Layout.SetCount(), actual)
+		}
+	})
+}
+
+// Each disk lacks a different write, so whichever sends the first run, the others' digests do not match it.
+func TestUnmatchedDigestIsReplacedByItsRun(t *testing.T) {
+	runWithWalker(t, func(_ *testing.T, walker *testWalker) {
+		var expected []string
+		for index := range 40 {
+			name, lagging := fmt.Sprint(10+index), index%setSize
+			holders := slices.Delete([]layout.NodeIndex{0, 1, 2, 3}, lagging, lagging+1)
+			walker.commit(name+"-deleted", record.KindValue, 0, 1, 2, 3)
+			walker.commit(name+"-deleted", record.KindTombstone, holders...)
+			walker.commit(name, record.KindValue, holders...)
+			expected = append(expected, name)
+			walker.requireNames("", 400, expected...)
 		}
 	})
 }

@@ -51,7 +51,7 @@ type Walker struct {
 	// pagePolicy and blockPolicy are separate because the latencies of the two kinds of walk differ tenfold.
 	pagePolicy, blockPolicy *hedge.Policy
 	scanPolicy              *hedge.Policy
-	metrics                 struct{ hedgedSets, writeBacks prometheus.Counter }
+	metrics                 struct{ hedgedSets, unmatchedDigests, writeBacks prometheus.Counter }
 }
 
 // NewWalker returns a walker.
@@ -66,6 +66,7 @@ func NewWalker(options Options) *Walker {
 	}
 	factory := promauto.With(options.Registerer)
 	walker.metrics.hedgedSets = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_hedged_sets_total", Help: "Set scans in which a late disk made the walker ask the remaining disks."})
+	walker.metrics.unmatchedDigests = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_unmatched_digests_total", Help: "Disks that a walk scanned again because their digest matched no other disk's records."})
 	walker.metrics.writeBacks = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_write_backs_total", Help: "Records that a walk wrote back to a quorum."})
 	return walker
 }
