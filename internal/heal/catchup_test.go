@@ -173,7 +173,13 @@ func TestAcknowledgementOfWipedDiskDoesNotCount(t *testing.T) {
 		c.wipeNode(0)
 		c.StartNode(0)
 		c.waitUntilVoting(0)
-		c.filterRequests(rpctest.Drop, []rpc.MethodID{diskapi.Commit.ID}, 3)
+		// Without its probes, the retry cannot store the write on a third disk.
+		c.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
+			if envelope.Method == diskapi.Probe.ID || envelope.Method == diskapi.Commit.ID && envelope.To == 3 {
+				return rpctest.Drop
+			}
+			return rpctest.Deliver
+		})
 		c.Network.ReleaseHeld()
 		if err := <-results; !errors.Is(err, quorum.ErrNoQuorum) {
 			c.t.Fatalf("expected ErrNoQuorum for a write that two disks hold, actual %v", err)

@@ -68,25 +68,28 @@ func (s *Store) putStream(ctx context.Context, bucketName, key string, metadata 
 }
 
 // commitInline stores the content of data, whose spare capacity it uses. If too few disks prepare it for its k,
-// it starts over with k = N - 2P, for which any quorum suffices.
+// or after a transient failure, it starts over with k = N - 2P, for which any quorum suffices.
 func (s *Store) commitInline(ctx context.Context, target quorum.Target, summary record.Summary, inline *manifest, data *bytes.Buffer) error {
 	inline.inlineDataShards = s.getMinDataShards()
 	if summary.Size > s.options.SmallObjectBytes {
 		inline.inlineDataShards = s.chooseDataShards(target.Set, s.layout.SetSize())
 	}
-	for {
-		write := s.client.BeginWrite(target)
+	for write := s.client.BeginWrite(target); ; inline.inlineDataShards = s.getMinDataShards() {
 		shardCount := inline.inlineDataShards + s.layout.Parity()
 		replies, err := write.Prepare(ctx, shardCount, s.encodeInline(write.ID, inline, data))
-		if err != nil {
+		if err == nil && replies.Disks.Count() < shardCount {
+			s.reencodeCount.Inc()
+			write = write.Restart()
+			continue
+		}
+		if err == nil {
+			if _, err = write.Commit(ctx, summary, shardCount); err == nil {
+				return nil
+			}
+		}
+		if write, err = write.Retry(ctx, err); err != nil {
 			return err
 		}
-		if replies.Disks.Count() >= shardCount {
-			_, err := write.Commit(ctx, summary, shardCount)
-			return err
-		}
-		s.reencodeCount.Inc()
-		inline.inlineDataShards = s.getMinDataShards()
 	}
 }
 

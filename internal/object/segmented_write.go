@@ -80,14 +80,27 @@ func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, s
 	return w.commit(ctx, target, write)
 }
 
-// commit prepares the segments under write, re-encodes those with fewer than k + P shards, and commits.
-func (w *segmentedWrite) commit(ctx context.Context, target quorum.Target, write *quorum.Write) error {
+// commit commits the segments, starting with write, and once more after a transient failure.
+func (w *segmentedWrite) commit(ctx context.Context, target quorum.Target, write *quorum.Write) (err error) {
+	for {
+		if write, err = w.tryCommit(ctx, target, write); err == nil {
+			return nil
+		}
+		if write, err = write.Retry(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// tryCommit prepares the segments under write, re-encodes those with fewer than k + P shards, and commits.
+// It returns its last attempt, also with an error.
+func (w *segmentedWrite) tryCommit(ctx context.Context, target quorum.Target, write *quorum.Write) (*quorum.Write, error) {
 	store := w.store
 	for index, stored := range w.segments {
 		// The set differs if the bucket was deleted and created again since it was cached.
 		if stored.set != target.Set {
 			if err := w.reencode(ctx, target, write, index, store.layout.SetSize()); err != nil {
-				return err
+				return write, err
 			}
 		}
 	}
@@ -95,7 +108,7 @@ func (w *segmentedWrite) commit(ctx context.Context, target quorum.Target, write
 	for range store.layout.Parity() + 2 {
 		preparedCount, holderCounts, err := w.prepare(ctx, write)
 		if err != nil {
-			return err
+			return write, err
 		}
 		surplus := store.layout.Parity()
 		for index, holderCount := range holderCounts {
@@ -103,18 +116,18 @@ func (w *segmentedWrite) commit(ctx context.Context, target quorum.Target, write
 		}
 		if surplus >= 0 {
 			_, err := write.Commit(ctx, w.summary, preparedCount-surplus)
-			return err
+			return write, err
 		}
-		write = store.client.BeginWrite(target)
+		write = write.Restart()
 		for index, holderCount := range holderCounts {
 			if w.getSurplus(index, holderCount) < 0 {
 				if err := w.reencode(ctx, target, write, index, holderCount); err != nil {
-					return err
+					return write, err
 				}
 			}
 		}
 	}
-	return fmt.Errorf("%w: disks of set %d keep losing the shard files of %v", quorum.ErrNoQuorum, target.Set, target.Key)
+	return write, fmt.Errorf("%w: disks of set %d keep losing the shard files of %v", quorum.ErrNoQuorum, target.Set, target.Key)
 }
 
 // getSurplus returns how many more shards a segment has than I1 requires.

@@ -33,15 +33,20 @@ type ReadResult struct {
 // Read returns the record of key. Every later read returns the same version or a higher one.
 func (c *Client) Read(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*ReadResult, error) {
 	for attempt := 1; ; attempt++ {
-		replies, err := c.collectReads(ctx, set, key, detail)
-		if err != nil {
-			return nil, err
-		}
-		result, err := c.resolveReads(ctx, set, key, replies)
-		if attempt == maxReadAttempts || !errors.Is(err, ErrWriteBackRefused) {
+		result, err := c.readOnce(ctx, set, key, detail)
+		mayRetry := errors.Is(err, ErrWriteBackRefused) && attempt < maxReadAttempts || attempt == 1 && c.isTransient(ctx, set, err)
+		if !mayRetry {
 			return result, err
 		}
 	}
+}
+
+func (c *Client) readOnce(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*ReadResult, error) {
+	replies, err := c.collectReads(ctx, set, key, detail)
+	if err != nil {
+		return nil, err
+	}
+	return c.resolveReads(ctx, set, key, replies)
 }
 
 func (c *Client) collectReads(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*Replies[diskapi.ReadReply], error) {

@@ -28,19 +28,30 @@ type Target struct {
 
 // WriteRecord writes a tombstone (value is ignored) or a KindValue record, and returns its version.
 func (c *Client) WriteRecord(ctx context.Context, target Target, kind record.Kind, value []byte) (record.Version, error) {
-	write := c.BeginWrite(target)
-	replies, err := write.probe(ctx)
+	for write := c.BeginWrite(target); ; {
+		version, err := write.writeRecord(ctx, kind, value)
+		if err == nil {
+			return version, nil
+		}
+		if write, err = write.Retry(ctx, err); err != nil {
+			return record.Version{}, err
+		}
+	}
+}
+
+func (w *Write) writeRecord(ctx context.Context, kind record.Kind, value []byte) (record.Version, error) {
+	replies, err := w.probe(ctx)
 	if err != nil {
 		return record.Version{}, err
 	}
-	if err := target.checkFence(replies.BucketFence); err != nil {
+	if err := w.target.checkFence(replies.BucketFence); err != nil {
 		return record.Version{}, err
 	}
 	if kind != record.KindValue {
 		value = nil
 	}
-	write.highest = replies.highest
-	return write.commitRecord(ctx, diskapi.CommitRequest{Record: record.Record{Kind: kind, Value: value}}, nil)
+	w.highest = replies.highest
+	return w.commitRecord(ctx, diskapi.CommitRequest{Record: record.Record{Kind: kind, Value: value}}, nil)
 }
 
 func (w *Write) probe(ctx context.Context) (*Replies[diskapi.StateReply], error) {
@@ -84,6 +95,10 @@ type Write struct {
 	prepared *Replies[diskapi.PrepareReply]
 	// isRelayed sends the commit through the relay too, whose connections deliver it after each disk's prepare.
 	isRelayed bool
+	// counter is that of the request's version, or zero until one of its attempts commits.
+	counter uint64
+	// failure is the error after which the request was retried.
+	failure error
 
 	mutex sync.Mutex // guards the fields below
 	// preparing are the disks with a prepare in flight.
@@ -203,7 +218,10 @@ func (w *Write) commitRecord(ctx context.Context, template diskapi.CommitRequest
 	}
 	client := w.client
 	template.Key, template.BucketGeneration = w.target.Key, w.target.BucketGeneration
-	template.Record.Version = record.Version{Counter: max(uint64(max(client.Now().UnixMicro(), 0)), w.highest+1), WriteID: w.ID}
+	if w.counter == 0 {
+		w.counter = max(uint64(max(client.Now().UnixMicro(), 0)), w.highest+1)
+	}
+	template.Record.Version = record.Version{Counter: w.counter, WriteID: w.ID}
 	buildShared := func(disk layout.DiskID) *diskapi.CommitRequest {
 		template.Disk = disk
 		return &template

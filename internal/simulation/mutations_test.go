@@ -66,6 +66,9 @@ func listMutations() []mutation {
 		{"healing ignores uncommitted prepares", "TestPartialWriteOnAnAbsentDiskKeepsItsShards", []sourceEdit{
 			{"heal/rebuild.go", "pass.err = k.rebuildPrepares(ctx)", ""},
 		}},
+		{"a retry takes a new counter", "TestRetriedCommitStaysBelowLaterWrite", []sourceEdit{
+			{"quorum/write.go", "if w.counter == 0 {", "if true {"},
+		}},
 		{"commit ignores lost prepares", "TestCommitAfterItsPreparesWereLost", []sourceEdit{
 			{"disk/writes.go", "currentCount < request.ShardCount", "false"},
 		}},
