@@ -1,13 +1,16 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/diskapi"
@@ -22,11 +25,9 @@ func newBenchmarkKey(random *rand.Rand) record.Key {
 		leaf%97, leaf%1009, leaf*2654435761%(1<<32), leaf%8, random.Uint64()))
 }
 
-// putObjects prepares and commits count objects with 256-byte shards, groupSize at a time.
-func putObjects(b *testing.B, d *Disk, count, groupSize int) {
-	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+// writeGroup deletes the keys of deleted, and prepares and commits an object with a 256-byte shard for each key of stored.
+func writeGroup(b *testing.B, d *Disk, stored, deleted []record.Key) {
 	payload := diskapi.Payload{Manifest: make([]byte, 40), Shard: make([]byte, 256)}
-	prepares := make([]diskapi.PrepareRequest, groupSize)
 	var replies sync.WaitGroup
 	finish := func(err error) {
 		if err != nil {
@@ -34,29 +35,54 @@ func putObjects(b *testing.B, d *Disk, count, groupSize int) {
 		}
 		replies.Done()
 	}
-	for ; count > 0; count -= groupSize {
-		replies.Add(groupSize)
-		for index := range prepares {
-			prepares[index] = diskapi.PrepareRequest{Key: newBenchmarkKey(random), WriteID: record.NewWriteID(time.Now()), Payload: payload}
-			d.prepare(&prepares[index], func(_ *diskapi.PrepareReply, err error) { finish(err) })
-		}
-		replies.Wait()
-		replies.Add(groupSize)
-		for _, prepared := range prepares {
-			committed := record.Record{Kind: record.KindObject, Version: record.Version{Counter: 1, WriteID: prepared.WriteID}}
-			d.commit(&diskapi.CommitRequest{Key: prepared.Key, Record: committed}, func(_ *diskapi.StateReply, err error) { finish(err) })
-		}
-		replies.Wait()
+	commit := func(key record.Key, kind record.Kind, id record.WriteID) {
+		committed := record.Record{Kind: kind, Version: record.Version{Counter: uint64(time.Now().UnixMicro()), WriteID: id}}
+		d.commit(&diskapi.CommitRequest{Key: key, Record: committed}, func(_ *diskapi.StateReply, err error) { finish(err) })
 	}
+	prepares := make([]diskapi.PrepareRequest, len(stored))
+	replies.Add(len(stored))
+	for index, key := range stored {
+		prepares[index] = diskapi.PrepareRequest{Key: key, WriteID: record.NewWriteID(time.Now()), Payload: payload}
+		d.prepare(&prepares[index], func(_ *diskapi.PrepareReply, err error) { finish(err) })
+	}
+	replies.Wait()
+	replies.Add(len(stored) + len(deleted))
+	for _, prepared := range prepares {
+		commit(prepared.Key, record.KindObject, prepared.WriteID)
+	}
+	for _, key := range deleted {
+		commit(key, record.KindTombstone, record.NewWriteID(time.Now()))
+	}
+	replies.Wait()
 }
 
-func openBenchmarkDisk(b *testing.B, objectCount int) *Disk {
+// putObjects writes count new objects, groupSize at a time, and returns their keys.
+func putObjects(b *testing.B, d *Disk, count, groupSize int) []record.Key {
+	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+	keys := make([]record.Key, count)
+	for index := range keys {
+		keys[index] = newBenchmarkKey(random)
+	}
+	for group := range slices.Chunk(keys, groupSize) {
+		writeGroup(b, d, group, nil)
+	}
+	return keys
+}
+
+func openBenchmarkDisk(b *testing.B, objectCount int) (*Disk, []record.Key) {
 	f := newHostFixture(b, vfs.Default, b.TempDir())
 	f.options.CacheBytes = 32 << 20 // One disk's share of a node's default.
 	f.openHost()
 	f.startVoting()
-	putObjects(b, f.getDisk(), objectCount, 100)
-	return f.getDisk()
+	return f.getDisk(), putObjects(b, f.getDisk(), objectCount, 100)
+}
+
+func waitForCompactions(d *Disk) *pebble.Metrics {
+	metrics := d.database.Metrics()
+	for ; metrics.Compact.NumInProgress+metrics.Flush.NumInProgress > 0; metrics = d.database.Metrics() {
+		time.Sleep(5 * time.Millisecond)
+	}
+	return metrics
 }
 
 // measureCPU restarts the timer, and returns a function that reports the process's CPU time for each unit since.
@@ -79,7 +105,7 @@ func measureCPU(b *testing.B) func(unitCount int, unit string) {
 func BenchmarkPut(b *testing.B) {
 	for _, groupSize := range []int{1, 8, 64} {
 		b.Run(fmt.Sprintf("group=%d", groupSize), func(b *testing.B) {
-			d := openBenchmarkDisk(b, 40000)
+			d, _ := openBenchmarkDisk(b, 40000)
 			report := measureCPU(b)
 			putObjects(b, d, b.N, groupSize)
 			report(b.N, "put")
@@ -87,14 +113,59 @@ func BenchmarkPut(b *testing.B) {
 	}
 }
 
+// BenchmarkChurn repeats the writes of the listing wave: new keys, mostly under a few hot prefixes, deletes of
+// recent keys, and a few overwrites. It times a scan and a read now and then, in every state of the tree.
+func BenchmarkChurn(b *testing.B) {
+	const groupSize, recentCount, hotKeyCount, roundsPerRead = 10, 200, 500, 20
+	for _, objectCount := range []int{83_000, 1_670_000} {
+		b.Run(fmt.Sprintf("objects=%d", objectCount), func(b *testing.B) {
+			d, keys := openBenchmarkDisk(b, objectCount)
+			slices.Sort(keys)
+			pickKey := func() record.Key {
+				if rand.IntN(5) == 0 {
+					return keys[rand.IntN(len(keys))]
+				}
+				return keys[rand.IntN(4)*len(keys)/4+rand.IntN(hotKeyCount/4)]
+			}
+			countCompactedBytes := func() uint64 { return d.database.Metrics().Total().TableBytesCompacted }
+			var recent []record.Key
+			var scanTime, readTime time.Duration
+			initialBytes, readCount, report := countCompactedBytes(), 0, measureCPU(b)
+			for round := 0; round < b.N; round++ {
+				stored := []record.Key{pickKey()}
+				for len(stored) < groupSize {
+					stored = append(stored, pickKey()+record.Key(fmt.Sprint("~", rand.Uint32())))
+				}
+				recent = append(recent, stored[1:]...)
+				deletedCount := max(len(recent)-recentCount, 0)
+				writeGroup(b, d, stored, recent[:deletedCount])
+				if recent = recent[deletedCount:]; round%roundsPerRead != 0 {
+					continue
+				}
+				waitForCompactions(d) // As at a realistic rate. A backlog would make each compaction more efficient.
+				start := time.Now()
+				_, scanErr := d.scan(&diskapi.ScanRequest{Start: keys[rand.IntN(len(keys))], End: newObjectKey("\xff"), Limit: 400}, nil)
+				middle := time.Now()
+				_, readErr := d.read(&diskapi.ReadRequest{Key: keys[rand.IntN(len(keys))], Detail: diskapi.DetailShard})
+				if err := errors.Join(scanErr, readErr); err != nil {
+					b.Fatal(err)
+				}
+				scanTime, readTime, readCount = scanTime+middle.Sub(start), readTime+time.Since(middle), readCount+1
+			}
+			writeCount := b.N * (2*groupSize - 1)
+			report(writeCount, "write")
+			b.ReportMetric(float64(countCompactedBytes()-initialBytes)/float64(writeCount), "compacted-B/write")
+			b.ReportMetric(float64(scanTime)/float64(readCount), "ns/scan")
+			b.ReportMetric(float64(readTime)/float64(readCount), "ns/get")
+		})
+	}
+}
+
 func BenchmarkRead(b *testing.B) {
 	for _, objectCount := range []int{83_000, 1_670_000} {
 		b.Run(fmt.Sprintf("objects=%d", objectCount), func(b *testing.B) {
-			d := openBenchmarkDisk(b, objectCount)
-			metrics := d.database.Metrics()
-			for ; metrics.Compact.NumInProgress+metrics.Flush.NumInProgress > 0; metrics = d.database.Metrics() {
-				time.Sleep(time.Second)
-			}
+			d, _ := openBenchmarkDisk(b, objectCount)
+			metrics := waitForCompactions(d)
 			b.Logf("bytes for each object: %d, read amplification: %d", int(metrics.DiskSpaceUsage())/objectCount, metrics.ReadAmp())
 			random := rand.New(rand.NewPCG(1, 1))
 			starts := make([]record.Key, 1<<14)

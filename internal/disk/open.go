@@ -57,7 +57,8 @@ func (d *Disk) openIndex() (err error) {
 		return err
 	}
 	options := newPebbleOptions(d.guard, d.logger)
-	options.Cache, options.MemTableSize, options.ErrorIfNotExists = d.host.cache, d.host.memTableSize, true
+	options.Cache, options.ErrorIfNotExists = d.host.cache, true
+	options.MemTableSize = staggerMemTableSize(d.host.memTableSize, d.id.Index, d.options.Layout.SetSize())
 	if d.database, err = pebble.Open(path, options); err != nil {
 		// Pebble marks only some damage as corruption. The guard has seen every I/O error, so any other error is in the data.
 		d.guard.fail(fmt.Errorf("%w: %v", errCorrupt, err))

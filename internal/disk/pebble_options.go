@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/diskapi"
+	"shardwalk/internal/layout"
 )
 
 // errCorrupt marks a failure after which the index cannot be trusted, so the disk rejoins as if blank.
@@ -28,6 +29,12 @@ func computeMemTableSize(cacheBytes int64, diskCount int) int64 {
 	return min(max(cacheBytes/int64(max(diskCount, 1))/4, minMemTableSize), maxMemTableSize)
 }
 
+// staggerMemTableSize gives each disk of a set another size. They receive the same writes, so with equal sizes
+// they would all flush and compact at once, and no quorum could avoid the busy ones.
+func staggerMemTableSize(size uint64, index layout.DiskIndex, setSize int) uint64 {
+	return size - size/4*uint64(index)/uint64(setSize)
+}
+
 // newPebbleOptions returns the options of an index. journal/disk-engine.md has the measurements behind them.
 func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
@@ -37,12 +44,14 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
 		MemTableSize:                minMemTableSize,
 		MemTableStopWritesThreshold: 3,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       6,
 		// A write stall would block the committer, and with it Close, for as long as compactions fail.
 		L0StopWritesThreshold: 1 << 20,
-		LBaseMaxBytes:         128 << 20,
-		MaxManifestFileSize:   1 << 20,
-		MaxOpenFiles:          500,
+		// Every compaction of level 0 rewrites the whole base level, because keys and deleted payloads are
+		// scattered. It must therefore be about as small as a few flushes (journal/compaction.md).
+		LBaseMaxBytes:       4 << 20,
+		MaxManifestFileSize: 1 << 20,
+		MaxOpenFiles:        500,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				guard.fail(fmt.Errorf("%w: %s: %v", errCorrupt, info.Path, info.Details))
