@@ -26,6 +26,9 @@ import (
 	"shardwalk/internal/walk"
 )
 
+// streamMemoryDivisor bounds the share of the memory limit that the stripes of uploads and downloads take.
+const streamMemoryDivisor = 6
+
 // CoreOptions configure a Core. Logger and Registerer may be nil.
 type CoreOptions struct {
 	ClusterID [16]byte
@@ -89,6 +92,7 @@ func NewCore(options CoreOptions) (*Core, error) {
 	core.Objects = object.New(object.Options{
 		Quorum: core.Client, Walker: core.Walker, Buckets: core.Buckets, SmallObjectBytes: int64(settings.Storage.SmallObjectBytes),
 		UploadLifetime: settings.Maintenance.UploadLifetime,
+		BufferBytes:    int(min(settings.Runtime.MemoryLimitBytes/streamMemoryDivisor, object.DefaultBufferBytes)),
 		OnDamage:       func(id layout.DiskID, key record.Key, held record.Record) { core.Heal.ReportDamage(id, key, held) },
 		Logger:         options.Logger, Registerer: options.Registerer,
 	})

@@ -17,7 +17,13 @@ import (
 // MaxInlineSize is the size above which a body is streamed. It fits one stripe for every k, because k > N / 3.
 const MaxInlineSize = 256 << 10
 
-var inlineBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+// MaxSmallBodySize separates the inline bodies of which many are admitted at once from the larger ones.
+const MaxSmallBodySize = 32 << 10
+
+// The pools are separate, so that the many small uploads do not each hold a buffer that a larger one has grown.
+var smallBodyBuffers, mediumBodyBuffers = sync.Pool{New: newBodyBuffer}, sync.Pool{New: newBodyBuffer}
+
+func newBodyBuffer() any { return new(bytes.Buffer) }
 
 // Put stores an object.
 func (s *Store) Put(ctx context.Context, bucketName, key string, metadata Metadata, body Body) (*Info, error) {
@@ -33,8 +39,12 @@ func (s *Store) Put(ctx context.Context, bucketName, key string, metadata Metada
 		return s.putStream(ctx, bucketName, key, metadata, source, &body)
 	}
 	// The buffer grows with the bytes that arrive, so a client that stalls after its headers holds no memory.
-	buffer := inlineBuffers.Get().(*bytes.Buffer)
-	defer inlineBuffers.Put(buffer)
+	pool := &mediumBodyBuffers
+	if 0 <= body.Size && body.Size <= MaxSmallBodySize {
+		pool = &smallBodyBuffers
+	}
+	buffer := pool.Get().(*bytes.Buffer)
+	defer pool.Put(buffer)
 	buffer.Reset()
 	if _, err := buffer.ReadFrom(io.LimitReader(source, MaxInlineSize+1)); err != nil {
 		return nil, err

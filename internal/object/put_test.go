@@ -285,3 +285,36 @@ func TestConcurrentCopiesDoNotDeadlock(t *testing.T) {
 		f.expectContent("5", data[1000:])
 	})
 }
+
+// Two disks lose every block, so each upload is read back and encoded again.
+func TestReencodesStayWithinTheDownloadBudget(t *testing.T) {
+	runFixture(t, disktest.Options{SetSize: 8, Parity: 2}, Options{BufferBytes: 8 << 20}, func(f *fixture) {
+		downloads := &f.store.downloadBudget
+		var peakCount int
+		f.Network.SetConditions(rpctest.Conditions{MinDelay: time.Millisecond, MaxDelay: time.Millisecond})
+		f.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
+			downloads.mutex.Lock()
+			defer downloads.mutex.Unlock()
+			peakCount = max(peakCount, downloads.usedCount)
+			if envelope.Method == diskapi.WriteSegment.ID && envelope.To < 2 {
+				return rpctest.Drop
+			}
+			return rpctest.Deliver
+		})
+		data := newData(MaxInlineSize + 1)
+		var uploads sync.WaitGroup
+		for index := range 12 {
+			uploads.Go(func() {
+				if _, err := f.store.Put(f.Context(), testBucket, fmt.Sprint(index), nil, newBody(data)); err != nil {
+					f.Error(err)
+				}
+			})
+		}
+		uploads.Wait()
+		downloads.mutex.Lock()
+		defer downloads.mutex.Unlock()
+		if peakCount == 0 || peakCount > downloads.capacity {
+			f.Errorf("re-encodes held %d stripes, expected 1 to %d", peakCount, downloads.capacity)
+		}
+	})
+}

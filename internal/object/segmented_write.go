@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -175,6 +176,10 @@ func (w *segmentedWrite) reencode(ctx context.Context, target quorum.Target, wri
 	store.reencodeCount.Inc()
 	reader := store.newSegmentReader(ctx, &shardSource{store: store, set: old.set}, []storedSegment{old}, Range{Length: old.size})
 	defer reader.Close()
+	// Only the first stripe waits for the download budget, as in a copy. Otherwise every upload could hold one beyond it.
+	if err := reader.advance(true); err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("read segment %d of %v for a re-encode: %w", index, target.Key, err)
+	}
 	stream := store.newShardStream(target, diskapi.SegmentID{WriteID: write.ID, Index: uint32(index)}, diskCount)
 	stream.skipsMD5, stream.writer.excluded = true, w.unprepared
 	stored, _, err := stream.writeFrom(ctx, reader, nil)

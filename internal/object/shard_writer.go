@@ -40,7 +40,6 @@ type shardWriter struct {
 	inFlight    [layout.MaxSetSize]int
 	delays      [layout.MaxSetSize]time.Duration
 	stripeCount int
-	scratch     []byte
 	cause       error
 }
 
@@ -70,11 +69,12 @@ func (w *shardWriter) write(ctx context.Context, stripe erasure.Stripe, blocks e
 	}
 	// The extra count belongs to this function. Replies beyond minCount must not consume it.
 	var replyCount atomic.Int32
+	scratch := diskapi.NewBlock(stripe.GetStoredSize())
+	defer scratch.Release()
 	for index := range w.live.All() {
 		disk := layout.DiskID{Set: w.set, Index: index}
-		w.scratch = stripe.AppendStored(w.scratch[:0], index, blocks[index])
 		w.inFlight[index]++
-		request := &diskapi.WriteSegmentRequest{Disk: disk, Key: w.key, Segment: w.file, Offset: stripe.GetShardOffset(), Data: w.scratch}
+		request := &diskapi.WriteSegmentRequest{Disk: disk, Key: w.key, Segment: w.file, Offset: stripe.GetShardOffset(), Data: stripe.AppendStored(scratch[:0], index, blocks[index])}
 		diskapi.WriteSegment.Start(w.store.client.Transport, w.store.layout.GetNode(disk), request, func(_ *diskapi.EmptyReply, err error) {
 			w.results <- blockResult{disk: index, err: err}
 			if int(replyCount.Add(1)) <= w.minCount {

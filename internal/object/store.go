@@ -21,10 +21,10 @@ import (
 	"shardwalk/internal/walk"
 )
 
-const (
-	defaultBufferBytes    = 128 << 20
-	defaultUploadLifetime = 7 * 24 * time.Hour
-)
+// DefaultBufferBytes is the default of Options.BufferBytes.
+const DefaultBufferBytes = 128 << 20
+
+const defaultUploadLifetime = 7 * 24 * time.Hour
 
 // Options configures a Store. Quorum is required, and so are Walker and Buckets unless the store only repairs.
 type Options struct {
@@ -61,7 +61,7 @@ func New(options Options) *Store {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	stripeCount := max(cmp.Or(options.BufferBytes, defaultBufferBytes)/erasure.StripeBufferSize/2, 1)
+	stripeCount := max(cmp.Or(options.BufferBytes, DefaultBufferBytes)/erasure.StripeBufferSize/2, 1)
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: "shardwalk_object_" + name, Help: help})
 	}

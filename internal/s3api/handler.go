@@ -23,8 +23,6 @@ import (
 	"shardwalk/internal/sigv4"
 )
 
-const maxSmallBodyBytes = 32 << 10
-
 // Options configures a Handler. Verifier, Objects, Buckets and Listing are required.
 type Options struct {
 	Verifier *sigv4.Verifier
@@ -52,7 +50,7 @@ type Handler struct {
 	// has a smaller body, and otherwise of requests. Streams can wait long for buffers, and a client can
 	// withhold a body, so in one pool either would exclude listings and small reads.
 	requests, smallBodies, streams *admission
-	// mediumBodies replaces smallBodies above maxSmallBodyBytes. It has fewer slots, because such a body is held in memory with its parity.
+	// mediumBodies replaces smallBodies above object.MaxSmallBodySize. It has fewer slots, because such a body is held in memory with its parity.
 	mediumBodies *admission
 	// largeDocuments additionally admits large XML bodies.
 	largeDocuments *admission
@@ -120,7 +118,7 @@ func (h *Handler) admitRequest(r *request, byteCount int64) error {
 	if byteCount < 0 || byteCount > object.MaxInlineSize {
 		pool = h.streams
 	} else if r.http.ContentLength > 0 {
-		if pool = h.smallBodies; byteCount > maxSmallBodyBytes {
+		if pool = h.smallBodies; byteCount > object.MaxSmallBodySize {
 			pool = h.mediumBodies
 		}
 	}
@@ -141,8 +139,8 @@ func (h *Handler) reportError(r *request, err error) (mustAbort bool) {
 		return true
 	}
 	r.releaseSlots()
-	if r.statusCode == 0 && r.stream.clearInterrupt() {
-		r.header.Set("Connection", "close") // The failed read has cancelled the connection's context.
+	if r.statusCode == 0 {
+		r.clearInterrupt()
 	}
 	r.stream.discardBody(r.http)
 	return r.writeError(failure) != nil

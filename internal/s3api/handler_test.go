@@ -248,6 +248,35 @@ func TestEvictedUploadIsAnsweredWithSlowDown(t *testing.T) {
 	})
 }
 
+// The transfer that seemed to stall has ended when the interrupt arrives.
+func TestLateInterruptLosesNoResponse(t *testing.T) {
+	t.Run("after the request body", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			server := startPipeServer(t, NewServer(newTestHandler(1, func(r *request) error {
+				_, err := io.Copy(io.Discard, &r.stream)
+				r.stream.interrupt()
+				return errors.Join(err, r.writeBody(http.StatusOK, []byte("stored")))
+			})))
+			expectResponse(t, server.sendSmallUpload(), http.StatusOK, "stored")
+		})
+	})
+	t.Run("after the response", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			server := startPipeServer(t, NewServer(newTestHandler(1, func(r *request) error {
+				err := errors.Join(r.writeBody(http.StatusOK, nil), r.stream.controller.Flush())
+				r.stream.interrupt()
+				time.Sleep(time.Millisecond)
+				if r.ctx.Err() != nil {
+					t.Errorf("the connection's context ended with %v, so its next request would be aborted", r.ctx.Err())
+				}
+				return err
+			})))
+			expectResponse(t, server.sendHeader(http.MethodGet, "/bucket", 0), http.StatusOK, "")
+			time.Sleep(time.Second)
+		})
+	})
+}
+
 func TestOverloadQueuesAndThenRejects(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := startPipeServer(t, NewServer(newTestHandler(1, func(r *request) error {

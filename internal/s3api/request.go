@@ -89,9 +89,20 @@ func (r *request) parseEncodingType() (bool, error) {
 	return r.query.Get("encoding-type") == "url", nil
 }
 
+// clearInterrupt lets a request be answered although the read of its body was interrupted.
+func (r *request) clearInterrupt() {
+	if r.stream.clearInterrupt() {
+		r.header.Set("Connection", "close") // The read deadline may have cancelled the connection's context.
+		for _, held := range r.slots {
+			held.setHolder(&r.stream)
+		}
+	}
+}
+
 // writeStatus sends the status line and the header.
 func (r *request) writeStatus(statusCode int) {
 	r.statusCode = statusCode
+	r.clearInterrupt() // An interrupt can arrive just after the last read, and the request then succeeds.
 	r.stream.startResponse(statusCode)
 }
 

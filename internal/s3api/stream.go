@@ -47,6 +47,7 @@ type clientStream struct {
 	// stallStart is the start of the stall in nanoseconds after createdAt, plus 1, or 0 outside a transfer.
 	stallStart    atomic.Int64
 	isInterrupted atomic.Bool
+	isResponding  atomic.Bool
 }
 
 func (s *clientStream) initialize(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -127,9 +128,8 @@ func (s *clientStream) startResponse(statusCode int) {
 	if s.readErr == nil {
 		_ = s.controller.SetReadDeadline(now.Add(drainTimeout))
 	}
-	if !s.isInterrupted.Load() {
-		_ = s.controller.SetWriteDeadline(now.Add(stallTimeout))
-	}
+	_ = s.controller.SetWriteDeadline(now.Add(stallTimeout))
+	s.isResponding.Store(true)
 	s.writer.WriteHeader(statusCode)
 }
 
@@ -142,7 +142,7 @@ func (s *clientStream) getStallTime() time.Duration {
 	return time.Since(s.createdAt) - time.Duration(stallStart-1)
 }
 
-// clearInterrupt lets an interrupted request that holds no slot any more be answered, and reports whether it was interrupted.
+// clearInterrupt lets an interrupted request be answered, and reports whether it was interrupted.
 func (s *clientStream) clearInterrupt() bool {
 	wasInterrupted := s.isInterrupted.Swap(false)
 	if wasInterrupted && !errors.Is(s.readErr, io.EOF) {
@@ -151,9 +151,13 @@ func (s *clientStream) clearInterrupt() bool {
 	return wasInterrupted
 }
 
-// interrupt makes the current and all later reads and writes fail, until clearInterrupt.
+// interrupt makes the current and all later reads and writes fail, until clearInterrupt. It sets only the deadline
+// of the blocked direction: a read deadline during the response would fail the connection's next request.
 func (s *clientStream) interrupt() {
 	s.isInterrupted.Store(true)
-	_ = s.controller.SetReadDeadline(s.createdAt)
+	if !s.isResponding.Load() {
+		_ = s.controller.SetReadDeadline(s.createdAt)
+		return
+	}
 	_ = s.controller.SetWriteDeadline(s.createdAt)
 }
