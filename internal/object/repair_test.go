@@ -1,8 +1,10 @@
 package object
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/diskapi"
@@ -15,7 +17,10 @@ func TestRebuildPrepareWaitsOnlyBeyondParity(t *testing.T) {
 	for _, size := range []int{100, 100_000} {
 		runFixture(t, disktest.Options{SetSize: 8, Parity: 2}, Options{}, func(f *fixture) {
 			f.dropRequests(diskapi.Prepare.ID, 0b111)
-			_, err := f.store.Put(f.Context(), testBucket, "key", nil, newBody(newData(size)))
+			// The timeout precedes the retry, whose prepares would have a lower k.
+			ctx, cancel := context.WithTimeout(f.Context(), time.Second)
+			defer cancel()
+			_, err := f.store.Put(ctx, testBucket, "key", nil, newBody(newData(size)))
 			if err == nil {
 				f.Fatal("expected a Put without 3 of 8 disks to fail")
 			}
