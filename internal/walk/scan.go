@@ -203,7 +203,12 @@ func (r *scanRound) hedge() {
 			for index := range (scan.getPending() &^ scan.digested).All() {
 				r.walker.health.RecordLate(layout.DiskID{Set: scan.set, Index: index})
 			}
-			hedges.addBatched(scan, r.selectSpares(scan), 0)
+			spares := r.selectSpares(scan)
+			if spares == 0 {
+				scan.isSourceLate = true
+				spares = scan.takeUnmatched()
+			}
+			hedges.addBatched(scan, spares, 0)
 			r.walker.metrics.hedgedSets.Inc()
 		}
 	}

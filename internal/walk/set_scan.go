@@ -16,6 +16,8 @@ import (
 type setScan struct {
 	set    layout.SetIndex
 	source layout.DiskIndex
+	// isSourceLate is set if the source has not answered in time and no other disk is left to send a run.
+	isSourceLate bool
 	// results are the answers whose run is known, and boots tallies them.
 	results [layout.MaxSetSize]*diskapi.ScanResult
 	boots   quorum.BootTally
@@ -60,7 +62,7 @@ func (s *setScan) acceptResult(index layout.DiskIndex, result *diskapi.ScanResul
 // takeUnmatched returns the disks that must be asked for their runs, and discards their digests.
 // It returns none while the first run is still expected.
 func (s *setScan) takeUnmatched() (unmatched layout.DiskMask) {
-	if len(s.runs) > 0 || s.failed.Has(s.source) {
+	if len(s.runs) > 0 || s.failed.Has(s.source) || s.isSourceLate {
 		unmatched, s.digested = s.digested, 0
 	}
 	return unmatched

@@ -252,3 +252,19 @@ func TestWalkNeedsQuorumButNoSingleDisk(t *testing.T) {
 		}
 	})
 }
+
+// With all disks asked at once, no spare is left to replace the run of a source that hangs.
+func TestWalkOfAllDisksDoesNotWaitForItsSource(t *testing.T) {
+	runWithWalker(t, func(t *testing.T, walker *testWalker) {
+		walker.commit("key", record.KindValue, 0, 1, 2, 3)
+		for node := range layout.NodeIndex(setSize) {
+			// The local disk is the source.
+			walker.Walker = walk.NewWalker(walk.Options{Client: quorum.NewClient(walker.cluster.Layout, walker.cluster.Client, time.Now), Self: node, ScansAllDisks: true})
+			walker.excludeFromScans(node)
+			startTime := time.Now()
+			if walker.requireNames("", 10, "key"); time.Since(startTime) > 50*time.Millisecond {
+				t.Fatalf("a walk took %v without node %d", time.Since(startTime), node)
+			}
+		}
+	})
+}
