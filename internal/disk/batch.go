@@ -34,15 +34,13 @@ type batch struct {
 	tailChangeCount int
 
 	writes *pebble.Batch
-	// iterator reads the index as it was before this batch. It is opened on demand.
-	iterator *pebble.Iterator
 	// overlay has the values from setTracked.
 	overlay map[string][]byte
 	changes []diskapi.Change
 	// pinned lists the write ids whose shard files must outlive the sync.
 	pinned                                   []record.WriteID
 	isIsolated, isStateEdited, needsLogEntry bool
-	keyBuffer, valueBuffer                   []byte
+	keyBuffer, valueBuffer, lookupBuffer     []byte
 }
 
 // preparedWrite is an uncommitted prepare.
@@ -65,15 +63,12 @@ func (b *batch) seal(previous *view) error {
 		b.set(stateKey(), b.state.encode())
 	}
 	if b.isStateEdited || b.needsLogEntry || len(b.changes) > 0 || b.totals != previous.totals {
-		if err := b.appendLogEntry(); err != nil {
-			return err
-		}
+		return b.appendLogEntry()
 	}
-	return b.closeIterator()
+	return nil
 }
 
 func (b *batch) end() {
-	_ = b.closeIterator() // It is open only after an error, which has taken the disk offline.
 	for _, id := range b.pinned {
 		b.disk.shards.unpin(id, supersededGracePeriod)
 	}
@@ -83,15 +78,6 @@ func (b *batch) end() {
 	if len(b.records) > maxCachedRecords {
 		clear(b.records)
 	}
-}
-
-func (b *batch) closeIterator() error {
-	if b.iterator == nil {
-		return nil
-	}
-	iterator := b.iterator
-	b.iterator = nil
-	return iterator.Close()
 }
 
 // editState returns the protocol state for modification. The batch must come from Disk.mutate.
@@ -122,13 +108,15 @@ func (b *batch) get(key []byte) ([]byte, error) {
 	if value, found := b.overlay[string(key)]; found {
 		return value, nil
 	}
-	if b.iterator == nil {
-		var err error
-		if b.iterator, err = b.disk.database.NewIter(newLookupOptions()); err != nil {
-			return nil, err
-		}
+	// Unlike an iterator, Get stops at the newest level that has the key.
+	value, closer, err := b.disk.database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return lookUp(b.iterator, key)
+	b.lookupBuffer = append(b.lookupBuffer[:0], value...)
+	return b.lookupBuffer, closer.Close()
 }
 
 // encodeKey and encodeWriteID return an index key that is valid until the next call of either.
