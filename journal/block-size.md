@@ -27,3 +27,23 @@ Kept: 9,000 keys and 24 blocks. Small blocks pay the fixed cost of 288 seeks mor
 Unexplained: V1 listers were twice as fast with the largest blocks (8,677 and 8,935 pages a second against 2,861 to 4,165) in 4 s runs.
 
 **A cache of a quarter of the listing** leaves each node about one block. Gateways then keep no copies and fetch a slice for each page. The wave ran at 0.42 to 0.44 of the uncapped rate, and read 1,150 to 1,380 records a page. Wrong guess: that readahead evicted blocks in use. Depths of 1, 2 and 24 gave 10,260, 10,277 and 10,652 pages a second. The remaining suspect, not confirmed, is that listers in step all fetch from one owner, which limits them until they spread out, and spread listers need more walks.
+
+## Why the capped cache thrashed
+
+Wrong guess: a single-owner hot spot. The rate fell steadily during a run, from 34,000 to 19,600 pages a second in 12 s, while walks rose to 440 a second. With one block for each node, two blocks in use that have the same owner evict each other on every page. Among 20 blocks on 48 owners a third collide. Each collision delays some listers, which spreads them over more blocks. Readahead makes it worse, because the first listers no longer wait for walks and run ahead of the others.
+
+2 million objects, 541,666 bytes of cache on each node, on a host where the uncapped wave ran at about 70,000 pages a second. One run of 22 to 25 s each:
+
+| | readahead | pages a second | records a page | server CPU (ms a page) |
+| --- | --- | --- | --- | --- |
+| before | 1 | 23,040 | 2,700 | 1.10 |
+| before | 0 | 35,383 | 512 | 0.62 |
+| full owners refuse | 5 | 35,951 | 285 | 0.65 |
+| | 1 | 32,981 | 438 | 0.66 |
+| | 0 | 34,336 | 125 | 0.67 |
+| and gateways remember the owner | 5 | 44,140 | 91 | 0.50 |
+| | 0 | 42,994 | 86 | 0.51 |
+
+An owner now refuses a block that would evict one used in the last 500 ms, and the gateway asks the next in rendezvous order. That alone cost more than one refusal for each page, so a gateway first asks the node that last served the block. Readahead stays on: a full owner ignores it, which slows the first listers just when the cache is full.
+
+Three alternating runs of 30 s: 22,206, 22,372 and 22,215 pages a second before; 35,429 (unit tests ran beside it), 47,366 and 46,000 after; 70,533, 68,872 and 70,376 uncapped, in 8 s. The ratio went from 0.32 to 0.50, 0.69 and 0.65. What remains is one call and 57 KB for each page.

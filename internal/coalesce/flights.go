@@ -2,6 +2,8 @@ package coalesce
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 )
 
@@ -18,6 +20,13 @@ func (f *Flights[Key, Result]) Start(key Key, run func() (Result, error)) { f.jo
 // Do is Start, and then waits for the execution or the end of ctx.
 func (f *Flights[Key, Result]) Do(ctx context.Context, key Key, run func() (Result, error)) (Result, error) {
 	return f.join(key, run).wait(ctx)
+}
+
+// ListKeys returns the keys that have an execution in flight.
+func (f *Flights[Key, Result]) ListKeys() []Key {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.Collect(maps.Keys(f.running))
 }
 
 func (f *Flights[Key, Result]) join(key Key, run func() (Result, error)) *execution[Result] {

@@ -69,7 +69,7 @@ func CallEach[Request, Reply any](ctx context.Context, policy *Policy, method rp
 	sentCount, failedCount := 0, 0
 	sendNext := func() {
 		sendTime := time.Now()
-		hedgeTime, delay = sendTime.Add(delay), 2*delay
+		hedgeTime = sendTime.Add(delay)
 		sentCount++
 		method.Start(policy.Transport, nodes[sentCount-1], getRequest(sentCount-1), func(reply *Reply, err error) {
 			if err == nil {
@@ -87,6 +87,7 @@ func CallEach[Request, Reply any](ctx context.Context, policy *Policy, method rp
 			return nil, ctx.Err()
 		case <-ticker.C:
 			if sentCount < len(nodes) && (!time.Now().Before(hedgeTime) || policy.Transport.IsSuspect(nodes[sentCount-1])) {
+				delay *= 2
 				sendNext()
 			}
 		case received := <-outcomes:

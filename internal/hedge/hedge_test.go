@@ -52,14 +52,15 @@ func TestCallSelectsTheNextNode(t *testing.T) {
 		expectedErr     error
 		expectedLatency time.Duration
 	}{
-		"never before the delay":   {[3]behavior{{latency: minDelay / 2}}, 0, nil, minDelay / 2},
-		"at once after a failure":  {[3]behavior{{err: diskapi.ErrOffline}}, 1, nil, 0},
-		"after the delay":          {[3]behavior{slow}, 1, nil, minDelay},
-		"after a doubled delay":    {[3]behavior{slow, slow}, 2, nil, 3 * minDelay},
-		"once the node is suspect": {[3]behavior{{isPaused: true}}, 1, nil, rpctest.SuspicionDelay},
-		"late reply after errors":  {[3]behavior{{latency: 2 * minDelay}, {err: diskapi.ErrOffline}, {err: diskapi.ErrOffline}}, 0, nil, 2 * minDelay},
-		"first error if all fail":  {[3]behavior{{err: diskapi.ErrFull}, {err: diskapi.ErrOffline}, {err: diskapi.ErrOffline}}, 0, diskapi.ErrFull, 0},
-		"until the context ends":   {[3]behavior{slow, slow, slow}, 0, context.DeadlineExceeded, 4 * minDelay},
+		"never before the delay":    {[3]behavior{{latency: minDelay / 2}}, 0, nil, minDelay / 2},
+		"at once after a failure":   {[3]behavior{{err: diskapi.ErrOffline}}, 1, nil, 0},
+		"after the delay":           {[3]behavior{slow}, 1, nil, minDelay},
+		"after a doubled delay":     {[3]behavior{slow, slow}, 2, nil, 3 * minDelay},
+		"undoubled after a failure": {[3]behavior{{err: diskapi.ErrOffline}, slow}, 2, nil, minDelay},
+		"once the node is suspect":  {[3]behavior{{isPaused: true}}, 1, nil, rpctest.SuspicionDelay},
+		"late reply after errors":   {[3]behavior{{latency: 2 * minDelay}, {err: diskapi.ErrOffline}, {err: diskapi.ErrOffline}}, 0, nil, 2 * minDelay},
+		"first error if all fail":   {[3]behavior{{err: diskapi.ErrFull}, {err: diskapi.ErrOffline}, {err: diskapi.ErrOffline}}, 0, diskapi.ErrFull, 0},
+		"until the context ends":    {[3]behavior{slow, slow, slow}, 0, context.DeadlineExceeded, 4 * minDelay},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -33,11 +33,14 @@ const (
 	minCopyBlocks      = 24
 	maxConcurrentWalks = 4
 	maxMarkers         = 1024
+	maxLastOwners      = 64
 )
 
 // Options configure a Cache.
 type Options struct {
-	Client     *quorum.Client
+	Client *quorum.Client
+	// Self is the local node.
+	Self       layout.NodeIndex
 	Walker     *walk.Walker
 	Boundaries *boundary.Index
 	// MemoryBytes bounds the blocks in memory, and FileBytes those in Directory.
@@ -58,6 +61,7 @@ type Options struct {
 type Cache struct {
 	lifetime   context.Context
 	client     *quorum.Client
+	self       layout.NodeIndex
 	walker     *walk.Walker
 	boundaries *boundary.Index
 	feed       *changefeed.Client
@@ -66,6 +70,8 @@ type Cache struct {
 
 	owners      []layout.NodeIndex
 	fetchPolicy *hedge.Policy
+	// lastOwners has the node that last served each recent block, which spares this gateway the refusals of those ranked before it.
+	lastOwners *lru.Cache[blockKey, layout.NodeIndex]
 	// blockRecords is the mean number of records in a block.
 	blockRecords int
 	// ownerDepth and copyDepth are how many blocks ahead of a lister are walked, and copied to its gateway.
@@ -76,6 +82,8 @@ type Cache struct {
 	files   *fileTier
 	markers *lru.Cache[record.BucketID, *marker]
 	walks   *semaphore.Weighted
+	// refusals counts the requests for blocks that this owner had no memory for.
+	refusals *requestCounter[blockKey]
 	// Refreshes as an owner and as a gateway are separate, because a gateway's may wait for the same node's as the owner.
 	ownerRefreshes, copyRefreshes coalesce.Flights[blockKey, *entry]
 
@@ -92,15 +100,17 @@ func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	client := options.Client
 	cache := &Cache{
-		lifetime: lifetime, client: client, walker: options.Walker, boundaries: options.Boundaries, rewalks: options.Rewalks,
+		lifetime: lifetime, client: client, self: options.Self, walker: options.Walker, boundaries: options.Boundaries, rewalks: options.Rewalks,
 		feed:         changefeed.NewClient(lifetime, client.Layout, client.Transport),
 		fetchPolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 500 * time.Millisecond},
 		blockRecords: boundary.SamplesPerBlock * client.Layout.SampleSpacing(),
 		memory:       newMemoryTier(options.MemoryBytes), walks: semaphore.NewWeighted(maxConcurrentWalks),
 		bucketProbes: newRequestCounter[record.BucketID](2 * time.Second), blockProbes: newRequestCounter[blockKey](10 * time.Second),
 		sliceFetches: newRequestCounter[blockKey](2 * time.Second), announcements: newRequestCounter[announcement](time.Second),
+		refusals: newRequestCounter[blockKey](inUseAge),
 	}
 	cache.markers, _ = lru.New[record.BucketID, *marker](maxMarkers) // It fails only for a size below 1.
+	cache.lastOwners, _ = lru.New[blockKey, layout.NodeIndex](maxLastOwners)
 	for _, group := range client.Layout.Groups() {
 		cache.owners = append(cache.owners, group.Nodes...)
 	}
@@ -132,7 +142,7 @@ func (c *Cache) GetSizes() (memoryBytes, fileBytes int64) {
 }
 
 type metrics struct {
-	walks, revalidations, uncovered, copyFetches, sliceFetches, fileLoads, fileErrors prometheus.Counter
+	walks, revalidations, uncovered, copyFetches, sliceFetches, refusals, fileLoads, fileErrors prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, cache *Cache) *metrics {
@@ -150,6 +160,7 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) *metrics {
 		uncovered:     newCounter("uncovered_revalidations", "Revalidations that the change feed could not answer."),
 		copyFetches:   newCounter("block_fetches", "Whole blocks that this node fetched from their owners."),
 		sliceFetches:  newCounter("slice_fetches", "Page slices that this node fetched from the owners of their blocks."),
+		refusals:      newCounter("block_refusals", "Requests that this node passed to the next owner because its memory held only blocks in use."),
 		fileLoads:     newCounter("saved_block_loads", "Blocks read from the cache directory."),
 		fileErrors:    newCounter("saved_block_errors", "Blocks that could not be saved, or were missing or corrupted when read."),
 	}

@@ -3,6 +3,7 @@ package listcache
 import (
 	"container/list"
 	"sync"
+	"time"
 
 	"github.com/google/btree"
 
@@ -26,8 +27,13 @@ func (e *entry) getMemorySize() int64 {
 
 type memoryItem struct {
 	key blockKey
-	// element's value is the *entry.
+	// element's value is a *usedEntry.
 	element *list.Element
+}
+
+type usedEntry struct {
+	*entry
+	useTime time.Time
 }
 
 // memoryTier holds blocks up to a size, and evicts the least recently used. It keeps the newest block even
@@ -52,8 +58,8 @@ func (m *memoryTier) find(bucket record.BucketID, name string) (found *entry) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.ordered.DescendLessOrEqual(memoryItem{key: blockKey{bucket, name}}, func(item memoryItem) bool {
-		if candidate := item.element.Value.(*entry); candidate.Bucket == bucket && candidate.Block.Contains(name) {
-			found = candidate
+		if candidate := item.element.Value.(*usedEntry); candidate.Bucket == bucket && candidate.Block.Contains(name) {
+			found, candidate.useTime = candidate.entry, time.Now()
 			m.recency.MoveToFront(item.element)
 		}
 		return false
@@ -76,15 +82,25 @@ func (m *memoryTier) put(added *entry) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.removeLocked(added.getKey())
-	m.ordered.ReplaceOrInsert(memoryItem{added.getKey(), m.recency.PushFront(added)})
+	m.ordered.ReplaceOrInsert(memoryItem{added.getKey(), m.recency.PushFront(&usedEntry{added, time.Now()})})
 	for m.size += added.getMemorySize(); m.size > m.capacity && m.recency.Len() > 1; {
-		m.removeLocked(m.recency.Back().Value.(*entry).getKey())
+		m.removeLocked(m.recency.Back().Value.(*usedEntry).getKey())
 	}
+}
+
+// sumRecentSizes returns the size of the entries that were added or found within maxAge.
+func (m *memoryTier) sumRecentSizes(maxAge time.Duration) (size int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for element := m.recency.Front(); element != nil && time.Since(element.Value.(*usedEntry).useTime) < maxAge; element = element.Next() {
+		size += element.Value.(*usedEntry).getMemorySize()
+	}
+	return size
 }
 
 func (m *memoryTier) removeLocked(key blockKey) {
 	if item, exists := m.ordered.Delete(memoryItem{key: key}); exists {
-		m.size -= m.recency.Remove(item.element).(*entry).getMemorySize()
+		m.size -= m.recency.Remove(item.element).(*usedEntry).getMemorySize()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"shardwalk/internal/block"
 	"shardwalk/internal/changefeed"
+	"shardwalk/internal/layout"
 	"shardwalk/internal/record"
 	"shardwalk/internal/rpc"
 )
@@ -13,6 +14,7 @@ import (
 
 //msgp:tuple entry fetchRequest fetchReply
 //msgp:replace record.BucketID with:uint64
+//msgp:replace layout.NodeIndex with:uint16
 
 var (
 	fetchMethod = rpc.Method[fetchRequest, fetchReply]{ID: 72, Lane: rpc.LaneBulk, Timeout: 15 * time.Second}
@@ -44,11 +46,14 @@ type fetchRequest struct {
 	SliceCount           int
 	// IsProbe asks the owner to walk the block only if it is requested often.
 	IsProbe bool
+	// IsRefusable lets an owner answer errOwnerFull, because the gateway has other candidates.
+	IsRefusable bool
 }
 
 type fetchReply struct {
 	// Entry is nil if the owner declined a probe.
 	Entry *entry
 	// Age is the time since the entry was refreshed.
-	Age time.Duration
+	Age   time.Duration
+	Owner layout.NodeIndex
 }

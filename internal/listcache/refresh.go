@@ -9,8 +9,6 @@ import (
 	"shardwalk/internal/boundary"
 	"shardwalk/internal/changefeed"
 	"shardwalk/internal/coalesce"
-	"shardwalk/internal/hedge"
-	"shardwalk/internal/layout"
 )
 
 // recentAge is the age beyond which a block is refreshed as a whole before pages without an epoch use it.
@@ -101,22 +99,4 @@ func (c *Cache) refreshCopy(span boundary.Span, epoch uint64) (*entry, error) {
 		c.metrics.copyFetches.Inc()
 		return c.fetch(c.lifetime, &fetchRequest{Bucket: span.Bucket, Start: span.Start, End: span.End, Epoch: epoch})
 	})
-}
-
-func (c *Cache) selectOwners(key blockKey) []layout.NodeIndex {
-	cluster := c.client.Layout
-	return hedge.SelectNodes(c.client.Transport, c.owners, cluster.HashName(uint64(key.bucket), key.start), cluster.Parity()+2)
-}
-
-// fetch asks a block's owner, or the next in rendezvous order. It fails with ErrNotWorthwhile if the owner declines a probe.
-func (c *Cache) fetch(ctx context.Context, request *fetchRequest) (*entry, error) {
-	reply, err := hedge.Call(ctx, c.fetchPolicy, fetchMethod, c.selectOwners(blockKey{request.Bucket, request.Start}), request)
-	if err != nil {
-		return nil, err
-	}
-	if reply.Entry == nil {
-		return nil, ErrNotWorthwhile
-	}
-	reply.Entry.refreshTime = time.Now().Add(-reply.Age)
-	return reply.Entry, nil
 }

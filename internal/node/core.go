@@ -119,7 +119,7 @@ func (c *Core) addListing(options *CoreOptions) {
 	changefeed.RegisterHolder(c.lifetime, options.Mux, c.Client, options.Node)
 	boundaries := boundary.NewIndex(c.lifetime, c.Client)
 	c.Cache = listcache.New(c.lifetime, options.Mux, listcache.Options{
-		Client: c.Client, Walker: c.Walker, Boundaries: boundaries,
+		Client: c.Client, Self: options.Node, Walker: c.Walker, Boundaries: boundaries,
 		MemoryBytes: int64(settings.MemoryCacheBytes), FileBytes: int64(settings.DiskCacheBytes),
 		FileSystem: options.FileSystem, Directory: options.CacheDirectory,
 		ReadaheadBlocks: settings.ReadaheadBlocks, Rewalks: settings.Rewalk, Logger: options.Logger, Registerer: options.Registerer,
