@@ -59,10 +59,7 @@ type MaintenanceSettings struct {
 
 // RuntimeSettings is the [runtime] table.
 type RuntimeSettings struct {
-	MaxProcs int
-	// ContendedProcs saves a sixth of the CPU time of nodes that share a busy machine. It is off because a node
-	// with a machine to itself needs every core. Turn it on for several nodes on one machine (journal/scheduler-threads.md).
-	ContendedProcs   int
+	MaxProcs         int
 	MemoryLimitBytes ByteSize
 	LogLevel         string
 }
@@ -106,7 +103,6 @@ func (s *Settings) GetFields() []Field {
 		{"maintenance.rebuild_bytes_per_second", "limit on the object bytes that a node rebuilds", &s.Maintenance.RebuildBytesPerSecond},
 		{"maintenance.scrub_bytes_per_second", "limit on the disk bytes that a node scrubs", &s.Maintenance.ScrubBytesPerSecond},
 		{"runtime.max_procs", "GOMAXPROCS of a node; 0 uses every core", &s.Runtime.MaxProcs},
-		{"runtime.contended_procs", "GOMAXPROCS while the node's threads wait for cores that other nodes use (Linux); 0 keeps max_procs", &s.Runtime.ContendedProcs},
 		{"runtime.memory_limit_bytes", "soft memory limit of a node, caches included; 0 sets none", &s.Runtime.MemoryLimitBytes},
 		{"runtime.log_level", "debug, info, warn or error", &s.Runtime.LogLevel},
 	}

@@ -153,14 +153,6 @@ func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsCo
 	s.Logger.Info("node started", "version", version.Get(), "endpoint", s.Cluster.GetEndpoint(s.Index), "max_procs", runtime.GOMAXPROCS(0))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serveHTTP(ctx, s3Server, bound.s3, s.Cluster.S3.MaxConnections, s.Logger) })
-	if procs := s.Cluster.Runtime.ContendedProcs; procs > 0 {
-		group.Go(func() error {
-			if err := adaptProcs(ctx, procs); err != nil {
-				s.Logger.Warn("runtime.contended_procs has no effect", "error", err)
-			}
-			return nil
-		})
-	}
 	group.Go(func() error { return serveHTTP(ctx, metricsServer, bound.metrics, maxMetricsConnections, s.Logger) })
 	return group.Wait()
 }
