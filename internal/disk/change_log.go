@@ -14,6 +14,10 @@ import (
 
 const (
 	defaultChangeLogBytes = 32 << 20
+	// retainedLogBytes outlive a purge, so that a change feed that was idle can continue from its cursor.
+	retainedLogBytes = 1 << 20
+	// trimStepBytes bounds the delay that trimming adds to client writes.
+	trimStepBytes = 1 << 20
 	// logEntryOverhead is counted for each log entry in addition to its changes.
 	logEntryOverhead = 48
 	// maxTailChanges bounds the in-memory copy of the log's end, in changes plus entries.
@@ -25,7 +29,7 @@ const (
 // appendLogEntry logs the batch's totals and changes under the next sequence number.
 func (b *batch) appendLogEntry() error {
 	if limit := uint64(b.disk.options.ChangeLogBytes); b.logBytes > limit {
-		if err := b.trimLog(limit - limit/16); err != nil {
+		if err := b.trimLog(limit-limit/16, b.sequence); err != nil {
 			return err
 		}
 	}
@@ -54,14 +58,14 @@ func (b *batch) appendLogEntry() error {
 	return operation.Finish()
 }
 
-// trimLog removes the oldest entries until at most targetBytes remain.
-func (b *batch) trimLog(targetBytes uint64) error {
+// trimLog removes the oldest entries until at most targetBytes remain, but none after lastSequence.
+func (b *batch) trimLog(targetBytes, lastSequence uint64) error {
 	iterator, err := b.disk.database.NewIter(keyspaceLog.getBounds())
 	if err != nil {
 		return err
 	}
 	start := keyspaceLog.encodeNumber(b.trimmedSequence + 1)
-	for valid := iterator.SeekGE(start); valid && b.logBytes > targetBytes; valid = iterator.Next() {
+	for valid := iterator.SeekGE(start); valid && b.logBytes > targetBytes && b.trimmedSequence < lastSequence; valid = iterator.Next() {
 		_, changes := decodeLogTotals(iterator.Value())
 		entryBytes := uint64(len(changes.remaining) + logEntryOverhead)
 		b.logBytes -= entryBytes
@@ -69,6 +73,38 @@ func (b *batch) trimLog(targetBytes uint64) error {
 		b.trimmedSequence++
 	}
 	return errors.Join(iterator.Close(), b.writes.DeleteRange(start, keyspaceLog.encodeNumber(b.trimmedSequence+1), nil))
+}
+
+// notePurge records that the floor has risen. A purge first stores, on every disk of the set, cursors at the
+// heads of all logs, so no catch-up needs the entries from before the previous one.
+func (b *batch) notePurge() {
+	b.obsoleteSequence, b.purgeSequence = b.purgeSequence, b.sequence
+}
+
+// trimObsoleteLog removes the entries before obsoleteSequence, down to retainedLogBytes.
+func (d *Disk) trimObsoleteLog(current *view) error {
+	hasObsoleteEntries := func(v *view) bool {
+		return v.logBytes > retainedLogBytes && v.trimmedSequence+1 < current.obsoleteSequence
+	}
+	if !hasObsoleteEntries(current) {
+		return nil
+	}
+	// loadLogEnd notices the loss of the last flush only if that flush's last entry has not been trimmed.
+	err := d.flushMemTables()
+	for latest := current; err == nil && hasObsoleteEntries(latest); {
+		latest, err = d.mutate(d.guard.ctx, func(b *batch) error {
+			if !hasObsoleteEntries(&b.view) {
+				return nil
+			}
+			return b.trimLog(max(b.logBytes, retainedLogBytes+trimStepBytes)-trimStepBytes, current.obsoleteSequence-1)
+		})
+	}
+	if isRefusal(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return d.compactAfterRemovals(&d.trimmedLogBytes, 1, keyspaceLog, keyspaceLog)
 }
 
 // decodeLogTotals returns the totals of a log entry and a reader of its changes.

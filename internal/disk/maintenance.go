@@ -12,6 +12,7 @@ func (d *Disk) runMaintenance() {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	hasSearched := false
+	var previousDropCount uint64
 	for {
 		select {
 		case <-d.guard.ctx.Done():
@@ -23,13 +24,34 @@ func (d *Disk) runMaintenance() {
 		if !current.isVoting {
 			continue
 		}
-		err := errors.Join(d.shards.collectExpired(), d.forceCompactions(current))
+		dropCount := d.droppedPayloads.Load()
+		isIdle := dropCount == previousDropCount
+		previousDropCount = dropCount
+		err := errors.Join(d.shards.collectExpired(), d.reclaimIndexSpace(current, isIdle))
 		if !hasSearched && current.missingPayloadCount == 0 {
 			hasSearched = true
 			err = errors.Join(err, d.guard.RemoveAll(d.options.FS.PathJoin(d.path, quarantineDirectory)), d.shards.findLeftovers())
 		}
 		_ = d.containError(err) // The loop ends with the disk.
 	}
+}
+
+// reclaimIndexSpace trims the log and compacts. isIdle says that no payload was dropped since the last call.
+func (d *Disk) reclaimIndexSpace(current *view, isIdle bool) error {
+	// The thresholds of a set's disks differ, so that they do not all flush at once.
+	const minTrimmedLogBytes, minDroppedPayloads = 4 << 20, 1024
+	logThreshold := minTrimmedLogBytes + minTrimmedLogBytes*uint64(d.id.Index)/uint64(d.options.Layout.SetSize())
+	// Without further flushes, deletions would never reach the payloads in the lower levels.
+	isCompactionDue := isIdle && d.droppedPayloads.Load() >= max(minDroppedPayloads, current.liveRecords/4)
+	if isCompactionDue || current.logBytes >= logThreshold {
+		if err := d.trimObsoleteLog(current); err != nil {
+			return err
+		}
+	}
+	if isCompactionDue {
+		return d.compactAfterRemovals(&d.droppedPayloads, 1, keyspaceLog, keyspaceState)
+	}
+	return d.forceCompactions(current)
 }
 
 // forceCompactions rewrites a keyspace that has lost many of its keys, which an idle database would not do.
@@ -60,4 +82,17 @@ func (d *Disk) compactAfterRemovals(removals *atomic.Uint64, threshold uint64, f
 	}
 	removals.Add(-count)
 	return err
+}
+
+// flushMemTables returns once every committed batch is in a table, or the disk is offline.
+func (d *Disk) flushMemTables() error {
+	flushed, err := d.database.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-d.guard.ctx.Done():
+	}
+	return d.guard.getFailure()
 }

@@ -102,6 +102,9 @@ func (b *batch) applyStep(step *diskapi.AdvanceRequest) error {
 	for index, boot := range step.KnownBoots {
 		b.raiseKnownBoot(layout.DiskIndex(index), boot)
 	}
+	if step.Floor > b.state.Floor {
+		b.notePurge()
+	}
 	if step.Fence > b.state.Fence || step.Floor > b.state.Floor {
 		state := b.editState()
 		state.Fence, state.Floor = max(state.Fence, step.Fence), max(state.Floor, step.Floor)

@@ -14,6 +14,8 @@ type view struct {
 	isVoting bool
 	// sequence is the number of the last log entry.
 	sequence uint64
+	// purgeSequence and obsoleteSequence are the values of sequence at the last two purges of this boot.
+	purgeSequence, obsoleteSequence uint64
 	// logTail has the changes of the last log entries, ending with sequence.
 	logTail [][]diskapi.Change
 	// bucketFences has the highest fenced generation of each bucket that has one.
