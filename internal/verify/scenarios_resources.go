@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,41 +34,13 @@ const (
 
 func getResourceScenarios() []Scenario {
 	return []Scenario{
-		{Name: "churn", Description: "disk use stays flat while keys are written and deleted", run: runChurn},
+		{Name: "churn", Description: "disk use returns to the same level after keys are written and deleted", run: runChurn},
+		{Name: "churn-long", Description: "disk use stays flat through 120 rounds of churn without a break", run: runLongChurn},
 		{Name: "full-disks", Description: "P disks without a free byte, then every disk nearly full (needs the right to mount)", run: runFullDisks},
 		{Name: "overload", Description: "2,000 concurrent writers and listers on one node", run: runOverload},
 		{Name: "stalled-clients", Description: "more stalled connections than one node accepts", run: runStalledClients,
 			settings: config.Overrides{"s3.max_connections": fmt.Sprint(stalledConnectionLimit)}},
 	}
-}
-
-// runChurn compares the lowest disk use early and late in the churn, because
-// compactions make it oscillate.
-func runChurn(r *scenarioRun) {
-	const (
-		roundCount     = 12
-		keysPerRound   = 1500
-		maxGrowthRatio = 0.1
-	)
-	objectSizes := []int{4000, 400_000}
-	var usedBytes []int64
-	var churnedBytes int64
-	r.beginPhase("write and delete new keys", history.Available)
-	for range roundCount {
-		for _, size := range objectSizes {
-			count := min(keysPerRound, keysPerRound*40_000/size)
-			r.Abort(r.load.ChurnKeys(r.ctx, count, size))
-			churnedBytes += int64(count * size)
-		}
-		r.sleep(2 * maintenanceInterval)
-		usedBytes = append(usedBytes, r.MeasureDiskUsage(r.allNodes))
-	}
-	early, late := slices.Min(usedBytes[roundCount/3:2*roundCount/3]), slices.Min(usedBytes[2*roundCount/3:])
-	r.addMeasurement("disk use after each of %d rounds of %d MiB, in bytes: %v", roundCount, churnedBytes/roundCount>>20, usedBytes)
-	r.require(float64(late-early) <= maxGrowthRatio*float64(churnedBytes/3),
-		"disk use grew from %d to %d bytes while %d bytes were written and deleted", early, late, churnedBytes/3)
-	r.waitForPurges()
-	r.addMeasurement("%s: %.0f", purgedTombstonesMetric, r.SumMetric(r.allNodes, purgedTombstonesMetric))
 }
 
 func runFullDisks(r *scenarioRun) {

@@ -207,6 +207,16 @@ func (w *Workload) DeleteStableKeys(ctx context.Context, stride int) error {
 	})
 }
 
+// DeleteOverwrittenKeys deletes the hot and the large keys.
+func (w *Workload) DeleteOverwrittenKeys(ctx context.Context) error {
+	return w.retryEach(ctx, hotKeyCount+largeKeyCount, func(ctx context.Context, index int) error {
+		if index < hotKeyCount {
+			return w.deleteObject(ctx, w.bucket, w.getHotKey(index))
+		}
+		return w.deleteObject(ctx, w.bucket, w.getLargeKey(index-hotKeyCount))
+	})
+}
+
 // ChurnKeys writes and then deletes count keys of size bytes that were never used before.
 func (w *Workload) ChurnKeys(ctx context.Context, count, size int) error {
 	prefix := fmt.Sprintf("churn/%d/", w.GetElapsedTime())
