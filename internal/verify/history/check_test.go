@@ -154,7 +154,7 @@ func TestCheckRejectsMalformedHistories(t *testing.T) {
 	}
 }
 
-// The checker drops implied observations and counts failed deletes. Its verdict
+// The checker drops implied observations, narrows intervals and counts failed deletes. Its verdict
 // must equal that of a plain register model with no such reduction.
 func TestReductionsPreserveTheVerdict(t *testing.T) {
 	plainModel := porcupine.Model{
@@ -195,4 +195,19 @@ func TestReductionsPreserveTheVerdict(t *testing.T) {
 			t.Fatalf("expected linearizable=%t, actual violations %v", expected, report.Violations)
 		}
 	})
+}
+
+func TestManyOverlappingPutsReachAVerdict(t *testing.T) {
+	const putCount = 100
+	var operations []Operation
+	for index := range time.Duration(putCount) {
+		value, readTime := Value{Size: int64(index + 1)}, 4*putCount-2*index
+		operations = append(operations,
+			Operation{Request: Request{Call: index, Return: 5 * putCount}, Kind: Put, Value: value},
+			Operation{Request: Request{Call: readTime, Return: readTime + 1}, Kind: Read, Value: value})
+	}
+	report, err := Check(&History{Operations: operations}, time.Minute)
+	if err != nil || !report.Passed() {
+		t.Fatalf("expected a pass, actual report %+v, error %v", report, err)
+	}
 }

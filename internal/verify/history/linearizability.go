@@ -78,9 +78,40 @@ func buildSteps(r *register, observations *observationSet, limit time.Duration) 
 	return steps
 }
 
+// narrowSteps returns steps with the same verdict and far fewer orders to try. No write lies between a put and
+// the reads of its value, so only their first return and their last call matter. If those overlap, the put and
+// its reads fit in one instant. Otherwise the key holds the value from the one to the other.
+func narrowSteps(steps []porcupine.Operation) (narrowed []porcupine.Operation) {
+	stepsByValue := map[Value][]porcupine.Operation{}
+	for _, step := range steps {
+		if value := step.Input.(registerStep).value; value.IsAbsent() {
+			narrowed = append(narrowed, step)
+		} else {
+			stepsByValue[value] = append(stepsByValue[value], step)
+		}
+	}
+	for value, group := range stepsByValue {
+		put := group[0] // buildSteps lists the writes first.
+		firstReturn, lastCall := put.Return, put.Call
+		for _, read := range group[1:] {
+			firstReturn, lastCall = min(firstReturn, read.Return), max(lastCall, read.Call)
+		}
+		switch {
+		case put.Input.(registerStep).kind != writeStep || firstReturn < put.Call:
+			narrowed = append(narrowed, group...) // The value was read before it was written.
+		case lastCall <= firstReturn:
+			narrowed = append(narrowed, porcupine.Operation{Input: put.Input, Call: lastCall, Return: firstReturn})
+		default:
+			narrowed = append(narrowed, porcupine.Operation{Input: put.Input, Call: firstReturn, Return: firstReturn},
+				porcupine.Operation{Input: registerStep{readStep, value}, Call: lastCall, Return: lastCall})
+		}
+	}
+	return narrowed
+}
+
 func searchLinearization(steps []porcupine.Operation, timeout time.Duration) porcupine.CheckResult {
 	model := porcupine.Model{Init: func() any { return registerState{} }, Step: applyStep}
-	return porcupine.CheckOperationsTimeout(model, steps, timeout)
+	return porcupine.CheckOperationsTimeout(model, narrowSteps(steps), timeout)
 }
 
 // checkRegister checks that the writes, reads and listings of one key are
