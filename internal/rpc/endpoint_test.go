@@ -111,11 +111,12 @@ func startNode(t testing.TB, config Config, listener net.Listener, options ...fu
 	failMethod.Handle(mux, func(_ context.Context, request *rawMessage) (*rawMessage, error) {
 		return nil, fmt.Errorf("%w: %s", errTestClass, *request)
 	})
-	blockMethod.Handle(mux, func(ctx context.Context, request *rawMessage) (*rawMessage, error) {
+	// It outlives Close. An answer during Close could overtake the loss of the connection.
+	blockMethod.Handle(mux, func(_ context.Context, request *rawMessage) (*rawMessage, error) {
 		select {
 		case <-node.gate:
-		case <-node.ctx.Done():
-			return nil, newUnreachableError(node.node, ctx.Err())
+		case <-t.Context().Done():
+			return nil, t.Context().Err()
 		}
 		return request, nil
 	})
