@@ -131,7 +131,7 @@ func BenchmarkChurn(b *testing.B) {
 			var recent []record.Key
 			var scanTime, readTime time.Duration
 			initialBytes, readCount, report := countCompactedBytes(), 0, measureCPU(b)
-			for round := 0; round < b.N; round++ {
+			for round := range b.N {
 				stored := []record.Key{pickKey()}
 				for len(stored) < groupSize {
 					stored = append(stored, pickKey()+record.Key(fmt.Sprint("~", rand.Uint32())))
