@@ -49,7 +49,7 @@ var (
 var ErrBootChanged = &rpc.Error{Code: 40, Message: "a boot has changed"}
 
 // IsRetiredBoot reports whether an element of State.KnownBoots marks its disk as retired. Disks boot with
-// even numbers. A retirement registers the next odd one, which supersedes the disk's replies like a restart.
+// even numbers. A retirement registers a higher, odd one, which supersedes the disk's replies like a restart.
 func IsRetiredBoot(boot uint32) bool { return boot%2 == 1 }
 
 // DiskRequest names a disk.
