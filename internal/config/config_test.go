@@ -140,7 +140,7 @@ func TestLayoutChecksumDetectsPlacementChanges(t *testing.T) {
 		{[]string{fmt.Sprintf("%x", file.PlacementSeed), "0000000000000000"}, true},
 		{[]string{"{1..8}", "{1..16}"}, true},
 		{[]string{"{1..8}", "{1..4}", "{1..2}", "{1..4}"}, true},
-		{[]string{"store{", "host{", "/disk", "/mnt/disk", "9000", "443"}, false},
+		{[]string{"store{", "host{", "/disk", "/mnt/disk", "s3_port = 9000", "s3_port = 443"}, false},
 		{[]string{"[s3]", "[[nodes]]\nhost = 'gateway'\ndisks = []\ncache_dir = '/cache'\n[s3]"}, false},
 	} {
 		_, err := loadText(t, directory, strings.NewReplacer(test.replacements...).Replace(string(file.Format())))
