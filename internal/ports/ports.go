@@ -12,9 +12,10 @@ import (
 	"syscall"
 )
 
-// The range that Reserve searches, below the default ephemeral ports.
+// The range that Reserve searches. A third of it is below 16384, where the ephemeral ports of some machines begin:
+// there, connections in TIME_WAIT can leave no consecutive ports free.
 const (
-	firstSearchedPort = 20_000
+	firstSearchedPort = 10_000
 	lastSearchedPort  = 27_999
 	searchCount       = 200
 )
