@@ -165,11 +165,11 @@ func TestReductionsPreserveTheVerdict(t *testing.T) {
 		},
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		var operations []Operation
+		var recorder Recorder
 		var steps []porcupine.Operation
 		values := []Value{{}}
 		for index := range rapid.IntRange(1, 10).Draw(t, "count") {
-			operation := Operation{Kind: rapid.SampledFrom([]Kind{Put, Delete, Read, Read}).Draw(t, "kind")}
+			operation := Operation{Key: "a", Kind: rapid.SampledFrom([]Kind{Put, Delete, Read, Read}).Draw(t, "kind")}
 			operation.Call = time.Duration(2*index + rapid.IntRange(0, 3).Draw(t, "delay"))
 			operation.Return = operation.Call + time.Duration(rapid.IntRange(0, 8).Draw(t, "latency"))
 			switch operation.Kind {
@@ -184,10 +184,18 @@ func TestReductionsPreserveTheVerdict(t *testing.T) {
 			if operation.Kind != Read && rapid.Bool().Draw(t, "failed") {
 				operation.Error, end = "failed", never
 			}
-			operations = append(operations, operation)
+			if operation.Kind == Read && rapid.Bool().Draw(t, "isListing") {
+				page := Page{Request: operation.Request}
+				if isPresent(operation.Value) {
+					page.EntryIndexes = recorder.InternEntries([]Entry{{Name: operation.Key, Value: operation.Value}})
+				}
+				recorder.AddPass(Pass{Pages: []Page{page}, Complete: true})
+			} else {
+				recorder.AddOperation(operation)
+			}
 			steps = append(steps, porcupine.Operation{Input: operation, Call: int64(operation.Call), Return: int64(end)})
 		}
-		report, err := Check(&History{Operations: operations}, 0)
+		report, err := Check(recorder.Snapshot(), 0)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -105,13 +105,15 @@ func (p *passChecker) takeRegisters(matches func(name string) bool) []*register 
 // checkOmitted checks that the leading keys whose entry name matches were absent.
 func (p *passChecker) checkOmitted(matches func(name string) bool) {
 	for _, r := range p.takeRegisters(matches) {
-		if r.canHold(p.window, Value.IsAbsent) {
-			r.listings.add(observation{interval: p.window})
-		} else {
+		if !r.canHold(p.window, Value.IsAbsent) {
 			p.addViolation(G2, "%q is missing%s", r.key, r.describeOperations(p.window.end))
+		} else if r.canHold(p.window, isPresent) { // Otherwise every order of the writes implies the observation.
+			r.listings.add(observation{interval: p.window})
 		}
 	}
 }
+
+func isPresent(value Value) bool { return !value.IsAbsent() }
 
 func (p *passChecker) checkEntry(entry Entry) {
 	if !strings.HasPrefix(entry.Name, p.pass.Prefix) {
@@ -128,7 +130,6 @@ func (p *passChecker) checkEntry(entry Entry) {
 	case len(registers) == 0:
 		p.addViolation(G4, "%q is listed but was never written", entry.Name)
 	case entry.IsPrefix:
-		isPresent := func(value Value) bool { return !value.IsAbsent() }
 		if !slices.ContainsFunc(registers, func(r *register) bool { return r.canHold(p.window, isPresent) }) {
 			p.addViolation(G4, "common prefix %q has no live key", entry.Name)
 		}
