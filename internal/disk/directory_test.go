@@ -143,6 +143,7 @@ func TestDiscardedIndexIsKeptUntilTheDiskIsHealed(t *testing.T) {
 		f.waitForNextBoot(discarded)
 		requireEqual(t, "WasComplete", f.getDisk().GetState().WasComplete, false)
 		time.Sleep(time.Minute)
+		synctest.Wait() // The maintenance pass of this instant must not run between the next two steps.
 		f.startVoting()
 		f.writeBack(written, 1)
 		time.Sleep(time.Minute)
