@@ -14,8 +14,8 @@ const (
 	// A filter is sized for at least minFilterKeys. A disk with more than maxFilterKeys has none.
 	minFilterKeys = 1 << 16
 	maxFilterKeys = 1 << 23
-	// A build scans every key, at about 1/32 of the cost of a lookup each.
-	keysScannedPerLookup = 32
+	// A build scans every key, at about 1/256 of the cost of a busy node's lookup each.
+	keysScannedPerLookup = 256
 )
 
 // keyFilter is a Bloom filter whose bits for one key share a word, so a test costs one cache miss.
