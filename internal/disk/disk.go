@@ -97,8 +97,18 @@ func (d *Disk) startTask(task func(error)) {
 	go func() {
 		defer d.release()
 		defer d.taskCount.Add(-1)
+		growStack(0)
 		task(nil)
 	}()
+}
+
+// growStack gives a new goroutine the 16 KiB stack that a Pebble read needs. The runtime would otherwise
+// double the stack several times in mid-read, and adjust every frame each time (journal/disk-engine.md).
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	return frame[index]
 }
 
 func (d *Disk) getOfflineError() error {
