@@ -38,12 +38,10 @@ func (d *Disk) runMaintenance() {
 
 // reclaimIndexSpace trims the log and compacts. isIdle says that no payload was dropped since the last call.
 func (d *Disk) reclaimIndexSpace(current *view, isIdle bool) error {
-	// The thresholds of a set's disks differ, so that they do not all flush at once.
 	const minTrimmedLogBytes, minDroppedPayloads = 4 << 20, 1024
-	logThreshold := minTrimmedLogBytes + minTrimmedLogBytes*uint64(d.id.Index)/uint64(d.options.Layout.SetSize())
 	// Without further flushes, deletions would never reach the payloads in the lower levels.
 	isCompactionDue := isIdle && d.droppedPayloads.Load() >= max(minDroppedPayloads, current.liveRecords/4)
-	if isCompactionDue || current.logBytes >= logThreshold {
+	if isCompactionDue || current.logBytes >= d.staggerThreshold(minTrimmedLogBytes) {
 		if err := d.trimObsoleteLog(current); err != nil {
 			return err
 		}
@@ -54,11 +52,16 @@ func (d *Disk) reclaimIndexSpace(current *view, isIdle bool) error {
 	return d.forceCompactions(current)
 }
 
+// staggerThreshold returns between one and two times threshold, so that a set's disks do not all flush or compact at once.
+func (d *Disk) staggerThreshold(threshold uint64) uint64 {
+	return threshold + threshold*uint64(d.id.Index)/uint64(d.options.Layout.SetSize())
+}
+
 // forceCompactions rewrites a keyspace that has lost many of its keys, which an idle database would not do.
 func (d *Disk) forceCompactions(current *view) error {
 	const minDroppedTombstones = 4096
 	// Until then, each scan steps over Pebble's deletion markers.
-	err := d.compactAfterRemovals(&d.droppedTombstones, max(minDroppedTombstones, (current.liveRecords+current.tombstones)/2), keyspaceRecord, keyspaceTombstone)
+	err := d.compactAfterRemovals(&d.droppedTombstones, max(minDroppedTombstones, d.staggerThreshold((current.liveRecords+current.tombstones)/8)), keyspaceRecord, keyspaceTombstone)
 	if err == nil {
 		// The log's tables hardly overlap, so Pebble would keep hundreds of trimmed ones.
 		err = d.compactAfterRemovals(&d.trimmedLogBytes, uint64(d.options.ChangeLogBytes), keyspaceLog, keyspaceLog)

@@ -74,6 +74,9 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 	// pools channels, which testing/synctest forbids, so simulated file systems get columnar blocks.
 	options.Experimental.EnableColumnarBlocks = func() bool { return guard.FS != vfs.Default }
 	options.Experimental.FileCacheShards = 1
+	// These compactions rewrote all records several times for each purge. forceCompactions bounds the
+	// deletion markers instead (journal/compaction.md).
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	// Despite its name, this is the default scheduler without its 100 ms ticker. The ticker only notices a
 	// rise in the allowed concurrency, so that must stay constant.
 	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
