@@ -34,6 +34,7 @@ const (
 	maxConcurrentWalks = 4
 	maxMarkers         = 1024
 	maxLastOwners      = 64
+	maxWalkQueues      = 256
 )
 
 // Options configure a Cache.
@@ -68,8 +69,8 @@ type Cache struct {
 	rewalks    bool
 	metrics    *metrics
 
-	owners      []layout.NodeIndex
-	fetchPolicy *hedge.Policy
+	owners                  []layout.NodeIndex
+	fetchPolicy, walkPolicy *hedge.Policy
 	// lastOwners has the node that last served each recent block, which spares this gateway the refusals of those ranked before it.
 	lastOwners *lru.Cache[blockKey, layout.NodeIndex]
 	// blockRecords is the mean number of records in a block.
@@ -78,10 +79,11 @@ type Cache struct {
 	ownerDepth, copyDepth int
 	keepsCopies           bool
 
-	memory  *memoryTier
-	files   *fileTier
-	markers *lru.Cache[record.BucketID, *marker]
-	walks   *semaphore.Weighted
+	memory     *memoryTier
+	files      *fileTier
+	markers    *lru.Cache[record.BucketID, *marker]
+	walks      *semaphore.Weighted
+	walkQueues *lru.Cache[walkRequest, *walkQueue]
 	// refusals counts the requests for blocks that this owner had no memory for.
 	refusals *requestCounter[blockKey]
 	// Refreshes as an owner and as a gateway are separate, because a gateway's may wait for the same node's as the owner.
@@ -103,6 +105,7 @@ func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
 		lifetime: lifetime, client: client, self: options.Self, walker: options.Walker, boundaries: options.Boundaries, rewalks: options.Rewalks,
 		feed:         changefeed.NewClient(lifetime, client.Layout, client.Transport),
 		fetchPolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 500 * time.Millisecond},
+		walkPolicy:   &hedge.Policy{Transport: client.Transport, MinDelay: 300 * time.Millisecond},
 		blockRecords: boundary.SamplesPerBlock * client.Layout.SampleSpacing(),
 		memory:       newMemoryTier(options.MemoryBytes), walks: semaphore.NewWeighted(maxConcurrentWalks),
 		bucketProbes: newRequestCounter[record.BucketID](2 * time.Second), blockProbes: newRequestCounter[blockKey](10 * time.Second),
@@ -111,6 +114,7 @@ func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
 	}
 	cache.markers, _ = lru.New[record.BucketID, *marker](maxMarkers) // It fails only for a size below 1.
 	cache.lastOwners, _ = lru.New[blockKey, layout.NodeIndex](maxLastOwners)
+	cache.walkQueues, _ = lru.New[walkRequest, *walkQueue](maxWalkQueues)
 	for _, group := range client.Layout.Groups() {
 		cache.owners = append(cache.owners, group.Nodes...)
 	}
@@ -125,7 +129,20 @@ func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
 	go cache.files.runSaver(lifetime)
 	fetchMethod.Handle(mux, cache.serveFetch)
 	prepareMethod.HandleInline(mux, cache.servePrepare)
+	walkMethod.Handle(mux, cache.serveWalk)
 	return cache
+}
+
+// getOrAdd returns the value of key, which it creates if values has none.
+func getOrAdd[Key comparable, Value any](values *lru.Cache[Key, Value], key Key, create func() Value) Value {
+	if known, exists := values.Get(key); exists {
+		return known
+	}
+	added := create()
+	if previous, exists, _ := values.PeekOrAdd(key, added); exists {
+		return previous
+	}
+	return added
 }
 
 // Drop discards the node's blocks, in memory and on disk.
@@ -142,7 +159,7 @@ func (c *Cache) GetSizes() (memoryBytes, fileBytes int64) {
 }
 
 type metrics struct {
-	walks, revalidations, uncovered, copyFetches, sliceFetches, refusals, fileLoads, fileErrors prometheus.Counter
+	walks, sharedWalks, revalidations, uncovered, copyFetches, sliceFetches, refusals, fileLoads, fileErrors prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, cache *Cache) *metrics {
@@ -156,6 +173,7 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) *metrics {
 		func() float64 { return float64(cache.files.getSize()) })
 	return &metrics{
 		walks:         newCounter("block_walks", "Blocks that this node walked as their owner."),
+		sharedWalks:   newCounter("shared_walks", "Fresh walks that this node ran for one or more concurrent pages."),
 		revalidations: newCounter("block_revalidations", "Blocks and page slices brought up to date from the change feed."),
 		uncovered:     newCounter("uncovered_revalidations", "Revalidations that the change feed could not answer."),
 		copyFetches:   newCounter("block_fetches", "Whole blocks that this node fetched from their owners."),

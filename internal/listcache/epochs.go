@@ -33,14 +33,7 @@ func (m *marker) observe(epoch uint64) uint64 {
 }
 
 func (c *Cache) getMarker(bucket record.BucketID) *marker {
-	if known, exists := c.markers.Get(bucket); exists {
-		return known
-	}
-	added := new(marker)
-	if previous, exists, _ := c.markers.PeekOrAdd(bucket, added); exists {
-		return previous
-	}
-	return added
+	return getOrAdd(c.markers, bucket, func() *marker { return new(marker) })
 }
 
 func (c *Cache) getMarkerTarget(bucket record.BucketID) quorum.Target {

@@ -8,11 +8,12 @@ import (
 	"shardwalk/internal/layout"
 	"shardwalk/internal/record"
 	"shardwalk/internal/rpc"
+	"shardwalk/internal/walk"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple entry fetchRequest fetchReply
+//msgp:tuple entry fetchRequest fetchReply walkRequest
 //msgp:replace record.BucketID with:uint64
 //msgp:replace layout.NodeIndex with:uint16
 
@@ -20,6 +21,8 @@ var (
 	fetchMethod = rpc.Method[fetchRequest, fetchReply]{ID: 72, Lane: rpc.LaneBulk, Timeout: 15 * time.Second}
 	// prepareMethod makes an owner start on a block that a lister will soon need. The reply is empty.
 	prepareMethod = rpc.Method[fetchRequest, fetchReply]{ID: 73, Timeout: 5 * time.Second}
+	// walkMethod's reply has no Block if no shared walk covered the request's start.
+	walkMethod = rpc.Method[walkRequest, walk.Objects]{ID: 75, Lane: rpc.LaneBulk, Timeout: 5 * time.Second}
 )
 
 // entry is a block and the proof of its freshness. It is immutable. Its encoding is also the content of a saved file.
@@ -56,4 +59,10 @@ type fetchReply struct {
 	// Age is the time since the entry was refreshed.
 	Age   time.Duration
 	Owner layout.NodeIndex
+}
+
+// walkRequest holds the arguments of walk.Walker.WalkObjects.
+type walkRequest struct {
+	Range       walk.Range
+	RecordCount int
 }

@@ -51,6 +51,8 @@ type pageReader struct {
 	query         listcache.Query
 	source        Source
 	cacheDeadline time.Time
+	// hasFallenBack keeps the page's walks on this gateway.
+	hasFallenBack bool
 	// blockCount counts the blocks so far, and walkRecords is the size of the last walk.
 	blockCount, walkRecords int
 }
@@ -90,7 +92,7 @@ func (s *Service) newPageReader(ctx context.Context, request *Request, pass *tok
 }
 
 func (r *pageReader) fallBack(reason fallbackReason) {
-	r.source = SourceWalk
+	r.source, r.hasFallenBack = SourceWalk, true
 	r.service.fallbacks.WithLabelValues(string(reason)).Inc()
 }
 
@@ -130,9 +132,9 @@ func (r *pageReader) readBlock(ctx context.Context, current bucket.Bucket, assem
 	if entryCount < r.walkRecords/32 && r.blockCount == 1 {
 		r.walkRecords = 2 * entryCount
 	}
-	return r.service.walkFresh(ctx, walk.Range{
+	return r.walkFresh(ctx, walk.Range{
 		Bucket: current.ID, Start: assembly.position, End: assembly.end, PrefixSize: len(r.request.Prefix), Delimiter: r.request.Delimiter,
-	}, r.walkRecords)
+	})
 }
 
 // readCache switches the reader to fresh walks if the cache does not serve the position.
@@ -159,7 +161,8 @@ func (r *pageReader) readCache(ctx context.Context, assembly *pageAssembly, entr
 }
 
 // walkFresh admits a walk up to a limit, then queues it, then refuses it with rpc.ErrOverloaded.
-func (s *Service) walkFresh(ctx context.Context, objectRange walk.Range, recordCount int) (walk.Objects, error) {
+func (r *pageReader) walkFresh(ctx context.Context, objectRange walk.Range) (walk.Objects, error) {
+	s := r.service
 	if !s.walkSlots.TryAcquire(1) {
 		queueCtx, cancel := context.WithTimeout(ctx, walkQueueTimeout)
 		defer cancel()
@@ -169,5 +172,13 @@ func (s *Service) walkFresh(ctx context.Context, objectRange walk.Range, recordC
 		}
 	}
 	defer s.walkSlots.Release(1)
-	return s.options.Walker.WalkObjects(ctx, objectRange, recordCount)
+	if !r.hasFallenBack && time.Now().Before(r.cacheDeadline) {
+		sharedCtx, cancel := context.WithDeadline(ctx, r.cacheDeadline)
+		defer cancel()
+		// After a failure, the gateway's own walk either succeeds or reports the cause.
+		if objects, err := s.options.Cache.WalkShared(sharedCtx, objectRange, r.walkRecords); err == nil {
+			return objects, nil
+		}
+	}
+	return s.options.Walker.WalkObjects(ctx, objectRange, r.walkRecords)
 }
