@@ -25,6 +25,8 @@ const (
 	maxReportAge = 2 * time.Second
 	// refreshAge is the age at which a report in use is renewed in the background.
 	refreshAge = 750 * time.Millisecond
+	// minHolderDelay is the least wait for a holder. The walk that replaces a revalidation must also fit in a page's second.
+	minHolderDelay = 300 * time.Millisecond
 )
 
 // ErrNotCovered means that the changes since a position are not known. The caller walks the range again.
@@ -48,7 +50,7 @@ type report struct {
 
 // NewClient returns a client whose background work ends with lifetime.
 func NewClient(lifetime context.Context, cluster *layout.Layout, transport rpc.Transport) *Client {
-	return &Client{lifetime: lifetime, layout: cluster, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: 500 * time.Millisecond}}
+	return &Client{lifetime: lifetime, layout: cluster, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: minHolderDelay}}
 }
 
 // CheckQuorum fails unless every set had a quorum within the last maxReportAge. It returns a position for
@@ -104,9 +106,6 @@ func (c *Client) Revalidate(ctx context.Context, bucket record.BucketID, start, 
 	}
 	result := Revalidation{Positions: make([]Position, len(replies))}
 	for group, reply := range replies {
-		if !reply.IsCovered {
-			return Revalidation{}, ErrNotCovered
-		}
 		result.Positions[group], result.BucketFence = reply.Position, max(result.BucketFence, reply.BucketFence)
 		for _, changed := range reply.Changes {
 			result.Changes = append(result.Changes, block.Change(changed))
@@ -117,6 +116,7 @@ func (c *Client) Revalidate(ctx context.Context, bucket record.BucketID, start, 
 }
 
 // syncGroups sends request to a holder in each group: the one that issued the group's position, if any, first.
+// It fails with ErrNotCovered as soon as one holder does not cover its position.
 func (c *Client) syncGroups(ctx context.Context, request syncRequest, positions []Position) ([]*syncReply, error) {
 	replies := make([]*syncReply, len(c.layout.Groups()))
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -132,6 +132,9 @@ func (c *Client) syncGroups(ctx context.Context, request syncRequest, positions 
 		tasks.Go(func() (err error) {
 			if replies[index], err = hedge.Call(ctx, c.policy, syncMethod, holders, &groupRequest); err != nil {
 				return fmt.Errorf("%w: group %d did not report one: %w", quorum.ErrNoQuorum, index, err)
+			}
+			if positions != nil && !replies[index].IsCovered {
+				return ErrNotCovered
 			}
 			return nil
 		})

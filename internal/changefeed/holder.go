@@ -85,7 +85,8 @@ func (h *Holder) sync(ctx context.Context, request *syncRequest) (*syncReply, er
 	}
 	isRecent := time.Since(h.reportTime) < maxReportReuse
 	h.mutex.Unlock()
-	if isRecent && (request.Bucket == 0 || request.Since.FeedID != reply.Position.FeedID) {
+	// No poll can cover a position of another feed, so its caller does not wait for one.
+	if request.Bucket == 0 && isRecent || request.Bucket != 0 && request.Since.FeedID != reply.Position.FeedID {
 		return reply, nil
 	}
 	round, err := h.rounds.Do(ctx, h.poll)
