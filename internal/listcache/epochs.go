@@ -4,15 +4,19 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"shardwalk/internal/coalesce"
+	"shardwalk/internal/diskapi"
 	"shardwalk/internal/quorum"
 	"shardwalk/internal/record"
 )
 
+const markerReadTimeout = 60 * time.Millisecond
+
 // marker is a node's view of one bucket's marker key. Evicting it costs only extra refreshes.
 type marker struct {
-	writes coalesce.Gate[uint64]
+	writes, reads coalesce.Gate[uint64]
 	// highestEpoch is the highest version of the marker that this node knows to be on a quorum.
 	highestEpoch atomic.Uint64
 }
@@ -51,8 +55,19 @@ func (c *Cache) TakeEpoch(ctx context.Context, bucket record.BucketID) (uint64, 
 	return epoch, nil
 }
 
-// observeEpoch records an epoch of bucket, which may be zero, and returns the highest that this node knows.
-// Fetches carry it in both directions, so that a block's stamp also covers the passes of other gateways.
-func (c *Cache) observeEpoch(bucket record.BucketID, epoch uint64) uint64 {
-	return c.getMarker(bucket).observe(epoch)
+// readStamp returns the stamp of a walk that has not begun yet: the highest epoch known, which is at least epoch.
+// Reading the marker first lets the block serve more passes without a refresh. It is not needed for safety, so
+// a read that waits for the sync of a concurrent marker write does not hold up the walk.
+func (c *Cache) readStamp(ctx context.Context, bucket record.BucketID, epoch uint64) uint64 {
+	state, target := c.getMarker(bucket), c.getMarkerTarget(bucket)
+	ctx, cancel := context.WithTimeout(ctx, markerReadTimeout)
+	defer cancel()
+	_, _ = state.reads.Do(ctx, func() (uint64, error) {
+		result, err := c.client.Read(c.lifetime, target.Set, target.Key, diskapi.DetailRecord)
+		if err != nil {
+			return 0, err
+		}
+		return state.observe(result.Record.Version.Counter), nil
+	})
+	return state.observe(epoch)
 }

@@ -31,7 +31,6 @@ func (c *Cache) selectCandidates(key blockKey) (nodes []layout.NodeIndex, refusa
 // fetch asks a block's owner, or the next in rendezvous order. It fails with ErrNotWorthwhile if the owner declines a probe.
 func (c *Cache) fetch(ctx context.Context, request *fetchRequest) (*entry, error) {
 	key := getSpanKey(request.getSpan())
-	request.HighestEpoch = c.observeEpoch(key.bucket, request.Epoch)
 	nodes, refusableCount := c.selectCandidates(key)
 	reply, err := hedge.CallEach(ctx, c.fetchPolicy, fetchMethod, nodes, func(rank int) *fetchRequest {
 		request.IsRefusable = rank < refusableCount
@@ -43,7 +42,6 @@ func (c *Cache) fetch(ctx context.Context, request *fetchRequest) (*entry, error
 	if reply.Entry == nil {
 		return nil, ErrNotWorthwhile
 	}
-	c.observeEpoch(key.bucket, reply.HighestEpoch)
 	c.lastOwners.Add(key, reply.Owner)
 	reply.Entry.refreshTime = time.Now().Add(-reply.Age)
 	return reply.Entry, nil

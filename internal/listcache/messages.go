@@ -19,7 +19,7 @@ import (
 
 var (
 	fetchMethod = rpc.Method[fetchRequest, fetchReply]{ID: 72, Lane: rpc.LaneBulk, Timeout: 15 * time.Second}
-	// prepareMethod makes an owner start on a block that a lister will soon need. The reply has no Entry.
+	// prepareMethod makes an owner start on a block that a lister will soon need. The reply is empty.
 	prepareMethod = rpc.Method[fetchRequest, fetchReply]{ID: 73, Timeout: 5 * time.Second}
 	// walkMethod's reply has no Block if no shared walk covered the request's start.
 	walkMethod = rpc.Method[walkRequest, walk.Objects]{ID: 75, Lane: rpc.LaneBulk, Timeout: 5 * time.Second}
@@ -44,8 +44,6 @@ type fetchRequest struct {
 	Start, End string
 	// Epoch is the least stamp. Zero asks for a block that was refreshed recently.
 	Epoch uint64
-	// HighestEpoch is the highest that the gateway knows.
-	HighestEpoch uint64
 	// SliceCount, if not zero, limits the reply as block.Block.Slice does.
 	SliceStart, SliceEnd string
 	SliceCount           int
@@ -61,8 +59,6 @@ type fetchReply struct {
 	// Age is the time since the entry was refreshed.
 	Age   time.Duration
 	Owner layout.NodeIndex
-	// HighestEpoch is the highest that the owner knows.
-	HighestEpoch uint64
 }
 
 // walkRequest holds the arguments of walk.Walker.WalkObjects.

@@ -127,8 +127,8 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *fetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -140,7 +140,6 @@ func (z *fetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.Age)
 	o = msgp.AppendUint16(o, uint16(z.Owner))
-	o = msgp.AppendUint64(o, z.HighestEpoch)
 	return
 }
 
@@ -152,8 +151,8 @@ func (z *fetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -186,11 +185,6 @@ func (z *fetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Owner = layout.NodeIndex(zb0002)
 	}
-	z.HighestEpoch, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HighestEpoch")
-		return
-	}
 	o = bts
 	return
 }
@@ -203,20 +197,19 @@ func (z *fetchReply) Msgsize() (s int) {
 	} else {
 		s += z.Entry.Msgsize()
 	}
-	s += msgp.DurationSize + msgp.Uint16Size + msgp.Uint64Size
+	s += msgp.DurationSize + msgp.Uint16Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *fetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendString(o, z.Start)
 	o = msgp.AppendString(o, z.End)
 	o = msgp.AppendUint64(o, z.Epoch)
-	o = msgp.AppendUint64(o, z.HighestEpoch)
 	o = msgp.AppendString(o, z.SliceStart)
 	o = msgp.AppendString(o, z.SliceEnd)
 	o = msgp.AppendInt(o, z.SliceCount)
@@ -233,8 +226,8 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	{
@@ -259,11 +252,6 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
-		return
-	}
-	z.HighestEpoch, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HighestEpoch")
 		return
 	}
 	z.SliceStart, bts, err = msgp.ReadStringBytes(bts)
@@ -297,7 +285,7 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *fetchRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.SliceStart) + msgp.StringPrefixSize + len(z.SliceEnd) + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.SliceStart) + msgp.StringPrefixSize + len(z.SliceEnd) + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -27,7 +27,6 @@ func (c *Cache) serveFetch(ctx context.Context, request *fetchRequest) (*fetchRe
 	if span.Start >= span.End {
 		return nil, fmt.Errorf("%w: start=%q, end=%q", rpc.ErrBadRequest, span.Start, span.End)
 	}
-	c.observeEpoch(span.Bucket, request.HighestEpoch)
 	if request.IsProbe && c.memory.get(getSpanKey(span)) == nil && c.blockProbes.add(getSpanKey(span)) < minBlockProbes {
 		return &fetchReply{}, nil
 	}
@@ -42,15 +41,14 @@ func (c *Cache) serveFetch(ctx context.Context, request *fetchRequest) (*fetchRe
 	if request.SliceCount > 0 {
 		served.Block = current.Block.Slice(request.SliceStart, request.SliceEnd, request.SliceCount)
 	}
-	return &fetchReply{Entry: &served, Age: time.Since(current.refreshTime), Owner: c.self, HighestEpoch: c.observeEpoch(span.Bucket, 0)}, nil
+	return &fetchReply{Entry: &served, Age: time.Since(current.refreshTime), Owner: c.self}, nil
 }
 
 func (c *Cache) servePrepare(request *fetchRequest, respond func(*fetchReply, error)) {
-	highestEpoch := c.observeEpoch(request.Bucket, request.HighestEpoch)
 	if span := request.getSpan(); span.Start < span.End && !c.memory.get(getSpanKey(span)).satisfies(request.Epoch) && c.admitBlock(getSpanKey(span)) {
 		c.ownerRefreshes.Start(getSpanKey(span), func() (*entry, error) { return c.refreshOwned(span, request.Epoch) })
 	}
-	respond(&fetchReply{HighestEpoch: highestEpoch}, nil)
+	respond(&fetchReply{}, nil)
 }
 
 // refreshOwned refreshes a block as its owner.
@@ -70,7 +68,7 @@ func (c *Cache) walkBlock(span boundary.Span, epoch uint64) (*entry, error) {
 	}
 	defer c.walks.Release(1)
 	// The stamp and the positions are taken before any disk is scanned (I8).
-	stamp := c.observeEpoch(span.Bucket, epoch)
+	stamp := c.readStamp(ctx, span.Bucket, epoch)
 	positions, err := c.feed.CheckQuorum(ctx)
 	if err != nil {
 		return nil, err

@@ -53,11 +53,7 @@ func (c *Cache) announce(span boundary.Span, epoch uint64) {
 		key.epoch = epoch
 	}
 	if c.announcements.add(key) == 1 {
-		request := &fetchRequest{Bucket: span.Bucket, Start: span.Start, End: span.End, Epoch: epoch, HighestEpoch: c.observeEpoch(span.Bucket, epoch)}
-		prepareMethod.Start(c.client.Transport, c.selectOwners(key.key)[0], request, func(reply *fetchReply, err error) {
-			if err == nil {
-				c.observeEpoch(span.Bucket, reply.HighestEpoch)
-			}
-		})
+		request := &fetchRequest{Bucket: span.Bucket, Start: span.Start, End: span.End, Epoch: epoch}
+		prepareMethod.Start(c.client.Transport, c.selectOwners(key.key)[0], request, func(*fetchReply, error) {})
 	}
 }

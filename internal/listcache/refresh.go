@@ -79,7 +79,7 @@ func (c *Cache) cutOversized(source *entry) *entry {
 
 // revalidate returns part, which is stale's block or a slice of it, as of a time after the call began.
 func (c *Cache) revalidate(ctx context.Context, stale *entry, part *block.Block, epoch uint64) (*entry, error) {
-	refreshed := &entry{Bucket: stale.Bucket, Stamp: c.observeEpoch(stale.Bucket, max(epoch, stale.Stamp)), refreshTime: time.Now()}
+	refreshed := &entry{Bucket: stale.Bucket, Stamp: c.getMarker(stale.Bucket).observe(max(epoch, stale.Stamp)), refreshTime: time.Now()}
 	result, err := c.feed.Revalidate(ctx, stale.Bucket, part.Start, part.End, stale.Positions)
 	if err != nil {
 		if errors.Is(err, changefeed.ErrNotCovered) {

@@ -36,7 +36,7 @@ func listMutations() []mutation {
 			{"object/put.go", "inline.inlineDataShards + s.layout.Parity()", "inline.inlineDataShards"},
 		}},
 		{"stamp taken after the scan", "TestBlockWalkedBeforeAPassDoesNotServeIt", []sourceEdit{
-			{"listcache/owner.go", "c.metrics.walks.Inc()", "walked.Stamp = c.observeEpoch(span.Bucket, epoch)"},
+			{"listcache/owner.go", "c.metrics.walks.Inc()", "walked.Stamp = c.readStamp(ctx, span.Bucket, epoch)"},
 		}},
 		{"merge ignores the purge floor", "TestPurgedKeyDoesNotReturnFromABackup", []sourceEdit{
 			{"record/merge.go", "winner.Version.Counter <= absentFloor", "false"},
