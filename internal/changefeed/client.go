@@ -25,8 +25,8 @@ const (
 	maxReportAge = 2 * time.Second
 	// refreshAge is the age at which a report in use is renewed in the background.
 	refreshAge = 750 * time.Millisecond
-	// minHolderDelay is the least wait for a holder. The walk that replaces a revalidation must also fit in a page's second.
-	minHolderDelay = 300 * time.Millisecond
+	// minHolderDelay is the least wait for a holder before its standby is asked.
+	minHolderDelay = 150 * time.Millisecond
 )
 
 // ErrNotCovered means that the changes since a position are not known. The caller walks the range again.
@@ -115,19 +115,20 @@ func (c *Client) Revalidate(ctx context.Context, bucket record.BucketID, start, 
 	return result, nil
 }
 
-// syncGroups sends request to a holder in each group: the one that issued the group's position, if any, first.
+// syncGroups sends request to a holder in each group: first the one that issued the group's position, if any, then its standby.
 // It fails with ErrNotCovered as soon as one holder does not cover its position.
 func (c *Client) syncGroups(ctx context.Context, request syncRequest, positions []Position) ([]*syncReply, error) {
 	replies := make([]*syncReply, len(c.layout.Groups()))
 	tasks, ctx := errgroup.WithContext(ctx)
-	for index, group := range c.layout.Groups() {
-		holders := hedge.SelectNodes(c.transport, group.Nodes, uint64(index), c.layout.Parity()+1)
+	for index := range replies {
+		holders := selectHolders(c.layout, c.transport, layout.GroupIndex(index))
 		groupRequest := request
 		if positions != nil {
 			groupRequest.Since = positions[index]
-			if rank := slices.Index(holders, groupRequest.Since.Node); rank > 0 && !c.transport.IsSuspect(holders[rank]) {
-				holders[0], holders[rank] = holders[rank], holders[0]
+			if groupRequest.Since.StandbyFeedID != 0 {
+				c.moveToFront(holders, groupRequest.Since.StandbyNode)
 			}
+			c.moveToFront(holders, groupRequest.Since.Node)
 		}
 		tasks.Go(func() (err error) {
 			if replies[index], err = hedge.Call(ctx, c.policy, syncMethod, holders, &groupRequest); err != nil {
@@ -140,4 +141,16 @@ func (c *Client) syncGroups(ctx context.Context, request syncRequest, positions 
 		})
 	}
 	return replies, tasks.Wait()
+}
+
+func selectHolders(cluster *layout.Layout, transport rpc.Transport, group layout.GroupIndex) []layout.NodeIndex {
+	return hedge.SelectNodes(transport, cluster.Groups()[group].Nodes, uint64(group), cluster.Parity()+1)
+}
+
+// moveToFront does nothing if node is suspect or not among holders.
+func (c *Client) moveToFront(holders []layout.NodeIndex, node layout.NodeIndex) {
+	if rank := slices.Index(holders, node); rank > 0 && !c.transport.IsSuspect(node) {
+		copy(holders[1:], holders[:rank])
+		holders[0] = node
+	}
 }

@@ -66,6 +66,28 @@ func TestRestartedHolderCoversNoEarlierPosition(t *testing.T) {
 	})
 }
 
+func TestStandbyCoversPositionOfUnresponsiveHolder(t *testing.T) {
+	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+		positions := feed.getPositions()
+		feed.commit(newObjectKey("first"), 1, 0, 1, 2, 3)
+		positions = feed.requireChanges(positions, map[string]uint64{"first": 1}).Positions
+		feed.setHolds(feed.matchRequests(syncMethod.ID, 0))
+		feed.commit(newObjectKey("second"), 1, 1, 2, 3)
+		sinceWalk := map[string]uint64{"first": 1, "second": 1}
+		positions = feed.requireChanges(positions, sinceWalk).Positions
+		positions = feed.requireChanges(positions, nil).Positions
+		feed.setHolds(feed.matchRequests(syncMethod.ID, 1))
+		feed.requireChanges(positions, sinceWalk)
+	})
+}
+
+func TestUnknownFeedIsRefusedWithoutPoll(t *testing.T) {
+	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 0), feed.matchRequests(diskapi.Changes.ID, 1))
+		feed.requireNotCovered([]Position{{Node: feed.ranked[0], FeedID: 1, Clock: 1, WalkClock: 1}})
+	})
+}
+
 func TestBacklogBeyondPollLimitIsAGap(t *testing.T) {
 	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
 		positions := feed.getPositions()

@@ -32,6 +32,7 @@ type Holder struct {
 	client   *quorum.Client
 	self     layout.NodeIndex
 	group    layout.Group
+	standby  *standby
 	rounds   coalesce.Gate[uint64]
 	reads    coalesce.Flights[readKey, record.Record]
 	// progress wakes the round in flight after each reply.
@@ -62,7 +63,8 @@ func RegisterHolder(lifetime context.Context, mux *rpc.Mux, client *quorum.Clien
 		progress: make(chan struct{}, 1), busyNodes: map[layout.NodeIndex]bool{},
 	}
 	holder.resetLocked()
-	syncMethod.Handle(mux, holder.sync)
+	holder.standby = newStandby(holder)
+	syncMethod.Handle(mux, holder.serveSync)
 }
 
 func (h *Holder) resetLocked() {
@@ -77,8 +79,23 @@ func (h *Holder) getPositionLocked() Position {
 	return Position{Node: h.self, FeedID: h.log.id, Clock: h.log.clock, WalkClock: h.log.clock}
 }
 
+func (h *Holder) serveSync(ctx context.Context, request *syncRequest) (*syncReply, error) {
+	if request.IsFromHolder {
+		return h.sync(ctx, request)
+	}
+	h.standby.startRefresh()
+	reply, err := h.sync(ctx, request)
+	if err == nil && request.Bucket == 0 {
+		h.standby.addPosition(ctx, &reply.Position)
+	}
+	return reply, err
+}
+
 func (h *Holder) sync(ctx context.Context, request *syncRequest) (*syncReply, error) {
 	h.mutex.Lock()
+	if request.Since.FeedID != h.log.id {
+		request.Since = request.Since.swapFeeds()
+	}
 	reply := &syncReply{Position: h.getPositionLocked()}
 	if request.Bucket != 0 && h.isCoveredLocked(request.Since, 0) && (h.oldestClock == 0 || request.Since.WalkClock < h.oldestClock) {
 		h.oldestClock = request.Since.WalkClock
@@ -131,7 +148,8 @@ func (h *Holder) collectChangesLocked(request *syncRequest, round uint64) (*sync
 	}
 	var reads []*unstableRead
 	start, end := record.NewKey(record.SpaceObject, request.Bucket, request.Start), record.NewKey(record.SpaceObject, request.Bucket, request.End)
-	reply.IsCovered, reply.Position.WalkClock = true, request.Since.WalkClock
+	reply.IsCovered, reply.Position = true, request.Since
+	reply.Position.Clock = h.log.clock
 	h.log.visitChanges(start, end, request.Since.Clock, func(changed *entry) bool {
 		if changed.stableClock == 0 {
 			reads = append(reads, h.newReadLocked(changed, len(reply.Changes)))

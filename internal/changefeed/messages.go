@@ -6,6 +6,10 @@
 // since that Position, reflects every write acknowledged before the revalidation began. A write that the
 // walk missed is on Q disks, the walk read Q disks and the poll reads Q disks that have been followed since
 // before the walk. Since N > 3P, one disk is in all three, and it stored the write after its scan, so it reports it.
+//
+// A block may move to the feed of a standby, and back, each time from a position that was issued before its
+// walk. A key that the new feed does not report was current in the walk, and no earlier patch has lowered it: the
+// walk's record is on 2P+1 disks, one of which is among both the Q that reported the patch and the Q polled for it.
 package changefeed
 
 import (
@@ -34,6 +38,17 @@ type Position struct {
 	// WalkClock is the Clock that the walk began with. A revalidation keeps it, because it proves nothing
 	// about what a disk stored before the holder began to follow that disk.
 	WalkClock uint64
+	// The standby's position was also issued before the walk began. It is zero if there is none.
+	StandbyNode                 layout.NodeIndex
+	StandbyFeedID, StandbyClock uint64
+}
+
+// swapFeeds returns the position in the standby's feed, whose standby is the present feed as of the walk.
+func (p Position) swapFeeds() Position {
+	return Position{
+		Node: p.StandbyNode, FeedID: p.StandbyFeedID, Clock: p.StandbyClock, WalkClock: p.StandbyClock,
+		StandbyNode: p.Node, StandbyFeedID: p.FeedID, StandbyClock: p.WalkClock,
+	}
 }
 
 // syncRequest asks for a report of quorum and, unless Bucket is zero, the changes of [Start, End) since a position.
@@ -41,6 +56,8 @@ type syncRequest struct {
 	Since      Position
 	Bucket     record.BucketID
 	Start, End string
+	// IsFromHolder marks a holder's request to its standby, which then needs no standby of its own.
+	IsFromHolder bool
 }
 
 type change struct {

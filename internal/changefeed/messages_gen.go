@@ -12,12 +12,15 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Position) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint16(o, uint16(z.Node))
 	o = msgp.AppendUint64(o, z.FeedID)
 	o = msgp.AppendUint64(o, z.Clock)
 	o = msgp.AppendUint64(o, z.WalkClock)
+	o = msgp.AppendUint16(o, uint16(z.StandbyNode))
+	o = msgp.AppendUint64(o, z.StandbyFeedID)
+	o = msgp.AppendUint64(o, z.StandbyClock)
 	return
 }
 
@@ -29,8 +32,8 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -57,13 +60,32 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "WalkClock")
 		return
 	}
+	{
+		var zb0003 uint16
+		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StandbyNode")
+			return
+		}
+		z.StandbyNode = layout.NodeIndex(zb0003)
+	}
+	z.StandbyFeedID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StandbyFeedID")
+		return
+	}
+	z.StandbyClock, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StandbyClock")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Position) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -216,8 +238,8 @@ func (z *syncReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *syncRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Since.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Since")
@@ -226,6 +248,7 @@ func (z *syncRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendString(o, z.Start)
 	o = msgp.AppendString(o, z.End)
+	o = msgp.AppendBool(o, z.IsFromHolder)
 	return
 }
 
@@ -237,8 +260,8 @@ func (z *syncRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Since.UnmarshalMsg(bts)
@@ -265,12 +288,17 @@ func (z *syncRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "End")
 		return
 	}
+	z.IsFromHolder, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsFromHolder")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *syncRequest) Msgsize() (s int) {
-	s = 1 + z.Since.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End)
+	s = 1 + z.Since.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.BoolSize
 	return
 }

@@ -20,7 +20,7 @@ type cachedKey struct {
 	positions []Position
 }
 
-// Writes reach the disks one at a time, between gaps, late polls, walks and revalidations.
+// Writes reach the disks one at a time, between gaps, late polls, unresponsive holders, walks and revalidations.
 func TestRandomHistoriesKeepBlocksFresh(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -36,7 +36,7 @@ func (f *testFeed) runRandomHistory(random *rand.Rand) {
 	var unwritten []int
 	for step := range 200 {
 		lateRank, cached := random.IntN(4), &blocks[random.IntN(len(blocks))]
-		f.setHolds(f.matchRequests(diskapi.Changes.ID, lateRank), f.matchRequests(diskapi.Read.ID, random.IntN(4)))
+		f.setHolds(f.matchRequests(diskapi.Changes.ID, lateRank), f.matchRequests(diskapi.Read.ID, random.IntN(4)), f.matchRequests(syncMethod.ID, random.IntN(4)))
 		switch action := random.IntN(10); {
 		case action < 4:
 			if len(unwritten) == 0 || random.IntN(10) == 0 {

@@ -19,7 +19,7 @@ type blockKey struct {
 func (e *entry) getKey() blockKey { return blockKey{e.Bucket, e.Block.Start} }
 
 // entryOverhead is the size of an entry and its index items, and positionSize that of a changefeed.Position.
-const entryOverhead, positionSize = 256, 32
+const entryOverhead, positionSize = 256, 56
 
 func (e *entry) getMemorySize() int64 {
 	return e.Block.GetMemorySize() + entryOverhead + positionSize*int64(len(e.Positions))

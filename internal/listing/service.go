@@ -33,7 +33,7 @@ const (
 // Source says where a page's entries came from.
 type Source string
 
-// The sources. A page is from the cache only if no part of it was walked for it alone.
+// The sources. A page is from the cache only if no part of it came from a fresh walk.
 const (
 	SourceCache Source = "cache"
 	SourceWalk  Source = "walk"
