@@ -83,6 +83,16 @@ in a write. With the median all runs gave over 4.
 At 3,000 writes a second no acceptable delay gets more than 2 frames into a write, because the traffic is spread over 2,256 directed links.
 That needed fewer links, not a better transport: see `internal/relay`.
 
+Behind a relay, the link between a gateway and the relay is still sparse, and its frames waited for nothing. A connection is now delayed only while
+its frames are under 8 ms apart. Cold waves, alternately, on a shared machine:
+
+| | slowest pass, s | page p99, ms | write p99, ms | PUT/s | GET/s |
+| --- | --- | --- | --- | --- | --- |
+| every connection | 12.4, 11.3, 11.1 | 28.5, 28.2, 26.1 | 175, 175, 156 | 11,005, 14,290, 14,170 | 20,615, 21,646, 21,823 |
+| dense ones | 12.0, 11.0, 10.5 | 26.9, 25.1, 24.6 | 163, 160, 152 | 11,646, 12,595, 14,452 | 18,785, 21,832, 23,085 |
+
+The machine got faster during these runs, so only the latencies are likely to be a gain.
+
 ## Peer health
 
 - Silence is counted in checks of the local monitor, not in elapsed time, and the kernel's receive queue is inspected first. A paused or starved

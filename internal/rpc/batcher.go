@@ -17,6 +17,8 @@ const (
 	// minBatchCallRate is the calls a second below which frames are too rare to share writes.
 	minBatchCallRate    = 1000
 	batchAdjustInterval = 100 * time.Millisecond
+	// maxDenseFrameGap is the mean time between a connection's frames beyond which a delayed frame would mostly stay alone.
+	maxDenseFrameGap = 8 * time.Millisecond
 )
 
 // batcher delays small frames on the control lane, so that several share a socket write and a wake-up
@@ -116,3 +118,14 @@ func (b *batcher) flushConnections() {
 		batched.flushBatch()
 	}
 }
+
+// frameGaps is the moving average of the time between the frames that one connection sends.
+type frameGaps struct{ lastFrameTime, mean time.Duration }
+
+func (g *frameGaps) recordFrame(now time.Duration) {
+	// The cap lets a burst after an idle period become dense within a dozen frames.
+	g.mean += (min(now-g.lastFrameTime, 4*maxDenseFrameGap) - g.mean) / 8
+	g.lastFrameTime = now
+}
+
+func (g *frameGaps) isDense() bool { return g.mean < maxDenseFrameGap }

@@ -41,3 +41,21 @@ func TestServingNodeAdoptsItsCallersDelayWithoutEchoingIt(t *testing.T) {
 		t.Errorf("expected delay 4ms and call level 0, actual %s and %d", subject.getDelay(), subject.callLevel.Load())
 	}
 }
+
+func TestOnlyFrequentFramesAreDense(t *testing.T) {
+	var gaps frameGaps
+	var now time.Duration
+	for _, step := range []struct {
+		gap        time.Duration
+		frameCount int
+		expected   bool
+	}{{time.Hour, 20, false}, {time.Millisecond, 40, true}, {time.Hour, 1, true}, {2 * maxDenseFrameGap, 20, false}} {
+		for range step.frameCount {
+			now += step.gap
+			gaps.recordFrame(now)
+		}
+		if gaps.isDense() != step.expected {
+			t.Fatalf("after %d frames with gap=%s: mean=%s, expected isDense=%v", step.frameCount, step.gap, gaps.mean, step.expected)
+		}
+	}
+}

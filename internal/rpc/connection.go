@@ -41,6 +41,7 @@ type connection struct {
 	queue       []*buffer
 	spareQueue  []*buffer
 	queuedBytes int
+	frameGaps   frameGaps
 	// isFlushing gives one goroutine the right to write. It is set until the handshake is complete.
 	isFlushing bool
 	// isCorked is set while the reader handles a batch of frames, so that their replies share a write.

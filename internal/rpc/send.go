@@ -19,6 +19,7 @@ func (c *connection) enqueueFrame(frame *buffer) {
 	}
 	c.queue = append(c.queue, frame)
 	c.queuedBytes += len(frame.data)
+	c.frameGaps.recordFrame(c.endpoint.getUptime())
 	c.unlockAndFlush(true)
 }
 
@@ -45,7 +46,7 @@ func (c *connection) flushBatch() {
 // unlockAndFlush releases sendMutex and ensures that some goroutine writes the queue.
 func (c *connection) unlockAndFlush(mayDelay bool) {
 	shouldFlush := len(c.queue) > 0 && !c.isFlushing && (!c.isCorked || !mayDelay)
-	if shouldFlush && mayDelay && c.lane == LaneControl && c.queuedBytes < maxBatchedBytes {
+	if shouldFlush && mayDelay && c.lane == LaneControl && c.queuedBytes < maxBatchedBytes && c.frameGaps.isDense() {
 		c.isBatched = c.isBatched || c.endpoint.batcher.tryAdd(c)
 		shouldFlush = !c.isBatched
 	}
