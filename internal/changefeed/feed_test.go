@@ -81,6 +81,24 @@ func TestStandbyCoversPositionOfUnresponsiveHolder(t *testing.T) {
 	})
 }
 
+func TestMergedPositionsCoverTheOlderBlock(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		older := feed.getPositions()
+		feed.commit(newObjectKey("key"), 1, 0, 1, 2, 3)
+		time.Sleep(2 * maxReportAge)
+		newer := feed.getPositions()
+		for _, unresponsiveRank := range []int{1, 0} {
+			feed.setHolds(feed.matchRequests(syncMethod.ID, unresponsiveRank))
+			feed.requireChanges(newer, nil)
+			feed.requireChanges(MergePositions(older, newer), map[string]uint64{"key": 1})
+			feed.requireChanges(MergePositions(newer, older), map[string]uint64{"key": 1})
+		}
+		if merged := MergePositions(older, feed.getPositions()); merged != nil {
+			t.Fatalf("the positions of two holders were merged into %+v", merged)
+		}
+	})
+}
+
 func TestUnknownFeedIsRefusedWithoutPoll(t *testing.T) {
 	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
 		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 0), feed.matchRequests(diskapi.Changes.ID, 1))

@@ -13,6 +13,7 @@
 package changefeed
 
 import (
+	"slices"
 	"time"
 
 	"shardwalk/internal/layout"
@@ -49,6 +50,21 @@ func (p Position) swapFeeds() Position {
 		Node: p.StandbyNode, FeedID: p.StandbyFeedID, Clock: p.StandbyClock, WalkClock: p.StandbyClock,
 		StandbyNode: p.Node, StandbyFeedID: p.FeedID, StandbyClock: p.WalkClock,
 	}
+}
+
+// MergePositions returns positions from which two blocks can be revalidated as one: the earlier of each
+// clock. It returns nil if the blocks follow different feeds.
+func MergePositions(first, second []Position) []Position {
+	if !slices.EqualFunc(first, second, func(a, b Position) bool { return a.FeedID == b.FeedID && a.StandbyFeedID == b.StandbyFeedID }) {
+		return nil
+	}
+	merged := slices.Clone(first)
+	for group, other := range second {
+		position := &merged[group]
+		position.Clock, position.WalkClock = min(position.Clock, other.Clock), min(position.WalkClock, other.WalkClock)
+		position.StandbyClock = min(position.StandbyClock, other.StandbyClock)
+	}
+	return merged
 }
 
 // syncRequest asks for a report of quorum and, unless Bucket is zero, the changes of [Start, End) since a position.

@@ -18,6 +18,8 @@ const (
 	minSliceFetches = 3
 	// maxSplitHops bounds the pieces of an oversized range that a request passes through to reach its position.
 	maxSplitHops = 3
+	// maxJoinedEntries bounds the entries that a page copies to join the slices of two blocks.
+	maxJoinedEntries = 2048
 )
 
 // ErrNotWorthwhile means that a fresh walk is the cheaper way to answer the query. It is not a failure.
@@ -70,7 +72,7 @@ func (c *Cache) Get(ctx context.Context, query *Query) (walk.Objects, error) {
 		_, err = c.feed.CheckQuorum(ctx)
 		return walk.Objects{Block: found.Block, BucketFence: found.BucketFence}, err
 	}
-	current, err := c.revalidate(ctx, found, found.Block.Slice(query.Start, query.End, query.EntryCount), 0)
+	current, err := c.revalidate(ctx, c.slicePage(query, found), 0)
 	if errors.Is(err, changefeed.ErrNotCovered) {
 		// An epoch taken now proves freshness too, and all listers then share one new walk of the block.
 		withEpoch := *query
@@ -82,6 +84,27 @@ func (c *Cache) Get(ctx context.Context, query *Query) (walk.Objects, error) {
 		return walk.Objects{}, err
 	}
 	return walk.Objects{Block: current.Block, BucketFence: current.BucketFence}, nil
+}
+
+// slicePage returns the part of found that query needs. It continues into the next block if that is in memory,
+// so that a page across a boundary also needs only one revalidation.
+func (c *Cache) slicePage(query *Query, found *entry) *entry {
+	part, next := *found, *query
+	part.Block = found.Block.Slice(query.Start, query.End, query.EntryCount)
+	if next.Start = found.Block.End; part.Block.End < next.Start || next.Start >= query.End || query.EntryCount > maxJoinedEntries {
+		return &part
+	}
+	following := c.memory.get(blockKey{query.Bucket, next.Start})
+	if !following.satisfies(0) {
+		return &part
+	}
+	if positions := changefeed.MergePositions(found.Positions, following.Positions); positions != nil {
+		c.readAhead(&next, following)
+		rest := following.Block.Slice(next.Start, query.End, query.EntryCount-part.Block.Count())
+		part.Block, part.Positions = block.Concatenate([]*block.Block{part.Block, rest}), positions
+		part.BucketFence = max(found.BucketFence, following.BucketFence)
+	}
+	return &part
 }
 
 // findEntry returns an entry that contains query.Start and satisfies query.Epoch. local is the one in memory, or nil.

@@ -50,7 +50,7 @@ func (c *Cache) refreshStale(stale *entry, epoch uint64, replace func() (*entry,
 	case stale.satisfies(epoch):
 		refreshed = stale
 	case stale != nil && !c.rewalks:
-		if refreshed, err = c.revalidate(c.lifetime, stale, stale.Block, epoch); !errors.Is(err, changefeed.ErrNotCovered) {
+		if refreshed, err = c.revalidate(c.lifetime, stale, epoch); !errors.Is(err, changefeed.ErrNotCovered) {
 			break
 		}
 		fallthrough
@@ -77,10 +77,10 @@ func (c *Cache) cutOversized(source *entry) *entry {
 	return &cut
 }
 
-// revalidate returns part, which is stale's block or a slice of it, as of a time after the call began.
-func (c *Cache) revalidate(ctx context.Context, stale *entry, part *block.Block, epoch uint64) (*entry, error) {
+// revalidate returns stale as of a time after the call began.
+func (c *Cache) revalidate(ctx context.Context, stale *entry, epoch uint64) (*entry, error) {
 	refreshed := &entry{Bucket: stale.Bucket, Stamp: c.getMarker(stale.Bucket).observe(max(epoch, stale.Stamp)), refreshTime: time.Now()}
-	result, err := c.feed.Revalidate(ctx, stale.Bucket, part.Start, part.End, stale.Positions)
+	result, err := c.feed.Revalidate(ctx, stale.Bucket, stale.Block.Start, stale.Block.End, stale.Positions)
 	if err != nil {
 		if errors.Is(err, changefeed.ErrNotCovered) {
 			c.metrics.uncovered.Inc()
@@ -88,7 +88,7 @@ func (c *Cache) revalidate(ctx context.Context, stale *entry, part *block.Block,
 		return nil, err
 	}
 	c.metrics.revalidations.Inc()
-	refreshed.Block, refreshed.Positions = block.Patch(part, result.Changes), result.Positions
+	refreshed.Block, refreshed.Positions = block.Patch(stale.Block, result.Changes), result.Positions
 	refreshed.BucketFence = max(stale.BucketFence, result.BucketFence)
 	return refreshed, nil
 }
