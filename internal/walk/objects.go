@@ -95,10 +95,16 @@ func (w *Walker) walkGroup(ctx context.Context, request *groupRequest) (*Objects
 		return nil, err
 	}
 	parts := make([]Objects, len(scans))
+	// The sets are merged concurrently, because each may wait for a second scan or for the sync of a write-back.
+	tasks, ctx := errgroup.WithContext(ctx)
 	for index, scan := range scans {
-		if parts[index], err = w.buildSetBlock(ctx, scan, scanRequest); err != nil {
-			return nil, err
-		}
+		tasks.Go(func() (err error) {
+			parts[index], err = w.buildSetBlock(ctx, scan, scanRequest)
+			return err
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return nil, err
 	}
 	merged := mergeObjects(parts)
 	return &merged, nil
