@@ -27,7 +27,8 @@ import (
 //msgp:replace record.BucketID with:uint64
 //msgp:replace layout.NodeIndex with:uint16
 
-var syncMethod = rpc.Method[syncRequest, syncReply]{ID: 71, Timeout: 5 * time.Second}
+// syncMethod and the polls are urgent because each page without a token waits for five of their messages in sequence.
+var syncMethod = rpc.Method[syncRequest, syncReply]{ID: 71, Timeout: 5 * time.Second, IsUrgent: true}
 
 // Position is a point in the feed of one holder.
 type Position struct {

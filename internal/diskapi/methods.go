@@ -36,7 +36,7 @@ var (
 	// Scan reads a key range from several disks of one node.
 	Scan = rpc.Method[ScanRequest, ScanReply]{ID: 10, Lane: rpc.LaneBulk, Timeout: callTimeout}
 	// Changes reads the synced changes after a cursor from several disks of one node.
-	Changes = rpc.Method[ChangesRequest, ChangesReply]{ID: 11, Timeout: callTimeout}
+	Changes = rpc.Method[ChangesRequest, ChangesReply]{ID: 11, Timeout: callTimeout, IsUrgent: true}
 	// Samples reads the sample index around a key, whether or not the disk votes, provided that it was once complete.
 	Samples = rpc.Method[SamplesRequest, SamplesReply]{ID: 12, Lane: rpc.LaneBulk, Timeout: callTimeout}
 )

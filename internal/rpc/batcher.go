@@ -12,6 +12,8 @@ const (
 	minBatchDelay = time.Millisecond
 	// batchLevelCount makes the possible delays 0, 1, 2 and 4 ms.
 	batchLevelCount = 4
+	// urgentLevel is the level of a request that is never delayed, nor is its reply.
+	urgentLevel = 255
 	// batchLatencyRatio is the least ratio of call latency to delay.
 	batchLatencyRatio = 3
 	// minBatchCallRate is the calls a second below which frames are too rare to share writes.
@@ -54,7 +56,9 @@ func (b *batcher) recordLatency(latency time.Duration) {
 }
 
 func (b *batcher) recordRequest(level uint8) {
-	b.requestCounts[min(level, batchLevelCount-1)].Add(1)
+	if level != urgentLevel {
+		b.requestCounts[min(level, batchLevelCount-1)].Add(1)
+	}
 }
 
 // levelCounts is a histogram of levels of delay.

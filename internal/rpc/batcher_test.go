@@ -59,3 +59,16 @@ func TestOnlyFrequentFramesAreDense(t *testing.T) {
 		}
 	}
 }
+
+func TestUrgentCallSkipsTheBatchDelay(t *testing.T) {
+	nodes := startCluster(t, 2, func(endpoint *Endpoint) {
+		endpoint.batcher.delay.Store(int64(time.Hour))
+		endpoint.batcher.lastAdjustTime = time.Hour
+	})
+	urgentEchoMethod := echoMethod
+	urgentEchoMethod.IsUrgent = true
+	// The repetitions make the connection dense.
+	for range 200 {
+		expectResult(t, startEcho(urgentEchoMethod, nodes[0], 1, 10), nil)
+	}
+}

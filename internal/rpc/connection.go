@@ -48,7 +48,9 @@ type connection struct {
 	isCorked bool
 	// isBatched is set while the batcher lists the connection.
 	isBatched bool
-	isClosed  bool
+	// hasUrgentFrame is set while queue holds a frame that must not be delayed.
+	hasUrgentFrame bool
+	isClosed       bool
 }
 
 func newConnection(remote *peer, lane Lane, dialer layout.NodeIndex) *connection {
@@ -138,11 +140,11 @@ func (c *connection) sendSignal(kind frameKind) {
 		frame.release()
 		return
 	}
-	c.enqueueFrame(frame)
+	c.enqueueFrame(frame, false)
 }
 
 // sendRequest takes ownership of frame. If it returns nil, call.done will run.
-func (c *connection) sendRequest(call pendingCall, frame *buffer, timeout time.Duration) error {
+func (c *connection) sendRequest(call pendingCall, frame *buffer, timeout time.Duration, isUrgent bool) error {
 	if !c.sendAccount.tryCharge(cap(frame.data)) {
 		frame.release()
 		return c.sendAccount.describeRefusal(ErrOverloaded, c.peer.node, "send queue")
@@ -152,21 +154,26 @@ func (c *connection) sendRequest(call pendingCall, frame *buffer, timeout time.D
 		c.releaseFrames(frame)
 		return err
 	}
+	batchLevel := uint8(c.endpoint.batcher.callLevel.Load())
+	if isUrgent {
+		batchLevel = urgentLevel
+	}
 	frame.setHeader(frameHeader{
 		kind: frameRequest, methodOrCode: uint16(call.method), timeoutMillis: encodeTimeout(timeout),
-		batchLevel: uint8(c.endpoint.batcher.callLevel.Load()), callID: callID,
+		batchLevel: batchLevel, callID: callID,
 	})
-	c.enqueueFrame(frame)
+	c.enqueueFrame(frame, isUrgent)
 	return nil
 }
 
 // smallReplyBytes is the buffer size up to which a reply is no larger than the error that would replace it.
 const smallReplyBytes = 512
 
-func (c *connection) sendReply(callID uint64, reply Message, err error) {
+func (c *connection) sendReply(request frameHeader, reply Message, err error) {
+	callID, isUrgent := request.callID, request.batchLevel == urgentLevel
 	frame := encodeReply(callID, reply, err)
 	if c.sendAccount.tryCharge(cap(frame.data)) {
-		c.enqueueFrame(frame)
+		c.enqueueFrame(frame, isUrgent)
 		return
 	}
 	if cap(frame.data) > smallReplyBytes {
@@ -176,7 +183,7 @@ func (c *connection) sendReply(callID uint64, reply Message, err error) {
 		frame = encodeReply(callID, nil, c.sendAccount.describeRefusal(ErrUnreachable, c.endpoint.node, "reply discarded: send queue"))
 	}
 	used, _ := c.sendAccount.charge(cap(frame.data))
-	c.enqueueFrame(frame)
+	c.enqueueFrame(frame, isUrgent)
 	// A peer that reads its replies cannot exceed this, since it limits its pending calls.
 	if used > c.endpoint.sendBudget.connectionBytes+MaxMessageBytes+maxPendingCalls*smallReplyBytes {
 		c.fail(c.sendAccount.describeRefusal(ErrOverloaded, c.peer.node, "queue of unread replies"))

@@ -135,7 +135,7 @@ func (e *Endpoint) startCall(call Call) error {
 	if route == nil {
 		return e.startLocalCall(pending, frame, timeout)
 	}
-	return route.sendRequest(pending, frame, timeout)
+	return route.sendRequest(pending, frame, timeout, call.IsUrgent)
 }
 
 // startLocalCall dispatches on the caller's goroutine. Both messages pass through their codecs, so

@@ -13,13 +13,15 @@ type Method[Request, Reply any] struct {
 	ID      MethodID
 	Lane    Lane
 	Timeout time.Duration
+	// IsUrgent is as in Call.
+	IsUrgent bool
 }
 
 // Start sends request and runs done exactly once, under the rules of Call.Done.
 func (m Method[Request, Reply]) Start(transport Transport, node layout.NodeIndex, request *Request, done func(*Reply, error)) {
 	reply := new(Reply)
 	transport.Start(Call{
-		Node: node, Method: m.ID, Lane: m.Lane, Timeout: m.Timeout,
+		Node: node, Method: m.ID, Lane: m.Lane, Timeout: m.Timeout, IsUrgent: m.IsUrgent,
 		Request: any(request).(Message), Reply: any(reply).(Message),
 		Done: func(err error) {
 			if err != nil {

@@ -103,7 +103,7 @@ func (r *receiver) admitFrame(header frameHeader) bool {
 		return true
 	}
 	c.endpoint.metrics.rejectedCalls.Inc()
-	c.sendReply(header.callID, nil, c.serveAccount.describeRefusal(ErrOverloaded, c.endpoint.node, "memory for incoming calls"))
+	c.sendReply(header, nil, c.serveAccount.describeRefusal(ErrOverloaded, c.endpoint.node, "memory for incoming calls"))
 	return false
 }
 
@@ -117,7 +117,7 @@ func (r *receiver) handleFrame(header frameHeader, payload []byte) {
 		timeout := time.Duration(header.timeoutMillis) * time.Millisecond
 		c.endpoint.dispatch(MethodID(header.methodOrCode), timeout, payload, func(reply Message, err error) {
 			c.serveAccount.refund(getServingCost(header))
-			c.sendReply(header.callID, reply, err)
+			c.sendReply(header, reply, err)
 		})
 	case frameReply, frameError:
 		if call, found := c.calls.take(header.callID); found {

@@ -10,7 +10,7 @@ const (
 )
 
 // enqueueFrame takes ownership of a frame that has been charged to sendAccount.
-func (c *connection) enqueueFrame(frame *buffer) {
+func (c *connection) enqueueFrame(frame *buffer, isUrgent bool) {
 	c.sendMutex.Lock()
 	if c.isClosed {
 		c.sendMutex.Unlock()
@@ -19,6 +19,7 @@ func (c *connection) enqueueFrame(frame *buffer) {
 	}
 	c.queue = append(c.queue, frame)
 	c.queuedBytes += len(frame.data)
+	c.hasUrgentFrame = c.hasUrgentFrame || isUrgent
 	c.frameGaps.recordFrame(c.endpoint.getUptime())
 	c.unlockAndFlush(true)
 }
@@ -46,7 +47,7 @@ func (c *connection) flushBatch() {
 // unlockAndFlush releases sendMutex and ensures that some goroutine writes the queue.
 func (c *connection) unlockAndFlush(mayDelay bool) {
 	shouldFlush := len(c.queue) > 0 && !c.isFlushing && (!c.isCorked || !mayDelay)
-	if shouldFlush && mayDelay && c.lane == LaneControl && c.queuedBytes < maxBatchedBytes && c.frameGaps.isDense() {
+	if shouldFlush && mayDelay && c.lane == LaneControl && !c.hasUrgentFrame && c.queuedBytes < maxBatchedBytes && c.frameGaps.isDense() {
 		c.isBatched = c.isBatched || c.endpoint.batcher.tryAdd(c)
 		shouldFlush = !c.isBatched
 	}
@@ -79,6 +80,7 @@ func (c *connection) flushQueue(mayBlock bool) {
 			return
 		}
 		frames, c.queue, c.spareQueue, c.queuedBytes = c.queue, c.spareQueue, nil, 0
+		c.hasUrgentFrame = false
 		c.sendMutex.Unlock()
 
 		opened := c.stream.Load()

@@ -44,6 +44,8 @@ type Call struct {
 	Method  MethodID
 	Lane    Lane
 	Timeout time.Duration
+	// IsUrgent exempts the request and its reply from the batch delay.
+	IsUrgent bool
 	// Request is encoded before Start returns, so the caller may then reuse it and its buffers.
 	Request Message
 	// Reply receives the decoded reply before Done runs with a nil error.
