@@ -26,6 +26,8 @@ type ScenarioOptions struct {
 	LargeObjectBytes int64
 	// PurgeWait is how long the store is given to purge tombstones.
 	PurgeWait time.Duration
+	// FailingNode is the name of the node that node-failure afflicts. If it is empty, the node is random.
+	FailingNode string
 	// RunCeiling measures a ceiling server that holds the pages of spec.
 	RunCeiling func(spec CeilingSpec, options WaveOptions) (*Result, error)
 }

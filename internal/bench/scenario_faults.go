@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -32,7 +33,7 @@ func (r *scenarioRun) openInjector(ctx context.Context) (*faults.Injector, error
 	if r.DevDirectory == "" {
 		return nil, errors.New("this scenario changes the nodes of a local cluster, so it needs --dev-dir")
 	}
-	injector, err := faults.Open(context.WithoutCancel(ctx), r.DevDirectory, 0)
+	injector, err := faults.Open(context.WithoutCancel(ctx), r.DevDirectory, NewSeed())
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +155,13 @@ func runNodeFailure(ctx context.Context, run *scenarioRun) error {
 	if err != nil {
 		return err
 	}
-	failing := injector.PickNodes(injector.GetNodesExcept(), injector.Manifest.Parity)[:1]
+	candidates := slices.DeleteFunc(injector.GetNodesExcept(), func(index int) bool {
+		return run.FailingNode != "" && injector.Manifest.Nodes[index].Name != run.FailingNode
+	})
+	if len(candidates) == 0 {
+		return fmt.Errorf("failing node %q is not in the cluster, whose first node is %q", run.FailingNode, injector.Manifest.Nodes[0].Name)
+	}
+	failing := injector.PickNodes(candidates, injector.Manifest.Parity)[:1]
 	run.Wave.Duration = run.getDuration()
 	healthy, err := run.runWave(ctx, "healthy", nil)
 	if err := errors.Join(err, getInjectionError(injector)); err != nil {

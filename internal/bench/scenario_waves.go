@@ -35,35 +35,37 @@ func (r *scenarioRun) compareVariants(ctx context.Context, variants ...waveVaria
 }
 
 // runBesideCeiling runs the reference wave and then the same listers on the ceiling.
-func (r *scenarioRun) runBesideCeiling(ctx context.Context, name string) (*Result, error) {
-	result, err := r.runWave(ctx, name, nil)
-	if err != nil {
-		return nil, err
+func (r *scenarioRun) runBesideCeiling(ctx context.Context, name string) (result, ceiling *Result, err error) {
+	if result, err = r.runWave(ctx, name, nil); err != nil {
+		return nil, nil, err
 	}
-	ceiling, err := r.addResult(r.RunCeiling(NewCeilingSpec(r.dataset, r.Wave), r.Wave))
-	if err != nil {
-		return nil, err
+	if ceiling, err = r.addResult(r.RunCeiling(NewCeilingSpec(r.dataset, r.Wave), r.Wave)); err != nil {
+		return nil, nil, err
 	}
 	ceiling.Name = name + " ceiling"
 	r.report.CompareWaves(result, ceiling)
-	return result, nil
+	return result, ceiling, nil
 }
 
 func runColdStart(ctx context.Context, run *scenarioRun) error {
 	stagger := run.Wave.Stagger
 	run.Wave.Stagger = 0
-	simultaneous, err := run.runBesideCeiling(ctx, "simultaneous")
+	simultaneous, simultaneousCeiling, err := run.runBesideCeiling(ctx, "simultaneous")
 	if err != nil {
 		return err
 	}
 	run.Wave.Stagger = cmp.Or(stagger, simultaneous.Passes.GetQuantile(0.5)/2)
-	_, err = run.runBesideCeiling(ctx, "staggered")
+	staggered, _, err := run.runBesideCeiling(ctx, "staggered")
+	if err == nil {
+		// Fewer passes overlap on the faster server, which inflates the ratio to the staggered ceiling (journal/staggered-starts.md).
+		run.report.addRatio(staggered, simultaneousCeiling, slowestPassMeasure, p99Measure)
+	}
 	return err
 }
 
 func runSingleLister(ctx context.Context, run *scenarioRun) error {
 	run.Wave.ListerCount = 1
-	_, err := run.runBesideCeiling(ctx, "one lister")
+	_, _, err := run.runBesideCeiling(ctx, "one lister")
 	return err
 }
 

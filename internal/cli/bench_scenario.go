@@ -26,6 +26,7 @@ func newBenchScenarioCommand() *cobra.Command {
 	flags.IntVar(&options.ObjectCount, "objects", defaultBenchObjectCount/10, "objects in the temporary bucket of after-delete and small-objects")
 	flags.Int64Var(&options.LargeObjectBytes, "large-object-bytes", 1<<30, "size of the object of large-object")
 	flags.DurationVar(&options.PurgeWait, "purge-wait", 3*time.Minute, "time that after-delete gives the store to purge tombstones")
+	flags.StringVar(&options.FailingNode, "failing-node", "", "name of the node that node-failure slows, pauses and kills (default: a random one)")
 	targetFlags.register(flags)
 	outputFlags.register(flags)
 	for _, scenario := range bench.ListScenarios() {

@@ -94,7 +94,10 @@ func TestCommandsOnALoadedCluster(t *testing.T) {
 	requireRuns(t, "bench scenario cold-start"+waveFlags, "simultaneous", "simultaneous ceiling", "staggered", "staggered ceiling")
 	requireRuns(t, "bench scenario memory"+waveFlags, "loop")
 	requireRuns(t, "bench scenario slow-disk"+waveFlags, "healthy", "slow in one set", "slow in every set")
-	requireRuns(t, "bench scenario node-failure"+waveFlags, "healthy", "slowed", "paused", "killed")
+	requireRuns(t, "bench scenario node-failure --failing-node "+cluster.Manifest.Nodes[1].Name+waveFlags, "healthy", "slowed", "paused", "killed")
+	if _, err := runCommand(t, nil, "bench scenario node-failure --failing-node absent"+waveFlags); err == nil || !strings.Contains(err.Error(), `"absent" is not in the cluster`) {
+		t.Errorf("expected an unknown node to be refused, actual %v", err)
+	}
 	requireRuns(t, "bench scenario small-cache"+waveFlags, "uncapped", "capped")
 }
 
