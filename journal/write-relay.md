@@ -23,3 +23,19 @@ Wrong guess: a fivefold cut in socket writes was expected to free several cores.
 The batch delay follows a third of the call latency, and a relayed call contains three such delays, so it sustained itself at its maximum. Capping it at 4 ms gained 6% in all three rounds.
 
 Kept: the relay, with 2 threads and the 4 ms cap. A gateway now relays at most 12 requests at once, down from 64, so that a bulk load or a backed-up relay overflows to direct calls. That last change was not timed by itself; targets.md has the result of the combination.
+
+## A relay for each gateway under a high load
+
+In a bulk load, RPC was 45% of the nodes' CPU, because the requests beyond the limit of 12 went directly. The same happened to the wave on a real disk, where a phase takes over 100 ms.
+If each gateway has its own relay in each group, a node has about 20 busy links instead of 47. 200,000 PUTs into a new cluster, in turn, on a shared machine:
+
+| requests go to | PUT/s | server CPU, ms | socket writes | records healed |
+| --- | --- | --- | --- | --- |
+| the shared relay, and beyond 12 to the disks | 18,918, 16,388, 17,335 | 1.26, 1.40, 1.37 | 2.9 million | 0 to 6 |
+| the shared relay, and beyond 12 to the own one | 14,697, 17,369, 16,745 | 1.35, 1.28, 1.34 | 1.7 million | 385 to 427 |
+| the own relay | 15,914, 19,499, 19,463 | 1.25, 1.16, 1.15 | 1.5 million | 0 to 11 |
+
+Wrong guess: that choosing for each request would combine the gains. Commits then overtook their prepares on the slower disks, and the shared relay stayed saturated.
+At the wave's rate, own relays are too sparse: the pass took 14.9, 14.1 and 12.7 s against 17.2 (disturbed), 12.2 and 10.8 s.
+
+Kept: a gateway moves all its requests to its own relays for a second whenever it exceeds 250 requests a second or 24 in flight. This replaces the limit of 12.

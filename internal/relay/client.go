@@ -20,9 +20,6 @@ import (
 const (
 	// minGroupSize is the number of nodes below which a gateway's own calls share writes well enough.
 	minGroupSize = 8
-	// maxInFlight bounds a gateway's relayed requests. Beyond it the gateway has enough traffic to batch by
-	// itself, and the relays would limit the cluster's rate.
-	maxInFlight = 12
 	// maxRequestBytes is the size beyond which copying through the relay costs more than it saves.
 	maxRequestBytes = 48 << 10
 	minTimeout      = 100 * time.Millisecond
@@ -34,13 +31,15 @@ const (
 
 // Client is a gateway's access to the relays. A nil *Client relays nothing.
 type Client struct {
-	layout        *layout.Layout
-	self          layout.NodeIndex
-	transport     rpc.Transport
-	policy        *hedge.Policy
-	inFlightCount atomic.Int32
+	layout    *layout.Layout
+	self      layout.NodeIndex
+	transport rpc.Transport
+	policy    *hedge.Policy
+	load      loadMeter
 	// relays has each group's candidates, in order of preference.
 	relays [][]candidate
+	// ownRelays replaces relays under a high load, with one candidate in each group. Those of all gateways cover the group's nodes evenly.
+	ownRelays [][]candidate
 }
 
 type candidate struct {
@@ -50,9 +49,13 @@ type candidate struct {
 
 // NewClient returns the client of the gateway self.
 func NewClient(cluster *layout.Layout, self layout.NodeIndex, transport rpc.Transport) *Client {
-	client := &Client{layout: cluster, self: self, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: minTimeout}, relays: make([][]candidate, len(cluster.Groups()))}
+	client := &Client{
+		layout: cluster, self: self, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: minTimeout},
+		relays: make([][]candidate, len(cluster.Groups())), ownRelays: make([][]candidate, len(cluster.Groups())),
+	}
 	for index, group := range cluster.Groups() {
 		if len(group.Nodes) >= minGroupSize {
+			client.ownRelays[index] = []candidate{{node: group.Nodes[int(self)%len(group.Nodes)]}}
 			client.relays[index] = make([]candidate, cluster.Parity()+1)
 			for rank, node := range layout.RankNodes(group.Nodes, client.getRoleHash(layout.GroupIndex(index)), cluster.Parity()+1) {
 				client.relays[index][rank].node = node
@@ -62,8 +65,7 @@ func NewClient(cluster *layout.Layout, self layout.NodeIndex, transport rpc.Tran
 	return client
 }
 
-func (c *Client) selectRelay(set layout.SetIndex) *candidate {
-	candidates := c.relays[c.layout.GetGroup(set)]
+func (c *Client) selectRelay(candidates []candidate) *candidate {
 	for rank := range candidates {
 		if until := candidates[rank].avoidedUntil.Load(); (until == nil || time.Now().After(*until)) && !c.transport.IsSuspect(candidates[rank].node) {
 			return &candidates[rank]
@@ -80,9 +82,13 @@ func Send[Request, Reply any](ctx context.Context, c *Client, set layout.SetInde
 	if c == nil {
 		return
 	}
-	defer c.inFlightCount.Add(-1)
-	relay := c.selectRelay(set)
-	if c.inFlightCount.Add(1) > maxInFlight && !c.layout.IsWide() || relay == nil {
+	relays := c.relays
+	if isHigh := c.load.beginRequest(time.Now()); isHigh && !c.layout.IsWide() {
+		relays = c.ownRelays
+	}
+	defer c.load.endRequest()
+	relay := c.selectRelay(relays[c.layout.GetGroup(set)])
+	if relay == nil {
 		return
 	}
 	request := requestPool.Get().(*fanOutRequest)

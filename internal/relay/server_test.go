@@ -71,6 +71,37 @@ func TestSlowRelayIsAvoidedAndNoDiskIsWaitedFor(t *testing.T) {
 	})
 }
 
+func TestHighLoadLeavesTheSharedRelay(t *testing.T) {
+	for name, raiseLoad := range map[string]func(*testing.T, *Client){
+		"rate": func(t *testing.T, client *Client) {
+			for range maxWindowRequests + 1 {
+				sendProbes(t, client)
+			}
+		},
+		"backlog": func(_ *testing.T, client *Client) {
+			for range maxInFlight + 1 {
+				client.load.beginRequest(time.Now())
+				defer client.load.endRequest()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnGroup(t, 0, func(t *testing.T, network *rpctest.Network, client *Client) {
+				sharedRelay := client.relays[0][0].node
+				client = NewClient(client.layout, (sharedRelay+1)%minGroupSize, client.transport)
+				raiseLoad(t, client)
+				network.Pause(sharedRelay)
+				if replied := sendProbes(t, client); replied.Count() != client.layout.Quorum() {
+					t.Fatalf("under a high load: replies from %b, expected a quorum", replied)
+				}
+				if client.load.beginRequest(time.Now().Add(highLoadTime)) {
+					t.Fatalf("the load is still high after %s without requests", highLoadTime)
+				}
+			})
+		})
+	}
+}
+
 func TestMalformedFanOutIsRefused(t *testing.T) {
 	runOnGroup(t, 0, func(t *testing.T, _ *rpctest.Network, client *Client) {
 		sizes := make([]uint32, minGroupSize)
