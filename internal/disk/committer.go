@@ -3,8 +3,6 @@ package disk
 import (
 	"context"
 	"fmt"
-	"os"
-	"strconv"
 	"sync"
 	"time"
 
@@ -107,25 +105,14 @@ func (d *Disk) runCommitter(b *batch) {
 	// A receive from one channel is cheaper than a select.
 	context.AfterFunc(d.guard.ctx, d.queue.signal)
 	var mutations []mutation
-	var next time.Time
 	for isLast := false; !isLast; {
 		if d.guard.ctx.Err() == nil {
 			<-d.queue.wakeUp
-			if xPace > 0 {
-				time.Sleep(time.Until(next))
-			}
 			d.waitForCommitTime()
-		}
-		if xSlots != nil {
-			xSlots <- struct{}{}
 		}
 		isLast = d.guard.ctx.Err() != nil
 		mutations = d.queue.takeAll(mutations, isLast)
 		err := d.commitMutations(b, mutations)
-		if xSlots != nil {
-			<-xSlots
-		}
-		next = time.Now().Add(min(time.Duration(xPace)*(d.syncLatency.get()-2*time.Millisecond), 150*time.Millisecond))
 		synced := d.view.Load()
 		for index := range mutations {
 			switch finished := &mutations[index]; {
@@ -191,11 +178,3 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 	next := b.view
 	return d.containError(d.publishView(&next))
 }
-
-var xPace, _ = strconv.Atoi(os.Getenv("PACE"))
-var xSlots = func() chan struct{} {
-	if n, _ := strconv.Atoi(os.Getenv("SLOTS")); n > 0 {
-		return make(chan struct{}, n)
-	}
-	return nil
-}()

@@ -2,8 +2,6 @@ package rpc
 
 import (
 	"math/bits"
-	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,9 +11,9 @@ const (
 	// minBatchDelay is the resolution of the runtime's timers in an idle process.
 	minBatchDelay = time.Millisecond
 	// batchLevelCount makes the possible delays 0, 1, 2 and 4 ms.
+	batchLevelCount = 4
 	// urgentLevel is the level of a request that is never delayed, nor is its reply.
-	urgentLevel     = 255
-	batchLevelCount = 6
+	urgentLevel = 255
 	// batchLatencyRatio is the least ratio of call latency to delay.
 	batchLatencyRatio = 3
 	// minBatchCallRate is the calls a second below which frames are too rare to share writes.
@@ -54,10 +52,6 @@ func (b *batcher) getDelay() time.Duration { return time.Duration(b.delay.Load()
 
 func (b *batcher) recordLatency(latency time.Duration) {
 	level := bits.Len64(uint64(max(latency, 0) / (batchLatencyRatio * minBatchDelay)))
-	level = min(level, 3)
-	if xLong > 0 {
-		level = max(level, bits.Len64(uint64(max(latency, 0)/(time.Duration(xLong)*minBatchDelay))))
-	}
 	b.latencyCounts[min(level, batchLevelCount-1)].Add(1)
 }
 
@@ -139,5 +133,3 @@ func (g *frameGaps) recordFrame(now time.Duration) {
 }
 
 func (g *frameGaps) isDense() bool { return g.mean < maxDenseFrameGap }
-
-var xLong, _ = strconv.Atoi(os.Getenv("LONG"))
