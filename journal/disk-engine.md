@@ -74,3 +74,13 @@ so the cost follows the number of wake-ups and of skiplist searches.
 **Not tried:** a WAL written by the committer itself (two goroutine hand-offs fewer for each batch); keeping
 uncommitted prepares in the change log (two of a put's five memtable inserts); a commit interval that follows the
 sync latency where many disks share a device; a pool of reader goroutines whose stacks are already grown.
+
+## Later changes
+
+compaction.md replaces the 128 MiB base level chosen above.
+
+| change | effect, by itself |
+| --- | --- |
+| the committer looks a key up with `Get`, which stops at the newest level that has it | not timed by itself |
+| the key filter is built after 1/256 as many misses as keys, not 1/32; a restarted node had run without it for 40 s | a prepare's lookups fell from 6.4% to 1.1% of a node's profile in the wave |
+| a read's goroutine grows its stack in one step | node CPU 0.95, 0.95, 0.95 with forced walks; 0.99, 1.00 with small objects |

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"shardwalk/internal/rawsocket"
 )
 
 const (
@@ -21,6 +23,7 @@ func serveHTTP(ctx context.Context, server *http.Server, listener net.Listener, 
 	limiter := newConnectionLimiter(connectionLimit)
 	server.ConnState = limiter.trackState
 	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
+	listener = rawsocket.Listener{Listener: listener}
 	failure := make(chan error, 1)
 	go func() {
 		if server.TLSConfig != nil {

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"shardwalk/internal/rawsocket"
 )
 
 const (
@@ -50,7 +52,7 @@ func newSocket(conn net.Conn) (*socket, error) {
 	result := &socket{Conn: conn, raw: raw}
 	result.tryWriteFunc = func(descriptor uintptr) bool {
 		// The blocking write that follows a failure reports the error.
-		if size, err := writeDescriptor(descriptor, result.unwritten); err == nil {
+		if size, err := rawsocket.Write(descriptor, result.unwritten, false); err == nil {
 			result.unwritten = result.unwritten[size:]
 		}
 		return true
@@ -112,7 +114,7 @@ func (s *socket) receiveLoop(consume func() error) error {
 		scratch := acquireBuffer(socketReadBytes)
 		defer scratch.release()
 		for size := socketReadBytes; size == socketReadBytes && loopErr == nil; {
-			size, loopErr = readDescriptor(descriptor, scratch.data[:socketReadBytes])
+			size, loopErr = rawsocket.Read(descriptor, scratch.data[:socketReadBytes])
 			switch {
 			case errors.Is(loopErr, syscall.EAGAIN):
 				loopErr = nil

@@ -1,0 +1,71 @@
+// Package rawsocket reads and writes non-blocking sockets without the scheduler's system call hooks. Those wake
+// the runtime's monitor thread, which hands the processor of a long write to another thread
+// (journal/transport.md, journal/page-rendering.md).
+package rawsocket
+
+import (
+	"errors"
+	"net"
+	"sync/atomic"
+	"syscall"
+)
+
+// Listener returns each TCP connection as a *Connection.
+type Listener struct{ net.Listener }
+
+// Accept implements net.Listener.
+func (l Listener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	tcpConnection, isTCP := accepted.(*net.TCPConn)
+	if !isTCP {
+		return accepted, err
+	}
+	raw, err := tcpConnection.SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, accepted.Close())
+	}
+	return &Connection{TCPConn: tcpConnection, raw: raw}, nil
+}
+
+// Connection is a TCP connection with one writer at a time. It repeats a failed call on TCPConn, which
+// reports the error in the form that callers know.
+type Connection struct {
+	*net.TCPConn
+	raw     syscall.RawConn
+	hasMore atomic.Bool
+}
+
+// JoinNextWrites sends the next write together with the one after it, which must follow at once.
+func (c *Connection) JoinNextWrites() { c.hasMore.Store(true) }
+
+func (c *Connection) Read(buffer []byte) (int, error) {
+	var size int
+	var readErr error
+	waitErr := c.raw.Read(func(descriptor uintptr) bool {
+		size, readErr = Read(descriptor, buffer)
+		return !errors.Is(readErr, syscall.EAGAIN) || len(buffer) == 0
+	})
+	switch {
+	case waitErr == nil && readErr == nil && size > 0:
+		return size, nil
+	case waitErr == nil && readErr != nil && !errors.Is(readErr, syscall.EINTR) && len(buffer) > 0:
+		// The kernel reports a reset only once, so a repeated read would take it for the end of the stream.
+		return 0, &net.OpError{Op: "read", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: readErr}
+	}
+	return c.TCPConn.Read(buffer)
+}
+
+func (c *Connection) Write(data []byte) (int, error) {
+	size, hasMore := 0, c.hasMore.Swap(false)
+	_ = c.raw.Write(func(descriptor uintptr) bool { // The write of the remainder reports any error.
+		if writtenSize, err := Write(descriptor, data, hasMore); err == nil {
+			size = writtenSize
+		}
+		return true
+	})
+	if size == len(data) {
+		return size, nil
+	}
+	remainderSize, err := c.TCPConn.Write(data[size:])
+	return size + remainderSize, err
+}

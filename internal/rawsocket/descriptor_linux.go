@@ -1,0 +1,30 @@
+package rawsocket
+
+import (
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Read reads from a non-blocking socket.
+func Read(descriptor uintptr, data []byte) (int, error) {
+	return transferBytes(unix.SYS_RECVFROM, descriptor, data, 0)
+}
+
+// Write writes to a non-blocking socket. With hasMore, the kernel holds a partial segment until the next write.
+func Write(descriptor uintptr, data []byte, hasMore bool) (int, error) {
+	flags := uintptr(unix.MSG_NOSIGNAL)
+	if hasMore {
+		flags |= unix.MSG_MORE
+	}
+	return transferBytes(unix.SYS_SENDTO, descriptor, data, flags)
+}
+
+func transferBytes(systemCall, descriptor uintptr, data []byte, flags uintptr) (int, error) {
+	size, _, errno := syscall.RawSyscall6(systemCall, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(size), nil
+}

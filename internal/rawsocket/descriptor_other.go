@@ -1,0 +1,15 @@
+//go:build !linux
+
+package rawsocket
+
+import "syscall"
+
+// Read reads from a non-blocking socket.
+func Read(descriptor uintptr, data []byte) (int, error) {
+	return syscall.Read(int(descriptor), data)
+}
+
+// Write writes to a non-blocking socket. Only Linux uses the hint that more data follows.
+func Write(descriptor uintptr, data []byte, _ bool) (int, error) {
+	return syscall.Write(int(descriptor), data)
+}
