@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"shardwalk/internal/diskapi"
 	"shardwalk/internal/layout"
@@ -86,12 +87,32 @@ func (h *Host) StoreCatchUpRecords(ctx context.Context, id layout.DiskID, bootID
 }
 
 // FinishCatchUp adopts the sources' state and highest version, and lets the disk vote once that is synced.
-func (h *Host) FinishCatchUp(ctx context.Context, state *diskapi.AdvanceRequest, highest uint64) error {
+// peerCursors are the sources' cursors into this disk's log.
+func (h *Host) FinishCatchUp(ctx context.Context, state *diskapi.AdvanceRequest, highest uint64, peerCursors []diskapi.Cursor) error {
 	return h.mutateBeforeVoting(ctx, state.Disk, state.BootID, func(b *batch) error {
 		if err := b.validateStep(state); err != nil {
 			return err
 		}
+		if !b.state.WasComplete || slices.ContainsFunc(peerCursors, b.isBeyondLog) {
+			b.editState().MayLackPrepares = true
+		}
 		b.editState().WasComplete, b.isVoting, b.highest = true, true, max(b.highest, highest)
 		return b.applyStep(state)
+	})
+}
+
+// isBeyondLog reports whether a peer has read entries that this log never had, so that the disk is an old copy.
+func (v *view) isBeyondLog(cursor diskapi.Cursor) bool {
+	return cursor.Sequence > v.trimmedSequence && v.validateCursor(cursor) != nil
+}
+
+// MarkPreparesRebuilt clears Status.MayLackPrepares. Unlike the other changes, it is for a disk that votes.
+func (h *Host) MarkPreparesRebuilt(ctx context.Context, id layout.DiskID, bootID uint64) error {
+	return h.mutateDisk(ctx, id, func(b *batch) error {
+		if err := b.checkBootID(bootID); err != nil {
+			return err
+		}
+		b.editState().MayLackPrepares = false
+		return nil
 	})
 }

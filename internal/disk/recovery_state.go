@@ -35,7 +35,7 @@ func (v *view) getRecoveryStatus() *diskapi.Status {
 	status := &diskapi.Status{
 		State: v.getState(""), Head: v.getCursor(), Fence: v.state.Fence, SyncCursors: v.state.SyncCursors,
 		WriteFenceDigest: v.state.WriteFenceDigest, ExpiredWriteID: v.state.ExpiredWriteID,
-		TombstoneCount: v.tombstones, MissingPayloadCount: v.missingPayloadCount,
+		TombstoneCount: v.tombstones, MissingPayloadCount: v.missingPayloadCount, MayLackPrepares: v.state.MayLackPrepares,
 	}
 	if status.SyncCursors == nil {
 		status.SyncCursors = make([]diskapi.Cursor, len(v.state.KnownBoots))

@@ -16,6 +16,8 @@ type protocolState struct {
 	// KnownBoots has N elements. The one at Disk.Index is this disk's last registered boot number.
 	KnownBoots  []uint32
 	WasComplete bool
+	// MayLackPrepares is that of diskapi.Status.
+	MayLackPrepares bool
 	// Floor is the purge floor, and Fence the counter at or below which client commits are refused.
 	Floor, Fence uint64
 	// SyncCursors, WriteFenceDigest and ExpiredWriteID are those of diskapi.Status.

@@ -71,6 +71,8 @@ type Status struct {
 	ExpiredWriteID record.WriteID
 	// TombstoneCount and MissingPayloadCount count the disk's records of those kinds.
 	TombstoneCount, MissingPayloadCount uint64
+	// MayLackPrepares is set from the catch-up of a blank or restored disk until it has rebuilt its uncommitted prepares.
+	MayLackPrepares bool
 }
 
 // RegisterRequest announces that the disk at Index has started with Boot.

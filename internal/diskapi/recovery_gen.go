@@ -688,8 +688,8 @@ func (z *ReopenRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.State.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "State")
@@ -717,6 +717,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.TombstoneCount)
 	o = msgp.AppendUint64(o, z.MissingPayloadCount)
+	o = msgp.AppendBool(o, z.MayLackPrepares)
 	return
 }
 
@@ -728,8 +729,8 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.State.UnmarshalMsg(bts)
@@ -785,6 +786,11 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "MissingPayloadCount")
 		return
 	}
+	z.MayLackPrepares, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "MayLackPrepares")
+		return
+	}
 	o = bts
 	return
 }
@@ -795,7 +801,7 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.SyncCursors {
 		s += z.SyncCursors[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -204,8 +204,10 @@ func (c *catchUp) finish(ctx context.Context, boot uint32) error {
 	// A higher number for this disk makes it superseded, which its coordinator notices and resolves.
 	state.KnownBoots[c.id.Index] = boot
 	highest := c.minHighest
+	var peerCursors []diskapi.Cursor
 	for index := range confirmed.disks.All() {
 		status := confirmed.byDisk[index]
+		peerCursors = append(peerCursors, status.SyncCursors[c.id.Index])
 		highest, state.Fence = max(highest, status.State.Highest), max(state.Fence, status.Fence)
 		if bytes.Compare(status.ExpiredWriteID[:], state.ExpiredWriteID[:]) > 0 {
 			state.ExpiredWriteID = status.ExpiredWriteID
@@ -214,5 +216,5 @@ func (c *catchUp) finish(ctx context.Context, boot uint32) error {
 	for _, fence := range c.writeFences {
 		state.WriteFences = append(state.WriteFences, fence)
 	}
-	return c.disks.FinishCatchUp(ctx, state, highest)
+	return c.disks.FinishCatchUp(ctx, state, highest, peerCursors)
 }

@@ -32,8 +32,6 @@ type keeper struct {
 	damageReports                           chan *diskapi.DamageRequest
 
 	mutex sync.Mutex // guards the fields below
-	// wasBlank is set from the catch-up of a disk that is not complete until it has healed, over any number of starts.
-	wasBlank bool
 	// votingBootID is the start of the disk that the fields below describe, or zero.
 	votingBootID uint64
 	// syncToken is not zero while the disk may lack records. The coordinator returns it once it does not.
@@ -168,7 +166,6 @@ func (k *keeper) newCatchUp(own *diskapi.Status) *catchUp {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.progress.Detail = "copying records"
-	k.wasBlank = k.wasBlank || !own.State.WasComplete
 	if k.recoveryBootID == own.Head.BootID {
 		attempt.candidates, attempt.required = k.survivors, k.survivors.Count()
 		attempt.minHighest = getRecoveryVersion(k.service.options.Now())

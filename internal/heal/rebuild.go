@@ -96,7 +96,6 @@ func (k *keeper) finishRebuildPass(pass *rebuildPass, wasSynced bool, absenceCou
 	if pass.err == nil {
 		k.backlogSince = time.Time{}
 		k.isHealed = k.isHealed || wasSynced && absenceCount == k.absenceCount
-		k.wasBlank = k.wasBlank && !k.isHealed
 		return
 	}
 	k.progress.Detail = pass.err.Error()

@@ -24,13 +24,14 @@ const (
 // An absent disk may hold that write's only record, which wins when the disk returns. Replacing the other
 // disks one after another would otherwise destroy its shards, and the acknowledged version with them.
 func (k *keeper) rebuildPrepares(ctx context.Context) error {
+	own, err := k.inspectDisk()
+	if err != nil {
+		return err
+	}
 	lacking, err := k.listLackingPrepares(ctx)
 	if err != nil {
 		return err
 	}
-	k.mutex.Lock()
-	wasBlank := k.wasBlank
-	k.mutex.Unlock()
 	var tasks errgroup.Group
 	tasks.SetLimit(maxConcurrentPrepares)
 	for writeID, key := range lacking {
@@ -38,7 +39,7 @@ func (k *keeper) rebuildPrepares(ctx context.Context) error {
 			if err := k.service.rebuildThrottle(ctx, minRebuildCost); err != nil {
 				return err
 			}
-			err := k.service.options.Payloads.RebuildPrepare(ctx, k.id, key, writeID, wasBlank)
+			err := k.service.options.Payloads.RebuildPrepare(ctx, k.id, key, writeID, own.MayLackPrepares)
 			// Such a write never had enough shards to commit, or has been overwritten or aborted.
 			if errors.Is(err, object.ErrShardsLost) || errors.Is(err, diskapi.ErrCommitFenced) {
 				return nil
@@ -46,7 +47,10 @@ func (k *keeper) rebuildPrepares(ctx context.Context) error {
 			return err
 		})
 	}
-	return tasks.Wait()
+	if err := tasks.Wait(); err != nil || !own.MayLackPrepares {
+		return err
+	}
+	return k.service.options.Disks.MarkPreparesRebuilt(ctx, k.id, own.Head.BootID)
 }
 
 func (k *keeper) listLackingPrepares(ctx context.Context) (map[record.WriteID]record.Key, error) {

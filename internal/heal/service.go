@@ -36,8 +36,10 @@ type LocalDisks interface {
 	MarkIncomplete(ctx context.Context, id layout.DiskID, bootID uint64) error
 	// StoreCatchUpRecords stores and logs each change that is newer or, with overwrites, different or absent.
 	StoreCatchUpRecords(ctx context.Context, id layout.DiskID, bootID uint64, changes []diskapi.Change, overwrites bool) error
-	// FinishCatchUp syncs the records, then state, and lets the disk vote.
-	FinishCatchUp(ctx context.Context, state *diskapi.AdvanceRequest, highest uint64) error
+	// FinishCatchUp syncs the records, then state, and lets the disk vote. peerCursors reveal a restored copy.
+	FinishCatchUp(ctx context.Context, state *diskapi.AdvanceRequest, highest uint64, peerCursors []diskapi.Cursor) error
+	// MarkPreparesRebuilt clears Status.MayLackPrepares.
+	MarkPreparesRebuilt(ctx context.Context, id layout.DiskID, bootID uint64) error
 	// DropTombstones removes the tombstones at or below the floor, and spreads the work over the given time.
 	DropTombstones(ctx context.Context, id layout.DiskID, spread time.Duration) error
 	// ListMissingPayloads returns up to limit records that lack their payload, in the order of their write ids above after.
@@ -57,7 +59,7 @@ type LocalDisks interface {
 type Payloads interface {
 	RebuildPayload(ctx context.Context, set layout.SetIndex, key record.Key, held *record.Record, targets layout.DiskMask) (layout.DiskMask, error)
 	CheckReadable(ctx context.Context, set layout.SetIndex, held *record.Record) error
-	RebuildPrepare(ctx context.Context, target layout.DiskID, key record.Key, writeID record.WriteID, wasBlank bool) error
+	RebuildPrepare(ctx context.Context, target layout.DiskID, key record.Key, writeID record.WriteID, mayLackPrepares bool) error
 	VerifyPayload(ctx context.Context, disk layout.DiskID, held *record.Record, throttle Throttle) error
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // A failed write has k - 1 shards on reachable disks, and none on disk 0, which is under repair. P disks are
-// down. Only if disk 0 was blank can the write have had k + P shards, and then P + 1 disks are out.
+// down. Only if disk 0 lost data can the write have had k + P shards, and then P + 1 disks are out.
 func TestRebuildPrepareWaitsOnlyBeyondParity(t *testing.T) {
 	for _, size := range []int{100, 100_000} {
 		runFixture(t, disktest.Options{SetSize: 8, Parity: 2}, Options{}, func(f *fixture) {
@@ -28,12 +28,12 @@ func TestRebuildPrepareWaitsOnlyBeyondParity(t *testing.T) {
 			f.check(err)
 			f.StopNode(1)
 			f.StopNode(2)
-			rebuild := func(wasBlank bool) error {
-				return f.store.RebuildPrepare(f.Context(), layout.DiskID{}, prepared.Fences[0].Key, prepared.Fences[0].WriteID, wasBlank)
+			rebuild := func(mayLackPrepares bool) error {
+				return f.store.RebuildPrepare(f.Context(), layout.DiskID{}, prepared.Fences[0].Key, prepared.Fences[0].WriteID, mayLackPrepares)
 			}
 			f.expectError(rebuild(false), ErrShardsLost)
 			if err := rebuild(true); !errors.Is(err, ErrUnreadable) || errors.Is(err, ErrShardsLost) {
-				f.Errorf("size=%d, wasBlank=true: expected ErrUnreadable but not ErrShardsLost, actual %v", size, err)
+				f.Errorf("size=%d, mayLackPrepares=true: expected ErrUnreadable but not ErrShardsLost, actual %v", size, err)
 			}
 		})
 	}

@@ -308,6 +308,31 @@ func TestPartialWriteOnAnAbsentDiskKeepsItsShards(t *testing.T) {
 	}
 }
 
+// Only the absent disk 3 has committed a write that needs 3 shards. Disk 0 loses its shard and cannot rebuild it.
+// If it reported itself healed, the next loss would be within parity and leave the key unreadable.
+func TestRestoredDiskWaitsForTheShardsOfAPartialWrite(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		backup := s.backUp(0)
+		s.strict.putObject("other")
+		time.Sleep(5 * time.Second)
+		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 0, 1, 2))
+		s.tolerant.putContent(scriptKey, bytes.Repeat([]byte{1}, 100<<10))
+		s.crash(s.machines[3])
+		s.setRules()
+		s.replaceDisk(0, backup)
+		for restartCount := range 2 {
+			if time.Sleep(10 * time.Second); s.machines[0].isReady() {
+				s.test.Errorf("restartCount=%d: node 0 is ready without its shard", restartCount)
+			}
+			s.crash(s.machines[0])
+			s.start(s.machines[0])
+		}
+		s.start(s.machines[3])
+		s.waitUntilReady(s.machines...)
+		s.readFromEveryQuorum()
+	})
+}
+
 // A write has reached too few disks to commit, and one of them is absent. It must not keep a replaced disk from healing.
 func TestAbandonedPrepareDoesNotBlockHealing(t *testing.T) {
 	runScript(t, newQuietScenario(topology5Plus2), func(s *script) {

@@ -66,6 +66,9 @@ func listMutations() []mutation {
 		{"healing ignores uncommitted prepares", "TestPartialWriteOnAnAbsentDiskKeepsItsShards", []sourceEdit{
 			{"heal/rebuild.go", "pass.err = k.rebuildPrepares(ctx)", ""},
 		}},
+		{"a restored disk counts as restarted", "TestRestoredDiskWaitsForTheShardsOfAPartialWrite", []sourceEdit{
+			{"disk/recovery_catch_up.go", "v.validateCursor(cursor) != nil", "false"},
+		}},
 		{"a retry takes a new counter", "TestRetriedCommitStaysBelowLaterWrite", []sourceEdit{
 			{"quorum/write.go", "if w.counter == 0 {", "if true {"},
 		}},
