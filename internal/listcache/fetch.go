@@ -43,6 +43,6 @@ func (c *Cache) fetch(ctx context.Context, request *fetchRequest) (*entry, error
 		return nil, ErrNotWorthwhile
 	}
 	c.lastOwners.Add(key, reply.Owner)
-	reply.Entry.refreshTime, reply.Entry.isCopy = time.Now().Add(-reply.Age), reply.Owner != c.self
+	reply.Entry.refreshTime = time.Now().Add(-reply.Age)
 	return reply.Entry, nil
 }

@@ -148,8 +148,7 @@ func (c *Cache) locate(ctx context.Context, bucket record.BucketID, name string,
 func (c *Cache) fetchSpan(ctx context.Context, query *Query, span boundary.Span, isLocal bool) (*entry, error) {
 	// A page that skips common prefixes may ask for the whole block, and each such slice costs as much as a copy.
 	mayCopy := query.Access == AccessRoaming || query.EntryCount >= c.blockRecords
-	if c.keepsCopies && (isLocal || query.Access == AccessSticky || mayCopy && c.sliceFetches.add(getSpanKey(span)) >= minSliceFetches) ||
-		query.Access == AccessSticky && query.Start == span.Start && c.admitCopy(getSpanKey(span)) {
+	if c.keepsCopies && (isLocal || query.Access == AccessSticky || mayCopy && c.sliceFetches.add(getSpanKey(span)) >= minSliceFetches) {
 		return c.obtain(ctx, &c.copyRefreshes, c.refreshCopy, span, query.Epoch)
 	}
 	c.metrics.sliceFetches.Inc()

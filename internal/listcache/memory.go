@@ -36,11 +36,6 @@ type usedEntry struct {
 	useTime time.Time
 }
 
-// inUseAge is how long after its last request a block counts as in use.
-const inUseAge = 500 * time.Millisecond
-
-func (u *usedEntry) isInUse() bool { return time.Since(u.useTime) < inUseAge }
-
 // memoryTier holds blocks up to a size, and evicts the least recently used. It keeps the newest block even
 // if that alone is too large, because otherwise each of its pages would walk it again.
 type memoryTier struct {
@@ -89,31 +84,16 @@ func (m *memoryTier) put(added *entry) {
 	m.removeLocked(added.getKey())
 	m.ordered.ReplaceOrInsert(memoryItem{added.getKey(), m.recency.PushFront(&usedEntry{added, time.Now()})})
 	for m.size += added.getMemorySize(); m.size > m.capacity && m.recency.Len() > 1; {
-		m.removeLocked(m.selectVictimLocked())
+		m.removeLocked(m.recency.Back().Value.(*usedEntry).getKey())
 	}
 }
 
-// selectVictimLocked returns the least recently used block other than the newest. If possible it spares those that other gateways use.
-func (m *memoryTier) selectVictimLocked() blockKey {
-	for element := m.recency.Back(); element != m.recency.Front(); element = element.Prev() {
-		if candidate := element.Value.(*usedEntry); candidate.isCopy || !candidate.isInUse() {
-			return candidate.getKey()
-		}
-	}
-	if newest := m.recency.Front().Value.(*usedEntry); newest.isCopy {
-		return newest.getKey()
-	}
-	return m.recency.Back().Value.(*usedEntry).getKey()
-}
-
-// sumSizesInUse returns the size of the entries in use that are not replaceable.
-func (m *memoryTier) sumSizesInUse(isReplaceable func(*entry) bool) (size int64) {
+// sumRecentSizes returns the size of the entries that were added or found within maxAge.
+func (m *memoryTier) sumRecentSizes(maxAge time.Duration) (size int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for element := m.recency.Front(); element != nil && element.Value.(*usedEntry).isInUse(); element = element.Next() {
-		if used := element.Value.(*usedEntry); !isReplaceable(used.entry) {
-			size += used.getMemorySize()
-		}
+	for element := m.recency.Front(); element != nil && time.Since(element.Value.(*usedEntry).useTime) < maxAge; element = element.Next() {
+		size += element.Value.(*usedEntry).getMemorySize()
 	}
 	return size
 }

@@ -36,8 +36,6 @@ type entry struct {
 	BucketFence uint64
 	// refreshTime is when Positions were current, on the local monotonic clock. It affects only speed.
 	refreshTime time.Time `msg:"-"`
-	// isCopy is set if only this gateway's listers use the entry.
-	isCopy bool `msg:"-"`
 }
 
 // fetchRequest asks a block's owner for the block that starts at Start.

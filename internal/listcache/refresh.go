@@ -79,7 +79,7 @@ func (c *Cache) cutOversized(source *entry) *entry {
 
 // revalidate returns stale as of a time after the call began.
 func (c *Cache) revalidate(ctx context.Context, stale *entry, epoch uint64) (*entry, error) {
-	refreshed := &entry{Bucket: stale.Bucket, Stamp: c.getMarker(stale.Bucket).observe(max(epoch, stale.Stamp)), refreshTime: time.Now(), isCopy: stale.isCopy}
+	refreshed := &entry{Bucket: stale.Bucket, Stamp: c.getMarker(stale.Bucket).observe(max(epoch, stale.Stamp)), refreshTime: time.Now()}
 	result, err := c.feed.Revalidate(ctx, stale.Bucket, stale.Block.Start, stale.Block.End, stale.Positions)
 	if err != nil {
 		if errors.Is(err, changefeed.ErrNotCovered) {
