@@ -47,3 +47,21 @@ Wrong guess: a single-owner hot spot. The rate fell steadily during a run, from 
 An owner now refuses a block that would evict one used in the last 500 ms, and the gateway asks the next in rendezvous order. That alone cost more than one refusal for each page, so a gateway first asks the node that last served the block. Readahead stays on: a full owner ignores it, which slows the first listers just when the cache is full.
 
 Three alternating runs of 30 s: 22,206, 22,372 and 22,215 pages a second before; 35,429 (unit tests ran beside it), 47,366 and 46,000 after; 70,533, 68,872 and 70,376 uncapped, in 8 s. The ratio went from 0.32 to 0.50, 0.69 and 0.65. What remains is one call and 57 KB for each page.
+
+## Further tries with the capped cache
+
+On a host at half that speed, over the full 2 minutes: 21,863 pages a second against 36,307 uncapped, which is 0.60. Two earlier capped runs of 2 minutes, each between uncapped runs of 15 s, gave 0.40 (14,106 against 40,261 and 30,419; before 3db0e65, with an unexplained 30 s at half speed) and 0.48 (15,888 against 32,439 and 34,387).
+
+A page waited 8 ms for its slice. In any 100 ms the listers used 9 to 23 owners, of which the busiest typically served a quarter of the slices. One run each, and none was kept:
+
+| try | pages a second | slowest pass (s) | walks a second |
+| --- | --- | --- | --- |
+| unchanged, 20 s | 17,899 | | 15 |
+| a gateway that owns no block in use copies its last lister's block (commit "let a gateway with a small cache copy its last lister's block"), 35 s | 14,460 | 33.2 | 24 |
+| the same, with blocks in use for 200 ms instead of 500 | 20,464 | 33.4 | 41 |
+| unchanged, 30 s like the rest | 21,531 | 18.4 | 13 |
+| readahead tries three owners instead of one | 19,346 | 24.5 | 20 |
+| and blocks are in use for 200 ms | 16,155 | 24.1 | 21 |
+| and each block has two owners | 16,640 | 24.0 | 30 |
+
+Wrong guesses: that idle memory, ignored readahead or a busy owner limited the rate. Whatever speeds up the first listers spreads the wave over more blocks, and the extra walks take the gain. The cores are the limit: a page costs 0.93 ms against 0.53.

@@ -43,3 +43,21 @@ A cold pass of one lister without writers is almost only walks. In its profile t
 | 20 listers, forced walks: pages a second | 308, 1,632, 1,760 | 532, 1,830, 1,979 |
 
 Wrong guess: that 3,000 writes a second would make many digests differ. A pass had 14 to 89 unmatched digests among 61,000, because only the few hot blocks have a write in flight. In the worst case, where every range differs, a walk scans twice. These runs sent any run below 1 KiB in full; that exception was then removed, so that the simulation's small runs take the same path as large ones.
+
+The simulation found a bug in the first version: if the disk that was to send its run hung and no disk was left to ask, a quorum of digests waited until the request timed out. The hedge now asks those disks for their runs when it has no spare.
+
+## A slow disk in every set, again
+
+The 3.4x above no longer reproduces. Nothing was changed for it, and which commit removed it was not isolated. At 3db0e65, 2 million objects, `slow-disk --force-walk`, runs of 4 to 5 s:
+
+| page p99 (ms) | healthy | slow in one set | in every set |
+| --- | --- | --- | --- |
+| 20 listers, three runs | 59, 51, 52 | 57, 50, 58 | 53, 52, 57 |
+| 4 listers | 39 | 42 | 31 |
+| 4 listers, no writers | 15 | 25 | 19 |
+
+With 20 listers, write p99 was 0.88 to 1.15 times that of the healthy cluster. The last row is one run and exceeds 1.2x, so the busy cores may still hide some cost.
+
+Shorter delays for hedging a group walk (100 and 150 ms) were considered for the paused node and not tried, because the cause was elsewhere (feed-standby.md).
+
+A group's sets are now merged concurrently, so that their write-backs do not wait for one sync after another. That is meant for real disks, and was not timed by itself.
