@@ -86,11 +86,64 @@ Run 2 still ended as FAIL, because the tool's final listing sent a token to a no
 Wrong guesses: that Porcupine would be the slow part of a run (reading every key back is), and that a shard with a bad checksum in the VM logs
 meant a missing `fsync` (the timestamps match uploads that a partition cut off on that disk).
 
+## Every scenario on one commit
+
+12+4 on 16 nodes, `--seed 11`, the default load, each cluster alone on an 8-core AMD EPYC VM with ext4. The 26 scenarios are those of `all` and `token-real-clock`.
+
+| commit | result |
+| --- | --- |
+| the tree of bd714ba, before its rebase | 25 pass, with no failed request in a phase that expects availability. The check of `churn-long` was stopped after 6 minutes at 11 GiB |
+| 97bf6e6 | **All 26 pass**, with no such failure |
+| 0699935 | **All 26 pass**, with no such failure |
+
+| finding | cause | fix |
+| --- | --- | --- |
+| 503 with at most P disks out | a disk restarted between prepare and commit, or a paused gateway lost its calls | product: one retry while a quorum is reachable. A new counter could overtake a later write (a mutation shows it), so the retry keeps the counter and takes the adjacent write id |
+| `overload` peaked at 509 of 512 MiB | re-encodes bypassed the download budget; each stream kept a block of scratch space; small uploads inherited large pooled buffers; a shard block's header doubled its frame | product: all four, not measured separately. Seven runs peaked at 444 to 455 MiB; the kernel's high-water mark, read in three, was 456 to 458 |
+| An evicted upload could get no response | the interrupt came just after the transfer | product: e395a8d |
+| A 503 after the end of an outage satisfied that phase | test | it must arrive during the phase |
+| The check of `overload` took 100 s; on the shared machine it was stopped after 8 minutes | tool: queued puts of one key overlap for seconds, and Porcupine tries their orders | a put and its reads are narrowed to their first return and last call: 3.4 s for the same history |
+| The check of `churn-long` did not finish | tool: each pass added a step for each of 200,000 deleted keys | an absence that every order implies is dropped: 1.4 GiB and about 4 minutes, since each pass still visits each deleted key |
+
+After each reduction, 1,000,000 random histories had the verdict of a plain Porcupine register; the second comparison included listings.
+[churn.md](churn.md), [flaky-tests.md](flaky-tests.md) and [simulation.md](simulation.md) have the other findings of these runs.
+
+## Real machines again
+
+The same shape, with the relay, the retry and digest scans; purges every 10 s. Runs 3 and 4 are at c017ccc. Run 5 is at 97bf6e6, which adds shared
+fresh walks and the standby feed. Runs 4 and 5 have clocks at -1 h, 0 and +1 h throughout, and their counts omit the tokens that this expired.
+**All three pass**: 216,499, 157,121 and 193,755 operations; 1,767, 1,746 and 2,377 complete passes.
+
+| fault | requests that succeeded, run 3 / run 5 | failed | slowest, s |
+| --- | --- | --- | --- |
+| 4 nodes lose power | 16,062 / 15,117 | 0 | 2.2 / 1.9 |
+| 4 are partitioned | 11,182 / 10,344 | 0 | 1.6 / 2.1 |
+| 4 cannot send | 12,061 / 11,610 | 0 | 1.1 / 1.1 |
+| 4 cannot receive | 11,379 / 11,581 | 0 | 1.1 / 1.2 |
+| 4 are paused | 13,460 / 12,967 | 0 | 1.2 / 0.8 |
+| 4 have disks capped at 20 IOPS | 9,791 / 10,152 | 0 | 1.0 / 1.1 |
+| those lose power | 14,781 / 7,338 | 0 | 0.6 / 0.6 |
+| 4 others lose power and are wiped as those return | service after 2.3 / 2.2 s | | |
+| all lose power, also 3 s after a restart | service after 1.2 to 1.3 s | | |
+| two halves, from 3 s after the split | 0 / 0 | 157 / 197 | 12.1 / 14.6 |
+
+| fault in run 4 | requests that succeeded | failed | slowest, s |
+| --- | --- | --- | --- |
+| 4 lose power | 13,467 | 0 | 0.9 |
+| 4 cannot send | 12,747 | 0 | 0.9 |
+| clocks jump by 2 h; all disks capped at 300 IOPS | 14,764 | 0 | 1.0 |
+| all lose power while capped | service after 4.6 s (1.5 s in run 2; not investigated) | | |
+| 4 have 20% packet loss and 100 ms delay | 14,234 | 0 | 1.6 |
+| all are paused for 8 s | 9,609 | 0 | 8.7 |
+| 4 lose power for good, and every key is read | 57,585 | 0 | 0.9 |
+
+Run 3's logs have five "corrupt shard" warnings, for two large uploads at the end of a partition, and ten "payload is damaged" within seconds of a restart.
+
 ## Not covered
 
 - `unreachable-then-lost` cannot stop healing, so it loses the other disks before the unreachable ones return.
 - The scenarios with "block owners and group walkers in mid-page" hit every node in turn under load; they do not aim at a role. The simulation does.
 - Local kills keep the page cache. Only the VM runs and the simulation test `fsync`.
 - No local run had more than one group. The simulation has two.
-- The VM runs predate the relay for small writes and the later fixes to healing.
+- The last VM run predates the stored mark of a restored disk, and the changes between 97bf6e6 and 0699935.
 - Nothing here ran `shardwalk recover` or waited for a retirement.

@@ -2,7 +2,7 @@
 
 A model that wrote none of the code listed the promises, recorded histories under faults and load, and checked them.
 One 32-core AMD EPYC machine, tmpfs, `--seed 7`, the default load and 30,000 keys. Four or five clusters ran at once, each on 6 to 10 cores
-that other work also used, at a load average of 85 to 165. No history has a violation of G1 to G5. The other failures are listed below; those of `overload` and `churn` remain open.
+that other work also used, at a load average of 85 to 165. No history has a violation of G1 to G5. The other failures are listed below; those of `overload` and `churn` were closed later ([fault-tests.md](fault-tests.md), [churn.md](churn.md)).
 
 ## Promises
 

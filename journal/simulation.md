@@ -89,3 +89,42 @@ A second reader checked both changes to the fault mix. Each removes only schedul
 Two earlier attempts stopped after about 11,000 and 27,000 schedules, at findings above. The change feed, the listing cache and the purge changed
 during the run, so seeds from 100,000 were run at ea66886 for 7 minutes: about 8,500 schedules finished, and all passed.
 The detection rates in the first table were measured earlier, before the faults of full and swapped disks were added.
+
+## Later runs
+
+On 8-core VMs, at 0.1 to 0.2 s of a core for each schedule.
+
+| commit | seeds | result |
+| --- | --- | --- |
+| the tree of bd714ba, before its rebase | 70,000 from 200,000 | **200312 fails** |
+| c017ccc | 100,000 from 200,000 | all pass |
+| 97bf6e6 | 102,000 from 300,000 | **361124 fails** |
+| 0699935 | the same | all pass |
+
+Each bug appeared once in some 100,000 schedules, so one clean run of that size is weak evidence.
+
+### Seed 200312: an intact set stayed unavailable
+
+A paused coordinator was retired, resumed, and tried to retire another disk. Its peers refused, but its own disk had stored the mark, and marks
+spread by maximum. Two disks of a 3+1 set then rejoined as if blank.
+
+| option | verdict |
+| --- | --- |
+| Confirm the membership first | Kept, but not sufficient: two coordinators can both confirm. |
+| Ignore a mark that few disks know | Rejected. It can spread and take effect later. |
+| First supersede the disk with an even boot number on all members | Chosen. A partial step then costs only a catch-up, and any two memberships share a disk that refuses the second. |
+
+### Seed 361124: a key became unreadable
+
+Only disk 1 had committed a write with k = 3, and went down. Disk 0 had been restored from a copy, found 2 shards, concluded that the write never had
+k + P, and became ready. The restore of disk 3 then left two shards of the winning version. The cause was c827527, the fix for a returned disk that never became
+ready ([final-check.md](final-check.md)): it assumed that only a blank disk can have lost a shard, and kept even that in memory only.
+
+| option | verdict |
+| --- | --- |
+| Every disk assumes that it may have lost a shard | Rejected. A restarted disk is then unready while P others are down, as `unreachable-then-lost` showed. |
+| Recognize a restore by a peer's cursor beyond the disk's log, and store that until the shards are rebuilt | Chosen. |
+
+A copy that is newer than the peers' last checkpoint cannot be recognized: the reachable disks are in the same state as if the prepare had never arrived.
+That remains a limit in `docs/healing.md`. It needs P disks down and two restored or lost in turn, and the read fails with an error. The fault budget is
+unchanged, so a schedule can still find it.
