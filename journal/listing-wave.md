@@ -36,10 +36,23 @@ Wrong guess: one scheduler thread looked like the largest gain, and was committe
 
 Waves that ran about a minute after a restart had pages and writes of 1 to 1.6 s. Every set purges on the same schedule, and all 384 disks then dropped thousands of tombstones at full speed; that work was 5% of one profile. Each disk now spreads it over half the purge interval, in batches of 64. The link between the purge and those stalls is inferred from their timing.
 
-## Not tried
+## Second profile
 
-- Eleven of twelve disks answering a scan with a digest, which would remove 2 GB of the 8 GB between nodes.
-- Sharing the 200 first pages, which are fresh walks and about 2% of the CPU.
-- Huge pages for the heap.
+With the wave at 1.75 times the ceiling, serving pages was only a third of the nodes' CPU, and the writes nearly half. The later work follows from that:
+
+| cost | entry |
+| --- | --- |
+| compactions | compaction.md |
+| scan replies between nodes | walk-hedging.md |
+| 200 separate first pages | shared-walks.md |
+| lookups after a restart, stack growth | disk-engine.md |
+| socket calls | page-rendering.md, transport.md, write-relay.md |
+| threads and huge pages, both rejected | scheduler-threads.md |
+
+What remains in a node's profile: HTTP and the page's socket write 23%, rendering 12%, RPC 18%, applying writes 12 to 17% (a third of it memtable searches),
+compactions up to 9%, scans 5 to 7%.
+
+**The first wave after a load** took 15.6 s where the second took 11.5 s. It compacted 5.8 GB of payloads, because its overwrites put deletion markers over tables that
+the load had left in upper levels (9% of node CPU), and page faults of growing heaps were 6%. Not tried: Pebble's value separation, which would avoid the first.
 
 targets.md has the final runs against the baseline.

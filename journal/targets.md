@@ -5,7 +5,31 @@ Every run used `scripts/measure_targets.sh` on a new 32-core AMD EPYC virtual ma
 request, and `scan` the records read for each request. "Steal" means that the cores waited for the host; it was highest while a new
 machine first filled its memory, so the waves directly after a load are the worst.
 
-## Conclusions
+## Final runs
+
+The baseline and 0699935 alternately, each with its own loaded cluster, without steal. The first pair was the warm-up.
+
+| commit | slowest pass (ceiling), s | page p99, ms | write | cpu | scan |
+| --- | --- | --- | --- | --- | --- |
+| 6308f90 | 16.0 (8.62), 14.9 (8.73), 15.2 (8.53), 15.2 (9.03) | 37, 34, 34, 35 | 175, 143, 160, 149 | 0.95, 0.87, 0.89, 0.88 | 90 to 91 |
+| 0699935 | 12.8 (8.57), 12.4 (8.39), 12.0 (8.61), 13.1 (8.84) | 30, 26, 25, 28 | 178, 147, 147, 156 | 0.69, 0.65, 0.63, 0.69 | 65 to 67 |
+
+The slowest pass is 0.82 of the baseline's; write p99 is the same. Sources of docs/performance.md:
+
+| commit | figures |
+| --- | --- |
+| 0699935 | the four waves above, the real disk, the clients |
+| 2fb7743 | two waves of `cold-start`, 14.4 (9.87) and 14.5 (9.41) s; a first wave of 18.4 (10.1) s with steal; the other rows |
+| 2fb7743, on the development machine | the 30-minute loop, the plot, two runs of one lister |
+| 3db0e65 | `after-delete`; first waves of 19.0 (9.94) s with steal and, on the development machine, 15.6 (6.54) s |
+
+The loop had 33,829 passes and 5.4 million writes, with no error or violation. Its rate was 33,400 to 40,700 pages a second in tenths, lowest in the last two,
+and its slowest page took 1.2 s, in the first tenth. Neither was investigated. Small GET and HEAD are about 10% slower than in the earlier runs, and the root listing
+now costs more CPU in the larger bucket; the added index levels of compaction.md are the likely cause of both.
+
+Everything below is from before compaction.md and the other changes that listing-wave.md lists.
+
+## Conclusions of the earlier runs
 
 - The wave is no faster than the baseline beyond the variation between runs, and its write p99 is worse. The cause of that was not
   found: at 7c4da74 with 1 million objects it was 211 to 247 ms in five of six runs, and the paced purge, the 4 ms batch delay and the relay's limit landed together after that.
@@ -31,7 +55,7 @@ machine first filled its memory, so the waves directly after a load are the wors
 | 058fa76, direct writes | 14.7 | 37.3 | 260 | 0.85 | |
 | 533b41a, another machine, steal | 20.2 (9.35) | 48.3 (17.0) | 361 | 1.16 | 15,970 |
 
-## Sources of docs/performance.md
+## Sources of docs/performance.md at a2a796d
 
 | commit | figures |
 | --- | --- |
