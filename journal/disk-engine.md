@@ -84,3 +84,9 @@ compaction.md replaces the 128 MiB base level chosen above.
 | the committer looks a key up with `Get`, which stops at the newest level that has it | not timed by itself |
 | the key filter is built after 1/256 as many misses as keys, not 1/32; a restarted node had run without it for 40 s | a prepare's lookups fell from 6.4% to 1.1% of a node's profile in the wave |
 | a read's goroutine grows its stack in one step | node CPU 0.95, 0.95, 0.95 with forced walks; 0.99, 1.00 with small objects |
+
+## Memory of a build with cgo
+
+A plain `go build` uses cgo, and Pebble then allocates with `malloc`. All memory figures had been from the static build; this one reached 514 MiB in a loop of 150 s.
+In a mixed cluster, its memory outside the Go heap grew from 140-159 to 153-173 MiB within two minutes. With one glibc arena it stayed at 124 to 134 MiB, at the same CPU time
+(0.95 to 0.96 of the static build's for both). The binary now sets that limit itself, and a loop of 7 minutes peaked at 465 MiB. Contention for the one arena was measured only with two threads.

@@ -21,6 +21,7 @@ The slowest pass is 0.82 of the baseline's; write p99 is the same. Sources of do
 | 0699935 | the four waves above, the real disk, the clients |
 | 2fb7743 | two waves of `cold-start`, 14.4 (9.87) and 14.5 (9.41) s; a first wave of 18.4 (10.1) s with steal; the other rows |
 | 2fb7743, on the development machine | the 30-minute loop, the plot, two runs of one lister |
+| 7139ee9 with cgo, on the development machine | waves of 12.6 (6.60) s after the load and 13.5 (6.59) s; with one arena, 11.2 (6.08) and 10.6 (6.47) s. One lister had 0.33x and 0.44x |
 | 3db0e65 | `after-delete`; first waves of 19.0 (9.94) s with steal and, on the development machine, 15.6 (6.54) s |
 
 The loop had 33,829 passes and 5.4 million writes, with no error or violation. Its rate was 33,400 to 40,700 pages a second in tenths, lowest in the last two,
