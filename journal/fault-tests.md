@@ -153,3 +153,4 @@ Run 3's logs have five "corrupt shard" warnings, for two large uploads at the en
 On 32 cores, with a cgo build of 966aee6, `overload` printed FAIL with no violation in 3 of 13 runs. In two, the linearizability search for one hot key had not finished when
 a limit of 100 s on the whole run ended it. The first run's message was not kept; its duration fits the same cause. Up to 1,000 concurrent listings observe such a key.
 The search is not fixed, and those three histories were not saved, so they remain undecided.
+Twelve further runs, made to save such a history for a second checker, all passed. All runs but the first two had 6,000 keys.
