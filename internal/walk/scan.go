@@ -166,7 +166,7 @@ func (r *scanRound) addResultLocked(scan *setScan, index layout.DiskIndex, resul
 		return
 	}
 	scan.hasQuorum = true
-	scan.medianElapsed = scan.computeMedian(func(result *diskapi.ScanResult) time.Duration { return result.Elapsed })
+	scan.medianElapsed = scan.computeMedianElapsed()
 	for disk := range current.All() {
 		r.rateDiskLocked(scan, disk, scan.results[disk])
 	}

@@ -79,11 +79,11 @@ func (s *setScan) getPending() layout.DiskMask {
 	return pending
 }
 
-// computeMedian returns the median of a duration over the current results.
-func (s *setScan) computeMedian(getDuration func(*diskapi.ScanResult) time.Duration) time.Duration {
+// computeMedianElapsed returns the median service time of the current results.
+func (s *setScan) computeMedianElapsed() time.Duration {
 	durations := make([]time.Duration, 0, layout.MaxSetSize)
 	for disk := range s.boots.GetCurrent().All() {
-		durations = append(durations, getDuration(s.results[disk]))
+		durations = append(durations, s.results[disk].Elapsed)
 	}
 	slices.Sort(durations)
 	return durations[len(durations)/2]
