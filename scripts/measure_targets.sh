@@ -122,7 +122,7 @@ print_summary() {
 # Prints each client's seconds for upload, upload again, copy, move, download, download again and delete.
 run_clients() {
   local status=0
-  go -C "$(dirname "$0")/.." test -v -count=1 -tags clients -run TestClientWorkflows ./internal/e2e \
+  go -C "$(dirname "$0")/.." test -v -count=1 -tags clients -run TestClientWorkflows ./internal/testkit/e2e \
     -clients.manifest "$manifest_path" -clients.files 1000 -clients.large-bytes 268435456 >"$1.log" 2>&1 || status=$?
   awk '$2 == "step" && $4 ~ /^(small|large)-/ && $4 !~ /cleanup/ { times[$3] = times[$3] ($4 ~ /upload$/ ? " " substr($4, 1, 5) "=" : "/") sprintf("%.2f", $5) }
     END { for (client in times) print " " client ":" times[client] | "sort" }' "$1.log"

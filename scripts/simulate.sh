@@ -10,7 +10,7 @@ first_seed=${2:-0} seed_count=${3:-100000} process_count=${4:-$(nproc)}
 batch_size=100 end_seed=$((first_seed + seed_count))
 
 cd "$(dirname "$0")/.."
-CGO_ENABLED=0 go test -c -o "$output_directory/simulation.test" ./internal/simulation
+CGO_ENABLED=0 go test -c -o "$output_directory/simulation.test" ./internal/testkit/simulation
 cd "$output_directory"
 
 # A schedule is sequential in simulated time, so separate single-threaded processes are the fastest.

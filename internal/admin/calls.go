@@ -9,8 +9,8 @@ import (
 	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/errgroup"
 
-	"shardwalk/internal/layout"
-	"shardwalk/internal/rpc"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/version"
 )
 

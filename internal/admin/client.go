@@ -12,9 +12,9 @@ import (
 	"strconv"
 	"time"
 
-	"shardwalk/internal/accesskey"
-	"shardwalk/internal/heal"
-	"shardwalk/internal/s3client"
+	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/store/accesskey"
+	"shardwalk/internal/store/heal"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"shardwalk/internal/layout"
-	"shardwalk/internal/sigv4"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/s3/sigv4"
 )
 
 // FaultInjector changes how the local node behaves, until it restarts.

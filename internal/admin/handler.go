@@ -20,14 +20,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
-	"shardwalk/internal/accesskey"
-	"shardwalk/internal/bucket"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/config"
-	"shardwalk/internal/heal"
-	"shardwalk/internal/layout"
-	"shardwalk/internal/rpc"
-	"shardwalk/internal/s3client"
-	"shardwalk/internal/sigv4"
+	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/store/accesskey"
+	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/store/heal"
 )
 
 // The paths. No bucket name can start with "-", so they hide no S3 resource.

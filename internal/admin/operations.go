@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strconv"
 
-	"shardwalk/internal/accesskey"
-	"shardwalk/internal/layout"
-	"shardwalk/internal/rpc"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/store/accesskey"
 )
 
 // DiskOperation is the last segment of a request's path.

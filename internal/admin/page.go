@@ -16,7 +16,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"shardwalk/internal/config"
-	"shardwalk/internal/sigv4"
+	"shardwalk/internal/s3/sigv4"
 )
 
 // maxLinkLifetime is the limit of Signature Version 4.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"net/url"
 
-	"shardwalk/internal/heal"
-	"shardwalk/internal/layout"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/store/heal"
 )
 
 // RecoveryReport says what a set has lost.

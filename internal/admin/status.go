@@ -9,9 +9,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
-	"shardwalk/internal/heal"
-	"shardwalk/internal/layout"
+	"shardwalk/internal/store/heal"
 )
 
 // StatusFormatVersion changes when a field of Status is removed or changes its meaning.

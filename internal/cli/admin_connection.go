@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"shardwalk/internal/admin"
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
-	"shardwalk/internal/devcluster"
-	"shardwalk/internal/layout"
-	"shardwalk/internal/s3client"
+	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/devcluster"
 )
 
 // adminFlags select the cluster and the output format of an admin command.

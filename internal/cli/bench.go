@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"shardwalk/internal/bench"
+	"shardwalk/internal/testkit/bench"
 )
 
 func newBenchCommand() *cobra.Command {

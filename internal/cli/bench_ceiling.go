@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"shardwalk/internal/bench"
-	"shardwalk/internal/s3client"
+	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/bench"
 )
 
 func newBenchCeilingCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"shardwalk/internal/bench"
-	"shardwalk/internal/devcluster"
+	"shardwalk/internal/testkit/bench"
+	"shardwalk/internal/testkit/devcluster"
 )
 
 // The demo's workload is sized to finish in under a minute on 2 cores.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"shardwalk/internal/bench"
+	"shardwalk/internal/testkit/bench"
 )
 
 // The main job's parameters.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"shardwalk/internal/bench"
+	"shardwalk/internal/testkit/bench"
 )
 
 func newBenchScenarioCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"shardwalk/internal/devcluster"
+	"shardwalk/internal/testkit/devcluster"
 )
 
 func newDevCommand() *cobra.Command {

@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"shardwalk/internal/atomicfile"
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
-	"shardwalk/internal/layout"
 	"shardwalk/internal/node"
+	"shardwalk/internal/system/atomicfile"
 )
 
 const (

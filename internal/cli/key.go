@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"shardwalk/internal/accesskey"
 	"shardwalk/internal/admin"
+	"shardwalk/internal/store/accesskey"
 )
 
 func newKeyCommand() *cobra.Command {

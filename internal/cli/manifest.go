@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"shardwalk/internal/manifest"
-	"shardwalk/internal/s3client"
+	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/s3/s3client"
 )
 
 const (
@@ -26,13 +26,13 @@ const (
 )
 
 // newSourceCommand returns a command whose argument is an s3:// location.
-func newSourceCommand(name, short, long string, run func(*cobra.Command, *manifest.Source) error) *cobra.Command {
+func newSourceCommand(name, short, long string, run func(*cobra.Command, *inventory.Source) error) *cobra.Command {
 	var connection s3ConnectionFlags
 	command := &cobra.Command{Use: name + " s3://BUCKET[/PREFIX]", Short: short, Long: short + ".\n\n" + long, Args: cobra.ExactArgs(1)}
 	connection.register(command.Flags())
 	timeout := command.Flags().Duration("request-timeout", defaultPageTimeout, "timeout of one attempt, after which the next endpoint is asked")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		location, err := manifest.ParseLocation(arguments[0])
+		location, err := inventory.ParseLocation(arguments[0])
 		if err != nil {
 			return err
 		}
@@ -46,7 +46,7 @@ func newSourceCommand(name, short, long string, run func(*cobra.Command, *manife
 		endpoints := s3client.NewEndpointGroup(clients)
 		defer endpoints.Close()
 		endpoints.AttemptTimeout = *timeout
-		return run(command, &manifest.Source{Location: location, Endpoints: endpoints})
+		return run(command, &inventory.Source{Location: location, Endpoints: endpoints})
 	}
 	return command
 }
@@ -62,13 +62,13 @@ func isTerminal(stream io.Writer) bool {
 }
 
 // showProgress draws a bar on a terminal until the returned function clears it.
-func showProgress(output io.Writer, source *manifest.Source) (clearBar func()) {
+func showProgress(output io.Writer, source *inventory.Source) (clearBar func()) {
 	if !isTerminal(output) {
 		return func() {}
 	}
 	bar := progressbar.NewOptions(1, progressbar.OptionSetWriter(output), progressbar.OptionClearOnFinish(), progressbar.OptionSetPredictTime(true))
 	var lastDrawn time.Time
-	source.OnProgress = func(progress manifest.Progress) {
+	source.OnProgress = func(progress inventory.Progress) {
 		if time.Since(lastDrawn) >= progressBarInterval {
 			lastDrawn = time.Now()
 			bar.ChangeMax(progress.RangeCount)
@@ -85,7 +85,7 @@ func newSplitsCommand() *cobra.Command {
 	command := newSourceCommand("splits", "Print key ranges of similar size, for listing in parallel",
 		`Each line holds a range's start-after value, a tab, and its last key. An empty field is no bound.
 A small bucket, or a store without split points, gives fewer ranges than --count.`,
-		func(command *cobra.Command, source *manifest.Source) error {
+		func(command *cobra.Command, source *inventory.Source) error {
 			if rangeCount < 1 {
 				return fmt.Errorf("--count %d must be at least 1", rangeCount)
 			}
@@ -98,7 +98,7 @@ A small bucket, or a store without split points, gives fewer ranges than --count
 				if useJSON {
 					_ = json.NewEncoder(output).Encode(keys) // Flush reports write errors.
 				} else {
-					fmt.Fprintf(output, "%s\t%s\n", manifest.AppendText(nil, []byte(keys.StartAfter)), manifest.AppendText(nil, []byte(keys.LastKey)))
+					fmt.Fprintf(output, "%s\t%s\n", inventory.AppendText(nil, []byte(keys.StartAfter)), inventory.AppendText(nil, []byte(keys.LastKey)))
 				}
 			}
 			return output.Flush()
@@ -116,8 +116,8 @@ func newLsCommand() *cobra.Command {
 		`The columns are key, size, etag and last_modified. With --output, the file appears only when it
 is complete, and --resume continues an interrupted run. On standard output, only the exit status
 tells a complete manifest from a partial one.`,
-		func(command *cobra.Command, source *manifest.Source) error {
-			format, err := manifest.ParseFormat(formatName)
+		func(command *cobra.Command, source *inventory.Source) error {
+			format, err := inventory.ParseFormat(formatName)
 			if err != nil {
 				return err
 			}
@@ -129,11 +129,11 @@ tells a complete manifest from a partial one.`,
 			if path != "" || !isTerminal(command.OutOrStdout()) {
 				clearBar = showProgress(command.ErrOrStderr(), source)
 			}
-			var position manifest.Position
+			var position inventory.Position
 			if path == "" {
-				position, err = manifest.Write(command.Context(), source, format, command.OutOrStdout())
+				position, err = inventory.Write(command.Context(), source, format, command.OutOrStdout())
 			} else {
-				position, err = manifest.WriteFile(command.Context(), source, format, path, resume)
+				position, err = inventory.WriteFile(command.Context(), source, format, path, resume)
 			}
 			clearBar()
 			if err == nil && path != "" {
@@ -142,7 +142,7 @@ tells a complete manifest from a partial one.`,
 			}
 			return err
 		})
-	command.Flags().StringVar(&formatName, "format", string(manifest.Text), "text (tab-separated), csv or jsonl")
+	command.Flags().StringVar(&formatName, "format", string(inventory.Text), "text (tab-separated), csv or jsonl")
 	command.Flags().StringVarP(&path, "output", "o", "", "file to write (default standard output)")
 	command.Flags().BoolVar(&resume, "resume", false, "continue an interrupted run with the same --output, if there was one")
 	addScanFlags(command, &concurrency, &useGzip)
@@ -154,12 +154,12 @@ func newDuCommand() *cobra.Command {
 	var useJSON, exactBytes, useGzip bool
 	command := newSourceCommand("du", "Print object counts and bytes by prefix",
 		`Each line holds the objects and bytes under a directory, at any depth. The last line is the total.`,
-		func(command *cobra.Command, source *manifest.Source) error {
+		func(command *cobra.Command, source *inventory.Source) error {
 			source.Concurrency, source.Gzip = concurrency, useGzip
 			clearBar := showProgress(command.ErrOrStderr(), source)
 			defer clearBar()
 			output := command.OutOrStdout()
-			return manifest.SumUsage(command.Context(), source, depth, func(usage manifest.Usage) error {
+			return inventory.SumUsage(command.Context(), source, depth, func(usage inventory.Usage) error {
 				if isTerminal(output) {
 					clearBar()
 				}
@@ -170,8 +170,8 @@ func newDuCommand() *cobra.Command {
 				if exactBytes {
 					size = strconv.FormatInt(usage.ByteCount, 10)
 				}
-				location := manifest.Location{Bucket: source.Bucket, Prefix: usage.Prefix}
-				_, err := fmt.Fprintf(output, "%12d  %14s  %s\n", usage.ObjectCount, size, manifest.AppendText(nil, []byte(location.String())))
+				location := inventory.Location{Bucket: source.Bucket, Prefix: usage.Prefix}
+				_, err := fmt.Fprintf(output, "%12d  %14s  %s\n", usage.ObjectCount, size, inventory.AppendText(nil, []byte(location.String())))
 				return err
 			})
 		})

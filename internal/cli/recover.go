@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"shardwalk/internal/admin"
-	"shardwalk/internal/heal"
+	"shardwalk/internal/store/heal"
 )
 
 func newRecoverCommand() *cobra.Command {

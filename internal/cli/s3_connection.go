@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"shardwalk/internal/config"
-	"shardwalk/internal/devcluster"
-	"shardwalk/internal/s3client"
+	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/devcluster"
 )
 
 // s3ConnectionFlags select the endpoints and credentials of a command that is an S3 client.

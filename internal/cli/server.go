@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
-	"shardwalk/internal/layout"
 	"shardwalk/internal/node"
-	"shardwalk/internal/pidfile"
+	"shardwalk/internal/system/pidfile"
 )
 
 func newServerCommand() *cobra.Command {

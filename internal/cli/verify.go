@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"shardwalk/internal/devcluster"
-	"shardwalk/internal/verify"
-	"shardwalk/internal/verify/workload"
+	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/testkit/verify"
+	"shardwalk/internal/testkit/workload"
 )
 
 type verifyOptions struct {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"shardwalk/internal/layout"
+	"shardwalk/internal/cluster/layout"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"shardwalk/internal/atomicfile"
+	"shardwalk/internal/system/atomicfile"
 )
 
 const clusterFileMode = 0o644

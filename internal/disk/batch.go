@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/record"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // maxCachedRecords bounds batch.records between batches.

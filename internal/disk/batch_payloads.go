@@ -3,8 +3,8 @@ package disk
 import (
 	"time"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/record"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // isPayloadMissing reports whether the stored record with this write id is in need of healing.

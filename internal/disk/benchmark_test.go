@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/record"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // The benchmarks use the real file system under TMPDIR, and call the disk without RPC.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shardwalk/internal/rpc"
+	"shardwalk/internal/cluster/rpc"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shardwalk/internal/layout"
+	"shardwalk/internal/cluster/layout"
 )
 
 const (

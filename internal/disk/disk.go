@@ -12,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/layout"
-	"shardwalk/internal/record"
-	"shardwalk/internal/rpc"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // maxTasks bounds the reads and shard file operations in progress on one disk.

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shardwalk/internal/layout"
+	"shardwalk/internal/cluster/layout"
 )
 
 // Format creates the directory path if necessary, and formats it as the empty, complete disk id of a new

@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/layout"
-	"shardwalk/internal/record"
-	"shardwalk/internal/rpc"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // Register serves every method of diskapi on mux.

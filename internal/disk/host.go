@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/layout"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"shardwalk/internal/layout"
+	"shardwalk/internal/cluster/layout"
 )
 
 // FormatVersion is the version of a disk directory's layout and of its index's keys and values.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"shardwalk/internal/record"
+	"shardwalk/internal/disk/record"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"shardwalk/internal/record"
+	"shardwalk/internal/disk/record"
 )
 
 // A key that the filter missed would let a lower version replace a higher one.

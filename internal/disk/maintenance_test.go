@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/record"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 func TestTrimmedLogReleasesItsTables(t *testing.T) {

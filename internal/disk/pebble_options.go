@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/layout"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
 )
 
 // errCorrupt marks a failure after which the index cannot be trusted, so the disk rejoins as if blank.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/layout"
-	"shardwalk/internal/record"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // This file has the changes that only a disk's own catch-up may make (I5). Each names the start that it

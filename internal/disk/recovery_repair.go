@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/layout"
-	"shardwalk/internal/record"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // This file has the operations that the healing service runs on its own node's disks.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/layout"
-	"shardwalk/internal/record"
-	"shardwalk/internal/rpc"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // This file serves the recovery methods of diskapi. Package heal has the protocols that use them.

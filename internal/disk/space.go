@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shardwalk/internal/diskapi"
+	"shardwalk/internal/disk/diskapi"
 )
 
 // ballastSize is the space that a disk holds back in case another program fills its file system.

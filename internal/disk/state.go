@@ -4,9 +4,9 @@ import (
 	"encoding/json"
 	"slices"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/layout"
-	"shardwalk/internal/record"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // protocolState is the persistent state that changes rarely. It is stored as JSON, so fields can be added.

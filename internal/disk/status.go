@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"shardwalk/internal/layout"
+	"shardwalk/internal/cluster/layout"
 )
 
 // Status describes one disk directory.

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"shardwalk/internal/record"
+	"shardwalk/internal/disk/record"
 )
 
 // tombstonesPerBatch bounds the delay that a purge adds to client writes.

@@ -3,8 +3,8 @@ package disk
 import (
 	"github.com/cockroachdb/pebble/v2"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/record"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // view is a disk's state after its last synced batch. A published view and all that it refers to are immutable.

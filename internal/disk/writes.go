@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/record"
-	"shardwalk/internal/rpc"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // This file has the acceptance rules of the calls that change a disk.

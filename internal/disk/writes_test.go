@@ -9,9 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/record"
-	"shardwalk/internal/rpc"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // listPermutations returns every order of steps.

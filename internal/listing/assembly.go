@@ -1,8 +1,8 @@
 package listing
 
 import (
-	"shardwalk/internal/block"
-	"shardwalk/internal/record"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
 )
 
 // pageAssembly cuts one page out of consecutive blocks. It performs no I/O.

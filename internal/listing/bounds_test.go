@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"testing"
 
-	"shardwalk/internal/listcache"
-	"shardwalk/internal/s3client"
+	"shardwalk/internal/listing/listcache"
+	"shardwalk/internal/s3/s3client"
 )
 
 // A bucket that is listed while it is loaded has one block at first, and the change feed never has a gap.

@@ -9,9 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
-	"shardwalk/internal/layout"
-	"shardwalk/internal/s3client"
+	"shardwalk/internal/s3/s3client"
 )
 
 const walksMetric = "shardwalk_list_block_walks_total"

@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 
 	"shardwalk/internal/config"
-	"shardwalk/internal/s3client"
+	"shardwalk/internal/s3/s3client"
 )
 
 // nameList is one name, or a template and a count.

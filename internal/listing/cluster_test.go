@@ -14,15 +14,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk"
-	"shardwalk/internal/layout"
 	"shardwalk/internal/node"
-	"shardwalk/internal/rpc"
-	"shardwalk/internal/rpc/rpctest"
-	"shardwalk/internal/s3api"
-	"shardwalk/internal/s3client"
-	"shardwalk/internal/sigv4"
+	"shardwalk/internal/s3/s3api"
+	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/s3/sigv4"
 )
 
 const (

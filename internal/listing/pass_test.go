@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"shardwalk/internal/s3client"
+	"shardwalk/internal/s3/s3client"
 )
 
 // testPass follows one listing page by page.

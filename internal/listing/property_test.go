@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/layout"
-	"shardwalk/internal/s3client"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/s3/s3client"
 )
 
 var (

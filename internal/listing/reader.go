@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"shardwalk/internal/bucket"
-	"shardwalk/internal/listcache"
-	"shardwalk/internal/rpc"
-	"shardwalk/internal/token"
-	"shardwalk/internal/walk"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/listing/listcache"
+	"shardwalk/internal/listing/token"
+	"shardwalk/internal/replication/walk"
+	"shardwalk/internal/store/bucket"
 )
 
 const (

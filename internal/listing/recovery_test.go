@@ -7,11 +7,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shardwalk/internal/bucket"
-	"shardwalk/internal/heal"
-	"shardwalk/internal/quorum"
-	"shardwalk/internal/record"
-	"shardwalk/internal/s3client"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/store/heal"
 )
 
 // createBucketOutsideHomeSet creates the bucket again until its record and its marker are in different sets.

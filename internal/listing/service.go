@@ -14,13 +14,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
-	"shardwalk/internal/block"
-	"shardwalk/internal/boundary"
-	"shardwalk/internal/bucket"
-	"shardwalk/internal/listcache"
-	"shardwalk/internal/record"
-	"shardwalk/internal/token"
-	"shardwalk/internal/walk"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
+	"shardwalk/internal/listing/boundary"
+	"shardwalk/internal/listing/listcache"
+	"shardwalk/internal/listing/token"
+	"shardwalk/internal/replication/walk"
+	"shardwalk/internal/store/bucket"
 )
 
 const (

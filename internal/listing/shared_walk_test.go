@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/rpc/rpctest"
-	"shardwalk/internal/s3client"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/s3/s3client"
 )
 
 // deliveryTime is simulated time in which all messages that are not held arrive, and no call is hedged.

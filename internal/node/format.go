@@ -6,9 +6,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk"
-	"shardwalk/internal/layout"
 )
 
 // formatConcurrency is high because formatting mostly waits for syncs.

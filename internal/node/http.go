@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"shardwalk/internal/rawsocket"
+	"shardwalk/internal/cluster/rawsocket"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/s3api"
+	"shardwalk/internal/s3/s3api"
 )
 
 // startHTTP returns the server's address and a function that stops it and returns serveHTTP's result.

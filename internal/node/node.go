@@ -18,13 +18,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
-	"shardwalk/internal/accesskey"
 	"shardwalk/internal/admin"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/config"
-	"shardwalk/internal/layout"
-	"shardwalk/internal/rpc"
-	"shardwalk/internal/s3api"
-	"shardwalk/internal/sigv4"
+	"shardwalk/internal/s3/s3api"
+	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/version"
 )
 

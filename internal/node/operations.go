@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"shardwalk/internal/admin"
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk"
-	"shardwalk/internal/heal"
-	"shardwalk/internal/layout"
+	"shardwalk/internal/store/heal"
 )
 
 // CheckReady implements admin.Node. Its error is shown without credentials, so it names no path or key.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk"
-	"shardwalk/internal/layout"
-	"shardwalk/internal/rpc"
-	"shardwalk/internal/rpc/rpctest"
 )
 
 // Options describes a cluster.

@@ -5,8 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/diskapi"
-	"shardwalk/internal/record"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 func TestCommitSurvivesStopAndNotWipe(t *testing.T) {

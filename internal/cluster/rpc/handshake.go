@@ -1,0 +1,123 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+)
+
+const (
+	// maxInboundHandshakes bounds the memory that unauthenticated connections can hold.
+	maxInboundHandshakes = 2048
+	handshakeTimeout     = 10 * time.Second
+	acceptRetryDelay     = 50 * time.Millisecond
+)
+
+// Serve routes incoming calls, local ones included, to dispatcher, and accepts TCP connections from
+// listener in the background. It returns at once. Close closes listener.
+func (e *Endpoint) Serve(listener net.Listener, dispatcher Dispatcher) {
+	e.dispatcher.Store(&dispatcher)
+	closeListener := func() {
+		<-e.ctx.Done()
+		_ = listener.Close() // Nothing can be lost.
+	}
+	if !e.startGoroutine(closeListener) {
+		closeListener()
+	}
+	e.startGoroutine(func() { e.acceptConnections(listener) })
+}
+
+func (e *Endpoint) acceptConnections(listener net.Listener) {
+	handshakeSlots := make(chan struct{}, maxInboundHandshakes)
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			e.refusalLog.Do(func() { e.logger.Warn("cannot accept an RPC connection", "error", err) })
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		handshakeSlots <- struct{}{}
+		e.goroutines.Go(func() {
+			defer func() { <-handshakeSlots }()
+			e.acceptConnection(conn)
+		})
+	}
+}
+
+func (e *Endpoint) acceptConnection(conn net.Conn) {
+	var node layout.NodeIndex
+	config := e.identity.newTLSConfig(laneProtocols[:], func(actual layout.NodeIndex) error {
+		if node = actual; actual == e.node {
+			return fmt.Errorf("%w: it runs as node %d, which is this node's index", errPeerRefused, actual)
+		}
+		return nil
+	})
+	opened, err := e.performHandshake(e.ctx, conn, tls.Server, config)
+	if err != nil {
+		return
+	}
+	lane := Lane(slices.Index(laneProtocols[:], opened.tls.ConnectionState().NegotiatedProtocol))
+	accepted := newConnection(&e.peers[node], lane, node)
+	if !accepted.start(func() (*stream, error) { return opened, nil }) {
+		_ = conn.Close() // The endpoint is closed.
+		return
+	}
+	accepted.peer.adoptConnection(accepted)
+}
+
+func (c *connection) dial() (*stream, error) {
+	conn, err := new(net.Dialer).DialContext(c.ctx, "tcp", c.peer.address)
+	if err != nil {
+		return nil, err
+	}
+	config := c.endpoint.identity.newTLSConfig(laneProtocols[c.lane:c.lane+1], func(actual layout.NodeIndex) error {
+		if actual != c.peer.node {
+			return fmt.Errorf("%w: it is node %d, expected node %d: the cluster files differ", errPeerRefused, actual, c.peer.node)
+		}
+		return nil
+	})
+	return c.endpoint.performHandshake(c.ctx, conn, tls.Client, config)
+}
+
+// stream is an authenticated byte stream.
+type stream struct {
+	socket *socket
+	tls    *tls.Conn
+}
+
+// performHandshake closes conn if it fails.
+func (e *Endpoint) performHandshake(ctx context.Context, conn net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*stream, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	opened := &stream{}
+	var err error
+	if opened.socket, err = newSocket(conn); err == nil {
+		opened.tls = wrap(opened.socket, config)
+		err = opened.tls.HandshakeContext(ctx)
+	}
+	if err != nil {
+		if isRefusal(err) {
+			e.metrics.refusedHandshakes.Inc()
+			e.refusalLog.Do(func() { e.logger.Error("RPC handshake refused", "address", conn.RemoteAddr().String(), "error", err) })
+		}
+		_ = conn.Close() // err is the failure to report.
+		return nil, err
+	}
+	opened.socket.isHandshakeDone = true
+	return opened, nil
+}
+
+// isRefusal reports whether either side rejected the other, as opposed to a network failure.
+func isRefusal(err error) bool {
+	networkErr, isNetworkErr := errors.AsType[*net.OpError](err)
+	// crypto/tls reports the peer's alert as a *net.OpError with this Op.
+	return errors.Is(err, errPeerRefused) || isNetworkErr && networkErr.Op == "remote error"
+}

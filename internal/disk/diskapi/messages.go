@@ -1,0 +1,291 @@
+package diskapi
+
+import (
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/record"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:tuple wireDiskID State StateReply EmptyReply ProbeRequest Payload Segment SegmentID PrepareRequest PrepareReply CommitRequest
+//msgp:tuple ReadRequest ReadReply ReadPayloadRequest WriteBackItem WriteBackRequest WriteBackReply WriteSegmentRequest
+//msgp:tuple ReadSegmentRequest ReadSegmentReply ScanRequest ScanResult ScanReply Cursor DiskCursor ChangesRequest Change
+//msgp:tuple ChangesResult ChangesReply SamplesRequest Sample SamplesReply Failure
+//msgp:replace layout.DiskID with:wireDiskID
+//msgp:replace layout.SetIndex with:uint16
+//msgp:replace layout.DiskIndex with:uint8
+//msgp:replace record.Key with:string
+//msgp:replace record.WriteID with:wireWriteID
+//msgp:replace rpc.Code with:uint16
+
+type wireDiskID struct {
+	Set   layout.SetIndex
+	Index layout.DiskIndex
+}
+
+type wireWriteID [16]byte
+
+// State accompanies every answer that may count toward a quorum. It was true when the answer was read.
+type State struct {
+	// KnownBoots has, for each disk index, the highest boot number registered with this disk.
+	// The element at the disk's own index is its current boot.
+	KnownBoots []uint32
+	IsVoting   bool
+	// WasComplete is set if the disk has finished a catch-up, or was formatted, since it was last blank.
+	WasComplete bool
+	Floor       uint64
+	// Highest is at least the highest version counter that the disk has ever committed, and at least its fence and floor.
+	Highest uint64
+	// BucketFence is the highest fenced generation of the request key's bucket, or zero.
+	BucketFence uint64
+}
+
+// StateReply is a reply with no other content.
+type StateReply struct{ State State }
+
+// EmptyReply is the reply of a call that only succeeds or fails.
+type EmptyReply struct{}
+
+// Failure is one disk's error inside the reply for several disks. The zero value is success.
+type Failure struct {
+	Code    rpc.Code
+	Message string
+}
+
+// NewFailure converts an error that is not nil.
+func NewFailure(err error) Failure { return Failure(*rpc.ToWireError(err)) }
+
+// Err returns the failure as an error, or nil.
+func (f Failure) Err() error {
+	if f.Code == 0 {
+		return nil
+	}
+	return &rpc.Error{Code: f.Code, Message: f.Message}
+}
+
+// ProbeRequest asks for the State that applies to Key.
+type ProbeRequest struct {
+	Disk layout.DiskID
+	Key  record.Key
+}
+
+// SegmentID names a shard file on a disk.
+type SegmentID struct {
+	WriteID record.WriteID
+	Index   uint32
+}
+
+// Segment is a shard file that belongs to a payload. Its SegmentID is the payload's write id and Index.
+type Segment struct {
+	Index uint32
+	// Size is the exact size of the file.
+	Size int64
+	// LinkFrom, if set, is a synced file of another write that the disk hard-links as this one.
+	LinkFrom *SegmentID
+}
+
+// Payload is what one disk stores for a record of KindObject. The disk does not interpret the bytes.
+type Payload struct {
+	// Manifest is the same on every disk: metadata and erasure parameters.
+	Manifest []byte
+	// Shard is this disk's inline shard, with its checksum. It is empty if the data is in shard files.
+	Shard []byte
+}
+
+// PrepareRequest stores a payload.
+type PrepareRequest struct {
+	Disk    layout.DiskID
+	Key     record.Key
+	WriteID record.WriteID
+	Payload Payload
+	// Segments lists the payload's shard files. The disk deletes other files of the write id after the commit.
+	Segments []Segment
+}
+
+// PrepareReply confirms a synced payload.
+type PrepareReply struct {
+	State State
+	// MissingSegments has the Index of each listed segment that the disk does not hold in full.
+	// If such a write commits, the disk reports its payload as in need of healing.
+	MissingSegments []uint32
+}
+
+// CommitRequest commits a client's write.
+type CommitRequest struct {
+	Disk   layout.DiskID
+	Key    record.Key
+	Record record.Record
+	// BucketGeneration is refused with ErrBucketFenced if it is not zero and at most State.BucketFence.
+	BucketGeneration uint64
+	// PrepareBoots has, for each disk index, the boot in which that disk prepared the payload, or zero. The
+	// commit is refused with ErrNoPayload if fewer than ShardCount of them are current: the others may have
+	// been wiped and healed since, and a write that has lost its shards must not replace an intact one.
+	PrepareBoots []uint32
+	ShardCount   int
+}
+
+// Detail selects how much of a payload a read returns.
+type Detail uint8
+
+// The levels of detail.
+const (
+	DetailRecord Detail = iota
+	DetailManifest
+	DetailShard
+)
+
+// ReadRequest reads one key.
+type ReadRequest struct {
+	Disk   layout.DiskID
+	Key    record.Key
+	Detail Detail
+}
+
+// ReadReply is one disk's answer for a key.
+type ReadReply struct {
+	State    State
+	Record   record.Record
+	IsSynced bool
+	// Payload has an empty Manifest if it was not requested or the disk lacks it.
+	Payload Payload
+}
+
+// ReadPayloadRequest reads a payload. The error is ErrNoPayload if the disk lacks it.
+type ReadPayloadRequest struct {
+	Disk    layout.DiskID
+	WriteID record.WriteID
+}
+
+// WriteBackItem is a record and the evidence for it.
+type WriteBackItem struct {
+	Key    record.Key
+	Record record.Record
+	// HolderBoots has, for each disk index, the boot in which that disk reported the record, or zero.
+	HolderBoots []uint32
+}
+
+// WriteBackRequest copies records to a disk. An item is accepted if the disk has that version or a higher
+// one. Otherwise it is refused if it is at or below the floor, if its write id is aborted, or if the disk
+// knows every holder's boot to be superseded; else it is stored, with or without a payload.
+type WriteBackRequest struct {
+	Disk  layout.DiskID
+	Items []WriteBackItem
+}
+
+// WriteBackReply reports which items the disk now has synced, or has a higher version of.
+type WriteBackReply struct {
+	State      State
+	IsAccepted []bool
+}
+
+// WriteSegmentRequest writes Data at Offset. Requests for one file may arrive in any order.
+type WriteSegmentRequest struct {
+	Disk    layout.DiskID
+	Key     record.Key
+	Segment SegmentID
+	Offset  int64
+	Data    Block
+}
+
+// ReadSegmentRequest reads Size bytes at Offset. The error is ErrNoPayload if the file is missing or too short.
+type ReadSegmentRequest struct {
+	Disk    layout.DiskID
+	Segment SegmentID
+	Offset  int64
+	Size    int
+}
+
+// ReadSegmentReply holds the bytes read.
+type ReadSegmentReply struct{ Data Block }
+
+// ScanRequest reads the records in [Start, End), tombstones included, from each of Disks.
+type ScanRequest struct {
+	Disks      []layout.DiskID
+	Start, End record.Key
+	// Limit bounds the entries of each disk. A disk may stop earlier, after at least one entry.
+	Limit int
+	// With a Delimiter, a disk that has emitted a live record under a common prefix (record.Rollup) seeks past that prefix.
+	DelimiterOffset int
+	Delimiter       []byte
+	// AllowsNonVoting lets any online disk answer, for catch-up and healing.
+	AllowsNonVoting bool
+	// SendsDigest, which may be shorter than Disks, marks the disks that answer with a Digest in place of a Run.
+	SendsDigest []bool
+}
+
+// ScanResult is one disk's answer to a scan, read from one consistent view.
+type ScanResult struct {
+	Failure Failure
+	State   State
+	// Run is a record.Run that covers [Start, Next), apart from skipped prefixes. Next is at most End, and equals it if nothing follows.
+	Run  []byte
+	Next record.Key
+	// Digest, if not empty, is the record.Run.ComputeDigest of the omitted Run.
+	Digest string
+	// UnsyncedKeys includes every key of Run whose record may not be synced yet.
+	UnsyncedKeys []record.Key
+	// Cursor precedes every change that Run does not reflect, and every unsynced change.
+	Cursor Cursor
+	// Elapsed is the disk's service time.
+	Elapsed time.Duration
+}
+
+// ScanReply has one result for each requested disk, in order.
+type ScanReply struct{ Results []ScanResult }
+
+// Cursor is a position in a disk's change log. The zero value asks for the current position and no changes.
+type Cursor struct {
+	// BootID is random, and unique to one start of the disk.
+	BootID   uint64
+	Sequence uint64
+}
+
+// DiskCursor is a cursor of a given disk.
+type DiskCursor struct {
+	Disk   layout.DiskID
+	Cursor Cursor
+}
+
+// ChangesRequest reads up to about Limit changes from each disk. Any online disk answers.
+type ChangesRequest struct {
+	Cursors []DiskCursor
+	Limit   int
+}
+
+// Change is a record that a disk stored, by commit, write-back or catch-up.
+type Change struct {
+	Key    record.Key
+	Record record.Record
+}
+
+// ChangesResult is one disk's synced changes after the cursor, in order. Unless HasMore is set, it
+// includes every change that the disk had acknowledged, or reported as synced, when the request arrived.
+type ChangesResult struct {
+	Failure Failure
+	State   State
+	Changes []Change
+	Next    Cursor
+	HasMore bool
+}
+
+// ChangesReply has one result for each requested disk, in order.
+type ChangesReply struct{ Results []ChangesResult }
+
+// SamplesRequest reads up to CountBefore samples below Key and CountAfter samples at or above it, within Key's bucket.
+type SamplesRequest struct {
+	Disk                    layout.DiskID
+	Key                     record.Key
+	CountBefore, CountAfter int
+}
+
+// Sample is a key that record.Sampler selects. It stays in the index until its tombstone is purged.
+type Sample struct {
+	Key    record.Key
+	IsLive bool
+}
+
+// SamplesReply lists samples in ascending order.
+type SamplesReply struct{ Samples []Sample }

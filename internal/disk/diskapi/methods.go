@@ -1,0 +1,53 @@
+// Package diskapi is the protocol between a disk and the nodes that use it: messages, methods and errors.
+// A disk replies to a call that changes it only after the change is synced.
+package diskapi
+
+import (
+	"time"
+
+	"shardwalk/internal/cluster/rpc"
+)
+
+const (
+	callTimeout = 10 * time.Second
+	bulkTimeout = 30 * time.Second
+)
+
+// The methods. Probe, Prepare, Commit, Read, WriteBack and Scan fail with ErrNotVoting unless the disk votes.
+var (
+	// Probe is the prepare of a record without a payload. It stores nothing.
+	Probe = rpc.Method[ProbeRequest, StateReply]{ID: 1, Timeout: callTimeout}
+	// Prepare syncs a payload, invisible, under its write id. It may be repeated before the commit, and then replaces the payload.
+	Prepare = rpc.Method[PrepareRequest, PrepareReply]{ID: 2, Timeout: bulkTimeout}
+	// Commit stores a client's record unless the disk has a higher version; either way it succeeds.
+	Commit = rpc.Method[CommitRequest, StateReply]{ID: 3, Timeout: callTimeout}
+	// Read returns a key's record and, on request, its payload.
+	Read = rpc.Method[ReadRequest, ReadReply]{ID: 4, Timeout: callTimeout}
+	// ReadPayload returns a payload by write id, committed or only prepared, whether or not the disk votes.
+	ReadPayload = rpc.Method[ReadPayloadRequest, Payload]{ID: 5, Timeout: callTimeout}
+	// WriteBack stores records that other disks hold.
+	WriteBack = rpc.Method[WriteBackRequest, WriteBackReply]{ID: 6, Timeout: callTimeout}
+	// StorePayload stores the rebuilt payload of a record that the disk holds, replacing a damaged one.
+	StorePayload = rpc.Method[PrepareRequest, PrepareReply]{ID: 7, Timeout: bulkTimeout}
+	// WriteSegment writes part of a shard file. The Prepare or StorePayload that lists the file syncs it.
+	WriteSegment = rpc.Method[WriteSegmentRequest, EmptyReply]{ID: 8, Lane: rpc.LaneBulk, Timeout: bulkTimeout}
+	// ReadSegment reads part of a shard file, whether or not the disk votes.
+	ReadSegment = rpc.Method[ReadSegmentRequest, ReadSegmentReply]{ID: 9, Lane: rpc.LaneBulk, Timeout: bulkTimeout}
+	// Scan reads a key range from several disks of one node.
+	Scan = rpc.Method[ScanRequest, ScanReply]{ID: 10, Lane: rpc.LaneBulk, Timeout: callTimeout}
+	// Changes reads the synced changes after a cursor from several disks of one node.
+	Changes = rpc.Method[ChangesRequest, ChangesReply]{ID: 11, Timeout: callTimeout, IsUrgent: true}
+	// Samples reads the sample index around a key, whether or not the disk votes, provided that it was once complete.
+	Samples = rpc.Method[SamplesRequest, SamplesReply]{ID: 12, Lane: rpc.LaneBulk, Timeout: callTimeout}
+)
+
+// The errors. Each means that the disk changed nothing, except ErrOffline.
+var (
+	ErrOffline       = &rpc.Error{Code: 20, Message: "disk is offline"}
+	ErrNotVoting     = &rpc.Error{Code: 21, Message: "disk has not caught up"}
+	ErrFull          = &rpc.Error{Code: 22, Message: "disk is full"}
+	ErrNoPayload     = &rpc.Error{Code: 23, Message: "disk has no payload for the write id"}
+	ErrCommitFenced  = &rpc.Error{Code: 24, Message: "commit is fenced by a purge or an orphan clean-up"}
+	ErrBucketFenced  = &rpc.Error{Code: 25, Message: "bucket generation is fenced"}
+	ErrCursorInvalid = &rpc.Error{Code: 26, Message: "change cursor is rejected"}
+)

@@ -1,0 +1,172 @@
+package diskapi
+
+import (
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/record"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+
+//msgp:tuple DiskRequest Status RegisterRequest WriteFence WriteFencesRequest WriteFencesReply LookupRequest
+//msgp:tuple AdvanceRequest OrphansRequest ReopenRequest HeartbeatRequest HeartbeatReply DamageRequest RecoverRequest
+//msgp:replace layout.DiskID with:wireDiskID
+//msgp:replace layout.DiskIndex with:uint8
+//msgp:replace layout.DiskMask with:uint32
+//msgp:replace record.Key with:string
+//msgp:replace record.WriteID with:wireWriteID
+
+// The recovery methods that a disk serves. Any online disk answers, except where noted.
+var (
+	// Inspect returns a disk's Status.
+	Inspect = rpc.Method[DiskRequest, Status]{ID: 40, Timeout: callTimeout}
+	// Register raises the boot number that a disk knows for a peer. Every change that the disk had applied
+	// before is at or below the reply's Head, and every later reply carries the number.
+	Register = rpc.Method[RegisterRequest, Status]{ID: 41, Timeout: callTimeout}
+	// ListWriteFences pages through a disk's fenced write ids.
+	ListWriteFences = rpc.Method[WriteFencesRequest, WriteFencesReply]{ID: 42, Lane: rpc.LaneBulk, Timeout: callTimeout}
+	// Lookup is a scan of given keys. The reply's Next is not set.
+	Lookup = rpc.Method[LookupRequest, ScanResult]{ID: 43, Lane: rpc.LaneBulk, Timeout: bulkTimeout}
+	// Advance applies a coordinator's step to a voting disk. Its reply is ordered like that of Register.
+	Advance = rpc.Method[AdvanceRequest, Status]{ID: 44, Timeout: bulkTimeout}
+	// ListOrphans returns writes that a disk has held for long without a record.
+	ListOrphans = rpc.Method[OrphansRequest, WriteFencesReply]{ID: 45, Timeout: callTimeout}
+	// Reopen ends a disk's current start, so that it catches up again.
+	Reopen = rpc.Method[ReopenRequest, EmptyReply]{ID: 46, Timeout: callTimeout}
+)
+
+// The recovery methods that the healing service of a disk's node serves.
+var (
+	// Heartbeat is the periodic Inspect of a set's coordinator.
+	Heartbeat = rpc.Method[HeartbeatRequest, HeartbeatReply]{ID: 50, Timeout: callTimeout}
+	// ReportDamage asks for a check of one payload.
+	ReportDamage = rpc.Method[DamageRequest, EmptyReply]{ID: 51, Timeout: callTimeout}
+	// Recover lets a blank disk catch up from fewer than Q sources.
+	Recover = rpc.Method[RecoverRequest, EmptyReply]{ID: 52, Timeout: callTimeout}
+)
+
+// ErrBootChanged means that the disk, or a peer that it knows of, has restarted since the caller looked. Nothing was changed.
+var ErrBootChanged = &rpc.Error{Code: 40, Message: "a boot has changed"}
+
+// IsRetiredBoot reports whether an element of State.KnownBoots marks its disk as retired. Disks boot with
+// even numbers. A retirement registers a higher, odd one, which supersedes the disk's replies like a restart.
+func IsRetiredBoot(boot uint32) bool { return boot%2 == 1 }
+
+// DiskRequest names a disk.
+type DiskRequest struct{ Disk layout.DiskID }
+
+// Status is a disk's recovery state.
+type Status struct {
+	State State
+	// Head has the id of the disk's current start and its last synced change.
+	Head Cursor
+	// Fence is the version counter at or below which client commits are refused.
+	Fence uint64
+	// SyncCursors has, for each disk index, a cursor of that disk through which this one has every change
+	// or a higher version. An unknown cursor is zero.
+	SyncCursors []Cursor
+	// WriteFenceDigest is equal on disks that have the same write fences.
+	WriteFenceDigest uint64
+	// ExpiredWriteID is the highest write id whose fence has expired. It and all lower ids count as fenced.
+	ExpiredWriteID record.WriteID
+	// TombstoneCount and MissingPayloadCount count the disk's records of those kinds.
+	TombstoneCount, MissingPayloadCount uint64
+	// MayLackPrepares is set from the catch-up of a blank or restored disk until it has rebuilt its uncommitted prepares.
+	MayLackPrepares bool
+}
+
+// RegisterRequest announces that the disk at Index has started with Boot.
+type RegisterRequest struct {
+	Disk  layout.DiskID
+	Index layout.DiskIndex
+	Boot  uint32
+}
+
+// WriteFence refuses the commit of one write and, once IsAborted, its write-back.
+type WriteFence struct {
+	WriteID   record.WriteID
+	Key       record.Key
+	IsAborted bool
+}
+
+// WriteFencesRequest reads up to Limit fences with write ids above After.
+type WriteFencesRequest struct {
+	Disk  layout.DiskID
+	After record.WriteID
+	Limit int
+}
+
+// WriteFencesReply lists writes in ascending order of write id.
+type WriteFencesReply struct {
+	Fences  []WriteFence
+	HasMore bool
+}
+
+// LookupRequest reads Keys, which ascend strictly.
+type LookupRequest struct {
+	Disk layout.DiskID
+	Keys []record.Key
+}
+
+// AdvanceRequest raises parts of a disk's state. Zero values change nothing.
+// It fails with ErrBootChanged unless the disk votes in the start BootID and knows no boot above KnownBoots.
+type AdvanceRequest struct {
+	Disk   layout.DiskID
+	BootID uint64
+	// KnownBoots are registered with the disk.
+	KnownBoots   []uint32
+	Fence, Floor uint64
+	// WriteFences are added. An aborted write loses its payload, unless the disk has its record.
+	WriteFences []WriteFence
+	// ExpiredWriteID forgets the write fences at or below it.
+	ExpiredWriteID record.WriteID
+	SyncCursors    []Cursor
+}
+
+// OrphansRequest reads up to Limit uncommitted writes that have been idle for MinAgeMillis.
+type OrphansRequest struct {
+	Disk         layout.DiskID
+	MinAgeMillis int64
+	Limit        int
+}
+
+// ReopenRequest applies only to the start BootID.
+type ReopenRequest struct {
+	Disk   layout.DiskID
+	BootID uint64
+}
+
+// HeartbeatRequest comes from the coordinator on the node of the disk at Coordinator.
+type HeartbeatRequest struct {
+	Disk        layout.DiskID
+	Coordinator layout.DiskIndex
+	// SessionID changes with the set's voting disks. It is zero while the coordinator has no quorum.
+	SessionID uint64
+	// WasUnreachable is set if the coordinator's last heartbeat to this disk failed.
+	WasUnreachable bool
+	// SyncedToken is the disk's last SyncToken that the coordinator has served.
+	SyncedToken uint64
+}
+
+// HeartbeatReply is a disk's answer to its coordinator.
+type HeartbeatReply struct {
+	Status Status
+	// SyncToken, if not zero, asks for a confirmation that the disk has every record written before this reply.
+	SyncToken uint64
+	// IsHealthy is set if the disk votes and has all its payloads.
+	IsHealthy bool
+}
+
+// DamageRequest names a record whose payload on Disk may be damaged.
+type DamageRequest struct {
+	Disk   layout.DiskID
+	Key    record.Key
+	Record record.Record
+}
+
+// RecoverRequest applies only to the start BootID. All of Survivors are the disk's sources.
+type RecoverRequest struct {
+	Disk      layout.DiskID
+	BootID    uint64
+	Survivors layout.DiskMask
+}

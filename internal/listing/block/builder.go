@@ -1,0 +1,105 @@
+package block
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"shardwalk/internal/disk/record"
+)
+
+// IsXMLSafe reports whether character is printable ASCII that stands for itself in XML text.
+func IsXMLSafe(character byte) bool {
+	return character >= ' ' && character < 0x7f && !strings.ContainsRune(`<>&"'`, rune(character))
+}
+
+// IsURLSafe reports whether character is left unchanged by a listing's encoding-type=url.
+func IsURLSafe(character byte) bool {
+	return 'a' <= character|0x20 && character|0x20 <= 'z' || '-' <= character && character <= '9' || character == '_' || character == '~'
+}
+
+// escapeFlags moves the search for bytes that need escaping from every page to the block's construction.
+var escapeFlags = func() (flags [256]byte) {
+	for character := range flags {
+		if !IsXMLSafe(byte(character)) {
+			flags[character] |= flagNeedsXMLEscape
+		}
+		if !IsURLSafe(byte(character)) {
+			flags[character] |= flagNeedsURLEscape
+		}
+	}
+	return flags
+}()
+
+// Builder builds a block from entries in ascending order. The zero value is ready.
+type Builder struct {
+	block        Block
+	previousName []byte
+	// previousFlags are the escape flags of previousName.
+	previousFlags byte
+	// untilRestart is the number of entries that may still share a prefix.
+	untilRestart int
+}
+
+// Grow reserves space for about size bytes of entries.
+func (b *Builder) Grow(size int) {
+	b.block.data = append(make([]byte, 0, len(b.block.data)+size), b.block.data...)
+}
+
+// Add appends an object.
+func (b *Builder) Add(name []byte, summary *record.Summary) {
+	var header [entryHeaderSize]byte
+	*(*[16]byte)(header[offsetETag:]) = summary.ETag
+	// Each 64-bit store spills two bytes that the next store replaces.
+	binary.LittleEndian.PutUint64(header[offsetModified:], uint64(summary.ModifiedMillis))
+	binary.LittleEndian.PutUint64(header[offsetSize:], uint64(summary.Size))
+	binary.LittleEndian.PutUint16(header[offsetPartCount:], summary.PartCount)
+	shared := record.CountSharedBytes(b.previousName, name)
+	unchecked := name
+	if b.previousFlags == 0 {
+		unchecked = name[shared:]
+	}
+	for _, character := range unchecked {
+		header[offsetFlags] |= escapeFlags[character]
+	}
+	b.appendEntry(&header, name, shared)
+}
+
+// AddEntry appends the current entry of source.
+func (b *Builder) AddEntry(source *Iterator) {
+	header := *source.header
+	header[offsetFlags] &^= flagRestart
+	b.appendEntry(&header, source.Name, record.CountSharedBytes(b.previousName, source.Name))
+}
+
+func (b *Builder) appendEntry(header *[entryHeaderSize]byte, name []byte, shared int) {
+	b.previousName, b.previousFlags = append(b.previousName[:shared], name[shared:]...), header[offsetFlags]
+	if b.untilRestart == 0 {
+		b.block.restarts = append(b.block.restarts, restart{uint32(len(b.block.data)), uint32(b.block.count)})
+		header[offsetFlags] |= flagRestart
+		shared, b.untilRestart = 0, restartInterval
+	}
+	binary.LittleEndian.PutUint16(header[offsetShared:], uint16(shared))
+	binary.LittleEndian.PutUint16(header[offsetSuffixSize:], uint16(len(name)-shared))
+	b.block.data = append(append(b.block.data, header[:]...), name[shared:]...)
+	b.untilRestart--
+	b.block.count++
+}
+
+// copyRestarts appends the entries of source from restart first up to restart last, without decoding them.
+func (b *Builder) copyRestarts(source *Block, first, last int) {
+	from, to := source.getRestart(first), source.getRestart(last)
+	for _, point := range source.restarts[first:last] {
+		b.block.restarts = append(b.block.restarts, restart{
+			point.offset - from.offset + uint32(len(b.block.data)), point.entryIndex - from.entryIndex + uint32(b.block.count),
+		})
+	}
+	b.block.data = append(b.block.data, source.data[from.offset:to.offset]...)
+	b.block.count += int(to.entryIndex - from.entryIndex)
+	b.untilRestart = 0
+}
+
+// Finish returns the block, which covers [start, end). The builder must not be used again.
+func (b *Builder) Finish(start, end string) *Block {
+	b.block.Start, b.block.End = start, end
+	return &b.block
+}

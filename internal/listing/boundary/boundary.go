@@ -1,0 +1,167 @@
+// Package boundary cuts a bucket's key space into the ranges of listing blocks and of parallel listers.
+// The cuts depend only on the bucket's sampled keys, so all nodes agree on them without coordination.
+// They affect only speed: a stale or wrong cut never changes a listing.
+package boundary
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"shardwalk/internal/cluster/coalesce"
+	"shardwalk/internal/cluster/hedge"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
+	"shardwalk/internal/replication/quorum"
+)
+
+const (
+	// A sample is a boundary if its rank is the lowest within neighborCount samples on each side. Blocks then
+	// have 2*neighborCount+1 samples on average and rarely three times that, whereas the gaps between
+	// independently chosen boundaries would be exponentially distributed (journal/block-size.md).
+	neighborCount = 4
+	// SamplesPerBlock is the mean number of samples in a block.
+	SamplesPerBlock = 2*neighborCount + 1
+
+	samplesBefore = 8 * SamplesPerBlock
+	samplesAfter  = 256 * SamplesPerBlock
+	maxWindows    = 128
+	windowTimeout = 10 * time.Second
+)
+
+// Span is the range [Start, End) of a block.
+type Span struct {
+	Bucket     record.BucketID
+	Start, End string
+}
+
+// window is a run of consecutive boundaries. It covers [cuts[0], cuts[len(cuts)-1]).
+type window struct {
+	bucket    record.BucketID
+	cuts      []string
+	fetchTime time.Time
+}
+
+func (w *window) covers(bucket record.BucketID, name string) bool {
+	return w.bucket == bucket && w.cuts[0] <= name && name < w.cuts[len(w.cuts)-1]
+}
+
+// Index finds boundaries, and caches recent ones. It is safe for concurrent use.
+type Index struct {
+	lifetime context.Context
+	client   *quorum.Client
+	policy   *hedge.Policy
+	fetches  coalesce.Flights[Span, *window]
+
+	mutex sync.RWMutex // guards windows
+	// windows are ordered from oldest to newest.
+	windows []*window
+}
+
+// NewIndex returns an index whose background work ends with lifetime.
+func NewIndex(lifetime context.Context, client *quorum.Client) *Index {
+	return &Index{lifetime: lifetime, client: client, policy: &hedge.Policy{Transport: client.Transport, MinDelay: 100 * time.Millisecond}}
+}
+
+// Clear discards the cached boundaries.
+func (i *Index) Clear() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.windows = nil
+}
+
+// Locate returns the span that contains name, which must be less than block.EndOfBucket.
+func (i *Index) Locate(ctx context.Context, bucket record.BucketID, name string) (Span, error) {
+	found := i.findWindow(bucket, name)
+	if found == nil {
+		var err error
+		if found, err = i.fetches.Do(ctx, Span{Bucket: bucket, Start: name}, func() (*window, error) { return i.fetchWindow(bucket, name) }); err != nil {
+			return Span{}, err
+		}
+	}
+	next := sort.Search(len(found.cuts), func(index int) bool { return found.cuts[index] > name })
+	return Span{bucket, found.cuts[next-1], found.cuts[next]}, nil
+}
+
+func (i *Index) findWindow(bucket record.BucketID, name string) *window {
+	i.mutex.RLock()
+	defer i.mutex.RUnlock()
+	for _, candidate := range slices.Backward(i.windows) {
+		if candidate.covers(bucket, name) && time.Since(candidate.fetchTime) < windowTimeout {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (i *Index) fetchWindow(bucket record.BucketID, name string) (*window, error) {
+	samples, err := i.fetchSamples(i.lifetime, bucket, name, samplesBefore, samplesAfter)
+	if err != nil {
+		return nil, err
+	}
+	beforeCount := sort.Search(len(samples), func(index int) bool { return samples[index].Key.Name() >= name })
+	fetched := &window{bucket: bucket, fetchTime: time.Now()}
+	fetched.cuts = selectCuts(record.Sampler{Layout: i.client.Layout}, samples, beforeCount < samplesBefore, len(samples)-beforeCount < samplesAfter)
+	if len(fetched.cuts) == 0 || fetched.cuts[0] > name {
+		fetched.cuts = slices.Insert(fetched.cuts, 0, name)
+	}
+	if fetched.cuts[len(fetched.cuts)-1] <= name {
+		fetched.cuts = append(fetched.cuts, block.EndOfBucket)
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.windows = slices.DeleteFunc(i.windows, func(old *window) bool { return time.Since(old.fetchTime) >= windowTimeout })
+	i.windows = append(i.windows[max(0, len(i.windows)-maxWindows+1):], fetched)
+	return fetched, nil
+}
+
+// selectCuts returns the boundaries among consecutive samples. isFirst and isLast say whether they reach
+// the ends of the bucket; otherwise the outermost samples lack the neighbors that would decide them.
+func selectCuts(sampler record.Sampler, samples []diskapi.Sample, isFirst, isLast bool) []string {
+	ranks := make([]uint32, len(samples))
+	for index, sample := range samples {
+		ranks[index] = sampler.Rank(sample.Key)
+	}
+	var cuts []string
+	if isFirst {
+		cuts = append(cuts, "")
+	}
+	for index := neighborCount; index+neighborCount < len(samples); index++ {
+		if ranks[index] == slices.Min(ranks[index-neighborCount:index+neighborCount+1]) {
+			cuts = append(cuts, samples[index].Key.Name())
+		}
+	}
+	if isLast {
+		cuts = append(cuts, block.EndOfBucket)
+	}
+	return cuts
+}
+
+// fetchSamples asks any one disk of the bucket's home set.
+func (i *Index) fetchSamples(ctx context.Context, bucket record.BucketID, name string, countBefore, countAfter int) ([]diskapi.Sample, error) {
+	cluster := i.client.Layout
+	set := record.LocateHomeSet(cluster, bucket)
+	selected, _ := i.client.ReadHealth.SelectDisks(set, rand.IntN(cluster.SetSize()))
+	disks := slices.Collect(selected.All())
+	rand.Shuffle(len(disks), func(a, b int) { disks[a], disks[b] = disks[b], disks[a] })
+	nodes := make([]layout.NodeIndex, cluster.Parity()+1)
+	for rank := range nodes {
+		nodes[rank] = cluster.GetNode(layout.DiskID{Set: set, Index: disks[rank]})
+	}
+	reply, err := hedge.CallEach(ctx, i.policy, diskapi.Samples, nodes, func(rank int) *diskapi.SamplesRequest {
+		return &diskapi.SamplesRequest{
+			Disk: layout.DiskID{Set: set, Index: disks[rank]}, Key: record.NewKey(record.SpaceObject, bucket, name),
+			CountBefore: countBefore, CountAfter: countAfter,
+		}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the samples of set %d: %w", set, err)
+	}
+	return reply.Samples, nil
+}

@@ -1,0 +1,257 @@
+package changefeed
+
+import (
+	"errors"
+	"strconv"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+)
+
+func TestRevalidationReturnsEachChangeOfTheRangeOnce(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		positions := feed.getPositions()
+		for _, name := range []string{"a", "b", "c", "y"} {
+			feed.commit(newObjectKey(name), 1, 0, 1, 2, 3)
+		}
+		feed.commit(newObjectKey("c"), 2, 0, 1, 2, 3)
+		feed.commit(record.NewKey(record.SpaceObject, testBucket+1, "d"), 1, 0, 1, 2, 3)
+		feed.commit(record.NewFenceKey(testBucket, 5), 1, 0, 1, 2)
+		result := feed.requireChanges(positions, map[string]uint64{"b": 1, "c": 2})
+		if result.BucketFence != 5 {
+			t.Fatalf("bucketFence=%d, expected 5", result.BucketFence)
+		}
+		feed.requireChanges(result.Positions, nil)
+	})
+}
+
+func TestWriteOnMinorityIsResolvedByQuorumRead(t *testing.T) {
+	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+		positions := feed.getPositions()
+		feed.commit(newObjectKey("key"), 1, 0, 1, 2, 3)
+		feed.commit(newObjectKey("key"), 2, 0)
+		feed.setHolds(feed.matchRequests(diskapi.Read.ID, 0))
+		positions = feed.requireChanges(positions, map[string]uint64{"key": 1}).Positions
+		feed.commit(newObjectKey("key"), 2, 1, 2)
+		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 2))
+		feed.requireChanges(positions, map[string]uint64{"key": 2})
+	})
+}
+
+func TestPositionNeedsQuorumFollowedWithoutGap(t *testing.T) {
+	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+		positions := feed.getPositions()
+		feed.restartNode(1)
+		feed.requireChanges(positions, nil)
+		feed.restartNode(2)
+		feed.requireNotCovered(positions)
+		feed.requireChanges(feed.getPositions(), nil)
+	})
+}
+
+func TestRestartedHolderCoversNoEarlierPosition(t *testing.T) {
+	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+		positions := feed.getPositions()
+		feed.restartNode(0)
+		feed.commit(newObjectKey("key"), 1, 0, 1, 2, 3)
+		feed.getPositions()
+		time.Sleep(maxReportReuse)
+		feed.requireNotCovered(positions)
+	})
+}
+
+func TestStandbyCoversPositionOfUnresponsiveHolder(t *testing.T) {
+	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+		positions := feed.getPositions()
+		feed.commit(newObjectKey("first"), 1, 0, 1, 2, 3)
+		positions = feed.requireChanges(positions, map[string]uint64{"first": 1}).Positions
+		feed.setHolds(feed.matchRequests(syncMethod.ID, 0))
+		feed.commit(newObjectKey("second"), 1, 1, 2, 3)
+		sinceWalk := map[string]uint64{"first": 1, "second": 1}
+		positions = feed.requireChanges(positions, sinceWalk).Positions
+		positions = feed.requireChanges(positions, nil).Positions
+		feed.setHolds(feed.matchRequests(syncMethod.ID, 1))
+		feed.requireChanges(positions, sinceWalk)
+	})
+}
+
+func TestMergedPositionsCoverTheOlderBlock(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		older := feed.getPositions()
+		feed.commit(newObjectKey("key"), 1, 0, 1, 2, 3)
+		time.Sleep(2 * maxReportAge)
+		newer := feed.getPositions()
+		for _, unresponsiveRank := range []int{1, 0} {
+			feed.setHolds(feed.matchRequests(syncMethod.ID, unresponsiveRank))
+			feed.requireChanges(newer, nil)
+			feed.requireChanges(MergePositions(older, newer), map[string]uint64{"key": 1})
+			feed.requireChanges(MergePositions(newer, older), map[string]uint64{"key": 1})
+		}
+		if merged := MergePositions(older, feed.getPositions()); merged != nil {
+			t.Fatalf("the positions of two holders were merged into %+v", merged)
+		}
+	})
+}
+
+func TestUnknownFeedIsRefusedWithoutPoll(t *testing.T) {
+	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 0), feed.matchRequests(diskapi.Changes.ID, 1))
+		feed.requireNotCovered([]Position{{Node: feed.ranked[0], FeedID: 1, Clock: 1, WalkClock: 1}})
+	})
+}
+
+func TestBacklogBeyondPollLimitIsAGap(t *testing.T) {
+	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+		positions := feed.getPositions()
+		feed.commitInGap(newObjectKey("key"), 1, 0, 1, 2)
+		feed.requireNotCovered(positions)
+	})
+}
+
+// The write is on disk 0 before the feed starts, and a walk of the other disks misses it. Disk 1 stores it
+// before it is first followed, and disk 2, which completes the quorum, does not answer the last poll.
+func TestRevalidationDoesNotAdoptDiskFollowedAfterTheWalk(t *testing.T) {
+	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+		feed.commit(newObjectKey("key"), 1, 0)
+		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 1))
+		positions := feed.getPositions()
+		feed.commit(newObjectKey("key"), 1, 1)
+		feed.setHolds()
+		positions = feed.requireChanges(positions, nil).Positions
+		feed.commit(newObjectKey("key"), 1, 2)
+		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 2))
+		feed.requireNotCovered(positions)
+	})
+}
+
+func TestReportOfQuorumExpires(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		feed.cluster.StopNode(feed.ranked[3])
+		positions := feed.getPositions()
+		feed.cluster.StopNode(feed.ranked[2])
+		if _, err := feed.revalidate(positions); !errors.Is(err, quorum.ErrNoQuorum) {
+			t.Fatalf("revalidation: expected ErrNoQuorum, actual %v", err)
+		}
+		time.Sleep(maxReportAge)
+		if _, err := feed.client.CheckQuorum(t.Context()); !errors.Is(err, quorum.ErrNoQuorum) {
+			t.Fatalf("report: expected ErrNoQuorum, actual %v", err)
+		}
+	})
+}
+
+func TestReadThatRacedWithReportSettlesNothing(t *testing.T) {
+	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+		positions := feed.getPositions()
+		feed.commit(newObjectKey("key"), 1, 0, 1)
+		feed.startHeldRead(positions)
+		feed.commit(newObjectKey("key"), 2, 0, 1, 2)
+		feed.setHolds(isReadReply, feed.matchRequests(diskapi.Changes.ID, 2))
+		feed.getPositions()
+		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 2))
+		feed.requireChanges(positions, map[string]uint64{"key": 2})
+	})
+}
+
+// A walk from the last positions sees version 2, so a change to version 1 would undo it.
+func TestReadThatRacedWithGapSettlesNothing(t *testing.T) {
+	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+		positions := feed.getPositions()
+		feed.commit(newObjectKey("key"), 1, 0, 1)
+		feed.startHeldRead(positions)
+		feed.commitInGap(newObjectKey("key"), 2, 1, 2, 3)
+		positions = feed.getPositions()
+		feed.setHolds()
+		feed.requireChanges(positions, map[string]uint64{"key": 2})
+	})
+}
+
+func TestReportsFromBeforeGapMakeNoQuorum(t *testing.T) {
+	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+		feed.getPositions()
+		feed.commit(newObjectKey("key"), 1, 1, 2)
+		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 3))
+		feed.getPositions()
+		feed.setHolds()
+		feed.commitInGap(newObjectKey("key"), 2, 1, 2, 3)
+		positions := feed.getPositions()
+		feed.commit(newObjectKey("key"), 1, 0)
+		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 3))
+		feed.requireChanges(positions, map[string]uint64{"key": 2})
+	})
+}
+
+func TestEvictionEndsCoverageAndBoundsTheLog(t *testing.T) {
+	holder := &Holder{log: newChangeLog(1)}
+	first, reported := holder.getPositionLocked(), newRecord(1)
+	for index := range maxStableEntries + 1 {
+		if !holder.isCoveredLocked(first, 0) {
+			t.Fatalf("the first position is not covered after %d entries", index)
+		}
+		holder.log.addReport(layout.DiskID{}, newObjectKey(strconv.Itoa(index)), &reported, time.Time{})
+	}
+	if isCovered := holder.isCoveredLocked(first, 0); isCovered || len(holder.log.byKey) != maxStableEntries || holder.log.ordered.Len() != maxStableEntries {
+		t.Fatalf("isCovered=%v, keyCount=%d, orderedCount=%d", isCovered, len(holder.log.byKey), holder.log.ordered.Len())
+	}
+}
+
+// A recovery without survivors numbers the boots from the start again, while the holder's process keeps running.
+func TestHolderAcceptsRecoveredSet(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		for rank := 1; rank <= 3; rank++ {
+			feed.restartNode(rank)
+		}
+		positions := feed.getPositions()
+		for _, node := range feed.ranked[1:] {
+			feed.cluster.WipeNode(node)
+			if err := disk.Format(feed.cluster.Nodes[node].FS, "/disk0", disktest.ClusterID(), feed.cluster.Layout.GetDisks(node)[0]); err != nil {
+				t.Fatal(err)
+			}
+			feed.cluster.StartNode(node)
+		}
+		feed.requireNotCovered(positions)
+		if holder := feed.getPositions()[0].Node; holder != feed.ranked[0] {
+			t.Fatalf("node %d reported the quorum, expected node %d", holder, feed.ranked[0])
+		}
+	})
+}
+
+func TestOnlyCurrentVotingDisksMakeQuorum(t *testing.T) {
+	for name, disqualify := range map[string]func(feed *testFeed, id layout.DiskID){
+		"not voting": func(feed *testFeed, id layout.DiskID) {
+			feed.cluster.GetDisk(id).Reopen(errors.New("test"))
+			time.Sleep(10 * time.Second)
+		},
+		"superseded": func(feed *testFeed, id layout.DiskID) {
+			// The superseded disk answers last, after the holder has learned of its later boot.
+			feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 2))
+			time.AfterFunc(maxReportReuse+time.Millisecond, func() {
+				feed.cluster.Network.SetFilter(nil)
+				feed.cluster.Network.ReleaseHeld()
+			})
+			request := &diskapi.RegisterRequest{Disk: feed.cluster.Layout.GetDisks(feed.ranked[1])[0], Index: id.Index, Boot: 10}
+			if _, err := diskapi.Register.Call(feed.t.Context(), feed.cluster.Client, feed.ranked[1], request); err != nil {
+				feed.t.Fatal(err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFeed(t, func(t *testing.T, feed *testFeed) {
+				feed.cluster.StopNode(feed.ranked[3])
+				feed.getPositions()
+				disqualify(feed, feed.cluster.Layout.GetDisks(feed.ranked[2])[0])
+				for range 2 {
+					time.Sleep(maxReportReuse)
+					if _, err := feed.client.fetchReport(); !errors.Is(err, quorum.ErrNoQuorum) {
+						t.Fatalf("expected ErrNoQuorum, actual %v", err)
+					}
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,136 @@
+package changefeed
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
+	"shardwalk/internal/replication/quorum"
+)
+
+const testBucket record.BucketID = 7
+
+// testFeed is one 3+1 set without a healer. Its methods name nodes by rank: rank 0 is the holder.
+type testFeed struct {
+	t       *testing.T
+	cluster *disktest.Cluster
+	client  *Client
+	ranked  []layout.NodeIndex
+}
+
+func runWithFeed(t *testing.T, test func(*testing.T, *testFeed)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // Calls in flight reach their timeouts.
+		cluster := disktest.NewCluster(t, disktest.Options{SetSize: 4, Parity: 1, OnStart: func(node *disktest.Node) {
+			RegisterHolder(t.Context(), node.Mux, quorum.NewClient(node.Layout, node.Transport, time.Now), node.Index)
+		}})
+		test(t, &testFeed{t, cluster, NewClient(t.Context(), cluster.Layout, cluster.Client), layout.RankNodes(cluster.Layout.Groups()[0].Nodes, 0, 4)})
+	})
+}
+
+func newObjectKey(name string) record.Key {
+	return record.NewKey(record.SpaceObject, testBucket, name)
+}
+
+func newRecord(version uint64) record.Record {
+	return record.Record{Kind: record.KindValue, Version: record.Version{Counter: version}}
+}
+
+// commit stores a version of key on the disks with the given ranks.
+func (f *testFeed) commit(key record.Key, version uint64, ranks ...int) {
+	f.t.Helper()
+	for _, rank := range ranks {
+		request := &diskapi.CommitRequest{Disk: f.cluster.Layout.GetDisks(f.ranked[rank])[0], Key: key, Record: newRecord(version)}
+		if _, err := diskapi.Commit.Call(f.t.Context(), f.cluster.Client, f.ranked[rank], request); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+}
+
+// setHolds holds the messages that any of holds selects, and releases all others.
+func (f *testFeed) setHolds(holds ...func(rpctest.Envelope) bool) {
+	f.cluster.Network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
+		if slices.ContainsFunc(holds, func(isHeld func(rpctest.Envelope) bool) bool { return isHeld(message) }) {
+			return rpctest.Hold
+		}
+		return rpctest.Deliver
+	})
+	f.cluster.Network.ReleaseHeld()
+	synctest.Wait()
+}
+
+func (f *testFeed) matchRequests(method rpc.MethodID, rank int) func(rpctest.Envelope) bool {
+	return func(message rpctest.Envelope) bool {
+		return message.Method == method && !message.IsReply && message.To == f.ranked[rank]
+	}
+}
+
+func isReadReply(message rpctest.Envelope) bool {
+	return message.Method == diskapi.Read.ID && message.IsReply
+}
+
+// startHeldRead starts a revalidation whose quorum read is executed, but not answered until the next setHolds.
+func (f *testFeed) startHeldRead(positions []Position) {
+	f.setHolds(isReadReply)
+	go func() { _, _ = f.revalidate(positions) }() // Only its effect on the holder matters.
+	synctest.Wait()
+}
+
+// commitInGap commits after a backlog that makes the holder skip the change.
+func (f *testFeed) commitInGap(key record.Key, version uint64, ranks ...int) {
+	for index := range pollLimit {
+		f.commit(record.NewKey(record.SpaceUpload, testBucket, strconv.Itoa(index)), version, ranks...)
+	}
+	f.commit(key, version, ranks...)
+}
+
+func (f *testFeed) restartNode(rank int) {
+	f.cluster.StopNode(f.ranked[rank])
+	f.cluster.StartNode(f.ranked[rank])
+}
+
+// getPositions returns the positions of a new round.
+func (f *testFeed) getPositions() []Position {
+	f.t.Helper()
+	time.Sleep(maxReportReuse)
+	fetched, err := f.client.fetchReport()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return fetched.positions
+}
+
+func (f *testFeed) revalidate(positions []Position) (Revalidation, error) {
+	return f.client.Revalidate(f.t.Context(), testBucket, "b", "y", positions)
+}
+
+// requireChanges revalidates the names from "b" to "y", and compares the versions of the changes.
+func (f *testFeed) requireChanges(positions []Position, expected map[string]uint64) Revalidation {
+	f.t.Helper()
+	result, err := f.revalidate(positions)
+	if err != nil || len(result.Changes) != len(expected) || slices.ContainsFunc(result.Changes, func(change block.Change) bool {
+		version, exists := expected[change.Name]
+		return !exists || version != change.Record.Version.Counter
+	}) {
+		f.t.Fatalf("expected versions %v, actual %+v, error %v", expected, result.Changes, err)
+	}
+	return result
+}
+
+func (f *testFeed) requireNotCovered(positions []Position) {
+	f.t.Helper()
+	if result, err := f.revalidate(positions); !errors.Is(err, ErrNotCovered) {
+		f.t.Fatalf("expected ErrNotCovered, actual changes %+v, error %v", result.Changes, err)
+	}
+}

@@ -1,0 +1,123 @@
+package changefeed
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/google/btree"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	// maxStableEntries bounds the memory of a feed at about 30 MB. A block older than that many writes to the group is walked again.
+	maxStableEntries = 100_000
+	// maxUnstableEntries and maxFences are far above normal. A feed that exceeds either is discarded.
+	maxUnstableEntries = 20_000
+	maxFences          = 10_000
+)
+
+// entry is the highest record that any disk has reported for a key.
+type entry struct {
+	key    record.Key
+	record record.Record
+	set    layout.SetIndex
+	// holders are the disks that reported record and have been polled without a gap since.
+	holders layout.DiskMask
+	// stableClock is the clock at which a quorum was known to have record. While it is zero the write may be
+	// in flight or abandoned, and only a quorum read can tell the key's state.
+	stableClock uint64
+	// reportCount counts the reports for the key, so that a quorum read can tell whether it raced with one.
+	reportCount uint32
+	reportTime  time.Time
+}
+
+type stableMark struct {
+	entry *entry
+	clock uint64
+}
+
+// changeLog merges the changes that a group's disks report. It is not safe for concurrent use.
+type changeLog struct {
+	id     uint64
+	quorum int
+	clock  uint64
+	// evictedClock is the highest stableClock of a discarded entry.
+	evictedClock uint64
+	byKey        map[record.Key]*entry
+	ordered      *btree.BTreeG[*entry]
+	unstable     map[*entry]struct{}
+	stableQueue  []stableMark
+	fences       map[record.BucketID]uint64
+}
+
+func newChangeLog(quorum int) *changeLog {
+	return &changeLog{
+		id: rand.Uint64(), quorum: quorum, clock: 1,
+		byKey: map[record.Key]*entry{}, unstable: map[*entry]struct{}{}, fences: map[record.BucketID]uint64{},
+		ordered: btree.NewG(16, func(a, b *entry) bool { return a.key < b.key }),
+	}
+}
+
+func (l *changeLog) isOverflowing() bool {
+	return len(l.unstable) > maxUnstableEntries || len(l.fences) > maxFences
+}
+
+func (l *changeLog) addReport(disk layout.DiskID, key record.Key, reported *record.Record, now time.Time) {
+	if key.Space() == record.SpaceFence {
+		l.fences[key.Bucket()] = max(l.fences[key.Bucket()], key.FenceGeneration())
+	}
+	if key.Space() != record.SpaceObject {
+		return
+	}
+	current := l.byKey[key]
+	if current == nil {
+		current = &entry{key: key, set: disk.Set}
+		l.byKey[key] = current
+		l.ordered.ReplaceOrInsert(current)
+	}
+	current.reportCount++
+	switch order := reported.Version.Compare(current.record.Version); {
+	case order > 0:
+		current.record, current.holders, current.stableClock, current.reportTime = *reported, 0, 0, now
+		l.unstable[current] = struct{}{}
+	case order < 0 || current.stableClock != 0:
+		return
+	}
+	if current.holders = current.holders.With(disk.Index); current.holders.Count() >= l.quorum {
+		l.markStable(current)
+	}
+}
+
+func (l *changeLog) markStable(stable *entry) {
+	l.clock++
+	stable.stableClock = l.clock
+	delete(l.unstable, stable)
+	l.stableQueue = append(l.stableQueue, stableMark{stable, l.clock})
+	if len(l.stableQueue) > maxStableEntries {
+		oldest := l.stableQueue[0]
+		l.stableQueue[0], l.stableQueue = stableMark{}, l.stableQueue[1:]
+		if oldest.entry.stableClock == oldest.clock {
+			l.evictedClock = oldest.clock
+			delete(l.byKey, oldest.entry.key)
+			l.ordered.Delete(oldest.entry)
+		}
+	}
+}
+
+// forgetHolder withdraws the reports of a disk whose polling has a gap.
+func (l *changeLog) forgetHolder(disk layout.DiskID) {
+	for unstable := range l.unstable {
+		if unstable.set == disk.Set {
+			unstable.holders = unstable.holders.Without(disk.Index)
+		}
+	}
+}
+
+// visitChanges calls visit, until it returns false, for each entry in [start, end) that is unstable or became stable after since.
+func (l *changeLog) visitChanges(start, end record.Key, since uint64, visit func(*entry) bool) {
+	l.ordered.AscendRange(&entry{key: start}, &entry{key: end}, func(candidate *entry) bool {
+		return candidate.stableClock != 0 && candidate.stableClock <= since || visit(candidate)
+	})
+}

@@ -1,0 +1,91 @@
+// Package changefeed tells a gateway what changed in a key range since a block was walked, and whether
+// every set still has a quorum. One node of each group, the holder, polls the change logs of the group's
+// disks on behalf of all gateways, so a revalidation costs one call for each group.
+//
+// Guarantee: if a walk began after a Position was issued, then the walk's result, patched with the changes
+// since that Position, reflects every write acknowledged before the revalidation began. A write that the
+// walk missed is on Q disks, the walk read Q disks and the poll reads Q disks that have been followed since
+// before the walk. Since N > 3P, one disk is in all three, and it stored the write after its scan, so it reports it.
+//
+// A block may move to the feed of a standby, and back, each time from a position that was issued before its
+// walk. A key that the new feed does not report was current in the walk, and no earlier patch has lowered it: the
+// walk's record is on 2P+1 disks, one of which is among both the Q that reported the patch and the Q polled for it.
+package changefeed
+
+import (
+	"slices"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/record"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:tuple Position syncRequest syncReply change
+//msgp:replace record.BucketID with:uint64
+//msgp:replace layout.NodeIndex with:uint16
+
+// syncMethod and the polls are urgent because each page without a token waits for five of their messages in sequence.
+var syncMethod = rpc.Method[syncRequest, syncReply]{ID: 71, Timeout: 5 * time.Second, IsUrgent: true}
+
+// Position is a point in the feed of one holder.
+type Position struct {
+	Node layout.NodeIndex
+	// FeedID is random. It changes when the holder restarts or discards its state.
+	FeedID uint64
+	// Clock is the point up to which changes have been applied.
+	Clock uint64
+	// WalkClock is the Clock that the walk began with. A revalidation keeps it, because it proves nothing
+	// about what a disk stored before the holder began to follow that disk.
+	WalkClock uint64
+	// The standby's position was also issued before the walk began. It is zero if there is none.
+	StandbyNode                 layout.NodeIndex
+	StandbyFeedID, StandbyClock uint64
+}
+
+// swapFeeds returns the position in the standby's feed, whose standby is the present feed as of the walk.
+func (p Position) swapFeeds() Position {
+	return Position{
+		Node: p.StandbyNode, FeedID: p.StandbyFeedID, Clock: p.StandbyClock, WalkClock: p.StandbyClock,
+		StandbyNode: p.Node, StandbyFeedID: p.FeedID, StandbyClock: p.WalkClock,
+	}
+}
+
+// MergePositions returns positions from which two blocks can be revalidated as one: the earlier of each
+// clock. It returns nil if the blocks follow different feeds.
+func MergePositions(first, second []Position) []Position {
+	if !slices.EqualFunc(first, second, func(a, b Position) bool { return a.FeedID == b.FeedID && a.StandbyFeedID == b.StandbyFeedID }) {
+		return nil
+	}
+	merged := slices.Clone(first)
+	for group, other := range second {
+		position := &merged[group]
+		position.Clock, position.WalkClock = min(position.Clock, other.Clock), min(position.WalkClock, other.WalkClock)
+		position.StandbyClock = min(position.StandbyClock, other.StandbyClock)
+	}
+	return merged
+}
+
+// syncRequest asks for a report of quorum and, unless Bucket is zero, the changes of [Start, End) since a position.
+type syncRequest struct {
+	Since      Position
+	Bucket     record.BucketID
+	Start, End string
+	// IsFromHolder marks a holder's request to its standby, which then needs no standby of its own.
+	IsFromHolder bool
+}
+
+type change struct {
+	Name   string
+	Record record.Record
+}
+
+type syncReply struct {
+	Position Position
+	// IsCovered is false if the holder cannot tell what changed since the requested position.
+	IsCovered   bool
+	Changes     []change
+	BucketFence uint64
+}

@@ -1,0 +1,185 @@
+// Package listcache shares walked blocks among all listers. Each block has an owner that walks and saves
+// it, and gateways keep copies. A page comes only from a walk or revalidation that began after its pass
+// did (I8), so writes invalidate nothing, and losing any part of the cache costs only time.
+package listcache
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"shardwalk/internal/cluster/coalesce"
+	"shardwalk/internal/cluster/hedge"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/boundary"
+	"shardwalk/internal/listing/changefeed"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/replication/walk"
+)
+
+const (
+	// typicalEntryBytes is the size of an object in a block, for sizing readahead.
+	typicalEntryBytes = 64
+	// minCopyBlocks is the capacity, in blocks, below which a gateway keeps no copies and leaves its memory to the blocks that it owns.
+	minCopyBlocks      = 24
+	maxConcurrentWalks = 4
+	maxMarkers         = 1024
+	maxLastOwners      = 64
+	maxWalkQueues      = 256
+)
+
+// Options configure a Cache.
+type Options struct {
+	Client *quorum.Client
+	// Self is the local node.
+	Self       layout.NodeIndex
+	Walker     *walk.Walker
+	Boundaries *boundary.Index
+	// MemoryBytes bounds the blocks in memory, and FileBytes those in Directory.
+	MemoryBytes, FileBytes int64
+	FileSystem             vfs.FS
+	Directory              string
+	// ReadaheadBlocks is how far ahead of a lister the owners walk.
+	ReadaheadBlocks int
+	// Rewalks refreshes a block by walking it again. It spares the change feed's memory on one node of each
+	// group, and is off because a walk costs hundreds of revalidations and because pages without a token
+	// then cannot use the cache. Turn it on only to rule out the feed in a diagnosis (journal/revalidation.md).
+	Rewalks    bool
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Cache is one node's part of the listing cache, as an owner and as a gateway. It is safe for concurrent use.
+type Cache struct {
+	lifetime   context.Context
+	client     *quorum.Client
+	self       layout.NodeIndex
+	walker     *walk.Walker
+	boundaries *boundary.Index
+	feed       *changefeed.Client
+	rewalks    bool
+	metrics    *metrics
+
+	owners                  []layout.NodeIndex
+	fetchPolicy, walkPolicy *hedge.Policy
+	// lastOwners has the node that last served each recent block, which spares this gateway the refusals of those ranked before it.
+	lastOwners *lru.Cache[blockKey, layout.NodeIndex]
+	// blockRecords is the mean number of records in a block.
+	blockRecords int
+	// ownerDepth and copyDepth are how many blocks ahead of a lister are walked, and copied to its gateway.
+	ownerDepth, copyDepth int
+	keepsCopies           bool
+
+	memory     *memoryTier
+	files      *fileTier
+	markers    *lru.Cache[record.BucketID, *marker]
+	walks      *semaphore.Weighted
+	walkQueues *lru.Cache[walkRequest, *walkQueue]
+	// refusals counts the requests for blocks that this owner had no memory for.
+	refusals *requestCounter[blockKey]
+	// Refreshes as an owner and as a gateway are separate, because a gateway's may wait for the same node's as the owner.
+	ownerRefreshes, copyRefreshes coalesce.Flights[blockKey, *entry]
+
+	// bucketProbes and blockProbes count requests that may be a listing's only page, at the gateway and at the owner.
+	bucketProbes *requestCounter[record.BucketID]
+	blockProbes  *requestCounter[blockKey]
+	// sliceFetches counts a gateway's requests for parts of a block, and announcements its requests to walk one ahead.
+	sliceFetches  *requestCounter[blockKey]
+	announcements *requestCounter[announcement]
+}
+
+// New returns a cache and registers it as an owner. Background work ends with lifetime.
+func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	client := options.Client
+	cache := &Cache{
+		lifetime: lifetime, client: client, self: options.Self, walker: options.Walker, boundaries: options.Boundaries, rewalks: options.Rewalks,
+		feed:         changefeed.NewClient(lifetime, client.Layout, client.Transport),
+		fetchPolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 500 * time.Millisecond},
+		walkPolicy:   &hedge.Policy{Transport: client.Transport, MinDelay: 300 * time.Millisecond},
+		blockRecords: boundary.SamplesPerBlock * client.Layout.SampleSpacing(),
+		memory:       newMemoryTier(options.MemoryBytes), walks: semaphore.NewWeighted(maxConcurrentWalks),
+		bucketProbes: newRequestCounter[record.BucketID](2 * time.Second), blockProbes: newRequestCounter[blockKey](10 * time.Second),
+		sliceFetches: newRequestCounter[blockKey](2 * time.Second), announcements: newRequestCounter[announcement](time.Second),
+		refusals: newRequestCounter[blockKey](inUseAge),
+	}
+	cache.markers, _ = lru.New[record.BucketID, *marker](maxMarkers) // It fails only for a size below 1.
+	cache.lastOwners, _ = lru.New[blockKey, layout.NodeIndex](maxLastOwners)
+	cache.walkQueues, _ = lru.New[walkRequest, *walkQueue](maxWalkQueues)
+	for _, group := range client.Layout.Groups() {
+		cache.owners = append(cache.owners, group.Nodes...)
+	}
+	capacityBlocks := float64(options.MemoryBytes) / float64(cache.blockRecords*typicalEntryBytes)
+	cache.keepsCopies = capacityBlocks >= minCopyBlocks
+	cache.ownerDepth = min(options.ReadaheadBlocks, int(capacityBlocks*float64(len(cache.owners))/8))
+	if cache.keepsCopies {
+		cache.copyDepth = min((cache.ownerDepth+3)/4, int(capacityBlocks)/minCopyBlocks)
+	}
+	cache.metrics = newMetrics(options.Registerer, cache)
+	cache.files = newFileTier(&options, cache.metrics)
+	go cache.files.runSaver(lifetime)
+	fetchMethod.Handle(mux, cache.serveFetch)
+	prepareMethod.HandleInline(mux, cache.servePrepare)
+	walkMethod.Handle(mux, cache.serveWalk)
+	return cache
+}
+
+// getOrAdd returns the value of key, which it creates if values has none.
+func getOrAdd[Key comparable, Value any](values *lru.Cache[Key, Value], key Key, create func() Value) Value {
+	if known, exists := values.Get(key); exists {
+		return known
+	}
+	added := create()
+	if previous, exists, _ := values.PeekOrAdd(key, added); exists {
+		return previous
+	}
+	return added
+}
+
+// Drop discards the node's blocks, in memory and on disk.
+func (c *Cache) Drop() {
+	c.memory.clear()
+	c.files.shrink(0)
+	c.boundaries.Clear()
+	c.announcements.clear()
+}
+
+// GetSizes returns the bytes of blocks in memory and on disk.
+func (c *Cache) GetSizes() (memoryBytes, fileBytes int64) {
+	return c.memory.getSize(), c.files.getSize()
+}
+
+type metrics struct {
+	walks, sharedWalks, revalidations, uncovered, copyFetches, sliceFetches, refusals, fileLoads, fileErrors prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, cache *Cache) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_list_" + name + "_total", Help: help})
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardwalk_list_cache_memory_bytes", Help: "Size of the listing blocks in memory."},
+		func() float64 { return float64(cache.memory.getSize()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardwalk_list_cache_disk_bytes", Help: "Size of the listing blocks in the cache directory."},
+		func() float64 { return float64(cache.files.getSize()) })
+	return &metrics{
+		walks:         newCounter("block_walks", "Blocks that this node walked as their owner."),
+		sharedWalks:   newCounter("shared_walks", "Fresh walks that this node ran for one or more concurrent pages."),
+		revalidations: newCounter("block_revalidations", "Blocks and page slices brought up to date from the change feed."),
+		uncovered:     newCounter("uncovered_revalidations", "Revalidations that the change feed could not answer."),
+		copyFetches:   newCounter("block_fetches", "Whole blocks that this node fetched from their owners."),
+		sliceFetches:  newCounter("slice_fetches", "Page slices that this node fetched from the owners of their blocks."),
+		refusals:      newCounter("block_refusals", "Requests that this node passed to the next owner because its memory held only blocks in use."),
+		fileLoads:     newCounter("saved_block_loads", "Blocks read from the cache directory."),
+		fileErrors:    newCounter("saved_block_errors", "Blocks that could not be saved, or were missing or corrupted when read."),
+	}
+}

@@ -1,0 +1,50 @@
+// Package quorum implements the two-phase quorum register. Each key is linearizable whatever the clocks
+// say (I2), and an operation on a set with fewer than Q voting disks fails with ErrNoQuorum (I3).
+package quorum
+
+import (
+	"fmt"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/replication/relay"
+)
+
+// ErrNoQuorum marks an operation that too few disks answered. A write that fails with it may still take effect.
+var ErrNoQuorum = &rpc.Error{Code: 50, Message: "no quorum"}
+
+// Client runs register operations from one node. It is safe for concurrent use and owns no goroutines.
+type Client struct {
+	Layout    *layout.Layout
+	Transport rpc.Transport
+	// Now is the wall clock. No safety property depends on it.
+	Now func() time.Time
+	// ReadHealth and WriteHealth are separate because a disk with slow syncs may still read quickly.
+	ReadHealth, WriteHealth *Health
+	// Relay, if set, carries small writes.
+	Relay *relay.Client
+}
+
+// NewClient returns a client for the cluster.
+func NewClient(cluster *layout.Layout, transport rpc.Transport, now func() time.Time) *Client {
+	return &Client{
+		Layout: cluster, Transport: transport, Now: now,
+		ReadHealth: NewHealth(cluster, transport), WriteHealth: NewHealth(cluster, transport),
+	}
+}
+
+// IsStable reports whether a record that syncedHolders have synced is visible to every later quorum,
+// even after P of them are wiped, and so needs no write-back.
+func (c *Client) IsStable(syncedHolders layout.DiskMask) bool {
+	return syncedHolders.Count() > 2*c.Layout.Parity()
+}
+
+// NewNoQuorumError describes a failed operation. cause, which may be nil, is the error of one of the disks.
+func (c *Client) NewNoQuorumError(operation string, set layout.SetIndex, replyCount int, cause error) error {
+	err := fmt.Errorf("%w: %s in set %d: replyCount=%d, quorum=%d", ErrNoQuorum, operation, set, replyCount, c.Layout.Quorum())
+	if cause != nil {
+		err = fmt.Errorf("%w: %w", err, cause)
+	}
+	return err
+}

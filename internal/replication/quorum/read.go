@@ -1,0 +1,129 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	readSlack = 2 * time.Millisecond
+	// maxReadAttempts bounds the restarts after a write-back that raced with a purge, an abort or a reboot.
+	maxReadAttempts = 4
+)
+
+// ErrWriteBackRefused means that disks refused a write-back because their state moved on. The caller reads again.
+var ErrWriteBackRefused = fmt.Errorf("%w: write-back was refused", ErrNoQuorum)
+
+// ReadResult is the linearizable state of a key.
+type ReadResult struct {
+	// Record may be absent or a tombstone.
+	Record record.Record
+	// Payloads has, by disk index, the payloads of Record that the replies carried; nil elsewhere.
+	Payloads []*diskapi.Payload
+	// BucketFence is the highest fenced generation of the key's bucket that a reply reported.
+	BucketFence uint64
+}
+
+// Read returns the record of key. Every later read returns the same version or a higher one.
+func (c *Client) Read(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*ReadResult, error) {
+	for attempt := 1; ; attempt++ {
+		result, err := c.readOnce(ctx, set, key, detail)
+		mayRetry := errors.Is(err, ErrWriteBackRefused) && attempt < maxReadAttempts || attempt == 1 && c.isTransient(ctx, set, err)
+		if !mayRetry {
+			return result, err
+		}
+	}
+}
+
+func (c *Client) readOnce(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*ReadResult, error) {
+	replies, err := c.collectReads(ctx, set, key, detail)
+	if err != nil {
+		return nil, err
+	}
+	return c.resolveReads(ctx, set, key, replies)
+}
+
+func (c *Client) collectReads(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*Replies[diskapi.ReadReply], error) {
+	reads := round[diskapi.ReadReply]{
+		client: c, set: set, operation: "read", health: c.ReadHealth, slack: readSlack,
+		send: func(disk layout.DiskID, done func(*diskapi.ReadReply, error)) {
+			diskapi.Read.Start(c.Transport, c.Layout.GetNode(disk), &diskapi.ReadRequest{Disk: disk, Key: key, Detail: detail}, done)
+		},
+		getState: func(reply *diskapi.ReadReply) *diskapi.State { return &reply.State },
+	}
+	// The data shards are on the first disks, and reading them avoids decoding. Other reads spread over the set.
+	offset := 0
+	if detail != diskapi.DetailShard {
+		offset = int(c.Layout.HashName(0, string(key)) % layout.MaxSetSize)
+	}
+	selected, probes := c.ReadHealth.SelectDisks(set, offset)
+	return reads.run(ctx, selected|probes)
+}
+
+func (c *Client) resolveReads(ctx context.Context, set layout.SetIndex, key record.Key, replies *Replies[diskapi.ReadReply]) (*ReadResult, error) {
+	answers := make([]record.Answer, 0, layout.MaxSetSize)
+	var synced layout.DiskMask
+	for index := range replies.Disks.All() {
+		reply := replies.ByDisk[index]
+		answers = append(answers, record.Answer{Disks: layout.DiskMask(0).With(index), Record: &reply.Record, Floor: reply.State.Floor})
+		if reply.IsSynced {
+			synced = synced.With(index)
+		}
+	}
+	result := &ReadResult{BucketFence: replies.BucketFence}
+	winner, holders := record.Resolve(answers)
+	if winner == nil {
+		return result, nil
+	}
+	if !c.IsStable(holders & synced) {
+		item := diskapi.WriteBackItem{Key: key, Record: *winner, HolderBoots: replies.boots.GetHolderBoots(holders, c.Layout.SetSize())}
+		if err := c.WriteBack(ctx, set, []diskapi.WriteBackItem{item}); err != nil {
+			return nil, err
+		}
+	}
+	result.Record, result.Payloads = *winner, make([]*diskapi.Payload, c.Layout.SetSize())
+	for index := range holders.All() {
+		if payload := &replies.ByDisk[index].Payload; len(payload.Manifest) != 0 {
+			result.Payloads[index] = payload
+		}
+	}
+	return result, nil
+}
+
+// WriteBack makes items, or higher versions, durable on a quorum.
+func (c *Client) WriteBack(ctx context.Context, set layout.SetIndex, items []diskapi.WriteBackItem) error {
+	getAcceptors := func(replies *Replies[diskapi.WriteBackReply], item int) (count int) {
+		for index := range replies.Disks.All() {
+			if isAccepted := replies.ByDisk[index].IsAccepted; item < len(isAccepted) && isAccepted[item] {
+				count++
+			}
+		}
+		return count
+	}
+	isAccepted := func(replies *Replies[diskapi.WriteBackReply]) bool {
+		for item := range items {
+			if getAcceptors(replies, item) < c.Layout.Quorum() {
+				return false
+			}
+		}
+		return true
+	}
+	writes := round[diskapi.WriteBackReply]{
+		client: c, set: set, operation: "write-back", health: c.WriteHealth, slack: writeSlack, isSufficient: isAccepted,
+		send: func(disk layout.DiskID, done func(*diskapi.WriteBackReply, error)) {
+			diskapi.WriteBack.Start(c.Transport, c.Layout.GetNode(disk), &diskapi.WriteBackRequest{Disk: disk, Items: items}, done)
+		},
+		getState: func(reply *diskapi.WriteBackReply) *diskapi.State { return &reply.State },
+	}
+	replies, err := writes.run(ctx, c.Layout.AllDisks())
+	if err == nil && !isAccepted(replies) {
+		return fmt.Errorf("%w: set=%d, firstKey=%v", ErrWriteBackRefused, set, items[0].Key)
+	}
+	return err
+}

@@ -1,0 +1,266 @@
+package quorum
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	// writeSlack exceeds readSlack because sync times vary more, and giving up on a disk costs a re-encode.
+	writeSlack       = 50 * time.Millisecond
+	slackPerMebibyte = 20 * time.Millisecond
+)
+
+// Target is the key of a write.
+type Target struct {
+	Set layout.SetIndex
+	Key record.Key
+	// BucketGeneration, if not zero, makes the write fail once that generation of the key's bucket is fenced.
+	// An error that matches diskapi.ErrBucketFenced and not ErrNoQuorum means that nothing was committed.
+	BucketGeneration uint64
+}
+
+// WriteRecord writes a tombstone (value is ignored) or a KindValue record, and returns its version.
+func (c *Client) WriteRecord(ctx context.Context, target Target, kind record.Kind, value []byte) (record.Version, error) {
+	for write := c.BeginWrite(target); ; {
+		version, err := write.writeRecord(ctx, kind, value)
+		if err == nil {
+			return version, nil
+		}
+		if write, err = write.Retry(ctx, err); err != nil {
+			return record.Version{}, err
+		}
+	}
+}
+
+func (w *Write) writeRecord(ctx context.Context, kind record.Kind, value []byte) (record.Version, error) {
+	replies, err := w.probe(ctx)
+	if err != nil {
+		return record.Version{}, err
+	}
+	if err := w.target.checkFence(replies.BucketFence); err != nil {
+		return record.Version{}, err
+	}
+	if kind != record.KindValue {
+		value = nil
+	}
+	w.highest = replies.highest
+	return w.commitRecord(ctx, diskapi.CommitRequest{Record: record.Record{Kind: kind, Value: value}}, nil)
+}
+
+func (w *Write) probe(ctx context.Context) (*Replies[diskapi.StateReply], error) {
+	client, set := w.client, w.target.Set
+	build := func(disk layout.DiskID) *diskapi.ProbeRequest {
+		return &diskapi.ProbeRequest{Disk: disk, Key: w.target.Key}
+	}
+	if replies := tryRelay(ctx, client, set, diskapi.Probe, build, getReplyState); replies != nil {
+		w.isRelayed = true
+		return replies, nil
+	}
+	probes := round[diskapi.StateReply]{
+		client: client, set: set, operation: "prepare", health: client.ReadHealth, slack: readSlack, getState: getReplyState,
+		send: func(disk layout.DiskID, done func(*diskapi.StateReply, error)) {
+			diskapi.Probe.Start(client.Transport, client.Layout.GetNode(disk), build(disk), done)
+		},
+	}
+	selected, extra := client.ReadHealth.SelectDisks(set, int(w.ID[len(w.ID)-1]))
+	return probes.run(ctx, selected|extra)
+}
+
+func getPrepareState(reply *diskapi.PrepareReply) *diskapi.State { return &reply.State }
+
+func getReplyState(reply *diskapi.StateReply) *diskapi.State { return &reply.State }
+
+func (t Target) checkFence(fence uint64) error {
+	if t.BucketGeneration != 0 && t.BucketGeneration <= fence {
+		return fmt.Errorf("%w: generation=%d, fence=%d", diskapi.ErrBucketFenced, t.BucketGeneration, fence)
+	}
+	return nil
+}
+
+// Write is one attempt to write an object: one call of Prepare, then at most one of Commit.
+// An abandoned Write leaves prepares that the orphan clean-up removes.
+type Write struct {
+	ID     record.WriteID
+	client *Client
+	target Target
+	// highest and prepared are set by Prepare.
+	highest  uint64
+	prepared *Replies[diskapi.PrepareReply]
+	// isRelayed sends the commit through the relay too, whose connections deliver it after each disk's prepare.
+	isRelayed bool
+	// counter is that of the request's version, or zero until one of its attempts commits.
+	counter uint64
+	// failure is the error after which the request was retried.
+	failure error
+
+	mutex sync.Mutex // guards the fields below
+	// preparing are the disks with a prepare in flight.
+	preparing layout.DiskMask
+	// deferredCommits holds the commits that wait for their disk's prepare.
+	deferredCommits map[layout.DiskIndex]func()
+}
+
+// BeginWrite returns a write with a new id.
+func (c *Client) BeginWrite(target Target) *Write {
+	return &Write{ID: record.NewWriteID(c.Now()), client: c, target: target}
+}
+
+// Prepare sends each disk the payload and segments that build returns for it. It returns once shardCount
+// disks have synced them, or else once a quorum has and the others have failed or are late; the caller
+// checks the replies against I1. build is called before Prepare returns, and its buffers are not retained.
+func (w *Write) Prepare(ctx context.Context, shardCount int, build func(layout.DiskIndex) (diskapi.Payload, []diskapi.Segment)) (*Replies[diskapi.PrepareReply], error) {
+	request := &diskapi.PrepareRequest{Key: w.target.Key, WriteID: w.ID}
+	buildRequest := func(disk layout.DiskID) *diskapi.PrepareRequest {
+		request.Disk = disk
+		request.Payload, request.Segments = build(disk.Index)
+		return request
+	}
+	var replies *Replies[diskapi.PrepareReply]
+	_, segments := build(0)
+	if len(segments) == 0 && shardCount <= w.client.Layout.Quorum() {
+		replies = tryRelay(ctx, w.client, w.target.Set, diskapi.Prepare, buildRequest, getPrepareState)
+	}
+	if w.isRelayed = replies != nil; !w.isRelayed {
+		var err error
+		if replies, err = w.prepareDirectly(ctx, shardCount, segments, buildRequest); err != nil {
+			return nil, err
+		}
+	}
+	if err := w.target.checkFence(replies.BucketFence); err != nil {
+		return nil, err
+	}
+	w.prepared, w.highest = replies, replies.highest
+	return replies, nil
+}
+
+func (w *Write) prepareDirectly(ctx context.Context, shardCount int, segments []diskapi.Segment, build func(layout.DiskID) *diskapi.PrepareRequest) (*Replies[diskapi.PrepareReply], error) {
+	client := w.client
+	w.preparing = client.Layout.AllDisks()
+	// Giving up on a disk that is syncing large files costs a re-encode of all of them.
+	slack := writeSlack
+	for _, segment := range segments {
+		slack += time.Duration(segment.Size>>20) * slackPerMebibyte
+	}
+	if shardCount <= client.Layout.Quorum() && len(segments) > 0 {
+		slack = 0 // A re-encode cannot lower k any further, so late disks are waited for.
+	}
+	prepares := round[diskapi.PrepareReply]{
+		client: client, set: w.target.Set, operation: "prepare", health: client.WriteHealth, slack: slack, getState: getPrepareState,
+		send: func(disk layout.DiskID, done func(*diskapi.PrepareReply, error)) {
+			diskapi.Prepare.Start(client.Transport, client.Layout.GetNode(disk), build(disk), func(reply *diskapi.PrepareReply, err error) {
+				w.finishPrepare(disk.Index)
+				done(reply, err)
+			})
+		},
+	}
+	if shardCount > client.Layout.Quorum() || len(segments) > 0 {
+		prepares.isSufficient = func(replies *Replies[diskapi.PrepareReply]) bool {
+			completeCount := 0
+			for index := range replies.Disks.All() {
+				if len(replies.ByDisk[index].MissingSegments) == 0 {
+					completeCount++
+				}
+			}
+			return completeCount >= shardCount
+		}
+	}
+	return prepares.run(ctx, client.Layout.AllDisks())
+}
+
+func (w *Write) finishPrepare(disk layout.DiskIndex) {
+	w.mutex.Lock()
+	w.preparing = w.preparing.Without(disk)
+	sendCommit := w.deferredCommits[disk]
+	w.mutex.Unlock()
+	if sendCommit != nil {
+		sendCommit()
+	}
+}
+
+// Commit commits the prepared object and returns its version. shardCount is k + P: the write is acknowledged
+// only if that many of its prepares are not known to have been lost since (I1).
+func (w *Write) Commit(ctx context.Context, summary record.Summary, shardCount int) (record.Version, error) {
+	prepared := w.prepared
+	if prepared == nil {
+		panic("quorum: Commit needs a successful Prepare, and runs at most once")
+	}
+	w.prepared = nil
+	// A disk that restarted after its prepare may have been wiped, so it counts only if it also commits.
+	hasShards := func(commits *Replies[diskapi.StateReply]) bool {
+		holders := commits.Disks
+		for index := range prepared.Disks.All() {
+			if prepared.boots.own[index] >= commits.boots.latest[index] {
+				holders = holders.With(index)
+			}
+		}
+		return holders.Count() >= shardCount
+	}
+	if shardCount <= w.client.Layout.Quorum() {
+		hasShards = nil
+	}
+	return w.commitRecord(ctx, diskapi.CommitRequest{
+		Record:       record.Record{Kind: record.KindObject, Summary: summary},
+		PrepareBoots: prepared.boots.GetHolderBoots(prepared.Disks, w.client.Layout.SetSize()), ShardCount: shardCount,
+	}, hasShards)
+}
+
+// commitRecord adds the target and a version to template, and sends it to every disk.
+func (w *Write) commitRecord(ctx context.Context, template diskapi.CommitRequest, hasShards func(*Replies[diskapi.StateReply]) bool) (record.Version, error) {
+	if err := ctx.Err(); err != nil {
+		return record.Version{}, err
+	}
+	client := w.client
+	template.Key, template.BucketGeneration = w.target.Key, w.target.BucketGeneration
+	if w.counter == 0 {
+		w.counter = max(uint64(max(client.Now().UnixMicro(), 0)), w.highest+1)
+	}
+	template.Record.Version = record.Version{Counter: w.counter, WriteID: w.ID}
+	buildShared := func(disk layout.DiskID) *diskapi.CommitRequest {
+		template.Disk = disk
+		return &template
+	}
+	// The fallback below repeats the same version, so the request still commits under one version only (I2).
+	if w.isRelayed && hasShards == nil && tryRelay(ctx, client, w.target.Set, diskapi.Commit, buildShared, getReplyState) != nil {
+		return template.Record.Version, nil
+	}
+	commits := round[diskapi.StateReply]{
+		client: client, set: w.target.Set, operation: "commit", health: client.WriteHealth, slack: writeSlack,
+		getState: getReplyState, isSufficient: hasShards,
+		send: func(disk layout.DiskID, done func(*diskapi.StateReply, error)) {
+			w.sendCommit(new(*buildShared(disk)), done)
+		},
+	}
+	replies, err := commits.run(ctx, client.Layout.AllDisks())
+	if err != nil {
+		return record.Version{}, err
+	}
+	if hasShards != nil && !hasShards(replies) {
+		return record.Version{}, fmt.Errorf("%w: disks of set %d restarted between the prepare and the commit", ErrNoQuorum, w.target.Set)
+	}
+	return template.Record.Version, nil
+}
+
+// sendCommit sends a disk its commit, after its prepare if that is still in flight.
+func (w *Write) sendCommit(request *diskapi.CommitRequest, done func(*diskapi.StateReply, error)) {
+	disk := request.Disk
+	send := func() { diskapi.Commit.Start(w.client.Transport, w.client.Layout.GetNode(disk), request, done) }
+	w.mutex.Lock()
+	isPreparing := w.preparing.Has(disk.Index)
+	if isPreparing {
+		if w.deferredCommits == nil {
+			w.deferredCommits = make(map[layout.DiskIndex]func())
+		}
+		w.deferredCommits[disk.Index] = send
+	}
+	w.mutex.Unlock()
+	if !isPreparing {
+		send()
+	}
+}

@@ -1,0 +1,59 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
+)
+
+func TestSendWithPausedRelays(t *testing.T) {
+	const setSize, parity = 16, 4
+	for name, test := range map[string]struct {
+		groupCount, pausedCount, expectedReplyCount int
+	}{
+		"healthy":                            {1, 0, setSize - parity},
+		"narrow cluster leaves it to direct": {1, 1, 0},
+		"wide cluster uses the next relay":   {9, 1, setSize - parity},
+		"wide cluster uses the last relay":   {9, parity, setSize - parity},
+		"wide cluster without any relay":     {9, parity + 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				gateway := layout.NodeIndex(test.groupCount * setSize)
+				cluster, err := layout.New(layout.Shape{DiskCounts: append(slices.Repeat([]int{1}, int(gateway)), 0), SetSize: setSize, Parity: parity})
+				if err != nil {
+					t.Fatal(err)
+				}
+				network := rpctest.NewNetwork(1)
+				for _, node := range cluster.Groups()[0].Nodes {
+					mux := new(rpc.Mux)
+					diskapi.Probe.HandleInline(mux, func(_ *diskapi.ProbeRequest, respond func(*diskapi.StateReply, error)) {
+						respond(&diskapi.StateReply{}, nil)
+					})
+					endpoint := network.NewEndpoint(node)
+					Register(mux, cluster, endpoint)
+					endpoint.Serve(mux)
+					defer network.Detach(node)
+				}
+				client := NewClient(cluster, gateway, network.Attach(gateway, nil))
+				defer network.Detach(gateway)
+				for rank := range test.pausedCount {
+					network.Pause(client.relays[0][rank].node)
+				}
+				startTime, replyCount := time.Now(), 0
+				Send(t.Context(), client, 0, diskapi.Probe,
+					func(disk layout.DiskID) *diskapi.ProbeRequest { return &diskapi.ProbeRequest{Disk: disk} },
+					func(layout.DiskIndex, *diskapi.StateReply) { replyCount++ })
+				if elapsed := time.Since(startTime); replyCount != test.expectedReplyCount || elapsed > wideTimeout {
+					t.Errorf("replyCount=%d after %s, expected %d within %s", replyCount, elapsed, test.expectedReplyCount, wideTimeout)
+				}
+			})
+		})
+	}
+}

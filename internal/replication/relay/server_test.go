@@ -1,0 +1,114 @@
+package relay
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
+)
+
+// runOnGroup gives test a gateway of one 6+2 set. Each disk answers with the index that its request names,
+// or fails if it is among the first failedCount.
+func runOnGroup(t *testing.T, failedCount int, test func(*testing.T, *rpctest.Network, *Client)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, err := layout.New(layout.Shape{DiskCounts: append(slices.Repeat([]int{1}, minGroupSize), 0), SetSize: minGroupSize, Parity: 2})
+		if err != nil {
+			t.Fatal(err)
+		}
+		network := rpctest.NewNetwork(1)
+		for node := range layout.NodeIndex(minGroupSize) {
+			mux, endpoint := new(rpc.Mux), network.NewEndpoint(node)
+			diskapi.Probe.HandleInline(mux, func(request *diskapi.ProbeRequest, respond func(*diskapi.StateReply, error)) {
+				if int(request.Disk.Index) < failedCount || cluster.GetNode(request.Disk) != node {
+					respond(nil, diskapi.ErrOffline)
+					return
+				}
+				respond(&diskapi.StateReply{State: diskapi.State{Highest: uint64(request.Disk.Index)}}, nil)
+			})
+			Register(mux, cluster, endpoint)
+			endpoint.Serve(mux)
+		}
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // Calls in flight reach their timeouts.
+		test(t, network, NewClient(cluster, 0, network.Attach(minGroupSize, nil)))
+	})
+}
+
+// sendProbes returns the disks that replied, and checks that each reply is that disk's own.
+func sendProbes(t *testing.T, client *Client) (replied layout.DiskMask) {
+	Send(t.Context(), client, 0, diskapi.Probe,
+		func(disk layout.DiskID) *diskapi.ProbeRequest { return &diskapi.ProbeRequest{Disk: disk} },
+		func(disk layout.DiskIndex, reply *diskapi.StateReply) {
+			if reply.State.Highest != uint64(disk) || replied.Has(disk) {
+				t.Errorf("disk %d has the reply of disk %d, after replies from %b", disk, reply.State.Highest, replied)
+			}
+			replied = replied.With(disk)
+		})
+	return replied
+}
+
+func TestFailedDisksAreNotReportedAsReplies(t *testing.T) {
+	for failedCount, expected := range map[int]layout.DiskMask{2: 0b11111100, 3: 0b11111000} {
+		runOnGroup(t, failedCount, func(t *testing.T, _ *rpctest.Network, client *Client) {
+			if actual := sendProbes(t, client); actual != expected {
+				t.Errorf("failedCount=%d: expected replies from %b, actual %b", failedCount, expected, actual)
+			}
+		})
+	}
+}
+
+func TestSlowRelayIsAvoidedAndNoDiskIsWaitedFor(t *testing.T) {
+	runOnGroup(t, 0, func(t *testing.T, network *rpctest.Network, client *Client) {
+		network.Pause(client.relays[0][0].node)
+		if first, second := sendProbes(t, client), sendProbes(t, client); first != 0 || second.Count() != client.layout.Quorum() {
+			t.Fatalf("replies from %b and then %b, expected none and then a quorum", first, second)
+		}
+	})
+}
+
+func TestHighLoadLeavesTheSharedRelay(t *testing.T) {
+	for name, raiseLoad := range map[string]func(*testing.T, *Client){
+		"rate": func(t *testing.T, client *Client) {
+			for range maxWindowRequests + 1 {
+				sendProbes(t, client)
+			}
+		},
+		"backlog": func(_ *testing.T, client *Client) {
+			for range maxInFlight + 1 {
+				client.load.beginRequest(time.Now())
+				defer client.load.endRequest()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnGroup(t, 0, func(t *testing.T, network *rpctest.Network, client *Client) {
+				sharedRelay := client.relays[0][0].node
+				client = NewClient(client.layout, (sharedRelay+1)%minGroupSize, client.transport)
+				raiseLoad(t, client)
+				network.Pause(sharedRelay)
+				if replied := sendProbes(t, client); replied.Count() != client.layout.Quorum() {
+					t.Fatalf("under a high load: replies from %b, expected a quorum", replied)
+				}
+				if client.load.beginRequest(time.Now().Add(highLoadTime)) {
+					t.Fatalf("the load is still high after %s without requests", highLoadTime)
+				}
+			})
+		})
+	}
+}
+
+func TestMalformedFanOutIsRefused(t *testing.T) {
+	runOnGroup(t, 0, func(t *testing.T, _ *rpctest.Network, client *Client) {
+		sizes := make([]uint32, minGroupSize)
+		for _, request := range []*fanOutRequest{{Set: 1, Sizes: sizes}, {Sizes: sizes[1:]}, {Sizes: sizes, Requests: []byte{0}}} {
+			if _, err := fanOutMethod.Call(t.Context(), client.transport, 0, request); !errors.Is(err, rpc.ErrBadRequest) {
+				t.Errorf("request=%+v: expected ErrBadRequest, actual %v", request, err)
+			}
+		}
+	})
+}

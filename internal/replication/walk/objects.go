@@ -1,0 +1,154 @@
+package walk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/cluster/hedge"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
+	"shardwalk/internal/replication/quorum"
+)
+
+// blockWalkRecords is the recordCount above which a walk is hedged as a block's rather than a page's.
+const blockWalkRecords = 4000
+
+// Register makes the node a group walker.
+func (w *Walker) Register(mux *rpc.Mux) { walkGroupMethod.Handle(mux, w.walkGroup) }
+
+// WalkObjects reads about recordCount records, tombstones included, from the start of objectRange.
+// It makes one call for each group, whose walker makes one for each of its nodes.
+func (w *Walker) WalkObjects(ctx context.Context, objectRange Range, recordCount int) (Objects, error) {
+	// Keys fall into sets at random, and the merge ends where the first set's answer does. A margin of
+	// 3.5 standard deviations makes a second walk rare.
+	mean := float64(recordCount) / float64(w.layout.SetCount())
+	limit := min(recordCount, int(mean+3.5*math.Sqrt(mean))+3, maxScanLimit)
+	policy := w.pagePolicy
+	if recordCount > blockWalkRecords {
+		policy = w.blockPolicy
+	}
+	groups := w.layout.Groups()
+	parts := make([]Objects, len(groups))
+	tasks, ctx := errgroup.WithContext(ctx)
+	for index, group := range groups {
+		request := &groupRequest{Group: layout.GroupIndex(index), Range: objectRange, Limit: limit}
+		tasks.Go(func() error {
+			reply, err := w.requestGroupWalk(ctx, policy, group, request)
+			if err != nil {
+				return fmt.Errorf("%w: walk group %d: %w", quorum.ErrNoQuorum, index, err)
+			}
+			parts[index] = *reply
+			return nil
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return Objects{}, err
+	}
+	return mergeObjects(parts), nil
+}
+
+func (w *Walker) requestGroupWalk(ctx context.Context, policy *hedge.Policy, group layout.Group, request *groupRequest) (*Objects, error) {
+	if slices.Contains(group.Nodes, w.self) {
+		if reply, err := w.walkGroup(ctx, request); err == nil || len(group.Nodes) == 1 {
+			return reply, err
+		}
+	}
+	// Each node keeps to one walker in a large cluster, so that it needs one connection for each group.
+	roleHash := uint64(w.self)
+	if !w.layout.IsWide() {
+		roleHash = rand.Uint64()
+	}
+	return hedge.Call(ctx, policy, walkGroupMethod, hedge.SelectNodes(w.client.Transport, group.Nodes, roleHash, w.layout.Parity()+1), request)
+}
+
+func mergeObjects(parts []Objects) Objects {
+	var merged Objects
+	blocks := make([]*block.Block, len(parts))
+	for index, part := range parts {
+		blocks[index], merged.BucketFence = part.Block, max(merged.BucketFence, part.BucketFence)
+	}
+	merged.Block = block.Merge(blocks)
+	return merged
+}
+
+func (w *Walker) walkGroup(ctx context.Context, request *groupRequest) (*Objects, error) {
+	if int(request.Group) >= len(w.layout.Groups()) || request.Limit < 1 || request.Range.Start >= request.Range.End {
+		return nil, fmt.Errorf("%w: group=%d, limit=%d, start=%q, end=%q", rpc.ErrBadRequest, request.Group, request.Limit, request.Range.Start, request.Range.End)
+	}
+	objectRange := request.Range
+	scanRequest := diskapi.ScanRequest{
+		Start: record.NewKey(record.SpaceObject, objectRange.Bucket, objectRange.Start),
+		End:   record.NewKey(record.SpaceObject, objectRange.Bucket, objectRange.End),
+		Limit: request.Limit, DelimiterOffset: record.KeyPrefixSize + objectRange.PrefixSize, Delimiter: []byte(objectRange.Delimiter),
+	}
+	scans, err := w.scanSets(ctx, w.layout.Groups()[request.Group].Sets, scanRequest)
+	if err != nil {
+		return nil, err
+	}
+	parts := make([]Objects, len(scans))
+	// The sets are merged concurrently, because each may wait for a second scan or for the sync of a write-back.
+	tasks, ctx := errgroup.WithContext(ctx)
+	for index, scan := range scans {
+		tasks.Go(func() (err error) {
+			parts[index], err = w.buildSetBlock(ctx, scan, scanRequest)
+			return err
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return nil, err
+	}
+	merged := mergeObjects(parts)
+	return &merged, nil
+}
+
+// buildSetBlock merges one set's answers. It scans the set again if a write-back is refused, or if a disk
+// skipped a prefix that the quorum has not proved live; the second scan then skips nothing.
+func (w *Walker) buildSetBlock(ctx context.Context, scan *setScan, request diskapi.ScanRequest) (Objects, error) {
+	for attempt := 1; ; attempt++ {
+		var builder block.Builder
+		for disk := range scan.boots.GetCurrent().All() {
+			builder.Grow(len(scan.results[disk].Run))
+			break
+		}
+		covered, err := w.mergeSet(ctx, scan, &request, func(key []byte, winner *record.Record) {
+			builder.Add(key[record.KeyPrefixSize:], &winner.Summary)
+		})
+		if err == nil {
+			result := Objects{builder.Finish(request.Start.Name(), covered.next.Name()), covered.bucketFence}
+			if !covered.endsInSkippedPrefix || covered.next >= request.End {
+				return result, nil
+			}
+			request.Start, request.Delimiter = covered.next, nil
+			rest, err := w.rescanSet(ctx, scan.set, request)
+			if err != nil {
+				return Objects{}, err
+			}
+			return Objects{block.Concatenate([]*block.Block{result.Block, rest.Block}), max(result.BucketFence, rest.BucketFence)}, nil
+		}
+		if !errors.Is(err, quorum.ErrWriteBackRefused) || attempt == maxMergeAttempts {
+			return Objects{}, err
+		}
+		scans, err := w.scanSets(ctx, []layout.SetIndex{scan.set}, request)
+		if err != nil {
+			return Objects{}, err
+		}
+		scan = scans[0]
+	}
+}
+
+func (w *Walker) rescanSet(ctx context.Context, set layout.SetIndex, request diskapi.ScanRequest) (Objects, error) {
+	scans, err := w.scanSets(ctx, []layout.SetIndex{set}, request)
+	if err != nil {
+		return Objects{}, err
+	}
+	return w.buildSetBlock(ctx, scans[0], request)
+}

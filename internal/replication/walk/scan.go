@@ -1,0 +1,254 @@
+package walk
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+)
+
+const (
+	// hedgeSlack is added to the time after which the disks that were not selected are asked too.
+	hedgeSlack = 5 * time.Millisecond
+	// hedgeFactor times the latency of the median call is the latency at which a call is late.
+	hedgeFactor = 3
+	// isolationDelay is the least time after which every unanswered disk is asked, in a call of its own,
+	// in case it shares a call with a disk that hangs.
+	isolationDelay = 400 * time.Millisecond
+	// A disk is late if its service time exceeds slowFactor times its set's median plus slowSlack.
+	slowFactor = 4
+	slowSlack  = 300 * time.Microsecond
+)
+
+// scanRound scans the same key range on a quorum of each of several sets, with one call for each node.
+type scanRound struct {
+	walker    *Walker
+	request   diskapi.ScanRequest
+	startTime time.Time
+	finished  chan struct{}
+
+	mutex sync.Mutex // guards the fields below and the elements of scans
+	scans []*setScan
+	// untilHedgeTimer counts the replies after which half of the first calls are answered.
+	untilHedgeTimer int
+	lateAfter       time.Duration
+	timers          []*time.Timer
+	isFinished      bool
+	err             error
+}
+
+// scanSets returns a quorum of answers for each of sets, in order. request.Disks is ignored.
+func (w *Walker) scanSets(ctx context.Context, sets []layout.SetIndex, request diskapi.ScanRequest) ([]*setScan, error) {
+	round := &scanRound{walker: w, request: request, startTime: time.Now(), finished: make(chan struct{})}
+	// One offset for all sets selects the same nodes in each, and so the fewest calls.
+	offset := w.selectOffset(sets[0])
+	batches, probes := callPlan{layout: w.layout}, callPlan{layout: w.layout}
+	for _, set := range sets {
+		selected, probed := w.health.SelectDisks(set, offset)
+		if w.scansAllDisks {
+			selected |= w.health.GetHealthy(set)
+			probed = w.layout.AllDisks() &^ selected
+		}
+		scan := &setScan{set: set, source: selectSource(selected, offset)}
+		round.scans = append(round.scans, scan)
+		batches.addBatched(scan, selected, selected.Without(scan.source))
+		probes.addSingly(scan, probed)
+	}
+	round.untilHedgeTimer = (len(batches.calls) + 1) / 2
+	round.mutex.Lock()
+	round.timers = append(round.timers, time.AfterFunc(w.scanPolicy.GetDelay(), round.isolateDisks))
+	round.mutex.Unlock()
+	round.sendCalls(append(batches.calls, probes.calls...))
+	select {
+	case <-round.finished:
+		w.scanPolicy.RecordLatency(time.Since(round.startTime))
+		return round.scans, round.err
+	case <-ctx.Done():
+		round.mutex.Lock()
+		defer round.mutex.Unlock()
+		round.finishLocked(ctx.Err())
+		return nil, w.client.NewNoQuorumError("scan", sets[0], 0, ctx.Err())
+	}
+}
+
+// selectOffset returns the index of the local disk of set, whose run then needs no transfer, or else a random index.
+func (w *Walker) selectOffset(set layout.SetIndex) int {
+	offset := rand.IntN(w.layout.SetSize())
+	for range w.layout.SetSize() {
+		if w.layout.GetNode(layout.DiskID{Set: set, Index: layout.DiskIndex(offset)}) == w.self {
+			break
+		}
+		offset = (offset + 1) % w.layout.SetSize()
+	}
+	return offset
+}
+
+// selectSource returns the first of selected from offset on, in cyclic order.
+func selectSource(selected layout.DiskMask, offset int) layout.DiskIndex {
+	for !selected.Has(layout.DiskIndex(offset)) {
+		offset = (offset + 1) % layout.MaxSetSize
+	}
+	return layout.DiskIndex(offset)
+}
+
+func (r *scanRound) sendCalls(calls []scanCall) {
+	for _, call := range calls {
+		request, sendTime := r.request, time.Now()
+		request.Disks, request.SendsDigest = call.disks, call.sendsDigest
+		diskapi.Scan.Start(r.walker.client.Transport, call.node, &request, func(reply *diskapi.ScanReply, err error) {
+			if err == nil && len(reply.Results) != len(call.disks) {
+				err = diskapi.ErrOffline
+			}
+			r.sendCalls(r.receive(call.disks, reply, err, time.Since(sendTime)))
+		})
+	}
+}
+
+// receive records one call's outcome and returns the calls that replace its failed disks and unmatched digests.
+func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, callErr error, latency time.Duration) []scanCall {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// The node itself is late if the latency is long even without the time of its slowest disk.
+	nodeLatency := latency
+	if callErr == nil {
+		for index := range reply.Results {
+			nodeLatency = min(nodeLatency, latency-reply.Results[index].Elapsed)
+		}
+	}
+	isNodeLate := r.lateAfter != 0 && nodeLatency > r.lateAfter
+	replacements := callPlan{layout: r.walker.layout}
+	for resultIndex, disk := range disks {
+		scan := r.scans[slices.IndexFunc(r.scans, func(scan *setScan) bool { return scan.set == disk.Set })]
+		err := callErr
+		if err == nil {
+			err = reply.Results[resultIndex].Failure.Err()
+		}
+		switch {
+		case err != nil:
+			r.walker.health.RecordLate(disk)
+			scan.failed = scan.failed.With(disk.Index)
+		case isNodeLate && scan.hasQuorum:
+			r.walker.health.RecordLate(disk)
+		case scan.hasQuorum:
+			r.rateDiskLocked(scan, disk.Index, &reply.Results[resultIndex])
+		case !r.isFinished:
+			r.addResultLocked(scan, disk.Index, &reply.Results[resultIndex])
+		}
+		if !r.isFinished && !scan.hasQuorum {
+			unmatched := scan.takeUnmatched()
+			r.walker.metrics.unmatchedDigests.Add(float64(unmatched.Count()))
+			replacements.addBatched(scan, unmatched, 0)
+			r.replaceFailedLocked(scan, &replacements, err)
+		}
+	}
+	if !slices.ContainsFunc(r.scans, func(scan *setScan) bool { return !scan.hasQuorum }) {
+		r.finishLocked(nil)
+	}
+	if callErr == nil {
+		if r.untilHedgeTimer--; r.untilHedgeTimer == 0 {
+			elapsed := time.Since(r.startTime)
+			if r.lateAfter = hedgeFactor*elapsed + hedgeSlack; !r.isFinished {
+				r.timers = append(r.timers, time.AfterFunc(r.lateAfter-elapsed, r.hedge))
+			}
+		}
+	}
+	return replacements.calls
+}
+
+func (r *scanRound) addResultLocked(scan *setScan, index layout.DiskIndex, result *diskapi.ScanResult) {
+	scan.addResult(index, result)
+	current := scan.boots.GetCurrent()
+	if current.Count() < r.walker.layout.Quorum() {
+		return
+	}
+	scan.hasQuorum = true
+	scan.medianElapsed = scan.computeMedianElapsed()
+	for disk := range current.All() {
+		r.rateDiskLocked(scan, disk, scan.results[disk])
+	}
+}
+
+func (r *scanRound) rateDiskLocked(scan *setScan, index layout.DiskIndex, result *diskapi.ScanResult) {
+	if disk := (layout.DiskID{Set: scan.set, Index: index}); result.Elapsed > slowFactor*scan.medianElapsed+slowSlack {
+		r.walker.health.RecordLate(disk)
+	} else {
+		r.walker.health.RecordTimely(disk)
+	}
+}
+
+// replaceFailedLocked asks the remaining disks of a set whose calls in flight cannot make a quorum.
+func (r *scanRound) replaceFailedLocked(scan *setScan, replacements *callPlan, cause error) {
+	cluster := r.walker.layout
+	current := scan.boots.GetCurrent()
+	if (current | scan.getPending()).Count() >= cluster.Quorum() {
+		return
+	}
+	replacements.addBatched(scan, cluster.AllDisks()&^scan.asked, 0)
+	if (current | scan.getPending()).Count() < cluster.Quorum() {
+		r.finishLocked(r.walker.client.NewNoQuorumError("scan", scan.set, current.Count(), cause))
+	}
+}
+
+// hedge asks one more disk for each that a set still lacks. Asking all the others would add a third to
+// the load just when a saturated machine makes every call late (journal/walk-hedging.md).
+func (r *scanRound) hedge() {
+	hedges := callPlan{layout: r.walker.layout}
+	r.mutex.Lock()
+	for _, scan := range r.scans {
+		if !r.isFinished && !scan.hasQuorum {
+			for index := range (scan.getPending() &^ scan.digested).All() {
+				r.walker.health.RecordLate(layout.DiskID{Set: scan.set, Index: index})
+			}
+			spares := r.selectSpares(scan)
+			if spares == 0 {
+				scan.isSourceLate = true
+				spares = scan.takeUnmatched()
+			}
+			hedges.addBatched(scan, spares, 0)
+			r.walker.metrics.hedgedSets.Inc()
+		}
+	}
+	r.mutex.Unlock()
+	r.sendCalls(hedges.calls)
+}
+
+// selectSpares returns as many of the disks not yet asked as the set lacks answers, healthy ones first.
+func (r *scanRound) selectSpares(scan *setScan) (spares layout.DiskMask) {
+	cluster := r.walker.layout
+	missingCount, unasked := max(1, cluster.Quorum()-(scan.boots.GetCurrent()|scan.digested).Count()), cluster.AllDisks()&^scan.asked
+	for _, candidates := range [...]layout.DiskMask{unasked & r.walker.health.GetHealthy(scan.set), unasked} {
+		for index := range candidates.All() {
+			if spares.Count() < missingCount {
+				spares = spares.With(index)
+			}
+		}
+	}
+	return spares
+}
+
+func (r *scanRound) isolateDisks() {
+	isolated := callPlan{layout: r.walker.layout}
+	r.mutex.Lock()
+	for _, scan := range r.scans {
+		if !r.isFinished && !scan.hasQuorum {
+			isolated.addSingly(scan, scan.getPending()&^scan.digested&scan.batched|r.walker.layout.AllDisks()&^scan.asked)
+		}
+	}
+	r.mutex.Unlock()
+	r.sendCalls(isolated.calls)
+}
+
+func (r *scanRound) finishLocked(err error) {
+	if r.isFinished {
+		return
+	}
+	r.isFinished, r.err = true, err
+	for _, timer := range r.timers {
+		timer.Stop()
+	}
+	close(r.finished)
+}

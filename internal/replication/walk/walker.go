@@ -1,0 +1,135 @@
+// Package walk reads key ranges by quorum. A walk reflects every write acknowledged before it began, and
+// covers a key only if Q disks of its set do: a failed or short stream is never taken for the end of the keys.
+package walk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/cluster/hedge"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+)
+
+const (
+	// maxScanLimit bounds the records that one disk returns for one call.
+	maxScanLimit = 4096
+	// maxMergeAttempts bounds the rescans after a refused write-back.
+	maxMergeAttempts   = 4
+	maxConcurrentScans = 32
+)
+
+// Options configure a Walker.
+type Options struct {
+	Client *quorum.Client
+	// Self is the local node.
+	Self layout.NodeIndex
+	// ScansAllDisks asks all N disks and merges the first Q answers, where the default asks Q and hedges.
+	// It removes the hedge delay when a disk first turns slow, and is off because it reads a third more
+	// records. Turn it on if fresh walks are rare and their latency matters most (journal/walk-hedging.md).
+	ScansAllDisks bool
+	Registerer    prometheus.Registerer
+}
+
+// Walker runs walks from one node. It is safe for concurrent use.
+type Walker struct {
+	client        *quorum.Client
+	layout        *layout.Layout
+	self          layout.NodeIndex
+	scansAllDisks bool
+	health        *quorum.Health
+	// pagePolicy and blockPolicy are separate because the latencies of the two kinds of walk differ tenfold.
+	pagePolicy, blockPolicy *hedge.Policy
+	scanPolicy              *hedge.Policy
+	metrics                 struct{ hedgedSets, unmatchedDigests, writeBacks prometheus.Counter }
+}
+
+// NewWalker returns a walker.
+func NewWalker(options Options) *Walker {
+	client := options.Client
+	walker := &Walker{
+		client: client, layout: client.Layout, self: options.Self, scansAllDisks: options.ScansAllDisks,
+		health:      quorum.NewHealth(client.Layout, client.Transport),
+		scanPolicy:  &hedge.Policy{MinDelay: isolationDelay},
+		pagePolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 250 * time.Millisecond},
+		blockPolicy: &hedge.Policy{Transport: client.Transport, MinDelay: 400 * time.Millisecond},
+	}
+	factory := promauto.With(options.Registerer)
+	walker.metrics.hedgedSets = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_hedged_sets_total", Help: "Set scans in which a late disk made the walker ask the remaining disks."})
+	walker.metrics.unmatchedDigests = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_unmatched_digests_total", Help: "Disks that a walk scanned again because their digest matched no other disk's records."})
+	walker.metrics.writeBacks = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_write_backs_total", Help: "Records that a walk wrote back to a quorum."})
+	return walker
+}
+
+// Entry is a live record.
+type Entry struct {
+	Key    record.Key
+	Record record.Record
+}
+
+// Result holds the entries of a scan in ascending order.
+type Result struct {
+	Entries []Entry
+	// BucketFence is the highest fenced generation that a disk reported for the bucket of the range's start.
+	BucketFence uint64
+}
+
+// ScanSet returns the first limit live records of one set in [start, end). Fewer mean that the range has no more.
+func (w *Walker) ScanSet(ctx context.Context, set layout.SetIndex, start, end record.Key, limit int) (Result, error) {
+	var result Result
+	request := diskapi.ScanRequest{Start: start, End: end, Limit: min(limit, maxScanLimit-8) + 8}
+	for attempt := 1; request.Start < end && len(result.Entries) < limit; {
+		scans, err := w.scanSets(ctx, []layout.SetIndex{set}, request)
+		if err != nil {
+			return Result{}, err
+		}
+		entries := result.Entries
+		covered, err := w.mergeSet(ctx, scans[0], &request, func(key []byte, winner *record.Record) {
+			entries = append(entries, Entry{record.Key(key), *winner})
+		})
+		if errors.Is(err, quorum.ErrWriteBackRefused) && attempt < maxMergeAttempts {
+			attempt++
+			continue
+		}
+		if err != nil {
+			return Result{}, err
+		}
+		result = Result{entries, max(result.BucketFence, covered.bucketFence)}
+		request.Start, request.Limit = covered.next, min(4*request.Limit, maxScanLimit)
+	}
+	result.Entries = result.Entries[:min(len(result.Entries), limit)]
+	return result, nil
+}
+
+// ScanAllSets is ScanSet over every set. It makes calls for each set, so it suits rare requests only.
+func (w *Walker) ScanAllSets(ctx context.Context, start, end record.Key, limit int) (Result, error) {
+	var mutex sync.Mutex
+	var merged Result
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(maxConcurrentScans)
+	for set := range layout.SetIndex(w.layout.SetCount()) {
+		tasks.Go(func() error {
+			result, err := w.ScanSet(ctx, set, start, end, limit)
+			mutex.Lock()
+			defer mutex.Unlock()
+			merged = Result{append(merged.Entries, result.Entries...), max(merged.BucketFence, result.BucketFence)}
+			return err
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return Result{}, err
+	}
+	slices.SortFunc(merged.Entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
+	merged.Entries = merged.Entries[:min(len(merged.Entries), limit)]
+	return merged, nil
+}

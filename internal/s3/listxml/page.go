@@ -1,0 +1,179 @@
+// Package listxml renders listing pages as XML. It runs for every entry of every page, so it writes fixed
+// templates into a reused buffer and allocates nothing.
+package listxml
+
+import (
+	"bytes"
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"shardwalk/internal/listing/block"
+)
+
+// Format selects the variant of a page.
+type Format struct {
+	// IsURLEncoded percent-encodes keys and prefixes.
+	IsURLEncoded bool
+	// HasOwner adds an Owner to each object.
+	HasOwner bool
+	// IsVersions renders objects as the Version entries of ListObjectVersions.
+	IsVersions bool
+	// IsCompressed prepares the page for a Compressor.
+	IsCompressed bool
+}
+
+const (
+	// OwnerName is the ID and the display name of the single owner of everything.
+	OwnerName = "shardwalk"
+	// headroom is left before the entries for the elements that are known only after them.
+	headroom = 2048
+	// maxPooledSize keeps rare pages of long, escaped keys out of the pool.
+	maxPooledSize = 1 << 20
+
+	// template follows each key. The time and the ETag are written into a copy of it.
+	template   = `</Key><LastModified>0000-00-00T00:00:00.000Z</LastModified><ETag>"00000000000000000000000000000000`
+	timeOffset = len(`</Key><LastModified>`)
+	etagOffset = len(template) - 32
+
+	contentsStart = `<Contents><Key>`
+	beforeSize    = `"</ETag><Size>`
+	afterSize     = `</Size><StorageClass>STANDARD</StorageClass>`
+	contentsEnd   = afterSize + `</Contents>`
+	ownerElement  = `<Owner><ID>` + OwnerName + `</ID><DisplayName>` + OwnerName + `</DisplayName></Owner>`
+)
+
+// Page accumulates one page. It implements listing.Sink.
+type Page struct {
+	format Format
+	// body holds headroom and the objects. S3 lists common prefixes after them, and the other elements before.
+	body, prefixes, header []byte
+	// pooledBody is nil, and body too, until the first object or Finish.
+	pooledBody *[]byte
+	dates      dateCache
+	// cuts are the offsets in body at which a Compressor starts a chunk.
+	cuts       []int
+	compressed bytes.Buffer
+}
+
+var (
+	pagePool = sync.Pool{New: func() any { return new(Page) }}
+	// bodyPool is separate so that a request that waits for its first block holds no body.
+	bodyPool = sync.Pool{New: func() any { return new(make([]byte, headroom, 320<<10)) }}
+)
+
+// NewPage returns an empty page. The caller must Release it.
+func NewPage(format Format) *Page {
+	page := pagePool.Get().(*Page)
+	page.format = format
+	return page
+}
+
+// Release makes the page, and the result of Finish, invalid.
+func (p *Page) Release() {
+	if p.Reset(); cap(p.prefixes) <= maxPooledSize {
+		pagePool.Put(p)
+	}
+}
+
+// Reset discards the entries and elements.
+func (p *Page) Reset() {
+	if p.pooledBody != nil && cap(p.body) <= maxPooledSize {
+		*p.pooledBody = p.body[:headroom]
+		bodyPool.Put(p.pooledBody)
+	}
+	p.pooledBody, p.body, p.prefixes, p.header, p.cuts = nil, nil, p.prefixes[:0], p.header[:0], p.cuts[:0]
+}
+
+func (p *Page) acquireBody() {
+	p.pooledBody = bodyPool.Get().(*[]byte)
+	p.body = *p.pooledBody
+}
+
+// AddObject appends the current entry of source.
+func (p *Page) AddObject(source *block.Iterator) {
+	if p.body == nil {
+		p.acquireBody()
+	}
+	body := p.body
+	if p.format.IsCompressed && xxh3.Hash(source.Name)%cutSpacing == 0 {
+		p.cuts = append(p.cuts, len(body))
+	}
+	if p.format.IsVersions {
+		body = append(body, `<Version><Key>`...)
+	} else {
+		body = append(body, contentsStart...)
+	}
+	switch {
+	case p.format.IsURLEncoded && source.NeedsURLEscape():
+		body = appendURLEncoded(body, source.Name)
+	case source.NeedsXMLEscape():
+		body = AppendEscaped(body, source.Name)
+	default:
+		body = append(body, source.Name...)
+	}
+	body = append(body, template...)
+	fields, etag := (*[len(template)]byte)(body[len(body)-len(template):]), source.ETag()
+	p.dates.putTime((*[23]byte)(fields[timeOffset:]), source.ModifiedMillis())
+	putHex((*[8]byte)(fields[etagOffset:]), (*[4]byte)(etag[:]))
+	putHex((*[8]byte)(fields[etagOffset+8:]), (*[4]byte)(etag[4:]))
+	putHex((*[8]byte)(fields[etagOffset+16:]), (*[4]byte)(etag[8:]))
+	putHex((*[8]byte)(fields[etagOffset+24:]), (*[4]byte)(etag[12:]))
+	if partCount := source.PartCount(); partCount != 0 {
+		body = appendDecimal(append(body, '-'), uint64(partCount))
+	}
+	body = appendDecimal(append(body, beforeSize...), uint64(source.Size()))
+	switch {
+	case p.format.IsVersions:
+		body = append(body, afterSize+`<VersionId>null</VersionId><IsLatest>true</IsLatest>`+ownerElement+`</Version>`...)
+	case p.format.HasOwner:
+		body = append(body, afterSize+ownerElement+`</Contents>`...)
+	default:
+		body = append(body, contentsEnd...)
+	}
+	p.body = body
+}
+
+// AddCommonPrefix appends a common prefix.
+func (p *Page) AddCommonPrefix(prefix []byte) {
+	p.prefixes = append(p.prefixes, `<CommonPrefixes><Prefix>`...)
+	if p.format.IsURLEncoded {
+		p.prefixes = appendURLEncoded(p.prefixes, prefix)
+	} else {
+		p.prefixes = AppendEscaped(p.prefixes, prefix)
+	}
+	p.prefixes = append(p.prefixes, `</Prefix></CommonPrefixes>`...)
+}
+
+// AddElement adds an element before the entries. Its value is never percent-encoded, and bytes that are
+// not UTF-8 become U+FFFD, because a parser would reject the whole page for them.
+func (p *Page) AddElement(name, value string) {
+	p.header = append(append(append(p.header, '<'), name...), '>')
+	p.header = append(append(append(AppendEscaped(p.header, strings.ToValidUTF8(value, "\uFFFD")), "</"...), name...), '>')
+}
+
+// AddKeyElement is AddElement for a value that is encoded as keys are.
+func (p *Page) AddKeyElement(name, value string) {
+	if p.format.IsURLEncoded {
+		value = string(appendURLEncoded(nil, value))
+	}
+	p.AddElement(name, value)
+}
+
+// Finish returns the document with the given root element.
+func (p *Page) Finish(root string) []byte {
+	if p.body == nil {
+		p.acquireBody()
+	}
+	p.body = append(append(append(append(p.body, p.prefixes...), "</"...), root...), '>')
+	start := append(append(p.prefixes[:0], `<?xml version="1.0" encoding="UTF-8"?>`+"\n<"...), root...)
+	start = append(append(start, ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/">`...), p.header...)
+	p.prefixes = start
+	if len(start) > headroom {
+		return append(start, p.body[headroom:]...)
+	}
+	document := p.body[headroom-len(start):]
+	copy(document, start)
+	return document
+}

@@ -1,0 +1,98 @@
+package s3api
+
+import (
+	"errors"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/store/object"
+)
+
+var (
+	errPreconditionFailed = newError(http.StatusPreconditionFailed, "PreconditionFailed", "At least one of the preconditions does not hold.")
+	errNotModified        = newError(http.StatusNotModified, "NotModified", "The object has not been modified.")
+)
+
+// checkConditions evaluates the headers prefix+"If-Match" and so on, with the precedence of RFC 9110.
+// It returns nil, errPreconditionFailed or errNotModified. A malformed date is ignored.
+func checkConditions(header http.Header, prefix string, summary *record.Summary) error {
+	if etags := header[prefix+"If-Match"]; etags != nil {
+		if !containsETag(etags, summary) {
+			return errPreconditionFailed
+		}
+	} else if since, found := parseHeaderTime(header, prefix+"If-Unmodified-Since"); found && summary.ModifiedMillis/1000 > since {
+		return errPreconditionFailed
+	}
+	if etags := header[prefix+"If-None-Match"]; etags != nil {
+		if containsETag(etags, summary) {
+			return errNotModified
+		}
+	} else if since, found := parseHeaderTime(header, prefix+"If-Modified-Since"); found && summary.ModifiedMillis/1000 <= since {
+		return errNotModified
+	}
+	return nil
+}
+
+func parseHeaderTime(header http.Header, name string) (unixSeconds int64, found bool) {
+	if header[name] == nil {
+		return 0, false
+	}
+	parsed, err := http.ParseTime(header[name][0])
+	return parsed.Unix(), err == nil
+}
+
+func containsETag(lists []string, summary *record.Summary) bool {
+	actual := strings.Trim(formatETag(summary), `"`)
+	for candidate := range strings.SplitSeq(strings.Join(lists, ","), ",") {
+		candidate = strings.TrimPrefix(strings.TrimSpace(candidate), "W/")
+		if candidate == "*" || strings.Trim(candidate, `"`) == actual {
+			return true
+		}
+	}
+	return false
+}
+
+// isRangeCurrent reports whether If-Range is absent or names this version of the object.
+func isRangeCurrent(header http.Header, summary *record.Summary) bool {
+	if modified, isTime := parseHeaderTime(header, "If-Range"); isTime {
+		return modified == summary.ModifiedMillis/1000
+	}
+	return header["If-Range"] == nil || containsETag(header["If-Range"], summary)
+}
+
+// byteRange is "bytes=first-last". An omitted position is -1.
+type byteRange struct{ first, last int64 }
+
+// parseByteRange rejects malformed syntax and multiple ranges.
+func parseByteRange(text string) (parsed byteRange, isValid bool) {
+	positions, hasUnit := strings.CutPrefix(text, "bytes=")
+	firstText, lastText, hasHyphen := strings.Cut(positions, "-")
+	isValid = hasUnit && hasHyphen && positions != "-"
+	parsePosition := func(text string) int64 {
+		if text == "" {
+			return -1
+		}
+		position, err := strconv.ParseUint(text, 10, 63)
+		if errors.Is(err, strconv.ErrRange) {
+			return math.MaxInt64
+		}
+		isValid = isValid && err == nil
+		return int64(position)
+	}
+	parsed = byteRange{parsePosition(firstText), parsePosition(lastText)}
+	return parsed, isValid && (parsed.last < 0 || parsed.first <= parsed.last)
+}
+
+// resolve clamps the range to an object of size bytes. It is unsatisfiable if no byte remains.
+func (b byteRange) resolve(size int64) (resolved object.Range, isSatisfiable bool) {
+	first, last := b.first, size-1
+	if b.first < 0 {
+		first = max(size-b.last, 0)
+	} else if b.last >= 0 {
+		last = min(b.last, last)
+	}
+	return object.Range{Offset: first, Length: last - first + 1}, first <= last
+}

@@ -1,0 +1,119 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/store/object"
+)
+
+// apiError is an error response of S3.
+type apiError = sigv4.Error
+
+// statusClientClosed appears only in logs and metrics.
+const statusClientClosed = 499
+
+var (
+	errSlowDown       = newError(http.StatusServiceUnavailable, "SlowDown", "The node is overloaded; reduce the request rate.")
+	errRequestTimeout = newBadRequest("RequestTimeout", "The request body was not received within the timeout.")
+	errClientClosed   = newError(statusClientClosed, "ClientClosedRequest", "The client disconnected or stalled.")
+)
+
+func newError(statusCode int, code, format string, args ...any) *apiError {
+	return &apiError{StatusCode: statusCode, Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func newBadRequest(code, format string, args ...any) *apiError {
+	return newError(http.StatusBadRequest, code, format, args...)
+}
+
+func newInvalidArgument(format string, args ...any) *apiError {
+	return newBadRequest("InvalidArgument", format, args...)
+}
+
+func newNotImplemented(format string, args ...any) *apiError {
+	return newError(http.StatusNotImplemented, "NotImplemented", format+" is not implemented.", args...)
+}
+
+// storeErrors maps the errors of lower packages. An empty message stands for the error's own text.
+var storeErrors = []struct {
+	cause      error
+	statusCode int
+	code       string
+	message    string
+}{
+	{object.ErrNotFound, http.StatusNotFound, "NoSuchKey", "The specified key does not exist."},
+	{bucket.ErrNotFound, http.StatusNotFound, "NoSuchBucket", "The specified bucket does not exist."},
+	{object.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload", "The upload does not exist; it may have been completed, aborted or expired."},
+	{bucket.ErrNotEmpty, http.StatusConflict, "BucketNotEmpty", "The bucket is not empty."},
+	{object.ErrInvalidPart, http.StatusBadRequest, "InvalidPart", ""},
+	{object.ErrInvalidPartOrder, http.StatusBadRequest, "InvalidPartOrder", ""},
+	{object.ErrPartTooSmall, http.StatusBadRequest, "EntityTooSmall", ""},
+	{object.ErrTooLarge, http.StatusBadRequest, "EntityTooLarge", ""},
+	{object.ErrBodySize, http.StatusBadRequest, "IncompleteBody", ""},
+	{object.ErrInvalidRange, http.StatusRequestedRangeNotSatisfiable, "InvalidRange", ""},
+	{object.ErrBusy, http.StatusServiceUnavailable, "SlowDown", ""},
+	{bucket.ErrConflict, http.StatusServiceUnavailable, "SlowDown", ""},
+	{rpc.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown", ""},
+	{diskapi.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage", ""},
+}
+
+// classifyError returns the response for err. An unknown error is a 503, so that a lost quorum never looks like absence.
+func classifyError(r *request, err error) *apiError {
+	if r.statusCode == 0 && r.stream.isInterrupted.Load() {
+		return errSlowDown
+	}
+	if failure, found := errors.AsType[*apiError](err); found {
+		return failure
+	}
+	for _, known := range storeErrors {
+		if errors.Is(err, known.cause) {
+			if known.message == "" {
+				known.message = err.Error()
+			}
+			return &apiError{StatusCode: known.statusCode, Code: known.code, Message: known.message}
+		}
+	}
+	if r.ctx.Err() != nil {
+		// A failed read of the body also cancels the context, and the client may still be listening.
+		if failure, found := errors.AsType[*apiError](r.stream.readErr); found {
+			return failure
+		}
+		return errClientClosed
+	}
+	if r.identity.AccessKeyID == "" {
+		return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "The access key cannot be looked up at the moment.")
+	}
+	return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "The storage is unavailable: %v.", err)
+}
+
+type errorDocument struct {
+	XMLName   xml.Name `xml:"Error"`
+	Code      string
+	Message   string
+	Resource  string
+	RequestID string `xml:"RequestId"`
+}
+
+// writeError returns an error if the client cannot be answered.
+func (r *request) writeError(failure *apiError) error {
+	defer func() { r.statusCode = failure.StatusCode }()
+	if failure == errClientClosed {
+		return failure
+	}
+	if failure.StatusCode == http.StatusNotModified {
+		r.writeStatus(failure.StatusCode)
+		return nil
+	}
+	if failure.StatusCode == http.StatusServiceUnavailable {
+		r.header.Set("Retry-After", "1")
+	}
+	return r.writeDocument(failure.StatusCode,
+		errorDocument{Code: failure.Code, Message: failure.Message, Resource: r.http.URL.EscapedPath(), RequestID: r.id})
+}

@@ -1,0 +1,192 @@
+package s3api
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"shardwalk/internal/listing"
+	"shardwalk/internal/listing/token"
+	"shardwalk/internal/s3/listxml"
+)
+
+const (
+	listSourceHeader = "X-Shardwalk-List-Source"
+	listModeHeader   = "X-Shardwalk-List-Mode"
+	// maxListParameterBytes is twice the longest key, which leaves room for markers that clients derive from one.
+	maxListParameterBytes = 2 * maxKeyBytes
+	// minCompressedBytes is the size below which a page fits a few packets anyway.
+	minCompressedBytes = 8 << 10
+)
+
+// listVariant is what distinguishes one listing API from the others.
+type listVariant struct {
+	root   string
+	format listxml.Format
+	// afterParameter names the exclusive lower bound.
+	afterParameter string
+	usesTokens     bool
+	// addElements adds the variant's own elements to a finished page.
+	addElements func(document *listxml.Page, query *listing.Request, page *listing.Page)
+}
+
+func (h *Handler) listObjectsV1(r *request) error {
+	return h.serveListing(r, listVariant{
+		root: "ListBucketResult", afterParameter: "marker",
+		addElements: func(document *listxml.Page, query *listing.Request, page *listing.Page) {
+			// boto3 does not decode the Prefix of this version, but cannot parse a page with a forbidden character.
+			if strings.ContainsFunc(query.Prefix, isForbiddenInXML) {
+				document.AddKeyElement("Prefix", query.Prefix)
+			} else {
+				document.AddElement("Prefix", query.Prefix)
+			}
+			document.AddKeyElement("Marker", query.After)
+			if page.IsTruncated && query.Delimiter != "" {
+				document.AddKeyElement("NextMarker", page.LastEntry)
+			}
+		},
+	})
+}
+
+func (h *Handler) listObjectsV2(r *request) error {
+	if listType := r.query.Get("list-type"); listType != "2" {
+		return newInvalidArgument("list-type must be 2, not %.80q.", listType)
+	}
+	hasOwner, err := strconv.ParseBool(cmp.Or(r.query.Get("fetch-owner"), "false"))
+	if err != nil {
+		return newInvalidArgument("fetch-owner must be true or false, not %.80q.", r.query.Get("fetch-owner"))
+	}
+	return h.serveListing(r, listVariant{
+		root: "ListBucketResult", format: listxml.Format{HasOwner: hasOwner}, afterParameter: "start-after", usesTokens: true,
+		addElements: func(document *listxml.Page, query *listing.Request, page *listing.Page) {
+			document.AddKeyElement("Prefix", query.Prefix)
+			if query.After != "" {
+				document.AddKeyElement("StartAfter", query.After)
+			}
+			if query.Token != nil {
+				document.AddElement("ContinuationToken", *query.Token)
+			}
+			if page.IsTruncated {
+				document.AddElement("NextContinuationToken", page.NextToken)
+			}
+			document.AddElement("KeyCount", strconv.Itoa(page.EntryCount))
+		},
+	})
+}
+
+func (h *Handler) listObjectVersions(r *request) error {
+	versionMarker := r.query.Get("version-id-marker")
+	if versionMarker != "" && (versionMarker != "null" || r.query.Get("key-marker") == "") {
+		return newInvalidArgument("version-id-marker must be null and needs a key-marker: buckets are not versioned.")
+	}
+	return h.serveListing(r, listVariant{
+		root: "ListVersionsResult", format: listxml.Format{IsVersions: true}, afterParameter: "key-marker",
+		addElements: func(document *listxml.Page, query *listing.Request, page *listing.Page) {
+			document.AddKeyElement("Prefix", query.Prefix)
+			document.AddKeyElement("KeyMarker", query.After)
+			document.AddElement("VersionIdMarker", versionMarker)
+			if page.IsTruncated {
+				document.AddKeyElement("NextKeyMarker", page.LastEntry)
+				document.AddElement("NextVersionIdMarker", "null")
+			}
+		},
+	})
+}
+
+func (h *Handler) serveListing(r *request, variant listVariant) error {
+	query, err := parseListRequest(r, &variant)
+	if err != nil {
+		return err
+	}
+	document := listxml.NewPage(variant.format)
+	defer document.Release()
+	page, err := h.options.Listing.List(r.ctx, query, document)
+	if errors.Is(err, token.ErrInvalid) {
+		return newInvalidArgument("%v.", err)
+	} else if err != nil {
+		return err
+	}
+	document.AddElement("Name", r.bucket)
+	variant.addElements(document, query, &page)
+	document.AddElement("MaxKeys", strconv.Itoa(query.MaxEntries))
+	if query.Delimiter != "" {
+		document.AddKeyElement("Delimiter", query.Delimiter)
+	}
+	if variant.format.IsURLEncoded {
+		document.AddElement("EncodingType", "url")
+	}
+	document.AddElement("IsTruncated", strconv.FormatBool(page.IsTruncated))
+	r.header[listSourceHeader] = []string{string(page.Source)}
+	body := document.Finish(variant.root)
+	if variant.format.IsCompressed && len(body) >= minCompressedBytes {
+		r.header["Content-Encoding"], r.header["Vary"] = []string{"gzip"}, []string{"Accept-Encoding"}
+		body = h.compressor.Compress(document, body)
+	}
+	return r.writeBody(http.StatusOK, body)
+}
+
+// parseListRequest also sets the variant's encodings.
+func parseListRequest(r *request, variant *listVariant) (*listing.Request, error) {
+	query := &listing.Request{
+		Listing: token.Listing{BucketName: r.bucket, Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter")},
+		After:   r.query.Get(variant.afterParameter), ReturnsToken: variant.usesTokens,
+	}
+	if size := max(len(query.Prefix), len(query.Delimiter), len(query.After)); size > maxListParameterBytes {
+		return nil, newInvalidArgument("prefix, delimiter and %s may have %d bytes each, not %d.", variant.afterParameter, maxListParameterBytes, size)
+	}
+	// Such a delimiter could end a common prefix inside a character.
+	if !utf8.ValidString(query.Delimiter) {
+		return nil, newInvalidArgument("delimiter must be valid UTF-8, not %.80q.", query.Delimiter)
+	}
+	if values := r.query["continuation-token"]; values != nil {
+		if !variant.usesTokens {
+			return nil, newInvalidArgument("continuation-token needs list-type=2.")
+		}
+		query.Token = &values[0]
+	}
+	switch mode := r.http.Header.Get(listModeHeader); mode {
+	case "":
+	case string(listing.SourceWalk):
+		query.ForcesWalk = true
+	default:
+		return nil, newInvalidArgument("%s must be walk, not %.80q.", listModeHeader, mode)
+	}
+	var countErr, encodingErr error
+	query.MaxEntries, countErr = r.parseCount("max-keys", listing.MaxPageSize)
+	variant.format.IsURLEncoded, encodingErr = r.parseEncodingType()
+	variant.format.IsCompressed = acceptsGzip(r.http.Header["Accept-Encoding"])
+	return query, cmp.Or(countErr, encodingErr)
+}
+
+func (h *Handler) listSplitPoints(r *request) error {
+	count, err := r.parseCount("count", 0)
+	if err != nil || count < 1 {
+		return newInvalidArgument("count must be a positive integer, not %.80q.", r.query.Get("count"))
+	}
+	keys, err := h.options.Listing.FindSplitPoints(r.ctx, r.bucket, r.query.Get("prefix"), count)
+	if err != nil {
+		return err
+	}
+	document := listxml.NewPage(listxml.Format{IsURLEncoded: true})
+	defer document.Release()
+	for _, key := range keys {
+		document.AddKeyElement("Key", key)
+	}
+	return r.writeBody(http.StatusOK, document.Finish("SplitPoints"))
+}
+
+func acceptsGzip(headerValues []string) bool {
+	for _, value := range headerValues {
+		for coding := range strings.SplitSeq(value, ",") {
+			if name, parameter, _ := strings.Cut(coding, ";"); strings.EqualFold(strings.TrimSpace(name), "gzip") {
+				_, text, _ := strings.Cut(parameter, "=")
+				quality, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+				return err != nil || quality > 0
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,91 @@
+package s3api
+
+import (
+	"encoding/hex"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/store/object"
+)
+
+const (
+	userMetadataPrefix   = "x-amz-meta-"
+	maxUserMetadataBytes = 2 << 10
+	maxMetadataBytes     = 8 << 10
+	defaultContentType   = "binary/octet-stream"
+)
+
+// isStoredHeader reports whether the standard header with this canonical name is stored with an object.
+func isStoredHeader(name string) bool {
+	switch name {
+	case "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires":
+		return true
+	}
+	return false
+}
+
+// extractMetadata returns the headers to store with an object.
+func extractMetadata(header http.Header) (object.Metadata, error) {
+	var metadata object.Metadata
+	userBytes, totalBytes := 0, 0
+	for name, values := range header {
+		isUserMetadata := strings.HasPrefix(name, "X-Amz-Meta-")
+		if !isUserMetadata && !isStoredHeader(name) {
+			continue
+		}
+		value := strings.Join(values, ",")
+		if name == "Content-Encoding" {
+			value = removeChunkedEncoding(value)
+		}
+		if isUserMetadata {
+			userBytes += len(name) - len(userMetadataPrefix) + len(value)
+		} else if value == "" {
+			continue
+		}
+		totalBytes += len(name) + len(value)
+		metadata = append(metadata, object.Header{Name: strings.ToLower(name), Value: value})
+	}
+	if userBytes > maxUserMetadataBytes {
+		return nil, newBadRequest("MetadataTooLarge", "The user metadata has %d bytes; the limit is %d.", userBytes, maxUserMetadataBytes)
+	}
+	if totalBytes > maxMetadataBytes {
+		return nil, newBadRequest("MetadataTooLarge", "The stored headers have %d bytes; the limit is %d.", totalBytes, maxMetadataBytes)
+	}
+	return metadata, nil
+}
+
+func removeChunkedEncoding(contentEncoding string) string {
+	encodings := slices.DeleteFunc(strings.Split(contentEncoding, ","), func(encoding string) bool {
+		return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
+	})
+	return strings.TrimSpace(strings.Join(encodings, ","))
+}
+
+// setMetadataHeaders keeps the names of user metadata in lower case, because boto3 exposes them verbatim.
+func setMetadataHeaders(header http.Header, metadata object.Metadata) {
+	header["Content-Type"] = []string{defaultContentType}
+	for _, stored := range metadata {
+		if strings.HasPrefix(stored.Name, userMetadataPrefix) {
+			header[stored.Name] = []string{stored.Value}
+		} else {
+			header.Set(stored.Name, stored.Value)
+		}
+	}
+}
+
+// formatETag returns the quoted ETag.
+func formatETag(summary *record.Summary) string {
+	text := hex.AppendEncode(append(make([]byte, 0, 40), '"'), summary.ETag[:])
+	if summary.PartCount > 0 {
+		text = strconv.AppendUint(append(text, '-'), uint64(summary.PartCount), 10)
+	}
+	return string(append(text, '"'))
+}
+
+// setETagHeader uses S3's spelling of the name, which some clients match exactly.
+func setETagHeader(header http.Header, summary *record.Summary) {
+	header["ETag"] = []string{formatETag(summary)}
+}

@@ -1,0 +1,131 @@
+package s3api
+
+import (
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"net/url"
+	"strings"
+	"time"
+
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/store/object"
+)
+
+const copySourceHeader = "X-Amz-Copy-Source"
+
+// copySource is the object that x-amz-copy-source names.
+type copySource struct{ bucket, key string }
+
+// resolveCopySource returns the request's source, validated and authorized.
+func (h *Handler) resolveCopySource(r *request) (copySource, error) {
+	header := r.http.Header.Get(copySourceHeader)
+	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
+	withPlus, isValid := parseCopySource(escapedPath)
+	if !isValid {
+		return withPlus, newInvalidArgument("x-amz-copy-source must be a percent-encoded bucket/key, not %.200q.", header)
+	}
+	err := cmp.Or(r.authorize(withPlus.bucket, sigv4.ReadOnly), ValidateBucketName(withPlus.bucket), validateObjectName(withPlus.key, versionID))
+	if err != nil || !strings.Contains(escapedPath, "+") {
+		return withPlus, err
+	}
+	// An unescaped "+" is a space from s5cmd and a plus from a path encoder. Guessing
+	// while both keys exist would make a move delete an object that it never copied.
+	withSpace, _ := parseCopySource(strings.ReplaceAll(escapedPath, "+", " "))
+	if _, err := h.options.Objects.Head(r.ctx, withPlus.bucket, withPlus.key); errors.Is(err, object.ErrNotFound) {
+		return withSpace, nil
+	} else if err != nil {
+		return withPlus, err
+	}
+	if _, err = h.options.Objects.Head(r.ctx, withPlus.bucket, withSpace.key); errors.Is(err, object.ErrNotFound) {
+		return withPlus, nil
+	}
+	return withPlus, cmp.Or[error](err, newInvalidArgument(
+		"x-amz-copy-source is ambiguous: both %q and %q exist. Encode a plus as %%2B and a space as %%20.", withPlus.key, withSpace.key))
+}
+
+func parseCopySource(escapedPath string) (source copySource, isValid bool) {
+	path, err := url.PathUnescape(escapedPath)
+	source.bucket, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	return source, err == nil && source.key != ""
+}
+
+// openCopySource opens source, or its range requested if that is not nil, under the x-amz-copy-source-if-* conditions.
+func (h *Handler) openCopySource(r *request, source copySource, requested *byteRange) (*object.Reader, error) {
+	return h.options.Objects.Get(r.ctx, source.bucket, source.key, func(info *object.Info) (object.Range, error) {
+		selected := object.Range{Length: info.Size}
+		if err := checkConditions(r.http.Header, copySourceHeader+"-", &info.Summary); err != nil {
+			return selected, errPreconditionFailed
+		}
+		if requested != nil {
+			if requested.last >= info.Size {
+				return selected, newInvalidArgument("x-amz-copy-source-range exceeds the source object of %d bytes.", info.Size)
+			}
+			selected, _ = requested.resolve(info.Size)
+		}
+		if selected.Length > object.MaxPutSize {
+			return selected, newBadRequest("InvalidRequest", "The copy has %d bytes; the limit for one request is %d.", selected.Length, int64(object.MaxPutSize))
+		}
+		return selected, h.admitRequest(r, info.Size)
+	})
+}
+
+// copyResult is a CopyObjectResult or a CopyPartResult.
+type copyResult struct {
+	XMLName      xml.Name
+	LastModified string
+	ETag         string
+	Checksum     *checksumElement
+}
+
+func (r *request) writeCopyResult(elementName string, summary *record.Summary, checksum object.Checksum) error {
+	return r.writeXML(copyResult{
+		XMLName:      xml.Name{Space: "http://s3.amazonaws.com/doc/2006-03-01/", Local: elementName},
+		LastModified: formatXMLTime(time.UnixMilli(summary.ModifiedMillis)),
+		ETag:         formatETag(summary),
+		Checksum:     newChecksumElement(checksum),
+	})
+}
+
+func (h *Handler) copyObject(r *request) error {
+	source, err := h.resolveCopySource(r)
+	if err != nil {
+		return err
+	}
+	if r.http.Header.Get(copySourceHeader+"-Range") != "" {
+		return newInvalidArgument("x-amz-copy-source-range is valid only for UploadPartCopy.")
+	}
+	var metadata object.Metadata
+	directive := cmp.Or(r.http.Header.Get("X-Amz-Metadata-Directive"), "COPY")
+	switch {
+	case directive == "REPLACE":
+		metadata, err = extractMetadata(r.http.Header)
+	case directive != "COPY":
+		err = newInvalidArgument("x-amz-metadata-directive must be COPY or REPLACE, not %.32q.", directive)
+	case source == copySource{r.bucket, r.key}:
+		err = newBadRequest("InvalidRequest", "A copy of an object onto itself requires x-amz-metadata-directive: REPLACE.")
+	}
+	if err != nil {
+		return err
+	}
+	reader, err := h.openCopySource(r, source, nil)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if directive == "COPY" {
+		metadata = reader.Info.Metadata
+	}
+	algorithm, err := findChecksumAlgorithm(cmp.Or(r.http.Header.Get(checksumAlgorithmHeader), reader.Info.Checksum.Algorithm))
+	if err != nil {
+		return err
+	}
+	stopKeepAlive := r.keepAlive()
+	info, err := h.options.Objects.Put(r.ctx, r.bucket, r.key, metadata, newChecksummedBody(reader, reader.Range.Length, algorithm))
+	stopKeepAlive()
+	if err != nil {
+		return err
+	}
+	return r.writeCopyResult("CopyObjectResult", &info.Summary, info.Checksum)
+}

@@ -1,0 +1,134 @@
+package s3api
+
+import (
+	"context"
+	"encoding/xml"
+	"errors"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/store/bucket"
+)
+
+const (
+	maxDeleteKeyCount = 1000
+	// deleteConcurrency is high enough that the deletes of one request share group commits.
+	deleteConcurrency = 64
+	// deleteObjectsTimeout lets the client see the result for each key before its own timeout of 60 s.
+	deleteObjectsTimeout = 45 * time.Second
+)
+
+func (h *Handler) deleteObject(r *request) error {
+	if err := h.options.Objects.Delete(r.ctx, r.bucket, r.key); err != nil {
+		return err
+	}
+	r.writeStatus(http.StatusNoContent)
+	return nil
+}
+
+type deleteRequest struct {
+	XMLName xml.Name `xml:"Delete"`
+	Quiet   bool
+	Objects []deleteTarget `xml:"Object"`
+}
+
+type deleteTarget struct {
+	Key       string
+	VersionID string `xml:"VersionId"`
+	// The following fields make the delete conditional.
+	ETag, LastModifiedTime, Size string
+}
+
+type deleteResult struct {
+	XMLName xml.Name        `xml:"http://s3.amazonaws.com/doc/2006-03-01/ DeleteResult"`
+	Deleted []deleteOutcome `xml:"Deleted"`
+	Errors  []deleteOutcome `xml:"Error"`
+}
+
+type deleteOutcome struct {
+	Key       string
+	VersionID string `xml:"VersionId,omitempty"`
+	Code      string `xml:",omitempty"`
+	Message   string `xml:",omitempty"`
+}
+
+func parseDeleteRequest(content []byte) (*deleteRequest, error) {
+	var document deleteRequest
+	if err := parseDocument(content, &document); err != nil {
+		document = deleteRequest{}
+		substituted, isReversible := substituteForbiddenCharacters(content)
+		if !isReversible || parseDocument(substituted, &document) != nil {
+			return nil, err
+		}
+		for index, target := range document.Objects {
+			document.Objects[index].Key = restoreForbiddenCharacters(target.Key)
+		}
+	}
+	if len(document.Objects) == 0 || len(document.Objects) > maxDeleteKeyCount {
+		return nil, newMalformedXML("it names %d objects; the valid range is 1 to %d", len(document.Objects), maxDeleteKeyCount)
+	}
+	for _, target := range document.Objects {
+		if target.ETag != "" || target.LastModifiedTime != "" || target.Size != "" {
+			return nil, newNotImplemented("A conditional delete")
+		}
+	}
+	return &document, nil
+}
+
+func (h *Handler) deleteObjects(r *request) error {
+	claim, err := parseChecksumClaim(r.http.Header)
+	if err != nil {
+		return err
+	}
+	content, err := h.readDocument(r, claim)
+	if err != nil {
+		return err
+	}
+	document, err := parseDeleteRequest(content)
+	if err != nil {
+		return err
+	}
+	var result deleteResult
+	var unavailableCount int
+	for index, err := range h.deleteConcurrently(r, document.Objects) {
+		outcome := deleteOutcome{Key: document.Objects[index].Key, VersionID: document.Objects[index].VersionID}
+		if err == nil {
+			if !document.Quiet {
+				result.Deleted = append(result.Deleted, outcome)
+			}
+			continue
+		}
+		failure := classifyError(r, err)
+		if failure.StatusCode == http.StatusServiceUnavailable {
+			unavailableCount++
+		}
+		// Clients retry a 503, but not an error inside a 200.
+		if errors.Is(err, bucket.ErrNotFound) || unavailableCount == len(document.Objects) {
+			return err
+		}
+		outcome.Code, outcome.Message = failure.Code, failure.Message
+		result.Errors = append(result.Errors, outcome)
+	}
+	return r.writeXML(result)
+}
+
+// deleteConcurrently returns the error of each target.
+func (h *Handler) deleteConcurrently(r *request, targets []deleteTarget) []error {
+	ctx, cancel := context.WithTimeout(r.ctx, deleteObjectsTimeout)
+	defer cancel()
+	failures := make([]error, len(targets))
+	var group errgroup.Group
+	group.SetLimit(deleteConcurrency)
+	for index, target := range targets {
+		if failures[index] = validateObjectName(target.Key, target.VersionID); failures[index] == nil {
+			group.Go(func() error {
+				failures[index] = h.options.Objects.Delete(ctx, r.bucket, target.Key)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // Errors are in failures.
+	return failures
+}

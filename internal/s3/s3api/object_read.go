@@ -1,0 +1,128 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"shardwalk/internal/store/object"
+)
+
+// overridePrefix starts a query parameter that replaces a header of the response.
+const overridePrefix = "response-"
+
+// selection is the span of an object that a GET or HEAD asks for.
+type selection struct {
+	object.Range
+	// info is the version that the request was evaluated against. It is set on errors too.
+	info      *object.Info
+	isPartial bool
+}
+
+// selectRange evaluates conditions, partNumber and Range. As in S3, a malformed Range is ignored.
+func (r *request) selectRange(info *object.Info) (selection, error) {
+	selected := selection{Range: object.Range{Length: info.Size}, info: info}
+	if err := checkConditions(r.http.Header, "", &info.Summary); err != nil {
+		return selected, err
+	}
+	requested, hasRange := parseByteRange(r.http.Header.Get("Range"))
+	if r.query.Has("partNumber") {
+		if hasRange {
+			return selected, newBadRequest("InvalidRequest", "Range and partNumber cannot be combined.")
+		}
+		partNumber, err := r.parsePartNumber()
+		if err != nil {
+			return selected, err
+		}
+		selected.Range, err = info.GetPartRange(partNumber)
+		selected.isPartial = selected.Length > 0 || info.Size > 0
+		return selected, err
+	}
+	// By RFC 9110 a suffix of an empty object is satisfiable, but no Content-Range can describe it.
+	isEmptySuffix := info.Size == 0 && requested.first < 0 && requested.last > 0
+	if hasRange && !isEmptySuffix && isRangeCurrent(r.http.Header, &info.Summary) {
+		if selected.Range, selected.isPartial = requested.resolve(info.Size); !selected.isPartial {
+			return selected, fmt.Errorf("%w: the object has %d bytes", object.ErrInvalidRange, info.Size)
+		}
+	}
+	return selected, nil
+}
+
+func (h *Handler) headObject(r *request) error {
+	info, err := h.options.Objects.Head(r.ctx, r.bucket, r.key)
+	if err != nil {
+		return err
+	}
+	selected, err := r.selectRange(info)
+	return r.writeObjectHeader(selected, err)
+}
+
+func (h *Handler) getObject(r *request) error {
+	var selected selection
+	reader, err := h.options.Objects.Get(r.ctx, r.bucket, r.key, func(info *object.Info) (_ object.Range, err error) {
+		if selected, err = r.selectRange(info); err != nil {
+			return selected.Range, err
+		}
+		return selected.Range, h.admitRequest(r, info.Size)
+	})
+	if err := r.writeObjectHeader(selected, err); err != nil {
+		return err
+	}
+	defer reader.Close()
+	return reader.CopyTo(&r.stream, r.stream.interrupt)
+}
+
+// writeObjectHeader starts a successful response, or else sets the headers that belong to readErr and returns it.
+func (r *request) writeObjectHeader(selected selection, readErr error) error {
+	info := selected.info
+	if readErr == nil || errors.Is(readErr, errNotModified) {
+		setETagHeader(r.header, &info.Summary)
+		r.header["Last-Modified"] = []string{time.UnixMilli(info.ModifiedMillis).UTC().Format(http.TimeFormat)}
+		r.setObjectMetadata(info.Metadata)
+	} else if info != nil && errors.Is(readErr, object.ErrInvalidRange) {
+		r.header.Set("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
+	}
+	if readErr != nil {
+		return readErr
+	}
+	r.header["Accept-Ranges"] = []string{"bytes"}
+	r.header["Content-Length"] = []string{strconv.FormatInt(selected.Length, 10)}
+	if info.PartCount > 0 && r.query.Has("partNumber") {
+		r.header.Set("X-Amz-Mp-Parts-Count", strconv.Itoa(int(info.PartCount)))
+	}
+	if selected.isPartial {
+		r.header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.Offset, selected.Offset+selected.Length-1, info.Size))
+		r.writeStatus(http.StatusPartialContent)
+		return nil
+	}
+	if strings.EqualFold(r.http.Header.Get(checksumModeHeader), "ENABLED") {
+		setChecksumHeaders(r.header, info.Checksum)
+	}
+	r.writeStatus(http.StatusOK)
+	return nil
+}
+
+// setObjectMetadata sets the stored headers, and the response-* parameters that override them.
+func (r *request) setObjectMetadata(metadata object.Metadata) {
+	setMetadataHeaders(r.header, metadata)
+	for parameter, values := range r.query {
+		if name, found := strings.CutPrefix(parameter, overridePrefix); found && values[0] != "" && isStoredHeader(http.CanonicalHeaderKey(name)) {
+			r.header.Set(name, values[0])
+		}
+	}
+}
+
+// getObjectTagging returns an empty set, which is exact because every attempt to set tags is refused.
+func (h *Handler) getObjectTagging(r *request) error {
+	if _, err := h.options.Objects.Head(r.ctx, r.bucket, r.key); err != nil {
+		return err
+	}
+	return r.writeXML(struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ Tagging"`
+		TagSet  struct{}
+	}{})
+}

@@ -1,0 +1,117 @@
+package s3api
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"shardwalk/internal/s3/sigv4"
+)
+
+// request is the state of one S3 request. An operation returns an error or writes a
+// response: headers into header, then writeStatus and stream, or writeBody, or writeXML.
+type request struct {
+	ctx  context.Context
+	http *http.Request
+	id   string
+	// bucket, key and query are decoded. They are valid and authorized when an operation runs.
+	bucket, key   string
+	query         url.Values
+	identity      sigv4.Identity
+	operationName string
+	slots         []*slot
+
+	// header is the response's header.
+	header http.Header
+	stream clientStream
+	// statusCode is zero until the status line has been written.
+	statusCode int
+	// isKeptAlive means that the response so far is a 200 with only white space after the XML declaration.
+	isKeptAlive bool
+}
+
+func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request {
+	var id [8]byte
+	binary.BigEndian.PutUint64(id[:], rand.Uint64())
+	r := &request{
+		ctx: httpRequest.Context(), http: httpRequest, id: hex.EncodeToString(id[:]),
+		operationName: "Unknown", header: writer.Header(),
+	}
+	r.stream.initialize(writer, httpRequest)
+	r.header["X-Amz-Request-Id"] = []string{r.id}
+	return r
+}
+
+func (r *request) parseTarget() (err error) {
+	r.bucket, r.key, _ = strings.Cut(strings.TrimPrefix(r.http.URL.Path, "/"), "/")
+	r.query, err = sigv4.ParseQuery(r.http.URL.RawQuery)
+	return err
+}
+
+// acquireSlot admits the request. The slot is held until releaseSlots.
+func (r *request) acquireSlot(pool *admission) error {
+	acquired, err := pool.acquire(r.ctx, &r.stream)
+	if err == nil {
+		r.slots = append(r.slots, acquired)
+	}
+	return err
+}
+
+func (r *request) releaseSlots() {
+	for _, held := range r.slots {
+		held.release()
+	}
+	r.slots = r.slots[:0]
+}
+
+// parseCount returns the non-negative integer parameter name, or defaultValue if it is absent.
+func (r *request) parseCount(name string, defaultValue int) (int, error) {
+	if !r.query.Has(name) {
+		return defaultValue, nil
+	}
+	count, err := strconv.ParseUint(r.query.Get(name), 10, 31)
+	if err != nil {
+		return 0, newInvalidArgument("%s must be an integer from 0 to 2147483647, not %q.", name, r.query.Get(name))
+	}
+	return int(count), nil
+}
+
+// parseEncodingType reports whether the request asks for percent-encoded keys.
+func (r *request) parseEncodingType() (bool, error) {
+	if encodingType := r.query.Get("encoding-type"); encodingType != "url" && encodingType != "" {
+		return false, newInvalidArgument("encoding-type must be url, not %q.", encodingType)
+	}
+	return r.query.Get("encoding-type") == "url", nil
+}
+
+// clearInterrupt lets a request be answered although the read of its body was interrupted.
+func (r *request) clearInterrupt() {
+	if r.stream.clearInterrupt() {
+		r.header.Set("Connection", "close") // The read deadline may have cancelled the connection's context.
+		for _, held := range r.slots {
+			held.setHolder(&r.stream)
+		}
+	}
+}
+
+// writeStatus sends the status line and the header.
+func (r *request) writeStatus(statusCode int) {
+	r.statusCode = statusCode
+	r.clearInterrupt() // An interrupt can arrive just after the last read, and the request then succeeds.
+	r.stream.startResponse(statusCode)
+}
+
+// writeBody sends a complete response whose body is XML. It does not retain body.
+func (r *request) writeBody(statusCode int, body []byte) error {
+	r.header["Content-Type"] = []string{xmlContentType}
+	r.header["Content-Length"] = []string{strconv.Itoa(len(body))}
+	r.writeStatus(statusCode)
+	joinHeaderAndBody(r.http, len(body))
+	_, err := r.stream.Write(body)
+	return err
+}

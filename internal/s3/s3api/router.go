@@ -1,0 +1,150 @@
+package s3api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+
+	"shardwalk/internal/s3/sigv4"
+)
+
+// resourceKind is what a request's path names.
+type resourceKind uint8
+
+const (
+	serviceResource resourceKind = iota
+	bucketResource
+	objectResource
+)
+
+// operation is a row of the routing table.
+type operation struct {
+	name     string
+	method   string
+	resource resourceKind
+	// selector is the query parameter that selects the operation, or empty for the default of its method.
+	selector string
+	// isCopy means that the header x-amz-copy-source selects the operation.
+	isCopy bool
+	// parameters are the other query parameters that the operation understands.
+	parameters []string
+	serve      func(*request) error
+}
+
+// listOperations returns the routing table. The first match wins.
+func (h *Handler) listOperations() []operation {
+	read := []string{"partNumber", "versionId"}
+	list := func(names ...string) []string { return append(names, "prefix", "delimiter", "encoding-type") }
+	return []operation{
+		{"ListObjectsV2", http.MethodGet, bucketResource, "list-type", false, list("max-keys", "continuation-token", "start-after", "fetch-owner"), h.listObjectsV2},
+		{"ListObjectVersions", http.MethodGet, bucketResource, "versions", false, list("max-keys", "key-marker", "version-id-marker"), h.listObjectVersions},
+		{"ListSplitPoints", http.MethodGet, bucketResource, "shardwalk-splits", false, list("count"), h.listSplitPoints},
+		{"ListMultipartUploads", http.MethodGet, bucketResource, "uploads", false, list("max-uploads", "key-marker", "upload-id-marker"), h.listMultipartUploads},
+		{"GetBucketLocation", http.MethodGet, bucketResource, "location", false, nil, h.getBucketLocation},
+		{"ListObjects", http.MethodGet, bucketResource, "", false, list("max-keys", "marker"), h.listObjectsV1},
+		{"HeadBucket", http.MethodHead, bucketResource, "", false, nil, h.headBucket},
+		{"CreateBucket", http.MethodPut, bucketResource, "", false, nil, h.createBucket},
+		{"DeleteBucket", http.MethodDelete, bucketResource, "", false, nil, h.deleteBucket},
+		{"DeleteObjects", http.MethodPost, bucketResource, "delete", false, nil, h.deleteObjects},
+
+		{"ListParts", http.MethodGet, objectResource, "uploadId", false, []string{"max-parts", "part-number-marker"}, h.listParts},
+		{"GetObjectTagging", http.MethodGet, objectResource, "tagging", false, []string{"versionId"}, h.getObjectTagging},
+		{"GetObject", http.MethodGet, objectResource, "", false, read, h.getObject},
+		{"HeadObject", http.MethodHead, objectResource, "", false, read, h.headObject},
+		{"UploadPartCopy", http.MethodPut, objectResource, "uploadId", true, []string{"partNumber"}, h.uploadPartCopy},
+		{"UploadPart", http.MethodPut, objectResource, "uploadId", false, []string{"partNumber"}, h.uploadPart},
+		{"CopyObject", http.MethodPut, objectResource, "", true, nil, h.copyObject},
+		{"PutObject", http.MethodPut, objectResource, "", false, nil, h.putObject},
+		{"CreateMultipartUpload", http.MethodPost, objectResource, "uploads", false, nil, h.createMultipartUpload},
+		{"CompleteMultipartUpload", http.MethodPost, objectResource, "uploadId", false, nil, h.completeMultipartUpload},
+		{"AbortMultipartUpload", http.MethodDelete, objectResource, "uploadId", false, nil, h.abortMultipartUpload},
+		{"DeleteObject", http.MethodDelete, objectResource, "", false, []string{"versionId"}, h.deleteObject},
+
+		{"ListBuckets", http.MethodGet, serviceResource, "", false, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, h.listBuckets},
+	}
+}
+
+func (h *Handler) route(r *request) (*operation, error) {
+	resource := serviceResource
+	if r.key != "" {
+		resource = objectResource
+	} else if r.bucket != "" {
+		resource = bucketResource
+	}
+	for index := range h.operations {
+		candidate := &h.operations[index]
+		if candidate.resource == resource && candidate.method == r.http.Method &&
+			(candidate.selector == "" || r.query.Has(candidate.selector)) &&
+			(!candidate.isCopy || r.http.Header[copySourceHeader] != nil) {
+			return candidate, h.checkParameters(r, candidate)
+		}
+	}
+	if r.http.Method == http.MethodPost && resource != serviceResource {
+		return nil, newNotImplemented("This POST operation")
+	}
+	return nil, newError(http.StatusMethodNotAllowed, "MethodNotAllowed", "The method %s is not allowed on this resource.", r.http.Method)
+}
+
+func (o *operation) isRead() bool { return o.method == http.MethodGet || o.method == http.MethodHead }
+
+// checkParameters refuses an unknown subresource, which must never run as a listing or a write.
+// Subresources have no value, so a read ignores other unknown parameters, as S3 does.
+func (h *Handler) checkParameters(r *request, selected *operation) error {
+	for name, values := range r.query {
+		isKnown := name == selected.selector || slices.Contains(selected.parameters, name) || isSigningParameter(name)
+		if !isKnown && (!selected.isRead() || values[0] == "" && !h.isOrdinaryParameter(name)) {
+			return newNotImplemented("%s with the query parameter %q", r.http.Method, name)
+		}
+	}
+	return nil
+}
+
+// isOrdinaryParameter reports whether name is known not to be a subresource, even if its value is empty.
+func (h *Handler) isOrdinaryParameter(name string) bool {
+	return strings.HasPrefix(name, overridePrefix) ||
+		slices.ContainsFunc(h.operations, func(other operation) bool { return slices.Contains(other.parameters, name) })
+}
+
+// isSigningParameter reports whether name is added by an SDK or a presigner and selects nothing.
+func isSigningParameter(name string) bool {
+	switch name = strings.ToLower(name); name {
+	case "x-id", "awsaccesskeyid", "expires", "signature", "content-type", "content-md5":
+		return true
+	}
+	return strings.HasPrefix(name, "x-amz-")
+}
+
+// validate checks what all operations have in common: permissions, names and unsupported features.
+func (o *operation) validate(r *request) error {
+	if o.resource == serviceResource {
+		return nil
+	}
+	access := sigv4.ReadWrite
+	if o.isRead() {
+		access = sigv4.ReadOnly
+	}
+	if err := r.authorize(r.bucket, access); err != nil {
+		return err
+	}
+	if err := ValidateBucketName(r.bucket); err != nil {
+		return err
+	}
+	if o.resource == objectResource {
+		if err := validateObjectName(r.key, r.query.Get("versionId")); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(checkExpectedOwner(r.http.Header), checkUnsupportedHeaders(r.http.Header, !o.isRead()))
+}
+
+func (r *request) authorize(bucketName string, access sigv4.Access) error {
+	if r.identity.Permissions.Allows(bucketName, access) {
+		return nil
+	}
+	action := "read"
+	if access == sigv4.ReadWrite {
+		action = "write"
+	}
+	return newError(http.StatusForbidden, "AccessDenied", "The access key may not %s the bucket %q.", action, bucketName)
+}

@@ -1,0 +1,41 @@
+package s3api
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"shardwalk/internal/cluster/rawsocket"
+)
+
+const (
+	maxHeaderBytes = 32 << 10
+	headerTimeout  = 20 * time.Second
+	// idleTimeout exceeds the 90 s of most SDKs, so that the client closes an idle connection first.
+	idleTimeout = 2 * time.Minute
+)
+
+// NewServer returns a server for handler that bounds the size of headers and the time to
+// send them. Handler sets the deadlines of bodies; the caller bounds the number of connections.
+func NewServer(handler http.Handler) *http.Server {
+	return &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, ConnContext: addConnection}
+}
+
+type connectionKey struct{}
+
+func addConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// joinHeaderAndBody must precede the single write of a body of bodySize bytes. net/http sends its 4 KiB buffer and
+// the rest separately, and each would wake the client (journal/page-rendering.md).
+func joinHeaderAndBody(httpRequest *http.Request, bodySize int) {
+	const minJoinedBytes = 16 << 10
+	if bodySize < minJoinedBytes || httpRequest.Method == http.MethodHead {
+		return
+	}
+	if connection, isPlain := httpRequest.Context().Value(connectionKey{}).(*rawsocket.Connection); isPlain {
+		connection.JoinNextWrites()
+	}
+}

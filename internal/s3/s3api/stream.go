@@ -1,0 +1,163 @@
+package s3api
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"shardwalk/internal/s3/sigv4"
+)
+
+const (
+	// A client is stalled for as long as the server has been blocked on it since it last
+	// transferred minProgressBytes. Counting bytes, not calls, catches a client that sends a byte at a time.
+	minProgressBytes = 32 << 10
+	stallTimeout     = 60 * time.Second
+	// maxWriteBytes divides large writes, so that each gets its own deadline. A listing page is one write.
+	maxWriteBytes = 512 << 10
+	// drainTimeout bounds the time that net/http spends discarding an unread request body.
+	drainTimeout = 2 * time.Second
+
+	// The body of a rejected request is discarded within these limits, which cover the parts of all common clients.
+	maxDiscardedBytes = 64 << 20
+	discardTimeout    = 10 * time.Second
+	// continueTimeout is below the 1 s after which SDKs send the body without a 100 Continue.
+	continueTimeout = 500 * time.Millisecond
+)
+
+// clientStream reads the request body and writes the response body under deadlines.
+// interrupt and getStallTime may be called concurrently with Read or Write.
+type clientStream struct {
+	body       io.ReadCloser
+	writer     http.ResponseWriter
+	controller *http.ResponseController
+	createdAt  time.Time
+
+	// readErr is permanent. After io.EOF the read deadline must stay unset, since net/http
+	// then reads in the background and cancels the request's context if that read fails.
+	readErr                  error
+	receivedBytes, sentBytes int64
+	progressBytes            int
+	stallTime                time.Duration
+
+	// stallStart is the start of the stall in nanoseconds after createdAt, plus 1, or 0 outside a transfer.
+	stallStart    atomic.Int64
+	isInterrupted atomic.Bool
+	isResponding  atomic.Bool
+}
+
+func (s *clientStream) initialize(writer http.ResponseWriter, httpRequest *http.Request) {
+	s.body, s.writer, s.controller, s.createdAt = httpRequest.Body, writer, http.NewResponseController(writer), time.Now()
+	if httpRequest.ContentLength == 0 {
+		s.readErr = io.EOF
+	}
+}
+
+// transfer runs one read or write. Errors of setDeadline are ignored: on a closed connection the transfer fails too.
+func (s *clientStream) transfer(setDeadline func(time.Time) error, run func([]byte) (int, error), buffer []byte) (int, error) {
+	stallStart := time.Now().Add(-s.stallTime)
+	_ = setDeadline(stallStart.Add(stallTimeout))
+	if s.isInterrupted.Load() { // Checked after setDeadline, which would otherwise undo a concurrent interrupt.
+		_ = setDeadline(stallStart)
+		return 0, os.ErrDeadlineExceeded
+	}
+	s.stallStart.Store(int64(stallStart.Sub(s.createdAt)) + 1)
+	count, err := run(buffer)
+	s.stallStart.Store(0)
+	if s.progressBytes += count; s.progressBytes >= minProgressBytes || err != nil {
+		s.progressBytes, s.stallTime = 0, 0
+	} else {
+		s.stallTime = time.Since(stallStart)
+	}
+	return count, err
+}
+
+// Read returns io.EOF or an error that wraps an *apiError.
+func (s *clientStream) Read(buffer []byte) (int, error) {
+	if s.readErr != nil {
+		return 0, s.readErr
+	}
+	count, err := s.transfer(s.controller.SetReadDeadline, s.body.Read, buffer)
+	s.receivedBytes += int64(count)
+	switch {
+	case err == nil || errors.Is(err, io.EOF):
+		s.readErr = err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		s.readErr = errRequestTimeout
+	default:
+		s.readErr = fmt.Errorf("%w: %v", sigv4.ErrIncompleteBody, err)
+	}
+	return count, s.readErr
+}
+
+// Close does nothing: net/http closes the original body.
+func (s *clientStream) Close() error { return nil }
+
+// Write returns an error that wraps errClientClosed if it fails.
+func (s *clientStream) Write(buffer []byte) (int, error) {
+	total := 0
+	for total < len(buffer) {
+		count, err := s.transfer(s.controller.SetWriteDeadline, s.writer.Write, buffer[total:min(len(buffer), total+maxWriteBytes)])
+		total += count
+		s.sentBytes += int64(count)
+		if err != nil {
+			return total, fmt.Errorf("%w: %v", errClientClosed, err)
+		}
+	}
+	return total, nil
+}
+
+// discardBody consumes the rest of a rejected request's body. Closing a socket with unread
+// data resets the connection, and the client would see that reset instead of the error.
+func (s *clientStream) discardBody(httpRequest *http.Request) {
+	awaitsContinue := httpRequest.Header["Expect"] != nil && s.receivedBytes == 0 && time.Since(s.createdAt) < continueTimeout
+	if s.readErr != nil || awaitsContinue || s.isInterrupted.Load() || httpRequest.ContentLength-s.receivedBytes > maxDiscardedBytes {
+		return
+	}
+	_ = s.controller.SetReadDeadline(time.Now().Add(discardTimeout))
+	_, s.readErr = io.CopyN(io.Discard, s.body, maxDiscardedBytes+1)
+}
+
+// startResponse bounds what net/http does on its own: draining the request body and flushing the response.
+func (s *clientStream) startResponse(statusCode int) {
+	now := time.Now()
+	if s.readErr == nil {
+		_ = s.controller.SetReadDeadline(now.Add(drainTimeout))
+	}
+	_ = s.controller.SetWriteDeadline(now.Add(stallTimeout))
+	s.isResponding.Store(true)
+	s.writer.WriteHeader(statusCode)
+}
+
+// getStallTime returns the length of the client's stall, or zero if the server is not blocked on it.
+func (s *clientStream) getStallTime() time.Duration {
+	stallStart := s.stallStart.Load()
+	if stallStart == 0 {
+		return 0
+	}
+	return time.Since(s.createdAt) - time.Duration(stallStart-1)
+}
+
+// clearInterrupt lets an interrupted request be answered, and reports whether it was interrupted.
+func (s *clientStream) clearInterrupt() bool {
+	wasInterrupted := s.isInterrupted.Swap(false)
+	if wasInterrupted && !errors.Is(s.readErr, io.EOF) {
+		s.readErr = nil
+	}
+	return wasInterrupted
+}
+
+// interrupt makes the current and all later reads and writes fail, until clearInterrupt. It sets only the deadline
+// of the blocked direction: a read deadline during the response would fail the connection's next request.
+func (s *clientStream) interrupt() {
+	s.isInterrupted.Store(true)
+	if !s.isResponding.Load() {
+		_ = s.controller.SetReadDeadline(s.createdAt)
+		return
+	}
+	_ = s.controller.SetWriteDeadline(s.createdAt)
+}

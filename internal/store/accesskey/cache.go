@@ -1,0 +1,127 @@
+package accesskey
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shardwalk/internal/s3/sigv4"
+)
+
+const (
+	// MaxStaleness bounds the time for which a node accepts a rotated or revoked secret.
+	MaxStaleness = 5 * time.Second
+	// refreshAge starts a refresh early enough that requests with a known key do not wait for it.
+	refreshAge = time.Second
+	// minRefreshInterval bounds the disk reads that requests with unknown keys can cause.
+	minRefreshInterval = 250 * time.Millisecond
+)
+
+// Cache implements sigv4.KeyStore. It holds all keys, so a request never reads a record of its own, and it
+// reads nothing while only the root key is in use.
+type Cache struct {
+	store   *Store
+	rootID  string
+	rootKey sigv4.Key
+	current atomic.Pointer[snapshot]
+	// requests hands each new pending refresh to Run.
+	requests chan *refresh
+
+	mutex sync.Mutex // guards pending
+	// pending is the refresh that has been requested and has not started.
+	pending *refresh
+}
+
+type snapshot struct {
+	keys map[string]sigv4.Key
+	// readStart is on the monotonic clock.
+	readStart time.Time
+}
+
+// refresh is one read of the keys. result and err are valid once done is closed.
+type refresh struct {
+	done   chan struct{}
+	result *snapshot
+	err    error
+}
+
+// NewCache returns an empty cache. Lookups of keys other than the root key need Run.
+func NewCache(store *Store, rootID, rootSecret string) *Cache {
+	rootKey := sigv4.Key{Secret: rootSecret, Permissions: sigv4.Permissions{Admin: true}}
+	return &Cache{store: store, rootID: rootID, rootKey: rootKey, requests: make(chan *refresh, 1)}
+}
+
+// LookupKey implements sigv4.KeyStore. It reports an id as unknown only after a read that began after the call.
+func (c *Cache) LookupKey(ctx context.Context, id string) (sigv4.Key, error) {
+	if id == c.rootID {
+		return c.rootKey, nil
+	}
+	if cached := c.current.Load(); cached != nil {
+		age := time.Since(cached.readStart)
+		if key, found := cached.keys[id]; found && age < MaxStaleness {
+			if age >= refreshAge {
+				c.requestRefresh()
+			}
+			return key, nil
+		}
+	}
+	next := c.requestRefresh()
+	select {
+	case <-next.done:
+	case <-ctx.Done():
+		return sigv4.Key{}, ctx.Err()
+	}
+	if next.err != nil {
+		return sigv4.Key{}, next.err
+	}
+	key, found := next.result.keys[id]
+	if !found {
+		return sigv4.Key{}, sigv4.ErrUnknownAccessKey
+	}
+	return key, nil
+}
+
+func (c *Cache) requestRefresh() *refresh {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pending == nil {
+		c.pending = &refresh{done: make(chan struct{})}
+		c.requests <- c.pending // The buffer is empty whenever pending is nil.
+	}
+	return c.pending
+}
+
+// Run performs the requested refreshes until ctx ends.
+func (c *Cache) Run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case next := <-c.requests:
+			c.mutex.Lock()
+			c.pending = nil
+			c.mutex.Unlock()
+			if next.result, next.err = c.readSnapshot(ctx); next.err == nil {
+				c.current.Store(next.result)
+			}
+			close(next.done)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(minRefreshInterval):
+		}
+	}
+}
+
+func (c *Cache) readSnapshot(ctx context.Context) (*snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, MaxStaleness)
+	defer cancel()
+	result := &snapshot{keys: map[string]sigv4.Key{}, readStart: time.Now()}
+	keys, err := c.store.readKeys(ctx)
+	for id, key := range keys {
+		result.keys[id] = sigv4.Key{Secret: key.Secret, Permissions: key.buildPermissions()}
+	}
+	return result, err
+}

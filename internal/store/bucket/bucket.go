@@ -1,0 +1,62 @@
+// Package bucket keeps the bucket records. An acknowledged write never ends up in a deleted bucket, and a
+// repeated creation never hides objects. Gateways cache records without any timeout: disks report the fence
+// of a deletion with every reply, so a request reads no bucket record unless its cached one is stale.
+package bucket
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// Errors that the caller can act on. Any other error means that a set is unavailable.
+var (
+	ErrNotFound = errors.New("bucket does not exist")
+	ErrNotEmpty = errors.New("bucket is not empty")
+	// ErrConflict means that concurrent requests kept changing the bucket. The client may retry.
+	ErrConflict = errors.New("conflicting operations on the bucket are in progress")
+)
+
+// Bucket is one generation of one incarnation of a bucket.
+type Bucket struct {
+	Name string
+	ID   record.BucketID
+	// Generation starts at 1 and grows with every deletion that is aborted.
+	Generation uint64
+	Created    time.Time
+
+	state state
+}
+
+// state is part of the disk format.
+type state uint8
+
+const (
+	stateDeleted state = iota
+	stateActive
+	stateDeleting
+)
+
+// CheckFence takes the highest diskapi.State.BucketFence in the replies of a quorum. It returns an error
+// that wraps diskapi.ErrBucketFenced if b may be stale, which makes Store.WithBucket retry.
+func (b Bucket) CheckFence(fence uint64) error {
+	if fence < b.Generation {
+		return nil
+	}
+	return fmt.Errorf("%w: generation=%d, fence=%d", diskapi.ErrBucketFenced, b.Generation, fence)
+}
+
+// Query selects a page of buckets. After is exclusive. A Limit of zero means all.
+type Query struct {
+	Prefix, After string
+	Limit         int
+}
+
+// Page lists buckets by name.
+type Page struct {
+	Buckets     []Bucket
+	IsTruncated bool
+}

@@ -1,0 +1,98 @@
+package bucket
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/walk"
+)
+
+// The history of a bucket name is a sequence of slots, each decided once. The keys in record.SpaceBucket are:
+//
+//	"d" name 0x00 ^slot          the decided value, newest first
+//	"p" name 0x00 slot ballot    a proposal, deleted once the slot is decided
+//
+// Decided values are never deleted. A scan is not a snapshot, so it could see an old value's tombstone on one
+// disk and miss the new value on the others, and report a live bucket as missing.
+const (
+	decisionTag = "d"
+	proposalTag = "p"
+	valueFormat = 1
+	// slotSuffixSize is the length of the separator and the slot number.
+	slotSuffixSize = 1 + 8
+)
+
+// slot is one state of a bucket name. Slot zero, before the first creation, is deleted.
+type slot struct {
+	number uint64
+	bucket Bucket
+	// proposer is random, and tells a swap whether its own value was decided.
+	proposer uint64
+}
+
+// slotValue is the disk format of a slot, in big-endian order.
+type slotValue struct {
+	Format        uint8
+	State         state
+	ID            record.BucketID
+	Generation    uint64
+	CreatedMillis int64
+	Proposer      uint64
+}
+
+func (s slot) encode() []byte {
+	// Append fails only for a type without a fixed size.
+	encoded, _ := binary.Append(nil, binary.BigEndian, slotValue{valueFormat, s.bucket.state, s.bucket.ID, s.bucket.Generation, s.bucket.Created.UnixMilli(), s.proposer})
+	return encoded
+}
+
+func decodeSlot(name string, number uint64, encoded []byte) (slot, error) {
+	var value slotValue
+	if size, err := binary.Decode(encoded, binary.BigEndian, &value); err != nil || size != len(encoded) || value.Format != valueFormat || value.State > stateDeleting {
+		return slot{}, fmt.Errorf("%w: bucket %q, slot=%d, value=%x, expected format %d", record.ErrMalformed, name, number, encoded, valueFormat)
+	}
+	bucket := Bucket{Name: name, ID: value.ID, Generation: value.Generation, Created: time.UnixMilli(value.CreatedMillis).UTC(), state: value.State}
+	return slot{number: number, bucket: bucket, proposer: value.Proposer}, nil
+}
+
+func decodeDecision(entry walk.Entry) (slot, error) {
+	text := strings.TrimPrefix(entry.Key.Name(), decisionTag)
+	nameSize := len(text) - slotSuffixSize
+	if nameSize < 0 {
+		return slot{}, fmt.Errorf("%w: bucket key %v", record.ErrMalformed, entry.Key)
+	}
+	return decodeSlot(text[:nameSize], ^binary.BigEndian.Uint64([]byte(text[nameSize+1:])), entry.Record.Value)
+}
+
+func newNamePrefix(tag, name string) record.Key {
+	return record.NewKey(record.SpaceBucket, 0, tag+name+"\x00")
+}
+
+func appendNumber(key record.Key, number uint64) record.Key {
+	return key + record.Key(binary.BigEndian.AppendUint64(nil, number))
+}
+
+func newDecisionKey(name string, number uint64) record.Key {
+	return appendNumber(newNamePrefix(decisionTag, name), ^number)
+}
+
+func (s *Store) locateName(name string) layout.SetIndex { return s.client.Layout.LocateSet(0, name) }
+
+// readLatest returns the newest decided slot. A swap takes effect when its decision is written, so a reader
+// never looks at proposals.
+func (s *Store) readLatest(ctx context.Context, name string) (slot, error) {
+	if strings.Contains(name, "\x00") {
+		return slot{}, fmt.Errorf("%w: name %q contains a zero byte", ErrNotFound, name)
+	}
+	prefix := newNamePrefix(decisionTag, name)
+	result, err := s.walker.ScanSet(ctx, s.locateName(name), prefix, record.PrefixEnd(prefix), 1)
+	if err != nil || len(result.Entries) == 0 {
+		return slot{bucket: Bucket{Name: name}}, err
+	}
+	return decodeDecision(result.Entries[0])
+}

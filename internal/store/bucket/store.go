@@ -1,0 +1,140 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/replication/walk"
+)
+
+const (
+	// maxAttemptCount bounds the retries of a request while other requests keep changing its bucket.
+	maxAttemptCount = 8
+	// deletionTimeout is how long a request waits for a deletion in progress before it aborts it. Aborting is
+	// safe at any time; the wait only lets a deletion finish.
+	deletionTimeout   = 2 * time.Second
+	firstPollInterval = 2 * time.Millisecond
+	listBatchSize     = 1000
+)
+
+// Store is a gateway's access to buckets. It is safe for concurrent use. It does not validate names.
+type Store struct {
+	client *quorum.Client
+	walker *walk.Walker
+	// cache maps a name to a Bucket that was once active. Missing buckets are never cached.
+	cache sync.Map
+}
+
+// New returns a store. It starts no goroutines.
+func New(client *quorum.Client, walker *walk.Walker) *Store {
+	return &Store{client: client, walker: walker}
+}
+
+// Create creates a bucket. If it exists, Create succeeds and changes nothing.
+func (s *Store) Create(ctx context.Context, name string) error {
+	latest, err := s.readLatest(ctx, name)
+	if err != nil || latest.bucket.state != stateDeleted {
+		return err
+	}
+	// Every successor of a deleted bucket is a creation, so it does not matter whose is decided.
+	_, _, err = s.swap(ctx, latest, Bucket{Name: name, ID: record.BucketID(newRandomID()), Generation: 1, Created: s.client.Now(), state: stateActive})
+	return err
+}
+
+// Get reads a bucket, bypassing the cache. A bucket exists until its deletion is decided.
+func (s *Store) Get(ctx context.Context, name string) (Bucket, error) {
+	latest, err := s.readExisting(ctx, name)
+	return latest.bucket, err
+}
+
+func (s *Store) readExisting(ctx context.Context, name string) (slot, error) {
+	latest, err := s.readLatest(ctx, name)
+	if err == nil && latest.bucket.state == stateDeleted {
+		return slot{}, fmt.Errorf("%w: %q", ErrNotFound, name)
+	}
+	return latest, err
+}
+
+// WithBucket calls operation with the cached bucket, and again with a fresh one while it returns
+// diskapi.ErrBucketFenced. operation passes the generation to its writes, and the fence of its reads to CheckFence.
+// An error that also matches quorum.ErrNoQuorum is not retried: some disk may have stored that commit.
+func (s *Store) WithBucket(ctx context.Context, name string, operation func(Bucket) error) error {
+	for range maxAttemptCount {
+		current, err := s.getActive(ctx, name)
+		if err != nil {
+			return err
+		}
+		if err = operation(current); !errors.Is(err, diskapi.ErrBucketFenced) {
+			return err
+		}
+		s.cache.CompareAndDelete(name, current)
+		if errors.Is(err, quorum.ErrNoQuorum) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: bucket %q was fenced %d times", ErrConflict, name, maxAttemptCount)
+}
+
+// getActive returns a generation that was active at some time. It waits for a deletion in progress, or aborts it.
+func (s *Store) getActive(ctx context.Context, name string) (Bucket, error) {
+	if cached, isCached := s.cache.Load(name); isCached {
+		return cached.(Bucket), nil
+	}
+	for start, interval := time.Now(), firstPollInterval; ; interval = min(2*interval, deletionTimeout/8) {
+		latest, err := s.readExisting(ctx, name)
+		switch {
+		case err != nil:
+		case latest.bucket.state == stateActive:
+			s.cache.Store(name, latest.bucket)
+			return latest.bucket, nil
+		case time.Since(start) < deletionTimeout:
+			err = sleep(ctx, interval)
+		default:
+			err = s.abortDeletion(ctx, latest)
+		}
+		if err != nil {
+			return Bucket{}, err
+		}
+	}
+}
+
+// List returns a page of buckets.
+func (s *Store) List(ctx context.Context, query Query) (*Page, error) {
+	start := record.NewKey(record.SpaceBucket, 0, decisionTag+query.Prefix)
+	end := record.PrefixEnd(start)
+	start = max(start, record.PrefixEnd(newNamePrefix(decisionTag, query.After)))
+	page := &Page{}
+	for {
+		result, err := s.walker.ScanAllSets(ctx, start, end, listBatchSize)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range result.Entries {
+			// A name's newest slot comes first, and moves start past its older ones.
+			if entry.Key < start {
+				continue
+			}
+			latest, err := decodeDecision(entry)
+			if err != nil {
+				return nil, err
+			}
+			start = record.PrefixEnd(newNamePrefix(decisionTag, latest.bucket.Name))
+			if latest.bucket.state == stateDeleted {
+				continue
+			}
+			if page.IsTruncated = query.Limit > 0 && len(page.Buckets) == query.Limit; page.IsTruncated {
+				return page, nil
+			}
+			page.Buckets = append(page.Buckets, latest.bucket)
+		}
+		if len(result.Entries) < listBatchSize {
+			return page, nil
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package erasure
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"shardwalk/internal/cluster/layout"
+)
+
+// ChecksumSize is the number of bytes that follow each stored block.
+const ChecksumSize = 8
+
+// Stripe is a span of data that is encoded as a unit. Data block i holds the bytes from i * GetBlockSize(),
+// padded with zeros.
+type Stripe struct {
+	Code
+	// Offset is a multiple of GetStripeSize(). Size is from 1 to GetStripeSize().
+	Offset int64
+	Size   int
+}
+
+// Blocks has a stripe's blocks by shard index, without checksums. A missing block is empty.
+type Blocks [][]byte
+
+// GetBlockSize returns the size of each block without its checksum.
+func (s Stripe) GetBlockSize() int { return (s.Size + s.DataShards - 1) / s.DataShards }
+
+// GetStoredSize returns the size of each block with its checksum.
+func (s Stripe) GetStoredSize() int { return s.GetBlockSize() + ChecksumSize }
+
+// GetBufferSize returns the size of the buffer that Encode needs.
+func (s Stripe) GetBufferSize() int { return s.GetBlockSize() * s.codec.shardCount }
+
+// GetShardOffset returns the offset of the stripe's block in each shard.
+func (s Stripe) GetShardOffset() int64 {
+	return s.Offset / int64(s.GetStripeSize()) * int64(s.codec.blockSize+ChecksumSize)
+}
+
+// GetDataShards returns the shards that hold the stripe's bytes in [start, end), which is not empty.
+func (s Stripe) GetDataShards(start, end int) layout.DiskMask {
+	first, last := start/s.GetBlockSize(), (end-1)/s.GetBlockSize()
+	return layout.DiskMask(uint64(1)<<(last+1) - uint64(1)<<first)
+}
+
+// Encode takes the data in buffer[:Size], writes the padding and the parity after it, and returns the blocks
+// as slices of buffer.
+func (s Stripe) Encode(buffer []byte) Blocks {
+	blockSize := s.GetBlockSize()
+	clear(buffer[s.Size : blockSize*s.DataShards])
+	blocks := make(Blocks, s.codec.shardCount)
+	for index := range blocks {
+		blocks[index] = buffer[index*blockSize : (index+1)*blockSize]
+	}
+	if s.DataShards == len(blocks) {
+		return blocks
+	}
+	if err := s.codec.encoders[s.DataShards]().Encode(blocks); err != nil {
+		panic(fmt.Sprintf("erasure: encode size=%d, dataShards=%d: %v", s.Size, s.DataShards, err))
+	}
+	return blocks
+}
+
+// AppendStored appends the block of shard and its checksum.
+func (s Stripe) AppendStored(buffer []byte, shard layout.DiskIndex, block []byte) []byte {
+	return binary.LittleEndian.AppendUint64(append(buffer, block...), s.computeChecksum(shard, block))
+}
+
+// Verify returns the block in stored, or ErrCorrupt.
+func (s Stripe) Verify(shard layout.DiskIndex, stored []byte) ([]byte, error) {
+	if len(stored) != s.GetStoredSize() {
+		return nil, fmt.Errorf("%w: shard=%d, offset=%d: size %d, expected %d", ErrCorrupt, shard, s.GetShardOffset(), len(stored), s.GetStoredSize())
+	}
+	block := stored[:s.GetBlockSize()]
+	if binary.LittleEndian.Uint64(stored[len(block):]) != s.computeChecksum(shard, block) {
+		return nil, fmt.Errorf("%w: shard=%d, offset=%d: checksum mismatch", ErrCorrupt, shard, s.GetShardOffset())
+	}
+	return block, nil
+}
+
+func (s Stripe) computeChecksum(shard layout.DiskIndex, block []byte) uint64 {
+	// The address is hashed apart from the block, because seeded xxh3 derives a new secret for every long input.
+	var address [19]byte
+	binary.LittleEndian.PutUint64(address[:], s.Seed)
+	binary.LittleEndian.PutUint64(address[8:], uint64(s.GetShardOffset()))
+	address[16], address[17], address[18] = byte(shard), byte(s.DataShards), byte(s.codec.shardCount)
+	return xxh3.Hash(block) ^ xxh3.Hash(address[:])
+}
+
+// Reconstruct fills in the missing blocks of required, which needs any DataShards blocks unless none is missing.
+func (s Stripe) Reconstruct(blocks Blocks, required layout.DiskMask) error {
+	var missing layout.DiskMask
+	for shard := range required.All() {
+		if len(blocks[shard]) == 0 {
+			missing = missing.With(shard)
+		}
+	}
+	if missing == 0 {
+		return nil
+	}
+	encoder := s.codec.encoders[s.DataShards]()
+	if missing>>s.DataShards != 0 {
+		return encoder.Reconstruct(blocks)
+	}
+	return encoder.ReconstructData(blocks)
+}
+
+// SliceData returns the stripe's bytes from start up to end or to the end of their block, whichever is first.
+func (s Stripe) SliceData(blocks Blocks, start, end int) []byte {
+	blockSize := s.GetBlockSize()
+	data := blocks[start/blockSize][start%blockSize:]
+	return data[:min(len(data), end-start)]
+}

@@ -1,0 +1,220 @@
+package heal
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+)
+
+var (
+	errNeverComplete = errors.New("disk is blank or half filled")
+	errFloorRaised   = errors.New("a purge raised the floor during the catch-up")
+	errRetired       = errors.New("disk was retired and rejoins as if blank")
+)
+
+// catchUp is one attempt to bring a disk that does not vote up to date (I5). It writes only to that disk.
+//
+// The copy is correct because of one instant: the end of the registration. Every source that is still
+// counted at the end was in the same start before and after that instant, so at most P of them were damaged
+// together, and a commit that a source applied later names the new boot, which voids the old boot's vote.
+type catchUp struct {
+	client setClient
+	disks  LocalDisks
+	// own is the disk's status at the start of the attempt.
+	id  layout.DiskID
+	own *diskapi.Status
+	// candidates may be sources, and required of them must be.
+	candidates layout.DiskMask
+	required   int
+	// minHighest is the least highest version that the disk adopts. Only a recovery sets it.
+	minHighest uint64
+
+	// registered holds the sources' replies to the registration. sources shrinks as they fail.
+	registered *replies[diskapi.Status]
+	sources    layout.DiskMask
+	// floor is the highest floor among the sources. It is fixed for the attempt.
+	floor       uint64
+	writeFences map[record.WriteID]diskapi.WriteFence
+	cursors     []diskapi.Cursor
+
+	isFullScan  bool
+	copiedCount int
+}
+
+// run makes the disk vote. boot is the number that an earlier attempt of this start chose, or zero; keeping
+// it is what lets concurrent catch-ups finish, since each new number voids replies that the others collect.
+func (c *catchUp) run(ctx context.Context, boot *uint32) error {
+	if *boot == 0 {
+		chosen, err := c.chooseBoot(ctx)
+		if err != nil {
+			return err
+		}
+		*boot = chosen
+	}
+	if err := c.registerBoot(ctx, boot); err != nil {
+		return err
+	}
+	if err := c.collectWriteFences(ctx); err != nil {
+		return err
+	}
+	registeredSources := c.sources
+	err := c.copyChanges(ctx)
+	if errors.Is(err, errNeedsFullScan) {
+		c.sources, c.isFullScan = registeredSources, true
+		err = c.copyAllRecords(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return c.finish(ctx, *boot)
+}
+
+func checkComplete(_ layout.DiskIndex, status *diskapi.Status) error {
+	if !status.State.WasComplete {
+		return errNeverComplete
+	}
+	return nil
+}
+
+// chooseBoot stores an own boot number above any that the sources know. It asks them twice, because
+// answers from different times could each come from a disk that was restored just then.
+func (c *catchUp) chooseBoot(ctx context.Context) (uint32, error) {
+	first, err := c.client.inspectDisks(ctx, c.candidates, c.required, checkComplete)
+	if err != nil {
+		return 0, err
+	}
+	second, err := c.client.inspectDisks(ctx, first.disks, c.required, func(index layout.DiskIndex, status *diskapi.Status) error {
+		if status.Head.BootID != first.byDisk[index].Head.BootID {
+			return diskapi.ErrBootChanged
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	known := max(c.client.mergeKnownBoots(second)[c.id.Index], c.own.State.KnownBoots[c.id.Index])
+	if diskapi.IsRetiredBoot(known) && c.own.State.WasComplete {
+		return 0, errors.Join(errRetired, c.disks.MarkIncomplete(ctx, c.id, c.own.Head.BootID))
+	}
+	boot := known + 2 - known%2
+	return boot, c.disks.SetBoot(ctx, c.id, c.own.Head.BootID, boot)
+}
+
+// registerBoot selects the sources. It resets boot if a source knows a higher one.
+func (c *catchUp) registerBoot(ctx context.Context, boot *uint32) error {
+	registered, err := setCall[diskapi.RegisterRequest, diskapi.Status]{
+		operation: "register boot", method: diskapi.Register, disks: c.candidates, required: c.required, check: checkComplete,
+		build: func(id layout.DiskID) *diskapi.RegisterRequest {
+			return &diskapi.RegisterRequest{Disk: id, Index: c.id.Index, Boot: *boot}
+		},
+	}.run(ctx, c.client)
+	if err != nil {
+		return err
+	}
+	if known := c.client.mergeKnownBoots(registered)[c.id.Index]; known > *boot {
+		err := fmt.Errorf("%w: boot=%d, known=%d", diskapi.ErrBootChanged, *boot, known)
+		*boot = 0
+		return err
+	}
+	var tally quorum.BootTally
+	for index := range registered.disks.All() {
+		tally.Add(index, &registered.byDisk[index].State)
+	}
+	c.registered, c.sources = registered, tally.GetCurrent()
+	if c.sources.Count() < c.required || c.own.State.WasComplete && !c.sources.Has(c.id.Index) {
+		return fmt.Errorf("%w: currentSourceCount=%d, required=%d", diskapi.ErrBootChanged, c.sources.Count(), c.required)
+	}
+	for index := range c.sources.All() {
+		c.floor = max(c.floor, registered.byDisk[index].State.Floor)
+	}
+	c.cursors = slices.Clone(c.own.SyncCursors)
+	return nil
+}
+
+// checkSource rejects an answer that does not come from the start in which the source was registered.
+func (c *catchUp) checkSource(index layout.DiskIndex, state *diskapi.State, bootID uint64) error {
+	switch {
+	case index == c.id.Index && bootID == c.own.Head.BootID:
+		return nil
+	case index == c.id.Index || bootID != c.registered.byDisk[index].Head.BootID:
+		return diskapi.ErrBootChanged
+	case !state.WasComplete:
+		return errNeverComplete
+	case state.Floor > c.floor:
+		return errFloorRaised
+	}
+	return nil
+}
+
+// collectWriteFences reads the write fences of the disk itself and of each source whose fences differ.
+func (c *catchUp) collectWriteFences(ctx context.Context) error {
+	c.writeFences = map[record.WriteID]diskapi.WriteFence{}
+	isRead := map[uint64]bool{0: true}
+	for index := range c.sources.With(c.id.Index).All() {
+		status := c.own
+		if index != c.id.Index {
+			status = c.registered.byDisk[index]
+		}
+		if isRead[status.WriteFenceDigest] {
+			continue
+		}
+		isRead[status.WriteFenceDigest] = true
+		request := &diskapi.WriteFencesRequest{Disk: c.client.getDiskID(index), Limit: pageSize}
+		for hasMore := true; hasMore; {
+			reply, err := diskapi.ListWriteFences.Call(ctx, c.client.transport, c.client.getNode(index), request)
+			if err != nil {
+				return fmt.Errorf("list write fences of %v: %w", request.Disk, err)
+			}
+			for _, fence := range reply.Fences {
+				fence.IsAborted = fence.IsAborted || c.writeFences[fence.WriteID].IsAborted
+				c.writeFences[fence.WriteID], request.After = fence, fence.WriteID
+			}
+			hasMore = reply.HasMore
+		}
+		// Other sources rely on this list, so it must come from the start whose digest matched theirs.
+		if _, err := c.inspectSources(ctx, newMask(index), 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *catchUp) inspectSources(ctx context.Context, disks layout.DiskMask, required int) (*replies[diskapi.Status], error) {
+	return c.client.inspectDisks(ctx, disks, required, func(index layout.DiskIndex, status *diskapi.Status) error {
+		return c.checkSource(index, &status.State, status.Head.BootID)
+	})
+}
+
+// finish confirms that the sources have not restarted, adopts their state and starts to vote.
+func (c *catchUp) finish(ctx context.Context, boot uint32) error {
+	confirmed, err := c.inspectSources(ctx, c.sources, c.required)
+	if err != nil {
+		return err
+	}
+	state := &diskapi.AdvanceRequest{
+		Disk: c.id, BootID: c.own.Head.BootID, KnownBoots: c.client.mergeKnownBoots(confirmed), Floor: c.floor, SyncCursors: c.cursors,
+	}
+	// A higher number for this disk makes it superseded, which its coordinator notices and resolves.
+	state.KnownBoots[c.id.Index] = boot
+	highest := c.minHighest
+	var peerCursors []diskapi.Cursor
+	for index := range confirmed.disks.All() {
+		status := confirmed.byDisk[index]
+		peerCursors = append(peerCursors, status.SyncCursors[c.id.Index])
+		highest, state.Fence = max(highest, status.State.Highest), max(state.Fence, status.Fence)
+		if bytes.Compare(status.ExpiredWriteID[:], state.ExpiredWriteID[:]) > 0 {
+			state.ExpiredWriteID = status.ExpiredWriteID
+		}
+	}
+	for _, fence := range c.writeFences {
+		state.WriteFences = append(state.WriteFences, fence)
+	}
+	return c.disks.FinishCatchUp(ctx, state, highest, peerCursors)
+}

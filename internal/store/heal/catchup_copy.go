@@ -1,0 +1,221 @@
+package heal
+
+import (
+	"context"
+	"errors"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	// maxLookupCount is the number of keys above which a full scan is cheaper than looking each one up.
+	maxLookupCount = 200_000
+	// maxRecentCount bounds the versions that a catch-up remembers to skip the other sources' copies of a change.
+	maxRecentCount = 16 * pageSize
+)
+
+var errNeedsFullScan = errors.New("the change logs do not cover what the disk has missed")
+
+// newReader returns a reader of the sources and of the disk itself, which counts only if it was once complete.
+func (c *catchUp) newReader() *pageReader {
+	reader := &pageReader{
+		client: c.client, disks: c.sources.With(c.id.Index), required: c.required, essential: newMask(c.id.Index), check: c.checkSource,
+	}
+	if !c.own.State.WasComplete {
+		reader.required++
+	}
+	return reader
+}
+
+// copyAllRecords compares every key with the sources.
+func (c *catchUp) copyAllRecords(ctx context.Context) error {
+	err := c.newReader().scanFrom(ctx, "", func(scanned *page) error { return c.copyPage(ctx, scanned) })
+	c.cursors = append(c.cursors[:0], c.own.SyncCursors...)
+	for index := range c.sources.All() {
+		c.cursors[index] = c.registered.byDisk[index].Head
+	}
+	return err
+}
+
+// copyChanges applies what the sources have logged since the disk's sync cursors.
+func (c *catchUp) copyChanges(ctx context.Context) error {
+	if !c.own.State.WasComplete {
+		return errNeedsFullScan
+	}
+	undecided, err := c.findUndecidedKeys(ctx)
+	if err != nil {
+		return err
+	}
+	finished, pending := newMask(c.id.Index), layout.DiskMask(0)
+	for index := range c.sources.Without(c.id.Index).All() {
+		if c.cursors[index] != (diskapi.Cursor{}) {
+			pending = pending.With(index)
+		}
+	}
+	usable, recent := finished|pending, map[record.Key]record.Version{}
+	for pending != 0 && usable.Count() >= c.required {
+		results, err := c.client.readChanges(ctx, pending, max(c.required-finished.Count(), 0), c.cursors, pageSize,
+			func(index layout.DiskIndex, result *diskapi.ChangesResult) error {
+				if err := result.Failure.Err(); err != nil {
+					if errors.Is(err, diskapi.ErrCursorInvalid) {
+						usable = usable.Without(index)
+					}
+					return err
+				}
+				return c.checkSource(index, &result.State, result.Next.BootID)
+			})
+		if usable.Count() < c.required {
+			break
+		} else if err != nil {
+			return err
+		}
+		pending = results.disks
+		var newer []diskapi.Change
+		for index := range results.disks.All() {
+			result := results.byDisk[index]
+			newer = c.selectChanges(newer, result.Changes, recent, undecided)
+			c.cursors[index] = result.Next
+			if !result.HasMore {
+				finished, pending = finished.With(index), pending.Without(index)
+			}
+		}
+		if len(undecided) > maxLookupCount {
+			return errNeedsFullScan
+		}
+		if err := c.storeRecords(ctx, newer, false); err != nil {
+			return err
+		}
+	}
+	if _, hasAuthority := c.findAuthority(finished); finished.Count() < c.required || !hasAuthority {
+		return errNeedsFullScan
+	}
+	c.sources = finished
+	return c.newReader().lookUpKeys(ctx, undecided, func(found *page) error { return c.copyPage(ctx, found) })
+}
+
+// findUndecidedKeys returns the disk's own keys whose record may have to be removed or lowered: those of
+// aborted writes, and those under a floor that the disk has yet to adopt.
+func (c *catchUp) findUndecidedKeys(ctx context.Context) (keySet, error) {
+	undecided, abortedKeys := keySet{}, keySet{}
+	for _, fence := range c.writeFences {
+		if fence.IsAborted {
+			abortedKeys[fence.Key] = struct{}{}
+		}
+	}
+	ownFloor := c.own.State.Floor
+	collect := func(own *page) error {
+		return own.forEachKey(func(key []byte, answers []record.Answer) {
+			if held := answers[0].Record; c.isAborted(held) || ownFloor < held.Version.Counter && held.Version.Counter <= c.floor {
+				undecided[record.Key(key)] = struct{}{}
+			}
+		})
+	}
+	reader := &pageReader{client: c.client, disks: newMask(c.id.Index), required: 1, check: c.checkSource}
+	if c.floor == ownFloor {
+		return undecided, reader.lookUpKeys(ctx, abortedKeys, collect)
+	}
+	return undecided, reader.scanFrom(ctx, "", func(own *page) error {
+		if len(undecided) > maxLookupCount {
+			return errNeedsFullScan
+		}
+		return collect(own)
+	})
+}
+
+// selectChanges appends to newer the changes that win if their version is higher. The keys of those that
+// only the sources' current records can decide go to undecided.
+func (c *catchUp) selectChanges(newer, changes []diskapi.Change, recent map[record.Key]record.Version, undecided keySet) []diskapi.Change {
+	if len(recent) > maxRecentCount {
+		clear(recent)
+	}
+	for _, change := range changes {
+		version := change.Record.Version
+		switch {
+		case version.Counter <= c.floor && c.floor == c.own.State.Floor:
+			// The disk itself is the authority for this version.
+		case version.Counter <= c.floor || c.isAborted(&change.Record):
+			undecided[change.Key] = struct{}{}
+		case version.Compare(recent[change.Key]) > 0:
+			recent[change.Key] = version
+			newer = append(newer, change)
+		}
+	}
+	return newer
+}
+
+func (c *catchUp) isAborted(held *record.Record) bool {
+	return held != nil && len(c.writeFences) != 0 && c.writeFences[held.Version.WriteID].IsAborted
+}
+
+// findAuthority returns the one of sources whose records count at or below the floor, preferably the disk itself.
+func (c *catchUp) findAuthority(sources layout.DiskMask) (authority layout.DiskIndex, found bool) {
+	for index := range sources.All() {
+		if c.registered.byDisk[index].State.Floor == c.floor && (!found || index == c.id.Index) {
+			authority, found = index, true
+		}
+	}
+	return authority, found
+}
+
+// copyPage makes the disk hold exactly the winner of each key in the page.
+func (c *catchUp) copyPage(ctx context.Context, read *page) error {
+	c.sources &= read.disks
+	authority, hasAuthority := c.findAuthority(c.sources)
+	if !hasAuthority && c.floor != 0 {
+		return errors.New("no source with the highest floor is left")
+	}
+	var voters layout.DiskMask
+	for index := range c.sources.All() {
+		if read.byDisk[index].State.IsVoting {
+			voters = voters.With(index)
+		}
+	}
+	var changes []diskapi.Change
+	var counted []record.Answer
+	err := read.forEachKey(func(key []byte, answers []record.Answer) {
+		counted = c.selectAnswers(counted[:0], answers, authority, voters)
+		winner, _ := record.Resolve(counted)
+		switch held := findRecord(answers, c.id.Index); {
+		case winner != nil && (held == nil || held.Version != winner.Version):
+			changes = append(changes, diskapi.Change{Key: record.Key(key), Record: *winner})
+		case winner == nil && held != nil && (held.Kind.IsLive() || !c.own.State.WasComplete):
+			// A tombstone stays until the floor is raised: until then it is this source's only proof of the delete.
+			changes = append(changes, diskapi.Change{Key: record.Key(key)})
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return c.storeRecords(ctx, changes, true)
+}
+
+// selectAnswers appends to counted the answers that take part in the merge. A restored disk may hold a
+// partial write that the set has since purged past or aborted, and copying it would revive it.
+func (c *catchUp) selectAnswers(counted, answers []record.Answer, authority layout.DiskIndex, voters layout.DiskMask) []record.Answer {
+	isAuthorityCounted := false
+	for _, answer := range answers {
+		if answer.Disks&c.sources != 0 && (answer.Disks&voters != 0 || !c.isAborted(answer.Record)) {
+			counted, isAuthorityCounted = append(counted, answer), isAuthorityCounted || answer.Disks.Has(authority)
+		}
+	}
+	if !isAuthorityCounted {
+		return counted
+	}
+	kept := counted[:0]
+	for _, answer := range counted {
+		if answer.Disks.Has(authority) || answer.Record != nil && answer.Record.Version.Counter > c.floor {
+			kept = append(kept, answer)
+		}
+	}
+	return kept
+}
+
+func (c *catchUp) storeRecords(ctx context.Context, changes []diskapi.Change, overwrites bool) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	c.copiedCount += len(changes)
+	return c.disks.StoreCatchUpRecords(ctx, c.id, c.own.Head.BootID, changes, overwrites)
+}

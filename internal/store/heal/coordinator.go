@@ -1,0 +1,200 @@
+package heal
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+)
+
+// takeoverStep separates the takeover times of successive ranks, so that usually one node takes over.
+const takeoverStep = 100 * time.Millisecond
+
+// getRank orders the candidates for a set's coordinator. The rotation spreads a group's sets over its nodes.
+func (c setClient) getRank(index layout.DiskIndex) int {
+	size := c.layout.SetSize()
+	return (int(index) + size - int(c.set)%size) % size
+}
+
+// getTakeoverDelay returns how much longer this node must wait for a preferred coordinator before it acts as one.
+func (k *keeper) getTakeoverDelay() time.Duration {
+	rank := k.client.getRank(k.id.Index)
+	if rank == 0 {
+		return 0
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return absenceThreshold + time.Duration(rank)*takeoverStep - time.Since(k.lastPreferredHeartbeat)
+}
+
+// coordinate acts as the set's coordinator whenever no preferred one is heard.
+func (k *keeper) coordinate(ctx context.Context) {
+	for ctx.Err() == nil {
+		if delay := k.getTakeoverDelay(); delay > 0 {
+			sleepFor(ctx, delay)
+			continue
+		}
+		(&coordinator{keeper: k, client: k.client, tokenSignal: make(chan struct{}, 1)}).run(ctx)
+	}
+}
+
+// observation is what the heartbeats last showed of a set.
+type observation struct {
+	statuses   replies[diskapi.Status]
+	syncTokens [layout.MaxSetSize]uint64
+}
+
+// coordinator sends a set's heartbeats, and keeps one session running for the current membership.
+type coordinator struct {
+	keeper *keeper
+	client setClient
+	// schedule outlives sessions, which use it one at a time.
+	schedule maintenanceSchedule
+	// tokenSignal asks for heartbeats at once, to deliver syncedTokens.
+	tokenSignal chan struct{}
+
+	// The fields below belong to the goroutine of run.
+	latest              observation
+	inFlight, unreached layout.DiskMask
+	offlineSince        [layout.MaxSetSize]time.Time
+	session             *session
+
+	mutex        sync.Mutex // guards syncedTokens
+	syncedTokens [layout.MaxSetSize]uint64
+}
+
+type heartbeatResult struct {
+	index layout.DiskIndex
+	reply *diskapi.HeartbeatReply
+	err   error
+}
+
+// run returns when ctx ends or a preferred coordinator is heard.
+func (c *coordinator) run(ctx context.Context) {
+	defer c.stopSession()
+	results := make(chan heartbeatResult, c.client.layout.SetSize())
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	// awaited are the disks of the last heartbeats whose replies are worth waiting for.
+	awaited := c.sendHeartbeats(results)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case result := <-results:
+			c.recordResult(result)
+			if awaited.Has(result.index) {
+				if awaited = awaited.Without(result.index); awaited == 0 {
+					c.updateSession(ctx)
+				}
+			}
+		case <-c.tokenSignal:
+			awaited |= c.sendHeartbeats(results)
+		case <-ticker.C:
+			if c.keeper.getTakeoverDelay() > 0 {
+				return
+			}
+			suspects := c.client.selectSuspects(c.inFlight)
+			for index := range suspects.All() {
+				c.markOffline(index)
+			}
+			// A heartbeat that was lost before its node returned must not get the disk retired.
+			for index := range (c.inFlight &^ suspects).All() {
+				c.offlineSince[index] = time.Time{}
+			}
+			if awaited != 0 {
+				c.updateSession(ctx)
+			}
+			awaited = c.sendHeartbeats(results)
+		}
+	}
+}
+
+// sendHeartbeats calls each disk that has no heartbeat in flight, and returns those disks.
+func (c *coordinator) sendHeartbeats(results chan<- heartbeatResult) layout.DiskMask {
+	c.mutex.Lock()
+	syncedTokens := c.syncedTokens
+	c.mutex.Unlock()
+	targets := c.client.layout.AllDisks() &^ c.inFlight
+	c.inFlight |= targets
+	for index := range targets.All() {
+		request := &diskapi.HeartbeatRequest{
+			Disk: c.client.getDiskID(index), Coordinator: c.keeper.id.Index,
+			WasUnreachable: c.unreached.Has(index), SyncedToken: syncedTokens[index],
+		}
+		if c.session != nil {
+			request.SessionID = c.session.id
+		}
+		diskapi.Heartbeat.Start(c.client.transport, c.client.getNode(index), request, func(reply *diskapi.HeartbeatReply, err error) {
+			results <- heartbeatResult{index, reply, err}
+		})
+		c.unreached = c.unreached.Without(index)
+	}
+	return targets
+}
+
+func (c *coordinator) recordResult(result heartbeatResult) {
+	index := result.index
+	c.inFlight = c.inFlight.Without(index)
+	if result.err != nil {
+		c.markOffline(index)
+		return
+	}
+	c.latest.statuses.disks, c.latest.statuses.byDisk[index] = c.latest.statuses.disks.With(index), &result.reply.Status
+	c.latest.syncTokens[index], c.offlineSince[index] = result.reply.SyncToken, time.Time{}
+}
+
+func (c *coordinator) markOffline(index layout.DiskIndex) {
+	c.latest.statuses.disks, c.unreached = c.latest.statuses.disks.Without(index), c.unreached.With(index)
+	if c.offlineSince[index].IsZero() {
+		c.offlineSince[index] = time.Now()
+	}
+}
+
+// updateSession replaces the session if it has failed or the membership has changed, and passes it the observation.
+func (c *coordinator) updateSession(ctx context.Context) {
+	current := newMembership(c.client, &c.latest.statuses)
+	for index := range current.superseded.All() {
+		c.client.requestReopen(index, c.latest.statuses.byDisk[index].Head.BootID)
+	}
+	sessionID := rand.Uint64() | 1
+	if c.session != nil && c.session.isEqual(current) {
+		sessionID = c.session.id
+	}
+	if c.session != nil && (c.session.id != sessionID || c.session.hasEnded()) {
+		c.stopSession()
+	}
+	if current.members.Count() < c.client.layout.Quorum() {
+		// Time without a quorum does not count toward a retirement: this node may be the one that is cut off.
+		c.offlineSince = [layout.MaxSetSize]time.Time{}
+		return
+	}
+	if c.session == nil {
+		c.session = startSession(ctx, c, sessionID, current)
+	}
+	update := sessionUpdate{observation: c.latest}
+	for index := range current.getAbsentDisks().All() {
+		if since := c.offlineSince[index]; !since.IsZero() && time.Since(since) > c.keeper.service.options.Settings.RetireAfter {
+			update.overdue = update.overdue.With(index)
+		}
+	}
+	c.session.sendUpdate(update)
+}
+
+func (c *coordinator) stopSession() {
+	if c.session != nil {
+		c.session.stop()
+		c.session = nil
+	}
+}
+
+// confirmTokens tells the disks that they have every record written before they issued tokens.
+func (c *coordinator) confirmTokens(tokens [layout.MaxSetSize]uint64) {
+	c.mutex.Lock()
+	c.syncedTokens = tokens
+	c.mutex.Unlock()
+	sendSignal(c.tokenSignal)
+}

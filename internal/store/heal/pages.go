@@ -1,0 +1,157 @@
+package heal
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	// pageSize is the number of records or changes that one call reads from a disk.
+	pageSize = 2048
+	// keyspaceEnd is above every key.
+	keyspaceEnd record.Key = "\xff"
+)
+
+// page is what several disks hold for the same keys.
+type page struct {
+	replies[diskapi.ScanResult]
+	// end is the first key that some disk's run may not cover.
+	end record.Key
+}
+
+// forEachKey calls visit with the answers for each key that any disk has. The arguments are valid during the call.
+func (p *page) forEachKey(visit func(key []byte, answers []record.Answer)) error {
+	var merger record.Merger
+	for index := range p.disks.All() {
+		merger.AddRun(index, p.byDisk[index].State.Floor, p.byDisk[index].Run)
+	}
+	for merger.Next() && string(merger.Key) < string(p.end) {
+		visit(merger.Key, merger.Answers)
+	}
+	return merger.Err()
+}
+
+// pageReader reads records from several disks of a set. A disk that misses one page is not asked again.
+type pageReader struct {
+	client setClient
+	// disks, required and essential have the meaning that they have in setCall.
+	disks     layout.DiskMask
+	required  int
+	essential layout.DiskMask
+	// check rejects an answer by the disk's state and the id of its start.
+	check func(index layout.DiskIndex, state *diskapi.State, bootID uint64) error
+}
+
+func (r *pageReader) checkResult(index layout.DiskIndex, result *diskapi.ScanResult) error {
+	if err := result.Failure.Err(); err != nil {
+		return err
+	}
+	return r.check(index, &result.State, result.Cursor.BootID)
+}
+
+// scanFrom visits the keyspace from start, in ascending pages.
+func (r *pageReader) scanFrom(ctx context.Context, start record.Key, visit func(*page) error) error {
+	for start < keyspaceEnd {
+		scans, err := setCall[diskapi.ScanRequest, diskapi.ScanReply]{
+			operation: "scan", method: diskapi.Scan, disks: r.disks, required: r.required, essential: r.essential,
+			build: func(id layout.DiskID) *diskapi.ScanRequest {
+				return &diskapi.ScanRequest{Disks: []layout.DiskID{id}, Start: start, End: keyspaceEnd, Limit: pageSize, AllowsNonVoting: true}
+			},
+			check: func(index layout.DiskIndex, reply *diskapi.ScanReply) error {
+				if len(reply.Results) != 1 {
+					return fmt.Errorf("scan reply has resultCount=%d, expected 1", len(reply.Results))
+				}
+				return r.checkResult(index, &reply.Results[0])
+			},
+		}.run(ctx, r.client)
+		if err != nil {
+			return err
+		}
+		scanned := &page{end: keyspaceEnd}
+		r.disks, scanned.disks = scans.disks, scans.disks
+		for index := range scans.disks.All() {
+			scanned.byDisk[index] = &scans.byDisk[index].Results[0]
+			scanned.end = min(scanned.end, scanned.byDisk[index].Next)
+		}
+		if err := visit(scanned); err != nil {
+			return err
+		}
+		start = scanned.end
+	}
+	return nil
+}
+
+// keySet is a set of keys.
+type keySet map[record.Key]struct{}
+
+// lookUpKeys visits keys, in ascending pages.
+func (r *pageReader) lookUpKeys(ctx context.Context, keys keySet, visit func(*page) error) error {
+	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(keys)), pageSize) {
+		lookups, err := setCall[diskapi.LookupRequest, diskapi.ScanResult]{
+			operation: "lookup", method: diskapi.Lookup, disks: r.disks, required: r.required, essential: r.essential, check: r.checkResult,
+			build: func(id layout.DiskID) *diskapi.LookupRequest { return &diskapi.LookupRequest{Disk: id, Keys: chunk} },
+		}.run(ctx, r.client)
+		if err != nil {
+			return err
+		}
+		r.disks = lookups.disks
+		if err := visit(&page{replies: *lookups, end: keyspaceEnd}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readChanges reads up to about limit changes after cursors from at least required of disks.
+// check sees failed results too.
+func (c setClient) readChanges(ctx context.Context, disks layout.DiskMask, required int, cursors []diskapi.Cursor, limit int,
+	check func(layout.DiskIndex, *diskapi.ChangesResult) error,
+) (*replies[diskapi.ChangesResult], error) {
+	changes, err := setCall[diskapi.ChangesRequest, diskapi.ChangesReply]{
+		operation: "read changes", method: diskapi.Changes, disks: disks, required: required,
+		build: func(id layout.DiskID) *diskapi.ChangesRequest {
+			return &diskapi.ChangesRequest{Cursors: []diskapi.DiskCursor{{Disk: id, Cursor: cursors[id.Index]}}, Limit: limit}
+		},
+		check: func(index layout.DiskIndex, reply *diskapi.ChangesReply) error {
+			if len(reply.Results) != 1 {
+				return fmt.Errorf("changes reply has resultCount=%d, expected 1", len(reply.Results))
+			}
+			return check(index, &reply.Results[0])
+		},
+	}.run(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	results := &replies[diskapi.ChangesResult]{disks: changes.disks}
+	for index := range changes.disks.All() {
+		results.byDisk[index] = &changes.byDisk[index].Results[0]
+	}
+	return results, nil
+}
+
+// findRecord returns the record that the disk at index holds, or nil.
+func findRecord(answers []record.Answer, index layout.DiskIndex) *record.Record {
+	for _, answer := range answers {
+		if answer.Disks.Has(index) {
+			return answer.Record
+		}
+	}
+	return nil
+}
+
+// listObjects returns the page's winners that have a payload.
+func (p *page) listObjects() ([]diskapi.Change, error) {
+	var objects []diskapi.Change
+	err := p.forEachKey(func(key []byte, answers []record.Answer) {
+		if winner, _ := record.Resolve(answers); winner != nil && winner.Kind == record.KindObject {
+			objects = append(objects, diskapi.Change{Key: record.Key(key), Record: *winner})
+		}
+	})
+	return objects, err
+}

@@ -1,0 +1,206 @@
+package heal
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"sync"
+	"time"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/store/object"
+)
+
+const (
+	// rebuildSlotCount bounds a node's concurrent rebuilds. Small objects need many, so that their syncs share
+	// batches. An object takes one more slot for each bytesPerSlot, up to maxSlotsPerObject, which bounds memory.
+	rebuildSlotCount  = 128
+	bytesPerSlot      = 128 << 10
+	maxSlotsPerObject = 32
+	// minRebuildCost is what a small object counts as in Settings.RebuildBytesPerSecond.
+	minRebuildCost = 32 << 10
+	// backlogThreshold is how long a healthy disk may lack payloads before it counts as healing.
+	backlogThreshold = 2 * time.Second
+	// unrecoverableAfter is the number of passes that find too few shards before an object is reported.
+	unrecoverableAfter = 4
+	// unrecoverableRetryInterval is the time between further attempts while the set's disks stay the same.
+	unrecoverableRetryInterval = 5 * time.Minute
+	maxUnrecoverableKeys       = 20
+	maxDamageReports           = 256
+)
+
+// rebuildPass is one attempt at every payload that a disk lacks.
+type rebuildPass struct {
+	// previousFailures is failures of the pass before.
+	previousFailures   map[record.WriteID]uint8
+	skipsUnrecoverable bool
+
+	mutex sync.Mutex // guards the fields below
+	// failures counts, for each payload, the consecutive passes that found too few shards.
+	failures           map[record.WriteID]uint8
+	unrecoverableCount int
+	unrecoverableKeys  []string
+	// err is the failure of a payload that is still expected to be rebuilt.
+	err error
+}
+
+// rebuildPayloads runs a pass at each signal, and checks the payloads that readers report.
+func (k *keeper) rebuildPayloads(ctx context.Context) {
+	var failures map[record.WriteID]uint8
+	var lastRetry time.Time
+	var unrecoverableCount int
+	gauge := k.service.metrics.unrecoverablePayloads.WithLabelValues(strconv.Itoa(int(k.id.Set)), strconv.Itoa(int(k.id.Index)))
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case report := <-k.damageReports:
+			// A report that cannot be checked is dropped: the next read or scrub repeats it.
+			_, _ = k.checkPayload(ctx, report.Key, &report.Record, nil)
+			continue
+		case <-k.rebuildSignal:
+		}
+		status := k.getStatus()
+		k.mutex.Lock()
+		isSynced, isHealed, absenceCount := k.syncToken == 0, k.isHealed, k.absenceCount
+		k.mutex.Unlock()
+		pass := &rebuildPass{previousFailures: failures, failures: map[record.WriteID]uint8{}}
+		if status.Phase == PhaseHealthy && time.Since(lastRetry) < unrecoverableRetryInterval {
+			if pass.skipsUnrecoverable = true; status.MissingPayloads <= int64(unrecoverableCount) {
+				continue
+			}
+		} else {
+			lastRetry = time.Now()
+		}
+		if isSynced && !isHealed {
+			pass.err = k.rebuildPrepares(ctx)
+		}
+		k.runRebuildPass(ctx, pass)
+		if ctx.Err() != nil {
+			return
+		}
+		if pass.unrecoverableCount > unrecoverableCount {
+			k.logger.Error("objects have too few intact shards to be rebuilt", "count", pass.unrecoverableCount, "first_keys", pass.unrecoverableKeys)
+		}
+		failures, unrecoverableCount = pass.failures, pass.unrecoverableCount
+		gauge.Set(float64(unrecoverableCount))
+		k.finishRebuildPass(pass, isSynced, absenceCount)
+	}
+}
+
+func (k *keeper) finishRebuildPass(pass *rebuildPass, wasSynced bool, absenceCount int) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.progress.UnrecoverableCount, k.progress.UnrecoverableKeys, k.progress.Detail = pass.unrecoverableCount, pass.unrecoverableKeys, ""
+	if pass.err == nil {
+		k.backlogSince = time.Time{}
+		k.isHealed = k.isHealed || wasSynced && absenceCount == k.absenceCount
+		return
+	}
+	k.progress.Detail = pass.err.Error()
+}
+
+func (k *keeper) runRebuildPass(ctx context.Context, pass *rebuildPass) {
+	k.mutex.Lock()
+	if k.backlogSince.IsZero() {
+		k.backlogSince = time.Now()
+	}
+	k.mutex.Unlock()
+	var group sync.WaitGroup
+	defer group.Wait()
+	service := k.service
+	for after := (record.WriteID{}); ; {
+		missing, err := service.options.Disks.ListMissingPayloads(k.id, after, pageSize)
+		if err != nil {
+			pass.recordResult(nil, err)
+			return
+		}
+		for index := range missing {
+			item := &missing[index]
+			after = item.Record.Version.WriteID
+			if pass.skipsUnrecoverable && pass.previousFailures[after] >= unrecoverableAfter {
+				pass.recordResult(item, object.ErrShardsLost)
+				continue
+			}
+			slotCount := min(1+item.Record.Size/bytesPerSlot, maxSlotsPerObject)
+			if service.rebuildThrottle(ctx, int(max(item.Record.Size, minRebuildCost))) != nil || service.rebuildSlots.Acquire(ctx, slotCount) != nil {
+				return
+			}
+			group.Go(func() {
+				defer service.rebuildSlots.Release(slotCount)
+				pass.recordResult(item, k.rebuildPayload(ctx, item))
+			})
+		}
+		if len(missing) < pageSize {
+			return
+		}
+	}
+}
+
+// rebuildPayload returns nil if the payload is rebuilt or no longer needed.
+func (k *keeper) rebuildPayload(ctx context.Context, item *diskapi.Change) error {
+	_, err := k.service.options.Payloads.RebuildPayload(ctx, k.id.Set, item.Key, &item.Record, newMask(k.id.Index))
+	if err == nil {
+		k.service.metrics.rebuiltPayloads.Inc()
+		k.mutex.Lock()
+		defer k.mutex.Unlock()
+		k.progress.RebuiltPayloads++
+		return nil
+	}
+	// Only a quorum can tell whether the record still wins: this disk may not have the newer version yet.
+	current, readErr := k.service.register.Read(ctx, k.id.Set, item.Key, diskapi.DetailRecord)
+	if readErr != nil || current.Record.Version != item.Record.Version {
+		return readErr
+	}
+	return err
+}
+
+func (p *rebuildPass) recordResult(item *diskapi.Change, err error) {
+	if err == nil {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// Shards on unreachable disks are not lost. Giving up on them would report this disk as healed too early.
+	if errors.Is(err, object.ErrShardsLost) {
+		id := item.Record.Version.WriteID
+		if p.failures[id] = min(p.previousFailures[id]+1, unrecoverableAfter); p.failures[id] == unrecoverableAfter {
+			if p.unrecoverableCount++; len(p.unrecoverableKeys) < maxUnrecoverableKeys {
+				p.unrecoverableKeys = append(p.unrecoverableKeys, item.Key.String())
+			}
+			return
+		}
+	}
+	p.err = err
+}
+
+// checkPayload verifies the disk's copy of a payload, and schedules its rebuild if it is damaged.
+func (k *keeper) checkPayload(ctx context.Context, key record.Key, held *record.Record, throttle Throttle) (isDamaged bool, err error) {
+	damage := k.service.options.Payloads.VerifyPayload(ctx, k.id, held, throttle)
+	if !errors.Is(damage, object.ErrDamaged) {
+		return false, damage
+	}
+	// The payload of a record that has been overwritten since is missing too, and that is no damage.
+	// Nor is one that awaits its rebuild: disks that fail to rebuild it would wake each other endlessly with reports.
+	if isDamaged, err = k.service.options.Disks.MarkPayloadMissing(ctx, k.id, key, held.Version.WriteID); isDamaged {
+		k.service.metrics.damagedPayloads.Inc()
+		k.logger.Warn("payload is damaged and will be rebuilt", "key", key, "error", damage)
+		k.mutex.Lock()
+		k.isHealed = false
+		k.absenceCount++
+		k.mutex.Unlock()
+		sendSignal(k.rebuildSignal)
+	}
+	return isDamaged, err
+}
+
+func (k *keeper) receiveDamageReport(report *diskapi.DamageRequest) (*diskapi.EmptyReply, error) {
+	if report.Record.Kind == record.KindObject {
+		select {
+		case k.damageReports <- report:
+		default:
+		}
+	}
+	return &diskapi.EmptyReply{}, nil
+}

@@ -1,0 +1,150 @@
+package heal
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	// minScrubCost is what a small read counts as in Settings.ScrubBytesPerSecond.
+	minScrubCost = 8 << 10
+	// scrubSaveInterval bounds the work that a restart makes a scrub repeat.
+	scrubSaveInterval = time.Minute
+	scrubRetryDelay   = 5 * time.Second
+)
+
+// scrubState is stored on the disk as JSON.
+type scrubState struct {
+	// Since is the start of the interval: the end of the last scrub, or the disk's first vote.
+	Since        time.Time
+	LastFinished time.Time
+	IsRunning    bool
+	// ResumeKey is the first key whose payload a running scrub has not verified.
+	ResumeKey []byte
+}
+
+// scrubDisk scrubs the disk whenever that is due or requested.
+func (k *keeper) scrubDisk(ctx context.Context) {
+	for ctx.Err() == nil {
+		if err := k.scrubWhenDue(ctx); err != nil && ctx.Err() == nil {
+			k.logger.Debug("scrub was interrupted", "error", err)
+			sleepFor(ctx, scrubRetryDelay)
+		}
+	}
+}
+
+func (k *keeper) scrubWhenDue(ctx context.Context) error {
+	options := &k.service.options
+	encoded, err := options.Disks.LoadScrubState(k.id)
+	if err != nil {
+		return err
+	}
+	state := &scrubState{Since: options.Now()}
+	if json.Unmarshal(encoded, state) != nil {
+		return k.storeScrubState(ctx, state)
+	}
+	k.updateScrubStatus(func(status *ScrubStatus) { status.LastFinished = state.LastFinished })
+	if !state.IsRunning {
+		timer := time.NewTimer(min(state.Since.Add(options.Settings.ScrubInterval).Sub(options.Now()), options.Settings.ScrubInterval))
+		defer timer.Stop()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+		case <-k.scrubSignal:
+		}
+		k.updateScrubStatus(func(status *ScrubStatus) { status.VerifiedBytes, status.DamagedCount = 0, 0 })
+		state.IsRunning = true
+		if err := k.storeScrubState(ctx, state); err != nil {
+			return err
+		}
+	}
+	k.updateScrubStatus(func(status *ScrubStatus) { status.IsRunning = true })
+	if err := k.scrubIndex(ctx); err != nil {
+		return err
+	}
+	if err := k.scrubPayloads(ctx, state); err != nil {
+		return err
+	}
+	now := options.Now()
+	if err := k.storeScrubState(ctx, &scrubState{Since: now, LastFinished: now}); err != nil {
+		return err
+	}
+	k.updateScrubStatus(func(status *ScrubStatus) { status.IsRunning, status.LastFinished = len(k.scrubSignal) != 0, now })
+	return nil
+}
+
+func (k *keeper) storeScrubState(ctx context.Context, state *scrubState) error {
+	encoded, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	return k.service.options.Disks.StoreScrubState(ctx, k.id, encoded)
+}
+
+func (k *keeper) updateScrubStatus(update func(*ScrubStatus)) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	update(&k.progress.Scrub)
+}
+
+func (k *keeper) throttleScrub(ctx context.Context, byteCount int) error {
+	k.service.metrics.scrubbed.Add(float64(byteCount))
+	k.updateScrubStatus(func(status *ScrubStatus) { status.VerifiedBytes += int64(byteCount) })
+	return k.service.scrubThrottle(ctx, max(byteCount, minScrubCost))
+}
+
+// scrubIndex discards a damaged index, but only while the set can afford that: its other blocks are intact,
+// and a scrub of all disks may find damage on more than P.
+func (k *keeper) scrubIndex(ctx context.Context) error {
+	damage, err := k.service.options.Disks.VerifyIndex(ctx, k.id, k.throttleScrub)
+	if err != nil || damage == "" {
+		return err
+	}
+	k.logger.Error("index is damaged; the disk rejoins as if blank once its set can spare it", "damage", damage)
+	k.updateScrubStatus(func(status *ScrubStatus) { status.DamagedCount++ })
+	// The disks of a set take turns, so that each sees the effect of the one before.
+	for delay := time.Duration(k.id.Index) * heartbeatInterval; sleepFor(ctx, delay); delay = scrubRetryDelay + time.Duration(k.id.Index)*heartbeatInterval {
+		if k.discardIndex(ctx, fmt.Errorf("scrub: %s", damage)) == nil {
+			k.updateScrubStatus(func(status *ScrubStatus) { status.IsRunning = false })
+			return errors.New("the index was discarded")
+		}
+	}
+	return ctx.Err()
+}
+
+func (k *keeper) scrubPayloads(ctx context.Context, state *scrubState) error {
+	reader := &pageReader{
+		client: k.client, disks: newMask(k.id.Index), required: 1,
+		check: func(layout.DiskIndex, *diskapi.State, uint64) error { return nil },
+	}
+	lastSave := time.Now()
+	return reader.scanFrom(ctx, record.Key(state.ResumeKey), func(scanned *page) error {
+		objects, err := scanned.listObjects()
+		if err != nil {
+			return err
+		}
+		for index := range objects {
+			if time.Since(lastSave) > scrubSaveInterval {
+				state.ResumeKey, lastSave = []byte(objects[index].Key), time.Now()
+				if err := k.storeScrubState(ctx, state); err != nil {
+					return err
+				}
+			}
+			isDamaged, err := k.checkPayload(ctx, objects[index].Key, &objects[index].Record, k.throttleScrub)
+			if err != nil {
+				return err
+			} else if isDamaged {
+				k.updateScrubStatus(func(status *ScrubStatus) { status.DamagedCount++ })
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,190 @@
+// Package heal keeps every disk of a set complete without an operator. A disk votes only after it has caught
+// up (I5), a deleted key never returns after its tombstone is purged (I6), and a shard is dropped only when
+// its write can neither commit nor win (I4).
+//
+// Each node catches up, rebuilds and scrubs its own disks. One node of each set, its coordinator, copies
+// records between the set's disks and runs the purge and the orphan clean-up. Every step of a coordinator
+// names the boots that it has observed and fails if one has changed, so several coordinators may run at once.
+package heal
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+)
+
+// LocalDisks is what the service needs from its node's disks beyond the methods of diskapi. disk.Host implements it.
+// A method with a bootID fails with diskapi.ErrBootChanged if the disk has been reopened since.
+type LocalDisks interface {
+	// Inspect fails with diskapi.ErrOffline unless the disk is online.
+	Inspect(id layout.DiskID) (*diskapi.Status, error)
+	// SetBoot syncs the own boot number of a disk that does not vote.
+	SetBoot(ctx context.Context, id layout.DiskID, bootID uint64, boot uint32) error
+	// MarkIncomplete makes the disk no source for any catch-up, and reopens it. It keeps records and payloads.
+	MarkIncomplete(ctx context.Context, id layout.DiskID, bootID uint64) error
+	// StoreCatchUpRecords stores and logs each change that is newer or, with overwrites, different or absent.
+	StoreCatchUpRecords(ctx context.Context, id layout.DiskID, bootID uint64, changes []diskapi.Change, overwrites bool) error
+	// FinishCatchUp syncs the records, then state, and lets the disk vote. peerCursors reveal a restored copy.
+	FinishCatchUp(ctx context.Context, state *diskapi.AdvanceRequest, highest uint64, peerCursors []diskapi.Cursor) error
+	// MarkPreparesRebuilt clears Status.MayLackPrepares.
+	MarkPreparesRebuilt(ctx context.Context, id layout.DiskID, bootID uint64) error
+	// DropTombstones removes the tombstones at or below the floor, and spreads the work over the given time.
+	DropTombstones(ctx context.Context, id layout.DiskID, spread time.Duration) error
+	// ListMissingPayloads returns up to limit records that lack their payload, in the order of their write ids above after.
+	ListMissingPayloads(id layout.DiskID, after record.WriteID, limit int) ([]diskapi.Change, error)
+	// MarkPayloadMissing adds a record to that list, and reports whether the disk still has the record and had not listed it.
+	MarkPayloadMissing(ctx context.Context, id layout.DiskID, key record.Key, writeID record.WriteID) (bool, error)
+	// VerifyIndex reads the index files past any cache. It returns a description of the first damage, or "".
+	VerifyIndex(ctx context.Context, id layout.DiskID, throttle Throttle) (damage string, err error)
+	// DiscardIndex makes the disk rejoin as if blank.
+	DiscardIndex(id layout.DiskID, reason error) error
+	// LoadScrubState returns the bytes of the last StoreScrubState, or nil.
+	LoadScrubState(id layout.DiskID) ([]byte, error)
+	StoreScrubState(ctx context.Context, id layout.DiskID, state []byte) error
+}
+
+// Payloads rebuilds and verifies the payloads of objects. object.Store implements it.
+type Payloads interface {
+	RebuildPayload(ctx context.Context, set layout.SetIndex, key record.Key, held *record.Record, targets layout.DiskMask) (layout.DiskMask, error)
+	CheckReadable(ctx context.Context, set layout.SetIndex, held *record.Record) error
+	RebuildPrepare(ctx context.Context, target layout.DiskID, key record.Key, writeID record.WriteID, mayLackPrepares bool) error
+	VerifyPayload(ctx context.Context, disk layout.DiskID, held *record.Record, throttle Throttle) error
+}
+
+// Settings tune the background work. A zero value selects the default.
+type Settings struct {
+	// PurgeInterval bounds how long a tombstone is kept while all disks vote. It is kept for at least half of that.
+	PurgeInterval time.Duration
+	// OrphanInterval is how long a prepared write may wait for its commit, and the time between clean-ups.
+	OrphanInterval time.Duration
+	// ScrubInterval is the time from the end of one scrub of a disk to the start of the next.
+	ScrubInterval time.Duration
+	// RetireAfter is how long a disk may be offline before its set purges without it.
+	RetireAfter time.Duration
+	// RebuildBytesPerSecond and ScrubBytesPerSecond are limits for the node. They count object bytes for a
+	// rebuild and disk bytes for a scrub. An object counts as at least 32 KiB and 8 KiB.
+	RebuildBytesPerSecond, ScrubBytesPerSecond int64
+}
+
+func (s Settings) withDefaults() Settings {
+	return Settings{
+		PurgeInterval: cmp.Or(s.PurgeInterval, time.Minute), OrphanInterval: cmp.Or(s.OrphanInterval, time.Minute),
+		ScrubInterval: cmp.Or(s.ScrubInterval, 7*24*time.Hour), RetireAfter: cmp.Or(s.RetireAfter, time.Hour),
+		RebuildBytesPerSecond: cmp.Or(s.RebuildBytesPerSecond, 256<<20), ScrubBytesPerSecond: cmp.Or(s.ScrubBytesPerSecond, 128<<20),
+	}
+}
+
+// Options configure a Service. Logger and Registerer may be nil.
+type Options struct {
+	Layout    *layout.Layout
+	Node      layout.NodeIndex
+	Transport rpc.Transport
+	Disks     LocalDisks
+	Payloads  Payloads
+	// Now is the wall clock. It schedules scrubs and the expiry of write fences; no safety property depends on it.
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	Settings   Settings
+}
+
+// Service heals the disks of one node. Its methods are safe for concurrent use.
+type Service struct {
+	options  Options
+	metrics  *metrics
+	keepers  []*keeper
+	register *quorum.Client
+	// The node's disks share the limits.
+	rebuildThrottle, scrubThrottle Throttle
+	rebuildSlots                   *semaphore.Weighted
+}
+
+// New returns a service that does nothing until Run.
+func New(options Options) *Service {
+	options.Settings = options.Settings.withDefaults()
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	service := &Service{
+		options: options, metrics: newMetrics(options.Registerer), rebuildSlots: semaphore.NewWeighted(rebuildSlotCount),
+		register:        quorum.NewClient(options.Layout, options.Transport, options.Now),
+		rebuildThrottle: newThrottle(options.Settings.RebuildBytesPerSecond), scrubThrottle: newThrottle(options.Settings.ScrubBytesPerSecond),
+	}
+	for _, id := range options.Layout.GetDisks(options.Node) {
+		service.keepers = append(service.keepers, newKeeper(service, id))
+	}
+	return service
+}
+
+// Register adds the service's methods to mux.
+func (s *Service) Register(mux *rpc.Mux) {
+	handle(s, mux, diskapi.Heartbeat, func(r *diskapi.HeartbeatRequest) layout.DiskID { return r.Disk }, (*keeper).receiveHeartbeat)
+	handle(s, mux, diskapi.ReportDamage, func(r *diskapi.DamageRequest) layout.DiskID { return r.Disk }, (*keeper).receiveDamageReport)
+	handle(s, mux, diskapi.Recover, func(r *diskapi.RecoverRequest) layout.DiskID { return r.Disk }, (*keeper).receiveRecovery)
+}
+
+// handle routes a method to the keeper of its disk. handler must not block.
+func handle[Request, Reply any](s *Service, mux *rpc.Mux, method rpc.Method[Request, Reply],
+	getID func(*Request) layout.DiskID, handler func(*keeper, *Request) (*Reply, error),
+) {
+	method.HandleInline(mux, func(request *Request, respond func(*Reply, error)) {
+		target, err := s.findKeeper(getID(request))
+		if err != nil {
+			respond(nil, err)
+			return
+		}
+		respond(handler(target, request))
+	})
+}
+
+// Run works until ctx ends, and returns when all its goroutines have.
+func (s *Service) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, keeper := range s.keepers {
+		group.Go(func() { keeper.run(ctx) })
+	}
+	group.Wait()
+}
+
+// IsReady reports whether every disk of the node votes, and has every record and payload that was written
+// before it last started or returned. Payloads that cannot be rebuilt do not count.
+func (s *Service) IsReady() bool {
+	for _, keeper := range s.keepers {
+		if keeper.getStatus().Phase != PhaseHealthy {
+			return false
+		}
+	}
+	return true
+}
+
+// GetStatus describes the node's disks, in the order of its directories.
+func (s *Service) GetStatus() []DiskStatus {
+	statuses := make([]DiskStatus, len(s.keepers))
+	for index, keeper := range s.keepers {
+		statuses[index] = keeper.getStatus()
+	}
+	return statuses
+}
+
+func (s *Service) findKeeper(id layout.DiskID) (*keeper, error) {
+	for _, keeper := range s.keepers {
+		if keeper.id == id {
+			return keeper, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: %v is not on node %d", rpc.ErrBadRequest, id, s.options.Node)
+}
+
+func (s *Service) newSetClient(set layout.SetIndex) setClient {
+	return setClient{layout: s.options.Layout, transport: s.options.Transport, set: set}
+}

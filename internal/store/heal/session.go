@@ -1,0 +1,156 @@
+package heal
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+)
+
+// checkpointInterval bounds how far the stored sync cursors lag, and so what a restarted disk reads twice.
+const checkpointInterval = 2 * time.Second
+
+// sessionUpdate is the coordinator's latest view. overdue are the disks to retire.
+type sessionUpdate struct {
+	observation
+	overdue layout.DiskMask
+}
+
+// session keeps the members of one membership in sync. Any failure ends it, and its successor resumes from
+// the cursors stored on the disks.
+type session struct {
+	*membership
+	id          uint64
+	coordinator *coordinator
+	service     *Service
+	updates     chan sessionUpdate
+	cancel      context.CancelFunc
+	ended       chan struct{}
+
+	tail           *tail
+	lastCheckpoint time.Time
+	servedTokens   [layout.MaxSetSize]uint64
+}
+
+func startSession(ctx context.Context, owner *coordinator, id uint64, current *membership) *session {
+	started := &session{
+		membership: current, id: id, coordinator: owner, service: owner.keeper.service,
+		updates: make(chan sessionUpdate, 1), ended: make(chan struct{}),
+	}
+	ctx, started.cancel = context.WithCancel(ctx)
+	go func() {
+		defer close(started.ended)
+		if err := started.run(ctx); !errors.Is(err, context.Canceled) {
+			owner.keeper.logger.Debug("healing session ended", "error", err)
+		}
+	}()
+	return started
+}
+
+func (s *session) stop() {
+	s.cancel()
+	<-s.ended
+}
+
+func (s *session) hasEnded() bool {
+	select {
+	case <-s.ended:
+		return true
+	default:
+		return false
+	}
+}
+
+// sendUpdate replaces the update that the session has not taken yet. Only the coordinator calls it.
+func (s *session) sendUpdate(update sessionUpdate) {
+	select {
+	case <-s.updates:
+	default:
+	}
+	s.updates <- update
+}
+
+func (s *session) run(ctx context.Context) error {
+	var err error
+	if s.tail, err = openTail(ctx, s.membership, s.service.metrics); err != nil {
+		return err
+	}
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case update := <-s.updates:
+			err = s.applyUpdate(ctx, &update)
+		}
+	}
+	return err
+}
+
+func (s *session) applyUpdate(ctx context.Context, update *sessionUpdate) error {
+	if update.overdue != 0 {
+		return s.retireOverdue(ctx, update.overdue)
+	}
+	if err := s.serveTokens(ctx, update.syncTokens); err != nil {
+		return err
+	}
+	if err := s.tail.follow(ctx, &update.statuses); err != nil {
+		return err
+	}
+	if time.Since(s.lastCheckpoint) >= checkpointInterval && s.tail.hasUnstoredProgress {
+		if err := s.storeCheckpoint(ctx); err != nil {
+			return err
+		}
+	}
+	return s.runMaintenance(ctx, &update.statuses)
+}
+
+// serveTokens syncs the members if one of them has issued a new token.
+func (s *session) serveTokens(ctx context.Context, tokens [layout.MaxSetSize]uint64) error {
+	isRequested := false
+	for index := range s.members.All() {
+		isRequested = isRequested || tokens[index] != 0 && tokens[index] != s.servedTokens[index]
+	}
+	if !isRequested {
+		return nil
+	}
+	// After its head, each member knows the current boots, and so refuses a commit that relies on the prepares of earlier ones.
+	heads, err := s.advanceMembers(ctx, diskapi.AdvanceRequest{})
+	if err != nil {
+		return err
+	}
+	if err := s.syncThrough(ctx, heads); err != nil {
+		return err
+	}
+	for index := range s.members.All() {
+		s.servedTokens[index] = tokens[index]
+	}
+	s.coordinator.confirmTokens(s.servedTokens)
+	return nil
+}
+
+// syncThrough returns once every member has every change up to the heads, and no boot has changed meanwhile.
+func (s *session) syncThrough(ctx context.Context, heads *replies[diskapi.Status]) error {
+	if err := s.tail.drain(ctx, heads); err != nil {
+		return err
+	}
+	return s.storeCheckpoint(ctx)
+}
+
+func (s *session) storeCheckpoint(ctx context.Context) error {
+	s.tail.hasUnstoredProgress, s.lastCheckpoint = false, time.Now()
+	_, err := s.advanceMembers(ctx, diskapi.AdvanceRequest{SyncCursors: s.tail.synced})
+	return err
+}
+
+func (s *session) retireOverdue(ctx context.Context, overdue layout.DiskMask) error {
+	if err := s.retireDisks(ctx, overdue); err != nil {
+		return err
+	}
+	for index := range overdue.All() {
+		s.service.metrics.retirements.Inc()
+		s.service.options.Logger.Warn("retired a disk after a long absence", "set", s.client.set, "disk", index)
+	}
+	return diskapi.ErrBootChanged
+}

@@ -1,0 +1,83 @@
+package heal
+
+import (
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+)
+
+// Phase is how far a disk has recovered.
+type Phase string
+
+// The phases, in the order in which a disk passes them.
+const (
+	PhaseOffline Phase = "offline"
+	// PhaseCatchingUp is a disk that does not vote yet.
+	PhaseCatchingUp Phase = "catching-up"
+	// PhaseHealing is a voting disk that may lack records or payloads.
+	PhaseHealing Phase = "healing"
+	PhaseHealthy Phase = "healthy"
+)
+
+// DiskStatus describes one disk.
+type DiskStatus struct {
+	Disk  layout.DiskID `json:"disk"`
+	Phase Phase         `json:"phase"`
+	// Detail says why the disk is not healthy.
+	Detail string `json:"detail,omitempty"`
+	// WasComplete is false for a blank or half-filled disk.
+	WasComplete bool `json:"was_complete"`
+	// MissingPayloads counts the payloads that are not rebuilt, unrecoverable ones included, and RebuiltPayloads those done since the disk started.
+	MissingPayloads int64 `json:"missing_payloads"`
+	RebuiltPayloads int64 `json:"rebuilt_payloads"`
+	// UnrecoverableCount counts the objects with too few intact shards. UnrecoverableKeys has the first of them.
+	UnrecoverableCount int      `json:"unrecoverable_count"`
+	UnrecoverableKeys  []string `json:"unrecoverable_keys,omitempty"`
+	// RetiredPeers has the indexes of the set's retired disks.
+	RetiredPeers []int       `json:"retired_peers,omitempty"`
+	Scrub        ScrubStatus `json:"scrub"`
+}
+
+// ScrubStatus describes a disk's running scrub, or else its last one since the node started.
+type ScrubStatus struct {
+	IsRunning     bool  `json:"is_running"`
+	VerifiedBytes int64 `json:"verified_bytes"`
+	DamagedCount  int   `json:"damaged_count"`
+	// LastFinished is zero if the disk has never been scrubbed.
+	LastFinished time.Time `json:"last_finished,omitzero"`
+}
+
+func (k *keeper) getStatus() DiskStatus {
+	own, err := k.inspectDisk()
+	if err != nil {
+		return DiskStatus{Disk: k.id, Phase: PhaseOffline, Detail: err.Error()}
+	}
+	return k.describeDisk(own)
+}
+
+func (k *keeper) describeDisk(own *diskapi.Status) DiskStatus {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	status := k.progress
+	status.Disk, status.WasComplete, status.MissingPayloads = k.id, own.State.WasComplete, int64(own.MissingPayloadCount)
+	for index, boot := range own.State.KnownBoots {
+		if diskapi.IsRetiredBoot(boot) {
+			status.RetiredPeers = append(status.RetiredPeers, index)
+		}
+	}
+	switch {
+	case !own.State.IsVoting || own.Head.BootID != k.votingBootID:
+		status.Phase = PhaseCatchingUp
+	case k.syncToken != 0 || time.Since(k.lastCheck) > absenceThreshold:
+		status.Phase, status.Detail = PhaseHealing, "waiting for the set's coordinator to copy missed records"
+	case !k.isHealed || !k.backlogSince.IsZero() && time.Since(k.backlogSince) > backlogThreshold:
+		status.Phase = PhaseHealing
+		if status.Detail == "" {
+			status.Detail = "rebuilding payloads"
+		}
+	default:
+		status.Phase, status.Detail = PhaseHealthy, ""
+	}
+	return status
+}

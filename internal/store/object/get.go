@@ -1,0 +1,67 @@
+package object
+
+import (
+	"context"
+	"fmt"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/store/bucket"
+)
+
+// Head returns an object's description.
+func (s *Store) Head(ctx context.Context, bucketName, key string) (info *Info, err error) {
+	err = s.readObject(ctx, bucketName, key, diskapi.DetailManifest, func(current *payload) error {
+		info = newInfo(current.stored.Summary, &current.manifest)
+		return nil
+	})
+	return info, err
+}
+
+// Get opens the range that selectRange chooses, or the whole object if selectRange is nil. selectRange may be
+// called again if the object is overwritten; its error is returned. The first bytes are read before Get returns.
+// A copy is a Put or PutPart whose Body.Reader is the result.
+func (s *Store) Get(ctx context.Context, bucketName, key string, selectRange func(*Info) (Range, error)) (reader *Reader, err error) {
+	err = s.readObject(ctx, bucketName, key, diskapi.DetailShard, func(current *payload) (err error) {
+		info := newInfo(current.stored.Summary, &current.manifest)
+		span := Range{Length: info.Size}
+		if selectRange != nil {
+			if span, err = selectRange(info); err != nil {
+				return err
+			}
+		}
+		if span.Offset < 0 || span.Length < 0 || span.Length > info.Size-span.Offset {
+			return fmt.Errorf("%w: offset=%d, length=%d, size=%d", ErrInvalidRange, span.Offset, span.Length, info.Size)
+		}
+		if reader, err = s.openPayload(ctx, current, span); err != nil {
+			return err
+		}
+		reader.Info = info
+		return nil
+	})
+	return reader, err
+}
+
+func (s *Store) readObject(ctx context.Context, bucketName, key string, detail diskapi.Detail, use func(*payload) error) error {
+	return s.options.Buckets.WithBucket(ctx, bucketName, func(current bucket.Bucket) error {
+		return s.readPayload(ctx, s.locateObject(current, key), detail, use)
+	})
+}
+
+func (s *Store) openPayload(ctx context.Context, current *payload, span Range) (*Reader, error) {
+	if span.Length == 0 {
+		return &Reader{Range: span}, nil
+	}
+	if current.blocks != nil {
+		inline := extent{stripe: current.stripe, blocks: current.blocks, start: int(span.Offset), end: int(span.Offset + span.Length)}
+		if err := inline.stripe.Reconstruct(inline.blocks, inline.stripe.GetDataShards(inline.start, inline.end)); err != nil {
+			return nil, err
+		}
+		return &Reader{Range: span, current: inline}, nil
+	}
+	reader := s.newSegmentReader(ctx, &current.shardSource, current.getSegments(), span)
+	if err := reader.advance(true); err != nil {
+		reader.Close()
+		return nil, err
+	}
+	return reader, nil
+}

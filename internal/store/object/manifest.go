@@ -1,0 +1,130 @@
+package object
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	manifestFormat       = 1
+	manifestChecksumSize = 4
+)
+
+// manifest is the part of a payload that is the same on every disk. A write id has exactly one manifest.
+type manifest struct {
+	metadata Metadata
+	checksum Checksum
+	// inlineDataShards is k of an inline object, or zero if the data is in segments.
+	inlineDataShards int
+	// uploadID is set for a multipart object, so that a repeated completion recognizes it.
+	uploadID string
+	// segments has one element for each PUT or part. The position of an element is the index of its file.
+	segments []segment
+}
+
+// segment is data that is stored as one shard file on each disk. An empty segment has no files.
+type segment struct {
+	size       int64
+	dataShards int
+	// seed comes from the file that was first written, and stays the same for its hard links.
+	seed uint64
+}
+
+// computeSeed returns the checksum seed of a new file. Index zero also serves the manifest and an inline shard.
+func computeSeed(file diskapi.SegmentID) uint64 {
+	return xxh3.HashSeed(file.WriteID[:], uint64(file.Index))
+}
+
+func computeManifestChecksum(encoded []byte, writeID record.WriteID) uint32 {
+	return uint32(xxh3.Hash(encoded) ^ computeSeed(diskapi.SegmentID{WriteID: writeID}))
+}
+
+func (m *manifest) encode(writeID record.WriteID) []byte {
+	buffer := append(make([]byte, 0, 64), manifestFormat, byte(m.inlineDataShards))
+	buffer = appendMetadata(buffer, m.metadata)
+	buffer = appendString(appendString(buffer, m.checksum.Algorithm), m.checksum.Value)
+	if m.inlineDataShards == 0 {
+		buffer = binary.AppendUvarint(appendString(buffer, m.uploadID), uint64(len(m.segments)))
+		for _, segment := range m.segments {
+			buffer = append(binary.AppendUvarint(buffer, uint64(segment.size)), byte(segment.dataShards))
+			buffer = binary.LittleEndian.AppendUint64(buffer, segment.seed)
+		}
+	}
+	return appendManifestChecksum(buffer, writeID)
+}
+
+func appendManifestChecksum(encoded []byte, writeID record.WriteID) []byte {
+	return binary.LittleEndian.AppendUint32(encoded, computeManifestChecksum(encoded, writeID))
+}
+
+// decodeManifest decodes the manifest of stored and checks it against the record and the set size.
+func decodeManifest(encoded []byte, stored *record.Record, setSize int) (manifest, error) {
+	m, err := parseManifest(encoded, stored.Version.WriteID, setSize)
+	if err != nil {
+		return manifest{}, err
+	}
+	isConsistent := stored.Size >= 0 && stored.Size <= MaxInlineSize
+	if m.inlineDataShards == 0 {
+		var totalSize int64
+		for _, segment := range m.segments {
+			totalSize += segment.size
+		}
+		isConsistent = totalSize == stored.Size && len(m.segments) == max(int(stored.PartCount), 1)
+	}
+	if !isConsistent {
+		return manifest{}, fmt.Errorf("%w: manifest of write %v does not match its record", record.ErrMalformed, stored.Version.WriteID)
+	}
+	return m, nil
+}
+
+// parseManifest is decodeManifest without the check against a record.
+func parseManifest(encoded []byte, writeID record.WriteID, setSize int) (manifest, error) {
+	bodySize := len(encoded) - manifestChecksumSize
+	if bodySize < 0 || binary.LittleEndian.Uint32(encoded[bodySize:]) != computeManifestChecksum(encoded[:bodySize], writeID) {
+		return manifest{}, fmt.Errorf("%w: manifest of write %v has a wrong checksum", record.ErrMalformed, writeID)
+	}
+	fields := decoder{remaining: encoded[:bodySize]}
+	if format := fields.readByte(); format != manifestFormat {
+		return manifest{}, fmt.Errorf("%w: manifest format %d, expected %d", record.ErrMalformed, format, manifestFormat)
+	}
+	m := manifest{inlineDataShards: int(fields.readByte()), metadata: fields.readMetadata()}
+	m.checksum = Checksum{Algorithm: fields.readString(), Value: fields.readString()}
+	isValid := m.inlineDataShards <= setSize
+	if m.inlineDataShards == 0 {
+		m.uploadID, m.segments = fields.readString(), make([]segment, fields.readCount())
+		for index := range m.segments {
+			size, dataShards := fields.readUvarint(), int(fields.readByte())
+			m.segments[index] = segment{size: int64(size), dataShards: dataShards, seed: fields.readUint64()}
+			isValid = isValid && size <= MaxPutSize && dataShards >= 1 && dataShards <= setSize
+		}
+	}
+	if !fields.isComplete() || !isValid {
+		return manifest{}, fmt.Errorf("%w: manifest of write %v is invalid for set size %d", record.ErrMalformed, writeID, setSize)
+	}
+	return m, nil
+}
+
+func newInfo(summary record.Summary, m *manifest) *Info {
+	return &Info{Summary: summary, Metadata: m.metadata, Checksum: m.checksum, segments: m.segments}
+}
+
+// GetPartRange returns the range of a part by its position, from 1. An object from Put has one part.
+// The error is ErrInvalidPart.
+func (i *Info) GetPartRange(number int) (Range, error) {
+	if partCount := max(int(i.PartCount), 1); number < 1 || number > partCount {
+		return Range{}, fmt.Errorf("%w: number=%d, partCount=%d", ErrInvalidPart, number, partCount)
+	}
+	if i.PartCount == 0 {
+		return Range{Length: i.Size}, nil
+	}
+	part := Range{Length: i.segments[number-1].size}
+	for _, earlier := range i.segments[:number-1] {
+		part.Offset += earlier.size
+	}
+	return part, nil
+}

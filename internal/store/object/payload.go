@@ -1,0 +1,175 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/store/erasure"
+)
+
+const (
+	// maxReadRestarts bounds how often a read starts over because its version was overwritten.
+	maxReadRestarts = 32
+	// firstFetchTimeout ends the first wait for payloads, because a stalled disk hides that the version is gone.
+	firstFetchTimeout = 200 * time.Millisecond
+)
+
+// payload collects the manifest of one committed version and, on request, its inline shards.
+type payload struct {
+	shardSource
+	needsShards bool
+
+	manifest    manifest
+	hasManifest bool
+	// stripe and blocks hold the data of an inline object that is not empty.
+	stripe erasure.Stripe
+	blocks erasure.Blocks
+	intact layout.DiskMask
+}
+
+func (s *Store) newPayload(set layout.SetIndex, key record.Key, stored *record.Record, needsShards bool) *payload {
+	return &payload{shardSource: shardSource{store: s, set: set, key: key, stored: *stored}, needsShards: needsShards}
+}
+
+func (s *Store) getInlineStripe(writeID record.WriteID, inline *manifest, size int64) erasure.Stripe {
+	code := s.codec.NewCode(inline.inlineDataShards, computeSeed(diskapi.SegmentID{WriteID: writeID}))
+	return erasure.Stripe{Code: code, Size: int(size)}
+}
+
+// add verifies one disk's copy and keeps what is intact.
+func (p *payload) add(disk layout.DiskIndex, copied *diskapi.Payload) (err error) {
+	if !p.hasManifest {
+		if err := p.adoptManifest(copied); err != nil {
+			return err
+		}
+		p.hasManifest = true
+		if p.needsShards && p.manifest.inlineDataShards != 0 && p.stored.Size != 0 {
+			p.stripe = p.store.getInlineStripe(p.stored.Version.WriteID, &p.manifest, p.stored.Size)
+			p.blocks = make(erasure.Blocks, p.store.layout.SetSize())
+		}
+	}
+	if p.blocks != nil {
+		if p.blocks[disk], err = p.stripe.Verify(disk, copied.Shard); err != nil {
+			return err
+		}
+	}
+	p.intact = p.intact.With(disk)
+	return nil
+}
+
+func (p *payload) adoptManifest(copied *diskapi.Payload) (err error) {
+	if !p.isUncommitted {
+		p.manifest, err = decodeManifest(copied.Manifest, &p.stored, p.store.layout.SetSize())
+		return err
+	}
+	// Without a record the size of inline data is unknown. The size with its padding gives the same blocks.
+	p.manifest, err = parseManifest(copied.Manifest, p.stored.Version.WriteID, p.store.layout.SetSize())
+	p.stored.Size = int64(p.manifest.inlineDataShards * max(len(copied.Shard)-erasure.ChecksumSize, 0))
+	return err
+}
+
+func (p *payload) getRequiredCount() int { return max(p.stripe.DataShards, 1) }
+
+func (p *payload) isComplete() bool { return p.intact.Count() >= p.getRequiredCount() }
+
+func (p *payload) getSegments() []storedSegment {
+	return locateSegments(p.set, p.stored.Version.WriteID, p.manifest.segments)
+}
+
+// addReplies takes the payloads of a quorum read, data shards first, until they suffice.
+func (p *payload) addReplies(copies []*diskapi.Payload) {
+	for disk, copied := range copies {
+		if copied != nil && !p.isComplete() {
+			if err := p.add(layout.DiskIndex(disk), copied); err != nil {
+				p.reportDamage(layout.DiskIndex(disk), err)
+			}
+		}
+	}
+}
+
+// fetch asks every other disk for the payload by write id, which also finds shards that are only prepared (I4).
+func (p *payload) fetch(ctx context.Context) error {
+	type result struct {
+		disk   layout.DiskIndex
+		copied *diskapi.Payload
+		err    error
+	}
+	pending := p.store.layout.AllDisks() &^ p.intact
+	results := make(chan result, pending.Count())
+	for index := range pending.All() {
+		request := &diskapi.ReadPayloadRequest{Disk: p.getDisk(index), WriteID: p.stored.Version.WriteID}
+		diskapi.ReadPayload.Start(p.store.client.Transport, p.store.layout.GetNode(request.Disk), request, func(copied *diskapi.Payload, err error) {
+			results <- result{index, copied, err}
+		})
+	}
+	var cause error
+	var damaged layout.DiskMask
+	for !p.isComplete() {
+		if (p.intact|pending).Count() < p.getRequiredCount() || ctx.Err() != nil {
+			return p.newUnreadableError(p.stored.Version.WriteID, p.intact.Count(), p.getRequiredCount(), damaged, errors.Join(cause, ctx.Err()))
+		}
+		select {
+		case received := <-results:
+			pending = pending.Without(received.disk)
+			if received.err != nil {
+				cause = received.err
+			} else if received.err = p.add(received.disk, received.copied); received.err != nil {
+				cause = received.err
+				p.reportDamage(received.disk, cause)
+			}
+			if isDamage(received.err) {
+				damaged = damaged.With(received.disk)
+			}
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// readPayload calls use with the current version of target, or returns ErrNotFound. While shards are lacking,
+// also in use, it starts over, unless a second attempt at the same version has failed.
+func (s *Store) readPayload(ctx context.Context, target quorum.Target, detail diskapi.Detail, use func(*payload) error) error {
+	var failedVersion record.Version
+	var failureCount int
+	var lastErr error
+	for range maxReadRestarts {
+		result, err := s.readRecord(ctx, target, detail)
+		if err != nil {
+			return err
+		}
+		if result.Record.Kind != record.KindObject {
+			return ErrNotFound
+		}
+		if result.Record.Version != failedVersion {
+			failedVersion, failureCount = result.Record.Version, 0
+		} else if failureCount == 2 {
+			break
+		}
+		current := s.newPayload(target.Set, target.Key, &result.Record, detail == diskapi.DetailShard)
+		if lastErr = current.complete(ctx, result.Payloads, failureCount == 0); lastErr == nil {
+			lastErr = use(current)
+		}
+		if !errors.Is(lastErr, ErrUnreadable) {
+			break
+		}
+		failureCount++
+	}
+	return lastErr
+}
+
+func (p *payload) complete(ctx context.Context, copies []*diskapi.Payload, isFirstAttempt bool) error {
+	if p.addReplies(copies); p.isComplete() {
+		return nil
+	}
+	if isFirstAttempt {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, firstFetchTimeout)
+		defer cancel()
+	}
+	return p.fetch(ctx)
+}

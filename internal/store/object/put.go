@@ -1,0 +1,124 @@
+package object
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"io"
+	"sync"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/store/bucket"
+)
+
+// MaxInlineSize is the size above which a body is streamed. It fits one stripe for every k, because k > N / 3.
+const MaxInlineSize = 256 << 10
+
+// MaxSmallBodySize separates the inline bodies of which many are admitted at once from the larger ones.
+const MaxSmallBodySize = 32 << 10
+
+// The pools are separate, so that the many small uploads do not each hold a buffer that a larger one has grown.
+var smallBodyBuffers, mediumBodyBuffers = sync.Pool{New: newBodyBuffer}, sync.Pool{New: newBodyBuffer}
+
+func newBodyBuffer() any { return new(bytes.Buffer) }
+
+// Put stores an object.
+func (s *Store) Put(ctx context.Context, bucketName, key string, metadata Metadata, body Body) (*Info, error) {
+	source, err := newSizedReader(&body)
+	if err != nil {
+		return nil, err
+	}
+	// A missing bucket is reported before the client sends the body.
+	if err := s.options.Buckets.WithBucket(ctx, bucketName, func(bucket.Bucket) error { return nil }); err != nil {
+		return nil, err
+	}
+	if body.Size > MaxInlineSize {
+		return s.putStream(ctx, bucketName, key, metadata, source, &body)
+	}
+	// The buffer grows with the bytes that arrive, so a client that stalls after its headers holds no memory.
+	pool := &mediumBodyBuffers
+	if 0 <= body.Size && body.Size <= MaxSmallBodySize {
+		pool = &smallBodyBuffers
+	}
+	buffer := pool.Get().(*bytes.Buffer)
+	defer pool.Put(buffer)
+	buffer.Reset()
+	if _, err := buffer.ReadFrom(io.LimitReader(source, MaxInlineSize+1)); err != nil {
+		return nil, err
+	}
+	if buffer.Len() > MaxInlineSize {
+		return s.putStream(ctx, bucketName, key, metadata, io.MultiReader(buffer, source), &body)
+	}
+	summary := record.Summary{ETag: md5.Sum(buffer.Bytes()), Size: int64(buffer.Len()), ModifiedMillis: s.client.Now().UnixMilli()}
+	inline := manifest{metadata: metadata}
+	if inline.checksum, err = body.finish(summary.ETag); err != nil {
+		return nil, err
+	}
+	err = s.options.Buckets.WithBucket(ctx, bucketName, func(current bucket.Bucket) error {
+		return s.commitInline(ctx, s.locateObject(current, key), summary, &inline, buffer)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return newInfo(summary, &inline), nil
+}
+
+func (s *Store) putStream(ctx context.Context, bucketName, key string, metadata Metadata, source io.Reader, body *Body) (*Info, error) {
+	object := segmentedWrite{store: s, manifest: manifest{metadata: metadata}}
+	err := s.options.Buckets.WithBucket(ctx, bucketName, func(current bucket.Bucket) error {
+		return object.commitBody(ctx, s.locateObject(current, key), source, body)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return newInfo(object.summary, &object.manifest), nil
+}
+
+// commitInline stores the content of data, whose spare capacity it uses. If too few disks prepare it for its k,
+// or after a transient failure, it starts over with k = N - 2P, for which any quorum suffices.
+func (s *Store) commitInline(ctx context.Context, target quorum.Target, summary record.Summary, inline *manifest, data *bytes.Buffer) error {
+	inline.inlineDataShards = s.getMinDataShards()
+	if summary.Size > s.options.SmallObjectBytes {
+		inline.inlineDataShards = s.chooseDataShards(target.Set, s.layout.SetSize())
+	}
+	for write := s.client.BeginWrite(target); ; inline.inlineDataShards = s.getMinDataShards() {
+		shardCount := inline.inlineDataShards + s.layout.Parity()
+		replies, err := write.Prepare(ctx, shardCount, s.encodeInline(write.ID, inline, data))
+		if err == nil && replies.Disks.Count() < shardCount {
+			s.reencodeCount.Inc()
+			write = write.Restart()
+			continue
+		}
+		if err == nil {
+			if _, err = write.Commit(ctx, summary, shardCount); err == nil {
+				return nil
+			}
+		}
+		if write, err = write.Retry(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// encodeInline returns the function that builds each disk's payload. A shard is valid until its next call.
+func (s *Store) encodeInline(writeID record.WriteID, inline *manifest, data *bytes.Buffer) func(layout.DiskIndex) (diskapi.Payload, []diskapi.Segment) {
+	encoded := inline.encode(writeID)
+	if data.Len() == 0 {
+		return func(layout.DiskIndex) (diskapi.Payload, []diskapi.Segment) {
+			return diskapi.Payload{Manifest: encoded}, nil
+		}
+	}
+	stripe := s.getInlineStripe(writeID, inline, int64(data.Len()))
+	// Buffer.Grow would double the capacity, for every admitted upload and again after each drop of k.
+	if size := stripe.GetBufferSize() + stripe.GetStoredSize(); cap(data.Bytes()) < size {
+		*data = *bytes.NewBuffer(append(make([]byte, 0, size), data.Bytes()...))
+	}
+	blocks := stripe.Encode(data.Bytes()[:stripe.GetBufferSize()])
+	scratch := data.Bytes()[stripe.GetBufferSize():stripe.GetBufferSize()]
+	return func(disk layout.DiskIndex) (diskapi.Payload, []diskapi.Segment) {
+		return diskapi.Payload{Manifest: encoded, Shard: stripe.AppendStored(scratch, disk, blocks[disk])}, nil
+	}
+}

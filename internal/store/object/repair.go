@@ -1,0 +1,171 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// RebuildPayload decodes the payload of stored from any intact shards and stores it on targets, which hold the
+// record. It returns the targets that now have it in full, and an error unless that is all of them.
+// The error wraps ErrUnreadable if too few shards are left, as is also the case once stored is overwritten.
+func (s *Store) RebuildPayload(ctx context.Context, set layout.SetIndex, key record.Key, stored *record.Record, targets layout.DiskMask) (layout.DiskMask, error) {
+	source := s.newPayload(set, key, stored, true)
+	source.reported.Store(uint32(targets))
+	return source.rebuild(ctx, targets)
+}
+
+// RebuildPrepare is RebuildPayload for a write whose record no reachable disk has: it prepares the write on target.
+// The error wraps ErrShardsLost if the write cannot have been committed while at most P disks are out.
+// mayLackPrepares says that target may have lost a shard of the write, as opposed to never having received one.
+func (s *Store) RebuildPrepare(ctx context.Context, target layout.DiskID, key record.Key, writeID record.WriteID, mayLackPrepares bool) error {
+	source := s.newPayload(target.Set, key, &record.Record{Version: record.Version{WriteID: writeID}}, true)
+	// A write that could commit had k + P shards.
+	source.isUncommitted, source.requiredSurplus = true, s.layout.Parity()
+	if mayLackPrepares {
+		source.requiredSurplus--
+	}
+	source.reported.Store(uint32(s.layout.AllDisks()))
+	_, err := source.rebuild(ctx, layout.DiskMask(0).With(target.Index))
+	return err
+}
+
+func (p *payload) rebuild(ctx context.Context, targets layout.DiskMask) (layout.DiskMask, error) {
+	if err := p.fetch(ctx); err != nil {
+		return 0, errors.Join(ctx.Err(), err)
+	}
+	if p.blocks != nil {
+		if err := p.stripe.Reconstruct(p.blocks, targets); err != nil {
+			return 0, err
+		}
+	}
+	segments, live := p.getSegments(), targets
+	var cause error
+	for index := range segments {
+		writer := &shardWriter{store: p.store, set: p.set, key: p.key, file: segments[index].file, live: live, minCount: 1, sufficientCount: live.Count()}
+		if err := p.rebuildSegment(ctx, &segments[index], writer); err != nil {
+			return 0, err
+		}
+		if live != writer.live {
+			live, cause = writer.live, errors.Join(fmt.Errorf("a disk was dropped from segment %d", index), writer.cause)
+		}
+	}
+	rebuilt, err := p.storeOnDisks(ctx, live, p.store.listFiles(p.stored.Version.WriteID, segments))
+	if rebuilt != targets {
+		return rebuilt, fmt.Errorf("rebuild %v in set %d: %w", p.key, p.set, errors.Join(cause, err))
+	}
+	return rebuilt, nil
+}
+
+func (p *payload) rebuildSegment(ctx context.Context, stored *storedSegment, writer *shardWriter) error {
+	stored.dropped = writer.live
+	code := p.store.getCode(stored.segment)
+	for offset := int64(0); offset < stored.size; offset += int64(code.GetStripeSize()) {
+		stripe := code.FindStripe(stored.size, offset)
+		blocks, err := p.readStripe(ctx, stored, stripe, writer.live)
+		if err != nil {
+			return err
+		}
+		if err := writer.write(ctx, stripe, blocks, func() { releaseBlocks(blocks) }); err != nil {
+			return err
+		}
+	}
+	return writer.flush(ctx)
+}
+
+// storeOnDisks calls StorePayload, or for an uncommitted write Prepare, on targets and returns those that hold all of it.
+func (p *payload) storeOnDisks(ctx context.Context, targets layout.DiskMask, files []diskapi.Segment) (stored layout.DiskMask, cause error) {
+	writeID, method := p.stored.Version.WriteID, diskapi.StorePayload
+	if p.isUncommitted {
+		method = diskapi.Prepare
+	}
+	encoded, results := p.manifest.encode(writeID), make(chan blockResult, targets.Count())
+	for index := range targets.All() {
+		request := &diskapi.PrepareRequest{Disk: p.getDisk(index), Key: p.key, WriteID: writeID, Payload: diskapi.Payload{Manifest: encoded}, Segments: files}
+		if p.blocks != nil {
+			request.Payload.Shard = p.stripe.AppendStored(nil, index, p.blocks[index])
+		}
+		method.Start(p.store.client.Transport, p.store.layout.GetNode(request.Disk), request, func(reply *diskapi.PrepareReply, err error) {
+			if err == nil && len(reply.MissingSegments) != 0 {
+				err = fmt.Errorf("%v lacks segments %v after they were written", request.Disk, reply.MissingSegments)
+			}
+			results <- blockResult{disk: index, err: err}
+		})
+	}
+	for range targets.Count() {
+		select {
+		case result := <-results:
+			if cause = errors.Join(cause, result.err); result.err == nil {
+				stored = stored.With(result.disk)
+			}
+		case <-ctx.Done():
+			return stored, ctx.Err()
+		}
+	}
+	return stored, cause
+}
+
+// CheckReadable reads the whole payload of stored from any intact shards. The error wraps ErrUnreadable if too few are left.
+func (s *Store) CheckReadable(ctx context.Context, set layout.SetIndex, stored *record.Record) error {
+	source := s.newPayload(set, "", stored, true)
+	if err := source.fetch(ctx); err != nil {
+		return errors.Join(ctx.Err(), err)
+	}
+	for _, held := range source.getSegments() {
+		code := s.getCode(held.segment)
+		dataDisks := layout.DiskMask(uint64(1)<<code.DataShards - 1)
+		for offset := int64(0); offset < held.size; offset += int64(code.GetStripeSize()) {
+			if _, err := source.readStripe(ctx, &held, code.FindStripe(held.size, offset), dataDisks); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// VerifyPayload reads one disk's whole copy of the payload of stored and verifies every checksum. The error wraps
+// ErrDamaged if the copy is missing or corrupt; any other error means that it could not be checked.
+// throttle, which may be nil, is called with the size of each read, which is at most 2 MiB and a checksum.
+func (s *Store) VerifyPayload(ctx context.Context, disk layout.DiskID, stored *record.Record, throttle func(ctx context.Context, byteCount int) error) error {
+	if throttle == nil {
+		throttle = func(context.Context, int) error { return nil }
+	}
+	err := s.newPayload(disk.Set, "", stored, true).verifyDisk(ctx, disk.Index, throttle)
+	if isDamage(err) {
+		return fmt.Errorf("%w: %v, writeID=%v: %w", ErrDamaged, disk, stored.Version.WriteID, err)
+	}
+	return err
+}
+
+func (p *payload) verifyDisk(ctx context.Context, index layout.DiskIndex, throttle func(context.Context, int) error) error {
+	disk := p.getDisk(index)
+	transport, node := p.store.client.Transport, p.store.layout.GetNode(disk)
+	copied, err := diskapi.ReadPayload.Call(ctx, transport, node, &diskapi.ReadPayloadRequest{Disk: disk, WriteID: p.stored.Version.WriteID})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(p.add(index, copied), throttle(ctx, len(copied.Manifest)+len(copied.Shard))); err != nil {
+		return err
+	}
+	for _, stored := range p.getSegments() {
+		code := p.store.getCode(stored.segment)
+		for offset := int64(0); offset < stored.size; offset += int64(code.GetStripeSize()) {
+			stripe := code.FindStripe(stored.size, offset)
+			if err := throttle(ctx, stripe.GetStoredSize()); err != nil {
+				return err
+			}
+			reply, err := diskapi.ReadSegment.Call(ctx, transport, node, newBlockRequest(disk, stored.file, stripe))
+			if err != nil {
+				return err
+			}
+			if _, err := stripe.Verify(index, reply.Data); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,191 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/store/erasure"
+)
+
+// storedSegment is a segment and the files that hold it.
+type storedSegment struct {
+	segment
+	set  layout.SetIndex
+	file diskapi.SegmentID
+	// dropped are the disks whose file is known to be incomplete.
+	dropped layout.DiskMask
+}
+
+// locateSegments returns the segments of a committed payload.
+func locateSegments(set layout.SetIndex, writeID record.WriteID, segments []segment) []storedSegment {
+	stored := make([]storedSegment, len(segments))
+	for index, segment := range segments {
+		stored[index] = storedSegment{segment: segment, set: set, file: diskapi.SegmentID{WriteID: writeID, Index: uint32(index)}}
+	}
+	return stored
+}
+
+func (s *Store) getCode(segment segment) erasure.Code {
+	return s.codec.NewCode(segment.dataShards, segment.seed)
+}
+
+// listFiles returns the files of the payload of writeID, linking those that belong to another write.
+func (s *Store) listFiles(writeID record.WriteID, segments []storedSegment) []diskapi.Segment {
+	files := make([]diskapi.Segment, 0, len(segments))
+	for index := range segments {
+		stored := &segments[index]
+		file := diskapi.Segment{Index: uint32(index), Size: s.getCode(stored.segment).GetShardSize(stored.size)}
+		if stored.file.WriteID != writeID {
+			file.LinkFrom = &stored.file
+		}
+		if stored.size > 0 {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
+// segmentedWrite commits an object or a part whose data is in shard files. Each attempt has a new write id and
+// links the files of earlier attempts or of parts, so the write can be repeated after its bucket was fenced.
+type segmentedWrite struct {
+	store    *Store
+	summary  record.Summary
+	manifest manifest
+	segments []storedSegment
+	// unprepared are the disks that did not confirm the last Prepare.
+	unprepared layout.DiskMask
+}
+
+// commitBody streams source as the only segment, unless an earlier call has done so, and commits it.
+func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, source io.Reader, body *Body) error {
+	store := w.store
+	write := store.client.BeginWrite(target)
+	if w.segments == nil {
+		stream := store.newShardStream(target, diskapi.SegmentID{WriteID: write.ID}, store.layout.SetSize())
+		stored, md5Sum, err := stream.writeFrom(ctx, source, body.Interrupt)
+		if err != nil {
+			return err
+		}
+		if w.manifest.checksum, err = body.finish(md5Sum); err != nil {
+			return err
+		}
+		w.segments = []storedSegment{stored}
+		w.summary = record.Summary{ETag: md5Sum, Size: stored.size, ModifiedMillis: store.client.Now().UnixMilli()}
+	}
+	return w.commit(ctx, target, write)
+}
+
+// commit commits the segments, starting with write, and once more after a transient failure.
+func (w *segmentedWrite) commit(ctx context.Context, target quorum.Target, write *quorum.Write) (err error) {
+	for {
+		if write, err = w.tryCommit(ctx, target, write); err == nil {
+			return nil
+		}
+		if write, err = write.Retry(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// tryCommit prepares the segments under write, re-encodes those with fewer than k + P shards, and commits.
+// It returns its last attempt, also with an error.
+func (w *segmentedWrite) tryCommit(ctx context.Context, target quorum.Target, write *quorum.Write) (*quorum.Write, error) {
+	store := w.store
+	for index, stored := range w.segments {
+		// The set differs if the bucket was deleted and created again since it was cached.
+		if stored.set != target.Set {
+			if err := w.reencode(ctx, target, write, index, store.layout.SetSize()); err != nil {
+				return write, err
+			}
+		}
+	}
+	// Each round lowers the k of a segment unless it is N - 2P already, so only failing disks reach the bound.
+	for range store.layout.Parity() + 2 {
+		preparedCount, holderCounts, err := w.prepare(ctx, write)
+		if err != nil {
+			return write, err
+		}
+		surplus := store.layout.Parity()
+		for index, holderCount := range holderCounts {
+			surplus = min(surplus, w.getSurplus(index, holderCount))
+		}
+		if surplus >= 0 {
+			_, err := write.Commit(ctx, w.summary, preparedCount-surplus)
+			return write, err
+		}
+		write = write.Restart()
+		for index, holderCount := range holderCounts {
+			if w.getSurplus(index, holderCount) < 0 {
+				if err := w.reencode(ctx, target, write, index, holderCount); err != nil {
+					return write, err
+				}
+			}
+		}
+	}
+	return write, fmt.Errorf("%w: disks of set %d keep losing the shard files of %v", quorum.ErrNoQuorum, target.Set, target.Key)
+}
+
+// getSurplus returns how many more shards a segment has than I1 requires.
+func (w *segmentedWrite) getSurplus(index, holderCount int) int {
+	return holderCount - w.segments[index].dataShards - w.store.layout.Parity()
+}
+
+// prepare returns the number of disks that prepared the payload, and for each segment how many of them hold it.
+func (w *segmentedWrite) prepare(ctx context.Context, write *quorum.Write) (preparedCount int, holderCounts []int, err error) {
+	w.manifest.segments = make([]segment, len(w.segments))
+	maxDataShards := 0
+	for index := range w.segments {
+		if w.segments[index].size == 0 {
+			w.segments[index].dataShards = w.store.getMinDataShards()
+		}
+		w.manifest.segments[index] = w.segments[index].segment
+		maxDataShards = max(maxDataShards, w.segments[index].dataShards)
+	}
+	payload, files := diskapi.Payload{Manifest: w.manifest.encode(write.ID)}, w.store.listFiles(write.ID, w.segments)
+	replies, err := write.Prepare(ctx, maxDataShards+w.store.layout.Parity(), func(layout.DiskIndex) (diskapi.Payload, []diskapi.Segment) {
+		return payload, files
+	})
+	if err != nil {
+		return 0, nil, err
+	}
+	w.unprepared = w.store.layout.AllDisks() &^ replies.Disks
+	lacking := make([]layout.DiskMask, len(w.segments))
+	for disk := range replies.Disks.All() {
+		for _, index := range replies.ByDisk[disk].MissingSegments {
+			if int(index) < len(lacking) {
+				lacking[index] = lacking[index].With(disk)
+			}
+		}
+	}
+	holderCounts = make([]int, len(w.segments))
+	for index, stored := range w.segments {
+		holderCounts[index] = (replies.Disks &^ lacking[index] &^ stored.dropped).Count()
+	}
+	return replies.Disks.Count(), holderCounts, nil
+}
+
+// reencode reads a segment back and writes it under write, with a k that diskCount disks can satisfy.
+func (w *segmentedWrite) reencode(ctx context.Context, target quorum.Target, write *quorum.Write, index, diskCount int) error {
+	store, old := w.store, w.segments[index]
+	store.reencodeCount.Inc()
+	reader := store.newSegmentReader(ctx, &shardSource{store: store, set: old.set}, []storedSegment{old}, Range{Length: old.size})
+	defer reader.Close()
+	// Only the first stripe waits for the download budget, as in a copy. Otherwise every upload could hold one beyond it.
+	if err := reader.advance(true); err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("read segment %d of %v for a re-encode: %w", index, target.Key, err)
+	}
+	stream := store.newShardStream(target, diskapi.SegmentID{WriteID: write.ID, Index: uint32(index)}, diskCount)
+	stream.skipsMD5, stream.writer.excluded = true, w.unprepared
+	stored, _, err := stream.writeFrom(ctx, reader, nil)
+	if err != nil {
+		return fmt.Errorf("re-encode segment %d of %v: %w", index, target.Key, err)
+	}
+	w.segments[index] = stored
+	return nil
+}

@@ -1,0 +1,185 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/store/erasure"
+)
+
+const (
+	// A block is late after hedgeFactor times the latency of the other disks, plus hedgeSlack.
+	hedgeFactor = 3
+	hedgeSlack  = 20 * time.Millisecond
+	// unreferencedHedgeDelay applies to a read of at most P blocks, all of which may be on faulty disks.
+	unreferencedHedgeDelay = 50 * time.Millisecond
+)
+
+// shardSource reads the shards of one write from the disks of its set. It is safe for concurrent use.
+type shardSource struct {
+	store *Store
+	set   layout.SetIndex
+	// key and stored identify the committed record, for damage reports. key is empty if none are due.
+	key    record.Key
+	stored record.Record
+	// isUncommitted is set if stored has only a write id.
+	isUncommitted bool
+	// requiredSurplus is how many more than k disks must still be able to hold a shard, or the write counts as lost.
+	requiredSurplus int
+	// avoided are the disks whose last block failed or was late, and reported those that are known as damaged.
+	avoided, reported atomic.Uint32
+}
+
+func (s *shardSource) getDisk(index layout.DiskIndex) layout.DiskID {
+	return layout.DiskID{Set: s.set, Index: index}
+}
+
+func (s *shardSource) reportDamage(disk layout.DiskIndex, cause error) {
+	if s.key == "" || layout.DiskMask(s.reported.Or(1<<disk)).Has(disk) {
+		return
+	}
+	s.store.damageCount.Inc()
+	if !errors.Is(cause, diskapi.ErrNoPayload) {
+		s.store.options.Logger.Warn("read found a corrupt shard", "disk", s.getDisk(disk), "key", s.key, "error", cause)
+	}
+	if onDamage := s.store.options.OnDamage; onDamage != nil {
+		onDamage(s.getDisk(disk), s.key, s.stored)
+	}
+}
+
+// newUnreadableError describes a failed read. damaged are the disks that answered with a missing or corrupt copy.
+func (s *shardSource) newUnreadableError(writeID record.WriteID, shardCount, dataShards int, damaged layout.DiskMask, cause error) error {
+	class := ErrUnreadable
+	if s.store.layout.SetSize()-damaged.Count() < dataShards+s.requiredSurplus {
+		class = ErrShardsLost
+	}
+	// The cause is text only: the error of one disk must not classify the read.
+	return fmt.Errorf("%w: set=%d, writeID=%v, shardCount=%d, dataShards=%d: %v", class, s.set, writeID, shardCount, dataShards, cause)
+}
+
+// selectDisks returns count of candidates, or all of them: the preferred ones first, each by index.
+func selectDisks(candidates, preferred layout.DiskMask, count int) (selected layout.DiskMask) {
+	for _, tier := range [...]layout.DiskMask{candidates & preferred, candidates &^ preferred} {
+		for disk := range tier.All() {
+			if selected.Count() < count {
+				selected = selected.With(disk)
+			}
+		}
+	}
+	return selected
+}
+
+// readStripe returns the required blocks of a stripe, verified. It reads only those unless one of their disks
+// is unhealthy, fails or is late; then it decodes them from any k.
+func (s *shardSource) readStripe(ctx context.Context, stored *storedSegment, stripe erasure.Stripe, required layout.DiskMask) (erasure.Blocks, error) {
+	cluster := s.store.layout
+	preferred := s.store.client.ReadHealth.GetHealthy(s.set) &^ layout.DiskMask(s.avoided.Load()) &^ stored.dropped
+	results, blocks := make(chan blockResult, cluster.SetSize()), make(erasure.Blocks, cluster.SetSize())
+	unasked := cluster.AllDisks()
+	var pending, intact, late, damaged layout.DiskMask
+	ask := func(disks layout.DiskMask) {
+		unasked, pending = unasked&^disks, pending|disks
+		for disk := range disks.All() {
+			s.startBlockRead(disk, stored.file, stripe, results)
+		}
+	}
+	askForDecoding := func() {
+		ask(selectDisks(unasked, preferred, stripe.DataShards-(intact|pending&^late).Count()))
+	}
+
+	start := time.Now()
+	if required&^preferred == 0 {
+		ask(required)
+	} else {
+		askForDecoding()
+	}
+	referenceCount := pending.Count() - cluster.Parity()
+	hedgeTimer := time.NewTimer(unreferencedHedgeDelay)
+	defer hedgeTimer.Stop()
+	if referenceCount > 0 {
+		hedgeTimer.Stop()
+	}
+	var cause error
+	for required&^intact != 0 && intact.Count() < stripe.DataShards {
+		if (intact|pending|unasked).Count() < stripe.DataShards && required&^(intact|pending) != 0 {
+			return nil, s.newUnreadableError(stored.file.WriteID, (intact | pending | unasked).Count(), stripe.DataShards, damaged, cause)
+		}
+		select {
+		case result := <-results:
+			pending = pending.Without(result.disk)
+			if blocks[result.disk], result.err = s.checkBlock(stripe, result); result.err != nil {
+				if cause = result.err; isDamage(cause) {
+					damaged = damaged.With(result.disk)
+				}
+				askForDecoding()
+			} else if intact = intact.With(result.disk); intact.Count() == referenceCount {
+				hedgeTimer.Reset((hedgeFactor-1)*time.Since(start) + hedgeSlack)
+			}
+		case <-hedgeTimer.C:
+			s.store.hedgeCount.Inc()
+			late = pending
+			ask(unasked)
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	s.avoided.Or(uint32(late & pending))
+	for disk := range (late & pending).All() {
+		s.store.client.ReadHealth.RecordLate(s.getDisk(disk))
+	}
+	// The decoder writes into the capacity of an empty block.
+	for disk := range (required &^ intact).All() {
+		blocks[disk] = diskapi.NewBlock(stripe.GetBlockSize())[:0]
+	}
+	return blocks, stripe.Reconstruct(blocks, required)
+}
+
+func (s *shardSource) startBlockRead(index layout.DiskIndex, file diskapi.SegmentID, stripe erasure.Stripe, results chan<- blockResult) {
+	disk := s.getDisk(index)
+	request := newBlockRequest(disk, file, stripe)
+	diskapi.ReadSegment.Start(s.store.client.Transport, s.store.layout.GetNode(disk), request, func(reply *diskapi.ReadSegmentReply, err error) {
+		result := blockResult{disk: index, err: err}
+		if err == nil {
+			result.data = reply.Data
+		}
+		results <- result
+	})
+}
+
+// checkBlock returns the verified block of a reply, and notes the state of its disk.
+func (s *shardSource) checkBlock(stripe erasure.Stripe, result blockResult) (block []byte, err error) {
+	if err = result.err; err == nil {
+		block, err = stripe.Verify(result.disk, result.data)
+	}
+	if err == nil {
+		s.avoided.And(^(1 << result.disk))
+		return block, nil
+	}
+	s.avoided.Or(1 << result.disk)
+	if isDamage(err) {
+		s.reportDamage(result.disk, err)
+	}
+	return nil, err
+}
+
+// isDamage reports whether err shows a disk's copy to be bad, as opposed to unreachable.
+func isDamage(err error) bool {
+	return errors.Is(err, erasure.ErrCorrupt) || errors.Is(err, record.ErrMalformed) || errors.Is(err, diskapi.ErrNoPayload)
+}
+
+func newBlockRequest(disk layout.DiskID, file diskapi.SegmentID, stripe erasure.Stripe) *diskapi.ReadSegmentRequest {
+	return &diskapi.ReadSegmentRequest{Disk: disk, Segment: file, Offset: stripe.GetShardOffset(), Size: stripe.GetStoredSize()}
+}
+
+// releaseBlocks recycles the result of readStripe.
+func releaseBlocks(blocks erasure.Blocks) {
+	for _, block := range blocks {
+		diskapi.Block(block).Release()
+	}
+}

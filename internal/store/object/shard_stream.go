@@ -1,0 +1,136 @@
+package object
+
+import (
+	"context"
+	"crypto/md5"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/store/erasure"
+)
+
+// pipelineDepth is the number of stripes that may wait for each stage.
+const pipelineDepth = 2
+
+var stripeBuffers = sync.Pool{New: func() any { return new([erasure.StripeBufferSize]byte) }}
+
+// shardStream writes one new segment in three concurrent stages: reading, MD5, and encoding with sending.
+type shardStream struct {
+	store    *Store
+	writer   *shardWriter
+	code     erasure.Code
+	skipsMD5 bool
+}
+
+// bufferedStripe holds one unit of the upload budget until it is hashed and the disks have it.
+type bufferedStripe struct {
+	erasure.Stripe
+	buffer *[erasure.StripeBufferSize]byte
+	// referenceCount is the number of stages that have not released the stripe.
+	referenceCount atomic.Int32
+}
+
+// newShardStream returns a stream whose k can be satisfied by diskCount disks.
+func (s *Store) newShardStream(target quorum.Target, file diskapi.SegmentID, diskCount int) *shardStream {
+	code := s.codec.NewCode(s.chooseDataShards(target.Set, diskCount), computeSeed(file))
+	writer := &shardWriter{
+		store: s, set: target.Set, key: target.Key, file: file, live: s.layout.AllDisks(),
+		minCount: s.layout.Quorum(), sufficientCount: code.DataShards + s.layout.Parity(),
+	}
+	return &shardStream{store: s, writer: writer, code: code}
+}
+
+// writeFrom writes source to its end. The files are not synced, and may be too few for I1.
+func (s *shardStream) writeFrom(ctx context.Context, source io.Reader, interrupt func()) (storedSegment, [md5.Size]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	toHash, toSend := make(chan *bufferedStripe, pipelineDepth), make(chan *bufferedStripe, pipelineDepth)
+	digest := md5.New()
+	var stages sync.WaitGroup
+	stages.Go(func() {
+		for stripe := range toHash {
+			if !s.skipsMD5 {
+				digest.Write(stripe.buffer[:stripe.Size])
+			}
+			s.release(stripe)
+		}
+	})
+	stages.Go(func() {
+		for stripe := range toSend {
+			if err := s.writer.write(ctx, stripe.Stripe, stripe.Encode(stripe.buffer[:]), func() { s.release(stripe) }); err != nil {
+				cancel(err)
+			}
+		}
+		if err := s.writer.flush(ctx); err != nil {
+			cancel(err)
+		}
+	})
+
+	var size int64
+	for isEnd := false; !isEnd && ctx.Err() == nil; {
+		stripe, err := s.readStripe(ctx, source, size, interrupt)
+		if isEnd = errors.Is(err, io.EOF); err != nil && !isEnd {
+			cancel(err)
+		}
+		if stripe != nil {
+			size += int64(stripe.Size)
+			stripe.referenceCount.Store(2)
+			toHash <- stripe
+			toSend <- stripe
+		}
+	}
+	close(toHash)
+	close(toSend)
+	stages.Wait()
+
+	stored := storedSegment{
+		segment: segment{size: size, dataShards: s.code.DataShards, seed: s.code.Seed},
+		set:     s.writer.set, file: s.writer.file, dropped: s.store.layout.AllDisks() &^ s.writer.live,
+	}
+	return stored, [md5.Size]byte(digest.Sum(nil)), context.Cause(ctx)
+}
+
+// readStripe returns the stripe at offset, if source has any byte of it, and the error that ended source.
+func (s *shardStream) readStripe(ctx context.Context, source io.Reader, offset int64, interrupt func()) (*bufferedStripe, error) {
+	// The first byte is read without a buffer, so a client that sends nothing holds no unit of the budget.
+	var first [1]byte
+	count, readErr := fillBuffer(source, first[:])
+	if count == 0 {
+		return nil, readErr
+	}
+	if err := s.store.uploadBudget.acquire(ctx); err != nil {
+		return nil, err
+	}
+	stripe := &bufferedStripe{
+		Stripe: erasure.Stripe{Code: s.code, Offset: offset, Size: count},
+		buffer: stripeBuffers.Get().(*[erasure.StripeBufferSize]byte),
+	}
+	stripe.buffer[0] = first[0]
+	for stripeSize := s.code.GetStripeSize(); stripe.Size < stripeSize && readErr == nil; stripe.Size += count {
+		s.store.uploadBudget.runTransfer(interrupt, func() {
+			count, readErr = fillBuffer(source, stripe.buffer[stripe.Size:min(stripe.Size+clientTransferSize, stripeSize)])
+		})
+	}
+	return stripe, readErr
+}
+
+// fillBuffer differs from io.ReadFull in that it keeps every error of source, and io.EOF, as it is.
+func fillBuffer(source io.Reader, buffer []byte) (size int, err error) {
+	for size < len(buffer) && err == nil {
+		var count int
+		count, err = source.Read(buffer[size:])
+		size += count
+	}
+	return size, err
+}
+
+func (s *shardStream) release(stripe *bufferedStripe) {
+	if stripe.referenceCount.Add(-1) == 0 {
+		stripeBuffers.Put(stripe.buffer)
+		s.store.uploadBudget.release()
+	}
+}

@@ -1,0 +1,122 @@
+// Package object stores objects and multipart uploads as erasure-coded payloads of the quorum register.
+// When a write is acknowledged, every segment of it has at least k + P synced shards (I1). A read returns
+// verified bytes of one version or an error, never truncated data. Streams use bounded memory.
+package object
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/replication/walk"
+	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/store/erasure"
+)
+
+// DefaultBufferBytes is the default of Options.BufferBytes.
+const DefaultBufferBytes = 128 << 20
+
+const defaultUploadLifetime = 7 * 24 * time.Hour
+
+// Options configures a Store. Quorum is required, and so are Walker and Buckets unless the store only repairs.
+type Options struct {
+	Quorum  *quorum.Client
+	Walker  *walk.Walker
+	Buckets *bucket.Store
+	// SmallObjectBytes is the size up to which an inline object has k = N - 2P and so never waits for a slow disk.
+	SmallObjectBytes int64
+	// BufferBytes bounds the stripes that uploads and downloads hold. The default is 128 MiB.
+	BufferBytes int
+	// UploadLifetime is the age at which a multipart upload counts as abandoned. The default is 7 days.
+	UploadLifetime time.Duration
+	// OnDamage is called when a read finds that disk's payload of stored missing or corrupt. It must not block.
+	OnDamage   func(disk layout.DiskID, key record.Key, stored record.Record)
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+}
+
+// Store is a gateway's access to objects. It is safe for concurrent use.
+type Store struct {
+	options Options
+	client  *quorum.Client
+	layout  *layout.Layout
+	codec   *erasure.Codec
+
+	uploadBudget, downloadBudget budget
+
+	reencodeCount, droppedDiskCount, hedgeCount, damageCount prometheus.Counter
+}
+
+// New returns a store. It starts no goroutines.
+func New(options Options) *Store {
+	options.UploadLifetime = cmp.Or(options.UploadLifetime, defaultUploadLifetime)
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	stripeCount := max(cmp.Or(options.BufferBytes, DefaultBufferBytes)/erasure.StripeBufferSize/2, 1)
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: "shardwalk_object_" + name, Help: help})
+	}
+	return &Store{
+		options:          options,
+		client:           options.Quorum,
+		layout:           options.Quorum.Layout,
+		codec:            erasure.NewCodec(options.Quorum.Layout.SetSize()),
+		uploadBudget:     budget{capacity: stripeCount},
+		downloadBudget:   budget{capacity: stripeCount},
+		reencodeCount:    newCounter("reencodes_total", "Inline objects and segments encoded again because too few disks stored a shard."),
+		droppedDiskCount: newCounter("dropped_disks_total", "Disks dropped from an upload stream because they failed or stalled."),
+		hedgeCount:       newCounter("hedged_stripes_total", "Stripe reads that asked more disks because one was late."),
+		damageCount:      newCounter("damaged_shards_total", "Missing or corrupt shards that reads found."),
+	}
+}
+
+// Delete deletes an object. It succeeds for an absent key.
+func (s *Store) Delete(ctx context.Context, bucketName, key string) error {
+	return s.options.Buckets.WithBucket(ctx, bucketName, func(current bucket.Bucket) error {
+		return s.writeTombstone(ctx, s.locateObject(current, key))
+	})
+}
+
+func (s *Store) writeTombstone(ctx context.Context, target quorum.Target) error {
+	_, err := s.client.WriteRecord(ctx, target, record.KindTombstone, nil)
+	return err
+}
+
+func (s *Store) locateObject(current bucket.Bucket, key string) quorum.Target {
+	return quorum.Target{
+		Set:              record.LocateObject(s.layout, current.ID, key),
+		Key:              record.NewKey(record.SpaceObject, current.ID, key),
+		BucketGeneration: current.Generation,
+	}
+}
+
+// readRecord reads the key of target, and fails if the generation of target is fenced.
+func (s *Store) readRecord(ctx context.Context, target quorum.Target, detail diskapi.Detail) (*quorum.ReadResult, error) {
+	result, err := s.client.Read(ctx, target.Set, target.Key, detail)
+	if err != nil {
+		return nil, err
+	}
+	return result, checkFence(target, result.BucketFence)
+}
+
+func checkFence(target quorum.Target, fence uint64) error {
+	return bucket.Bucket{Generation: target.BucketGeneration}.CheckFence(fence)
+}
+
+// getMinDataShards returns the k for which any quorum of prepares satisfies I1.
+func (s *Store) getMinDataShards() int { return s.layout.Quorum() - s.layout.Parity() }
+
+// chooseDataShards returns the highest k that leaves P spare shards on the healthy disks, of which at most diskCount are usable.
+func (s *Store) chooseDataShards(set layout.SetIndex, diskCount int) int {
+	diskCount = min(diskCount, s.client.WriteHealth.GetHealthy(set).Count())
+	return max(diskCount-s.layout.Parity(), s.getMinDataShards())
+}

@@ -1,0 +1,128 @@
+package object
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"shardwalk/internal/disk/record"
+)
+
+// The limits of S3.
+const (
+	MaxPutSize    = 5 << 30
+	MinPartSize   = 5 << 20
+	MaxPartNumber = 10000
+)
+
+// Errors that the caller can act on. Errors of package bucket, of a Body and of a callback are returned
+// wrapped. Any other error means that the set is unavailable, and a write may or may not have been stored.
+var (
+	ErrNotFound         = errors.New("object does not exist")
+	ErrNoSuchUpload     = errors.New("multipart upload does not exist")
+	ErrInvalidPart      = errors.New("invalid part")
+	ErrInvalidPartOrder = errors.New("part numbers are not in ascending order")
+	ErrPartTooSmall     = errors.New("part is smaller than 5 MiB")
+	ErrTooLarge         = errors.New("body is larger than 5 GiB")
+	ErrBodySize         = errors.New("body does not have its declared size")
+	ErrInvalidRange     = errors.New("range is outside the object")
+	ErrBusy             = errors.New("all stream buffers are in use")
+	ErrUnreadable       = errors.New("too few intact shards")
+	ErrDamaged          = errors.New("payload is missing or corrupt")
+	// ErrShardsLost is an ErrUnreadable that would remain if every disk were reachable.
+	ErrShardsLost = fmt.Errorf("%w, counting those of unreachable disks", ErrUnreadable)
+)
+
+// Header is a stored HTTP header. Name is in lower case.
+type Header struct{ Name, Value string }
+
+// Metadata is the stored headers of an object, user metadata included.
+type Metadata []Header
+
+// Checksum is a client's checksum, stored verbatim. The zero value means none.
+type Checksum struct{ Algorithm, Value string }
+
+// Body is the content of an object or a part.
+type Body struct {
+	// Reader is read to io.EOF. Any other error aborts the write.
+	Reader io.Reader
+	// Size is the exact size, or -1 if it is unknown.
+	Size int64
+	// Finish, if set, is called once, after io.EOF and before any commit, with the MD5 of the content.
+	// It returns the checksum to store. An error aborts the write.
+	Finish func(md5Sum [16]byte) (Checksum, error)
+	// Interrupt, if set, makes a blocked Reader.Read fail. It is called from another goroutine, never after
+	// the write has returned, when the client has stalled and other requests wait for its buffer.
+	Interrupt func()
+}
+
+// Info describes a stored object.
+type Info struct {
+	record.Summary
+	Metadata Metadata
+	Checksum Checksum
+
+	segments []segment
+}
+
+// Range is a span of an object's bytes.
+type Range struct{ Offset, Length int64 }
+
+// UploadOptions is what CreateUpload stores for the completion of the upload.
+type UploadOptions struct {
+	Metadata Metadata
+	// ChecksumAlgorithm and ChecksumType are stored verbatim.
+	ChecksumAlgorithm, ChecksumType string
+}
+
+// Upload is a multipart upload in progress.
+type Upload struct {
+	Key       string
+	ID        string
+	Initiated time.Time
+	UploadOptions
+}
+
+// Part is an uploaded part.
+type Part struct {
+	Number int
+	record.Summary
+	Checksum Checksum
+}
+
+// CompletedPart is an element of a client's part list.
+type CompletedPart struct {
+	Number int
+	ETag   [16]byte
+}
+
+// Completion is the request to complete an upload.
+type Completion struct {
+	Parts []CompletedPart
+	// Finish, if set, receives the stored parts that Parts names, in order, before any commit. It returns the
+	// checksum to store. An error leaves the upload in progress. A repeated completion does not call it.
+	Finish func(upload *Upload, parts []Part) (Checksum, error)
+}
+
+// UploadQuery selects a page of uploads. The markers are exclusive; UploadIDMarker needs KeyMarker.
+type UploadQuery struct {
+	Prefix, Delimiter         string
+	KeyMarker, UploadIDMarker string
+	Limit                     int
+}
+
+// UploadPage lists uploads by key, then by initiation time. The next markers are set if IsTruncated is.
+type UploadPage struct {
+	Uploads                           []Upload
+	CommonPrefixes                    []string
+	IsTruncated                       bool
+	NextKeyMarker, NextUploadIDMarker string
+}
+
+// PartPage lists parts by number.
+type PartPage struct {
+	Upload      Upload
+	Parts       []Part
+	IsTruncated bool
+}

@@ -1,0 +1,154 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/store/bucket"
+)
+
+// maxConcurrentParts bounds the register operations that one request runs on parts at once.
+const maxConcurrentParts = 32
+
+// CreateUpload starts a multipart upload and returns its id.
+func (s *Store) CreateUpload(ctx context.Context, bucketName, key string, options UploadOptions) (string, error) {
+	now := s.client.Now()
+	uploadID := record.NewWriteID(now).String()
+	created := uploadRecord{Upload: Upload{Initiated: now, UploadOptions: options}, bucketName: bucketName}
+	return uploadID, s.withUpload(ctx, bucketName, key, uploadID, func(_ bucket.Bucket, upload quorum.Target) error {
+		_, err := s.client.WriteRecord(ctx, upload, record.KindValue, created.encode())
+		return err
+	})
+}
+
+// GetUpload returns an upload in progress, or ErrNoSuchUpload.
+func (s *Store) GetUpload(ctx context.Context, bucketName, key, uploadID string) (found *Upload, err error) {
+	err = s.withUpload(ctx, bucketName, key, uploadID, func(_ bucket.Bucket, upload quorum.Target) error {
+		started, err := s.readUpload(ctx, upload)
+		if err == nil {
+			found = &started.Upload
+		}
+		return err
+	})
+	return found, err
+}
+
+// PutPart stores a part, replacing one with the same number.
+func (s *Store) PutPart(ctx context.Context, bucketName, key, uploadID string, number int, body Body) (*Part, error) {
+	if number < 1 || number > MaxPartNumber {
+		return nil, fmt.Errorf("%w: number %d is outside 1 to %d", ErrInvalidPart, number, MaxPartNumber)
+	}
+	source, err := newSizedReader(&body)
+	if err != nil {
+		return nil, err
+	}
+	part, isCommitted := segmentedWrite{store: s}, false
+	err = s.withUpload(ctx, bucketName, key, uploadID, func(_ bucket.Bucket, upload quorum.Target) error {
+		if !isCommitted {
+			if _, err := s.readUpload(ctx, upload); err != nil {
+				return err
+			}
+			if err := part.commitBody(ctx, locatePart(upload, number), source, &body); err != nil {
+				return err
+			}
+			isCommitted = true
+		}
+		// An upload ends before its parts are scanned, so either that scan or this read sees the other's write.
+		_, err := s.readUpload(ctx, upload)
+		if errors.Is(err, ErrNoSuchUpload) {
+			s.logCleanupError(upload, s.writeTombstone(ctx, locatePart(upload, number)))
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Part{Number: number, Summary: part.summary, Checksum: part.manifest.checksum}, nil
+}
+
+// AbortUpload deletes an upload and its parts. A completion that is already under way may still succeed.
+func (s *Store) AbortUpload(ctx context.Context, bucketName, key, uploadID string) error {
+	return s.withUpload(ctx, bucketName, key, uploadID, func(_ bucket.Bucket, upload quorum.Target) error {
+		if _, err := s.readUpload(ctx, upload); err != nil {
+			return err
+		}
+		return s.endUpload(ctx, upload)
+	})
+}
+
+// endUpload deletes an upload and then its parts. The expiry deletes the parts that a failure leaves.
+func (s *Store) endUpload(ctx context.Context, upload quorum.Target) error {
+	// The deletions must also work in a bucket that is fenced.
+	upload.BucketGeneration = 0
+	if err := s.writeTombstone(ctx, upload); err != nil {
+		return err
+	}
+	s.logCleanupError(upload, s.deleteParts(ctx, upload))
+	return nil
+}
+
+func (s *Store) deleteParts(ctx context.Context, upload quorum.Target) error {
+	numbers, err := s.scanPartNumbers(ctx, upload, 0, MaxPartNumber)
+	if err != nil {
+		return err
+	}
+	return runForParts(ctx, len(numbers), func(ctx context.Context, index int) error {
+		return s.writeTombstone(ctx, locatePart(upload, numbers[index]))
+	})
+}
+
+func (s *Store) logCleanupError(upload quorum.Target, err error) {
+	if err != nil {
+		s.options.Logger.Warn("upload clean-up failed and is left to the expiry", "upload", upload.Key, "error", err)
+	}
+}
+
+func runForParts(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(maxConcurrentParts)
+	for index := range count {
+		tasks.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return task(ctx, index)
+		})
+	}
+	return tasks.Wait()
+}
+
+// scanPartNumbers returns the first limit part numbers above marker.
+func (s *Store) scanPartNumbers(ctx context.Context, upload quorum.Target, marker, limit int) ([]int, error) {
+	start := locatePart(upload, min(max(marker, 0), MaxPartNumber)+1).Key
+	result, err := s.options.Walker.ScanSet(ctx, upload.Set, start, record.PrefixEnd(getPartPrefix(upload.Key)), limit)
+	numbers := make([]int, len(result.Entries))
+	for index, entry := range result.Entries {
+		_, numbers[index] = splitPartKey(entry.Key)
+	}
+	return numbers, err
+}
+
+// readParts returns the parts with the given numbers and their segments. A missing part is ErrInvalidPart.
+func (s *Store) readParts(ctx context.Context, upload quorum.Target, numbers []int) ([]Part, []storedSegment, error) {
+	parts, segments := make([]Part, len(numbers)), make([]storedSegment, len(numbers))
+	return parts, segments, runForParts(ctx, len(numbers), func(ctx context.Context, index int) error {
+		err := s.readPayload(ctx, locatePart(upload, numbers[index]), diskapi.DetailManifest, func(part *payload) error {
+			if len(part.manifest.segments) != 1 {
+				return fmt.Errorf("%w: part %v has %d segments", record.ErrMalformed, part.key, len(part.manifest.segments))
+			}
+			parts[index] = Part{Number: numbers[index], Summary: part.stored.Summary, Checksum: part.manifest.checksum}
+			segments[index] = part.getSegments()[0]
+			return nil
+		})
+		if errors.Is(err, ErrNotFound) {
+			return fmt.Errorf("%w: part %d has not been uploaded", ErrInvalidPart, numbers[index])
+		}
+		return err
+	})
+}

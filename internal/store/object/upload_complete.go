@@ -1,0 +1,116 @@
+package object
+
+import (
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/store/bucket"
+)
+
+// maxAssemblyAttempts bounds the restarts of a completion whose parts are replaced or deleted under it.
+const maxAssemblyAttempts = 3
+
+// CompleteUpload commits the object, whose files are hard links to those of the parts, and then ends the upload.
+// A repeat succeeds as long as that object is the current version of its key.
+func (s *Store) CompleteUpload(ctx context.Context, bucketName, key, uploadID string, completion Completion) (info *Info, err error) {
+	etag, err := completion.computeETag()
+	if err != nil {
+		return nil, err
+	}
+	err = s.withUpload(ctx, bucketName, key, uploadID, func(current bucket.Bucket, upload quorum.Target) (err error) {
+		target := s.locateObject(current, key)
+		for range maxAssemblyAttempts {
+			if info, err = s.assemble(ctx, target, upload, &completion, etag); !errors.Is(err, ErrUnreadable) {
+				break
+			}
+		}
+		if err == nil {
+			s.logCleanupError(upload, s.endUpload(ctx, upload))
+			return nil
+		}
+		// Parts also vanish when a concurrent request ends the upload.
+		if errors.Is(err, ErrInvalidPart) {
+			if _, uploadErr := s.readUpload(ctx, upload); uploadErr != nil {
+				err = uploadErr
+			}
+		}
+		if errors.Is(err, ErrNoSuchUpload) {
+			info, err = s.findCompleted(ctx, target, uploadID, etag)
+		}
+		return err
+	})
+	return info, err
+}
+
+// computeETag validates the part numbers and returns the MD5 of the parts' MD5s.
+func (c *Completion) computeETag() ([md5.Size]byte, error) {
+	if len(c.Parts) == 0 {
+		return [md5.Size]byte{}, fmt.Errorf("%w: the part list is empty", ErrInvalidPart)
+	}
+	digest := md5.New()
+	for index, part := range c.Parts {
+		if part.Number < 1 || part.Number > MaxPartNumber {
+			return [md5.Size]byte{}, fmt.Errorf("%w: number %d is outside 1 to %d", ErrInvalidPart, part.Number, MaxPartNumber)
+		}
+		if index > 0 && part.Number <= c.Parts[index-1].Number {
+			return [md5.Size]byte{}, fmt.Errorf("%w: %d follows %d", ErrInvalidPartOrder, part.Number, c.Parts[index-1].Number)
+		}
+		digest.Write(part.ETag[:])
+	}
+	return [md5.Size]byte(digest.Sum(nil)), nil
+}
+
+// assemble checks the parts against the client's list and commits the object.
+func (s *Store) assemble(ctx context.Context, target, upload quorum.Target, completion *Completion, etag [md5.Size]byte) (*Info, error) {
+	started, err := s.readUpload(ctx, upload)
+	if err != nil {
+		return nil, err
+	}
+	numbers := make([]int, len(completion.Parts))
+	for index, part := range completion.Parts {
+		numbers[index] = part.Number
+	}
+	parts, segments, err := s.readParts(ctx, upload, numbers)
+	if err != nil {
+		return nil, err
+	}
+	object := segmentedWrite{store: s, segments: segments, manifest: manifest{metadata: started.Metadata, uploadID: started.ID}}
+	for index, part := range parts {
+		if expected := completion.Parts[index].ETag; part.ETag != expected {
+			return nil, fmt.Errorf("%w: part %d has ETag %x, not %x", ErrInvalidPart, part.Number, part.ETag, expected)
+		}
+		if part.Size < MinPartSize && index < len(parts)-1 {
+			return nil, fmt.Errorf("%w: part %d has %d bytes and is not the last", ErrPartTooSmall, part.Number, part.Size)
+		}
+		object.summary.Size += part.Size
+	}
+	if completion.Finish != nil {
+		if object.manifest.checksum, err = completion.Finish(&started.Upload, parts); err != nil {
+			return nil, err
+		}
+	}
+	object.summary.ETag, object.summary.PartCount, object.summary.ModifiedMillis = etag, uint16(len(parts)), s.client.Now().UnixMilli()
+	if err := object.commit(ctx, target, s.client.BeginWrite(target)); err != nil {
+		return nil, err
+	}
+	return newInfo(object.summary, &object.manifest), nil
+}
+
+// findCompleted returns the current object if the same upload made it from the same parts, or else ErrNoSuchUpload.
+func (s *Store) findCompleted(ctx context.Context, target quorum.Target, uploadID string, etag [md5.Size]byte) (info *Info, err error) {
+	err = s.readPayload(ctx, target, diskapi.DetailManifest, func(current *payload) error {
+		if current.manifest.uploadID != uploadID || current.stored.ETag != etag {
+			return ErrNoSuchUpload
+		}
+		info = newInfo(current.stored.Summary, &current.manifest)
+		return nil
+	})
+	if errors.Is(err, ErrNotFound) {
+		return nil, ErrNoSuchUpload
+	}
+	return info, err
+}

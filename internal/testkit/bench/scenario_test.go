@@ -1,0 +1,78 @@
+package bench
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"shardwalk/internal/s3/s3client/s3test"
+)
+
+func getTestScenarioOptions() ScenarioOptions {
+	options := ScenarioOptions{Wave: getTestWaveOptions(), Concurrency: 8, ObjectCount: 5000, LargeObjectBytes: patternBytes + 1000}
+	options.Wave.Duration = 50 * time.Millisecond
+	return options
+}
+
+func findScenario(name string) Scenario {
+	scenarios := ListScenarios()
+	return scenarios[slices.IndexFunc(scenarios, func(scenario Scenario) bool { return scenario.Name == name })]
+}
+
+// The scenarios that need processes are tested through the command, in package e2e/benchmarks.
+func TestScenariosReportTheirRunsAndRemoveTemporaryBuckets(t *testing.T) {
+	for name, expectedRuns := range map[string][]string{
+		"rotate":        {"same node", "rotating"},
+		"markers":       {"v2", "v1", "start-after"},
+		"amplification": {"first page", "last page", "tenth", "full"},
+		"directories":   {"directory walk", "max-keys=1"},
+		"root-listing":  {"tenth", "full"},
+		"after-delete":  {"before", "deleted", "purged"},
+		"small-objects": {"PUT", "GET", "HEAD", "DELETE"},
+		"large-object":  {"PUT", "GET"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fixture := newFixture(t)
+			report, err := findScenario(name).Run(t.Context(), fixture.target, getTestScenarioOptions())
+			if err != nil {
+				t.Fatal(err)
+			}
+			var actualRuns []string
+			for _, result := range report.Results {
+				requireValid(t, result)
+				actualRuns = append(actualRuns, result.Name)
+			}
+			if count := fixture.store.CountObjects(); !slices.Equal(actualRuns, expectedRuns) || count != fixture.dataset.ObjectCount {
+				t.Errorf("expected runs %q and %d objects, actual %q and %d", expectedRuns, fixture.dataset.ObjectCount, actualRuns, count)
+			}
+		})
+	}
+}
+
+func TestObjectScenariosDetectWrongContent(t *testing.T) {
+	for _, name := range []string{"small-objects", "large-object"} {
+		fixture, options := newFixture(t), getTestScenarioOptions()
+		options.ObjectCount = 10
+		fixture.store.SetHooks(s3test.Hooks{Intercept: func(writer http.ResponseWriter, request *http.Request) bool {
+			isObjectRead := request.Method == http.MethodGet && request.URL.RawQuery == ""
+			if isObjectRead {
+				fmt.Fprint(writer, "wrong content")
+			}
+			return isObjectRead
+		}})
+		report, err := findScenario(name).Run(t.Context(), fixture.target, options)
+		var table bytes.Buffer
+		if err := errors.Join(err, report.WriteTable(&table)); err != nil {
+			t.Fatal(err)
+		}
+		if report.Validate() == nil || !strings.Contains(table.String(), "GET: VIOLATION wrong_content") {
+			t.Errorf("%s: expected a wrong_content violation, actual:\n%s", name, table.String())
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package operations
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"flag"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"shardwalk/internal/config"
+	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/store/accesskey"
+	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/version"
+)
+
+var writesFixture = flag.Bool("write-fixture", false, "write this release's data directory to testdata")
+
+const fixtureIndexName = "fixture.json"
+
+// fixtureIndex is stored in a fixture, and says what it must contain. Its credentials open nothing else.
+type fixtureIndex struct {
+	// Objects maps each key of testBucket to its size. The content is generateContent's.
+	Objects     map[string]int
+	ReadOnlyKey accesskey.Key
+}
+
+// generateContent is compressible, which keeps the archive small. Published fixtures depend on it.
+func generateContent(key string, size int) []byte {
+	return bytes.Repeat([]byte(key+"\n"), size/len(key)+1)[:size]
+}
+
+func populateFixture(t *testing.T, cluster *devcluster.Cluster, client *s3client.Client) fixtureIndex {
+	ctx := t.Context()
+	index := fixtureIndex{Objects: map[string]int{"empty": 0, "a/small": 100, "a/medium": 40 << 10, "b/large": 1<<20 + 1, "b/ü \x01/..": 7}}
+	for _, key := range []string{"a/small", "deleted"} {
+		_, err := client.PutObject(ctx, testBucket, key, []byte("earlier version"))
+		requireNoError(t, err)
+	}
+	requireNoError(t, client.DeleteObject(ctx, testBucket, "deleted"))
+	for key, size := range index.Objects {
+		_, err := client.Fetch(ctx, s3client.Request{
+			Method: http.MethodPut, Bucket: testBucket, Key: key, Body: generateContent(key, size), Header: http.Header{"X-Amz-Meta-Origin": {"fixture"}},
+		})
+		requireNoError(t, err)
+	}
+	upload, err := client.CreateMultipartUpload(ctx, testBucket, "multipart")
+	requireNoError(t, err)
+	part, err := client.UploadPart(ctx, upload, 1, generateContent("multipart", 1000))
+	requireNoError(t, err)
+	_, err = client.CompleteMultipartUpload(ctx, upload, []s3client.Part{part})
+	requireNoError(t, err)
+	index.Objects["multipart"] = 1000
+	index.ReadOnlyKey = runForJSON[accesskey.Key](t, cluster.ClusterFilePath, "key", "add", "--read-only", testBucket)
+	return index
+}
+
+func TestWriteFixture(t *testing.T) {
+	if !*writesFixture {
+		t.Skip("scripts/write-fixture.sh runs this")
+	}
+	cluster, client := startSmallCluster(t)
+	content, err := json.MarshalIndent(populateFixture(t, cluster, client), "", "  ")
+	requireNoError(t, err)
+	requireNoError(t, cluster.Stop())
+	directory := filepath.Dir(cluster.ManifestPath)
+	requireNoError(t, os.WriteFile(filepath.Join(directory, fixtureIndexName), content, 0o600))
+	for _, pattern := range []string{"*.pid", "*/*.pid", "*/*.log", "*/*/shardwalk-ballast"} {
+		paths, err := fs.Glob(os.DirFS(directory), pattern)
+		requireNoError(t, err)
+		for _, path := range paths {
+			requireNoError(t, os.Remove(filepath.Join(directory, path)))
+		}
+	}
+	var archive bytes.Buffer
+	writer := zip.NewWriter(&archive)
+	requireNoError(t, errors.Join(writer.AddFS(os.DirFS(directory)), writer.Close(), os.MkdirAll("testdata", 0o755)))
+	requireNoError(t, os.WriteFile("testdata/release-"+version.Release+".zip", archive.Bytes(), 0o644))
+}
+
+func TestOpenFixtures(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob("testdata/release-*.zip")
+	if len(paths) == 0 {
+		t.Fatalf("found no fixture: error=%v", err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			archive, err := zip.OpenReader(path)
+			requireNoError(t, err)
+			defer archive.Close()
+			directory := t.TempDir()
+			requireNoError(t, os.CopyFS(directory, archive))
+			requireNoError(t, os.Chmod(filepath.Join(directory, config.SecretsFileName), config.SecretsFileMode))
+			content, err := fs.ReadFile(archive, fixtureIndexName)
+			requireNoError(t, err)
+			var index fixtureIndex
+			requireNoError(t, json.Unmarshal(content, &index))
+
+			cluster := devtest.StartCluster(t, devcluster.Options{DataDir: directory})
+			client := newClient(t, cluster.Manifest.Nodes[3].Endpoint, index.ReadOnlyKey.ID, index.ReadOnlyKey.Secret)
+			assertFixtureContent(t, client, &index)
+			// Without the first data shard, reads depend on the stored parity.
+			cluster.StopNode(0, syscall.SIGTERM)
+			assertFixtureContent(t, client, &index)
+		})
+	}
+}
+
+func assertFixtureContent(t *testing.T, client *s3client.Client, index *fixtureIndex) {
+	t.Helper()
+	if expected, actual := slices.Sorted(maps.Keys(index.Objects)), listKeys(t, client, 2); !slices.Equal(actual, expected) {
+		t.Errorf("expected keys %q, actual %q", expected, actual)
+	}
+	for key, size := range index.Objects {
+		content, info, err := client.GetObject(t.Context(), testBucket, key)
+		requireNoError(t, err)
+		isMultipart := strings.HasSuffix(info.ETag, "-1")
+		if !bytes.Equal(content, generateContent(key, size)) || !isMultipart && info.Header.Get("X-Amz-Meta-Origin") != "fixture" {
+			t.Errorf("key %q: unexpected content of %d bytes, or headers %v", key, len(content), info.Header)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/config"
+	"shardwalk/internal/testkit/devcluster"
+)
+
+func TestInitSingleMachine(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	clusterPath := filepath.Join(directory, "etc", "cluster.toml")
+	flags := []string{"init", "--disks", directory + "/disk{1..4}", "--cache-dir", directory + "/cache", "--base-port", fmt.Sprint(reserveBasePort(t, 1))}
+	assertContains(t, runShardwalk(t, append(flags, "--cluster", clusterPath)...), "1 x (3 data + 1 parity)", "Formatted 4 disks")
+	assertRefused(t, "already exists", append(flags, "--cluster", clusterPath)...)
+	assertRefused(t, "no disk was formatted", append(flags, "--cluster", filepath.Join(directory, "other", "cluster.toml"))...)
+
+	cluster, err := config.Load(clusterPath)
+	requireNoError(t, err)
+	stop := startProcess(t, newCommand(t, "server", "--cluster", clusterPath))
+	waitUntil(t, func() error { return devcluster.CheckReady(t.Context(), http.DefaultClient, cluster.GetEndpoint(0)) })
+	secrets, err := config.LoadSecrets(cluster.SecretsFile)
+	requireNoError(t, err)
+	client := newClient(t, cluster.GetEndpoint(0), secrets.RootAccessKey, secrets.RootSecretKey)
+	requireNoError(t, client.CreateBucket(t.Context(), testBucket))
+	assertContains(t, fmt.Sprint(injectFault(t, client, "clock-offset=1h")), "without --allow-fault-injection")
+	requireNoError(t, stop())
+
+	// A lost set cannot be formatted into an empty one.
+	for _, path := range cluster.Nodes[0].Disks {
+		emptyDirectory(t, path)
+	}
+	assertRefused(t, "was formatted before", "init", "--format", "--cluster", clusterPath)
+}
+
+func TestInitFormatsEachNodeOfExistingFile(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 4
+	basePort := reserveBasePort(t, nodeCount)
+	var entries []config.NodeEntry
+	for index := range nodeCount {
+		name, port := fmt.Sprint("store", index), basePort+3*index
+		entries = append(entries, config.NodeEntry{
+			Name: name, Host: "127.0.0.1", S3Port: port, RPCPort: port + 1, MetricsPort: port + 2, CacheDir: name + "/cache", Disks: []string{name + "/disk"},
+		})
+	}
+	clusterPath := filepath.Join(t.TempDir(), "cluster.toml")
+	cluster, err := config.NewFile(nodeCount, 1, entries).CreateFiles(clusterPath, func(*config.Cluster) error { return nil })
+	requireNoError(t, err)
+	assertRefused(t, "pass --node NAME", "init", "--format", "--cluster", clusterPath)
+	for _, node := range cluster.Nodes {
+		runShardwalk(t, "init", "--format", "--cluster", clusterPath, "--node", node.Name)
+	}
+	for _, node := range cluster.Nodes[1:] {
+		startProcess(t, newCommand(t, "server", "--cluster", clusterPath, "--node", node.Name))
+	}
+	waitUntil(t, func() error {
+		return devcluster.CheckReady(t.Context(), http.DefaultClient, cluster.GetEndpoint(layout.NodeIndex(1)))
+	})
+
+	// A reinstalled machine has neither disks nor a marker, but its peers show that the cluster is in use.
+	emptyDirectory(t, cluster.Nodes[0].Disks[0])
+	requireNoError(t, os.Remove(filepath.Join(filepath.Dir(clusterPath), fmt.Sprintf("formatted-%x-store0", cluster.ClusterID[:4]))))
+	assertRefused(t, "is running, so the cluster may hold data", "init", "--format", "--cluster", clusterPath, "--node", "store0")
+}

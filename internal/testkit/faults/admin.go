@@ -1,0 +1,110 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/devcluster"
+)
+
+const (
+	adminTimeout      = 30 * time.Second
+	readyTimeout      = 3 * time.Minute
+	readyPollInterval = 50 * time.Millisecond
+)
+
+// WaitUntilReady returns once each of nodes serves, with every disk voting and healed.
+func (i *Injector) WaitUntilReady(nodes []int) {
+	ctx, cancel := context.WithTimeout(i.ctx, readyTimeout)
+	defer cancel()
+	i.applyToNodes("wait for", nodes, func(node int) error {
+		var lastReason error
+		for ; ctx.Err() == nil; time.Sleep(readyPollInterval) {
+			if err := i.checkNodeRunning(node); err != nil {
+				return err
+			}
+			reason := devcluster.CheckReady(ctx, i.httpClient, i.Manifest.Nodes[node].Endpoint)
+			if reason == nil {
+				return nil
+			}
+			if lastReason == nil || ctx.Err() == nil {
+				lastReason = reason
+			}
+		}
+		return fmt.Errorf("not ready after %v: %w", readyTimeout, lastReason)
+	})
+}
+
+func (i *Injector) sendAdminRequest(node int, path string, query url.Values) error {
+	ctx, cancel := context.WithTimeout(i.ctx, adminTimeout)
+	defer cancel()
+	_, err := i.Clients[node].Fetch(ctx, s3client.Request{Method: http.MethodPost, Path: "/-/admin/" + path, Query: query})
+	return err
+}
+
+// DropTraffic makes nodes drop the traffic of peers, in place of any earlier peers.
+func (i *Injector) DropTraffic(nodes, peers []int) {
+	indexes := make([]string, len(peers))
+	for position, peer := range peers {
+		indexes[position] = strconv.Itoa(peer)
+	}
+	i.applyToNodes("partition", nodes, func(node int) error {
+		return i.sendAdminRequest(node, "fault", url.Values{"partition": {strings.Join(indexes, ",")}})
+	})
+}
+
+// SetClockOffset shifts the wall clock of nodes until they restart.
+func (i *Injector) SetClockOffset(nodes []int, offset time.Duration) {
+	i.applyToNodes("shift the clock of", nodes, func(node int) error {
+		return i.sendAdminRequest(node, "fault", url.Values{"clock-offset": {offset.String()}})
+	})
+}
+
+// SlowDisks multiplies the latency of every disk of nodes by factor.
+func (i *Injector) SlowDisks(nodes []int, factor int) {
+	i.applyToDisks("slow", nodes, func(node int, path string) error {
+		return i.sendAdminRequest(node, "fault", url.Values{"disk": {path}, "slowdown": {strconv.Itoa(factor)}})
+	})
+}
+
+// DropCaches empties the listing cache of nodes.
+func (i *Injector) DropCaches(nodes []int) {
+	i.applyToNodes("drop the cache of", nodes, func(node int) error { return i.sendAdminRequest(node, "cache/drop", nil) })
+}
+
+// SumMetric returns the sum of a counter or gauge over all its labels and over nodes.
+func (i *Injector) SumMetric(nodes []int, name string) (sum float64) {
+	values := make([]float64, len(i.Manifest.Nodes))
+	i.applyToNodes("read the metrics of", nodes, func(node int) error {
+		ctx, cancel := context.WithTimeout(i.ctx, adminTimeout)
+		defer cancel()
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, i.Manifest.Nodes[node].MetricsURL, nil)
+		if err != nil {
+			return err
+		}
+		response, err := i.httpClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		parser := expfmt.NewTextParser(model.UTF8Validation)
+		families, err := parser.TextToMetricFamilies(response.Body)
+		for _, metric := range families[name].GetMetric() {
+			values[node] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+		return err
+	})
+	for _, value := range values {
+		sum += value
+	}
+	return sum
+}

@@ -1,0 +1,299 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/node"
+)
+
+const (
+	cacheDirectory = "/cache"
+	// recoveryTimeout bounds each wait for the cluster, in simulated time.
+	recoveryTimeout = 3 * time.Minute
+	// maxMessageCount is about a hundred times that of a usual run. It ends one in which nodes loop without pause.
+	maxMessageCount = 1_000_000
+)
+
+// process is one run of a node's software.
+type process struct {
+	*node.Core
+	fileSystem *slowFileSystem
+	// lifetime ends with the crash, like the connections of the node's clients.
+	lifetime context.Context
+	cancel   context.CancelFunc
+}
+
+// machine is a node's hardware. Clients use only process.
+type machine struct {
+	index   layout.NodeIndex
+	paths   []string
+	storage *vfs.MemFS
+	// process is nil while the node is down.
+	process     atomic.Pointer[process]
+	clockOffset atomic.Int64
+}
+
+// cluster is the simulated machines. Only the bubble's main goroutine calls its methods.
+type cluster struct {
+	test     testing.TB
+	scenario *scenario
+	layout   *layout.Layout
+	network  *rpctest.Network
+	trace    *trace
+	random   *rand.Rand
+	// machines ends with the gateway that has no disks.
+	machines []*machine
+	// exits counts the crashed processes whose goroutines are still ending.
+	exits sync.WaitGroup
+}
+
+// newCluster formats and starts a cluster, which stops when the test ends.
+func newCluster(test testing.TB, s *scenario) *cluster {
+	c := &cluster{test: test, scenario: s, network: rpctest.NewNetwork(s.seed), trace: newTrace(), random: rand.New(rand.NewPCG(s.seed, 2))}
+	var err error
+	c.layout, err = s.newLayout()
+	c.requireNoError(err)
+	c.setFilter(nil)
+	c.network.SetConditions(newQuietScenario(s.topology).conditions)
+	for index := range layout.NodeIndex(c.layout.NodeCount()) {
+		added := &machine{index: index, storage: vfs.NewCrashableMem()}
+		for position, id := range c.layout.GetDisks(index) {
+			added.paths = append(added.paths, fmt.Sprintf("/disk%d", position))
+			c.requireNoError(disk.Format(added.storage, added.paths[position], [16]byte{1}, id))
+		}
+		c.machines = append(c.machines, added)
+	}
+	test.Cleanup(c.shutDown)
+	c.startAll()
+	return c
+}
+
+func (c *cluster) requireNoError(err error) {
+	c.test.Helper()
+	if err != nil {
+		c.test.Fatal(err)
+	}
+}
+
+func (c *cluster) getStorageMachines() []*machine { return c.machines[:c.scenario.nodeCount] }
+
+// setFilter replaces the network's filter, which may be nil, and offers it the held messages.
+func (c *cluster) setFilter(filter rpctest.Filter) {
+	c.network.SetFilter(func(envelope rpctest.Envelope) (action rpctest.Action) {
+		if filter != nil {
+			action = filter(envelope)
+		}
+		c.trace.addMessage(envelope, action)
+		return action
+	})
+	c.network.ReleaseHeld()
+}
+
+// start starts a node, unless it is running.
+func (c *cluster) start(m *machine) {
+	if m.process.Load() != nil {
+		return
+	}
+	c.trace.addEvent("start node %d", m.index)
+	started := &process{fileSystem: &slowFileSystem{FS: m.storage, seed: c.random.Uint64()}}
+	started.lifetime, started.cancel = context.WithCancel(context.Background())
+	transport, mux := c.network.NewEndpoint(m.index), new(rpc.Mux)
+	var err error
+	started.Core, err = node.NewCore(node.CoreOptions{
+		ClusterID: [16]byte{1}, Layout: c.layout, Node: m.index, Settings: c.scenario.settings, TokenKey: []byte("token key"),
+		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, Transport: transport, Mux: mux,
+		Now:    func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
+		Logger: c.trace.newLogger(m.index),
+	})
+	c.requireNoError(err)
+	started.fileSystem.maxSyncDelay.Store(int64(c.scenario.maxSyncDelay))
+	transport.Serve(mux)
+	started.Start()
+	m.process.Store(started)
+}
+
+func (c *cluster) startAll() {
+	for _, m := range c.machines {
+		c.start(m)
+	}
+}
+
+// copyStorage returns what a power loss would leave of a node's files now.
+func (c *cluster) copyStorage(m *machine, unsyncedPercent int) *vfs.MemFS {
+	// MemFS.Link locks recursively, and would deadlock with a concurrent clone.
+	synctest.Wait()
+	return m.storage.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(c.random.Uint64(), 0))})
+}
+
+// crash cuts a node's power, unless it is down. The old process ends on the old files, unobserved.
+func (c *cluster) crash(m *machine) {
+	crashed := m.process.Swap(nil)
+	if crashed == nil {
+		return
+	}
+	unsyncedPercent := pick(c.random, 0, 0, 50, 100)
+	c.trace.addEvent("crash node %d, keeping %d%% of unsynced data", m.index, unsyncedPercent)
+	c.network.Detach(m.index)
+	m.storage = c.copyStorage(m, unsyncedPercent)
+	crashed.fileSystem.maxSyncDelay.Store(0)
+	crashed.cancel()
+	c.exits.Go(crashed.Close)
+}
+
+// emptyDisks empties a node's disk directories, whether or not it is running.
+func (c *cluster) emptyDisks(m *machine) {
+	c.trace.addEvent("empty the disks of node %d", m.index)
+	synctest.Wait()
+	for _, path := range m.paths {
+		c.requireNoError(emptyDirectory(m.storage, path))
+	}
+}
+
+// restore replaces a node's disk directories with those of a result of copyStorage, whether or not it is running.
+func (c *cluster) restore(m *machine, backup *vfs.MemFS) {
+	c.trace.addEvent("restore node %d", m.index)
+	synctest.Wait()
+	for _, path := range m.paths {
+		c.requireNoError(emptyDirectory(m.storage, path))
+		_, err := vfs.Clone(backup, m.storage, path, path, vfs.CloneSync)
+		c.requireNoError(err)
+	}
+}
+
+// corruptFiles flips a bit in up to count files under directory.
+func (c *cluster) corruptFiles(m *machine, directory string, count int) {
+	synctest.Wait()
+	// Each node spares one copy of its identity files. A disk that has lost both is refused until an operator empties it.
+	sparedName := [...]string{"disk.json", "disk-backup.json"}[m.index%2]
+	paths := slices.DeleteFunc(listFiles(m.storage, directory), func(path string) bool { return strings.HasSuffix(path, sparedName) })
+	for range min(count, len(paths)) {
+		path := pick(c.random, paths...)
+		offset, err := flipRandomBit(m.storage, path, c.random)
+		c.requireNoError(err)
+		c.trace.addEvent("flip a bit of node %d at %s:%d", m.index, path, offset)
+	}
+}
+
+func (m *machine) isReady() bool {
+	running := m.process.Load()
+	return running != nil && running.Heal.IsReady()
+}
+
+// inspect returns nil while the disk is offline or its node is down.
+func (c *cluster) inspect(id layout.DiskID) *diskapi.Status {
+	running := c.machines[c.layout.GetNode(id)].process.Load()
+	if running == nil {
+		return nil
+	}
+	status, _ := running.Disks.Inspect(id)
+	return status
+}
+
+// waitUntil fails the test if condition does not hold within recoveryTimeout.
+func (c *cluster) waitUntil(description string, condition func() bool) {
+	c.test.Helper()
+	for deadline := time.Now().Add(recoveryTimeout); !condition(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.test.Fatalf("liveness: %v passed while waiting until %s%s", recoveryTimeout, description, c.describeDisks())
+		}
+		if messageCount := c.network.CountMessages(); messageCount > maxMessageCount {
+			c.test.Fatalf("liveness: %d messages were sent before %s%s", messageCount, description, c.describeDisks())
+		}
+	}
+	c.trace.addEvent("reached: %s", description)
+}
+
+func (c *cluster) waitUntilReady(machines ...*machine) {
+	c.test.Helper()
+	c.waitUntil("the nodes are ready", func() bool {
+		for _, m := range machines {
+			if !m.isReady() {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// countTombstones sums over the running nodes.
+func (c *cluster) countTombstones() (count uint64) {
+	for _, m := range c.machines {
+		if running := m.process.Load(); running != nil {
+			for _, status := range running.Disks.GetStatus() {
+				count += status.Tombstones
+			}
+		}
+	}
+	return count
+}
+
+// hasOrphans reports whether any disk holds an uncommitted write, or cannot tell.
+func (c *cluster) hasOrphans() bool {
+	transport := c.machines[0].process.Load().Client.Transport
+	for _, m := range c.machines {
+		for _, id := range c.layout.GetDisks(m.index) {
+			reply, err := diskapi.ListOrphans.Call(context.Background(), transport, m.index, &diskapi.OrphansRequest{Disk: id, Limit: 1})
+			if err != nil || len(reply.Fences) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// waitForScrub waits until each disk of a node has finished two scrubs, the second of which began after the call.
+// It compares end times only for equality, because a skewed clock may have set the first.
+func (c *cluster) waitForScrub(m *machine) {
+	healer := m.process.Load().Heal
+	for range 2 {
+		previous := healer.GetStatus()
+		c.waitUntil("a scrub has finished", func() bool {
+			for position, status := range healer.GetStatus() {
+				if finished := status.Scrub.LastFinished; finished.IsZero() || finished.Equal(previous[position].Scrub.LastFinished) {
+					return false
+				}
+			}
+			return true
+		})
+	}
+	c.waitUntilReady(m)
+}
+
+func (c *cluster) describeDisks() (text string) {
+	for _, m := range c.machines {
+		if running := m.process.Load(); running != nil {
+			for position, status := range running.Heal.GetStatus() {
+				stored := running.Disks.GetStatus()[position]
+				text += fmt.Sprintf("\n  node %d, %v: phase=%s detail=%q missingPayloads=%d unrecoverable=%q tombstones=%d error=%v",
+					m.index, status.Disk, status.Phase, status.Detail, status.MissingPayloads, status.UnrecoverableKeys, stored.Tombstones, stored.Err)
+			}
+		}
+	}
+	return text
+}
+
+func (c *cluster) shutDown() {
+	c.trace.addEvent("shut down")
+	for _, m := range c.machines {
+		c.crash(m)
+	}
+	c.exits.Wait()
+	// Calls and timers of the crashed processes end. Any goroutine that is left then fails the bubble.
+	time.Sleep(recoveryTimeout)
+}

@@ -1,0 +1,178 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shardwalk/internal/testkit/history"
+)
+
+// runWorkload starts a cluster with an empty bucket in a bubble, calls script, and checks what the clients
+// have recorded. If the test has failed, it writes the trace to a temporary file.
+func runWorkload(t *testing.T, s *scenario, script func(*workload)) (report *history.Report) {
+	var w *workload
+	defer func() {
+		if t.Failed() && w != nil {
+			saveTrace(t, s, w.cluster.trace)
+		}
+	}()
+	synctest.Test(t, func(t *testing.T) {
+		w = newWorkload(newCluster(t, s))
+		w.cluster.waitUntilReady(w.cluster.machines...)
+		gateway := w.cluster.machines[0].process.Load()
+		w.cluster.requireNoError(gateway.Buckets.Create(t.Context(), mainBucket))
+		script(w)
+	})
+	report, err := history.Check(w.recorder.Snapshot(), time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, violation := range report.Violations {
+		t.Errorf("%s: %s", violation.Guarantee, violation.Detail)
+	}
+	if len(report.UndecidedKeys) > 0 {
+		t.Errorf("the search for a linearization timed out for keys %q", report.UndecidedKeys)
+	}
+	if err := w.lifecycle.check(); err != nil {
+		t.Error(err)
+	}
+	return report
+}
+
+func saveTrace(t *testing.T, s *scenario, recorded *trace) {
+	file, err := os.CreateTemp("", fmt.Sprintf("shardwalk-seed-%d-*.trace", s.seed)) //nolint:usetesting // The file must outlive the test.
+	if err == nil {
+		defer file.Close()
+		fmt.Fprintln(file, s)
+		if err = recorded.writeText(file); err == nil {
+			t.Logf("%v\ntrace: %s", s, file.Name())
+			return
+		}
+	}
+	t.Logf("%v\ncannot write the trace: %v", s, err)
+}
+
+// runSeed runs one random schedule, and returns counts of what it covered.
+func runSeed(t *testing.T, seed uint64) (counts map[string]int) {
+	s := drawScenario(seed)
+	report := runWorkload(t, &s, func(w *workload) {
+		faults := newInjector(w.cluster)
+		counts = faults.counts
+		loader := w.newStrictClient(w.cluster.machines...)
+		runConcurrently(w.keys[:len(w.keys)*3/4], loader, func(c *client, key string) { c.putObject(key) })
+		w.runFaultPhase(faults)
+		w.checkRecovery(faults)
+		w.checkTolerance(faults)
+		counts["messages"] = w.cluster.network.CountMessages()
+	})
+	counts[s.getCodeName()]++
+	counts["requests"], counts["listed-entries"] = report.OperationCount, report.ListedEntryCount
+	counts["failed-requests"] = report.Total.Writes.Failed + report.Total.Reads.Failed
+	for source, pageCount := range report.PagesBySource {
+		counts["pages-from-"+source] = pageCount
+	}
+	return counts
+}
+
+// runConcurrently calls send for each key, on a copy of template with its own random source.
+func runConcurrently(keys []string, template *client, send func(*client, string)) {
+	var group sync.WaitGroup
+	for _, key := range keys {
+		sender := *template
+		sender.random = rand.New(rand.NewPCG(template.random.Uint64(), 0))
+		group.Go(func() { send(&sender, key) })
+	}
+	group.Wait()
+}
+
+func (w *workload) runFaultPhase(faults *injector) {
+	c := w.cluster
+	ctx, stopClients := context.WithCancel(context.Background())
+	defer stopClients()
+	var clients sync.WaitGroup
+	for id := range uint64(c.scenario.clientCount) {
+		clients.Go(func() { w.newClient(id, c.machines...).sendRequests(ctx) })
+	}
+	faults.injectFaults()
+	stopClients()
+	// The last writes get no time to heal before as many disks as possible are lost.
+	if c.random.IntN(2) == 0 {
+		for _, index := range c.random.Perm(c.scenario.nodeCount) {
+			faults.wipeNode(c.machines[index])
+		}
+	}
+	faults.endFaults()
+	clients.Wait()
+	w.recorder.AddPhase(history.Phase{Name: "faults", End: c.trace.takeInstant(), SkewedClocks: faults.hasSkewedClocks})
+}
+
+// checkRecovery requires the cluster to heal, purge, clean up and scrub without help.
+func (w *workload) checkRecovery(faults *injector) {
+	c := w.cluster
+	time.Sleep(damageDetectionTime)
+	c.waitUntilReady(c.machines...)
+	// Only short intervals are waited for, because simulated idle time still costs heartbeats.
+	settings := c.scenario.settings.Maintenance
+	if settings.ScrubInterval < time.Minute {
+		for m := range faults.isCorrupt {
+			c.waitForScrub(m)
+		}
+		clear(faults.isCorrupt)
+	}
+	if settings.OrphanInterval < time.Minute {
+		c.waitUntil("all orphaned prepares are dropped", func() bool { return !c.hasOrphans() })
+	}
+	c.waitUntil("all tombstones are purged", func() bool { return c.countTombstones() == 0 })
+	c.waitUntilReady(c.machines...)
+}
+
+// checkTolerance requires every request to succeed with P disks of a set away, and none with more.
+func (w *workload) checkTolerance(faults *injector) {
+	c := w.cluster
+	// A corrupt node may still fail at any time, so it is among the absent ones. The others are from the first group.
+	candidates := slices.Clone(c.machines[:min(c.scenario.nodeCount, c.scenario.setSize)])
+	c.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	absent := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return !faults.isCorrupt[m] })
+	for _, m := range candidates {
+		if len(absent) < c.scenario.getNodeTolerance() && !faults.isCorrupt[m] {
+			absent = append(absent, m)
+		}
+	}
+	for _, m := range absent {
+		if c.random.IntN(2) == 0 {
+			c.crash(m)
+		} else {
+			c.trace.addEvent("pause node %d", m.index)
+			c.network.Pause(m.index)
+		}
+	}
+	survivor := w.newStrictClient(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(absent, m) })...)
+	runConcurrently(w.keys, survivor, func(c *client, key string) { c.getObject(key) })
+	survivor.sendLifecycleAction(getKey)
+	survivor.putObject(w.keys[0])
+	survivor.deleteObject(w.keys[1])
+	survivor.listObjects(newListing(10))
+
+	gateway := c.machines[len(c.machines)-1]
+	request := newListing(1)
+	pass := newPass(&request)
+	for range 2 {
+		survivor.listPage(gateway, &request, &pass)
+	}
+	for _, m := range candidates[:c.scenario.getNodeTolerance()+1] {
+		c.crash(m)
+	}
+	// A report of quorum is valid for 2 s (I3).
+	time.Sleep(2 * time.Second)
+	if _, isListed := w.newClient(0, gateway).listPage(gateway, &request, &pass); isListed {
+		c.test.Error("G1: a page was served with more than P disks of a set down")
+	}
+	w.recorder.AddPass(pass)
+}

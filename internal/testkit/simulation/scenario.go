@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/config"
+)
+
+// topology is a cluster's hardware and erasure code.
+type topology struct {
+	nodeCount, disksPerNode, setSize, parity int
+}
+
+func (t topology) getCodeName() string { return fmt.Sprintf("%d+%d", t.setSize-t.parity, t.parity) }
+
+// getNodeTolerance returns how many nodes hold at most P disks of any set.
+func (t topology) getNodeTolerance() int { return t.parity * min(t.nodeCount, t.setSize) / t.setSize }
+
+// selectTopology cycles through the topologies. Small ones are cheaper and reach the limits of a quorum more often.
+func selectTopology(seed uint64) topology {
+	switch seed % 20 {
+	case 0:
+		return []topology{{16, 1, 16, 4}, {8, 2, 16, 4}}[seed/20%2]
+	case 1, 2:
+		return topology{8, 1, 8, 2}
+	case 3:
+		return topology{4, 2, 8, 2}
+	case 4, 5, 6:
+		return topology{4, 2, 4, 1} // two sets
+	case 7:
+		return topology{8, 1, 4, 1} // two groups
+	default:
+		return topology{4, 1, 4, 1}
+	}
+}
+
+// scenario is everything that a seed decides before the run.
+type scenario struct {
+	topology
+	seed          uint64
+	sampleSpacing int
+	settings      config.Settings
+	conditions    rpctest.Conditions
+	maxSyncDelay  time.Duration
+
+	// duration is the length of the phase with faults. The intervals are means.
+	duration, faultInterval, requestInterval time.Duration
+	clientCount, hotKeyCount                 int
+	// Each run draws from its own subsets of faults and requests: rare combinations are then frequent in some runs.
+	faults   []faultKind
+	requests []requestKind
+}
+
+// neverRetire is a RetireAfter that no run reaches.
+const neverRetire = 24 * time.Hour
+
+// newQuietScenario returns a scenario without randomness, for scripted tests.
+func newQuietScenario(hardware topology) scenario {
+	settings := config.GetDefaultSettings()
+	settings.Storage.DiskCacheBytes, settings.Maintenance.RetireAfter = config.MiB, neverRetire
+	return scenario{
+		topology: hardware, sampleSpacing: 1, settings: settings, hotKeyCount: 1,
+		conditions: rpctest.Conditions{MinDelay: 100 * time.Microsecond, MaxDelay: 200 * time.Microsecond, InlineProbability: 0.5},
+	}
+}
+
+func drawScenario(seed uint64) scenario {
+	random := rand.New(rand.NewPCG(seed, 1))
+	s := newQuietScenario(selectTopology(seed))
+	s.seed, s.sampleSpacing = seed, pick(random, 1, 1, 2)
+	s.maxSyncDelay = pick(random, 0, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond)
+	s.conditions.MaxDelay = pick(random, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond)
+	s.conditions.SpikeProbability, s.conditions.MaxSpike = pick(random, 0, 0.002, 0.02), pick(random, 100*time.Millisecond, 3*time.Second)
+	s.conditions.LossProbability, s.conditions.ResetProbability = pick(random, 0, 0, 0, 0.002), pick(random, 0, 0, 0.01, 0.05)
+
+	listing, maintenance := &s.settings.Listing, &s.settings.Maintenance
+	listing.MemoryCacheBytes = pick(random, 2*config.KiB, 8*config.KiB, config.MiB, config.MiB)
+	listing.DiskCacheBytes = pick(random, 2*config.KiB, config.MiB)
+	listing.ReadaheadBlocks, listing.Rewalk, listing.ScanAllDisks = pick(random, 0, 2, 8), random.IntN(4) == 0, random.IntN(4) == 0
+	s.settings.Storage.SmallObjectBytes = pick[config.ByteSize](random, 0, 100, 16*config.KiB)
+	maintenance.PurgeInterval = pick(random, 200*time.Millisecond, time.Second, 3*time.Second)
+	maintenance.OrphanInterval = pick(random, 200*time.Millisecond, time.Second, time.Minute)
+	maintenance.ScrubInterval = pick(random, 5*time.Second, time.Hour, time.Hour)
+	maintenance.RetireAfter = pick(random, time.Second, neverRetire, neverRetire, neverRetire)
+
+	s.duration = pick(random, 2*time.Second, 6*time.Second, 15*time.Second)
+	s.faultInterval = s.duration / pick[time.Duration](random, 4, 10, 20)
+	s.clientCount, s.hotKeyCount = 3+random.IntN(4), pick(random, 1, 3, 8)
+	s.requestInterval = s.duration / 25
+	s.faults, s.requests = drawSubset(random, listFaultKinds()), drawSubset(random, listRequestKinds())
+	// Half of the runs concentrate on one part of the protocol.
+	switch random.IntN(6) {
+	case 0, 1:
+		s.faults = append(s.faults[:2], selectByName(listFaultKinds(), "wipe", "restore", "restore", "partial-commits", "late-messages")...)
+		s.requests = append(s.requests[:2], selectByName(listRequestKinds(), "delete", "read-twice")...)
+		s.duration, s.faultInterval, s.requestInterval = 12*time.Second, 300*time.Millisecond, 300*time.Millisecond
+		maintenance.RetireAfter = neverRetire
+	case 2:
+		s.faults = append(s.faults[:2], selectByName(listFaultKinds(), "late-scans", "late-scans", "partial-commits")...)
+		s.requests = append(s.requests[:1], selectByName(listRequestKinds(), "write-and-list", "write-and-list", "delete")...)
+	}
+	return s
+}
+
+func selectByName[Kind fmt.Stringer](kinds []Kind, names ...string) (selected []Kind) {
+	for _, name := range names {
+		selected = append(selected, kinds[slices.IndexFunc(kinds, func(kind Kind) bool { return kind.String() == name })])
+	}
+	return selected
+}
+
+func (s *scenario) newLayout() (*layout.Layout, error) {
+	// The last node is a gateway without disks.
+	diskCounts := append(slices.Repeat([]int{s.disksPerNode}, s.nodeCount), 0)
+	return layout.New(layout.Shape{DiskCounts: diskCounts, SetSize: s.setSize, Parity: s.parity, PlacementSeed: s.seed, SampleSpacing: s.sampleSpacing})
+}
+
+func (s *scenario) String() string {
+	return fmt.Sprintf("seed=%d topology=%+v duration=%v faults=%v requests=%v maxSyncDelay=%v conditions=%+v listing=%+v maintenance=%+v",
+		s.seed, s.topology, s.duration, s.faults, s.requests, s.maxSyncDelay, s.conditions, s.settings.Listing, s.settings.Maintenance)
+}
+
+func pick[Value any](random *rand.Rand, choices ...Value) Value {
+	return choices[random.IntN(len(choices))]
+}
+
+// drawSubset returns about half of choices, and at least two.
+func drawSubset[Value any](random *rand.Rand, choices []Value) (subset []Value) {
+	for _, index := range random.Perm(len(choices)) {
+		if len(subset) < 2 || random.IntN(2) == 0 {
+			subset = append(subset, choices[index])
+		}
+	}
+	return subset
+}
+
+func drawInterval(random *rand.Rand, mean time.Duration) time.Duration {
+	return time.Duration(random.ExpFloat64() * float64(mean))
+}

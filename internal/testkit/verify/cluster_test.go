@@ -1,0 +1,31 @@
+package verify
+
+import (
+	"path/filepath"
+	"testing"
+
+	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/workload"
+)
+
+func TestQuickScenario(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the scenario takes about a minute")
+	}
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 4, DisksPerNode: 2, SetSize: 4, Parity: new(1)})
+	scenarios, err := SelectScenarios([]string{"quick"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	load := workload.GetDefaultConfig()
+	load.Seed, load.StableKeyCount, load.OperationsPerSecond, load.PagesPerSecond = 1, 17000, 150, 40
+	result, err := scenarios[0].Run(t.Context(), filepath.Dir(cluster.ManifestPath), Options{Load: load})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log("\n" + formatTable(t, result))
+	if result.GetVerdict() != "PASS" {
+		t.Errorf("expected the verdict PASS, actual %s", result.GetVerdict())
+	}
+}
