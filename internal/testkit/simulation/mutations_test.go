@@ -27,54 +27,21 @@ type mutation struct {
 	edits    []sourceEdit
 }
 
-func listMutations() []mutation {
-	return []mutation{
-		{"no write-back", "TestPartialWriteIsWrittenBack", []sourceEdit{
-			{"replication/quorum/client.go", "syncedHolders.Count() > 2*c.Layout.Parity()", "true"},
-		}},
-		{"acknowledgement with k shards", "TestWriteWithAbsentDiskSurvivesParityLosses", []sourceEdit{
-			{"store/object/put.go", "inline.inlineDataShards + s.layout.Parity()", "inline.inlineDataShards"},
-		}},
-		{"stamp taken after the scan", "TestBlockWalkedBeforeAPassDoesNotServeIt", []sourceEdit{
-			{"listing/listcache/owner.go", "c.metrics.walks.Inc()", "walked.Stamp = c.readStamp(ctx, span.Bucket, epoch)"},
-		}},
-		{"merge ignores the purge floor", "TestPurgedKeyDoesNotReturnFromABackup", []sourceEdit{
-			{"disk/record/merge.go", "winner.Version.Counter <= absentFloor", "false"},
-			{"store/heal/catchup_copy.go", "if !isAuthorityCounted {", "if true {"},
-		}},
-		{"catch-up has no authority below the floor", "TestRestoredRecordBelowFloor", []sourceEdit{
-			{"store/heal/catchup_copy.go", "if !isAuthorityCounted {", "if true {"},
-		}},
-		{"catch-up accepts restarted sources", "TestCatchUpSpansSeveralRestores", []sourceEdit{
-			{"store/heal/catchup.go", "bootID != c.registered.byDisk[index].Head.BootID", "false"},
-		}},
-		{"catch-up copies no fence", "TestFenceLostByWipe", []sourceEdit{
-			{"store/heal/catchup.go", "max(state.Fence, status.Fence)", "0"},
-		}},
-		{"superseded boots count", "TestAcknowledgementFromSupersededBoot", []sourceEdit{
-			{"replication/quorum/boots.go", "t.own[disk] < t.latest[disk]", "false"},
-		}},
-		{"unreachable shards count as lost", "TestUnreachableShardIsNotGivenUp", []sourceEdit{
-			{"store/heal/rebuild.go", "errors.Is(err, object.ErrShardsLost)", "errors.Is(err, object.ErrUnreadable)"},
-		}},
-		{"a lost heartbeat retires a disk", "TestRejoinedDiskIsNotRetiredAgain", []sourceEdit{
-			{"store/heal/coordinator.go", "(c.inFlight &^ suspects).All()", "layout.DiskMask(0).All()"},
-		}},
-		{"a repeated damage report restarts the rebuild", "TestLostObjectCausesNoMessageStorm", []sourceEdit{
-			{"disk/recovery_repair.go", "isMarked = !wasMissing", "isMarked = !wasMissing || true"},
-		}},
-		{"healing ignores uncommitted prepares", "TestPartialWriteOnAnAbsentDiskKeepsItsShards", []sourceEdit{
-			{"store/heal/rebuild.go", "pass.err = k.rebuildPrepares(ctx)", ""},
-		}},
-		{"a restored disk counts as restarted", "TestRestoredDiskWaitsForTheShardsOfAPartialWrite", []sourceEdit{
-			{"disk/recovery_catch_up.go", "v.validateCursor(cursor) != nil", "false"},
-		}},
-		{"a retry takes a new counter", "TestRetriedCommitStaysBelowLaterWrite", []sourceEdit{
-			{"replication/quorum/write.go", "if w.counter == 0 {", "if true {"},
-		}},
-		{"commit ignores lost prepares", "TestCommitAfterItsPreparesWereLost", []sourceEdit{
-			{"disk/writes.go", "currentCount < request.ShardCount", "false"},
-		}},
+// maxConcurrentBuilds bounds the memory of the linkers and the disk space of the executables.
+const maxConcurrentBuilds = 3
+
+var mutations []mutation
+
+// registerMutations adds variants to TestMutations. Any test file can call it from the initializer of a blank variable.
+func registerMutations(variants []mutation) struct{} {
+	mutations = append(mutations, variants...)
+	return struct{}{}
+}
+
+// TestMutationSourcesExist needs no build, so that a change that outdates a variant fails at once.
+func TestMutationSourcesExist(t *testing.T) {
+	for _, variant := range mutations {
+		t.Run(variant.name, func(t *testing.T) { applyEdits(t, variant.edits) })
 	}
 }
 
@@ -82,9 +49,13 @@ func TestMutations(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("each variant needs a build; pass -mutations")
 	}
-	for _, variant := range listMutations() {
+	buildSlots := make(chan struct{}, maxConcurrentBuilds)
+	for _, variant := range mutations {
 		t.Run(variant.name, func(t *testing.T) {
 			t.Parallel()
+			buildSlots <- struct{}{}
+			// Cleanups run in reverse order, so the executable is deleted before its slot is released.
+			t.Cleanup(func() { <-buildSlots })
 			executable := buildVariant(t, variant.edits)
 			output := runVariant(t, executable, "-test.run=^"+variant.caughtBy+"$")
 			if !strings.Contains(output, "--- FAIL: "+variant.caughtBy) || strings.Contains(output, "panic:") {
@@ -99,23 +70,39 @@ func TestMutations(t *testing.T) {
 	}
 }
 
+// applyEdits returns the edited source by path. Several edits may concern one file.
+func applyEdits(t *testing.T, edits []sourceEdit) map[string]string {
+	sources := map[string]string{}
+	for _, edit := range edits {
+		path := filepath.Join("..", "..", edit.file)
+		if _, isLoaded := sources[path]; !isLoaded {
+			source, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			sources[path] = string(source)
+		}
+		if count := strings.Count(sources[path], edit.original); count != 1 {
+			t.Fatalf("%s has %d occurrences of %q, expected 1", path, count, edit.original)
+		}
+		sources[path] = strings.Replace(sources[path], edit.original, edit.replacement, 1)
+	}
+	return sources
+}
+
 // buildVariant returns the path of this package's test binary, built with edits.
 func buildVariant(t *testing.T, edits []sourceEdit) string {
 	directory, replacements := t.TempDir(), map[string]string{}
-	for index, edit := range edits {
-		path := filepath.Join("..", "..", edit.file)
-		source, err := os.ReadFile(path)
-		if count := strings.Count(string(source), edit.original); err != nil || count != 1 {
-			t.Fatalf("%s has %d occurrences of %q, expected 1: error=%v", path, count, edit.original, err)
-		}
-		replacements[path] = writeFile(t, directory, fmt.Sprint(index, ".go"), []byte(strings.Replace(string(source), edit.original, edit.replacement, 1)))
+	for path, source := range applyEdits(t, edits) {
+		replacements[path] = writeFile(t, directory, fmt.Sprint(len(replacements), ".go"), []byte(source))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	if err != nil {
 		t.Fatal(err)
 	}
 	executable := filepath.Join(directory, "variant.test")
-	build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-o", executable, "-overlay", writeFile(t, directory, "overlay.json", overlay))
+	build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-o", executable,
+		"-overlay", writeFile(t, directory, "overlay.json", overlay))
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("build the variant: %v\n%s", err, output)
 	}

@@ -1,0 +1,32 @@
+package simulation
+
+var _ = registerMutations([]mutation{
+	{"merge ignores the purge floor", "TestPurgedKeyDoesNotReturnFromABackup", []sourceEdit{
+		{"disk/record/merge.go", "winner.Version.Counter <= absentFloor", "false"},
+		{"store/heal/catchup_copy.go", "if !isAuthorityCounted {", "if true {"},
+	}},
+	{"catch-up has no authority below the floor", "TestRestoredRecordBelowFloor", []sourceEdit{
+		{"store/heal/catchup_copy.go", "if !isAuthorityCounted {", "if true {"},
+	}},
+	{"catch-up accepts restarted sources", "TestCatchUpSpansSeveralRestores", []sourceEdit{
+		{"store/heal/catchup.go", "bootID != c.registered.byDisk[index].Head.BootID", "false"},
+	}},
+	{"catch-up copies no fence", "TestFenceLostByWipe", []sourceEdit{
+		{"store/heal/catchup.go", "max(state.Fence, status.Fence)", "0"},
+	}},
+	{"unreachable shards count as lost", "TestUnreachableShardIsNotGivenUp", []sourceEdit{
+		{"store/heal/rebuild.go", "errors.Is(err, object.ErrShardsLost)", "errors.Is(err, object.ErrUnreadable)"},
+	}},
+	{"a lost heartbeat retires a disk", "TestRejoinedDiskIsNotRetiredAgain", []sourceEdit{
+		{"store/heal/coordinator.go", "(c.inFlight &^ suspects).All()", "layout.DiskMask(0).All()"},
+	}},
+	{"a repeated damage report restarts the rebuild", "TestLostObjectCausesNoMessageStorm", []sourceEdit{
+		{"disk/recovery_repair.go", "isMarked = !wasMissing", "isMarked = !wasMissing || true"},
+	}},
+	{"healing ignores uncommitted prepares", "TestPartialWriteOnAnAbsentDiskKeepsItsShards", []sourceEdit{
+		{"store/heal/rebuild.go", "pass.err = k.rebuildPrepares(ctx)", ""},
+	}},
+	{"a restored disk counts as restarted", "TestRestoredDiskWaitsForTheShardsOfAPartialWrite", []sourceEdit{
+		{"disk/recovery_catch_up.go", "v.validateCursor(cursor) != nil", "false"},
+	}},
+})
