@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"sort"
 
 	"github.com/tinylib/msgp/msgp"
@@ -41,43 +40,50 @@ var ErrMalformed = errors.New("malformed block")
 // Block lists the live objects whose names are in [Start, End), in ascending order.
 type Block struct {
 	Start, End string
-	data       []byte
-	// restarts locates the entries that hold a whole name. The first entry is one.
-	restarts []restart
-	count    int
+	// chunks are immutable, so slices and patched versions of a block share those that they have in common.
+	chunks []chunk
+	count  int
+	// size is the bytes of the chunks, and retainedSize bounds the buffers that they keep allocated.
+	size, retainedSize int
 }
 
-type restart struct {
-	offset, entryIndex uint32
+// chunk is a restart, which holds a whole name, and the entries that follow it up to the next restart.
+type chunk struct {
+	data  []byte
+	count int
+}
+
+// chunkOverhead is the size of a chunk without its data.
+const chunkOverhead = 32
+
+func (c *chunk) getFirstName() []byte {
+	return c.data[entryHeaderSize:][:binary.LittleEndian.Uint16(c.data[offsetSuffixSize:])]
 }
 
 // Count returns the number of entries.
 func (b *Block) Count() int { return b.count }
 
+// GetEntryBytes returns the encoded size of the entries.
+func (b *Block) GetEntryBytes() int { return b.size }
+
 // GetMemorySize returns the approximate number of bytes that the block retains.
 func (b *Block) GetMemorySize() int64 {
-	return int64(cap(b.data) + 8*cap(b.restarts) + len(b.Start) + len(b.End) + 128)
+	return int64(b.retainedSize + chunkOverhead*cap(b.chunks) + len(b.Start) + len(b.End) + 128)
 }
 
 // Contains reports whether the block covers name.
 func (b *Block) Contains(name string) bool { return b.Start <= name && name < b.End }
 
-func (b *Block) getRestartName(index int) []byte {
-	entry := b.data[b.restarts[index].offset:]
-	return entry[entryHeaderSize:][:binary.LittleEndian.Uint16(entry[offsetSuffixSize:])]
-}
-
-// getRestart also accepts the index after the last restart.
-func (b *Block) getRestart(index int) restart {
-	if index == len(b.restarts) {
-		return restart{uint32(len(b.data)), uint32(b.count)}
+func (b *Block) appendChunks(chunks ...chunk) {
+	b.chunks = append(b.chunks, chunks...)
+	for index := range chunks {
+		b.count, b.size = b.count+chunks[index].count, b.size+len(chunks[index].data)
 	}
-	return b.restarts[index]
 }
 
-// findRestart returns the last restart whose name is at most name, or zero.
-func (b *Block) findRestart(name string) int {
-	return max(0, sort.Search(len(b.restarts), func(index int) bool { return string(b.getRestartName(index)) > name })-1)
+// findChunk returns the last chunk whose first name is at most name, or zero.
+func (b *Block) findChunk(name string) int {
+	return max(0, sort.Search(len(b.chunks), func(index int) bool { return string(b.chunks[index].getFirstName()) > name })-1)
 }
 
 // Slice returns a block, sharing b's memory, that covers start and extends to end or over at least
@@ -86,35 +92,70 @@ func (b *Block) Slice(start, end string, entryCount int) *Block {
 	if b.count == 0 {
 		return b
 	}
-	first := b.findRestart(start)
+	first := b.findChunk(start)
 	last := first + 1
-	firstCounted := b.getRestart(last).entryIndex
-	for last < len(b.restarts) && int(b.restarts[last].entryIndex-firstCounted) < entryCount && string(b.getRestartName(last)) < end {
-		last++
+	for count := 0; last < len(b.chunks) && count < entryCount && string(b.chunks[last].getFirstName()) < end; last++ {
+		count += b.chunks[last].count
 	}
-	from, to := b.restarts[first], b.getRestart(last)
-	slice := &Block{Start: b.Start, End: b.End, data: b.data[from.offset:to.offset:to.offset], count: int(to.entryIndex - from.entryIndex)}
+	slice := &Block{Start: b.Start, End: b.End, retainedSize: b.retainedSize}
+	slice.appendChunks(b.chunks[first:last]...)
 	if first > 0 {
-		slice.Start = string(b.getRestartName(first))
+		slice.Start = string(b.chunks[first].getFirstName())
 	}
-	if last < len(b.restarts) {
-		slice.End = string(b.getRestartName(last))
-	}
-	slice.restarts = make([]restart, last-first)
-	for index, point := range b.restarts[first:last] {
-		slice.restarts[index] = restart{point.offset - from.offset, point.entryIndex - from.entryIndex}
+	if last < len(b.chunks) {
+		slice.End = string(b.chunks[last].getFirstName())
 	}
 	return slice
+}
+
+// Truncate returns the part of b, sharing its memory, that is before end. end is greater than b.Start.
+func (b *Block) Truncate(end string) *Block {
+	if end >= b.End {
+		return b
+	}
+	truncated := &Block{Start: b.Start, End: end, retainedSize: b.retainedSize}
+	if b.count == 0 {
+		return truncated
+	}
+	lastIndex := b.findChunk(end)
+	truncated.appendChunks(b.chunks[:lastIndex]...)
+	data, last := b.chunks[lastIndex].data, chunk{}
+	for iterator := (Iterator{remaining: data}); iterator.Next() && string(iterator.Name) < end; {
+		last = chunk{data[:len(data)-len(iterator.remaining)], last.count + 1}
+	}
+	if last.count > 0 {
+		truncated.appendChunks(last)
+	}
+	return truncated
+}
+
+// Compact returns a copy of b that retains no memory of other blocks and no spare capacity.
+func (b *Block) Compact() *Block {
+	compacted := *b
+	compacted.chunks, compacted.retainedSize = make([]chunk, len(b.chunks)), b.size
+	data := b.appendEntries(make([]byte, 0, b.size))
+	for index, source := range b.chunks {
+		compacted.chunks[index], data = chunk{data[:len(source.data)], source.count}, data[len(source.data):]
+	}
+	return &compacted
+}
+
+func (b *Block) appendEntries(buffer []byte) []byte {
+	for _, source := range b.chunks {
+		buffer = append(buffer, source.data...)
+	}
+	return buffer
 }
 
 // MarshalMsg implements msgp.Marshaler.
 func (b *Block) MarshalMsg(buffer []byte) ([]byte, error) {
 	buffer = msgp.AppendArrayHeader(msgp.Require(buffer, b.Msgsize()), 3)
-	return msgp.AppendBytes(msgp.AppendString(msgp.AppendString(buffer, b.Start), b.End), b.data), nil
+	buffer = msgp.AppendString(msgp.AppendString(buffer, b.Start), b.End)
+	return b.appendEntries(msgp.AppendBytesHeader(buffer, uint32(b.size))), nil
 }
 
 // Msgsize implements msgp.Sizer.
-func (b *Block) Msgsize() int { return 16 + len(b.Start) + len(b.End) + len(b.data) }
+func (b *Block) Msgsize() int { return 16 + len(b.Start) + len(b.End) + b.size }
 
 // UnmarshalMsg implements msgp.Unmarshaler. It checks the structure, so that iteration stays in bounds.
 func (b *Block) UnmarshalMsg(encoded []byte) (rest []byte, err error) {
@@ -132,16 +173,15 @@ func (b *Block) UnmarshalMsg(encoded []byte) (rest []byte, err error) {
 	if data, rest, err = msgp.ReadBytesZC(rest); err != nil {
 		return rest, err
 	}
-	b.data = bytes.Clone(data)
-	return rest, b.indexEntries()
+	return rest, b.indexEntries(bytes.Clone(data))
 }
 
-func (b *Block) indexEntries() error {
-	b.restarts = make([]restart, 0, len(b.data)/(restartInterval*(entryHeaderSize+8))+1)
-	previousSize := 0
-	for offset := 0; offset < len(b.data); b.count++ {
-		entry := b.data[offset:]
-		if len(entry) < entryHeaderSize || offset > math.MaxInt32 {
+func (b *Block) indexEntries(data []byte) error {
+	b.chunks, b.size, b.retainedSize = make([]chunk, 0, len(data)/(restartInterval*(entryHeaderSize+16))+1), len(data), cap(data)
+	previousSize, chunkOffset := 0, 0
+	for offset := 0; offset < len(data); b.count++ {
+		entry := data[offset:]
+		if len(entry) < entryHeaderSize {
 			return fmt.Errorf("%w: truncated entry at offset %d", ErrMalformed, offset)
 		}
 		shared, suffixSize := int(binary.LittleEndian.Uint16(entry[offsetShared:])), int(binary.LittleEndian.Uint16(entry[offsetSuffixSize:]))
@@ -150,9 +190,11 @@ func (b *Block) indexEntries() error {
 			return fmt.Errorf("%w: entry at offset %d has shared=%d, suffixSize=%d", ErrMalformed, offset, shared, suffixSize)
 		}
 		if isRestart {
-			b.restarts = append(b.restarts, restart{uint32(offset), uint32(b.count)})
+			b.chunks, chunkOffset = append(b.chunks, chunk{}), offset
 		}
 		previousSize, offset = shared+suffixSize, offset+entryHeaderSize+suffixSize
+		last := &b.chunks[len(b.chunks)-1]
+		*last = chunk{data[chunkOffset:offset], last.count + 1}
 	}
 	return nil
 }

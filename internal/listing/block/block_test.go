@@ -3,6 +3,7 @@ package block
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -30,8 +31,9 @@ func drawSizes(t *rapid.T) map[string]int64 {
 func requireContent(t *rapid.T, sizes map[string]int64, actual *Block) {
 	encoded, _ := actual.MarshalMsg(nil)
 	decoded := new(Block)
-	if _, err := decoded.UnmarshalMsg(encoded); err != nil || !slices.Equal(decoded.restarts, actual.restarts) || decoded.count != actual.count {
-		t.Fatalf("round trip: error=%v, restarts=%v, expected %v", err, decoded.restarts, actual.restarts)
+	isEqual := func(a, b chunk) bool { return a.count == b.count && slices.Equal(a.data, b.data) }
+	if _, err := decoded.UnmarshalMsg(encoded); err != nil || !slices.EqualFunc(decoded.chunks, actual.chunks, isEqual) || decoded.count != actual.count {
+		t.Fatalf("round trip: error=%v, chunks=%v, expected %v", err, decoded.chunks, actual.chunks)
 	}
 	expected := slices.DeleteFunc(slices.Sorted(maps.Keys(sizes)), func(name string) bool { return !actual.Contains(name) })
 	var iterator Iterator
@@ -76,8 +78,30 @@ func TestPatchAndSlice(t *testing.T) {
 				t.Fatalf("Slice(%q, %d) covers [%q, %q) with %d entries", start, count, slice.Start, slice.End, slice.Count())
 			}
 			requireContent(t, sizes, slice)
+			requireContent(t, sizes, current.Truncate(start))
+			if slice.Start != "" {
+				requireContent(t, sizes, Concatenate([]*Block{current.Truncate(slice.Start), slice}))
+			}
 		}
 	})
+}
+
+func TestPatchSharesUnchangedChunksAndBoundsMemory(t *testing.T) {
+	sizes := map[string]int64{}
+	for index := range 2000 {
+		sizes[strconv.Itoa(index)] = 1
+	}
+	original := buildBlock(sizes, EndOfBucket).Compact()
+	overwrite := []Change{{Name: "999", Record: record.Record{Kind: record.KindObject}}}
+	patched := Patch(original, overwrite)
+	if &patched.chunks[0].data[0] != &original.chunks[0].data[0] {
+		t.Fatal("the first chunk was copied although it has no change")
+	}
+	for range 1000 {
+		if patched = Patch(patched, overwrite); patched.GetMemorySize() > 2*original.GetMemorySize() {
+			t.Fatalf("the patched block retains %d bytes, and the original %d", patched.GetMemorySize(), original.GetMemorySize())
+		}
+	}
 }
 
 func TestMergeStopsAtTheShortestSource(t *testing.T) {

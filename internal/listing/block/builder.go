@@ -32,7 +32,9 @@ var escapeFlags = func() (flags [256]byte) {
 
 // Builder builds a block from entries in ascending order. The zero value is ready.
 type Builder struct {
-	block        Block
+	data []byte
+	// restarts become the chunks once data no longer moves.
+	restarts     []restart
 	previousName []byte
 	// previousFlags are the escape flags of previousName.
 	previousFlags byte
@@ -40,9 +42,14 @@ type Builder struct {
 	untilRestart int
 }
 
+// restart locates a chunk in the data of a Builder.
+type restart struct {
+	offset, entryCount int
+}
+
 // Grow reserves space for about size bytes of entries.
 func (b *Builder) Grow(size int) {
-	b.block.data = append(make([]byte, 0, len(b.block.data)+size), b.block.data...)
+	b.data = append(make([]byte, 0, len(b.data)+size), b.data...)
 }
 
 // Add appends an object.
@@ -74,32 +81,33 @@ func (b *Builder) AddEntry(source *Iterator) {
 func (b *Builder) appendEntry(header *[entryHeaderSize]byte, name []byte, shared int) {
 	b.previousName, b.previousFlags = append(b.previousName[:shared], name[shared:]...), header[offsetFlags]
 	if b.untilRestart == 0 {
-		b.block.restarts = append(b.block.restarts, restart{uint32(len(b.block.data)), uint32(b.block.count)})
+		b.restarts = append(b.restarts, restart{offset: len(b.data)})
 		header[offsetFlags] |= flagRestart
 		shared, b.untilRestart = 0, restartInterval
 	}
 	binary.LittleEndian.PutUint16(header[offsetShared:], uint16(shared))
 	binary.LittleEndian.PutUint16(header[offsetSuffixSize:], uint16(len(name)-shared))
-	b.block.data = append(append(b.block.data, header[:]...), name[shared:]...)
+	b.data = append(append(b.data, header[:]...), name[shared:]...)
 	b.untilRestart--
-	b.block.count++
+	b.restarts[len(b.restarts)-1].entryCount++
 }
 
-// copyRestarts appends the entries of source from restart first up to restart last, without decoding them.
-func (b *Builder) copyRestarts(source *Block, first, last int) {
-	from, to := source.getRestart(first), source.getRestart(last)
-	for _, point := range source.restarts[first:last] {
-		b.block.restarts = append(b.block.restarts, restart{
-			point.offset - from.offset + uint32(len(b.block.data)), point.entryIndex - from.entryIndex + uint32(b.block.count),
-		})
+// moveChunks appends the entries so far to target, which then shares the builder's buffer.
+func (b *Builder) moveChunks(target *Block) {
+	for index, point := range b.restarts {
+		end := len(b.data)
+		if index+1 < len(b.restarts) {
+			end = b.restarts[index+1].offset
+		}
+		target.appendChunks(chunk{b.data[point.offset:end], point.entryCount})
 	}
-	b.block.data = append(b.block.data, source.data[from.offset:to.offset]...)
-	b.block.count += int(to.entryIndex - from.entryIndex)
-	b.untilRestart = 0
+	target.retainedSize += cap(b.data)
+	b.data, b.restarts, b.untilRestart = nil, b.restarts[:0], 0
 }
 
 // Finish returns the block, which covers [start, end). The builder must not be used again.
 func (b *Builder) Finish(start, end string) *Block {
-	b.block.Start, b.block.End = start, end
-	return &b.block
+	finished := &Block{Start: start, End: end, chunks: make([]chunk, 0, len(b.restarts))}
+	b.moveChunks(finished)
+	return finished
 }

@@ -9,17 +9,16 @@ import (
 // Iterator reads a block's entries in order. The zero value is ready for Seek.
 type Iterator struct {
 	// Name is the current entry's name, valid until the next call of Next or Seek.
-	Name      []byte
-	header    *[entryHeaderSize]byte
+	Name   []byte
+	header *[entryHeaderSize]byte
+	// remaining is the rest of the current chunk, and following are the chunks after it.
 	remaining []byte
+	following []chunk
 }
 
 // Seek moves to the first entry of source whose name is at least name, and reports whether there is one.
 func (it *Iterator) Seek(source *Block, name string) bool {
-	it.remaining = nil
-	if source.count > 0 {
-		it.remaining = source.data[source.restarts[source.findRestart(name)].offset:]
-	}
+	it.remaining, it.following = nil, source.chunks[source.findChunk(name):]
 	for it.Next() {
 		if string(it.Name) >= name {
 			return true
@@ -30,8 +29,11 @@ func (it *Iterator) Seek(source *Block, name string) bool {
 
 // Next advances to the next entry and reports whether there is one.
 func (it *Iterator) Next() bool {
-	if len(it.remaining) < entryHeaderSize {
-		return false
+	if len(it.remaining) == 0 {
+		if len(it.following) == 0 {
+			return false
+		}
+		it.remaining, it.following = it.following[0].data, it.following[1:]
 	}
 	header := (*[entryHeaderSize]byte)(it.remaining)
 	end := entryHeaderSize + int(binary.LittleEndian.Uint16(header[offsetSuffixSize:]))
@@ -41,7 +43,7 @@ func (it *Iterator) Next() bool {
 }
 
 // IsLast reports whether the current entry is the block's last.
-func (it *Iterator) IsLast() bool { return len(it.remaining) == 0 }
+func (it *Iterator) IsLast() bool { return len(it.remaining) == 0 && len(it.following) == 0 }
 
 // ETag returns the current entry's record.Summary.ETag.
 func (it *Iterator) ETag() *[16]byte { return (*[16]byte)(it.header[offsetETag:]) }

@@ -17,7 +17,7 @@ func Merge(sources []*Block) *Block {
 	iterators := make([]Iterator, len(sources))
 	heap := make([]*Iterator, 0, len(sources))
 	for index, source := range sources {
-		end, size = min(end, source.End), size+len(source.data)
+		end, size = min(end, source.End), size+source.size
 		if iterators[index].Seek(source, start) {
 			heap = append(heap, &iterators[index])
 		}
@@ -48,19 +48,21 @@ func siftDown(heap []*Iterator) {
 	}
 }
 
-// Concatenate joins blocks of which each starts where the previous one ends. The result retains no spare capacity.
-func Concatenate(sources []*Block) *Block {
-	var builder Builder
-	size := 0
-	for _, source := range sources {
-		size += len(source.data)
+// Join returns one block for sources, of which each starts where the previous one ends. It shares their memory.
+func Join(sources []*Block) *Block {
+	if len(sources) == 1 {
+		return sources[0]
 	}
-	builder.Grow(size)
+	joined := &Block{Start: sources[0].Start, End: sources[len(sources)-1].End}
 	for _, source := range sources {
-		builder.copyRestarts(source, 0, len(source.restarts))
+		joined.appendChunks(source.chunks...)
+		joined.retainedSize += source.retainedSize
 	}
-	return builder.Finish(sources[0].Start, sources[len(sources)-1].End)
+	return joined
 }
+
+// Concatenate is Join followed by Compact.
+func Concatenate(sources []*Block) *Block { return Join(sources).Compact() }
 
 // Change replaces, adds or, if Record is not an object, removes a name.
 type Change struct {
@@ -68,42 +70,61 @@ type Change struct {
 	Record record.Record
 }
 
+// maxPatchWaste is the memory, beyond half of its size, that a patched block may retain for replaced chunks.
+const maxPatchWaste = 4096
+
 // Patch returns source with changes applied. changes are ascending, distinct and within source's range.
-// Only the entries that share a restart with a change are encoded again.
+// Only the chunks that contain a change are encoded again, and the result shares the others with source.
 func Patch(source *Block, changes []Change) *Block {
 	if len(changes) == 0 {
 		return source
 	}
-	size := len(source.data) + 1024
-	for _, change := range changes {
-		size += entryHeaderSize + len(change.Name)
-	}
+	patched := &Block{Start: source.Start, End: source.End, chunks: make([]chunk, 0, len(source.chunks)+4), retainedSize: source.retainedSize}
 	var builder Builder
-	builder.Grow(size)
 	var iterator Iterator
-	copied := 0
+	nextIndex := 0
 	for len(changes) > 0 {
-		first := source.findRestart(changes[0].Name)
-		builder.copyRestarts(source, copied, first)
-		copied = min(first+1, len(source.restarts))
-		iterator.remaining = source.data[source.getRestart(first).offset:source.getRestart(copied).offset]
-		hasEntry := iterator.Next()
-		for len(changes) > 0 && (copied == len(source.restarts) || changes[0].Name < string(source.getRestartName(copied))) {
-			change := &changes[0]
-			for ; hasEntry && string(iterator.Name) <= change.Name; hasEntry = iterator.Next() {
-				if string(iterator.Name) != change.Name {
-					builder.AddEntry(&iterator)
-				}
-			}
-			if change.Record.Kind == record.KindObject {
-				builder.Add([]byte(change.Name), &change.Record.Summary)
-			}
-			changes = changes[1:]
+		index := source.findChunk(changes[0].Name)
+		patched.appendChunks(source.chunks[nextIndex:index]...)
+		nextIndex = min(index+1, len(source.chunks))
+		if index < len(source.chunks) {
+			iterator.remaining = source.chunks[index].data
 		}
-		for ; hasEntry; hasEntry = iterator.Next() {
-			builder.AddEntry(&iterator)
+		count := 1
+		for count < len(changes) && (nextIndex == len(source.chunks) || changes[count].Name < string(source.chunks[nextIndex].getFirstName())) {
+			count++
+		}
+		builder.addPatchedChunk(&iterator, changes[:count])
+		builder.moveChunks(patched)
+		changes = changes[count:]
+	}
+	patched.appendChunks(source.chunks[nextIndex:]...)
+	if patched.retainedSize > patched.size+patched.size/2+maxPatchWaste {
+		return patched.Compact()
+	}
+	return patched
+}
+
+// addPatchedChunk adds the remaining entries of source, with changes applied.
+func (b *Builder) addPatchedChunk(source *Iterator, changes []Change) {
+	size := len(source.remaining)
+	for index := range changes {
+		size += entryHeaderSize + len(changes[index].Name)
+	}
+	b.Grow(size + len(changes[0].Name)) // A chunk that splits holds one more whole name.
+	hasEntry := source.Next()
+	for index := range changes {
+		change := &changes[index]
+		for ; hasEntry && string(source.Name) <= change.Name; hasEntry = source.Next() {
+			if string(source.Name) != change.Name {
+				b.AddEntry(source)
+			}
+		}
+		if change.Record.Kind == record.KindObject {
+			b.Add([]byte(change.Name), &change.Record.Summary)
 		}
 	}
-	builder.copyRestarts(source, copied, len(source.restarts))
-	return builder.Finish(source.Start, source.End)
+	for ; hasEntry; hasEntry = source.Next() {
+		b.AddEntry(source)
+	}
 }
