@@ -22,9 +22,9 @@ type batch struct {
 	disk *Disk
 	// view becomes the next view. Change view.state only through editState.
 	view
-	// prepares and writeFences mirror their keyspaces.
+	// prepares and orphanMarks mirror their keyspaces.
 	prepares    map[record.WriteID]preparedWrite
-	writeFences map[record.WriteID]writeFence
+	orphanMarks map[record.WriteID]orphanMark
 	// hasSegments is false while keyspaceSegments is empty, which saves a lookup for each overwrite.
 	hasSegments bool
 	// records has the records that this batch changed, and recent lookups: a commit reuses its prepare's.

@@ -22,7 +22,7 @@ const (
 	keyspacePrepare    keyspace = 'u' // write id of an uncommitted prepare: record key
 	keyspaceSegments   keyspace = 'v' // write id: the payload's shard files
 	keyspaceMissing    keyspace = 'w' // write id of a record that lacks its payload or a shard file: record key
-	keyspaceWriteFence keyspace = 'x' // write id: writeFence, record key
+	keyspaceOrphanMark keyspace = 'x' // write id: orphanMark, record key
 	keyspaceMetadata   keyspace = 'y' // name: value
 	keyspaceState      keyspace = 'z' // nothing: protocolState
 )

@@ -80,7 +80,7 @@ func (d *Disk) loadBatch() (*batch, error) {
 	d.view.Store(loaded) // No other goroutine has the disk yet.
 	b := &batch{
 		disk: d, writes: d.database.NewBatch(), overlay: map[string][]byte{}, records: map[record.Key]record.Record{},
-		prepares: map[record.WriteID]preparedWrite{}, writeFences: map[record.WriteID]writeFence{},
+		prepares: map[record.WriteID]preparedWrite{}, orphanMarks: map[record.WriteID]orphanMark{},
 	}
 	if err := d.readIndex(newLookupOptions(), func(index reader) error { return d.loadState(index, loaded.state) }); err != nil {
 		return nil, err
@@ -92,8 +92,8 @@ func (d *Disk) loadBatch() (*batch, error) {
 			b.prepares[record.WriteID(id)] = preparedWrite{key: record.Key(value[1:]), preparedAt: bootTime, lacksSegments: value[0] != 0}
 			return true
 		}),
-		d.scanKeyspace(keyspaceWriteFence, nil, func(id, value []byte) bool {
-			b.writeFences[record.WriteID(id)] = writeFence(value[0])
+		d.scanKeyspace(keyspaceOrphanMark, nil, func(id, value []byte) bool {
+			b.orphanMarks[record.WriteID(id)] = orphanMark(value[0])
 			return true
 		}),
 		d.scanKeyspace(keyspaceSegments, nil, func(_, _ []byte) bool {

@@ -26,15 +26,15 @@ func (h *Host) registerRecovery(mux *rpc.Mux) {
 	handleBlocking(h, mux, diskapi.Register, func(r *diskapi.RegisterRequest) layout.DiskID { return r.Disk }, (*Disk).registerBoot)
 	handleBlocking(h, mux, diskapi.Advance, func(r *diskapi.AdvanceRequest) layout.DiskID { return r.Disk }, (*Disk).advanceState)
 	handleBlocking(h, mux, diskapi.Lookup, func(r *diskapi.LookupRequest) layout.DiskID { return r.Disk }, (*Disk).lookUpKeys)
-	handleBlocking(h, mux, diskapi.ListWriteFences, func(r *diskapi.WriteFencesRequest) layout.DiskID { return r.Disk }, (*Disk).listWriteFences)
+	handleBlocking(h, mux, diskapi.ListOrphanMarks, func(r *diskapi.OrphanMarksRequest) layout.DiskID { return r.Disk }, (*Disk).listOrphanMarks)
 	handleBlocking(h, mux, diskapi.ListOrphans, func(r *diskapi.OrphansRequest) layout.DiskID { return r.Disk }, (*Disk).listOrphans)
 	handleBlocking(h, mux, diskapi.Reopen, func(r *diskapi.ReopenRequest) layout.DiskID { return r.Disk }, (*Disk).reopenBoot)
 }
 
 func (v *view) getRecoveryStatus() *diskapi.Status {
 	status := &diskapi.Status{
-		State: v.getState(""), Head: v.getCursor(), Fence: v.state.Fence, SyncCursors: v.state.SyncCursors,
-		WriteFenceDigest: v.state.WriteFenceDigest, ExpiredWriteID: v.state.ExpiredWriteID,
+		State: v.getState(""), Head: v.getCursor(), CommitCutoff: v.state.CommitCutoff, SyncCursors: v.state.SyncCursors,
+		OrphanMarkDigest: v.state.OrphanMarkDigest, ExpiredWriteID: v.state.ExpiredWriteID,
 		TombstoneCount: v.tombstones, MissingPayloadCount: v.missingPayloadCount, MayLackPrepares: v.state.MayLackPrepares,
 	}
 	if status.SyncCursors == nil {
@@ -105,9 +105,9 @@ func (b *batch) applyStep(step *diskapi.AdvanceRequest) error {
 	if step.Floor > b.state.Floor {
 		b.notePurge()
 	}
-	if step.Fence > b.state.Fence || step.Floor > b.state.Floor {
+	if step.CommitCutoff > b.state.CommitCutoff || step.Floor > b.state.Floor {
 		state := b.editState()
-		state.Fence, state.Floor = max(state.Fence, step.Fence), max(state.Floor, step.Floor)
+		state.CommitCutoff, state.Floor = max(state.CommitCutoff, step.CommitCutoff), max(state.Floor, step.Floor)
 	}
 	stored := b.getRecoveryStatus().SyncCursors
 	cursors := slices.Clone(stored)
@@ -119,91 +119,91 @@ func (b *batch) applyStep(step *diskapi.AdvanceRequest) error {
 	if !slices.Equal(cursors, stored) {
 		b.editState().SyncCursors = cursors
 	}
-	for _, fence := range step.WriteFences {
-		if err := b.addWriteFence(fence); err != nil {
+	for _, mark := range step.OrphanMarks {
+		if err := b.addOrphanMark(mark); err != nil {
 			return err
 		}
 	}
 	if step.ExpiredWriteID != (record.WriteID{}) {
-		b.expireWriteFences(step.ExpiredWriteID)
+		b.expireOrphanMarks(step.ExpiredWriteID)
 	}
 	return nil
 }
 
-// isWriteFenced reports whether a write may no longer be committed.
-func (b *batch) isWriteFenced(id record.WriteID) bool {
-	return b.writeFences[id] != writeUnfenced || b.isWriteExpired(id)
+// isWriteMarked reports whether a write may no longer be committed.
+func (b *batch) isWriteMarked(id record.WriteID) bool {
+	return b.orphanMarks[id] != writeUnmarked || b.isWriteExpired(id)
 }
 
 func (b *batch) isWriteExpired(id record.WriteID) bool {
 	return b.state.ExpiredWriteID != record.WriteID{} && bytes.Compare(id[:], b.state.ExpiredWriteID[:]) <= 0
 }
 
-func (b *batch) addWriteFence(added diskapi.WriteFence) error {
+func (b *batch) addOrphanMark(added diskapi.OrphanMark) error {
 	if !added.IsAborted {
-		b.setWriteFence(added.WriteID, added.Key, max(b.writeFences[added.WriteID], writeFenced))
+		b.setOrphanMark(added.WriteID, added.Key, max(b.orphanMarks[added.WriteID], writeMarked))
 		return nil
 	}
-	b.setWriteFence(added.WriteID, added.Key, writeAborted)
+	b.setOrphanMark(added.WriteID, added.Key, writeAborted)
 	return b.dropPrepare(added.WriteID)
 }
 
-func (b *batch) expireWriteFences(through record.WriteID) {
+func (b *batch) expireOrphanMarks(through record.WriteID) {
 	if !b.isWriteExpired(through) {
 		b.editState().ExpiredWriteID = through
 	}
-	for id := range b.writeFences {
+	for id := range b.orphanMarks {
 		if b.isWriteExpired(id) {
-			b.setWriteFence(id, "", writeUnfenced)
+			b.setOrphanMark(id, "", writeUnmarked)
 		}
 	}
 }
 
-// setWriteFence stores the fence of a write to key. writeUnfenced deletes it. The batch must come from Disk.mutate.
-func (b *batch) setWriteFence(id record.WriteID, key record.Key, fence writeFence) {
-	previous := b.writeFences[id]
-	if previous == fence {
+// setOrphanMark stores the mark of a write to key. writeUnmarked deletes it. The batch must come from Disk.mutate.
+func (b *batch) setOrphanMark(id record.WriteID, key record.Key, mark orphanMark) {
+	previous := b.orphanMarks[id]
+	if previous == mark {
 		return
 	}
-	b.editState().WriteFenceDigest ^= hashWriteFence(id, previous) ^ hashWriteFence(id, fence)
-	if fence == writeUnfenced {
-		delete(b.writeFences, id)
-		b.remove(b.encodeWriteID(keyspaceWriteFence, id))
+	b.editState().OrphanMarkDigest ^= hashOrphanMark(id, previous) ^ hashOrphanMark(id, mark)
+	if mark == writeUnmarked {
+		delete(b.orphanMarks, id)
+		b.remove(b.encodeWriteID(keyspaceOrphanMark, id))
 		return
 	}
-	b.writeFences[id] = fence
-	b.set(b.encodeWriteID(keyspaceWriteFence, id), append([]byte{byte(fence)}, key...))
+	b.orphanMarks[id] = mark
+	b.set(b.encodeWriteID(keyspaceOrphanMark, id), append([]byte{byte(mark)}, key...))
 }
 
-func hashWriteFence(id record.WriteID, fence writeFence) uint64 {
-	if fence == writeUnfenced {
+func hashOrphanMark(id record.WriteID, mark orphanMark) uint64 {
+	if mark == writeUnmarked {
 		return 0
 	}
-	return xxh3.HashSeed(id[:], uint64(fence))
+	return xxh3.HashSeed(id[:], uint64(mark))
 }
 
-func (d *Disk) listWriteFences(request *diskapi.WriteFencesRequest) (*diskapi.WriteFencesReply, error) {
-	reply := new(diskapi.WriteFencesReply)
-	return reply, d.scanKeyspace(keyspaceWriteFence, append(request.After[:], 0), func(id, value []byte) bool {
-		if reply.HasMore = len(reply.Fences) >= max(request.Limit, 1); !reply.HasMore {
-			reply.Fences = append(reply.Fences, diskapi.WriteFence{
-				WriteID: record.WriteID(id), Key: record.Key(value[1:]), IsAborted: writeFence(value[0]) == writeAborted,
+func (d *Disk) listOrphanMarks(request *diskapi.OrphanMarksRequest) (*diskapi.OrphanMarksReply, error) {
+	reply := new(diskapi.OrphanMarksReply)
+	return reply, d.scanKeyspace(keyspaceOrphanMark, append(request.After[:], 0), func(id, value []byte) bool {
+		if reply.HasMore = len(reply.Marks) >= max(request.Limit, 1); !reply.HasMore {
+			reply.Marks = append(reply.Marks, diskapi.OrphanMark{
+				WriteID: record.WriteID(id), Key: record.Key(value[1:]), IsAborted: orphanMark(value[0]) == writeAborted,
 			})
 		}
 		return !reply.HasMore
 	})
 }
 
-func (d *Disk) listOrphans(request *diskapi.OrphansRequest) (*diskapi.WriteFencesReply, error) {
-	reply, deadline := new(diskapi.WriteFencesReply), time.Now().Add(-time.Duration(request.MinAgeMillis)*time.Millisecond)
+func (d *Disk) listOrphans(request *diskapi.OrphansRequest) (*diskapi.OrphanMarksReply, error) {
+	reply, deadline := new(diskapi.OrphanMarksReply), time.Now().Add(-time.Duration(request.MinAgeMillis)*time.Millisecond)
 	// Only the committer may read the prepares. A batch without writes is not synced.
 	_, err := d.waitForMutation(context.Background(), 0, func(b *batch) error {
 		for id, prepared := range b.prepares {
-			if reply.HasMore = len(reply.Fences) >= request.Limit; reply.HasMore {
+			if reply.HasMore = len(reply.Marks) >= request.Limit; reply.HasMore {
 				break
 			}
 			if !prepared.preparedAt.After(deadline) {
-				reply.Fences = append(reply.Fences, diskapi.WriteFence{WriteID: id, Key: prepared.key})
+				reply.Marks = append(reply.Marks, diskapi.OrphanMark{WriteID: id, Key: prepared.key})
 			}
 		}
 		return nil

@@ -18,11 +18,12 @@ type protocolState struct {
 	WasComplete bool
 	// MayLackPrepares is that of diskapi.Status.
 	MayLackPrepares bool
-	// Floor is the purge floor, and Fence the counter at or below which client commits are refused.
-	Floor, Fence uint64
-	// SyncCursors, WriteFenceDigest and ExpiredWriteID are those of diskapi.Status.
+	// Floor is the purge floor, and CommitCutoff the counter at or below which client commits are refused.
+	Floor        uint64
+	CommitCutoff uint64 `json:"Fence"`
+	// SyncCursors, OrphanMarkDigest and ExpiredWriteID are those of diskapi.Status.
 	SyncCursors      []diskapi.Cursor
-	WriteFenceDigest uint64
+	OrphanMarkDigest uint64 `json:"WriteFenceDigest"`
 	ExpiredWriteID   record.WriteID
 	// BootID identifies the current boot in cursors.
 	BootID uint64
@@ -63,13 +64,13 @@ func (t *totals) listFields() [6]*uint64 {
 	return [...]*uint64{&t.highest, &t.liveRecords, &t.tombstones, &t.missingPayloadCount, &t.trimmedSequence, &t.logBytes}
 }
 
-// writeFence is the progress of an orphan clean-up for one write id (I4). Its values are part of the disk format.
-type writeFence byte
+// orphanMark is the progress of an orphan clean-up for one write id (I4). Its values are part of the disk format.
+type orphanMark byte
 
 const (
-	writeUnfenced writeFence = iota
-	// writeFenced refuses the write's commit.
-	writeFenced
+	writeUnmarked orphanMark = iota
+	// writeMarked refuses the write's commit.
+	writeMarked
 	// writeAborted refuses its write-back too.
 	writeAborted
 )

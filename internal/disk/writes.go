@@ -45,9 +45,9 @@ func (b *batch) applyPrepare(request *diskapi.PrepareRequest, lacksSegments bool
 		}
 		return b.applyStorePayload(request, lacksSegments)
 	}
-	// A write that is only fenced may have been committed elsewhere, and healing then restores its shards.
-	if b.writeFences[request.WriteID] == writeAborted || b.isWriteExpired(request.WriteID) {
-		return fmt.Errorf("%w: write %s", diskapi.ErrCommitFenced, request.WriteID)
+	// A write that is only marked may have been committed elsewhere, and healing then restores its shards.
+	if b.orphanMarks[request.WriteID] == writeAborted || b.isWriteExpired(request.WriteID) {
+		return fmt.Errorf("%w: write %s", diskapi.ErrCommitTooLate, request.WriteID)
 	}
 	prepared, isRepeated := b.prepares[request.WriteID]
 	if isRepeated && prepared.key != request.Key {
@@ -78,11 +78,11 @@ func (b *batch) applyCommit(request *diskapi.CommitRequest) error {
 		return err
 	}
 	version := request.Record.Version
-	if limit := max(b.state.Fence, b.state.Floor); version.Counter <= limit {
-		return fmt.Errorf("%w: version %d is not above the purge fence %d", diskapi.ErrCommitFenced, version.Counter, limit)
+	if limit := max(b.state.CommitCutoff, b.state.Floor); version.Counter <= limit {
+		return fmt.Errorf("%w: version %d is not above the commit cutoff %d", diskapi.ErrCommitTooLate, version.Counter, limit)
 	}
-	if b.isWriteFenced(version.WriteID) {
-		return fmt.Errorf("%w: write %s", diskapi.ErrCommitFenced, version.WriteID)
+	if b.isWriteMarked(version.WriteID) {
+		return fmt.Errorf("%w: write %s", diskapi.ErrCommitTooLate, version.WriteID)
 	}
 	if fence := b.bucketFences[request.Key.Bucket()]; request.BucketGeneration != 0 && request.BucketGeneration <= fence {
 		return fmt.Errorf("%w: generation=%d, fence=%d", diskapi.ErrBucketFenced, request.BucketGeneration, fence)
@@ -114,7 +114,7 @@ func (b *batch) applyWriteBack(item *diskapi.WriteBackItem) (bool, error) {
 	if hasVersion, err := b.hasVersion(item.Key, version); hasVersion || err != nil {
 		return hasVersion, err
 	}
-	if version.Counter <= b.state.Floor || b.writeFences[version.WriteID] == writeAborted || b.countCurrentBoots(item.HolderBoots) == 0 {
+	if version.Counter <= b.state.Floor || b.orphanMarks[version.WriteID] == writeAborted || b.countCurrentBoots(item.HolderBoots) == 0 {
 		return false, nil
 	}
 	return true, b.replaceRecord(item.Key, item.Record)

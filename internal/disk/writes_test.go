@@ -73,8 +73,8 @@ func TestLatePrepareAddsButNeverReplacesPayload(t *testing.T) {
 
 func TestAcceptanceRulesSurvivePowerLoss(t *testing.T) {
 	f, memory := startVotingFixture(t)
-	prepared, fenced, aborted := newWrite("p", record.KindObject, 30), newWrite("f", record.KindObject, 31), newWrite("x", record.KindObject, 32)
-	for _, written := range []testWrite{prepared, fenced, aborted} {
+	prepared, marked, aborted := newWrite("p", record.KindObject, 30), newWrite("f", record.KindObject, 31), newWrite("x", record.KindObject, 32)
+	for _, written := range []testWrite{prepared, marked, aborted} {
 		mustCall(f, diskapi.Prepare, written.newPrepare())
 	}
 	bucketFence := newWrite("", record.KindValue, 40)
@@ -82,9 +82,9 @@ func TestAcceptanceRulesSurvivePowerLoss(t *testing.T) {
 	f.requireSuccess(f.tryWrite(bucketFence))
 	f.mutate(func(b *batch) {
 		state := b.editState()
-		state.Floor, state.Fence, state.KnownBoots[1] = 10, 20, 5
-		b.setWriteFence(fenced.getID(), "", writeFenced)
-		b.setWriteFence(aborted.getID(), "", writeAborted)
+		state.Floor, state.CommitCutoff, state.KnownBoots[1] = 10, 20, 5
+		b.setOrphanMark(marked.getID(), "", writeMarked)
+		b.setOrphanMark(aborted.getID(), "", writeAborted)
 	})
 	f.restartAfterPowerLoss(memory)
 
@@ -95,9 +95,9 @@ func TestAcceptanceRulesSurvivePowerLoss(t *testing.T) {
 		generation uint64
 		expected   error
 	}{
-		{newWrite("a", record.KindTombstone, 20), 0, diskapi.ErrCommitFenced},
-		{fenced, 0, diskapi.ErrCommitFenced},
-		{aborted, 0, diskapi.ErrCommitFenced},
+		{newWrite("a", record.KindTombstone, 20), 0, diskapi.ErrCommitTooLate},
+		{marked, 0, diskapi.ErrCommitTooLate},
+		{aborted, 0, diskapi.ErrCommitTooLate},
 		{newWrite("a", record.KindObject, 50), 0, diskapi.ErrNoPayload},
 		{prepared, 3, diskapi.ErrBucketFenced},
 		{newWrite("a", record.KindAbsent, 50), 0, rpc.ErrBadRequest},
@@ -111,11 +111,11 @@ func TestAcceptanceRulesSurvivePowerLoss(t *testing.T) {
 
 	requireEqual(t, "write-back at the floor", f.writeBack(newWrite("a", record.KindValue, 10), 0, 5), false)
 	requireEqual(t, "write-back from a superseded boot", f.writeBack(newWrite("a", record.KindValue, 11), 0, 4), false)
-	requireEqual(t, "write-back below the fence", f.writeBack(newWrite("a", record.KindValue, 11), 0, 5), true)
+	requireEqual(t, "write-back below the cutoff", f.writeBack(newWrite("a", record.KindValue, 11), 0, 5), true)
 	requireEqual(t, "write-back of a lower version", f.writeBack(newWrite("a", record.KindValue, 9)), true)
 	requireEqual(t, "write-back of an aborted write", f.writeBack(aborted, 0, 5), false)
-	requireEqual(t, "write-back of a fenced write", f.writeBack(fenced, 0, 5), true)
-	f.requireStored(fenced)
+	requireEqual(t, "write-back of a marked write", f.writeBack(marked, 0, 5), true)
+	f.requireStored(marked)
 }
 
 func TestOpenedDiskDoesNotVote(t *testing.T) {

@@ -37,7 +37,7 @@ type State struct {
 	// WasComplete is set if the disk has finished a catch-up, or was formatted, since it was last blank.
 	WasComplete bool
 	Floor       uint64
-	// Highest is at least the highest version counter that the disk has ever committed, and at least its fence and floor.
+	// Highest is at least the highest version counter that the disk has ever committed, and at least its commit cutoff and floor.
 	Highest uint64
 	// BucketFence is the highest fenced generation of the request key's bucket, or zero.
 	BucketFence uint64

@@ -47,7 +47,7 @@ var (
 	ErrNotVoting     = &rpc.Error{Code: 21, Message: "disk has not caught up"}
 	ErrFull          = &rpc.Error{Code: 22, Message: "disk is full"}
 	ErrNoPayload     = &rpc.Error{Code: 23, Message: "disk has no payload for the write id"}
-	ErrCommitFenced  = &rpc.Error{Code: 24, Message: "commit is fenced by a purge or an orphan clean-up"}
+	ErrCommitTooLate = &rpc.Error{Code: 24, Message: "commit arrived after a purge or an orphan clean-up that covers it"}
 	ErrBucketFenced  = &rpc.Error{Code: 25, Message: "bucket generation is fenced"}
 	ErrCursorInvalid = &rpc.Error{Code: 26, Message: "change cursor is rejected"}
 )

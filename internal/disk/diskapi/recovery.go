@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 
-//msgp:tuple DiskRequest Status RegisterRequest WriteFence WriteFencesRequest WriteFencesReply LookupRequest
+//msgp:tuple DiskRequest Status RegisterRequest OrphanMark OrphanMarksRequest OrphanMarksReply LookupRequest
 //msgp:tuple AdvanceRequest OrphansRequest ReopenRequest HeartbeatRequest HeartbeatReply DamageRequest RecoverRequest
 //msgp:replace layout.DiskID with:wireDiskID
 //msgp:replace layout.DiskIndex with:uint8
@@ -23,14 +23,14 @@ var (
 	// Register raises the boot number that a disk knows for a peer. Every change that the disk had applied
 	// before is at or below the reply's Head, and every later reply carries the number.
 	Register = rpc.Method[RegisterRequest, Status]{ID: 41, Timeout: callTimeout}
-	// ListWriteFences pages through a disk's fenced write ids.
-	ListWriteFences = rpc.Method[WriteFencesRequest, WriteFencesReply]{ID: 42, Lane: rpc.LaneBulk, Timeout: callTimeout}
+	// ListOrphanMarks pages through a disk's marked write ids.
+	ListOrphanMarks = rpc.Method[OrphanMarksRequest, OrphanMarksReply]{ID: 42, Lane: rpc.LaneBulk, Timeout: callTimeout}
 	// Lookup is a scan of given keys. The reply's Next is not set.
 	Lookup = rpc.Method[LookupRequest, ScanResult]{ID: 43, Lane: rpc.LaneBulk, Timeout: bulkTimeout}
 	// Advance applies a coordinator's step to a voting disk. Its reply is ordered like that of Register.
 	Advance = rpc.Method[AdvanceRequest, Status]{ID: 44, Timeout: bulkTimeout}
 	// ListOrphans returns writes that a disk has held for long without a record.
-	ListOrphans = rpc.Method[OrphansRequest, WriteFencesReply]{ID: 45, Timeout: callTimeout}
+	ListOrphans = rpc.Method[OrphansRequest, OrphanMarksReply]{ID: 45, Timeout: callTimeout}
 	// Reopen ends a disk's current start, so that it catches up again.
 	Reopen = rpc.Method[ReopenRequest, EmptyReply]{ID: 46, Timeout: callTimeout}
 )
@@ -60,14 +60,14 @@ type Status struct {
 	State State
 	// Head has the id of the disk's current start and its last synced change.
 	Head Cursor
-	// Fence is the version counter at or below which client commits are refused.
-	Fence uint64
+	// CommitCutoff is the version counter at or below which client commits are refused.
+	CommitCutoff uint64
 	// SyncCursors has, for each disk index, a cursor of that disk through which this one has every change
 	// or a higher version. An unknown cursor is zero.
 	SyncCursors []Cursor
-	// WriteFenceDigest is equal on disks that have the same write fences.
-	WriteFenceDigest uint64
-	// ExpiredWriteID is the highest write id whose fence has expired. It and all lower ids count as fenced.
+	// OrphanMarkDigest is equal on disks that have the same orphan marks.
+	OrphanMarkDigest uint64
+	// ExpiredWriteID is the highest write id whose mark has expired. It and all lower ids count as marked.
 	ExpiredWriteID record.WriteID
 	// TombstoneCount and MissingPayloadCount count the disk's records of those kinds.
 	TombstoneCount, MissingPayloadCount uint64
@@ -82,23 +82,23 @@ type RegisterRequest struct {
 	Boot  uint32
 }
 
-// WriteFence refuses the commit of one write and, once IsAborted, its write-back.
-type WriteFence struct {
+// OrphanMark refuses the commit of one write and, once IsAborted, its write-back.
+type OrphanMark struct {
 	WriteID   record.WriteID
 	Key       record.Key
 	IsAborted bool
 }
 
-// WriteFencesRequest reads up to Limit fences with write ids above After.
-type WriteFencesRequest struct {
+// OrphanMarksRequest reads up to Limit marks with write ids above After.
+type OrphanMarksRequest struct {
 	Disk  layout.DiskID
 	After record.WriteID
 	Limit int
 }
 
-// WriteFencesReply lists writes in ascending order of write id.
-type WriteFencesReply struct {
-	Fences  []WriteFence
+// OrphanMarksReply lists writes in ascending order of write id.
+type OrphanMarksReply struct {
+	Marks   []OrphanMark
 	HasMore bool
 }
 
@@ -114,11 +114,11 @@ type AdvanceRequest struct {
 	Disk   layout.DiskID
 	BootID uint64
 	// KnownBoots are registered with the disk.
-	KnownBoots   []uint32
-	Fence, Floor uint64
-	// WriteFences are added. An aborted write loses its payload, unless the disk has its record.
-	WriteFences []WriteFence
-	// ExpiredWriteID forgets the write fences at or below it.
+	KnownBoots          []uint32
+	CommitCutoff, Floor uint64
+	// OrphanMarks are added. An aborted write loses its payload, unless the disk has its record.
+	OrphanMarks []OrphanMark
+	// ExpiredWriteID forgets the orphan marks at or below it.
 	ExpiredWriteID record.WriteID
 	SyncCursors    []Cursor
 }

@@ -24,19 +24,19 @@ func (z *AdvanceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.KnownBoots {
 		o = msgp.AppendUint32(o, z.KnownBoots[za0001])
 	}
-	o = msgp.AppendUint64(o, z.Fence)
+	o = msgp.AppendUint64(o, z.CommitCutoff)
 	o = msgp.AppendUint64(o, z.Floor)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.WriteFences)))
-	for za0002 := range z.WriteFences {
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OrphanMarks)))
+	for za0002 := range z.OrphanMarks {
 		// array header, size 3
 		o = append(o, 0x93)
-		o, err = (*wireWriteID)(&z.WriteFences[za0002].WriteID).MarshalMsg(o)
+		o, err = (*wireWriteID)(&z.OrphanMarks[za0002].WriteID).MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "WriteFences", za0002, "WriteID")
+			err = msgp.WrapError(err, "OrphanMarks", za0002, "WriteID")
 			return
 		}
-		o = msgp.AppendString(o, string(z.WriteFences[za0002].Key))
-		o = msgp.AppendBool(o, z.WriteFences[za0002].IsAborted)
+		o = msgp.AppendString(o, string(z.OrphanMarks[za0002].Key))
+		o = msgp.AppendBool(o, z.OrphanMarks[za0002].IsAborted)
 	}
 	o, err = (*wireWriteID)(&z.ExpiredWriteID).MarshalMsg(o)
 	if err != nil {
@@ -94,9 +94,9 @@ func (z *AdvanceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.Fence, bts, err = msgp.ReadUint64Bytes(bts)
+	z.CommitCutoff, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence")
+		err = msgp.WrapError(err, "CommitCutoff")
 		return
 	}
 	z.Floor, bts, err = msgp.ReadUint64Bytes(bts)
@@ -107,42 +107,42 @@ func (z *AdvanceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "WriteFences")
+		err = msgp.WrapError(err, "OrphanMarks")
 		return
 	}
-	if cap(z.WriteFences) >= int(zb0003) {
-		z.WriteFences = (z.WriteFences)[:zb0003]
+	if cap(z.OrphanMarks) >= int(zb0003) {
+		z.OrphanMarks = (z.OrphanMarks)[:zb0003]
 	} else {
-		z.WriteFences = make([]WriteFence, zb0003)
+		z.OrphanMarks = make([]OrphanMark, zb0003)
 	}
-	for za0002 := range z.WriteFences {
+	for za0002 := range z.OrphanMarks {
 		var zb0004 uint32
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "WriteFences", za0002)
+			err = msgp.WrapError(err, "OrphanMarks", za0002)
 			return
 		}
 		if zb0004 != 3 {
 			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 			return
 		}
-		bts, err = (*wireWriteID)(&z.WriteFences[za0002].WriteID).UnmarshalMsg(bts)
+		bts, err = (*wireWriteID)(&z.OrphanMarks[za0002].WriteID).UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "WriteFences", za0002, "WriteID")
+			err = msgp.WrapError(err, "OrphanMarks", za0002, "WriteID")
 			return
 		}
 		{
 			var zb0005 string
 			zb0005, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "WriteFences", za0002, "Key")
+				err = msgp.WrapError(err, "OrphanMarks", za0002, "Key")
 				return
 			}
-			z.WriteFences[za0002].Key = record.Key(zb0005)
+			z.OrphanMarks[za0002].Key = record.Key(zb0005)
 		}
-		z.WriteFences[za0002].IsAborted, bts, err = msgp.ReadBoolBytes(bts)
+		z.OrphanMarks[za0002].IsAborted, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "WriteFences", za0002, "IsAborted")
+			err = msgp.WrapError(err, "OrphanMarks", za0002, "IsAborted")
 			return
 		}
 	}
@@ -176,8 +176,8 @@ func (z *AdvanceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AdvanceRequest) Msgsize() (s int) {
 	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.KnownBoots) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0002 := range z.WriteFences {
-		s += 1 + (*wireWriteID)(&z.WriteFences[za0002].WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.WriteFences[za0002].Key)) + msgp.BoolSize
+	for za0002 := range z.OrphanMarks {
+		s += 1 + (*wireWriteID)(&z.OrphanMarks[za0002].WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.OrphanMarks[za0002].Key)) + msgp.BoolSize
 	}
 	s += (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.ArrayHeaderSize
 	for za0003 := range z.SyncCursors {
@@ -476,6 +476,212 @@ func (z *LookupRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *OrphanMark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = (*wireWriteID)(&z.WriteID).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "WriteID")
+		return
+	}
+	o = msgp.AppendString(o, string(z.Key))
+	o = msgp.AppendBool(o, z.IsAborted)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OrphanMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = (*wireWriteID)(&z.WriteID).UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WriteID")
+		return
+	}
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = record.Key(zb0002)
+	}
+	z.IsAborted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsAborted")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OrphanMark) Msgsize() (s int) {
+	s = 1 + (*wireWriteID)(&z.WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OrphanMarksReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
+	for za0001 := range z.Marks {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = (*wireWriteID)(&z.Marks[za0001].WriteID).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Marks", za0001, "WriteID")
+			return
+		}
+		o = msgp.AppendString(o, string(z.Marks[za0001].Key))
+		o = msgp.AppendBool(o, z.Marks[za0001].IsAborted)
+	}
+	o = msgp.AppendBool(o, z.HasMore)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OrphanMarksReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Marks")
+		return
+	}
+	if cap(z.Marks) >= int(zb0002) {
+		z.Marks = (z.Marks)[:zb0002]
+	} else {
+		z.Marks = make([]OrphanMark, zb0002)
+	}
+	for za0001 := range z.Marks {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marks", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		bts, err = (*wireWriteID)(&z.Marks[za0001].WriteID).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marks", za0001, "WriteID")
+			return
+		}
+		{
+			var zb0004 string
+			zb0004, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Marks", za0001, "Key")
+				return
+			}
+			z.Marks[za0001].Key = record.Key(zb0004)
+		}
+		z.Marks[za0001].IsAborted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marks", za0001, "IsAborted")
+			return
+		}
+	}
+	z.HasMore, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasMore")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OrphanMarksReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Marks {
+		s += 1 + (*wireWriteID)(&z.Marks[za0001].WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.Marks[za0001].Key)) + msgp.BoolSize
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OrphanMarksRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Disk")
+		return
+	}
+	o, err = (*wireWriteID)(&z.After).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	o = msgp.AppendInt(o, z.Limit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OrphanMarksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Disk")
+		return
+	}
+	bts, err = (*wireWriteID)(&z.After).UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	z.Limit, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Limit")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OrphanMarksRequest) Msgsize() (s int) {
+	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + (*wireWriteID)(&z.After).Msgsize() + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *OrphansRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -700,7 +906,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Head")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Fence)
+	o = msgp.AppendUint64(o, z.CommitCutoff)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SyncCursors)))
 	for za0001 := range z.SyncCursors {
 		o, err = z.SyncCursors[za0001].MarshalMsg(o)
@@ -709,7 +915,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.WriteFenceDigest)
+	o = msgp.AppendUint64(o, z.OrphanMarkDigest)
 	o, err = (*wireWriteID)(&z.ExpiredWriteID).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ExpiredWriteID")
@@ -743,9 +949,9 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Head")
 		return
 	}
-	z.Fence, bts, err = msgp.ReadUint64Bytes(bts)
+	z.CommitCutoff, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence")
+		err = msgp.WrapError(err, "CommitCutoff")
 		return
 	}
 	var zb0002 uint32
@@ -766,9 +972,9 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.WriteFenceDigest, bts, err = msgp.ReadUint64Bytes(bts)
+	z.OrphanMarkDigest, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "WriteFenceDigest")
+		err = msgp.WrapError(err, "OrphanMarkDigest")
 		return
 	}
 	bts, err = (*wireWriteID)(&z.ExpiredWriteID).UnmarshalMsg(bts)
@@ -802,211 +1008,5 @@ func (z *Status) Msgsize() (s int) {
 		s += z.SyncCursors[za0001].Msgsize()
 	}
 	s += msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *WriteFence) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = (*wireWriteID)(&z.WriteID).MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "WriteID")
-		return
-	}
-	o = msgp.AppendString(o, string(z.Key))
-	o = msgp.AppendBool(o, z.IsAborted)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *WriteFence) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = (*wireWriteID)(&z.WriteID).UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WriteID")
-		return
-	}
-	{
-		var zb0002 string
-		zb0002, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Key")
-			return
-		}
-		z.Key = record.Key(zb0002)
-	}
-	z.IsAborted, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsAborted")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *WriteFence) Msgsize() (s int) {
-	s = 1 + (*wireWriteID)(&z.WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *WriteFencesReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Fences)))
-	for za0001 := range z.Fences {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = (*wireWriteID)(&z.Fences[za0001].WriteID).MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Fences", za0001, "WriteID")
-			return
-		}
-		o = msgp.AppendString(o, string(z.Fences[za0001].Key))
-		o = msgp.AppendBool(o, z.Fences[za0001].IsAborted)
-	}
-	o = msgp.AppendBool(o, z.HasMore)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *WriteFencesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fences")
-		return
-	}
-	if cap(z.Fences) >= int(zb0002) {
-		z.Fences = (z.Fences)[:zb0002]
-	} else {
-		z.Fences = make([]WriteFence, zb0002)
-	}
-	for za0001 := range z.Fences {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fences", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		bts, err = (*wireWriteID)(&z.Fences[za0001].WriteID).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fences", za0001, "WriteID")
-			return
-		}
-		{
-			var zb0004 string
-			zb0004, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Fences", za0001, "Key")
-				return
-			}
-			z.Fences[za0001].Key = record.Key(zb0004)
-		}
-		z.Fences[za0001].IsAborted, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fences", za0001, "IsAborted")
-			return
-		}
-	}
-	z.HasMore, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasMore")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *WriteFencesReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Fences {
-		s += 1 + (*wireWriteID)(&z.Fences[za0001].WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.Fences[za0001].Key)) + msgp.BoolSize
-	}
-	s += msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *WriteFencesRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Disk")
-		return
-	}
-	o, err = (*wireWriteID)(&z.After).MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	o = msgp.AppendInt(o, z.Limit)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *WriteFencesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Disk")
-		return
-	}
-	bts, err = (*wireWriteID)(&z.After).UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	z.Limit, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *WriteFencesRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + (*wireWriteID)(&z.After).Msgsize() + msgp.IntSize
 	return
 }

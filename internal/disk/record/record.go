@@ -30,7 +30,7 @@ func NewWriteID(now time.Time) WriteID {
 
 func (id WriteID) String() string { return hex.EncodeToString(id[:]) }
 
-// Version orders the writes of a key. Floors, fences, epochs and stamps are values of Counter.
+// Version orders the writes of a key. Floors, commit cutoffs, epochs and stamps are values of Counter.
 type Version struct {
 	Counter uint64
 	WriteID WriteID

@@ -41,7 +41,7 @@ type catchUp struct {
 	sources    layout.DiskMask
 	// floor is the highest floor among the sources. It is fixed for the attempt.
 	floor       uint64
-	writeFences map[record.WriteID]diskapi.WriteFence
+	orphanMarks map[record.WriteID]diskapi.OrphanMark
 	cursors     []diskapi.Cursor
 
 	isFullScan  bool
@@ -61,7 +61,7 @@ func (c *catchUp) run(ctx context.Context, boot *uint32) error {
 	if err := c.registerBoot(ctx, boot); err != nil {
 		return err
 	}
-	if err := c.collectWriteFences(ctx); err != nil {
+	if err := c.collectOrphanMarks(ctx); err != nil {
 		return err
 	}
 	registeredSources := c.sources
@@ -153,28 +153,28 @@ func (c *catchUp) checkSource(index layout.DiskIndex, state *diskapi.State, boot
 	return nil
 }
 
-// collectWriteFences reads the write fences of the disk itself and of each source whose fences differ.
-func (c *catchUp) collectWriteFences(ctx context.Context) error {
-	c.writeFences = map[record.WriteID]diskapi.WriteFence{}
+// collectOrphanMarks reads the orphan marks of the disk itself and of each source whose marks differ.
+func (c *catchUp) collectOrphanMarks(ctx context.Context) error {
+	c.orphanMarks = map[record.WriteID]diskapi.OrphanMark{}
 	isRead := map[uint64]bool{0: true}
 	for index := range c.sources.With(c.id.Index).All() {
 		status := c.own
 		if index != c.id.Index {
 			status = c.registered.byDisk[index]
 		}
-		if isRead[status.WriteFenceDigest] {
+		if isRead[status.OrphanMarkDigest] {
 			continue
 		}
-		isRead[status.WriteFenceDigest] = true
-		request := &diskapi.WriteFencesRequest{Disk: c.client.getDiskID(index), Limit: pageSize}
+		isRead[status.OrphanMarkDigest] = true
+		request := &diskapi.OrphanMarksRequest{Disk: c.client.getDiskID(index), Limit: pageSize}
 		for hasMore := true; hasMore; {
-			reply, err := diskapi.ListWriteFences.Call(ctx, c.client.transport, c.client.getNode(index), request)
+			reply, err := diskapi.ListOrphanMarks.Call(ctx, c.client.transport, c.client.getNode(index), request)
 			if err != nil {
-				return fmt.Errorf("list write fences of %v: %w", request.Disk, err)
+				return fmt.Errorf("list orphan marks of %v: %w", request.Disk, err)
 			}
-			for _, fence := range reply.Fences {
-				fence.IsAborted = fence.IsAborted || c.writeFences[fence.WriteID].IsAborted
-				c.writeFences[fence.WriteID], request.After = fence, fence.WriteID
+			for _, mark := range reply.Marks {
+				mark.IsAborted = mark.IsAborted || c.orphanMarks[mark.WriteID].IsAborted
+				c.orphanMarks[mark.WriteID], request.After = mark, mark.WriteID
 			}
 			hasMore = reply.HasMore
 		}
@@ -208,13 +208,13 @@ func (c *catchUp) finish(ctx context.Context, boot uint32) error {
 	for index := range confirmed.disks.All() {
 		status := confirmed.byDisk[index]
 		peerCursors = append(peerCursors, status.SyncCursors[c.id.Index])
-		highest, state.Fence = max(highest, status.State.Highest), max(state.Fence, status.Fence)
+		highest, state.CommitCutoff = max(highest, status.State.Highest), max(state.CommitCutoff, status.CommitCutoff)
 		if bytes.Compare(status.ExpiredWriteID[:], state.ExpiredWriteID[:]) > 0 {
 			state.ExpiredWriteID = status.ExpiredWriteID
 		}
 	}
-	for _, fence := range c.writeFences {
-		state.WriteFences = append(state.WriteFences, fence)
+	for _, mark := range c.orphanMarks {
+		state.OrphanMarks = append(state.OrphanMarks, mark)
 	}
 	return c.disks.FinishCatchUp(ctx, state, highest, peerCursors)
 }

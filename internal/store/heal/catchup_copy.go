@@ -99,9 +99,9 @@ func (c *catchUp) copyChanges(ctx context.Context) error {
 // aborted writes, and those under a floor that the disk has yet to adopt.
 func (c *catchUp) findUndecidedKeys(ctx context.Context) (keySet, error) {
 	undecided, abortedKeys := keySet{}, keySet{}
-	for _, fence := range c.writeFences {
-		if fence.IsAborted {
-			abortedKeys[fence.Key] = struct{}{}
+	for _, mark := range c.orphanMarks {
+		if mark.IsAborted {
+			abortedKeys[mark.Key] = struct{}{}
 		}
 	}
 	ownFloor := c.own.State.Floor
@@ -146,7 +146,7 @@ func (c *catchUp) selectChanges(newer, changes []diskapi.Change, recent map[reco
 }
 
 func (c *catchUp) isAborted(held *record.Record) bool {
-	return held != nil && len(c.writeFences) != 0 && c.writeFences[held.Version.WriteID].IsAborted
+	return held != nil && len(c.orphanMarks) != 0 && c.orphanMarks[held.Version.WriteID].IsAborted
 }
 
 // findAuthority returns the one of sources whose records count at or below the floor, preferably the disk itself.

@@ -216,22 +216,22 @@ func TestCatchUpRejectsSourceThatRestarted(t *testing.T) {
 	})
 }
 
-func TestCatchUpCopiesFences(t *testing.T) {
+func TestCatchUpCopiesCutoffAndOrphanMarks(t *testing.T) {
 	runCluster(t, testOptions{}, func(c *testCluster) {
-		delayed, fencedWrite := newRecord(record.KindValue, "delayed"), newRecord(record.KindValue, "fenced")
+		delayed, markedWrite := newRecord(record.KindValue, "delayed"), newRecord(record.KindValue, "marked")
 		client := setClient{layout: c.Layout, transport: c.Client}
 		statuses, err := client.inspectDisks(c.t.Context(), c.Layout.AllDisks(), 4, nil)
 		c.check(err)
 		_, err = newMembership(client, statuses).advanceMembers(c.t.Context(), diskapi.AdvanceRequest{
-			Fence: delayed.Version.Counter, WriteFences: []diskapi.WriteFence{{WriteID: fencedWrite.Version.WriteID, Key: newKey("a")}},
+			CommitCutoff: delayed.Version.Counter, OrphanMarks: []diskapi.OrphanMark{{WriteID: markedWrite.Version.WriteID, Key: newKey("a")}},
 		})
 		c.check(err)
 		c.wipeNode(2)
 		c.StartNode(2)
 		c.waitUntilVoting(2)
-		for _, committed := range []record.Record{delayed, fencedWrite} {
-			if err := c.commitOnDisk(2, newKey("a"), committed); !errors.Is(err, diskapi.ErrCommitFenced) {
-				c.t.Errorf("commit %q: expected ErrCommitFenced, actual %v", committed.Value, err)
+		for _, committed := range []record.Record{delayed, markedWrite} {
+			if err := c.commitOnDisk(2, newKey("a"), committed); !errors.Is(err, diskapi.ErrCommitTooLate) {
+				c.t.Errorf("commit %q: expected ErrCommitTooLate, actual %v", committed.Value, err)
 			}
 		}
 	})

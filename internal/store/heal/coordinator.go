@@ -20,24 +20,24 @@ func (c setClient) getRank(index layout.DiskIndex) int {
 }
 
 // getTakeoverDelay returns how much longer this node must wait for a preferred coordinator before it acts as one.
-func (k *keeper) getTakeoverDelay() time.Duration {
-	rank := k.client.getRank(k.id.Index)
+func (d *diskSupervisor) getTakeoverDelay() time.Duration {
+	rank := d.client.getRank(d.id.Index)
 	if rank == 0 {
 		return 0
 	}
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return absenceThreshold + time.Duration(rank)*takeoverStep - time.Since(k.lastPreferredHeartbeat)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return absenceThreshold + time.Duration(rank)*takeoverStep - time.Since(d.lastPreferredHeartbeat)
 }
 
 // coordinate acts as the set's coordinator whenever no preferred one is heard.
-func (k *keeper) coordinate(ctx context.Context) {
+func (d *diskSupervisor) coordinate(ctx context.Context) {
 	for ctx.Err() == nil {
-		if delay := k.getTakeoverDelay(); delay > 0 {
+		if delay := d.getTakeoverDelay(); delay > 0 {
 			sleepFor(ctx, delay)
 			continue
 		}
-		(&coordinator{keeper: k, client: k.client, tokenSignal: make(chan struct{}, 1)}).run(ctx)
+		(&coordinator{supervisor: d, client: d.client, tokenSignal: make(chan struct{}, 1)}).run(ctx)
 	}
 }
 
@@ -49,8 +49,8 @@ type observation struct {
 
 // coordinator sends a set's heartbeats, and keeps one session running for the current membership.
 type coordinator struct {
-	keeper *keeper
-	client setClient
+	supervisor *diskSupervisor
+	client     setClient
 	// schedule outlives sessions, which use it one at a time.
 	schedule maintenanceSchedule
 	// tokenSignal asks for heartbeats at once, to deliver syncedTokens.
@@ -94,7 +94,7 @@ func (c *coordinator) run(ctx context.Context) {
 		case <-c.tokenSignal:
 			awaited |= c.sendHeartbeats(results)
 		case <-ticker.C:
-			if c.keeper.getTakeoverDelay() > 0 {
+			if c.supervisor.getTakeoverDelay() > 0 {
 				return
 			}
 			suspects := c.client.selectSuspects(c.inFlight)
@@ -122,7 +122,7 @@ func (c *coordinator) sendHeartbeats(results chan<- heartbeatResult) layout.Disk
 	c.inFlight |= targets
 	for index := range targets.All() {
 		request := &diskapi.HeartbeatRequest{
-			Disk: c.client.getDiskID(index), Coordinator: c.keeper.id.Index,
+			Disk: c.client.getDiskID(index), Coordinator: c.supervisor.id.Index,
 			WasUnreachable: c.unreached.Has(index), SyncedToken: syncedTokens[index],
 		}
 		if c.session != nil {
@@ -177,7 +177,7 @@ func (c *coordinator) updateSession(ctx context.Context) {
 	}
 	update := sessionUpdate{observation: c.latest}
 	for index := range current.getAbsentDisks().All() {
-		if since := c.offlineSince[index]; !since.IsZero() && time.Since(since) > c.keeper.service.options.Settings.RetireAfter {
+		if since := c.offlineSince[index]; !since.IsZero() && time.Since(since) > c.supervisor.service.options.Settings.RetireAfter {
 			update.overdue = update.overdue.With(index)
 		}
 	}

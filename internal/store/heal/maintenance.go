@@ -16,22 +16,22 @@ import (
 const (
 	// maxOrphanCount bounds the orphans that one clean-up takes from a disk.
 	maxOrphanCount = 4096
-	// writeFenceLifetime is how long a write fence is kept by itself. Then it is folded into
+	// orphanMarkLifetime is how long an orphan mark is kept by itself. Then it is folded into
 	// Status.ExpiredWriteID, which also refuses the writes of a gateway whose clock is that far behind.
-	writeFenceLifetime = 24 * time.Hour
+	orphanMarkLifetime = 24 * time.Hour
 )
 
 // maintenanceSchedule says when a set's next purge and orphan clean-up are due.
 type maintenanceSchedule struct {
 	// nextFloor is the lowest of the members' highest versions at observedTime. A commit in progress then
-	// has long finished when the purge fences it.
+	// has long finished when the commit cutoffs it.
 	nextFloor    uint64
 	observedTime time.Time
 	cleanUpTime  time.Time
 }
 
 // runMaintenance purges tombstones (I6) and cleans up orphans (I4) if that is due. Both need the same
-// barrier: fence commits on all disks, then sync all disks, with no boot changing in between.
+// barrier: refuse late commits on all disks, then sync all disks, with no boot changing in between.
 func (s *session) runMaintenance(ctx context.Context, statuses *replies[diskapi.Status]) error {
 	if s.getAbsentDisks() != 0 {
 		return nil
@@ -41,11 +41,11 @@ func (s *session) runMaintenance(ctx context.Context, statuses *replies[diskapi.
 	if err != nil || floor == 0 && len(orphans) == 0 {
 		return err
 	}
-	heads, err := s.advanceMembers(ctx, diskapi.AdvanceRequest{Fence: floor, WriteFences: orphans})
+	heads, err := s.advanceMembers(ctx, diskapi.AdvanceRequest{CommitCutoff: floor, OrphanMarks: orphans})
 	if err != nil {
 		return err
 	}
-	// Whatever any disk committed before its fence is now rolled forward to all of them.
+	// Whatever any disk committed before it refused them is now rolled forward to all of them.
 	if err := s.tail.drain(ctx, heads); err != nil {
 		return err
 	}
@@ -53,11 +53,11 @@ func (s *session) runMaintenance(ctx context.Context, statuses *replies[diskapi.
 	if err != nil {
 		return err
 	}
-	// The second round: all members are still in the start in which they were fenced and synced.
+	// The second round: all members are still in the start in which they were advanced and synced.
 	if err := s.storeCheckpoint(ctx); err != nil {
 		return err
 	}
-	if _, err := s.advanceMembers(ctx, diskapi.AdvanceRequest{Floor: floor, WriteFences: aborted}); err != nil {
+	if _, err := s.advanceMembers(ctx, diskapi.AdvanceRequest{Floor: floor, OrphanMarks: aborted}); err != nil {
 		return err
 	}
 	s.service.metrics.abortedWrites.Add(float64(len(aborted)))
@@ -89,17 +89,17 @@ func (s *session) chooseFloor(statuses *replies[diskapi.Status]) uint64 {
 	return floor
 }
 
-// collectOrphans returns the members' orphans if a clean-up is due, and expires old write fences.
-func (s *session) collectOrphans(ctx context.Context, statuses *replies[diskapi.Status]) ([]diskapi.WriteFence, error) {
+// collectOrphans returns the members' orphans if a clean-up is due, and expires old orphan marks.
+func (s *session) collectOrphans(ctx context.Context, statuses *replies[diskapi.Status]) ([]diskapi.OrphanMark, error) {
 	schedule, interval := &s.coordinator.schedule, s.service.options.Settings.OrphanInterval
 	if time.Since(schedule.cleanUpTime) < interval {
 		return nil, nil
 	}
 	schedule.cleanUpTime = time.Now()
-	if err := s.expireWriteFences(ctx, statuses); err != nil {
+	if err := s.expireOrphanMarks(ctx, statuses); err != nil {
 		return nil, err
 	}
-	listed, err := setCall[diskapi.OrphansRequest, diskapi.WriteFencesReply]{
+	listed, err := setCall[diskapi.OrphansRequest, diskapi.OrphanMarksReply]{
 		operation: "list orphans", method: diskapi.ListOrphans, disks: s.members, required: s.members.Count(),
 		build: func(id layout.DiskID) *diskapi.OrphansRequest {
 			return &diskapi.OrphansRequest{Disk: id, MinAgeMillis: interval.Milliseconds(), Limit: maxOrphanCount}
@@ -108,25 +108,25 @@ func (s *session) collectOrphans(ctx context.Context, statuses *replies[diskapi.
 	if err != nil {
 		return nil, err
 	}
-	var orphans []diskapi.WriteFence
+	var orphans []diskapi.OrphanMark
 	isListed := map[record.WriteID]bool{}
 	for index := range listed.disks.All() {
-		for _, orphan := range listed.byDisk[index].Fences {
+		for _, orphan := range listed.byDisk[index].Marks {
 			if !isListed[orphan.WriteID] {
-				isListed[orphan.WriteID], orphans = true, append(orphans, diskapi.WriteFence{WriteID: orphan.WriteID, Key: orphan.Key})
+				isListed[orphan.WriteID], orphans = true, append(orphans, diskapi.OrphanMark{WriteID: orphan.WriteID, Key: orphan.Key})
 			}
 		}
 	}
 	return orphans, nil
 }
 
-// selectUncommitted returns, as aborted, the fenced writes whose record no member holds after the sync.
+// selectUncommitted returns, as aborted, the marked writes whose record no member holds after the sync.
 // Such a write was never committed, or every member has a higher version: either way it cannot win.
-func (s *session) selectUncommitted(ctx context.Context, fenced []diskapi.WriteFence) ([]diskapi.WriteFence, error) {
-	keys, aborted := keySet{}, map[record.WriteID]diskapi.WriteFence{}
-	for _, fence := range fenced {
-		fence.IsAborted = true
-		keys[fence.Key], aborted[fence.WriteID] = struct{}{}, fence
+func (s *session) selectUncommitted(ctx context.Context, marked []diskapi.OrphanMark) ([]diskapi.OrphanMark, error) {
+	keys, aborted := keySet{}, map[record.WriteID]diskapi.OrphanMark{}
+	for _, mark := range marked {
+		mark.IsAborted = true
+		keys[mark.Key], aborted[mark.WriteID] = struct{}{}, mark
 	}
 	err := s.newReader().lookUpKeys(ctx, keys, func(found *page) error {
 		return found.forEachKey(func(_ []byte, answers []record.Answer) {
@@ -140,19 +140,19 @@ func (s *session) selectUncommitted(ctx context.Context, fenced []diskapi.WriteF
 	return slices.Collect(maps.Values(aborted)), err
 }
 
-// expireWriteFences bounds the write fences. It never lifts one, so it needs no barrier.
-func (s *session) expireWriteFences(ctx context.Context, statuses *replies[diskapi.Status]) error {
-	deadline := s.service.options.Now().Add(-writeFenceLifetime).UnixMilli()
+// expireOrphanMarks bounds the orphan marks. It never lifts one, so it needs no barrier.
+func (s *session) expireOrphanMarks(ctx context.Context, statuses *replies[diskapi.Status]) error {
+	deadline := s.service.options.Now().Add(-orphanMarkLifetime).UnixMilli()
 	for index := range s.members.All() {
-		if statuses.byDisk[index].WriteFenceDigest == 0 {
+		if statuses.byDisk[index].OrphanMarkDigest == 0 {
 			continue
 		}
-		request := &diskapi.WriteFencesRequest{Disk: s.client.getDiskID(index), Limit: 1}
-		oldest, err := diskapi.ListWriteFences.Call(ctx, s.client.transport, s.client.getNode(index), request)
+		request := &diskapi.OrphanMarksRequest{Disk: s.client.getDiskID(index), Limit: 1}
+		oldest, err := diskapi.ListOrphanMarks.Call(ctx, s.client.transport, s.client.getNode(index), request)
 		if err != nil {
 			return err
 		}
-		if len(oldest.Fences) != 0 && int64(binary.BigEndian.Uint64(oldest.Fences[0].WriteID[:])>>16) < deadline {
+		if len(oldest.Marks) != 0 && int64(binary.BigEndian.Uint64(oldest.Marks[0].WriteID[:])>>16) < deadline {
 			var expired record.WriteID
 			binary.BigEndian.PutUint64(expired[:], uint64(deadline)<<16)
 			_, err := s.advanceMembers(ctx, diskapi.AdvanceRequest{ExpiredWriteID: expired})

@@ -15,7 +15,7 @@ import (
 	"shardwalk/internal/disk/record"
 )
 
-func TestPurgeFencesNoNormalCommit(t *testing.T) {
+func TestPurgeRefusesNoNormalCommit(t *testing.T) {
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.Network.SetConditions(rpctest.Conditions{MaxDelay: 200 * time.Millisecond})
 		for index := range 200 {
@@ -142,7 +142,7 @@ func (c *testCluster) countPayloads(id record.WriteID) (count int) {
 	return count
 }
 
-func TestOrphanIsDroppedAndStaysFencedAfterExpiry(t *testing.T) {
+func TestOrphanIsDroppedAndStaysRefusedAfterExpiry(t *testing.T) {
 	var clockOffset atomic.Int64
 	runCluster(t, testOptions{now: func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }}, func(c *testCluster) {
 		orphan := newRecord(record.KindObject, "")
@@ -152,12 +152,12 @@ func TestOrphanIsDroppedAndStaysFencedAfterExpiry(t *testing.T) {
 			c.t.Fatalf("expected 4 payloads before the interval, actual %d", count)
 		}
 		time.Sleep(65 * time.Second)
-		for _, expectsFence := range []bool{true, false} {
+		for _, expectsMark := range []bool{true, false} {
 			err := c.commitOnDisk(1, newKey("a"), orphan)
-			if digest := c.inspectDisk(1).WriteFenceDigest; c.countPayloads(orphan.Version.WriteID) != 0 || !errors.Is(err, diskapi.ErrCommitFenced) || (digest != 0) != expectsFence {
-				c.t.Fatalf("expected no payload and ErrCommitFenced; expectsFence=%v, digest=%x, error %v", expectsFence, digest, err)
+			if digest := c.inspectDisk(1).OrphanMarkDigest; c.countPayloads(orphan.Version.WriteID) != 0 || !errors.Is(err, diskapi.ErrCommitTooLate) || (digest != 0) != expectsMark {
+				c.t.Fatalf("expected no payload and ErrCommitTooLate; expectsMark=%v, digest=%x, error %v", expectsMark, digest, err)
 			}
-			clockOffset.Store(int64(writeFenceLifetime))
+			clockOffset.Store(int64(orphanMarkLifetime))
 			time.Sleep(65 * time.Second)
 		}
 	})
@@ -179,13 +179,13 @@ func TestOrphanIsKeptWhileADiskIsAbsentAndThenRolledForward(t *testing.T) {
 	})
 }
 
-// The commit reaches one disk just before that disk's fence.
-func TestCommitThatRacesWithItsFenceIsRolledForward(t *testing.T) {
+// The commit reaches one disk just before that disk's orphan mark.
+func TestCommitThatRacesWithItsOrphanMarkIsRolledForward(t *testing.T) {
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		partial := newRecord(record.KindObject, "")
 		c.prepareOnDisks(newKey("a"), partial.Version.WriteID)
 		c.filterRequests(rpctest.Hold, []rpc.MethodID{diskapi.Advance.ID}, 3)
-		c.waitUntil("disk 0 is fenced", 3*time.Minute, func() bool { return c.inspectDisk(0).WriteFenceDigest != 0 })
+		c.waitUntil("disk 0 is marked", 3*time.Minute, func() bool { return c.inspectDisk(0).OrphanMarkDigest != 0 })
 		c.check(c.commitOnDisk(3, newKey("a"), partial))
 		c.Network.SetFilter(nil)
 		c.Network.ReleaseHeld()

@@ -22,7 +22,7 @@ func (s *Service) ReportDamage(disk layout.DiskID, key record.Key, held record.R
 
 // StartScrub starts a scrub of one of this node's disks, after any that is running. GetStatus shows its progress.
 func (s *Service) StartScrub(id layout.DiskID) error {
-	scrubbed, err := s.findKeeper(id)
+	scrubbed, err := s.findSupervisor(id)
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (s *Service) StartScrub(id layout.DiskID) error {
 // ReplaceDisk discards what one of this node's disks holds, and rebuilds it from the set. It refuses unless Q
 // other disks are healthy. A failed drive needs no command: an empty directory at its path is rebuilt.
 func (s *Service) ReplaceDisk(ctx context.Context, id layout.DiskID) error {
-	replaced, err := s.findKeeper(id)
+	replaced, err := s.findSupervisor(id)
 	if err != nil {
 		return err
 	}
@@ -49,10 +49,10 @@ func (s *Service) ReplaceDisk(ctx context.Context, id layout.DiskID) error {
 	return replaced.discardIndex(ctx, errors.New("an operator replaced the disk"))
 }
 
-func (k *keeper) discardIndex(ctx context.Context, reason error) error {
+func (d *diskSupervisor) discardIndex(ctx context.Context, reason error) error {
 	_, err := setCall[diskapi.HeartbeatRequest, diskapi.HeartbeatReply]{
 		operation: "count healthy disks", method: diskapi.Heartbeat,
-		disks: k.client.layout.AllDisks().Without(k.id.Index), required: k.client.layout.Quorum(),
+		disks: d.client.layout.AllDisks().Without(d.id.Index), required: d.client.layout.Quorum(),
 		build: func(id layout.DiskID) *diskapi.HeartbeatRequest { return &diskapi.HeartbeatRequest{Disk: id} },
 		check: func(_ layout.DiskIndex, reply *diskapi.HeartbeatReply) error {
 			if !reply.IsHealthy {
@@ -60,11 +60,11 @@ func (k *keeper) discardIndex(ctx context.Context, reason error) error {
 			}
 			return nil
 		},
-	}.run(ctx, k.client)
+	}.run(ctx, d.client)
 	if err != nil {
-		return fmt.Errorf("%w: the set cannot spare %v: %v", ErrRefused, k.id, err)
+		return fmt.Errorf("%w: the set cannot spare %v: %v", ErrRefused, d.id, err)
 	}
-	return k.service.options.Disks.DiscardIndex(k.id, reason)
+	return d.service.options.Disks.DiscardIndex(d.id, reason)
 }
 
 // RetireDisk lets a set purge tombstones and clean up orphans without an offline disk, which may be on any

@@ -46,25 +46,25 @@ type rebuildPass struct {
 }
 
 // rebuildPayloads runs a pass at each signal, and checks the payloads that readers report.
-func (k *keeper) rebuildPayloads(ctx context.Context) {
+func (d *diskSupervisor) rebuildPayloads(ctx context.Context) {
 	var failures map[record.WriteID]uint8
 	var lastRetry time.Time
 	var unrecoverableCount int
-	gauge := k.service.metrics.unrecoverablePayloads.WithLabelValues(strconv.Itoa(int(k.id.Set)), strconv.Itoa(int(k.id.Index)))
+	gauge := d.service.metrics.unrecoverablePayloads.WithLabelValues(strconv.Itoa(int(d.id.Set)), strconv.Itoa(int(d.id.Index)))
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case report := <-k.damageReports:
+		case report := <-d.damageReports:
 			// A report that cannot be checked is dropped: the next read or scrub repeats it.
-			_, _ = k.checkPayload(ctx, report.Key, &report.Record, nil)
+			_, _ = d.checkPayload(ctx, report.Key, &report.Record, nil)
 			continue
-		case <-k.rebuildSignal:
+		case <-d.rebuildSignal:
 		}
-		status := k.getStatus()
-		k.mutex.Lock()
-		isSynced, isHealed, absenceCount := k.syncToken == 0, k.isHealed, k.absenceCount
-		k.mutex.Unlock()
+		status := d.getStatus()
+		d.mutex.Lock()
+		isSynced, isHealed, absenceCount := d.syncToken == 0, d.isHealed, d.absenceCount
+		d.mutex.Unlock()
 		pass := &rebuildPass{previousFailures: failures, failures: map[record.WriteID]uint8{}}
 		if status.Phase == PhaseHealthy && time.Since(lastRetry) < unrecoverableRetryInterval {
 			if pass.skipsUnrecoverable = true; status.MissingPayloads <= int64(unrecoverableCount) {
@@ -74,44 +74,44 @@ func (k *keeper) rebuildPayloads(ctx context.Context) {
 			lastRetry = time.Now()
 		}
 		if isSynced && !isHealed {
-			pass.err = k.rebuildPrepares(ctx)
+			pass.err = d.rebuildPrepares(ctx)
 		}
-		k.runRebuildPass(ctx, pass)
+		d.runRebuildPass(ctx, pass)
 		if ctx.Err() != nil {
 			return
 		}
 		if pass.unrecoverableCount > unrecoverableCount {
-			k.logger.Error("objects have too few intact shards to be rebuilt", "count", pass.unrecoverableCount, "first_keys", pass.unrecoverableKeys)
+			d.logger.Error("objects have too few intact shards to be rebuilt", "count", pass.unrecoverableCount, "first_keys", pass.unrecoverableKeys)
 		}
 		failures, unrecoverableCount = pass.failures, pass.unrecoverableCount
 		gauge.Set(float64(unrecoverableCount))
-		k.finishRebuildPass(pass, isSynced, absenceCount)
+		d.finishRebuildPass(pass, isSynced, absenceCount)
 	}
 }
 
-func (k *keeper) finishRebuildPass(pass *rebuildPass, wasSynced bool, absenceCount int) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	k.progress.UnrecoverableCount, k.progress.UnrecoverableKeys, k.progress.Detail = pass.unrecoverableCount, pass.unrecoverableKeys, ""
+func (d *diskSupervisor) finishRebuildPass(pass *rebuildPass, wasSynced bool, absenceCount int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.progress.UnrecoverableCount, d.progress.UnrecoverableKeys, d.progress.Detail = pass.unrecoverableCount, pass.unrecoverableKeys, ""
 	if pass.err == nil {
-		k.backlogSince = time.Time{}
-		k.isHealed = k.isHealed || wasSynced && absenceCount == k.absenceCount
+		d.backlogSince = time.Time{}
+		d.isHealed = d.isHealed || wasSynced && absenceCount == d.absenceCount
 		return
 	}
-	k.progress.Detail = pass.err.Error()
+	d.progress.Detail = pass.err.Error()
 }
 
-func (k *keeper) runRebuildPass(ctx context.Context, pass *rebuildPass) {
-	k.mutex.Lock()
-	if k.backlogSince.IsZero() {
-		k.backlogSince = time.Now()
+func (d *diskSupervisor) runRebuildPass(ctx context.Context, pass *rebuildPass) {
+	d.mutex.Lock()
+	if d.backlogSince.IsZero() {
+		d.backlogSince = time.Now()
 	}
-	k.mutex.Unlock()
+	d.mutex.Unlock()
 	var group sync.WaitGroup
 	defer group.Wait()
-	service := k.service
+	service := d.service
 	for after := (record.WriteID{}); ; {
-		missing, err := service.options.Disks.ListMissingPayloads(k.id, after, pageSize)
+		missing, err := service.options.Disks.ListMissingPayloads(d.id, after, pageSize)
 		if err != nil {
 			pass.recordResult(nil, err)
 			return
@@ -129,7 +129,7 @@ func (k *keeper) runRebuildPass(ctx context.Context, pass *rebuildPass) {
 			}
 			group.Go(func() {
 				defer service.rebuildSlots.Release(slotCount)
-				pass.recordResult(item, k.rebuildPayload(ctx, item))
+				pass.recordResult(item, d.rebuildPayload(ctx, item))
 			})
 		}
 		if len(missing) < pageSize {
@@ -139,17 +139,17 @@ func (k *keeper) runRebuildPass(ctx context.Context, pass *rebuildPass) {
 }
 
 // rebuildPayload returns nil if the payload is rebuilt or no longer needed.
-func (k *keeper) rebuildPayload(ctx context.Context, item *diskapi.Change) error {
-	_, err := k.service.options.Payloads.RebuildPayload(ctx, k.id.Set, item.Key, &item.Record, newMask(k.id.Index))
+func (d *diskSupervisor) rebuildPayload(ctx context.Context, item *diskapi.Change) error {
+	_, err := d.service.options.Payloads.RebuildPayload(ctx, d.id.Set, item.Key, &item.Record, newMask(d.id.Index))
 	if err == nil {
-		k.service.metrics.rebuiltPayloads.Inc()
-		k.mutex.Lock()
-		defer k.mutex.Unlock()
-		k.progress.RebuiltPayloads++
+		d.service.metrics.rebuiltPayloads.Inc()
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.progress.RebuiltPayloads++
 		return nil
 	}
 	// Only a quorum can tell whether the record still wins: this disk may not have the newer version yet.
-	current, readErr := k.service.register.Read(ctx, k.id.Set, item.Key, diskapi.DetailRecord)
+	current, readErr := d.service.register.Read(ctx, d.id.Set, item.Key, diskapi.DetailRecord)
 	if readErr != nil || current.Record.Version != item.Record.Version {
 		return readErr
 	}
@@ -176,29 +176,29 @@ func (p *rebuildPass) recordResult(item *diskapi.Change, err error) {
 }
 
 // checkPayload verifies the disk's copy of a payload, and schedules its rebuild if it is damaged.
-func (k *keeper) checkPayload(ctx context.Context, key record.Key, held *record.Record, throttle Throttle) (isDamaged bool, err error) {
-	damage := k.service.options.Payloads.VerifyPayload(ctx, k.id, held, throttle)
+func (d *diskSupervisor) checkPayload(ctx context.Context, key record.Key, held *record.Record, throttle Throttle) (isDamaged bool, err error) {
+	damage := d.service.options.Payloads.VerifyPayload(ctx, d.id, held, throttle)
 	if !errors.Is(damage, object.ErrDamaged) {
 		return false, damage
 	}
 	// The payload of a record that has been overwritten since is missing too, and that is no damage.
 	// Nor is one that awaits its rebuild: disks that fail to rebuild it would wake each other endlessly with reports.
-	if isDamaged, err = k.service.options.Disks.MarkPayloadMissing(ctx, k.id, key, held.Version.WriteID); isDamaged {
-		k.service.metrics.damagedPayloads.Inc()
-		k.logger.Warn("payload is damaged and will be rebuilt", "key", key, "error", damage)
-		k.mutex.Lock()
-		k.isHealed = false
-		k.absenceCount++
-		k.mutex.Unlock()
-		sendSignal(k.rebuildSignal)
+	if isDamaged, err = d.service.options.Disks.MarkPayloadMissing(ctx, d.id, key, held.Version.WriteID); isDamaged {
+		d.service.metrics.damagedPayloads.Inc()
+		d.logger.Warn("payload is damaged and will be rebuilt", "key", key, "error", damage)
+		d.mutex.Lock()
+		d.isHealed = false
+		d.absenceCount++
+		d.mutex.Unlock()
+		sendSignal(d.rebuildSignal)
 	}
 	return isDamaged, err
 }
 
-func (k *keeper) receiveDamageReport(report *diskapi.DamageRequest) (*diskapi.EmptyReply, error) {
+func (d *diskSupervisor) receiveDamageReport(report *diskapi.DamageRequest) (*diskapi.EmptyReply, error) {
 	if report.Record.Kind == record.KindObject {
 		select {
-		case k.damageReports <- report:
+		case d.damageReports <- report:
 		default:
 		}
 	}

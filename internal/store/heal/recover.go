@@ -258,9 +258,9 @@ func deleteObjects(ctx context.Context, client setClient, lost []LostObject, ver
 	return nil
 }
 
-func (k *keeper) receiveRecovery(request *diskapi.RecoverRequest) (*diskapi.EmptyReply, error) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	k.recoveryBootID, k.survivors = request.BootID, request.Survivors&k.client.layout.AllDisks()
+func (d *diskSupervisor) receiveRecovery(request *diskapi.RecoverRequest) (*diskapi.EmptyReply, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.recoveryBootID, d.survivors = request.BootID, request.Survivors&d.client.layout.AllDisks()
 	return &diskapi.EmptyReply{}, nil
 }

@@ -31,26 +31,26 @@ type scrubState struct {
 }
 
 // scrubDisk scrubs the disk whenever that is due or requested.
-func (k *keeper) scrubDisk(ctx context.Context) {
+func (d *diskSupervisor) scrubDisk(ctx context.Context) {
 	for ctx.Err() == nil {
-		if err := k.scrubWhenDue(ctx); err != nil && ctx.Err() == nil {
-			k.logger.Debug("scrub was interrupted", "error", err)
+		if err := d.scrubWhenDue(ctx); err != nil && ctx.Err() == nil {
+			d.logger.Debug("scrub was interrupted", "error", err)
 			sleepFor(ctx, scrubRetryDelay)
 		}
 	}
 }
 
-func (k *keeper) scrubWhenDue(ctx context.Context) error {
-	options := &k.service.options
-	encoded, err := options.Disks.LoadScrubState(k.id)
+func (d *diskSupervisor) scrubWhenDue(ctx context.Context) error {
+	options := &d.service.options
+	encoded, err := options.Disks.LoadScrubState(d.id)
 	if err != nil {
 		return err
 	}
 	state := &scrubState{Since: options.Now()}
 	if json.Unmarshal(encoded, state) != nil {
-		return k.storeScrubState(ctx, state)
+		return d.storeScrubState(ctx, state)
 	}
-	k.updateScrubStatus(func(status *ScrubStatus) { status.LastFinished = state.LastFinished })
+	d.updateScrubStatus(func(status *ScrubStatus) { status.LastFinished = state.LastFinished })
 	if !state.IsRunning {
 		timer := time.NewTimer(min(state.Since.Add(options.Settings.ScrubInterval).Sub(options.Now()), options.Settings.ScrubInterval))
 		defer timer.Stop()
@@ -58,71 +58,71 @@ func (k *keeper) scrubWhenDue(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
-		case <-k.scrubSignal:
+		case <-d.scrubSignal:
 		}
-		k.updateScrubStatus(func(status *ScrubStatus) { status.VerifiedBytes, status.DamagedCount = 0, 0 })
+		d.updateScrubStatus(func(status *ScrubStatus) { status.VerifiedBytes, status.DamagedCount = 0, 0 })
 		state.IsRunning = true
-		if err := k.storeScrubState(ctx, state); err != nil {
+		if err := d.storeScrubState(ctx, state); err != nil {
 			return err
 		}
 	}
-	k.updateScrubStatus(func(status *ScrubStatus) { status.IsRunning = true })
-	if err := k.scrubIndex(ctx); err != nil {
+	d.updateScrubStatus(func(status *ScrubStatus) { status.IsRunning = true })
+	if err := d.scrubIndex(ctx); err != nil {
 		return err
 	}
-	if err := k.scrubPayloads(ctx, state); err != nil {
+	if err := d.scrubPayloads(ctx, state); err != nil {
 		return err
 	}
 	now := options.Now()
-	if err := k.storeScrubState(ctx, &scrubState{Since: now, LastFinished: now}); err != nil {
+	if err := d.storeScrubState(ctx, &scrubState{Since: now, LastFinished: now}); err != nil {
 		return err
 	}
-	k.updateScrubStatus(func(status *ScrubStatus) { status.IsRunning, status.LastFinished = len(k.scrubSignal) != 0, now })
+	d.updateScrubStatus(func(status *ScrubStatus) { status.IsRunning, status.LastFinished = len(d.scrubSignal) != 0, now })
 	return nil
 }
 
-func (k *keeper) storeScrubState(ctx context.Context, state *scrubState) error {
+func (d *diskSupervisor) storeScrubState(ctx context.Context, state *scrubState) error {
 	encoded, err := json.Marshal(state)
 	if err != nil {
 		return err
 	}
-	return k.service.options.Disks.StoreScrubState(ctx, k.id, encoded)
+	return d.service.options.Disks.StoreScrubState(ctx, d.id, encoded)
 }
 
-func (k *keeper) updateScrubStatus(update func(*ScrubStatus)) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	update(&k.progress.Scrub)
+func (d *diskSupervisor) updateScrubStatus(update func(*ScrubStatus)) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	update(&d.progress.Scrub)
 }
 
-func (k *keeper) throttleScrub(ctx context.Context, byteCount int) error {
-	k.service.metrics.scrubbed.Add(float64(byteCount))
-	k.updateScrubStatus(func(status *ScrubStatus) { status.VerifiedBytes += int64(byteCount) })
-	return k.service.scrubThrottle(ctx, max(byteCount, minScrubCost))
+func (d *diskSupervisor) throttleScrub(ctx context.Context, byteCount int) error {
+	d.service.metrics.scrubbed.Add(float64(byteCount))
+	d.updateScrubStatus(func(status *ScrubStatus) { status.VerifiedBytes += int64(byteCount) })
+	return d.service.scrubThrottle(ctx, max(byteCount, minScrubCost))
 }
 
 // scrubIndex discards a damaged index, but only while the set can afford that: its other blocks are intact,
 // and a scrub of all disks may find damage on more than P.
-func (k *keeper) scrubIndex(ctx context.Context) error {
-	damage, err := k.service.options.Disks.VerifyIndex(ctx, k.id, k.throttleScrub)
+func (d *diskSupervisor) scrubIndex(ctx context.Context) error {
+	damage, err := d.service.options.Disks.VerifyIndex(ctx, d.id, d.throttleScrub)
 	if err != nil || damage == "" {
 		return err
 	}
-	k.logger.Error("index is damaged; the disk rejoins as if blank once its set can spare it", "damage", damage)
-	k.updateScrubStatus(func(status *ScrubStatus) { status.DamagedCount++ })
+	d.logger.Error("index is damaged; the disk rejoins as if blank once its set can spare it", "damage", damage)
+	d.updateScrubStatus(func(status *ScrubStatus) { status.DamagedCount++ })
 	// The disks of a set take turns, so that each sees the effect of the one before.
-	for delay := time.Duration(k.id.Index) * heartbeatInterval; sleepFor(ctx, delay); delay = scrubRetryDelay + time.Duration(k.id.Index)*heartbeatInterval {
-		if k.discardIndex(ctx, fmt.Errorf("scrub: %s", damage)) == nil {
-			k.updateScrubStatus(func(status *ScrubStatus) { status.IsRunning = false })
+	for delay := time.Duration(d.id.Index) * heartbeatInterval; sleepFor(ctx, delay); delay = scrubRetryDelay + time.Duration(d.id.Index)*heartbeatInterval {
+		if d.discardIndex(ctx, fmt.Errorf("scrub: %s", damage)) == nil {
+			d.updateScrubStatus(func(status *ScrubStatus) { status.IsRunning = false })
 			return errors.New("the index was discarded")
 		}
 	}
 	return ctx.Err()
 }
 
-func (k *keeper) scrubPayloads(ctx context.Context, state *scrubState) error {
+func (d *diskSupervisor) scrubPayloads(ctx context.Context, state *scrubState) error {
 	reader := &pageReader{
-		client: k.client, disks: newMask(k.id.Index), required: 1,
+		client: d.client, disks: newMask(d.id.Index), required: 1,
 		check: func(layout.DiskIndex, *diskapi.State, uint64) error { return nil },
 	}
 	lastSave := time.Now()
@@ -134,15 +134,15 @@ func (k *keeper) scrubPayloads(ctx context.Context, state *scrubState) error {
 		for index := range objects {
 			if time.Since(lastSave) > scrubSaveInterval {
 				state.ResumeKey, lastSave = []byte(objects[index].Key), time.Now()
-				if err := k.storeScrubState(ctx, state); err != nil {
+				if err := d.storeScrubState(ctx, state); err != nil {
 					return err
 				}
 			}
-			isDamaged, err := k.checkPayload(ctx, objects[index].Key, &objects[index].Record, k.throttleScrub)
+			isDamaged, err := d.checkPayload(ctx, objects[index].Key, &objects[index].Record, d.throttleScrub)
 			if err != nil {
 				return err
 			} else if isDamaged {
-				k.updateScrubStatus(func(status *ScrubStatus) { status.DamagedCount++ })
+				d.updateScrubStatus(func(status *ScrubStatus) { status.DamagedCount++ })
 			}
 		}
 		return nil

@@ -93,7 +93,7 @@ type Options struct {
 	Transport rpc.Transport
 	Disks     LocalDisks
 	Payloads  Payloads
-	// Now is the wall clock. It schedules scrubs and the expiry of write fences; no safety property depends on it.
+	// Now is the wall clock. It schedules scrubs and the expiry of orphan marks; no safety property depends on it.
 	Now        func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -102,10 +102,10 @@ type Options struct {
 
 // Service heals the disks of one node. Its methods are safe for concurrent use.
 type Service struct {
-	options  Options
-	metrics  *metrics
-	keepers  []*keeper
-	register *quorum.Client
+	options     Options
+	metrics     *metrics
+	supervisors []*diskSupervisor
+	register    *quorum.Client
 	// The node's disks share the limits.
 	rebuildThrottle, scrubThrottle Throttle
 	rebuildSlots                   *semaphore.Weighted
@@ -121,24 +121,24 @@ func New(options Options) *Service {
 		rebuildThrottle: newThrottle(options.Settings.RebuildBytesPerSecond), scrubThrottle: newThrottle(options.Settings.ScrubBytesPerSecond),
 	}
 	for _, id := range options.Layout.GetDisks(options.Node) {
-		service.keepers = append(service.keepers, newKeeper(service, id))
+		service.supervisors = append(service.supervisors, newDiskSupervisor(service, id))
 	}
 	return service
 }
 
 // Register adds the service's methods to mux.
 func (s *Service) Register(mux *rpc.Mux) {
-	handle(s, mux, diskapi.Heartbeat, func(r *diskapi.HeartbeatRequest) layout.DiskID { return r.Disk }, (*keeper).receiveHeartbeat)
-	handle(s, mux, diskapi.ReportDamage, func(r *diskapi.DamageRequest) layout.DiskID { return r.Disk }, (*keeper).receiveDamageReport)
-	handle(s, mux, diskapi.Recover, func(r *diskapi.RecoverRequest) layout.DiskID { return r.Disk }, (*keeper).receiveRecovery)
+	handle(s, mux, diskapi.Heartbeat, func(r *diskapi.HeartbeatRequest) layout.DiskID { return r.Disk }, (*diskSupervisor).receiveHeartbeat)
+	handle(s, mux, diskapi.ReportDamage, func(r *diskapi.DamageRequest) layout.DiskID { return r.Disk }, (*diskSupervisor).receiveDamageReport)
+	handle(s, mux, diskapi.Recover, func(r *diskapi.RecoverRequest) layout.DiskID { return r.Disk }, (*diskSupervisor).receiveRecovery)
 }
 
-// handle routes a method to the keeper of its disk. handler must not block.
+// handle routes a method to the supervisor of its disk. handler must not block.
 func handle[Request, Reply any](s *Service, mux *rpc.Mux, method rpc.Method[Request, Reply],
-	getID func(*Request) layout.DiskID, handler func(*keeper, *Request) (*Reply, error),
+	getID func(*Request) layout.DiskID, handler func(*diskSupervisor, *Request) (*Reply, error),
 ) {
 	method.HandleInline(mux, func(request *Request, respond func(*Reply, error)) {
-		target, err := s.findKeeper(getID(request))
+		target, err := s.findSupervisor(getID(request))
 		if err != nil {
 			respond(nil, err)
 			return
@@ -150,8 +150,8 @@ func handle[Request, Reply any](s *Service, mux *rpc.Mux, method rpc.Method[Requ
 // Run works until ctx ends, and returns when all its goroutines have.
 func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, keeper := range s.keepers {
-		group.Go(func() { keeper.run(ctx) })
+	for _, supervisor := range s.supervisors {
+		group.Go(func() { supervisor.run(ctx) })
 	}
 	group.Wait()
 }
@@ -159,8 +159,8 @@ func (s *Service) Run(ctx context.Context) {
 // IsReady reports whether every disk of the node votes, and has every record and payload that was written
 // before it last started or returned. Payloads that cannot be rebuilt do not count.
 func (s *Service) IsReady() bool {
-	for _, keeper := range s.keepers {
-		if keeper.getStatus().Phase != PhaseHealthy {
+	for _, supervisor := range s.supervisors {
+		if supervisor.getStatus().Phase != PhaseHealthy {
 			return false
 		}
 	}
@@ -169,17 +169,17 @@ func (s *Service) IsReady() bool {
 
 // GetStatus describes the node's disks, in the order of its directories.
 func (s *Service) GetStatus() []DiskStatus {
-	statuses := make([]DiskStatus, len(s.keepers))
-	for index, keeper := range s.keepers {
-		statuses[index] = keeper.getStatus()
+	statuses := make([]DiskStatus, len(s.supervisors))
+	for index, supervisor := range s.supervisors {
+		statuses[index] = supervisor.getStatus()
 	}
 	return statuses
 }
 
-func (s *Service) findKeeper(id layout.DiskID) (*keeper, error) {
-	for _, keeper := range s.keepers {
-		if keeper.id == id {
-			return keeper, nil
+func (s *Service) findSupervisor(id layout.DiskID) (*diskSupervisor, error) {
+	for _, supervisor := range s.supervisors {
+		if supervisor.id == id {
+			return supervisor, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: %v is not on node %d", rpc.ErrBadRequest, id, s.options.Node)

@@ -36,14 +36,14 @@ type session struct {
 
 func startSession(ctx context.Context, owner *coordinator, id uint64, current *membership) *session {
 	started := &session{
-		membership: current, id: id, coordinator: owner, service: owner.keeper.service,
+		membership: current, id: id, coordinator: owner, service: owner.supervisor.service,
 		updates: make(chan sessionUpdate, 1), ended: make(chan struct{}),
 	}
 	ctx, started.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(started.ended)
 		if err := started.run(ctx); !errors.Is(err, context.Canceled) {
-			owner.keeper.logger.Debug("healing session ended", "error", err)
+			owner.supervisor.logger.Debug("healing session ended", "error", err)
 		}
 	}()
 	return started

@@ -48,30 +48,30 @@ type ScrubStatus struct {
 	LastFinished time.Time `json:"last_finished,omitzero"`
 }
 
-func (k *keeper) getStatus() DiskStatus {
-	own, err := k.inspectDisk()
+func (d *diskSupervisor) getStatus() DiskStatus {
+	own, err := d.inspectDisk()
 	if err != nil {
-		return DiskStatus{Disk: k.id, Phase: PhaseOffline, Detail: err.Error()}
+		return DiskStatus{Disk: d.id, Phase: PhaseOffline, Detail: err.Error()}
 	}
-	return k.describeDisk(own)
+	return d.describeDisk(own)
 }
 
-func (k *keeper) describeDisk(own *diskapi.Status) DiskStatus {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	status := k.progress
-	status.Disk, status.WasComplete, status.MissingPayloads = k.id, own.State.WasComplete, int64(own.MissingPayloadCount)
+func (d *diskSupervisor) describeDisk(own *diskapi.Status) DiskStatus {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	status := d.progress
+	status.Disk, status.WasComplete, status.MissingPayloads = d.id, own.State.WasComplete, int64(own.MissingPayloadCount)
 	for index, boot := range own.State.KnownBoots {
 		if diskapi.IsRetiredBoot(boot) {
 			status.RetiredPeers = append(status.RetiredPeers, index)
 		}
 	}
 	switch {
-	case !own.State.IsVoting || own.Head.BootID != k.votingBootID:
+	case !own.State.IsVoting || own.Head.BootID != d.votingBootID:
 		status.Phase = PhaseCatchingUp
-	case k.syncToken != 0 || time.Since(k.lastCheck) > absenceThreshold:
+	case d.syncToken != 0 || time.Since(d.lastCheck) > absenceThreshold:
 		status.Phase, status.Detail = PhaseHealing, "waiting for the set's coordinator to copy missed records"
-	case !k.isHealed || !k.backlogSince.IsZero() && time.Since(k.backlogSince) > backlogThreshold:
+	case !d.isHealed || !d.backlogSince.IsZero() && time.Since(d.backlogSince) > backlogThreshold:
 		status.Phase = PhaseHealing
 		if status.Detail == "" {
 			status.Detail = "rebuilding payloads"

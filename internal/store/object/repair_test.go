@@ -29,7 +29,7 @@ func TestRebuildPrepareWaitsOnlyBeyondParity(t *testing.T) {
 			f.StopNode(1)
 			f.StopNode(2)
 			rebuild := func(mayLackPrepares bool) error {
-				return f.store.RebuildPrepare(f.Context(), layout.DiskID{}, prepared.Fences[0].Key, prepared.Fences[0].WriteID, mayLackPrepares)
+				return f.store.RebuildPrepare(f.Context(), layout.DiskID{}, prepared.Marks[0].Key, prepared.Marks[0].WriteID, mayLackPrepares)
 			}
 			f.expectError(rebuild(false), ErrShardsLost)
 			if err := rebuild(true); !errors.Is(err, ErrUnreadable) || errors.Is(err, ErrShardsLost) {

@@ -249,7 +249,7 @@ func (c *cluster) hasOrphans() bool {
 	for _, m := range c.machines {
 		for _, id := range c.layout.GetDisks(m.index) {
 			reply, err := diskapi.ListOrphans.Call(context.Background(), transport, m.index, &diskapi.OrphansRequest{Disk: id, Limit: 1})
-			if err != nil || len(reply.Fences) > 0 {
+			if err != nil || len(reply.Marks) > 0 {
 				return true
 			}
 		}

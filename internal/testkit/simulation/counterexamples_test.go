@@ -94,8 +94,8 @@ func TestRestoredRecordBelowFloor(t *testing.T) {
 	}
 }
 
-// Disk 0 is wiped between the fence and the floor of a purge, then receives a delayed commit below the fence.
-func TestFenceLostByWipe(t *testing.T) {
+// Disk 0 is wiped between the cutoff and the floor of a purge, then receives a delayed commit below the cutoff.
+func TestCutoffLostByWipe(t *testing.T) {
 	runScript(t, newPurgingScenario(), func(s *script) {
 		s.setRules(matchRequestsTo(rpctest.Hold, diskapi.Commit.ID, 0), matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 1, 2, 3))
 		s.tolerant.deleteObject(scriptKey)
@@ -104,7 +104,7 @@ func TestFenceLostByWipe(t *testing.T) {
 			_, err := request.UnmarshalMsg(e.Payload)
 			return err == nil && request.Key.Name() == scriptKey
 		})
-		var isFloorHeld, isCommitFenced atomic.Bool
+		var isFloorHeld, isCommitRefused atomic.Bool
 		holdFloor := matchRequests(rpctest.Hold, diskapi.Advance.ID, func(e rpctest.Envelope) bool {
 			var request diskapi.AdvanceRequest
 			_, err := request.UnmarshalMsg(e.Payload)
@@ -113,19 +113,19 @@ func TestFenceLostByWipe(t *testing.T) {
 		})
 		s.setRules(holdDelete)
 		s.strict.deleteObject("other")
-		isFenceRaised := func() bool { return s.inspectDisk(1).Fence == s.inspectDisk(1).State.Highest }
+		isCutoffRaised := func() bool { return s.inspectDisk(1).CommitCutoff == s.inspectDisk(1).State.Highest }
 		s.setRules(holdDelete, holdFloor)
-		s.waitUntil("a purge has fenced the delete and awaits its floor", func() bool { return isFloorHeld.Load() && isFenceRaised() })
+		s.waitUntil("a purge has raised its cutoff and awaits its floor", func() bool { return isFloorHeld.Load() && isCutoffRaised() })
 		s.replaceDisk(0, nil)
 		s.waitUntilVoting(0)
 
 		s.setRules(holdFloor, func(e rpctest.Envelope) rpctest.Action {
-			isCommitFenced.CompareAndSwap(false, e.From == 0 && errors.Is(e.Err, diskapi.ErrCommitFenced))
+			isCommitRefused.CompareAndSwap(false, e.From == 0 && errors.Is(e.Err, diskapi.ErrCommitTooLate))
 			return rpctest.Deliver
 		})
 		time.Sleep(10 * time.Millisecond)
-		if !isCommitFenced.Load() {
-			s.test.Error("the wiped disk accepted a commit below the fence")
+		if !isCommitRefused.Load() {
+			s.test.Error("the wiped disk accepted a commit below the cutoff")
 		}
 		s.readFromEveryQuorum()
 	})

@@ -11,8 +11,8 @@ var _ = registerMutations([]mutation{
 	{"catch-up accepts restarted sources", "TestCatchUpSpansSeveralRestores", []sourceEdit{
 		{"store/heal/catchup.go", "bootID != c.registered.byDisk[index].Head.BootID", "false"},
 	}},
-	{"catch-up copies no fence", "TestFenceLostByWipe", []sourceEdit{
-		{"store/heal/catchup.go", "max(state.Fence, status.Fence)", "0"},
+	{"catch-up copies no commit cutoff", "TestCutoffLostByWipe", []sourceEdit{
+		{"store/heal/catchup.go", "max(state.CommitCutoff, status.CommitCutoff)", "0"},
 	}},
 	{"unreachable shards count as lost", "TestUnreachableShardIsNotGivenUp", []sourceEdit{
 		{"store/heal/rebuild.go", "errors.Is(err, object.ErrShardsLost)", "errors.Is(err, object.ErrUnreadable)"},
@@ -24,7 +24,7 @@ var _ = registerMutations([]mutation{
 		{"disk/recovery_repair.go", "isMarked = !wasMissing", "isMarked = !wasMissing || true"},
 	}},
 	{"healing ignores uncommitted prepares", "TestPartialWriteOnAnAbsentDiskKeepsItsShards", []sourceEdit{
-		{"store/heal/rebuild.go", "pass.err = k.rebuildPrepares(ctx)", ""},
+		{"store/heal/rebuild.go", "pass.err = d.rebuildPrepares(ctx)", ""},
 	}},
 	{"a restored disk counts as restarted", "TestRestoredDiskWaitsForTheShardsOfAPartialWrite", []sourceEdit{
 		{"disk/recovery_catch_up.go", "v.validateCursor(cursor) != nil", "false"},

@@ -110,7 +110,7 @@ func newMessageFormats() messageFormats {
 	addFormat(formats, "Changes", diskapi.Changes)
 	addFormat(formats, "Inspect", diskapi.Inspect)
 	addFormat(formats, "Register", diskapi.Register)
-	addFormat(formats, "ListWriteFences", diskapi.ListWriteFences)
+	addFormat(formats, "ListOrphanMarks", diskapi.ListOrphanMarks)
 	addFormat(formats, "Lookup", diskapi.Lookup)
 	addFormat(formats, "Advance", diskapi.Advance)
 	addFormat(formats, "ListOrphans", diskapi.ListOrphans)

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// heartbeatInterval paces a coordinator's heartbeats and a keeper's checks of its disk.
+	// heartbeatInterval paces a coordinator's heartbeats and a supervisor's checks of its disk.
 	heartbeatInterval = 500 * time.Millisecond
 	// absenceThreshold is the gap in either after which a disk may have missed writes.
 	absenceThreshold = 3 * heartbeatInterval
@@ -21,8 +21,8 @@ const (
 	slowCatchUpThreshold = 10 * time.Second
 )
 
-// keeper runs the work for one local disk, over all its starts.
-type keeper struct {
+// diskSupervisor runs the work for one local disk, over all its starts.
+type diskSupervisor struct {
 	service *Service
 	id      layout.DiskID
 	client  setClient
@@ -42,7 +42,7 @@ type keeper struct {
 	// backlogSince is the start of the first rebuild pass after the last one that left nothing to do, or zero.
 	backlogSince time.Time
 	sessionID    uint64
-	// lastCheck, lastHeartbeat and lastPreferredHeartbeat are the times of the keeper's last check, of the last
+	// lastCheck, lastHeartbeat and lastPreferredHeartbeat are the times of the supervisor's last check, of the last
 	// heartbeat of any coordinator with a quorum, and of the last one of a coordinator that ranks before this node's.
 	lastCheck, lastHeartbeat, lastPreferredHeartbeat time.Time
 	// survivors, if recoveryBootID is the disk's start, replaces the quorum of sources.
@@ -51,8 +51,8 @@ type keeper struct {
 	progress       DiskStatus
 }
 
-func newKeeper(service *Service, id layout.DiskID) *keeper {
-	return &keeper{
+func newDiskSupervisor(service *Service, id layout.DiskID) *diskSupervisor {
+	return &diskSupervisor{
 		service: service, id: id, client: service.newSetClient(id.Set),
 		logger:        service.options.Logger.With("set", id.Set, "disk", id.Index),
 		rebuildSignal: make(chan struct{}, 1), floorSignal: make(chan struct{}, 1), scrubSignal: make(chan struct{}, 1),
@@ -60,12 +60,14 @@ func newKeeper(service *Service, id layout.DiskID) *keeper {
 	}
 }
 
-func (k *keeper) inspectDisk() (*diskapi.Status, error) { return k.service.options.Disks.Inspect(k.id) }
+func (d *diskSupervisor) inspectDisk() (*diskapi.Status, error) {
+	return d.service.options.Disks.Inspect(d.id)
+}
 
-func (k *keeper) run(ctx context.Context) {
+func (d *diskSupervisor) run(ctx context.Context) {
 	for delay := minRetryDelay; ctx.Err() == nil; {
-		if status, err := k.inspectDisk(); err == nil {
-			k.runBoot(ctx, status.Head.BootID)
+		if status, err := d.inspectDisk(); err == nil {
+			d.runBoot(ctx, status.Head.BootID)
 			delay = minRetryDelay
 		}
 		sleepFor(ctx, delay)
@@ -74,83 +76,83 @@ func (k *keeper) run(ctx context.Context) {
 }
 
 // runBoot works on one start of the disk until it ends.
-func (k *keeper) runBoot(ctx context.Context, bootID uint64) {
+func (d *diskSupervisor) runBoot(ctx context.Context, bootID uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() {
-		if !k.catchUp(ctx, bootID) {
+		if !d.catchUp(ctx, bootID) {
 			cancel()
 			return
 		}
-		k.mutex.Lock()
-		k.votingBootID, k.lastPreferredHeartbeat = bootID, time.Now()
-		k.progress = DiskStatus{Scrub: k.progress.Scrub}
-		k.markAbsentLocked()
-		k.mutex.Unlock()
-		group.Go(func() { k.coordinate(ctx) })
-		group.Go(func() { k.rebuildPayloads(ctx) })
-		group.Go(func() { k.scrubDisk(ctx) })
-		k.dropTombstones(ctx)
+		d.mutex.Lock()
+		d.votingBootID, d.lastPreferredHeartbeat = bootID, time.Now()
+		d.progress = DiskStatus{Scrub: d.progress.Scrub}
+		d.markAbsentLocked()
+		d.mutex.Unlock()
+		group.Go(func() { d.coordinate(ctx) })
+		group.Go(func() { d.rebuildPayloads(ctx) })
+		group.Go(func() { d.scrubDisk(ctx) })
+		d.dropTombstones(ctx)
 	})
 	for floor := uint64(0); sleepFor(ctx, heartbeatInterval); {
-		status, err := k.inspectDisk()
+		status, err := d.inspectDisk()
 		if err != nil || status.Head.BootID != bootID {
 			return
 		}
-		k.detectAbsence()
-		if status.MissingPayloadCount != 0 || k.describeDisk(status).Phase != PhaseHealthy {
-			sendSignal(k.rebuildSignal)
+		d.detectAbsence()
+		if status.MissingPayloadCount != 0 || d.describeDisk(status).Phase != PhaseHealthy {
+			sendSignal(d.rebuildSignal)
 		}
 		if status.State.IsVoting && status.State.Floor != floor {
 			floor = status.State.Floor
-			sendSignal(k.floorSignal)
+			sendSignal(d.floorSignal)
 		}
 	}
 }
 
 // dropTombstones finishes each purge on this disk, including one that a crash interrupted.
-func (k *keeper) dropTombstones(ctx context.Context) {
+func (d *diskSupervisor) dropTombstones(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-k.floorSignal:
+		case <-d.floorSignal:
 		}
-		for k.service.options.Disks.DropTombstones(ctx, k.id, k.service.options.Settings.PurgeInterval/2) != nil && sleepFor(ctx, heartbeatInterval) {
-			k.logger.Debug("retrying the removal of purged tombstones")
+		for d.service.options.Disks.DropTombstones(ctx, d.id, d.service.options.Settings.PurgeInterval/2) != nil && sleepFor(ctx, heartbeatInterval) {
+			d.logger.Debug("retrying the removal of purged tombstones")
 		}
 	}
 }
 
 // catchUp retries until the disk votes, and returns false if its start ends first.
-func (k *keeper) catchUp(ctx context.Context, bootID uint64) bool {
+func (d *diskSupervisor) catchUp(ctx context.Context, bootID uint64) bool {
 	var boot uint32
 	startTime, isLogged := time.Now(), false
 	for delay := minRetryDelay; ; delay = min(2*delay, heartbeatInterval) {
-		own, err := k.inspectDisk()
+		own, err := d.inspectDisk()
 		if err != nil || own.Head.BootID != bootID {
 			return false
 		} else if own.State.IsVoting {
 			return true
 		}
-		attempt := k.newCatchUp(own)
+		attempt := d.newCatchUp(own)
 		if err = attempt.run(ctx, &boot); err == nil {
 			method := "changes"
 			if attempt.isFullScan {
 				method = "scan"
 			}
-			k.service.metrics.catchUps.WithLabelValues(method).Inc()
-			k.logger.Info("disk caught up", "boot", boot, "method", method, "copied_records", attempt.copiedCount, "elapsed", time.Since(startTime))
+			d.service.metrics.catchUps.WithLabelValues(method).Inc()
+			d.logger.Info("disk caught up", "boot", boot, "method", method, "copied_records", attempt.copiedCount, "elapsed", time.Since(startTime))
 			return true
 		}
-		k.mutex.Lock()
-		k.progress.Detail = err.Error()
-		k.mutex.Unlock()
+		d.mutex.Lock()
+		d.progress.Detail = err.Error()
+		d.mutex.Unlock()
 		if !isLogged && ctx.Err() == nil && time.Since(startTime) > slowCatchUpThreshold {
 			isLogged = true
-			k.logger.Warn("disk cannot catch up yet", "error", err)
+			d.logger.Warn("disk cannot catch up yet", "error", err)
 		}
 		if !sleepFor(ctx, delay) {
 			return false
@@ -158,69 +160,69 @@ func (k *keeper) catchUp(ctx context.Context, bootID uint64) bool {
 	}
 }
 
-func (k *keeper) newCatchUp(own *diskapi.Status) *catchUp {
-	cluster := k.client.layout
+func (d *diskSupervisor) newCatchUp(own *diskapi.Status) *catchUp {
+	cluster := d.client.layout
 	attempt := &catchUp{
-		client: k.client, disks: k.service.options.Disks, id: k.id, own: own, candidates: cluster.AllDisks(), required: cluster.Quorum(),
+		client: d.client, disks: d.service.options.Disks, id: d.id, own: own, candidates: cluster.AllDisks(), required: cluster.Quorum(),
 	}
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	k.progress.Detail = "copying records"
-	if k.recoveryBootID == own.Head.BootID {
-		attempt.candidates, attempt.required = k.survivors, k.survivors.Count()
-		attempt.minHighest = getRecoveryVersion(k.service.options.Now())
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.progress.Detail = "copying records"
+	if d.recoveryBootID == own.Head.BootID {
+		attempt.candidates, attempt.required = d.survivors, d.survivors.Count()
+		attempt.minHighest = getRecoveryVersion(d.service.options.Now())
 	}
 	return attempt
 }
 
 // detectAbsence notices that the process was paused, or that the node is cut off from its set.
-func (k *keeper) detectAbsence() {
-	k.mutex.Lock()
-	isPaused, isSilent := time.Since(k.lastCheck) > absenceThreshold, time.Since(k.lastHeartbeat) > 2*heartbeatInterval
-	k.mutex.Unlock()
-	isCutOff := isSilent && k.client.selectSuspects(k.client.layout.AllDisks()).Count() > k.client.layout.Parity()
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if k.lastCheck = time.Now(); isPaused || isCutOff {
-		k.markAbsentLocked()
+func (d *diskSupervisor) detectAbsence() {
+	d.mutex.Lock()
+	isPaused, isSilent := time.Since(d.lastCheck) > absenceThreshold, time.Since(d.lastHeartbeat) > 2*heartbeatInterval
+	d.mutex.Unlock()
+	isCutOff := isSilent && d.client.selectSuspects(d.client.layout.AllDisks()).Count() > d.client.layout.Parity()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.lastCheck = time.Now(); isPaused || isCutOff {
+		d.markAbsentLocked()
 	}
 }
 
 // markAbsentLocked records that the disk may have missed writes until now.
-func (k *keeper) markAbsentLocked() {
-	k.syncToken, k.isHealed, k.lastCheck = rand.Uint64()|1, false, time.Now()
-	k.absenceCount++
+func (d *diskSupervisor) markAbsentLocked() {
+	d.syncToken, d.isHealed, d.lastCheck = rand.Uint64()|1, false, time.Now()
+	d.absenceCount++
 }
 
-func (k *keeper) receiveHeartbeat(request *diskapi.HeartbeatRequest) (*diskapi.HeartbeatReply, error) {
-	status, err := k.inspectDisk()
+func (d *diskSupervisor) receiveHeartbeat(request *diskapi.HeartbeatRequest) (*diskapi.HeartbeatReply, error) {
+	status, err := d.inspectDisk()
 	if err != nil {
 		return nil, err
 	}
-	reply := &diskapi.HeartbeatReply{Status: *status, IsHealthy: k.describeDisk(status).Phase == PhaseHealthy}
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
+	reply := &diskapi.HeartbeatReply{Status: *status, IsHealthy: d.describeDisk(status).Phase == PhaseHealthy}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if request.SessionID != 0 {
-		k.lastHeartbeat = time.Now()
-		if k.client.getRank(request.Coordinator) < k.client.getRank(k.id.Index) {
-			k.lastPreferredHeartbeat = k.lastHeartbeat
+		d.lastHeartbeat = time.Now()
+		if d.client.getRank(request.Coordinator) < d.client.getRank(d.id.Index) {
+			d.lastPreferredHeartbeat = d.lastHeartbeat
 		}
-		if request.SessionID != k.sessionID && k.progress.UnrecoverableCount > 0 {
+		if request.SessionID != d.sessionID && d.progress.UnrecoverableCount > 0 {
 			// A disk with the missing shards may have returned.
-			k.markAbsentLocked()
+			d.markAbsentLocked()
 		}
-		k.sessionID = request.SessionID
+		d.sessionID = request.SessionID
 	}
-	if status.Head.BootID != k.votingBootID {
+	if status.Head.BootID != d.votingBootID {
 		return reply, nil
 	}
 	if request.WasUnreachable {
-		k.markAbsentLocked()
-	} else if k.syncToken != 0 && request.SyncedToken == k.syncToken {
-		k.syncToken = 0
-		sendSignal(k.rebuildSignal)
+		d.markAbsentLocked()
+	} else if d.syncToken != 0 && request.SyncedToken == d.syncToken {
+		d.syncToken = 0
+		sendSignal(d.rebuildSignal)
 	}
-	reply.SyncToken = k.syncToken
+	reply.SyncToken = d.syncToken
 	return reply, nil
 }
 
