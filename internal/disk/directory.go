@@ -111,7 +111,7 @@ func (h *Host) openDirectory(opened *directory) (*Disk, error) {
 		}
 	}
 	opened.corruptIndex = nil
-	if !found.hasBothCopies {
+	if !found.hasBothCopies || found.identity.FormatVersion != FormatVersion {
 		if err := writeIdentity(fileSystem, path, newIdentity(h.options.ClusterID, id)); err != nil {
 			return nil, err
 		}

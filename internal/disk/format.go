@@ -65,6 +65,7 @@ func createIndex(fileSystem vfs.FS, path string, state protocolState) error {
 	if err := quarantineIndex(fileSystem, path); err != nil {
 		return err
 	}
+	state.FormatVersion = FormatVersion
 	// The index gets its name only when it is whole, so that an interrupted creation does not look like corruption.
 	temporaryPath := fileSystem.PathJoin(path, indexDirectory+".tmp")
 	if err := errors.Join(fileSystem.RemoveAll(temporaryPath), fileSystem.MkdirAll(temporaryPath, directoryMode)); err != nil {

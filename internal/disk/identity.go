@@ -16,7 +16,8 @@ import (
 )
 
 // FormatVersion is the version of a disk directory's layout and of its index's keys and values.
-const FormatVersion = 1
+// A disk of version 1 is migrated when it opens. Its identity is rewritten first, so that older programs refuse it.
+const FormatVersion = 2
 
 // The entries of a disk directory. All start with entryPrefix.
 const (
@@ -50,6 +51,17 @@ func newIdentity(clusterID [16]byte, id layout.DiskID) identity {
 
 func (i identity) computeChecksum() string {
 	return fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprintf("%d %s %d %d %d", i.FormatVersion, i.ClusterID, i.Pool, i.Set, i.Index)))
+}
+
+// hasDamagedVersion reports whether the checksum matches under a supported version. An unknown value of the
+// version field is then damage, and not another format.
+func (i identity) hasDamagedVersion() bool {
+	for i.FormatVersion = 1; i.FormatVersion <= FormatVersion; i.FormatVersion++ {
+		if i.Checksum == i.computeChecksum() {
+			return true
+		}
+	}
+	return false
 }
 
 func (i identity) getDiskID() layout.DiskID { return layout.DiskID{Set: i.Set, Index: i.Index} }
@@ -107,11 +119,8 @@ func readIdentity(fileSystem vfs.FS, path string) (identity, error) {
 		return found, fmt.Errorf("read %s: %w", path, err)
 	}
 	err = json.Unmarshal(content, &found)
-	// A checksum that matches under this version shows a damaged version field, not another format.
-	asCurrentVersion := found
-	asCurrentVersion.FormatVersion = FormatVersion
-	if found.FormatVersion > FormatVersion && found.Checksum != asCurrentVersion.computeChecksum() {
-		return found, fmt.Errorf("%w: %s has disk format version %d, and this program supports version %d", ErrRefused, path, found.FormatVersion, FormatVersion)
+	if found.FormatVersion > FormatVersion && !found.hasDamagedVersion() {
+		return found, fmt.Errorf("%w: %s has disk format version %d, and this program supports versions up to %d", ErrRefused, path, found.FormatVersion, FormatVersion)
 	}
 	if err != nil || found.Checksum != found.computeChecksum() {
 		return found, fmt.Errorf("identity file %s is damaged or has an unsupported format version (%d); empty the directory to replace the disk", path, found.FormatVersion)

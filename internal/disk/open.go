@@ -132,6 +132,7 @@ func (d *Disk) loadState(index reader, state *protocolState) error {
 
 // startBoot ends the previous boot at the last log entry that survived, and draws a new boot id.
 func (b *batch) startBoot() error {
+	b.migrateIndex()
 	state := b.editState()
 	if state.BootID != 0 {
 		state.PastBoots = append(state.PastBoots, pastBoot{state.BootID, b.sequence})

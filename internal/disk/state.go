@@ -11,8 +11,10 @@ import (
 
 // protocolState is the persistent state that changes rarely. It is stored as JSON, so fields can be added.
 type protocolState struct {
-	ClusterID [16]byte
-	Disk      layout.DiskID
+	// FormatVersion is that of the index's keys and values. It is absent in version 1.
+	FormatVersion int
+	ClusterID     [16]byte
+	Disk          layout.DiskID
 	// KnownBoots has N elements. The one at Disk.Index is this disk's last registered boot number.
 	KnownBoots  []uint32
 	WasComplete bool
