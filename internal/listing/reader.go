@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/listing/block"
 	"shardwalk/internal/listing/listcache"
+	"shardwalk/internal/listing/page"
 	"shardwalk/internal/listing/token"
 	"shardwalk/internal/replication/walk"
 	"shardwalk/internal/store/bucket"
@@ -16,10 +18,6 @@ import (
 const (
 	// cacheTimeout is how long a page waits for its epoch and its blocks, in all, before it falls back to a fresh walk.
 	cacheTimeout = 5 * time.Second
-	// A page that has spent shortPageTime on tombstones is returned short. An empty one continues until
-	// emptyPageTime, because some clients take it for the end.
-	shortPageTime = 3 * time.Second
-	emptyPageTime = 30 * time.Second
 
 	maxConcurrentWalks = 16
 	maxQueuedWalks     = 256
@@ -48,18 +46,19 @@ var fallbackReasons = []fallbackReason{reasonForced, reasonNoEpoch, reasonTimeou
 type pageReader struct {
 	service       *Service
 	request       *Request
+	bucket        bucket.Bucket
 	query         listcache.Query
 	source        Source
 	cacheDeadline time.Time
 	// hasFallenBack keeps the page's walks on this gateway.
 	hasFallenBack bool
-	// blockCount counts the blocks so far, and walkRecords is the size of the last walk.
-	blockCount, walkRecords int
+	// walkRecords is the size of the last walk.
+	walkRecords int
 }
 
 // newPageReader takes an epoch for a pass that has a token but none yet, and adds the page count of a pass without a token.
-func (s *Service) newPageReader(ctx context.Context, request *Request, pass *token.Token) *pageReader {
-	reader := &pageReader{service: s, request: request, source: SourceCache, cacheDeadline: time.Now().Add(cacheTimeout)}
+func (s *Service) newPageReader(ctx context.Context, request *Request, current bucket.Bucket, pass *token.Token) *pageReader {
+	reader := &pageReader{service: s, request: request, bucket: current, source: SourceCache, cacheDeadline: time.Now().Add(cacheTimeout)}
 	if request.ForcesWalk || s.options.ForcesWalk {
 		reader.fallBack(reasonForced)
 		return reader
@@ -96,52 +95,40 @@ func (r *pageReader) fallBack(reason fallbackReason) {
 	r.service.fallbacks.WithLabelValues(string(reason)).Inc()
 }
 
-func (r *pageReader) fillPage(ctx context.Context, current bucket.Bucket, assembly *pageAssembly) error {
-	startTime := time.Now()
-	for !assembly.isFinished() {
-		objects, err := r.readBlock(ctx, current, assembly)
-		if err != nil {
-			return err
-		}
-		if err := current.CheckFence(objects.BucketFence); err != nil {
-			return err
-		}
-		assembly.addBlock(objects.Block)
-		r.blockCount++
-		if elapsed := time.Since(startTime); r.blockCount > maxSkippingBlocks &&
-			(assembly.entryCount > 0 && elapsed > shortPageTime || r.request.ReturnsToken && elapsed > emptyPageTime) {
-			break
-		}
+// ReadBlock implements page.Source.
+func (r *pageReader) ReadBlock(ctx context.Context, demand page.Demand) (*block.Block, error) {
+	objects, err := r.readObjects(ctx, demand)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	return objects.Block, r.bucket.CheckFence(objects.BucketFence)
 }
 
-func (r *pageReader) readBlock(ctx context.Context, current bucket.Bucket, assembly *pageAssembly) (walk.Objects, error) {
-	// One entry beyond the page tells whether it is truncated.
-	entryCount := assembly.maxEntries - assembly.entryCount + 1
-	if r.request.Delimiter != "" && r.blockCount >= maxSkippingBlocks {
+func (r *pageReader) readObjects(ctx context.Context, demand page.Demand) (walk.Objects, error) {
+	entryCount := demand.EntryCount
+	if r.request.Delimiter != "" && demand.BlockCount >= maxSkippingBlocks {
 		r.source = SourceWalk
 	}
 	if r.source == SourceCache {
-		if objects, isServed := r.readCache(ctx, assembly, entryCount); isServed {
+		if objects, isServed := r.readCache(ctx, demand); isServed {
 			return objects, nil
 		}
 	}
 	// A walk that did not fill the page met tombstones or prefixes that all sets share, so the next one is longer.
 	r.walkRecords = min(max(entryCount, 4*r.walkRecords), maxWalkRecords)
-	if entryCount < r.walkRecords/32 && r.blockCount == 1 {
+	if entryCount < r.walkRecords/32 && demand.BlockCount == 1 {
 		r.walkRecords = 2 * entryCount
 	}
 	return r.walkFresh(ctx, walk.Range{
-		Bucket: current.ID, Start: assembly.position, End: assembly.end, PrefixSize: len(r.request.Prefix), Delimiter: r.request.Delimiter,
+		Bucket: r.bucket.ID, Start: demand.Start, End: demand.End, PrefixSize: len(r.request.Prefix), Delimiter: r.request.Delimiter,
 	})
 }
 
 // readCache switches the reader to fresh walks if the cache does not serve the position.
-func (r *pageReader) readCache(ctx context.Context, assembly *pageAssembly, entryCount int) (walk.Objects, bool) {
+func (r *pageReader) readCache(ctx context.Context, demand page.Demand) (walk.Objects, bool) {
 	// The margin covers objects that a revalidation removes.
-	r.query.Start, r.query.End, r.query.EntryCount = assembly.position, assembly.end, entryCount+16
-	if r.request.Delimiter != "" && r.blockCount > 0 {
+	r.query.Start, r.query.End, r.query.EntryCount = demand.Start, demand.End, demand.EntryCount+16
+	if r.request.Delimiter != "" && demand.BlockCount > 0 {
 		r.query.EntryCount = maxWalkRecords
 	}
 	cacheCtx, cancel := context.WithDeadline(ctx, r.cacheDeadline)

@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
 	"shardwalk/internal/listing/boundary"
 	"shardwalk/internal/listing/listcache"
+	"shardwalk/internal/listing/page"
 	"shardwalk/internal/listing/token"
 	"shardwalk/internal/replication/walk"
 	"shardwalk/internal/store/bucket"
@@ -25,7 +25,7 @@ import (
 
 const (
 	// MaxPageSize is the most entries that a page has.
-	MaxPageSize = 1000
+	MaxPageSize = page.MaxSize
 	// maxTrackedPasses bounds the passes whose next request a gateway recognizes.
 	maxTrackedPasses = 4096
 )
@@ -93,48 +93,26 @@ func New(options Options) *Service {
 }
 
 // Request asks for one page.
-type Request struct {
-	token.Listing
-	// After is an exclusive lower bound. Token, if not nil, overrides it.
-	After string
-	Token *string
-	// MaxEntries counts keys and common prefixes. It is capped at MaxPageSize.
-	MaxEntries int
-	// ReturnsToken is false for the APIs that continue from the page's last entry.
-	ReturnsToken bool
-	ForcesWalk   bool
-}
+type Request = page.Request
 
-// Sink receives the entries of a page in ascending order. They are valid only if List succeeds.
-type Sink interface {
-	// AddObject adds the current entry of source.
-	AddObject(source *block.Iterator)
-	AddCommonPrefix(prefix []byte)
-	// Reset discards the entries so far.
-	Reset()
-}
-
-// Page describes the entries that a Sink received.
+// Page describes the entries that a page.Sink received.
 type Page struct {
-	EntryCount  int
-	IsTruncated bool
-	// LastEntry is the last key or common prefix. It is set on a truncated page, unless that has a NextToken and no entries.
-	LastEntry string
+	page.Result
 	NextToken string
 	Source    Source
 }
 
 // List writes one page to sink. An error from the token matches token.ErrInvalid.
-func (s *Service) List(ctx context.Context, request *Request, sink Sink) (Page, error) {
+func (s *Service) List(ctx context.Context, request *Request, sink page.Sink) (Page, error) {
 	startTime := time.Now()
-	pass := token.Token{Position: getFirstPosition(request)}
+	pass := token.Token{Position: request.GetPositionAfter(request.After)}
 	if request.Token != nil {
 		var err error
 		if pass, err = s.tokens.Decode(request.Listing, *request.Token, s.options.Now()); err != nil {
 			return Page{}, err
 		}
 	}
-	var page Page
+	var listed Page
 	err := s.options.Buckets.WithBucket(ctx, request.BucketName, func(current bucket.Bucket) (err error) {
 		if request.Token != nil && pass.Bucket != current.ID {
 			// The cached record may be the stale one of the two.
@@ -146,62 +124,41 @@ func (s *Service) List(ctx context.Context, request *Request, sink Sink) (Page, 
 			}
 		}
 		sink.Reset()
-		page, err = s.listBucket(ctx, request, current, pass, sink)
+		listed, err = s.listBucket(ctx, request, current, pass, sink)
 		return err
 	})
 	if err == nil {
-		s.pages[page.Source].Inc()
+		s.pages[listed.Source].Inc()
 		s.pageSeconds.Observe(time.Since(startTime).Seconds())
 	}
-	return page, err
+	return listed, err
 }
 
-// getFirstPosition returns the smallest name that a request without a token may list.
-func getFirstPosition(request *Request) string {
-	if request.After < request.Prefix || request.After == "" {
-		return request.Prefix
-	}
-	// A common prefix that is not greater than After is omitted, with all keys under it.
-	if commonPrefix := getRollup(request).FindCommonPrefix([]byte(request.After)); commonPrefix != nil {
-		return max(record.PrefixEnd(string(commonPrefix)), record.Successor(request.After))
-	}
-	return record.Successor(request.After)
-}
-
-func getRollup(request *Request) record.Rollup {
-	return record.Rollup{Offset: len(request.Prefix), Delimiter: []byte(request.Delimiter)}
-}
-
-func (s *Service) listBucket(ctx context.Context, request *Request, current bucket.Bucket, pass token.Token, sink Sink) (Page, error) {
+func (s *Service) listBucket(ctx context.Context, request *Request, current bucket.Bucket, pass token.Token, sink page.Sink) (Page, error) {
 	pass.Bucket = current.ID
-	assembly := pageAssembly{
-		sink: sink, rollup: getRollup(request), maxEntries: min(request.MaxEntries, MaxPageSize),
-		position: pass.Position, end: min(record.PrefixEnd(request.Prefix), block.EndOfBucket),
-	}
-	if assembly.maxEntries == 0 || assembly.position >= assembly.end {
+	if request.MaxEntries == 0 || pass.Position >= request.GetEnd() {
 		// No disk is scanned, so no fence would reveal a deleted bucket.
 		_, err := s.options.Buckets.Get(ctx, request.BucketName)
 		return Page{Source: SourceWalk}, err
 	}
-	reader := s.newPageReader(ctx, request, &pass)
-	if err := reader.fillPage(ctx, current, &assembly); err != nil {
+	reader := s.newPageReader(ctx, request, current, &pass)
+	result, err := page.Assemble(ctx, request, pass.Position, reader, sink)
+	if err != nil {
 		return Page{}, err
 	}
-	page := Page{EntryCount: assembly.entryCount, IsTruncated: assembly.position < assembly.end, LastEntry: assembly.lastEntry, Source: reader.source}
-	if page.IsTruncated {
-		pass.Position, pass.PageCount = assembly.position, pass.PageCount+1
+	listed := Page{Result: result, Source: reader.source}
+	if result.IsTruncated {
+		pass.Position, pass.PageCount = result.NextPosition, pass.PageCount+1
 		if request.ReturnsToken {
-			page.NextToken = s.tokens.Encode(request.Listing, pass, s.options.Now())
+			listed.NextToken = s.tokens.Encode(request.Listing, pass, s.options.Now())
 			s.nextPages.Add(pageStart{pass.Bucket, pass.Position}, pass.PageCount)
 		}
 		// A V2 lister may ignore the token and send start-after.
 		if request.Token == nil {
-			next := *request
-			next.After = page.LastEntry
-			s.nextPages.Add(pageStart{pass.Bucket, getFirstPosition(&next)}, pass.PageCount)
+			s.nextPages.Add(pageStart{pass.Bucket, request.GetPositionAfter(result.LastEntry)}, pass.PageCount)
 		}
 	}
-	return page, nil
+	return listed, nil
 }
 
 // FindSplitPoints returns at most rangeCount-1 ascending keys that cut the objects under prefix into ranges of similar size.

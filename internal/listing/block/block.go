@@ -51,10 +51,12 @@ type Block struct {
 type chunk struct {
 	data  []byte
 	count int
+	// firstIndex is the index of the first entry in the block that holds this value.
+	firstIndex int
 }
 
 // chunkOverhead is the size of a chunk without its data.
-const chunkOverhead = 32
+const chunkOverhead = 40
 
 func (c *chunk) getFirstName() []byte {
 	return c.data[entryHeaderSize:][:binary.LittleEndian.Uint16(c.data[offsetSuffixSize:])]
@@ -76,7 +78,9 @@ func (b *Block) Contains(name string) bool { return b.Start <= name && name < b.
 
 func (b *Block) appendChunks(chunks ...chunk) {
 	b.chunks = append(b.chunks, chunks...)
+	chunks = b.chunks[len(b.chunks)-len(chunks):]
 	for index := range chunks {
+		chunks[index].firstIndex = b.count
 		b.count, b.size = b.count+chunks[index].count, b.size+len(chunks[index].data)
 	}
 }
@@ -121,7 +125,7 @@ func (b *Block) Truncate(end string) *Block {
 	truncated.appendChunks(b.chunks[:lastIndex]...)
 	data, last := b.chunks[lastIndex].data, chunk{}
 	for iterator := (Iterator{remaining: data}); iterator.Next() && string(iterator.Name) < end; {
-		last = chunk{data[:len(data)-len(iterator.remaining)], last.count + 1}
+		last = chunk{data: data[:len(data)-len(iterator.remaining)], count: last.count + 1}
 	}
 	if last.count > 0 {
 		truncated.appendChunks(last)
@@ -135,7 +139,7 @@ func (b *Block) Compact() *Block {
 	compacted.chunks, compacted.retainedSize = make([]chunk, len(b.chunks)), b.size
 	data := b.appendEntries(make([]byte, 0, b.size))
 	for index, source := range b.chunks {
-		compacted.chunks[index], data = chunk{data[:len(source.data)], source.count}, data[len(source.data):]
+		compacted.chunks[index], data = chunk{data[:len(source.data)], source.count, source.firstIndex}, data[len(source.data):]
 	}
 	return &compacted
 }
@@ -194,7 +198,7 @@ func (b *Block) indexEntries(data []byte) error {
 		}
 		previousSize, offset = shared+suffixSize, offset+entryHeaderSize+suffixSize
 		last := &b.chunks[len(b.chunks)-1]
-		*last = chunk{data[chunkOffset:offset], last.count + 1}
+		*last = chunk{data[chunkOffset:offset], last.count + 1, b.count - last.count}
 	}
 	return nil
 }

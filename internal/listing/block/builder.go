@@ -99,7 +99,7 @@ func (b *Builder) moveChunks(target *Block) {
 		if index+1 < len(b.restarts) {
 			end = b.restarts[index+1].offset
 		}
-		target.appendChunks(chunk{b.data[point.offset:end], point.entryCount})
+		target.appendChunks(chunk{data: b.data[point.offset:end], count: point.entryCount})
 	}
 	target.retainedSize += cap(b.data)
 	b.data, b.restarts, b.untilRestart = nil, b.restarts[:0], 0

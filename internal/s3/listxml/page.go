@@ -44,7 +44,7 @@ const (
 	ownerElement  = `<Owner><ID>` + OwnerName + `</ID><DisplayName>` + OwnerName + `</DisplayName></Owner>`
 )
 
-// Page accumulates one page. It implements listing.Sink.
+// Page accumulates one page. It implements page.Sink.
 type Page struct {
 	format Format
 	// body holds headroom and the objects. S3 lists common prefixes after them, and the other elements before.
@@ -52,6 +52,7 @@ type Page struct {
 	// pooledBody is nil, and body too, until the first object or Finish.
 	pooledBody *[]byte
 	dates      dateCache
+	iterator   block.Iterator
 	// cuts are the offsets in body at which a Compressor starts a chunk.
 	cuts       []int
 	compressed bytes.Buffer
@@ -89,6 +90,14 @@ func (p *Page) Reset() {
 func (p *Page) acquireBody() {
 	p.pooledBody = bodyPool.Get().(*[]byte)
 	p.body = *p.pooledBody
+}
+
+// AddObjects appends count entries of source, from the entry at firstIndex on.
+func (p *Page) AddObjects(source *block.Block, firstIndex, count int) {
+	for p.iterator.SeekIndex(source, firstIndex); count > 0; count-- {
+		p.AddObject(&p.iterator)
+		p.iterator.Next()
+	}
 }
 
 // AddObject appends the current entry of source.

@@ -14,11 +14,15 @@ import (
 // maxPageFailures ends a pass.
 const maxPageFailures = 3
 
-// entrySink collects a page. It implements listing.Sink.
+// entrySink collects a page. It implements page.Sink.
 type entrySink struct{ entries []history.Entry }
 
-func (s *entrySink) AddObject(source *block.Iterator) {
-	s.entries = append(s.entries, history.Entry{Name: string(source.Name), Value: describeSummary(source.GetSummary())})
+func (s *entrySink) AddObjects(source *block.Block, firstIndex, count int) {
+	var iterator block.Iterator
+	for iterator.SeekIndex(source, firstIndex); count > 0; count-- {
+		s.entries = append(s.entries, history.Entry{Name: string(iterator.Name), Value: describeSummary(iterator.GetSummary())})
+		iterator.Next()
+	}
 }
 
 func (s *entrySink) AddCommonPrefix(prefix []byte) {
