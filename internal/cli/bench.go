@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -72,10 +73,12 @@ func newBenchWaveCommand() *cobra.Command {
 	var targetFlags benchTargetFlags
 	var shareFlags benchShareFlags
 	var outputFlags benchOutputFlags
+	var route benchRoute
 	options := bench.WaveOptions{Name: "wave"}
 	command := &cobra.Command{Use: "wave", Short: "List a loaded bucket with many listers under writes, and check every pass", Args: cobra.NoArgs}
 	flags := command.Flags()
 	registerWaveFlags(flags, &options)
+	route.register(flags)
 	flags.BoolVar(&options.Cold, "cold", false, "drop every node's listing cache first (Shardwalk only)")
 	withCeiling := flags.Bool("with-ceiling", false, "then run the same listers against a ceiling server on this machine, and print the ratios")
 	targetFlags.register(flags)
@@ -88,7 +91,7 @@ func newBenchWaveCommand() *cobra.Command {
 		if *withCeiling && (options.Share.Count > 1 || options.API == bench.APIDirectories) {
 			return errors.New("--with-ceiling excludes --client-count above 1 and --api directories")
 		}
-		if err := options.Validate(); err != nil {
+		if err := errors.Join(route.configureWave(&options, targetFlags.connection), options.Validate()); err != nil {
 			return err
 		}
 		target, err := targetFlags.buildTarget(command)
@@ -114,6 +117,7 @@ func runWave(command *cobra.Command, target *bench.Target, dataset *bench.Datase
 	if err != nil || !withCeiling {
 		return bench.NewReport(options.Share, result), err
 	}
+	options.Share.StartAt = time.Time{}
 	ceiling, err := runLocalCeiling(command, bench.NewCeilingSpec(dataset, options), options)
 	if err != nil {
 		return nil, err

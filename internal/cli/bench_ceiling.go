@@ -27,8 +27,9 @@ func newBenchCeilingCommand() *cobra.Command {
 		Short: "Measure a server that sends the same pages, already rendered, from memory",
 		Long: `Measure a server that sends the same pages, already rendered, from memory.
 
-By default the server is a child process on this machine. For separate machines, run --serve on
-each server with the same --objects, --seed and --max-pages, and --endpoints on the clients.`,
+By default the server is a child process on this machine, which is also the ceiling of the proxied
+route. For separate machines, run --serve on each server with the same --objects, --seed and
+--max-pages, and --endpoints on the clients.`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -117,7 +118,6 @@ func runLocalCeiling(command *cobra.Command, spec bench.CeilingSpec, options ben
 	if _, err := fmt.Fscanln(output, &endpoint); err != nil {
 		return nil, fmt.Errorf("the ceiling server ended before it printed its URL: %w", err)
 	}
-	options.Share = bench.ClientShare{}
 	return measureCeiling(command, []string{endpoint}, options)
 }
 

@@ -68,7 +68,9 @@ func registerListerFlags(flags *pflag.FlagSet, options *bench.WaveOptions) {
 
 func registerWaveFlags(flags *pflag.FlagSet, options *bench.WaveOptions) {
 	registerListerFlags(flags, options)
-	flags.Float64Var(&options.WritesPerSecond, "writes-per-second", defaultBenchWritesPerSecond, "open-loop PUTs and DELETEs, over all client machines; 0 also disables the freshness probes")
+	flags.Float64Var(&options.WritesPerSecond, "writes-per-second", defaultBenchWritesPerSecond, "open-loop PUTs and DELETEs, over all client machines; 0 also disables the canary writes")
+	flags.DurationVar(&options.MinPause, "min-pause", 0, "shortest pause of a lister after each page")
+	flags.DurationVar(&options.MaxPause, "max-pause", 0, "longest pause; each lister draws its own from --min-pause to this")
 	flags.BoolVar(&options.ForceWalk, "force-walk", false, "ask for a fresh walk for every page, bypassing the listing cache")
 }
 

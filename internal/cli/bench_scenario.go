@@ -19,11 +19,13 @@ func newBenchScenarioCommand() *cobra.Command {
 	var targetFlags benchTargetFlags
 	var outputFlags benchOutputFlags
 	var options bench.ScenarioOptions
+	var route benchRoute
 	flags := command.PersistentFlags()
 	registerWaveFlags(flags, &options.Wave)
+	route.register(flags)
 	flags.BoolVar(&options.Wave.Cold, "cold", false, "drop every node's listing cache before each wave (default true with --dev-dir)")
 	flags.IntVar(&options.Concurrency, "concurrency", defaultBenchConcurrency, "requests in flight for small objects")
-	flags.IntVar(&options.ObjectCount, "objects", defaultBenchObjectCount/10, "objects in the temporary bucket of after-delete and small-objects")
+	flags.IntVar(&options.ObjectCount, "objects", defaultBenchObjectCount/10, "objects in a scenario's temporary bucket")
 	flags.Int64Var(&options.LargeObjectBytes, "large-object-bytes", 1<<30, "size of the object of large-object")
 	flags.DurationVar(&options.PurgeWait, "purge-wait", 3*time.Minute, "time that after-delete gives the store to purge tombstones")
 	flags.StringVar(&options.FailingNode, "failing-node", "", "name of the node that node-failure slows, pauses and kills (default: a random one)")
@@ -31,6 +33,9 @@ func newBenchScenarioCommand() *cobra.Command {
 	outputFlags.register(flags)
 	for _, scenario := range bench.ListScenarios() {
 		command.AddCommand(&cobra.Command{Use: scenario.Name, Short: scenario.Summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+			if err := route.configureWave(&options.Wave, targetFlags.connection); err != nil {
+				return err
+			}
 			target, err := targetFlags.buildTarget(command)
 			if err != nil {
 				return err

@@ -113,6 +113,15 @@ func NewClients(config Config, endpoints []string) ([]*Client, error) {
 	return clients, nil
 }
 
+// WithEndpoint returns a client for another endpoint that shares the credentials and the connection pool.
+func (c *Client) WithEndpoint(endpoint string) (*Client, error) {
+	other, err := New(Config{Endpoint: endpoint, SessionToken: c.sessionToken, Transport: c.transport, Now: c.now})
+	if err == nil {
+		other.signer = c.signer
+	}
+	return other, err
+}
+
 // Endpoint returns the URL that the client sends requests to.
 func (c *Client) Endpoint() string {
 	return c.baseURL.String()

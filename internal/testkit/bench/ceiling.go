@@ -102,7 +102,7 @@ func renderPage(dataset *Dataset, pageIndex int) []byte {
 	}
 	for cursor := dataset.newCursor(start); cursor.index < end; cursor.advance() {
 		page = fmt.Appendf(page, `<Contents><Key>%s</Key><LastModified>2027-01-08T02:22:56.000Z</LastModified>`+
-			`<ETag>"%s"</ETag><Size>%d</Size><StorageClass>STANDARD</StorageClass></Contents>`, cursor.key, dataset.contents.getETag(cursor.size), cursor.size)
+			`<ETag>"%s"</ETag><Size>%d</Size><StorageClass>STANDARD</StorageClass></Contents>`, cursor.key, dataset.contents.getETag(cursor.content), cursor.size)
 	}
 	return append(page, "</ListBucketResult>"...)
 }
@@ -164,6 +164,7 @@ func RunCeilingWave(ctx context.Context, target *Target, options WaveOptions) (*
 		return nil, err
 	}
 	options.Name, options.WritesPerSecond, options.Cold, options.repeatCount = "ceiling", 0, false, repeatCount
+	options.StartProxy = nil
 	result, err := RunWave(ctx, target, dataset, options)
 	if err != nil {
 		return nil, err

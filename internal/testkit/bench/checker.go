@@ -3,7 +3,6 @@ package bench
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"slices"
 
 	"shardwalk/internal/s3/s3client"
@@ -47,6 +46,8 @@ type passChecker struct {
 	startTime int64
 	// expected is the next dataset key.
 	expected keyCursor
+	// endIndex is the first dataset key after the listing.
+	endIndex int
 	// anchor is the dataset key that the last transient key followed.
 	anchor           keyCursor
 	lastTransientKey []byte
@@ -64,6 +65,7 @@ func newPassChecker(ledger *ledger, startIndex int, report func(*ViolationError)
 		ledger:   ledger,
 		report:   report,
 		expected: ledger.dataset.newCursor(startIndex),
+		endIndex: ledger.dataset.ObjectCount,
 		anchor:   ledger.dataset.newCursor(0),
 		pending:  pending[skipCount:],
 	}
@@ -77,7 +79,7 @@ func (c *passChecker) begin() {
 // checkPage reports the violations in entries. It returns false if the listing
 // went backwards, in which case it might never end.
 func (c *passChecker) checkPage(entries []s3client.ListEntry) bool {
-	contents := c.ledger.dataset.contents
+	fingerprints := c.ledger.dataset.getFingerprints()
 	for index := range entries {
 		entry := &entries[index]
 		if !bytes.Equal(entry.Key, c.expected.key) {
@@ -91,9 +93,9 @@ func (c *passChecker) checkPage(entries []s3client.ListEntry) bool {
 				continue
 			}
 		}
-		if !contents.matchesEntry(entry, c.expected.size) {
+		if entry.Size != int64(c.expected.size) || len(entry.ETag) != len(etagText{}) || fingerprintETag((*etagText)(entry.ETag)) != fingerprints[c.expected.index] {
 			c.report(newViolation(WrongContent, "key %q has size %d and ETag %s, expected %d and %s",
-				entry.Key, entry.Size, entry.ETag, c.expected.size, contents.getETag(c.expected.size)))
+				entry.Key, entry.Size, entry.ETag, c.expected.size, c.ledger.dataset.contents.getETag(c.expected.content)))
 		}
 		c.expected.advance()
 	}
@@ -103,8 +105,8 @@ func (c *passChecker) checkPage(entries []s3client.ListEntry) bool {
 
 // finish reports the keys that should have followed the last page.
 func (c *passChecker) finish() {
-	c.skipTo(c.ledger.dataset.ObjectCount)
-	c.checkAbsentBefore(math.MaxUint64)
+	c.skipTo(c.endIndex)
+	c.checkAbsentBefore(makePosition(c.endIndex, 0))
 }
 
 func (c *passChecker) skipTo(index int) {
@@ -143,7 +145,7 @@ func (c *passChecker) checkTransientEntry(entry *s3client.ListEntry, position ke
 	switch {
 	case key == nil:
 		c.report(newViolation(UnknownKey, "key %q was never written", entry.Key))
-	case size < minObjectBytes || size > maxObjectBytes || !c.ledger.dataset.contents.matchesEntry(entry, size):
+	case size < minObjectBytes || size > maxObjectBytes || !c.ledger.dataset.contents.matchesEntry(entry, key.getContent(size)):
 		c.report(newViolation(WrongContent, "key %q has size %d and ETag %s, which were never written", entry.Key, size, entry.ETag))
 	case key.allowsSize(size, c.startTime):
 	case key.wasDeletedBefore(c.startTime):

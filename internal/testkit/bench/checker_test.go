@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -54,15 +55,15 @@ func TestCheckerDetectsEverySingleEntryChange(t *testing.T) {
 	dataset := buildDataset(t, 1, 6)
 	ledger := newLedger(dataset)
 	var entries []s3client.ListEntry
-	appendEntry := func(key string, size int) {
-		entries = append(entries, s3client.ListEntry{Key: []byte(key), Size: int64(size), ETag: dataset.contents.getETag(size)})
+	appendEntry := func(key string, object content) {
+		entries = append(entries, s3client.ListEntry{Key: []byte(key), Size: int64(object.size), ETag: []byte(dataset.contents.getETag(object).String())})
 	}
 	for index, transientCount := range []int{1, 0, 2, 0, 0, 2} {
-		appendEntry(dataset.getKey(index), dataset.newCursor(index).size)
+		appendEntry(dataset.getKey(index), dataset.newCursor(index).content)
 		for range transientCount {
 			key := ledger.addKey(index)
 			_ = ledger.recordWrite(key, 300, func() error { return nil })
-			appendEntry(ledger.formatKey(key.position), 300)
+			appendEntry(ledger.formatKey(key.position), key.getContent(300))
 		}
 	}
 	countViolations := func(listing []s3client.ListEntry, boundary int) (count int) {
@@ -91,6 +92,21 @@ func TestCheckerDetectsEverySingleEntryChange(t *testing.T) {
 				if countViolations(listing, boundary) == 0 {
 					t.Errorf("boundary=%d: entry %d %s was not detected", boundary, index, change)
 				}
+			}
+		}
+	}
+}
+
+func TestCheckerDetectsEveryChangedETagDigit(t *testing.T) {
+	dataset := buildDataset(t, 1, 50)
+	for cursor := dataset.newCursor(0); len(cursor.key) > 0; cursor.advance() {
+		for digitIndex := range len(etagText{}) {
+			etag, violationCount := dataset.contents.getETag(cursor.content), 0
+			etag[digitIndex] ^= 1
+			checker := newPassChecker(newLedger(dataset), cursor.index, func(*ViolationError) { violationCount++ })
+			checker.checkPage([]s3client.ListEntry{{Key: bytes.Clone(cursor.key), Size: int64(cursor.size), ETag: etag[:]}})
+			if violationCount != 1 {
+				t.Fatalf("key %d with a changed digit %d gave %d violations, expected 1", cursor.index, digitIndex, violationCount)
 			}
 		}
 	}

@@ -4,11 +4,16 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"encoding"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash"
+	"math/bits"
 	"math/rand/v2"
+	"runtime"
+	"sync"
 
 	"shardwalk/internal/s3/s3client"
 )
@@ -16,32 +21,49 @@ import (
 const (
 	minObjectBytes = 256
 	maxObjectBytes = 4096
+	contentIDBytes = 8
 	contentCount   = maxObjectBytes - minObjectBytes + 1
 
 	// contentHeader starts every object, so that any object identifies the
 	// dataset. Its version changes whenever the generated keys or bodies do.
-	contentHeader = "shardwalk-bench version=1 seed=%d objects=%d\n"
+	contentHeader = "shardwalk-bench version=2 seed=%d objects=%d\n"
 )
 
 // errEmptyBucket means that a bucket holds no object to identify a dataset by.
 var errEmptyBucket = errors.New("the bucket is empty")
 
-// contentTable holds one incompressible body for each object size, so that the
-// ETags of any number of keys fit in a core's cache.
+// content identifies the body of an object.
+type content struct {
+	size int
+	// id is the last bytes of the body. It gives each object an ETag of its own.
+	id uint64
+}
+
+// etagText is an MD5 digest in hex.
+type etagText [2 * md5.Size]byte
+
+// contentTable holds, for each object size, the incompressible bytes before the id and the
+// state of MD5 after them. An ETag therefore costs one or two MD5 blocks, whatever the size.
 type contentTable struct {
-	bodies [contentCount][]byte
-	etags  [contentCount][2 * md5.Size]byte
+	prefixes, hashStates [contentCount][]byte
+}
+
+// resumableHash is the part of crypto/md5's digest that saves and restores its state.
+type resumableHash interface {
+	hash.Hash
+	encoding.BinaryMarshaler
+	encoding.BinaryUnmarshaler
 }
 
 func newContentTable(seed uint64, objectCount int) *contentTable {
 	table := new(contentTable)
 	random, header := newRandomReader(seed), fmt.Sprintf(contentHeader, seed, objectCount)
-	for index := range table.bodies {
-		body := make([]byte, minObjectBytes+index)
-		_, _ = random.Read(body[copy(body, header):]) // ChaCha8 never fails.
-		digest := md5.Sum(body)
-		hex.Encode(table.etags[index][:], digest[:])
-		table.bodies[index] = body
+	for index := range table.prefixes {
+		prefix, digest := make([]byte, minObjectBytes+index-contentIDBytes), md5.New().(resumableHash)
+		_, _ = random.Read(prefix[copy(prefix, header):]) // ChaCha8 never fails.
+		_, _ = digest.Write(prefix)                       // Neither does MD5.
+		table.prefixes[index] = prefix
+		table.hashStates[index], _ = digest.MarshalBinary()
 	}
 	return table
 }
@@ -56,17 +78,61 @@ func pickObjectSize() int {
 	return minObjectBytes + rand.IntN(contentCount)
 }
 
-func (t *contentTable) getBody(size int) []byte {
-	return t.bodies[size-minObjectBytes]
+func (t *contentTable) getBody(object content) []byte {
+	body := append(make([]byte, 0, object.size), t.prefixes[object.size-minObjectBytes]...)
+	return binary.LittleEndian.AppendUint64(body, object.id)
 }
 
-func (t *contentTable) getETag(size int) []byte {
-	return t.etags[size-minObjectBytes][:]
+// etagHasher holds the buffers of one ETag computation, which would otherwise escape to the heap.
+type etagHasher struct {
+	digest resumableHash
+	buffer [md5.Size]byte
 }
 
-// matchesEntry reports whether entry has the size and ETag of the body of size bytes.
-func (t *contentTable) matchesEntry(entry *s3client.ListEntry, size int) bool {
-	return entry.Size == int64(size) && bytes.Equal(entry.ETag, t.getETag(size))
+var etagHasherPool = sync.Pool{New: func() any { return &etagHasher{digest: md5.New().(resumableHash)} }}
+
+func (t *contentTable) getETag(object content) (etag etagText) {
+	hasher := etagHasherPool.Get().(*etagHasher)
+	defer etagHasherPool.Put(hasher)
+	_ = hasher.digest.UnmarshalBinary(t.hashStates[object.size-minObjectBytes]) // The state is MarshalBinary's own.
+	_, _ = hasher.digest.Write(binary.LittleEndian.AppendUint64(hasher.buffer[:0], object.id))
+	hex.Encode(etag[:], hasher.digest.Sum(hasher.buffer[:0]))
+	return etag
+}
+
+// String returns the ETag without quotes.
+func (e etagText) String() string {
+	return string(e[:])
+}
+
+// fingerprintETag reduces an ETag to 32 bits, each of which depends on all its digits.
+func fingerprintETag(etag *etagText) uint32 {
+	const multiplier = 0x9e3779b97f4a7c15
+	words := binary.LittleEndian
+	high, low := bits.Mul64(words.Uint64(etag[0:])+words.Uint64(etag[8:])*multiplier, words.Uint64(etag[16:])+words.Uint64(etag[24:])*multiplier)
+	return uint32((high ^ low) * multiplier >> 32)
+}
+
+// matchesEntry reports whether entry has the size and ETag of object.
+func (t *contentTable) matchesEntry(entry *s3client.ListEntry, object content) bool {
+	etag := t.getETag(object)
+	return entry.Size == int64(object.size) && bytes.Equal(entry.ETag, etag[:])
+}
+
+// getFingerprints returns the fingerprint of each key's ETag. They are computed once, because an
+// MD5 block for each listed key would cost a lister more than receiving and parsing the page.
+func (d *Dataset) getFingerprints() []uint32 {
+	d.fingerprintsOnce.Do(func() {
+		d.fingerprints = make([]uint32, d.ObjectCount)
+		_ = runConcurrently(context.Background(), runtime.GOMAXPROCS(0), len(d.leaves), func(_ context.Context, leafIndex int) error {
+			for cursor := d.newCursor(d.leaves[leafIndex].firstIndex); cursor.leafIndex == leafIndex; cursor.advance() {
+				etag := d.contents.getETag(cursor.content)
+				d.fingerprints[cursor.index] = fingerprintETag(&etag)
+			}
+			return nil
+		})
+	})
+	return d.fingerprints
 }
 
 // DiscoverDataset reproduces the dataset that Load wrote to the target's bucket.

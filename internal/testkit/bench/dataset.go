@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 )
 
 const (
@@ -14,6 +15,7 @@ const (
 	MaxObjectCount = 2_000_000_000
 
 	maxProjectCount = 100
+	leafDepth       = 5
 	minLeafFiles    = 20
 	maxLeafFiles    = 200
 
@@ -39,6 +41,9 @@ type Dataset struct {
 
 	leaves   []leaf // In key order.
 	contents *contentTable
+
+	fingerprintsOnce sync.Once
+	fingerprints     []uint32
 }
 
 // leaf is a directory that holds files.
@@ -151,11 +156,29 @@ func (d *Dataset) getDirectory(index, depth int) string {
 
 // listProjects returns the top-level directories in key order.
 func (d *Dataset) listProjects() []string {
-	var projects []string
-	for index := 0; index < d.ObjectCount; index = d.findRange(projects[len(projects)-1]).end {
-		projects = append(projects, d.getDirectory(index, 1))
+	return d.listDirectories(1)
+}
+
+// listDirectories returns the directories at depth in key order.
+func (d *Dataset) listDirectories(depth int) []string {
+	var directories []string
+	for index := 0; index < d.ObjectCount; index = d.findRange(directories[len(directories)-1]).end {
+		directories = append(directories, d.getDirectory(index, depth))
 	}
-	return projects
+	return directories
+}
+
+// pickDisjointPrefixes returns count directories of the lowest depth that has as many, evenly spaced.
+func (d *Dataset) pickDisjointPrefixes(count int) ([]string, error) {
+	for depth := 1; depth <= leafDepth; depth++ {
+		if directories := d.listDirectories(depth); len(directories) >= count {
+			for index := range count {
+				directories[index] = directories[index*len(directories)/count]
+			}
+			return directories[:count], nil
+		}
+	}
+	return nil, fmt.Errorf("%d listers need a directory each, but the dataset has only %d", count, len(d.leaves))
 }
 
 // keyCursor generates consecutive keys by rewriting 11 bytes of one buffer.
@@ -164,8 +187,7 @@ type keyCursor struct {
 	index   int
 	// key is empty once index is past the last key.
 	key []byte
-	// size identifies the object's content in the dataset's contentTable.
-	size int
+	content
 
 	leafIndex int
 	leaf      leaf
@@ -210,7 +232,7 @@ func (c *keyCursor) generateFileName() {
 	name := (*[len(fileNameTemplate)]byte)(c.key[len(c.leaf.directory):])
 	name[ordinalOffset], name[ordinalOffset+1], name[ordinalOffset+2] = byte('0'+ordinal/100), byte('0'+ordinal/10%10), byte('0'+ordinal%10)
 	binary.LittleEndian.PutUint64(name[hashOffset:], formatNibbles(hash))
-	c.size = minObjectBytes + int((hash>>32)*contentCount>>32)
+	c.content = content{size: minObjectBytes + int((hash>>32)*contentCount>>32), id: hash}
 }
 
 // mixBits is the SplitMix64 finalizer.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"crypto/md5"
 	"crypto/sha256"
 	"fmt"
 	"strings"
@@ -57,11 +58,22 @@ func TestProjectSizesFollowZipfsLaw(t *testing.T) {
 func TestDatasetIsReproducible(t *testing.T) {
 	dataset, digest := buildDataset(t, 1, 10_000), sha256.New()
 	for cursor := dataset.newCursor(0); len(cursor.key) > 0; cursor.advance() {
-		fmt.Fprintf(digest, "%s %s\n", cursor.key, dataset.contents.getETag(cursor.size))
+		fmt.Fprintf(digest, "%s %s\n", cursor.key, dataset.contents.getETag(cursor.content))
 	}
-	const expected = "7c40d101b8dcb0e3"
+	const expected = "bae4ed2480e0fa7c"
 	if actual := fmt.Sprintf("%.8x", digest.Sum(nil)); actual != expected {
 		t.Fatalf("expected digest %s, actual %s", expected, actual)
+	}
+}
+
+func TestEveryObjectHasItsOwnETag(t *testing.T) {
+	dataset, etags := buildDataset(t, 1, 20_000), map[etagText]bool{}
+	for cursor := dataset.newCursor(0); len(cursor.key) > 0; cursor.advance() {
+		body, etag := dataset.contents.getBody(cursor.content), dataset.contents.getETag(cursor.content)
+		if len(body) != cursor.size || etag.String() != fmt.Sprintf("%x", md5.Sum(body)) || etags[etag] {
+			t.Fatalf("key %q has %d bytes and the wrong or repeated ETag %s", cursor.key, len(body), etag)
+		}
+		etags[etag] = true
 	}
 }
 

@@ -39,6 +39,11 @@ type transientKey struct {
 	latestWrite atomic.Pointer[keyWrite]
 }
 
+// getContent returns what a PUT of size bytes writes to the key.
+func (k *transientKey) getContent(size int) content {
+	return content{size: size, id: uint64(k.position)}
+}
+
 // keyWrite is a PUT of size bytes, or a DELETE. It is recorded before it is sent.
 type keyWrite struct {
 	size int

@@ -12,9 +12,9 @@ import (
 	"shardwalk/internal/s3/s3client"
 )
 
-// maxProbeWait bounds how long a pass waits for its probes. They go through
+// maxCanaryWait bounds how long a pass waits for its canaries. They go through
 // other nodes, and one paused node must not hold back every lister.
-const maxProbeWait = 500 * time.Millisecond
+const maxCanaryWait = 500 * time.Millisecond
 
 // errPassCut ends a pass that is still running when the wave's duration is over.
 var errPassCut = errors.New("the wave's duration is over")
@@ -27,17 +27,22 @@ type lister struct {
 	*wave
 	// index is unique among all client machines.
 	index         int
-	endpointIndex int
-	// olderProbe and newerProbe exist, and only this lister writes them.
-	olderProbe, newerProbe *transientKey
-	probesInFlight         atomic.Int32
+	endpointIndex atomic.Int64
+	// prefix is empty unless the lister has a prefix of its own, and keys are the dataset's keys under it.
+	prefix string
+	keys   indexRange
+	// pause stands for the time that a stock client spends on each page.
+	pause time.Duration
+	// olderCanary and newerCanary exist, and only this lister writes them.
+	olderCanary, newerCanary *transientKey
+	canariesInFlight         atomic.Int32
 
 	checker     *passChecker
-	isFirstPage bool
+	isFirstPage atomic.Bool
 }
 
-func (l *lister) addProbeKey() *transientKey {
-	return l.ledger.addKey(rand.IntN(l.ledger.dataset.ObjectCount))
+func (l *lister) addCanaryKey() *transientKey {
+	return l.ledger.addKey(l.keys.start + rand.IntN(l.keys.end-l.keys.start))
 }
 
 // run makes one pass, or passes until the deadline if there is one.
@@ -62,14 +67,21 @@ func (l *lister) run(ctx context.Context) {
 
 func (l *lister) runPass(ctx context.Context) (time.Duration, error) {
 	var start time.Time
-	l.isFirstPage = true
+	l.isFirstPage.Store(true)
 	for range max(l.options.repeatCount, 1) {
-		startAfter := l.pickStart()
-		l.prepareChecker(ctx, l.ledger.dataset.findIndex(startAfter))
+		request := s3client.ListRequest{
+			Bucket: l.target.Bucket, Prefix: l.prefix, StartAfter: l.pickStart(),
+			V1: l.options.API == APIV1, ForceWalk: l.options.ForceWalk, Gzip: l.options.Gzip,
+		}
+		l.prepareChecker(ctx, max(l.keys.start, l.ledger.dataset.findIndex(request.StartAfter)))
 		if start.IsZero() {
 			start = time.Now()
 		}
-		_, err := l.listPrefix(ctx, "", startAfter)
+		list := l.listPages
+		if l.options.API == APIDirectories {
+			list = l.walkDirectories
+		}
+		err := list(ctx, request)
 		if err == nil {
 			l.checker.finish()
 		}
@@ -84,37 +96,38 @@ func (l *lister) runPass(ctx context.Context) (time.Duration, error) {
 // pickStart makes directory walkers begin in different projects, so that they
 // do not all ask for the same directory at once. Other passes cover the bucket.
 func (l *lister) pickStart() (startAfter string) {
-	if dataset := l.ledger.dataset; l.options.API == APIDirectories {
+	if dataset := l.ledger.dataset; l.options.API == APIDirectories && l.prefix == "" {
 		return strings.TrimSuffix(dataset.getDirectory(dataset.ObjectCount*l.index/l.options.ListerCount, 1), "/")
 	}
 	return ""
 }
 
-// prepareChecker creates, overwrites and deletes one probe key each, directly
+// prepareChecker creates, overwrites and deletes one canary key each, directly
 // before the pass begins: the writes that a stale cache is most likely to miss.
 func (l *lister) prepareChecker(ctx context.Context, startIndex int) {
-	var probes map[*transientKey]int
-	if l.options.WritesPerSecond > 0 && l.probesInFlight.Load() == 0 {
-		created, overwritten, deleted := l.addProbeKey(), l.newerProbe, l.olderProbe
-		l.olderProbe, l.newerProbe = overwritten, created
-		probes = map[*transientKey]int{created: pickObjectSize(), overwritten: pickObjectSize(), deleted: absentSize}
+	var canaries map[*transientKey]int
+	if l.options.WritesPerSecond > 0 && l.canariesInFlight.Load() == 0 {
+		created, overwritten, deleted := l.addCanaryKey(), l.newerCanary, l.olderCanary
+		l.olderCanary, l.newerCanary = overwritten, created
+		canaries = map[*transientKey]int{created: pickObjectSize(), overwritten: pickObjectSize(), deleted: absentSize}
 	}
 	l.checker = newPassChecker(l.ledger, startIndex, l.recorder.recordViolation)
-	if len(probes) > 0 {
-		l.writeProbes(ctx, probes)
+	l.checker.endIndex = l.keys.end
+	if len(canaries) > 0 {
+		l.writeCanaries(ctx, canaries)
 	}
 	l.checker.begin()
 }
 
-// writeProbes writes the given size to each key, and waits for at most maxProbeWait.
-func (l *lister) writeProbes(ctx context.Context, probes map[*transientKey]int) {
-	waitContext, cancel := context.WithTimeout(ctx, maxProbeWait)
+// writeCanaries writes the given size to each key, and waits for at most maxCanaryWait.
+func (l *lister) writeCanaries(ctx context.Context, canaries map[*transientKey]int) {
+	waitContext, cancel := context.WithTimeout(ctx, maxCanaryWait)
 	defer cancel()
-	l.probesInFlight.Store(int32(len(probes)))
-	for key, size := range probes {
-		l.probeGroup.Go(func() {
+	l.canariesInFlight.Store(int32(len(canaries)))
+	for key, size := range canaries {
+		l.canaryGroup.Go(func() {
 			l.writer.writeKey(ctx, key, size)
-			if l.probesInFlight.Add(-1) == 0 {
+			if l.canariesInFlight.Add(-1) == 0 {
 				cancel()
 			}
 		})
@@ -122,36 +135,33 @@ func (l *lister) writeProbes(ctx context.Context, probes map[*transientKey]int) 
 	<-waitContext.Done()
 }
 
-// listPrefix lists every key under prefix in order, and returns how many entries the prefix itself has.
-func (l *lister) listPrefix(ctx context.Context, prefix, startAfter string) (entryCount int, err error) {
-	request := s3client.ListRequest{
-		Bucket: l.target.Bucket, Prefix: prefix, StartAfter: startAfter,
-		V1: l.options.API == APIV1, ForceWalk: l.options.ForceWalk, Gzip: l.options.Gzip,
-	}
-	if l.options.API == APIDirectories {
-		request.Delimiter = "/"
-	}
+// listPages follows a listing without a delimiter to its end.
+func (l *lister) listPages(ctx context.Context, request s3client.ListRequest) error {
+	var waitTime, pauseTime time.Duration
 	for isTruncated := true; isTruncated; {
+		start := time.Now()
 		page, err := l.fetchPage(ctx, request)
 		if err != nil {
-			return 0, err
+			return err
 		}
-		isTruncated, entryCount = page.IsTruncated, entryCount+len(page.Objects)+len(page.CommonPrefixes)
+		waitTime, isTruncated = waitTime+time.Since(start), page.IsTruncated
 		l.advanceRequest(&request, page)
-		directories := make([]string, len(page.CommonPrefixes))
-		for index, directory := range page.CommonPrefixes {
-			directories[index] = string(directory)
-		}
-		isAscending := l.checker.checkPage(page.Objects)
+		isValid := l.checkCommonPrefixes(request, page) && l.checker.checkPage(page.Objects)
 		page.Release()
-		if !isAscending {
-			return 0, errPassAborted
+		if !isValid {
+			return errPassAborted
 		}
-		if err := l.listDirectories(ctx, request, directories); err != nil {
-			return 0, err
+		if l.pause > 0 {
+			pauseTime += l.pause
+			sleepUntil(ctx, time.Now().Add(l.pause))
 		}
 	}
-	return entryCount, nil
+	if pauseTime > 0 {
+		l.recorder.update(func(result *Result) {
+			result.WaitPercents = append(result.WaitPercents, 100*waitTime.Seconds()/pauseTime.Seconds())
+		})
+	}
+	return nil
 }
 
 func (l *lister) advanceRequest(request *s3client.ListRequest, page *s3client.ListPage) {
@@ -164,23 +174,15 @@ func (l *lister) advanceRequest(request *s3client.ListRequest, page *s3client.Li
 	}
 }
 
-// listDirectories descends depth first. The dataset has files only in leaves,
-// so the keys reach the checker in ascending order.
-func (l *lister) listDirectories(ctx context.Context, parent s3client.ListRequest, directories []string) error {
-	for _, directory := range directories {
-		if parent.Delimiter == "" || len(directory) <= len(parent.Prefix) || !strings.HasPrefix(directory, parent.Prefix) {
-			l.recorder.recordViolation(newViolation(UnknownKey, "common prefix %q cannot occur under prefix %q with delimiter %q", directory, parent.Prefix, parent.Delimiter))
-			return errPassAborted
-		}
-		entryCount, err := l.listPrefix(ctx, directory, "")
-		if err != nil {
-			return err
-		}
-		if entryCount == 0 {
-			l.recorder.recordViolation(newViolation(EmptyPrefix, "common prefix %q has no key under it", directory))
+// checkCommonPrefixes returns false after reporting a common prefix that request cannot have.
+func (l *lister) checkCommonPrefixes(request s3client.ListRequest, page *s3client.ListPage) bool {
+	for _, directory := range page.CommonPrefixes {
+		if request.Delimiter == "" || len(directory) <= len(request.Prefix) || !strings.HasPrefix(string(directory), request.Prefix) {
+			l.recorder.recordViolation(newViolation(UnknownKey, "common prefix %q cannot occur under prefix %q with delimiter %q", directory, request.Prefix, request.Delimiter))
+			return false
 		}
 	}
-	return nil
+	return true
 }
 
 func (l *lister) fetchPage(ctx context.Context, request s3client.ListRequest) (page *s3client.ListPage, err error) {
@@ -188,29 +190,29 @@ func (l *lister) fetchPage(ctx context.Context, request s3client.ListRequest) (p
 	if !l.deadline.IsZero() && start.After(l.deadline) {
 		return nil, errPassCut
 	}
-	last := l.target.Send(ctx, l.endpointIndex, func(ctx context.Context, client *s3client.Client) (err error) {
+	last := l.listEndpoints.Send(ctx, int(l.endpointIndex.Load()), func(ctx context.Context, client *s3client.Client) (err error) {
 		page, err = client.ListObjects(ctx, request)
 		return err
-	}, s3client.IsTransient, l.recorder.recordFailure)
+	}, s3client.IsTransient, func(failed s3client.Attempt) { l.recorder.recordFailure(l.toResultAttempt(failed)) })
 	end := time.Now()
 	if last.Err != nil {
 		if request.ContinuationToken != "" && s3client.GetStatusCode(last.Err) == http.StatusBadRequest {
-			l.recorder.recordViolation(newViolation(RejectedToken, "%s refused the token of the previous page: %v", l.target.Clients[last.EndpointIndex].Endpoint(), last.Err))
+			l.recorder.recordViolation(newViolation(RejectedToken, "%s refused the token of the previous page: %v", l.listEndpoints.Clients[last.EndpointIndex].Endpoint(), last.Err))
 		}
 		return nil, last.Err
 	}
 	l.recorder.update(func(result *Result) {
-		result.addRequest(start, last, end, page.WireBytes)
-		if l.isFirstPage {
+		result.addRequest(start, l.toResultAttempt(last), end, page.WireBytes)
+		if l.isFirstPage.Swap(false) {
 			result.FirstPageLatency.Record(end.Sub(start))
 		}
 		if page.Source != "" {
 			result.Sources[page.Source]++
 		}
 	})
-	l.isFirstPage, l.endpointIndex = false, last.EndpointIndex
 	if l.options.Rotate {
-		l.endpointIndex++
+		last.EndpointIndex++
 	}
+	l.endpointIndex.Store(int64(last.EndpointIndex))
 	return page, nil
 }

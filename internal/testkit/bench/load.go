@@ -39,9 +39,9 @@ func Load(ctx context.Context, target *Target, dataset *Dataset, options LoadOpt
 
 func putDatasetObject(ctx context.Context, client *s3client.Client, bucket string, object keyCursor) (int, error) {
 	contents := object.dataset.contents
-	etag, err := client.PutObject(ctx, bucket, string(object.key), contents.getBody(object.size))
-	if err == nil && etag != string(contents.getETag(object.size)) {
-		err = newViolation(WrongContent, "PUT of %q returned ETag %s, expected %s", object.key, etag, contents.getETag(object.size))
+	etag, err := client.PutObject(ctx, bucket, string(object.key), contents.getBody(object.content))
+	if err == nil && etag != contents.getETag(object.content).String() {
+		err = newViolation(WrongContent, "PUT of %q returned ETag %s, expected %s", object.key, etag, contents.getETag(object.content))
 	}
 	return object.size, err
 }
@@ -64,12 +64,18 @@ func (o loadOrder) getKeyIndex(requestIndex int) int {
 	return (o.offset+requestIndex*o.stride)%o.count*o.share.getCount() + o.share.Index
 }
 
-func prepareBucket(ctx context.Context, target *Target, dataset *Dataset) error {
-	err := target.Retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error {
-		return client.CreateBucket(ctx, target.Bucket)
-	})
+// ensureBucket creates bucket unless it exists.
+func ensureBucket(ctx context.Context, target *Target, bucket string) error {
+	err := target.Retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error { return client.CreateBucket(ctx, bucket) })
 	if code := s3client.GetErrorCode(err); err != nil && code != "BucketAlreadyOwnedByYou" && code != "BucketAlreadyExists" {
-		return fmt.Errorf("create bucket %q: %w", target.Bucket, err)
+		return fmt.Errorf("create bucket %q: %w", bucket, err)
+	}
+	return nil
+}
+
+func prepareBucket(ctx context.Context, target *Target, dataset *Dataset) error {
+	if err := ensureBucket(ctx, target, target.Bucket); err != nil {
+		return err
 	}
 	existing, err := DiscoverDataset(ctx, target)
 	switch {

@@ -1,5 +1,7 @@
 package bench
 
+import "slices"
+
 // measure is a figure derived from a Result: a table row and a JSON summary key.
 type measure struct {
 	key, label string
@@ -34,6 +36,8 @@ var tableMeasures = []measure{
 	{"median_pass_seconds", "median pass (s)", func(r *Result) (float64, bool) { return r.Passes.GetQuantile(0.5).Seconds(), r.Passes.Count > 0 }},
 	newOptionalCountMeasure("complete_passes", "complete passes", func(r *Result) int { return r.Passes.Count }),
 	newOptionalCountMeasure("cut_passes", "passes cut short", func(r *Result) int { return r.CutPassCount }),
+	newWaitMeasure("median_wait_percent", "waiting adds, median pass (%)", 0.5),
+	newWaitMeasure("max_wait_percent", "waiting adds, worst pass (%)", 1),
 	rateMeasure,
 	{"megabytes_per_second", "MB/s", func(r *Result) (float64, bool) { return divide(float64(r.Bytes)/1e6, r.GetSeconds()), r.Bytes > 0 }},
 	p50Measure,
@@ -54,6 +58,13 @@ var tableMeasures = []measure{
 	{"client_cpu_ms_per_request", "client CPU (ms/request)", func(r *Result) (float64, bool) {
 		return divide(1000*r.ClientCPUSeconds, float64(r.Latency.Count)), true
 	}},
+	newProxyMeasure("proxy_cpu_ms_per_request", "proxy CPU (ms/request)", func(r *Result, total ProxyUsage) float64 {
+		return divide(1000*total.CPUSeconds, float64(r.Latency.Count))
+	}),
+	newProxyMeasure("proxy_bytes_per_key", "bytes to a proxy for each object", func(r *Result, total ProxyUsage) float64 {
+		return total.ReceivedBytes / float64(len(r.Proxies)*r.ObjectCount)
+	}),
+	newProxyMeasure("proxy_peak_resident_mib", "peak proxy memory (MiB)", func(_ *Result, total ProxyUsage) float64 { return total.PeakResidentMiB }),
 	serverCPUMeasure,
 	scannedRecordsMeasure,
 	newServerMeasure("block_walks", "block walks", func(r *Result) float64 { return r.Server.BlockWalks }),
@@ -80,6 +91,25 @@ func newQuantileMeasure(key, label string, fraction float64, getHistogram func(*
 	return measure{key, label, func(r *Result) (float64, bool) {
 		histogram := getHistogram(r)
 		return histogram.getMilliseconds(fraction), histogram.Count > 0
+	}}
+}
+
+func newWaitMeasure(key, label string, fraction float64) measure {
+	return measure{key, label, func(r *Result) (float64, bool) {
+		if len(r.WaitPercents) == 0 {
+			return 0, false
+		}
+		return slices.Sorted(slices.Values(r.WaitPercents))[int(fraction*float64(len(r.WaitPercents)-1))], true
+	}}
+}
+
+// newProxyMeasure is omitted on the direct route.
+func newProxyMeasure(key, label string, getValue func(*Result, ProxyUsage) float64) measure {
+	return measure{key, label, func(r *Result) (float64, bool) {
+		if len(r.Proxies) == 0 {
+			return 0, false
+		}
+		return getValue(r, combineProxyUsage(r.Proxies)), true
 	}}
 }
 

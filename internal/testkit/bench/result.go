@@ -37,6 +37,8 @@ type Result struct {
 	CutPassCount     int            `json:"cut_passes,omitzero"`
 	FirstPageLatency Histogram      `json:"first_page_latency,omitzero"`
 	Sources          map[string]int `json:"list_sources,omitempty"`
+	// WaitPercents has, for each pass of a lister that pauses, its time in requests as a percentage of its pauses.
+	WaitPercents []float64 `json:"wait_percents,omitempty"`
 
 	// WriteLatency covers acknowledged background writes, from their scheduled time.
 	WriteLatency      Histogram `json:"write_latency,omitzero"`
@@ -48,6 +50,7 @@ type Result struct {
 
 	ClientCPUSeconds float64           `json:"client_cpu_seconds"`
 	Server           *ServerUsage      `json:"server,omitempty"`
+	Proxies          []ProxyUsage      `json:"proxies,omitempty"`
 	Endpoints        []*EndpointResult `json:"endpoints"`
 
 	series []seriesPoint
@@ -128,6 +131,8 @@ func (r *Result) merge(other *Result) error {
 	r.CutPassCount += other.CutPassCount
 	r.FirstPageLatency.Merge(&other.FirstPageLatency)
 	r.Sources = addCounts(r.Sources, other.Sources)
+	r.WaitPercents = append(r.WaitPercents, other.WaitPercents...)
+	r.Proxies = append(r.Proxies, other.Proxies...)
 	r.WriteLatency.Merge(&other.WriteLatency)
 	r.OfferedWriteCount += other.OfferedWriteCount
 	r.FreshnessCheckCount += other.FreshnessCheckCount

@@ -45,6 +45,8 @@ func ListScenarios() []Scenario {
 	return []Scenario{
 		{"cold-start", "the wave with simultaneous and with staggered starts, each beside the ceiling", true, runColdStart},
 		{"single-lister", "one lister beside the ceiling", true, runSingleLister},
+		{"own-prefixes", "each lister on a directory of its own, so that there is nothing to share", true, runOwnPrefixes},
+		{"night", "listers that pause after each page and start at random times, on three buckets", true, runNight},
 		{"rotate", "listers that change node on every page, beside listers that stay", true, runRotate},
 		{"markers", "V1 markers and start-after beside V2 tokens", true, runMarkers},
 		{"small-cache", "the looped wave with the caches capped at a quarter of the listing (restarts the nodes of --dev-dir)", true, runSmallCache},

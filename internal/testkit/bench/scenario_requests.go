@@ -158,7 +158,7 @@ func runSmallObjects(ctx context.Context, run *scenarioRun) error {
 
 func getDatasetObject(ctx context.Context, client *s3client.Client, bucket string, object keyCursor) (int, error) {
 	body, _, err := client.GetObject(ctx, bucket, string(object.key))
-	if err == nil && !bytes.Equal(body, object.dataset.contents.getBody(object.size)) {
+	if err == nil && !bytes.Equal(body, object.dataset.contents.getBody(object.content)) {
 		err = newViolation(WrongContent, "GET of %q returned %d bytes that differ from the %d written", object.key, len(body), object.size)
 	}
 	return len(body), err
@@ -166,7 +166,7 @@ func getDatasetObject(ctx context.Context, client *s3client.Client, bucket strin
 
 func headDatasetObject(ctx context.Context, client *s3client.Client, bucket string, object keyCursor) (int, error) {
 	info, err := client.HeadObject(ctx, bucket, string(object.key))
-	if etag := object.dataset.contents.getETag(object.size); err == nil && (info.Size != int64(object.size) || info.ETag != string(etag)) {
+	if etag := object.dataset.contents.getETag(object.content); err == nil && (info.Size != int64(object.size) || info.ETag != etag.String()) {
 		err = newViolation(WrongContent, "HEAD of %q returned size %d and ETag %s, expected %d and %s", object.key, info.Size, info.ETag, object.size, etag)
 	}
 	return 0, err

@@ -27,6 +27,7 @@ func findScenario(name string) Scenario {
 // The scenarios that need processes are tested through the command, in package e2e/benchmarks.
 func TestScenariosReportTheirRunsAndRemoveTemporaryBuckets(t *testing.T) {
 	for name, expectedRuns := range map[string][]string{
+		"own-prefixes":  {"own prefixes"},
 		"rotate":        {"same node", "rotating"},
 		"markers":       {"v2", "v1", "start-after"},
 		"amplification": {"first page", "last page", "tenth", "full"},

@@ -69,6 +69,11 @@ func runSingleLister(ctx context.Context, run *scenarioRun) error {
 	return err
 }
 
+func runOwnPrefixes(ctx context.Context, run *scenarioRun) error {
+	_, err := run.runWave(ctx, "own prefixes", func(options *WaveOptions) { options.OwnPrefixes = true })
+	return err
+}
+
 func runRotate(ctx context.Context, run *scenarioRun) error {
 	return run.compareVariants(ctx,
 		waveVariant{"same node", func(options *WaveOptions) { options.Rotate = false }},

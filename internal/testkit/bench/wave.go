@@ -1,11 +1,15 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"shardwalk/internal/s3/s3client"
 )
 
 // keysPerPage is the page size that S3 stores use by default.
@@ -22,7 +26,7 @@ const (
 	APIV1 ListAPI = "v1"
 	// APIStartAfter sends the last key as start-after, with no token.
 	APIStartAfter ListAPI = "start-after"
-	// APIDirectories lists each directory with delimiter=/, depth first.
+	// APIDirectories lists each directory with delimiter=/, depth first, with several requests in flight.
 	APIDirectories ListAPI = "directories"
 )
 
@@ -41,10 +45,18 @@ type WaveOptions struct {
 	Rotate    bool
 	ForceWalk bool
 	Gzip      bool
+	// OwnPrefixes gives each lister a directory of its own, so that no two share a page.
+	OwnPrefixes bool
+	// MinPause and MaxPause bound the listers' pauses after each page. Each lister keeps one value.
+	MinPause, MaxPause time.Duration
+	// StartProxy, if set, selects the proxied route. Writes always go to the target.
+	StartProxy func(context.Context) (*Proxy, error)
 	// Cold drops every node's listing cache before the wave.
 	Cold  bool
 	Share ClientShare
 
+	// hasRandomStarts draws each start from Stagger, instead of spacing them evenly.
+	hasRandomStarts bool
 	// repeatCount makes a pass list the bucket that many times.
 	repeatCount int
 	// onStart runs concurrently with the wave; its context ends with the last lister.
@@ -60,6 +72,8 @@ func (o *WaveOptions) Validate() error {
 		return fmt.Errorf("writes per second %g must be between 0 and 1000000", o.WritesPerSecond)
 	case o.Stagger < 0 || o.Duration < 0:
 		return fmt.Errorf("stagger %s and duration %s must not be negative", o.Stagger, o.Duration)
+	case o.MinPause < 0 || o.MaxPause < o.MinPause || (o.MaxPause > 0 && o.API == APIDirectories):
+		return fmt.Errorf("pauses from %s to %s must be an ascending range from 0 on, and exclude the directories API", o.MinPause, o.MaxPause)
 	case !slices.Contains([]ListAPI{APIV2, APIV1, APIStartAfter, APIDirectories}, o.API):
 		return fmt.Errorf("list API %q must be v2, v1, start-after or directories", o.API)
 	}
@@ -76,14 +90,23 @@ func (o *WaveOptions) estimateDuration(objectCount int) time.Duration {
 	return o.Stagger + time.Duration(objectCount/keysPerPage)*pageLatency
 }
 
+func (o *WaveOptions) pickStartDelay(listerIndex int) time.Duration {
+	if o.hasRandomStarts {
+		return rand.N(o.Stagger + 1)
+	}
+	return o.Stagger * time.Duration(listerIndex) / time.Duration(o.ListerCount)
+}
+
 // wave is the state that the listers of one run share.
 type wave struct {
-	options    WaveOptions
-	target     *Target
-	ledger     *ledger
-	recorder   *recorder
-	writer     *writer
-	probeGroup sync.WaitGroup
+	options WaveOptions
+	target  *Target
+	// listEndpoints are the target's, or the proxy.
+	listEndpoints *s3client.EndpointGroup
+	ledger        *ledger
+	recorder      *recorder
+	writer        *writer
+	canaryGroup   sync.WaitGroup
 	// deadline is zero when each lister makes one pass.
 	deadline time.Time
 }
@@ -94,40 +117,54 @@ func RunWave(ctx context.Context, target *Target, dataset *Dataset, options Wave
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	run := &wave{options: options, target: target, ledger: newLedger(dataset), recorder: newRecorder(target, options.Name, dataset)}
+	run := &wave{options: options, target: target, listEndpoints: target.EndpointGroup, ledger: newLedger(dataset), recorder: newRecorder(target, options.Name, dataset)}
 	run.writer = newWriter(target, run.ledger, run.recorder, options.WritesPerSecond/float64(options.Share.getCount()))
 	defer run.writer.removeKeys(ctx)
 	listers, err := run.prepare(ctx)
 	if err != nil {
 		return nil, err
 	}
+	if options.StartProxy != nil {
+		stopProxy, err := run.routeThroughProxy(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer stopProxy()
+	}
 	expectedPageCount := 0
 	if options.Duration == 0 && options.API != APIDirectories {
 		expectedPageCount = len(listers) * max(options.repeatCount, 1) * (1 + dataset.ObjectCount/keysPerPage)
 	}
 	run.recorder.result.Concurrency = len(listers)
-	err = run.recorder.measure(ctx, options.Share, expectedPageCount, func(start time.Time) { run.runListers(ctx, start, listers) })
-	return run.recorder.result, err
+	var waitErr error
+	err = run.recorder.measure(ctx, options.Share, expectedPageCount, func(start time.Time) { waitErr = run.runListers(ctx, start, listers) })
+	return run.recorder.result, cmp.Or(err, waitErr)
 }
 
-func (w *wave) prepare(ctx context.Context) ([]*lister, error) {
-	var listers []*lister
-	var probes []*transientKey
+func (w *wave) prepare(ctx context.Context) (listers []*lister, err error) {
+	dataset := w.ledger.dataset
+	dataset.getFingerprints() // Outside the measured phase.
+	prefixes := make([]string, w.options.ListerCount)
+	if w.options.OwnPrefixes {
+		if prefixes, err = dataset.pickDisjointPrefixes(w.options.ListerCount); err != nil {
+			return nil, err
+		}
+	}
+	var canaries []*transientKey
 	for index := range w.options.ListerCount {
 		if !w.options.Share.ownsItem(index) {
 			continue
 		}
-		next := &lister{wave: w, index: index, endpointIndex: index}
-		if w.options.ListerCount < len(w.target.Clients) {
-			next.endpointIndex = index * len(w.target.Clients) / w.options.ListerCount
-		}
+		next := &lister{wave: w, index: index, prefix: prefixes[index], keys: dataset.findRange(prefixes[index])}
+		next.pause = w.options.MinPause + rand.N(w.options.MaxPause-w.options.MinPause+1)
+		next.endpointIndex.Store(int64(max(index, index*len(w.target.Clients)/w.options.ListerCount)))
 		if w.options.WritesPerSecond > 0 {
-			next.olderProbe, next.newerProbe = next.addProbeKey(), next.addProbeKey()
-			probes = append(probes, next.olderProbe, next.newerProbe)
+			next.olderCanary, next.newerCanary = next.addCanaryKey(), next.addCanaryKey()
+			canaries = append(canaries, next.olderCanary, next.newerCanary)
 		}
 		listers = append(listers, next)
 	}
-	if err := w.writer.createKeys(ctx, probes); err != nil {
+	if err := w.writer.createKeys(ctx, canaries); err != nil {
 		return nil, err
 	}
 	if err := w.writer.prepare(ctx, w.options.estimateDuration(w.ledger.dataset.ObjectCount)); err != nil {
@@ -139,7 +176,7 @@ func (w *wave) prepare(ctx context.Context) ([]*lister, error) {
 	return listers, nil
 }
 
-func (w *wave) runListers(ctx context.Context, start time.Time, listers []*lister) {
+func (w *wave) runListers(ctx context.Context, start time.Time, listers []*lister) error {
 	if w.options.Duration > 0 {
 		w.deadline = start.Add(w.options.Duration)
 	}
@@ -151,7 +188,7 @@ func (w *wave) runListers(ctx context.Context, start time.Time, listers []*liste
 	}
 	for _, next := range listers {
 		listerGroup.Go(func() {
-			if sleepUntil(ctx, start.Add(w.options.Stagger*time.Duration(next.index)/time.Duration(w.options.ListerCount))) {
+			if sleepUntil(ctx, start.Add(w.options.pickStartDelay(next.index))) {
 				next.run(ctx)
 			}
 		})
@@ -159,7 +196,9 @@ func (w *wave) runListers(ctx context.Context, start time.Time, listers []*liste
 	listerGroup.Wait()
 	w.recorder.recordEnd()
 	cancelHook()
+	err := waitForOtherClients(ctx, w.target, w.options.Share)
 	stopWriter()
-	w.probeGroup.Wait()
+	w.canaryGroup.Wait()
 	hookGroup.Wait()
+	return err
 }

@@ -29,7 +29,7 @@ func newFixture(t *testing.T) *fixture {
 	t.Helper()
 	store, dataset := s3test.NewStore(testBucket), buildDataset(t, 5, 2500)
 	for cursor := dataset.newCursor(0); len(cursor.key) > 0; cursor.advance() {
-		store.Put(testBucket, string(cursor.key), dataset.contents.getBody(cursor.size))
+		store.Put(testBucket, string(cursor.key), dataset.contents.getBody(cursor.content))
 	}
 	clients, servers := store.StartEndpoints(t, 3)
 	return &fixture{store, servers, NewTarget(clients, testBucket), dataset}

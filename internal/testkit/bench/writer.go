@@ -79,7 +79,7 @@ func (w *writer) prepare(ctx context.Context, expectedDuration time.Duration) er
 func (w *writer) createKeys(ctx context.Context, keys []*transientKey) error {
 	return runConcurrently(ctx, setupConcurrency, len(keys), func(ctx context.Context, index int) error {
 		size := pickObjectSize()
-		request := w.buildRequest(w.ledger.formatKey(keys[index].position), size)
+		request := w.buildRequest(w.ledger.formatKey(keys[index].position), keys[index].getContent(size))
 		err := w.target.Retry(ctx, index, func(ctx context.Context, client *s3client.Client) error {
 			return w.ledger.recordWrite(keys[index], size, func() error { return request(ctx, client) })
 		})
@@ -132,7 +132,7 @@ func (w *writer) performWrite(ctx context.Context, index int) s3client.Attempt {
 	case choice < overwriteShare && w.countIdleKeys() > w.getReserveCount():
 		// The same content keeps the dataset intact; the key must still be listed exactly once.
 		cursor := w.ledger.dataset.newCursor(w.pickAnchor())
-		return w.send(ctx, string(cursor.key), cursor.size)
+		return w.send(ctx, string(cursor.key), cursor.content)
 	}
 	if key == nil { // For a DELETE, this happens only when the store has stalled for seconds.
 		key = w.ledger.addKey(w.pickAnchor())
@@ -169,23 +169,23 @@ func (w *writer) takeIdleKey(reserveCount int) *transientKey {
 // writeKey writes size to key, or deletes it, and records that in the ledger.
 func (w *writer) writeKey(ctx context.Context, key *transientKey, size int) (last s3client.Attempt) {
 	_ = w.ledger.recordWrite(key, size, func() error {
-		last = w.send(ctx, w.ledger.formatKey(key.position), size)
+		last = w.send(ctx, w.ledger.formatKey(key.position), key.getContent(size))
 		return last.Err
 	})
 	return last
 }
 
 // send fails over only when the request provably never left the client.
-func (w *writer) send(ctx context.Context, key string, size int) s3client.Attempt {
-	return w.target.Send(ctx, rand.IntN(len(w.target.Clients)), w.buildRequest(key, size), s3client.IsNotSent, w.recorder.recordFailure)
+func (w *writer) send(ctx context.Context, key string, object content) s3client.Attempt {
+	return w.target.Send(ctx, rand.IntN(len(w.target.Clients)), w.buildRequest(key, object), s3client.IsNotSent, w.recorder.recordFailure)
 }
 
-func (w *writer) buildRequest(key string, size int) s3client.RequestFunc {
+func (w *writer) buildRequest(key string, object content) s3client.RequestFunc {
 	return func(ctx context.Context, client *s3client.Client) error {
-		if size == absentSize {
+		if object.size == absentSize {
 			return client.DeleteObject(ctx, w.target.Bucket, key)
 		}
-		_, err := client.PutObject(ctx, w.target.Bucket, key, w.ledger.dataset.contents.getBody(size))
+		_, err := client.PutObject(ctx, w.target.Bucket, key, w.ledger.dataset.contents.getBody(object))
 		return err
 	}
 }
