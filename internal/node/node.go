@@ -23,8 +23,6 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3api"
-	"shardwalk/internal/s3/sigv4"
-	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/version"
 )
 
@@ -113,36 +111,24 @@ func (s *server) openCore(mux *rpc.Mux) (err error) {
 }
 
 func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsConfig *tls.Config) error {
-	records := accesskey.QuorumRecords{Client: s.core.Client, Walker: s.core.Walker}
-	keyStore, err := accesskey.NewStore(records, s.Secrets.DeriveKey(config.PurposeAccessKeys), s.getTime, s.Logger)
+	gateway, err := s.core.NewGateway(GatewayOptions{Secrets: s.Secrets, Settings: s.Cluster.Settings, Logger: s.Logger, Registerer: s.registry})
 	if err != nil {
 		return err
 	}
-	keyCache := accesskey.NewCache(keyStore, s.Secrets.RootAccessKey, s.Secrets.RootSecretKey)
-	// Draining requests still need key lookups, so the cache outlives ctx.
-	cacheContext, stopCache := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopCache()
-	go keyCache.Run(cacheContext)
-
-	verifier := sigv4.NewVerifier(sigv4.Options{Keys: keyCache, MaxSkew: s.Cluster.S3.MaxClockSkew})
 	adminOptions := admin.Options{
 		Cluster: s.Cluster, Self: s.Index, Node: s, Heal: s.core.Heal, Buckets: s.core.Buckets, Transport: s.endpoint,
-		Verifier: verifier, Credentials: keyCache, Keys: keyStore, Gatherer: s.registry, Logger: s.Logger,
+		Verifier: gateway.Verifier, Credentials: gateway.Credentials, Keys: gateway.Keys, Gatherer: s.registry, Logger: s.Logger,
 	}
 	if s.AllowFaultInjection {
 		adminOptions.Faults = s
 	}
 	adminHandler := admin.NewHandler(adminOptions)
 	adminHandler.Register(mux)
-	s3Handler := s3api.NewHandler(s3api.Options{
-		Verifier: verifier, Objects: s.core.Objects, Buckets: s.core.Buckets, Listing: s.core.Listing,
-		MaxConcurrentRequests: s.Cluster.S3.MaxRequests, Logger: s.Logger, Registerer: s.registry,
-	})
 	s3Server := s3api.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if strings.HasPrefix(request.URL.Path, admin.PathPrefix) {
 			adminHandler.ServeHTTP(writer, request)
 		} else {
-			s3Handler.ServeHTTP(writer, request)
+			gateway.Handler.ServeHTTP(writer, request)
 		}
 	}))
 	s3Server.TLSConfig = tlsConfig

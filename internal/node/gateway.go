@@ -1,0 +1,45 @@
+package node
+
+import (
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"shardwalk/internal/config"
+	"shardwalk/internal/s3/s3api"
+	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/store/accesskey"
+)
+
+// GatewayOptions configure a Gateway. Registerer may be nil.
+type GatewayOptions struct {
+	Secrets    *config.Secrets
+	Settings   config.Settings
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Gateway is the S3 API of a Core, without sockets.
+type Gateway struct {
+	Keys        *accesskey.Store
+	Credentials *accesskey.Cache
+	Verifier    *sigv4.Verifier
+	Handler     *s3api.Handler
+}
+
+// NewGateway returns the S3 API of c. Its background work ends with Close.
+func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
+	records := accesskey.QuorumRecords{Client: c.Client, Walker: c.Walker}
+	keys, err := accesskey.NewStore(records, options.Secrets.DeriveKey(config.PurposeAccessKeys), c.Client.Now, options.Logger)
+	if err != nil {
+		return nil, err
+	}
+	gateway := &Gateway{Keys: keys, Credentials: accesskey.NewCache(keys, options.Secrets.RootAccessKey, options.Secrets.RootSecretKey)}
+	c.tasks.Go(func() { gateway.Credentials.Run(c.lifetime) })
+	gateway.Verifier = sigv4.NewVerifier(sigv4.Options{Keys: gateway.Credentials, MaxSkew: options.Settings.S3.MaxClockSkew})
+	gateway.Handler = s3api.NewHandler(s3api.Options{
+		Verifier: gateway.Verifier, Objects: c.Objects, Buckets: c.Buckets, Listing: c.Listing,
+		MaxConcurrentRequests: options.Settings.S3.MaxRequests, Logger: options.Logger, Registerer: options.Registerer,
+	})
+	return gateway, nil
+}
