@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -70,6 +71,18 @@ func (g *guardedFS) recordReadError(err error) error {
 	return err
 }
 
+// refuseTableRead returns the guard's failure after a delay, or nil at once if there is none. Pebble repeats a
+// compaction or a scan of table statistics as soon as one of its reads fails, so without the delay it would use a
+// whole core until the database is closed, which waits for any sync in progress.
+func (g *guardedFS) refuseTableRead() error {
+	const retryDelay = 10 * time.Millisecond
+	err := g.getFailure()
+	if err != nil {
+		time.Sleep(retryDelay)
+	}
+	return err
+}
+
 // openForWrite returns the file from open or, after a failure, a file whose writes are discarded.
 func (g *guardedFS) openForWrite(open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
@@ -104,8 +117,14 @@ func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if !strings.HasSuffix(name, tableSuffix) {
+		return g.openForRead(name, options...)
+	}
+	if err := g.refuseTableRead(); err != nil {
+		return nil, err
+	}
 	// A sequential open is a long scan's second handle of a table that is open already.
-	if strings.HasSuffix(name, tableSuffix) && !slices.Contains(options, vfs.SequentialReadsOption) {
+	if !slices.Contains(options, vfs.SequentialReadsOption) {
 		if err := g.checkTableFooter(name); err != nil {
 			return nil, err
 		}
@@ -177,7 +196,11 @@ func (f *guardedFile) Read(buffer []byte) (int, error) {
 	return size, f.guard.recordReadError(err)
 }
 
+// ReadAt serves only tables: logs and manifests are read sequentially.
 func (f *guardedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := f.guard.refuseTableRead(); err != nil {
+		return 0, err
+	}
 	size, err := f.File.ReadAt(buffer, offset)
 	return size, f.guard.recordReadError(err)
 }
