@@ -86,7 +86,7 @@ func (c *Client) ListKeys(ctx context.Context) ([]accesskey.Key, error) {
 func (c *Client) AddKey(ctx context.Context, grant accesskey.Grant) (*accesskey.Key, error) {
 	return sendRequest[*accesskey.Key](ctx, c, http.MethodPost, keysPath, url.Values{
 		"description": {grant.Description}, "admin": {strconv.FormatBool(grant.IsAdmin)},
-		"read-only": grant.ReadOnlyBuckets, "read-write": grant.ReadWriteBuckets,
+		"read-only": grant.ReadOnlyScopes, "read-write": grant.ReadWriteScopes, "no-delete": {strconv.FormatBool(grant.DeniesDelete)},
 	})
 }
 

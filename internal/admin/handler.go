@@ -99,7 +99,7 @@ func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, startTime: time.Now()}
 	h.addRoute("GET "+statusPath, func(context.Context, url.Values) (any, error) { return h.gatherStatus(), nil })
 	h.addRoute("GET "+keysPath, func(ctx context.Context, _ url.Values) (any, error) { return options.Keys.ListKeys(ctx) })
-	h.addRoute("POST "+keysPath, h.addKey, "description", "admin", "read-only", "read-write")
+	h.addRoute("POST "+keysPath, h.addKey, "description", "admin", "read-only", "read-write", "no-delete")
 	h.addRoute("POST "+rotateKeyPath, h.rotateKey, "id")
 	h.addRoute("POST "+revokeKeyPath, h.revokeKey, "id")
 	h.addRoute("POST "+diskPath+string(ScrubDisk), h.startScrub, "node", "disk")

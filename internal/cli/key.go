@@ -36,18 +36,20 @@ func newKeyCommand() *cobra.Command {
 func newKeyAddCommand() *cobra.Command {
 	var grant accesskey.Grant
 	command := &cobra.Command{
-		Use:     "add",
-		Short:   "Create a key and print its secret, which is shown only once",
-		Example: `  shardwalk key add --read-only results,archive --description "nightly audit"`,
-		Args:    cobra.NoArgs,
+		Use:   "add",
+		Short: "Create a key and print its secret, which is shown only once",
+		Example: `  shardwalk key add --read-only results,archive --description "nightly audit"
+  shardwalk key add --read-write results/p001/ --read-only reference --no-delete`,
+		Args: cobra.NoArgs,
 	}
-	command.Flags().StringSliceVar(&grant.ReadOnlyBuckets, "read-only", nil, "buckets that the key may list and read")
-	command.Flags().StringSliceVar(&grant.ReadWriteBuckets, "read-write", nil, "buckets that the key may also write and delete")
+	command.Flags().StringSliceVar(&grant.ReadOnlyScopes, "read-only", nil, "each BUCKET or BUCKET/PREFIX/ that the key may list and read")
+	command.Flags().StringSliceVar(&grant.ReadWriteScopes, "read-write", nil, "each BUCKET or BUCKET/PREFIX/ in which the key may also write and delete")
+	command.Flags().BoolVar(&grant.DeniesDelete, "no-delete", false, "refuse the key's deletes of objects and buckets; it can still overwrite an object")
 	command.Flags().BoolVar(&grant.IsAdmin, "admin", false, "permit everything, as the root key does")
 	command.Flags().StringVar(&grant.Description, "description", "", "note that \"key list\" shows")
 	command.MarkFlagsOneRequired("read-only", "read-write", "admin")
 	return bindAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) (any, func(io.Writer) error, error) {
-		for _, names := range [][]string{grant.ReadOnlyBuckets, grant.ReadWriteBuckets} {
+		for _, names := range [][]string{grant.ReadOnlyScopes, grant.ReadWriteScopes} {
 			for index := range names {
 				names[index] = strings.TrimSpace(names[index])
 			}
@@ -72,11 +74,11 @@ func listKeys(ctx context.Context, client *admin.Client, _ []string) (any, func(
 		table := newTableWriter(output)
 		fmt.Fprintln(table, "ACCESS KEY\tCREATED\tREAD-ONLY\tREAD-WRITE\tDESCRIPTION")
 		for _, key := range keys {
-			readWrite := cmp.Or(strings.Join(key.ReadWriteBuckets, ","), "-")
+			readWrite := cmp.Or(strings.Join(key.ReadWriteScopes, ","), "-")
 			if key.IsAdmin {
 				readWrite = "(admin)"
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", key.ID, key.Created.Format(time.RFC3339), cmp.Or(strings.Join(key.ReadOnlyBuckets, ","), "-"), readWrite, key.Description)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", key.ID, key.Created.Format(time.RFC3339), cmp.Or(strings.Join(key.ReadOnlyScopes, ","), "-"), readWrite, key.Description)
 		}
 		return table.Flush()
 	}, nil

@@ -149,7 +149,7 @@ func flattenTable(table map[string]any, keyPrefix string, values map[string]any)
 
 func assignValue(field Field, value any) error {
 	elements, isArray := value.([]any)
-	if _, isList := field.target.(*[]string); isArray && !isList {
+	if isArray && field.Type() != listType {
 		return errors.New("expected a single value: remove the brackets")
 	}
 	if !isArray {

@@ -44,12 +44,14 @@ type Field struct {
 	// Key is the dotted name in the file.
 	Key  string
 	Help string
-	// target is a *bool, *int, *ByteSize, *time.Duration, *string, *[]string or hexBytes.
+	// target is a *bool, *int, *ByteSize, *time.Duration, *string, *[]string, *NameList or hexBytes.
 	target any
 }
 
 // GetFlagName returns the field's command-line flag, without the leading dashes.
 func (f Field) GetFlagName() string { return strings.NewReplacer(".", "-", "_", "-").Replace(f.Key) }
+
+const listType = "strings"
 
 // Type names the kind of value in help texts.
 func (f Field) Type() string {
@@ -62,6 +64,8 @@ func (f Field) Type() string {
 		return "size"
 	case *time.Duration:
 		return "duration"
+	case *[]string, *NameList:
+		return listType
 	default:
 		return "string"
 	}
@@ -95,6 +99,8 @@ func (f Field) Set(text string) error {
 		*target = text
 	case *[]string:
 		*target = append(*target, text)
+	case *NameList:
+		return target.AddNames(text)
 	case hexBytes:
 		// The text may be a secret, so the message omits it.
 		decoded, err := hex.DecodeString(text)
@@ -133,6 +139,8 @@ func (f Field) formatTOML() string {
 	switch target := f.target.(type) {
 	case *bool, *int:
 		return f.String()
+	case *NameList:
+		return Field{target: (*[]string)(target)}.formatTOML()
 	case *[]string:
 		elements := make([]string, len(*target))
 		for index, element := range *target {

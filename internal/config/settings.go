@@ -20,6 +20,7 @@ type Settings struct {
 
 // S3Settings is the [s3] table.
 type S3Settings struct {
+	Domains            NameList
 	TLSCertificateFile string
 	TLSKeyFile         string
 	MaxClockSkew       time.Duration
@@ -81,6 +82,7 @@ func GetDefaultSettings() Settings {
 // GetFields binds every setting. A new row here adds the file key and the flags of server and dev.
 func (s *Settings) GetFields() []Field {
 	return []Field{
+		{"s3.domains", "host names, besides those of the nodes and localhost, at which clients reach the cluster, such as a load balancer's", &s.S3.Domains},
 		{"s3.tls_certificate_file", "PEM certificate chain of the S3 endpoint; empty serves plain HTTP", &s.S3.TLSCertificateFile},
 		{"s3.tls_key_file", "PEM private key of that certificate", &s.S3.TLSKeyFile},
 		{"s3.max_clock_skew", "largest accepted difference between a request's timestamp and the node's clock", &s.S3.MaxClockSkew},

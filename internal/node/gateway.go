@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"shardwalk/internal/config"
+	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/s3api"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/store/accesskey"
@@ -13,16 +14,19 @@ import (
 
 // GatewayOptions configure a Gateway. Registerer may be nil.
 type GatewayOptions struct {
-	Secrets    *config.Secrets
-	Settings   config.Settings
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Secrets  *config.Secrets
+	Settings config.Settings
+	// EndpointNames are the host names, besides localhost, at which clients reach the gateway.
+	EndpointNames []string
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // Gateway is the S3 API of a Core, without sockets.
 type Gateway struct {
 	Keys        *accesskey.Store
 	Credentials *accesskey.Cache
+	Hosts       *addressing.Resolver
 	Verifier    *sigv4.Verifier
 	Handler     *s3api.Handler
 }
@@ -36,9 +40,10 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 	}
 	gateway := &Gateway{Keys: keys, Credentials: accesskey.NewCache(keys, options.Secrets.RootAccessKey, options.Secrets.RootSecretKey)}
 	c.tasks.Go(func() { gateway.Credentials.Run(c.lifetime) })
-	gateway.Verifier = sigv4.NewVerifier(sigv4.Options{Keys: gateway.Credentials, MaxSkew: options.Settings.S3.MaxClockSkew})
+	gateway.Hosts = addressing.NewResolver(options.EndpointNames...)
+	gateway.Verifier = sigv4.NewVerifier(sigv4.Options{Keys: gateway.Credentials, Hosts: gateway.Hosts, MaxSkew: options.Settings.S3.MaxClockSkew})
 	gateway.Handler = s3api.NewHandler(s3api.Options{
-		Verifier: gateway.Verifier, Objects: c.Objects, Buckets: c.Buckets, Listing: c.Listing,
+		Verifier: gateway.Verifier, Hosts: gateway.Hosts, Objects: c.Objects, Buckets: c.Buckets, Listing: c.Listing,
 		MaxConcurrentRequests: options.Settings.S3.MaxRequests, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	return gateway, nil

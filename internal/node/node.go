@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"runtime"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -111,7 +110,9 @@ func (s *server) openCore(mux *rpc.Mux) (err error) {
 }
 
 func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsConfig *tls.Config) error {
-	gateway, err := s.core.NewGateway(GatewayOptions{Secrets: s.Secrets, Settings: s.Cluster.Settings, Logger: s.Logger, Registerer: s.registry})
+	gateway, err := s.core.NewGateway(GatewayOptions{
+		Secrets: s.Secrets, Settings: s.Cluster.Settings, EndpointNames: s.Cluster.ListEndpointNames(), Logger: s.Logger, Registerer: s.registry,
+	})
 	if err != nil {
 		return err
 	}
@@ -124,13 +125,7 @@ func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsCo
 	}
 	adminHandler := admin.NewHandler(adminOptions)
 	adminHandler.Register(mux)
-	s3Server := s3api.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.HasPrefix(request.URL.Path, admin.PathPrefix) {
-			adminHandler.ServeHTTP(writer, request)
-		} else {
-			gateway.Handler.ServeHTTP(writer, request)
-		}
-	}))
+	s3Server := s3api.NewServer(&router{gateway.Hosts, gateway.Handler, adminHandler})
 	s3Server.TLSConfig = tlsConfig
 	metricsServer := s.newMetricsServer()
 

@@ -61,7 +61,7 @@ func TestPageMatchesStandardLibrary(t *testing.T) {
 		}
 		etag, object := strings.TrimSuffix(fmt.Sprintf("%x-%d", summary.ETag, summary.PartCount), "-0"), parsed.Contents
 		if parsed.Marker != marker || parsed.Prefix != name || object.Key != name || object.Size != summary.Size || object.ETag != `"`+etag+`"` ||
-			object.LastModified != time.UnixMilli(summary.ModifiedMillis).UTC().Format("2006-01-02T15:04:05.000Z") || (object.OwnerID != "") != format.HasOwner {
+			object.LastModified != time.UnixMilli(summary.ModifiedMillis).UTC().Truncate(time.Second).Format("2006-01-02T15:04:05.000Z") || (object.OwnerID != "") != format.HasOwner {
 			t.Fatalf("%+v was rendered as %s", summary, document)
 		}
 	})
@@ -93,7 +93,7 @@ func TestDecimalAndTimeMatchStandardLibrary(t *testing.T) {
 		}
 		text := [23]byte([]byte(template[timeOffset:]))
 		dates.putTime(&text, int64(value))
-		if expected := time.UnixMilli(int64(value)).UTC().Format("2006-01-02T15:04:05.000"); expected != string(text[:]) {
+		if expected := time.UnixMilli(int64(value)).UTC().Truncate(time.Second).Format("2006-01-02T15:04:05.000"); expected != string(text[:]) {
 			t.Fatalf("expected %s, actual %s", expected, text)
 		}
 	}

@@ -64,7 +64,8 @@ type dateCache [dateSlots]struct {
 	text      [10]byte
 }
 
-// putTime completes a destination that holds "0000-00-00T00:00:00.000".
+// putTime completes a destination that holds "0000-00-00T00:00:00.000". It rounds down to a second, as S3
+// does, because sync clients compare the result with the time that they gave a downloaded file.
 func (c *dateCache) putTime(destination *[23]byte, millis int64) {
 	day, rest := uint64(millis)/millisPerDay, uint32(uint64(millis)%millisPerDay)
 	slot := &c[day%dateSlots]
@@ -73,15 +74,13 @@ func (c *dateCache) putTime(destination *[23]byte, millis int64) {
 		copy(slot.text[:], time.UnixMilli(millis).UTC().Format(time.DateOnly))
 	}
 	*(*[10]byte)(destination[:]) = slot.text
-	seconds, fraction := rest/1000, uint64(rest%1000)
+	seconds := rest / 1000
 	minutes := seconds / 60
 	hours := minutes / 60
 	// Hours, minutes and seconds are three lanes of one word, each divided by 10 in one multiplication.
 	lanes := uint64(hours) | uint64(minutes-60*hours)<<24 | uint64(seconds-60*minutes)<<48
 	tens := lanes * 103 >> 10 & 0x000f00000f00000f
 	binary.LittleEndian.PutUint64(destination[11:], 0x30303a30303a3030+tens+(lanes-10*tens)<<8)
-	hundredths, tenths := fraction*205>>11, fraction*41>>12
-	binary.LittleEndian.PutUint32(destination[19:], uint32(0x3030302e+tenths<<8+(hundredths-10*tenths)<<16+(fraction-10*hundredths)<<24))
 }
 
 // appendDecimal is strconv.AppendUint without the branches on the number of digits, which object sizes make unpredictable.

@@ -1,7 +1,9 @@
 package s3api
 
 import (
+	"cmp"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"net/http"
@@ -36,12 +38,26 @@ func (h *Handler) createBucket(r *request) error {
 			return newNotImplemented("Bucket tagging")
 		}
 	}
-	if err := h.options.Buckets.Create(r.ctx, r.bucket); err != nil {
+	if err := h.ensureBucket(r); err != nil {
 		return err
 	}
 	r.header.Set("Location", "/"+r.bucket)
 	r.writeStatus(http.StatusOK)
 	return nil
+}
+
+// ensureBucket succeeds for an existing bucket even if the request could not create it, because rclone
+// creates the bucket before each upload.
+func (h *Handler) ensureBucket(r *request) error {
+	refusal := cmp.Or(r.checkPermission(writePermission), validateNewBucketName(r.bucket, h.options.Hosts))
+	if refusal == nil {
+		return h.options.Buckets.Create(r.ctx, r.bucket)
+	}
+	_, err := h.options.Buckets.Get(r.ctx, r.bucket)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return refusal
+	}
+	return err
 }
 
 func (h *Handler) headBucket(r *request) error {
@@ -101,7 +117,7 @@ func (h *Handler) listBuckets(r *request) error {
 		return err
 	}
 	buckets := slices.DeleteFunc(page.Buckets, func(listed bucket.Bucket) bool {
-		return !r.identity.Permissions.Allows(listed.Name, sigv4.ReadOnly)
+		return !r.identity.Permissions.AllowsAnyPrefix(listed.Name, sigv4.ReadOnly)
 	})
 	result := bucketList{Owner: getOwner(), Prefix: query.Prefix}
 	if isPaged && len(buckets) > pageSize {

@@ -99,6 +99,8 @@ type errorDocument struct {
 	Message   string
 	Resource  string
 	RequestID string `xml:"RequestId"`
+
+	CanonicalRequest, StringToSign string `xml:",omitempty"`
 }
 
 // writeError returns an error if the client cannot be answered.
@@ -114,6 +116,8 @@ func (r *request) writeError(failure *apiError) error {
 	if failure.StatusCode == http.StatusServiceUnavailable {
 		r.header.Set("Retry-After", "1")
 	}
-	return r.writeDocument(failure.StatusCode,
-		errorDocument{Code: failure.Code, Message: failure.Message, Resource: r.http.URL.EscapedPath(), RequestID: r.id})
+	return r.writeDocument(failure.StatusCode, errorDocument{
+		Code: failure.Code, Message: failure.Message, Resource: r.http.URL.EscapedPath(), RequestID: r.id,
+		CanonicalRequest: failure.CanonicalRequest, StringToSign: failure.StringToSign,
+	})
 }

@@ -1,4 +1,4 @@
-// Package s3api serves the S3 HTTP API with path-style addressing.
+// Package s3api serves the S3 HTTP API.
 //
 // Every operation is authenticated and authorized before it reads or writes anything.
 // A body that fails a digest, checksum or signature, or that is truncated, never commits.
@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"shardwalk/internal/listing"
+	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/listxml"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/store/bucket"
@@ -30,6 +31,8 @@ type Options struct {
 	Buckets  *bucket.Store
 	Listing  *listing.Service
 
+	// Hosts knows the names of the endpoint. It must be the Verifier's. The default knows only "localhost".
+	Hosts *addressing.Resolver
 	// MaxConcurrentRequests bounds the requests in progress in each of three classes: large transfers,
 	// small bodies and the rest. The default is 512. Four times as many may wait for admission.
 	MaxConcurrentRequests int
@@ -59,6 +62,7 @@ type Handler struct {
 // NewHandler returns a Handler.
 func NewHandler(options Options) *Handler {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Hosts = cmp.Or(options.Hosts, addressing.NewResolver())
 	slotCount := cmp.Or(options.MaxConcurrentRequests, 512)
 	metrics := newMetrics(options.Registerer)
 	handler := &Handler{
@@ -90,7 +94,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 }
 
 func (h *Handler) serve(r *request) error {
-	if err := r.parseTarget(); err != nil {
+	if err := r.parseTarget(h.options.Hosts); err != nil {
 		return err
 	}
 	var err error

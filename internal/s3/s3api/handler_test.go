@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/store/object"
 )
@@ -25,10 +26,10 @@ const testSecret = "secret"
 
 // newTestHandler returns a Handler without stores, in which every operation is replaced with serve.
 func newTestHandler(slotCount int, serve func(*request) error) *Handler {
-	handler := NewHandler(Options{MaxConcurrentRequests: slotCount, Verifier: sigv4.NewVerifier(sigv4.Options{Keys: sigv4.StaticKeys{
+	handler := NewHandler(Options{MaxConcurrentRequests: slotCount, Hosts: addressing.NewResolver("example.com"), Verifier: sigv4.NewVerifier(sigv4.Options{Keys: sigv4.StaticKeys{
 		"admin":  {Secret: testSecret, Permissions: sigv4.Permissions{Admin: true}},
-		"reader": {Secret: testSecret, Permissions: sigv4.Permissions{Buckets: map[string]sigv4.Access{"bucket": sigv4.ReadOnly}}},
-		"writer": {Secret: testSecret, Permissions: sigv4.Permissions{Buckets: map[string]sigv4.Access{"bucket": sigv4.ReadWrite}}},
+		"reader": {Secret: testSecret, Permissions: sigv4.Permissions{Buckets: map[string][]sigv4.Scope{"bucket": {{Access: sigv4.ReadOnly}}}}},
+		"writer": {Secret: testSecret, Permissions: sigv4.Permissions{Buckets: map[string][]sigv4.Scope{"bucket": {{Access: sigv4.ReadWriteDelete}}}}},
 	}})})
 	for index := range handler.operations {
 		handler.operations[index].serve = serve

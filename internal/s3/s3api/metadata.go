@@ -2,10 +2,12 @@ package s3api
 
 import (
 	"encoding/hex"
+	"mime"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/store/object"
@@ -41,7 +43,7 @@ func extractMetadata(header http.Header) (object.Metadata, error) {
 			value = removeChunkedEncoding(value)
 		}
 		if isUserMetadata {
-			userBytes += len(name) - len(userMetadataPrefix) + len(value)
+			userBytes += len(name) - len(userMetadataPrefix) + measureMetadataValue(value)
 		} else if value == "" {
 			continue
 		}
@@ -69,11 +71,32 @@ func setMetadataHeaders(header http.Header, metadata object.Metadata) {
 	header["Content-Type"] = []string{defaultContentType}
 	for _, stored := range metadata {
 		if strings.HasPrefix(stored.Name, userMetadataPrefix) {
-			header[stored.Name] = []string{stored.Value}
+			header[stored.Name] = []string{encodeMetadataValue(stored.Value)}
 		} else {
 			header.Set(stored.Name, stored.Value)
 		}
 	}
+}
+
+// encodeMetadataValue applies RFC 2047 to a value that is not printable ASCII, as S3 does. Clients send the
+// metadata of a multipart copy back, and some can send only ASCII. HTTP takes other bytes for ISO 8859-1.
+func encodeMetadataValue(value string) string {
+	if !utf8.ValidString(value) {
+		return mime.BEncoding.Encode("ISO-8859-1", value)
+	}
+	return mime.BEncoding.Encode("UTF-8", value)
+}
+
+// measureMetadataValue returns the size of value without RFC 2047, so that metadata that was returned can be stored again.
+func measureMetadataValue(value string) int {
+	decoded, err := new(mime.WordDecoder).DecodeHeader(value)
+	switch {
+	case err != nil:
+		return len(value)
+	case strings.HasPrefix(value, "=?ISO-8859-1?"):
+		return utf8.RuneCountInString(decoded)
+	}
+	return len(decoded)
 }
 
 // formatETag returns the quoted ETag.

@@ -195,7 +195,20 @@ func computeObjectChecksum(upload *object.Upload, parts []object.Part, claim che
 	return actual, err
 }
 
+// completeMultipartUpload reports an unknown upload before any fault in its list of parts, as S3 does.
 func (h *Handler) completeMultipartUpload(r *request) error {
+	err := h.completeListedParts(r)
+	if err == nil || classifyError(r, err).StatusCode != http.StatusBadRequest {
+		return err
+	}
+	_, lookupErr := h.options.Objects.GetUpload(r.ctx, r.bucket, r.key, r.getUploadID())
+	if lookupErr != nil && classifyError(r, lookupErr).StatusCode == http.StatusNotFound {
+		return lookupErr
+	}
+	return err
+}
+
+func (h *Handler) completeListedParts(r *request) error {
 	// Here x-amz-checksum-* describes the object, not the request body.
 	claim, err := parseChecksumClaim(r.http.Header)
 	if err != nil {

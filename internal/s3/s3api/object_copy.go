@@ -26,13 +26,19 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 	if !isValid {
 		return withPlus, newInvalidArgument("x-amz-copy-source must be a percent-encoded bucket/key, not %.200q.", header)
 	}
-	err := cmp.Or(r.authorize(withPlus.bucket, sigv4.ReadOnly), ValidateBucketName(withPlus.bucket), validateObjectName(withPlus.key, versionID))
-	if err != nil || !strings.Contains(escapedPath, "+") {
-		return withPlus, err
-	}
 	// An unescaped "+" is a space from s5cmd and a plus from a path encoder. Guessing
 	// while both keys exist would make a move delete an object that it never copied.
 	withSpace, _ := parseCopySource(strings.ReplaceAll(escapedPath, "+", " "))
+	// A key outside the access key's prefixes is no candidate, so that the answer does not reveal whether it exists.
+	if permissions := r.identity.Permissions; !permissions.Allows(withSpace.bucket, withSpace.key, sigv4.ReadOnly) {
+		withSpace = withPlus
+	} else if !permissions.Allows(withPlus.bucket, withPlus.key, sigv4.ReadOnly) {
+		withPlus = withSpace
+	}
+	err := cmp.Or(r.authorize(withPlus.bucket, withPlus.key, sigv4.ReadOnly), ValidateBucketName(withPlus.bucket), validateObjectName(withPlus.key, versionID))
+	if err != nil || withPlus == withSpace {
+		return withPlus, err
+	}
 	if _, err := h.options.Objects.Head(r.ctx, withPlus.bucket, withPlus.key); errors.Is(err, object.ErrNotFound) {
 		return withSpace, nil
 	} else if err != nil {

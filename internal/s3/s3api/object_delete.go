@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/store/bucket"
 )
 
@@ -122,7 +124,8 @@ func (h *Handler) deleteConcurrently(r *request, targets []deleteTarget) []error
 	var group errgroup.Group
 	group.SetLimit(deleteConcurrency)
 	for index, target := range targets {
-		if failures[index] = validateObjectName(target.Key, target.VersionID); failures[index] == nil {
+		failures[index] = cmp.Or(validateObjectName(target.Key, target.VersionID), r.authorize(r.bucket, target.Key, sigv4.ReadWriteDelete))
+		if failures[index] == nil {
 			group.Go(func() error {
 				failures[index] = h.options.Objects.Delete(ctx, r.bucket, target.Key)
 				return nil

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"encoding/xml"
+	"mime"
 	"net/http"
 	"strings"
 	"testing"
@@ -117,6 +118,29 @@ func TestExtractMetadataRemovesChunkedEncoding(t *testing.T) {
 		setMetadataHeaders(returned, metadata)
 		if actual := returned.Get("Content-Encoding"); err != nil || actual != expected {
 			t.Errorf("%q: expected %q, actual %q, error %v", sent, expected, actual, err)
+		}
+	}
+}
+
+func TestMetadataIsReturnedAsASCIIAndCanBeStoredAgain(t *testing.T) {
+	storeAndRead := func(value string) string {
+		metadata, err := extractMetadata(http.Header{"X-Amz-Meta-Unit": {value}})
+		if err != nil {
+			t.Fatalf("value %.40q: %v", value, err)
+		}
+		returned := http.Header{}
+		setMetadataHeaders(returned, metadata)
+		return returned[metadata[0].Name][0]
+	}
+	for sent, expected := range map[string]string{
+		"plain =? text": "plain =? text", "5 µm": "5 µm", "two\nlines": "two\nlines",
+		strings.Repeat("µ", 1020): strings.Repeat("µ", 1020), strings.Repeat("\xb5", 2040): strings.Repeat("µ", 2040),
+	} {
+		returned := storeAndRead(sent)
+		decoded, err := new(mime.WordDecoder).DecodeHeader(returned)
+		isASCII := !strings.ContainsFunc(returned, func(char rune) bool { return char < ' ' || char > '~' })
+		if err != nil || decoded != expected || !isASCII || storeAndRead(returned) != returned {
+			t.Errorf("value %.40q was returned as %.80q, error %v", sent, returned, err)
 		}
 	}
 }

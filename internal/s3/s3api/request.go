@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 
+	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/sigv4"
 )
 
@@ -47,8 +47,12 @@ func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request 
 	return r
 }
 
-func (r *request) parseTarget() (err error) {
-	r.bucket, r.key, _ = strings.Cut(strings.TrimPrefix(r.http.URL.Path, "/"), "/")
+func (r *request) parseTarget(hosts *addressing.Resolver) error {
+	target, err := hosts.ResolveTarget(r.http)
+	if err != nil {
+		return newBadRequest("InvalidRequest", "The request has the %v.", err)
+	}
+	r.bucket, r.key = target.Bucket, target.Key
 	r.query, err = sigv4.ParseQuery(r.http.URL.RawQuery)
 	return err
 }

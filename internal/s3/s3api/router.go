@@ -5,11 +5,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-
-	"shardwalk/internal/s3/sigv4"
 )
 
-// resourceKind is what a request's path names.
+// resourceKind is what a request names.
 type resourceKind uint8
 
 const (
@@ -29,6 +27,7 @@ type operation struct {
 	isCopy bool
 	// parameters are the other query parameters that the operation understands.
 	parameters []string
+	permission permission
 	serve      func(*request) error
 }
 
@@ -37,31 +36,31 @@ func (h *Handler) listOperations() []operation {
 	read := []string{"partNumber", "versionId"}
 	list := func(names ...string) []string { return append(names, "prefix", "delimiter", "encoding-type") }
 	return []operation{
-		{"ListObjectsV2", http.MethodGet, bucketResource, "list-type", false, list("max-keys", "continuation-token", "start-after", "fetch-owner"), h.listObjectsV2},
-		{"ListObjectVersions", http.MethodGet, bucketResource, "versions", false, list("max-keys", "key-marker", "version-id-marker"), h.listObjectVersions},
-		{"ListSplitPoints", http.MethodGet, bucketResource, "shardwalk-splits", false, list("count"), h.listSplitPoints},
-		{"ListMultipartUploads", http.MethodGet, bucketResource, "uploads", false, list("max-uploads", "key-marker", "upload-id-marker"), h.listMultipartUploads},
-		{"GetBucketLocation", http.MethodGet, bucketResource, "location", false, nil, h.getBucketLocation},
-		{"ListObjects", http.MethodGet, bucketResource, "", false, list("max-keys", "marker"), h.listObjectsV1},
-		{"HeadBucket", http.MethodHead, bucketResource, "", false, nil, h.headBucket},
-		{"CreateBucket", http.MethodPut, bucketResource, "", false, nil, h.createBucket},
-		{"DeleteBucket", http.MethodDelete, bucketResource, "", false, nil, h.deleteBucket},
-		{"DeleteObjects", http.MethodPost, bucketResource, "delete", false, nil, h.deleteObjects},
+		{"ListObjectsV2", http.MethodGet, bucketResource, "list-type", false, list("max-keys", "continuation-token", "start-after", "fetch-owner"), listPermission, h.listObjectsV2},
+		{"ListObjectVersions", http.MethodGet, bucketResource, "versions", false, list("max-keys", "key-marker", "version-id-marker"), listPermission, h.listObjectVersions},
+		{"ListSplitPoints", http.MethodGet, bucketResource, "shardwalk-splits", false, list("count"), listPermission, h.listSplitPoints},
+		{"ListMultipartUploads", http.MethodGet, bucketResource, "uploads", false, list("max-uploads", "key-marker", "upload-id-marker"), listPermission, h.listMultipartUploads},
+		{"GetBucketLocation", http.MethodGet, bucketResource, "location", false, nil, anyReadPermission, h.getBucketLocation},
+		{"ListObjects", http.MethodGet, bucketResource, "", false, list("max-keys", "marker"), listPermission, h.listObjectsV1},
+		{"HeadBucket", http.MethodHead, bucketResource, "", false, nil, anyReadPermission, h.headBucket},
+		{"CreateBucket", http.MethodPut, bucketResource, "", false, nil, anyWritePermission, h.createBucket},
+		{"DeleteBucket", http.MethodDelete, bucketResource, "", false, nil, deletePermission, h.deleteBucket},
+		{"DeleteObjects", http.MethodPost, bucketResource, "delete", false, nil, anyDeletePermission, h.deleteObjects},
 
-		{"ListParts", http.MethodGet, objectResource, "uploadId", false, []string{"max-parts", "part-number-marker"}, h.listParts},
-		{"GetObjectTagging", http.MethodGet, objectResource, "tagging", false, []string{"versionId"}, h.getObjectTagging},
-		{"GetObject", http.MethodGet, objectResource, "", false, read, h.getObject},
-		{"HeadObject", http.MethodHead, objectResource, "", false, read, h.headObject},
-		{"UploadPartCopy", http.MethodPut, objectResource, "uploadId", true, []string{"partNumber"}, h.uploadPartCopy},
-		{"UploadPart", http.MethodPut, objectResource, "uploadId", false, []string{"partNumber"}, h.uploadPart},
-		{"CopyObject", http.MethodPut, objectResource, "", true, nil, h.copyObject},
-		{"PutObject", http.MethodPut, objectResource, "", false, nil, h.putObject},
-		{"CreateMultipartUpload", http.MethodPost, objectResource, "uploads", false, nil, h.createMultipartUpload},
-		{"CompleteMultipartUpload", http.MethodPost, objectResource, "uploadId", false, nil, h.completeMultipartUpload},
-		{"AbortMultipartUpload", http.MethodDelete, objectResource, "uploadId", false, nil, h.abortMultipartUpload},
-		{"DeleteObject", http.MethodDelete, objectResource, "", false, []string{"versionId"}, h.deleteObject},
+		{"ListParts", http.MethodGet, objectResource, "uploadId", false, []string{"max-parts", "part-number-marker"}, readPermission, h.listParts},
+		{"GetObjectTagging", http.MethodGet, objectResource, "tagging", false, []string{"versionId"}, readPermission, h.getObjectTagging},
+		{"GetObject", http.MethodGet, objectResource, "", false, read, readPermission, h.getObject},
+		{"HeadObject", http.MethodHead, objectResource, "", false, read, readPermission, h.headObject},
+		{"UploadPartCopy", http.MethodPut, objectResource, "uploadId", true, []string{"partNumber"}, writePermission, h.uploadPartCopy},
+		{"UploadPart", http.MethodPut, objectResource, "uploadId", false, []string{"partNumber"}, writePermission, h.uploadPart},
+		{"CopyObject", http.MethodPut, objectResource, "", true, nil, writePermission, h.copyObject},
+		{"PutObject", http.MethodPut, objectResource, "", false, nil, writePermission, h.putObject},
+		{"CreateMultipartUpload", http.MethodPost, objectResource, "uploads", false, nil, writePermission, h.createMultipartUpload},
+		{"CompleteMultipartUpload", http.MethodPost, objectResource, "uploadId", false, nil, writePermission, h.completeMultipartUpload},
+		{"AbortMultipartUpload", http.MethodDelete, objectResource, "uploadId", false, nil, writePermission, h.abortMultipartUpload},
+		{"DeleteObject", http.MethodDelete, objectResource, "", false, []string{"versionId"}, deletePermission, h.deleteObject},
 
-		{"ListBuckets", http.MethodGet, serviceResource, "", false, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, h.listBuckets},
+		{"ListBuckets", http.MethodGet, serviceResource, "", false, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, anyReadPermission, h.listBuckets},
 	}
 }
 
@@ -93,6 +92,11 @@ func (o *operation) isRead() bool { return o.method == http.MethodGet || o.metho
 func (h *Handler) checkParameters(r *request, selected *operation) error {
 	for name, values := range r.query {
 		isKnown := name == selected.selector || slices.Contains(selected.parameters, name) || isSigningParameter(name)
+		// The client would take the list of buckets for an empty listing of the bucket that it meant.
+		if !isKnown && selected.resource == serviceResource {
+			return newBadRequest("InvalidRequest", "The request has the parameter %.80q, but names no bucket in its path or host name. "+
+				"Use path-style addressing, or add the endpoint's name to s3.domains in the cluster file.", name)
+		}
 		if !isKnown && (!selected.isRead() || values[0] == "" && !h.isOrdinaryParameter(name)) {
 			return newNotImplemented("%s with the query parameter %q", r.http.Method, name)
 		}
@@ -120,11 +124,7 @@ func (o *operation) validate(r *request) error {
 	if o.resource == serviceResource {
 		return nil
 	}
-	access := sigv4.ReadWrite
-	if o.isRead() {
-		access = sigv4.ReadOnly
-	}
-	if err := r.authorize(r.bucket, access); err != nil {
+	if err := r.checkPermission(o.permission); err != nil {
 		return err
 	}
 	if err := ValidateBucketName(r.bucket); err != nil {
@@ -136,15 +136,4 @@ func (o *operation) validate(r *request) error {
 		}
 	}
 	return cmp.Or(checkExpectedOwner(r.http.Header), checkUnsupportedHeaders(r.http.Header, !o.isRead()))
-}
-
-func (r *request) authorize(bucketName string, access sigv4.Access) error {
-	if r.identity.Permissions.Allows(bucketName, access) {
-		return nil
-	}
-	action := "read"
-	if access == sigv4.ReadWrite {
-		action = "write"
-	}
-	return newError(http.StatusForbidden, "AccessDenied", "The access key may not %s the bucket %q.", action, bucketName)
 }

@@ -18,8 +18,16 @@ const (
 
 // NewServer returns a server for handler that bounds the size of headers and the time to
 // send them. Handler sets the deadlines of bodies; the caller bounds the number of connections.
+//
+// It serves only HTTP/1.1. In HTTP/2, uploads that wait for admission use up the flow-control window that they
+// share with the admitted ones, and the state of the socket does not show that a client abandoned a request.
 func NewServer(handler http.Handler) *http.Server {
-	return &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, ConnContext: addConnection}
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	return &http.Server{
+		Handler: handler, Protocols: protocols,
+		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, ConnContext: addConnection,
+	}
 }
 
 type connectionKey struct{}

@@ -2,27 +2,30 @@ package s3api
 
 import (
 	"net/http"
-	"net/netip"
 	"strings"
 	"unicode/utf8"
+
+	"shardwalk/internal/s3/addressing"
 )
 
 const maxKeyBytes = 1024
 
-// ValidateBucketName applies S3's naming rules, which also keep internal names out of reach.
+// ValidateBucketName returns the S3 error for a name that no bucket can have.
 func ValidateBucketName(name string) error {
-	isValid := len(name) >= 3 && len(name) <= 63 && !strings.Contains(name, "..")
-	for index, char := range name {
-		isInterior := index > 0 && index < len(name)-1
-		isValid = isValid && ('a' <= char && char <= 'z' || '0' <= char && char <= '9' || isInterior && (char == '-' || char == '.'))
-	}
-	if isValid && strings.Count(name, ".") == 3 {
-		_, err := netip.ParseAddr(name)
-		isValid = err != nil
-	}
-	if !isValid {
+	if !addressing.IsValidBucketName(name) {
 		return newBadRequest("InvalidBucketName", "The bucket name %.80q is invalid: use 3 to 63 lower-case letters, digits, "+
 			"hyphens and single dots, begin and end with a letter or digit, and do not use an IP address.", name)
+	}
+	return nil
+}
+
+// validateNewBucketName refuses a name that cannot be used in a host name. Existing buckets may have one.
+func validateNewBucketName(name string, hosts *addressing.Resolver) error {
+	if strings.Contains(name, ".-") || strings.Contains(name, "-.") || strings.HasPrefix(name, "xn--") {
+		return newBadRequest("InvalidBucketName", `The bucket name %q is invalid: it must not contain ".-" or "-.", or start with "xn--".`, name)
+	}
+	if host := hosts.FindShadowingHost(name); host != "" {
+		return newBadRequest("InvalidBucketName", "The bucket name %q is reserved, because its host name %s conflicts with a name of the cluster.", name, host)
 	}
 	return nil
 }

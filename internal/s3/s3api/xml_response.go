@@ -31,8 +31,9 @@ func (k xmlKey) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
 	}{listxml.AppendEscaped(nil, string(k))}, start)
 }
 
+// formatXMLTime rounds down to a second, as Last-Modified and listings do.
 func formatXMLTime(instant time.Time) string {
-	return instant.UTC().Format("2006-01-02T15:04:05.000Z")
+	return instant.UTC().Truncate(time.Second).Format("2006-01-02T15:04:05.000Z")
 }
 
 // writeXML sends a 200 response.

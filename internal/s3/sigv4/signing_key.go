@@ -68,14 +68,19 @@ func deriveSigningKey(secret, scope string) *signingKey {
 	return key
 }
 
-// signDigest signs the string "algorithm+suffix \n timestamp \n scope \n prefix hex(digest)".
+// appendStringToSign appends "algorithm+suffix \n timestamp \n scope \n prefix hex(digest)".
+func appendStringToSign(text []byte, algorithmSuffix, timestamp, scope string, prefix []byte, digest [sha256.Size]byte) []byte {
+	text = append(append(text, algorithm...), algorithmSuffix...)
+	text = append(append(text, '\n'), timestamp...)
+	text = append(append(text, '\n'), scope...)
+	return hex.AppendEncode(append(append(text, '\n'), prefix...), digest[:])
+}
+
+// signDigest signs the result of appendStringToSign.
 func (k *signingKey) signDigest(algorithmSuffix, timestamp string, prefix []byte, digest [sha256.Size]byte) (result signature) {
 	state := k.hashers.Get().(*hasher)
 	defer k.hashers.Put(state)
-	text := append(append(state.buffer[:0], algorithm...), algorithmSuffix...)
-	text = append(append(text, '\n'), timestamp...)
-	text = append(append(text, '\n'), k.scope...)
-	text = hex.AppendEncode(append(append(text, '\n'), prefix...), digest[:])
+	text := appendStringToSign(state.buffer[:0], algorithmSuffix, timestamp, k.scope, prefix, digest)
 	state.mac.Reset()
 	state.mac.Write(text)
 	hex.Encode(result[:], state.mac.Sum(text[:0]))

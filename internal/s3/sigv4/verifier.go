@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"shardwalk/internal/s3/addressing"
 )
 
 // DefaultMaxSkew is S3's limit on the difference between request time and server time.
@@ -18,6 +20,9 @@ const maxCachedKeyCount = 4096
 type Options struct {
 	// Keys resolves access key IDs. It is required.
 	Keys KeyStore
+	// Hosts finds the bucket in a host name, which Signature Version 2 signs as part of the path. It must be
+	// the resolver that the request is served with. The default knows only "localhost".
+	Hosts *addressing.Resolver
 	// Now returns the wall-clock time. The default is time.Now.
 	Now func() time.Time
 	// MaxSkew limits the difference between request time and Now. The default is DefaultMaxSkew.
@@ -50,6 +55,7 @@ type Identity struct {
 // NewVerifier returns a Verifier.
 func NewVerifier(options Options) *Verifier {
 	options.MaxSkew = cmp.Or(options.MaxSkew, DefaultMaxSkew)
+	options.Hosts = cmp.Or(options.Hosts, addressing.NewResolver())
 	if options.Now == nil {
 		options.Now = time.Now
 	}
@@ -111,7 +117,7 @@ func (v *Verifier) verifyVersion4(request *http.Request, claimed *authorization)
 		return Identity{}, err
 	}
 	if !expected.matches(claimed.signature) {
-		return Identity{}, ErrSignatureMismatch
+		return Identity{}, newMismatchError(request, claimed)
 	}
 	if !isCached {
 		v.cacheSigningKey(stored.Secret, key)

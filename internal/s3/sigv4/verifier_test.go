@@ -12,6 +12,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"pgregory.net/rapid"
+
+	"shardwalk/internal/s3/addressing"
 )
 
 // The example credentials and time of the S3 API reference.
@@ -23,7 +25,7 @@ const (
 var exampleTime = time.Date(2013, 5, 24, 0, 0, 0, 0, time.UTC)
 
 func newTestVerifier(now time.Time) *Verifier {
-	return NewVerifier(Options{Keys: StaticKeys{exampleKeyID: {Secret: exampleSecret}}, Now: func() time.Time { return now }})
+	return NewVerifier(Options{Keys: StaticKeys{exampleKeyID: {Secret: exampleSecret}}, Hosts: addressing.NewResolver("example.com"), Now: func() time.Time { return now }})
 }
 
 func getErrorCode(err error) string {
@@ -139,6 +141,11 @@ func TestAuthenticatePresignedExamples(t *testing.T) {
 		{strings.Replace(version4, "86400", "604801", 1), exampleTime, "AuthorizationQueryParametersError"},
 		{version2, version2Expiry, ""},
 		{version2, version2Expiry.Add(time.Second), "AccessDenied"},
+		{version2, version2Expiry.Add(-maxPresignedLifetime), ""},
+		{version2, version2Expiry.Add(-maxPresignedLifetime - time.Hour), "AccessDenied"},
+		{strings.Replace(version2, "/johnsmith", "http://johnsmith.localhost", 1), version2Expiry, ""},
+		{"http://other.localhost" + version2, version2Expiry, "SignatureDoesNotMatch"},
+		{strings.Replace(version2, "photos/puppy.jpg?", "?prefix=photos/&", 1), version2Expiry, "AccessDenied"},
 		{version2 + "&uploadId=1", version2Expiry, "SignatureDoesNotMatch"},
 		{version2 + "&x-amz-copy-source=a/b", version2Expiry, "SignatureDoesNotMatch"},
 	} {
@@ -146,6 +153,22 @@ func TestAuthenticatePresignedExamples(t *testing.T) {
 		if getErrorCode(err) != test.expectedCode {
 			t.Errorf("%s at %s: expected code %q, actual error %v", test.target, test.now, test.expectedCode, err)
 		}
+	}
+}
+
+func TestMismatchNamesTheRemovedHeader(t *testing.T) {
+	request := httptest.NewRequest(http.MethodGet, "/bucket/key", nil)
+	request.Header.Set("X-Amz-Checksum-Mode", "ENABLED")
+	if err := NewSigner(exampleKeyID, exampleSecret, "US").Sign(request, EmptyPayloadHash, exampleTime); err != nil {
+		t.Fatal(err)
+	}
+	request.Header.Del("X-Amz-Checksum-Mode")
+	_, err := newTestVerifier(exampleTime).Authenticate(request)
+	mismatch, isRejection := errors.AsType[*Error](err)
+	if !isRejection || !strings.Contains(mismatch.Message, `"x-amz-checksum-mode" did not arrive`) ||
+		!strings.HasPrefix(mismatch.CanonicalRequest, "GET\n/bucket/key\n\nhost:example.com\nx-amz-checksum-mode:\n") ||
+		!strings.HasSuffix(mismatch.StringToSign, "/US/s3/aws4_request\n"+HashPayload([]byte(mismatch.CanonicalRequest))) {
+		t.Fatalf("unexpected error %#v", err)
 	}
 }
 

@@ -18,17 +18,21 @@ func (v *Verifier) verifyVersion2(request *http.Request, query url.Values) (Iden
 	if err != nil || !query.Has("Signature") {
 		return Identity{}, newForbidden("AccessDenied", "Query authentication requires Signature, AWSAccessKeyId and a numeric Expires.")
 	}
-	if v.options.Now().Unix() > expires {
+	now := v.options.Now()
+	if now.Unix() > expires {
 		return Identity{}, ErrExpired
+	}
+	if expires > now.Add(maxPresignedLifetime+v.options.MaxSkew).Unix() {
+		return Identity{}, newForbidden("AccessDenied", "A presigned URL may last at most %.0f seconds (7 days); presign it with an earlier Expires.", maxPresignedLifetime.Seconds())
+	}
+	paths, err := v.listVersion2Paths(request)
+	if err != nil {
+		return Identity{}, err
 	}
 	accessKeyID := query.Get("AWSAccessKeyId")
 	stored, err := v.options.Keys.LookupKey(request.Context(), accessKeyID)
 	if err != nil {
 		return Identity{}, err
-	}
-	paths := []string{getRawPath(request)}
-	if strings.Count(request.URL.Path, "/") == 1 {
-		paths = append(paths, paths[0]+"/") // boto3 sends /bucket and signs /bucket/.
 	}
 	for _, path := range paths {
 		mac := hmac.New(sha1.New, []byte(stored.Secret))
@@ -37,7 +41,33 @@ func (v *Verifier) verifyVersion2(request *http.Request, query url.Values) (Iden
 			return Identity{AccessKeyID: accessKeyID, Permissions: stored.Permissions, payloadHash: UnsignedPayload}, nil
 		}
 	}
-	return Identity{}, ErrSignatureMismatch
+	mismatch := *ErrSignatureMismatch
+	mismatch.StringToSign = buildVersion2StringToSign(request, paths[0], query)
+	return Identity{}, &mismatch
+}
+
+// listVersion2Paths returns the paths that a client may have signed for request. The host is not signed, so a
+// bucket in it must be part of each path: otherwise another host name would turn the URL to another bucket.
+//
+// It refuses a GET of anything but an object. The prefix of a listing is not signed either, so a URL for one
+// prefix cannot be told from a URL for the whole bucket.
+func (v *Verifier) listVersion2Paths(request *http.Request) ([]string, error) {
+	hostBucket, err := v.options.Hosts.FindHostBucket(request.Host)
+	if err != nil {
+		return nil, newBadRequest("InvalidRequest", "%v.", err)
+	}
+	path := getRawPath(request)
+	if hostBucket != "" {
+		path = "/" + hostBucket + path
+	}
+	if target, _ := v.options.Hosts.ResolveTarget(request); target.Key != "" {
+		return []string{path}, nil
+	}
+	if request.Method == http.MethodGet {
+		return nil, newForbidden("AccessDenied", "Signature Version 2 does not cover the parameters of a listing. "+
+			"Presign it with Version 4; in boto3, use Config(signature_version='s3v4').")
+	}
+	return []string{path, strings.TrimSuffix(path, "/") + "/"}, nil // boto3 sends /bucket and signs /bucket/.
 }
 
 func buildVersion2StringToSign(request *http.Request, path string, query url.Values) string {

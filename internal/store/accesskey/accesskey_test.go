@@ -59,7 +59,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		}
 		cache := NewCache(store, "root", "root secret")
 		go cache.Run(t.Context())
-		key, err := store.AddKey(t.Context(), Grant{ReadOnlyBuckets: []string{"audit"}, ReadWriteBuckets: []string{"scratch"}})
+		key, err := store.AddKey(t.Context(), Grant{ReadOnlyScopes: []string{"audit"}, ReadWriteScopes: []string{"scratch"}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -81,8 +81,8 @@ func (f *fixture) assertLookup(t *testing.T, id, expectedSecret string, expected
 func TestKeyLifecycle(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		permissions := f.assertLookup(t, f.key.ID, f.key.Secret, nil)
-		if permissions.Allows("audit", sigv4.ReadWrite) || !permissions.Allows("audit", sigv4.ReadOnly) ||
-			!permissions.Allows("scratch", sigv4.ReadWrite) || permissions.Allows("other", sigv4.ReadOnly) {
+		if permissions.Allows("audit", "", sigv4.ReadWrite) || !permissions.Allows("audit", "", sigv4.ReadOnly) ||
+			!permissions.Allows("scratch", "", sigv4.ReadWrite) || permissions.Allows("other", "", sigv4.ReadOnly) {
 			t.Errorf("unexpected permissions %+v", permissions)
 		}
 		added, err := f.store.AddKey(t.Context(), Grant{IsAdmin: true})
@@ -171,9 +171,15 @@ func TestInvalidGrantsAreRefused(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for _, grant := range []Grant{
 			{},
-			{IsAdmin: true, ReadOnlyBuckets: []string{"audit"}},
-			{ReadOnlyBuckets: []string{"*"}},
-			{ReadOnlyBuckets: []string{"audit"}, ReadWriteBuckets: []string{"audit"}},
+			{IsAdmin: true, ReadOnlyScopes: []string{"audit"}},
+			{ReadOnlyScopes: []string{"*"}},
+			{ReadOnlyScopes: []string{"audit"}, ReadWriteScopes: []string{"audit"}},
+			{ReadOnlyScopes: []string{"audit", "audit/"}},
+			{ReadOnlyScopes: []string{"audit/p001"}},
+			{ReadOnlyScopes: []string{"audit/*/"}},
+			{ReadOnlyScopes: []string{"audit/\x1b/"}},
+			{ReadOnlyScopes: []string{"s3://audit/p001/"}},
+			{IsAdmin: true, DeniesDelete: true},
 			{IsAdmin: true, Description: "two\nlines"},
 		} {
 			if _, err := f.store.AddKey(t.Context(), grant); !errors.Is(err, ErrInvalid) {

@@ -174,7 +174,7 @@ func testPermissions(f *s3Fixture) {
 	private.putObject("key", []byte("private"))
 	root, err := s3client.New(s3client.Config{Endpoint: f.manifest.Nodes[0].Endpoint, AccessKey: f.manifest.AccessKey, SecretKey: f.manifest.SecretKey})
 	f.expectSuccess(err)
-	key, err := (&admin.Client{S3: root}).AddKey(ctx, accesskey.Grant{ReadWriteBuckets: []string{*f.bucket}, ReadOnlyBuckets: []string{*readable.bucket}})
+	key, err := (&admin.Client{S3: root}).AddKey(ctx, accesskey.Grant{ReadWriteScopes: []string{*f.bucket}, ReadOnlyScopes: []string{*readable.bucket}})
 	f.expectSuccess(err)
 	client := f.newClient(1, key.ID, key.Secret)
 
