@@ -7,7 +7,7 @@ import (
 )
 
 // proxyReceivedBytesMetric counts the bytes of the block API's replies.
-const proxyReceivedBytesMetric = "shardwalk_proxy_block_bytes_total"
+const proxyReceivedBytesMetric = "shardwalk_proxy_upstream_received_bytes_total"
 
 // Proxy is a running "shardwalk proxy" on the listers' machine.
 type Proxy struct {
