@@ -55,20 +55,29 @@ func (b *Builder) Grow(size int) {
 // Add appends an object.
 func (b *Builder) Add(name []byte, summary *record.Summary) {
 	var header [entryHeaderSize]byte
-	*(*[16]byte)(header[offsetETag:]) = summary.ETag
-	// Each 64-bit store spills two bytes that the next store replaces.
-	binary.LittleEndian.PutUint64(header[offsetModified:], uint64(summary.ModifiedMillis))
-	binary.LittleEndian.PutUint64(header[offsetSize:], uint64(summary.Size))
-	binary.LittleEndian.PutUint16(header[offsetPartCount:], summary.PartCount)
+	putFields(&header, &summary.ETag, uint64(summary.ModifiedMillis), uint64(summary.Size), summary.PartCount)
 	shared := record.CountSharedBytes(b.previousName, name)
 	unchecked := name
 	if b.previousFlags == 0 {
 		unchecked = name[shared:]
 	}
-	for _, character := range unchecked {
-		header[offsetFlags] |= escapeFlags[character]
-	}
+	header[offsetFlags] = findEscapeFlags(unchecked)
 	b.appendEntry(&header, name, shared)
+}
+
+func putFields(header *[entryHeaderSize]byte, etag *[etagSize]byte, modifiedMillis, size uint64, partCount uint16) {
+	*(*[etagSize]byte)(header[offsetETag:]) = *etag
+	// Each 64-bit store spills two bytes that the next store replaces.
+	binary.LittleEndian.PutUint64(header[offsetModified:], modifiedMillis)
+	binary.LittleEndian.PutUint64(header[offsetSize:], size)
+	binary.LittleEndian.PutUint16(header[offsetPartCount:], partCount)
+}
+
+func findEscapeFlags(text []byte) (flags byte) {
+	for _, character := range text {
+		flags |= escapeFlags[character]
+	}
+	return flags
 }
 
 // AddEntry appends the current entry of source.

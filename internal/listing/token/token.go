@@ -1,5 +1,5 @@
 // Package token encodes continuation tokens. A token alone is enough to continue a listing (I9): any node
-// of the cluster accepts it, any number of times, and decoding never depends on cache state.
+// or proxy of the cluster accepts it, any number of times, and decoding never depends on cache state.
 package token
 
 import (
@@ -24,10 +24,14 @@ const (
 	// clockTolerance is added for the skew between the issuing and the accepting node.
 	clockTolerance = 30 * time.Second
 
-	formatVersion = 1
-	// The fields are version, page count, bucket id, listing hash, epoch, issue time, position and MAC.
-	headerSize = 1 + 4 + 8 + 8 + 8 + 8
-	macSize    = 16
+	formatVersion = 2
+	// The fields are version, page count, bucket id, listing hash, epoch, issue time, pass id, position and MAC.
+	headerSize = version1HeaderSize + 4
+	// Version 1 has no pass id, and its MAC is under the cluster's key instead of a grant's.
+	version1HeaderSize = 1 + 4 + 8 + 8 + 8 + 8
+
+	// MACSize is the size of a truncated HMAC-SHA256.
+	MACSize = 16
 )
 
 // The reasons for which a token is refused. Each matches ErrInvalid.
@@ -57,6 +61,8 @@ type Token struct {
 	Epoch uint64
 	// PageCount is the number of pages that the pass has been served.
 	PageCount uint32
+	// PassID lets a proxy tell its listers apart, for readahead and eviction. It is zero until a proxy sets it.
+	PassID uint32
 }
 
 // Codec signs and verifies tokens. It is safe for concurrent use.
@@ -74,43 +80,74 @@ func (c *Codec) computeMAC(content []byte) []byte {
 	defer c.macs.Put(mac)
 	mac.Reset()
 	mac.Write(content)
-	return mac.Sum(nil)[:macSize]
+	return mac.Sum(nil)[:MACSize]
 }
 
 // Encode returns the text of a token issued at now.
 func (c *Codec) Encode(listing Listing, token Token, now time.Time) string {
-	content := append(make([]byte, 0, headerSize+len(token.Position)+macSize), formatVersion)
-	content = binary.BigEndian.AppendUint32(content, token.PageCount)
-	for _, field := range [...]uint64{uint64(token.Bucket), listing.hash(), token.Epoch, uint64(now.UnixMilli())} {
-		content = binary.BigEndian.AppendUint64(content, field)
-	}
-	content = append(content, token.Position...)
-	return base64.RawURLEncoding.EncodeToString(append(content, c.computeMAC(content)...))
+	grant := c.IssueGrant(GrantID{token.Bucket, token.Epoch})
+	return grant.Encode(listing, token, now)
 }
 
 // Decode verifies text and returns its token.
 func (c *Codec) Decode(listing Listing, text string, now time.Time) (Token, error) {
-	// Strict decoding and the length check leave each token exactly one spelling: the decoder skips line breaks.
-	signed, err := base64.RawURLEncoding.Strict().DecodeString(text)
-	if err != nil || len(signed) <= macSize || base64.RawURLEncoding.EncodedLen(len(signed)) != len(text) {
+	signed, err := Parse(text)
+	if err != nil {
+		return Token{}, err
+	}
+	if id, hasGrant := signed.GetGrantID(); hasGrant {
+		grant := c.IssueGrant(id)
+		return grant.Verify(listing, signed, now)
+	}
+	switch content := signed.content; {
+	case !hmac.Equal(signed.mac, c.computeMAC(content)):
+		return Token{}, ErrCorrupted
+	case content[0] != 1:
+		return Token{}, fmt.Errorf("%w: version=%d, expected at most %d", ErrUnknownVersion, content[0], formatVersion)
+	case len(content) < version1HeaderSize:
 		return Token{}, ErrCorrupted
 	}
-	content := signed[:len(signed)-macSize]
-	switch {
-	case !hmac.Equal(signed[len(content):], c.computeMAC(content)):
-		return Token{}, ErrCorrupted
-	case content[0] != formatVersion:
-		return Token{}, fmt.Errorf("%w: version=%d, expected %d", ErrUnknownVersion, content[0], formatVersion)
-	case len(content) < headerSize:
-		return Token{}, ErrCorrupted
-	case binary.BigEndian.Uint64(content[13:]) != listing.hash():
+	return decodeFields(listing, signed.content, now)
+}
+
+// Signed is a token whose MAC has not been verified.
+type Signed struct{ content, mac []byte }
+
+// Parse separates the text of a token into its content and its MAC.
+func Parse(text string) (Signed, error) {
+	// Strict decoding and the length check leave each token exactly one spelling: the decoder skips line breaks.
+	signed, err := base64.RawURLEncoding.Strict().DecodeString(text)
+	if err != nil || len(signed) <= MACSize || base64.RawURLEncoding.EncodedLen(len(signed)) != len(text) {
+		return Signed{}, ErrCorrupted
+	}
+	return Signed{signed[:len(signed)-MACSize], signed[len(signed)-MACSize:]}, nil
+}
+
+// GetGrantID returns the grant under which the token claims to be signed. Only the current version has one.
+func (s Signed) GetGrantID() (id GrantID, hasGrant bool) {
+	if len(s.content) < headerSize || s.content[0] != formatVersion {
+		return GrantID{}, false
+	}
+	return decodeGrantID(s.content), true
+}
+
+func decodeGrantID(content []byte) GrantID {
+	return GrantID{record.BucketID(binary.BigEndian.Uint64(content[5:])), binary.BigEndian.Uint64(content[21:])}
+}
+
+// decodeFields takes content whose MAC, version and size have been checked.
+func decodeFields(listing Listing, content []byte, now time.Time) (Token, error) {
+	if binary.BigEndian.Uint64(content[13:]) != listing.hash() {
 		return Token{}, ErrWrongListing
 	}
 	if age := now.Sub(time.UnixMilli(int64(binary.BigEndian.Uint64(content[29:])))); age > Lifetime+clockTolerance {
 		return Token{}, fmt.Errorf("%w: age=%v, lifetime=%v", ErrExpired, age.Round(time.Second), Lifetime)
 	}
-	return Token{
-		PageCount: binary.BigEndian.Uint32(content[1:]), Bucket: record.BucketID(binary.BigEndian.Uint64(content[5:])),
-		Epoch: binary.BigEndian.Uint64(content[21:]), Position: string(content[headerSize:]),
-	}, nil
+	id, rest := decodeGrantID(content), content[version1HeaderSize:]
+	token := Token{PageCount: binary.BigEndian.Uint32(content[1:]), Bucket: id.Bucket, Epoch: id.Epoch}
+	if content[0] == formatVersion {
+		token.PassID, rest = binary.BigEndian.Uint32(rest), content[headerSize:]
+	}
+	token.Position = string(rest)
+	return token, nil
 }

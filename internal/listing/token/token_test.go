@@ -9,7 +9,7 @@ import (
 
 var (
 	testListing = Listing{BucketName: "bucket", Prefix: "a/", Delimiter: "/"}
-	testToken   = Token{Bucket: 7, Position: "a/b\x00", Epoch: 99, PageCount: 3}
+	testToken   = Token{Bucket: 7, Position: "a/b\x00", Epoch: 99, PageCount: 3, PassID: 5}
 	issueTime   = time.UnixMilli(1_800_000_000_000)
 )
 
@@ -37,6 +37,29 @@ func TestDecode(t *testing.T) {
 		actual, err := test.codec.Decode(test.listing, test.text, issueTime.Add(test.age))
 		if !errors.Is(err, test.expected) || err == nil && actual != testToken {
 			t.Errorf("%s: expected error %v, actual %+v, %v", name, test.expected, actual, err)
+		}
+	}
+}
+
+func TestVersion1TokenIsAccepted(t *testing.T) {
+	const text = "AQAAAAMAAAAAAAAAB3ANPeQKmB6CAAAAAAAAAGMAAAGjGFxQAGEvYgBVEbvGYBQp2usKpvn9s_8c" // From release 0.1.0.
+	expected := Token{Bucket: 7, Position: "a/b\x00", Epoch: 99, PageCount: 3}
+	if actual, err := NewCodec([]byte("key")).Decode(testListing, text, issueTime); err != nil || actual != expected {
+		t.Fatalf("expected %+v, actual %+v, %v", expected, actual, err)
+	}
+}
+
+func TestGrantSignsOnlyTokensOfItsBucketAndEpoch(t *testing.T) {
+	codec := NewCodec([]byte("key"))
+	grant := codec.IssueGrant(GrantID{testToken.Bucket, testToken.Epoch})
+	if actual, err := codec.Decode(testListing, grant.Encode(testListing, testToken, issueTime), issueTime); err != nil || actual != testToken {
+		t.Fatalf("expected %+v, actual %+v, %v", testToken, actual, err)
+	}
+	for _, id := range []GrantID{{grant.Bucket, grant.Epoch + 1}, {grant.Bucket + 1, grant.Epoch}} {
+		altered := Grant{id, grant.Key}
+		_, err := codec.Decode(testListing, altered.Encode(testListing, testToken, issueTime), issueTime)
+		if codec.IsIssued(altered) || !errors.Is(err, ErrCorrupted) {
+			t.Errorf("grant altered to %+v: IsIssued=%t, error %v", id, codec.IsIssued(altered), err)
 		}
 	}
 }
