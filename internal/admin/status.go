@@ -158,7 +158,7 @@ func buildStatus(cluster *config.Cluster, reports []nodeReport) *Status {
 	placement := cluster.Layout
 	status := &Status{
 		FormatVersion: StatusFormatVersion, Health: HealthOK, SetSize: placement.SetSize(), Parity: placement.Parity(),
-		Sets: make([]SetStatus, placement.SetCount()), Listing: summarizeListing(reports),
+		Sets: make([]SetStatus, placement.GetPlacement().SetCount()), Listing: summarizeListing(reports),
 	}
 	for index := range status.Sets {
 		status.Sets[index] = SetStatus{Index: layout.SetIndex(index), Disks: make([]DiskStatus, placement.SetSize())}

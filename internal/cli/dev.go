@@ -96,7 +96,7 @@ func printDevSummary(output io.Writer, cluster *devcluster.Cluster) {
   Status:       shardwalk status --cluster %[11]s
 
   AWS_ACCESS_KEY_ID=%[6]s AWS_SECRET_ACCESS_KEY=%[7]s AWS_DEFAULT_REGION=%[9]s aws %[10]s s3 mb s3://example
-`, placement.NodeCount(), placement.SetCount(), placement.Quorum(), placement.Parity(),
+`, placement.NodeCount(), placement.GetPlacement().SetCount(), placement.Quorum(), placement.Parity(),
 		endpoint, manifest.AccessKey, manifest.SecretKey, cluster.ManifestPath, manifest.Region, awsOptions, quoteShellWord(cluster.ClusterFilePath))
 }
 

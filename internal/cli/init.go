@@ -137,8 +137,8 @@ func createCluster(output io.Writer, options *initOptions, hasParity bool) error
 	}
 	placement, clusterFlag := cluster.Layout, "--cluster "+quoteShellWord(options.clusterPath)
 	fmt.Fprintf(output, "Wrote %s: %d x (%d data + %d parity) disks.\nWrote %s with the root credentials. Keep a backup of both files.\n",
-		options.clusterPath, placement.SetCount(), placement.Quorum(), placement.Parity(), cluster.SecretsFile)
-	if groupSize := len(placement.Groups()[0].Nodes); groupSize*placement.Parity() < placement.SetSize() {
+		options.clusterPath, placement.GetPlacement().SetCount(), placement.Quorum(), placement.Parity(), cluster.SecretsFile)
+	if groupSize := len(placement.GetPlacement().Groups()[0].Nodes); groupSize*placement.Parity() < placement.SetSize() {
 		fmt.Fprintln(output, "Note: a node holds more disks of a set than its parity, so the cluster does not tolerate the loss of a node.")
 	}
 	if isLocal {

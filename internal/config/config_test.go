@@ -52,7 +52,7 @@ func TestLoadExpandsNodes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	actual := fmt.Sprintln(len(cluster.Nodes), cluster.Layout.SetCount(), cluster.Nodes[8].Name, cluster.Nodes[8].Disks[7],
+	actual := fmt.Sprintln(len(cluster.Nodes), cluster.Layout.GetPlacement().SetCount(), cluster.Nodes[8].Name, cluster.Nodes[8].Disks[7],
 		cluster.GetEndpoint(48), len(cluster.Nodes[48].Disks), cluster.Nodes[0].GetListenAddress(1))
 	if expected := "49 24 store09 /mnt/disk8/data http://gateway:443 0 :1\n"; actual != expected {
 		t.Errorf("expected %q, actual %q", expected, actual)

@@ -181,7 +181,7 @@ func (b *batch) replaceRecord(key record.Key, incoming record.Record) error {
 	}
 	b.records[key] = incoming
 	b.filters.add(key)
-	isSampled := b.disk.sampler.IsSampled(b.disk.id.Set, key)
+	isSampled := b.disk.sampler.IsSampled(key)
 	if incoming.Kind == record.KindAbsent {
 		b.remove(b.encodeKey(keyspaceRecord, key))
 		if isSampled {

@@ -95,7 +95,7 @@ func TestPurgeRemovesTombstonesAndTheirSamples(t *testing.T) {
 			for counter := uint64(1); counter <= tombstoneCount; counter++ {
 				written := newWrite(fmt.Sprintf("%05d", counter), record.KindTombstone, counter)
 				f.requireSuccess(b.storeIfNewer(written.key, written.record))
-				if d.sampler.IsSampled(0, written.key) {
+				if d.sampler.IsSampled(written.key) {
 					sampled = append(sampled, written.key)
 				}
 			}

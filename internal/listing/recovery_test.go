@@ -33,15 +33,15 @@ func TestPassAfterRecoveryOfHomeSetIsFresh(t *testing.T) {
 		current := cluster.createBucketOutsideHomeSet()
 		reference.putNumbered(60)
 		set := record.LocateHomeSet(cluster.layout, current.ID)
-		lostGroup := cluster.layout.GetGroup(set)
-		gatewayIndex := int(cluster.layout.Groups()[1-lostGroup].Nodes[0])
+		lostGroup := cluster.layout.GetPlacement().GetGroup(set)
+		gatewayIndex := int(cluster.layout.GetPlacement().Groups()[1-lostGroup].Nodes[0])
 		gateway, selectGateway := cluster.nodes[gatewayIndex].core, func() int { return gatewayIndex }
 		aheadClient := quorum.NewClient(cluster.layout, gateway.Client.Transport, func() time.Time { return time.Now().AddDate(100, 0, 0) })
 		_, err := aheadClient.WriteRecord(t.Context(), quorum.Target{Set: set, Key: record.NewKey(record.SpaceMarker, current.ID, "")}, record.KindTombstone, nil)
 		requireNoError(t, err)
 		reference.requireExactPass(s3client.ListRequest{MaxKeys: 5}, selectGateway)
 
-		lostNodes := cluster.layout.Groups()[lostGroup].Nodes
+		lostNodes := cluster.layout.GetPlacement().Groups()[lostGroup].Nodes
 		for _, node := range lostNodes {
 			cluster.stopNode(int(node))
 		}

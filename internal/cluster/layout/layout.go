@@ -1,5 +1,6 @@
-// Package layout maps keys to erasure sets and disks to nodes. The mapping is a pure function of the
-// cluster's shape and placement seed, so every node computes the same one.
+// Package layout maps keys to erasure sets and disks to nodes. A Layout holds what never changes: the set size,
+// the parity and the placement hash. Its Placement says which sets and nodes exist now, and is replaced as a
+// whole when machines are added or removed.
 package layout
 
 import (
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 )
@@ -18,9 +20,9 @@ const MaxSetSize = 32
 type (
 	// NodeIndex is a node's position in the cluster file.
 	NodeIndex uint16
-	// SetIndex identifies an erasure set.
+	// SetIndex identifies an erasure set. An id is never reused, and the ids of the sets that serve have gaps.
 	SetIndex uint16
-	// GroupIndex identifies a group: the nodes that share the same sets.
+	// GroupIndex is the position of a group in one Placement.
 	GroupIndex uint16
 	// DiskIndex is a disk's position in its set, which is also the index of the shard that it stores.
 	DiskIndex uint8
@@ -34,15 +36,9 @@ type DiskID struct {
 
 func (id DiskID) String() string { return fmt.Sprintf("set %d disk %d", id.Set, id.Index) }
 
-// Group lists nodes and the sets whose disks are all on those nodes.
-type Group struct {
-	Nodes []NodeIndex
-	Sets  []SetIndex
-}
-
-// Shape is the input of New.
+// Shape describes a cluster as it was created.
 type Shape struct {
-	// DiskCounts has one element for each node. Zero marks a gateway-only node.
+	// DiskCounts has one element for each node. Zero marks a gateway-only node, or one that was added later.
 	DiskCounts []int
 	SetSize    int
 	Parity     int
@@ -53,13 +49,13 @@ type Shape struct {
 	SampleSpacing int
 }
 
-// Layout is immutable and safe for concurrent use.
+// Layout is one node's view of the cluster. It is safe for concurrent use.
 type Layout struct {
-	shape     Shape
-	groups    []Group
-	setNodes  [][]NodeIndex
-	setGroups []GroupIndex
-	nodeDisks [][]DiskID
+	shape   Shape
+	initial *Placement
+	current atomic.Pointer[Placement]
+	// refreshRequests holds a token after RequestRefresh.
+	refreshRequests chan struct{}
 }
 
 // New validates shape and assigns disks to sets. An error names the valid alternatives.
@@ -79,15 +75,25 @@ func New(shape Shape) (*Layout, error) {
 	if err := validateCode(len(storageNodes)*disksPerNode, shape.SetSize, shape.Parity); err != nil {
 		return nil, err
 	}
-	layout := &Layout{shape: shape, nodeDisks: make([][]DiskID, len(shape.DiskCounts))}
+	table := new(Table)
+	for _, diskCount := range shape.DiskCounts {
+		table.Nodes = append(table.Nodes, Member{Drives: make([]string, diskCount), State: NodeActive})
+	}
 	for len(storageNodes) > 0 {
 		groupSize := shape.SetSize
 		if len(storageNodes) < 2*shape.SetSize {
 			groupSize = len(storageNodes)
 		}
-		layout.addGroup(storageNodes[:groupSize], disksPerNode)
+		table.addInitialGroup(storageNodes[:groupSize], disksPerNode, shape.SetSize)
 		storageNodes = storageNodes[groupSize:]
 	}
+	// These ranges equal the rule set = hash * setCount >> 32, which is part of the disk format.
+	setCount := uint64(len(table.Sets))
+	for index := range setCount {
+		table.Sets[index].Range = HashRange{(index*HashCount + setCount - 1) / setCount, ((index+1)*HashCount + setCount - 1) / setCount}
+	}
+	layout := &Layout{shape: shape, initial: newPlacement(table, nil), refreshRequests: make(chan struct{}, 1)}
+	layout.current.Store(layout.initial)
 	return layout, nil
 }
 
@@ -117,21 +123,55 @@ func validateCode(diskCount, setSize, parity int) error {
 	return fmt.Errorf("%s; valid layouts for %d disks: %s", cause, diskCount, strings.Join(alternatives, ", "))
 }
 
-// addGroup assigns the nodes' disks to new sets round-robin, which spreads each set evenly.
-func (l *Layout) addGroup(nodes []NodeIndex, disksPerNode int) {
-	group := Group{Nodes: nodes}
-	for position := range len(nodes) * disksPerNode {
-		if position%l.shape.SetSize == 0 {
-			group.Sets = append(group.Sets, SetIndex(len(l.setNodes)))
-			l.setNodes = append(l.setNodes, nil)
-			l.setGroups = append(l.setGroups, GroupIndex(len(l.groups)))
+// addInitialGroup assigns the nodes' drives to new sets round-robin, which spreads each set evenly.
+func (t *Table) addInitialGroup(nodes []NodeIndex, drivesPerNode, setSize int) {
+	for position := range len(nodes) * drivesPerNode {
+		if position%setSize == 0 {
+			t.Sets = append(t.Sets, Set{ID: t.NextSet})
+			t.NextSet++
 		}
-		set, node := len(l.setNodes)-1, nodes[position%len(nodes)]
-		l.nodeDisks[node] = append(l.nodeDisks[node], DiskID{SetIndex(set), DiskIndex(len(l.setNodes[set]))})
-		l.setNodes[set] = append(l.setNodes[set], node)
+		set := &t.Sets[len(t.Sets)-1]
+		set.Disks = append(set.Disks, Location{Drive{nodes[position%len(nodes)], position / len(nodes)}, set.ID})
 	}
-	l.groups = append(l.groups, group)
 }
+
+// GetPlacement returns the newest placement that the node knows.
+func (l *Layout) GetPlacement() *Placement { return l.current.Load() }
+
+// GetInitialPlacement returns version 0.
+func (l *Layout) GetInitialPlacement() *Placement { return l.initial }
+
+// ValidateTable checks that AdoptTable would accept table.
+func (l *Layout) ValidateTable(table *Table) error {
+	if err := table.validate(l.shape.SetSize); err != nil {
+		return fmt.Errorf("placement table version %d is invalid: %w", table.Version, err)
+	}
+	return nil
+}
+
+// AdoptTable makes a decided table the current one, unless the node has that version or a later one.
+func (l *Layout) AdoptTable(table *Table) error {
+	if err := l.ValidateTable(table); err != nil {
+		return err
+	}
+	for previous := l.current.Load(); previous.Version < table.Version; previous = l.current.Load() {
+		if l.current.CompareAndSwap(previous, newPlacement(table, previous.knownSets)) {
+			close(previous.superseded)
+		}
+	}
+	return nil
+}
+
+// RequestRefresh reports a sign that a later table exists. It does not block.
+func (l *Layout) RequestRefresh() {
+	select {
+	case l.refreshRequests <- struct{}{}:
+	default:
+	}
+}
+
+// RefreshRequests returns the channel that RequestRefresh signals. It has one receiver, which fetches tables.
+func (l *Layout) RefreshRequests() <-chan struct{} { return l.refreshRequests }
 
 // SetSize returns N, the number of disks in a set.
 func (l *Layout) SetSize() int { return l.shape.SetSize }
@@ -142,38 +182,31 @@ func (l *Layout) Parity() int { return l.shape.Parity }
 // Quorum returns Q = N - P.
 func (l *Layout) Quorum() int { return l.shape.SetSize - l.shape.Parity }
 
-// SetCount returns the number of sets.
-func (l *Layout) SetCount() int { return len(l.setNodes) }
+// SampleSpacing returns Shape.SampleSpacing or its default. A bucket has at most one sample for each key of its initial home set.
+func (l *Layout) SampleSpacing() int {
+	return max(cmp.Or(l.shape.SampleSpacing, 1000), l.initial.SetCount())
+}
 
-// SampleSpacing returns Shape.SampleSpacing or its default. A bucket has at most one sample for each key of its home set.
-func (l *Layout) SampleSpacing() int { return max(cmp.Or(l.shape.SampleSpacing, 1000), l.SetCount()) }
+// NodeCount returns the number of nodes in the current table, gateway-only and removed ones included.
+func (l *Layout) NodeCount() int { return len(l.GetPlacement().Nodes) }
 
-// NodeCount returns the number of nodes, gateway-only nodes included.
-func (l *Layout) NodeCount() int { return len(l.nodeDisks) }
+// IsWide is that of the current placement.
+func (l *Layout) IsWide() bool { return l.GetPlacement().IsWide() }
 
-// Groups returns the groups by GroupIndex. The caller must not modify them.
-func (l *Layout) Groups() []Group { return l.groups }
+// GetNode returns the node that holds disk. It accepts every set that any placement of this Layout has named.
+func (l *Layout) GetNode(disk DiskID) NodeIndex { return l.GetPlacement().GetNode(disk) }
 
-// IsWide reports whether the cluster has so many groups that a node should connect to few nodes of each.
-func (l *Layout) IsWide() bool { return len(l.groups) > 8 }
-
-// GetGroup returns the group that holds set.
-func (l *Layout) GetGroup(set SetIndex) GroupIndex { return l.setGroups[set] }
-
-// GetNode returns the node that holds disk.
-func (l *Layout) GetNode(disk DiskID) NodeIndex { return l.setNodes[disk.Set][disk.Index] }
-
-// GetDisks returns a node's disks, in the order of its directories in the cluster file.
-func (l *Layout) GetDisks(node NodeIndex) []DiskID { return l.nodeDisks[node] }
+// GetDisks is that of the current placement.
+func (l *Layout) GetDisks(node NodeIndex) []DiskID { return l.GetPlacement().GetDisks(node) }
 
 // HashName returns the keyed hash of a name within a scope, such as an object name within a bucket id.
 func (l *Layout) HashName(scope uint64, name string) uint64 {
 	return xxh3.HashStringSeed(name, mixBits(l.shape.PlacementSeed^scope))
 }
 
-// LocateSet returns the set that stores name. It uses the low half of HashName.
+// LocateSet returns the set that now stores name. The placement hash is the low half of HashName.
 func (l *Layout) LocateSet(scope uint64, name string) SetIndex {
-	return SetIndex(uint64(uint32(l.HashName(scope, name))) * uint64(len(l.setNodes)) >> 32)
+	return l.GetPlacement().LocateHash(uint32(l.HashName(scope, name)))
 }
 
 // RankNodes returns the first count of nodes in the rendezvous order of roleHash.

@@ -12,14 +12,14 @@ func TestSetsAreSpreadEvenlyWithinGroups(t *testing.T) {
 		{48, 8, 16, 3}, {992, 1, 16, 62}, {20, 4, 16, 1}, {4, 4, 16, 1}, {6, 2, 4, 1}, {1, 4, 4, 1}, {10, 2, 4, 2},
 	} {
 		cluster, err := New(Shape{DiskCounts: append(slices.Repeat([]int{test.diskCount}, test.nodeCount), 0), SetSize: test.setSize, Parity: 1})
-		if err != nil || len(cluster.Groups()) != test.expectedGroups {
+		if err != nil || len(cluster.GetPlacement().Groups()) != test.expectedGroups {
 			t.Fatalf("%+v: layout=%+v, error=%v", test, cluster, err)
 		}
 		for node := range NodeIndex(test.nodeCount) {
 			disksBySet := map[SetIndex]int{}
 			for _, disk := range cluster.GetDisks(node) {
 				disksBySet[disk.Set]++
-				if cluster.GetNode(disk) != node || !slices.Contains(cluster.Groups()[cluster.GetGroup(disk.Set)].Nodes, node) ||
+				if cluster.GetNode(disk) != node || !slices.Contains(cluster.GetPlacement().Groups()[cluster.GetPlacement().GetGroup(disk.Set)].Nodes, node) ||
 					disksBySet[disk.Set] > (test.setSize+test.nodeCount-1)/test.nodeCount {
 					t.Fatalf("%+v: node %d has %v", test, node, cluster.GetDisks(node))
 				}
@@ -46,7 +46,7 @@ func TestPlacementIsStableAndBalanced(t *testing.T) {
 	if actual := cluster.HashName(2, "key"); actual != 0x929b8bdbaf5f426d {
 		t.Errorf("HashName changed to %#x", actual)
 	}
-	counts := make([]int, cluster.SetCount())
+	counts := make([]int, cluster.GetPlacement().SetCount())
 	for index := range 24_000 {
 		counts[cluster.LocateSet(2, strconv.Itoa(index))]++
 	}

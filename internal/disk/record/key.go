@@ -25,6 +25,8 @@ const (
 	SpaceObject Space = 'o'
 	// SpacePart holds the parts of multipart uploads.
 	SpacePart Space = 'p'
+	// SpaceTable holds the versions of the placement table. The bucket id is zero.
+	SpaceTable Space = 't'
 	// SpaceUpload holds multipart uploads in progress.
 	SpaceUpload Space = 'u'
 )

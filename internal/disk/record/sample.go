@@ -3,12 +3,12 @@ package record
 import "shardwalk/internal/cluster/layout"
 
 // Sampler selects the object keys from which block boundaries and split points are chosen: those in the
-// bucket's home set whose hash is under a threshold.
+// bucket's initial home set whose hash is under a threshold.
 type Sampler struct {
 	Layout *layout.Layout
 }
 
-// LocateHomeSet returns the set that holds a bucket's listing marker and samples.
+// LocateHomeSet returns the set that holds a bucket's listing marker.
 func LocateHomeSet(cluster *layout.Layout, bucket BucketID) layout.SetIndex {
 	return cluster.LocateSet(uint64(bucket), "")
 }
@@ -23,8 +23,17 @@ func (s Sampler) Rank(key Key) uint32 {
 	return uint32(s.Layout.HashName(uint64(key.Bucket()), key.Name()) >> 32)
 }
 
-// IsSampled reports whether the disks of set keep key in their sample index.
-func (s Sampler) IsSampled(set layout.SetIndex, key Key) bool {
-	return key.Space() == SpaceObject && set == LocateHomeSet(s.Layout, key.Bucket()) &&
-		uint64(s.Rank(key))*uint64(s.Layout.SampleSpacing())>>32 < uint64(s.Layout.SetCount())
+// LocateInitialHomeSet returns the bucket's home set in table version 0. Its descendants hold the samples.
+func (s Sampler) LocateInitialHomeSet(bucket BucketID) layout.SetIndex {
+	return s.Layout.GetInitialPlacement().LocateHash(uint32(s.Layout.HashName(uint64(bucket), "")))
+}
+
+// IsSampled reports whether the disks that store key keep it in their sample index. No move changes the answer.
+func (s Sampler) IsSampled(key Key) bool {
+	if key.Space() != SpaceObject {
+		return false
+	}
+	initial, hash := s.Layout.GetInitialPlacement(), s.Layout.HashName(uint64(key.Bucket()), key.Name())
+	return (hash>>32)*uint64(s.Layout.SampleSpacing())>>32 < uint64(initial.SetCount()) &&
+		initial.LocateHash(uint32(hash)) == s.LocateInitialHomeSet(key.Bucket())
 }

@@ -97,7 +97,7 @@ type Revalidation struct {
 
 // Revalidate returns the changes of the names in [start, end) since positions, as of a time after the call began.
 func (c *Client) Revalidate(ctx context.Context, bucket record.BucketID, start, end string, positions []Position) (Revalidation, error) {
-	if len(positions) != len(c.layout.Groups()) {
+	if len(positions) != len(c.layout.GetPlacement().Groups()) {
 		return Revalidation{}, ErrNotCovered
 	}
 	replies, err := c.syncGroups(ctx, syncRequest{Bucket: bucket, Start: start, End: end}, positions)
@@ -118,7 +118,7 @@ func (c *Client) Revalidate(ctx context.Context, bucket record.BucketID, start, 
 // syncGroups sends request to a holder in each group: first the one that issued the group's position, if any, then its standby.
 // It fails with ErrNotCovered as soon as one holder does not cover its position.
 func (c *Client) syncGroups(ctx context.Context, request syncRequest, positions []Position) ([]*syncReply, error) {
-	replies := make([]*syncReply, len(c.layout.Groups()))
+	replies := make([]*syncReply, len(c.layout.GetPlacement().Groups()))
 	tasks, ctx := errgroup.WithContext(ctx)
 	for index := range replies {
 		holders := selectHolders(c.layout, c.transport, layout.GroupIndex(index))
@@ -144,7 +144,7 @@ func (c *Client) syncGroups(ctx context.Context, request syncRequest, positions 
 }
 
 func selectHolders(cluster *layout.Layout, transport rpc.Transport, group layout.GroupIndex) []layout.NodeIndex {
-	return hedge.SelectNodes(transport, cluster.Groups()[group].Nodes, uint64(group), cluster.Parity()+1)
+	return hedge.SelectNodes(transport, cluster.GetPlacement().Groups()[group].Nodes, uint64(group), cluster.Parity()+1)
 }
 
 // moveToFront does nothing if node is suspect or not among holders.

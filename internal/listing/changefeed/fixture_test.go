@@ -35,7 +35,7 @@ func runWithFeed(t *testing.T, test func(*testing.T, *testFeed)) {
 		cluster := disktest.NewCluster(t, disktest.Options{SetSize: 4, Parity: 1, OnStart: func(node *disktest.Node) {
 			RegisterHolder(t.Context(), node.Mux, quorum.NewClient(node.Layout, node.Transport, time.Now), node.Index)
 		}})
-		test(t, &testFeed{t, cluster, NewClient(t.Context(), cluster.Layout, cluster.Client), layout.RankNodes(cluster.Layout.Groups()[0].Nodes, 0, 4)})
+		test(t, &testFeed{t, cluster, NewClient(t.Context(), cluster.Layout, cluster.Client), layout.RankNodes(cluster.Layout.GetPlacement().Groups()[0].Nodes, 0, 4)})
 	})
 }
 

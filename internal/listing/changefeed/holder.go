@@ -59,7 +59,7 @@ func RegisterHolder(lifetime context.Context, mux *rpc.Mux, client *quorum.Clien
 		return
 	}
 	holder := &Holder{
-		lifetime: lifetime, client: client, self: self, group: client.Layout.Groups()[client.Layout.GetGroup(disks[0].Set)],
+		lifetime: lifetime, client: client, self: self, group: client.Layout.GetPlacement().Groups()[client.Layout.GetPlacement().GetGroup(disks[0].Set)],
 		progress: make(chan struct{}, 1), busyNodes: map[layout.NodeIndex]bool{},
 	}
 	holder.resetLocked()

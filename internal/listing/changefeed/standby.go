@@ -43,7 +43,7 @@ func (s *standby) startRefresh() {
 
 func (s *standby) refreshPosition() (struct{}, error) {
 	h := s.holder
-	others := slices.DeleteFunc(selectHolders(h.client.Layout, h.client.Transport, h.client.Layout.GetGroup(h.group.Sets[0])),
+	others := slices.DeleteFunc(selectHolders(h.client.Layout, h.client.Transport, h.client.Layout.GetPlacement().GetGroup(h.group.Sets[0])),
 		func(node layout.NodeIndex) bool { return node == h.self })
 	var position Position
 	if len(others) > 0 {

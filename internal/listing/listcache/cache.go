@@ -115,7 +115,7 @@ func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
 	cache.markers, _ = lru.New[record.BucketID, *marker](maxMarkers) // It fails only for a size below 1.
 	cache.lastOwners, _ = lru.New[blockKey, layout.NodeIndex](maxLastOwners)
 	cache.walkQueues, _ = lru.New[walkRequest, *walkQueue](maxWalkQueues)
-	for _, group := range client.Layout.Groups() {
+	for _, group := range client.Layout.GetPlacement().Groups() {
 		cache.owners = append(cache.owners, group.Nodes...)
 	}
 	capacityBlocks := float64(options.MemoryBytes) / float64(cache.blockRecords*typicalEntryBytes)

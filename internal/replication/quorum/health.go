@@ -34,7 +34,7 @@ type diskHealth struct {
 
 // NewHealth returns a tracker in which every disk is healthy.
 func NewHealth(cluster *layout.Layout, transport rpc.Transport) *Health {
-	return &Health{cluster, transport, time.Now(), make([]diskHealth, cluster.SetCount()*cluster.SetSize())}
+	return &Health{cluster, transport, time.Now(), make([]diskHealth, cluster.GetPlacement().SetCount()*cluster.SetSize())}
 }
 
 func (h *Health) getDisk(disk layout.DiskID) *diskHealth {

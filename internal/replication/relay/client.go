@@ -51,9 +51,9 @@ type candidate struct {
 func NewClient(cluster *layout.Layout, self layout.NodeIndex, transport rpc.Transport) *Client {
 	client := &Client{
 		layout: cluster, self: self, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: minTimeout},
-		relays: make([][]candidate, len(cluster.Groups())), ownRelays: make([][]candidate, len(cluster.Groups())),
+		relays: make([][]candidate, len(cluster.GetPlacement().Groups())), ownRelays: make([][]candidate, len(cluster.GetPlacement().Groups())),
 	}
-	for index, group := range cluster.Groups() {
+	for index, group := range cluster.GetPlacement().Groups() {
 		if len(group.Nodes) >= minGroupSize {
 			client.ownRelays[index] = []candidate{{node: group.Nodes[int(self)%len(group.Nodes)]}}
 			client.relays[index] = make([]candidate, cluster.Parity()+1)
@@ -87,7 +87,7 @@ func Send[Request, Reply any](ctx context.Context, c *Client, set layout.SetInde
 		relays = c.ownRelays
 	}
 	defer c.load.endRequest()
-	relay := c.selectRelay(relays[c.layout.GetGroup(set)])
+	relay := c.selectRelay(relays[c.layout.GetPlacement().GetGroup(set)])
 	if relay == nil {
 		return
 	}
@@ -147,8 +147,8 @@ func (c *Client) callRelay(ctx context.Context, relay *candidate, request *fanOu
 func (c *Client) callAnyRelay(ctx context.Context, request *fanOutRequest) *fanOutReply {
 	ctx, cancel := context.WithTimeout(ctx, wideTimeout)
 	defer cancel()
-	group := c.layout.GetGroup(request.Set)
-	relays := hedge.SelectNodes(c.transport, c.layout.Groups()[group].Nodes, c.getRoleHash(group), c.layout.Parity()+1)
+	group := c.layout.GetPlacement().GetGroup(request.Set)
+	relays := hedge.SelectNodes(c.transport, c.layout.GetPlacement().Groups()[group].Nodes, c.getRoleHash(group), c.layout.Parity()+1)
 	reply, _ := hedge.Call(ctx, c.policy, fanOutMethod, relays, request) // The direct requests report the cause of a failure.
 	return reply
 }

@@ -31,7 +31,7 @@ func TestSendWithPausedRelays(t *testing.T) {
 					t.Fatal(err)
 				}
 				network := rpctest.NewNetwork(1)
-				for _, node := range cluster.Groups()[0].Nodes {
+				for _, node := range cluster.GetPlacement().Groups()[0].Nodes {
 					mux := new(rpc.Mux)
 					diskapi.Probe.HandleInline(mux, func(_ *diskapi.ProbeRequest, respond func(*diskapi.StateReply, error)) {
 						respond(&diskapi.StateReply{}, nil)

@@ -30,13 +30,13 @@ func (w *Walker) Register(mux *rpc.Mux) { walkGroupMethod.Handle(mux, w.walkGrou
 func (w *Walker) WalkObjects(ctx context.Context, objectRange Range, recordCount int) (Objects, error) {
 	// Keys fall into sets at random, and the merge ends where the first set's answer does. A margin of
 	// 3.5 standard deviations makes a second walk rare.
-	mean := float64(recordCount) / float64(w.layout.SetCount())
+	mean := float64(recordCount) / float64(w.layout.GetPlacement().SetCount())
 	limit := min(recordCount, int(mean+3.5*math.Sqrt(mean))+3, maxScanLimit)
 	policy := w.pagePolicy
 	if recordCount > blockWalkRecords {
 		policy = w.blockPolicy
 	}
-	groups := w.layout.Groups()
+	groups := w.layout.GetPlacement().Groups()
 	parts := make([]Objects, len(groups))
 	tasks, ctx := errgroup.WithContext(ctx)
 	for index, group := range groups {
@@ -81,7 +81,7 @@ func mergeObjects(parts []Objects) Objects {
 }
 
 func (w *Walker) walkGroup(ctx context.Context, request *groupRequest) (*Objects, error) {
-	if int(request.Group) >= len(w.layout.Groups()) || request.Limit < 1 || request.Range.Start >= request.Range.End {
+	if int(request.Group) >= len(w.layout.GetPlacement().Groups()) || request.Limit < 1 || request.Range.Start >= request.Range.End {
 		return nil, fmt.Errorf("%w: group=%d, limit=%d, start=%q, end=%q", rpc.ErrBadRequest, request.Group, request.Limit, request.Range.Start, request.Range.End)
 	}
 	objectRange := request.Range
@@ -90,7 +90,7 @@ func (w *Walker) walkGroup(ctx context.Context, request *groupRequest) (*Objects
 		End:   record.NewKey(record.SpaceObject, objectRange.Bucket, objectRange.End),
 		Limit: request.Limit, DelimiterOffset: record.KeyPrefixSize + objectRange.PrefixSize, Delimiter: []byte(objectRange.Delimiter),
 	}
-	scans, err := w.scanSets(ctx, w.layout.Groups()[request.Group].Sets, scanRequest)
+	scans, err := w.scanSets(ctx, w.layout.GetPlacement().Groups()[request.Group].Sets, scanRequest)
 	if err != nil {
 		return nil, err
 	}

@@ -197,8 +197,8 @@ func TestIdenticalDisksSendOneRunForEachSet(t *testing.T) {
 		}
 		runCount := walker.countRuns()
 		walker.requireNames("", 200, expected...)
-		if actual := int(runCount.Load()); actual != walker.cluster.Layout.SetCount() {
-			t.Fatalf("%d sets sent %d runs", walker.cluster.Layout.SetCount(), actual)
+		if actual := int(runCount.Load()); actual != walker.cluster.Layout.GetPlacement().SetCount() {
+			t.Fatalf("%d sets sent %d runs", walker.cluster.Layout.GetPlacement().SetCount(), actual)
 		}
 	})
 }

@@ -117,7 +117,7 @@ func (w *Walker) ScanAllSets(ctx context.Context, start, end record.Key, limit i
 	var merged Result
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(maxConcurrentScans)
-	for set := range layout.SetIndex(w.layout.SetCount()) {
+	for set := range layout.SetIndex(w.layout.GetPlacement().SetCount()) {
 		tasks.Go(func() error {
 			result, err := w.ScanSet(ctx, set, start, end, limit)
 			mutex.Lock()

@@ -74,7 +74,7 @@ func (s *Store) abortDeletion(ctx context.Context, deleting slot) error {
 func (s *Store) writeFences(ctx context.Context, bucket Bucket) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(maxConcurrentFences)
-	for set := range layout.SetIndex(s.client.Layout.SetCount()) {
+	for set := range layout.SetIndex(s.client.Layout.GetPlacement().SetCount()) {
 		tasks.Go(func() error {
 			_, err := s.client.WriteRecord(ctx, quorum.Target{Set: set, Key: record.NewFenceKey(bucket.ID, bucket.Generation)}, record.KindValue, nil)
 			return err

@@ -26,7 +26,7 @@ func (n Names) AddRecord(key record.Key, stored record.Record) {
 // CollectNames adds the names in every set that has a quorum. The error describes the other sets.
 func (s *Store) CollectNames(ctx context.Context, names Names) (err error) {
 	prefix := record.NewKey(record.SpaceBucket, 0, decisionTag)
-	for set := range layout.SetIndex(s.client.Layout.SetCount()) {
+	for set := range layout.SetIndex(s.client.Layout.GetPlacement().SetCount()) {
 		for start := prefix; ; {
 			result, scanErr := s.walker.ScanSet(ctx, set, start, record.PrefixEnd(prefix), listBatchSize)
 			for _, entry := range result.Entries {

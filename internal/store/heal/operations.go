@@ -71,8 +71,8 @@ func (d *diskSupervisor) discardIndex(ctx context.Context, reason error) error {
 // node. If the disk returns, it rejoins as if blank.
 func (s *Service) RetireDisk(ctx context.Context, id layout.DiskID) error {
 	cluster := s.options.Layout
-	if int(id.Set) >= cluster.SetCount() || int(id.Index) >= cluster.SetSize() {
-		return fmt.Errorf("%w: %v does not exist: the cluster has %d sets of %d disks", ErrRefused, id, cluster.SetCount(), cluster.SetSize())
+	if int(id.Set) >= cluster.GetPlacement().SetCount() || int(id.Index) >= cluster.SetSize() {
+		return fmt.Errorf("%w: %v does not exist: the cluster has %d sets of %d disks", ErrRefused, id, cluster.GetPlacement().SetCount(), cluster.SetSize())
 	}
 	client := s.newSetClient(id.Set)
 	statuses, err := client.inspectDisks(ctx, cluster.AllDisks(), cluster.Quorum(), nil)

@@ -61,8 +61,8 @@ type LostObject struct {
 // only reports, and deletes if asked. All N disks must be online. It may be repeated after an interruption.
 func (s *Service) RecoverSet(ctx context.Context, set layout.SetIndex, options RecoverOptions) (*RecoveryReport, error) {
 	cluster := s.options.Layout
-	if int(set) >= cluster.SetCount() {
-		return nil, fmt.Errorf("%w: set %d does not exist: the cluster has %d sets", ErrRefused, set, cluster.SetCount())
+	if int(set) >= cluster.GetPlacement().SetCount() {
+		return nil, fmt.Errorf("%w: set %d does not exist: the cluster has %d sets", ErrRefused, set, cluster.GetPlacement().SetCount())
 	}
 	client := s.newSetClient(set)
 	statuses, err := client.inspectDisks(ctx, cluster.AllDisks(), cluster.SetSize(), nil)

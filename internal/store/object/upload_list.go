@@ -41,7 +41,7 @@ func (s *Store) ListUploads(ctx context.Context, bucketName string, query Upload
 func (s *Store) scanUploads(ctx context.Context, current bucket.Bucket, query UploadQuery) (*UploadPage, error) {
 	start := newUploadKey(current.ID, query.Prefix)
 	end := record.PrefixEnd(start)
-	if marker := newUploadKey(current.ID, query.KeyMarker) + keyTerminator; query.UploadIDMarker != "" {
+	if marker := newUploadKey(current.ID, query.KeyMarker) + record.NameTerminator; query.UploadIDMarker != "" {
 		start = max(start, record.Successor(marker+record.Key(query.UploadIDMarker)))
 	} else {
 		start = max(start, record.PrefixEnd(marker))

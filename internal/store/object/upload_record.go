@@ -20,8 +20,6 @@ import (
 //	record.SpacePart:   escapedKey 0x00 0x00 uploadID partNumber
 const (
 	uploadFormat   = 1
-	keyTerminator  = "\x00\x00"
-	escapedZero    = "\x00\x01"
 	uploadIDSize   = 2 * len(record.WriteID{})
 	partNumberSize = 2
 )
@@ -40,8 +38,8 @@ func (u *uploadRecord) encode() []byte {
 }
 
 func decodeUpload(key record.Key, value []byte) (*uploadRecord, error) {
-	escapedKey, id, hasID := strings.Cut(key.Name(), keyTerminator)
-	upload := &uploadRecord{Upload: Upload{Key: strings.ReplaceAll(escapedKey, escapedZero, "\x00"), ID: id}}
+	escapedKey, id, hasID := strings.Cut(key.Name(), record.NameTerminator)
+	upload := &uploadRecord{Upload: Upload{Key: strings.ReplaceAll(escapedKey, record.EscapedZero, "\x00"), ID: id}}
 	fields := decoder{remaining: value}
 	format := fields.readByte()
 	upload.Initiated, upload.bucketName = time.UnixMilli(int64(fields.readUint64())).UTC(), fields.readString()
@@ -54,12 +52,12 @@ func decodeUpload(key record.Key, value []byte) (*uploadRecord, error) {
 
 // newUploadKey returns the common prefix of the uploads whose object key starts with keyPrefix.
 func newUploadKey(id record.BucketID, keyPrefix string) record.Key {
-	return record.NewKey(record.SpaceUpload, id, strings.ReplaceAll(keyPrefix, "\x00", escapedZero))
+	return record.NewKey(record.SpaceUpload, id, strings.ReplaceAll(keyPrefix, "\x00", record.EscapedZero))
 }
 
 func (s *Store) locateUpload(current bucket.Bucket, key, uploadID string) quorum.Target {
 	upload := s.locateObject(current, key)
-	upload.Key = newUploadKey(current.ID, key) + keyTerminator + record.Key(uploadID)
+	upload.Key = newUploadKey(current.ID, key) + record.NameTerminator + record.Key(uploadID)
 	return upload
 }
 

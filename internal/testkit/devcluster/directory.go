@@ -105,7 +105,7 @@ func GetDefaultSettings() config.Settings {
 // checkShape refuses options that contradict the layout of an existing directory.
 func checkShape(cluster *config.Cluster, options *Options) error {
 	disksPerNode := max(len(cluster.Nodes[0].Disks), 1)
-	nodeCount := cluster.Layout.SetCount() * cluster.SetSize / disksPerNode
+	nodeCount := cluster.Layout.GetPlacement().SetCount() * cluster.SetSize / disksPerNode
 	gatewayCount := len(cluster.Nodes) - nodeCount
 	for _, flag := range []struct {
 		name              string

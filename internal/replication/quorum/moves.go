@@ -1,0 +1,70 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	// handoffTimeout is how long an operation waits for the children of a switched set to serve.
+	handoffTimeout = 10 * time.Second
+	// The delay between two attempts is a quarter of the time waited so far, within these bounds.
+	minHandoffDelay, maxHandoffDelay = 20 * time.Millisecond, 200 * time.Millisecond
+)
+
+// moveWaiter paces the attempts of one operation while sets are handed over. The zero value is ready.
+type moveWaiter struct{ firstFailure time.Time }
+
+// waitForRetry reports whether an attempt that failed with cause is to be repeated, and waits until that is
+// worthwhile. began is the placement with which the attempt began.
+func (w *moveWaiter) waitForRetry(ctx context.Context, cluster *layout.Layout, began *layout.Placement, cause error) bool {
+	isOutdated := cluster.GetPlacement() != began && errors.Is(cause, ErrNoQuorum)
+	if !isOutdated && !errors.Is(cause, diskapi.ErrMoving) || ctx.Err() != nil {
+		return false
+	}
+	if w.firstFailure.IsZero() {
+		w.firstFailure = time.Now()
+	}
+	elapsed := time.Since(w.firstFailure)
+	if elapsed > handoffTimeout {
+		return false
+	}
+	cluster.RequestRefresh()
+	select {
+	case <-began.Superseded():
+	case <-time.After(min(max(elapsed/4, minHandoffDelay), maxHandoffDelay)):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// FollowMoves runs attempt with the current placement, and again while it fails because sets are moving: with
+// diskapi.ErrMoving, or with ErrNoQuorum under a placement that has been superseded. attempt must be repeatable.
+func FollowMoves[Result any](ctx context.Context, cluster *layout.Layout, attempt func(*layout.Placement) (Result, error)) (Result, error) {
+	var waiter moveWaiter
+	for {
+		placement := cluster.GetPlacement()
+		result, err := attempt(placement)
+		if err == nil || !waiter.waitForRetry(ctx, cluster, placement, err) {
+			return result, err
+		}
+	}
+}
+
+// relocateKey returns the set that serves key in placement, given a set that once did. A key that every set
+// stores has no single successor, so its set is returned unchanged.
+func (c *Client) relocateKey(placement *layout.Placement, set layout.SetIndex, key record.Key) layout.SetIndex {
+	if placement.IsServing(set) {
+		return set
+	}
+	hash, isEverywhere := record.HashKey(c.Layout, key)
+	if isEverywhere {
+		return set
+	}
+	return placement.LocateHash(hash)
+}
