@@ -13,7 +13,7 @@ import (
 type RecoveryReport = heal.RecoveryReport
 
 func (h *Handler) recoverSet(ctx context.Context, query url.Values) (any, error) {
-	set, err := parseIndex("set", query.Get("set"), h.options.Cluster.Layout.GetPlacement().SetCount())
+	set, err := parseIndex("set", query.Get("set"), int(h.options.Cluster.Layout.GetPlacement().NextSet))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
 	}

@@ -163,7 +163,7 @@ func (f *File) Resolve(directory string) (*Cluster, error) {
 // computeLayoutChecksum covers what the disks' identity files do not record. Hosts, ports, paths and gateways may change.
 func (c *Cluster) computeLayoutChecksum() string {
 	disksPerNode := len(c.Nodes[c.Layout.GetNode(layout.DiskID{})].Disks)
-	return fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprintf("%x %x %d %d %d %d", c.ClusterID, c.PlacementSeed, c.SetSize, c.Parity, c.Layout.GetPlacement().SetCount(), disksPerNode)))
+	return fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprintf("%x %x %d %d %d %d", c.ClusterID, c.PlacementSeed, c.SetSize, c.Parity, c.Layout.GetInitialPlacement().SetCount(), disksPerNode)))
 }
 
 func resolvePath(directory, path string) string {

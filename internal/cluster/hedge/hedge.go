@@ -4,6 +4,7 @@ package hedge
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -51,7 +52,7 @@ func SelectNodes(transport rpc.Transport, nodes []layout.NodeIndex, roleHash uin
 }
 
 // Call sends request to nodes[0], and to each next node when the last one fails, becomes suspect or is
-// slow. It returns the first reply, or the first error if all fail.
+// slow. It returns the first reply, or if all fail, the first error of a node that was reached.
 func Call[Request, Reply any](ctx context.Context, policy *Policy, method rpc.Method[Request, Reply], nodes []layout.NodeIndex, request *Request) (*Reply, error) {
 	return CallEach(ctx, policy, method, nodes, func(int) *Request { return request })
 }
@@ -94,7 +95,7 @@ func CallEach[Request, Reply any](ctx context.Context, policy *Policy, method rp
 			if received.err == nil {
 				return received.reply, nil
 			}
-			if failedCount++; firstErr == nil {
+			if failedCount++; firstErr == nil || errors.Is(firstErr, rpc.ErrUnreachable) {
 				firstErr = received.err
 			}
 			if failedCount == len(nodes) {

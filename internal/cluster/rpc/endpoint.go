@@ -47,7 +47,7 @@ type Endpoint struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	peers       []peer
+	peers       peerTable
 	dispatcher  atomic.Pointer[Dispatcher]
 	localCalls  callTable
 	sendBudget  memoryBudget
@@ -67,13 +67,12 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 	if int(config.Node) >= len(config.Addresses) {
 		return nil, fmt.Errorf("node index %d is out of range: there are %d addresses", config.Node, len(config.Addresses))
 	}
-	nodeIdentity, err := newIdentity(config.Secret, config.Node, len(config.Addresses))
+	nodeIdentity, err := newIdentity(config.Secret, config.Node)
 	if err != nil {
 		return nil, err
 	}
 	e := &Endpoint{
 		node: config.Node, identity: nodeIdentity, logger: config.Logger, startTime: time.Now(),
-		peers:       make([]peer, len(config.Addresses)),
 		sendBudget:  memoryBudget{memoryLimits: defaultMemoryLimits},
 		serveBudget: memoryBudget{memoryLimits: defaultMemoryLimits},
 		refusalLog:  rate.Sometimes{First: 10, Interval: 10 * time.Second},
@@ -83,9 +82,7 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 		e.logger = slog.New(slog.DiscardHandler)
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
-	for index, address := range config.Addresses {
-		e.peers[index] = peer{endpoint: e, node: layout.NodeIndex(index), address: address}
-	}
+	e.SetAddresses(config.Addresses)
 	e.monitor.endpoint = e
 	e.metrics = newMetrics(config.Registerer, e)
 	e.localCalls = callTable{node: e.node, metrics: e.metrics}
@@ -115,14 +112,14 @@ func (e *Endpoint) Start(call Call) {
 
 // startCall either returns an error or ensures that call.Done runs.
 func (e *Endpoint) startCall(call Call) error {
-	if int(call.Node) >= len(e.peers) || int(call.Lane) >= len(laneProtocols) {
+	if int(call.Node) >= len(e.peers.list()) || int(call.Lane) >= len(laneProtocols) {
 		return newBadRequestError(call.Method, fmt.Sprintf("node=%d or lane=%d is out of range", call.Node, call.Lane))
 	}
 	now, timeout := e.getUptime(), ResolveTimeout(call.Timeout)
 	var route *connection
 	if call.Node != e.node {
 		var err error
-		if route, err = e.peers[call.Node].getConnection(call.Lane, now); err != nil {
+		if route, err = e.getPeer(call.Node).getConnection(call.Lane, now); err != nil {
 			return err
 		}
 	}
@@ -169,14 +166,14 @@ func (e *Endpoint) dispatch(method MethodID, timeout time.Duration, payload []by
 
 // IsSuspect implements Transport. It takes no lock, and opens no connection to a node that was never contacted.
 func (e *Endpoint) IsSuspect(node layout.NodeIndex) bool {
-	return e.peers[node].checkSuspicion()
+	return e.getPeer(node).checkSuspicion()
 }
 
 // SetPartitioned injects a one-way partition: nothing that the given nodes send is received, until a
 // later call omits them. As in a real partition, data on a connection that outlives it arrives late.
 func (e *Endpoint) SetPartitioned(nodes []layout.NodeIndex) {
-	for index := range e.peers {
-		e.peers[index].isPartitioned.Store(slices.Contains(nodes, layout.NodeIndex(index)))
+	for _, listed := range e.peers.list() {
+		listed.isPartitioned.Store(slices.Contains(nodes, listed.node))
 	}
 }
 
@@ -202,8 +199,8 @@ func (e *Endpoint) listConnections() []*connection {
 
 func (e *Endpoint) countSuspects() (count int) {
 	now := e.getUptime()
-	for index := range e.peers {
-		if now < time.Duration(e.peers[index].suspectUntil.Load()) {
+	for _, listed := range e.peers.list() {
+		if now < time.Duration(listed.suspectUntil.Load()) {
 			count++
 		}
 	}

@@ -255,7 +255,7 @@ func TestConnectionsOpenOnDemandAndServeBothDirections(t *testing.T) {
 		t.Error("a node that was never contacted is suspect")
 	}
 	expectResult(t, startEcho(echoMethod, nodes[0], 1, 1), nil)
-	waitUntil(t, "node 1 adopts the connection", func() bool { return nodes[1].peers[0].routes[LaneControl].Load() != nil })
+	waitUntil(t, "node 1 adopts the connection", func() bool { return nodes[1].getPeer(0).routes[LaneControl].Load() != nil })
 	expectResult(t, startEcho(echoMethod, nodes[1], 0, 1), nil)
 	for index, expected := range []int{1, 1, 0} {
 		if actual := len(nodes[index].listConnections()); actual != expected {
@@ -289,7 +289,7 @@ func TestForeignPeersAreRefused(t *testing.T) {
 }
 
 func TestServerVerifiesTheCallersCertificate(t *testing.T) {
-	foreignIdentity, err := newIdentity(make([]byte, SecretBytes), 0, 2)
+	foreignIdentity, err := newIdentity(make([]byte, SecretBytes), 0)
 	if err != nil {
 		t.Fatal(err)
 	}

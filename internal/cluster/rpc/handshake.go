@@ -65,7 +65,7 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 		return
 	}
 	lane := Lane(slices.Index(laneProtocols[:], opened.tls.ConnectionState().NegotiatedProtocol))
-	accepted := newConnection(&e.peers[node], lane, node)
+	accepted := newConnection(e.getPeer(node), lane, node)
 	if !accepted.start(func() (*stream, error) { return opened, nil }) {
 		_ = conn.Close() // The endpoint is closed.
 		return
@@ -74,7 +74,7 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 }
 
 func (c *connection) dial() (*stream, error) {
-	conn, err := new(net.Dialer).DialContext(c.ctx, "tcp", c.peer.address)
+	conn, err := new(net.Dialer).DialContext(c.ctx, "tcp", c.peer.getAddress())
 	if err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ func TestKilledPeerFailsCallsAndIsRedialled(t *testing.T) {
 	}
 
 	startNode(t, Config{Node: 1, Addresses: addresses}, listenOn(t, addresses[1]))
-	waitUntil(t, "a probe reaches the restarted peer", func() bool { return !caller.IsSuspect(1) && caller.peers[1].suspectUntil.Load() == 0 })
+	waitUntil(t, "a probe reaches the restarted peer", func() bool { return !caller.IsSuspect(1) && caller.getPeer(1).suspectUntil.Load() == 0 })
 	expectResult(t, startEcho(echoMethod, caller, 1, 1), nil)
 }
 

@@ -30,15 +30,14 @@ var errPeerRefused = errors.New("peer refused")
 // involved, so clocks are irrelevant.
 type identity struct {
 	secret      []byte
-	nodeCount   int
 	certificate tls.Certificate
 }
 
-func newIdentity(secret []byte, node layout.NodeIndex, nodeCount int) (*identity, error) {
+func newIdentity(secret []byte, node layout.NodeIndex) (*identity, error) {
 	if len(secret) != SecretBytes {
 		return nil, fmt.Errorf("cluster secret has %d bytes, expected %d", len(secret), SecretBytes)
 	}
-	result := &identity{secret: slices.Clone(secret), nodeCount: nodeCount}
+	result := &identity{secret: slices.Clone(secret)}
 	key, err := result.deriveKey(node)
 	if err != nil {
 		return nil, err
@@ -82,9 +81,6 @@ func (i *identity) authenticatePeer(state tls.ConnectionState) (layout.NodeIndex
 	}
 	if !key.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
 		return 0, fmt.Errorf("%w: it is node %d of another cluster: the cluster secrets differ", errPeerRefused, index)
-	}
-	if int(index) >= i.nodeCount {
-		return 0, fmt.Errorf("%w: it is node %d, but the cluster file has %d nodes", errPeerRefused, index, i.nodeCount)
 	}
 	return layout.NodeIndex(index), nil
 }

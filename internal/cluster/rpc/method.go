@@ -89,9 +89,9 @@ func (m Method[Request, Reply]) register(mux *Mux, handler func(context.Context,
 }
 
 // Mux routes incoming calls to handlers. All registration precedes the first Dispatch.
-// Method ids 1 to 39 belong to diskapi, 40 to 69 to heal, 70 to 99 to the listing packages, and 100 to 119 to admin.
+// Method ids 1 to 39 belong to diskapi, 40 to 69 to heal, 70 to 99 to the listing packages, 100 to 119 to admin, and 120 to 139 to moves.
 type Mux struct {
-	handlers [128]func(ctx context.Context, timeout time.Duration, payload []byte, respond func(Message, error))
+	handlers [140]func(ctx context.Context, timeout time.Duration, payload []byte, respond func(Message, error))
 }
 
 // Dispatch implements Dispatcher.

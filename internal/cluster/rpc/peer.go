@@ -21,7 +21,8 @@ const (
 type peer struct {
 	endpoint *Endpoint
 	node     layout.NodeIndex
-	address  string
+	// address is nil for a node that has connected to this one before it joined the cluster.
+	address atomic.Pointer[string]
 
 	// routes holds each lane's connection for new calls, or nil. It is set under mutex.
 	routes [len(laneProtocols)]atomic.Pointer[connection]
@@ -84,13 +85,13 @@ func (p *peer) markSuspect(until time.Duration, cause error) {
 	previous := p.suspectUntil.Load()
 	if int64(until) > previous && p.suspectUntil.CompareAndSwap(previous, int64(until)) && previous == 0 {
 		p.endpoint.metrics.suspicions.Inc()
-		p.endpoint.logger.Info("peer is suspect", "peer", p.node, "address", p.address, "error", cause)
+		p.endpoint.logger.Info("peer is suspect", "peer", p.node, "address", p.getAddress(), "error", cause)
 	}
 }
 
 func (p *peer) clearSuspicion() {
 	if p.suspectUntil.Load() != 0 && p.suspectUntil.Swap(0) != 0 {
-		p.endpoint.logger.Info("peer responds again", "peer", p.node, "address", p.address)
+		p.endpoint.logger.Info("peer responds again", "peer", p.node, "address", p.getAddress())
 	}
 }
 

@@ -4,6 +4,7 @@
 package boundary
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,8 @@ import (
 	"sort"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/cluster/hedge"
@@ -143,10 +146,31 @@ func selectCuts(sampler record.Sampler, samples []diskapi.Sample, isFirst, isLas
 	return cuts
 }
 
-// fetchSamples asks any one disk of the bucket's home set.
+// fetchSamples merges the samples of the sets that descend from the bucket's initial home set.
 func (i *Index) fetchSamples(ctx context.Context, bucket record.BucketID, name string, countBefore, countAfter int) ([]diskapi.Sample, error) {
+	return quorum.FollowMoves(ctx, i.client.Layout, func(placement *layout.Placement) ([]diskapi.Sample, error) {
+		sets := placement.GetDescendants(record.Sampler{Layout: i.client.Layout}.LocateInitialHomeSet(bucket))
+		parts := make([][]diskapi.Sample, len(sets))
+		tasks, ctx := errgroup.WithContext(ctx)
+		for index, set := range sets {
+			tasks.Go(func() (err error) {
+				parts[index], err = i.fetchSetSamples(ctx, set.ID, bucket, name, countBefore, countAfter)
+				return err
+			})
+		}
+		if err := tasks.Wait(); err != nil {
+			return nil, err
+		}
+		samples := slices.Concat(parts...)
+		slices.SortFunc(samples, func(a, b diskapi.Sample) int { return cmp.Compare(a.Key, b.Key) })
+		pivot := sort.Search(len(samples), func(index int) bool { return samples[index].Key.Name() >= name })
+		return samples[max(0, pivot-countBefore):min(len(samples), pivot+countAfter)], nil
+	})
+}
+
+// fetchSetSamples asks any one disk of set.
+func (i *Index) fetchSetSamples(ctx context.Context, set layout.SetIndex, bucket record.BucketID, name string, countBefore, countAfter int) ([]diskapi.Sample, error) {
 	cluster := i.client.Layout
-	set := record.LocateHomeSet(cluster, bucket)
 	selected, _ := i.client.ReadHealth.SelectDisks(set, rand.IntN(cluster.SetSize()))
 	disks := slices.Collect(selected.All())
 	rand.Shuffle(len(disks), func(a, b int) { disks[a], disks[b] = disks[b], disks[a] })

@@ -69,7 +69,6 @@ type Cache struct {
 	rewalks    bool
 	metrics    *metrics
 
-	owners                  []layout.NodeIndex
 	fetchPolicy, walkPolicy *hedge.Policy
 	// lastOwners has the node that last served each recent block, which spares this gateway the refusals of those ranked before it.
 	lastOwners *lru.Cache[blockKey, layout.NodeIndex]
@@ -115,12 +114,9 @@ func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
 	cache.markers, _ = lru.New[record.BucketID, *marker](maxMarkers) // It fails only for a size below 1.
 	cache.lastOwners, _ = lru.New[blockKey, layout.NodeIndex](maxLastOwners)
 	cache.walkQueues, _ = lru.New[walkRequest, *walkQueue](maxWalkQueues)
-	for _, group := range client.Layout.GetPlacement().Groups() {
-		cache.owners = append(cache.owners, group.Nodes...)
-	}
 	capacityBlocks := float64(options.MemoryBytes) / float64(cache.blockRecords*typicalEntryBytes)
 	cache.keepsCopies = capacityBlocks >= minCopyBlocks
-	cache.ownerDepth = min(options.ReadaheadBlocks, int(capacityBlocks*float64(len(cache.owners))/8))
+	cache.ownerDepth = min(options.ReadaheadBlocks, int(capacityBlocks*float64(len(client.Layout.GetPlacement().StorageNodes()))/8))
 	if cache.keepsCopies {
 		cache.copyDepth = min((cache.ownerDepth+3)/4, int(capacityBlocks)/minCopyBlocks)
 	}

@@ -11,7 +11,7 @@ import (
 
 func (c *Cache) selectOwners(key blockKey) []layout.NodeIndex {
 	cluster := c.client.Layout
-	return hedge.SelectNodes(c.client.Transport, c.owners, cluster.HashName(uint64(key.bucket), key.start), cluster.Parity()+2)
+	return hedge.SelectNodes(c.client.Transport, cluster.GetPlacement().StorageNodes(), cluster.HashName(uint64(key.bucket), key.start), cluster.Parity()+2)
 }
 
 // selectCandidates returns the nodes to ask for a block, in order. The first refusableCount may answer errOwnerFull.

@@ -3,11 +3,13 @@
 package quorum
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/replication/relay"
 )
 
@@ -43,6 +45,10 @@ func (c *Client) IsStable(syncedHolders layout.DiskMask) bool {
 // NewNoQuorumError describes a failed operation. cause, which may be nil, is the error of one of the disks.
 func (c *Client) NewNoQuorumError(operation string, set layout.SetIndex, replyCount int, cause error) error {
 	err := fmt.Errorf("%w: %s in set %d: replyCount=%d, quorum=%d", ErrNoQuorum, operation, set, replyCount, c.Layout.Quorum())
+	if errors.Is(cause, diskapi.ErrMoving) {
+		// Only the first class crosses the wire, and a remote caller needs this one to try again.
+		return fmt.Errorf("%w: %w", cause, err)
+	}
 	if cause != nil {
 		err = fmt.Errorf("%w: %w", err, cause)
 	}

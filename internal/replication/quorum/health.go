@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ const (
 	maxPenalty = 5
 	// toleratedPenalty has no effect: on a busy machine, any disk is late now and then.
 	toleratedPenalty = 1
+	setsPerPage      = 64
 )
 
 // Health remembers which disks recently failed or were late, from this node's own traffic.
@@ -22,7 +24,8 @@ type Health struct {
 	layout    *layout.Layout
 	transport rpc.Transport
 	origin    time.Time
-	disks     []diskHealth
+	// pages hold the disks of setsPerPage consecutive set ids each. They are allocated on first use, since moves add sets.
+	pages [(math.MaxUint16 + 1) / setsPerPage]atomic.Pointer[[]diskHealth]
 }
 
 type diskHealth struct {
@@ -34,11 +37,15 @@ type diskHealth struct {
 
 // NewHealth returns a tracker in which every disk is healthy.
 func NewHealth(cluster *layout.Layout, transport rpc.Transport) *Health {
-	return &Health{cluster, transport, time.Now(), make([]diskHealth, cluster.GetPlacement().SetCount()*cluster.SetSize())}
+	return &Health{layout: cluster, transport: transport, origin: time.Now()}
 }
 
 func (h *Health) getDisk(disk layout.DiskID) *diskHealth {
-	return &h.disks[int(disk.Set)*h.layout.SetSize()+int(disk.Index)]
+	page := &h.pages[disk.Set/setsPerPage]
+	if page.Load() == nil {
+		page.CompareAndSwap(nil, new(make([]diskHealth, setsPerPage*h.layout.SetSize())))
+	}
+	return &(*page.Load())[int(disk.Set%setsPerPage)*h.layout.SetSize()+int(disk.Index)]
 }
 
 // RecordLate notes a call that failed, or took much longer than on the set's other disks.

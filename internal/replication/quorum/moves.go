@@ -68,3 +68,17 @@ func (c *Client) relocateKey(placement *layout.Placement, set layout.SetIndex, k
 	}
 	return placement.LocateHash(hash)
 }
+
+// retryAfterMove returns the next attempt of a write that failed because its set is moving, or else nil. The
+// children inherit whatever the parent has committed, so the attempt keeps the counter like any other (I2).
+func (w *Write) retryAfterMove(ctx context.Context, cause error) *Write {
+	cluster := w.client.Layout
+	if _, isEverywhere := record.HashKey(cluster, w.target.Key); isEverywhere || !w.moves.waitForRetry(ctx, cluster, w.placement, cause) {
+		return nil
+	}
+	next := w.Restart()
+	if next.failure == nil && w.counter != 0 {
+		next.failure = cause
+	}
+	return next
+}

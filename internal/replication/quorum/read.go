@@ -22,6 +22,8 @@ var ErrWriteBackRefused = fmt.Errorf("%w: write-back was refused", ErrNoQuorum)
 
 // ReadResult is the linearizable state of a key.
 type ReadResult struct {
+	// Set is the set that answered.
+	Set layout.SetIndex
 	// Record may be absent or a tombstone.
 	Record record.Record
 	// Payloads has, by disk index, the payloads of Record that the replies carried; nil elsewhere.
@@ -31,7 +33,14 @@ type ReadResult struct {
 }
 
 // Read returns the record of key. Every later read returns the same version or a higher one.
+// If a move has replaced set, the key is read from its successor.
 func (c *Client) Read(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*ReadResult, error) {
+	return FollowMoves(ctx, c.Layout, func(placement *layout.Placement) (*ReadResult, error) {
+		return c.readFromSet(ctx, c.relocateKey(placement, set, key), key, detail)
+	})
+}
+
+func (c *Client) readFromSet(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*ReadResult, error) {
 	for attempt := 1; ; attempt++ {
 		result, err := c.readOnce(ctx, set, key, detail)
 		mayRetry := errors.Is(err, ErrWriteBackRefused) && attempt < maxReadAttempts || attempt == 1 && c.isTransient(ctx, set, err)
@@ -76,7 +85,7 @@ func (c *Client) resolveReads(ctx context.Context, set layout.SetIndex, key reco
 			synced = synced.With(index)
 		}
 	}
-	result := &ReadResult{BucketFence: replies.BucketFence}
+	result := &ReadResult{Set: set, BucketFence: replies.BucketFence}
 	winner, holders := record.Resolve(answers)
 	if winner == nil {
 		return result, nil

@@ -15,7 +15,7 @@ import (
 // restarted during it, or this node was paused and lost its connections. During an outage it is false, so
 // that the refusal is not delayed.
 func (c *Client) isTransient(ctx context.Context, set layout.SetIndex, err error) bool {
-	if !errors.Is(err, ErrNoQuorum) || ctx.Err() != nil ||
+	if !errors.Is(err, ErrNoQuorum) || ctx.Err() != nil || errors.Is(err, diskapi.ErrMoving) ||
 		errors.Is(err, diskapi.ErrFull) || errors.Is(err, diskapi.ErrBucketFenced) || errors.Is(err, rpc.ErrOverloaded) {
 		return false
 	}
@@ -35,6 +35,7 @@ func (c *Client) isTransient(ctx context.Context, set layout.SetIndex, err error
 // observer (I2).
 func (w *Write) Restart() *Write {
 	next := w.client.BeginWrite(w.target)
+	next.moves = w.moves
 	if next.counter, next.failure = w.counter, w.failure; w.counter != 0 {
 		next.ID = w.ID
 		binary.BigEndian.PutUint64(next.ID[8:], binary.BigEndian.Uint64(w.ID[8:])+1)
@@ -45,6 +46,9 @@ func (w *Write) Restart() *Write {
 // Retry is Restart after the error cause, if that is the request's first and is transient. Otherwise it returns
 // the request's error. That has the class of the first, which says whether a commit may have been stored.
 func (w *Write) Retry(ctx context.Context, cause error) (*Write, error) {
+	if next := w.retryAfterMove(ctx, cause); next != nil {
+		return next, nil
+	}
 	if w.failure != nil {
 		return nil, fmt.Errorf("%w; retry: %v", w.failure, cause)
 	}

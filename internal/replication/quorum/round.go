@@ -109,7 +109,7 @@ func (r *round[Reply]) receive(index layout.DiskIndex, reply *Reply, err error) 
 	case r.isFinished:
 	case err == nil:
 		r.replies.add(index, reply, r.getState(reply))
-	case r.cause == nil || errors.Is(err, diskapi.ErrFull):
+	case r.cause == nil || errors.Is(err, diskapi.ErrFull) || errors.Is(err, diskapi.ErrMoving):
 		r.cause = err
 	}
 	hedges := r.advanceLocked()

@@ -99,6 +99,9 @@ type Write struct {
 	counter uint64
 	// failure is the error after which the request was retried.
 	failure error
+	// placement is the one with which the attempt began. moves is shared by the attempts of a request.
+	placement *layout.Placement
+	moves     moveWaiter
 
 	mutex sync.Mutex // guards the fields below
 	// preparing are the disks with a prepare in flight.
@@ -107,10 +110,15 @@ type Write struct {
 	deferredCommits map[layout.DiskIndex]func()
 }
 
-// BeginWrite returns a write with a new id.
+// BeginWrite returns a write with a new id. If a move has replaced the target's set, it goes to the key's new set.
 func (c *Client) BeginWrite(target Target) *Write {
-	return &Write{ID: record.NewWriteID(c.Now()), client: c, target: target}
+	placement := c.Layout.GetPlacement()
+	target.Set = c.relocateKey(placement, target.Set, target.Key)
+	return &Write{ID: record.NewWriteID(c.Now()), client: c, target: target, placement: placement}
 }
+
+// GetTarget returns the key and the set of this attempt.
+func (w *Write) GetTarget() Target { return w.target }
 
 // Prepare sends each disk the payload and segments that build returns for it. It returns once shardCount
 // disks have synced them, or else once a quorum has and the others have failed or are late; the caller

@@ -36,6 +36,12 @@ type Client struct {
 	transport rpc.Transport
 	policy    *hedge.Policy
 	load      loadMeter
+	latest    atomic.Pointer[candidateLists]
+}
+
+// candidateLists holds the relays of one placement.
+type candidateLists struct {
+	placement *layout.Placement
 	// relays has each group's candidates, in order of preference.
 	relays [][]candidate
 	// ownRelays replaces relays under a high load, with one candidate in each group. Those of all gateways cover the group's nodes evenly.
@@ -49,20 +55,28 @@ type candidate struct {
 
 // NewClient returns the client of the gateway self.
 func NewClient(cluster *layout.Layout, self layout.NodeIndex, transport rpc.Transport) *Client {
-	client := &Client{
-		layout: cluster, self: self, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: minTimeout},
-		relays: make([][]candidate, len(cluster.GetPlacement().Groups())), ownRelays: make([][]candidate, len(cluster.GetPlacement().Groups())),
+	return &Client{layout: cluster, self: self, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: minTimeout}}
+}
+
+// getCandidates returns the relays of the current placement.
+func (c *Client) getCandidates() *candidateLists {
+	placement := c.layout.GetPlacement()
+	if lists := c.latest.Load(); lists != nil && lists.placement == placement {
+		return lists
 	}
-	for index, group := range cluster.GetPlacement().Groups() {
+	groups, relayCount := placement.Groups(), c.layout.Parity()+1
+	lists := &candidateLists{placement: placement, relays: make([][]candidate, len(groups)), ownRelays: make([][]candidate, len(groups))}
+	for index, group := range groups {
 		if len(group.Nodes) >= minGroupSize {
-			client.ownRelays[index] = []candidate{{node: group.Nodes[int(self)%len(group.Nodes)]}}
-			client.relays[index] = make([]candidate, cluster.Parity()+1)
-			for rank, node := range layout.RankNodes(group.Nodes, client.getRoleHash(layout.GroupIndex(index)), cluster.Parity()+1) {
-				client.relays[index][rank].node = node
+			lists.ownRelays[index] = []candidate{{node: group.Nodes[int(c.self)%len(group.Nodes)]}}
+			lists.relays[index] = make([]candidate, relayCount)
+			for rank, node := range layout.RankNodes(group.Nodes, c.getRoleHash(layout.GroupIndex(index)), relayCount) {
+				lists.relays[index][rank].node = node
 			}
 		}
 	}
-	return client
+	c.latest.Store(lists)
+	return lists
 }
 
 func (c *Client) selectRelay(candidates []candidate) *candidate {
@@ -82,12 +96,16 @@ func Send[Request, Reply any](ctx context.Context, c *Client, set layout.SetInde
 	if c == nil {
 		return
 	}
-	relays := c.relays
+	lists := c.getCandidates()
+	if !lists.placement.IsServing(set) {
+		return
+	}
+	relays := lists.relays
 	if isHigh := c.load.beginRequest(time.Now()); isHigh && !c.layout.IsWide() {
-		relays = c.ownRelays
+		relays = lists.ownRelays
 	}
 	defer c.load.endRequest()
-	relay := c.selectRelay(relays[c.layout.GetPlacement().GetGroup(set)])
+	relay := c.selectRelay(relays[lists.placement.GetGroup(set)])
 	if relay == nil {
 		return
 	}
@@ -104,7 +122,7 @@ func Send[Request, Reply any](ctx context.Context, c *Client, set layout.SetInde
 	}
 	var reply *fanOutReply
 	if c.layout.IsWide() {
-		reply = c.callAnyRelay(ctx, request)
+		reply = c.callAnyRelay(ctx, lists.placement, request)
 	} else {
 		reply = c.callRelay(ctx, relay, request)
 	}
@@ -144,11 +162,11 @@ func (c *Client) callRelay(ctx context.Context, relay *candidate, request *fanOu
 
 // callAnyRelay hedges to the group's other relays, and returns nil if none answers within wideTimeout. In a wide
 // cluster, direct requests would open a connection to each disk, whose handshakes make more relays slow.
-func (c *Client) callAnyRelay(ctx context.Context, request *fanOutRequest) *fanOutReply {
+func (c *Client) callAnyRelay(ctx context.Context, placement *layout.Placement, request *fanOutRequest) *fanOutReply {
 	ctx, cancel := context.WithTimeout(ctx, wideTimeout)
 	defer cancel()
-	group := c.layout.GetPlacement().GetGroup(request.Set)
-	relays := hedge.SelectNodes(c.transport, c.layout.GetPlacement().Groups()[group].Nodes, c.getRoleHash(group), c.layout.Parity()+1)
+	group := placement.GetGroup(request.Set)
+	relays := hedge.SelectNodes(c.transport, placement.Groups()[group].Nodes, c.getRoleHash(group), c.layout.Parity()+1)
 	reply, _ := hedge.Call(ctx, c.policy, fanOutMethod, relays, request) // The direct requests report the cause of a failure.
 	return reply
 }

@@ -44,7 +44,7 @@ func TestSendWithPausedRelays(t *testing.T) {
 				client := NewClient(cluster, gateway, network.Attach(gateway, nil))
 				defer network.Detach(gateway)
 				for rank := range test.pausedCount {
-					network.Pause(client.relays[0][rank].node)
+					network.Pause(client.getCandidates().relays[0][rank].node)
 				}
 				startTime, replyCount := time.Now(), 0
 				Send(t.Context(), client, 0, diskapi.Probe,

@@ -16,7 +16,7 @@ func Register(mux *rpc.Mux, cluster *layout.Layout, transport rpc.Transport) {
 		for _, size := range request.Sizes {
 			totalSize += int(size)
 		}
-		if int(request.Set) >= cluster.GetPlacement().SetCount() || len(request.Sizes) != cluster.SetSize() || totalSize != len(request.Requests) {
+		if cluster.GetPlacement().GetSet(request.Set) == nil || len(request.Sizes) != cluster.SetSize() || totalSize != len(request.Requests) {
 			respond(nil, fmt.Errorf("%w: set=%d, requestCount=%d, totalSize=%d", rpc.ErrBadRequest, request.Set, len(request.Sizes), totalSize))
 			return
 		}

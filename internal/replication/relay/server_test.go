@@ -64,7 +64,7 @@ func TestFailedDisksAreNotReportedAsReplies(t *testing.T) {
 
 func TestSlowRelayIsAvoidedAndNoDiskIsWaitedFor(t *testing.T) {
 	runOnGroup(t, 0, func(t *testing.T, network *rpctest.Network, client *Client) {
-		network.Pause(client.relays[0][0].node)
+		network.Pause(client.getCandidates().relays[0][0].node)
 		if first, second := sendProbes(t, client), sendProbes(t, client); first != 0 || second.Count() != client.layout.Quorum() {
 			t.Fatalf("replies from %b and then %b, expected none and then a quorum", first, second)
 		}
@@ -87,7 +87,7 @@ func TestHighLoadLeavesTheSharedRelay(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnGroup(t, 0, func(t *testing.T, network *rpctest.Network, client *Client) {
-				sharedRelay := client.relays[0][0].node
+				sharedRelay := client.getCandidates().relays[0][0].node
 				client = NewClient(client.layout, (sharedRelay+1)%minGroupSize, client.transport)
 				raiseLoad(t, client)
 				network.Pause(sharedRelay)

@@ -13,7 +13,7 @@ import (
 
 //msgp:tuple Range groupRequest Objects
 //msgp:replace record.BucketID with:uint64
-//msgp:replace layout.GroupIndex with:uint16
+//msgp:replace layout.SetIndex with:uint16
 
 var walkGroupMethod = rpc.Method[groupRequest, Objects]{ID: 70, Lane: rpc.LaneBulk, Timeout: 15 * time.Second}
 
@@ -27,7 +27,8 @@ type Range struct {
 }
 
 type groupRequest struct {
-	Group layout.GroupIndex
+	// Sets come from the caller's table. The walker's own table may differ, and mixing two would skip or repeat keys (I15).
+	Sets  []layout.SetIndex
 	Range Range
 	// Limit bounds the records, tombstones included, that each disk returns.
 	Limit int

@@ -146,7 +146,10 @@ func (z *groupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendUint16(o, uint16(z.Group))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sets)))
+	for za0001 := range z.Sets {
+		o = msgp.AppendUint16(o, uint16(z.Sets[za0001]))
+	}
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -168,14 +171,27 @@ func (z *groupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	{
-		var zb0002 uint16
-		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group")
-			return
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sets")
+		return
+	}
+	if cap(z.Sets) >= int(zb0002) {
+		z.Sets = (z.Sets)[:zb0002]
+	} else {
+		z.Sets = make([]layout.SetIndex, zb0002)
+	}
+	for za0001 := range z.Sets {
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sets", za0001)
+				return
+			}
+			z.Sets[za0001] = layout.SetIndex(zb0003)
 		}
-		z.Group = layout.GroupIndex(zb0002)
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
 	if err != nil {
@@ -193,6 +209,6 @@ func (z *groupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *groupRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + z.Range.Msgsize() + msgp.IntSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Sets) * (msgp.Uint16Size)) + z.Range.Msgsize() + msgp.IntSize
 	return
 }

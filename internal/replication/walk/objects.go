@@ -28,19 +28,32 @@ func (w *Walker) Register(mux *rpc.Mux) { walkGroupMethod.Handle(mux, w.walkGrou
 // WalkObjects reads about recordCount records, tombstones included, from the start of objectRange.
 // It makes one call for each group, whose walker makes one for each of its nodes.
 func (w *Walker) WalkObjects(ctx context.Context, objectRange Range, recordCount int) (Objects, error) {
+	return quorum.FollowMoves(ctx, w.layout, func(placement *layout.Placement) (Objects, error) {
+		return w.walkGroups(ctx, placement, objectRange, recordCount)
+	})
+}
+
+// computeScanLimit returns the records to read from each of sets, so that all sets together cover recordCount.
+func computeScanLimit(placement *layout.Placement, sets []layout.SetIndex, recordCount int) int {
+	var mean float64
+	for _, set := range sets {
+		mean = max(mean, float64(recordCount)*placement.GetSet(set).Range.GetShare())
+	}
 	// Keys fall into sets at random, and the merge ends where the first set's answer does. A margin of
 	// 3.5 standard deviations makes a second walk rare.
-	mean := float64(recordCount) / float64(w.layout.GetPlacement().SetCount())
-	limit := min(recordCount, int(mean+3.5*math.Sqrt(mean))+3, maxScanLimit)
+	return min(recordCount, int(mean+3.5*math.Sqrt(mean))+3, maxScanLimit)
+}
+
+func (w *Walker) walkGroups(ctx context.Context, placement *layout.Placement, objectRange Range, recordCount int) (Objects, error) {
 	policy := w.pagePolicy
 	if recordCount > blockWalkRecords {
 		policy = w.blockPolicy
 	}
-	groups := w.layout.GetPlacement().Groups()
+	groups := placement.Groups()
 	parts := make([]Objects, len(groups))
 	tasks, ctx := errgroup.WithContext(ctx)
 	for index, group := range groups {
-		request := &groupRequest{Group: layout.GroupIndex(index), Range: objectRange, Limit: limit}
+		request := &groupRequest{Sets: group.Sets, Range: objectRange, Limit: computeScanLimit(placement, group.Sets, recordCount)}
 		tasks.Go(func() error {
 			reply, err := w.requestGroupWalk(ctx, policy, group, request)
 			if err != nil {
@@ -58,7 +71,7 @@ func (w *Walker) WalkObjects(ctx context.Context, objectRange Range, recordCount
 
 func (w *Walker) requestGroupWalk(ctx context.Context, policy *hedge.Policy, group layout.Group, request *groupRequest) (*Objects, error) {
 	if slices.Contains(group.Nodes, w.self) {
-		if reply, err := w.walkGroup(ctx, request); err == nil || len(group.Nodes) == 1 {
+		if reply, err := w.walkGroup(ctx, request); err == nil || len(group.Nodes) == 1 || errors.Is(err, diskapi.ErrMoving) {
 			return reply, err
 		}
 	}
@@ -81,8 +94,14 @@ func mergeObjects(parts []Objects) Objects {
 }
 
 func (w *Walker) walkGroup(ctx context.Context, request *groupRequest) (*Objects, error) {
-	if int(request.Group) >= len(w.layout.GetPlacement().Groups()) || request.Limit < 1 || request.Range.Start >= request.Range.End {
-		return nil, fmt.Errorf("%w: group=%d, limit=%d, start=%q, end=%q", rpc.ErrBadRequest, request.Group, request.Limit, request.Range.Start, request.Range.End)
+	if len(request.Sets) == 0 || request.Limit < 1 || request.Range.Start >= request.Range.End {
+		return nil, fmt.Errorf("%w: sets=%v, limit=%d, start=%q, end=%q", rpc.ErrBadRequest, request.Sets, request.Limit, request.Range.Start, request.Range.End)
+	}
+	for _, set := range request.Sets {
+		if w.layout.GetPlacement().GetSet(set) == nil {
+			w.layout.RequestRefresh()
+			return nil, fmt.Errorf("%w: node %d does not know set %d", diskapi.ErrMoving, w.self, set)
+		}
 	}
 	objectRange := request.Range
 	scanRequest := diskapi.ScanRequest{
@@ -90,7 +109,7 @@ func (w *Walker) walkGroup(ctx context.Context, request *groupRequest) (*Objects
 		End:   record.NewKey(record.SpaceObject, objectRange.Bucket, objectRange.End),
 		Limit: request.Limit, DelimiterOffset: record.KeyPrefixSize + objectRange.PrefixSize, Delimiter: []byte(objectRange.Delimiter),
 	}
-	scans, err := w.scanSets(ctx, w.layout.GetPlacement().Groups()[request.Group].Sets, scanRequest)
+	scans, err := w.scanSets(ctx, request.Sets, scanRequest)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package walk
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -131,6 +132,9 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 		case err != nil:
 			r.walker.health.RecordLate(disk)
 			scan.failed = scan.failed.With(disk.Index)
+			if !errors.Is(scan.cause, diskapi.ErrMoving) {
+				scan.cause = err
+			}
 		case isNodeLate && scan.hasQuorum:
 			r.walker.health.RecordLate(disk)
 		case scan.hasQuorum:
@@ -142,7 +146,7 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 			unmatched := scan.takeUnmatched()
 			r.walker.metrics.unmatchedDigests.Add(float64(unmatched.Count()))
 			replacements.addBatched(scan, unmatched, 0)
-			r.replaceFailedLocked(scan, &replacements, err)
+			r.replaceFailedLocked(scan, &replacements)
 		}
 	}
 	if !slices.ContainsFunc(r.scans, func(scan *setScan) bool { return !scan.hasQuorum }) {
@@ -181,7 +185,7 @@ func (r *scanRound) rateDiskLocked(scan *setScan, index layout.DiskIndex, result
 }
 
 // replaceFailedLocked asks the remaining disks of a set whose calls in flight cannot make a quorum.
-func (r *scanRound) replaceFailedLocked(scan *setScan, replacements *callPlan, cause error) {
+func (r *scanRound) replaceFailedLocked(scan *setScan, replacements *callPlan) {
 	cluster := r.walker.layout
 	current := scan.boots.GetCurrent()
 	if (current | scan.getPending()).Count() >= cluster.Quorum() {
@@ -189,7 +193,7 @@ func (r *scanRound) replaceFailedLocked(scan *setScan, replacements *callPlan, c
 	}
 	replacements.addBatched(scan, cluster.AllDisks()&^scan.asked, 0)
 	if (current | scan.getPending()).Count() < cluster.Quorum() {
-		r.finishLocked(r.walker.client.NewNoQuorumError("scan", scan.set, current.Count(), cause))
+		r.finishLocked(r.walker.client.NewNoQuorumError("scan", scan.set, current.Count(), scan.cause))
 	}
 }
 

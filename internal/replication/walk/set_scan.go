@@ -23,6 +23,8 @@ type setScan struct {
 	boots   quorum.BootTally
 	// asked includes failed. batched are the disks that were asked in one call with other disks.
 	asked, failed, batched layout.DiskMask
+	// cause is the error of one of the failed disks.
+	cause error
 	// digested are the disks whose answers, in digestResults, wait for a run.
 	digested      layout.DiskMask
 	digestResults [layout.MaxSetSize]*diskapi.ScanResult

@@ -85,7 +85,14 @@ type Result struct {
 }
 
 // ScanSet returns the first limit live records of one set in [start, end). Fewer mean that the range has no more.
+// If moves have replaced set, the records come from its descendants.
 func (w *Walker) ScanSet(ctx context.Context, set layout.SetIndex, start, end record.Key, limit int) (Result, error) {
+	return quorum.FollowMoves(ctx, w.layout, func(placement *layout.Placement) (Result, error) {
+		return w.scanEachSet(ctx, placement.GetDescendants(set), start, end, limit)
+	})
+}
+
+func (w *Walker) scanOneSet(ctx context.Context, set layout.SetIndex, start, end record.Key, limit int) (Result, error) {
 	var result Result
 	request := diskapi.ScanRequest{Start: start, End: end, Limit: min(limit, maxScanLimit-8) + 8}
 	for attempt := 1; request.Start < end && len(result.Entries) < limit; {
@@ -113,13 +120,22 @@ func (w *Walker) ScanSet(ctx context.Context, set layout.SetIndex, start, end re
 
 // ScanAllSets is ScanSet over every set. It makes calls for each set, so it suits rare requests only.
 func (w *Walker) ScanAllSets(ctx context.Context, start, end record.Key, limit int) (Result, error) {
+	return quorum.FollowMoves(ctx, w.layout, func(placement *layout.Placement) (Result, error) {
+		return w.scanEachSet(ctx, placement.Sets, start, end, limit)
+	})
+}
+
+func (w *Walker) scanEachSet(ctx context.Context, sets []layout.Set, start, end record.Key, limit int) (Result, error) {
+	if len(sets) == 1 {
+		return w.scanOneSet(ctx, sets[0].ID, start, end, limit)
+	}
 	var mutex sync.Mutex
 	var merged Result
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(maxConcurrentScans)
-	for set := range layout.SetIndex(w.layout.GetPlacement().SetCount()) {
+	for _, set := range sets {
 		tasks.Go(func() error {
-			result, err := w.ScanSet(ctx, set, start, end, limit)
+			result, err := w.scanOneSet(ctx, set.ID, start, end, limit)
 			mutex.Lock()
 			defer mutex.Unlock()
 			merged = Result{append(merged.Entries, result.Entries...), max(merged.BucketFence, result.BucketFence)}

@@ -15,7 +15,7 @@ type QuorumRecords struct {
 	Walker *walk.Walker
 }
 
-// HomeSet is the set that stores the access keys. It is part of the disk format.
+// HomeSet is the set that stores the access keys. After a move they are in its descendant with hash 0. It is part of the disk format.
 const HomeSet layout.SetIndex = 0
 
 // WriteValue implements Records.

@@ -71,16 +71,20 @@ func (s *Store) abortDeletion(ctx context.Context, deleting slot) error {
 	return err
 }
 
+// writeFences fences every set of one table. The children of a later move inherit the fence from their parent.
 func (s *Store) writeFences(ctx context.Context, bucket Bucket) error {
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(maxConcurrentFences)
-	for set := range layout.SetIndex(s.client.Layout.GetPlacement().SetCount()) {
-		tasks.Go(func() error {
-			_, err := s.client.WriteRecord(ctx, quorum.Target{Set: set, Key: record.NewFenceKey(bucket.ID, bucket.Generation)}, record.KindValue, nil)
-			return err
-		})
-	}
-	return tasks.Wait()
+	_, err := quorum.FollowMoves(ctx, s.client.Layout, func(placement *layout.Placement) (struct{}, error) {
+		tasks, ctx := errgroup.WithContext(ctx)
+		tasks.SetLimit(maxConcurrentFences)
+		for _, set := range placement.Sets {
+			tasks.Go(func() error {
+				_, err := s.client.WriteRecord(ctx, quorum.Target{Set: set.ID, Key: record.NewFenceKey(bucket.ID, bucket.Generation)}, record.KindValue, nil)
+				return err
+			})
+		}
+		return struct{}{}, tasks.Wait()
+	})
+	return err
 }
 
 func (s *Store) checkEmpty(ctx context.Context, bucket Bucket) error {

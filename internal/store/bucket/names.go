@@ -5,7 +5,6 @@ import (
 	"errors"
 	"strings"
 
-	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/walk"
 )
@@ -26,9 +25,9 @@ func (n Names) AddRecord(key record.Key, stored record.Record) {
 // CollectNames adds the names in every set that has a quorum. The error describes the other sets.
 func (s *Store) CollectNames(ctx context.Context, names Names) (err error) {
 	prefix := record.NewKey(record.SpaceBucket, 0, decisionTag)
-	for set := range layout.SetIndex(s.client.Layout.GetPlacement().SetCount()) {
+	for _, set := range s.client.Layout.GetPlacement().Sets {
 		for start := prefix; ; {
-			result, scanErr := s.walker.ScanSet(ctx, set, start, record.PrefixEnd(prefix), listBatchSize)
+			result, scanErr := s.walker.ScanSet(ctx, set.ID, start, record.PrefixEnd(prefix), listBatchSize)
 			for _, entry := range result.Entries {
 				names.AddRecord(entry.Key, entry.Record)
 				start = record.Successor(entry.Key)

@@ -71,7 +71,7 @@ func (d *diskSupervisor) discardIndex(ctx context.Context, reason error) error {
 // node. If the disk returns, it rejoins as if blank.
 func (s *Service) RetireDisk(ctx context.Context, id layout.DiskID) error {
 	cluster := s.options.Layout
-	if int(id.Set) >= cluster.GetPlacement().SetCount() || int(id.Index) >= cluster.SetSize() {
+	if !cluster.GetPlacement().IsServing(id.Set) || int(id.Index) >= cluster.SetSize() {
 		return fmt.Errorf("%w: %v does not exist: the cluster has %d sets of %d disks", ErrRefused, id, cluster.GetPlacement().SetCount(), cluster.SetSize())
 	}
 	client := s.newSetClient(id.Set)

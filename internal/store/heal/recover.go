@@ -61,7 +61,7 @@ type LostObject struct {
 // only reports, and deletes if asked. All N disks must be online. It may be repeated after an interruption.
 func (s *Service) RecoverSet(ctx context.Context, set layout.SetIndex, options RecoverOptions) (*RecoveryReport, error) {
 	cluster := s.options.Layout
-	if int(set) >= cluster.GetPlacement().SetCount() {
+	if !cluster.GetPlacement().IsServing(set) {
 		return nil, fmt.Errorf("%w: set %d does not exist: the cluster has %d sets", ErrRefused, set, cluster.GetPlacement().SetCount())
 	}
 	client := s.newSetClient(set)

@@ -12,7 +12,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -104,7 +104,7 @@ type Options struct {
 type Service struct {
 	options     Options
 	metrics     *metrics
-	supervisors []*diskSupervisor
+	supervisors atomic.Pointer[[]*diskSupervisor]
 	register    *quorum.Client
 	// The node's disks share the limits.
 	rebuildThrottle, scrubThrottle Throttle
@@ -120,9 +120,8 @@ func New(options Options) *Service {
 		register:        quorum.NewClient(options.Layout, options.Transport, options.Now),
 		rebuildThrottle: newThrottle(options.Settings.RebuildBytesPerSecond), scrubThrottle: newThrottle(options.Settings.ScrubBytesPerSecond),
 	}
-	for _, id := range options.Layout.GetDisks(options.Node) {
-		service.supervisors = append(service.supervisors, newDiskSupervisor(service, id))
-	}
+	service.supervisors.Store(new([]*diskSupervisor))
+	service.updateSupervisors(options.Layout.GetPlacement())
 	return service
 }
 
@@ -147,19 +146,10 @@ func handle[Request, Reply any](s *Service, mux *rpc.Mux, method rpc.Method[Requ
 	})
 }
 
-// Run works until ctx ends, and returns when all its goroutines have.
-func (s *Service) Run(ctx context.Context) {
-	var group sync.WaitGroup
-	for _, supervisor := range s.supervisors {
-		group.Go(func() { supervisor.run(ctx) })
-	}
-	group.Wait()
-}
-
 // IsReady reports whether every disk of the node votes, and has every record and payload that was written
 // before it last started or returned. Payloads that cannot be rebuilt do not count.
 func (s *Service) IsReady() bool {
-	for _, supervisor := range s.supervisors {
+	for _, supervisor := range *s.supervisors.Load() {
 		if supervisor.getStatus().Phase != PhaseHealthy {
 			return false
 		}
@@ -167,17 +157,18 @@ func (s *Service) IsReady() bool {
 	return true
 }
 
-// GetStatus describes the node's disks, in the order of its directories.
+// GetStatus describes the node's disks, in the order of Layout.GetDisks.
 func (s *Service) GetStatus() []DiskStatus {
-	statuses := make([]DiskStatus, len(s.supervisors))
-	for index, supervisor := range s.supervisors {
+	supervisors := *s.supervisors.Load()
+	statuses := make([]DiskStatus, len(supervisors))
+	for index, supervisor := range supervisors {
 		statuses[index] = supervisor.getStatus()
 	}
 	return statuses
 }
 
 func (s *Service) findSupervisor(id layout.DiskID) (*diskSupervisor, error) {
-	for _, supervisor := range s.supervisors {
+	for _, supervisor := range *s.supervisors.Load() {
 		if supervisor.id == id {
 			return supervisor, nil
 		}

@@ -150,7 +150,7 @@ func (s *Store) readPayload(ctx context.Context, target quorum.Target, detail di
 		} else if failureCount == 2 {
 			break
 		}
-		current := s.newPayload(target.Set, target.Key, &result.Record, detail == diskapi.DetailShard)
+		current := s.newPayload(result.Set, target.Key, &result.Record, detail == diskapi.DetailShard)
 		if lastErr = current.complete(ctx, result.Payloads, failureCount == 0); lastErr == nil {
 			lastErr = use(current)
 		}

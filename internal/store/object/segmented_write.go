@@ -20,13 +20,15 @@ type storedSegment struct {
 	file diskapi.SegmentID
 	// dropped are the disks whose file is known to be incomplete.
 	dropped layout.DiskMask
+	// isCommitted is set if a record lists the files, so that a move takes them along.
+	isCommitted bool
 }
 
 // locateSegments returns the segments of a committed payload.
 func locateSegments(set layout.SetIndex, writeID record.WriteID, segments []segment) []storedSegment {
 	stored := make([]storedSegment, len(segments))
 	for index, segment := range segments {
-		stored[index] = storedSegment{segment: segment, set: set, file: diskapi.SegmentID{WriteID: writeID, Index: uint32(index)}}
+		stored[index] = storedSegment{segment: segment, set: set, file: diskapi.SegmentID{WriteID: writeID, Index: uint32(index)}, isCommitted: true}
 	}
 	return stored
 }
@@ -67,7 +69,7 @@ func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, s
 	store := w.store
 	write := store.client.BeginWrite(target)
 	if w.segments == nil {
-		stream := store.newShardStream(target, diskapi.SegmentID{WriteID: write.ID}, store.layout.SetSize())
+		stream := store.newShardStream(write.GetTarget(), diskapi.SegmentID{WriteID: write.ID}, store.layout.SetSize())
 		stored, md5Sum, err := stream.writeFrom(ctx, source, body.Interrupt)
 		if err != nil {
 			return err
@@ -78,13 +80,13 @@ func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, s
 		w.segments = []storedSegment{stored}
 		w.summary = record.Summary{ETag: md5Sum, Size: stored.size, ModifiedMillis: store.client.Now().UnixMilli()}
 	}
-	return w.commit(ctx, target, write)
+	return w.commit(ctx, write)
 }
 
 // commit commits the segments, starting with write, and once more after a transient failure.
-func (w *segmentedWrite) commit(ctx context.Context, target quorum.Target, write *quorum.Write) (err error) {
+func (w *segmentedWrite) commit(ctx context.Context, write *quorum.Write) (err error) {
 	for {
-		if write, err = w.tryCommit(ctx, target, write); err == nil {
+		if write, err = w.tryCommit(ctx, write); err == nil {
 			return nil
 		}
 		if write, err = write.Retry(ctx, err); err != nil {
@@ -95,18 +97,13 @@ func (w *segmentedWrite) commit(ctx context.Context, target quorum.Target, write
 
 // tryCommit prepares the segments under write, re-encodes those with fewer than k + P shards, and commits.
 // It returns its last attempt, also with an error.
-func (w *segmentedWrite) tryCommit(ctx context.Context, target quorum.Target, write *quorum.Write) (*quorum.Write, error) {
+func (w *segmentedWrite) tryCommit(ctx context.Context, write *quorum.Write) (*quorum.Write, error) {
 	store := w.store
-	for index, stored := range w.segments {
-		// The set differs if the bucket was deleted and created again since it was cached.
-		if stored.set != target.Set {
-			if err := w.reencode(ctx, target, write, index, store.layout.SetSize()); err != nil {
-				return write, err
-			}
-		}
-	}
 	// Each round lowers the k of a segment unless it is N - 2P already, so only failing disks reach the bound.
 	for range store.layout.Parity() + 2 {
+		if err := w.relocateSegments(ctx, write); err != nil {
+			return write, err
+		}
 		preparedCount, holderCounts, err := w.prepare(ctx, write)
 		if err != nil {
 			return write, err
@@ -122,13 +119,29 @@ func (w *segmentedWrite) tryCommit(ctx context.Context, target quorum.Target, wr
 		write = write.Restart()
 		for index, holderCount := range holderCounts {
 			if w.getSurplus(index, holderCount) < 0 {
-				if err := w.reencode(ctx, target, write, index, holderCount); err != nil {
+				if err := w.reencode(ctx, write, index, holderCount); err != nil {
 					return write, err
 				}
 			}
 		}
 	}
-	return write, fmt.Errorf("%w: disks of set %d keep losing the shard files of %v", quorum.ErrNoQuorum, target.Set, target.Key)
+	return write, fmt.Errorf("%w: disks of set %d keep losing the shard files of %v", quorum.ErrNoQuorum, write.GetTarget().Set, write.GetTarget().Key)
+}
+
+// relocateSegments brings the segments into the set of write. That differs from theirs after a move, or if the
+// bucket was deleted and created again since it was cached.
+func (w *segmentedWrite) relocateSegments(ctx context.Context, write *quorum.Write) error {
+	for index := range w.segments {
+		stored, set := &w.segments[index], write.GetTarget().Set
+		if stored.isCommitted {
+			stored.set = set
+		} else if stored.set != set {
+			if err := w.reencode(ctx, write, index, w.store.layout.SetSize()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // getSurplus returns how many more shards a segment has than I1 requires.
@@ -171,8 +184,8 @@ func (w *segmentedWrite) prepare(ctx context.Context, write *quorum.Write) (prep
 }
 
 // reencode reads a segment back and writes it under write, with a k that diskCount disks can satisfy.
-func (w *segmentedWrite) reencode(ctx context.Context, target quorum.Target, write *quorum.Write, index, diskCount int) error {
-	store, old := w.store, w.segments[index]
+func (w *segmentedWrite) reencode(ctx context.Context, write *quorum.Write, index, diskCount int) error {
+	store, old, target := w.store, w.segments[index], write.GetTarget()
 	store.reencodeCount.Inc()
 	reader := store.newSegmentReader(ctx, &shardSource{store: store, set: old.set}, []storedSegment{old}, Range{Length: old.size})
 	defer reader.Close()

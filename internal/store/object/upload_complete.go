@@ -94,7 +94,7 @@ func (s *Store) assemble(ctx context.Context, target, upload quorum.Target, comp
 		}
 	}
 	object.summary.ETag, object.summary.PartCount, object.summary.ModifiedMillis = etag, uint16(len(parts)), s.client.Now().UnixMilli()
-	if err := object.commit(ctx, target, s.client.BeginWrite(target)); err != nil {
+	if err := object.commit(ctx, s.client.BeginWrite(target)); err != nil {
 		return nil, err
 	}
 	return newInfo(object.summary, &object.manifest), nil
