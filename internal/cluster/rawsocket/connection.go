@@ -1,6 +1,7 @@
 // Package rawsocket reads and writes non-blocking sockets without the scheduler's system call hooks. Those wake
 // the runtime's monitor thread, which hands the processor of a long write to another thread
-// (journal/transport.md, journal/page-rendering.md).
+// (journal/transport.md, journal/page-rendering.md). Its connections also report whether their client
+// has closed or been silent, which only the descriptor shows (I10).
 package rawsocket
 
 import (
@@ -33,6 +34,7 @@ type Connection struct {
 	*net.TCPConn
 	raw     syscall.RawConn
 	hasMore atomic.Bool
+	silence silenceTracker
 }
 
 // JoinNextWrites sends the next write together with the one after it, which must follow at once.
@@ -42,7 +44,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	var size int
 	var readErr error
 	waitErr := c.raw.Read(func(descriptor uintptr) bool {
-		size, readErr = Read(descriptor, buffer)
+		size, readErr = c.silence.readSocket(descriptor, buffer)
 		return !errors.Is(readErr, syscall.EAGAIN) || len(buffer) == 0
 	})
 	switch {

@@ -2,7 +2,14 @@
 
 package rawsocket
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const pollPeerClosed = unix.POLLHUP
 
 // Read reads from a non-blocking socket.
 func Read(descriptor uintptr, data []byte) (int, error) {
@@ -13,3 +20,6 @@ func Read(descriptor uintptr, data []byte) (int, error) {
 func Write(descriptor uintptr, data []byte, _ bool) (int, error) {
 	return syscall.Write(int(descriptor), data)
 }
+
+// getTimeSinceData returns zero: only Linux reports when a socket last received data.
+func getTimeSinceData(uintptr) time.Duration { return 0 }

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"shardwalk/internal/cluster/rawsocket"
 )
 
@@ -137,9 +135,7 @@ func (s *socket) receiveLoop(consume func() error) error {
 // isClosedByPeer reports whether the end of the stream has arrived, even behind unread data.
 func (s *socket) isClosedByPeer() (isClosed bool) {
 	_ = s.raw.Control(func(descriptor uintptr) { // The failure of a socket that is closed here has been handled.
-		request := []unix.PollFd{{Fd: int32(descriptor), Events: pollPeerClosed}}
-		readyCount, err := unix.Poll(request, 0)
-		isClosed = err == nil && readyCount > 0
+		isClosed = rawsocket.IsClosedByPeer(descriptor)
 	})
 	return isClosed
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/cluster/rawsocket"
 )
 
@@ -25,7 +26,7 @@ func NewServer(handler http.Handler) *http.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	return &http.Server{
-		Handler: handler, Protocols: protocols,
+		Handler: presence.TrackRequests(handler), Protocols: protocols,
 		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, ConnContext: addConnection,
 	}
 }
@@ -33,7 +34,7 @@ func NewServer(handler http.Handler) *http.Server {
 type connectionKey struct{}
 
 func addConnection(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, connection)
+	return context.WithValue(presence.AddConnection(ctx, connection), connectionKey{}, connection)
 }
 
 // joinHeaderAndBody must precede the single write of a body of bodySize bytes. net/http sends its 4 KiB buffer and

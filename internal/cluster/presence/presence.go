@@ -1,0 +1,81 @@
+// Package presence carries, in a request's context, the evidence that its client still waits for the answer.
+// A write needs that evidence before its first commit, so that an abandoned write never replaces a later one (I10).
+package presence
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// SilenceLimit is the T of I10. A load balancer may hide that a client has closed its connection. Such a
+// client is assumed to wait for at least this long after the server last received data from it.
+const SilenceLimit = 500 * time.Millisecond
+
+// SilenceHeader holds, in milliseconds, the Status.Silence that a proxy observed before it forwarded the request.
+// It needs no signature, because it can only cause the refusal of its own request.
+const SilenceHeader = "X-Shardwalk-Silence-Ms"
+
+// Status is what a connection shows of the client of its current request. The zero value is a client that waits.
+type Status struct {
+	// IsClosed is set once the client's close or reset has arrived, even behind unread data.
+	IsClosed bool
+	// Silence is an upper bound on the time for which the client's timeout has been running.
+	Silence time.Duration
+	// Age is a lower bound on the time since the client began the request.
+	Age time.Duration
+}
+
+// Observer reports on the client of a request. It is safe for concurrent use, and does not block.
+type Observer interface{ Observe() Status }
+
+// requestTracker is an Observer that must be told where the requests of its connection begin and end.
+type requestTracker interface {
+	BeginRequest(proxySilence time.Duration, isProxied bool)
+	EndRequest()
+}
+
+type observerKey struct{}
+
+// NewContext returns a context whose requests are observed by observer. A nil observer detaches the context from its client.
+func NewContext(ctx context.Context, observer Observer) context.Context {
+	return context.WithValue(ctx, observerKey{}, observer)
+}
+
+// Observe returns the current Status of the client of ctx, or the zero value if ctx has no Observer.
+func Observe(ctx context.Context) Status {
+	if observer, hasObserver := ctx.Value(observerKey{}).(Observer); hasObserver {
+		return observer.Observe()
+	}
+	return Status{}
+}
+
+// AddConnection is an http.Server.ConnContext. It has an effect if connection, or the one below its TLS, is an Observer.
+func AddConnection(ctx context.Context, connection net.Conn) context.Context {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	if observer, isObserver := connection.(Observer); isObserver {
+		return NewContext(ctx, observer)
+	}
+	return ctx
+}
+
+// TrackRequests wraps the handler of an HTTP/1 server that uses AddConnection.
+func TrackRequests(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if tracker, isTracker := request.Context().Value(observerKey{}).(requestTracker); isTracker {
+			var silenceMillis uint64
+			values := request.Header[SilenceHeader]
+			if len(values) > 0 {
+				silenceMillis, _ = strconv.ParseUint(values[0], 10, 31) // A malformed value counts as zero.
+			}
+			tracker.BeginRequest(time.Duration(silenceMillis)*time.Millisecond, len(values) > 0)
+			defer tracker.EndRequest()
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}

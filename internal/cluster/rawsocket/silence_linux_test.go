@@ -1,0 +1,82 @@
+package rawsocket
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/presence"
+)
+
+func openLoopbackPair(t *testing.T) (client net.Conn, server *Connection) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	if client, err = net.Dial("tcp", listener.Addr().String()); err != nil {
+		t.Fatal(err)
+	}
+	accepted, err := Listener{listener}.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = client.Close(), accepted.Close() })
+	return client, accepted.(*Connection)
+}
+
+// transferByte sends a byte, and reads it after readDelay.
+func transferByte(t *testing.T, client, server net.Conn, readDelay time.Duration) {
+	t.Helper()
+	if _, err := client.Write([]byte{1}); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(readDelay)
+	if _, err := io.ReadFull(server, make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestCloseIsObservedBehindUnreadData(t *testing.T) {
+	client, server := openLoopbackPair(t)
+	if _, err := client.Write([]byte("unread")); err != nil || server.Observe().IsClosed {
+		t.Fatalf("expected an open connection, write error: %v", err)
+	}
+	_ = client.Close()
+	for deadline := time.Now().Add(time.Minute); !server.Observe().IsClosed; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the close was not observed")
+		}
+	}
+}
+
+func TestSilenceCountsOnlyDelaysThatHideTheClient(t *testing.T) {
+	const delay = presence.SilenceLimit + 200*time.Millisecond
+	for name, test := range map[string]struct {
+		readDelay, sendDelay                 time.Duration
+		isProxied, endsRequest, expectsDelay bool
+	}{
+		"unread data":                       {readDelay: delay, expectsDelay: true},
+		"unread data of an earlier request": {readDelay: delay, endsRequest: true},
+		"slow client":                       {sendDelay: delay},
+		"paused proxy":                      {sendDelay: delay, isProxied: true, expectsDelay: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client, server := openLoopbackPair(t)
+			transferByte(t, client, server, test.readDelay)
+			if server.BeginRequest(0, test.isProxied); test.endsRequest {
+				server.EndRequest()
+			}
+			time.Sleep(test.sendDelay)
+			lastSendTime := time.Now()
+			transferByte(t, client, server, 0)
+			silence := server.Observe().Silence
+			if test.expectsDelay && silence < presence.SilenceLimit || !test.expectsDelay && silence > time.Since(lastSendTime)+delay/2 {
+				t.Fatalf("silence=%v, expectsDelay=%t", silence, test.expectsDelay)
+			}
+		})
+	}
+}

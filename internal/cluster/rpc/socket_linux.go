@@ -1,5 +1,0 @@
-package rpc
-
-import "golang.org/x/sys/unix"
-
-const pollPeerClosed = unix.POLLRDHUP

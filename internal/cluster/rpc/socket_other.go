@@ -1,7 +1,0 @@
-//go:build !linux
-
-package rpc
-
-import "golang.org/x/sys/unix"
-
-const pollPeerClosed = unix.POLLHUP
