@@ -46,7 +46,7 @@ func newRootCommand() *cobra.Command {
 
 	root.AddCommand(newInitCommand(), newServerCommand(), newDevCommand())
 	root.AddCommand(newBenchCommand())
-	root.AddCommand(newSplitsCommand(), newLsCommand(), newDuCommand())
+	root.AddCommand(newSplitsCommand(), newLsCommand(), newDuCommand(), newDiffCommand())
 	root.AddCommand(newVerifyCommand())
 	root.AddCommand(newStatusCommand(), newKeyCommand(), newDiskCommand(), newRecoverCommand())
 

@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-
-	"shardwalk/internal/s3/s3client"
 )
 
 // Usage is the total of the objects under a prefix, at any depth.
@@ -24,8 +22,8 @@ func SumUsage(ctx context.Context, source *Source, depth int, report func(Usage)
 		return fmt.Errorf("depth %d must not be negative", depth)
 	}
 	totals := usageStack{open: []Usage{{Prefix: source.Prefix}}, report: report}
-	sumPage := func(entries []s3client.ListEntry) []Usage { return sumByDirectory(entries, len(source.Prefix), depth) }
-	err := scan(ctx, source, "", sumPage, func(page convertedPage[[]Usage]) error {
+	sumPage := func(entries entrySequence) []Usage { return sumByDirectory(entries, len(source.Prefix), depth) }
+	err := scan(ctx, source, "", sumPage, func(page convertedRun[[]Usage]) error {
 		for _, usage := range page.value {
 			if err := totals.add(usage); err != nil {
 				return err
@@ -40,9 +38,9 @@ func SumUsage(ctx context.Context, source *Source, depth int, report func(Usage)
 }
 
 // sumByDirectory adds up consecutive entries that have the same directory at most depth levels down.
-func sumByDirectory(entries []s3client.ListEntry, prefixLength, depth int) (sums []Usage) {
-	for index := range entries {
-		key, length := entries[index].Key, prefixLength
+func sumByDirectory(entries entrySequence, prefixLength, depth int) (sums []Usage) {
+	for entry := range entries {
+		key, length := entry.Key, prefixLength
 		for range depth {
 			slashIndex := bytes.IndexByte(key[length:], '/')
 			if slashIndex < 0 {
@@ -54,7 +52,7 @@ func sumByDirectory(entries []s3client.ListEntry, prefixLength, depth int) (sums
 			sums = append(sums, Usage{Prefix: string(key[:length])})
 		}
 		sums[len(sums)-1].ObjectCount++
-		sums[len(sums)-1].ByteCount += entries[index].Size
+		sums[len(sums)-1].ByteCount += entry.Size
 	}
 	return sums
 }

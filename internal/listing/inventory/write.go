@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -43,6 +44,8 @@ type checkpoint struct {
 	Version int `json:"version"`
 	Location
 	Format Format `json:"format"`
+	// Filter is compared in its JSON form, and is absent if it selects all objects.
+	Filter json.RawMessage `json:"filter,omitempty"`
 	Position
 }
 
@@ -52,6 +55,11 @@ func Write(ctx context.Context, source *Source, format Format, output io.Writer)
 }
 
 func writeFrom(ctx context.Context, source *Source, format Format, output io.Writer, position Position, onWritten func(Position)) (Position, error) {
+	if format == Parquet { // Its index is at its end, so it has no position to resume from.
+		var err error
+		position.ObjectCount, err = writeParquet(ctx, source, output)
+		return position, err
+	}
 	syntax := lineSyntaxes[format]
 	if position.Offset == 0 {
 		if _, err := io.WriteString(output, syntax.header); err != nil {
@@ -59,11 +67,12 @@ func writeFrom(ctx context.Context, source *Source, format Format, output io.Wri
 		}
 		position.Offset = int64(len(syntax.header))
 	}
-	err := scan(ctx, source, position.LastKey, syntax.formatEntries, func(page convertedPage[[]byte]) error {
-		if _, err := output.Write(page.value); err != nil {
+	err := scan(ctx, source, position.LastKey, syntax.formatEntries, func(run convertedRun[*[]byte]) error {
+		defer lineBufferPool.Put(run.value)
+		if _, err := output.Write(*run.value); err != nil {
 			return err
 		}
-		position = Position{position.StartedAt, page.lastKey, position.ObjectCount + page.objectCount, position.Offset + int64(len(page.value))}
+		position = Position{position.StartedAt, run.lastKey, position.ObjectCount + run.objectCount, position.Offset + int64(len(*run.value))}
 		onWritten(position)
 		return nil
 	})
@@ -74,12 +83,19 @@ func writeFrom(ctx context.Context, source *Source, format Format, output io.Wri
 // only once the manifest is complete and synced. With resume, it continues
 // from the checkpoint of an interrupted call, if there is one.
 func WriteFile(ctx context.Context, source *Source, format Format, path string, resume bool) (Position, error) {
-	file, err := openPartialFile(path)
+	if resume && format == Parquet {
+		return Position{}, errors.New("a Parquet manifest cannot be resumed; leave out --resume, or use another format")
+	}
+	filter, err := json.Marshal(source.Filter)
+	if err != nil {
+		return Position{}, err
+	}
+	file, err := OpenPartialFile(path)
 	if err != nil {
 		return Position{}, err
 	}
 	defer file.Close()
-	saved := checkpoint{checkpointVersion, source.Location, format, Position{StartedAt: time.Now()}}
+	saved := checkpoint{checkpointVersion, source.Location, format, bytes.TrimPrefix(filter, []byte("{}")), Position{StartedAt: time.Now()}}
 	if resume {
 		err = file.loadCheckpoint(&saved)
 	} else {
@@ -98,31 +114,32 @@ func WriteFile(ctx context.Context, source *Source, format Format, path string, 
 	if err != nil {
 		return position, fmt.Errorf("%w; %s holds the first %d objects, and --resume continues from there", err, file.Name(), position.ObjectCount)
 	}
-	return position, file.publish()
+	return position, file.Publish()
 }
 
-// partialFile is a manifest in progress, locked against other processes.
-type partialFile struct {
+// PartialFile is an output file in progress, locked against other processes.
+type PartialFile struct {
 	*os.File
 	finalPath string
 }
 
-func openPartialFile(path string) (partialFile, error) {
+// OpenPartialFile opens, for appending, the file that becomes path when it is published.
+func OpenPartialFile(path string) (PartialFile, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return partialFile{}, fmt.Errorf("output %s exists and is not a regular file", path)
+		return PartialFile{}, fmt.Errorf("output %s exists and is not a regular file", path)
 	}
 	file, err := os.OpenFile(path+PartialSuffix, os.O_CREATE|os.O_WRONLY|os.O_APPEND, fileMode)
 	if err != nil {
-		return partialFile{}, err
+		return PartialFile{}, err
 	}
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return partialFile{}, errors.Join(fmt.Errorf("lock %s, which another process may be writing: %w", file.Name(), err), file.Close())
+		return PartialFile{}, errors.Join(fmt.Errorf("lock %s, which another process may be writing: %w", file.Name(), err), file.Close())
 	}
-	return partialFile{file, path}, nil
+	return PartialFile{file, path}, nil
 }
 
 // appendManifest saves checkpoints from another goroutine, so that syncing does not stall the listing.
-func (f partialFile) appendManifest(ctx context.Context, source *Source, saved checkpoint) (position Position, err error) {
+func (f PartialFile) appendManifest(ctx context.Context, source *Source, saved checkpoint) (position Position, err error) {
 	var written atomic.Pointer[Position]
 	group, ctx := errgroup.WithContext(ctx)
 	finished := make(chan struct{})
@@ -139,7 +156,11 @@ func (f partialFile) appendManifest(ctx context.Context, source *Source, saved c
 				isFinished = true
 			case <-time.After(checkpointInterval):
 			}
-			if latest := written.Swap(nil); latest != nil {
+			latest := written.Swap(nil)
+			if err := f.Sync(); err != nil {
+				return err
+			}
+			if latest != nil {
 				saved.Position = *latest
 				if err := f.saveCheckpoint(saved); err != nil {
 					return err
@@ -152,16 +173,16 @@ func (f partialFile) appendManifest(ctx context.Context, source *Source, saved c
 	return position, err
 }
 
-func (f partialFile) saveCheckpoint(saved checkpoint) error {
+func (f PartialFile) saveCheckpoint(saved checkpoint) error {
 	content, err := json.Marshal(saved)
-	if err := errors.Join(err, f.Sync()); err != nil {
+	if err != nil {
 		return err
 	}
 	return atomicfile.Replace(f.finalPath+CheckpointSuffix, content, fileMode)
 }
 
 // loadCheckpoint sets the position of expected, if there is a checkpoint for the same manifest.
-func (f partialFile) loadCheckpoint(expected *checkpoint) error {
+func (f PartialFile) loadCheckpoint(expected *checkpoint) error {
 	path := f.finalPath + CheckpointSuffix
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -177,6 +198,8 @@ func (f partialFile) loadCheckpoint(expected *checkpoint) error {
 		return fmt.Errorf("%s is not a checkpoint of version %d; start again without --resume", path, checkpointVersion)
 	case saved.Location != expected.Location || saved.Format != expected.Format:
 		return fmt.Errorf("%s belongs to a %s manifest of %s, not a %s manifest of %s", path, saved.Format, saved.Location, expected.Format, expected.Location)
+	case !bytes.Equal(saved.Filter, expected.Filter):
+		return fmt.Errorf("%s belongs to a manifest with the filter %q, not %q", path, saved.Filter, expected.Filter)
 	case info.Size() < saved.Offset:
 		return fmt.Errorf("%s has %d bytes, but its checkpoint covers %d; start again without --resume", f.Name(), info.Size(), saved.Offset)
 	}
@@ -185,7 +208,7 @@ func (f partialFile) loadCheckpoint(expected *checkpoint) error {
 }
 
 // removeCheckpoint is durable, so that an old checkpoint never describes a newer partial file.
-func (f partialFile) removeCheckpoint() error {
+func (f PartialFile) removeCheckpoint() error {
 	if err := os.Remove(f.finalPath + CheckpointSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -197,7 +220,8 @@ func (f partialFile) removeCheckpoint() error {
 	return directory.Sync()
 }
 
-func (f partialFile) publish() error {
+// Publish syncs the file and gives it its final name.
+func (f PartialFile) Publish() error {
 	if err := f.Sync(); err != nil {
 		return err
 	}

@@ -18,13 +18,16 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
+
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/s3client/s3test"
 )
 
 const testBucket = "data"
 
-var unusualKeys = []string{"=1+1", "'quoted", `"a"`, "a,b", "a\tb", "a\nb", "a\\b", "a b+c%20", "a<&>", "é\u009b", "\x01\x1b[2J"}
+var unusualKeys = []string{"=1+1", "'quoted", `"a"`, "a,b", "a\tb", "a\nb", "a\\b", "a b+c%20", "a<&>", "é\u009b", "\x01\x1b[2J",
+	"a\x00\a", "a\r\nb", "a\x7f", "a\u202etxt.exe", "a\u2028", `'"a"`, "\ufeffa", "日本語"}
 
 type fixture struct {
 	store   *s3test.Store
@@ -65,10 +68,21 @@ func parseKeys(t *testing.T, format Format, content []byte) (keys []string) {
 		}
 		keys = append(keys, key)
 	}
+	if format == Parquet {
+		rows, err := parquet.Read[parquetRow](bytes.NewReader(content), int64(len(content)))
+		for _, row := range rows {
+			addKey(row.Key, fmt.Sprint(row.Size), err)
+		}
+		return keys
+	}
 	if format == CSV {
 		rows, err := csv.NewReader(bytes.NewReader(content)).ReadAll()
 		for _, row := range rows[1:] {
-			addKey(strings.TrimPrefix(row[0], "'"), row[1], err)
+			key := strings.TrimPrefix(row[0], "'")
+			if strings.HasPrefix(row[0], `'"`) {
+				err = json.Unmarshal([]byte(key), &key)
+			}
+			addKey(key, row[1], err)
 		}
 		return keys
 	}
@@ -105,12 +119,15 @@ func (f *fixture) requireExactManifest(t *testing.T, format Format) []byte {
 
 func TestManifestIsExactInEveryFormat(t *testing.T) {
 	fixture := newFixture(t)
-	fixture.requireExactManifest(t, JSONLines)
+	fixture.requireExactManifest(t, Parquet)
 	if content := fixture.requireExactManifest(t, CSV); !bytes.Contains(content, []byte("\n'=1+1,")) {
 		t.Error("the CSV manifest lets a spreadsheet run a key as a formula")
 	}
-	if content := fixture.requireExactManifest(t, Text); bytes.ContainsAny(content, "\x1b\u009b") {
-		t.Error("the text manifest has a raw control character")
+	for format := range lineSyntaxes {
+		content := fixture.requireExactManifest(t, format)
+		if index := bytes.IndexAny(content, "\x00\a\r\x1b\x7f\u009b\u2028\u202e\ufeff"); index >= 0 {
+			t.Errorf("the %s manifest has a raw control character at %.10q", format, content[index:])
+		}
 	}
 }
 

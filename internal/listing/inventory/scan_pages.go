@@ -1,9 +1,3 @@
-// Package inventory lists a bucket by key ranges in parallel and delivers the
-// result in key order, as a manifest file or as usage totals.
-//
-// The ranges partition the keys and each is an ordinary listing that begins
-// after the scan does, so the whole has the guarantees of one pass (G2 to G4).
-// Split points affect only speed: a store without them is listed as one range.
 package inventory
 
 import (
@@ -14,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"sort"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,49 +25,10 @@ const (
 	bufferedPageCount = 32
 )
 
-// Location is a bucket and a literal key prefix.
-type Location struct {
-	Bucket string `json:"bucket"`
-	Prefix string `json:"prefix"`
-}
-
-// ParseLocation parses s3://bucket/prefix. As in the AWS CLI, the prefix is not percent-decoded.
-func ParseLocation(text string) (Location, error) {
-	scheme, path, _ := strings.Cut(text, "://")
-	bucket, prefix, _ := strings.Cut(path, "/")
-	if !strings.EqualFold(scheme, "s3") || bucket == "" {
-		return Location{}, fmt.Errorf("location %q must have the form s3://bucket or s3://bucket/prefix", text)
-	}
-	return Location{bucket, prefix}, nil
-}
-
-// String returns the location as ParseLocation reads it.
-func (l Location) String() string {
-	return "s3://" + l.Bucket + "/" + l.Prefix
-}
-
 // KeyRange is the keys above StartAfter, up to and including LastKey. An empty bound is no bound.
 type KeyRange struct {
-	StartAfter string `json:"start_after"`
-	LastKey    string `json:"last_key"`
-}
-
-// Source is the keys under a location of one store.
-type Source struct {
-	Location
-	Endpoints *s3client.EndpointGroup
-	// Concurrency is the number of ranges that are listed or buffered at once.
-	Concurrency int
-	// Gzip accepts compressed pages. It is off because it costs CPU at both ends. Turn it on
-	// if the network limits the client (journal/full-rig.md).
-	Gzip bool
-	// OnProgress, if set, is called after each range and page, from one goroutine.
-	OnProgress func(Progress)
-}
-
-// Progress says how much of a scan has been delivered.
-type Progress struct {
-	FinishedRangeCount, RangeCount, ObjectCount int
+	StartAfter string
+	LastKey    string
 }
 
 // GetRanges returns at most rangeCount ranges of similar size that partition
@@ -108,19 +62,8 @@ func joinRanges(ranges []KeyRange) (joined []KeyRange) {
 	return joined
 }
 
-// convertedPage is a non-empty run of consecutive keys, in the form that the scan's consumer needs.
-type convertedPage[Value any] struct {
-	value       Value
-	lastKey     string
-	objectCount int
-}
-
-// scan passes every key above startAfter to convert, concurrently, and the
-// results to consume, in key order. convert must not keep its argument.
-func scan[Value any](ctx context.Context, source *Source, startAfter string, convert func([]s3client.ListEntry) Value, consume func(convertedPage[Value]) error) error {
-	if source.Concurrency < 1 {
-		return fmt.Errorf("concurrency %d must be at least 1", source.Concurrency)
-	}
+// scanPages lists key ranges by ListObjectsV2. A store without split points is one range.
+func scanPages[Value any](ctx context.Context, source *Source, startAfter string, convert runConverter[Value], consume func(convertedRun[Value]) error) error {
 	ranges, err := source.GetRanges(ctx, scanRangeCount)
 	if s3client.GetStatusCode(err) == http.StatusBadRequest { // Some stores answer an unknown subresource so.
 		ranges = make([]KeyRange, 1)
@@ -132,14 +75,14 @@ func scan[Value any](ctx context.Context, source *Source, startAfter string, con
 
 	group, ctx := errgroup.WithContext(ctx)
 	// A range's channel is closed only after its last page, so a failed range never looks finished.
-	channels := make([]chan convertedPage[Value], len(ranges))
+	channels := make([]chan convertedRun[Value], len(ranges))
 	startRange := func(index int) {
-		pages := make(chan convertedPage[Value], bufferedPageCount)
+		pages := make(chan convertedRun[Value], bufferedPageCount)
 		channels[index] = pages
 		group.Go(func() error {
-			err := source.listRange(ctx, index, ranges[index], func(entries []s3client.ListEntry) {
+			err := source.listRange(ctx, index, ranges[index], func(entries entrySequence) {
 				select {
-				case pages <- convertedPage[Value]{convert(entries), string(entries[len(entries)-1].Key), len(entries)}:
+				case pages <- convert(entries):
 				case <-ctx.Done():
 				}
 			})
@@ -165,11 +108,9 @@ func scan[Value any](ctx context.Context, source *Source, startAfter string, con
 				} else if err := consume(page); err != nil {
 					return err
 				}
-				progress.ObjectCount += page.objectCount
+				progress.ObjectCount += page.listedCount
 			}
-			if source.OnProgress != nil {
-				source.OnProgress(progress)
-			}
+			source.reportProgress(progress)
 		}
 		return nil
 	})
@@ -177,7 +118,7 @@ func scan[Value any](ctx context.Context, source *Source, startAfter string, con
 }
 
 // listRange calls deliver with each non-empty page of the range.
-func (s *Source) listRange(ctx context.Context, rangeIndex int, keys KeyRange, deliver func([]s3client.ListEntry)) error {
+func (s *Source) listRange(ctx context.Context, rangeIndex int, keys KeyRange, deliver func(entrySequence)) error {
 	// request.StartAfter is always the last key received, so the range can continue without its token.
 	request := s3client.ListRequest{Bucket: s.Bucket, Prefix: s.Prefix, StartAfter: keys.StartAfter, EncodeURL: true, Gzip: s.Gzip}
 	for endpointIndex := rangeIndex; ; {
@@ -190,8 +131,9 @@ func (s *Source) listRange(ctx context.Context, rangeIndex int, keys KeyRange, d
 			request.ContinuationToken = "" // It expires if the output blocks for long.
 			continue
 		}
+		var entries []*Entry
 		if last.Err == nil {
-			last.Err = checkOrder(page.Objects, request)
+			entries, last.Err = parseEntries(page.Objects, request)
 		}
 		if last.Err != nil {
 			return fmt.Errorf("list %s after key %q: %w", s.Location, request.StartAfter, last.Err)
@@ -199,7 +141,7 @@ func (s *Source) listRange(ctx context.Context, rangeIndex int, keys KeyRange, d
 		insideCount := sort.Search(len(page.Objects), func(index int) bool { return keys.LastKey != "" && string(page.Objects[index].Key) > keys.LastKey })
 		if insideCount > 0 {
 			request.StartAfter = string(page.Objects[insideCount-1].Key)
-			deliver(page.Objects[:insideCount])
+			deliver(slices.Values(entries[:insideCount]))
 		}
 		isFinished := !page.IsTruncated || insideCount < len(page.Objects) || (keys.LastKey != "" && request.StartAfter == keys.LastKey)
 		endpointIndex, request.ContinuationToken = last.EndpointIndex, page.NextContinuationToken
@@ -210,15 +152,19 @@ func (s *Source) listRange(ctx context.Context, rangeIndex int, keys KeyRange, d
 	}
 }
 
-// checkOrder refuses a page that would make the manifest unordered or repeat a key.
-func checkOrder(entries []s3client.ListEntry, request s3client.ListRequest) error {
-	previous, prefix := []byte(request.StartAfter), []byte(request.Prefix)
-	for index := range entries {
-		key := entries[index].Key
-		if bytes.Compare(key, previous) <= 0 || !bytes.HasPrefix(key, prefix) {
-			return fmt.Errorf("the store returned key %q after %q, out of order or outside the prefix", key, previous)
+// parseEntries refuses a page that would make the manifest unordered or repeat a key.
+func parseEntries(objects []s3client.ListEntry, request s3client.ListRequest) ([]*Entry, error) {
+	previousKey, prefix := []byte(request.StartAfter), []byte(request.Prefix)
+	entries := make([]*Entry, len(objects))
+	for index, object := range objects {
+		if bytes.Compare(object.Key, previousKey) <= 0 || !bytes.HasPrefix(object.Key, prefix) {
+			return nil, fmt.Errorf("the store returned key %q after %q, out of order or outside the prefix", object.Key, previousKey)
 		}
-		previous = key
+		modified, err := object.ParseLastModified()
+		if err != nil {
+			return nil, fmt.Errorf("the store returned key %q with the invalid time %q", object.Key, object.LastModified)
+		}
+		entries[index], previousKey = &Entry{object.Key, object.ETag, object.Size, modified.UnixMilli()}, object.Key
 	}
-	return nil
+	return entries, nil
 }

@@ -2,17 +2,20 @@ package cli
 
 import (
 	"bufio"
-	"encoding/json"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/term"
 
 	"shardwalk/internal/listing/inventory"
@@ -25,35 +28,55 @@ const (
 	progressBarInterval     = 100 * time.Millisecond
 )
 
-// newSourceCommand returns a command whose argument is an s3:// location.
-func newSourceCommand(name, short, long string, run func(*cobra.Command, *inventory.Source) error) *cobra.Command {
-	var connection s3ConnectionFlags
-	command := &cobra.Command{Use: name + " s3://BUCKET[/PREFIX]", Short: short, Long: short + ".\n\n" + long, Args: cobra.ExactArgs(1)}
-	connection.register(command.Flags())
-	timeout := command.Flags().Duration("request-timeout", defaultPageTimeout, "timeout of one attempt, after which the next endpoint is asked")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		location, err := inventory.ParseLocation(arguments[0])
-		if err != nil {
-			return err
-		}
-		if *timeout <= 0 {
-			return fmt.Errorf("--request-timeout %s must be positive", *timeout)
-		}
-		clients, _, err := connection.connect(command.Context())
-		if err != nil {
-			return err
-		}
-		endpoints := s3client.NewEndpointGroup(clients)
-		defer endpoints.Close()
-		endpoints.AttemptTimeout = *timeout
-		return run(command, &inventory.Source{Location: location, Endpoints: endpoints})
-	}
-	return command
+// sourceFlags say how to reach and list a store.
+type sourceFlags struct {
+	connection  s3ConnectionFlags
+	timeout     time.Duration
+	concurrency int
+	useGzip     bool
 }
 
-func addScanFlags(command *cobra.Command, concurrency *int, useGzip *bool) {
-	command.Flags().IntVar(concurrency, "concurrency", defaultRangeConcurrency, "key ranges listed at once")
-	command.Flags().BoolVar(useGzip, "gzip", false, "accept compressed pages, for a slow network")
+func (f *sourceFlags) register(flags *pflag.FlagSet) {
+	f.connection.register(flags)
+	flags.DurationVar(&f.timeout, "request-timeout", defaultPageTimeout, "timeout of one attempt, after which the next endpoint is asked")
+}
+
+func (f *sourceFlags) registerScanFlags(flags *pflag.FlagSet) {
+	flags.IntVar(&f.concurrency, "concurrency", defaultRangeConcurrency, "key ranges listed at once, on a store without the block API")
+	flags.BoolVar(&f.useGzip, "gzip", false, "accept compressed pages from a store without the block API")
+}
+
+// openSource returns the source of an s3:// location. The caller closes its Endpoints.
+func (f *sourceFlags) openSource(ctx context.Context, argument string) (*inventory.Source, error) {
+	location, err := inventory.ParseLocation(argument)
+	if err != nil {
+		return nil, err
+	}
+	if f.timeout <= 0 {
+		return nil, fmt.Errorf("--request-timeout %s must be positive", f.timeout)
+	}
+	clients, _, err := f.connection.connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	endpoints := s3client.NewEndpointGroup(clients)
+	endpoints.AttemptTimeout = f.timeout
+	return &inventory.Source{Location: location, Endpoints: endpoints, Concurrency: f.concurrency, Gzip: f.useGzip}, nil
+}
+
+// newSourceCommand returns a command whose argument is an s3:// location.
+func newSourceCommand(store *sourceFlags, name, short, long string, run func(*cobra.Command, *inventory.Source) error) *cobra.Command {
+	command := &cobra.Command{Use: name + " s3://BUCKET[/PREFIX]", Short: short, Long: short + ".\n\n" + long, Args: cobra.ExactArgs(1)}
+	store.register(command.Flags())
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		source, err := store.openSource(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		defer source.Endpoints.Close()
+		return run(command, source)
+	}
+	return command
 }
 
 func isTerminal(stream io.Writer) bool {
@@ -82,7 +105,7 @@ func showProgress(output io.Writer, source *inventory.Source) (clearBar func()) 
 func newSplitsCommand() *cobra.Command {
 	var rangeCount int
 	var useJSON bool
-	command := newSourceCommand("splits", "Print key ranges of similar size, for listing in parallel",
+	command := newSourceCommand(new(sourceFlags), "splits", "Print key ranges of similar size, for listing in parallel",
 		`Each line holds a range's start-after value, a tab, and its last key. An empty field is no bound.
 A small bucket, or a store without split points, gives fewer ranges than --count.`,
 		func(command *cobra.Command, source *inventory.Source) error {
@@ -96,7 +119,7 @@ A small bucket, or a store without split points, gives fewer ranges than --count
 			output := bufio.NewWriter(command.OutOrStdout())
 			for _, keys := range ranges {
 				if useJSON {
-					_ = json.NewEncoder(output).Encode(keys) // Flush reports write errors.
+					fmt.Fprintf(output, `{"start_after":%s,"last_key":%s}`+"\n", inventory.AppendJSON(nil, []byte(keys.StartAfter)), inventory.AppendJSON(nil, []byte(keys.LastKey)))
 				} else {
 					fmt.Fprintf(output, "%s\t%s\n", inventory.AppendText(nil, []byte(keys.StartAfter)), inventory.AppendText(nil, []byte(keys.LastKey)))
 				}
@@ -110,21 +133,28 @@ A small bucket, or a store without split points, gives fewer ranges than --count
 
 func newLsCommand() *cobra.Command {
 	var formatName, path string
-	var concurrency int
-	var resume, useGzip bool
-	command := newSourceCommand("ls", "List key ranges in parallel and write one ordered manifest",
+	var store sourceFlags
+	var filter inventory.Filter
+	var resume bool
+	command := newSourceCommand(&store, "ls", "List a bucket in parallel and write one ordered manifest",
 		`The columns are key, size, etag and last_modified. With --output, the file appears only when it
 is complete, and --resume continues an interrupted run. On standard output, only the exit status
 tells a complete manifest from a partial one.`,
 		func(command *cobra.Command, source *inventory.Source) error {
 			format, err := inventory.ParseFormat(formatName)
-			if err != nil {
+			if err := errors.Join(err, filter.Validate()); err != nil {
 				return err
 			}
 			if resume && path == "" {
 				return errors.New("--resume needs --output")
 			}
-			source.Concurrency, source.Gzip = concurrency, useGzip
+			if format == inventory.Parquet && path == "" && isTerminal(command.OutOrStdout()) {
+				return errors.New("a Parquet manifest is binary: pass --output, or redirect standard output")
+			}
+			if strings.EqualFold(filepath.Ext(path), ".parquet") && !command.Flags().Changed("format") {
+				format = inventory.Parquet
+			}
+			source.Filter = filter
 			start, clearBar := time.Now(), func() {}
 			if path != "" || !isTerminal(command.OutOrStdout()) {
 				clearBar = showProgress(command.ErrOrStderr(), source)
@@ -142,20 +172,21 @@ tells a complete manifest from a partial one.`,
 			}
 			return err
 		})
-	command.Flags().StringVar(&formatName, "format", string(inventory.Text), "text (tab-separated), csv or jsonl")
+	command.Flags().StringVar(&formatName, "format", string(inventory.Text), "text (tab-separated), csv, jsonl or parquet, which is the default for an --output that ends in .parquet")
 	command.Flags().StringVarP(&path, "output", "o", "", "file to write (default standard output)")
 	command.Flags().BoolVar(&resume, "resume", false, "continue an interrupted run with the same --output, if there was one")
-	addScanFlags(command, &concurrency, &useGzip)
+	registerFilterFlags(command.Flags(), &filter)
+	store.registerScanFlags(command.Flags())
 	return command
 }
 
 func newDuCommand() *cobra.Command {
-	var depth, concurrency int
-	var useJSON, exactBytes, useGzip bool
-	command := newSourceCommand("du", "Print object counts and bytes by prefix",
+	var store sourceFlags
+	var depth int
+	var useJSON, exactBytes bool
+	command := newSourceCommand(&store, "du", "Print object counts and bytes by prefix",
 		`Each line holds the objects and bytes under a directory, at any depth. The last line is the total.`,
 		func(command *cobra.Command, source *inventory.Source) error {
-			source.Concurrency, source.Gzip = concurrency, useGzip
 			clearBar := showProgress(command.ErrOrStderr(), source)
 			defer clearBar()
 			output := command.OutOrStdout()
@@ -164,7 +195,8 @@ func newDuCommand() *cobra.Command {
 					clearBar()
 				}
 				if useJSON {
-					return json.NewEncoder(output).Encode(usage)
+					_, err := fmt.Fprintf(output, `{"prefix":%s,"objects":%d,"bytes":%d}`+"\n", inventory.AppendJSON(nil, []byte(usage.Prefix)), usage.ObjectCount, usage.ByteCount)
+					return err
 				}
 				size := humanize.IBytes(uint64(usage.ByteCount))
 				if exactBytes {
@@ -178,6 +210,6 @@ func newDuCommand() *cobra.Command {
 	command.Flags().IntVar(&depth, "depth", 1, "directory levels below the prefix to print; 0 prints the total only")
 	command.Flags().BoolVar(&exactBytes, "bytes", false, "print sizes in bytes")
 	command.Flags().BoolVar(&useJSON, "json", false, "print JSON Lines with prefix, objects and bytes")
-	addScanFlags(command, &concurrency, &useGzip)
+	store.registerScanFlags(command.Flags())
 	return command
 }

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"errors"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
+
+	"shardwalk/internal/listing/inventory"
+)
+
+func registerFilterFlags(flags *pflag.FlagSet, filter *inventory.Filter) {
+	flags.Func("modified-since", "only objects modified at or after this `time`: 2027-01-31 (UTC), an RFC 3339 time, or an age such as 24h", func(text string) (err error) {
+		filter.ModifiedSince, err = parseTimeBound(text)
+		return err
+	})
+	flags.Func("modified-before", "only objects modified before this `time`", func(text string) (err error) {
+		filter.ModifiedBefore, err = parseTimeBound(text)
+		return err
+	})
+	flags.Func("min-size", "only objects of at least this `size`, such as 4096 or 10MiB", func(text string) (err error) {
+		filter.MinSize, err = parseSizeBound(text)
+		return err
+	})
+	flags.Func("max-size", "only objects of at most this `size`", func(text string) error {
+		size, err := parseSizeBound(text)
+		filter.MaxSize = &size
+		return err
+	})
+	flags.StringArrayVar(&filter.Include, "include", nil, "only keys that match this `pattern`, such as '*.bam' or 'p001/**/*.vcf'; may be repeated")
+	flags.StringArrayVar(&filter.Exclude, "exclude", nil, "no keys that match this `pattern`; may be repeated")
+}
+
+func parseTimeBound(text string) (time.Time, error) {
+	text = strings.TrimSpace(text)
+	if age, err := time.ParseDuration(strings.ToLower(text)); err == nil && age >= 0 {
+		return time.Now().Add(-age).UTC(), nil
+	}
+	for _, layout := range []string{time.DateOnly, time.RFC3339, "2006-01-02 15:04:05Z07:00"} {
+		if bound, err := time.Parse(layout, strings.ToUpper(text)); err == nil {
+			return bound.UTC(), nil
+		}
+	}
+	return time.Time{}, errors.New("expected a date such as 2027-01-31, a time with its zone such as 2027-01-31T18:00:00Z, or an age such as 24h")
+}
+
+func parseSizeBound(text string) (int64, error) {
+	size, err := humanize.ParseBytes(strings.TrimSpace(text))
+	if err != nil || size > math.MaxInt64 {
+		return 0, errors.New("expected a size such as 4096, 10MB or 10MiB")
+	}
+	return int64(size), nil
+}

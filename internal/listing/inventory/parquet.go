@@ -1,0 +1,147 @@
+package inventory
+
+import (
+	"context"
+	"errors"
+	"io"
+	"runtime"
+
+	"github.com/parquet-go/parquet-go"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// rowGroupTextBytes of keys and ETags end a row group: about 250,000 rows with keys of 100 bytes.
+	rowGroupTextBytes = 32 << 20
+	// maxConcurrentRowGroups bounds the memory of the encoders.
+	maxConcurrentRowGroups = 8
+	parquetReadBatchSize   = 1024
+)
+
+// parquetRow has the names and types of the columns of Amazon S3 Inventory.
+type parquetRow struct {
+	Bucket         string `parquet:"bucket,dict"`
+	Key            string `parquet:"key,delta,snappy"`
+	Size           int64  `parquet:"size,delta"`
+	ModifiedMillis int64  `parquet:"last_modified_date,timestamp(millisecond),delta"`
+	ETag           string `parquet:"e_tag"`
+}
+
+const parquetColumnCount = 5
+
+// rowGroupEncoder encodes one row group at a time, concurrently with other encoders.
+type rowGroupEncoder struct {
+	writer  *parquet.ConcurrentRowGroupWriter
+	task    errgroup.Group
+	columns [parquetColumnCount][]parquet.Value
+}
+
+func (e *rowGroupEncoder) encodeBatches(bucket []byte, batches []*entryBatch) error {
+	for _, batch := range batches {
+		columns := &e.columns
+		for entry := range batch.visitEntries {
+			columns[0] = append(columns[0], parquet.ByteArrayValue(bucket))
+			columns[1] = append(columns[1], parquet.ByteArrayValue(entry.Key))
+			columns[2] = append(columns[2], parquet.Int64Value(entry.Size))
+			columns[3] = append(columns[3], parquet.Int64Value(entry.ModifiedMillis))
+			columns[4] = append(columns[4], parquet.ByteArrayValue(entry.ETag))
+		}
+		for index, column := range e.writer.ColumnWriters() {
+			if _, err := column.WriteRowValues(columns[index]); err != nil {
+				return err
+			}
+			columns[index] = columns[index][:0]
+		}
+		batch.release()
+	}
+	return e.writer.Flush()
+}
+
+// commitRowGroup waits for the encoder's row group, if it has one, and writes it to the file.
+func (e *rowGroupEncoder) commitRowGroup() error {
+	if err := e.task.Wait(); err != nil {
+		return err
+	}
+	_, err := e.writer.Commit()
+	return err
+}
+
+// writeParquet writes the source's manifest and returns the number of its rows.
+func writeParquet(ctx context.Context, source *Source, output io.Writer) (objectCount int, err error) {
+	file := parquet.NewGenericWriter[parquetRow](output, parquet.SkipPageBounds("e_tag"), parquet.WriteBufferSize(1<<20),
+		parquet.SortingWriterConfig(parquet.SortingColumns(parquet.Ascending("key"))))
+	// The encoders take turns, so the first always has the oldest row group.
+	encoders := make([]*rowGroupEncoder, min(runtime.GOMAXPROCS(0), maxConcurrentRowGroups))
+	for index := range encoders {
+		encoders[index] = &rowGroupEncoder{writer: file.BeginRowGroup()}
+	}
+	var pending []*entryBatch
+	pendingBytes := 0
+	startRowGroup := func() error {
+		encoder, batches := encoders[0], pending
+		if err := encoder.commitRowGroup(); err != nil {
+			return err
+		}
+		encoders, pending, pendingBytes = append(encoders[1:], encoder), nil, 0
+		encoder.task.Go(func() error { return encoder.encodeBatches([]byte(source.Bucket), batches) })
+		return nil
+	}
+	err = scan(ctx, source, "", copyEntries, func(run convertedRun[*entryBatch]) error {
+		if run.objectCount == 0 {
+			run.value.release()
+			return nil
+		}
+		pending, pendingBytes, objectCount = append(pending, run.value), pendingBytes+cap(run.value.text), objectCount+run.objectCount
+		if pendingBytes < rowGroupTextBytes {
+			return nil
+		}
+		return startRowGroup()
+	})
+	if err == nil {
+		err = startRowGroup()
+	}
+	for _, encoder := range encoders {
+		if commitErr := encoder.commitRowGroup(); err == nil {
+			err = commitErr
+		}
+	}
+	if err != nil { // Without its footer, no reader takes the output for a whole manifest.
+		return 0, err
+	}
+	return objectCount, file.Close()
+}
+
+func readParquet(input io.ReaderAt, size int64, visit func(*Entry) error) error {
+	file, err := parquet.OpenFile(input, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	if err != nil {
+		return err
+	}
+	type comparedColumns struct {
+		Key            []byte `parquet:"key"`
+		Size           int64  `parquet:"size"`
+		ETag           []byte `parquet:"e_tag"`
+		ModifiedMillis int64  `parquet:"last_modified_date,timestamp(millisecond)"`
+	}
+	for name, kind := range map[string]parquet.Kind{"key": parquet.ByteArray, "size": parquet.Int64, "e_tag": parquet.ByteArray, "last_modified_date": parquet.Int64} {
+		if column, found := file.Schema().Lookup(name); !found || column.Node.Type().Kind() != kind {
+			return errors.New("a Parquet manifest needs the string columns key and e_tag, the 64-bit integer size and the timestamp last_modified_date")
+		}
+	}
+	reader, rows := parquet.NewGenericReader[comparedColumns](file), make([]comparedColumns, parquetReadBatchSize)
+	defer reader.Close()
+	var entry Entry
+	for {
+		count, err := reader.Read(rows)
+		for _, row := range rows[:count] {
+			entry = Entry{Key: row.Key, Size: row.Size, ETag: row.ETag, ModifiedMillis: row.ModifiedMillis}
+			if err := visit(&entry); err != nil {
+				return err
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}

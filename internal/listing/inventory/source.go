@@ -1,0 +1,94 @@
+// Package inventory lists a bucket in parallel and delivers the result in key order: as a manifest
+// file, as usage totals, or as the differences from another listing.
+//
+// A scan has the guarantees of one pass (G2 to G4). Over the block API it is one pass. On other
+// stores, its key ranges partition the keys, and each is a listing that begins after the scan does.
+package inventory
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"shardwalk/internal/s3/s3client"
+)
+
+// Location is a bucket and a literal key prefix.
+type Location struct {
+	Bucket string `json:"bucket"`
+	Prefix string `json:"prefix"`
+}
+
+// ParseLocation parses s3://bucket/prefix. As in the AWS CLI, the prefix is not percent-decoded.
+func ParseLocation(text string) (Location, error) {
+	scheme, path, _ := strings.Cut(text, "://")
+	bucket, prefix, _ := strings.Cut(path, "/")
+	if !strings.EqualFold(scheme, "s3") || bucket == "" {
+		return Location{}, fmt.Errorf("location %q must have the form s3://bucket or s3://bucket/prefix", text)
+	}
+	return Location{bucket, prefix}, nil
+}
+
+// String returns the location as ParseLocation reads it.
+func (l Location) String() string {
+	return "s3://" + l.Bucket + "/" + l.Prefix
+}
+
+// Source is the keys under a location of one store.
+type Source struct {
+	Location
+	Endpoints *s3client.EndpointGroup
+	Filter    Filter
+	// Concurrency and Gzip apply to stores without the block API. Concurrency is the number of ranges that are listed or buffered at once.
+	Concurrency int
+	// Gzip accepts compressed pages. It is off because it costs CPU at both ends. Turn it on
+	// if the network limits the client (journal/full-rig.md).
+	Gzip bool
+	// OnProgress, if set, is called after each page or block, from one goroutine.
+	OnProgress func(Progress)
+}
+
+// Progress says how much of a scan has been delivered.
+type Progress struct {
+	// RangeCount is 0 if it is unknown. ObjectCount includes the objects that the filter rejects.
+	FinishedRangeCount, RangeCount, ObjectCount int
+}
+
+// convertedRun is a non-empty run of consecutive keys, in the form that the scan's consumer needs.
+type convertedRun[Value any] struct {
+	value Value
+	// lastKey and listedCount include the keys that the filter rejects, and objectCount does not.
+	lastKey                  string
+	listedCount, objectCount int
+}
+
+// runConverter converts a run. It is called concurrently.
+type runConverter[Value any] func(entrySequence) convertedRun[Value]
+
+// scan passes every selected key above startAfter to convert, concurrently, and the results to
+// consume, in key order. convert must read all its entries, once, and keep none.
+func scan[Value any](ctx context.Context, source *Source, startAfter string, convert func(entrySequence) Value, consume func(convertedRun[Value]) error) error {
+	if source.Concurrency < 1 {
+		return fmt.Errorf("concurrency %d must be at least 1", source.Concurrency)
+	}
+	convertRun := func(entries entrySequence) (run convertedRun[Value]) {
+		var lastEntry *Entry
+		run.value = convert(func(yield func(*Entry) bool) {
+			for lastEntry = range entries {
+				if run.listedCount++; source.Filter.selectsEntry(lastEntry) {
+					run.objectCount++
+					yield(lastEntry)
+				}
+			}
+		})
+		run.lastKey = string(lastEntry.Key)
+		return run
+	}
+	return scanPages(ctx, source, startAfter, convertRun, consume)
+}
+
+func (s *Source) reportProgress(progress Progress) {
+	if s.OnProgress != nil {
+		s.OnProgress(progress)
+	}
+}
