@@ -72,7 +72,7 @@ func TestClientNightlyJobs(t *testing.T) {
 		for key, size := range map[string]int{"p1/a": 1000, "p1/b/c": 24, "=p2/a": 2048, "loose": 0} {
 			f.putObject(key, generateContent(size))
 		}
-		actual := f.runJob("python", "../../../examples/billing.py", "s3://"+*f.bucket, filepath.Join(t.TempDir(), "manifest"), "--price-per-gib=1048576")
+		actual := f.runJob("pyarrow-python", "../../../examples/billing.py", "s3://"+*f.bucket, filepath.Join(t.TempDir(), "manifest"), "--price-per-gib=1048576")
 		f.expectEqual("bill", "project,objects,bytes,charge\n/,1,0,0.00\n/%3Dp2/,1,2048,2.00\n/p1/,2,1024,1.00\n", actual)
 	})
 }
