@@ -52,3 +52,13 @@ bounded at 500 ms the paused run held the healthy rate (3,473 and 3,475).
 It runs in a child process, because in one process the Go scheduler hands work between client and server without the kernel. Its
 heap doubled to 1.2 GB for 600 MB of pages under the default GC target, which would not fit a 6 GB server at 8,000 pages, so
 the server sets the target to 25%.
+
+## An ETag for each object
+
+One body for each size gave 3,841 ETags, which a compressed block format would have stored in 12 bits instead of 128. Each body now
+ends in 8 bytes of its own. The client keeps MD5's state before those bytes for each size, so an ETag costs one or two MD5 blocks. That
+is still more than parsing and checking a key (72 µs for a page of 1,000), so a wave first computes a 32-bit fingerprint of every ETag: 160 MB
+for 40 million keys, where whole digests would take 640 MB of a client machine's memory and bandwidth.
+
+Client machines stopped writing when their own listers finished, so the slowest pass ran under a fraction of the write rate. They now
+meet through one object each in a second bucket, which needs no address besides the store's.

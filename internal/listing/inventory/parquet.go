@@ -18,10 +18,11 @@ const (
 	parquetReadBatchSize   = 1024
 )
 
-// parquetRow has the names and types of the columns of Amazon S3 Inventory.
+// parquetRow has the names and types of the columns of Amazon S3 Inventory. Front coding takes
+// most of what a compressor would find, at half of the CPU time (journal/listing-tools.md).
 type parquetRow struct {
 	Bucket         string `parquet:"bucket,dict"`
-	Key            string `parquet:"key,delta,snappy"`
+	Key            string `parquet:"key,delta"`
 	Size           int64  `parquet:"size,delta"`
 	ModifiedMillis int64  `parquet:"last_modified_date,timestamp(millisecond),delta"`
 	ETag           string `parquet:"e_tag"`
@@ -66,10 +67,14 @@ func (e *rowGroupEncoder) commitRowGroup() error {
 	return err
 }
 
+func newParquetWriter(output io.Writer) *parquet.GenericWriter[parquetRow] {
+	return parquet.NewGenericWriter[parquetRow](output, parquet.SkipPageBounds("e_tag"), parquet.WriteBufferSize(1<<20),
+		parquet.SortingWriterConfig(parquet.SortingColumns(parquet.Ascending("key"))))
+}
+
 // writeParquet writes the source's manifest and returns the number of its rows.
 func writeParquet(ctx context.Context, source *Source, output io.Writer) (objectCount int, err error) {
-	file := parquet.NewGenericWriter[parquetRow](output, parquet.SkipPageBounds("e_tag"), parquet.WriteBufferSize(1<<20),
-		parquet.SortingWriterConfig(parquet.SortingColumns(parquet.Ascending("key"))))
+	file := newParquetWriter(output)
 	// The encoders take turns, so the first always has the oldest row group.
 	encoders := make([]*rowGroupEncoder, min(runtime.GOMAXPROCS(0), maxConcurrentRowGroups))
 	for index := range encoders {

@@ -1,0 +1,39 @@
+package inventory
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"testing"
+)
+
+// BenchmarkEncode measures 10,000 entries like those of the listing wave.
+func BenchmarkEncode(b *testing.B) {
+	const entryCount = 10_000
+	batch := copyEntries(func(yield func(*Entry) bool) {
+		for index := range entryCount {
+			key := fmt.Appendf(nil, "p007-oncology-3fa9/cohort-00002/run-03-9c1d02aa/sample-%02d-7e3a9b10/lane-1/reads-%03d-%08x.fastq.gz", index/100, index%100, rand.Uint32())
+			yield(&Entry{key, fmt.Appendf(nil, "%016x%016x", rand.Uint64(), rand.Uint64()), rand.Int64N(4096), 1.8e12 + 1000*rand.Int64N(600)})
+		}
+	})
+	for format, syntax := range lineSyntaxes {
+		b.Run(string(format), func(b *testing.B) {
+			for b.Loop() {
+				lineBufferPool.Put(syntax.formatEntries(batch.visitEntries))
+			}
+		})
+	}
+	b.Run("parquet", func(b *testing.B) {
+		file := newParquetWriter(io.Discard)
+		encoder := &rowGroupEncoder{writer: file.BeginRowGroup()}
+		for b.Loop() {
+			if err := encoder.encodeBatches([]byte("bench"), []*entryBatch{copyEntries(batch.visitEntries)}); err != nil {
+				b.Fatal(err)
+			}
+			if err := encoder.commitRowGroup(); err != nil {
+				b.Fatal(err)
+			}
+		}
+		b.ReportMetric(float64(file.Size())/float64(b.N*entryCount), "bytes/key")
+	})
+}
