@@ -2,6 +2,7 @@
 # Runs many simulation schedules in parallel processes, and prints the failed seeds and the total coverage.
 # Usage: scripts/simulate.sh OUTPUT_DIRECTORY [FIRST_SEED [SEED_COUNT [PROCESS_COUNT]]]
 # The logs, and the trace of each failed schedule, stay in OUTPUT_DIRECTORY, which must not exist.
+# Three of four batches of seeds run in the scaled build (docs/simulation.md).
 set -euo pipefail
 
 mkdir "${1:?usage: $0 OUTPUT_DIRECTORY [FIRST_SEED [SEED_COUNT [PROCESS_COUNT]]]}"
@@ -10,14 +11,20 @@ first_seed=${2:-0} seed_count=${3:-100000} process_count=${4:-$(nproc)}
 batch_size=100 end_seed=$((first_seed + seed_count))
 
 cd "$(dirname "$0")/.."
-CGO_ENABLED=0 go test -c -o "$output_directory/simulation.test" ./internal/testkit/simulation
+export CGO_ENABLED=0
+go test -c -o "$output_directory/ordinary.test" ./internal/testkit/simulation
+mkdir "$output_directory/overlay"
+(cd internal/testkit/simulation && "$output_directory/ordinary.test" -test.run='^TestScaledSeeds$' -scaled-directory="$output_directory/overlay")
 cd "$output_directory"
+mv overlay/variant scaled.test
 
 # A schedule is sequential in simulated time, so separate single-threaded processes are the fastest.
 export GOMAXPROCS=1 GOGC=300 TMPDIR=$output_directory
 for ((seed = first_seed; seed < end_seed; seed += batch_size)); do
-  echo "./simulation.test -test.run=Seeds -test.v -test.timeout=20m -seed=$seed" \
-    "-seeds=$((end_seed - seed < batch_size ? end_seed - seed : batch_size)) >$seed.log 2>&1 || true"
+  build=scaled
+  ((seed / batch_size % 4 > 0)) || build=ordinary
+  echo "./$build.test -test.run='^TestSeeds$' -test.v -seed=$seed" \
+    "-seeds=$((end_seed - seed < batch_size ? end_seed - seed : batch_size)) >$seed-$build.log 2>&1 || true"
 done | xargs -P "$process_count" -I{} sh -c {}
 
 awk -v expected_count="$seed_count" '

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 )
 
 // Guarantee names the promise that a Violation breaks.
@@ -41,8 +40,6 @@ type Report struct {
 	// Violations describes the first violations of each guarantee.
 	Violations      []Violation       `json:"violations"`
 	ViolationCounts map[Guarantee]int `json:"violation_counts"`
-	// UndecidedKeys lists the keys whose linearizability search timed out.
-	UndecidedKeys []string `json:"undecided_keys"`
 
 	KeyCount            int            `json:"key_count"`
 	OperationCount      int            `json:"operation_count"`
@@ -54,8 +51,8 @@ type Report struct {
 	Phases              []PhaseReport  `json:"phases"`
 }
 
-// Passed reports whether every check finished and found no violation.
-func (r *Report) Passed() bool { return len(r.Violations) == 0 && len(r.UndecidedKeys) == 0 }
+// Passed reports whether no check found a violation.
+func (r *Report) Passed() bool { return len(r.Violations) == 0 }
 
 func (r *Report) addViolation(guarantee Guarantee, format string, arguments ...any) {
 	r.ViolationCounts[guarantee]++
@@ -73,9 +70,8 @@ type checker struct {
 }
 
 // Check tests history against G1 to G5 and the expectations of its phases.
-// keyTimeout limits the linearizability search for one key; 0 means no limit.
 // It returns an error only if history is malformed.
-func Check(history *History, keyTimeout time.Duration) (*Report, error) {
+func Check(history *History) (*Report, error) {
 	if err := validateEntryIndexes(history); err != nil {
 		return nil, err
 	}
@@ -101,7 +97,7 @@ func Check(history *History, keyTimeout time.Duration) (*Report, error) {
 	for _, bucket := range slices.Sorted(maps.Keys(buckets)) {
 		c.report.KeyCount += len(buckets[bucket])
 		for _, register := range buckets[bucket] {
-			c.checkRegister(bucket, register, keyTimeout)
+			c.checkRegister(bucket, register)
 		}
 	}
 	c.checkPhases()

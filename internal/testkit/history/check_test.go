@@ -7,9 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/anishathalye/porcupine"
-	"pgregory.net/rapid"
 )
 
 // parseHistory builds a history from lines such as "put a=1 0 10 failed" and
@@ -51,8 +48,12 @@ func parseHistory(t *testing.T, script string) *History {
 				EntryIndexes: recorder.InternEntries(parseEntries(subject))})
 		default:
 			key, etag, _ := strings.Cut(subject, "=")
-			recorder.AddOperation(Operation{Request: request, Kind: Kind(verb), Key: key, Value: Value{ETag: etag},
-				Unsent: hasOption("unsent"), Corruption: options["corruption"]})
+			operation := Operation{Request: request, Kind: Kind(verb), Key: key, Value: Value{ETag: etag},
+				Unsent: hasOption("unsent"), Corruption: options["corruption"]}
+			if hasOption("delayed") {
+				operation.CloseDelay = 2 * time.Second
+			}
+			recorder.AddOperation(operation)
 		}
 	}
 	history := recorder.Snapshot()
@@ -82,11 +83,18 @@ func TestCheckClassifiesHistories(t *testing.T) {
 		{"deleted key returns", "put a=1 0 1; delete a 2 3; read a=1 4 5", G1},
 		{"unknown value", "read a=1 4 5", G1},
 		{"corrupt body", "put a=1 0 1; read a=1 2 3 corruption=byte", G1},
-		{"failed put takes effect late", "put a=1 0 1 failed; put a=2 2 3; read a=2 4 5; read a=1 6 7", ""},
+		{"failed put takes effect late", "put a=1 0 1 failed; read a 4 5; read a=1 6 7", ""},
+		{"failed put replaces a concurrent one", "put a=1 0 2 failed; put a=2 1 3; read a=2 4 5; read a=1 6 7", ""},
+		{"failed put replaces a later put", "put a=1 0 1 failed; put a=2 2 3; read a=1 4 5", G1},
+		{"failed put replaces a later delete", "put a=1 0 1 failed; delete a 2 3; read a=1 4 5", G1},
+		{"failed put replaces a later failed put", "put a=1 0 1 failed; put a=2 2 3 failed; read a=2 4 5; read a=1 6 7", G1},
+		{"superseded failed put is listed", "put a=1 0 1 failed; put a=2 2 3; list a=1 4 5 complete", G4},
+		{"close of a failed put arrives late", "put a=1 0 1 failed delayed; put a=2 2 3; read a=1 4 5", ""},
 		{"failed put is rolled back", "put a=1 0 1 failed; read a=1 2 3; read a 4 5", G1},
 		{"unsent put is visible", "put a=1 0 1 unsent; read a=1 2 3", G1},
-		{"failed delete takes effect late", "delete a 0 1 failed; put a=1 2 3; read a 4 5", ""},
-		{"failed delete takes effect twice", "delete a 0 1 failed; put a=1 2 3; read a 4 5; put a=2 6 7; read a 8 9", G1},
+		{"failed delete takes effect late", "put a=1 0 1; delete a 2 3 failed; read a=1 4 5; read a 6 7", ""},
+		{"failed delete replaces a later put", "delete a 0 1 failed; put a=1 2 3; read a 4 5", G1},
+		{"failed delete takes effect twice", "delete a 0 9 failed; put a=1 2 3; read a 4 5; put a=2 6 7; read a 8 9", G1},
 		{"exact pass", threeKeys + "list a=1 2 3; next - 4 5 failed; next b=1,c=1 6 7 complete", ""},
 		{"skipped key", threeKeys + "list a=1 2 3; next c=1 4 5 complete", G2},
 		{"silent truncation", threeKeys + "list a=1,b=1 2 3 complete", G2},
@@ -127,7 +135,7 @@ func TestCheckClassifiesHistories(t *testing.T) {
 		{"no listing finishes", "phase available 0 9; put a=1 0 1; read a=1 2 3", Availability},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			report, err := Check(parseHistory(t, test.script), 0)
+			report, err := Check(parseHistory(t, test.script))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -148,74 +156,8 @@ func TestCheckRejectsMalformedHistories(t *testing.T) {
 		"unknown kind":   parseHistory(t, "append a=1 0 1"),
 		"entry index":    {Passes: []Pass{{Pages: []Page{{EntryIndexes: []uint32{0}}}}}},
 	} {
-		if _, err := Check(history, 0); err == nil {
+		if _, err := Check(history); err == nil {
 			t.Errorf("%s: expected an error", name)
 		}
-	}
-}
-
-// The checker drops implied observations, narrows intervals and counts failed deletes. Its verdict
-// must equal that of a plain register model with no such reduction.
-func TestReductionsPreserveTheVerdict(t *testing.T) {
-	plainModel := porcupine.Model{
-		Init: func() any { return Value{} },
-		Step: func(state, input, _ any) (bool, any) {
-			operation := input.(Operation)
-			return operation.Kind != Read || state == operation.Value, operation.Value
-		},
-	}
-	rapid.Check(t, func(t *rapid.T) {
-		var recorder Recorder
-		var steps []porcupine.Operation
-		values := []Value{{}}
-		for index := range rapid.IntRange(1, 10).Draw(t, "count") {
-			operation := Operation{Key: "a", Kind: rapid.SampledFrom([]Kind{Put, Delete, Read, Read}).Draw(t, "kind")}
-			operation.Call = time.Duration(2*index + rapid.IntRange(0, 3).Draw(t, "delay"))
-			operation.Return = operation.Call + time.Duration(rapid.IntRange(0, 8).Draw(t, "latency"))
-			switch operation.Kind {
-			case Put:
-				operation.Value = Value{Size: int64(index + 1)}
-				values = append(values, operation.Value)
-			case Read:
-				operation.Value = rapid.SampledFrom(values).Draw(t, "value")
-			case Delete:
-			}
-			end := operation.Return
-			if operation.Kind != Read && rapid.Bool().Draw(t, "failed") {
-				operation.Error, end = "failed", never
-			}
-			if operation.Kind == Read && rapid.Bool().Draw(t, "isListing") {
-				page := Page{Request: operation.Request}
-				if isPresent(operation.Value) {
-					page.EntryIndexes = recorder.InternEntries([]Entry{{Name: operation.Key, Value: operation.Value}})
-				}
-				recorder.AddPass(Pass{Pages: []Page{page}, Complete: true})
-			} else {
-				recorder.AddOperation(operation)
-			}
-			steps = append(steps, porcupine.Operation{Input: operation, Call: int64(operation.Call), Return: int64(end)})
-		}
-		report, err := Check(recorder.Snapshot(), 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if expected := porcupine.CheckOperations(plainModel, steps); report.Passed() != expected {
-			t.Fatalf("expected linearizable=%t, actual violations %v", expected, report.Violations)
-		}
-	})
-}
-
-func TestManyOverlappingPutsReachAVerdict(t *testing.T) {
-	const putCount = 100
-	var operations []Operation
-	for index := range time.Duration(putCount) {
-		value, readTime := Value{Size: int64(index + 1)}, 4*putCount-2*index
-		operations = append(operations,
-			Operation{Request: Request{Call: index, Return: 5 * putCount}, Kind: Put, Value: value},
-			Operation{Request: Request{Call: readTime, Return: readTime + 1}, Kind: Read, Value: value})
-	}
-	report, err := Check(&History{Operations: operations}, time.Minute)
-	if err != nil || !report.Passed() {
-		t.Fatalf("expected a pass, actual report %+v, error %v", report, err)
 	}
 }

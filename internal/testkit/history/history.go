@@ -69,7 +69,8 @@ const (
 )
 
 // Operation is one request for one key. A failed Put or Delete is
-// indeterminate: it may take effect at any time after its call, or never.
+// indeterminate: it may take effect at any time after its call, or never. But it
+// cannot replace a write that was called more than CloseDelay after its return (I10).
 type Operation struct {
 	Request
 	Kind Kind `json:"kind"`
@@ -82,6 +83,8 @@ type Operation struct {
 	// Unsent marks a failed write that certainly had no effect, for example
 	// because the connection was refused.
 	Unsent bool `json:"unsent,omitempty"`
+	// CloseDelay bounds the time that the store needs to learn that the client has abandoned a write.
+	CloseDelay time.Duration `json:"close_delay,omitempty"`
 	// Corruption describes how a successful response differed from the bytes
 	// that were written.
 	Corruption string `json:"corruption,omitempty"`

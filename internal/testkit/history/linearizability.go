@@ -1,153 +1,95 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 )
 
-// registerState is the state of the sequential model of one key.
-type registerState struct {
-	value Value
-	// pendingDeletes counts failed deletes that have not taken effect. As
-	// operations that never return, n of them would make the search visit 2^n
-	// subsets; they are interchangeable, so a counter is equivalent.
-	pendingDeletes int
-}
-
-type stepKind int
-
-const (
-	writeStep stepKind = iota
-	readStep
-	failedDeleteStep
-)
-
-type registerStep struct {
-	kind  stepKind
-	value Value
-}
-
-func applyStep(current, input, _ any) (bool, any) {
-	state, step := current.(registerState), input.(registerStep)
-	switch {
-	case step.kind == writeStep:
-		state.value = step.value
-	case step.kind == failedDeleteStep:
-		state.pendingDeletes++
-	case step.value == state.value:
-	case step.value.IsAbsent() && state.pendingDeletes > 0:
-		state = registerState{pendingDeletes: state.pendingDeletes - 1}
-	default:
-		return false, state
-	}
-	return true, state
-}
-
-// buildSteps returns the writes of r and the observations that ended by limit.
-func buildSteps(r *register, observations *observationSet, limit time.Duration) []porcupine.Operation {
-	var steps []porcupine.Operation
-	addStep := func(kind stepKind, value Value, window interval) {
-		if window.start <= limit && (kind != readStep || window.end <= limit) {
-			steps = append(steps, porcupine.Operation{
-				Input: registerStep{kind, value}, Call: int64(window.start), Return: int64(window.end),
-			})
+// isLinearizable reports whether the writes of r and the observations have a legal order in which each failed write
+// has no effect, or precedes every write that began after its failure (I10).
+//
+// A negative verdict is exact. A positive one is too, except that a failed delete is only required to take effect
+// before the first such write has ended, and to explain no observation that began later.
+func (r *register) isLinearizable(observations *observationSet) bool {
+	for _, window := range observations.absent {
+		if !r.canHold(window, Value.IsAbsent) {
+			return false
 		}
 	}
-	for _, current := range r.writes[1:] {
-		end := max(current.start, min(current.end, observations.getFirstEnd(current.value)))
+	steps, isValid := r.buildSteps(observations)
+	return isValid && hasLinearization(steps)
+}
+
+// buildSteps joins each put with the observations of its value. It fails if one of them precedes the put.
+func (r *register) buildSteps(observations *observationSet) (steps []step, isValid bool) {
+	// lowerBounds[i] is a time before which none of writes[i:] takes effect.
+	lowerBounds := make([]time.Duration, len(r.writes)+1)
+	observedCount := 0
+	for index := 1; index < len(r.writes); index++ {
+		current := r.writes[index]
+		lowerBounds[index] = max(lowerBounds[index], lowerBounds[index-1], current.start)
+		window, extremes := interval{lowerBounds[index], current.end}, observations.present[current.value]
 		switch {
-		case end != never:
-			addStep(writeStep, current.value, interval{current.start, end})
 		case current.value.IsAbsent():
-			addStep(failedDeleteStep, Value{}, interval{current.start, current.start})
-		default: // A failed put that nobody observed can be ordered after everything else.
-		}
-	}
-	for value, extremes := range observations.present {
-		addStep(readStep, value, extremes.firstToEnd)
-		if extremes.lastToStart.start > extremes.firstToEnd.start {
-			addStep(readStep, value, extremes.lastToStart)
+			// A delete without an effect equals one just before the write that supersedes it, or one at the end.
+			steps = append(steps, step{interval{window.start, min(window.end, current.supersededAt)}, deleteStep})
+		case extremes != nil:
+			observedCount++
+			firstReturn, lastCall := min(window.end, extremes.firstToEnd.end), max(window.start, extremes.lastToStart.start)
+			if firstReturn < window.start {
+				return nil, false
+			}
+			steps = append(steps, newPutStep(firstReturn, lastCall))
+			// The writes that follow this one also follow all its reads.
+			successor := r.countWritesStartedBy(current.orderedAt)
+			lowerBounds[successor] = max(lowerBounds[successor], lastCall)
+		case current.end != never: // A failed put that nobody observed had no effect.
+			steps = append(steps, step{window, putStep})
 		}
 	}
 	for _, window := range observations.absent {
-		addStep(readStep, Value{}, window)
+		steps = append(steps, step{window, absentReadStep})
 	}
-	return steps
+	return steps, observedCount == len(observations.present)
 }
 
-// narrowSteps returns steps with the same verdict and far fewer orders to try. No write lies between a put and
-// the reads of its value, so only their first return and their last call matter. If those overlap, the put and
-// its reads fit in one instant. Otherwise the key holds the value from the one to the other.
-func narrowSteps(steps []porcupine.Operation) (narrowed []porcupine.Operation) {
-	stepsByValue := map[Value][]porcupine.Operation{}
-	for _, step := range steps {
-		if value := step.Input.(registerStep).value; value.IsAbsent() {
-			narrowed = append(narrowed, step)
-		} else {
-			stepsByValue[value] = append(stepsByValue[value], step)
-		}
+func newPutStep(firstReturn, lastCall time.Duration) step {
+	if lastCall <= firstReturn {
+		return step{interval{lastCall, firstReturn}, putStep}
 	}
-	for value, group := range stepsByValue {
-		put := group[0] // buildSteps lists the writes first.
-		firstReturn, lastCall := put.Return, put.Call
-		for _, read := range group[1:] {
-			firstReturn, lastCall = min(firstReturn, read.Return), max(lastCall, read.Call)
-		}
-		switch {
-		case put.Input.(registerStep).kind != writeStep || firstReturn < put.Call:
-			narrowed = append(narrowed, group...) // The value was read before it was written.
-		case lastCall <= firstReturn:
-			narrowed = append(narrowed, porcupine.Operation{Input: put.Input, Call: lastCall, Return: firstReturn})
-		default:
-			narrowed = append(narrowed, porcupine.Operation{Input: put.Input, Call: firstReturn, Return: firstReturn},
-				porcupine.Operation{Input: registerStep{readStep, value}, Call: lastCall, Return: lastCall})
-		}
-	}
-	return narrowed
-}
-
-func searchLinearization(steps []porcupine.Operation, timeout time.Duration) porcupine.CheckResult {
-	model := porcupine.Model{Init: func() any { return registerState{} }, Step: applyStep}
-	return porcupine.CheckOperationsTimeout(model, narrowSteps(steps), timeout)
+	return step{interval{firstReturn, lastCall}, zoneStep}
 }
 
 // checkRegister checks that the writes, reads and listings of one key are
 // linearizable. A failure is G1 if the reads alone cause it, otherwise G4.
-func (c *checker) checkRegister(bucket string, r *register, timeout time.Duration) {
+func (c *checker) checkRegister(bucket string, r *register) {
 	observations := mergeObservations(&r.reads, &r.listings)
-	result := searchLinearization(buildSteps(r, observations, never), timeout)
-	if result == porcupine.Unknown {
-		c.report.UndecidedKeys = append(c.report.UndecidedKeys, bucket+"/"+r.key)
-	}
-	if result != porcupine.Illegal {
+	if r.isLinearizable(observations) {
 		return
 	}
 	guarantee, subject := G4, "listings"
-	if reads := mergeObservations(&r.reads); searchLinearization(buildSteps(r, reads, never), timeout) == porcupine.Illegal {
+	if reads := mergeObservations(&r.reads); !r.isLinearizable(reads) {
 		guarantee, subject, observations = G1, "reads", reads
 	}
 	if c.report.ViolationCounts[guarantee] >= maxViolationDetails {
 		c.report.ViolationCounts[guarantee]++
 		return
 	}
-	first := findFirstIllegalRead(r, observations, timeout)
-	c.report.addViolation(guarantee, "%s of %s/%s are not linearizable: no order explains %v during [%v, %v]%s",
-		subject, bucket, r.key, first.Input.(registerStep).value, time.Duration(first.Call),
-		time.Duration(first.Return), r.describeOperations(time.Duration(first.Return)))
+	first := r.findFirstIllegalObservation(observations)
+	c.report.addViolation(guarantee, "%s of %s/%s are not linearizable: no order explains %v during [%v, %v]%s%s",
+		subject, bucket, r.key, first.value, first.start, first.end, r.describeOperations(first.end), r.describeFailedWrite(first))
 }
 
-// findFirstIllegalRead returns the read that ends the shortest illegal prefix
-// of an illegal history.
-func findFirstIllegalRead(r *register, observations *observationSet, timeout time.Duration) porcupine.Operation {
-	reads := slices.DeleteFunc(buildSteps(r, observations, never), func(step porcupine.Operation) bool {
-		return step.Input.(registerStep).kind != readStep
-	})
-	sort.Slice(reads, func(i, j int) bool { return reads[i].Return < reads[j].Return })
-	return reads[sort.Search(len(reads)-1, func(index int) bool {
-		steps := buildSteps(r, observations, time.Duration(reads[index].Return))
-		return searchLinearization(steps, timeout) == porcupine.Illegal
+// findFirstIllegalObservation returns the observation that ends the shortest illegal prefix of an illegal history.
+func (r *register) findFirstIllegalObservation(observations *observationSet) observation {
+	sorted := slices.SortedFunc(observations.iterate, func(a, b observation) int { return cmp.Compare(a.end, b.end) })
+	return sorted[sort.Search(len(sorted)-1, func(last int) bool {
+		var prefix observationSet
+		for _, next := range sorted[:last+1] {
+			prefix.add(next)
+		}
+		return !r.isLinearizable(&prefix)
 	})]
 }

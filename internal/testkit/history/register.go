@@ -20,6 +20,8 @@ type interval struct{ start, end time.Duration }
 type write struct {
 	interval
 	value Value
+	// orderedAt is a time after which every write that starts is a later one.
+	orderedAt time.Duration
 	// supersededAt is when a later write has certainly replaced this one.
 	supersededAt time.Duration
 }
@@ -72,7 +74,7 @@ func (r *register) indexOperations() error {
 			r.reads.add(observation{interval{operation.Call, operation.Return}, operation.Value})
 		}
 	}
-	r.writes = []write{{interval: interval{-1, -1}}}
+	r.writes = []write{{interval: interval{-1, -1}, orderedAt: -1}}
 	written := map[Value]bool{}
 	for _, operation := range r.operations {
 		if operation.Kind == Read || operation.Unsent {
@@ -94,6 +96,7 @@ func (r *register) indexOperations() error {
 		default:
 			return fmt.Errorf("the operation at %v has the unknown kind %q", operation.Call, operation.Kind)
 		}
+		next.orderedAt = min(next.end, operation.Return+operation.CloseDelay)
 		r.writes = append(r.writes, next)
 	}
 	r.computeSupersededTimes()
@@ -108,7 +111,7 @@ func (r *register) computeSupersededTimes() {
 		earliestEnds[index] = min(current.end, earliestEnds[index+1])
 	}
 	for index := range r.writes {
-		r.writes[index].supersededAt = earliestEnds[r.countWritesStartedBy(r.writes[index].end)]
+		r.writes[index].supersededAt = earliestEnds[r.countWritesStartedBy(r.writes[index].orderedAt)]
 	}
 }
 
@@ -141,14 +144,32 @@ func (r *register) describeOperations(limit time.Duration) string {
 		if operation.Call > limit || (operation.Kind == Read && !operation.Succeeded()) || operation.Unsent {
 			continue
 		}
-		lines = append(lines, fmt.Sprintf("\n    [%v, %v] endpoint %d %s %s: %v %s", operation.Call,
-			operation.Return, operation.Endpoint, operation.Kind, operation.Method, operation.Value, operation.Error))
+		lines = append(lines, describeOperation(operation))
 		if len(lines) == maxLineCount {
 			break
 		}
 	}
 	slices.Reverse(lines)
 	return strings.Join(lines, "")
+}
+
+// describeFailedWrite formats the last write that could explain illegal, if it failed and was superseded.
+func (r *register) describeFailedWrite(illegal observation) string {
+	if r.canHold(illegal.interval, func(value Value) bool { return value == illegal.value }) {
+		return ""
+	}
+	for _, operation := range slices.Backward(r.operations) {
+		isIndeterminate := operation.Kind != Read && !operation.Succeeded() && !operation.Unsent
+		if isIndeterminate && operation.Call <= illegal.end && operation.Value == illegal.value {
+			return "\n  this failed write may have replaced a later one (I10):" + describeOperation(operation)
+		}
+	}
+	return ""
+}
+
+func describeOperation(operation *Operation) string {
+	return fmt.Sprintf("\n    [%v, %v] endpoint %d %s %s: %v %s", operation.Call,
+		operation.Return, operation.Endpoint, operation.Kind, operation.Method, operation.Value, operation.Error)
 }
 
 // observationSet keeps the observations of one key that constrain the order of
@@ -182,6 +203,19 @@ func (s *observationSet) add(next observation) {
 	}
 }
 
+func (s *observationSet) iterate(yield func(observation) bool) {
+	for _, window := range s.absent {
+		if !yield(observation{interval: window}) {
+			return
+		}
+	}
+	for value, extremes := range s.present {
+		if !yield(observation{extremes.firstToEnd, value}) || !yield(observation{extremes.lastToStart, value}) {
+			return
+		}
+	}
+}
+
 // getFirstEnd returns the earliest time by which value had been observed.
 func (s *observationSet) getFirstEnd(value Value) time.Duration {
 	if extremes := s.present[value]; extremes != nil {
@@ -194,10 +228,8 @@ func (s *observationSet) getFirstEnd(value Value) time.Duration {
 func mergeObservations(sets ...*observationSet) *observationSet {
 	merged := &observationSet{}
 	for _, set := range sets {
-		merged.absent = append(merged.absent, set.absent...)
-		for value, extremes := range set.present {
-			merged.add(observation{extremes.firstToEnd, value})
-			merged.add(observation{extremes.lastToStart, value})
+		for next := range set.iterate {
+			merged.add(next)
 		}
 	}
 	// An absent interval that contains another is implied by it.

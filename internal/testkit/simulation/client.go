@@ -1,28 +1,24 @@
 package simulation
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/md5"
-	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/token"
-	"shardwalk/internal/store/object"
+	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/history"
 )
 
 const (
 	mainBucket = "main"
+	// copyBucket holds the sources and destinations of copies. Each of its keys is written once.
+	copyBucket = "copies"
 	// strictTimeout bounds a request that must succeed. It is below the transport's timeouts, so a request
 	// that waits for an absent node fails.
 	strictTimeout = 8 * time.Second
@@ -37,7 +33,10 @@ type workload struct {
 	keys         []string
 	recorder     history.Recorder
 	lifecycle    lifecycleRecorder
+	idleUploads  idleUploads
 	contentCount atomic.Uint64
+	// valuesByDigest maps the hexadecimal MD5 of each content to the history.Value of its write.
+	valuesByDigest sync.Map
 }
 
 func newWorkload(c *cluster) *workload {
@@ -86,6 +85,11 @@ func listRequestKinds() []requestKind {
 		{"delete-and-read", func(c *client) { key := c.drawKey(); c.deleteObject(key); c.getObject(key) }},
 		{"read-twice", func(c *client) { key := c.drawKey(); c.getObject(key); c.getObject(key) }},
 		{"multipart", func(c *client) { c.uploadObject(c.drawKey()) }},
+		{"abandon-upload", func(c *client) { c.abandonUpload(c.drawKey()) }},
+		{"delete-objects", func(c *client) { c.deleteObjects(c.drawKey(), c.drawKey(), c.drawKey()) }},
+		{"copy", func(c *client) { pick(c.random, c.copyNewObject, c.copyToNewKey)(c.drawKey()) }},
+		{"self-copy", func(c *client) { key := c.drawKey(); c.copyFrom(key, mainBucket, key) }},
+		{"slow-read", func(c *client) { c.overwriteDuringRead(c.drawKey()) }},
 		{"list", func(c *client) { c.listObjects(c.drawListing()) }},
 		{"write-and-list", func(c *client) { c.putObject(c.drawKey()); c.listObjects(c.drawListing()) }},
 		{"bucket", (*client).sendLifecycleRequest},
@@ -132,120 +136,13 @@ func (c *client) send(gateway *machine, description string, execute func(context
 	}
 	request.Return = trace.takeInstant()
 	if err != nil {
-		request.Error = err.Error()
-		if errors.Is(err, token.ErrInvalid) {
-			request.Status = http.StatusBadRequest
+		request.Error, request.Status = err.Error(), s3client.GetStatusCode(err)
+		if request.Status == http.StatusInternalServerError && s3client.GetErrorCode(err) == "InternalError" {
+			c.cluster.test.Errorf("%s on node %d failed at %v with an error that the handler does not expect: %v", description, gateway.index, request.Return, err)
 		}
 		if c.isStrict {
 			c.cluster.test.Errorf("availability: %s on node %d failed at %v: %v", description, gateway.index, request.Return, err)
 		}
 	}
 	return request, err
-}
-
-// newContent returns bytes that no other write has.
-func (c *client) newContent() []byte {
-	size := 8 + c.random.IntN(pick(c.random, 50, 50, 400))
-	if c.random.IntN(200) == 0 {
-		size = 257 << 10 // This is stored in shard files.
-	}
-	var seed [32]byte
-	binary.BigEndian.PutUint64(seed[:], c.contentCount.Add(1))
-	content := make([]byte, size)
-	_, _ = rand.NewChaCha8(seed).Read(content) // It never fails.
-	return content
-}
-
-func newBody(content []byte) object.Body {
-	return object.Body{Reader: bytes.NewReader(content), Size: int64(len(content))}
-}
-
-func describeSummary(summary record.Summary) history.Value {
-	return history.Value{ETag: hex.EncodeToString(summary.ETag[:]), Size: summary.Size}
-}
-
-// describeContent returns the value of an object with content, written at once or as one part.
-func describeContent(content []byte, isMultipart bool) history.Value {
-	digest := md5.Sum(content)
-	if isMultipart {
-		digest = md5.Sum(digest[:])
-	}
-	return describeSummary(record.Summary{ETag: digest, Size: int64(len(content))})
-}
-
-// sendWrite sends and records a write. It reports whether the write was acknowledged.
-func (c *client) sendWrite(kind history.Kind, method, key string, value history.Value, execute func(context.Context, *process) error) bool {
-	request, err := c.send(c.drawGateway(), fmt.Sprintf("%s %q %v", method, key, value), execute)
-	c.recorder.AddOperation(history.Operation{
-		Request: request, Kind: kind, Method: method, Bucket: mainBucket, Key: key, Value: value, Unsent: errors.Is(err, errGatewayDown),
-	})
-	return err == nil
-}
-
-func (c *client) putObject(key string) bool { return c.putContent(key, c.newContent()) }
-
-func (c *client) putContent(key string, content []byte) bool {
-	return c.sendWrite(history.Put, "PUT", key, describeContent(content, false), func(ctx context.Context, gateway *process) error {
-		_, err := gateway.Objects.Put(ctx, mainBucket, key, nil, newBody(content))
-		return err
-	})
-}
-
-func (c *client) deleteObject(key string) bool {
-	return c.sendWrite(history.Delete, "DELETE", key, history.Value{}, func(ctx context.Context, gateway *process) error {
-		return gateway.Objects.Delete(ctx, mainBucket, key)
-	})
-}
-
-// uploadObject runs a multipart upload, each step on another gateway. Only the completion is a write of the key.
-func (c *client) uploadObject(key string) {
-	content, uploadID := c.newContent(), ""
-	_, err := c.send(c.drawGateway(), "CreateUpload "+key, func(ctx context.Context, gateway *process) (err error) {
-		uploadID, err = gateway.Objects.CreateUpload(ctx, mainBucket, key, object.UploadOptions{})
-		return err
-	})
-	if err == nil {
-		_, err = c.send(c.drawGateway(), "PutPart "+key, func(ctx context.Context, gateway *process) error {
-			_, err := gateway.Objects.PutPart(ctx, mainBucket, key, uploadID, 1, newBody(content))
-			return err
-		})
-	}
-	if err != nil {
-		return
-	}
-	c.sendWrite(history.Put, "CompleteUpload", key, describeContent(content, true), func(ctx context.Context, gateway *process) error {
-		completion := object.Completion{Parts: []object.CompletedPart{{Number: 1, ETag: md5.Sum(content)}}}
-		_, err := gateway.Objects.CompleteUpload(ctx, mainBucket, key, uploadID, completion)
-		if errors.Is(err, object.ErrNoSuchUpload) || errors.Is(err, object.ErrInvalidPart) {
-			c.cluster.test.Errorf("G1: an acknowledged upload or part of %q is gone: %v", key, err)
-		}
-		return err
-	})
-}
-
-func (c *client) getObject(key string) history.Value {
-	operation := history.Operation{Kind: history.Read, Method: "GET", Bucket: mainBucket, Key: key}
-	operation.Request, _ = c.send(c.drawGateway(), fmt.Sprintf("GET %q", key), func(ctx context.Context, gateway *process) (err error) {
-		operation.Value, err = c.readValue(ctx, gateway, mainBucket, key)
-		return err
-	})
-	c.recorder.AddOperation(operation)
-	return operation.Value
-}
-
-// readValue reads an object, and fails the test if its bytes do not match its description.
-func (c *client) readValue(ctx context.Context, gateway *process, bucketName, key string) (history.Value, error) {
-	reader, err := gateway.Objects.Get(ctx, bucketName, key, nil)
-	if errors.Is(err, object.ErrNotFound) {
-		return history.Value{}, nil
-	} else if err != nil {
-		return history.Value{}, err
-	}
-	defer reader.Close()
-	content, err := io.ReadAll(reader)
-	value := describeSummary(reader.Info.Summary)
-	if actual := describeContent(content, reader.Info.PartCount != 0); err == nil && actual != value {
-		c.cluster.test.Errorf("G1: the body of %s/%s has %v, expected %v", bucketName, key, actual, value)
-	}
-	return value, err
 }

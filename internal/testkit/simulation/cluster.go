@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -17,9 +18,11 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/config"
 	"shardwalk/internal/disk"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/node"
+	"shardwalk/internal/s3/s3client"
 )
 
 const (
@@ -30,13 +33,34 @@ const (
 	maxMessageCount = 1_000_000
 )
 
+var secrets = config.Secrets{ClusterSecret: [32]byte{1}, RootAccessKey: "ROOT", RootSecretKey: "root secret"}
+
 // process is one run of a node's software.
 type process struct {
 	*node.Core
+	gateway    *node.Gateway
 	fileSystem *slowFileSystem
+	handler    http.Handler
+	// s3 sends requests to handler, with the root key.
+	s3 *s3client.Client
+	// cancelDelay is the time from a client's close to the end of its request's context.
+	cancelDelay time.Duration
+	// pause, unless it is nil, ends when the process resumes or crashes.
+	pause atomic.Pointer[pause]
 	// lifetime ends with the crash, like the connections of the node's clients.
 	lifetime context.Context
 	cancel   context.CancelFunc
+}
+
+type pause struct {
+	context.Context
+	end context.CancelFunc
+}
+
+func (p *process) waitUntilResumed() {
+	if current := p.pause.Load(); current != nil {
+		<-current.Done()
+	}
 }
 
 // machine is a node's hardware. Clients use only process.
@@ -59,13 +83,15 @@ type cluster struct {
 	random   *rand.Rand
 	// machines ends with the gateway that has no disks.
 	machines []*machine
+	// skippedTime is added to every wall clock.
+	skippedTime atomic.Int64
 	// exits counts the crashed processes whose goroutines are still ending.
 	exits sync.WaitGroup
 }
 
 // newCluster formats and starts a cluster, which stops when the test ends.
-func newCluster(test testing.TB, s *scenario) *cluster {
-	c := &cluster{test: test, scenario: s, network: rpctest.NewNetwork(s.seed), trace: newTrace(), random: rand.New(rand.NewPCG(s.seed, 2))}
+func newCluster(test testing.TB, s *scenario, recorded *trace) *cluster {
+	c := &cluster{test: test, scenario: s, network: rpctest.NewNetwork(s.seed), trace: recorded, random: rand.New(rand.NewPCG(s.seed, 2))}
 	var err error
 	c.layout, err = s.newLayout()
 	c.requireNoError(err)
@@ -111,21 +137,54 @@ func (c *cluster) start(m *machine) {
 		return
 	}
 	c.trace.addEvent("start node %d", m.index)
-	started := &process{fileSystem: &slowFileSystem{FS: m.storage, seed: c.random.Uint64()}}
-	started.lifetime, started.cancel = context.WithCancel(context.Background())
-	transport, mux := c.network.NewEndpoint(m.index), new(rpc.Mux)
+	started := c.newProcess(m)
+	started.fileSystem = &slowFileSystem{FS: m.storage, seed: c.random.Uint64()}
+	transport, mux, logger := c.network.NewEndpoint(m.index), new(rpc.Mux), c.trace.newLogger(m.index)
 	var err error
 	started.Core, err = node.NewCore(node.CoreOptions{
 		ClusterID: [16]byte{1}, Layout: c.layout, Node: m.index, Settings: c.scenario.settings, TokenKey: []byte("token key"),
 		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, Transport: transport, Mux: mux,
-		Now:    func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
-		Logger: c.trace.newLogger(m.index),
+		Now: func() time.Time { return c.readClock(m) }, Logger: logger,
 	})
 	c.requireNoError(err)
+	started.gateway, err = started.NewGateway(node.GatewayOptions{Secrets: &secrets, Settings: c.scenario.settings, Logger: logger})
+	c.requireNoError(err)
+	started.handler = started.gateway.Handler
 	started.fileSystem.maxSyncDelay.Store(int64(c.scenario.maxSyncDelay))
 	transport.Serve(mux)
 	started.Start()
 	m.process.Store(started)
+}
+
+func (c *cluster) newProcess(m *machine) *process {
+	created := &process{cancelDelay: c.scenario.cancelDelay}
+	created.lifetime, created.cancel = context.WithCancel(context.Background())
+	var err error
+	created.s3, err = s3client.New(s3client.Config{
+		Endpoint: m.getEndpoint(), AccessKey: secrets.RootAccessKey, SecretKey: secrets.RootSecretKey, Transport: created,
+	})
+	c.requireNoError(err)
+	return created
+}
+
+func (m *machine) getEndpoint() string { return fmt.Sprint("http://node", m.index) }
+
+// pause holds back the messages of a node, and the requests and responses of its clients, until resume.
+func (c *cluster) pause(m *machine) {
+	c.trace.addEvent("pause node %d", m.index)
+	c.network.Pause(m.index)
+	if running := m.process.Load(); running != nil && running.pause.Load() == nil {
+		ctx, end := context.WithCancel(running.lifetime)
+		running.pause.Store(&pause{ctx, end})
+	}
+}
+
+func (c *cluster) resume(m *machine) {
+	c.trace.addEvent("resume node %d", m.index)
+	c.network.Resume(m.index)
+	if running := m.process.Load(); running != nil && running.pause.Load() != nil {
+		running.pause.Swap(nil).end()
+	}
 }
 
 func (c *cluster) startAll() {

@@ -13,10 +13,14 @@ const (
 // mayDamage reports whether m can lose its data while at most P disks of each set lack theirs.
 func (i *injector) mayDamage(m *machine) bool {
 	// A retired disk counts as lost, and any fault in progress may be retiring one.
-	mayRetire := i.scenario.settings.Maintenance.RetireAfter != neverRetire
+	mayRetire := i.scenario.mayRetire()
 	if len(m.paths) == 0 || mayRetire && (len(i.repairs) > 0 || time.Since(i.lastRepairTime) < retirementDetectionTime) {
 		return false
 	}
+	if i.activeCommandCount.Load() > 0 {
+		return false
+	}
+	countsUnreadyNodes := mayRetire || i.scenario.hasFault("replace-command")
 	lostCount := 1
 	for _, other := range i.getStorageMachines() {
 		damageTime, isDamaged := i.damageTimes[other]
@@ -24,11 +28,21 @@ func (i *injector) mayDamage(m *machine) bool {
 			delete(i.damageTimes, other)
 			isDamaged = false
 		}
-		if other != m && (isDamaged || i.isCorrupt[other] || mayRetire && !other.isReady()) {
+		if other != m && (isDamaged || i.isCorrupt[other] || countsUnreadyNodes && !other.isReady()) {
 			lostCount++
 		}
 	}
 	return lostCount <= i.scenario.getNodeTolerance()
+}
+
+// hasUndetectedDamage reports whether a node may have lost data without knowing it yet.
+func (i *injector) hasUndetectedDamage() bool {
+	for _, damageTime := range i.damageTimes {
+		if time.Since(damageTime) <= damageDetectionTime {
+			return true
+		}
+	}
+	return len(i.isCorrupt) > 0
 }
 
 // claimDamage is mayDamage, and counts m as damaged from now on. It usually crashes m; otherwise the damage meets a running process.
@@ -61,7 +75,7 @@ func (i *injector) restoreNode(m *machine) {
 
 func (i *injector) corruptDisk(m *machine) {
 	// Flipped bits may be noticed only after P other disks have been retired, which is a loss beyond parity.
-	if i.scenario.settings.Maintenance.RetireAfter != neverRetire || !i.claimDamage(m) {
+	if i.scenario.mayRetire() || !i.claimDamage(m) {
 		return
 	}
 	i.corruptFiles(m, pick(i.random, m.paths...), 1+i.random.IntN(3))

@@ -11,7 +11,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/history"
 )
 
@@ -132,9 +132,9 @@ func (c *client) sendLifecycleAction(action lifecycleAction) {
 	step := lifecycleStep{action: action, outcome: outcomeSuccess}
 	request, err := c.send(c.drawGateway(), fmt.Sprintf("%s in %s", action, volatileBucket), func(ctx context.Context, gateway *process) error {
 		switch err := c.executeLifecycleStep(ctx, gateway, &step); {
-		case errors.Is(err, bucket.ErrNotFound):
+		case s3client.GetErrorCode(err) == "NoSuchBucket":
 			step.outcome = outcomeNoBucket
-		case errors.Is(err, bucket.ErrNotEmpty):
+		case s3client.GetErrorCode(err) == "BucketNotEmpty":
 			step.outcome = outcomeNotEmpty
 		default:
 			return err
@@ -152,15 +152,15 @@ func (c *client) sendLifecycleAction(action lifecycleAction) {
 func (c *client) executeLifecycleStep(ctx context.Context, gateway *process, step *lifecycleStep) (err error) {
 	switch step.action {
 	case createBucket:
-		err = gateway.Buckets.Create(ctx, volatileBucket)
+		err = gateway.s3.CreateBucket(ctx, volatileBucket)
 	case deleteBucket:
-		err = gateway.Buckets.Delete(ctx, volatileBucket)
+		err = gateway.s3.DeleteBucket(ctx, volatileBucket)
 	case putKey:
 		content := c.newContent()
 		step.value = describeContent(content, false)
-		_, err = gateway.Objects.Put(ctx, volatileBucket, volatileKey, nil, newBody(content))
+		_, err = gateway.s3.PutObject(ctx, volatileBucket, volatileKey, content)
 	case deleteKey:
-		err = gateway.Objects.Delete(ctx, volatileBucket, volatileKey)
+		err = gateway.s3.DeleteObject(ctx, volatileBucket, volatileKey)
 	case getKey:
 		step.value, err = c.readValue(ctx, gateway, volatileBucket, volatileKey)
 	}

@@ -5,60 +5,43 @@ import (
 	"fmt"
 	"time"
 
-	"shardwalk/internal/listing"
-	"shardwalk/internal/listing/block"
-	"shardwalk/internal/listing/token"
+	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/history"
+	s3load "shardwalk/internal/testkit/workload"
 )
 
 // maxPageFailures ends a pass.
 const maxPageFailures = 3
 
-// entrySink collects a page. It implements page.Sink.
-type entrySink struct{ entries []history.Entry }
-
-func (s *entrySink) AddObjects(source *block.Block, firstIndex, count int) {
-	var iterator block.Iterator
-	for iterator.SeekIndex(source, firstIndex); count > 0; count-- {
-		s.entries = append(s.entries, history.Entry{Name: string(iterator.Name), Value: describeSummary(iterator.GetSummary())})
-		iterator.Next()
-	}
+// newListing returns a listing that follows tokens. With V1 set it follows markers.
+func newListing(pageSize int) s3client.ListRequest {
+	return s3client.ListRequest{Bucket: mainBucket, MaxKeys: pageSize}
 }
 
-func (s *entrySink) AddCommonPrefix(prefix []byte) {
-	s.entries = append(s.entries, history.Entry{Name: string(prefix), IsPrefix: true})
-}
-
-func (s *entrySink) Reset() { s.entries = nil }
-
-func newListing(pageSize int) listing.Request {
-	return listing.Request{Listing: token.Listing{BucketName: mainBucket}, MaxEntries: pageSize, ReturnsToken: true}
-}
-
-func (c *client) drawListing() listing.Request {
+func (c *client) drawListing() s3client.ListRequest {
 	request := newListing(pick(c.random, 2, 3, 5, 8, 100))
-	request.ReturnsToken, request.ForcesWalk = c.random.IntN(4) > 0, c.random.IntN(12) == 0
+	request.V1, request.ForceWalk, request.EncodeURL = c.random.IntN(4) == 0, c.random.IntN(12) == 0, c.random.IntN(2) == 0
 	request.Prefix, request.Delimiter = pick(c.random, "", "", "", "", "a", "a/", "c/"), pick(c.random, "", "", "/")
 	if c.random.IntN(4) == 0 {
-		request.After = pick(c.random, c.keys...)
+		request.StartAfter = pick(c.random, c.keys...)
 	}
 	return request
 }
 
 // listObjects follows a listing to its end, by tokens or by markers, and repeats failed pages.
-func (c *client) listObjects(request listing.Request) {
+func (c *client) listObjects(request s3client.ListRequest) {
 	gateway, changesGateway := c.drawGateway(), c.random.IntN(2) == 0
 	pass := newPass(&request)
 	for failureCount := 0; failureCount < maxPageFailures && !pass.Complete; {
-		page, isListed := c.listPage(gateway, &request, &pass)
+		nextMarker, isListed := c.listPage(gateway, &request, &pass)
 		if !isListed || changesGateway {
 			gateway = c.drawGateway()
 		}
 		if !isListed {
 			failureCount++
-		} else if page.IsTruncated && !request.ReturnsToken {
+		} else if !pass.Complete && request.V1 {
 			// Each request with a marker is a pass of its own.
-			pass.NextMarker, request.After = page.LastEntry, page.LastEntry
+			pass.NextMarker, request.StartAfter = nextMarker, nextMarker
 			c.recorder.AddPass(pass)
 			pass = newPass(&request)
 		}
@@ -69,25 +52,32 @@ func (c *client) listObjects(request listing.Request) {
 	c.recorder.AddPass(pass)
 }
 
-func newPass(request *listing.Request) history.Pass {
-	return history.Pass{Bucket: request.BucketName, Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.After}
+func newPass(request *s3client.ListRequest) history.Pass {
+	return history.Pass{Bucket: request.Bucket, Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.StartAfter}
 }
 
 // listPage adds one request to pass and, if it succeeds, advances the token of request.
-func (c *client) listPage(gateway *machine, request *listing.Request, pass *history.Pass) (page listing.Page, isListed bool) {
-	var sink entrySink
-	description := fmt.Sprintf("LIST prefix=%q delimiter=%q after=%q page=%d", request.Prefix, request.Delimiter, request.After, len(pass.Pages))
+func (c *client) listPage(gateway *machine, request *s3client.ListRequest, pass *history.Pass) (nextMarker string, isListed bool) {
+	var page *s3client.ListPage
+	description := fmt.Sprintf("LIST v1=%t prefix=%q delimiter=%q after=%q page=%d", request.V1, request.Prefix, request.Delimiter, request.StartAfter, len(pass.Pages))
 	outcome, err := c.send(gateway, description, func(ctx context.Context, gateway *process) (err error) {
-		page, err = gateway.Listing.List(ctx, request, &sink)
+		page, err = gateway.s3.ListObjects(ctx, *request)
 		return err
 	})
 	recorded := history.Page{Request: outcome}
 	if err == nil {
-		recorded.EntryIndexes, recorded.Source = c.recorder.InternEntries(sink.entries), string(page.Source)
-		if pass.Complete = !page.IsTruncated; page.IsTruncated && request.ReturnsToken {
-			request.Token = &page.NextToken
-		}
+		recorded.EntryIndexes, recorded.Source = c.recorder.InternEntries(c.collectEntries(page)), page.Source
+		pass.Complete, request.ContinuationToken, nextMarker = !page.IsTruncated, page.NextContinuationToken, page.GetNextMarker()
+		page.Release()
 	}
 	pass.Pages = append(pass.Pages, recorded)
-	return page, err == nil
+	return nextMarker, err == nil
+}
+
+func (w *workload) collectEntries(page *s3client.ListPage) []history.Entry {
+	entries := s3load.MergeEntries(page)
+	for index := range entries {
+		entries[index].Value = w.resolveValue(entries[index].Value.ETag, entries[index].Value.Size)
+	}
+	return entries
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -10,7 +9,11 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"shardwalk/internal/testkit/overlay"
 )
+
+const internalDirectory = "../.."
 
 var (
 	runsMutations     = flag.Bool("mutations", false, "build broken variants of the protocol, and check that the tests catch each")
@@ -56,7 +59,7 @@ func TestMutations(t *testing.T) {
 			buildSlots <- struct{}{}
 			// Cleanups run in reverse order, so the executable is deleted before its slot is released.
 			t.Cleanup(func() { <-buildSlots })
-			executable := buildVariant(t, variant.edits)
+			executable := buildVariant(t, applyEdits(t, variant.edits))
 			output := runVariant(t, executable, "-test.run=^"+variant.caughtBy+"$")
 			if !strings.Contains(output, "--- FAIL: "+variant.caughtBy) || strings.Contains(output, "panic:") {
 				t.Errorf("%s does not catch the variant:\n%s", variant.caughtBy, output)
@@ -70,51 +73,23 @@ func TestMutations(t *testing.T) {
 	}
 }
 
-// applyEdits returns the edited source by path. Several edits may concern one file.
-func applyEdits(t *testing.T, edits []sourceEdit) map[string]string {
-	sources := map[string]string{}
+func applyEdits(t *testing.T, edits []sourceEdit) overlay.Sources {
+	sources := overlay.Sources{}
 	for _, edit := range edits {
-		path := filepath.Join("..", "..", edit.file)
-		if _, isLoaded := sources[path]; !isLoaded {
-			source, err := os.ReadFile(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			sources[path] = string(source)
+		if err := sources.ReplaceText(filepath.Join(internalDirectory, edit.file), edit.original, edit.replacement); err != nil {
+			t.Fatal(err)
 		}
-		if count := strings.Count(sources[path], edit.original); count != 1 {
-			t.Fatalf("%s has %d occurrences of %q, expected 1", path, count, edit.original)
-		}
-		sources[path] = strings.Replace(sources[path], edit.original, edit.replacement, 1)
 	}
 	return sources
 }
 
-// buildVariant returns the path of this package's test binary, built with edits.
-func buildVariant(t *testing.T, edits []sourceEdit) string {
-	directory, replacements := t.TempDir(), map[string]string{}
-	for path, source := range applyEdits(t, edits) {
-		replacements[path] = writeFile(t, directory, fmt.Sprint(len(replacements), ".go"), []byte(source))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+// buildVariant returns the path of this package's test binary, built from sources.
+func buildVariant(t *testing.T, sources overlay.Sources) string {
+	executable, err := sources.Build(t.Context(), t.TempDir(), ".", "test", "-c", "-vet=off", "-ldflags=-s -w")
 	if err != nil {
 		t.Fatal(err)
 	}
-	executable := filepath.Join(directory, "variant.test")
-	build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-o", executable,
-		"-overlay", writeFile(t, directory, "overlay.json", overlay))
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build the variant: %v\n%s", err, output)
-	}
 	return executable
-}
-
-func writeFile(t *testing.T, directory, name string, content []byte) string {
-	path := filepath.Join(directory, name)
-	if err := os.WriteFile(path, content, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path
 }
 
 // runVariant returns the output of a test binary, whose failure is expected.

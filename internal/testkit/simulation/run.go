@@ -2,11 +2,10 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,45 +17,37 @@ import (
 // have recorded. If the test has failed, it writes the trace to a temporary file.
 func runWorkload(t *testing.T, s *scenario, script func(*workload)) (report *history.Report) {
 	var w *workload
+	var recorded atomic.Pointer[trace]
+	defer startWatchdog(t.Name(), s, &recorded)()
 	defer func() {
-		if t.Failed() && w != nil {
-			saveTrace(t, s, w.cluster.trace)
+		if t.Failed() {
+			t.Log(saveTrace(s, recorded.Load()))
 		}
 	}()
 	synctest.Test(t, func(t *testing.T) {
-		w = newWorkload(newCluster(t, s))
+		recorded.Store(newTrace())
+		w = newWorkload(newCluster(t, s, recorded.Load()))
 		w.cluster.waitUntilReady(w.cluster.machines...)
 		gateway := w.cluster.machines[0].process.Load()
-		w.cluster.requireNoError(gateway.Buckets.Create(t.Context(), mainBucket))
+		for _, name := range []string{mainBucket, copyBucket} {
+			w.cluster.requireNoError(gateway.s3.CreateBucket(t.Context(), name))
+		}
 		script(w)
 	})
-	report, err := history.Check(w.recorder.Snapshot(), time.Minute)
+	if w == nil {
+		t.FailNow()
+	}
+	report, err := history.Check(w.recorder.Snapshot())
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, violation := range report.Violations {
 		t.Errorf("%s: %s", violation.Guarantee, violation.Detail)
 	}
-	if len(report.UndecidedKeys) > 0 {
-		t.Errorf("the search for a linearization timed out for keys %q", report.UndecidedKeys)
-	}
 	if err := w.lifecycle.check(); err != nil {
 		t.Error(err)
 	}
 	return report
-}
-
-func saveTrace(t *testing.T, s *scenario, recorded *trace) {
-	file, err := os.CreateTemp("", fmt.Sprintf("shardwalk-seed-%d-*.trace", s.seed)) //nolint:usetesting // The file must outlive the test.
-	if err == nil {
-		defer file.Close()
-		fmt.Fprintln(file, s)
-		if err = recorded.writeText(file); err == nil {
-			t.Logf("%v\ntrace: %s", s, file.Name())
-			return
-		}
-	}
-	t.Logf("%v\ncannot write the trace: %v", s, err)
 }
 
 // runSeed runs one random schedule, and returns counts of what it covered.
@@ -110,6 +101,8 @@ func (w *workload) runFaultPhase(faults *injector) {
 	}
 	faults.endFaults()
 	clients.Wait()
+	faults.tasks.Wait()
+	faults.counts["accepted-commands"] = int(faults.acceptedCommandCount.Load())
 	w.recorder.AddPhase(history.Phase{Name: "faults", End: c.trace.takeInstant(), SkewedClocks: faults.hasSkewedClocks})
 }
 
@@ -128,6 +121,11 @@ func (w *workload) checkRecovery(faults *injector) {
 	}
 	if settings.OrphanInterval < time.Minute {
 		c.waitUntil("all orphaned prepares are dropped", func() bool { return !c.hasOrphans() })
+	}
+	if len(w.idleUploads.uploads) > 0 {
+		for index := 0; index < c.scenario.nodeCount; index += c.scenario.setSize {
+			c.expireUploads(c.machines[index])
+		}
 	}
 	c.waitUntil("all tombstones are purged", func() bool { return c.countTombstones() == 0 })
 	c.waitUntilReady(c.machines...)
@@ -149,13 +147,20 @@ func (w *workload) checkTolerance(faults *injector) {
 		if c.random.IntN(2) == 0 {
 			c.crash(m)
 		} else {
-			c.trace.addEvent("pause node %d", m.index)
-			c.network.Pause(m.index)
+			c.pause(m)
 		}
 	}
 	survivor := w.newStrictClient(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(absent, m) })...)
 	runConcurrently(w.keys, survivor, func(c *client, key string) { c.getObject(key) })
 	survivor.sendLifecycleAction(getKey)
+	for _, idle := range w.idleUploads.uploads {
+		if !w.hasOutlivedLifetime(idle) {
+			survivor.completeUpload(idle)
+			survivor.getObject(idle.Key)
+		} else if len(faults.jumpingMachines) == 0 { // An upload that began during a jump can be younger by its own date.
+			survivor.requireUploadEnded(idle)
+		}
+	}
 	survivor.putObject(w.keys[0])
 	survivor.deleteObject(w.keys[1])
 	survivor.listObjects(newListing(10))

@@ -47,6 +47,9 @@ type scenario struct {
 	settings      config.Settings
 	conditions    rpctest.Conditions
 	maxSyncDelay  time.Duration
+	// cancelDelay is the time that a server needs to read the close of a connection.
+	cancelDelay     time.Duration
+	hasLargeObjects bool
 
 	// duration is the length of the phase with faults. The intervals are means.
 	duration, faultInterval, requestInterval time.Duration
@@ -74,6 +77,7 @@ func drawScenario(seed uint64) scenario {
 	s := newQuietScenario(selectTopology(seed))
 	s.seed, s.sampleSpacing = seed, pick(random, 1, 1, 2)
 	s.maxSyncDelay = pick(random, 0, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond)
+	s.cancelDelay, s.hasLargeObjects = pick(random, 0, 100*time.Millisecond, 3*time.Second), random.IntN(2) == 0
 	s.conditions.MaxDelay = pick(random, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond)
 	s.conditions.SpikeProbability, s.conditions.MaxSpike = pick(random, 0, 0.002, 0.02), pick(random, 100*time.Millisecond, 3*time.Second)
 	s.conditions.LossProbability, s.conditions.ResetProbability = pick(random, 0, 0, 0, 0.002), pick(random, 0, 0, 0.01, 0.05)
@@ -105,6 +109,14 @@ func drawScenario(seed uint64) scenario {
 		s.requests = append(s.requests[:1], selectByName(listRequestKinds(), "write-and-list", "write-and-list", "delete")...)
 	}
 	return s
+}
+
+func (s *scenario) hasFault(name string) bool {
+	return slices.ContainsFunc(s.faults, func(kind faultKind) bool { return kind.name == name })
+}
+
+func (s *scenario) mayRetire() bool {
+	return s.settings.Maintenance.RetireAfter != neverRetire || s.hasFault("retire-command")
 }
 
 func selectByName[Kind fmt.Stringer](kinds []Kind, names ...string) (selected []Kind) {

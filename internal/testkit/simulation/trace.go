@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"reflect"
 	"strings"
 	"sync"
@@ -54,6 +55,16 @@ func (t *trace) addEntry(entry traceEntry) {
 	t.entries = append(t.entries, entry)
 }
 
+// getLastTime returns the time of the last entry.
+func (t *trace) getLastTime() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.entries) == 0 {
+		return 0
+	}
+	return t.entries[len(t.entries)-1].time
+}
+
 func (t *trace) addEvent(format string, arguments ...any) {
 	t.addEntry(traceEntry{text: "* " + fmt.Sprintf(format, arguments...)})
 }
@@ -73,9 +84,26 @@ func (t *trace) newLogger(node layout.NodeIndex) *slog.Logger {
 	return slog.New(slog.NewTextHandler(t, &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", node)
 }
 
+// saveTrace writes recorded to a temporary file, and returns a description of the run with the file's path.
+func saveTrace(s *scenario, recorded *trace) string {
+	file, err := os.CreateTemp("", fmt.Sprintf("shardwalk-seed-%d-*.trace", s.seed))
+	if err == nil {
+		defer file.Close()
+		fmt.Fprintln(file, s)
+		if err = recorded.writeText(file); err == nil {
+			return fmt.Sprintf("%v\ntrace: %s", s, file.Name())
+		}
+	}
+	return fmt.Sprintf("%v\ncannot write the trace: %v", s, err)
+}
+
+// writeText omits the end of a run in which nodes loop, which would take gigabytes.
 func (t *trace) writeText(destination io.Writer) error {
+	const maxEntryCount = 200_000
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	output, formats := bufio.NewWriter(destination), newMessageFormats()
-	for _, entry := range t.entries {
+	for _, entry := range t.entries[:min(len(t.entries), maxEntryCount)] {
 		if entry.text == "" {
 			entry.text = formats.describe(entry.envelope) + [...]string{rpctest.Drop: " DROPPED", rpctest.Hold: " HELD"}[entry.action]
 		}

@@ -46,9 +46,6 @@ func (r *Result) WriteTable(output io.Writer) error {
 	for _, violation := range report.Violations {
 		fmt.Fprintf(output, "Violation of %s: %s\n", violation.Guarantee, violation.Detail)
 	}
-	for _, key := range report.UndecidedKeys {
-		fmt.Fprintf(output, "Undecided: the linearizability search for %s exceeded %v\n", key, keyTimeout)
-	}
 	if r.Error != "" {
 		fmt.Fprintln(output, "Error:", r.Error)
 	}

@@ -4,7 +4,7 @@
 // It records the requests and responses of a mixed load (package workload) and
 // checks the record (package history). On a local cluster it also runs named
 // fault scenarios (package faults). A result passes only if the run finished
-// and every check reached a verdict.
+// and no check found a violation.
 package verify
 
 import (
@@ -21,12 +21,8 @@ import (
 	"shardwalk/internal/testkit/workload"
 )
 
-const (
-	// keyTimeout limits the linearizability search for one key.
-	keyTimeout = 2 * time.Minute
-	// timelineInterval is the length of the phases of a run without scenarios.
-	timelineInterval = 10 * time.Second
-)
+// timelineInterval is the length of the phases of a run without scenarios.
+const timelineInterval = 10 * time.Second
 
 // Options configures a run.
 type Options struct {
@@ -54,7 +50,7 @@ func (r *Result) Passed() bool { return r.Error == "" && r.Report.Passed() }
 
 // checkHistory sets Report from History.
 func (r *Result) checkHistory() (err error) {
-	r.Report, err = history.Check(r.History, keyTimeout)
+	r.Report, err = history.Check(r.History)
 	return err
 }
 

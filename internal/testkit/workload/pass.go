@@ -71,7 +71,7 @@ func (p *Pass) fetchPage(dispatch func(sendFunc) (history.Request, error)) error
 	page := history.Page{Request: request}
 	if err == nil {
 		page.Source, p.tokenIssuer = response.Source, request.Endpoint
-		page.EntryIndexes = p.workload.recorder.InternEntries(mergeEntries(response))
+		page.EntryIndexes = p.workload.recorder.InternEntries(MergeEntries(response))
 		p.record.Complete, p.record.NextMarker = !response.IsTruncated, response.NextMarker
 		p.request.ContinuationToken, p.nextMarker = response.NextContinuationToken, response.GetNextMarker()
 		response.Release()
@@ -107,9 +107,9 @@ func (p *Pass) SendCorruptedToken(ctx context.Context, token string) error {
 	return err
 }
 
-// mergeEntries merges the keys and common prefixes of page. It preserves the
+// MergeEntries merges the keys and common prefixes of page. It preserves the
 // order within each, so that the checker sees any disorder.
-func mergeEntries(page *s3client.ListPage) []history.Entry {
+func MergeEntries(page *s3client.ListPage) []history.Entry {
 	objects, prefixes := page.Objects, page.CommonPrefixes
 	entries := make([]history.Entry, 0, len(objects)+len(prefixes))
 	for len(objects)+len(prefixes) > 0 {

@@ -1,0 +1,43 @@
+package simulation
+
+import (
+	"flag"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"shardwalk/internal/testkit/overlay"
+)
+
+var scaledDirectory = flag.String("scaled-directory", "", "existing directory in which TestScaledSeeds only builds its executable")
+
+// scaledConstants are limits of the product that a schedule of a few seconds and kilobytes would never reach.
+var scaledConstants = []struct{ directory, name, value string }{
+	{"store/object", "MinPartSize", "5 << 10"},
+	{"store/object", "MaxInlineSize", "1 << 10"},
+	{"store/object", "MaxSmallBodySize", "256"},
+	{"store/erasure", "StripeBufferSize", "4 << 10"},
+	{"listing/changefeed", "maxStableEntries", "12"},
+}
+
+// TestScaledSeeds runs TestSeeds in a build with scaledConstants.
+func TestScaledSeeds(t *testing.T) {
+	sources := overlay.Sources{}
+	for _, constant := range scaledConstants {
+		if err := sources.SetConstant(filepath.Join(internalDirectory, constant.directory), constant.name, constant.value); err != nil {
+			t.Fatal(err)
+		}
+	}
+	switch {
+	case *scaledDirectory != "":
+		if _, err := sources.Build(t.Context(), *scaledDirectory, ".", "test", "-c", "-vet=off"); err != nil {
+			t.Fatal(err)
+		}
+	case !*runsMutations:
+		t.Skip("the variant needs a build; pass -mutations")
+	default:
+		if output := runVariant(t, buildVariant(t, sources), "-test.run=^TestSeeds$"); !strings.HasPrefix(output, "PASS") {
+			t.Error(output)
+		}
+	}
+}
