@@ -42,9 +42,8 @@ type process struct {
 	fileSystem *slowFileSystem
 	handler    http.Handler
 	// s3 sends requests to handler, with the root key.
-	s3 *s3client.Client
-	// cancelDelay is the time from a client's close to the end of its request's context.
-	cancelDelay time.Duration
+	s3       *s3client.Client
+	scenario *scenario
 	// pause, unless it is nil, ends when the process resumes or crashes.
 	pause atomic.Pointer[pause]
 	// lifetime ends with the crash, like the connections of the node's clients.
@@ -157,7 +156,7 @@ func (c *cluster) start(m *machine) {
 }
 
 func (c *cluster) newProcess(m *machine) *process {
-	created := &process{cancelDelay: c.scenario.cancelDelay}
+	created := &process{scenario: c.scenario}
 	created.lifetime, created.cancel = context.WithCancel(context.Background())
 	var err error
 	created.s3, err = s3client.New(s3client.Config{

@@ -12,10 +12,12 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"shardwalk/internal/cluster/presence"
 )
 
-// This file connects HTTP clients to the handlers of simulated processes. It calls them directly, because net/http's
-// server and parser would be a quarter of a schedule's cost.
+// This file connects HTTP clients to the handlers of simulated processes. It calls them directly, without net/http's
+// server and parser.
 
 // socketBufferWrites is the number of writes of a response that succeed before the client reads.
 const socketBufferWrites = 1
@@ -29,6 +31,10 @@ type exchange struct {
 	clientContext   context.Context
 	closeConnection context.CancelFunc
 	server          *process
+	sendTime        time.Time
+	// hidesClose models a load balancer that keeps its connection to the server open. I10 then holds for a client
+	// that waits for presence.SilenceLimit.
+	hidesClose bool
 
 	header    http.Header
 	response  *http.Response
@@ -48,6 +54,8 @@ func (p *process) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	e := &exchange{server: p, header: http.Header{}, hasHeader: make(chan struct{}), chunks: make(chan []byte, socketBufferWrites)}
 	e.clientContext, e.closeConnection = context.WithCancel(request.Context())
+	deadline, _ := request.Context().Deadline()
+	e.sendTime, e.hidesClose = time.Now(), p.scenario.hidesCloses && time.Until(deadline) > presence.SilenceLimit
 	e.response = &http.Response{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, ContentLength: -1, Body: e, Request: request}
 	go e.serve(newServerRequest(request))
 	select {
@@ -81,7 +89,9 @@ func (e *exchange) serve(request *http.Request) {
 	defer cancel()
 	defer context.AfterFunc(e.clientContext, func() {
 		e.server.waitUntilResumed()
-		time.AfterFunc(e.server.cancelDelay, cancel)
+		if !e.hidesClose {
+			time.AfterFunc(e.server.scenario.cancelDelay, cancel)
+		}
 	})()
 	defer func() {
 		failure := recover()
@@ -96,7 +106,13 @@ func (e *exchange) serve(request *http.Request) {
 		close(e.chunks)
 	}()
 	e.server.waitUntilResumed()
-	e.server.handler.ServeHTTP(e, request.WithContext(ctx))
+	e.server.handler.ServeHTTP(e, request.WithContext(presence.NewContext(ctx, e)))
+}
+
+// Observe implements presence.Observer.
+func (e *exchange) Observe() presence.Status {
+	age := time.Since(e.sendTime)
+	return presence.Status{IsClosed: !e.hidesClose && e.clientContext.Err() != nil, Silence: age, Age: age}
 }
 
 func (e *exchange) Header() http.Header { return e.header }

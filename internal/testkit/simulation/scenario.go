@@ -48,8 +48,8 @@ type scenario struct {
 	conditions    rpctest.Conditions
 	maxSyncDelay  time.Duration
 	// cancelDelay is the time that a server needs to read the close of a connection.
-	cancelDelay     time.Duration
-	hasLargeObjects bool
+	cancelDelay                  time.Duration
+	hidesCloses, hasLargeObjects bool
 
 	// duration is the length of the phase with faults. The intervals are means.
 	duration, faultInterval, requestInterval time.Duration
@@ -78,6 +78,7 @@ func drawScenario(seed uint64) scenario {
 	s.seed, s.sampleSpacing = seed, pick(random, 1, 1, 2)
 	s.maxSyncDelay = pick(random, 0, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond)
 	s.cancelDelay, s.hasLargeObjects = pick(random, 0, 100*time.Millisecond, 3*time.Second), random.IntN(2) == 0
+	s.hidesCloses = random.IntN(3) == 0
 	s.conditions.MaxDelay = pick(random, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond)
 	s.conditions.SpikeProbability, s.conditions.MaxSpike = pick(random, 0, 0.002, 0.02), pick(random, 100*time.Millisecond, 3*time.Second)
 	s.conditions.LossProbability, s.conditions.ResetProbability = pick(random, 0, 0, 0, 0.002), pick(random, 0, 0, 0.01, 0.05)
@@ -133,8 +134,8 @@ func (s *scenario) newLayout() (*layout.Layout, error) {
 }
 
 func (s *scenario) String() string {
-	return fmt.Sprintf("seed=%d topology=%+v duration=%v faults=%v requests=%v maxSyncDelay=%v conditions=%+v listing=%+v maintenance=%+v",
-		s.seed, s.topology, s.duration, s.faults, s.requests, s.maxSyncDelay, s.conditions, s.settings.Listing, s.settings.Maintenance)
+	return fmt.Sprintf("seed=%d topology=%+v duration=%v faults=%v requests=%v hidesCloses=%t maxSyncDelay=%v conditions=%+v listing=%+v maintenance=%+v",
+		s.seed, s.topology, s.duration, s.faults, s.requests, s.hidesCloses, s.maxSyncDelay, s.conditions, s.settings.Listing, s.settings.Maintenance)
 }
 
 func pick[Value any](random *rand.Rand, choices ...Value) Value {
