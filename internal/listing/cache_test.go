@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
 )
 
@@ -41,36 +40,6 @@ func TestListersShareWalks(t *testing.T) {
 		listers.Wait()
 		if walkCount := cluster.sumMetric(walksMetric) - blockCount; blockCount < 10 || walkCount > 2*blockCount {
 			t.Fatalf("24 listers caused %d walks of %d blocks", walkCount, blockCount)
-		}
-	})
-}
-
-// Each owner has memory for one block, and the blocks of two listers often rank the same owner first.
-func TestBlocksInUseDoNotEvictEachOther(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster(t, func(settings *config.ListingSettings) { settings.MemoryCacheBytes, settings.DiskCacheBytes = 1, 0 })
-		reference := cluster.newReference()
-		reference.putNumbered(1400)
-		requests := []s3client.ListRequest{{MaxKeys: 1, Prefix: "d1"}, {MaxKeys: 1, Prefix: "d3"}, {MaxKeys: 1, Prefix: "d5"}}
-		list := func(request s3client.ListRequest) {
-			reference.requireExactPass(request, func() int {
-				time.Sleep(200 * time.Millisecond)
-				return 0
-			})
-		}
-		for _, request := range requests {
-			list(request)
-		}
-		blockCount := cluster.sumMetric(walksMetric)
-		cluster.dropCaches()
-		var listers sync.WaitGroup
-		for _, request := range requests {
-			listers.Go(func() { list(request) })
-		}
-		listers.Wait()
-		if walkCount := cluster.sumMetric(walksMetric) - blockCount; walkCount > blockCount*3/2 {
-			t.Fatalf("%d listers caused %d walks of %d blocks", len(requests), walkCount, blockCount)
 		}
 	})
 }

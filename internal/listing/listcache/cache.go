@@ -33,7 +33,6 @@ const (
 	minCopyBlocks      = 24
 	maxConcurrentWalks = 4
 	maxMarkers         = 1024
-	maxLastOwners      = 64
 	maxWalkQueues      = 256
 )
 
@@ -70,8 +69,6 @@ type Cache struct {
 	metrics    *metrics
 
 	fetchPolicy, walkPolicy *hedge.Policy
-	// lastOwners has the node that last served each recent block, which spares this gateway the refusals of those ranked before it.
-	lastOwners *lru.Cache[blockKey, layout.NodeIndex]
 	// blockRecords is the mean number of records in a block.
 	blockRecords int
 	// ownerDepth and copyDepth are how many blocks ahead of a lister are walked, and copied to its gateway.
@@ -83,8 +80,6 @@ type Cache struct {
 	markers    *lru.Cache[record.BucketID, *marker]
 	walks      *semaphore.Weighted
 	walkQueues *lru.Cache[walkRequest, *walkQueue]
-	// refusals counts the requests for blocks that this owner had no memory for.
-	refusals *requestCounter[blockKey]
 	// Refreshes as an owner and as a gateway are separate, because a gateway's may wait for the same node's as the owner.
 	ownerRefreshes, copyRefreshes coalesce.Flights[blockKey, *entry]
 
@@ -109,10 +104,8 @@ func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
 		memory:       newMemoryTier(options.MemoryBytes), walks: semaphore.NewWeighted(maxConcurrentWalks),
 		bucketProbes: newRequestCounter[record.BucketID](2 * time.Second), blockProbes: newRequestCounter[blockKey](10 * time.Second),
 		sliceFetches: newRequestCounter[blockKey](2 * time.Second), announcements: newRequestCounter[announcement](time.Second),
-		refusals: newRequestCounter[blockKey](inUseAge),
 	}
 	cache.markers, _ = lru.New[record.BucketID, *marker](maxMarkers) // It fails only for a size below 1.
-	cache.lastOwners, _ = lru.New[blockKey, layout.NodeIndex](maxLastOwners)
 	cache.walkQueues, _ = lru.New[walkRequest, *walkQueue](maxWalkQueues)
 	capacityBlocks := float64(options.MemoryBytes) / float64(cache.blockRecords*typicalEntryBytes)
 	cache.keepsCopies = capacityBlocks >= minCopyBlocks
@@ -155,7 +148,7 @@ func (c *Cache) GetSizes() (memoryBytes, fileBytes int64) {
 }
 
 type metrics struct {
-	walks, sharedWalks, revalidations, uncovered, copyFetches, sliceFetches, refusals, fileLoads, fileErrors prometheus.Counter
+	walks, sharedWalks, revalidations, uncovered, copyFetches, sliceFetches, fileLoads, fileErrors prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, cache *Cache) *metrics {
@@ -174,7 +167,6 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) *metrics {
 		uncovered:     newCounter("uncovered_revalidations", "Revalidations that the change feed could not answer."),
 		copyFetches:   newCounter("block_fetches", "Whole blocks that this node fetched from their owners."),
 		sliceFetches:  newCounter("slice_fetches", "Page slices that this node fetched from the owners of their blocks."),
-		refusals:      newCounter("block_refusals", "Requests that this node passed to the next owner because its memory held only blocks in use."),
 		fileLoads:     newCounter("saved_block_loads", "Blocks read from the cache directory."),
 		fileErrors:    newCounter("saved_block_errors", "Blocks that could not be saved, or were missing or corrupted when read."),
 	}

@@ -3,7 +3,6 @@ package listcache
 import (
 	"container/list"
 	"sync"
-	"time"
 
 	"github.com/google/btree"
 
@@ -27,13 +26,8 @@ func (e *entry) getMemorySize() int64 {
 
 type memoryItem struct {
 	key blockKey
-	// element's value is a *usedEntry.
+	// element's value is a *entry.
 	element *list.Element
-}
-
-type usedEntry struct {
-	*entry
-	useTime time.Time
 }
 
 // memoryTier holds blocks up to a size, and evicts the least recently used. It keeps the newest block even
@@ -58,8 +52,8 @@ func (m *memoryTier) find(bucket record.BucketID, name string) (found *entry) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.ordered.DescendLessOrEqual(memoryItem{key: blockKey{bucket, name}}, func(item memoryItem) bool {
-		if candidate := item.element.Value.(*usedEntry); candidate.Bucket == bucket && candidate.Block.Contains(name) {
-			found, candidate.useTime = candidate.entry, time.Now()
+		if candidate := item.element.Value.(*entry); candidate.Bucket == bucket && candidate.Block.Contains(name) {
+			found = candidate
 			m.recency.MoveToFront(item.element)
 		}
 		return false
@@ -82,25 +76,15 @@ func (m *memoryTier) put(added *entry) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.removeLocked(added.getKey())
-	m.ordered.ReplaceOrInsert(memoryItem{added.getKey(), m.recency.PushFront(&usedEntry{added, time.Now()})})
+	m.ordered.ReplaceOrInsert(memoryItem{added.getKey(), m.recency.PushFront(added)})
 	for m.size += added.getMemorySize(); m.size > m.capacity && m.recency.Len() > 1; {
-		m.removeLocked(m.recency.Back().Value.(*usedEntry).getKey())
+		m.removeLocked(m.recency.Back().Value.(*entry).getKey())
 	}
-}
-
-// sumRecentSizes returns the size of the entries that were added or found within maxAge.
-func (m *memoryTier) sumRecentSizes(maxAge time.Duration) (size int64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for element := m.recency.Front(); element != nil && time.Since(element.Value.(*usedEntry).useTime) < maxAge; element = element.Next() {
-		size += element.Value.(*usedEntry).getMemorySize()
-	}
-	return size
 }
 
 func (m *memoryTier) removeLocked(key blockKey) {
 	if item, exists := m.ordered.Delete(memoryItem{key: key}); exists {
-		m.size -= m.recency.Remove(item.element).(*usedEntry).getMemorySize()
+		m.size -= m.recency.Remove(item.element).(*entry).getMemorySize()
 	}
 }
 

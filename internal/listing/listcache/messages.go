@@ -3,7 +3,6 @@ package listcache
 import (
 	"time"
 
-	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/block"
@@ -15,7 +14,6 @@ import (
 
 //msgp:tuple entry fetchRequest fetchReply walkRequest
 //msgp:replace record.BucketID with:uint64
-//msgp:replace layout.NodeIndex with:uint16
 
 var (
 	fetchMethod = rpc.Method[fetchRequest, fetchReply]{ID: 72, Lane: rpc.LaneBulk, Timeout: 15 * time.Second}
@@ -49,16 +47,13 @@ type fetchRequest struct {
 	SliceCount           int
 	// IsProbe asks the owner to walk the block only if it is requested often.
 	IsProbe bool
-	// IsRefusable lets an owner answer errOwnerFull, because the gateway has other candidates.
-	IsRefusable bool
 }
 
 type fetchReply struct {
 	// Entry is nil if the owner declined a probe.
 	Entry *entry
 	// Age is the time since the entry was refreshed.
-	Age   time.Duration
-	Owner layout.NodeIndex
+	Age time.Duration
 }
 
 // walkRequest holds the arguments of walk.Walker.WalkObjects.

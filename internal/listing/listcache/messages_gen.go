@@ -3,7 +3,6 @@
 package listcache
 
 import (
-	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/block"
 	"shardwalk/internal/listing/changefeed"
@@ -127,8 +126,8 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *fetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -139,7 +138,6 @@ func (z *fetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendDuration(o, z.Age)
-	o = msgp.AppendUint16(o, uint16(z.Owner))
 	return
 }
 
@@ -151,8 +149,8 @@ func (z *fetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -176,15 +174,6 @@ func (z *fetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Age")
 		return
 	}
-	{
-		var zb0002 uint16
-		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Owner")
-			return
-		}
-		z.Owner = layout.NodeIndex(zb0002)
-	}
 	o = bts
 	return
 }
@@ -197,15 +186,15 @@ func (z *fetchReply) Msgsize() (s int) {
 	} else {
 		s += z.Entry.Msgsize()
 	}
-	s += msgp.DurationSize + msgp.Uint16Size
+	s += msgp.DurationSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *fetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendString(o, z.Start)
 	o = msgp.AppendString(o, z.End)
@@ -214,7 +203,6 @@ func (z *fetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.SliceEnd)
 	o = msgp.AppendInt(o, z.SliceCount)
 	o = msgp.AppendBool(o, z.IsProbe)
-	o = msgp.AppendBool(o, z.IsRefusable)
 	return
 }
 
@@ -226,8 +214,8 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	{
@@ -274,18 +262,13 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsProbe")
 		return
 	}
-	z.IsRefusable, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsRefusable")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *fetchRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.SliceStart) + msgp.StringPrefixSize + len(z.SliceEnd) + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.SliceStart) + msgp.StringPrefixSize + len(z.SliceEnd) + msgp.IntSize + msgp.BoolSize
 	return
 }
 

@@ -30,9 +30,6 @@ func (c *Cache) serveFetch(ctx context.Context, request *fetchRequest) (*fetchRe
 	if request.IsProbe && c.memory.get(getSpanKey(span)) == nil && c.blockProbes.add(getSpanKey(span)) < minBlockProbes {
 		return &fetchReply{}, nil
 	}
-	if request.IsRefusable && !c.admitBlock(getSpanKey(span)) {
-		return nil, errOwnerFull
-	}
 	current, err := c.obtain(ctx, &c.ownerRefreshes, c.refreshOwned, span, request.Epoch)
 	if err != nil {
 		return nil, err
@@ -41,11 +38,11 @@ func (c *Cache) serveFetch(ctx context.Context, request *fetchRequest) (*fetchRe
 	if request.SliceCount > 0 {
 		served.Block = current.Block.Slice(request.SliceStart, request.SliceEnd, request.SliceCount)
 	}
-	return &fetchReply{Entry: &served, Age: time.Since(current.refreshTime), Owner: c.self}, nil
+	return &fetchReply{Entry: &served, Age: time.Since(current.refreshTime)}, nil
 }
 
 func (c *Cache) servePrepare(request *fetchRequest, respond func(*fetchReply, error)) {
-	if span := request.getSpan(); span.Start < span.End && !c.memory.get(getSpanKey(span)).satisfies(request.Epoch) && c.admitBlock(getSpanKey(span)) {
+	if span := request.getSpan(); span.Start < span.End && !c.memory.get(getSpanKey(span)).satisfies(request.Epoch) {
 		c.ownerRefreshes.Start(getSpanKey(span), func() (*entry, error) { return c.refreshOwned(span, request.Epoch) })
 	}
 	respond(&fetchReply{}, nil)
