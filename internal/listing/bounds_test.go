@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"shardwalk/internal/listing/listcache"
+	"shardwalk/internal/replication/walk"
 	"shardwalk/internal/s3/s3client"
 )
 
@@ -24,7 +25,9 @@ func TestPatchedBlockDoesNotGrowWithTheBucket(t *testing.T) {
 		epoch, err := core.Cache.TakeEpoch(t.Context(), current.ID)
 		requireNoError(t, err)
 		for key := range reference.objects {
-			objects, err := core.Cache.Get(t.Context(), &listcache.Query{Bucket: current.ID, Start: key, End: "z", EntryCount: 1, Epoch: epoch, Access: listcache.AccessSticky})
+			objects, err := core.Cache.Get(t.Context(), &listcache.Query{
+				Range: walk.Range{Bucket: current.ID, Start: key, End: "z"}, EntryCount: 1, Epoch: epoch, History: listcache.History{IsSticky: true},
+			})
 			requireNoError(t, err)
 			if count := objects.Block.Count(); count > 200 {
 				t.Fatalf("the block of key %q has %d of the bucket's %d objects", key, count, len(reference.objects))

@@ -74,15 +74,15 @@ func TestNewPassRevalidatesCachedBlocks(t *testing.T) {
 // Reading a directory by token revalidates only its blocks, so neighboring blocks have different positions.
 func TestPageAcrossBlocksIsRevalidatedOnce(t *testing.T) {
 	runWithObjects(t, 400, func(t *testing.T, cluster *testCluster, reference *referenceBucket) {
-		const revalidationsMetric, pageSize = "shardwalk_list_block_revalidations_total", 8
+		const barriersMetric, pageSize = "shardwalk_list_barriers_total", 8
 		reference.requireExactPass(s3client.ListRequest{MaxKeys: pageSize}, selectFirstNode)
 		reference.putNumbered(400)
 		reference.requireExactPass(s3client.ListRequest{MaxKeys: pageSize, Prefix: "d3/"}, selectFirstNode)
 		synctest.Wait()
-		earlierCount := cluster.sumMetric(revalidationsMetric)
+		earlierCount := cluster.sumMetric(barriersMetric)
 		reference.requireExactPass(s3client.ListRequest{MaxKeys: pageSize, V1: true}, selectFirstNode)
-		if actual, pageCount := cluster.sumMetric(revalidationsMetric)-earlierCount, 400/pageSize; actual > pageCount+5 {
-			t.Fatalf("%d pages needed %d revalidations", pageCount, actual)
+		if actual, pageCount := cluster.sumMetric(barriersMetric)-earlierCount, 400/pageSize; actual > pageCount+5 {
+			t.Fatalf("%d pages needed %d barriers", pageCount, actual)
 		}
 	})
 }

@@ -2,7 +2,6 @@ package listing
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -20,15 +19,9 @@ const (
 	cacheTimeout = 5 * time.Second
 
 	maxConcurrentWalks = 16
-	maxQueuedWalks     = 256
-	walkQueueTimeout   = 10 * time.Second
-	// maxWalkRecords bounds the growth of a walk through tombstones or common prefixes.
-	maxWalkRecords = 64 * MaxPageSize
-
-	// maxSkippingBlocks bounds the blocks of a page with a delimiter. Beyond it, skip-scans are cheaper.
-	maxSkippingBlocks = 4
-	// minSkippingPageSize is the page size below which a pass with a delimiter does not justify walking blocks.
-	minSkippingPageSize = 100
+	// maxQueuedWalks is above the listing requests that the S3 server admits, so a burst waits instead of failing.
+	maxQueuedWalks   = 4096
+	walkQueueTimeout = 20 * time.Second
 )
 
 type fallbackReason string
@@ -45,48 +38,39 @@ var fallbackReasons = []fallbackReason{reasonForced, reasonNoEpoch, reasonTimeou
 // pageReader supplies the blocks of one page: from the cache while it can, then from fresh walks.
 type pageReader struct {
 	service       *Service
-	request       *Request
 	bucket        bucket.Bucket
 	query         listcache.Query
 	source        Source
 	cacheDeadline time.Time
 	// hasFallenBack keeps the page's walks on this gateway.
 	hasFallenBack bool
-	// walkRecords is the size of the last walk.
-	walkRecords int
 }
 
-// newPageReader takes an epoch for a pass that has a token but none yet, and adds the page count of a pass without a token.
+// newPageReader takes an epoch for a pass that has a token and needs one, and adds the page count of a pass without a token.
 func (s *Service) newPageReader(ctx context.Context, request *Request, current bucket.Bucket, pass *token.Token) *pageReader {
-	reader := &pageReader{service: s, request: request, bucket: current, source: SourceCache, cacheDeadline: time.Now().Add(cacheTimeout)}
+	previous, isSticky := s.nextPages.Peek(pageStart{pass.Bucket, pass.Position})
+	if request.Token == nil {
+		pass.PageCount = previous.pageCount
+	}
+	reader := &pageReader{service: s, bucket: current, source: SourceCache, cacheDeadline: time.Now().Add(cacheTimeout)}
+	reader.query = listcache.Query{
+		Range:   walk.Range{Bucket: pass.Bucket, PrefixSize: len(request.Prefix), Delimiter: request.Delimiter},
+		History: listcache.History{PageSize: request.GetSize(), PageCount: int(pass.PageCount), IsSticky: isSticky, PageStart: pass.Position, PreviousStart: previous.start},
+	}
 	if request.ForcesWalk || s.options.ForcesWalk {
 		reader.fallBack(reasonForced)
 		return reader
 	}
-	if request.Token != nil && pass.Epoch == 0 {
+	if request.Token != nil && pass.Epoch == 0 && s.options.Cache.IsLongPass(&reader.query.History) {
 		// The marker write may queue behind one that waits for lost messages.
 		epochCtx, cancel := context.WithDeadline(ctx, reader.cacheDeadline)
 		defer cancel()
 		var err error
 		if pass.Epoch, err = s.options.Cache.TakeEpoch(epochCtx, pass.Bucket); err != nil {
 			reader.fallBack(reasonNoEpoch)
-			return reader
 		}
 	}
-	pageCount, isSticky := s.nextPages.Peek(pageStart{pass.Bucket, pass.Position})
-	if request.Token == nil {
-		pass.PageCount = pageCount
-	}
-	pageSize := min(request.MaxEntries, MaxPageSize)
-	reader.query = listcache.Query{Bucket: pass.Bucket, Epoch: pass.Epoch, ListedCount: int(pass.PageCount) * pageSize}
-	switch hasDelimiter := request.Delimiter != ""; {
-	case hasDelimiter && (pageSize < minSkippingPageSize || request.Token == nil && request.After == ""):
-		reader.query.IsSparse = true
-	case isSticky:
-		reader.query.Access = listcache.AccessSticky
-	case request.Token != nil:
-		reader.query.Access = listcache.AccessRoaming
-	}
+	reader.query.Epoch = pass.Epoch
 	return reader
 }
 
@@ -105,50 +89,35 @@ func (r *pageReader) ReadBlock(ctx context.Context, demand page.Demand) (*block.
 }
 
 func (r *pageReader) readObjects(ctx context.Context, demand page.Demand) (walk.Objects, error) {
-	entryCount := demand.EntryCount
-	if r.request.Delimiter != "" && demand.BlockCount >= maxSkippingBlocks {
-		r.source = SourceWalk
-	}
+	r.query.Start, r.query.End, r.query.EntryCount = demand.Start, demand.End, demand.EntryCount
 	if r.source == SourceCache {
-		if objects, isServed := r.readCache(ctx, demand); isServed {
+		if objects := r.readCache(ctx); objects.Block != nil {
 			return objects, nil
 		}
 	}
-	// A walk that did not fill the page met tombstones or prefixes that all sets share, so the next one is longer.
-	r.walkRecords = min(max(entryCount, 4*r.walkRecords), maxWalkRecords)
-	if entryCount < r.walkRecords/32 && demand.BlockCount == 1 {
-		r.walkRecords = 2 * entryCount
-	}
-	return r.walkFresh(ctx, walk.Range{
-		Bucket: r.bucket.ID, Start: demand.Start, End: demand.End, PrefixSize: len(r.request.Prefix), Delimiter: r.request.Delimiter,
-	})
+	return r.walkFresh(ctx)
 }
 
-// readCache switches the reader to fresh walks if the cache does not serve the position.
-func (r *pageReader) readCache(ctx context.Context, demand page.Demand) (walk.Objects, bool) {
-	// The margin covers objects that a revalidation removes.
-	r.query.Start, r.query.End, r.query.EntryCount = demand.Start, demand.End, demand.EntryCount+16
-	if r.request.Delimiter != "" && demand.BlockCount > 0 {
-		r.query.EntryCount = maxWalkRecords
-	}
+// readCache returns no Block, and switches the reader to fresh walks, if the cache does not serve the position.
+func (r *pageReader) readCache(ctx context.Context) walk.Objects {
 	cacheCtx, cancel := context.WithDeadline(ctx, r.cacheDeadline)
 	defer cancel()
 	objects, err := r.service.options.Cache.Get(cacheCtx, &r.query)
 	switch {
-	case err == nil:
-		return objects, true
-	case errors.Is(err, listcache.ErrNotWorthwhile) || ctx.Err() != nil:
+	case err == nil && objects.Block != nil:
+		return objects
+	case err == nil || ctx.Err() != nil:
 		r.source = SourceWalk
 	case cacheCtx.Err() != nil:
 		r.fallBack(reasonTimeout)
 	default:
 		r.fallBack(reasonNoBlock)
 	}
-	return walk.Objects{}, false
+	return walk.Objects{}
 }
 
 // walkFresh admits a walk up to a limit, then queues it, then refuses it with rpc.ErrOverloaded.
-func (r *pageReader) walkFresh(ctx context.Context, objectRange walk.Range) (walk.Objects, error) {
+func (r *pageReader) walkFresh(ctx context.Context) (walk.Objects, error) {
 	s := r.service
 	if !s.walkSlots.TryAcquire(1) {
 		queueCtx, cancel := context.WithTimeout(ctx, walkQueueTimeout)
@@ -163,9 +132,9 @@ func (r *pageReader) walkFresh(ctx context.Context, objectRange walk.Range) (wal
 		sharedCtx, cancel := context.WithDeadline(ctx, r.cacheDeadline)
 		defer cancel()
 		// After a failure, the gateway's own walk either succeeds or reports the cause.
-		if objects, err := s.options.Cache.WalkShared(sharedCtx, objectRange, r.walkRecords); err == nil {
+		if objects, err := s.options.Cache.WalkShared(sharedCtx, &r.query); err == nil && objects.Block != nil {
 			return objects, nil
 		}
 	}
-	return s.options.Walker.WalkObjects(ctx, objectRange, r.walkRecords)
+	return s.options.Cache.WalkEntries(ctx, &r.query)
 }

@@ -19,7 +19,6 @@ import (
 	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/listing/page"
 	"shardwalk/internal/listing/token"
-	"shardwalk/internal/replication/walk"
 	"shardwalk/internal/store/bucket"
 )
 
@@ -42,7 +41,6 @@ const (
 // Options configure a Service.
 type Options struct {
 	Buckets    *bucket.Store
-	Walker     *walk.Walker
 	Boundaries *boundary.Index
 	Cache      *listcache.Cache
 	TokenKey   []byte
@@ -57,8 +55,8 @@ type Options struct {
 type Service struct {
 	options Options
 	tokens  *token.Codec
-	// nextPages maps where each recent truncated page ended to its pass's page count, which shows the listers that stay on this gateway.
-	nextPages *lru.Cache[pageStart, uint32]
+	// nextPages maps where each recent truncated page ended to that page, which shows the listers that stay on this gateway.
+	nextPages *lru.Cache[pageStart, servedPage]
 
 	walkSlots       *semaphore.Weighted
 	queuedWalkCount atomic.Int32
@@ -71,6 +69,12 @@ type Service struct {
 type pageStart struct {
 	bucket   record.BucketID
 	position string
+}
+
+// servedPage is the pageCount-th page of a pass.
+type servedPage struct {
+	start     string
+	pageCount uint32
 }
 
 // New returns a service.
@@ -88,7 +92,7 @@ func New(options Options) *Service {
 	for _, reason := range fallbackReasons {
 		service.fallbacks.WithLabelValues(string(reason))
 	}
-	service.nextPages, _ = lru.New[pageStart, uint32](maxTrackedPasses) // It fails only for a size below 1.
+	service.nextPages, _ = lru.New[pageStart, servedPage](maxTrackedPasses) // It fails only for a size below 1.
 	return service
 }
 
@@ -148,14 +152,15 @@ func (s *Service) listBucket(ctx context.Context, request *Request, current buck
 	}
 	listed := Page{Result: result, Source: reader.source}
 	if result.IsTruncated {
-		pass.Position, pass.PageCount = result.NextPosition, pass.PageCount+1
+		served := servedPage{pass.Position, pass.PageCount + 1}
+		pass.Position, pass.PageCount = result.NextPosition, served.pageCount
 		if request.ReturnsToken {
 			listed.NextToken = s.tokens.Encode(request.Listing, pass, s.options.Now())
-			s.nextPages.Add(pageStart{pass.Bucket, pass.Position}, pass.PageCount)
+			s.nextPages.Add(pageStart{pass.Bucket, pass.Position}, served)
 		}
 		// A V2 lister may ignore the token and send start-after.
 		if request.Token == nil {
-			s.nextPages.Add(pageStart{pass.Bucket, request.GetPositionAfter(result.LastEntry)}, pass.PageCount)
+			s.nextPages.Add(pageStart{pass.Bucket, request.GetPositionAfter(result.LastEntry)}, served)
 		}
 	}
 	return listed, nil

@@ -125,7 +125,7 @@ func (c *Core) addListing(options *CoreOptions) {
 		ReadaheadBlocks: settings.ReadaheadBlocks, Rewalks: settings.Rewalk, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	c.Listing = listing.New(listing.Options{
-		Buckets: c.Buckets, Walker: c.Walker, Boundaries: boundaries, Cache: c.Cache,
+		Buckets: c.Buckets, Boundaries: boundaries, Cache: c.Cache,
 		TokenKey: options.TokenKey, Now: options.Now, ForcesWalk: settings.ForceWalk, Registerer: options.Registerer,
 	})
 }

@@ -32,6 +32,12 @@ const (
 	// SamplesPerBlock is the mean number of samples in a block.
 	SamplesPerBlock = 2*neighborCount + 1
 
+	// maxBlockEntryBytes bounds the samples of a mean block times the bytes of its entries. With a sample for
+	// each 1,000 keys, it keeps the mean block below 1.5 MB.
+	maxBlockEntryBytes = 1536
+	// entryHeaderBytes is the size of a block's entry without its name.
+	entryHeaderBytes = 35
+
 	samplesBefore = 8 * SamplesPerBlock
 	samplesAfter  = 256 * SamplesPerBlock
 	maxWindows    = 128
@@ -60,7 +66,7 @@ type Index struct {
 	lifetime context.Context
 	client   *quorum.Client
 	policy   *hedge.Policy
-	fetches  coalesce.Flights[Span, *window]
+	fetches  coalesce.Flights[record.Key, *window]
 
 	mutex sync.RWMutex // guards windows
 	// windows are ordered from oldest to newest.
@@ -82,9 +88,11 @@ func (i *Index) Clear() {
 // Locate returns the span that contains name, which must be less than block.EndOfBucket.
 func (i *Index) Locate(ctx context.Context, bucket record.BucketID, name string) (Span, error) {
 	found := i.findWindow(bucket, name)
-	if found == nil {
+	// Concurrent requests mostly fall into one window, so each first shares any fetch for its bucket.
+	for flightName := ""; found == nil || !found.covers(bucket, name); flightName = name {
 		var err error
-		if found, err = i.fetches.Do(ctx, Span{Bucket: bucket, Start: name}, func() (*window, error) { return i.fetchWindow(bucket, name) }); err != nil {
+		found, err = i.fetches.Do(ctx, record.NewKey(record.SpaceObject, bucket, flightName), func() (*window, error) { return i.fetchWindow(bucket, name) })
+		if err != nil {
 			return Span{}, err
 		}
 	}
@@ -136,7 +144,7 @@ func selectCuts(sampler record.Sampler, samples []diskapi.Sample, isFirst, isLas
 		cuts = append(cuts, "")
 	}
 	for index := neighborCount; index+neighborCount < len(samples); index++ {
-		if ranks[index] == slices.Min(ranks[index-neighborCount:index+neighborCount+1]) {
+		if count := getNeighborCount(samples[index-1].Key, samples[index].Key); ranks[index] == slices.Min(ranks[index-count:index+count+1]) {
 			cuts = append(cuts, samples[index].Key.Name())
 		}
 	}
@@ -144,6 +152,13 @@ func selectCuts(sampler record.Sampler, samples []diskapi.Sample, isFirst, isLas
 		cuts = append(cuts, block.EndOfBucket)
 	}
 	return cuts
+}
+
+// getNeighborCount returns the samples on each side that a sample competes with. It is below neighborCount
+// where keys are long even after front coding, so that their blocks have fewer keys and a similar size in bytes.
+func getNeighborCount(previous, sample record.Key) int {
+	entryBytes := entryHeaderBytes + len(sample) - record.CountSharedBytes([]byte(previous), []byte(sample))
+	return min(neighborCount, max(0, maxBlockEntryBytes/entryBytes-1)/2)
 }
 
 // fetchSamples merges the samples of the sets that descend from the bucket's initial home set.

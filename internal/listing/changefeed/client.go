@@ -3,7 +3,6 @@ package changefeed
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -15,136 +14,152 @@ import (
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
-	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/block"
 	"shardwalk/internal/replication/quorum"
 )
 
 const (
-	// maxReportAge is the age of a report of quorum beyond which no cached page is served (I3).
-	maxReportAge = 2 * time.Second
-	// refreshAge is the age at which a report in use is renewed in the background.
-	refreshAge = 750 * time.Millisecond
 	// minHolderDelay is the least wait for a holder before its standby is asked.
 	minHolderDelay = 150 * time.Millisecond
+	// An intermediary merges up to maxForwardedQueries of its neighbors into each call to a holder.
+	maxForwardedQueries = 1024
+	forwardOverlap      = 2
 )
 
-// ErrNotCovered means that the changes since a position are not known. The caller walks the range again.
-var ErrNotCovered = errors.New("change feed does not cover the position")
-
-// Client queries the holders of all groups. It sends nothing unless it is called.
+// Client queries the holders of all groups. It sends nothing unless it is called. In a large cluster it
+// calls an intermediary instead, which merges the requests of its neighbors, so that neither the messages
+// nor the connections of a holder grow with the number of gateways.
 type Client struct {
-	lifetime  context.Context
-	layout    *layout.Layout
-	transport rpc.Transport
-	policy    *hedge.Policy
-	refreshes coalesce.Flights[struct{}, *report]
-	latest    atomic.Pointer[report]
+	lifetime                    context.Context
+	layout                      *layout.Layout
+	transport                   rpc.Transport
+	self                        layout.NodeIndex
+	holderPolicy, forwardPolicy *hedge.Policy
+	refreshes                   coalesce.Flights[route, *Report]
+	latest                      atomic.Pointer[Report]
 }
 
-// report says that every set had a quorum at or after time.
-type report struct {
-	time      time.Time
-	positions []Position
+// NewClient returns the client of node self. Background work ends with lifetime.
+func NewClient(lifetime context.Context, cluster *layout.Layout, transport rpc.Transport, self layout.NodeIndex) *Client {
+	return &Client{
+		lifetime: lifetime, layout: cluster, transport: transport, self: self,
+		holderPolicy:  &hedge.Policy{Transport: transport, MinDelay: minHolderDelay},
+		forwardPolicy: &hedge.Policy{Transport: transport, MinDelay: 2 * minHolderDelay},
+	}
 }
 
-// NewClient returns a client whose background work ends with lifetime.
-func NewClient(lifetime context.Context, cluster *layout.Layout, transport rpc.Transport) *Client {
-	return &Client{lifetime: lifetime, layout: cluster, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: minHolderDelay}}
+// RegisterIntermediary lets other nodes send their requests through this client.
+func (c *Client) RegisterIntermediary(mux *rpc.Mux) {
+	calls := coalesce.NewCalls(forwardOverlap, maxForwardedQueries, func(queries []Query) ([]Result, error) { return c.queryHolders(c.lifetime, queries) })
+	forwardChangesMethod.Handle(mux, func(ctx context.Context, request *changesRequest) (*changesReply, error) {
+		results, err := calls.Do(ctx, request.Queries)
+		return &changesReply{Results: results}, err
+	})
+	forwardReportMethod.Handle(mux, c.serveForwardedReport)
 }
 
-// CheckQuorum fails unless every set had a quorum within the last maxReportAge. It returns a position for
-// each group, from which a walk that begins afterwards can be revalidated. The caller must not modify them.
-func (c *Client) CheckQuorum(ctx context.Context) ([]Position, error) {
-	for current := c.latest.Load(); ; {
-		if current != nil {
-			if age := time.Since(current.time); age < maxReportAge {
-				if age > refreshAge {
-					c.refreshes.Start(struct{}{}, c.fetchReport)
-				}
-				return current.positions, nil
+// Revalidate returns one result for each of queries, as of a time after the call began. A covered result
+// also proves that every set had a quorum then.
+func (c *Client) Revalidate(ctx context.Context, queries []Query) ([]Result, error) {
+	intermediaries := hedge.SelectIntermediaries(c.transport, c.layout, c.self, 0)
+	if intermediaries == nil {
+		return c.queryHolders(ctx, queries)
+	}
+	reply, err := hedge.Call(ctx, c.forwardPolicy, forwardChangesMethod, intermediaries, &changesRequest{Queries: queries})
+	if err != nil {
+		return nil, newUnavailableError(err)
+	}
+	return reply.Results, nil
+}
+
+func newUnavailableError(cause error) error {
+	return fmt.Errorf("%w: the recent changes of some disks could not be read: %w", quorum.ErrNoQuorum, cause)
+}
+
+// holderCall carries the queries whose positions in one group name the same holder and standby.
+type holderCall struct {
+	group *layout.Group
+	// queryIndexes has the caller's index of each query of request.
+	queryIndexes []int
+	request      changesRequest
+	reply        *changesReply
+}
+
+// planCalls normally returns one call for each group. It omits the queries that lack a position for each.
+func planCalls(groups []layout.Group, queries []Query) (calls []*holderCall) {
+	groupCount := len(groups)
+	for group := range groupCount {
+		firstCall := len(calls)
+		for queryIndex, query := range queries {
+			if len(query.Positions) != groupCount {
+				continue
 			}
-		}
-		var err error
-		if current, err = c.refreshes.Do(ctx, struct{}{}, c.fetchReport); err != nil {
-			return nil, err
-		}
-	}
-}
-
-func (c *Client) fetchReport() (*report, error) {
-	fetched := &report{time: time.Now().Add(-maxReportReuse)}
-	replies, err := c.syncGroups(c.lifetime, syncRequest{}, nil)
-	if err != nil {
-		c.latest.Store(nil)
-		return nil, err
-	}
-	for _, reply := range replies {
-		fetched.positions = append(fetched.positions, reply.Position)
-	}
-	c.latest.Store(fetched)
-	return fetched, nil
-}
-
-// Revalidation is what changed in a range.
-type Revalidation struct {
-	// Changes are ascending and distinct.
-	Changes []block.Change
-	// Positions replace the old ones for a block that Changes are applied to in full.
-	Positions   []Position
-	BucketFence uint64
-}
-
-// Revalidate returns the changes of the names in [start, end) since positions, as of a time after the call began.
-func (c *Client) Revalidate(ctx context.Context, bucket record.BucketID, start, end string, positions []Position) (Revalidation, error) {
-	if len(positions) != len(c.layout.GetPlacement().Groups()) {
-		return Revalidation{}, ErrNotCovered
-	}
-	replies, err := c.syncGroups(ctx, syncRequest{Bucket: bucket, Start: start, End: end}, positions)
-	if err != nil {
-		return Revalidation{}, err
-	}
-	result := Revalidation{Positions: make([]Position, len(replies))}
-	for group, reply := range replies {
-		result.Positions[group], result.BucketFence = reply.Position, max(result.BucketFence, reply.BucketFence)
-		for _, changed := range reply.Changes {
-			result.Changes = append(result.Changes, block.Change(changed))
+			query.Positions = query.Positions[group : group+1]
+			offset := slices.IndexFunc(calls[firstCall:], func(call *holderCall) bool {
+				other := &call.request.Queries[0].Positions[0]
+				return other.Node == query.Positions[0].Node && other.StandbyNode == query.Positions[0].StandbyNode
+			})
+			if offset < 0 {
+				offset, calls = len(calls)-firstCall, append(calls, &holderCall{group: &groups[group], request: changesRequest{GroupID: groups[group].ID}})
+			}
+			call := calls[firstCall+offset]
+			call.queryIndexes, call.request.Queries = append(call.queryIndexes, queryIndex), append(call.request.Queries, query)
 		}
 	}
-	slices.SortFunc(result.Changes, func(a, b block.Change) int { return cmp.Compare(a.Name, b.Name) })
-	return result, nil
+	return calls
 }
 
-// syncGroups sends request to a holder in each group: first the one that issued the group's position, if any, then its standby.
-// It fails with ErrNotCovered as soon as one holder does not cover its position.
-func (c *Client) syncGroups(ctx context.Context, request syncRequest, positions []Position) ([]*syncReply, error) {
-	replies := make([]*syncReply, len(c.layout.GetPlacement().Groups()))
+func (c *Client) queryHolders(ctx context.Context, queries []Query) ([]Result, error) {
+	return quorum.FollowMoves(ctx, c.layout, func(placement *layout.Placement) ([]Result, error) {
+		return c.queryGroups(ctx, placement.Groups(), queries)
+	})
+}
+
+func (c *Client) queryGroups(ctx context.Context, groups []layout.Group, queries []Query) ([]Result, error) {
+	calls := planCalls(groups, queries)
 	tasks, ctx := errgroup.WithContext(ctx)
-	for index := range replies {
-		holders := selectHolders(c.layout, c.transport, layout.GroupIndex(index))
-		groupRequest := request
-		if positions != nil {
-			groupRequest.Since = positions[index]
-			if groupRequest.Since.StandbyFeedID != 0 {
-				c.moveToFront(holders, groupRequest.Since.StandbyNode)
-			}
-			c.moveToFront(holders, groupRequest.Since.Node)
+	for _, call := range calls {
+		holders, since := selectHolders(c.layout, c.transport, call.group), call.request.Queries[0].Positions[0]
+		if since.StandbyFeedID != 0 {
+			c.moveToFront(holders, since.StandbyNode)
 		}
+		c.moveToFront(holders, since.Node)
 		tasks.Go(func() (err error) {
-			if replies[index], err = hedge.Call(ctx, c.policy, syncMethod, holders, &groupRequest); err != nil {
-				return fmt.Errorf("%w: group %d did not report one: %w", quorum.ErrNoQuorum, index, err)
-			}
-			if positions != nil && !replies[index].IsCovered {
-				return ErrNotCovered
-			}
-			return nil
+			call.reply, err = hedge.Call(ctx, c.holderPolicy, ChangesMethod, holders, &call.request)
+			return err
 		})
 	}
-	return replies, tasks.Wait()
+	if err := tasks.Wait(); err != nil {
+		return nil, newUnavailableError(err)
+	}
+	return mergeReplies(calls, len(queries), len(groups)), nil
 }
 
-func selectHolders(cluster *layout.Layout, transport rpc.Transport, group layout.GroupIndex) []layout.NodeIndex {
-	return hedge.SelectNodes(transport, cluster.GetPlacement().Groups()[group].Nodes, uint64(group), cluster.Parity()+1)
+// mergeReplies combines the results of calls, which are in the order of their groups. A query is covered only if every group covers it.
+func mergeReplies(calls []*holderCall, queryCount, groupCount int) []Result {
+	results := make([]Result, queryCount)
+	for _, call := range calls {
+		for index, part := range call.reply.Results {
+			if merged := &results[call.queryIndexes[index]]; part.IsCovered {
+				merged.Changes, merged.Unstable = append(merged.Changes, part.Changes...), append(merged.Unstable, part.Unstable...)
+				merged.Positions = append(slices.Grow(merged.Positions, groupCount-len(merged.Positions)), part.Positions[0])
+				merged.BucketFence = max(merged.BucketFence, part.BucketFence)
+			}
+		}
+	}
+	for index := range results {
+		merged := &results[index]
+		if merged.IsCovered = len(merged.Positions) == groupCount; !merged.IsCovered {
+			*merged = Result{}
+		}
+		slices.SortFunc(merged.Changes, func(a, b block.Change) int { return cmp.Compare(a.Name, b.Name) })
+		slices.Sort(merged.Unstable)
+	}
+	return results
+}
+
+func selectHolders(cluster *layout.Layout, transport rpc.Transport, group *layout.Group) []layout.NodeIndex {
+	return hedge.SelectNodes(transport, group.Nodes, group.ID, cluster.Parity()+1)
 }
 
 // moveToFront does nothing if node is suspect or not among holders.

@@ -71,12 +71,12 @@ func TestStandbyCoversPositionOfUnresponsiveHolder(t *testing.T) {
 		positions := feed.getPositions()
 		feed.commit(newObjectKey("first"), 1, 0, 1, 2, 3)
 		positions = feed.requireChanges(positions, map[string]uint64{"first": 1}).Positions
-		feed.setHolds(feed.matchRequests(syncMethod.ID, 0))
+		feed.setHolds(feed.matchRequests(ChangesMethod.ID, 0))
 		feed.commit(newObjectKey("second"), 1, 1, 2, 3)
 		sinceWalk := map[string]uint64{"first": 1, "second": 1}
 		positions = feed.requireChanges(positions, sinceWalk).Positions
 		positions = feed.requireChanges(positions, nil).Positions
-		feed.setHolds(feed.matchRequests(syncMethod.ID, 1))
+		feed.setHolds(feed.matchRequests(ChangesMethod.ID, 1))
 		feed.requireChanges(positions, sinceWalk)
 	})
 }
@@ -88,7 +88,7 @@ func TestMergedPositionsCoverTheOlderBlock(t *testing.T) {
 		time.Sleep(2 * maxReportAge)
 		newer := feed.getPositions()
 		for _, unresponsiveRank := range []int{1, 0} {
-			feed.setHolds(feed.matchRequests(syncMethod.ID, unresponsiveRank))
+			feed.setHolds(feed.matchRequests(ChangesMethod.ID, unresponsiveRank), feed.matchRequests(reportMethod.ID, unresponsiveRank))
 			feed.requireChanges(newer, nil)
 			feed.requireChanges(MergePositions(older, newer), map[string]uint64{"key": 1})
 			feed.requireChanges(MergePositions(newer, older), map[string]uint64{"key": 1})
@@ -190,12 +190,12 @@ func TestEvictionEndsCoverageAndBoundsTheLog(t *testing.T) {
 	holder := &Holder{log: newChangeLog(1)}
 	first, reported := holder.getPositionLocked(), newRecord(1)
 	for index := range maxStableEntries + 1 {
-		if !holder.isCoveredLocked(first, 0) {
+		if !holder.log.covers(&first, 0) {
 			t.Fatalf("the first position is not covered after %d entries", index)
 		}
 		holder.log.addReport(layout.DiskID{}, newObjectKey(strconv.Itoa(index)), &reported, time.Time{})
 	}
-	if isCovered := holder.isCoveredLocked(first, 0); isCovered || len(holder.log.byKey) != maxStableEntries || holder.log.ordered.Len() != maxStableEntries {
+	if isCovered := holder.log.covers(&first, 0); isCovered || len(holder.log.byKey) != maxStableEntries || holder.log.ordered.Len() != maxStableEntries {
 		t.Fatalf("isCovered=%v, keyCount=%d, orderedCount=%d", isCovered, len(holder.log.byKey), holder.log.ordered.Len())
 	}
 }
@@ -247,7 +247,7 @@ func TestOnlyCurrentVotingDisksMakeQuorum(t *testing.T) {
 				disqualify(feed, feed.cluster.Layout.GetDisks(feed.ranked[2])[0])
 				for range 2 {
 					time.Sleep(maxReportReuse)
-					if _, err := feed.client.fetchReport(); !errors.Is(err, quorum.ErrNoQuorum) {
+					if _, err := feed.client.refreshReport(routeDefault); !errors.Is(err, quorum.ErrNoQuorum) {
 						t.Fatalf("expected ErrNoQuorum, actual %v", err)
 					}
 				}

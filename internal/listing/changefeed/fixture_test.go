@@ -35,7 +35,8 @@ func runWithFeed(t *testing.T, test func(*testing.T, *testFeed)) {
 		cluster := disktest.NewCluster(t, disktest.Options{SetSize: 4, Parity: 1, OnStart: func(node *disktest.Node) {
 			RegisterHolder(t.Context(), node.Mux, quorum.NewClient(node.Layout, node.Transport, time.Now), node.Index)
 		}})
-		test(t, &testFeed{t, cluster, NewClient(t.Context(), cluster.Layout, cluster.Client), layout.RankNodes(cluster.Layout.GetPlacement().Groups()[0].Nodes, 0, 4)})
+		group := cluster.Layout.GetPlacement().Groups()[0]
+		test(t, &testFeed{t, cluster, NewClient(t.Context(), cluster.Layout, cluster.Client, 0), layout.RankNodes(group.Nodes, group.ID, 4)})
 	})
 }
 
@@ -104,19 +105,31 @@ func (f *testFeed) restartNode(rank int) {
 func (f *testFeed) getPositions() []Position {
 	f.t.Helper()
 	time.Sleep(maxReportReuse)
-	fetched, err := f.client.fetchReport()
+	fetched, err := f.client.refreshReport(routeDefault)
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	return fetched.positions
+	return fetched.Positions
 }
 
-func (f *testFeed) revalidate(positions []Position) (Revalidation, error) {
-	return f.client.Revalidate(f.t.Context(), testBucket, "b", "y", positions)
+var errNotCovered = errors.New("the result is not covered")
+
+// query asks for the names from "b" to "y".
+func (f *testFeed) query(positions []Position, resolve ...string) (Result, error) {
+	results, err := f.client.Revalidate(f.t.Context(), []Query{{Bucket: testBucket, Start: "b", End: "y", Positions: positions, Resolve: resolve}})
+	if err != nil {
+		return Result{}, err
+	}
+	if !results[0].IsCovered {
+		return Result{}, errNotCovered
+	}
+	return results[0], nil
 }
+
+func (f *testFeed) revalidate(positions []Position) (Result, error) { return f.query(positions, "key") }
 
 // requireChanges revalidates the names from "b" to "y", and compares the versions of the changes.
-func (f *testFeed) requireChanges(positions []Position, expected map[string]uint64) Revalidation {
+func (f *testFeed) requireChanges(positions []Position, expected map[string]uint64) Result {
 	f.t.Helper()
 	result, err := f.revalidate(positions)
 	if err != nil || len(result.Changes) != len(expected) || slices.ContainsFunc(result.Changes, func(change block.Change) bool {
@@ -130,7 +143,7 @@ func (f *testFeed) requireChanges(positions []Position, expected map[string]uint
 
 func (f *testFeed) requireNotCovered(positions []Position) {
 	f.t.Helper()
-	if result, err := f.revalidate(positions); !errors.Is(err, ErrNotCovered) {
-		f.t.Fatalf("expected ErrNotCovered, actual changes %+v, error %v", result.Changes, err)
+	if result, err := f.revalidate(positions); !errors.Is(err, errNotCovered) {
+		f.t.Fatalf("expected errNotCovered, actual changes %+v, error %v", result.Changes, err)
 	}
 }

@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -16,6 +17,9 @@ const (
 	// maxUnstableEntries and maxFences are far above normal. A feed that exceeds either is discarded.
 	maxUnstableEntries = 20_000
 	maxFences          = 10_000
+	// maxScannedRecentEntries is the number of entries up to which scanning the recent ones of all ranges is
+	// cheaper than scanning one range, which may hold thousands of old ones.
+	maxScannedRecentEntries = 256
 )
 
 // entry is the highest record that any disk has reported for a key.
@@ -62,6 +66,11 @@ func newChangeLog(quorum int) *changeLog {
 
 func (l *changeLog) isOverflowing() bool {
 	return len(l.unstable) > maxUnstableEntries || len(l.fences) > maxFences
+}
+
+// covers reports whether the log has every change after since, given that a quorum of each set has been followed from followedClock on.
+func (l *changeLog) covers(since *Position, followedClock uint64) bool {
+	return since.FeedID == l.id && since.Clock >= l.evictedClock && since.WalkClock >= followedClock
 }
 
 func (l *changeLog) addReport(disk layout.DiskID, key record.Key, reported *record.Record, now time.Time) {
@@ -115,9 +124,24 @@ func (l *changeLog) forgetHolder(disk layout.DiskID) {
 	}
 }
 
-// visitChanges calls visit, until it returns false, for each entry in [start, end) that is unstable or became stable after since.
+// visitChanges calls visit, in any order and until it returns false, for each entry in [start, end) that is
+// unstable or became stable after since.
 func (l *changeLog) visitChanges(start, end record.Key, since uint64, visit func(*entry) bool) {
-	l.ordered.AscendRange(&entry{key: start}, &entry{key: end}, func(candidate *entry) bool {
-		return candidate.stableClock != 0 && candidate.stableClock <= since || visit(candidate)
-	})
+	if l.clock-since+uint64(len(l.unstable)) > maxScannedRecentEntries {
+		l.ordered.AscendRange(&entry{key: start}, &entry{key: end}, func(candidate *entry) bool {
+			return candidate.stableClock != 0 && candidate.stableClock <= since || visit(candidate)
+		})
+		return
+	}
+	visitIfInRange := func(candidate *entry) bool { return candidate.key < start || candidate.key >= end || visit(candidate) }
+	for unstable := range l.unstable {
+		if !visitIfInRange(unstable) {
+			return
+		}
+	}
+	for _, mark := range slices.Backward(l.stableQueue) {
+		if mark.clock <= since || mark.entry.stableClock == mark.clock && !visitIfInRange(mark.entry) {
+			return
+		}
+	}
 }

@@ -1,6 +1,6 @@
 // Package changefeed tells a gateway what changed in a key range since a block was walked, and whether
 // every set still has a quorum. One node of each group, the holder, polls the change logs of the group's
-// disks on behalf of all gateways, so a revalidation costs one call for each group.
+// disks on behalf of all gateways, so a revalidation of any number of ranges costs one call for each group.
 //
 // Guarantee: if a walk began after a Position was issued, then the walk's result, patched with the changes
 // since that Position, reflects every write acknowledged before the revalidation began. A write that the
@@ -19,16 +19,25 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Position syncRequest syncReply change
+//msgp:tuple Position Query Result wireChange changesRequest changesReply reportRequest reportReply
+//msgp:replace block.Change with:wireChange
 //msgp:replace record.BucketID with:uint64
 //msgp:replace layout.NodeIndex with:uint16
 
-// syncMethod and the polls are urgent because each page without a token waits for five of their messages in sequence.
-var syncMethod = rpc.Method[syncRequest, syncReply]{ID: 71, Timeout: 5 * time.Second, IsUrgent: true}
+// The methods and the polls are urgent because each page without a token waits for their messages in sequence.
+var (
+	// ChangesMethod and reportMethod ask a holder about its group. Their messages have one position for each range.
+	ChangesMethod = rpc.Method[changesRequest, changesReply]{ID: 71, Timeout: 5 * time.Second, IsUrgent: true}
+	reportMethod  = rpc.Method[reportRequest, reportReply]{ID: 76, Timeout: 5 * time.Second, IsUrgent: true}
+	// forwardChangesMethod and forwardReportMethod ask an intermediary about all groups.
+	forwardChangesMethod = rpc.Method[changesRequest, changesReply]{ID: 77, Timeout: 5 * time.Second, IsUrgent: true}
+	forwardReportMethod  = rpc.Method[reportRequest, reportReply]{ID: 78, Timeout: 5 * time.Second, IsUrgent: true}
+)
 
 // Position is a point in the feed of one holder.
 type Position struct {
@@ -68,24 +77,51 @@ func MergePositions(first, second []Position) []Position {
 	return merged
 }
 
-// syncRequest asks for a report of quorum and, unless Bucket is zero, the changes of [Start, End) since a position.
-type syncRequest struct {
-	Since      Position
+// Query asks for the changes of the names in [Start, End) since Positions, which has one element for each group.
+type Query struct {
 	Bucket     record.BucketID
 	Start, End string
-	// IsFromHolder marks a holder's request to its standby, which then needs no standby of its own.
-	IsFromHolder bool
+	Positions  []Position
+	// Resolve are ascending names that are read by quorum if they are unstable.
+	Resolve []string
 }
 
-type change struct {
+// Result is what changed in the range of a Query, as of a time after the query was sent.
+type Result struct {
+	// IsCovered is false if the changes are not known. The caller then walks the range again.
+	IsCovered bool
+	// Changes are ascending and distinct.
+	Changes []block.Change
+	// Unstable are the ascending names whose latest record fewer than Q disks have reported. Their state is
+	// unknown. Each later result has them again, as unstable or as a change.
+	Unstable []string
+	// Positions replace those of the query for a block that Changes are applied to in full.
+	Positions   []Position
+	BucketFence uint64
+}
+
+type wireChange struct {
 	Name   string
 	Record record.Record
 }
 
-type syncReply struct {
-	Position Position
-	// IsCovered is false if the holder cannot tell what changed since the requested position.
-	IsCovered   bool
-	Changes     []change
-	BucketFence uint64
+type changesRequest struct {
+	// GroupID is the layout.Group.ID that the caller expects of a holder.
+	GroupID uint64
+	Queries []Query
+}
+
+// changesReply has one result for each query. A holder does not sort their Changes and Unstable.
+type changesReply struct{ Results []Result }
+
+type reportRequest struct {
+	GroupID uint64
+	// IsFromHolder marks a holder's request to its standby, which then needs no standby of its own.
+	IsFromHolder bool
+}
+
+// reportReply says that every set had a quorum at most Age before the reply.
+type reportReply struct {
+	Positions []Position
+	Age       time.Duration
 }

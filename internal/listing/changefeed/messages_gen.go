@@ -5,6 +5,7 @@ package changefeed
 import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -90,7 +91,474 @@ func (z *Position) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *change) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, uint64(z.Bucket))
+	o = msgp.AppendString(o, z.Start)
+	o = msgp.AppendString(o, z.End)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
+	for za0001 := range z.Positions {
+		o, err = z.Positions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Positions", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Resolve)))
+	for za0002 := range z.Resolve {
+		o = msgp.AppendString(o, z.Resolve[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bucket")
+			return
+		}
+		z.Bucket = record.BucketID(zb0002)
+	}
+	z.Start, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
+		return
+	}
+	z.End, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Positions")
+		return
+	}
+	if cap(z.Positions) >= int(zb0003) {
+		z.Positions = (z.Positions)[:zb0003]
+	} else {
+		z.Positions = make([]Position, zb0003)
+	}
+	for za0001 := range z.Positions {
+		bts, err = z.Positions[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Positions", za0001)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Resolve")
+		return
+	}
+	if cap(z.Resolve) >= int(zb0004) {
+		z.Resolve = (z.Resolve)[:zb0004]
+	} else {
+		z.Resolve = make([]string, zb0004)
+	}
+	for za0002 := range z.Resolve {
+		z.Resolve[za0002], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resolve", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Query) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.ArrayHeaderSize
+	for za0001 := range z.Positions {
+		s += z.Positions[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Resolve {
+		s += msgp.StringPrefixSize + len(z.Resolve[za0002])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendBool(o, z.IsCovered)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+	for za0001 := range z.Changes {
+		o, err = (*wireChange)(&z.Changes[za0001]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unstable)))
+	for za0002 := range z.Unstable {
+		o = msgp.AppendString(o, z.Unstable[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
+	for za0003 := range z.Positions {
+		o, err = z.Positions[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Positions", za0003)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.BucketFence)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.IsCovered, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsCovered")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Changes")
+		return
+	}
+	if cap(z.Changes) >= int(zb0002) {
+		z.Changes = (z.Changes)[:zb0002]
+	} else {
+		z.Changes = make([]block.Change, zb0002)
+	}
+	for za0001 := range z.Changes {
+		bts, err = (*wireChange)(&z.Changes[za0001]).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unstable")
+		return
+	}
+	if cap(z.Unstable) >= int(zb0003) {
+		z.Unstable = (z.Unstable)[:zb0003]
+	} else {
+		z.Unstable = make([]string, zb0003)
+	}
+	for za0002 := range z.Unstable {
+		z.Unstable[za0002], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unstable", za0002)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Positions")
+		return
+	}
+	if cap(z.Positions) >= int(zb0004) {
+		z.Positions = (z.Positions)[:zb0004]
+	} else {
+		z.Positions = make([]Position, zb0004)
+	}
+	for za0003 := range z.Positions {
+		bts, err = z.Positions[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Positions", za0003)
+			return
+		}
+	}
+	z.BucketFence, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BucketFence")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Result) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Changes {
+		s += (*wireChange)(&z.Changes[za0001]).Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Unstable {
+		s += msgp.StringPrefixSize + len(z.Unstable[za0002])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Positions {
+		s += z.Positions[za0003].Msgsize()
+	}
+	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *changesReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
+	for za0001 := range z.Results {
+		o, err = z.Results[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Results", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *changesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Results")
+		return
+	}
+	if cap(z.Results) >= int(zb0002) {
+		z.Results = (z.Results)[:zb0002]
+	} else {
+		z.Results = make([]Result, zb0002)
+	}
+	for za0001 := range z.Results {
+		bts, err = z.Results[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Results", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *changesReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Results {
+		s += z.Results[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *changesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.GroupID)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Queries)))
+	for za0001 := range z.Queries {
+		o, err = z.Queries[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Queries", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *changesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.GroupID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "GroupID")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Queries")
+		return
+	}
+	if cap(z.Queries) >= int(zb0002) {
+		z.Queries = (z.Queries)[:zb0002]
+	} else {
+		z.Queries = make([]Query, zb0002)
+	}
+	for za0001 := range z.Queries {
+		bts, err = z.Queries[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Queries", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *changesRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Queries {
+		s += z.Queries[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *reportReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
+	for za0001 := range z.Positions {
+		o, err = z.Positions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Positions", za0001)
+			return
+		}
+	}
+	o = msgp.AppendDuration(o, z.Age)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *reportReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Positions")
+		return
+	}
+	if cap(z.Positions) >= int(zb0002) {
+		z.Positions = (z.Positions)[:zb0002]
+	} else {
+		z.Positions = make([]Position, zb0002)
+	}
+	for za0001 := range z.Positions {
+		bts, err = z.Positions[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Positions", za0001)
+			return
+		}
+	}
+	z.Age, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Age")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *reportReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Positions {
+		s += z.Positions[za0001].Msgsize()
+	}
+	s += msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z reportRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.GroupID)
+	o = msgp.AppendBool(o, z.IsFromHolder)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *reportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.GroupID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "GroupID")
+		return
+	}
+	z.IsFromHolder, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsFromHolder")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z reportRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *wireChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
@@ -104,7 +572,7 @@ func (z *change) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *change) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *wireChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -130,175 +598,7 @@ func (z *change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *change) Msgsize() (s int) {
+func (z *wireChange) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Record.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *syncReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o, err = z.Position.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
-	}
-	o = msgp.AppendBool(o, z.IsCovered)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
-	for za0001 := range z.Changes {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.Changes[za0001].Name)
-		o, err = z.Changes[za0001].Record.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Changes", za0001, "Record")
-			return
-		}
-	}
-	o = msgp.AppendUint64(o, z.BucketFence)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *syncReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Position.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
-	}
-	z.IsCovered, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsCovered")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Changes")
-		return
-	}
-	if cap(z.Changes) >= int(zb0002) {
-		z.Changes = (z.Changes)[:zb0002]
-	} else {
-		z.Changes = make([]change, zb0002)
-	}
-	for za0001 := range z.Changes {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Changes", za0001)
-			return
-		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		z.Changes[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Changes", za0001, "Name")
-			return
-		}
-		bts, err = z.Changes[za0001].Record.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Changes", za0001, "Record")
-			return
-		}
-	}
-	z.BucketFence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BucketFence")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *syncReply) Msgsize() (s int) {
-	s = 1 + z.Position.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Changes {
-		s += 1 + msgp.StringPrefixSize + len(z.Changes[za0001].Name) + z.Changes[za0001].Record.Msgsize()
-	}
-	s += msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *syncRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o, err = z.Since.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
-	o = msgp.AppendUint64(o, uint64(z.Bucket))
-	o = msgp.AppendString(o, z.Start)
-	o = msgp.AppendString(o, z.End)
-	o = msgp.AppendBool(o, z.IsFromHolder)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *syncRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Since.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bucket")
-			return
-		}
-		z.Bucket = record.BucketID(zb0002)
-	}
-	z.Start, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Start")
-		return
-	}
-	z.End, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "End")
-		return
-	}
-	z.IsFromHolder, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsFromHolder")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *syncRequest) Msgsize() (s int) {
-	s = 1 + z.Since.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.BoolSize
 	return
 }

@@ -2,13 +2,10 @@ package changefeed
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/replication/quorum"
 )
 
 const (
@@ -17,8 +14,10 @@ const (
 	// pollTimeout ends a round in which more than P disks of a set neither answer nor fail.
 	pollTimeout = 2 * time.Second
 	// lingerTime is how long a round waits, beyond its quorum, for a quorum of the disks that have been
-	// followed since oldestClock, or for the first cursors of all disks.
+	// followed since its walkClock, or for the first cursors of all disks.
 	lingerTime = 200 * time.Millisecond
+	// maxNodeCalls bounds the calls in flight to one node, so that a paused node accumulates no more.
+	maxNodeCalls = 2 * pollOverlap
 )
 
 // diskFeed is the polling state of one disk.
@@ -28,6 +27,8 @@ type diskFeed struct {
 	boot   uint32
 	// coveredClock is the clock from which every change of the disk has been reported.
 	coveredClock uint64
+	// changeCount is the number of changes between the first cursor at coveredClock and cursor.
+	changeCount int
 	// answeredRound and failedRound are the last rounds in which a call got a voting answer, or did not.
 	answeredRound, failedRound uint64
 }
@@ -37,178 +38,143 @@ type setFeed struct {
 	latestBoots []uint32
 	// gapCount counts the times that a disk of the set started or stopped being followed.
 	gapCount uint64
+	// movingRound is the last round in which a disk answered diskapi.ErrMoving.
+	movingRound uint64
 }
 
-// poll returns once a quorum of every set has answered a call that was sent after poll began.
-// It returns the number of that round.
-func (h *Holder) poll() (uint64, error) {
-	h.mutex.Lock()
-	if h.log.isOverflowing() {
-		h.resetLocked()
-	}
-	h.round++
-	round, startTime := h.round, time.Now()
-	h.isPolling, h.hasNewCursors = true, false
-	oldestClock := h.oldestClock
-	h.oldestClock = 0
-	var idleNodes []layout.NodeIndex
-	for _, node := range h.group.Nodes {
-		if !h.busyNodes[node] {
-			h.busyNodes[node], idleNodes = true, append(idleNodes, node)
-		}
-	}
-	h.mutex.Unlock()
-	for _, node := range idleNodes {
-		h.pollNode(node)
-	}
-	err := h.waitForRound(round, oldestClock)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.isPolling = false
-	if err == nil {
-		h.reportTime = startTime
-		h.startSweepLocked()
-		return round, nil
-	}
-	// The recovery of a lost set may lower its boot numbers. Each round's replies name the superseded boots again.
-	for _, set := range h.sets {
-		clear(set.latestBoots)
-	}
-	return round, err
+// nodeFeed is the polling state of one node.
+type nodeFeed struct {
+	index     layout.NodeIndex
+	callCount int
+	// sentRound is the last round for which the node was called, or zero if that call must be repeated.
+	sentRound uint64
 }
 
-func (h *Holder) waitForRound(round, oldestClock uint64) error {
-	timer := time.NewTimer(pollTimeout)
-	defer timer.Stop()
-	for isLingering, hasExpired := false, false; ; {
+// pollCall asks one node for the changes of all its disks. Its answer counts for every round up to its own,
+// because it is sent after those began.
+type pollCall struct {
+	node    *nodeFeed
+	round   uint64
+	log     *changeLog
+	request diskapi.ChangesRequest
+	// sentFeeds has the state of each disk when the call was prepared.
+	sentFeeds []diskFeed
+}
+
+// prepareCallLocked returns the call that the rounds in flight need of node, or nil.
+func (h *Holder) prepareCallLocked(node *nodeFeed) *pollCall {
+	if len(h.rounds) == 0 || node.sentRound == h.lastRound || node.callCount >= maxNodeCalls {
+		return nil
+	}
+	node.sentRound = h.lastRound
+	node.callCount++
+	disks := h.placement.GetDisks(node.index)
+	call := &pollCall{
+		node: node, round: h.lastRound, log: h.log, sentFeeds: make([]diskFeed, len(disks)),
+		request: diskapi.ChangesRequest{Limit: pollLimit, Cursors: make([]diskapi.DiskCursor, len(disks))},
+	}
+	for index, disk := range disks {
+		call.sentFeeds[index] = h.sets[disk.Set].disks[disk.Index]
+		call.request.Cursors[index] = diskapi.DiskCursor{Disk: disk, Cursor: call.sentFeeds[index].cursor}
+	}
+	return call
+}
+
+// sendCall does nothing if call is nil.
+func (h *Holder) sendCall(call *pollCall) {
+	if call == nil {
+		return
+	}
+	diskapi.Changes.Start(h.client.Transport, call.node.index, &call.request, func(reply *diskapi.ChangesReply, err error) {
 		h.mutex.Lock()
-		pendingCount, err := h.checkRoundLocked(round)
-		shouldLinger := pendingCount > 0 &&
-			(h.hasNewCursors && h.hasUnfollowedNodeLocked() || h.isFollowedLocked(oldestClock, 0) && !h.isFollowedLocked(oldestClock, round))
+		call.node.callCount--
+		if call.log != h.log || !h.applyReplyLocked(call, reply, err) {
+			call.node.sentRound = 0
+		}
+		h.finishRoundsLocked()
+		next := h.prepareCallLocked(call.node)
 		h.mutex.Unlock()
-		switch {
-		case hasExpired || err == nil && !shouldLinger || err != nil && pendingCount < 0:
-			return err
-		case err == nil && !isLingering:
-			isLingering = true
-			timer.Reset(lingerTime)
-		}
-		select {
-		case <-h.progress:
-		case <-timer.C:
-			hasExpired = true
-		case <-h.lifetime.Done():
-			return h.lifetime.Err()
-		}
-	}
-}
-
-// hasUnfollowedNodeLocked reports whether a responsive node's first cursors are yet to arrive.
-func (h *Holder) hasUnfollowedNodeLocked() bool {
-	return slices.ContainsFunc(h.group.Nodes, func(node layout.NodeIndex) bool {
-		disk := h.client.Layout.GetDisks(node)[0]
-		return h.busyNodes[node] && h.sets[disk.Set].disks[disk.Index].coveredClock == 0 && !h.client.Transport.IsSuspect(node)
+		h.sendCall(next)
 	})
 }
 
-var errRoundIncomplete = fmt.Errorf("%w: disks did not answer a poll within %v", quorum.ErrNoQuorum, pollTimeout)
-
-// checkRoundLocked returns an error unless every set has a quorum in round. pendingCount is the number of
-// disks yet to answer, or -1 if some set can no longer reach a quorum.
-func (h *Holder) checkRoundLocked(round uint64) (pendingCount int, err error) {
-	cluster := h.client.Layout
-	for _, set := range h.group.Sets {
-		answeredCount, failedCount := 0, 0
-		for _, disk := range h.sets[set].disks {
-			if disk.answeredRound >= round {
-				answeredCount++
-			} else if disk.failedRound >= round {
-				failedCount++
-			}
-		}
-		if failedCount > cluster.Parity() {
-			return -1, h.client.NewNoQuorumError("report of quorum", set, answeredCount, nil)
-		}
-		if pendingCount += cluster.SetSize() - answeredCount - failedCount; answeredCount < cluster.Quorum() {
-			err = errRoundIncomplete
+// applyReplyLocked returns false if the node must be asked again.
+func (h *Holder) applyReplyLocked(call *pollCall, reply *diskapi.ChangesReply, err error) bool {
+	isComplete := true
+	for index, sent := range call.request.Cursors {
+		if err != nil || len(reply.Results) != len(call.request.Cursors) {
+			disk := &h.sets[sent.Disk.Set].disks[sent.Disk.Index]
+			disk.failedRound = max(disk.failedRound, call.round)
+		} else if !h.applyResultLocked(sent.Disk, &call.sentFeeds[index], &reply.Results[index], call.round) {
+			isComplete = false
 		}
 	}
-	return pendingCount, err
-}
-
-// pollNode sends one call to a node that the caller has marked busy.
-func (h *Holder) pollNode(node layout.NodeIndex) {
-	request := &diskapi.ChangesRequest{Limit: pollLimit}
-	h.mutex.Lock()
-	round, log := h.round, h.log
-	for _, disk := range h.client.Layout.GetDisks(node) {
-		request.Cursors = append(request.Cursors, diskapi.DiskCursor{Disk: disk, Cursor: h.sets[disk.Set].disks[disk.Index].cursor})
-	}
-	h.mutex.Unlock()
-	diskapi.Changes.Start(h.client.Transport, node, request, func(reply *diskapi.ChangesReply, err error) {
-		h.mutex.Lock()
-		needsRepeat := log != h.log || round < h.round
-		for index, sent := range request.Cursors {
-			switch {
-			case log != h.log:
-			case err != nil || len(reply.Results) != len(request.Cursors):
-				h.sets[sent.Disk.Set].disks[sent.Disk.Index].failedRound = round
-			case !h.applyResultLocked(sent, &reply.Results[index], round):
-				needsRepeat = true
-			}
-		}
-		needsRepeat = needsRepeat && h.isPolling
-		h.busyNodes[node] = needsRepeat
-		h.mutex.Unlock()
-		select {
-		case h.progress <- struct{}{}:
-		default:
-		}
-		if needsRepeat {
-			h.pollNode(node)
-		}
-	})
+	return isComplete
 }
 
 // applyResultLocked returns false if the disk must be asked again, from its current position.
-func (h *Holder) applyResultLocked(sent diskapi.DiskCursor, result *diskapi.ChangesResult, round uint64) bool {
-	set := h.sets[sent.Disk.Set]
-	disk := &set.disks[sent.Disk.Index]
-	wasFollowed := sent.Cursor != diskapi.Cursor{}
-	err := result.Failure.Err()
-	if sent.Cursor != disk.cursor || wasFollowed && (errors.Is(err, diskapi.ErrCursorInvalid) || err == nil && (result.HasMore || result.Next.BootID != sent.Cursor.BootID)) {
-		h.stopFollowingLocked(sent.Disk)
+func (h *Holder) applyResultLocked(id layout.DiskID, sent *diskFeed, result *diskapi.ChangesResult, round uint64) bool {
+	set := h.sets[id.Set]
+	disk := &set.disks[id.Index]
+	if sent.coveredClock != disk.coveredClock {
+		// The disk started or stopped being followed while the call was in flight, so the result does not continue its cursor.
 		return false
 	}
-	if err == nil && len(result.State.KnownBoots) == len(set.disks) {
-		for index, boot := range result.State.KnownBoots {
-			if set.latestBoots[index] = max(set.latestBoots[index], boot); set.disks[index].boot < boot {
-				h.stopFollowingLocked(layout.DiskID{Set: sent.Disk.Set, Index: layout.DiskIndex(index)})
-			}
-		}
-		if boot := result.State.KnownBoots[sent.Disk.Index]; result.State.IsVoting && boot == set.latestBoots[sent.Disk.Index] {
-			if disk.cursor == (diskapi.Cursor{}) {
-				h.log.clock++
-				set.gapCount++
-				disk.boot, disk.coveredClock, h.hasNewCursors = boot, h.log.clock, true
-			}
-			now := time.Now()
-			for index := range result.Changes {
-				h.log.addReport(sent.Disk, result.Changes[index].Key, &result.Changes[index].Record, now)
-			}
-			disk.cursor, disk.answeredRound = result.Next, round
-			return true
+	err := result.Failure.Err()
+	if sent.coveredClock != 0 && (errors.Is(err, diskapi.ErrCursorInvalid) || err == nil && (result.HasMore || result.Next.BootID != sent.cursor.BootID)) {
+		h.stopFollowingLocked(id)
+		return false
+	}
+	if errors.Is(err, diskapi.ErrMoving) {
+		set.movingRound = max(set.movingRound, round)
+	}
+	if err != nil || !h.mergeBootsLocked(id, &result.State) {
+		h.stopFollowingLocked(id)
+		disk.failedRound = max(disk.failedRound, round)
+		return true
+	}
+	if disk.coveredClock == 0 {
+		h.log.clock++
+		set.gapCount++
+		disk.boot, disk.coveredClock, disk.cursor = result.State.KnownBoots[id.Index], h.log.clock, result.Next
+		for _, pending := range h.rounds {
+			pending.hasNewCursors = true
 		}
 	}
-	h.stopFollowingLocked(sent.Disk)
-	disk.failedRound = round
+	// Calls overlap and their replies arrive in any order. Each starts at or before the cursor, in the same
+	// log, so the changes that other replies have reported since it was sent are exactly its first ones.
+	if result.Next.Sequence > disk.cursor.Sequence {
+		now := time.Now()
+		for index := disk.changeCount - sent.changeCount; index < len(result.Changes); index++ {
+			h.log.addReport(id, result.Changes[index].Key, &result.Changes[index].Record, now)
+		}
+		disk.cursor, disk.changeCount = result.Next, sent.changeCount+len(result.Changes)
+	}
+	disk.answeredRound = max(disk.answeredRound, round)
 	return true
+}
+
+// mergeBootsLocked stops following the disks whose boots state supersedes. It reports whether disk id, which
+// sent state, votes in its latest known boot.
+func (h *Holder) mergeBootsLocked(id layout.DiskID, state *diskapi.State) bool {
+	set := h.sets[id.Set]
+	if len(state.KnownBoots) != len(set.disks) {
+		return false
+	}
+	for index, boot := range state.KnownBoots {
+		set.latestBoots[index] = max(set.latestBoots[index], boot)
+		if disk := &set.disks[index]; disk.coveredClock != 0 && disk.boot < boot {
+			disk.failedRound = max(disk.failedRound, disk.answeredRound) // Its answers in the rounds in flight no longer count.
+			h.stopFollowingLocked(layout.DiskID{Set: id.Set, Index: layout.DiskIndex(index)})
+		}
+	}
+	return state.IsVoting && state.KnownBoots[id.Index] == set.latestBoots[id.Index]
 }
 
 func (h *Holder) stopFollowingLocked(id layout.DiskID) {
 	set := h.sets[id.Set]
-	if disk := &set.disks[id.Index]; disk.cursor != (diskapi.Cursor{}) {
-		*disk = diskFeed{failedRound: disk.answeredRound} // An answer in the current round no longer counts.
+	if disk := &set.disks[id.Index]; disk.coveredClock != 0 {
+		*disk = diskFeed{failedRound: disk.failedRound}
 		set.gapCount++
 		h.log.forgetHolder(id)
 	}

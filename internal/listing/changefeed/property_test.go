@@ -36,7 +36,9 @@ func (f *testFeed) runRandomHistory(random *rand.Rand) {
 	var unwritten []int
 	for step := range 200 {
 		lateRank, cached := random.IntN(4), &blocks[random.IntN(len(blocks))]
-		f.setHolds(f.matchRequests(diskapi.Changes.ID, lateRank), f.matchRequests(diskapi.Read.ID, random.IntN(4)), f.matchRequests(syncMethod.ID, random.IntN(4)))
+		unreadRank, unresponsiveRank := random.IntN(4), random.IntN(4)
+		f.setHolds(f.matchRequests(diskapi.Changes.ID, lateRank), f.matchRequests(diskapi.Read.ID, unreadRank),
+			f.matchRequests(ChangesMethod.ID, unresponsiveRank), f.matchRequests(reportMethod.ID, unresponsiveRank))
 		switch action := random.IntN(10); {
 		case action < 4:
 			if len(unwritten) == 0 || random.IntN(10) == 0 {
@@ -50,7 +52,7 @@ func (f *testFeed) runRandomHistory(random *rand.Rand) {
 			f.restartNode(lateRank)
 		default:
 			result, err := f.revalidate(cached.positions)
-			if errors.Is(err, ErrNotCovered) {
+			if errors.Is(err, errNotCovered) {
 				cached.positions = f.getPositions()
 				var read *quorum.ReadResult
 				if read, err = reader.Read(f.t.Context(), 0, key, diskapi.DetailRecord); err == nil {

@@ -19,7 +19,7 @@ const standbyWait = 50 * time.Millisecond
 type standby struct {
 	holder    *Holder
 	policy    *hedge.Policy
-	refreshes coalesce.Flights[struct{}, struct{}]
+	refreshes coalesce.Flights[string, struct{}]
 	latest    atomic.Pointer[standbyReport]
 }
 
@@ -37,19 +37,19 @@ func newStandby(holder *Holder) *standby {
 // startRefresh makes the standby poll the disks, unless it just did.
 func (s *standby) startRefresh() {
 	if time.Since(s.latest.Load().time) > maxReportReuse {
-		s.refreshes.Start(struct{}{}, s.refreshPosition)
+		s.refreshes.Start("", s.refreshPosition)
 	}
 }
 
 func (s *standby) refreshPosition() (struct{}, error) {
 	h := s.holder
-	others := slices.DeleteFunc(selectHolders(h.client.Layout, h.client.Transport, h.client.Layout.GetPlacement().GetGroup(h.group.Sets[0])),
+	others := slices.DeleteFunc(selectHolders(h.client.Layout, h.client.Transport, h.group),
 		func(node layout.NodeIndex) bool { return node == h.self })
 	var position Position
 	if len(others) > 0 {
 		// After a failure, reports name no standby.
-		if reply, err := hedge.Call(h.lifetime, s.policy, syncMethod, others, &syncRequest{IsFromHolder: true}); err == nil {
-			position = reply.Position
+		if reply, err := hedge.Call(h.lifetime, s.policy, reportMethod, others, &reportRequest{GroupID: h.group.ID, IsFromHolder: true}); err == nil {
+			position = reply.Positions[0]
 		}
 	}
 	s.latest.Store(&standbyReport{time.Now(), position})
@@ -61,7 +61,7 @@ func (s *standby) addPosition(ctx context.Context, position *Position) {
 	if time.Since(s.latest.Load().time) > maxReportAge {
 		ctx, cancel := context.WithTimeout(ctx, standbyWait)
 		defer cancel()
-		_, _ = s.refreshes.Do(ctx, struct{}{}, s.refreshPosition) // An old position is safe, and at worst not covered.
+		_, _ = s.refreshes.Do(ctx, "", s.refreshPosition) // An old position is safe, and at worst not covered.
 	}
 	latest := s.latest.Load().position
 	position.StandbyNode, position.StandbyFeedID, position.StandbyClock = latest.Node, latest.FeedID, latest.Clock

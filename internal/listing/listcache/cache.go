@@ -15,13 +15,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
-	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/boundary"
 	"shardwalk/internal/listing/changefeed"
+	"shardwalk/internal/listing/revalidation"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/replication/walk"
 )
@@ -33,7 +33,7 @@ const (
 	minCopyBlocks      = 24
 	maxConcurrentWalks = 4
 	maxMarkers         = 1024
-	maxWalkQueues      = 256
+	maxWalkQueues      = 1024
 )
 
 // Options configure a Cache.
@@ -65,30 +65,34 @@ type Cache struct {
 	walker     *walk.Walker
 	boundaries *boundary.Index
 	feed       *changefeed.Client
+	barrier    *revalidation.Barrier[*entry]
 	rewalks    bool
 	metrics    *metrics
 
 	fetchPolicy, walkPolicy *hedge.Policy
 	// blockRecords is the mean number of records in a block.
 	blockRecords int
-	// ownerDepth and copyDepth are how many blocks ahead of a lister are walked, and copied to its gateway.
-	ownerDepth, copyDepth int
-	keepsCopies           bool
+	// readaheadBlocks is the setting that bounds the blocks that are walked ahead of a lister.
+	readaheadBlocks int
+	keepsCopies     bool
 
 	memory     *memoryTier
 	files      *fileTier
 	markers    *lru.Cache[record.BucketID, *marker]
 	walks      *semaphore.Weighted
 	walkQueues *lru.Cache[walkRequest, *walkQueue]
-	// Refreshes as an owner and as a gateway are separate, because a gateway's may wait for the same node's as the owner.
-	ownerRefreshes, copyRefreshes coalesce.Flights[blockKey, *entry]
+	// The roles have separate refreshes, because each may wait for one of the next role on the same node.
+	asGateway, asIntermediary, asOwner role
 
-	// bucketProbes and blockProbes count requests that may be a listing's only page, at the gateway and at the owner.
-	bucketProbes *requestCounter[record.BucketID]
-	blockProbes  *requestCounter[blockKey]
-	// sliceFetches counts a gateway's requests for parts of a block, and announcements its requests to walk one ahead.
-	sliceFetches  *requestCounter[blockKey]
-	announcements *requestCounter[announcement]
+	// bucketRequests and blockRequests count this gateway's recent requests, and optionalFetches those that
+	// this owner could decline.
+	bucketRequests                 *requestCounter[record.BucketID]
+	blockRequests, optionalFetches *requestCounter[blockKey]
+	// readaheads and prefetches suppress the repetition of recent ones.
+	readaheads *requestCounter[readahead]
+	prefetches *requestCounter[prefetch]
+	// tombstonePages has the single pages that recently passed many deleted keys.
+	tombstonePages *lru.Cache[walk.Range, struct{}]
 }
 
 // New returns a cache and registers it as an owner. Background work ends with lifetime.
@@ -97,27 +101,27 @@ func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
 	client := options.Client
 	cache := &Cache{
 		lifetime: lifetime, client: client, self: options.Self, walker: options.Walker, boundaries: options.Boundaries, rewalks: options.Rewalks,
-		feed:         changefeed.NewClient(lifetime, client.Layout, client.Transport),
+		feed:         changefeed.NewClient(lifetime, client.Layout, client.Transport, options.Self),
 		fetchPolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 500 * time.Millisecond},
-		walkPolicy:   &hedge.Policy{Transport: client.Transport, MinDelay: 300 * time.Millisecond},
-		blockRecords: boundary.SamplesPerBlock * client.Layout.SampleSpacing(),
-		memory:       newMemoryTier(options.MemoryBytes), walks: semaphore.NewWeighted(maxConcurrentWalks),
-		bucketProbes: newRequestCounter[record.BucketID](2 * time.Second), blockProbes: newRequestCounter[blockKey](10 * time.Second),
-		sliceFetches: newRequestCounter[blockKey](2 * time.Second), announcements: newRequestCounter[announcement](time.Second),
+		walkPolicy:   &hedge.Policy{Transport: client.Transport, MinDelay: 500 * time.Millisecond},
+		blockRecords: boundary.SamplesPerBlock * client.Layout.SampleSpacing(), readaheadBlocks: options.ReadaheadBlocks,
+		memory: newMemoryTier(options.MemoryBytes), walks: semaphore.NewWeighted(maxConcurrentWalks),
+		bucketRequests: newRequestCounter[record.BucketID](bucketRequestPeriod), blockRequests: newRequestCounter[blockKey](blockRequestPeriod),
+		optionalFetches: newRequestCounter[blockKey](optionalFetchPeriod),
+		readaheads:      newRequestCounter[readahead](time.Second), prefetches: newRequestCounter[prefetch](time.Second),
 	}
+	cache.barrier = revalidation.NewBarrier(cache.exchangeChanges)
+	cache.asGateway.refresh, cache.asIntermediary.refresh, cache.asOwner.refresh = cache.refreshCopy, cache.refreshFromOwner, cache.refreshOwned
 	cache.markers, _ = lru.New[record.BucketID, *marker](maxMarkers) // It fails only for a size below 1.
 	cache.walkQueues, _ = lru.New[walkRequest, *walkQueue](maxWalkQueues)
-	capacityBlocks := float64(options.MemoryBytes) / float64(cache.blockRecords*typicalEntryBytes)
-	cache.keepsCopies = capacityBlocks >= minCopyBlocks
-	cache.ownerDepth = min(options.ReadaheadBlocks, int(capacityBlocks*float64(len(client.Layout.GetPlacement().StorageNodes()))/8))
-	if cache.keepsCopies {
-		cache.copyDepth = min((cache.ownerDepth+3)/4, int(capacityBlocks)/minCopyBlocks)
-	}
+	cache.tombstonePages, _ = lru.New[walk.Range, struct{}](maxWalkQueues)
+	cache.keepsCopies = options.MemoryBytes >= int64(minCopyBlocks*cache.blockRecords*typicalEntryBytes)
 	cache.metrics = newMetrics(options.Registerer, cache)
 	cache.files = newFileTier(&options, cache.metrics)
 	go cache.files.runSaver(lifetime)
 	fetchMethod.Handle(mux, cache.serveFetch)
-	prepareMethod.HandleInline(mux, cache.servePrepare)
+	prefetchMethod.HandleInline(mux, cache.servePrefetch)
+	cache.feed.RegisterIntermediary(mux)
 	walkMethod.Handle(mux, cache.serveWalk)
 	return cache
 }
@@ -139,7 +143,8 @@ func (c *Cache) Drop() {
 	c.memory.clear()
 	c.files.shrink(0)
 	c.boundaries.Clear()
-	c.announcements.clear()
+	c.readaheads.clear()
+	c.prefetches.clear()
 }
 
 // GetSizes returns the bytes of blocks in memory and on disk.
@@ -148,7 +153,7 @@ func (c *Cache) GetSizes() (memoryBytes, fileBytes int64) {
 }
 
 type metrics struct {
-	walks, sharedWalks, revalidations, uncovered, copyFetches, sliceFetches, fileLoads, fileErrors prometheus.Counter
+	walks, sharedWalks, barriers, revalidations, uncovered, copyFetches, sliceFetches, fileLoads, fileErrors prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, cache *Cache) *metrics {
@@ -163,7 +168,8 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) *metrics {
 	return &metrics{
 		walks:         newCounter("block_walks", "Blocks that this node walked as their owner."),
 		sharedWalks:   newCounter("shared_walks", "Fresh walks that this node ran for one or more concurrent pages."),
-		revalidations: newCounter("block_revalidations", "Blocks and page slices brought up to date from the change feed."),
+		barriers:      newCounter("barriers", "Calls to the change feed, each for one or more blocks."),
+		revalidations: newCounter("block_revalidations", "Blocks brought up to date from the change feed."),
 		uncovered:     newCounter("uncovered_revalidations", "Revalidations that the change feed could not answer."),
 		copyFetches:   newCounter("block_fetches", "Whole blocks that this node fetched from their owners."),
 		sliceFetches:  newCounter("slice_fetches", "Page slices that this node fetched from the owners of their blocks."),

@@ -28,12 +28,7 @@ func newRequestCounter[Key comparable](period time.Duration) *requestCounter[Key
 }
 
 // add counts a request and returns the key's requests in this period and the previous one.
-func (r *requestCounter[Key]) add(key Key) int { return r.increase(key, 1) }
-
-// get is add without a request.
-func (r *requestCounter[Key]) get(key Key) int { return r.increase(key, 0) }
-
-func (r *requestCounter[Key]) increase(key Key, increment int) int {
+func (r *requestCounter[Key]) add(key Key) int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	count, _ := r.counts.Get(key)
@@ -42,7 +37,7 @@ func (r *requestCounter[Key]) increase(key Key, increment int) int {
 	} else if age >= r.period {
 		count = requestCount{periodStart: count.periodStart.Add(r.period), previous: count.current}
 	}
-	count.current += increment
+	count.current++
 	r.counts.Add(key, count)
 	return count.current + count.previous
 }

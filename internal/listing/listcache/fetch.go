@@ -2,26 +2,58 @@ package listcache
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/listing/boundary"
+	"shardwalk/internal/replication/walk"
 )
 
-func (c *Cache) selectOwners(key blockKey) []layout.NodeIndex {
-	cluster := c.client.Layout
-	return hedge.SelectNodes(c.client.Transport, cluster.GetPlacement().StorageNodes(), cluster.HashName(uint64(key.bucket), key.start), cluster.Parity()+2)
+func (c *Cache) hashKey(key blockKey) uint64 {
+	return c.client.Layout.HashName(uint64(key.bucket), key.start)
 }
 
-// fetch asks a block's owner, or the next in rendezvous order. It fails with ErrNotWorthwhile if the owner declines a probe.
-func (c *Cache) fetch(ctx context.Context, request *fetchRequest) (*entry, error) {
-	reply, err := hedge.Call(ctx, c.fetchPolicy, fetchMethod, c.selectOwners(getSpanKey(request.getSpan())), request)
+func (c *Cache) selectOwners(key blockKey) []layout.NodeIndex {
+	return hedge.SelectNodes(c.client.Transport, c.client.Layout.GetPlacement().StorageNodes(), c.hashKey(key), c.client.Layout.Parity()+2)
+}
+
+// selectIntermediaries returns the nodes that pass a block from its owner to this gateway. In a large cluster
+// they spare the owner from sending it to every gateway. Otherwise there are none.
+func (c *Cache) selectIntermediaries(key blockKey) []layout.NodeIndex {
+	// With the same hash, the owner would also be the intermediary of its own neighbors.
+	return hedge.SelectIntermediaries(c.client.Transport, c.client.Layout, c.self, ^c.hashKey(key))
+}
+
+func newFetchRequest(span boundary.Span, epoch uint64) *fetchRequest {
+	return &fetchRequest{Bucket: span.Bucket, Start: span.Start, End: span.End, Epoch: epoch}
+}
+
+// fetchCopy asks the first of intermediaries for a whole block, and then its owners.
+func (c *Cache) fetchCopy(span boundary.Span, epoch uint64, intermediaries []layout.NodeIndex) (*entry, error) {
+	c.metrics.copyFetches.Inc()
+	intermediaries = intermediaries[:min(len(intermediaries), 1)]
+	request := newFetchRequest(span, epoch)
+	reply, err := hedge.CallEach(c.lifetime, c.fetchPolicy, fetchMethod, slices.Concat(intermediaries, c.selectOwners(getSpanKey(span))), func(rank int) *fetchRequest {
+		request.IsForIntermediary = rank < len(intermediaries)
+		return request
+	})
 	if err != nil {
 		return nil, err
 	}
-	if reply.Entry == nil {
-		return nil, ErrNotWorthwhile
-	}
 	reply.Entry.refreshTime = time.Now().Add(-reply.Age)
 	return reply.Entry, nil
+}
+
+// fetchSlice asks the owner of span for the part that query needs. The result has no Block if the owner declines.
+func (c *Cache) fetchSlice(ctx context.Context, span boundary.Span, query *Query, isOptional bool) (walk.Objects, error) {
+	c.metrics.sliceFetches.Inc()
+	request := newFetchRequest(span, query.Epoch)
+	request.Slice, request.IsOptional = query.getWalkRequest(), isOptional
+	reply, err := hedge.Call(ctx, c.fetchPolicy, fetchMethod, c.selectOwners(getSpanKey(span)), request)
+	if err != nil || reply.Entry == nil {
+		return walk.Objects{}, err
+	}
+	return reply.Entry.getObjects(), nil
 }

@@ -2,138 +2,133 @@ package listcache
 
 import (
 	"context"
-	"errors"
 
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/block"
 	"shardwalk/internal/listing/boundary"
-	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/replication/walk"
 )
 
 const (
-	// minBucketProbes is the number of a bucket's recent probes from which a gateway asks owners for them.
-	minBucketProbes = 8
-	// minSliceFetches is the number of recent slices of a block from which a gateway copies all of it.
-	minSliceFetches = 3
-	// maxSplitHops bounds the pieces of an oversized range that a request passes through to reach its position.
-	maxSplitHops = 3
-	// maxJoinedEntries bounds the entries that a page copies to join the slices of two blocks.
-	maxJoinedEntries = 2048
+	// A block costs about as much as the walks of minPassPages small pages, or of pages with a
+	// minPassBlockShare-th of its entries in all.
+	minPassPages      = 4
+	minPassBlockShare = 16
+	// maxDensePageBlocks is the number of blocks up to which a page with a delimiter reads fewer records from
+	// them than from a walk that seeks past its common prefixes.
+	maxDensePageBlocks = 3
 )
 
-// ErrNotWorthwhile means that a fresh walk is the cheaper way to answer the query. It is not a failure.
-var ErrNotWorthwhile = errors.New("no block is worth walking for the query")
+// History is what a gateway knows about the pass of a page. It affects only speed.
+type History struct {
+	// PageCount is the number of earlier pages, each of about PageSize entries.
+	PageSize, PageCount int
+	PageStart           string
+	// IsSticky is set if this gateway served the previous page, which started at PreviousStart.
+	IsSticky      bool
+	PreviousStart string
+}
 
-// Access is what a gateway knows about the lister behind a query. It affects only speed.
-type Access uint8
-
-// The kinds of access.
-const (
-	// AccessProbe may be a listing's only page.
-	AccessProbe Access = iota
-	// AccessRoaming continues a pass whose previous page another gateway served.
-	AccessRoaming
-	// AccessSticky continues a pass whose previous page this gateway served.
-	AccessSticky
-)
-
-// Query asks for the objects of a bucket from Start on.
+// Query asks for the next part of a page. The caller uses one Query for all parts of the page.
 type Query struct {
-	Bucket record.BucketID
-	// Start is less than End, where the listing ends.
-	Start, End string
-	// EntryCount is the number of objects that the caller expects to use.
+	walk.Range
+	// EntryCount is the number of keys and common prefixes that the page still needs.
 	EntryCount int
 	// Epoch is from TakeEpoch. Zero asks for the state after the call began.
-	Epoch  uint64
-	Access Access
-	// ListedCount estimates the objects that the pass has listed so far. Readahead grows with it.
-	ListedCount int
-	// IsSparse is set if the caller skips common prefixes, and so wants no block unless the range is short.
-	IsSparse bool
+	Epoch uint64
+	History
+
+	// blockCount is the number of blocks that the page has passed.
+	blockCount int
+}
+
+func (q *Query) getWalkRequest() *walkRequest {
+	return &walkRequest{Range: q.Range, EntryCount: q.EntryCount}
+}
+
+func (q *Query) getPageRange() walk.Range {
+	pageRange := q.Range
+	pageRange.Start = q.PageStart
+	return pageRange
+}
+
+// IsLongPass reports whether a pass has listed enough to justify an epoch and blocks of its own.
+func (c *Cache) IsLongPass(history *History) bool {
+	return history.PageCount >= minPassPages || history.PageCount*history.PageSize*minPassBlockShare >= c.blockRecords
 }
 
 // Get returns a block that contains query.Start, and that may start earlier and end before or after query.End.
-func (c *Cache) Get(ctx context.Context, query *Query) (walk.Objects, error) {
-	if query.Epoch == 0 && c.rewalks {
-		return walk.Objects{}, ErrNotWorthwhile
-	}
-	found := c.memory.find(query.Bucket, query.Start)
-	if found != nil && query.IsSparse && found.Block.End < query.End {
-		found = nil
-	}
-	c.readAhead(query, found)
-	found, err := c.findEntry(ctx, query, found)
-	if err != nil {
-		return walk.Objects{}, err
-	}
-	if query.Epoch != 0 {
-		_, err = c.feed.CheckQuorum(ctx)
-		return walk.Objects{Block: found.Block, BucketFence: found.BucketFence}, err
-	}
-	current, err := c.revalidate(ctx, c.slicePage(query, found), 0)
-	if errors.Is(err, changefeed.ErrNotCovered) {
-		// An epoch taken now proves freshness too, and all listers then share one new walk of the block.
-		withEpoch := *query
-		if withEpoch.Epoch, err = c.TakeEpoch(ctx, query.Bucket); err == nil {
-			return c.Get(ctx, &withEpoch)
-		}
-	}
-	if err != nil {
-		return walk.Objects{}, err
-	}
-	return walk.Objects{Block: current.Block, BucketFence: current.BucketFence}, nil
-}
-
-// slicePage returns the part of found that query needs. It continues into the next block if that is in memory,
-// so that a page across a boundary also needs only one revalidation.
-func (c *Cache) slicePage(query *Query, found *entry) *entry {
-	part, next := *found, *query
-	part.Block = found.Block.Slice(query.Start, query.End, query.EntryCount)
-	if next.Start = found.Block.End; part.Block.End < next.Start || next.Start >= query.End || query.EntryCount > maxJoinedEntries {
-		return &part
-	}
-	following := c.memory.get(blockKey{query.Bucket, next.Start})
-	if !following.satisfies(0) {
-		return &part
-	}
-	if positions := changefeed.MergePositions(found.Positions, following.Positions); positions != nil {
-		c.readAhead(&next, following)
-		rest := following.Block.Slice(next.Start, query.End, query.EntryCount-part.Block.Count())
-		part.Block, part.Positions = block.Concatenate([]*block.Block{part.Block, rest}), positions
-		part.BucketFence = max(found.BucketFence, following.BucketFence)
-	}
-	return &part
-}
-
-// findEntry returns an entry that contains query.Start and satisfies query.Epoch. local is the one in memory, or nil.
-func (c *Cache) findEntry(ctx context.Context, query *Query, local *entry) (*entry, error) {
-	if local.satisfies(query.Epoch) {
-		return local, nil
-	}
-	if query.Access == AccessProbe && c.bucketProbes.add(query.Bucket) < minBucketProbes {
-		return nil, ErrNotWorthwhile
+// It returns no Block if a walk is the cheaper way to answer the query.
+func (c *Cache) Get(ctx context.Context, query *Query) (objects walk.Objects, err error) {
+	local := c.memory.find(query.Bucket, query.Start)
+	inputs := c.countRequest(query, local)
+	// The first decision needs no call, so that a lone request fetches no boundaries.
+	if selectRoute(inputs) == routeWalk {
+		return walk.Objects{}, nil
 	}
 	span, err := c.locate(ctx, query.Bucket, query.Start, local)
 	if err != nil {
-		return nil, err
+		return walk.Objects{}, err
 	}
-	if query.IsSparse && span.End < query.End {
-		// A directory that straddles one boundary is as cheap as any other.
-		if next, err := c.boundaries.Locate(ctx, query.Bucket, span.End); err != nil || next.End < query.End {
-			return nil, errors.Join(ErrNotWorthwhile, err)
-		}
+	if !inputs.isLongPass || local == nil {
+		inputs.blockRequests = c.blockRequests.add(getSpanKey(span))
 	}
-	for hopCount := 1; ; hopCount++ {
-		found, err := c.fetchSpan(ctx, query, span, local != nil)
-		if err != nil || found.Block.Contains(query.Start) {
-			return found, err
-		}
-		if span.Start, local = found.Block.End, nil; hopCount >= maxSplitHops {
-			span.Start = query.Start
-		}
+	if inputs.skipsManyBlocks, err = c.skipsManyPrefixes(ctx, query, span, local); err != nil {
+		return walk.Objects{}, err
 	}
+	selected := selectRoute(inputs)
+	if selected == routeWalk {
+		return walk.Objects{}, nil
+	}
+	c.readAhead(query, span, inputs)
+	if objects, err = c.readSpan(ctx, query, span, selected); err == nil && query.Epoch != 0 {
+		_, err = c.feed.CheckQuorum(ctx) // Without an epoch, the barrier has found a quorum in every set (I3).
+	}
+	if !inputs.isLongPass && !inputs.hasDelimiter && query.blockCount >= maxPageBlocks && query.PageSize < c.blockRecords {
+		c.tombstonePages.Add(query.getPageRange(), struct{}{})
+	}
+	return objects, err
+}
+
+// countRequest returns the inputs that need no boundaries.
+func (c *Cache) countRequest(query *Query, local *entry) routeInputs {
+	inputs := routeInputs{
+		canProveFreshness: query.Epoch != 0 || !c.rewalks, isLongPass: query.Epoch != 0 || c.IsLongPass(&query.History), isSticky: query.IsSticky,
+		pageSize: query.PageSize, hasDelimiter: query.Delimiter != "", blockCount: query.blockCount, hasCopy: local != nil, keepsCopies: c.keepsCopies,
+	}
+	if !inputs.isLongPass {
+		inputs.bucketRequests, inputs.skipsManyBlocks = c.bucketRequests.add(query.Bucket), c.tombstonePages.Contains(query.getPageRange())
+	}
+	return inputs
+}
+
+// skipsManyPrefixes reports whether the common prefixes of a page are expected to hold many blocks. span
+// contains the query's start, and local is the gateway's copy of it, or nil.
+func (c *Cache) skipsManyPrefixes(ctx context.Context, query *Query, span boundary.Span, local *entry) (bool, error) {
+	if query.Delimiter == "" || query.blockCount > 0 || span.End >= query.End || local != nil && query.getWalkRequest().getWindow().Advance(local.Block).IsEmpty() {
+		return false, nil
+	}
+	isLongDirectory, err := c.hasMoreBlocks(ctx, query.Bucket, span.End, query.End, maxPageBlocks-1)
+	switch {
+	case err != nil || !isLongDirectory || query.PageCount == 0 || query.PageSize < minLargePageSize:
+		return isLongDirectory, err
+	case query.IsSticky:
+		return c.hasMoreBlocks(ctx, query.Bucket, query.PreviousStart, query.Start, maxDensePageBlocks)
+	default:
+		return false, nil
+	}
+}
+
+// hasMoreBlocks reports whether [start, end) touches more than maxCount blocks.
+func (c *Cache) hasMoreBlocks(ctx context.Context, bucket record.BucketID, start, end string, maxCount int) (bool, error) {
+	for count := 0; count < maxCount && start < end; count++ {
+		span, err := c.boundaries.Locate(ctx, bucket, start)
+		if err != nil {
+			return false, err
+		}
+		start = span.End
+	}
+	return start < end, nil
 }
 
 // locate returns the span of local, or if that is nil, the span that contains name.
@@ -144,16 +139,28 @@ func (c *Cache) locate(ctx context.Context, bucket record.BucketID, name string,
 	return c.boundaries.Locate(ctx, bucket, name)
 }
 
-// fetchSpan returns the block that starts span, or only a slice of it if the gateway is unlikely to need the rest.
-func (c *Cache) fetchSpan(ctx context.Context, query *Query, span boundary.Span, isLocal bool) (*entry, error) {
-	// A page that skips common prefixes may ask for the whole block, and each such slice costs as much as a copy.
-	mayCopy := query.Access == AccessRoaming || query.EntryCount >= c.blockRecords
-	if c.keepsCopies && (isLocal || query.Access == AccessSticky || mayCopy && c.sliceFetches.add(getSpanKey(span)) >= minSliceFetches) {
-		return c.obtain(ctx, &c.copyRefreshes, c.refreshCopy, span, query.Epoch)
+// locateAfter returns the next span on the way to name after a block that ends at or before it. A range that
+// is too large for one block consists of several, each of which starts where the previous one ends.
+func (c *Cache) locateAfter(ctx context.Context, bucket record.BucketID, name string, previous *block.Block) (boundary.Span, error) {
+	span, err := c.boundaries.Locate(ctx, bucket, name)
+	span.Start = max(span.Start, previous.End)
+	return span, err
+}
+
+// readSpan reads the query's start, which span contains, by a route other than routeWalk.
+func (c *Cache) readSpan(ctx context.Context, query *Query, span boundary.Span, selected route) (objects walk.Objects, err error) {
+	for err == nil {
+		blockCount := 1
+		if selected == routeCopy {
+			objects, blockCount, err = c.readWindow(ctx, &c.asGateway, span, query.getWalkRequest().getWindow(), query.Epoch)
+		} else {
+			objects, err = c.fetchSlice(ctx, span, query, selected == routeOptionalSlice)
+		}
+		if err != nil || objects.Block == nil || objects.Block.Contains(query.Start) {
+			query.blockCount += blockCount
+			return objects, err
+		}
+		span, err = c.locateAfter(ctx, query.Bucket, query.Start, objects.Block)
 	}
-	c.metrics.sliceFetches.Inc()
-	return c.fetch(ctx, &fetchRequest{
-		Bucket: span.Bucket, Start: span.Start, End: span.End, Epoch: query.Epoch,
-		SliceStart: query.Start, SliceEnd: min(query.End, block.EndOfBucket), SliceCount: query.EntryCount, IsProbe: query.Access == AccessProbe,
-	})
+	return walk.Objects{}, err
 }

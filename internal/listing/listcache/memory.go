@@ -1,21 +1,38 @@
 package listcache
 
 import (
+	"cmp"
 	"container/list"
 	"sync"
 
 	"github.com/google/btree"
 
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/boundary"
 )
 
 // blockKey identifies a block. Nodes that disagree on where it ends still share it.
 type blockKey struct {
-	bucket record.BucketID
-	start  string
+	scope
+	start string
 }
 
-func (e *entry) getKey() blockKey { return blockKey{e.Bucket, e.Block.Start} }
+// scope identifies the entries that can stand in for each other.
+type scope struct {
+	bucket  record.BucketID
+	excerpt excerptKind
+}
+
+func (k *blockKey) isLess(other *blockKey) bool {
+	if k.scope == other.scope {
+		return k.start < other.start
+	}
+	return cmp.Or(cmp.Compare(k.bucket, other.bucket), k.excerpt.compare(other.excerpt)) < 0
+}
+
+func getSpanKey(span boundary.Span) blockKey { return blockKey{scope{bucket: span.Bucket}, span.Start} }
+
+func (e *entry) getKey() blockKey { return blockKey{scope{e.Bucket, e.excerpt}, e.Block.Start} }
 
 // entryOverhead is the size of an entry and its index items, and positionSize that of a changefeed.Position.
 const entryOverhead, positionSize = 256, 56
@@ -42,17 +59,20 @@ type memoryTier struct {
 }
 
 func newMemoryTier(capacity int64) *memoryTier {
-	return &memoryTier{capacity: capacity, ordered: btree.NewG(16, func(a, b memoryItem) bool {
-		return a.key.bucket < b.key.bucket || a.key.bucket == b.key.bucket && a.key.start < b.key.start
-	})}
+	return &memoryTier{capacity: capacity, ordered: btree.NewG(16, func(a, b memoryItem) bool { return a.key.isLess(&b.key) })}
 }
 
-// find returns the entry whose block contains name and starts closest to it, or nil.
-func (m *memoryTier) find(bucket record.BucketID, name string) (found *entry) {
+// find is findInScope for the shared blocks of bucket.
+func (m *memoryTier) find(bucket record.BucketID, name string) *entry {
+	return m.findInScope(scope{bucket: bucket}, name)
+}
+
+// findInScope returns the entry whose block starts closest before name, if it contains name, or else nil.
+func (m *memoryTier) findInScope(searched scope, name string) (found *entry) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.ordered.DescendLessOrEqual(memoryItem{key: blockKey{bucket, name}}, func(item memoryItem) bool {
-		if candidate := item.element.Value.(*entry); candidate.Bucket == bucket && candidate.Block.Contains(name) {
+	m.ordered.DescendLessOrEqual(memoryItem{key: blockKey{searched, name}}, func(item memoryItem) bool {
+		if candidate := item.element.Value.(*entry); item.key.scope == searched && candidate.Block.Contains(name) {
 			found = candidate
 			m.recency.MoveToFront(item.element)
 		}
@@ -63,7 +83,7 @@ func (m *memoryTier) find(bucket record.BucketID, name string) (found *entry) {
 
 // get returns the entry whose block starts at key, or nil.
 func (m *memoryTier) get(key blockKey) *entry {
-	if found := m.find(key.bucket, key.start); found != nil && found.Block.Start == key.start {
+	if found := m.findInScope(key.scope, key.start); found != nil && found.Block.Start == key.start {
 		return found
 	}
 	return nil
@@ -75,6 +95,27 @@ func (m *memoryTier) put(added *entry) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.putLocked(added)
+}
+
+// update replaces the entry with the key of refreshed, unless there is none or it is more recent.
+func (m *memoryTier) update(refreshed *entry) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if item, exists := m.ordered.Get(memoryItem{key: refreshed.getKey()}); exists {
+		if current := item.element.Value.(*entry); current.Stamp <= refreshed.Stamp && !current.refreshTime.After(refreshed.refreshTime) {
+			m.putLocked(refreshed)
+		}
+	}
+}
+
+func (m *memoryTier) remove(key blockKey) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.removeLocked(key)
+}
+
+func (m *memoryTier) putLocked(added *entry) {
 	m.removeLocked(added.getKey())
 	m.ordered.ReplaceOrInsert(memoryItem{added.getKey(), m.recency.PushFront(added)})
 	for m.size += added.getMemorySize(); m.size > m.capacity && m.recency.Len() > 1; {
@@ -100,4 +141,11 @@ func (m *memoryTier) getSize() int64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.size
+}
+
+// getMeanBlockSize returns the mean size of the entries, or minSize if that is greater.
+func (m *memoryTier) getMeanBlockSize(minSize int64) int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return max(minSize, m.size/int64(max(1, m.recency.Len())))
 }

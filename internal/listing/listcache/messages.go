@@ -12,15 +12,14 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple entry fetchRequest fetchReply walkRequest
+//msgp:tuple entry fetchRequest fetchReply walkRequest walkReply
 //msgp:replace record.BucketID with:uint64
 
 var (
 	fetchMethod = rpc.Method[fetchRequest, fetchReply]{ID: 72, Lane: rpc.LaneBulk, Timeout: 15 * time.Second}
-	// prepareMethod makes an owner start on a block that a lister will soon need. The reply is empty.
-	prepareMethod = rpc.Method[fetchRequest, fetchReply]{ID: 73, Timeout: 5 * time.Second}
-	// walkMethod's reply has no Block if no shared walk covered the request's start.
-	walkMethod = rpc.Method[walkRequest, walk.Objects]{ID: 75, Lane: rpc.LaneBulk, Timeout: 5 * time.Second}
+	// prefetchMethod makes an owner start on a block that a lister will soon need. The reply is empty.
+	prefetchMethod = rpc.Method[fetchRequest, fetchReply]{ID: 73, Timeout: 5 * time.Second}
+	walkMethod     = rpc.Method[walkRequest, walkReply]{ID: 75, Lane: rpc.LaneBulk, Timeout: 5 * time.Second}
 )
 
 // entry is a block and the proof of its freshness. It is immutable. Its encoding is also the content of a saved file.
@@ -34,30 +33,43 @@ type entry struct {
 	BucketFence uint64
 	// refreshTime is when Positions were current, on the local monotonic clock. It affects only speed.
 	refreshTime time.Time `msg:"-"`
+	// excerpt is zero for a shared block. Excerpts stay in the memory of the node that walked them.
+	excerpt excerptKind `msg:"-"`
 }
+
+// GetBlock implements revalidation.Copy.
+func (e *entry) GetBlock() *block.Block { return e.Block }
 
 // fetchRequest asks a block's owner for the block that starts at Start.
 type fetchRequest struct {
 	Bucket     record.BucketID
 	Start, End string
-	// Epoch is the least stamp. Zero asks for a block that was refreshed recently.
+	// Epoch is the least stamp. Zero asks for a whole block that was refreshed recently, or for a slice as of after the request.
 	Epoch uint64
-	// SliceCount, if not zero, limits the reply as block.Block.Slice does.
-	SliceStart, SliceEnd string
-	SliceCount           int
-	// IsProbe asks the owner to walk the block only if it is requested often.
-	IsProbe bool
+	// Slice, if not nil, limits the reply to the entries that it asks for. Its Start need not be in the block.
+	Slice *walkRequest
+	// IsOptional lets the owner decline to walk a block that is rarely requested.
+	IsOptional bool
+	// IsForIntermediary asks the node for a copy, which it fetches from the owner.
+	IsForIntermediary bool
 }
 
 type fetchReply struct {
-	// Entry is nil if the owner declined a probe.
+	// Entry is nil if the owner declined.
 	Entry *entry
 	// Age is the time since the entry was refreshed.
 	Age time.Duration
 }
 
-// walkRequest holds the arguments of walk.Walker.WalkObjects.
+// walkRequest asks for the first EntryCount keys and common prefixes of Range.
 type walkRequest struct {
-	Range       walk.Range
-	RecordCount int
+	Range      walk.Range
+	EntryCount int
+}
+
+type walkReply struct {
+	// Objects has no Block if no shared walk covered the request's start.
+	Objects walk.Objects
+	// HasManyTombstones is set if reaching the entries took a walk of many more records.
+	HasManyTombstones bool
 }

@@ -193,16 +193,26 @@ func (z *fetchReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *fetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendString(o, z.Start)
 	o = msgp.AppendString(o, z.End)
 	o = msgp.AppendUint64(o, z.Epoch)
-	o = msgp.AppendString(o, z.SliceStart)
-	o = msgp.AppendString(o, z.SliceEnd)
-	o = msgp.AppendInt(o, z.SliceCount)
-	o = msgp.AppendBool(o, z.IsProbe)
+	if z.Slice == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Slice.Range.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Slice", "Range")
+			return
+		}
+		o = msgp.AppendInt(o, z.Slice.EntryCount)
+	}
+	o = msgp.AppendBool(o, z.IsOptional)
+	o = msgp.AppendBool(o, z.IsForIntermediary)
 	return
 }
 
@@ -214,8 +224,8 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -242,24 +252,45 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
-	z.SliceStart, bts, err = msgp.ReadStringBytes(bts)
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Slice = nil
+	} else {
+		if z.Slice == nil {
+			z.Slice = new(walkRequest)
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slice")
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.Slice.Range.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slice", "Range")
+			return
+		}
+		z.Slice.EntryCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slice", "EntryCount")
+			return
+		}
+	}
+	z.IsOptional, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "SliceStart")
+		err = msgp.WrapError(err, "IsOptional")
 		return
 	}
-	z.SliceEnd, bts, err = msgp.ReadStringBytes(bts)
+	z.IsForIntermediary, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "SliceEnd")
-		return
-	}
-	z.SliceCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SliceCount")
-		return
-	}
-	z.IsProbe, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsProbe")
+		err = msgp.WrapError(err, "IsForIntermediary")
 		return
 	}
 	o = bts
@@ -268,7 +299,59 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *fetchRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.SliceStart) + msgp.StringPrefixSize + len(z.SliceEnd) + msgp.IntSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.Uint64Size
+	if z.Slice == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Slice.Range.Msgsize() + msgp.IntSize
+	}
+	s += msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *walkReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Objects.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Objects")
+		return
+	}
+	o = msgp.AppendBool(o, z.HasManyTombstones)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *walkReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Objects.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Objects")
+		return
+	}
+	z.HasManyTombstones, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasManyTombstones")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *walkReply) Msgsize() (s int) {
+	s = 1 + z.Objects.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -282,7 +365,7 @@ func (z *walkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Range")
 		return
 	}
-	o = msgp.AppendInt(o, z.RecordCount)
+	o = msgp.AppendInt(o, z.EntryCount)
 	return
 }
 
@@ -303,9 +386,9 @@ func (z *walkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Range")
 		return
 	}
-	z.RecordCount, bts, err = msgp.ReadIntBytes(bts)
+	z.EntryCount, bts, err = msgp.ReadIntBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "RecordCount")
+		err = msgp.WrapError(err, "EntryCount")
 		return
 	}
 	o = bts

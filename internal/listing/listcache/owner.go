@@ -12,38 +12,53 @@ import (
 )
 
 const (
-	// minBlockProbes is the number of recent probes from which walking a block is cheaper than walking for each.
-	minBlockProbes = 4
+	// minOptionalFetches is the number of a block's optional fetches, within one to two optionalFetchPeriods,
+	// from which walking it is cheaper than a walk for each.
+	minOptionalFetches  = 4
+	optionalFetchPeriod = 30 * time.Second
 	// maxBlockFactor times the mean block is the size at which a walk stops. The rest of its range becomes another block.
 	maxBlockFactor = 4
+	// maxBlockBytes is the same limit for long keys.
+	maxBlockBytes = 4 << 20
 )
 
 func (r *fetchRequest) getSpan() boundary.Span {
 	return boundary.Span{Bucket: r.Bucket, Start: r.Start, End: r.End}
 }
 
+func (c *Cache) getRole(request *fetchRequest) *role {
+	if request.IsForIntermediary {
+		return &c.asIntermediary
+	}
+	return &c.asOwner
+}
+
 func (c *Cache) serveFetch(ctx context.Context, request *fetchRequest) (*fetchReply, error) {
 	span := request.getSpan()
-	if span.Start >= span.End {
-		return nil, fmt.Errorf("%w: start=%q, end=%q", rpc.ErrBadRequest, span.Start, span.End)
+	if span.Start >= span.End || request.Slice != nil && !request.Slice.isValid() {
+		return nil, fmt.Errorf("%w: start=%q, end=%q, slice=%+v", rpc.ErrBadRequest, span.Start, span.End, request.Slice)
 	}
-	if request.IsProbe && c.memory.get(getSpanKey(span)) == nil && c.blockProbes.add(getSpanKey(span)) < minBlockProbes {
+	if request.IsOptional && c.memory.get(getSpanKey(span)) == nil && c.optionalFetches.add(getSpanKey(span)) < minOptionalFetches {
 		return &fetchReply{}, nil
 	}
-	current, err := c.obtain(ctx, &c.ownerRefreshes, c.refreshOwned, span, request.Epoch)
+	if request.Slice == nil {
+		current, err := c.getFreshBlock(ctx, c.getRole(request), span, request.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		return &fetchReply{Entry: current, Age: time.Since(current.refreshTime)}, nil
+	}
+	window := request.Slice.getWindow()
+	objects, _, err := c.readWindow(ctx, &c.asOwner, span, window, request.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	served := *current
-	if request.SliceCount > 0 {
-		served.Block = current.Block.Slice(request.SliceStart, request.SliceEnd, request.SliceCount)
-	}
-	return &fetchReply{Entry: &served, Age: time.Since(current.refreshTime)}, nil
+	return &fetchReply{Entry: &entry{Bucket: span.Bucket, Block: extractWindow(objects.Block, window), BucketFence: objects.BucketFence}}, nil
 }
 
-func (c *Cache) servePrepare(request *fetchRequest, respond func(*fetchReply, error)) {
+func (c *Cache) servePrefetch(request *fetchRequest, respond func(*fetchReply, error)) {
 	if span := request.getSpan(); span.Start < span.End && !c.memory.get(getSpanKey(span)).satisfies(request.Epoch) {
-		c.ownerRefreshes.Start(getSpanKey(span), func() (*entry, error) { return c.refreshOwned(span, request.Epoch) })
+		c.getRole(request).startRefresh(span, request.Epoch)
 	}
 	respond(&fetchReply{}, nil)
 }
@@ -66,23 +81,28 @@ func (c *Cache) walkBlock(span boundary.Span, epoch uint64) (*entry, error) {
 	defer c.walks.Release(1)
 	// The stamp and the positions are taken before any disk is scanned (I8).
 	stamp := c.readStamp(ctx, span.Bucket, epoch)
-	positions, err := c.feed.CheckQuorum(ctx)
+	report, err := c.feed.CheckQuorum(ctx)
 	if err != nil {
 		return nil, err
 	}
-	walked := &entry{Bucket: span.Bucket, Stamp: stamp, Positions: positions, refreshTime: time.Now()}
+	walked := &entry{Bucket: span.Bucket, Stamp: stamp, Positions: report.Positions, refreshTime: time.Now()}
 	var parts []*block.Block
 	remaining := walk.Range{Bucket: span.Bucket, Start: span.Start, End: span.End}
 	// One call normally covers the range. More are needed where a cluster has few sets, each of which returns a bounded batch.
-	for count := 0; remaining.Start < remaining.End && count < maxBlockFactor*c.blockRecords && len(parts) < 4*maxBlockFactor; {
+	for count, size := 0, 0; remaining.Start < remaining.End && count < maxBlockFactor*c.blockRecords && size < maxBlockBytes && len(parts) < 4*maxBlockFactor; {
 		objects, err := c.walker.WalkObjects(ctx, remaining, maxBlockFactor*c.blockRecords)
 		if err != nil {
 			return nil, err
 		}
-		parts, count, remaining.Start = append(parts, objects.Block), count+objects.Block.Count(), objects.Block.End
+		parts, remaining.Start = append(parts, objects.Block), objects.Block.End
+		count, size = count+objects.Block.Count(), size+objects.Block.GetEntryBytes()
 		walked.BucketFence = max(walked.BucketFence, objects.BucketFence)
 	}
-	walked.Block = block.Concatenate(parts)
+	whole := block.Join(parts)
+	if size := whole.GetEntryBytes(); size > maxBlockBytes {
+		whole = whole.Slice(whole.Start, whole.End, whole.Count()*maxBlockBytes/size)
+	}
+	walked.Block = whole.Compact()
 	c.metrics.walks.Inc()
 	c.files.saveLater(walked)
 	return walked, nil

@@ -1,59 +1,86 @@
 package listcache
 
 import (
+	"shardwalk/internal/listing/block"
 	"shardwalk/internal/listing/boundary"
 )
 
-// announcement identifies a request to walk a block ahead. epoch is set only if a new epoch needs a new walk.
-type announcement struct {
+const (
+	// traversalDepth is how many blocks are walked ahead of a job that lists one directory after another.
+	traversalDepth = 2 * maxPageBlocks
+	// The blocks ahead of one lister may take a maxOwnerShare-th of the memory of all owners.
+	maxOwnerShare = 8
+	// One in copyDepthDivisor of the blocks that may be walked ahead of a lister are copied to its gateway.
+	copyDepthDivisor = 4
+)
+
+// readahead describes the blocks to start after the span that a lister is in.
+type readahead struct {
+	span boundary.Span
+	// end is where the listing ends.
+	end   string
+	epoch uint64
+	depth int
+	// copies is set if the nearest blocks are copied to this gateway. The owners of the others only walk them.
+	copies bool
+}
+
+// prefetch identifies a request to walk a block ahead. epoch is set only if a new epoch needs a new walk.
+type prefetch struct {
 	key   blockKey
 	epoch uint64
 }
 
-// readAhead starts the blocks that follow the query's. The nearest are copied to this gateway if the
-// lister stays on it; the owners of the others only walk them. It runs when a pass starts or enters a block.
-func (c *Cache) readAhead(query *Query, local *entry) {
-	if query.Access == AccessProbe || c.ownerDepth == 0 {
-		return
+// readAhead starts the blocks that follow span, fresh for the query's epoch, once for each block that a lister enters.
+func (c *Cache) readAhead(query *Query, span boundary.Span, inputs routeInputs) {
+	plan := readahead{span: span, end: query.End, epoch: query.Epoch, copies: c.keepsCopies && (query.IsSticky || inputs.hasCopy)}
+	if inputs.isLongPass {
+		// A pass that ends early has then wasted no more than a multiple of what it listed.
+		plan.depth = 1 + 2*boundary.SamplesPerBlock*query.PageCount*query.PageSize/c.blockRecords
+	} else if inputs.blockRequests >= minTraversalRequests && query.PageSize >= minLargePageSize {
+		plan.depth, plan.end = traversalDepth, block.EndOfBucket
 	}
-	// A pass that ends early has then wasted no more than a multiple of what it listed.
-	depth := min(c.ownerDepth, 1+2*boundary.SamplesPerBlock*query.ListedCount/c.blockRecords)
-	if local != nil && local.Block.Start != query.Start && query.ListedCount > c.blockRecords/2 {
-		return
+	if plan.depth = min(plan.depth, c.readaheadBlocks); plan.depth > 0 && span.End < plan.end && c.readaheads.add(plan) == 1 {
+		go c.startFollowingBlocks(plan)
 	}
-	copyDepth := 0
-	if query.Access == AccessSticky || local != nil {
-		copyDepth = c.copyDepth
-	}
-	go c.startFollowingBlocks(*query, depth, copyDepth)
 }
 
-func (c *Cache) startFollowingBlocks(query Query, depth, copyDepth int) {
-	position := query.Start
-	for distance := 0; distance <= depth && position < query.End; distance++ {
-		local := c.memory.find(query.Bucket, position)
-		span, err := c.locate(c.lifetime, query.Bucket, position, local)
+func (c *Cache) startFollowingBlocks(plan readahead) {
+	bucket, position := plan.span.Bucket, plan.span.End
+	blockBytes := c.memory.getMeanBlockSize(int64(c.blockRecords * typicalEntryBytes))
+	ownerBytes := c.memory.capacity * int64(len(c.client.Layout.GetPlacement().StorageNodes()))
+	depth, copyDepth := min(plan.depth, int(ownerBytes/maxOwnerShare/blockBytes)), 0
+	if plan.copies {
+		copyDepth = min((c.readaheadBlocks+copyDepthDivisor-1)/copyDepthDivisor, max(1, int(c.memory.capacity/minCopyBlocks/blockBytes)))
+	}
+	for distance := 1; distance <= depth && position < plan.end; distance++ {
+		local := c.memory.find(bucket, position)
+		span, err := c.locate(c.lifetime, bucket, position, local)
 		if err != nil {
 			return // The request that needs the block reports the error.
 		}
 		position = span.End
 		switch {
-		case distance == 0 || local.satisfies(query.Epoch):
+		case local.satisfies(plan.epoch):
 		case distance <= copyDepth:
-			c.copyRefreshes.Start(getSpanKey(span), func() (*entry, error) { return c.refreshCopy(span, query.Epoch) })
+			c.asGateway.startRefresh(span, plan.epoch)
 		case local == nil || c.rewalks:
-			c.announce(span, query.Epoch)
+			c.requestPrefetch(span, plan.epoch)
 		}
 	}
 }
 
-func (c *Cache) announce(span boundary.Span, epoch uint64) {
-	key := announcement{key: getSpanKey(span)}
+func (c *Cache) requestPrefetch(span boundary.Span, epoch uint64) {
+	key := prefetch{key: getSpanKey(span)}
 	if c.rewalks {
 		key.epoch = epoch
 	}
-	if c.announcements.add(key) == 1 {
-		request := &fetchRequest{Bucket: span.Bucket, Start: span.Start, End: span.End, Epoch: epoch}
-		prepareMethod.Start(c.client.Transport, c.selectOwners(key.key)[0], request, func(*fetchReply, error) {})
+	if c.prefetches.add(key) > 1 {
+		return
 	}
+	request, nodes := newFetchRequest(span, epoch), c.selectIntermediaries(key.key)
+	if request.IsForIntermediary = nodes != nil; nodes == nil {
+		nodes = c.selectOwners(key.key)
+	}
+	prefetchMethod.Start(c.client.Transport, nodes[0], request, func(*fetchReply, error) {})
 }

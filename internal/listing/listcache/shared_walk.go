@@ -8,7 +8,6 @@ import (
 	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/rpc"
-	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/block"
 	"shardwalk/internal/replication/walk"
 )
@@ -18,7 +17,10 @@ const maxSharedAttempts = 2
 
 // walkQueue holds the requests that can share a walk. Evicting it costs only the sharing.
 type walkQueue struct {
-	gate  coalesce.Gate[walk.Objects]
+	gate coalesce.Gate[walkReply]
+	// isRepeated and hasManyTombstones describe the earlier executions of gate, and only its executions use them.
+	isRepeated, hasManyTombstones bool
+
 	mutex sync.Mutex // guards lowestStart
 	// lowestStart is the lowest start of the requests that wait for the next walk, or block.EndOfBucket.
 	lowestStart string
@@ -42,65 +44,60 @@ func (q *walkQueue) takeLowestStart() (start string) {
 // earlier start may skip the rest of that prefix.
 func (r *walkRequest) getQueueKey() walkRequest {
 	key := *r
-	rollup := record.Rollup{Offset: r.Range.PrefixSize, Delimiter: []byte(r.Range.Delimiter)}
-	if r.Range.Delimiter != "" && rollup.FindCommonPrefix([]byte(r.Range.Start)) == nil {
+	if r.Range.Delimiter != "" && !r.startsInCommonPrefix() {
 		key.Range.Start = ""
 	}
 	return key
 }
 
-// WalkShared is walk.Walker.WalkObjects, run by one node for the concurrent requests of all gateways. The walk
-// begins after the call does, and is not kept. It fails with ErrNotWorthwhile if the other requests' walks
-// end before objectRange.Start (journal/shared-walks.md).
-func (c *Cache) WalkShared(ctx context.Context, objectRange walk.Range, recordCount int) (walk.Objects, error) {
-	request := &walkRequest{Range: objectRange, RecordCount: recordCount}
-	owners := c.selectOwners(blockKey{objectRange.Bucket, request.getQueueKey().Range.Start + objectRange.End})
+// WalkShared is WalkEntries, run by one node for the concurrent requests of all gateways. The result reflects
+// a time after the call began. It has no Block if the other requests' walks end before the query's start
+// (journal/shared-walks.md).
+func (c *Cache) WalkShared(ctx context.Context, query *Query) (walk.Objects, error) {
+	request := query.getWalkRequest()
+	owners := c.selectOwners(blockKey{scope{bucket: query.Bucket}, request.getQueueKey().Range.Start + query.End})
 	reply, err := hedge.Call(ctx, c.walkPolicy, walkMethod, owners, request)
 	if err != nil {
 		return walk.Objects{}, err
 	}
-	if reply.Block == nil {
-		return walk.Objects{}, ErrNotWorthwhile
+	if reply.HasManyTombstones {
+		c.tombstonePages.Add(query.getPageRange(), struct{}{})
 	}
-	return *reply, nil
+	return reply.Objects, nil
 }
 
-func (c *Cache) serveWalk(ctx context.Context, request *walkRequest) (*walk.Objects, error) {
-	start := request.Range.Start
-	if start >= request.Range.End || request.Range.PrefixSize < 0 {
-		return nil, fmt.Errorf("%w: range=%+v", rpc.ErrBadRequest, request.Range)
+func (c *Cache) serveWalk(ctx context.Context, request *walkRequest) (*walkReply, error) {
+	if !request.isValid() {
+		return nil, fmt.Errorf("%w: range=%+v, entryCount=%d", rpc.ErrBadRequest, request.Range, request.EntryCount)
 	}
+	start := request.Range.Start
 	queue := getOrAdd(c.walkQueues, request.getQueueKey(), func() *walkQueue { return &walkQueue{lowestStart: block.EndOfBucket} })
 	for range maxSharedAttempts {
 		queue.addStart(start)
-		objects, err := queue.gate.Do(ctx, func() (walk.Objects, error) {
-			walkCtx, cancel := context.WithTimeout(c.lifetime, walkMethod.Timeout)
-			defer cancel()
-			sharedRange := request.Range
-			sharedRange.Start = min(start, queue.takeLowestStart())
-			c.metrics.sharedWalks.Inc()
-			return c.walker.WalkObjects(walkCtx, sharedRange, request.RecordCount)
-		})
+		reply, err := queue.gate.Do(ctx, func() (walkReply, error) { return c.runSharedWalk(queue, *request) })
 		if err != nil {
 			return nil, err
 		}
-		if objects.Block.Contains(start) {
-			objects.Block = trimBlock(objects.Block, start)
-			return &objects, nil
+		if reply.Objects.Block.Contains(start) {
+			reply.Objects.Block = reply.Objects.Block.Slice(start, request.Range.End, request.EntryCount)
+			return &reply, nil
 		}
 	}
-	return &walk.Objects{}, nil
+	return &walkReply{}, nil
 }
 
-// trimBlock returns the part of source from start on.
-func trimBlock(source *block.Block, start string) *block.Block {
-	if source.Start == start {
-		return source
+// runSharedWalk answers the requests of queue, of which request is one. Only a range that is requested again is kept.
+func (c *Cache) runSharedWalk(queue *walkQueue, request walkRequest) (reply walkReply, err error) {
+	ctx, cancel := context.WithTimeout(c.lifetime, walkMethod.Timeout)
+	defer cancel()
+	request.Range.Start = min(request.Range.Start, queue.takeLowestStart())
+	if queue.isRepeated && !c.rewalks {
+		reply, err = c.readExcerpt(ctx, request)
+	} else {
+		c.metrics.sharedWalks.Inc()
+		reply, err = c.walkEntries(ctx, request)
 	}
-	var builder block.Builder
-	var iterator block.Iterator
-	for hasEntry := iterator.Seek(source, start); hasEntry; hasEntry = iterator.Next() {
-		builder.AddEntry(&iterator)
-	}
-	return builder.Finish(start, source.End)
+	reply.HasManyTombstones = reply.HasManyTombstones || queue.hasManyTombstones
+	queue.isRepeated, queue.hasManyTombstones = true, reply.HasManyTombstones
+	return reply, err
 }

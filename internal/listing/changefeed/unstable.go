@@ -1,0 +1,87 @@
+package changefeed
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
+)
+
+// unstableRead is a quorum read of an unstable entry, with the state in which the read began.
+type unstableRead struct {
+	log         *changeLog
+	entry       *entry
+	reportCount uint32
+	gapCount    uint64
+	// target is the result that lacks the entry. It is nil in a sweep.
+	target *Result
+	result record.Record
+}
+
+func (h *Holder) newReadLocked(unstable *entry, target *Result) *unstableRead {
+	return &unstableRead{log: h.log, entry: unstable, reportCount: unstable.reportCount, gapCount: h.sets[unstable.set].gapCount, target: target}
+}
+
+// addReadResults performs reads and adds each record to the changes of its target.
+func (h *Holder) addReadResults(reads []*unstableRead, round uint64) error {
+	if err := h.readUnstable(reads, round); err != nil {
+		return err
+	}
+	for _, read := range reads {
+		read.target.Changes = append(read.target.Changes, block.Change{Name: read.entry.key.Name(), Record: read.result})
+	}
+	return nil
+}
+
+// readUnstable fills in each read's result. The requests that shared round share the reads, which start after it.
+func (h *Holder) readUnstable(reads []*unstableRead, round uint64) error {
+	var tasks errgroup.Group
+	// A read may wait for a write-back's sync, so those of one request run together.
+	tasks.SetLimit(maxReads)
+	for _, read := range reads {
+		tasks.Go(func() (err error) {
+			read.result, err = h.reads.Do(h.lifetime, fmt.Sprintf("%d/%s", round, string(read.entry.key)), func() (record.Record, error) { return h.readEntry(read) })
+			return err
+		})
+	}
+	return tasks.Wait()
+}
+
+// readEntry reads an unstable entry by quorum. A result that raced with no report also settles the entry.
+func (h *Holder) readEntry(read *unstableRead) (record.Record, error) {
+	result, err := h.client.Read(h.lifetime, read.entry.set, read.entry.key, diskapi.DetailRecord)
+	if err != nil {
+		return record.Record{}, fmt.Errorf("resolve %v: %w", read.entry.key, err)
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if read.log == h.log && read.entry.stableClock == 0 && read.entry.reportCount == read.reportCount && h.sets[read.entry.set].gapCount == read.gapCount {
+		read.entry.record = result.Record
+		h.log.markStable(read.entry)
+	}
+	return result.Record, nil
+}
+
+func (h *Holder) startSweepLocked() {
+	if h.isSweeping || time.Since(h.sweepTime) < sweepAge/2 {
+		return
+	}
+	h.sweepTime = time.Now()
+	var reads []*unstableRead
+	for unstable := range h.log.unstable {
+		if h.sweepTime.Sub(unstable.reportTime) > sweepAge {
+			reads = append(reads, h.newReadLocked(unstable, nil))
+		}
+	}
+	h.isSweeping = true
+	go func() {
+		_ = h.readUnstable(reads, 0) // An entry that stays unstable is read again by the next sweep.
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.isSweeping = false
+	}()
+}

@@ -1,0 +1,106 @@
+package listcache
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"shardwalk/internal/listing/block"
+	"shardwalk/internal/listing/boundary"
+	"shardwalk/internal/listing/changefeed"
+	"shardwalk/internal/listing/revalidation"
+	"shardwalk/internal/replication/walk"
+)
+
+// maxPatchedFactor times the mean block is the size beyond which a patched block is cut.
+const maxPatchedFactor = 2 * maxBlockFactor
+
+func (e *entry) getObjects() walk.Objects {
+	return walk.Objects{Block: e.Block, BucketFence: e.BucketFence}
+}
+
+// readWindow returns objects, from the block that starts span and those after it, and the number of blocks
+// that they come from. They are exact from window.Start on: for epoch, or if that is zero, as of a time after
+// the call began. If the block ends before window.Start, only its End is of use.
+func (c *Cache) readWindow(ctx context.Context, as *role, span boundary.Span, window revalidation.Window, epoch uint64) (_ walk.Objects, blockCount int, err error) {
+	held := c.memory.get(getSpanKey(span))
+	if held == nil || epoch != 0 {
+		if held, err = c.getFreshBlock(ctx, as, span, epoch); err != nil {
+			return walk.Objects{}, 0, err
+		}
+	}
+	if epoch != 0 || !held.Block.Contains(window.Start) {
+		return held.getObjects(), 1, nil
+	}
+	exact, used, err := c.barrier.Read(ctx, held, window, func(name string) *entry { return c.memory.find(span.Bucket, name) })
+	if errors.Is(err, revalidation.ErrNotCovered) {
+		// An epoch taken now proves freshness too, and all listers then share one new walk of the block.
+		if epoch, err = c.TakeEpoch(ctx, span.Bucket); err == nil {
+			return c.readWindow(ctx, as, span, window, epoch)
+		}
+	}
+	objects := walk.Objects{Block: exact}
+	for _, source := range used {
+		objects.BucketFence = max(objects.BucketFence, source.BucketFence)
+	}
+	return objects, len(used), err
+}
+
+// Revalidate is changefeed.Client.Revalidate.
+func (c *Cache) Revalidate(ctx context.Context, queries []changefeed.Query) ([]changefeed.Result, error) {
+	c.metrics.barriers.Inc()
+	results, err := c.feed.Revalidate(ctx, queries)
+	for index := range results {
+		if results[index].IsCovered {
+			c.metrics.revalidations.Inc()
+		} else {
+			c.metrics.uncovered.Inc()
+		}
+	}
+	return results, err
+}
+
+// exchangeChanges is the node's revalidation.Exchange.
+func (c *Cache) exchangeChanges(queries []revalidation.Query[*entry]) ([]revalidation.Result[*entry], error) {
+	feedQueries, stamps := make([]changefeed.Query, len(queries)), make([]uint64, len(queries))
+	for index, query := range queries {
+		held := query.Held
+		feedQueries[index] = changefeed.Query{Bucket: held.Bucket, Start: held.Block.Start, End: held.Block.End, Positions: held.Positions, Resolve: query.Resolve}
+		// A stamp must have been complete before the feed is asked (I8).
+		stamps[index] = c.getMarker(held.Bucket).observe(held.Stamp)
+	}
+	startTime := time.Now()
+	feedResults, err := c.Revalidate(c.lifetime, feedQueries)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]revalidation.Result[*entry], len(queries))
+	for index, result := range feedResults {
+		refreshed := *queries[index].Held
+		switch {
+		case !result.IsCovered:
+			continue
+		case refreshed.excerpt.delimiter != "":
+			if refreshed.Block, result.Unstable = patchRollup(refreshed.Block, refreshed.excerpt.getRollup(), result.Changes, result.Unstable); refreshed.Block == nil {
+				continue
+			}
+		default:
+			refreshed.Block = c.cutOversized(block.Patch(refreshed.Block, result.Changes))
+		}
+		if len(result.Unstable) == 0 {
+			refreshed.Stamp = stamps[index]
+		}
+		refreshed.Positions, refreshed.BucketFence, refreshed.refreshTime = result.Positions, max(refreshed.BucketFence, result.BucketFence), startTime
+		c.memory.update(&refreshed)
+		results[index] = revalidation.Result[*entry]{Refreshed: &refreshed, Unstable: result.Unstable}
+	}
+	return results, nil
+}
+
+// cutOversized keeps only the start of a block that patches have made too large. The rest of its range is walked as other blocks.
+func (c *Cache) cutOversized(whole *block.Block) *block.Block {
+	if whole.Count() <= maxPatchedFactor*c.blockRecords && whole.GetEntryBytes() <= 2*maxBlockBytes {
+		return whole
+	}
+	return whole.Slice(whole.Start, whole.End, min(c.blockRecords, whole.Count()/maxPatchedFactor)).Compact()
+}

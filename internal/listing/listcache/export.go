@@ -1,0 +1,72 @@
+package listcache
+
+import (
+	"context"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
+	"shardwalk/internal/listing/changefeed"
+)
+
+// listedOwnerCount is the number of a block's candidate owners that ListSpans names.
+const listedOwnerCount = 2
+
+// Copy is a whole shared block with the proof of its freshness, for a reader outside the cluster.
+type Copy struct {
+	Block *block.Block
+	// Stamp is the highest epoch that the block may serve, and Positions are those from which it can be revalidated.
+	Stamp       uint64
+	Positions   []changefeed.Position
+	BucketFence uint64
+}
+
+// GetBlock returns the shared block that contains name, which is less than block.EndOfBucket. Its stamp is at
+// least epoch. With epoch zero it was refreshed recently, and serves only after a revalidation.
+func (c *Cache) GetBlock(ctx context.Context, bucket record.BucketID, name string, epoch uint64) (Copy, error) {
+	span, err := c.locate(ctx, bucket, name, c.memory.find(bucket, name))
+	for err == nil {
+		as := &c.asGateway
+		if c.selectOwners(getSpanKey(span))[0] == c.self {
+			as = &c.asOwner
+		}
+		var found *entry
+		if found, err = c.getFreshBlock(ctx, as, span, epoch); err != nil {
+			break
+		}
+		if found.Block.Contains(name) {
+			return Copy{Block: found.Block, Stamp: found.Stamp, Positions: found.Positions, BucketFence: found.BucketFence}, nil
+		}
+		span, err = c.locateAfter(ctx, bucket, name, found.Block)
+	}
+	return Copy{}, err
+}
+
+// OwnedSpan is the expected range of a block, and the nodes that are most likely to have it.
+type OwnedSpan struct {
+	Start, End string
+	Owners     []layout.NodeIndex
+}
+
+// ListSpans returns up to maxCount consecutive spans that overlap [start, end). The first contains start.
+func (c *Cache) ListSpans(ctx context.Context, bucket record.BucketID, start, end string, maxCount int) (spans []OwnedSpan, err error) {
+	for position := start; position < min(end, block.EndOfBucket) && len(spans) < maxCount; {
+		span, err := c.boundaries.Locate(ctx, bucket, position)
+		if err != nil {
+			return nil, err
+		}
+		owners := c.selectOwners(getSpanKey(span))
+		spans, position = append(spans, OwnedSpan{span.Start, span.End, owners[:min(len(owners), listedOwnerCount)]}), span.End
+	}
+	return spans, nil
+}
+
+// CheckQuorum fails unless every set recently had a quorum. Cached pages may be served until validUntil (I3).
+func (c *Cache) CheckQuorum(ctx context.Context) (validUntil time.Time, err error) {
+	report, err := c.feed.CheckQuorum(ctx)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return report.GetExpiryTime(), nil
+}
