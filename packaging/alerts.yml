@@ -2,13 +2,17 @@
 groups:
   - name: shardwalk
     rules:
-      # A node that is down exports no disk series, so its disks drop out of these sums.
+      # A node that is down exports no disk series, so its disks drop out of these sums. The second and third
+      # conditions cover a set, and a cluster, whose storage nodes are all down.
       - alert: ShardwalkSetUnavailable
-        expr: sum by (set) (shardwalk_node_disk_voting) < scalar(max(shardwalk_node_set_quorum))
+        expr: >-
+          sum by (set) (shardwalk_node_disk_voting) < scalar(max(shardwalk_node_set_quorum))
+          or count(count by (set) (shardwalk_node_disk_voting)) < max(shardwalk_node_set_count)
+          or absent(shardwalk_node_disk_voting)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Set {{ $labels.set }} has no quorum: its objects and all listings fail."
+          summary: "{{ if $labels.set }}Set {{ $labels.set }} has no quorum{{ else }}All nodes of a set are down{{ end }}: its objects and all listings fail."
       - alert: ShardwalkSetWithoutFaultTolerance
         expr: sum by (set) (shardwalk_node_disk_healthy) <= scalar(max(shardwalk_node_set_quorum))
         for: 5m
@@ -33,6 +37,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.path }} on {{ $labels.instance }} is offline or has not caught up."
+      - alert: ShardwalkDiskHealingStalled
+        expr: >-
+          shardwalk_node_disk_healthy == 0 and shardwalk_node_disk_voting == 1
+          unless delta(shardwalk_node_disk_missing_objects[15m]) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.path }} on {{ $labels.instance }} is healing without progress; shardwalk status has the cause."
       - alert: ShardwalkDiskSlow
         expr: >-
           shardwalk_node_disk_sync_latency_seconds > 0.01

@@ -38,3 +38,34 @@ tests:
         exp_alerts:
           - exp_labels: {set: "0", instance: c, path: /d, severity: warning}
             exp_annotations: {summary: "/d on c syncs over 3 times slower than its set's median."}
+  - name: all nodes of one set stop, they return, and then the whole cluster stops
+    interval: 1m
+    input_series:
+      - {series: 'shardwalk_node_set_quorum{instance="a"}', values: 1x29 stale}
+      - {series: 'shardwalk_node_set_count{instance="a"}', values: 2x29 stale}
+      - {series: 'shardwalk_node_disk_voting{set="0",instance="a"}', values: 1x29 stale}
+      - {series: 'shardwalk_node_disk_voting{set="1",instance="b"}', values: 1x9 stale _x9 1x9 stale}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardwalkSetUnavailable, exp_alerts: []}
+      - eval_time: 15m
+        alertname: ShardwalkSetUnavailable
+        exp_alerts: &all_nodes_down
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "All nodes of a set are down: its objects and all listings fail."}
+      - {eval_time: 25m, alertname: ShardwalkSetUnavailable, exp_alerts: []}
+      - {eval_time: 35m, alertname: ShardwalkSetUnavailable, exp_alerts: *all_nodes_down}
+  - name: one disk heals, and another makes no progress
+    interval: 1m
+    input_series:
+      - {series: 'shardwalk_node_disk_voting{instance="a",path="/d"}', values: 1x60}
+      - {series: 'shardwalk_node_disk_healthy{instance="a",path="/d"}', values: 0x60}
+      - {series: 'shardwalk_node_disk_missing_objects{instance="a",path="/d"}', values: 9000-100x60}
+      - {series: 'shardwalk_node_disk_voting{instance="b",path="/d"}', values: 1x60}
+      - {series: 'shardwalk_node_disk_healthy{instance="b",path="/d"}', values: 0x60}
+      - {series: 'shardwalk_node_disk_missing_objects{instance="b",path="/d"}', values: 7x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: ShardwalkDiskHealingStalled
+        exp_alerts:
+          - exp_labels: {instance: b, path: /d, severity: warning}
+            exp_annotations: {summary: "/d on b is healing without progress; shardwalk status has the cause."}

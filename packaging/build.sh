@@ -37,9 +37,12 @@ install_completion bash usr/share/bash-completion/completions/shardwalk
 install_completion zsh usr/share/zsh/vendor-completions/_shardwalk
 install_completion fish usr/share/fish/vendor_completions.d/shardwalk.fish
 install_file 644 LICENSE usr/share/doc/shardwalk/copyright
-for document in CHANGELOG.md docs/*.md packaging/alerts.yml; do
-  install_file 644 "$document" "usr/share/doc/shardwalk/$(basename "$document")"
+# The documents keep their paths, so that the links between them work.
+for document in *.md LICENSE docs/* journal/*.md examples/*.py scripts/*.{sh,py} packaging/alerts.yml packaging/examples/*; do
+  install_file 644 "$document" "usr/share/doc/shardwalk/$document"
 done
+# Prometheus configurations name this path.
+ln -s packaging/alerts.yml "$package_root/usr/share/doc/shardwalk/alerts.yml"
 installed_size=$(du -sk "$package_root" | cut -f1)
 for script in postinst prerm postrm; do
   install_file 755 "packaging/debian/$script" "DEBIAN/$script"

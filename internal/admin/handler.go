@@ -1,5 +1,5 @@
 // Package admin serves a node's paths under /-/: readiness, status, the status page, access keys, disk
-// operations, profiles and fault injection. Every path but readiness needs the signature of an admin key.
+// operations, profiles and fault injection. Every path but the two health checks needs the signature of an admin key.
 // Parameters travel in the query, which the signature covers; no request has a body.
 package admin
 
@@ -32,9 +32,10 @@ import (
 
 // The paths. No bucket name can start with "-", so they hide no S3 resource.
 const (
-	PathPrefix = "/-/"
-	ReadyPath  = "/-/ready"
-	PagePath   = "/-/status"
+	PathPrefix    = "/-/"
+	ReadyPath     = "/-/ready"
+	AvailablePath = "/-/available"
+	PagePath      = "/-/status"
 
 	statusPath    = "/-/admin/status"
 	keysPath      = "/-/admin/keys"
@@ -60,6 +61,8 @@ var errInvalid = errors.New("invalid request")
 type Node interface {
 	// CheckReady returns nil if the node serves and its disks are voting and healed.
 	CheckReady() error
+	// CheckAvailable returns nil if the node reaches a quorum of every set.
+	CheckAvailable() error
 	// GetDiskStatuses describes the local disks in the order of Layout.GetDisks.
 	GetDiskStatuses() []DiskStatus
 	DropListingCache()
@@ -151,8 +154,12 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writeError(writer, fmt.Errorf("%w: requests under %s take no body", errInvalid, PathPrefix))
 		return
 	}
-	if request.URL.Path == ReadyPath {
-		h.serveReadiness(writer)
+	switch request.URL.Path {
+	case ReadyPath:
+		writeCheckResult(writer, "ready", h.options.Node.CheckReady())
+		return
+	case AvailablePath:
+		writeCheckResult(writer, "available", h.options.Node.CheckAvailable())
 		return
 	}
 	identity, err := h.options.Verifier.Authenticate(request)
@@ -180,13 +187,13 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.routes.ServeHTTP(writer, request)
 }
 
-func (h *Handler) serveReadiness(writer http.ResponseWriter) {
+func writeCheckResult(writer http.ResponseWriter, successText string, err error) {
 	setWriteDeadline(writer)
-	if err := h.options.Node.CheckReady(); err != nil {
+	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	fmt.Fprintln(writer, "ready")
+	fmt.Fprintln(writer, successText)
 }
 
 // setWriteDeadline keeps a client that does not read from holding its connection.

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"io"
@@ -108,6 +110,13 @@ func newRootClients(clusterPath string) ([]*s3client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	issuer, err := secrets.DeriveAuthority()
+	if err != nil {
+		return nil, err
+	}
+	// The pool is nil only if no certificate file is set, and the nodes then use no other authority.
+	tlsConfig.RootCAs = cmp.Or(tlsConfig.RootCAs, x509.NewCertPool())
+	tlsConfig.RootCAs.AddCert(issuer.Certificate)
 	endpoints := make([]string, len(cluster.Nodes))
 	for index := range endpoints {
 		endpoints[index] = cluster.GetEndpoint(layout.NodeIndex(index))

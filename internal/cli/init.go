@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,7 +32,8 @@ type initOptions struct {
 	clusterPath, cacheDir, nodeName string
 	hosts, gateways, disks          []string
 	setSize, parity, basePort       int
-	format                          bool
+	domains                         []string
+	format, usesPlainHTTP           bool
 }
 
 func newInitCommand() *cobra.Command {
@@ -43,7 +45,8 @@ func newInitCommand() *cobra.Command {
 
 With --disks, write the cluster file and the secrets file. Without --hosts the cluster is this
 machine alone, and its disks are formatted at once. Otherwise copy both files to every machine,
-and run "shardwalk init --format" on each before any server starts.
+and run "shardwalk init --format" on each before any server starts. Such a cluster serves TLS
+under a private authority, whose certificate for clients is written as ca.crt.
 
 Formatting declares that the disks are complete and empty, so it is only for a new cluster.`,
 		Example: `  shardwalk init --disks '/mnt/disk{1..8}/shardwalk'
@@ -59,11 +62,13 @@ Formatting declares that the disks are complete and empty, so it is only for a n
 	flags.StringVar(&options.cacheDir, "cache-dir", "/var/cache/shardwalk", "directory of each node's listing cache")
 	addCodeFlags(command, &options.setSize, &options.parity)
 	flags.IntVar(&options.basePort, "base-port", config.DefaultS3Port, "S3 port; the next two are for RPC and metrics")
+	flags.StringSliceVar(&options.domains, "domains", nil, "other host names at which clients reach the cluster, such as a load balancer's")
+	flags.BoolVar(&options.usesPlainHTTP, "plain-http", false, "serve --hosts without TLS, so that objects and new secret keys cross the network in plain text")
 	flags.BoolVar(&options.format, "format", false, "format one node's disks from an existing cluster file")
 	flags.StringVar(&options.nodeName, "node", "", "node to format (default the machine's host name)")
 	command.MarkFlagsOneRequired("disks", "format")
 	command.MarkFlagsMutuallyExclusive("disks", "node")
-	for _, name := range []string{"hosts", "gateways", "disks", "cache-dir", "set-size", "parity", "base-port"} {
+	for _, name := range []string{"hosts", "gateways", "disks", "cache-dir", "set-size", "parity", "base-port", "domains", "plain-http"} {
 		command.MarkFlagsMutuallyExclusive("format", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -126,6 +131,10 @@ func createCluster(output io.Writer, options *initOptions, hasParity bool) error
 	if isLocal && len(options.gateways) > 0 {
 		return errors.New("--gateways needs --hosts, because other machines cannot reach a node on loopback")
 	}
+	if err := file.S3.Domains.AddNames(strings.Join(options.domains, ",")); err != nil {
+		return fmt.Errorf("--domains: %w", err)
+	}
+	file.S3.TLSPrivateAuthority = !isLocal && !options.usesPlainHTTP
 	cluster, err := file.CreateFiles(options.clusterPath, func(cluster *config.Cluster) error {
 		if !isLocal {
 			return nil
@@ -145,6 +154,13 @@ func createCluster(output io.Writer, options *initOptions, hasParity bool) error
 		fmt.Fprintf(output, "Formatted %d disks. Start the node with: shardwalk server %s\n", len(cluster.Nodes[0].Disks), clusterFlag)
 	} else {
 		fmt.Fprintf(output, "Copy both files to every machine, then run on each storage node: shardwalk init --format %s\n", clusterFlag)
+	}
+	if cluster.S3.TLSPrivateAuthority {
+		path := filepath.Join(filepath.Dir(options.clusterPath), config.AuthorityFileName)
+		if err := cluster.WriteAuthorityCertificate(path); err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "The nodes serve TLS, as in %s. Give clients a copy of %s, and name it in AWS_CA_BUNDLE.\n", cluster.GetEndpoint(0), path)
 	}
 	return nil
 }

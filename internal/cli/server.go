@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -24,6 +23,7 @@ func newServerCommand() *cobra.Command {
 		Use:   "server",
 		Short: "Run one node",
 		Long: `Run one node of the cluster until SIGINT or SIGTERM, then finish its requests and stop.
+SIGHUP opens --log-file again.
 
 A setting flag replaces the value in the cluster file.`,
 		Args: cobra.NoArgs,
@@ -62,28 +62,20 @@ A setting flag replaces the value in the cluster file.`,
 			}
 			defer lock.Close()
 		}
-		logOutput := command.ErrOrStderr()
+		logOutput, file := command.ErrOrStderr(), &logFile{path: logPath}
 		if logPath != "" {
-			logFile, err := openLogFile(logPath)
-			if err != nil {
+			if err := file.openPath(); err != nil {
 				return err
 			}
-			defer logFile.Close()
-			logOutput = logFile
+			logOutput = file
 		}
 		options.Logger = slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: level})).
 			With("node", options.Cluster.Nodes[options.Index].Name)
+		defer file.reopenOnHangup(options.Logger)()
 		ignoreRepeatedTermination()
 		return node.Run(command.Context(), options)
 	}
 	return command
-}
-
-func openLogFile(path string) (*os.File, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return nil, err
-	}
-	return os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 }
 
 // findLocalNode returns the named node. An empty name selects the only node, or the one that is named

@@ -191,7 +191,7 @@ func (c *Cluster) FindNode(name string) (layout.NodeIndex, error) {
 // GetEndpoint returns the URL of a node's S3 endpoint.
 func (c *Cluster) GetEndpoint(index layout.NodeIndex) string {
 	scheme := "http://"
-	if c.S3.TLSCertificateFile != "" {
+	if c.S3.UsesTLS() {
 		scheme = "https://"
 	}
 	node := c.Nodes[index]

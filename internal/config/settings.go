@@ -20,12 +20,13 @@ type Settings struct {
 
 // S3Settings is the [s3] table.
 type S3Settings struct {
-	Domains            NameList
-	TLSCertificateFile string
-	TLSKeyFile         string
-	MaxClockSkew       time.Duration
-	MaxConnections     int
-	MaxRequests        int
+	Domains             NameList
+	TLSPrivateAuthority bool
+	TLSCertificateFile  string
+	TLSKeyFile          string
+	MaxClockSkew        time.Duration
+	MaxConnections      int
+	MaxRequests         int
 }
 
 // ListingSettings is the [listing] table.
@@ -83,7 +84,8 @@ func GetDefaultSettings() Settings {
 func (s *Settings) GetFields() []Field {
 	return []Field{
 		{"s3.domains", "host names, besides those of the nodes and localhost, at which clients reach the cluster, such as a load balancer's", &s.S3.Domains},
-		{"s3.tls_certificate_file", "PEM certificate chain of the S3 endpoint; empty serves plain HTTP", &s.S3.TLSCertificateFile},
+		{"s3.tls_private_authority", "serve TLS with certificates that each node issues from the cluster's private authority; init turns it on with --hosts", &s.S3.TLSPrivateAuthority},
+		{"s3.tls_certificate_file", "PEM certificate chain to serve instead; with neither setting, nodes serve plain HTTP", &s.S3.TLSCertificateFile},
 		{"s3.tls_key_file", "PEM private key of that certificate", &s.S3.TLSKeyFile},
 		{"s3.max_clock_skew", "largest accepted difference between a request's timestamp and the node's clock", &s.S3.MaxClockSkew},
 		{"s3.max_connections", "open client connections of a node; at the limit the longest idle one is closed", &s.S3.MaxConnections},

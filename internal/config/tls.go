@@ -5,7 +5,43 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+
+	"shardwalk/internal/system/atomicfile"
+	"shardwalk/internal/system/authority"
 )
+
+// AuthorityFileName is the conventional name of the private authority's certificate.
+const AuthorityFileName = "ca.crt"
+
+// UsesTLS reports whether the S3 port serves TLS.
+func (s *S3Settings) UsesTLS() bool { return s.TLSPrivateAuthority || s.TLSCertificateFile != "" }
+
+// DeriveAuthority returns the cluster's private certificate authority.
+func (s *Secrets) DeriveAuthority() (*authority.Authority, error) {
+	return authority.New(s.DeriveKey(PurposeAuthority))
+}
+
+// EncodeAuthorityCertificate reads the secrets file, and returns the PEM certificate of the private authority.
+func (c *Cluster) EncodeAuthorityCertificate() ([]byte, error) {
+	secrets, err := LoadSecrets(c.SecretsFile)
+	if err != nil {
+		return nil, err
+	}
+	issuer, err := secrets.DeriveAuthority()
+	if err != nil {
+		return nil, err
+	}
+	return issuer.EncodeCertificate(), nil
+}
+
+// WriteAuthorityCertificate writes the result of EncodeAuthorityCertificate to path.
+func (c *Cluster) WriteAuthorityCertificate(path string) error {
+	certificate, err := c.EncodeAuthorityCertificate()
+	if err != nil {
+		return err
+	}
+	return atomicfile.Replace(path, certificate, clusterFileMode)
+}
 
 // NewClientTLSConfig trusts the system's certificates and those in the PEM files at paths. It skips empty paths.
 func NewClientTLSConfig(paths ...string) (*tls.Config, error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"shardwalk/internal/config"
+	"shardwalk/internal/system/authority"
 )
 
 // writeKeyPair writes a new certificate and its key into one file, and returns the certificate.
@@ -34,11 +36,11 @@ func TestCertificateIsReloaded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path, logger := filepath.Join(t.TempDir(), "s3.pem"), slog.New(slog.DiscardHandler)
 		settings := config.S3Settings{TLSCertificateFile: path, TLSKeyFile: path}
-		if _, err := newTLSConfig(settings, logger); !errors.Is(err, os.ErrNotExist) {
+		if _, err := newFileTLSConfig(settings, logger); !errors.Is(err, os.ErrNotExist) {
 			t.Errorf("expected an error for the missing file, actual %v", err)
 		}
 		expected := writeKeyPair(t, path)
-		tlsConfig, err := newTLSConfig(settings, logger)
+		tlsConfig, err := newFileTLSConfig(settings, logger)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -55,5 +57,40 @@ func TestCertificateIsReloaded(t *testing.T) {
 			t.Fatal(err)
 		}
 		assertCertificate("half-written file")
+	})
+}
+
+func newTestIssuer(t *testing.T) *certificateIssuer {
+	t.Helper()
+	issuer, err := newCertificateIssuer(new(config.Secrets), []string{"10.0.0.1", "store02"}, []string{"10.0.0.1"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return issuer
+}
+
+func TestIssuedCertificatesCoverOnlyTheClusterAndAreRenewed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)))
+		issuer, roots := newTestIssuer(t), x509.NewCertPool()
+		// Clients keep a certificate that another process, of any release, derived from the same secret.
+		roots.AppendCertsFromPEM(newTestIssuer(t).authority.EncodeCertificate())
+		if actual := issuer.authority.Certificate.Subject.CommonName; actual != "Shardwalk authority 211020d4" {
+			t.Errorf("the derivation of the authority has changed: its name is %q", actual)
+		}
+		for range 2 {
+			for name, expected := range map[string]bool{
+				"10.0.0.1": true, "localhost": true, "store02": true, "a.b.store02": true, "results.localhost": true, "example.com": false, "other": false,
+			} {
+				certificate, err := issuer.getCertificate(&tls.ClientHelloInfo{ServerName: name})
+				if err != nil {
+					t.Fatal(err)
+				}
+				if _, err := certificate.Leaf.Verify(x509.VerifyOptions{DNSName: name, Roots: roots}); (err == nil) != expected {
+					t.Errorf("%s: expected valid=%t, actual error %v", name, expected, err)
+				}
+			}
+			time.Sleep(authority.CertificateLifetime + time.Hour)
+		}
 	})
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -22,7 +23,7 @@ const (
 func serveHTTP(ctx context.Context, server *http.Server, listener net.Listener, connectionLimit int, logger *slog.Logger) error {
 	limiter := newConnectionLimiter(connectionLimit)
 	server.ConnState = limiter.trackState
-	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
+	server.ErrorLog = log.New(newHTTPErrorLog(logger), "", 0)
 	listener = rawsocket.Listener{Listener: listener}
 	failure := make(chan error, 1)
 	go func() {

@@ -16,8 +16,9 @@ var (
 	infoMetric  = prometheus.NewDesc("shardwalk_node_info", "Always 1.", []string{"node", "version"}, nil)
 	readyMetric = prometheus.NewDesc("shardwalk_node_ready", "1 if /-/ready answers 200.", nil, nil)
 	// Every node exports the quorum, so a rule can subtract it from a sum over a set's disks.
-	quorumMetric = prometheus.NewDesc("shardwalk_node_set_quorum", "Voting disks that a set needs.", nil, nil)
-	diskMetrics  = []struct {
+	quorumMetric   = prometheus.NewDesc("shardwalk_node_set_quorum", "Voting disks that a set needs.", nil, nil)
+	setCountMetric = prometheus.NewDesc("shardwalk_node_set_count", "Sets in the cluster.", nil, nil)
+	diskMetrics    = []struct {
 		description *prometheus.Desc
 		getValue    func(*admin.DiskStatus) float64
 	}{
@@ -31,6 +32,8 @@ var (
 			func(disk *admin.DiskStatus) float64 { return float64(disk.FreeBytes) }},
 		{describeDiskMetric("sync_latency_seconds", "Recent mean time of a sync."),
 			func(disk *admin.DiskStatus) float64 { return disk.SyncLatencySeconds }},
+		{describeDiskMetric("missing_objects", "Objects whose shard on this disk is not rebuilt yet."),
+			func(disk *admin.DiskStatus) float64 { return float64(disk.MissingObjects) }},
 		{describeDiskMetric("unrecoverable_objects", "Objects whose shard on this disk cannot be rebuilt."),
 			func(disk *admin.DiskStatus) float64 { return float64(disk.UnrecoverableObjects) }},
 	}
@@ -59,6 +62,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(infoMetric, 1, member.Name, version.Get())
 	sendGauge(readyMetric, convertBool(c.server.CheckReady() == nil))
 	sendGauge(quorumMetric, float64(cluster.Layout.Quorum()))
+	sendGauge(setCountMetric, float64(cluster.Layout.SetCount()))
 	for _, disk := range c.server.GetDiskStatuses() {
 		for _, metric := range diskMetrics {
 			sendGauge(metric.description, metric.getValue(&disk), strconv.Itoa(int(disk.Set)), strconv.Itoa(int(disk.Index)), disk.Path)

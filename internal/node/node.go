@@ -47,7 +47,8 @@ type server struct {
 	endpoint *rpc.Endpoint
 	core     *Core
 	// clockOffset is the injected skew in nanoseconds.
-	clockOffset atomic.Int64
+	clockOffset  atomic.Int64
+	availability availabilityCache
 }
 
 type listeners struct{ s3, rpc, metrics net.Listener }
@@ -57,7 +58,7 @@ type listeners struct{ s3, rpc, metrics net.Listener }
 func Run(ctx context.Context, options Options) error {
 	member := options.Cluster.Nodes[options.Index]
 	configureRuntime(&options.Cluster.Settings, len(member.Disks))
-	tlsConfig, err := newTLSConfig(options.Cluster.S3, options.Logger)
+	tlsConfig, err := newTLSConfig(&options)
 	if err != nil {
 		return err
 	}

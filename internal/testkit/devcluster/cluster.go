@@ -47,7 +47,7 @@ type Options struct {
 	// ReservesPorts replaces a zero BasePort with free ports that stay reserved until Stop, also while a node is
 	// down. NodeCount and GatewayCount must then be those of an existing DataDir.
 	ReservesPorts bool
-	// TLS serves S3 with a self-signed certificate. It may change between starts.
+	// TLS serves S3 under the cluster's private authority. It may change between starts.
 	TLS *bool
 	// Settings become flags of the nodes' commands. They are not stored.
 	Settings config.Overrides
@@ -147,11 +147,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := os.Remove(c.ManifestPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if path := configuration.S3.TLSCertificateFile; path == filepath.Join(c.options.DataDir, certificateFileName) {
-		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			if err := writeCertificate(path, configuration.S3.TLSKeyFile); err != nil {
-				return err
-			}
+	if configuration.S3.TLSPrivateAuthority && configuration.S3.TLSCertificateFile == "" {
+		if err := configuration.WriteAuthorityCertificate(c.getCertificatePath(configuration)); err != nil {
+			return err
 		}
 	}
 	if c.Manifest, err = c.buildManifest(configuration); err != nil {
@@ -189,7 +187,7 @@ func (c *Cluster) buildManifest(configuration *config.Cluster) (*Manifest, error
 	maps.Copy(overrides, c.options.Settings)
 	manifest := &Manifest{
 		AccessKey: secrets.RootAccessKey, SecretKey: secrets.RootSecretKey, Region: config.Region,
-		Parity: configuration.Parity, CACertificate: configuration.S3.TLSCertificateFile,
+		Parity: configuration.Parity, CACertificate: c.getCertificatePath(configuration),
 	}
 	for index, member := range configuration.Nodes {
 		described := Node{

@@ -143,9 +143,7 @@ func applyNetworkOptions(file *config.File, options *Options) {
 	}
 	if options.TLS != nil {
 		file.S3.TLSCertificateFile, file.S3.TLSKeyFile = "", ""
-		if *options.TLS {
-			file.S3.TLSCertificateFile, file.S3.TLSKeyFile = certificateFileName, keyFileName
-		}
+		file.S3.TLSPrivateAuthority = *options.TLS
 	}
 }
 

@@ -56,9 +56,7 @@ func TestClientWorkflows(t *testing.T) {
 				if *clientsManifest == "" {
 					t.Parallel()
 				}
-				session := &clientSession{s3Fixture: newS3Fixture(t, manifest), program: program, directory: t.TempDir()}
-				session.configureClient()
-				session.runWorkflows()
+				newClientSession(newS3Fixture(t, manifest), program).runWorkflows()
 			})
 		}
 	}
@@ -82,6 +80,12 @@ type clientSession struct {
 	environment []string
 }
 
+func newClientSession(f *s3Fixture, program clientProgram) *clientSession {
+	session := &clientSession{s3Fixture: f, program: program, directory: f.TempDir()}
+	session.configureClient()
+	return session
+}
+
 // configureClient builds an environment that contains nothing of the user's own configuration.
 func (s *clientSession) configureClient() {
 	manifest := s.manifest
@@ -90,13 +94,14 @@ func (s *clientSession) configureClient() {
 	s.environment = []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + s.directory, "LC_ALL=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true", "MC_UPDATE=off",
 		"AWS_ACCESS_KEY_ID=" + manifest.AccessKey, "AWS_SECRET_ACCESS_KEY=" + manifest.SecretKey, "AWS_DEFAULT_REGION=" + manifest.Region,
+		"AWS_REGION=" + manifest.Region, "NODE_PATH=" + os.Getenv("NODE_PATH"),
 		"AWS_ENDPOINT_URL=" + endpoint.String(), "S3_ENDPOINT_URL=" + endpoint.String(),
 		"RCLONE_CONFIG_STORE_TYPE=s3", "RCLONE_CONFIG_STORE_PROVIDER=Other", "RCLONE_CONFIG_STORE_ENV_AUTH=true", "RCLONE_CONFIG_STORE_ENDPOINT=" + endpoint.String(),
 		fmt.Sprintf("MC_HOST_store=%s://%s:%s@%s", endpoint.Scheme, manifest.AccessKey, manifest.SecretKey, endpoint.Host),
 	}
 	isTLS := manifest.CACertificate != ""
 	if isTLS {
-		s.environment = append(s.environment, "SSL_CERT_FILE="+manifest.CACertificate)
+		s.environment = append(s.environment, "SSL_CERT_FILE="+manifest.CACertificate, "CURL_CA_BUNDLE="+manifest.CACertificate, "NODE_EXTRA_CA_CERTS="+manifest.CACertificate)
 		if s.program.name == "aws" || s.program.name == "boto3" {
 			s.environment = append(s.environment, "AWS_CA_BUNDLE="+manifest.CACertificate)
 		}
@@ -195,6 +200,7 @@ func (s *clientSession) runTreeWorkflow(tree string, checkUploaded func()) {
 	s.runStep(tree+"-upload", s.program.upload, local, uploaded)
 	modificationTimes := s.getModificationTimes(tree)
 	s.expectEqual("uploaded objects", len(expectedETags), len(modificationTimes))
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // A repeated upload must get a later time.
 	s.runStep(tree+"-upload-again", s.program.upload, local, uploaded)
 	s.expectEqual("modification times after the second upload", modificationTimes, s.getModificationTimes(tree))
 	checkUploaded()

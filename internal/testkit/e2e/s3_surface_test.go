@@ -16,14 +16,18 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"shardwalk/internal/config"
 	"shardwalk/internal/testkit/devcluster"
 	"shardwalk/internal/testkit/devcluster/devtest"
 )
 
 type s3Scenarios map[string]func(*s3Fixture)
 
+const testDomain = "s3.example.test"
+
 func (s s3Scenarios) runAll(t *testing.T, options devcluster.Options) {
 	t.Parallel()
+	options.Settings = config.Overrides{"s3.domains": testDomain}
 	manifest := devtest.StartCluster(t, options).Manifest
 	for name, scenario := range s {
 		t.Run(name, func(t *testing.T) {
@@ -43,13 +47,17 @@ func TestS3OverHTTP(t *testing.T) {
 		"unknown size": testUnknownSize, "authentication": testAuthentication, "permissions": testPermissions,
 		"semicolons in queries": testSemicolonsInQueries, "uploads without a length": testUploadsWithoutLength, "unusual reads": testUnusualReads,
 		"presigned empty checksum": testPresignedEmptyChecksum, "checksum vectors": testChecksumVectors, "part algorithm": testPartAlgorithm,
+		"virtual hosts": testVirtualHosts, "reserved bucket names": testReservedBucketNames, "unknown upload": testCompletionOfUnknownUpload,
+		"prefix permissions": testPrefixPermissions, "key without delete": testKeyWithoutDelete,
 	}.runAll(t, devcluster.Options{})
 }
 
 // Over TLS the SDK sends aws-chunked bodies with the checksum in the trailer.
 func TestS3OverTLS(t *testing.T) {
-	s3Scenarios{"sizes": testSizes, "metadata": testMetadata, "checksums": testChecksums, "multipart": testMultipart}.
-		runAll(t, devcluster.Options{TLS: new(true)})
+	s3Scenarios{
+		"sizes": testSizes, "metadata": testMetadata, "checksums": testChecksums, "multipart": testMultipart,
+		"virtual hosts": testVirtualHosts, "HTTP/2 is declined": testClientThatOffersHTTP2,
+	}.runAll(t, devcluster.Options{TLS: new(true)})
 }
 
 func TestS3LostQuorumIsUnavailable(t *testing.T) {
@@ -138,7 +146,7 @@ func testSizes(f *s3Fixture) {
 		f.expectSuccess(err)
 		listed := f.listObjects("")[0]
 		f.expectEqual("HEAD", []any{size, computeETag(content)}, []any{*head.ContentLength, *head.ETag})
-		f.expectEqual("listing", []any{size, *head.ETag, head.LastModified.Unix()}, []any{*listed.Size, *listed.ETag, listed.LastModified.Unix()})
+		f.expectEqual("listing", []any{size, *head.ETag, head.LastModified.UnixMilli()}, []any{*listed.Size, *listed.ETag, listed.LastModified.UnixMilli()})
 	}
 }
 

@@ -69,3 +69,29 @@ func TestInitFormatsEachNodeOfExistingFile(t *testing.T) {
 	requireNoError(t, os.Remove(filepath.Join(filepath.Dir(clusterPath), fmt.Sprintf("formatted-%x-store0", cluster.ClusterID[:4]))))
 	assertRefused(t, "is running, so the cluster may hold data", "init", "--format", "--cluster", clusterPath, "--node", "store0")
 }
+
+func TestInitWithHostsServesTLS(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	clusterPath, plainPath := filepath.Join(directory, "etc", "cluster.toml"), filepath.Join(directory, "plain", "cluster.toml")
+	port := fmt.Sprint(reserveBasePort(t, 1))
+	flags := []string{"init", "--hosts", "127.0.0.1", "--domains", "S3.example.test", "--disks", directory + "/disk", "--cache-dir", directory + "/cache", "--base-port", port}
+	runShardwalk(t, append(flags, "--plain-http", "--cluster", plainPath)...)
+	plain, err := config.Load(plainPath)
+	requireNoError(t, err)
+	assertContains(t, plain.GetEndpoint(0), "http://")
+
+	assertContains(t, runShardwalk(t, append(flags, "--cluster", clusterPath)...), "https://127.0.0.1:"+port, "AWS_CA_BUNDLE")
+	runShardwalk(t, "init", "--format", "--cluster", clusterPath)
+	startProcess(t, newCommand(t, "server", "--cluster", clusterPath))
+	printedPath := filepath.Join(directory, "printed.crt")
+	requireNoError(t, os.WriteFile(printedPath, []byte(runShardwalk(t, "certificate", "--cluster", clusterPath)), 0o600))
+	for serverName, path := range map[string]string{"": filepath.Join(directory, "etc", "ca.crt"), "results.s3.example.test": printedPath} {
+		tlsConfig, err := config.NewClientTLSConfig(path)
+		requireNoError(t, err)
+		tlsConfig.ServerName = serverName
+		client := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+		waitUntil(t, func() error { return devcluster.CheckReady(t.Context(), client, "https://127.0.0.1:"+port) })
+	}
+	assertContains(t, runShardwalk(t, "key", "add", "--admin", "--cluster", clusterPath), "AWS_SECRET_ACCESS_KEY")
+}

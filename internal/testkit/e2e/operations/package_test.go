@@ -4,9 +4,11 @@ package operations
 
 import (
 	"debug/elf"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -32,6 +34,7 @@ func TestPackageRunsWave(t *testing.T) {
 	assertContains(t, runProgram("dpkg-deb", "--contents", packagePath),
 		"lib/systemd/system/shardwalk.service", "bash-completion/completions/shardwalk", "vendor-completions/_shardwalk", "doc/shardwalk/alerts.yml")
 	runProgram("dpkg-deb", "--extract", packagePath, "installed")
+	assertLinksResolve(t, filepath.Join(directory, "installed/usr/share/doc/shardwalk"))
 
 	executable := filepath.Join(directory, "installed/usr/bin/shardwalk")
 	binary, err := elf.Open(executable)
@@ -43,4 +46,26 @@ func TestPackageRunsWave(t *testing.T) {
 	assertContains(t, runProgram(executable, "--version"), version.Release+"+")
 	assertContains(t, runProgram(executable, "__complete", "sta"), "status")
 	runProgram(executable, "bench", "demo", "--objects", "3000", "--duration", "1s")
+}
+
+// assertLinksResolve checks that each relative link in the Markdown files under root names an existing file.
+func assertLinksResolve(t *testing.T, root string) {
+	t.Helper()
+	linkPattern, linkCount := regexp.MustCompile(`\]\(([\w./-]+)[#)]`), 0
+	requireNoError(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".md" {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		for _, match := range linkPattern.FindAllStringSubmatch(string(content), -1) {
+			linkCount++
+			if _, err := os.Stat(filepath.Join(filepath.Dir(path), match[1])); err != nil {
+				t.Errorf("%s links to %s, which the package lacks", path[len(root)+1:], match[1])
+			}
+		}
+		return err
+	}))
+	if linkCount == 0 {
+		t.Error("the package has no document with a link")
+	}
 }

@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"shardwalk/internal/config"
+)
+
+func newCertificateCommand() *cobra.Command {
+	var clusterPath string
+	command := &cobra.Command{
+		Use:     "certificate",
+		Short:   "Print the certificate of the cluster's private authority, which clients must trust",
+		Example: "  shardwalk certificate >" + config.AuthorityFileName,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := config.Load(clusterPath)
+			if err != nil {
+				return err
+			}
+			certificate, err := cluster.EncodeAuthorityCertificate()
+			if err == nil {
+				_, err = command.OutOrStdout().Write(certificate)
+			}
+			return err
+		},
+	}
+	addClusterFlag(command, &clusterPath)
+	return command
+}

@@ -1,0 +1,119 @@
+//go:build clients && linux
+
+package e2e
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"shardwalk/internal/config"
+	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/ports"
+)
+
+// nginxMainFile stands for the system's nginx.conf, with all paths relative to the test's directory.
+const nginxMainFile = `daemon off; master_process off; pid nginx.pid; events {}
+http { access_log off; client_body_temp_path a; proxy_temp_path b; fastcgi_temp_path c; uwsgi_temp_path d; scgi_temp_path e; include nginx.conf; }`
+
+// TestClientsBehindExampleLoadBalancers runs the files in packaging/examples, with only addresses and paths replaced.
+func TestClientsBehindExampleLoadBalancers(t *testing.T) {
+	for exampleName, command := range map[string]string{"haproxy.cfg": "haproxy -db -n 200 -f haproxy.cfg", "nginx.conf": "nginx -e stderr -p . -c main.conf"} {
+		t.Run(exampleName, func(t *testing.T) {
+			cluster := devtest.StartCluster(t, devcluster.Options{TLS: new(true), SetSize: 4, DisksPerNode: 4})
+			direct := newS3Fixture(t, cluster.Manifest)
+			// Each node loses a drive, each of another set.
+			for index, node := range cluster.Manifest.Nodes {
+				direct.expectSuccess(os.Rename(node.Disks[index].Path, node.Disks[index].Path+".failed"))
+				direct.waitForStatusCode(node.Endpoint+"/-/ready", http.StatusServiceUnavailable)
+			}
+			manifest := replaceEndpoint(cluster.Manifest, startLoadBalancer(direct, cluster, exampleName, strings.Fields(command)))
+			for _, scenario := range []func(*s3Fixture){testSizes, testMetadata, testMultipart} {
+				scenario(newS3Fixture(t, manifest))
+			}
+			s := newClientSession(newS3Fixture(t, manifest), clientPrograms[0])
+			s.writeFile("tree/a b+c%.bin", generateContent(9<<20))
+			s.runTreeWorkflow("tree", func() {})
+
+			virtual, key := s.withVirtualHosts("localhost"), "a//b/../c d+é"
+			virtual.bucket = direct.bucket
+			virtual.putObject(key, []byte("content"))
+			for index, node := range cluster.Manifest.Nodes {
+				direct.expectSuccess(os.Rename(node.Disks[index].Path+".failed", node.Disks[index].Path))
+			}
+			direct.expectSuccess(cluster.WaitUntilReady(t.Context()))
+			cluster.StopNode(2, syscall.SIGKILL)
+			for range 12 {
+				virtual.httpClient.CloseIdleConnections()
+				virtual.expectContent(key, []byte("content"))
+			}
+		})
+	}
+}
+
+func (f *s3Fixture) waitForStatusCode(url string, expected int) {
+	f.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		response, err := f.httpClient.Get(url)
+		if err == nil {
+			if f.expectSuccess(response.Body.Close()); response.StatusCode == expected {
+				return
+			}
+		}
+		if time.Now().After(deadline) {
+			f.Fatalf("%s: expected status %d, actual %+v, error %v", url, expected, response, err)
+		}
+	}
+}
+
+func startLoadBalancer(f *s3Fixture, cluster *devcluster.Cluster, exampleName string, arguments []string) (endpoint string) {
+	reservation, err := ports.Reserve(1)
+	f.expectSuccess(err)
+	f.Cleanup(func() { f.expectSuccess(reservation.Close()) })
+	directory, address := f.TempDir(), fmt.Sprint("127.0.0.1:", reservation.FirstPort)
+	example, err := os.ReadFile(filepath.Join("../../../packaging/examples", exampleName))
+	f.expectSuccess(err)
+	text := regexp.MustCompile(`store0\d:9000`).ReplaceAllStringFunc(string(example), func(name string) string {
+		return strings.TrimPrefix(cluster.Manifest.Nodes[name[len("store0")]-'1'].Endpoint, "https://")
+	})
+	text = strings.NewReplacer("*:443", address, ":443", address, "s3.example.com", "localhost",
+		"/etc/ssl/private", directory, "/etc/shardwalk/ca.crt", cluster.Manifest.CACertificate).Replace(text)
+	for name, content := range map[string][]byte{exampleName: []byte(text), "main.conf": []byte(nginxMainFile), "s3.pem": issueKeyPair(f, cluster)} {
+		f.expectSuccess(os.WriteFile(filepath.Join(directory, name), content, 0o600))
+	}
+	var output bytes.Buffer
+	command := exec.CommandContext(f.Context(), arguments[0], arguments[1:]...)
+	command.Dir, command.Stdout, command.Stderr = directory, &output, &output
+	f.expectSuccess(command.Start())
+	f.Cleanup(func() {
+		if err := command.Wait(); f.Failed() {
+			f.Logf("%s: %v\n%s", arguments[0], err, &output)
+		}
+	})
+	f.waitForStatusCode("https://"+address+"/-/available", http.StatusOK)
+	return "https://" + address
+}
+
+// issueKeyPair returns a PEM certificate and key for the loopback address and the fixture's bucket.
+func issueKeyPair(f *s3Fixture, cluster *devcluster.Cluster) []byte {
+	secrets, err := config.LoadSecrets(filepath.Join(filepath.Dir(cluster.ClusterFilePath), config.SecretsFileName))
+	f.expectSuccess(err)
+	issuer, err := secrets.DeriveAuthority()
+	f.expectSuccess(err)
+	certificate, err := issuer.IssueCertificate(time.Now(), "127.0.0.1", *f.bucket+".localhost")
+	f.expectSuccess(err)
+	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	f.expectSuccess(err)
+	return append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Leaf.Raw}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+}
