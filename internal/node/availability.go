@@ -9,8 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/walk"
 )
@@ -52,10 +50,11 @@ func (c *Core) checkQuorums() error {
 		return nil
 	}
 	reads, ctx := errgroup.WithContext(ctx)
-	for set := range layout.SetIndex(c.Client.Layout.SetCount()) {
+	key := record.NewKey(record.SpaceMarker, 0, "")
+	for _, set := range c.Client.Layout.GetPlacement().Sets {
 		reads.Go(func() error {
-			if _, err := c.Client.Read(ctx, set, record.NewKey(record.SpaceMarker, 0, ""), diskapi.DetailRecord); err != nil {
-				return fmt.Errorf("this node reaches no quorum of set %d", set)
+			if _, err := c.Walker.ScanSet(ctx, set.ID, key, record.Successor(key), 1); err != nil {
+				return fmt.Errorf("this node reaches no quorum of set %d", set.ID)
 			}
 			return nil
 		})

@@ -62,7 +62,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(infoMetric, 1, member.Name, version.Get())
 	sendGauge(readyMetric, convertBool(c.server.CheckReady() == nil))
 	sendGauge(quorumMetric, float64(cluster.Layout.Quorum()))
-	sendGauge(setCountMetric, float64(cluster.Layout.SetCount()))
+	sendGauge(setCountMetric, float64(len(c.server.core.Client.Layout.GetPlacement().Sets)))
 	for _, disk := range c.server.GetDiskStatuses() {
 		for _, metric := range diskMetrics {
 			sendGauge(metric.description, metric.getValue(&disk), strconv.Itoa(int(disk.Set)), strconv.Itoa(int(disk.Index)), disk.Path)
