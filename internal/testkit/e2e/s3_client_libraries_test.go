@@ -107,7 +107,12 @@ func runSamtools(s *clientSession) {
 	const alignment = "read1\t0\tchr1\t7\t60\t4M\t*\t0\t0\tACGT\tIIII\n"
 	s.writeFile("reads.sam", []byte("@HD\tVN:1.6\tSO:coordinate\n@SQ\tSN:chr1\tLN:100\n"+alignment))
 	remotePath := "s3+" + scheme + "://" + *s.bucket + "/results/reads.bam"
-	s.runStep("write", "samtools view -b -o $2 $1", filepath.Join(s.directory, "reads.sam"), remotePath)
+	if scheme == "http" {
+		s.runStep("write", "samtools view -b -o $2 $1/reads.sam", s.directory, remotePath)
+	} else {
+		// samtools 1.16 applies CURL_CA_BUNDLE only to reads.
+		s.putObject("results/reads.bam", []byte(s.runStep("convert", "samtools view -b $1/reads.sam", s.directory)))
+	}
 	s.expectEqual("alignments", alignment, s.runStep("read", "samtools view $1", remotePath))
 	s.expectKeys("results/reads.bam")
 }
