@@ -85,7 +85,7 @@ func (h *Host) setDirectoryState(changed *directory, d *Disk, failure error) {
 		if changed.failure != nil {
 			d.logger.Info("disk is online", "was_complete", d.GetState().WasComplete)
 		}
-	} else if h.ctx.Err() == nil && (changed.failure == nil || changed.failure.Error() != failure.Error()) {
+	} else if h.ctx.Err() == nil && !errors.Is(failure, errDropped) && (changed.failure == nil || changed.failure.Error() != failure.Error()) {
 		h.options.Logger.Error("disk is offline", "disk", changed.path, "error", failure)
 		h.metrics.failures.Inc()
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,6 +45,9 @@ type Disk struct {
 	shards   shardStore
 	space    spaceMonitor
 	queue    mutationQueue
+
+	// lastSegmentUse is the time of the last call for a shard file, and switchAnnouncedAt that of the last announcement of a switch.
+	lastSegmentUse, switchAnnouncedAt atomic.Pointer[time.Time]
 
 	view atomic.Pointer[view]
 	// snapshotMutex guards snapshot, and makes its changes atomic with those of view.

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,7 @@ func (h *Host) Register(mux *rpc.Mux) {
 	diskapi.Scan.HandleInline(mux, h.serveScan)
 	diskapi.Changes.HandleInline(mux, h.serveChanges)
 	h.registerRecovery(mux)
+	h.registerExports(mux)
 }
 
 // handleAsync routes a method to its disk's handler, which must not block.
@@ -34,7 +36,7 @@ func handleAsync[Request, Reply any](h *Host, mux *rpc.Mux, method rpc.Method[Re
 	getID func(*Request) layout.DiskID, handler func(*Disk, *Request, func(*Reply, error)),
 ) {
 	method.HandleInline(mux, func(request *Request, respond func(*Reply, error)) {
-		d, err := h.GetDisk(getID(request))
+		d, respond, err := routeCall(h, method.ID, getID(request), respond)
 		if err != nil {
 			respond(nil, err)
 			return
@@ -102,6 +104,7 @@ func (h *Host) serveScan(request *diskapi.ScanRequest, respond func(*diskapi.Sca
 			defer countDown()
 			if err == nil {
 				results[index], err = d.scan(request, *buffers[index])
+				err = cmp.Or(d.checkServing(id.Set), err)
 			}
 			if err != nil {
 				results[index] = diskapi.ScanResult{Failure: diskapi.NewFailure(err)}
@@ -138,7 +141,7 @@ func (h *Host) serveChanges(request *diskapi.ChangesRequest, respond func(*diska
 			continue
 		}
 		if result, isAnswered, err := d.readRecentChanges(requested.Cursor, limit); isAnswered {
-			setResult(index, result, err)
+			setResult(index, result, cmp.Or(d.checkServing(requested.Disk.Set), err))
 			continue
 		}
 		d.startTask(func(err error) {
@@ -147,7 +150,7 @@ func (h *Host) serveChanges(request *diskapi.ChangesRequest, respond func(*diska
 				result, err = d.readChanges(requested.Cursor, limit)
 				d.applySlowdown(start)
 			}
-			setResult(index, result, err)
+			setResult(index, result, cmp.Or(d.checkServing(requested.Disk.Set), err))
 		})
 	}
 }

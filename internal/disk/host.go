@@ -33,7 +33,7 @@ type HostOptions struct {
 	ClusterID [16]byte
 	Layout    *layout.Layout
 	Node      layout.NodeIndex
-	// Paths has the node's disk directories, in the order of Layout.GetDisks.
+	// Paths has the node's drives, in the order of the cluster file.
 	Paths []string
 	// CacheBytes is the size of the block cache that the disks share. The default is 64 MiB.
 	CacheBytes int64
@@ -45,6 +45,10 @@ type HostOptions struct {
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+
+	// subdirectoryID and sharedMetrics are set for the Host of a subdirectory.
+	subdirectoryID *layout.DiskID
+	sharedMetrics  *metrics
 }
 
 // Host keeps a node's disks open and serves them. It is safe for concurrent use.
@@ -63,6 +67,8 @@ type Host struct {
 	supervisors  sync.WaitGroup
 	closeOnce    sync.Once
 
+	subdirectories subdirectoryTable
+
 	mutex sync.Mutex // Guards diskOpened, and the fields of directories that name it.
 	// diskOpened is closed and replaced whenever a disk opens.
 	diskOpened chan struct{}
@@ -71,7 +77,7 @@ type Host struct {
 // OpenHost tries once to open each disk, and keeps retrying in the background. A disk that cannot be opened
 // is offline and is no error; GetStatus has the cause. Disks open non-voting.
 func OpenHost(options HostOptions) (*Host, error) {
-	ids := options.Layout.GetDisks(options.Node)
+	ids := options.listDirectoryIDs()
 	if len(options.Paths) != len(ids) {
 		return nil, fmt.Errorf("node %d has %d disk directories, and the layout has %d disks for it", options.Node, len(options.Paths), len(ids))
 	}
@@ -85,7 +91,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 	h := &Host{
 		options: options, ids: ids, disks: make([]atomic.Pointer[Disk], len(ids)),
 		cache: pebble.NewCache(options.CacheBytes + int64(len(ids))*memTableCount*memTableSize), memTableSize: uint64(memTableSize),
-		metrics: newMetrics(options.Registerer), diskOpened: make(chan struct{}), openedAt: time.Now(),
+		metrics: cmp.Or(options.sharedMetrics, newMetrics(options.Registerer)), diskOpened: make(chan struct{}), openedAt: time.Now(),
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	for index, path := range options.Paths {
@@ -104,6 +110,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 func (h *Host) Close() {
 	h.closeOnce.Do(func() {
 		h.cancel()
+		h.subdirectories.closeHosts()
 		h.supervisors.Wait()
 		h.cache.Unref()
 	})
@@ -114,8 +121,8 @@ func (h *Host) getTimeUntilTick(interval time.Duration) time.Duration {
 	return interval - time.Since(h.openedAt)%interval
 }
 
-// GetDisk returns the current boot of a disk, or an error that wraps diskapi.ErrOffline.
-func (h *Host) GetDisk(id layout.DiskID) (*Disk, error) {
+// getDirectoryDisk returns the current boot of the directory with the given id, or an error that wraps diskapi.ErrOffline.
+func (h *Host) getDirectoryDisk(id layout.DiskID) (*Disk, error) {
 	index := slices.Index(h.ids, id)
 	if index < 0 {
 		return nil, fmt.Errorf("%w: %s is not on node %d", diskapi.ErrOffline, id, h.options.Node)
@@ -153,6 +160,7 @@ func (h *Host) WaitForDisk(ctx context.Context, id layout.DiskID) (*Disk, error)
 // VerifyDirectories takes each disk offline whose directory was emptied or replaced, without waiting for
 // the next health check.
 func (h *Host) VerifyDirectories() {
+	h.subdirectories.forEachHost((*Host).VerifyDirectories)
 	for index := range h.disks {
 		if d := h.disks[index].Load(); d != nil {
 			_ = d.containError(d.verifyDirectory()) // The directory's supervisor reports the failure.
@@ -171,5 +179,6 @@ func (h *Host) SetSlowdown(path string, factor float64) error {
 		return fmt.Errorf("%q is not a disk directory of this node, which has %q", path, h.options.Paths)
 	}
 	h.directories[index].slowdown.Store(math.Float64bits(factor))
+	h.subdirectories.copySlowdown(h.directories[index])
 	return nil
 }

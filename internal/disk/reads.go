@@ -91,6 +91,10 @@ func (d *Disk) scan(request *diskapi.ScanRequest, buffer []byte) (diskapi.ScanRe
 		recordCount, valid := 0, index.First()
 		for ; valid && recordCount < max(request.Limit, 1) && len(writer.Run) < maxRunBytes; recordCount++ {
 			key, value := index.Key()[1:], index.Value()
+			if isHidden(d, index.view, key) {
+				valid, recordCount = index.Next(), recordCount-1
+				continue
+			}
 			writer.Add(key, value)
 			if prefix := rollup.FindCommonPrefix(key); prefix != nil && record.GetEncodedKind(value).IsLive() {
 				valid = index.SeekGE(keyspaceRecord.encodeKey(record.PrefixEnd(record.Key(prefix))))
@@ -131,6 +135,10 @@ func (d *Disk) readSamples(request *diskapi.SamplesRequest) (*diskapi.SamplesRep
 		}
 		collect := func(valid bool, count int, advance func() bool) {
 			for ; valid && count > 0; valid, count = advance(), count-1 {
+				if isHidden(d, index.view, index.Key()[1:]) {
+					count++
+					continue
+				}
 				reply.Samples = append(reply.Samples, diskapi.Sample{Key: record.Key(index.Key()[1:]), IsLive: record.GetEncodedKind(index.Value()).IsLive()})
 			}
 		}

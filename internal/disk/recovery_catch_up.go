@@ -36,8 +36,8 @@ func (h *Host) mutateBeforeVoting(ctx context.Context, id layout.DiskID, bootID 
 		if err := b.checkBootID(bootID); err != nil {
 			return err
 		}
-		if b.isVoting {
-			return fmt.Errorf("%w: %s votes already", diskapi.ErrBootChanged, id)
+		if b.isVoting || b.state.Handoff.IsSealed {
+			return fmt.Errorf("%w: %s votes already or is sealed", diskapi.ErrBootChanged, id)
 		}
 		return apply(b)
 	})

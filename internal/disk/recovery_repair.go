@@ -34,7 +34,10 @@ func (h *Host) ListMissingPayloads(id layout.DiskID, after record.WriteID, limit
 	if err != nil {
 		return nil, err
 	}
-	var missing []diskapi.Change
+	return d.listMissingPayloads(after, limit)
+}
+
+func (d *Disk) listMissingPayloads(after record.WriteID, limit int) (missing []diskapi.Change, err error) {
 	err = d.readIndex(newLookupOptions(), func(index reader) error {
 		// The list and the records come from one iterator, so each entry matches its record.
 		index.SetBounds(append(keyspaceMissing.encodeWriteID(after), 0), []byte{byte(keyspaceMissing) + 1})

@@ -225,7 +225,7 @@ func (d *Disk) lookUpKeys(request *diskapi.LookupRequest) (*diskapi.ScanResult, 
 			if err != nil {
 				return err
 			}
-			if value != nil {
+			if value != nil && !isHidden(d, index.view, key) {
 				writer.Add(encodedKey[1:], value)
 			}
 		}

@@ -31,6 +31,7 @@ type protocolState struct {
 	BootID uint64
 	// PastBoots has the most recent earlier boots, oldest first.
 	PastBoots []pastBoot
+	Handoff   handoffState `json:",omitzero"`
 }
 
 // pastBoot is an earlier boot and the last log entry that it synced.

@@ -12,6 +12,8 @@ type view struct {
 	state *protocolState
 	totals
 	isVoting bool
+	// resumesVoting is set on a sealed disk that voted until its seal, and on a finished copy of one.
+	resumesVoting bool
 	// sequence is the number of the last log entry.
 	sequence uint64
 	// purgeSequence and obsoleteSequence are the values of sequence at the last two purges of this boot.

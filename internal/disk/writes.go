@@ -182,6 +182,7 @@ func (d *Disk) acceptPayload(request *diskapi.PrepareRequest, requiresCoverage b
 			respond(nil, err)
 			return
 		}
+		d.waitForAnnouncedSwitch(request.Segments)
 		d.shards.pinAndWait(request.WriteID, request.Segments)
 		missingSegments, err := d.shards.syncSegments(request.WriteID, request.Segments, requiresCoverage)
 		if err != nil {

@@ -1,0 +1,223 @@
+package disk
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const copyProgressName = "copy"
+
+// Copy fills one boot of a new directory with a part of a parent's disk. Its changes fail once the copy is
+// finished or the directory serves. One goroutine uses it.
+type Copy struct{ disk *Disk }
+
+// NewCopy returns the means to fill d.
+func NewCopy(d *Disk) Copy { return Copy{d} }
+
+// CopyProgress says how far a copy has come.
+type CopyProgress struct {
+	// Cursor is in the parent's change log. Every change through it is applied to the keys below NextKey.
+	Cursor diskapi.Cursor
+	// NextKey is the first key that the scan has not compared with the parent's.
+	NextKey []byte
+}
+
+// CopiedWrite is a record or an uncommitted prepare, with what the parent holds of its payload.
+type CopiedWrite struct {
+	// Record is absent for a key to remove. Of a prepare, it has only the write id.
+	diskapi.Change
+	IsPrepare bool
+	diskapi.ExportedPayload
+}
+
+func (c Copy) mutate(ctx context.Context, size int, apply func(*batch) error) error {
+	_, err := c.disk.waitForMutation(ctx, size, func(b *batch) error {
+		if handoff := &b.state.Handoff; handoff.Set != 0 || handoff.IsCopied || handoff.IsSealed {
+			return fmt.Errorf("%w: the copy to %s has ended", diskapi.ErrBootChanged, c.disk.id)
+		}
+		return apply(b)
+	})
+	return err
+}
+
+// LoadProgress returns the value of the last StoreProgress, or the zero value.
+func (c Copy) LoadProgress() (progress CopyProgress, err error) {
+	encoded, err := c.disk.getMetadata(copyProgressName)
+	if err != nil || encoded == nil {
+		return progress, err
+	}
+	return progress, json.Unmarshal(encoded, &progress)
+}
+
+// StoreProgress syncs progress. It also deletes the shard files that the copy no longer needs, which the
+// maintenance does only for a voting disk.
+func (c Copy) StoreProgress(ctx context.Context, progress CopyProgress) error {
+	encoded, err := json.Marshal(progress)
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.disk.containError(c.disk.shards.collectExpired()), c.mutate(ctx, 0, func(b *batch) error {
+		b.setMetadata(copyProgressName, encoded)
+		return nil
+	}))
+}
+
+// ListRecords returns the records from start to next, which is at most end.
+func (c Copy) ListRecords(start, end record.Key) (records []diskapi.Change, next record.Key, err error) {
+	return c.disk.listRecords(start, end, math.MaxInt, func(record.Key) bool { return true })
+}
+
+// ListMissingPayloads is that of Host.
+func (c Copy) ListMissingPayloads(after record.WriteID, limit int) ([]diskapi.Change, error) {
+	if c.disk.view.Load().missingPayloadCount == 0 {
+		return nil, nil
+	}
+	return c.disk.listMissingPayloads(after, limit)
+}
+
+// HasShardFiles reports whether the copy holds a whole payload with shard files under the write id.
+func (c Copy) HasShardFiles(id record.WriteID) (bool, error) {
+	found, err := c.disk.lookUpReferences(id)
+	return len(found.segments) > 0 && !found.isMissing, err
+}
+
+// WriteSegment writes a part of a shard file, and releases data. StoreWrites syncs the file.
+func (c Copy) WriteSegment(segment diskapi.SegmentID, offset int64, data diskapi.Block) error {
+	_, err := c.disk.writeSegment(&diskapi.WriteSegmentRequest{Segment: segment, Offset: offset, Data: data})
+	return err
+}
+
+// ReadSegment reads a part of a shard file.
+func (c Copy) ReadSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error) {
+	return c.disk.readSegment(request)
+}
+
+// LinkSegment makes a shard file a hard link to that of the disk parent of the node h, and reports whether that
+// worked. It does if both are on one file system. StoreWrites syncs the link.
+func (c Copy) LinkSegment(h *Host, parent layout.DiskID, segment diskapi.SegmentID) bool {
+	source, err := h.getStoredDisk(parent)
+	if err != nil {
+		return false
+	}
+	shards, id := &c.disk.shards, segment.WriteID
+	shards.pinAndWait(id, []diskapi.Segment{{Index: segment.Index}})
+	defer shards.unpin(id, unpreparedTimeout)
+	path := shards.getPath(id, segment.Index)
+	return errors.Join(c.disk.verifyDirectory(), shards.createDirectory(id)) == nil && ignoreNotExist(shards.fileSystem.Remove(path)) == nil &&
+		shards.fileSystem.Link(source.shards.getPath(id, segment.Index), path) == nil
+}
+
+// StoreWrites syncs writes, whatever versions the disk has. Their shard files must have been written or linked.
+func (c Copy) StoreWrites(ctx context.Context, writes []CopiedWrite) error {
+	d, size := c.disk, 0
+	for index := range writes {
+		write := &writes[index]
+		size += len(write.Key) + len(write.Payload.Manifest) + len(write.Payload.Shard)
+		if id := write.Record.Version.WriteID; len(write.Segments) > 0 {
+			d.shards.pinAndWait(id, write.Segments)
+			defer d.shards.unpin(id, supersededGracePeriod)
+			missing, err := d.shards.syncSegments(id, write.Segments, false)
+			if err != nil {
+				return err
+			}
+			write.IsIncomplete = write.IsIncomplete || len(missing) > 0
+		}
+	}
+	if err := d.space.reserve(size); err != nil || len(writes) == 0 {
+		return err
+	}
+	return c.mutate(ctx, size, func(b *batch) (err error) {
+		for index := 0; index < len(writes) && err == nil; index++ {
+			err = b.storeCopiedWrite(&writes[index])
+		}
+		return err
+	})
+}
+
+func (b *batch) storeCopiedWrite(write *CopiedWrite) error {
+	id := write.Record.Version.WriteID
+	if len(write.Payload.Manifest) > 0 {
+		request := &diskapi.PrepareRequest{Key: write.Key, WriteID: id, Payload: write.Payload, Segments: write.Segments}
+		current, err := b.getRecord(write.Key)
+		if err != nil {
+			return err
+		}
+		if holdsWrite(&current, id) {
+			return b.applyStorePayload(request, write.IsIncomplete)
+		}
+		_, isRepeated := b.prepares[id]
+		b.holdPrepare(write.Key, id, write.IsIncomplete)
+		if err := b.writePayload(request, isRepeated); err != nil {
+			return err
+		}
+	}
+	if write.IsPrepare {
+		return nil
+	}
+	return b.replaceRecord(write.Key, write.Record)
+}
+
+// RetainPrepares drops the prepares that are not among those of the parent, and returns those that the copy lacks.
+func (c Copy) RetainPrepares(ctx context.Context, prepares []diskapi.ExportedPrepare) ([]CopiedWrite, error) {
+	var lacking []CopiedWrite
+	err := c.mutate(ctx, 0, func(b *batch) error {
+		isListed := make(map[record.WriteID]bool, len(prepares))
+		for _, listed := range prepares {
+			isListed[listed.WriteID] = true
+			if held, isHeld := b.prepares[listed.WriteID]; !isHeld || held.lacksSegments && !listed.IsIncomplete {
+				prepared := diskapi.Change{Key: listed.Key, Record: record.Record{Kind: record.KindObject, Version: record.Version{WriteID: listed.WriteID}}}
+				lacking = append(lacking, CopiedWrite{Change: prepared, IsPrepare: true})
+			}
+		}
+		for id := range b.prepares {
+			if !isListed[id] {
+				if err := b.dropPrepare(id); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return lacking, nil
+}
+
+// AddOrphanMarks syncs marks of the parent.
+func (c Copy) AddOrphanMarks(ctx context.Context, marks []diskapi.OrphanMark) error {
+	return c.mutate(ctx, 0, func(b *batch) (err error) {
+		b.isIsolated = true
+		for index := 0; index < len(marks) && err == nil; index++ {
+			err = b.addOrphanMark(marks[index])
+		}
+		return err
+	})
+}
+
+// Finish adopts the protocol state of the sealed parent, whose records, prepares and marks the copy must have.
+// The child inherits every field but those that describe the directory and its change log.
+func (c Copy) Finish(ctx context.Context, parent *diskapi.ExportStateReply) error {
+	var inherited protocolState
+	if err := json.Unmarshal(parent.ProtocolState, &inherited); err != nil {
+		return fmt.Errorf("%w: the parent's protocol state: %v", rpc.ErrBadRequest, err)
+	}
+	return c.mutate(ctx, 0, func(b *batch) error {
+		b.isIsolated = true
+		own := b.editState()
+		inherited.Disk, inherited.BootID, inherited.PastBoots = own.Disk, own.BootID, own.PastBoots
+		inherited.OrphanMarkDigest, inherited.SyncCursors, inherited.Handoff = own.OrphanMarkDigest, nil, handoffState{IsCopied: true}
+		*own = inherited
+		b.expireOrphanMarks(inherited.ExpiredWriteID)
+		b.highest, b.resumesVoting = max(b.highest, parent.Highest), parent.WasVoting
+		return nil
+	})
+}

@@ -1,0 +1,152 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// This file serves a disk's content to the children that copy it.
+
+const (
+	maxExportedBytes = 2 << 20
+	// maxExaminedRecords bounds the time of one call whose hash range is narrow.
+	maxExaminedRecords = 16384
+)
+
+func (h *Host) registerExports(mux *rpc.Mux) {
+	handleExport(h, mux, diskapi.ExportRecords, func(r *diskapi.ExportRecordsRequest) diskapi.ExportHeader { return r.Header }, (*Disk).exportRecords)
+	handleExport(h, mux, diskapi.ExportChanges, func(r *diskapi.ExportChangesRequest) diskapi.ExportHeader { return r.Header }, (*Disk).exportChanges)
+	handleExport(h, mux, diskapi.ExportPayloads, func(r *diskapi.ExportPayloadsRequest) diskapi.ExportHeader { return r.Header }, (*Disk).exportPayloads)
+	handleExport(h, mux, diskapi.ExportState, func(r *diskapi.ExportStateRequest) diskapi.ExportHeader { return r.Header }, (*Disk).exportState)
+	handleExport(h, mux, diskapi.Release, func(r *diskapi.ReleaseRequest) diskapi.ExportHeader { return r.Header }, (*Disk).recordRelease)
+	handleExport(h, mux, diskapi.ExportOrphanMarks, func(r *diskapi.OrphanMarksRequest) diskapi.ExportHeader {
+		return diskapi.ExportHeader{Disk: r.Disk}
+	}, (*Disk).listOrphanMarks)
+}
+
+// handleExport is handleBlocking for a disk that need not serve.
+func handleExport[Request, Reply any](h *Host, mux *rpc.Mux, method rpc.Method[Request, Reply],
+	getHeader func(*Request) diskapi.ExportHeader, handler func(*Disk, *Request) (*Reply, error),
+) {
+	method.HandleInline(mux, func(request *Request, respond func(*Reply, error)) {
+		header := getHeader(request)
+		d, err := h.getStoredDisk(header.Disk)
+		if err == nil && header.BootID != 0 {
+			err = d.view.Load().checkBootID(header.BootID)
+		}
+		if err != nil {
+			respond(nil, err)
+			return
+		}
+		d.startTask(func(err error) {
+			if err != nil {
+				respond(nil, err)
+				return
+			}
+			respond(handler(d, request))
+		})
+	})
+}
+
+// listRecords returns up to limit records in [start, end) whose keys isSelected accepts, and the first key that they do not cover.
+func (d *Disk) listRecords(start, end record.Key, limit int, isSelected func(record.Key) bool) (records []diskapi.Change, next record.Key, err error) {
+	var decodeErr error
+	next, examinedCount := end, 0
+	err = d.scanKeyspace(keyspaceRecord, []byte(start), func(name, value []byte) bool {
+		key := record.Key(name)
+		if examinedCount++; key >= end || len(records) >= max(limit, 1) || examinedCount > maxExaminedRecords {
+			next = min(key, end)
+			return false
+		}
+		if isSelected(key) {
+			records = append(records, diskapi.Change{Key: key})
+			records[len(records)-1].Record, decodeErr = decodeRecord(value)
+		}
+		return decodeErr == nil
+	})
+	return records, next, errors.Join(err, d.containError(decodeErr))
+}
+
+func (d *Disk) newRangeFilter(hashes layout.HashRange) func(record.Key) bool {
+	return func(key record.Key) bool { return record.IsInRange(d.options.Layout, hashes, key) }
+}
+
+func (d *Disk) exportRecords(request *diskapi.ExportRecordsRequest) (reply *diskapi.ExportRecordsReply, err error) {
+	defer d.applySlowdown(time.Now())
+	reply = new(diskapi.ExportRecordsReply)
+	reply.Records, reply.Next, err = d.listRecords(request.Start, diskapi.KeyspaceEnd, request.Limit, d.newRangeFilter(request.Header.Hashes))
+	return reply, err
+}
+
+func (d *Disk) exportChanges(request *diskapi.ExportChangesRequest) (*diskapi.ExportChangesReply, error) {
+	result, err := d.readChanges(request.Cursor, max(request.Limit, 1))
+	isInRange := d.newRangeFilter(request.Header.Hashes)
+	changes := slices.DeleteFunc(slices.Clone(result.Changes), func(change diskapi.Change) bool { return !isInRange(change.Key) })
+	return &diskapi.ExportChangesReply{Changes: changes, Next: result.Next, HasMore: result.HasMore}, err
+}
+
+func (d *Disk) exportPayloads(request *diskapi.ExportPayloadsRequest) (*diskapi.ExportPayloadsReply, error) {
+	reply, size := new(diskapi.ExportPayloadsReply), 0
+	for _, id := range request.WriteIDs {
+		exported, err := d.exportPayload(id)
+		if err != nil {
+			return nil, err
+		}
+		reply.Payloads = append(reply.Payloads, exported)
+		if size += exported.Msgsize(); size > maxExportedBytes {
+			break
+		}
+	}
+	return reply, nil
+}
+
+func (d *Disk) exportPayload(id record.WriteID) (diskapi.ExportedPayload, error) {
+	payload, err := d.readPayload(&diskapi.ReadPayloadRequest{WriteID: id})
+	if errors.Is(err, diskapi.ErrNoPayload) {
+		return diskapi.ExportedPayload{}, nil
+	} else if err != nil {
+		return diskapi.ExportedPayload{}, err
+	}
+	// An inline shard has no files, and the child verifies its checksum.
+	if len(payload.Shard) > 0 {
+		return diskapi.ExportedPayload{Payload: *payload}, nil
+	}
+	found, err := d.lookUpReferences(id)
+	return diskapi.ExportedPayload{Payload: *payload, Segments: found.segments, IsIncomplete: found.isMissing}, err
+}
+
+func (d *Disk) exportState(request *diskapi.ExportStateRequest) (*diskapi.ExportStateReply, error) {
+	if request.DelaysLargeWrites {
+		d.switchAnnouncedAt.Store(new(time.Now()))
+	}
+	reply, header := new(diskapi.ExportStateReply), &request.Header
+	isInRange := d.newRangeFilter(header.Hashes)
+	// Only the committer may read the prepares.
+	synced, err := d.waitForMutation(context.Background(), 0, func(b *batch) error {
+		if !b.state.WasComplete || b.isReleased(header) {
+			return nil
+		}
+		*reply = diskapi.ExportStateReply{
+			IsUsable: true, IsSealed: b.isSealedAs(header.Disk.Set), WasVoting: b.resumesVoting,
+			ProtocolState: b.state.encode(), Highest: b.highest, OrphanMarkDigest: b.state.OrphanMarkDigest,
+		}
+		for id, prepared := range b.prepares {
+			if isInRange(prepared.key) {
+				reply.Prepares = append(reply.Prepares, diskapi.ExportedPrepare{WriteID: id, Key: prepared.key, IsIncomplete: prepared.lacksSegments})
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply.Head = synced.getCursor()
+	return reply, nil
+}

@@ -1,0 +1,184 @@
+package disk
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// This file has the steps by which a disk of a replaced set hands its keys to the disks of the same index in the
+// set's children. Package rebalance has the protocol.
+
+const (
+	// largeWriteBytes is the size of shard files from which a prepare waits for an announced switch, for at most largeWriteDelay.
+	largeWriteBytes     = 4 << 20
+	largeWriteDelay     = 2 * time.Second
+	foreignKeysPerBatch = 256
+)
+
+// handoffState is the part of protocolState that moves change. It is zero on a disk that never took part in one.
+type handoffState struct {
+	// Set is the child that the directory serves or has served, and Hashes is its range. Zero is the id of no child.
+	Set    layout.SetIndex
+	Hashes layout.HashRange
+	// HasForeignKeys is set while the index may have records of the parent that are outside Hashes.
+	HasForeignKeys bool
+	// IsCopied is set once a new directory has everything that the parent's disk held at its seal.
+	IsCopied bool
+	// IsSealed ends the service of the disk, as a disk of SealedSet. Only StartServing clears it.
+	IsSealed  bool
+	SealedSet layout.SetIndex
+	// Released has the children that no longer need the sealed disk.
+	Released []layout.SetIndex
+}
+
+// HandoffStatus describes the progress of a handoff on one directory.
+type HandoffStatus struct {
+	// Set is the last child that has begun to serve from the directory, or zero.
+	Set                      layout.SetIndex
+	IsCopied, HasForeignKeys bool
+	Released                 []layout.SetIndex
+	RecordCount              uint64
+}
+
+// GetHandoffStatus returns the synced state.
+func (d *Disk) GetHandoffStatus() HandoffStatus {
+	current := d.view.Load()
+	handoff := &current.state.Handoff
+	return HandoffStatus{
+		Set: handoff.Set, IsCopied: handoff.IsCopied, HasForeignKeys: handoff.HasForeignKeys, Released: handoff.Released,
+		RecordCount: current.liveRecords + current.tombstones,
+	}
+}
+
+// Seal ends the service of a disk of the replaced set parent, across restarts. It does nothing once a child has taken over.
+func (d *Disk) Seal(ctx context.Context, parent layout.SetIndex) error {
+	_, err := d.mutate(ctx, func(b *batch) error {
+		if handoff := b.state.Handoff; handoff.Set > parent || handoff.IsSealed && handoff.SealedSet >= parent {
+			return nil
+		}
+		handoff := &b.editState().Handoff
+		handoff.IsSealed, handoff.SealedSet = true, parent
+		b.isVoting, b.resumesVoting = false, b.isVoting
+		return nil
+	})
+	return err
+}
+
+func (d *Disk) recordRelease(request *diskapi.ReleaseRequest) (*diskapi.EmptyReply, error) {
+	header := &request.Header
+	_, err := d.mutateState(func(b *batch) error {
+		if b.isReleased(header) {
+			return nil
+		}
+		if !b.isSealedAs(header.Disk.Set) {
+			return fmt.Errorf("%w: %s is not sealed yet", diskapi.ErrMoving, header.Disk)
+		}
+		handoff := &b.editState().Handoff
+		handoff.Released = append(slices.Clip(handoff.Released), header.Child)
+		return nil
+	})
+	return &diskapi.EmptyReply{}, err
+}
+
+func (v *view) isSealedAs(parent layout.SetIndex) bool {
+	return v.state.Handoff.IsSealed && v.state.Handoff.SealedSet == parent
+}
+
+func (v *view) isReleased(header *diskapi.ExportHeader) bool {
+	return v.state.Handoff.Set > header.Disk.Set || slices.Contains(v.state.Handoff.Released, header.Child)
+}
+
+// StartServing makes the directory a disk of child, unless it is one already or has moved on to a later set.
+//
+// A directory that holds exactly what a voting disk held at its seal, with no start of either in between, is that
+// disk after a pause. It therefore votes at once, under the same boot number. Any other catches up first (I5), and
+// an unfinished copy does so as a blank disk, because only Copy.Finish marks a copy as complete.
+func (d *Disk) StartServing(ctx context.Context, child *layout.Set) error {
+	_, err := d.mutate(ctx, func(b *batch) error {
+		if handoff := b.state.Handoff; handoff.Set >= child.ID || handoff.IsSealed && handoff.SealedSet >= child.ID {
+			return nil
+		}
+		previousSet, state := d.getServedSet(b.state), b.editState()
+		state.Handoff = handoffState{Set: child.ID, Hashes: child.Range, HasForeignKeys: d.id.Set != child.ID && state.Handoff.Hashes != child.Range}
+		b.isVoting, b.resumesVoting = b.isVoting || b.resumesVoting, false
+		// A peer in a newer directory has a new change log, in which the old cursors mean nothing.
+		state.SyncCursors = slices.Clone(state.SyncCursors)
+		for index := range state.SyncCursors {
+			if child.Disks[index].Origin > previousSet {
+				state.SyncCursors[index] = diskapi.Cursor{}
+			}
+		}
+		for id, prepared := range b.prepares {
+			if d.isForeign(state, prepared.key) {
+				if err := b.dropPrepare(id); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// isForeign reports whether key is outside the range of the child that the disk serves.
+func (d *Disk) isForeign(state *protocolState, key record.Key) bool {
+	return state.Handoff.Set != 0 && !record.IsInRange(d.options.Layout, state.Handoff.Hashes, key)
+}
+
+// isHidden reports whether a stored key belongs to a sibling of the child that took over the directory. The
+// sibling may have changed or deleted it since, so no answer may contain it.
+func isHidden[Key ~string | ~[]byte](d *Disk, current *view, key Key) bool {
+	return current.state.Handoff.HasForeignKeys && d.isForeign(current.state, record.Key(key))
+}
+
+// DropForeignKeys deletes the hidden records and their payloads, without logging that. It calls onBatch with the
+// number of keys before each batch, and ends with its error.
+func (d *Disk) DropForeignKeys(ctx context.Context, onBatch func(keyCount int) error) error {
+	state := d.view.Load().state
+	for start := record.Key(""); start != diskapi.KeyspaceEnd; {
+		foreign, next, err := d.listRecords(start, diskapi.KeyspaceEnd, foreignKeysPerBatch, func(key record.Key) bool { return d.isForeign(state, key) })
+		if err == nil {
+			err = onBatch(len(foreign))
+		}
+		if err != nil {
+			return err
+		}
+		start = next
+		if _, err := d.waitForMutation(ctx, 0, func(b *batch) (err error) {
+			for index := 0; index < len(foreign) && err == nil; index++ {
+				err = b.replaceRecord(foreign[index].Key, record.Record{})
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+		d.droppedTombstones.Add(uint64(len(foreign)))
+	}
+	_, err := d.mutate(ctx, func(b *batch) error {
+		if b.state.Handoff.Set == state.Handoff.Set {
+			b.editState().Handoff.HasForeignKeys = false
+		}
+		return nil
+	})
+	return err
+}
+
+// waitForAnnouncedSwitch delays the prepare of large shard files until the disk is sealed, or the announcement expires.
+func (d *Disk) waitForAnnouncedSwitch(segments []diskapi.Segment) {
+	var size int64
+	for _, segment := range segments {
+		size += segment.Size
+	}
+	for size >= largeWriteBytes && d.guard.ctx.Err() == nil && d.view.Load().isVoting {
+		if announced := d.switchAnnouncedAt.Load(); announced == nil || time.Since(*announced) > largeWriteDelay {
+			return
+		}
+		time.Sleep(largeWriteDelay / 100)
+	}
+}
