@@ -15,6 +15,7 @@ import (
 	"shardwalk/internal/disk"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing"
+	"shardwalk/internal/listing/blockserver"
 	"shardwalk/internal/listing/boundary"
 	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/listcache"
@@ -61,6 +62,7 @@ type Core struct {
 	Heal    *heal.Service
 	Cache   *listcache.Cache
 	Listing *listing.Service
+	Blocks  *blockserver.Server
 
 	node     layout.NodeIndex
 	lifetime context.Context
@@ -123,6 +125,9 @@ func (c *Core) addListing(options *CoreOptions) {
 		MemoryBytes: int64(settings.MemoryCacheBytes), FileBytes: int64(settings.DiskCacheBytes),
 		FileSystem: options.FileSystem, Directory: options.CacheDirectory,
 		ReadaheadBlocks: settings.ReadaheadBlocks, Rewalks: settings.Rewalk, Logger: options.Logger, Registerer: options.Registerer,
+	})
+	c.Blocks = blockserver.New(blockserver.Options{
+		Self: options.Node, Buckets: c.Buckets, Cache: c.Cache, TokenKey: options.TokenKey, Now: options.Now, IsDisabled: settings.ForceWalk,
 	})
 	c.Listing = listing.New(listing.Options{
 		Buckets: c.Buckets, Boundaries: boundaries, Cache: c.Cache,

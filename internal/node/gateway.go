@@ -43,7 +43,7 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 	gateway.Hosts = addressing.NewResolver(options.EndpointNames...)
 	gateway.Verifier = sigv4.NewVerifier(sigv4.Options{Keys: gateway.Credentials, Hosts: gateway.Hosts, MaxSkew: options.Settings.S3.MaxClockSkew})
 	gateway.Handler = s3api.NewHandler(s3api.Options{
-		Verifier: gateway.Verifier, Hosts: gateway.Hosts, Objects: c.Objects, Buckets: c.Buckets, Listing: c.Listing,
+		Verifier: gateway.Verifier, Hosts: gateway.Hosts, Objects: c.Objects, Buckets: c.Buckets, Listing: c.Listing, Blocks: c.Blocks,
 		MaxConcurrentRequests: options.Settings.S3.MaxRequests, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	return gateway, nil

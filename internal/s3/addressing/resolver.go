@@ -6,9 +6,11 @@ package addressing
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -29,6 +31,9 @@ func NewResolver(domains ...string) *Resolver {
 	}
 	return resolver
 }
+
+// ListDomains returns the names of the endpoint in ascending order.
+func (r *Resolver) ListDomains() []string { return slices.Sorted(maps.Keys(r.domains)) }
 
 func normalizeName(name string) string { return strings.ToLower(strings.TrimSuffix(name, ".")) }
 

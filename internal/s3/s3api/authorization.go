@@ -53,12 +53,7 @@ func (r *request) authorize(bucketName, prefix string, access sigv4.Access) erro
 	if permissions.Allows(bucketName, prefix, access) {
 		return nil
 	}
-	var allowedPrefixes []string
-	for _, scope := range permissions.Buckets[bucketName] {
-		if scope.Access >= access {
-			allowedPrefixes = append(allowedPrefixes, scope.Prefix)
-		}
-	}
+	allowedPrefixes := permissions.ListPrefixes(bucketName, access)
 	if allowedPrefixes == nil {
 		return newError(http.StatusForbidden, "AccessDenied", "The access key may not %s in the bucket %.80q.", accessVerbs[access], bucketName)
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"shardwalk/internal/listing"
+	"shardwalk/internal/listing/blockserver"
 	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/listxml"
 	"shardwalk/internal/s3/sigv4"
@@ -24,12 +25,13 @@ import (
 	"shardwalk/internal/store/object"
 )
 
-// Options configures a Handler. Verifier, Objects, Buckets and Listing are required.
+// Options configures a Handler. Verifier, Objects, Buckets, Listing and Blocks are required.
 type Options struct {
 	Verifier *sigv4.Verifier
 	Objects  *object.Store
 	Buckets  *bucket.Store
 	Listing  *listing.Service
+	Blocks   *blockserver.Server
 
 	// Hosts knows the names of the endpoint. It must be the Verifier's. The default knows only "localhost".
 	Hosts *addressing.Resolver

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"shardwalk/internal/listing/blockapi"
 )
 
 // resourceKind is what a request names.
@@ -35,7 +37,12 @@ type operation struct {
 func (h *Handler) listOperations() []operation {
 	read := []string{"partNumber", "versionId"}
 	list := func(names ...string) []string { return append(names, "prefix", "delimiter", "encoding-type") }
+	blocks := []string{blockapi.OperationParameter, "prefix"}
 	return []operation{
+		{"BlockAPI", http.MethodGet, bucketResource, blockapi.VersionParameter, false, blocks, anyReadPermission, h.serveBlockAPI},
+		{"BlockAPI", http.MethodPost, bucketResource, blockapi.VersionParameter, false, blocks, anyReadPermission, h.serveBlockAPI},
+		{"BlockAPI", http.MethodGet, serviceResource, blockapi.VersionParameter, false, blocks, anyReadPermission, h.describeCluster},
+
 		{"ListObjectsV2", http.MethodGet, bucketResource, "list-type", false, list("max-keys", "continuation-token", "start-after", "fetch-owner"), listPermission, h.listObjectsV2},
 		{"ListObjectVersions", http.MethodGet, bucketResource, "versions", false, list("max-keys", "key-marker", "version-id-marker"), listPermission, h.listObjectVersions},
 		{"ListSplitPoints", http.MethodGet, bucketResource, "shardwalk-splits", false, list("count"), listPermission, h.listSplitPoints},

@@ -23,15 +23,25 @@ const (
 type EndpointGroup struct {
 	Clients        []*Client
 	AttemptTimeout time.Duration
+	// OnSuspect, if not nil, is called with the index of each endpoint that failed or was slow. It must not block.
+	OnSuspect func(endpointIndex int)
 
 	// avoidUntil holds a Unix time in nanoseconds for each client.
 	avoidUntil   []atomic.Int64
-	hasResponded atomic.Bool
+	hasResponded *atomic.Bool
 }
 
 // NewEndpointGroup returns a group of at least one client.
 func NewEndpointGroup(clients []*Client) *EndpointGroup {
-	return &EndpointGroup{Clients: clients, AttemptTimeout: DefaultAttemptTimeout, avoidUntil: make([]atomic.Int64, len(clients))}
+	return &EndpointGroup{Clients: clients, AttemptTimeout: DefaultAttemptTimeout, avoidUntil: make([]atomic.Int64, len(clients)), hasResponded: new(atomic.Bool)}
+}
+
+// WithClients returns a group that shares what g knows about failed endpoints. clients are for the same
+// endpoints, in the same order, for example with another access key.
+func (g *EndpointGroup) WithClients(clients []*Client) *EndpointGroup {
+	shared := *g
+	shared.Clients = clients
+	return &shared
 }
 
 // Close closes idle connections.
@@ -56,24 +66,16 @@ type Attempt struct {
 // every failure to onFailure and returns the last attempt. If no endpoint has
 // ever responded, it gives up after trying each once.
 func (g *EndpointGroup) Send(ctx context.Context, preferredIndex int, request RequestFunc, isRetryable func(error) bool, onFailure func(Attempt)) Attempt {
-	var failedTime time.Duration
-	for attemptCount := 1; ; attemptCount++ {
-		last := g.sendOnce(ctx, preferredIndex, request)
-		if last.Err == nil || ctx.Err() != nil {
-			return last
+	return g.repeatAttempts(ctx, len(g.Clients), isRetryable, func(attemptCtx context.Context) Attempt {
+		index, startTime := g.SelectEndpoint(preferredIndex), time.Now()
+		err := request(attemptCtx, g.Clients[index])
+		g.RecordOutcome(ctx, index, err)
+		attempt := Attempt{EndpointIndex: index, Latency: time.Since(startTime), Err: err}
+		if preferredIndex = index + 1; err != nil && ctx.Err() == nil {
+			onFailure(attempt)
 		}
-		onFailure(last)
-		failedTime += last.Latency
-		isUnreachable := !g.hasResponded.Load() && attemptCount >= len(g.Clients)
-		if !isRetryable(last.Err) || isUnreachable || attemptCount == maxAttemptCount || failedTime >= retryTimeoutCount*g.AttemptTimeout {
-			return last
-		}
-		preferredIndex = last.EndpointIndex + 1
-		select {
-		case <-time.After(min(time.Millisecond<<min(attemptCount, 20), maxRetryDelay)):
-		case <-ctx.Done():
-		}
-	}
+		return attempt
+	})
 }
 
 // Retry sends a request that is safe to repeat until it succeeds or fails permanently.
@@ -81,23 +83,70 @@ func (g *EndpointGroup) Retry(ctx context.Context, preferredIndex int, request R
 	return g.Send(ctx, preferredIndex, request, IsTransient, func(Attempt) {}).Err
 }
 
-// sendOnce uses the first endpoint, from preferredIndex on, that has not failed recently.
-func (g *EndpointGroup) sendOnce(ctx context.Context, preferredIndex int, request RequestFunc) Attempt {
-	start := time.Now()
-	index := preferredIndex % len(g.Clients)
-	for range g.Clients {
-		if g.avoidUntil[index].Load() <= start.UnixNano() {
-			break
+// Repeat is Retry for a call that selects its own endpoints with Hedge.
+func (g *EndpointGroup) Repeat(ctx context.Context, call func(context.Context) error) error {
+	return g.repeatAttempts(ctx, 1, IsTransient, func(attemptCtx context.Context) Attempt {
+		startTime := time.Now()
+		err := call(attemptCtx)
+		return Attempt{Latency: time.Since(startTime), Err: err}
+	}).Err
+}
+
+// repeatAttempts backs off between attempts. It takes roundSize of them to try every endpoint.
+func (g *EndpointGroup) repeatAttempts(ctx context.Context, roundSize int, isRetryable func(error) bool, attempt func(context.Context) Attempt) Attempt {
+	var failedTime time.Duration
+	for attemptCount := 1; ; attemptCount++ {
+		attemptCtx, cancel := context.WithTimeout(ctx, g.AttemptTimeout)
+		last := attempt(attemptCtx)
+		cancel()
+		if last.Err == nil || ctx.Err() != nil {
+			return last
 		}
-		index = (index + 1) % len(g.Clients)
+		failedTime += last.Latency
+		isUnreachable := !g.hasResponded.Load() && attemptCount >= roundSize
+		if !isRetryable(last.Err) || isUnreachable || attemptCount == maxAttemptCount || failedTime >= retryTimeoutCount*g.AttemptTimeout {
+			return last
+		}
+		select {
+		case <-time.After(min(time.Millisecond<<min(attemptCount, 20), maxRetryDelay)):
+		case <-ctx.Done():
+		}
 	}
-	attemptContext, cancel := context.WithTimeout(ctx, g.AttemptTimeout)
-	defer cancel()
-	err := request(attemptContext, g.Clients[index])
-	if GetStatusCode(err) == 0 && IsTransient(err) && ctx.Err() == nil {
-		g.avoidUntil[index].Store(time.Now().Add(avoidDuration).UnixNano())
-	} else if !g.hasResponded.Load() {
-		g.hasResponded.Store(true)
+}
+
+// SelectEndpoint returns the first endpoint from preferredIndex on, modulo the endpoint count, that is not avoided.
+func (g *EndpointGroup) SelectEndpoint(preferredIndex int) int {
+	for step := range g.Clients {
+		if index := (preferredIndex + step) % len(g.Clients); !g.isAvoided(index) {
+			return index
+		}
 	}
-	return Attempt{EndpointIndex: index, Latency: time.Since(start), Err: err}
+	return preferredIndex % len(g.Clients)
+}
+
+// RecordOutcome suspects an endpoint that gave no response, unless the caller ended the request through ctx.
+func (g *EndpointGroup) RecordOutcome(ctx context.Context, endpointIndex int, err error) {
+	if GetStatusCode(err) != 0 || !IsTransient(err) {
+		if !g.hasResponded.Load() {
+			g.hasResponded.Store(true)
+		}
+	} else if ctx.Err() == nil {
+		g.Suspect(endpointIndex)
+	}
+}
+
+// Suspect makes new requests avoid an endpoint for a short time.
+func (g *EndpointGroup) Suspect(endpointIndex int) {
+	if g.Avoid(endpointIndex, avoidDuration); g.OnSuspect != nil {
+		g.OnSuspect(endpointIndex)
+	}
+}
+
+// Avoid makes new requests prefer other endpoints for duration from now. Zero ends the avoidance.
+func (g *EndpointGroup) Avoid(endpointIndex int, duration time.Duration) {
+	g.avoidUntil[endpointIndex].Store(time.Now().Add(duration).UnixNano())
+}
+
+func (g *EndpointGroup) isAvoided(endpointIndex int) bool {
+	return g.avoidUntil[endpointIndex].Load() > time.Now().UnixNano()
 }

@@ -1,11 +1,16 @@
 package sigv4
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Key is the server's record of an access key.
 type Key struct {
 	Secret      string
 	Permissions Permissions
+	// ValidUntil is when the record must be read again, on the monotonic clock. It is zero for a key that never changes.
+	ValidUntil time.Time
 }
 
 // KeyStore resolves access key IDs. It is called concurrently, once for each request.

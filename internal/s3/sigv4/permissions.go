@@ -46,3 +46,16 @@ func (p Permissions) Allows(bucket, prefix string, access Access) bool {
 func (p Permissions) AllowsAnyPrefix(bucket string, access Access) bool {
 	return p.Admin || slices.ContainsFunc(p.Buckets[bucket], func(scope Scope) bool { return scope.Access >= access })
 }
+
+// ListPrefixes returns the prefixes of bucket on which the permissions grant at least access.
+func (p Permissions) ListPrefixes(bucket string, access Access) (prefixes []string) {
+	if p.Admin {
+		return []string{""}
+	}
+	for _, scope := range p.Buckets[bucket] {
+		if scope.Access >= access {
+			prefixes = append(prefixes, scope.Prefix)
+		}
+	}
+	return prefixes
+}

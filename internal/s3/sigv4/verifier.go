@@ -44,6 +44,8 @@ type signingKeyID struct{ secret, scope string }
 type Identity struct {
 	AccessKeyID string
 	Permissions Permissions
+	// ValidUntil is that of the Key.
+	ValidUntil time.Time
 
 	payloadHash string
 	// The following fields seed chunk signatures. key is nil for Signature Version 2.
@@ -61,6 +63,9 @@ func NewVerifier(options Options) *Verifier {
 	}
 	return &Verifier{options: options, signingKeys: map[signingKeyID]*signingKey{}}
 }
+
+// GetMaxSkew returns the limit on the difference between a request's time and the clock.
+func (v *Verifier) GetMaxSkew() time.Duration { return v.options.MaxSkew }
 
 // Authenticate verifies the signature of request. It does not read the body, which is
 // authentic only when read through Identity.OpenPayload. The x-amz-* parameters of a
@@ -122,7 +127,7 @@ func (v *Verifier) verifyVersion4(request *http.Request, claimed *authorization)
 	if !isCached {
 		v.cacheSigningKey(stored.Secret, key)
 	}
-	return Identity{claimed.accessKeyID, stored.Permissions, claimed.payloadHash, key, claimed.timestamp, expected}, nil
+	return Identity{claimed.accessKeyID, stored.Permissions, stored.ValidUntil, claimed.payloadHash, key, claimed.timestamp, expected}, nil
 }
 
 // cacheSigningKey is called only after verification, so unauthenticated requests evict nothing.

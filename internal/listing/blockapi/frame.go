@@ -1,0 +1,75 @@
+// Package blockapi defines the messages of the block API, the signed extension of the S3 port through which
+// proxies and listing tools read whole blocks (docs/block-api.md). It performs no I/O.
+package blockapi
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/tinylib/msgp/msgp"
+)
+
+const (
+	// VersionParameter is the query parameter that selects the API. Its value is Version.
+	VersionParameter = "shardwalk-blocks"
+	// Version changes with any message that an older client would misread.
+	Version = "1"
+	// OperationParameter is the query parameter that holds the Operation.
+	OperationParameter = "operation"
+	// ContentType marks a reply. A store without the API may answer 200 with another type.
+	ContentType = "application/vnd.shardwalk.blocks"
+
+	magic        = "SWB" + Version
+	checksumSize = 4
+)
+
+// Operation names a request.
+type Operation string
+
+// The operations.
+const (
+	OperationDescribe Operation = "describe"
+	OperationReport   Operation = "report"
+	OperationGrant    Operation = "grant"
+	OperationRanges   Operation = "ranges"
+	OperationBlock    Operation = "block"
+	OperationChanges  Operation = "changes"
+	OperationSum      Operation = "sum"
+)
+
+// ErrInvalidMessage marks a message that is malformed, or that has a field which the cluster did not issue.
+var ErrInvalidMessage = errors.New("the block API message is invalid")
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// AppendFrame appends the encoding of message, with its version and checksum.
+func AppendFrame(buffer []byte, message msgp.Marshaler) ([]byte, error) {
+	start := len(buffer)
+	buffer, err := message.MarshalMsg(append(buffer, magic...))
+	if err != nil {
+		return nil, err
+	}
+	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], checksumTable)), nil
+}
+
+// DecodeFrame verifies frame and decodes it into message, which may retain it.
+func DecodeFrame(frame []byte, message msgp.Unmarshaler) error {
+	contentSize := len(frame) - checksumSize
+	if contentSize < len(magic) || !bytes.HasPrefix(frame, []byte(magic)) {
+		return fmt.Errorf("%w: it does not start with %q", ErrInvalidMessage, magic)
+	}
+	if crc32.Checksum(frame[:contentSize], checksumTable) != binary.LittleEndian.Uint32(frame[contentSize:]) {
+		return fmt.Errorf("%w: its checksum does not match", ErrInvalidMessage)
+	}
+	rest, err := message.UnmarshalMsg(frame[len(magic):contentSize])
+	if err != nil {
+		return fmt.Errorf("%w: %.200v", ErrInvalidMessage, err)
+	}
+	if len(rest) > 0 {
+		return fmt.Errorf("%w: %d bytes follow its end", ErrInvalidMessage, len(rest))
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package blockapi
+
+import (
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
+	"shardwalk/internal/listing/token"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+
+//msgp:limit arrays:65536 maps:64
+//msgp:tuple Grant Range Change Usage
+
+// MaxArraySize bounds every array of a message. It equals the limit in the directive above.
+const MaxArraySize = 65536
+
+// Description has the cluster's settings that a proxy needs to read a request as a node would.
+type Description struct {
+	// TimeMillis is the node's wall clock.
+	TimeMillis    int64 `msg:"time"`
+	MaxSkewMillis int64 `msg:"max_skew"`
+	// EndpointNames are the host names before which a request may name its bucket.
+	EndpointNames []string `msg:"endpoint_names"`
+}
+
+// Report says that the bucket exists, that the access key may list Prefixes of it, and that every set has a quorum.
+type Report struct {
+	// ValidityMillis is how long that may be relied on, counted from when the client sent its request.
+	ValidityMillis int64    `msg:"validity"`
+	TimeMillis     int64    `msg:"time"`
+	Prefixes       []string `msg:"prefixes"`
+	// Grant has the epoch zero, which the token of a first page carries.
+	Grant Grant `msg:"grant"`
+}
+
+// Grant is the encoding of a token.Grant.
+type Grant struct {
+	Bucket, Epoch uint64
+	Key           [token.MACSize]byte
+}
+
+// EncodeGrant returns the encoding of grant.
+func EncodeGrant(grant token.Grant) Grant { return Grant{uint64(grant.Bucket), grant.Epoch, grant.Key} }
+
+// Decode is the inverse of EncodeGrant.
+func (z Grant) Decode() token.Grant {
+	return token.Grant{GrantID: token.GrantID{Bucket: record.BucketID(z.Bucket), Epoch: z.Epoch}, Key: z.Key}
+}
+
+// GrantRequest asks for the grant of a token, or without one, for the grant of a new epoch.
+type GrantRequest struct {
+	Token     string `msg:"token"`
+	Delimiter string `msg:"delimiter"`
+}
+
+// RangeRequest names the objects in [Start, End) as of the epoch of Grant. The epoch zero asks for any recent state.
+type RangeRequest struct {
+	Grant Grant  `msg:"grant"`
+	Start string `msg:"start"`
+	End   string `msg:"end"`
+	// Depth is the number of directory levels of OperationSum.
+	Depth uint32 `msg:"depth,omitempty"`
+}
+
+// RangesReply has consecutive ranges from the start of the block that contains the request's Start, or from the prefix.
+type RangesReply struct {
+	Start  string  `msg:"start"`
+	Ranges []Range `msg:"ranges"`
+}
+
+// Range is where a block is expected to end, and the nodes that are expected to hold it. It affects only speed.
+type Range struct {
+	End    string
+	Owners []uint16
+}
+
+// BlockReply has the objects from the request's Start to End, which is at most the request's.
+type BlockReply struct {
+	// Node is the index of the node that replies, as in Range.Owners.
+	Node uint16 `msg:"node"`
+	End  string `msg:"end"`
+	// Stamp is the highest epoch that the objects may serve.
+	Stamp uint64 `msg:"stamp"`
+	// Proof lets a ChangesQuery ask what changed since.
+	Proof []byte `msg:"proof"`
+	// Entries are in the compact form of package block.
+	Entries []byte `msg:"entries,zerocopy"`
+}
+
+// SumReply has the totals of the objects from the request's Start to End, which is at most the request's.
+type SumReply struct {
+	Node uint16  `msg:"node"`
+	End  string  `msg:"end"`
+	Sums []Usage `msg:"sums"`
+}
+
+// Usage is the encoding of a block.Usage.
+type Usage struct {
+	Prefix                 string
+	ObjectCount, ByteCount int64
+}
+
+// ChangesRequest asks what changed in some held blocks, as of a time after the request was sent.
+type ChangesRequest struct {
+	Bucket  uint64         `msg:"bucket"`
+	Queries []ChangesQuery `msg:"queries"`
+}
+
+// ChangesQuery names a held block by the range and the proof with which it arrived.
+type ChangesQuery struct {
+	Start string `msg:"start"`
+	End   string `msg:"end"`
+	Proof []byte `msg:"proof"`
+	// Resolve are ascending names that the result must not report as unstable.
+	Resolve []string `msg:"resolve,omitempty"`
+}
+
+// ChangesReply has one result for each query.
+type ChangesReply struct {
+	Results []ChangesResult `msg:"results"`
+}
+
+// ChangesResult is what changed in one block.
+type ChangesResult struct {
+	// Proof is for the block with Changes applied. It is empty if the changes are not known.
+	Proof []byte `msg:"proof"`
+	// Changes are ascending and distinct.
+	Changes []Change `msg:"changes,omitempty"`
+	// Unstable are the ascending names whose state is not known, because a write is in progress.
+	Unstable []string `msg:"unstable,omitempty"`
+}
+
+// Change is the encoding of a block.Change. It omits the version, which no listing reveals.
+type Change struct {
+	Name                 string
+	IsDeleted            bool
+	ETag                 [16]byte
+	ModifiedMillis, Size int64
+	PartCount            uint16
+}
+
+// EncodeChange returns the encoding of change.
+func EncodeChange(change *block.Change) Change {
+	if change.Record.Kind != record.KindObject {
+		return Change{Name: change.Name, IsDeleted: true}
+	}
+	summary := &change.Record.Summary
+	return Change{change.Name, false, summary.ETag, summary.ModifiedMillis, summary.Size, summary.PartCount}
+}
+
+// Decode is the inverse of EncodeChange.
+func (z *Change) Decode() block.Change {
+	if z.IsDeleted {
+		return block.Change{Name: z.Name, Record: record.Record{Kind: record.KindTombstone}}
+	}
+	summary := record.Summary{ETag: z.ETag, ModifiedMillis: z.ModifiedMillis, Size: z.Size, PartCount: z.PartCount}
+	return block.Change{Name: z.Name, Record: record.Record{Kind: record.KindObject, Summary: summary}}
+}

@@ -1,0 +1,184 @@
+package blockclient
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
+	"shardwalk/internal/listing/blockapi"
+	"shardwalk/internal/listing/page"
+	"shardwalk/internal/listing/token"
+	"shardwalk/internal/s3/s3client"
+)
+
+const (
+	// scanWindow is the number of blocks that Scan fetches or holds at a time. A sum is far smaller than a block.
+	scanWindow = 96
+	sumWindow  = 192
+	// windowPerEndpoint keeps a small cluster from queueing more walks than it finishes within their timeout.
+	windowPerEndpoint = 32
+)
+
+// Pass reads the objects under a prefix. It reflects every write that was acknowledged before OpenPass was
+// called, with the guarantees of a listing (G2 to G4). It does not expire, and retries through outages.
+type Pass struct {
+	client *Client
+	scope  Scope
+	grant  token.Grant
+}
+
+// OpenPass begins a pass. It fails with ErrUnsupported on a store without the block API.
+func (c *Client) OpenPass(ctx context.Context, bucketName, prefix string) (*Pass, error) {
+	pass := &Pass{client: c, scope: Scope{bucketName, prefix}}
+	err := c.endpoints.Repeat(ctx, func(ctx context.Context) (err error) {
+		pass.grant, err = c.TakeEpoch(ctx, pass.scope)
+		return err
+	})
+	// Other stores list the bucket, or refuse the unknown parameter in one of several ways.
+	if status := s3client.GetStatusCode(err); status == http.StatusBadRequest || status == http.StatusMethodNotAllowed {
+		return nil, fmt.Errorf("%w: %w", ErrUnsupported, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return pass, nil
+}
+
+// Scan calls convert, in parallel, for consecutive blocks that cover exactly the keys of pass after the
+// exclusive bound after, and passes the results to consume in order. A block is valid only during convert.
+func Scan[Value any](ctx context.Context, pass *Pass, after string, convert func(*block.Block) (Value, error), consume func(Value) error) error {
+	decoders := make(chan *block.Decoder, runtime.GOMAXPROCS(0))
+	for range cap(decoders) {
+		decoders <- new(block.Decoder)
+	}
+	start := pass.scope.Prefix
+	if after != "" {
+		start = max(start, record.Successor(after))
+	}
+	return readRanges(ctx, pass, start, scanWindow, consume, func(ctx context.Context, blockRange Range) (value Value, end string, err error) {
+		var reply *blockapi.BlockReply
+		if err := pass.client.endpoints.Repeat(ctx, func(ctx context.Context) (err error) {
+			reply, err = pass.client.FetchBlock(ctx, pass.scope, pass.grant, blockRange)
+			return err
+		}); err != nil {
+			return value, "", err
+		}
+		decoder := <-decoders
+		defer func() { decoders <- decoder }()
+		decoded, err := decoder.Decode(blockRange.Start, reply.End, reply.Entries)
+		if err == nil {
+			value, err = convert(decoded)
+		}
+		return value, reply.End, err
+	})
+}
+
+// Sum passes the results of block.AddUsage for each block to consume, in order. The nodes that hold the blocks compute them.
+func (p *Pass) Sum(ctx context.Context, depth int, consume func([]block.Usage) error) error {
+	return readRanges(ctx, p, p.scope.Prefix, sumWindow, consume, func(ctx context.Context, blockRange Range) ([]block.Usage, string, error) {
+		var reply *blockapi.SumReply
+		if err := p.client.endpoints.Repeat(ctx, func(ctx context.Context) (err error) {
+			reply, err = p.client.fetchSums(ctx, p.scope, p.grant, blockRange, uint32(min(depth, math.MaxInt32)))
+			return err
+		}); err != nil {
+			return nil, "", err
+		}
+		sums := make([]block.Usage, len(reply.Sums))
+		for index, sum := range reply.Sums {
+			sums[index] = block.Usage(sum)
+		}
+		return sums, reply.End, nil
+	})
+}
+
+// rangeReader returns the value of the keys from the start of blockRange to end, which is at most that of blockRange.
+type rangeReader[Value any] func(ctx context.Context, blockRange Range) (value Value, end string, err error)
+
+// readRanges reads up to window ranges at a time, and passes their values to consume in order.
+func readRanges[Value any](ctx context.Context, pass *Pass, start string, window int, consume func(Value) error, read rangeReader[Value]) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	// A channel of values is closed only when its range is complete, and so is the queue.
+	queue := make(chan chan Value, min(window, windowPerEndpoint*(1+len(pass.client.endpoints.Clients))))
+	tasks.Go(func() error {
+		err := pass.visitRanges(ctx, start, func(blockRange Range) error {
+			values := make(chan Value, 2)
+			tasks.Go(func() error { return readWholeRange(ctx, blockRange, read, values) })
+			return sendValue(ctx, queue, values)
+		})
+		if err == nil {
+			close(queue)
+		}
+		return err
+	})
+	tasks.Go(func() error {
+		return receiveAll(ctx, queue, func(values chan Value) error { return receiveAll(ctx, values, consume) })
+	})
+	return tasks.Wait()
+}
+
+// visitRanges calls visit for consecutive ranges that cover exactly the keys of the pass from start on.
+func (p *Pass) visitRanges(ctx context.Context, start string, visit func(Range) error) error {
+	for end := page.GetPrefixEnd(p.scope.Prefix); start < end; {
+		var ranges []Range
+		if err := p.client.endpoints.Repeat(ctx, func(ctx context.Context) (err error) {
+			ranges, err = p.client.FetchRanges(ctx, p.scope, p.grant, start, end)
+			return err
+		}); err != nil {
+			return err
+		}
+		for _, next := range ranges {
+			if err := visit(Range{start, next.End, next.Owners}); err != nil {
+				return err
+			}
+			start = next.End
+		}
+	}
+	return nil
+}
+
+// readWholeRange needs several reads if the node's block ends earlier than expected.
+func readWholeRange[Value any](ctx context.Context, remaining Range, read rangeReader[Value], values chan<- Value) error {
+	for remaining.Start < remaining.End {
+		value, end, err := read(ctx, remaining)
+		if err != nil {
+			return err
+		}
+		if err := sendValue(ctx, values, value); err != nil {
+			return err
+		}
+		remaining.Start = end
+	}
+	close(values)
+	return nil
+}
+
+func sendValue[Value any](ctx context.Context, values chan<- Value, value Value) error {
+	select {
+	case values <- value:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// receiveAll calls consume for each value until values is closed.
+func receiveAll[Value any](ctx context.Context, values <-chan Value, consume func(Value) error) error {
+	for {
+		select {
+		case value, isOpen := <-values:
+			if !isOpen {
+				return nil
+			}
+			if err := consume(value); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

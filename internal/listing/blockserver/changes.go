@@ -1,0 +1,98 @@
+package blockserver
+
+import (
+	"context"
+	"crypto/hmac"
+	"fmt"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/blockapi"
+	"shardwalk/internal/listing/changefeed"
+	"shardwalk/internal/listing/revalidation"
+	"shardwalk/internal/listing/token"
+	"shardwalk/internal/store/bucket"
+)
+
+func (s *Server) serveChanges(ctx context.Context, call *Call, request *blockapi.ChangesRequest) (*blockapi.ChangesReply, error) {
+	queries, err := s.decodeQueries(call, request)
+	if err != nil {
+		return nil, err
+	}
+	var results []changefeed.Result
+	err = s.withBucket(ctx, call, record.BucketID(request.Bucket), func(current bucket.Bucket) (err error) {
+		results, err = s.options.Cache.Revalidate(ctx, queries)
+		for index := 0; err == nil && index < len(results); index++ {
+			err = current.CheckFence(results[index].BucketFence)
+		}
+		return err
+	})
+	reply := &blockapi.ChangesReply{Results: make([]blockapi.ChangesResult, len(results))}
+	for index := 0; err == nil && index < len(results); index++ {
+		reply.Results[index], err = s.encodeResult(&queries[index], &results[index])
+	}
+	return reply, err
+}
+
+func (s *Server) decodeQueries(call *Call, request *blockapi.ChangesRequest) ([]changefeed.Query, error) {
+	if count := len(request.Queries); count == 0 || count > revalidation.MaxQueries {
+		return nil, fmt.Errorf("%w: it has %d queries, expected 1 to %d", blockapi.ErrInvalidMessage, count, revalidation.MaxQueries)
+	}
+	queries := make([]changefeed.Query, len(request.Queries))
+	for index, query := range request.Queries {
+		if err := call.checkRange(query.Start, query.End); err != nil {
+			return nil, err
+		}
+		if !slices.IsSorted(query.Resolve) {
+			return nil, fmt.Errorf("%w: the names to resolve are not ascending", blockapi.ErrInvalidMessage)
+		}
+		positions, err := s.openPositions(record.BucketID(request.Bucket), query.Start, query.End, query.Proof)
+		if err != nil {
+			return nil, err
+		}
+		queries[index] = changefeed.Query{Bucket: record.BucketID(request.Bucket), Start: query.Start, End: query.End, Positions: positions, Resolve: query.Resolve}
+	}
+	return queries, nil
+}
+
+func (s *Server) encodeResult(query *changefeed.Query, result *changefeed.Result) (encoded blockapi.ChangesResult, err error) {
+	if !result.IsCovered || max(len(result.Changes), len(result.Unstable)) > blockapi.MaxArraySize {
+		return encoded, nil
+	}
+	encoded.Unstable, encoded.Changes = result.Unstable, make([]blockapi.Change, len(result.Changes))
+	for index := range result.Changes {
+		encoded.Changes[index] = blockapi.EncodeChange(&result.Changes[index])
+	}
+	encoded.Proof, err = s.sealPositions(query.Bucket, query.Start, query.End, result.Positions)
+	return encoded, err
+}
+
+// sealPositions returns the proof of a range: its feed positions, and a MAC that also covers the bucket and the range.
+func (s *Server) sealPositions(id record.BucketID, start, end string, positions []changefeed.Position) (proof []byte, err error) {
+	for index := range positions {
+		if proof, err = positions[index].MarshalMsg(proof); err != nil {
+			return nil, err
+		}
+	}
+	return append(proof, s.computeProofMAC(id, start, end, proof)...), nil
+}
+
+// openPositions is the inverse of sealPositions.
+func (s *Server) openPositions(id record.BucketID, start, end string, proof []byte) (positions []changefeed.Position, err error) {
+	encoded := proof[:max(0, len(proof)-token.MACSize)]
+	if !hmac.Equal(proof[len(encoded):], s.computeProofMAC(id, start, end, encoded)) {
+		return nil, fmt.Errorf("%w: a proof was altered, or issued for another range", blockapi.ErrInvalidMessage)
+	}
+	for len(encoded) > 0 && err == nil {
+		positions = append(positions, changefeed.Position{})
+		encoded, err = positions[len(positions)-1].UnmarshalMsg(encoded)
+	}
+	return positions, err
+}
+
+func (s *Server) computeProofMAC(id record.BucketID, start, end string, encodedPositions []byte) []byte {
+	content := msgp.AppendUint64(make([]byte, 0, 32+len(start)+len(end)+len(encodedPositions)), uint64(id))
+	return s.tokens.ComputeProofMAC(append(msgp.AppendString(msgp.AppendString(content, start), end), encodedPositions...))
+}

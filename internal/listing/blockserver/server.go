@@ -1,0 +1,159 @@
+// Package blockserver answers the block API on a node. A client can read only the keys under the prefix for
+// which its request was authorized, and nothing that it sends can make another client's listing wrong (I14):
+// epochs and feed positions are accepted only under the cluster's MAC, and its ranges never become shared blocks.
+package blockserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/blockapi"
+	"shardwalk/internal/listing/listcache"
+	"shardwalk/internal/listing/token"
+	"shardwalk/internal/store/bucket"
+)
+
+// ErrDisabled means that the cluster is set to serve every listing from a fresh walk.
+var ErrDisabled = errors.New("the block API is disabled by the setting listing.force_walk")
+
+// Options configure a Server.
+type Options struct {
+	Self     layout.NodeIndex
+	Buckets  *bucket.Store
+	Cache    *listcache.Cache
+	TokenKey []byte
+	// Now is the wall clock by which tokens expire.
+	Now        func() time.Time
+	IsDisabled bool
+}
+
+// Server answers the requests that name a bucket. It is safe for concurrent use.
+type Server struct {
+	options   Options
+	tokens    *token.Codec
+	encodings *encodingCache
+}
+
+// New returns a server. It starts no goroutines.
+func New(options Options) *Server {
+	return &Server{options: options, tokens: token.NewCodec(options.TokenKey), encodings: newEncodingCache()}
+}
+
+// Call is an authenticated request.
+type Call struct {
+	Operation  blockapi.Operation
+	BucketName string
+	// Prefix has been authorized for every operation but blockapi.OperationReport.
+	Prefix string
+	// ReadablePrefixes are all that the access key may list in the bucket.
+	ReadablePrefixes []string
+	// KeyValidUntil is when the node would have to read the access key again, or zero for never.
+	KeyValidUntil time.Time
+	// Body is a frame, or empty for a request whose fields are all zero.
+	Body []byte
+}
+
+// Serve returns the reply to call. An error in the request matches blockapi.ErrInvalidMessage or token.ErrInvalid.
+func (s *Server) Serve(ctx context.Context, call *Call) (msgp.Marshaler, error) {
+	if s.options.IsDisabled {
+		return nil, ErrDisabled
+	}
+	switch call.Operation {
+	case blockapi.OperationReport:
+		return s.serveReport(ctx, call)
+	case blockapi.OperationGrant:
+		return decodeAndServe(ctx, call, s.serveGrant)
+	case blockapi.OperationRanges:
+		return decodeAndServe(ctx, call, s.serveRanges)
+	case blockapi.OperationBlock:
+		return decodeAndServe(ctx, call, s.serveBlock)
+	case blockapi.OperationChanges:
+		return decodeAndServe(ctx, call, s.serveChanges)
+	case blockapi.OperationSum:
+		return decodeAndServe(ctx, call, s.serveSum)
+	}
+	return nil, fmt.Errorf("%w: a bucket has no operation %.40q", blockapi.ErrInvalidMessage, call.Operation)
+}
+
+type unmarshaler[Request any] interface {
+	*Request
+	msgp.Unmarshaler
+}
+
+func decodeAndServe[Request any, Pointer unmarshaler[Request], Reply msgp.Marshaler](
+	ctx context.Context, call *Call, serve func(context.Context, *Call, Pointer) (Reply, error),
+) (msgp.Marshaler, error) {
+	request := Pointer(new(Request))
+	if len(call.Body) > 0 {
+		if err := blockapi.DecodeFrame(call.Body, request); err != nil {
+			return nil, err
+		}
+	}
+	return serve(ctx, call, request)
+}
+
+// serveReport passes on only the remaining validity of what this node knows, so that a proxy stops serving
+// no later than a gateway would after the loss of a quorum (I3) or the revocation of a key.
+func (s *Server) serveReport(ctx context.Context, call *Call) (*blockapi.Report, error) {
+	current, err := s.options.Buckets.Get(ctx, call.BucketName)
+	if err != nil {
+		return nil, err
+	}
+	validUntil, err := s.options.Cache.CheckQuorum(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !call.KeyValidUntil.IsZero() && call.KeyValidUntil.Before(validUntil) {
+		validUntil = call.KeyValidUntil
+	}
+	return &blockapi.Report{
+		ValidityMillis: time.Until(validUntil).Milliseconds(), TimeMillis: s.options.Now().UnixMilli(), Prefixes: call.ReadablePrefixes,
+		Grant: blockapi.EncodeGrant(s.tokens.IssueGrant(token.GrantID{Bucket: current.ID})),
+	}, nil
+}
+
+func (s *Server) serveGrant(ctx context.Context, call *Call, request *blockapi.GrantRequest) (*blockapi.Grant, error) {
+	if request.Token != "" {
+		listing := token.Listing{BucketName: call.BucketName, Prefix: call.Prefix, Delimiter: request.Delimiter}
+		pass, err := s.tokens.Decode(listing, request.Token, s.options.Now())
+		if err == nil {
+			// The holder of a grant can sign any listing hash, so only the id shows that the token is of this bucket.
+			err = s.withBucket(ctx, call, pass.Bucket, func(bucket.Bucket) error { return nil })
+		}
+		if err != nil {
+			return nil, err
+		}
+		return new(blockapi.EncodeGrant(s.tokens.IssueGrant(token.GrantID{Bucket: pass.Bucket, Epoch: pass.Epoch}))), nil
+	}
+	current, err := s.options.Buckets.Get(ctx, call.BucketName)
+	if err != nil {
+		return nil, err
+	}
+	epoch, err := s.options.Cache.TakeEpoch(ctx, current.ID)
+	if err != nil {
+		return nil, err
+	}
+	return new(blockapi.EncodeGrant(s.tokens.IssueGrant(token.GrantID{Bucket: current.ID, Epoch: epoch}))), nil
+}
+
+// withBucket is bucket.Store.WithBucket for the incarnation id of the call's bucket.
+func (s *Server) withBucket(ctx context.Context, call *Call, id record.BucketID, operation func(bucket.Bucket) error) error {
+	return s.options.Buckets.WithBucket(ctx, call.BucketName, func(current bucket.Bucket) (err error) {
+		if current.ID != id {
+			// The cached record may be the stale one of the two.
+			if current, err = s.options.Buckets.Get(ctx, call.BucketName); err != nil {
+				return err
+			}
+		}
+		if current.ID != id {
+			return fmt.Errorf("%w: it is for another bucket, or the bucket was deleted and created again", blockapi.ErrInvalidMessage)
+		}
+		return operation(current)
+	})
+}

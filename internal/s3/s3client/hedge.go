@@ -1,0 +1,139 @@
+package s3client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"shardwalk/internal/cluster/hedge"
+)
+
+const (
+	// minHedgedAttempts lets a single address, behind which a load balancer may have many nodes, be tried again.
+	minHedgedAttempts = 3
+	// maxErrorResponses exceeds the usual parity, so one of that many nodes reaches a quorum if any does.
+	maxErrorResponses = 5
+	// undelayedHedges is the number of slow attempts after which the hedge delay starts to double.
+	undelayedHedges = 2
+)
+
+// Winner is the first successful attempt of Hedge.
+type Winner[Value any] struct {
+	Value         Value
+	EndpointIndex int
+	// Release cancels the context of the attempt. The caller must call it when it has finished with Value.
+	Release context.CancelFunc
+}
+
+// hedgedAttempt is one call of the request of Hedge. cancel is nil once it has ended.
+type hedgedAttempt struct {
+	endpointIndex int
+	cancel        context.CancelFunc
+}
+
+// Hedge sends a request that is safe to repeat to one endpoint, and to another whenever an attempt is slow or
+// has a transient failure. It tries the endpoints at the preferred indexes first, and then random ones.
+// It cancels the contexts of all attempts but the winner's.
+func Hedge[Value any](
+	ctx context.Context, group *EndpointGroup, policy *hedge.Policy, preferred []int, request func(ctx context.Context, endpointIndex int) (Value, error),
+) (Winner[Value], error) {
+	type outcome struct {
+		rank  int
+		value Value
+		err   error
+	}
+	outcomes, maxAttempts, delay := make(chan outcome), max(len(group.Clients), minHedgedAttempts), policy.GetDelay()
+	var attempts []hedgedAttempt
+	defer func() { cancelAttempts(attempts) }()
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	startAttempt := func() {
+		attemptCtx, cancel := context.WithCancel(ctx)
+		rank, index, startTime := len(attempts), group.selectUntried(preferred, attempts), time.Now()
+		attempts = append(attempts, hedgedAttempt{index, cancel})
+		go func() {
+			value, err := request(attemptCtx, index)
+			if group.RecordOutcome(attemptCtx, index, err); err == nil {
+				policy.RecordLatency(time.Since(startTime))
+			}
+			select {
+			case outcomes <- outcome{rank, value, err}:
+			case <-attemptCtx.Done():
+			}
+		}()
+	}
+	var lastErr error
+	for pendingCount, errorResponseCount := 0, 0; ; {
+		if len(attempts) < maxAttempts {
+			startAttempt()
+			pendingCount++
+			timer.Reset(delay << max(0, pendingCount-undelayedHedges))
+		} else if pendingCount == 0 {
+			return Winner[Value]{}, lastErr
+		}
+		select {
+		case <-ctx.Done():
+			return Winner[Value]{}, ctx.Err()
+		case <-timer.C:
+		case received := <-outcomes:
+			ended := attempts[received.rank]
+			attempts[received.rank].cancel = nil
+			if received.err == nil {
+				group.suspectPending(attempts[:received.rank])
+				return Winner[Value]{received.value, ended.endpointIndex, ended.cancel}, nil
+			}
+			ended.cancel()
+			pendingCount--
+			// An error response says more about the cause than a refused connection does.
+			if GetStatusCode(received.err) != 0 {
+				lastErr, errorResponseCount = received.err, errorResponseCount+1
+			} else if errorResponseCount == 0 {
+				lastErr = received.err
+			}
+			if !IsTransient(received.err) || errorResponseCount == maxErrorResponses {
+				return Winner[Value]{}, received.err
+			}
+		}
+	}
+}
+
+func cancelAttempts(attempts []hedgedAttempt) {
+	for _, attempt := range attempts {
+		if attempt.cancel != nil {
+			attempt.cancel()
+		}
+	}
+}
+
+// suspectPending takes the attempts that started before the winner.
+func (g *EndpointGroup) suspectPending(attempts []hedgedAttempt) {
+	for _, attempt := range attempts {
+		if attempt.cancel != nil {
+			g.Suspect(attempt.endpointIndex)
+		}
+	}
+}
+
+// selectUntried returns an avoided endpoint only if all others have been tried, and a tried one only if all have.
+func (g *EndpointGroup) selectUntried(preferred []int, attempts []hedgedAttempt) int {
+	isTried := func(index int) bool {
+		return slices.ContainsFunc(attempts, func(attempt hedgedAttempt) bool { return attempt.endpointIndex == index })
+	}
+	for _, index := range preferred {
+		if !isTried(index) && !g.isAvoided(index) {
+			return index
+		}
+	}
+	// Adjacent endpoints tend to share a rack, and to fail together.
+	offset := rand.IntN(len(g.Clients))
+	selected := offset
+	for step := range g.Clients {
+		if index := (offset + step) % len(g.Clients); !isTried(index) {
+			if selected = index; !g.isAvoided(index) {
+				break
+			}
+		}
+	}
+	return selected
+}
