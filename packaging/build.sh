@@ -33,6 +33,7 @@ build_binary "$(go env GOHOSTOS)" "$(go env GOHOSTARCH)" "$work_directory/host-b
 
 install_file 755 "$output_directory/shardwalk" usr/bin/shardwalk
 install_file 644 packaging/shardwalk.service lib/systemd/system/shardwalk.service
+install_file 644 packaging/shardwalk-proxy.service lib/systemd/system/shardwalk-proxy.service
 install_completion bash usr/share/bash-completion/completions/shardwalk
 install_completion zsh usr/share/zsh/vendor-completions/_shardwalk
 install_completion fish usr/share/fish/vendor_completions.d/shardwalk.fish

@@ -44,7 +44,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")
 	})
 
-	root.AddCommand(newInitCommand(), newCertificateCommand(), newServerCommand(), newDevCommand())
+	root.AddCommand(newInitCommand(), newCertificateCommand(), newServerCommand(), newProxyCommand(), newDevCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newSplitsCommand(), newLsCommand(), newDuCommand(), newDiffCommand())
 	root.AddCommand(newVerifyCommand())

@@ -35,8 +35,16 @@ func (f *s3ConnectionFlags) register(flags *pflag.FlagSet) {
 
 // connect returns one client for each endpoint, and the manifest if --dev-dir is set.
 func (f *s3ConnectionFlags) connect(ctx context.Context) (clients []*s3client.Client, manifest *devcluster.Manifest, err error) {
-	var clientConfig s3client.Config
-	var endpoints []string
+	clientConfig, endpoints, manifest, err := f.loadConfig(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	clients, err = s3client.NewClients(clientConfig, endpoints)
+	return clients, manifest, err
+}
+
+// loadConfig returns the credentials and the endpoints, and the manifest if --dev-dir is set.
+func (f *s3ConnectionFlags) loadConfig(ctx context.Context) (clientConfig s3client.Config, endpoints []string, manifest *devcluster.Manifest, err error) {
 	if f.devDirectory == "" {
 		clientConfig, endpoints, err = f.loadAWSConfig(ctx)
 	} else if f.profile != "" || len(f.endpoints) > 0 {
@@ -46,11 +54,7 @@ func (f *s3ConnectionFlags) connect(ctx context.Context) (clients []*s3client.Cl
 		endpoints = manifest.GetEndpoints()
 		clientConfig.TLS, err = config.NewClientTLSConfig(manifest.CACertificate)
 	}
-	if err != nil {
-		return nil, nil, err
-	}
-	clients, err = s3client.NewClients(clientConfig, endpoints)
-	return clients, manifest, err
+	return clientConfig, endpoints, manifest, err
 }
 
 // loadAWSConfig reads the AWS environment variables and shared files. It never

@@ -48,6 +48,9 @@ type Field struct {
 	target any
 }
 
+// NewSizeFlag returns the value of a command-line flag that no configuration file has.
+func NewSizeFlag(target *ByteSize) Field { return Field{target: target} }
+
 // GetFlagName returns the field's command-line flag, without the leading dashes.
 func (f Field) GetFlagName() string { return strings.NewReplacer(".", "-", "_", "-").Replace(f.Key) }
 

@@ -21,6 +21,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/config"
+	"shardwalk/internal/s3/httpserver"
 	"shardwalk/internal/s3/s3api"
 	"shardwalk/internal/version"
 )
@@ -134,8 +135,10 @@ func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsCo
 	s.core.Start()
 	s.Logger.Info("node started", "version", version.Get(), "endpoint", s.Cluster.GetEndpoint(s.Index), "max_procs", runtime.GOMAXPROCS(0))
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return serveHTTP(ctx, s3Server, bound.s3, s.Cluster.S3.MaxConnections, s.Logger) })
-	group.Go(func() error { return serveHTTP(ctx, metricsServer, bound.metrics, maxMetricsConnections, s.Logger) })
+	group.Go(func() error { return httpserver.Serve(ctx, s3Server, bound.s3, s.Cluster.S3.MaxConnections, s.Logger) })
+	group.Go(func() error {
+		return httpserver.Serve(ctx, metricsServer, bound.metrics, maxMetricsConnections, s.Logger)
+	})
 	return group.Wait()
 }
 

@@ -35,6 +35,7 @@ type Connection struct {
 	raw     syscall.RawConn
 	hasMore atomic.Bool
 	silence silenceTracker
+	gather  gatherState
 }
 
 // JoinNextWrites sends the next write together with the one after it, which must follow at once.
@@ -58,6 +59,10 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 }
 
 func (c *Connection) Write(data []byte) (int, error) {
+	if c.gather.stable != nil {
+		c.gather.add(data)
+		return len(data), nil
+	}
 	size, hasMore := 0, c.hasMore.Swap(false)
 	_ = c.raw.Write(func(descriptor uintptr) bool { // The write of the remainder reports any error.
 		if writtenSize, err := Write(descriptor, data, hasMore); err == nil {

@@ -37,6 +37,9 @@ type Client struct {
 	// The latencies of the three kinds of calls differ too much for one hedge delay.
 	controlPolicy, blockPolicy, changesPolicy hedge.Policy
 	receivedBytes                             atomic.Int64
+	// lastEndpoint answered the last report or barrier. A node that is asked often keeps its own
+	// report recent, and merges the barriers of its clients. It is nil before the first reply.
+	lastEndpoint atomic.Pointer[int]
 
 	mutex sync.Mutex // guards the fields below
 	// endpointOfNode has the endpoint through which each node last replied. It affects only speed.
@@ -56,6 +59,9 @@ func New(endpoints *s3client.EndpointGroup) *Client {
 
 // GetReceivedBytes returns the size of the bodies of all replies so far.
 func (c *Client) GetReceivedBytes() int64 { return c.receivedBytes.Load() }
+
+// GetBlockHedgeDelay returns how long a fetch of a block waits for one endpoint. It grows with their latency.
+func (c *Client) GetBlockHedgeDelay() time.Duration { return c.blockPolicy.GetDelay() }
 
 // selectEndpoints returns the endpoints to try first for a block. While an owner's is unknown, it tries a new one.
 func (c *Client) selectEndpoints(owners []uint16) (indexes []int) {
@@ -112,6 +118,10 @@ func (c *Client) send(ctx context.Context, sent *call, reply msgp.Unmarshaler) (
 	if err != nil {
 		return 0, err
 	}
+	isSticky := sent.operation == blockapi.OperationReport || sent.operation == blockapi.OperationChanges
+	if last := c.lastEndpoint.Load(); isSticky && last != nil {
+		sent.preferred = []int{*last}
+	}
 	var attemptCount atomic.Int32
 	winner, err := s3client.Hedge(ctx, c.endpoints, sent.policy, sent.preferred, func(ctx context.Context, index int) ([]byte, error) {
 		attempt := request
@@ -125,7 +135,9 @@ func (c *Client) send(ctx context.Context, sent *call, reply msgp.Unmarshaler) (
 	} else if err != nil {
 		return 0, err
 	}
-	winner.Release()
+	if winner.Release(); isSticky {
+		c.lastEndpoint.Store(new(winner.EndpointIndex))
+	}
 	if err := blockapi.DecodeFrame(winner.Value, reply); err != nil {
 		return 0, fmt.Errorf("reply of %s: %w", c.endpoints.Clients[winner.EndpointIndex].Endpoint(), err)
 	}

@@ -46,16 +46,24 @@ const (
 
 // Page accumulates one page. It implements page.Sink.
 type Page struct {
-	format Format
+	objectRenderer
 	// body holds headroom and the objects. S3 lists common prefixes after them, and the other elements before.
 	body, prefixes, header []byte
 	// pooledBody is nil, and body too, until the first object or Finish.
 	pooledBody *[]byte
-	dates      dateCache
 	iterator   block.Iterator
 	// cuts are the offsets in body at which a Compressor starts a chunk.
 	cuts       []int
 	compressed bytes.Buffer
+	// insertions are in ascending order, and pieces is the result of FinishPieces.
+	insertions []insertion
+	pieces     [][]byte
+}
+
+// objectRenderer renders objects in one format.
+type objectRenderer struct {
+	format Format
+	dates  dateCache
 }
 
 var (
@@ -85,6 +93,9 @@ func (p *Page) Reset() {
 		bodyPool.Put(p.pooledBody)
 	}
 	p.pooledBody, p.body, p.prefixes, p.header, p.cuts = nil, nil, p.prefixes[:0], p.header[:0], p.cuts[:0]
+	clear(p.insertions)
+	clear(p.pieces)
+	p.insertions, p.pieces = p.insertions[:0], p.pieces[:0]
 }
 
 func (p *Page) acquireBody() {
@@ -105,17 +116,20 @@ func (p *Page) AddObject(source *block.Iterator) {
 	if p.body == nil {
 		p.acquireBody()
 	}
-	body := p.body
 	if p.format.IsCompressed && xxh3.Hash(source.Name)%cutSpacing == 0 {
-		p.cuts = append(p.cuts, len(body))
+		p.cuts = append(p.cuts, len(p.body))
 	}
-	if p.format.IsVersions {
+	p.body = p.appendObject(p.body, source)
+}
+
+func (r *objectRenderer) appendObject(body []byte, source *block.Iterator) []byte {
+	if r.format.IsVersions {
 		body = append(body, `<Version><Key>`...)
 	} else {
 		body = append(body, contentsStart...)
 	}
 	switch {
-	case p.format.IsURLEncoded && source.NeedsURLEscape():
+	case r.format.IsURLEncoded && source.NeedsURLEscape():
 		body = appendURLEncoded(body, source.Name)
 	case source.NeedsXMLEscape():
 		body = AppendEscaped(body, source.Name)
@@ -124,7 +138,7 @@ func (p *Page) AddObject(source *block.Iterator) {
 	}
 	body = append(body, template...)
 	fields, etag := (*[len(template)]byte)(body[len(body)-len(template):]), source.ETag()
-	p.dates.putTime((*[23]byte)(fields[timeOffset:]), source.ModifiedMillis())
+	r.dates.putTime((*[23]byte)(fields[timeOffset:]), source.ModifiedMillis())
 	putHex((*[8]byte)(fields[etagOffset:]), (*[4]byte)(etag[:]))
 	putHex((*[8]byte)(fields[etagOffset+8:]), (*[4]byte)(etag[4:]))
 	putHex((*[8]byte)(fields[etagOffset+16:]), (*[4]byte)(etag[8:]))
@@ -134,14 +148,14 @@ func (p *Page) AddObject(source *block.Iterator) {
 	}
 	body = appendDecimal(append(body, beforeSize...), uint64(source.Size()))
 	switch {
-	case p.format.IsVersions:
+	case r.format.IsVersions:
 		body = append(body, afterSize+`<VersionId>null</VersionId><IsLatest>true</IsLatest>`+ownerElement+`</Version>`...)
-	case p.format.HasOwner:
+	case r.format.HasOwner:
 		body = append(body, afterSize+ownerElement+`</Contents>`...)
 	default:
 		body = append(body, contentsEnd...)
 	}
-	p.body = body
+	return body
 }
 
 // AddCommonPrefix appends a common prefix.

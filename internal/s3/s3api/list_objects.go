@@ -33,8 +33,13 @@ type listVariant struct {
 	addElements func(document *listxml.Page, query *listing.Request, page *listing.Page)
 }
 
-func (h *Handler) listObjectsV1(r *request) error {
-	return h.serveListing(r, listVariant{
+// listVariantParsers maps the name of each listing operation to the function that reads its own parameters.
+var listVariantParsers = map[string]func(*request) (listVariant, error){
+	"ListObjects": parseVariantV1, "ListObjectsV2": parseVariantV2, "ListObjectVersions": parseVariantVersions,
+}
+
+func parseVariantV1(*request) (listVariant, error) {
+	return listVariant{
 		root: "ListBucketResult", afterParameter: "marker",
 		addElements: func(document *listxml.Page, query *listing.Request, page *listing.Page) {
 			// boto3 does not decode the Prefix of this version, but cannot parse a page with a forbidden character.
@@ -48,18 +53,18 @@ func (h *Handler) listObjectsV1(r *request) error {
 				document.AddKeyElement("NextMarker", page.LastEntry)
 			}
 		},
-	})
+	}, nil
 }
 
-func (h *Handler) listObjectsV2(r *request) error {
+func parseVariantV2(r *request) (listVariant, error) {
 	if listType := r.query.Get("list-type"); listType != "2" {
-		return newInvalidArgument("list-type must be 2, not %.80q.", listType)
+		return listVariant{}, newInvalidArgument("list-type must be 2, not %.80q.", listType)
 	}
 	hasOwner, err := strconv.ParseBool(cmp.Or(r.query.Get("fetch-owner"), "false"))
 	if err != nil {
-		return newInvalidArgument("fetch-owner must be true or false, not %.80q.", r.query.Get("fetch-owner"))
+		return listVariant{}, newInvalidArgument("fetch-owner must be true or false, not %.80q.", r.query.Get("fetch-owner"))
 	}
-	return h.serveListing(r, listVariant{
+	return listVariant{
 		root: "ListBucketResult", format: listxml.Format{HasOwner: hasOwner}, afterParameter: "start-after", usesTokens: true,
 		addElements: func(document *listxml.Page, query *listing.Request, page *listing.Page) {
 			document.AddKeyElement("Prefix", query.Prefix)
@@ -74,15 +79,15 @@ func (h *Handler) listObjectsV2(r *request) error {
 			}
 			document.AddElement("KeyCount", strconv.Itoa(page.EntryCount))
 		},
-	})
+	}, nil
 }
 
-func (h *Handler) listObjectVersions(r *request) error {
+func parseVariantVersions(r *request) (listVariant, error) {
 	versionMarker := r.query.Get("version-id-marker")
 	if versionMarker != "" && (versionMarker != "null" || r.query.Get("key-marker") == "") {
-		return newInvalidArgument("version-id-marker must be null and needs a key-marker: buckets are not versioned.")
+		return listVariant{}, newInvalidArgument("version-id-marker must be null and needs a key-marker: buckets are not versioned.")
 	}
-	return h.serveListing(r, listVariant{
+	return listVariant{
 		root: "ListVersionsResult", format: listxml.Format{IsVersions: true}, afterParameter: "key-marker",
 		addElements: func(document *listxml.Page, query *listing.Request, page *listing.Page) {
 			document.AddKeyElement("Prefix", query.Prefix)
@@ -93,10 +98,14 @@ func (h *Handler) listObjectVersions(r *request) error {
 				document.AddElement("NextVersionIdMarker", "null")
 			}
 		},
-	})
+	}, nil
 }
 
-func (h *Handler) serveListing(r *request, variant listVariant) error {
+func (h *Handler) listObjects(r *request) error {
+	variant, err := listVariantParsers[r.operationName](r)
+	if err != nil {
+		return err
+	}
 	query, err := parseListRequest(r, &variant)
 	if err != nil {
 		return err
@@ -109,8 +118,19 @@ func (h *Handler) serveListing(r *request, variant listVariant) error {
 	} else if err != nil {
 		return err
 	}
+	r.describePage(document, &variant, query, &page)
+	body := document.Finish(variant.root)
+	if variant.format.IsCompressed && len(body) >= minCompressedBytes {
+		r.header["Content-Encoding"], r.header["Vary"] = []string{"gzip"}, []string{"Accept-Encoding"}
+		body = h.compressor.Compress(document, body)
+	}
+	return r.writeBody(http.StatusOK, body)
+}
+
+// describePage adds everything but the entries to document and to the response's header.
+func (r *request) describePage(document *listxml.Page, variant *listVariant, query *listing.Request, page *listing.Page) {
 	document.AddElement("Name", r.bucket)
-	variant.addElements(document, query, &page)
+	variant.addElements(document, query, page)
 	document.AddElement("MaxKeys", strconv.Itoa(query.MaxEntries))
 	if query.Delimiter != "" {
 		document.AddKeyElement("Delimiter", query.Delimiter)
@@ -120,12 +140,6 @@ func (h *Handler) serveListing(r *request, variant listVariant) error {
 	}
 	document.AddElement("IsTruncated", strconv.FormatBool(page.IsTruncated))
 	r.header[listSourceHeader] = []string{string(page.Source)}
-	body := document.Finish(variant.root)
-	if variant.format.IsCompressed && len(body) >= minCompressedBytes {
-		r.header["Content-Encoding"], r.header["Vary"] = []string{"gzip"}, []string{"Accept-Encoding"}
-		body = h.compressor.Compress(document, body)
-	}
-	return r.writeBody(http.StatusOK, body)
 }
 
 // parseListRequest also sets the variant's encodings.

@@ -35,11 +35,15 @@ type request struct {
 	isKeptAlive bool
 }
 
-func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request {
+func newRequestID() string {
 	var id [8]byte
 	binary.BigEndian.PutUint64(id[:], rand.Uint64())
+	return hex.EncodeToString(id[:])
+}
+
+func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request {
 	r := &request{
-		ctx: httpRequest.Context(), http: httpRequest, id: hex.EncodeToString(id[:]),
+		ctx: httpRequest.Context(), http: httpRequest, id: newRequestID(),
 		operationName: "Unknown", header: writer.Header(),
 	}
 	r.stream.initialize(writer, httpRequest)

@@ -1,4 +1,6 @@
-package node
+// Package httpserver runs the HTTP servers of nodes and proxies. It bounds their connections, so that idle and
+// stalled clients cannot exclude others, and finishes the active requests at shutdown.
+package httpserver
 
 import (
 	"context"
@@ -19,8 +21,8 @@ const (
 	requestGracePeriod = 100 * time.Millisecond
 )
 
-// serveHTTP serves until ctx ends, then finishes the active requests. It uses TLS if server.TLSConfig is set.
-func serveHTTP(ctx context.Context, server *http.Server, listener net.Listener, connectionLimit int, logger *slog.Logger) error {
+// Serve serves until ctx ends, then finishes the active requests. It uses TLS if server.TLSConfig is set.
+func Serve(ctx context.Context, server *http.Server, listener net.Listener, connectionLimit int, logger *slog.Logger) error {
 	limiter := newConnectionLimiter(connectionLimit)
 	server.ConnState = limiter.trackState
 	server.ErrorLog = log.New(newHTTPErrorLog(logger), "", 0)

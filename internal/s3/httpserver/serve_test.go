@@ -1,4 +1,4 @@
-package node
+package httpserver
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 	"shardwalk/internal/s3/s3api"
 )
 
-// startHTTP returns the server's address and a function that stops it and returns serveHTTP's result.
+// startHTTP returns the server's address and a function that stops it and returns Serve's result.
 func startHTTP(t *testing.T, connectionLimit int, handler http.HandlerFunc) (address string, stop func() error) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -23,7 +23,7 @@ func startHTTP(t *testing.T, connectionLimit int, handler http.HandlerFunc) (add
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error, 1)
 	go func() {
-		result <- serveHTTP(ctx, s3api.NewServer(handler), listener, connectionLimit, slog.New(slog.DiscardHandler))
+		result <- Serve(ctx, s3api.NewServer(handler), listener, connectionLimit, slog.New(slog.DiscardHandler))
 	}()
 	return listener.Addr().String(), func() error {
 		cancel()

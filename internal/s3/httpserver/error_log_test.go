@@ -1,4 +1,4 @@
-package node
+package httpserver
 
 import (
 	"bytes"
@@ -35,7 +35,7 @@ func TestFailedHandshakesAreSummarized(t *testing.T) {
 			}
 		}
 	}()
-	if err := serveHTTP(ctx, server, listener, 8, slog.New(slog.NewTextHandler(&output, nil))); err != nil {
+	if err := Serve(ctx, server, listener, 8, slog.New(slog.NewTextHandler(&output, nil))); err != nil {
 		t.Fatal(err)
 	}
 	if lineCount, limit := strings.Count(output.String(), "\n"), 1+int(time.Since(start)/handshakeLogInterval); lineCount == 0 || lineCount > limit {

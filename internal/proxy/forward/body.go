@@ -1,0 +1,140 @@
+package forward
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A body of up to maxBufferedBodyBytes is read first, so that it can be sent again.
+	maxBufferedBodyBytes = 12 << 10
+	// The rest of a rejected body is discarded within these limits, which cover the parts of all common clients.
+	maxDiscardedBytes = 64 << 20
+	discardTimeout    = 10 * time.Second
+)
+
+// requestBody lends the body of a client's request to one attempt at a time. A transport may still read a body
+// after its RoundTrip has returned, which must not take bytes from the next attempt.
+type requestBody struct {
+	source     io.Reader
+	controller *http.ResponseController
+	isBuffered bool
+	buffered   []byte
+	// hasFailed is set if the client broke off or stalled.
+	hasFailed atomic.Bool
+
+	// readMutex is held during each read of source.
+	readMutex sync.Mutex
+
+	mutex                sync.Mutex // guards the fields below
+	borrower             *bodyReader
+	hasStarted, hasEnded bool
+}
+
+func (b *requestBody) bufferIfSmall(size int64) error {
+	if b.isBuffered = 0 <= size && size <= maxBufferedBodyBytes; !b.isBuffered || size == 0 {
+		return nil
+	}
+	b.buffered = make([]byte, size)
+	_, err := io.ReadFull(b.lend(), b.buffered)
+	return err
+}
+
+func (b *requestBody) lend() *bodyReader {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.borrower = &bodyReader{b}
+	return b.borrower
+}
+
+// attach gives upstream the body of original.
+func (b *requestBody) attach(upstream, original *http.Request) {
+	upstream.ContentLength = original.ContentLength
+	if !b.isBuffered {
+		upstream.Body, upstream.TransferEncoding = b.lend(), original.TransferEncoding
+		return
+	}
+	delete(upstream.Header, "Expect") // A node restores it if it is signed.
+	if len(b.buffered) > 0 {
+		upstream.Body = io.NopCloser(bytes.NewReader(b.buffered))
+	}
+}
+
+// detach fails the further reads of the last attempt, and reports whether it had not begun to read.
+func (b *requestBody) detach() (isUnread bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.borrower = nil
+	return !b.hasStarted
+}
+
+// setDeadline has no effect after the end of the body, since net/http then reads in the background and
+// cancels the request's context if that read fails. It reports whether the body has more to read.
+func (b *requestBody) setDeadline(timeout time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.hasEnded {
+		_ = b.controller.SetReadDeadline(time.Now().Add(timeout)) // It fails only where the read does too, or needs no deadline.
+	}
+	return !b.hasEnded
+}
+
+// discardRest consumes the body of a rejected request. Closing a socket with unread data resets the
+// connection, and the client would see that reset instead of the error.
+func (b *requestBody) discardRest(original *http.Request) {
+	if awaitsContinue := b.detach() && original.Header["Expect"] != nil; b.isBuffered || awaitsContinue {
+		return
+	}
+	b.readMutex.Lock()
+	defer b.readMutex.Unlock()
+	if b.setDeadline(discardTimeout) {
+		_, err := io.CopyN(io.Discard, b.source, maxDiscardedBytes)
+		b.recordResult(err)
+	}
+}
+
+// finish interrupts a read in progress and waits for it, because the body must not be read after its handler returns.
+func (b *requestBody) finish() {
+	if b.detach(); !b.readMutex.TryLock() {
+		b.setDeadline(0)
+		b.readMutex.Lock()
+	}
+	b.readMutex.Unlock()
+}
+
+func (b *requestBody) recordResult(err error) {
+	if err != nil {
+		b.hasFailed.Store(!errors.Is(err, io.EOF))
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.hasEnded = true
+	}
+}
+
+// bodyReader is the body of one attempt.
+type bodyReader struct{ body *requestBody }
+
+func (r *bodyReader) Read(buffer []byte) (int, error) {
+	b := r.body
+	b.readMutex.Lock()
+	defer b.readMutex.Unlock()
+	b.mutex.Lock()
+	isBorrower := b.borrower == r
+	b.hasStarted = b.hasStarted || isBorrower
+	b.mutex.Unlock()
+	if !isBorrower {
+		return 0, errAttemptEnded
+	}
+	b.setDeadline(stallTimeout)
+	size, err := b.source.Read(buffer)
+	b.recordResult(err)
+	return size, err
+}
+
+// Close does nothing: net/http closes the original body.
+func (r *bodyReader) Close() error { return nil }

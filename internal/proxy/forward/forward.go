@@ -1,0 +1,208 @@
+// Package forward passes S3 requests unchanged, and streamed, to a healthy node. It sends a request to a second
+// node only if it is a read, or if the first cannot have received all of it. A write whose client has closed its
+// connection is never completed, even if the process was paused meanwhile (I10).
+package forward
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"shardwalk/internal/cluster/hedge"
+	"shardwalk/internal/s3/s3client"
+)
+
+const (
+	minReadHedgeDelay = 250 * time.Millisecond
+	maxErrorBodyBytes = 64 << 10
+	// stallTimeout bounds one read or write of a client's connection.
+	stallTimeout = time.Minute
+)
+
+// Forwarder is safe for concurrent use.
+type Forwarder struct {
+	endpoints  *s3client.EndpointGroup
+	urls       []*url.URL
+	transport  http.RoundTripper
+	monitor    *monitor
+	readPolicy hedge.Policy
+}
+
+// New returns a forwarder to the endpoints, whose OnSuspect it sets. Its health checks end with lifetime.
+// transport is from NewTransport, unless it has no sockets.
+func New(lifetime context.Context, endpoints *s3client.EndpointGroup, transport http.RoundTripper, onHealthChange func(endpoint string, err error)) (*Forwarder, error) {
+	f := &Forwarder{endpoints: endpoints, transport: transport, readPolicy: hedge.Policy{MinDelay: minReadHedgeDelay}}
+	for _, client := range endpoints.Clients {
+		parsed, err := url.Parse(client.Endpoint())
+		if err != nil {
+			return nil, err
+		}
+		f.urls = append(f.urls, parsed)
+	}
+	f.monitor = newMonitor(lifetime, endpoints, transport, onHealthChange)
+	endpoints.OnSuspect = f.monitor.startChecks
+	return f, nil
+}
+
+// Forward sends request to a node and its response to writer. If it fails, it has written nothing. If the
+// response breaks off, it panics with http.ErrAbortHandler, so that the client sees a short body.
+func (f *Forwarder) Forward(writer http.ResponseWriter, request *http.Request) error {
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	controller, watch := http.NewResponseController(writer), f.monitor.newWatch(cancel)
+	defer watch.stop()
+	var response *http.Response
+	var err error
+	if isRead := request.Method == http.MethodGet || request.Method == http.MethodHead; isRead && request.ContentLength == 0 {
+		response, err = f.sendRead(ctx, request, watch)
+	} else {
+		body := &requestBody{source: request.Body, controller: controller}
+		defer body.finish()
+		if response, err = f.sendWrite(ctx, request, body, watch); err != nil || response.StatusCode >= http.StatusMultipleChoices {
+			body.discardRest(request)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	removeHopHeaders(response.Header)
+	maps.Copy(writer.Header(), response.Header)
+	if response.Header["Content-Type"] == nil {
+		writer.Header()["Content-Type"] = nil // net/http would otherwise guess one.
+	}
+	_ = controller.SetWriteDeadline(time.Now().Add(stallTimeout)) // It fails only where the write does too, or needs no deadline.
+	writer.WriteHeader(response.StatusCode)
+	if response.Body != http.NoBody {
+		// A response without a length may be a keep-alive of a long operation, which must not wait in a buffer.
+		if _, err := copyBuffered(&responseWriter{writer, controller, response.ContentLength < 0}, response.Body, response.ContentLength); err != nil {
+			panic(http.ErrAbortHandler)
+		}
+	}
+	return nil
+}
+
+// newUpstreamRequest returns request, without its body, for the endpoint at index. Its signed Host stays the proxy's.
+func (f *Forwarder) newUpstreamRequest(ctx context.Context, request *http.Request, index int) *http.Request {
+	target := *request.URL
+	target.Scheme, target.Host = f.urls[index].Scheme, f.urls[index].Host
+	if target.RawPath != "" && target.RawPath != target.EscapedPath() && !strings.HasPrefix(target.RawPath, "//") {
+		target.Opaque = target.RawPath // Some signers sign the path as sent, so it must not be encoded again.
+	}
+	upstream := &http.Request{Method: request.Method, URL: &target, Host: request.Host, Header: maps.Clone(request.Header)}
+	removeHopHeaders(upstream.Header)
+	if upstream.Header["User-Agent"] == nil {
+		upstream.Header["User-Agent"] = []string{""} // net/http would otherwise add its own.
+	}
+	return upstream.WithContext(ctx)
+}
+
+// removeHopHeaders removes the headers that concern one connection, unless they are signed.
+func removeHopHeaders(header http.Header) {
+	_, signedHeaders, _ := strings.Cut(header.Get("Authorization"), "SignedHeaders=")
+	for _, key := range [...]string{"Connection", "Keep-Alive", "Proxy-Connection", "Te", "Upgrade"} {
+		if header[key] != nil && !strings.Contains(signedHeaders, strings.ToLower(key)+";") {
+			delete(header, key)
+		}
+	}
+}
+
+// unavailableError is a 502, 503 or 504, which the client receives if no other node does better.
+type unavailableError struct {
+	response *http.Response
+}
+
+func (e *unavailableError) Error() string { return e.Unwrap().Error() }
+
+func (e *unavailableError) Unwrap() error {
+	return &s3client.Error{StatusCode: e.response.StatusCode, Message: http.StatusText(e.response.StatusCode)}
+}
+
+// sendRead returns a response that lasts as long as ctx, which the caller must cancel.
+func (f *Forwarder) sendRead(ctx context.Context, request *http.Request, watch *watch) (*http.Response, error) {
+	winner, err := s3client.Hedge(ctx, f.endpoints, &f.readPolicy, nil, func(ctx context.Context, index int) (*http.Response, error) {
+		watch.addEndpoint(index)
+		defer watch.removeEndpoint(index)
+		response, err := f.transport.RoundTrip(f.newUpstreamRequest(ctx, request, index))
+		if err != nil || response.StatusCode < http.StatusBadGateway || response.StatusCode > http.StatusGatewayTimeout {
+			return response, err
+		}
+		f.monitor.startChecks(index)
+		defer response.Body.Close()
+		body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
+		if err != nil {
+			return nil, err
+		}
+		buffered := *response
+		buffered.Body = io.NopCloser(bytes.NewReader(body))
+		return nil, &unavailableError{&buffered}
+	})
+	if unavailable, isUnavailable := errors.AsType[*unavailableError](err); isUnavailable {
+		return unavailable.response, nil
+	} else if err != nil {
+		return nil, explainCancellation(ctx, err)
+	}
+	watch.addEndpoint(winner.EndpointIndex)
+	return winner.Value, nil
+}
+
+// explainCancellation returns why ctx ended, or err if it has not.
+func explainCancellation(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// responseWriter bounds the time that a client may stall.
+type responseWriter struct {
+	writer     io.Writer
+	controller *http.ResponseController
+	flushes    bool
+}
+
+func (w *responseWriter) Write(data []byte) (int, error) {
+	_ = w.controller.SetWriteDeadline(time.Now().Add(stallTimeout)) // See Forward.
+	size, err := w.writer.Write(data)
+	if w.flushes {
+		_ = w.controller.Flush() // The next write reports a failure.
+	}
+	return size, err
+}
+
+const (
+	smallBufferBytes = 32 << 10
+	// Large buffers save most system calls of a large transfer. At most maxLargeBuffers are in use.
+	largeBufferBytes = 512 << 10
+	maxLargeBuffers  = 32
+)
+
+var (
+	smallBuffers     = sync.Pool{New: func() any { return new(make([]byte, smallBufferBytes)) }}
+	largeBuffers     = sync.Pool{New: func() any { return new(make([]byte, largeBufferBytes)) }}
+	largeBufferSlots = make(chan struct{}, maxLargeBuffers)
+)
+
+// copyBuffered is io.Copy with a pooled buffer. expectedSize is negative if it is unknown.
+func copyBuffered(destination io.Writer, source io.Reader, expectedSize int64) (int64, error) {
+	pool := &smallBuffers
+	if expectedSize < 0 || expectedSize > largeBufferBytes {
+		select {
+		case largeBufferSlots <- struct{}{}:
+			defer func() { <-largeBufferSlots }()
+			pool = &largeBuffers
+		default:
+		}
+	}
+	buffer := pool.Get().(*[]byte)
+	defer pool.Put(buffer)
+	// The wrappers hide ReadFrom and WriteTo, which would ignore the buffer.
+	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, *buffer)
+}

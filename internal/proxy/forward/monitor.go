@@ -1,0 +1,171 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"shardwalk/internal/s3/s3client"
+)
+
+const (
+	availablePath = "/-/available"
+	checkTimeout  = 2 * time.Second
+	checkInterval = 500 * time.Millisecond
+	// A request is given up once its endpoint has left maxSilentChecks consecutive checks unanswered.
+	maxSilentChecks = 3
+	// watchInterval is how often the endpoint of a request in progress is checked.
+	watchInterval = 500 * time.Millisecond
+)
+
+var errNoResponse = errors.New("the node has stopped responding")
+
+// monitor checks the endpoints that failed or that a request waits for, and sends nothing otherwise. An
+// endpoint is avoided until a check succeeds, so no client's request is spent on finding out.
+type monitor struct {
+	lifetime       context.Context
+	endpoints      *s3client.EndpointGroup
+	transport      http.RoundTripper
+	onHealthChange func(endpoint string, err error)
+	states         []endpointState
+}
+
+type endpointState struct {
+	isChecking atomic.Bool
+	// silentCount is the number of consecutive checks that timed out or found no route. A node that refuses connections is not
+	// silent: either it is finishing its requests before it stops, or its connections fail by themselves.
+	silentCount atomic.Int32
+}
+
+func newMonitor(lifetime context.Context, endpoints *s3client.EndpointGroup, transport http.RoundTripper, onHealthChange func(string, error)) *monitor {
+	return &monitor{lifetime, endpoints, transport, onHealthChange, make([]endpointState, len(endpoints.Clients))}
+}
+
+// startChecks checks an endpoint, in the background, until it is available.
+func (m *monitor) startChecks(index int) {
+	if state := &m.states[index]; state.isChecking.CompareAndSwap(false, true) {
+		go func() {
+			defer state.isChecking.Store(false)
+			m.runChecks(index)
+		}()
+	}
+}
+
+func (m *monitor) runChecks(index int) {
+	endpoint, state := m.endpoints.Clients[index].Endpoint(), &m.states[index]
+	for hasFailed := false; ; hasFailed = true {
+		startTime := time.Now()
+		err := m.check(endpoint)
+		if m.lifetime.Err() != nil {
+			return
+		}
+		if isSilence(err) {
+			state.silentCount.Add(1)
+		} else {
+			state.silentCount.Store(0)
+		}
+		if hasFailed != (err != nil) {
+			m.onHealthChange(endpoint, err)
+		}
+		if err == nil {
+			m.endpoints.Avoid(index, 0)
+			return
+		}
+		m.endpoints.Avoid(index, 2*checkTimeout)
+		select {
+		case <-time.After(checkInterval - time.Since(startTime)):
+		case <-m.lifetime.Done():
+		}
+	}
+}
+
+func isSilence(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
+}
+
+func (m *monitor) check(endpoint string) error {
+	ctx, cancel := context.WithTimeout(m.lifetime, checkTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+availablePath, nil)
+	if err != nil {
+		return err
+	}
+	response, err := m.transport.RoundTrip(request)
+	if err != nil {
+		return explainCancellation(ctx, err)
+	}
+	defer response.Body.Close()
+	// The status is the answer even if the body is cut off. A load balancer may refuse the path with a 4xx.
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
+	if response.StatusCode >= http.StatusInternalServerError {
+		return fmt.Errorf("HTTP %d: %.200q", response.StatusCode, reason)
+	}
+	return nil
+}
+
+// watch cancels a request when every endpoint that it waits for has fallen silent. A request has no timeout of
+// its own, because only its client knows how long it may take.
+type watch struct {
+	monitor *monitor
+	cancel  context.CancelCauseFunc
+
+	mutex sync.Mutex // guards the fields below
+	// timer is nil once the watch has stopped.
+	timer           *time.Timer
+	endpointIndexes []int
+}
+
+// newWatch returns a watch that the caller must stop.
+func (m *monitor) newWatch(cancel context.CancelCauseFunc) *watch {
+	w := &watch{monitor: m, cancel: cancel}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.timer = time.AfterFunc(watchInterval, w.checkEndpoints)
+	return w
+}
+
+func (w *watch) addEndpoint(index int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.endpointIndexes = append(w.endpointIndexes, index)
+}
+
+// removeEndpoint undoes one addEndpoint.
+func (w *watch) removeEndpoint(index int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	rank := slices.Index(w.endpointIndexes, index)
+	w.endpointIndexes = slices.Delete(w.endpointIndexes, rank, rank+1)
+}
+
+func (w *watch) checkEndpoints() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.timer == nil {
+		return
+	}
+	areSilent := len(w.endpointIndexes) > 0
+	for _, index := range w.endpointIndexes {
+		w.monitor.startChecks(index)
+		areSilent = areSilent && w.monitor.states[index].silentCount.Load() >= maxSilentChecks
+	}
+	if areSilent {
+		w.cancel(errNoResponse)
+	} else {
+		w.timer.Reset(watchInterval)
+	}
+}
+
+func (w *watch) stop() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.timer.Stop()
+	w.timer = nil
+}

@@ -1,0 +1,127 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptrace"
+	"strconv"
+	"sync"
+	"time"
+
+	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/s3/s3client"
+)
+
+// extraWriteAttempts are allowed beyond one for each endpoint, for stale connections and pauses of the process.
+const extraWriteAttempts = 2
+
+var (
+	errClientClosed = errors.New("the client closed its connection")
+	errDelayed      = errors.New("the proxy was delayed while it sent the request")
+	errAttemptEnded = errors.New("the request is no longer being sent on this connection")
+)
+
+// sendWrite tries endpoints until one may have received the whole request.
+func (f *Forwarder) sendWrite(ctx context.Context, request *http.Request, body *requestBody, watch *watch) (*http.Response, error) {
+	if err := body.bufferIfSmall(request.ContentLength); err != nil {
+		return nil, fmt.Errorf("read the request's body: %w", err)
+	}
+	index := rand.IntN(len(f.urls))
+	for attemptCount := 1; ; attemptCount++ {
+		index = f.endpoints.SelectEndpoint(index + 1)
+		status := presence.Observe(ctx)
+		if status.IsClosed {
+			return nil, errClientClosed
+		}
+		attempt := &writeAttempt{ctx: ctx, reportedSilence: status.Silence, isReplayable: body.isBuffered}
+		upstream := f.newUpstreamRequest(attempt.newContext(), request, index)
+		upstream.Header[presence.SilenceHeader] = []string{strconv.FormatInt(status.Silence.Milliseconds(), 10)}
+		body.attach(upstream, request)
+		watch.addEndpoint(index)
+		response, err := f.transport.RoundTrip(upstream)
+		if err == nil {
+			if response.StatusCode == http.StatusServiceUnavailable {
+				f.monitor.startChecks(index)
+			}
+			return response, nil
+		}
+		watch.removeEndpoint(index)
+		isWithheld, refusal := attempt.end()
+		if refusal == nil && !body.hasFailed.Load() {
+			f.endpoints.RecordOutcome(ctx, index, err)
+		}
+		canRepeat := isWithheld || s3client.IsNotSent(err)
+		if !body.isBuffered {
+			canRepeat = body.detach()
+		}
+		if !canRepeat {
+			// The close of the connection may never reach the node. The node then relies on its client
+			// having waited for presence.SilenceLimit before it writes the key again (I10).
+			select {
+			case <-time.After(presence.SilenceLimit):
+			case <-request.Context().Done():
+			}
+			return nil, fmt.Errorf("the request may or may not have taken effect: %w", explainCancellation(ctx, err))
+		}
+		if ctx.Err() != nil || attemptCount == len(f.urls)+extraWriteAttempts {
+			return nil, explainCancellation(ctx, err)
+		}
+	}
+}
+
+// writeAttempt decides whether the bytes of one attempt to send a write may leave. Its connection withholds
+// the last byte of each write to the socket until admitLastByte agrees. The client therefore still waited
+// after the node had received all other bytes, and a pause of the proxy after that check shows at the node as
+// silence before the last byte.
+type writeAttempt struct {
+	// ctx has the presence.Observer of the client.
+	ctx             context.Context
+	reportedSilence time.Duration
+	isReplayable    bool
+
+	mutex sync.Mutex // guards the fields below
+	// isGuarded is false for a transport without sockets.
+	isGuarded, hasAdmitted bool
+	refusal                error
+}
+
+func (a *writeAttempt) newContext() context.Context {
+	return httptrace.WithClientTrace(context.WithValue(a.ctx, guardedKey{}, a), &httptrace.ClientTrace{GotConn: a.guardConnection})
+}
+
+func (a *writeAttempt) admitLastByte() error {
+	status := presence.Observe(a.ctx)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	switch {
+	case a.refusal != nil:
+	case status.IsClosed:
+		a.refusal = errClientClosed
+	// A streamed body also falls silent whenever the node reads it slowly, so only its client's close counts.
+	case a.isReplayable && status.Silence-a.reportedSilence >= presence.SilenceLimit:
+		a.refusal = errDelayed
+	default:
+		a.hasAdmitted = true
+	}
+	return a.refusal
+}
+
+// end admits no further byte. It reports whether the request is known to be incomplete, and why a byte was refused.
+func (a *writeAttempt) end() (isWithheld bool, refusal error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	refusal, a.refusal = a.refusal, errAttemptEnded
+	return a.isGuarded && !a.hasAdmitted, refusal
+}
+
+func (a *writeAttempt) guardConnection(info httptrace.GotConnInfo) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.hasAdmitted {
+		a.refusal = errAttemptEnded // net/http repeats a request that has an Idempotency-Key header.
+	}
+	a.isGuarded = setGuard(info.Conn, a)
+}

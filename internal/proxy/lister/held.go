@@ -1,0 +1,82 @@
+package lister
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"shardwalk/internal/listing/block"
+	"shardwalk/internal/listing/blockapi"
+)
+
+const (
+	// A block that has had maxChangeCount changes is fetched again, which also splits one that has grown.
+	maxChangeCount = 16384
+	// changeOverhead is the size of a block.Change without its name, and heldOverhead that of a heldBlock and its content.
+	changeOverhead, heldOverhead = 128, 384
+)
+
+// heldBlock is a block and the evidence of its freshness. It is immutable.
+type heldBlock struct {
+	slot    *slot
+	content *content
+	// stamp is an epoch that was complete before the block's walk, or a refresh of all its names, began.
+	stamp uint64
+	proof []byte
+	// refreshTime is when the call that returned proof began. It affects only speed.
+	refreshTime time.Time
+}
+
+// GetBlock implements revalidation.Copy. While the content is compact, the result has only the block's range,
+// which suffices for Barrier.Refresh but not for Barrier.Read.
+func (h *heldBlock) GetBlock() *block.Block { return h.content.block }
+
+func (h *heldBlock) getMemorySize() int64 {
+	return h.content.block.GetMemorySize() + int64(len(h.content.compact)+h.content.changeBytes+len(h.proof)+heldOverhead)
+}
+
+// content is the objects of a block. It is immutable. Passes with tokens keep it compact, at half the size,
+// and expand it while they read it. Pages without a token patch it at each barrier, so for them it is decoded for good.
+type content struct {
+	block *block.Block
+	// If isCompact is set, the objects are those of compact with changes applied.
+	isCompact   bool
+	compact     []byte
+	changes     []block.Change
+	changeBytes int
+	// changeCount counts the changes since the block was fetched.
+	changeCount int
+}
+
+// applyChanges takes ascending and distinct changes.
+func (c *content) applyChanges(encoded []blockapi.Change) *content {
+	if len(encoded) == 0 {
+		return c
+	}
+	changes := make([]block.Change, len(encoded), len(encoded)+len(c.changes))
+	for index := range encoded {
+		changes[index] = encoded[index].Decode()
+	}
+	patched := &content{block: c.block, isCompact: c.isCompact, compact: c.compact, changeCount: c.changeCount + len(changes)}
+	if !c.isCompact {
+		patched.block = block.Patch(c.block, changes)
+		return patched
+	}
+	// The stable sort leaves the new change of a name before its old one, which is then removed.
+	changes = append(changes, c.changes...)
+	slices.SortStableFunc(changes, func(a, b block.Change) int { return cmp.Compare(a.Name, b.Name) })
+	patched.changes = slices.CompactFunc(changes, func(a, b block.Change) bool { return a.Name == b.Name })
+	for index := range patched.changes {
+		patched.changeBytes += changeOverhead + len(patched.changes[index].Name)
+	}
+	return patched
+}
+
+// decode returns the objects of compact content, in the memory of decoder.
+func (c *content) decode(decoder *block.Decoder) (*block.Block, error) {
+	decoded, err := decoder.Decode(c.block.Start, c.block.End, c.compact)
+	if err != nil {
+		return nil, err
+	}
+	return block.Patch(decoded, c.changes), nil
+}

@@ -1,0 +1,239 @@
+package lister
+
+import (
+	"context"
+	"time"
+
+	"shardwalk/internal/listing/block"
+	"shardwalk/internal/listing/page"
+	"shardwalk/internal/listing/revalidation"
+	"shardwalk/internal/listing/token"
+	"shardwalk/internal/s3/listxml"
+)
+
+const (
+	// A long pass reads ahead by what it lists in the time of a hedged fetch plus readaheadMargin, within these limits.
+	readaheadMargin    = 400 * time.Millisecond
+	minReadaheadBlocks = 3
+	maxReadaheadBlocks = 128
+	// A pass earns one block of readahead for every readaheadEntries, so one that ends early has wasted a bounded multiple of what it listed.
+	readaheadEntries = 500
+	// traversalBlocks is the readahead of a job that lists one directory after another.
+	traversalBlocks = 2
+
+	// expandedEntryBytes is the typical size of an object in an expansion with XML. Two passes share expansions if
+	// the objects between them take at most 1/sharedGapShare of the capacity for expansions.
+	expandedEntryBytes = 400
+	sharedGapShare     = 2
+)
+
+// pageReader supplies the blocks of one page and receives its entries. It implements page.Source and page.Sink.
+type pageReader struct {
+	service     *Service
+	call        *Call
+	arrivalTime time.Time
+	route       routeInputs
+
+	session *session
+	view    *view
+	// grant has the pass's epoch, which is zero for a page without a token.
+	grant token.Grant
+	pass  token.Token
+
+	document *listxml.Page
+	// used are the blocks so far, in order. The first elements are in usedBuffer.
+	used       []usedBlock
+	usedBuffer [2]usedBlock
+}
+
+type usedBlock struct {
+	held *heldBlock
+	// expansion is nil unless the page reads compact content.
+	expansion *expansion
+	// isShared is set if another pass will soon need the same XML, and isSpent if none will need the expansion.
+	isShared, isSpent bool
+}
+
+func (r *pageReader) checkRoute() error {
+	if reason := selectRoute(&r.route); reason != ReasonNone {
+		return declinedError(reason)
+	}
+	return nil
+}
+
+// ReadBlock implements page.Source.
+func (r *pageReader) ReadBlock(ctx context.Context, demand page.Demand) (*block.Block, error) {
+	held, err := r.getBlock(ctx, demand)
+	if err != nil {
+		return nil, err
+	}
+	used := r.useBlock(held)
+	if r.grant.Epoch == 0 {
+		return r.readAfterBarrier(ctx, held, demand)
+	}
+	if !held.content.isCompact {
+		return held.content.block, nil
+	}
+	if used.expansion = r.service.expansions.acquire(held.content); used.expansion.err != nil {
+		r.service.blocks.discard(held)
+	}
+	return used.expansion.block, used.expansion.err
+}
+
+// getBlock returns the block that contains demand.Start, with a stamp of at least the pass's epoch, if the route allows it.
+func (r *pageReader) getBlock(ctx context.Context, demand page.Demand) (*heldBlock, error) {
+	blocks := r.service.blocks
+	target, err := r.view.locate(ctx, demand.Start)
+	if err != nil {
+		return nil, err
+	}
+	held, requestCount := blocks.countRequest(target, r.arrivalTime)
+	r.route.lacksRareBlock = held == nil && demand.BlockCount == 0 && requestCount < minBlockRequests
+	if r.route.blockCount = demand.BlockCount + 1; r.route.hasDelimiter && !r.route.isLongPass() {
+		r.route.blockCount = demand.BlockCount + blocks.countSlots(r.view.key, demand.Start, demand.End, maxPageBlocks+1)
+	}
+	if err := r.checkRoute(); err != nil {
+		return nil, err
+	}
+	if held == nil || held.stamp < r.grant.Epoch || !held.GetBlock().Contains(demand.Start) {
+		if r.route.isLongPass() && !r.route.hasDelimiter {
+			// A pass that starts here must not wait for its first block before it asks for the next ones.
+			r.view.loadAhead(readahead{start: demand.Start, end: demand.End, epoch: r.grant.Epoch, blockCount: minReadaheadBlocks})
+		}
+		if held, err = r.view.getFreshBlock(ctx, demand.Start, r.grant.Epoch); err != nil {
+			return nil, err
+		}
+	}
+	if requestCount == minTraversalRequests && r.route.hasDelimiter && r.route.pageSize >= minLargePageSize {
+		r.view.loadAhead(readahead{start: held.GetBlock().End, end: r.view.end, blockCount: traversalBlocks})
+	}
+	return held, nil
+}
+
+// useBlock appends to used, and reads ahead when a long pass enters a block.
+func (r *pageReader) useBlock(held *heldBlock) *usedBlock {
+	if r.used == nil {
+		r.used = r.usedBuffer[:0]
+	}
+	r.used = append(r.used, usedBlock{held: held})
+	used := &r.used[len(r.used)-1]
+	if r.route.isLongPass() {
+		state, isNew := r.service.passes.enterBlock(r.getProgress(), held.GetBlock())
+		used.isShared = !r.route.hasDelimiter && r.isNear(state.follower)
+		if isNew {
+			r.view.loadAhead(r.planReadahead(&state))
+		}
+	}
+	return used
+}
+
+func (r *pageReader) planReadahead(state *passState) readahead {
+	plan := readahead{
+		start: state.blockEnd, end: state.end, epoch: r.grant.Epoch, blockInterval: time.Duration(state.blockSeconds * float64(time.Second)),
+		blockCount: min(1+state.listedCount/readaheadEntries, maxReadaheadBlocks),
+	}
+	if r.route.hasDelimiter {
+		// Such a pass may skip most of the blocks that follow, and does unless it finishes pages within blocks.
+		plan.blockCount = min(plan.blockCount, int(state.blockEntries)/readaheadEntries)
+	}
+	if plan.blockInterval > 0 {
+		plan.blockCount = min(plan.blockCount, minReadaheadBlocks+int((r.view.client.GetBlockHedgeDelay()+readaheadMargin)/plan.blockInterval))
+	}
+	plan.blockCount = max(0, plan.blockCount) // A client that sends an earlier token again moves backwards.
+	return plan
+}
+
+func (r *pageReader) isNear(next follower) bool {
+	return next.exists && int64(next.entryGap) <= r.service.expansions.capacity/(sharedGapShare*expandedEntryBytes)
+}
+
+func (r *pageReader) getProgress() progress {
+	if r.pass.PassID == 0 {
+		r.pass.PassID = newPassID()
+	}
+	return progress{
+		id: r.pass.PassID, passPosition: passPosition{r.view.key, r.pass.Position}, end: r.call.Request.GetEnd(),
+		listedCount: int(r.pass.PageCount) * r.route.pageSize, time: r.arrivalTime,
+	}
+}
+
+// recordProgress is called after a truncated page. It decides how long to keep the blocks that the pass has left.
+func (r *pageReader) recordProgress() {
+	current := r.getProgress()
+	r.service.passes.record(current)
+	for index := range r.used {
+		if used := &r.used[index]; used.held.GetBlock().End <= current.position {
+			next := r.service.passes.findFollower(current, used.held.GetBlock())
+			var expectedTime time.Time
+			if next.exists {
+				expectedTime = r.arrivalTime.Add(next.delay)
+			}
+			r.service.blocks.expect(used.held.slot, expectedTime)
+			used.isSpent = !r.isNear(next)
+		}
+	}
+}
+
+// readAfterBarrier returns the objects from demand.Start on as of a time after the request arrived (G4).
+func (r *pageReader) readAfterBarrier(ctx context.Context, first *heldBlock, demand page.Demand) (*block.Block, error) {
+	first, err := r.decodeHeld(first)
+	if err != nil {
+		return nil, err
+	}
+	window := revalidation.Window{Start: demand.Start, End: demand.End, EntryCount: demand.EntryCount, Rollup: r.call.Request.GetRollup()}
+	exact, _, err := r.view.barrier.Read(ctx, first, window, func(name string) *heldBlock {
+		next := r.service.blocks.findHeld(r.view.key, name)
+		if next != nil {
+			r.useBlock(next)
+			next, _ = r.decodeHeld(next) // The page meets the failure again if it needs the block.
+		}
+		return next
+	})
+	return exact, err
+}
+
+// decodeHeld returns held with decoded content, and stores that in its place.
+func (r *pageReader) decodeHeld(held *heldBlock) (*heldBlock, error) {
+	if !held.content.isCompact {
+		return held, nil
+	}
+	whole, err := held.content.decode(new(block.Decoder))
+	if err != nil {
+		r.service.blocks.discard(held)
+		return nil, err
+	}
+	decoded := *held
+	decoded.content = &content{block: whole, changeCount: held.content.changeCount}
+	r.service.blocks.update(&decoded)
+	return &decoded, nil
+}
+
+// AddObjects implements page.Sink. source is the result of the last ReadBlock.
+func (r *pageReader) AddObjects(source *block.Block, firstIndex, count int) {
+	if last := &r.used[len(r.used)-1]; last.expansion != nil {
+		rendering := r.service.expansions.getRendering(last.expansion, r.call.Format, last.isShared)
+		if rendering != nil && r.document.AddRendered(rendering, firstIndex, count) {
+			r.service.metrics.sharedObjects.Add(float64(count))
+			return
+		}
+	}
+	r.document.AddObjects(source, firstIndex, count)
+	r.service.metrics.ownObjects.Add(float64(count))
+}
+
+// AddCommonPrefix implements page.Sink.
+func (r *pageReader) AddCommonPrefix(prefix []byte) { r.document.AddCommonPrefix(prefix) }
+
+// Reset implements page.Sink.
+func (r *pageReader) Reset() { r.document.Reset() }
+
+func (r *pageReader) release() {
+	if r.document != nil {
+		r.document.Release()
+	}
+	for _, used := range r.used {
+		if used.expansion != nil {
+			r.service.expansions.release(used.expansion, used.isSpent)
+		}
+	}
+}

@@ -1,0 +1,195 @@
+// Package lister answers a proxy's listings from blocks that it fetches through the block API and shares among
+// its clients. G2 to G5 hold as on a gateway: a page with a token comes from blocks whose stamp is at least the
+// pass's epoch, any other page waits for a barrier (I8), and every page needs a lease (I3). The package
+// produces no error for a client. A request that it cannot answer goes to a node, which knows the cause.
+package lister
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"shardwalk/internal/listing"
+	"shardwalk/internal/listing/blockclient"
+	"shardwalk/internal/listing/page"
+	"shardwalk/internal/listing/token"
+	"shardwalk/internal/s3/listxml"
+)
+
+const (
+	// callTimeout bounds each call of the block API, with all its attempts.
+	callTimeout = 5 * time.Second
+	maxSessions = 1024
+	maxGrants   = 4096
+)
+
+// Options configure a Service. Registerer may be nil.
+type Options struct {
+	// Clients maps each access key id to the client that signs with that key.
+	Clients map[string]*blockclient.Client
+	// BlockBytes bounds the held blocks, and ExpansionBytes the decoded and rendered forms of those in use.
+	BlockBytes, ExpansionBytes int64
+	Registerer                 prometheus.Registerer
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	lifetime context.Context
+	clients  map[string]*blockclient.Client
+	sessions *lru.Cache[sessionKey, *session]
+	// grants are shared among the access keys, because a grant confers no permission.
+	grants     *lru.Cache[token.GrantID, token.Grant]
+	blocks     *blockCache
+	expansions *expansionCache
+	passes     *passTable
+	metrics    *metrics
+}
+
+// New returns a service whose background work ends with lifetime.
+func New(lifetime context.Context, options Options) *Service {
+	s := &Service{
+		lifetime: lifetime, clients: options.Clients, passes: newPassTable(),
+		blocks: newBlockCache(options.BlockBytes), expansions: &expansionCache{capacity: options.ExpansionBytes},
+	}
+	s.sessions, _ = lru.New[sessionKey, *session](maxSessions) // It fails only for a size below 1.
+	s.grants, _ = lru.New[token.GrantID, token.Grant](maxGrants)
+	s.metrics = newMetrics(options.Registerer, s)
+	return s
+}
+
+// Call is an authenticated request for a page.
+type Call struct {
+	// AccessKeyID is one of Options.Clients.
+	AccessKeyID string
+	Request     *page.Request
+	Format      listxml.Format
+	// Respond sends the page and returns the size of its body. It must not retain document.
+	Respond func(document *listxml.Page, listed *listing.Page) (bodySize int)
+}
+
+// List calls call.Respond, unless it returns a reason to forward the request instead. With ReasonError it also returns the cause.
+func (s *Service) List(ctx context.Context, call *Call) (Reason, error) {
+	r := &pageReader{service: s, call: call, arrivalTime: time.Now()}
+	defer r.release()
+	listed, err := r.readPage(ctx)
+	if declined, isDeclined := errors.AsType[declinedError](err); isDeclined {
+		return Reason(declined), nil
+	} else if err != nil {
+		return ReasonError, err
+	}
+	r.session.addUsage(call.Respond(r.document, &listed))
+	return ReasonNone, nil
+}
+
+// FlushUsage reports to the nodes the pages that they have not been told about.
+func (s *Service) FlushUsage() {
+	var tasks sync.WaitGroup
+	for _, current := range s.sessions.Values() {
+		tasks.Go(current.flushUsage)
+	}
+	tasks.Wait()
+}
+
+// readPage fills r.document.
+func (r *pageReader) readPage(ctx context.Context) (listing.Page, error) {
+	request := r.call.Request
+	r.session = r.service.getSession(sessionKey{r.call.AccessKeyID, request.BucketName})
+	r.route = newRouteInputs(request, r.session.countRequest(r.arrivalTime))
+	if err := r.checkRoute(); err != nil {
+		return listing.Page{}, err
+	}
+	current, err := r.session.getLease(ctx, r.arrivalTime)
+	if err != nil {
+		return listing.Page{}, err
+	}
+	if r.view = current.findView(request.Prefix); r.view == nil {
+		return listing.Page{}, fmt.Errorf("the access key may not list the prefix %q", request.Prefix)
+	}
+	if err := r.beginPage(ctx, current); err != nil {
+		return listing.Page{}, err
+	}
+	if r.route.isEmptyRange = r.pass.Position >= request.GetEnd(); r.route.isEmptyRange {
+		return listing.Page{}, r.checkRoute()
+	}
+	r.document = listxml.NewPage(r.call.Format)
+	result, err := page.Assemble(ctx, request, r.pass.Position, r, r)
+	if err != nil {
+		return listing.Page{}, err
+	}
+	return r.endPage(result, current), nil
+}
+
+// beginPage sets the reader's pass and grant.
+func (r *pageReader) beginPage(ctx context.Context, current *lease) (err error) {
+	request := r.call.Request
+	if request.Token == nil {
+		r.grant, r.pass = current.zeroGrant, r.service.passes.findByPosition(r.view.key, request.GetPositionAfter(request.After))
+		r.route.isContinued = r.pass.PassID != 0
+		return nil
+	}
+	if r.grant, r.pass, err = r.service.verifyToken(ctx, r.session, current, request); err != nil {
+		return err
+	}
+	if r.pass.Epoch == 0 {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		if r.grant, err = r.session.client.TakeEpoch(ctx, r.view.scope); err != nil {
+			return err
+		}
+		r.service.grants.Add(r.grant.GrantID, r.grant)
+	}
+	// Epochs of different incarnations of a bucket cannot be compared.
+	if r.pass.Bucket != r.view.key.bucket || r.grant.Bucket != r.view.key.bucket {
+		return token.ErrWrongListing
+	}
+	r.view.observeGrant(r.grant)
+	return nil
+}
+
+func (s *Service) verifyToken(ctx context.Context, signer *session, current *lease, request *page.Request) (grant token.Grant, pass token.Token, err error) {
+	signed, err := token.Parse(*request.Token)
+	if err != nil {
+		return grant, pass, err
+	}
+	id, hasGrant := signed.GetGrantID()
+	if !hasGrant {
+		return grant, pass, token.ErrUnknownVersion
+	}
+	grant, isKnown := current.zeroGrant, true
+	if id != grant.GrantID {
+		grant, isKnown = s.grants.Get(id)
+	}
+	if !isKnown {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		if grant, err = signer.client.FetchGrant(ctx, request.Listing, *request.Token); err != nil {
+			return grant, pass, err
+		}
+		s.grants.Add(grant.GrantID, grant)
+	}
+	pass, err = grant.Verify(request.Listing, signed, current.getClusterTime())
+	return grant, pass, err
+}
+
+func (r *pageReader) endPage(result page.Result, current *lease) listing.Page {
+	request, passes := r.call.Request, r.service.passes
+	listed := listing.Page{Result: result, Source: listing.SourceCache}
+	if !result.IsTruncated {
+		passes.remove(r.pass.PassID)
+		return listed
+	}
+	r.pass.Position, r.pass.PageCount = result.NextPosition, r.pass.PageCount+1
+	r.recordProgress()
+	if request.ReturnsToken {
+		listed.NextToken = r.grant.Encode(request.Listing, r.pass, current.getClusterTime())
+	}
+	if request.Token == nil {
+		passes.expectPosition(r.view.key, request.GetPositionAfter(result.LastEntry), r.pass)
+	}
+	return listed
+}

@@ -1,0 +1,169 @@
+package lister
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"shardwalk/internal/cluster/coalesce"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
+	"shardwalk/internal/listing/blockapi"
+	"shardwalk/internal/listing/blockclient"
+	"shardwalk/internal/listing/page"
+	"shardwalk/internal/listing/revalidation"
+	"shardwalk/internal/listing/token"
+)
+
+// viewKey names the keys under a prefix of one incarnation of a bucket. Access keys that may list the same prefix share its blocks.
+type viewKey struct {
+	bucket record.BucketID
+	prefix string
+}
+
+// view fetches and refreshes the blocks of a viewKey with one access key.
+type view struct {
+	service *Service
+	client  *blockclient.Client
+	key     viewKey
+	scope   blockclient.Scope
+	end     string
+	// highestGrant goes with every fetch, so that a block serves all the passes that have begun.
+	highestGrant atomic.Pointer[token.Grant]
+	barrier      *revalidation.Barrier[*heldBlock]
+	rangeFetches coalesce.Flights[string, *slot]
+}
+
+func (s *session) newView(key viewKey, zeroGrant token.Grant) *view {
+	v := &view{
+		service: s.service, client: s.client, key: key,
+		scope: blockclient.Scope{BucketName: s.bucketName, Prefix: key.prefix}, end: page.GetPrefixEnd(key.prefix),
+	}
+	v.highestGrant.Store(&zeroGrant)
+	v.barrier = revalidation.NewBarrier(v.exchangeChanges)
+	return v
+}
+
+// observeGrant takes a grant of the view's bucket.
+func (v *view) observeGrant(grant token.Grant) {
+	for highest := v.highestGrant.Load(); grant.Epoch > highest.Epoch; highest = v.highestGrant.Load() {
+		v.highestGrant.CompareAndSwap(highest, new(grant))
+	}
+}
+
+// locate returns the slot that is expected to contain name.
+func (v *view) locate(ctx context.Context, name string) (*slot, error) {
+	if found := v.service.blocks.findSlot(v.key, name); found != nil {
+		return found, nil
+	}
+	return v.rangeFetches.Do(ctx, name, func() (*slot, error) {
+		ctx, cancel := context.WithTimeout(v.service.lifetime, callTimeout)
+		defer cancel()
+		ranges, err := v.client.FetchRanges(ctx, v.scope, *v.highestGrant.Load(), name, v.service.blocks.findGapEnd(v.key, name, v.end))
+		if err != nil {
+			return nil, err
+		}
+		return v.service.blocks.addSlots(v.key, ranges, name), nil
+	})
+}
+
+// getFreshBlock returns a block that contains name and whose stamp is at least epoch, of which the view has observed the grant.
+func (v *view) getFreshBlock(ctx context.Context, name string, epoch uint64) (*heldBlock, error) {
+	for {
+		target, err := v.locate(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		held, pending := v.service.blocks.getOrLoad(target, epoch, v.loadBlock)
+		if held == nil {
+			startTime := time.Now()
+			held, err = pending.wait(ctx)
+			if v.service.metrics.waitSeconds.Add(time.Since(startTime).Seconds()); err != nil {
+				return nil, err
+			}
+		}
+		// A shared load may have begun before this pass did, and a block may end earlier than its slot was expected to.
+		if held.stamp >= epoch && held.GetBlock().Contains(name) {
+			return held, nil
+		}
+	}
+}
+
+// loadBlock implements blockLoader.
+func (v *view) loadBlock(target *slot, blockRange blockclient.Range, stale *heldBlock) (*heldBlock, error) {
+	ctx, cancel := context.WithTimeout(v.service.lifetime, callTimeout)
+	defer cancel()
+	// The epoch of this grant was complete before either call begins, so it is a valid stamp for both (I8).
+	grant, startTime := *v.highestGrant.Load(), time.Now()
+	if stale != nil {
+		refreshed, err := v.barrier.Refresh(ctx, stale)
+		if err == nil {
+			stamped := *refreshed
+			stamped.stamp = max(stale.stamp, grant.Epoch)
+			return &stamped, nil
+		}
+		if !errors.Is(err, revalidation.ErrNotCovered) {
+			return nil, err
+		}
+	}
+	reply, err := v.client.FetchBlock(ctx, v.scope, grant, blockRange)
+	if err != nil {
+		return nil, err
+	}
+	v.service.metrics.fetches.Inc()
+	fetched := &content{block: &block.Block{Start: blockRange.Start, End: reply.End}, isCompact: true, compact: reply.Entries}
+	return &heldBlock{slot: target, content: fetched, stamp: reply.Stamp, proof: reply.Proof, refreshTime: startTime}, nil
+}
+
+// exchangeChanges implements revalidation.Exchange.
+func (v *view) exchangeChanges(queries []revalidation.Query[*heldBlock]) ([]revalidation.Result[*heldBlock], error) {
+	ctx, cancel := context.WithTimeout(v.service.lifetime, callTimeout)
+	defer cancel()
+	request := &blockapi.ChangesRequest{Bucket: uint64(v.key.bucket), Queries: make([]blockapi.ChangesQuery, len(queries))}
+	for index, query := range queries {
+		bounds := query.Held.GetBlock()
+		request.Queries[index] = blockapi.ChangesQuery{Start: bounds.Start, End: bounds.End, Proof: query.Held.proof, Resolve: query.Resolve}
+	}
+	startTime := time.Now()
+	replies, err := v.client.FetchChanges(ctx, v.scope, request)
+	if err != nil {
+		return nil, err
+	}
+	v.service.metrics.barriers.Inc()
+	results := make([]revalidation.Result[*heldBlock], len(queries))
+	for index, reply := range replies {
+		refreshed := *queries[index].Held
+		if len(reply.Proof) == 0 || refreshed.content.changeCount+len(reply.Changes) > maxChangeCount {
+			v.service.blocks.discard(queries[index].Held)
+			continue
+		}
+		refreshed.content, refreshed.proof, refreshed.refreshTime = refreshed.content.applyChanges(reply.Changes), reply.Proof, startTime
+		v.service.blocks.update(&refreshed)
+		results[index] = revalidation.Result[*heldBlock]{Refreshed: &refreshed, Unstable: reply.Unstable}
+	}
+	return results, nil
+}
+
+// readahead describes the blocks that a lister is about to need.
+type readahead struct {
+	start, end string
+	epoch      uint64
+	blockCount int
+	// blockInterval is the time that the lister takes for each.
+	blockInterval time.Duration
+}
+
+// loadAhead starts to load the blocks of plan.
+func (v *view) loadAhead(plan readahead) {
+	if !v.service.blocks.loadAhead(v.key, &plan, v.loadBlock) {
+		return
+	}
+	go func() {
+		for hasGap := true; hasGap; hasGap = v.service.blocks.loadAhead(v.key, &plan, v.loadBlock) {
+			if _, err := v.locate(v.service.lifetime, plan.start); err != nil {
+				return // The page that needs the block meets the error itself.
+			}
+		}
+	}()
+}

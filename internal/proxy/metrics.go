@@ -1,0 +1,38 @@
+package proxy
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"shardwalk/internal/proxy/lister"
+)
+
+const (
+	// reasonOther is any request but a valid listing that is signed with one of the proxy's keys.
+	reasonOther lister.Reason = "other_request"
+	// reasonOverload means that the proxy's memory allows no further listing in progress.
+	reasonOverload lister.Reason = "overload"
+)
+
+type metrics struct {
+	pageSeconds          prometheus.Histogram
+	forwarded            *prometheus.CounterVec
+	failures             prometheus.Counter
+	unavailableEndpoints prometheus.Gauge
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	forwarded := factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_proxy_forwarded_requests_total", Help: "Requests passed to a node, by reason."}, []string{"reason"})
+	for _, reason := range []lister.Reason{reasonOther, reasonOverload, lister.ReasonSinglePage, lister.ReasonSparse, lister.ReasonForced, lister.ReasonError} {
+		forwarded.WithLabelValues(string(reason))
+	}
+	return &metrics{
+		forwarded: forwarded,
+		pageSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "shardwalk_proxy_page_seconds", Help: "Time to assemble and send a page from blocks.", Buckets: prometheus.ExponentialBuckets(0.00005, 2, 18),
+		}),
+		failures:             factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_proxy_failed_requests_total", Help: "Requests that no node answered."}),
+		unavailableEndpoints: factory.NewGauge(prometheus.GaugeOpts{Name: "shardwalk_proxy_unavailable_endpoints", Help: "Endpoints whose last health check failed."}),
+	}
+}

@@ -1,0 +1,102 @@
+package s3api
+
+import (
+	"net/http"
+	"strconv"
+
+	"shardwalk/internal/cluster/rawsocket"
+	"shardwalk/internal/listing"
+	"shardwalk/internal/s3/addressing"
+	"shardwalk/internal/s3/listxml"
+	"shardwalk/internal/s3/sigv4"
+)
+
+// ListingParser lets a proxy read object listings by the same routes and rules as a node.
+type ListingParser struct{ handler Handler }
+
+// NewListingParser returns a parser. hosts must be the resolver of verifier.
+func NewListingParser(verifier *sigv4.Verifier, hosts *addressing.Resolver) *ListingParser {
+	parser := &ListingParser{Handler{options: Options{Verifier: verifier, Hosts: hosts}}}
+	parser.handler.operations = parser.handler.listOperations()
+	return parser
+}
+
+// ListingCall is an authenticated and valid request for a page of objects.
+type ListingCall struct {
+	AccessKeyID string
+	Request     *listing.Request
+	// Format is never compressed, because a proxy's clients are on its own machine.
+	Format listxml.Format
+
+	request *request
+	variant listVariant
+}
+
+// Parse returns nil, and leaves both arguments as they were, unless httpRequest is a valid listing.
+func (p *ListingParser) Parse(writer http.ResponseWriter, httpRequest *http.Request) *ListingCall {
+	if httpRequest.Method != http.MethodGet || httpRequest.ContentLength != 0 {
+		return nil
+	}
+	r := &request{ctx: httpRequest.Context(), http: httpRequest}
+	if err := r.parseTarget(p.handler.options.Hosts); err != nil || r.key != "" {
+		return nil
+	}
+	selected, err := p.handler.route(r)
+	if err != nil || listVariantParsers[selected.name] == nil {
+		return nil
+	}
+	if httpRequest.Header.Get("Authorization") == "" {
+		r.http = httpRequest.Clone(r.ctx) // Authenticate adds the parameters of a presigned URL to the header.
+	}
+	if r.identity, err = p.handler.options.Verifier.Authenticate(r.http); err != nil || selected.validate(r) != nil {
+		return nil
+	}
+	call := &ListingCall{AccessKeyID: r.identity.AccessKeyID}
+	if call.variant, err = listVariantParsers[selected.name](r); err != nil {
+		return nil
+	}
+	if call.Request, err = parseListRequest(r, &call.variant); err != nil {
+		return nil
+	}
+	call.Format, call.request = call.variant.format, r
+	call.Format.IsCompressed, r.header = false, writer.Header()
+	r.stream.initialize(writer, httpRequest)
+	return call
+}
+
+// Respond sends the page whose entries are in document, and returns the size of the body.
+func (c *ListingCall) Respond(document *listxml.Page, page *listing.Page) (bodySize int, err error) {
+	r := c.request
+	r.describePage(document, &c.variant, c.Request, page)
+	pieces := document.FinishPieces(c.variant.root)
+	for _, piece := range pieces {
+		bodySize += len(piece)
+	}
+	r.header["X-Amz-Request-Id"] = []string{newRequestID()}
+	r.header["Content-Type"], r.header["Content-Length"] = []string{xmlContentType}, []string{strconv.Itoa(bodySize)}
+	r.writeStatus(http.StatusOK)
+	writePieces := func() error {
+		for _, piece := range pieces {
+			if _, err := r.stream.writer.Write(piece); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	connection, isPlain := r.ctx.Value(connectionKey{}).(*rawsocket.Connection)
+	if !isPlain {
+		return bodySize, writePieces()
+	}
+	return bodySize, connection.Gather(pieces, func() error {
+		if err := writePieces(); err != nil {
+			return err
+		}
+		return r.stream.controller.Flush()
+	})
+}
+
+// WriteUnavailable answers a request that no node has answered with a 503 in the form of S3.
+func WriteUnavailable(writer http.ResponseWriter, httpRequest *http.Request, message string) {
+	r := newRequest(writer, httpRequest)
+	_ = r.writeError(newError(http.StatusServiceUnavailable, "ServiceUnavailable", "%s", message)) // The client has then disconnected.
+}
