@@ -84,7 +84,7 @@ type BlockReply struct {
 	// Proof lets a ChangesQuery ask what changed since.
 	Proof []byte `msg:"proof"`
 	// Entries are in the compact form of package block.
-	Entries []byte `msg:"entries,zerocopy"`
+	Entries []byte `msg:"entries,zerocopy,limit=134217728"`
 }
 
 // SumReply has the totals of the objects from the request's Start to End, which is at most the request's.

@@ -105,7 +105,7 @@ func (z *BlockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Entries")
 				return
 			}
-			if zb0003 > z2c18a699limitArrays {
+			if zb0003 > 134217728 {
 				err = msgp.ErrLimitExceeded
 				return
 			}
