@@ -22,7 +22,7 @@ func TestFailedHandshakesAreSummarized(t *testing.T) {
 	}
 	var output bytes.Buffer
 	server := s3api.NewServer(http.NotFoundHandler())
-	server.TLSConfig = &tls.Config{GetCertificate: newTestIssuer(t).getCertificate}
+	server.TLSConfig = &tls.Config{Certificates: make([]tls.Certificate, 1)} // No handshake gets as far as the certificate.
 	ctx, cancel := context.WithCancel(t.Context())
 	start := time.Now()
 	go func() {
