@@ -27,11 +27,14 @@ import (
 	"shardwalk/internal/s3/s3client"
 )
 
+// RouteHeader says, in each response, whether the proxy answered from blocks or forwarded the request.
 const (
-	// RouteHeader says, in each response, whether the proxy answered from RouteBlocks or the request was RouteForwarded.
 	RouteHeader    = "X-Shardwalk-Proxy"
 	RouteBlocks    = "blocks"
 	RouteForwarded = "forwarded"
+)
+
+const (
 	// MetricsPath serves the proxy's own metrics.
 	MetricsPath = "/-/metrics"
 	// DefaultMemoryBytes is the default of Options.MemoryBytes.

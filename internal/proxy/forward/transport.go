@@ -89,7 +89,7 @@ func (c *guardedConnection) Write(data []byte) (int, error) {
 	}
 	if err := guard.admitLastByte(); err != nil {
 		// TLS would otherwise send an alert, whose first byte could take the position of the withheld one.
-		_ = c.Conn.Close()
+		_ = c.Close()
 		return size, err
 	}
 	lastSize, err := c.Conn.Write(data[size:])

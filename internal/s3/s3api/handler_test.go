@@ -56,7 +56,7 @@ func TestEveryOperationEnforcesPermissions(t *testing.T) {
 			isAllowed           bool
 		}{
 			{"admin", "other", true}, {"writer", "bucket", true}, {"writer", "other", false}, {"reader", "other", false},
-			{"reader", "bucket", tested.method == http.MethodGet || tested.method == http.MethodHead},
+			{"reader", "bucket", tested.method == http.MethodGet || tested.method == http.MethodHead || tested.name == "BlockAPI"},
 		} {
 			target := "/" + test.bucket
 			if tested.resource == objectResource {

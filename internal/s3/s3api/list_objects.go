@@ -38,7 +38,7 @@ var listVariantParsers = map[string]func(*request) (listVariant, error){
 	"ListObjects": parseVariantV1, "ListObjectsV2": parseVariantV2, "ListObjectVersions": parseVariantVersions,
 }
 
-func parseVariantV1(*request) (listVariant, error) {
+func parseVariantV1(*request) (listVariant, error) { //nolint:unparam // It has the type of listVariantParsers.
 	return listVariant{
 		root: "ListBucketResult", afterParameter: "marker",
 		addElements: func(document *listxml.Page, query *listing.Request, page *listing.Page) {
