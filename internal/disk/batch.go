@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/journal"
 	"shardwalk/internal/disk/record"
 )
 
@@ -22,7 +23,7 @@ type batch struct {
 	disk *Disk
 	// view becomes the next view. Change view.state only through editState.
 	view
-	// prepares and orphanMarks mirror their keyspaces.
+	// prepares has every uncommitted prepare, and orphanMarks mirrors its keyspace.
 	prepares    map[record.WriteID]preparedWrite
 	orphanMarks map[record.WriteID]orphanMark
 	// hasSegments is false while keyspaceSegments is empty, which saves a lookup for each overwrite.
@@ -32,15 +33,28 @@ type batch struct {
 	filters keyFilters
 	// tailChangeCount is the number of changes and entries in logTail.
 	tailChangeCount int
+	// No catch-up needs the log up to obsoleteSequence. purgeSequence and sharedSequence are its next values, from
+	// notePurge and noteSyncCursors.
+	obsoleteSequence, purgeSequence, sharedSequence uint64
+	journal                                         *journal.Journal
+	checkpoints                                     checkpointState
+	// isPayloadLogFull is set while the payload log's buffer cannot be written.
+	isPayloadLogFull bool
 
+	// entry is the batch for the journal, and writes the part of it that goes to the index.
+	entry  []byte
 	writes *pebble.Batch
+	// changedPayloads lists the payloads that the batch has stored or dropped.
+	changedPayloads []record.WriteID
+	// appendedBytes is what the batch has added to the payload log's buffer, and maxPayloadBytes its largest payload.
+	appendedBytes, maxPayloadBytes uint64
 	// overlay has the values from setTracked.
 	overlay map[string][]byte
 	changes []diskapi.Change
 	// pinned lists the write ids whose shard files must outlive the sync.
-	pinned                                   []record.WriteID
-	isIsolated, isStateEdited, needsLogEntry bool
-	keyBuffer, valueBuffer, lookupBuffer     []byte
+	pinned                                                []record.WriteID
+	isIsolated, isStateEdited, needsLogEntry, isHeartbeat bool
+	keyBuffer, valueBuffer, lookupBuffer                  []byte
 }
 
 // preparedWrite is an uncommitted prepare.
@@ -49,23 +63,30 @@ type preparedWrite struct {
 	// preparedAt is the monotonic time of the prepare, or of the boot if that is later.
 	preparedAt    time.Time
 	lacksSegments bool
+	// isIndexed is set if keyspacePrepare has the prepare. Most end before a checkpoint, and are only in the journal.
+	isIndexed bool
+	// indexKeyPosition and keyPosition locate the prepare's index key and record key in the journal.
+	indexKeyPosition, keyPosition journal.Position
 }
 
 func (b *batch) begin(previous *view) {
 	b.view = *previous
 	b.filters.refresh(b.disk, b.liveRecords+b.tombstones)
-	b.changes, b.isIsolated, b.isStateEdited, b.needsLogEntry = nil, false, false, false
+	b.isIsolated, b.isStateEdited, b.needsLogEntry, b.isHeartbeat = false, false, false, false
+	b.changedPayloads = b.changedPayloads[:0]
+	b.beginEntry()
 }
 
-// seal adds the protocol state and the log entry.
-func (b *batch) seal(previous *view) error {
+// seal adds the payloads, the protocol state and the log entry, and reports whether the batch changes anything.
+func (b *batch) seal(previous *view) (hasWrites bool, err error) {
+	err = b.sealPayloads()
 	if b.isStateEdited {
 		b.set(stateKey(), b.state.encode())
 	}
 	if b.isStateEdited || b.needsLogEntry || len(b.changes) > 0 || b.totals != previous.totals {
-		return b.appendLogEntry()
+		b.appendLogEntry()
 	}
-	return nil
+	return len(b.entry) > sequenceSize || b.sequence != previous.sequence, err
 }
 
 func (b *batch) end() {
@@ -88,10 +109,6 @@ func (b *batch) editState() *protocolState {
 	return b.state
 }
 
-// set and remove ignore errors, which only an indexed pebble.Batch returns.
-func (b *batch) set(key, value []byte) { _ = b.writes.Set(key, value, nil) }
-func (b *batch) remove(key []byte)     { _ = b.writes.Delete(key, nil) }
-
 // setTracked writes a key that get may read in the same batch. An empty value deletes the key.
 func (b *batch) setTracked(key, value []byte) {
 	if len(value) == 0 {
@@ -108,15 +125,11 @@ func (b *batch) get(key []byte) ([]byte, error) {
 	if value, found := b.overlay[string(key)]; found {
 		return value, nil
 	}
-	// Unlike an iterator, Get stops at the newest level that has the key.
-	value, closer, err := b.disk.database.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+	value, err := b.disk.getLatestValue(b.lookupBuffer[:0], key)
+	if value != nil {
+		b.lookupBuffer = value
 	}
-	b.lookupBuffer = append(b.lookupBuffer[:0], value...)
-	return b.lookupBuffer, closer.Close()
+	return value, err
 }
 
 // encodeKey and encodeWriteID return an index key that is valid until the next call of either.
@@ -193,13 +206,11 @@ func (b *batch) replaceRecord(key record.Key, incoming record.Record) error {
 		}
 		return nil
 	}
-	b.valueBuffer = incoming.Append(b.valueBuffer[:0])
-	b.set(b.encodeKey(keyspaceRecord, key), b.valueBuffer)
+	b.setRecord(key, &incoming)
 	if isSampled {
 		b.set(b.encodeKey(keyspaceSample, key), []byte{byte(incoming.Kind)})
 	}
 	b.highest = max(b.highest, incoming.Version.Counter)
-	b.changes = append(b.changes, diskapi.Change{Key: key, Record: incoming})
 	if incoming.Kind == record.KindTombstone {
 		b.tombstones++
 		b.set(encodeTombstoneKey(key, incoming.Version.Counter), nil)
@@ -234,6 +245,7 @@ func (b *batch) releaseRecord(key record.Key, current *record.Record) error {
 		b.liveRecords--
 	case record.KindObject:
 		b.liveRecords--
+		b.garbageBytes += b.estimatePayloadSize(current)
 		return errors.Join(b.setPayloadMissing(key, current.Version.WriteID, false), b.dropPayload(current.Version.WriteID))
 	}
 	return nil

@@ -1,10 +1,19 @@
 package disk
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+)
+
+// A batch with a payload of minSyncedPayloadSize, or with minSyncedBatchSize of payloads, syncs the payload log
+// instead of copying them to the journal. That costs a second sync, and about two blocks of metadata.
+const (
+	minSyncedPayloadSize = 12 << 10
+	minSyncedBatchSize   = 128 << 10
 )
 
 // isPayloadMissing reports whether the stored record with this write id is in need of healing.
@@ -35,20 +44,109 @@ func (b *batch) setPayloadMissing(key record.Key, id record.WriteID, isMissing b
 // writePayload stores the payload of request and the list of its shard files.
 func (b *batch) writePayload(request *diskapi.PrepareRequest, mayExist bool) error {
 	if mayExist {
-		if err := b.releaseSegments(request.WriteID); err != nil {
+		if err := errors.Join(b.countGarbage(request.WriteID), b.releaseSegments(request.WriteID)); err != nil {
 			return err
 		}
 	}
-	b.valueBuffer = appendPayload(b.valueBuffer[:0], request.Payload)
-	b.set(b.encodeWriteID(keyspacePayload, request.WriteID), b.valueBuffer)
+	b.setPayload(request.WriteID, request.Payload)
 	if len(request.Segments) > 0 {
+		// The shard collector looks for the prepare in the index.
+		b.indexPrepare(request.WriteID)
 		b.hasSegments = true
 		b.setTracked(b.encodeWriteID(keyspaceSegments, request.WriteID), encodeSegments(request.Segments))
 	}
 	return nil
 }
 
+// setPayload appends a payload to the payload log, and stores its location.
+func (b *batch) setPayload(id record.WriteID, payload diskapi.Payload) {
+	location := b.disk.payloads.appendPayload(payload)
+	b.appendedBytes, b.maxPayloadBytes = b.appendedBytes+location.getSize(), max(b.maxPayloadBytes, location.getSize())
+	b.valueBuffer, b.changedPayloads = location.appendTo(b.valueBuffer[:0]), append(b.changedPayloads, id)
+	b.set(b.encodeWriteID(keyspacePayload, id), b.valueBuffer)
+}
+
+// checkPayloadSpace returns diskapi.ErrFull while the payload log cannot take more.
+func (b *batch) checkPayloadSpace() error {
+	if b.isPayloadLogFull {
+		return convertSpaceError(syscall.ENOSPC)
+	}
+	return nil
+}
+
+// sealPayloads makes the batch's payloads durable no later than its journal entry.
+func (b *batch) sealPayloads() (err error) {
+	log := &b.disk.payloads
+	active := log.getActiveFile()
+	switch {
+	case b.appendedBytes > 0 && active.size >= log.getTargetFileSize():
+		err = b.rotatePayloadLog()
+	case b.maxPayloadBytes >= minSyncedPayloadSize || b.appendedBytes >= minSyncedBatchSize:
+		err = b.syncPayloadLog()
+	}
+	if err != nil && !isOutOfSpace(err) {
+		return err
+	}
+	if b.appendedBytes > 0 {
+		b.keyBuffer = payloadLocation{fileNumber: active.number, offset: active.size - b.appendedBytes}.appendTo(b.keyBuffer[:0])
+		b.addOperation(operationAppendPayloads, b.keyBuffer, log.buffer[uint64(len(log.buffer))-b.appendedBytes:])
+		b.appendedBytes, b.maxPayloadBytes = 0, 0
+	}
+	if err == nil && (len(log.buffer) >= payloadWriteSize || b.isHeartbeat || b.isPayloadLogFull) {
+		err = log.flush()
+	}
+	if b.isPayloadLogFull = isOutOfSpace(err); b.isPayloadLogFull {
+		return nil
+	}
+	return err
+}
+
+// syncPayloadLog makes the batch's payloads so far durable without the journal.
+func (b *batch) syncPayloadLog() error {
+	if err := b.disk.payloads.sync(); err != nil {
+		return err
+	}
+	b.appendedBytes, b.maxPayloadBytes = 0, 0
+	if active := b.disk.payloads.getActiveFile(); active.number != 0 {
+		b.set(active.encodeKey(), active.encodeValue())
+	}
+	return nil
+}
+
+// rotatePayloadLog seals the active file, and lists the next one.
+func (b *batch) rotatePayloadLog() error {
+	if err := b.syncPayloadLog(); err != nil {
+		return err
+	}
+	if err := b.disk.payloads.rotate(); err != nil {
+		return err
+	}
+	return b.syncPayloadLog()
+}
+
+// estimatePayloadSize saves a lookup for each overwrite and delete. The collector corrects the sum.
+func (b *batch) estimatePayloadSize(object *record.Record) uint64 {
+	const manifestSize, maxInlineSize = 32, 256 << 10
+	cluster := b.disk.options.Layout
+	if object.Size > maxInlineSize {
+		return manifestSize
+	}
+	return manifestSize + uint64(max(object.Size, 0))/uint64(max(cluster.SetSize()-2*cluster.Parity(), 1))
+}
+
+// countGarbage precedes the drop or replacement of a payload whose record does not tell its size.
+func (b *batch) countGarbage(id record.WriteID) error {
+	value, err := b.get(b.encodeWriteID(keyspacePayload, id))
+	if !isLocation(value) {
+		return err
+	}
+	location, err := decodeLocation(value)
+	b.garbageBytes += location.getSize()
+	return err
+}
+
 func (b *batch) dropPayload(id record.WriteID) error {
+	b.changedPayloads = append(b.changedPayloads, id)
 	b.remove(b.encodeWriteID(keyspacePayload, id))
 	b.disk.droppedPayloads.Add(1)
 	return b.releaseSegments(id)
@@ -72,13 +170,34 @@ func (b *batch) releaseSegments(id record.WriteID) error {
 
 // holdPrepare records an uncommitted prepare.
 func (b *batch) holdPrepare(key record.Key, id record.WriteID, lacksSegments bool) {
-	b.takePrepare(id)
-	b.prepares[id] = preparedWrite{key: key, preparedAt: time.Now(), lacksSegments: lacksSegments}
-	b.valueBuffer = append(append(b.valueBuffer[:0], 0), key...)
-	if lacksSegments {
+	previous, _ := b.takePrepare(id)
+	prepared := preparedWrite{key: key, preparedAt: time.Now(), lacksSegments: lacksSegments}
+	indexKey := b.encodeWriteID(keyspacePrepare, id)
+	b.beginOperation(operationSet, indexKey)
+	prepared.indexKeyPosition = b.locateEntrySuffix(len(indexKey))
+	b.entry = appendField(b.entry, b.encodePrepare(&prepared))
+	prepared.keyPosition = b.locateEntrySuffix(len(key))
+	if b.prepares[id] = prepared; previous.isIndexed {
+		b.indexPrepare(id)
+	}
+}
+
+// encodePrepare returns a value of keyspacePrepare, which ends with the record key.
+func (b *batch) encodePrepare(prepared *preparedWrite) []byte {
+	b.valueBuffer = append(append(b.valueBuffer[:0], 0), prepared.key...)
+	if prepared.lacksSegments {
 		b.valueBuffer[0] = 1
 	}
-	b.set(b.encodeWriteID(keyspacePrepare, id), b.valueBuffer)
+	return b.valueBuffer
+}
+
+// indexPrepare copies a prepare, if the disk holds it, from the journal to the index.
+func (b *batch) indexPrepare(id record.WriteID) {
+	if prepared, isHeld := b.prepares[id]; isHeld && !prepared.isIndexed {
+		prepared.isIndexed = true
+		b.prepares[id] = prepared
+		_ = b.writes.Set(b.encodeWriteID(keyspacePrepare, id), b.encodePrepare(&prepared), nil)
+	}
 }
 
 // takePrepare ends an uncommitted prepare, if the disk holds it, and keeps its payload.
@@ -86,8 +205,11 @@ func (b *batch) takePrepare(id record.WriteID) (preparedWrite, bool) {
 	prepared, isHeld := b.prepares[id]
 	if isHeld {
 		delete(b.prepares, id)
-		// Sets and deletes of the key alternate, as SingleDelete requires. The pair vanishes in the memtable's flush.
-		_ = b.writes.SingleDelete(b.encodeWriteID(keyspacePrepare, id), nil)
+		indexKey := b.encodeWriteID(keyspacePrepare, id)
+		b.addOperationWithKeyAt(prepared.indexKeyPosition, operationDelete, indexKey, nil)
+		if prepared.isIndexed {
+			_ = b.writes.Delete(indexKey, nil)
+		}
 	}
 	return prepared, isHeld
 }
@@ -97,5 +219,5 @@ func (b *batch) dropPrepare(id record.WriteID) error {
 	if _, isHeld := b.takePrepare(id); !isHeld {
 		return nil
 	}
-	return b.dropPayload(id)
+	return errors.Join(b.countGarbage(id), b.dropPayload(id))
 }

@@ -4,9 +4,8 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"syscall"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"shardwalk/internal/cluster/rpc"
 )
@@ -18,7 +17,8 @@ const (
 
 // mutation is a change that waits for the next batch. Both functions run on the committer and must not block.
 type mutation struct {
-	// size is the approximate number of bytes that the mutation retains.
+	// size is the approximate number of bytes that the mutation retains. It is zero for the disk's own upkeep,
+	// which goes on when the index is full.
 	size int
 	// apply adds the change to the batch. It returns an *rpc.Error, before changing anything, to refuse
 	// the mutation. Any other error takes the disk offline.
@@ -45,7 +45,8 @@ func (d *Disk) enqueue(added mutation) {
 	queue := &d.queue
 	queue.mutex.Lock()
 	isClosed, count, size := queue.isClosed, len(queue.mutations), queue.size
-	isFull := count >= maxQueuedMutations || size >= maxQueuedBytes
+	isFull := count >= maxQueuedMutations || size >= maxQueuedBytes ||
+		size+count*taskOverheadBytes >= maxStalledTaskBytes && d.directory.getStallDuration() >= stallThreshold
 	if !isClosed && !isFull {
 		queue.mutations, queue.size = append(queue.mutations, added), size+added.size
 	}
@@ -72,7 +73,7 @@ func (q *mutationQueue) takeAll(spare []mutation, isLast bool) []mutation {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	taken := q.mutations
-	q.mutations, q.size, q.isClosed = spare[:0], 0, isLast
+	q.mutations, q.size, q.isClosed = spare[:0], 0, q.isClosed || isLast
 	return taken
 }
 
@@ -102,8 +103,14 @@ func (d *Disk) waitForMutation(ctx context.Context, size int, apply func(*batch)
 
 // runCommitter turns the queue into synced batches until the disk is offline.
 func (d *Disk) runCommitter(b *batch) {
-	// A receive from one channel is cheaper than a select.
-	context.AfterFunc(d.guard.ctx, d.queue.signal)
+	defer b.journal.Close()
+	context.AfterFunc(d.guard.ctx, func() {
+		// The committer may be blocked on a hung drive.
+		for _, refused := range d.queue.takeAll(nil, true) {
+			refused.finish(nil, d.getOfflineError())
+		}
+		d.queue.signal() // A receive from one channel is cheaper than a select.
+	})
 	var mutations []mutation
 	for isLast := false; !isLast; {
 		if d.guard.ctx.Err() == nil {
@@ -145,18 +152,18 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 	previous := d.view.Load()
 	b.begin(previous)
 	defer b.end()
-	for index := range mutations {
-		refusal := mutations[index].apply(b)
-		if refusal != nil && !isRefusal(refusal) {
-			return d.containError(refusal)
-		}
-		mutations[index].refusal = refusal
-	}
-	if err := b.seal(previous); err != nil {
+	if err := b.applyMutations(mutations); err != nil {
 		return d.containError(err)
 	}
-	if b.writes.Empty() && !b.isIsolated {
-		return nil
+	start := time.Now()
+	hasWrites, err := b.seal(previous)
+	if err == nil && (hasWrites || b.isHeartbeat) {
+		var size int
+		size, err = b.journal.Append(b.finishEntry())
+		b.checkpoints.journalBytes += int64(size)
+	}
+	if err != nil {
+		return d.containError(err)
 	}
 	if b.isIsolated {
 		d.isolateReaders()
@@ -165,16 +172,46 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 		inFlight.unsyncedChanges = b.changes
 		d.view.Store(&inFlight)
 	}
-	start := time.Now()
-	if err := d.containError(d.database.Apply(b.writes, pebble.Sync)); err != nil {
+	if err := d.containError(b.applyToIndex()); err != nil {
 		return err
 	}
-	d.syncLatency.add(d.applySlowdown(start))
-	d.metrics.batches.Inc()
-	d.metrics.mutations.Add(float64(len(mutations)))
-	if !b.isIsolated && b.sequence == previous.sequence {
+	if hasWrites {
+		d.syncLatency.add(d.applySlowdown(start))
+		d.batchCount.Add(1)
+		d.metrics.batches.Inc()
+		d.metrics.mutations.Add(float64(len(mutations)))
+	}
+	if !b.isIsolated && b.sequence == previous.sequence && b.getTrimmedSequence() == previous.getTrimmedSequence() {
 		return nil
 	}
 	next := b.view
 	return d.containError(d.publishView(&next))
+}
+
+// applyMutations adds mutations to the batch, or sets their refusals.
+func (b *batch) applyMutations(mutations []mutation) error {
+	const operationOverhead = 128
+	entrySize := 0
+	for index := range mutations {
+		entrySize += min(mutations[index].size, minSyncedPayloadSize) + operationOverhead
+	}
+	isIndexFull, roomErr := b.makeRoom(entrySize)
+	if roomErr != nil && !isRefusal(roomErr) {
+		return roomErr
+	}
+	for index := range mutations {
+		applied := &mutations[index]
+		switch {
+		case roomErr != nil:
+			applied.refusal = roomErr
+		case isIndexFull && applied.size > 0:
+			applied.refusal = convertSpaceError(syscall.ENOSPC)
+		default:
+			applied.refusal = applied.apply(b)
+		}
+		if applied.refusal != nil && !isRefusal(applied.refusal) {
+			return applied.refusal
+		}
+	}
+	return nil
 }

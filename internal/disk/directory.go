@@ -1,14 +1,17 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/drive"
 )
 
 const (
@@ -22,10 +25,16 @@ const (
 type directory struct {
 	path string
 	// defaultID is the disk that the layout assigns to the path.
-	defaultID layout.DiskID
-	slowdown  atomic.Uint64
-	// corruptIndex, which belongs to the supervisor, is the boot whose index must be discarded.
+	defaultID  layout.DiskID
+	slowdown   atomic.Uint64
+	fileSystem *drive.FS
+	// stalledCheckCount counts the watchdog's checks since the file system last made progress.
+	stalledCheckCount atomic.Int32
+	// attempted is closed after the first attempt to open the disk, and stopped when the supervisor has ended.
+	attempted, stopped chan struct{}
+	// corruptIndex is the boot whose index must be discarded, and lastFailure ended the last boot or attempt. Both belong to the supervisor.
 	corruptIndex *Disk
+	lastFailure  error
 
 	// Host.mutex guards the fields below.
 	id        layout.DiskID
@@ -34,13 +43,22 @@ type directory struct {
 	failure   error
 }
 
-// superviseDirectory keeps the disk in a directory open until the Host closes. It calls onAttempt after each attempt to open it.
-func (h *Host) superviseDirectory(supervised *directory, onAttempt func()) {
+func (h *Host) newDirectory(path string, id layout.DiskID) *directory {
+	return &directory{
+		path: path, id: id, defaultID: id, fileSystem: drive.NewFS(h.ctx, h.options.FS), failure: errOpening,
+		attempted: make(chan struct{}), stopped: make(chan struct{}),
+	}
+}
+
+// superviseDirectory keeps the disk in a directory open until the Host closes.
+func (h *Host) superviseDirectory(supervised *directory) {
+	finishAttempt := sync.OnceFunc(func() { close(supervised.attempted) })
 	for delay := minReopenDelay; ; delay = min(2*delay, maxReopenDelay) {
 		d, err := h.openDirectory(supervised)
 		h.setDirectoryState(supervised, d, err)
-		onAttempt()
+		finishAttempt()
 		if err == nil {
+			h.recordMountPoint(supervised)
 			openedAt := time.Now()
 			h.monitorDisk(d)
 			d.close()
@@ -60,20 +78,6 @@ func (h *Host) superviseDirectory(supervised *directory, onAttempt func()) {
 	}
 }
 
-// monitorDisk returns when the disk is offline or the Host closes.
-func (h *Host) monitorDisk(d *Disk) {
-	for {
-		select {
-		case <-h.ctx.Done():
-			return
-		case <-d.guard.ctx.Done():
-			return
-		case <-time.After(h.getTimeUntilTick(healthCheckInterval)):
-			d.checkHealth()
-		}
-	}
-}
-
 // setDirectoryState publishes an opened disk, or else the failure and the end of the directory's claim.
 func (h *Host) setDirectoryState(changed *directory, d *Disk, failure error) {
 	h.mutex.Lock()
@@ -82,21 +86,29 @@ func (h *Host) setDirectoryState(changed *directory, d *Disk, failure error) {
 		h.disks[slices.Index(h.ids, d.id)].Store(d)
 		close(h.diskOpened)
 		h.diskOpened = make(chan struct{})
-		if changed.failure != nil {
+		if !errors.Is(changed.failure, errOpening) {
 			d.logger.Info("disk is online", "was_complete", d.GetState().WasComplete)
 		}
-	} else if h.ctx.Err() == nil && !errors.Is(failure, errDropped) && (changed.failure == nil || changed.failure.Error() != failure.Error()) {
-		h.options.Logger.Error("disk is offline", "disk", changed.path, "error", failure)
+	} else {
+		h.recordFailureLocked(changed, failure)
+	}
+	changed.disk, changed.failure, changed.lastFailure, changed.isClaimed = d, failure, failure, d != nil
+}
+
+// recordFailureLocked logs and counts a failure unless it repeats the previous one.
+func (h *Host) recordFailureLocked(failed *directory, failure error) {
+	if h.ctx.Err() == nil && !errors.Is(failure, errDropped) && (failed.failure == nil || failed.failure.Error() != failure.Error()) {
+		h.options.Logger.Error("disk is offline", "disk", failed.path, "error", failure)
 		h.metrics.failures.Inc()
 	}
-	changed.disk, changed.failure, changed.isClaimed = d, failure, d != nil
+	failed.failure = failure
 }
 
 // openDirectory opens the disk that a directory holds. A blank directory or a corrupt index yields a disk
 // that is not complete.
 func (h *Host) openDirectory(opened *directory) (*Disk, error) {
-	fileSystem, path := h.options.FS, opened.path
-	found, err := inspectDirectory(fileSystem, path, h.options.ClusterID)
+	fileSystem, path := opened.fileSystem, opened.path
+	found, err := h.inspectMountedDirectory(opened)
 	if err != nil {
 		return nil, err
 	}
@@ -104,8 +116,12 @@ func (h *Host) openDirectory(opened *directory) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
+	isUnreadable := found.identity != nil && hasBadSector(fileSystem, path, newIdentity(h.options.ClusterID, id), opened.lastFailure)
+	if isUnreadable {
+		h.options.Logger.Error("disk rejoins as if blank", "disk", path, "error", opened.lastFailure)
+	}
 	// An index without an identity is of unknown origin.
-	if found.identity == nil || opened.corruptIndex != nil && opened.corruptIndex.verifyDirectory() == nil {
+	if found.identity == nil || isUnreadable || opened.corruptIndex != nil && opened.corruptIndex.verifyDirectory() == nil {
 		if err := quarantineIndex(fileSystem, path); err != nil {
 			return nil, err
 		}
@@ -125,6 +141,35 @@ func (h *Host) openDirectory(opened *directory) (*Disk, error) {
 		return nil, err
 	}
 	return h.openDisk(opened, id)
+}
+
+// inspectMountedDirectory is inspectDirectory, but does not take the place of an unmounted drive for a blank directory.
+// It looks before and after, because an operator may be mounting or unmounting the drive just now.
+func (h *Host) inspectMountedDirectory(inspected *directory) (inspection, error) {
+	mountErr := h.checkMounted(inspected)
+	found, err := inspectDirectory(inspected.fileSystem, inspected.path, h.options.ClusterID)
+	if err == nil && found.identity == nil {
+		err = cmp.Or(mountErr, h.checkMounted(inspected))
+	}
+	return found, err
+}
+
+// inspectOtherDirectory is inspectMountedDirectory for the supervisor of another directory, which must not hang with it.
+func (h *Host) inspectOtherDirectory(other *directory) (inspection, error) {
+	if other.getStallDuration() >= stallThreshold {
+		return inspection{}, errHung
+	}
+	var found inspection
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		found, err = h.inspectMountedDirectory(other)
+	}()
+	if !other.waitUnlessStalled(done, stallThreshold) {
+		return inspection{}, errHung
+	}
+	return found, err
 }
 
 // claimID reserves the disk id of a directory. A blank directory gets an id that no other directory has.
@@ -155,7 +200,7 @@ func (h *Host) listAbsentIDs(blank *directory) []layout.DiskID {
 			continue
 		}
 		taken := other.defaultID
-		found, err := inspectDirectory(h.options.FS, other.path, h.options.ClusterID)
+		found, err := h.inspectOtherDirectory(other)
 		if found.identity != nil {
 			taken = found.identity.getDiskID()
 		} else if err == nil {

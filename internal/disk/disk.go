@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,11 +15,9 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/record"
 )
-
-// maxTasks bounds the reads and shard file operations in progress on one disk.
-const maxTasks = 4096
 
 var (
 	errClosed    = errors.New("disk is closed")
@@ -38,12 +35,16 @@ type Disk struct {
 	sampler   record.Sampler
 	directory *directory
 
-	guard    *guardedFS
-	database *pebble.DB
+	// fileSystem is the directory's. indexFS builds on it, and guard, which Pebble uses, on indexFS.
+	fileSystem *drive.FS
+	indexFS    *indexFS
+	guard      *guardedFS
+	database   *pebble.DB
 	// lockInfo identifies the index's lock file as it was at the open.
 	lockInfo vfs.FileInfo
 	shards   shardStore
-	space    spaceMonitor
+	payloads payloadLog
+	space    *spaceMonitor
 	queue    mutationQueue
 
 	// lastSegmentUse is the time of the last call for a shard file, and switchAnnouncedAt that of the last announcement of a switch.
@@ -57,9 +58,11 @@ type Disk struct {
 	readLatency, syncLatency movingAverage
 	// droppedTombstones and droppedPayloads count removals since the last forced compaction.
 	droppedTombstones, droppedPayloads atomic.Uint64
-	// trimmedLogBytes counts the bytes trimmed from the change log since its last forced compaction.
-	trimmedLogBytes atomic.Uint64
-	taskCount       atomic.Int32
+	// batchCount counts the batches that changed something.
+	batchCount atomic.Uint64
+	// taskCount and taskBytes cover the accepted tasks. The slots hold a token for each running one.
+	taskCount, taskBytes       atomic.Int64
+	readSlots, shardWriteSlots chan struct{}
 	// usersMutex orders each addition to users before the wait in close.
 	usersMutex sync.RWMutex
 	users      sync.WaitGroup
@@ -86,34 +89,6 @@ func (d *Disk) acquire() error {
 }
 
 func (d *Disk) release() { d.users.Done() }
-
-// startTask runs task(nil) on its own goroutine, during which the disk stays open, or else task(err) at once.
-func (d *Disk) startTask(task func(error)) {
-	if d.taskCount.Load() >= maxTasks {
-		task(fmt.Errorf("%w: %s has %d operations in progress", rpc.ErrOverloaded, d.id, maxTasks))
-		return
-	}
-	if err := d.acquire(); err != nil {
-		task(err)
-		return
-	}
-	d.taskCount.Add(1)
-	go func() {
-		defer d.release()
-		defer d.taskCount.Add(-1)
-		growStack(0)
-		task(nil)
-	}()
-}
-
-// growStack gives a new goroutine the 16 KiB stack that a Pebble read needs. The runtime would otherwise
-// double the stack several times in mid-read, and adjust every frame each time (journal/disk-engine.md).
-//
-//go:noinline
-func growStack(index int) byte {
-	var frame [12 << 10]byte
-	return frame[index]
-}
 
 func (d *Disk) getOfflineError() error {
 	return fmt.Errorf("%w: %s: %v", diskapi.ErrOffline, d.id, d.guard.getFailure())
@@ -143,39 +118,6 @@ func (d *Disk) Reopen(reason error) { d.guard.fail(reason) }
 // ReopenBlank is Reopen with a blank index: the next boot is not complete, and keeps only the shard files.
 func (d *Disk) ReopenBlank(reason error) { d.guard.fail(fmt.Errorf("%w: %w", errDiscarded, reason)) }
 
-func (d *Disk) statLockFile() (vfs.FileInfo, error) {
-	return d.options.FS.Stat(d.options.FS.PathJoin(d.path, indexDirectory, "LOCK"))
-}
-
-// verifyDirectory checks that the disk's path still leads to the open index. Open files outlive their
-// directory, so writes would keep succeeding. The lock file is open, so its inode cannot be reused.
-func (d *Disk) verifyDirectory() error {
-	info, err := d.statLockFile()
-	if err != nil {
-		return fmt.Errorf("directory %s was emptied or removed, or is unreadable: %w", d.path, err)
-	}
-	isSame := info.ModTime().Equal(d.lockInfo.ModTime())
-	if current, hasInode := info.Sys().(*syscall.Stat_t); hasInode {
-		original, _ := d.lockInfo.Sys().(*syscall.Stat_t)
-		isSame = original != nil && current.Dev == original.Dev && current.Ino == original.Ino
-	}
-	if !isSame {
-		return fmt.Errorf("directory %s was replaced", d.path)
-	}
-	return nil
-}
-
-// checkHealth takes the disk offline if its directory is gone, and refreshes the free space.
-func (d *Disk) checkHealth() {
-	err := d.verifyDirectory()
-	if err == nil {
-		err = d.space.refresh()
-	}
-	if !isOutOfSpace(err) {
-		_ = d.containError(err) // The directory's supervisor reports the failure.
-	}
-}
-
 // close takes the disk offline, waits for its goroutines and closes the index. It writes nothing: every
 // acknowledged change is synced already.
 func (d *Disk) close() {
@@ -183,6 +125,7 @@ func (d *Disk) close() {
 	d.guard.fail(errClosed)
 	d.usersMutex.Unlock()
 	d.users.Wait()
+	d.payloads.close()
 	if d.snapshot != nil {
 		_ = d.snapshot.Close() // It always returns nil.
 	}

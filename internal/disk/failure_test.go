@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -21,7 +20,7 @@ import (
 	"shardwalk/internal/disk/record"
 )
 
-// runWorkload writes until the first error, through WAL rotations, flushes and a compaction, and returns the acknowledged writes.
+// runWorkload writes until the first error, through new journal segments and payload files, a checkpoint and a compaction, and returns the acknowledged writes.
 func (f *hostFixture) runWorkload() (acknowledged []testWrite, err error) {
 	d, err := f.host.GetDisk(layout.DiskID{})
 	if err == nil {
@@ -34,9 +33,9 @@ func (f *hostFixture) runWorkload() (acknowledged []testWrite, err error) {
 		}
 		acknowledged = append(acknowledged, written)
 		if counter == 1 {
-			// A payload that exceeds the first memtable makes its batch rotate the WAL.
-			filler := newWrite("filler", record.KindObject, 100).newPrepare()
-			filler.Payload.Shard = make([]byte, 260<<10)
+			// The key fills a journal segment, and the payload a file of the payload log.
+			filler := newWrite(strings.Repeat("f", segmentsPerCheckpoint*minSegmentSize), record.KindObject, 100).newPrepare()
+			filler.Payload.Shard = make([]byte, minPayloadFileSize)
 			_, err = call(f, diskapi.Prepare, filler)
 		}
 		if counter == 2 && d.acquire() == nil {
@@ -140,17 +139,21 @@ func (f *hostFixture) writeFile(path string, content []byte) {
 	f.requireSuccess(errors.Join(err, file.Close()))
 }
 
-// After damage to any index file the disk is either blank, with its shard files, or has a prefix of its
-// history, like a disk restored from an old copy. It never has a gap.
-func TestDamagedIndexNeverHasGaps(t *testing.T) {
+// After damage to any index file the disk is either blank, with its shard files, or has all its records (I12).
+func TestDamagedIndexIsWholeOrBlank(t *testing.T) {
 	const writeCount = 40
 	original, memory := startVotingFixture(t)
 	first := newWrite("01", record.KindObject, 1)
 	original.requireSuccess(original.tryWriteLargeObject(first))
 	for counter := uint64(2); counter <= writeCount; counter++ {
 		original.write(fmt.Sprintf("%02d", counter), record.KindObject, counter)
-		if counter == 10 || counter == 20 {
+		switch counter {
+		case 10:
+			original.countKeys(keyspacePrepare)
+		case 20:
 			original.requireSuccess(original.getDisk().database.Flush())
+		case 25, 30:
+			original.mutate(func(b *batch) { b.setMetadata("filler", make([]byte, minSegmentSize*3/4)) })
 		}
 	}
 	original.closeHost()
@@ -159,8 +162,9 @@ func TestDamagedIndexNeverHasGaps(t *testing.T) {
 	damages := map[string]func([]byte, int) []byte{
 		"flip":     func(content []byte, offset int) []byte { content[offset] ^= 4; return content },
 		"truncate": func(content []byte, offset int) []byte { return content[:offset] },
+		"delete":   nil,
 	}
-	outcomes := map[string]int{}
+	outcomes := map[bool]int{}
 	for _, name := range names {
 		for damageName, damage := range damages {
 			for eighth := range 8 {
@@ -168,7 +172,9 @@ func TestDamagedIndexNeverHasGaps(t *testing.T) {
 					f := &hostFixture{TB: t, options: original.options}
 					f.options.FS = memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 					path := "/disk/" + indexDirectory + "/" + name
-					if content := f.readFile(path); len(content) > 0 {
+					if content := f.readFile(path); damage == nil {
+						f.requireSuccess(f.options.FS.Remove(path))
+					} else if len(content) > 0 {
 						f.writeFile(path, damage(content, (len(content)-1)*eighth/7))
 					}
 					f.openHost()
@@ -190,51 +196,40 @@ func TestDamagedIndexNeverHasGaps(t *testing.T) {
 						requireEqual(t, fmt.Sprintf("%s %s at %d/7: key", damageName, name, eighth), actual, fmt.Sprintf("%02d", index+1))
 					}
 					requireEqual(t, "segment", f.readSegment(first, 0), "data")
-					outcomes[fmt.Sprintf("complete=%t whole=%t", result.State.WasComplete, len(stored) == writeCount)]++
+					requireEqual(t, fmt.Sprintf("%s %s at %d/7: WasComplete", damageName, name, eighth), result.State.WasComplete, len(stored) == writeCount)
+					outcomes[result.State.WasComplete]++
 				})
 			}
 		}
 	}
-	if outcomes["complete=false whole=false"] == 0 || outcomes["complete=true whole=false"] == 0 || outcomes["complete=false whole=true"] > 0 {
-		t.Fatalf("expected blank disks and prefixes, actual outcomes %v", outcomes)
+	if len(outcomes) != 2 {
+		t.Fatalf("expected blank and whole disks, actual outcomes %v", outcomes)
 	}
 }
 
 func TestFullDiskRefusesOnlyPayloads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
-		setAvailable := func(size uint64, expectedBallastErr error) {
+		setAvailable := func(size uint64) {
 			memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: size})
 			time.Sleep(2 * healthCheckInterval)
-			_, err := memory.Stat("/disk/" + ballastFile)
-			f.requireError(err, expectedBallastErr)
 		}
-		setAvailable(1<<30, nil)
+		setAvailable(1 << 30)
+		requireEqual(t, "AvailableBytes", f.host.GetStatus()[0].AvailableBytes, 1<<30-computeReserve(8<<30))
 		stored := f.write("a", record.KindObject, 1)
-		deleted := newWrite("large", record.KindObject, 10)
-		prepare := deleted.newPrepare()
-		prepare.Payload.Shard = make([]byte, 100<<10)
-		mustCall(f, diskapi.Prepare, prepare)
-		mustCall(f, diskapi.Commit, deleted.newCommit())
-		f.requireSuccess(f.getDisk().database.Flush())
-		setAvailable(100<<20, nil)
-		requireEqual(t, "IsFull", f.host.GetStatus()[0].IsFull, true)
+		f.requireSuccess(f.tryWrite(newSizedWrite("large", 10, 100<<10)))
+		setAvailable(100 << 20)
+		status := f.host.GetStatus()[0]
+		requireEqual(t, "full and without available bytes", status.IsFull && status.AvailableBytes == 0, true)
 		f.requireError(f.tryWrite(newWrite("b", record.KindObject, 2)), diskapi.ErrFull)
 		f.requireError(f.tryWriteSegment(stored, 0, 0, "data"), diskapi.ErrFull)
-		setAvailable(0, fs.ErrNotExist)
-		f.requireStored(stored)
+		setAvailable(0)
 		f.write("large", record.KindTombstone, 11)
 		f.write("b", record.KindValue, 4)
 		time.Sleep(time.Minute)
-		if failedCount := f.getDisk().database.Metrics().Compact.FailedCount; failedCount < 1 || failedCount > 10 {
-			t.Fatalf("expected a few refused compactions in a minute, actual %d", failedCount)
-		}
-		setAvailable(100<<20, fs.ErrNotExist)
-		time.Sleep(time.Minute)
-		payloadBytes, err := f.getDisk().database.EstimateDiskUsage(keyspacePayload.getBounds().LowerBound, keyspacePayload.getBounds().UpperBound)
-		f.requireSuccess(err)
-		requireEqual(t, "the deleted payload is reclaimed", payloadBytes < 10<<10, true)
-		setAvailable(1<<30, nil)
+		f.requireStored(stored)
+		requireEqual(t, "the deleted payload is reclaimed", f.measureFiles("payloads") < 10<<10, true)
+		setAvailable(1 << 30)
 		f.write("b", record.KindObject, 5)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -148,7 +149,11 @@ func newWrite(name string, kind record.Kind, counter uint64) testWrite {
 
 func (w testWrite) getID() record.WriteID { return w.record.Version.WriteID }
 
-func (w testWrite) getShard() string { return fmt.Sprintf("shard %d", w.record.Version.Counter) }
+// getShard repeats its text up to half of the record's size.
+func (w testWrite) getShard() string {
+	text := fmt.Sprintf("shard %d", w.record.Version.Counter)
+	return strings.Repeat(text, max(1, int(w.record.Size)/2/len(text)))
+}
 
 func (w testWrite) newPrepare(segments ...diskapi.Segment) diskapi.PrepareRequest {
 	payload := diskapi.Payload{Manifest: []byte("manifest"), Shard: []byte(w.getShard())}
@@ -199,6 +204,11 @@ func (f *hostFixture) requireStored(expected testWrite) {
 
 func (f *hostFixture) countKeys(space keyspace) int {
 	count := 0
+	// The index has the prepares only after a checkpoint, which starts before the second batch.
+	for range 2 {
+		_, err := f.getDisk().mutate(f.Context(), (*batch).requestCheckpoint)
+		f.requireSuccess(errors.Join(err, f.getDisk().database.Flush()))
+	}
 	f.requireSuccess(f.getDisk().scanKeyspace(space, nil, func(_, _ []byte) bool { count++; return true }))
 	return count
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/journal"
 )
 
 // Format creates the directory path if necessary, and formats it as the empty, complete disk id of a new
@@ -55,7 +57,7 @@ func createDirectory(fileSystem vfs.FS, path string) error {
 	if err := fileSystem.MkdirAll(path, directoryMode); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, parent)
+	return drive.SyncDirectory(fileSystem, parent)
 }
 
 const directoryMode = 0o700
@@ -76,13 +78,15 @@ func createIndex(fileSystem vfs.FS, path string, state protocolState) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(database.Set(stateKey(), state.encode(), pebble.Sync), database.Close(), guard.getFailure()); err != nil {
+	writes := database.NewBatch()
+	err = errors.Join(writes.Set(stateKey(), state.encode(), nil), createJournal(journal.Directory{FS: fileSystem, Path: temporaryPath}, writes))
+	if err := errors.Join(err, database.Apply(writes, pebble.NoSync), flushIndex(database, guard), database.Close(), guard.getFailure()); err != nil {
 		return err
 	}
 	if err := fileSystem.Rename(temporaryPath, fileSystem.PathJoin(path, indexDirectory)); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, path)
+	return drive.SyncDirectory(fileSystem, path)
 }
 
 // quarantineIndex renames the index, if there is one. It is kept until the disk is complete again, because

@@ -24,11 +24,11 @@ type guardedFS struct {
 	// ctx ends at the first failure, which is its cause.
 	ctx  context.Context
 	fail context.CancelCauseFunc
-	// verifyDirectory, once set, precedes each change of a directory entry: the path may lead to another disk by now.
-	verifyDirectory atomic.Pointer[func() error]
-	// admitCompaction, if set before the first use, precedes each output file of a compaction. Pebble
-	// abandons the compaction after its error, and tries again.
-	admitCompaction func(context.Context) error
+	// waitsForSpace is set once the index is open. A flush then waits while the file system is full, and a compaction is abandoned.
+	waitsForSpace atomic.Bool
+	waiterCount   atomic.Int32
+	// nextCompaction is the time before which no compaction may start. Pebble retries a failed one at once.
+	nextCompaction atomic.Pointer[time.Time]
 }
 
 func newGuardedFS(fileSystem vfs.FS) *guardedFS {
@@ -43,24 +43,49 @@ func (g *guardedFS) getFailure() error {
 	return context.Cause(g.ctx)
 }
 
-// runWrite runs operation unless the guard has failed, records its error, and reports whether it succeeded.
-func (g *guardedFS) runWrite(operation func() error) bool {
+// runWrite runs operation unless the guard has failed, and records its error.
+func (g *guardedFS) runWrite(operation func() error) {
 	if g.ctx.Err() != nil {
-		return false
+		return
 	}
-	err := operation()
-	if err != nil {
+	if err := operation(); err != nil {
 		g.fail(err)
 	}
-	return err == nil
 }
 
-// changeDirectory is runWrite for an operation that changes directory entries.
-func (g *guardedFS) changeDirectory(operation func() error) bool {
-	if verify := g.verifyDirectory.Load(); verify != nil {
-		g.runWrite(*verify)
+// runAllocation is runWrite for an operation that needs space. Its error is nil or, for a compaction, diskapi.ErrFull.
+func (g *guardedFS) runAllocation(category vfs.DiskWriteCategory, operation func() error) (refusal error) {
+	const spaceRetryDelay, compactionRetryDelay = 200 * time.Millisecond, 10 * time.Second
+	g.runWrite(func() error {
+		err := operation()
+		if !isOutOfSpace(err) {
+			return err
+		}
+		if category == compactionWriteCategory {
+			g.nextCompaction.Store(new(time.Now().Add(compactionRetryDelay)))
+			refusal = convertSpaceError(err)
+			return nil
+		}
+		g.waiterCount.Add(1)
+		defer g.waiterCount.Add(-1)
+		for isOutOfSpace(err) && g.waitsForSpace.Load() && g.sleepFor(spaceRetryDelay) {
+			err = operation()
+		}
+		return err
+	})
+	return refusal
+}
+
+func (g *guardedFS) isWaitingForSpace() bool { return g.waiterCount.Load() > 0 }
+
+// sleepFor returns false at once when the guard fails.
+func (g *guardedFS) sleepFor(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-g.ctx.Done():
+		return false
 	}
-	return g.runWrite(operation)
 }
 
 // recordReadError records err unless it is a regular outcome of a read, and returns it.
@@ -84,36 +109,37 @@ func (g *guardedFS) refuseTableRead() error {
 }
 
 // openForWrite returns the file from open or, after a failure, a file whose writes are discarded.
-func (g *guardedFS) openForWrite(open func() (vfs.File, error)) (vfs.File, error) {
+func (g *guardedFS) openForWrite(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
-	var err error
-	if !g.changeDirectory(func() error { file, err = open(); return err }) {
+	err := errClosed
+	if refusal := g.runAllocation(category, func() error { file, err = open(); return err }); refusal != nil {
+		return nil, refusal
+	}
+	if err != nil {
 		if file, err = vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified); err != nil {
 			return nil, fmt.Errorf("create in-memory file: %w", err)
 		}
 	}
-	return &guardedFile{File: file, guard: g}, nil
+	return &guardedFile{File: file, guard: g, category: category}, nil
 }
 
 func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == "pebble-compaction" && g.admitCompaction != nil {
-		if err := g.admitCompaction(g.ctx); err != nil {
-			return nil, err
-		}
+	if next := g.nextCompaction.Load(); next != nil && category == compactionWriteCategory {
+		g.sleepFor(time.Until(*next))
 	}
-	return g.openForWrite(func() (vfs.File, error) { return g.FS.Create(name, category) })
+	return g.openForWrite(category, func() (vfs.File, error) { return g.FS.Create(name, category) })
 }
 
 func (g *guardedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return g.openForWrite(func() (vfs.File, error) { return g.FS.OpenReadWrite(name, category, options...) })
+	return g.openForWrite(category, func() (vfs.File, error) { return g.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (g *guardedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.openForWrite(func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
+	return g.openForWrite(category, func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
 }
 
 func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
-	return g.openForWrite(func() (vfs.File, error) { return g.FS.OpenDir(name) })
+	return g.openForWrite(vfs.WriteCategoryUnspecified, func() (vfs.File, error) { return g.FS.OpenDir(name) })
 }
 
 func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -159,27 +185,27 @@ func (g *guardedFS) Lock(name string) (io.Closer, error) {
 }
 
 func (g *guardedFS) Link(oldName, newName string) error {
-	g.changeDirectory(func() error { return g.FS.Link(oldName, newName) })
+	g.runWrite(func() error { return g.FS.Link(oldName, newName) })
 	return nil
 }
 
 func (g *guardedFS) Remove(name string) error {
-	g.changeDirectory(func() error { return ignoreNotExist(g.FS.Remove(name)) })
+	g.runWrite(func() error { return ignoreNotExist(g.FS.Remove(name)) })
 	return nil
 }
 
 func (g *guardedFS) RemoveAll(name string) error {
-	g.changeDirectory(func() error { return g.FS.RemoveAll(name) })
+	g.runWrite(func() error { return g.FS.RemoveAll(name) })
 	return nil
 }
 
 func (g *guardedFS) Rename(oldName, newName string) error {
-	g.changeDirectory(func() error { return g.FS.Rename(oldName, newName) })
+	g.runWrite(func() error { return g.FS.Rename(oldName, newName) })
 	return nil
 }
 
 func (g *guardedFS) MkdirAll(directory string, mode os.FileMode) error {
-	g.changeDirectory(func() error { return g.FS.MkdirAll(directory, mode) })
+	g.runWrite(func() error { return g.FS.MkdirAll(directory, mode) })
 	return nil
 }
 
@@ -188,7 +214,8 @@ func (g *guardedFS) Unwrap() vfs.FS { return g.FS }
 // guardedFile is a file of a guardedFS.
 type guardedFile struct {
 	vfs.File
-	guard *guardedFS
+	guard    *guardedFS
+	category vfs.DiskWriteCategory
 }
 
 func (f *guardedFile) Read(buffer []byte) (int, error) {
@@ -211,7 +238,15 @@ func (f *guardedFile) Stat() (vfs.FileInfo, error) {
 }
 
 func (f *guardedFile) Write(data []byte) (int, error) {
-	f.guard.runWrite(func() error { _, err := f.File.Write(data); return err })
+	rest := data
+	err := f.guard.runAllocation(f.category, func() error {
+		size, err := f.File.Write(rest)
+		rest = rest[size:]
+		return err
+	})
+	if err != nil {
+		return len(data) - len(rest), err
+	}
 	return len(data), nil
 }
 

@@ -41,7 +41,7 @@ func TestFailedCompactionIsRetriedAfterADelay(t *testing.T) {
 					requireNoError(files.Remove(name))
 				}
 			}
-			requireNoError(database.Set([]byte("key"), nil, pebble.Sync))
+			requireNoError(database.Set([]byte("key"), nil, pebble.NoSync))
 			requireNoError(database.Flush())
 			synctest.Wait()
 		}

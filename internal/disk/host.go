@@ -22,6 +22,9 @@ import (
 
 const (
 	defaultCacheBytes = 64 << 20
+	// MinOpenFilesPerDisk and MaxOpenFilesPerDisk bound HostOptions.OpenFilesPerDisk.
+	MinOpenFilesPerDisk = 40
+	MaxOpenFilesPerDisk = 1024
 	// MaxSlowdown is the highest factor that SetSlowdown accepts.
 	MaxSlowdown = 1e6
 )
@@ -37,8 +40,12 @@ type HostOptions struct {
 	Paths []string
 	// CacheBytes is the size of the block cache that the disks share. The default is 64 MiB.
 	CacheBytes int64
-	// ChangeLogBytes bounds each disk's change log. The default is 32 MiB.
+	// ChangeLogBytes bounds the journal that a disk keeps for the catch-up of an absent peer. The default is 64 MiB.
 	ChangeLogBytes int64
+	// OpenFilesPerDisk is the number of file descriptors that a disk may use, from MinOpenFilesPerDisk to the default MaxOpenFilesPerDisk.
+	OpenFilesPerDisk int
+	// StateDirectory, if set, is a directory of the operating system's file system, on none of the drives. It records their mount points.
+	StateDirectory string
 	// GetCommitInterval, if set, returns the period at which the disks start their batches, or zero to start
 	// each at once. Under load a period trades a little latency for fewer, larger batches.
 	GetCommitInterval func() time.Duration
@@ -64,7 +71,6 @@ type Host struct {
 	openedAt     time.Time
 	ctx          context.Context
 	cancel       context.CancelFunc
-	supervisors  sync.WaitGroup
 	closeOnce    sync.Once
 
 	subdirectories subdirectoryTable
@@ -75,7 +81,7 @@ type Host struct {
 }
 
 // OpenHost tries once to open each disk, and keeps retrying in the background. A disk that cannot be opened
-// is offline and is no error; GetStatus has the cause. Disks open non-voting.
+// is offline and is no error; GetStatus has the cause. Disks open non-voting. A hung drive delays it by a few seconds.
 func OpenHost(options HostOptions) (*Host, error) {
 	ids := options.listDirectoryIDs()
 	if len(options.Paths) != len(ids) {
@@ -86,6 +92,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.ChangeLogBytes = cmp.Or(options.ChangeLogBytes, defaultChangeLogBytes)
+	options.OpenFilesPerDisk = cmp.Or(options.OpenFilesPerDisk, MaxOpenFilesPerDisk)
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	memTableSize := computeMemTableSize(options.CacheBytes, len(ids))
 	h := &Host{
@@ -95,25 +102,50 @@ func OpenHost(options HostOptions) (*Host, error) {
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	for index, path := range options.Paths {
-		h.directories = append(h.directories, &directory{path: path, id: ids[index], defaultID: ids[index]})
+		h.directories = append(h.directories, h.newDirectory(path, ids[index]))
 	}
-	var firstAttempts sync.WaitGroup
 	for _, supervised := range h.directories {
-		firstAttempts.Add(1)
-		h.supervisors.Go(func() { h.superviseDirectory(supervised, sync.OnceFunc(firstAttempts.Done)) })
+		h.startSupervisor(supervised)
 	}
-	firstAttempts.Wait()
+	for _, supervised := range h.directories {
+		supervised.waitUnlessStalled(supervised.attempted, abandonThreshold)
+	}
 	return h, nil
 }
 
-// Close closes the disks and ends every goroutine. It may be repeated.
+// startSupervisor gives the supervisor its own reference to the cache, because on a hung drive it outlives the Host.
+func (h *Host) startSupervisor(supervised *directory) {
+	h.cache.Ref()
+	go func() {
+		defer close(supervised.stopped)
+		defer h.cache.Unref()
+		h.superviseDirectory(supervised)
+	}()
+	go h.watchDirectory(supervised)
+}
+
+// Close closes the disks and ends every goroutine that is not blocked on a hung drive. It may be repeated.
 func (h *Host) Close() {
 	h.closeOnce.Do(func() {
 		h.cancel()
 		h.subdirectories.closeHosts()
-		h.supervisors.Wait()
+		for _, supervised := range h.directories {
+			if !supervised.waitUnlessStalled(supervised.stopped, abandonThreshold) {
+				h.options.Logger.Warn("stopping without closing a disk whose drive does not respond", "disk", supervised.path)
+			}
+		}
 		h.cache.Unref()
 	})
+}
+
+// waitForTick returns true at the next multiple of interval, or false as soon as done is closed.
+func (h *Host) waitForTick(done <-chan struct{}, interval time.Duration) bool {
+	select {
+	case <-done:
+		return false
+	case <-time.After(h.getTimeUntilTick(interval)):
+		return true
+	}
 }
 
 // getTimeUntilTick returns the time until the next multiple of interval. Disks that share their deadlines wake the process once.
@@ -158,12 +190,19 @@ func (h *Host) WaitForDisk(ctx context.Context, id layout.DiskID) (*Disk, error)
 }
 
 // VerifyDirectories takes each disk offline whose directory was emptied or replaced, without waiting for
-// the next health check.
+// the next health check or for a stalled drive.
 func (h *Host) VerifyDirectories() {
 	h.subdirectories.forEachHost((*Host).VerifyDirectories)
 	for index := range h.disks {
 		if d := h.disks[index].Load(); d != nil {
-			_ = d.containError(d.verifyDirectory()) // The directory's supervisor reports the failure.
+			done := make(chan struct{})
+			d.startTask(func(err error) {
+				defer close(done)
+				if err == nil {
+					_ = d.verifyFiles() // The directory's supervisor reports the failure.
+				}
+			})
+			d.directory.waitUnlessStalled(done, stallThreshold)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/drive"
 )
 
 // FormatVersion is the version of a disk directory's layout and of its index's keys and values.
@@ -25,7 +26,7 @@ const (
 	indexDirectory      = entryPrefix + "index"
 	quarantineDirectory = entryPrefix + "index-corrupt"
 	shardDirectory      = entryPrefix + "shards"
-	ballastFile         = entryPrefix + "ballast"
+	ballastDirectory    = entryPrefix + "ballast"
 	identityFile        = entryPrefix + "disk.json"
 	identityBackupFile  = entryPrefix + "disk-backup.json"
 )
@@ -148,13 +149,5 @@ func writeIdentity(fileSystem vfs.FS, path string, written identity) error {
 			return err
 		}
 	}
-	return syncDirectory(fileSystem, path)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return drive.SyncDirectory(fileSystem, path)
 }

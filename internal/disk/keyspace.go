@@ -14,17 +14,18 @@ import (
 type keyspace byte
 
 const (
-	keyspaceLog        keyspace = 'c' // sequence number: log entry
-	keyspacePayload    keyspace = 'p' // write id: payload
-	keyspaceRecord     keyspace = 'r' // record key: encoded record
-	keyspaceSample     keyspace = 's' // record key: record kind
-	keyspaceTombstone  keyspace = 't' // version counter, record key: nothing
-	keyspacePrepare    keyspace = 'u' // write id of an uncommitted prepare: record key
-	keyspaceSegments   keyspace = 'v' // write id: the payload's shard files
-	keyspaceMissing    keyspace = 'w' // write id of a record that lacks its payload or a shard file: record key
-	keyspaceOrphanMark keyspace = 'x' // write id: orphanMark, record key
-	keyspaceMetadata   keyspace = 'y' // name: value
-	keyspaceState      keyspace = 'z' // nothing: protocolState
+	keyspacePayload     keyspace = 'p' // write id: payloadLocation
+	keyspaceRecord      keyspace = 'r' // record key: encoded record
+	keyspaceSample      keyspace = 's' // record key: record kind
+	keyspaceTombstone   keyspace = 't' // version counter, record key: nothing
+	keyspacePrepare     keyspace = 'u' // write id of an uncommitted prepare: record key
+	keyspaceSegments    keyspace = 'v' // write id: the payload's shard files
+	keyspaceMissing     keyspace = 'w' // write id of a record that lacks its payload or a shard file: record key
+	keyspaceOrphanMark  keyspace = 'x' // write id: orphanMark, record key
+	keyspaceMetadata    keyspace = 'y' // name: value
+	keyspaceState       keyspace = 'z' // nothing: protocolState
+	keyspacePayloadFile keyspace = '{' // number of a file of the payload log: its synced size
+	keyspaceCheckpoint  keyspace = '|' // nothing: checkpoint
 )
 
 func (k keyspace) encodeKey(key record.Key) []byte {
@@ -38,6 +39,8 @@ func (k keyspace) encodeWriteID(id record.WriteID) []byte {
 func (k keyspace) encodeNumber(number uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), byte(k)), number)
 }
+
+func decodeNumber(encoded []byte) uint64 { return binary.BigEndian.Uint64(encoded) }
 
 // getBounds returns iterator options that cover the keyspace.
 func (k keyspace) getBounds() *pebble.IterOptions {
@@ -73,8 +76,9 @@ func (r *valueReader) readNumber() uint64 {
 	return number
 }
 
-func (r *valueReader) readField() []byte {
-	size := r.readNumber()
+func (r *valueReader) readField() []byte { return r.readBytes(r.readNumber()) }
+
+func (r *valueReader) readBytes(size uint64) []byte {
 	if size > uint64(len(r.remaining)) {
 		*r = valueReader{err: fmt.Errorf("%w: a field of %d bytes exceeds its value", errCorrupt, size)}
 		return nil
@@ -84,11 +88,7 @@ func (r *valueReader) readField() []byte {
 	return field
 }
 
-func appendPayload(buffer []byte, payload diskapi.Payload) []byte {
-	return append(appendField(buffer, payload.Manifest), payload.Shard...)
-}
-
-// decodePayload returns slices of value.
+// decodePayload returns slices of a value of keyspacePayload from format version 1.
 func decodePayload(value []byte) (diskapi.Payload, error) {
 	reader := valueReader{remaining: value}
 	manifest := reader.readField()

@@ -6,96 +6,83 @@ import (
 	"time"
 )
 
-// runMaintenance reclaims space until the disk is offline.
-func (d *Disk) runMaintenance() {
-	const interval = 5 * time.Second
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
+// startMaintenance starts the loops that reclaim space. Each has its own goroutine: on a full disk, a compaction
+// waits for the space that the other two free.
+func (d *Disk) startMaintenance() {
+	const interval = 4 * healthCheckInterval
 	hasSearched := false
-	var previousDropCount uint64
-	for {
-		select {
-		case <-d.guard.ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	collectShardFiles := func() error {
+		err := d.shards.collectExpired()
 		// Until it has caught up, a disk that lost its index does not know which shard files it needs.
-		current := d.view.Load()
-		if !current.isVoting {
-			continue
-		}
-		dropCount := d.droppedPayloads.Load()
-		isIdle := dropCount == previousDropCount
-		previousDropCount = dropCount
-		err := errors.Join(d.shards.collectExpired(), d.reclaimIndexSpace(current, isIdle))
-		if !hasSearched && current.missingPayloadCount == 0 {
+		if err == nil && !hasSearched && d.view.Load().missingPayloadCount == 0 {
 			hasSearched = true
-			err = errors.Join(err, d.guard.RemoveAll(d.options.FS.PathJoin(d.path, quarantineDirectory)), d.shards.findLeftovers())
+			err = errors.Join(d.removeQuarantinedIndex(), d.shards.findLeftovers())
 		}
-		_ = d.containError(err) // The loop ends with the disk.
+		return err
+	}
+	payloads, index := &payloadCollector{disk: d, roundGarbage: d.view.Load().garbageBytes}, &indexCompactor{disk: d}
+	for _, step := range []func() error{collectShardFiles, payloads.collectIfDue, index.compactIfDue} {
+		d.users.Go(func() {
+			for d.host.waitForTick(d.guard.ctx.Done(), interval) {
+				if d.view.Load().isVoting {
+					_ = d.containError(step()) // A refusal is retried, and any other error ends the loop with the disk.
+				}
+			}
+		})
 	}
 }
 
-// reclaimIndexSpace trims the log and compacts. isIdle says that no payload was dropped since the last call.
-func (d *Disk) reclaimIndexSpace(current *view, isIdle bool) error {
-	const minTrimmedLogBytes, minDroppedPayloads = 4 << 20, 1024
-	// Without further flushes, deletions would never reach the payloads in the lower levels.
-	isCompactionDue := isIdle && d.droppedPayloads.Load() >= max(minDroppedPayloads, current.liveRecords/4)
-	if isCompactionDue || current.logBytes >= d.staggerThreshold(minTrimmedLogBytes) {
-		if err := d.trimObsoleteLog(current); err != nil {
+func (d *Disk) removeQuarantinedIndex() error {
+	if err := d.verifyDirectory(); err != nil {
+		return err
+	}
+	return d.fileSystem.RemoveAll(d.fileSystem.PathJoin(d.path, quarantineDirectory))
+}
+
+// indexCompactor rewrites a keyspace that has lost many of its keys, which an idle database would not do.
+type indexCompactor struct {
+	disk *Disk
+	// dropCount has been the value of Disk.droppedPayloads since droppedAt.
+	dropCount uint64
+	droppedAt time.Time
+}
+
+func (c *indexCompactor) compactIfDue() error {
+	const minDroppedPayloads, minDroppedTombstones, idleDelay = 1024, 4096, 5 * time.Second
+	d, current := c.disk, c.disk.view.Load()
+	if dropCount := d.droppedPayloads.Load(); dropCount != c.dropCount {
+		c.dropCount, c.droppedAt = dropCount, time.Now()
+	}
+	recordCount := current.liveRecords + current.tombstones
+	payloadThreshold, tombstoneThreshold := max(minDroppedPayloads, current.liveRecords/4), max(minDroppedTombstones, d.staggerThreshold(recordCount/8))
+	isFull := d.space.isFull()
+	if isFull {
+		payloadThreshold, tombstoneThreshold = 1+current.liveRecords/16, 1+recordCount/16
+	}
+	// Without further flushes, deletions would never reach the entries in the lower levels.
+	if isFull || time.Since(c.droppedAt) >= idleDelay {
+		if err := d.compactAfterRemovals(&d.droppedPayloads, payloadThreshold, keyspacePayload, keyspacePayload); err != nil {
 			return err
 		}
 	}
-	if isCompactionDue {
-		return d.compactAfterRemovals(&d.droppedPayloads, 1, keyspaceLog, keyspaceState)
-	}
-	return d.forceCompactions(current)
+	// Until then, each scan steps over Pebble's deletion markers.
+	return d.compactAfterRemovals(&d.droppedTombstones, tombstoneThreshold, keyspaceRecord, keyspaceState)
 }
 
-// staggerThreshold returns between one and two times threshold, so that a set's disks do not all flush or compact at once.
+// staggerThreshold returns between one and two times threshold, so that a set's disks do not all compact at once.
 func (d *Disk) staggerThreshold(threshold uint64) uint64 {
 	return threshold + threshold*uint64(d.id.Index)/uint64(d.options.Layout.SetSize())
 }
 
-// forceCompactions rewrites a keyspace that has lost many of its keys, which an idle database would not do.
-func (d *Disk) forceCompactions(current *view) error {
-	const minDroppedTombstones = 4096
-	// Until then, each scan steps over Pebble's deletion markers.
-	err := d.compactAfterRemovals(&d.droppedTombstones, max(minDroppedTombstones, d.staggerThreshold((current.liveRecords+current.tombstones)/8)), keyspaceRecord, keyspaceTombstone)
-	if err == nil {
-		// The log's tables hardly overlap, so Pebble would keep hundreds of trimmed ones.
-		err = d.compactAfterRemovals(&d.trimmedLogBytes, uint64(d.options.ChangeLogBytes), keyspaceLog, keyspaceLog)
-	}
-	if err != nil || !d.space.isFull() {
-		return err
-	}
-	// A full disk takes no payloads, so no flush would carry the deletions to them.
-	return d.compactAfterRemovals(&d.droppedPayloads, 1+current.liveRecords/16, keyspacePayload, keyspacePayload)
-}
-
-// compactAfterRemovals compacts the keyspaces first to last if removals has reached threshold. A lack of space postpones it.
+// compactAfterRemovals compacts the keyspaces first to last if removals has reached threshold.
 func (d *Disk) compactAfterRemovals(removals *atomic.Uint64, threshold uint64, first, last keyspace) error {
 	count := removals.Load()
 	if count < threshold {
 		return nil
 	}
 	err := d.database.Compact(d.guard.ctx, []byte{byte(first)}, []byte{byte(last) + 1}, true)
-	if isRefusal(err) {
-		return nil
+	if err == nil {
+		removals.Add(-count)
 	}
-	removals.Add(-count)
 	return err
-}
-
-// flushMemTables returns once every committed batch is in a table, or the disk is offline.
-func (d *Disk) flushMemTables() error {
-	flushed, err := d.database.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-flushed:
-	case <-d.guard.ctx.Done():
-	}
-	return d.guard.getFailure()
 }

@@ -1,5 +1,31 @@
 package disk
 
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/journal"
+	"shardwalk/internal/disk/record"
+)
+
+// This file converts an index of format version 1, which has no journal. Its payloads stay in the index until they are dropped.
+
+const (
+	// keyspaceVersion1Log has a change log entry for each sequence number: six totals, and then the changes.
+	keyspaceVersion1Log keyspace = 'c'
+	// version1VerifiedBytes is more of the log than two memtables held.
+	version1VerifiedBytes = 8 << 20
+	// maxMigratedEntries covers the cursors of a set that stopped under load. Older ones cost a comparison of all records.
+	maxMigratedEntries = 2048
+	// migratedSegment follows the segment with the converted entries.
+	migratedSegment = 2
+)
+
 // migrateIndex converts the keys and values of an index of format version 1. It runs in the first batch of a
 // boot, before any request, so a kill leaves either all of its changes or none.
 func (b *batch) migrateIndex() {
@@ -7,4 +33,99 @@ func (b *batch) migrateIndex() {
 		return
 	}
 	b.editState().FormatVersion = FormatVersion
+}
+
+// checkHasLog rejects an index without any write-ahead log, which Pebble would open without the last writes.
+// Both the journal's files and Pebble's own logs of version 1 end in ".log".
+func checkHasLog(names []string) error {
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") }) {
+		return fmt.Errorf("%w: its write-ahead log is missing", errCorrupt)
+	}
+	return nil
+}
+
+// migrateChangeLog moves the end of the change log to a new journal, and stores the first checkpoint. Until that
+// is flushed the index is unchanged, so a kill leads here again.
+func (b *batch) migrateChangeLog() (checkpoint, error) {
+	d := b.disk
+	first := checkpoint{position: journal.GetStartPosition(migratedSegment)}
+	var entries [][]diskapi.Change
+	err := d.readIndex(keyspaceVersion1Log.getBounds(), func(index reader) (err error) {
+		entries, err = readVersion1Log(index.Iterator, &first)
+		return err
+	})
+	if err != nil {
+		return first, err
+	}
+	if b.state.FormatVersion != 0 || b.state.BootID != 0 && len(entries) == 0 {
+		return first, fmt.Errorf("%w: it has neither a checkpoint nor a change log", errCorrupt)
+	}
+	// A journal that has its second segment is whole. It even has later writes if the MANIFEST has lost the flush below.
+	lastSegment, err := journal.FindLastSegment(d.getJournalDirectory())
+	if err == nil && lastSegment < migratedSegment {
+		err = b.writeMigratedJournal(first, entries)
+	}
+	if err != nil {
+		return first, err
+	}
+	bounds := keyspaceVersion1Log.getBounds()
+	err = errors.Join(b.writes.DeleteRange(bounds.LowerBound, bounds.UpperBound, nil), b.writes.Set(checkpointKey(), first.encode(), nil))
+	return first, errors.Join(err, b.applyToIndex(), flushIndex(d.database, d.guard))
+}
+
+// readVersion1Log returns the changes of the last entries, and stores the last sequence number and totals in end. It
+// verifies that no recent entry is missing: Pebble takes a damaged end of its MANIFEST for a torn write, which can
+// silently drop a table from the middle of history.
+func readVersion1Log(iterator *pebble.Iterator, end *checkpoint) (entries [][]diskapi.Change, _ error) {
+	var entryCount, verifiedBytes uint64
+	for valid := iterator.Last(); valid && verifiedBytes < version1VerifiedBytes; valid = iterator.Prev() {
+		fields := valueReader{remaining: iterator.Value()}
+		stored := totals{highest: fields.readNumber(), liveRecords: fields.readNumber(), tombstones: fields.readNumber(), missingPayloadCount: fields.readNumber()}
+		_, _ = fields.readNumber(), fields.readNumber() // The trimmed sequence number and the size of the log.
+		if entryCount == 0 {
+			end.sequence, end.totals = decodeNumber(iterator.Key()[1:]), stored
+		}
+		if expected := end.sequence - entryCount; decodeNumber(iterator.Key()[1:]) != expected {
+			return nil, fmt.Errorf("%w: change log entry %d of %d is missing", errCorrupt, expected, end.sequence)
+		}
+		const entryOverhead = 48
+		if entryCount, verifiedBytes = entryCount+1, verifiedBytes+uint64(len(iterator.Value()))+entryOverhead; entryCount > maxMigratedEntries {
+			continue
+		}
+		var changes []diskapi.Change
+		for fields.hasMore() {
+			change := diskapi.Change{Key: record.Key(fields.readField())}
+			if err := change.Record.Decode(fields.readField()); err != nil {
+				return nil, fmt.Errorf("%w: %v", errCorrupt, err)
+			}
+			changes = append(changes, change)
+		}
+		if fields.err != nil {
+			return nil, fields.err
+		}
+		entries = append(entries, changes)
+	}
+	slices.Reverse(entries)
+	return entries, iterator.Error()
+}
+
+func (b *batch) writeMigratedJournal(end checkpoint, entries [][]diskapi.Change) error {
+	b.sequence, b.totals = end.sequence-uint64(len(entries)), end.totals
+	created, err := journal.Create(b.disk.getJournalDirectory(), b.sequence, 0)
+	if err != nil {
+		return err
+	}
+	bodies := make([][]byte, len(entries))
+	for index, changes := range entries {
+		b.beginEntry()
+		for _, change := range changes {
+			b.logChange(change)
+		}
+		b.sequence++
+		bodies[index] = slices.Clone(b.finishEntry())
+	}
+	if _, err = created.Append(bodies...); err == nil {
+		err = created.AddSegment(b.sequence, minSegmentSize)
+	}
+	return errors.Join(err, created.Close())
 }

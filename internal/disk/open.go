@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/record"
@@ -19,26 +20,39 @@ import (
 // openDisk starts a boot of disk id in directory, whose identity the caller has established. A missing index
 // is created blank. An error that wraps errCorrupt asks the caller to discard the index.
 func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
-	fileSystem := h.options.FS
+	fileSystem, limits := directory.fileSystem, divideOpenFiles(h.options.OpenFilesPerDisk)
 	d := &Disk{
 		id: id, host: h, path: directory.path, options: &h.options, metrics: h.metrics, directory: directory,
 		logger: h.options.Logger.With("disk", directory.path), sampler: record.Sampler{Layout: h.options.Layout},
-		guard: newGuardedFS(fileSystem), queue: mutationQueue{wakeUp: make(chan struct{}, 1)},
-		space: spaceMonitor{fileSystem: fileSystem, path: directory.path},
+		fileSystem: fileSystem, space: newSpaceMonitor(fileSystem, directory.path), queue: mutationQueue{wakeUp: make(chan struct{}, 1)},
+		readSlots: make(chan struct{}, limits.tasks), shardWriteSlots: make(chan struct{}, limits.tasks),
 	}
+	d.indexFS = &indexFS{FS: fileSystem, space: d.space, files: map[string]*trackedFile{}}
+	d.guard = newGuardedFS(d.indexFS)
 	d.shards = shardStore{disk: d, fileSystem: fileSystem, root: fileSystem.PathJoin(d.path, shardDirectory), candidates: map[record.WriteID]*candidate{}}
-	d.guard.admitCompaction = d.space.admitCompaction
-	if err := d.space.refresh(); err != nil && !isOutOfSpace(err) {
+	d.payloads = payloadLog{
+		fileSystem: d.indexFS, directory: d.getIndexPath(), sealedSizes: map[uint64]uint64{},
+		readers: newFileCache(limits.payloadFiles, func(number uint64) (vfs.File, error) { return fileSystem.Open(d.payloads.getPath(number)) }),
+	}
+	if err := d.space.refresh(minPayloadFileSize); err != nil && !isOutOfSpace(err) {
 		return nil, err
 	}
-	if err := d.openIndex(); err != nil {
+	if err := d.openIndex(limits.tables); err != nil {
 		return nil, err
 	}
-	b, err := d.loadBatch()
+	b := &batch{
+		disk: d, writes: d.database.NewBatch(), overlay: map[string][]byte{}, records: map[record.Key]record.Record{},
+		prepares: map[record.WriteID]preparedWrite{}, orphanMarks: map[record.WriteID]orphanMark{},
+	}
+	err := d.loadBatch(b)
 	if err == nil {
+		d.guard.waitsForSpace.Store(true)
+		d.view.Store(new(b.view))
 		d.users.Go(func() { d.runCommitter(b) })
-		d.users.Go(d.runMaintenance)
+		d.startMaintenance()
 		_, err = d.mutate(h.ctx, (*batch).startBoot)
+	} else if b.journal != nil {
+		_ = b.journal.Close() // It writes nothing.
 	}
 	if err != nil {
 		d.guard.fail(classifyIndexError(err))
@@ -48,17 +62,28 @@ func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 	return d, nil
 }
 
-func (d *Disk) openIndex() (err error) {
-	path := d.options.FS.PathJoin(d.path, indexDirectory)
-	if _, err = d.options.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		err = createIndex(d.options.FS, d.path, protocolState{ClusterID: d.options.ClusterID, Disk: d.id})
+func (d *Disk) openIndex(maxOpenTables int) (err error) {
+	path := d.getIndexPath()
+	if _, err = d.fileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		err = createIndex(d.fileSystem, d.path, protocolState{ClusterID: d.options.ClusterID, Disk: d.id})
 	}
 	if err != nil {
 		return err
 	}
+	names, err := d.fileSystem.List(path)
+	if err != nil {
+		return err
+	}
+	if err := checkHasLog(names); err != nil {
+		return err
+	}
+	for _, name := range names {
+		d.indexFS.track(d.fileSystem.PathJoin(path, name))
+	}
 	options := newPebbleOptions(d.guard, d.logger)
-	options.Cache, options.ErrorIfNotExists = d.host.cache, true
-	options.MemTableSize = staggerMemTableSize(d.host.memTableSize, d.id.Index, d.options.Layout.SetSize())
+	options.Cache, options.ErrorIfNotExists, options.MemTableSize = d.host.cache, true, d.getMemTableSize()
+	options.FileCache = pebble.NewFileCache(1, maxOpenTables)
+	defer options.FileCache.Unref()
 	if d.database, err = pebble.Open(path, options); err != nil {
 		// Pebble marks only some damage as corruption. The guard has seen every I/O error, so any other error is in the data.
 		d.guard.fail(fmt.Errorf("%w: %v", errCorrupt, err))
@@ -70,26 +95,46 @@ func (d *Disk) openIndex() (err error) {
 		return err
 	}
 	verify := d.verifyDirectory
-	d.guard.verifyDirectory.Store(&verify)
+	d.indexFS.verifyDirectory.Store(&verify)
 	return nil
 }
 
-// loadBatch publishes the first view, and returns the committer's state.
-func (d *Disk) loadBatch() (*batch, error) {
-	loaded := &view{state: new(protocolState), bucketFences: map[record.BucketID]uint64{}}
-	d.view.Store(loaded) // No other goroutine has the disk yet.
-	b := &batch{
-		disk: d, writes: d.database.NewBatch(), overlay: map[string][]byte{}, records: map[record.Key]record.Record{},
-		prepares: map[record.WriteID]preparedWrite{}, orphanMarks: map[record.WriteID]orphanMark{},
+// recoverIndex brings the index up to the end of the journal.
+func (d *Disk) recoverIndex(b *batch) error {
+	value, err := d.getLatestValue(nil, checkpointKey())
+	if err != nil {
+		return err
 	}
-	if err := d.readIndex(newLookupOptions(), func(index reader) error { return d.loadState(index, loaded.state) }); err != nil {
-		return nil, err
+	if err := d.loadState(b); err != nil {
+		return err
+	}
+	var start checkpoint
+	if value == nil {
+		start, err = b.migrateChangeLog()
+	} else {
+		start, err = decodeCheckpoint(value)
+	}
+	if err != nil {
+		return err
+	}
+	if err := b.replayJournal(start); err != nil {
+		return err
+	}
+	return d.loadState(b)
+}
+
+// loadBatch loads the committer's state.
+func (d *Disk) loadBatch(b *batch) error {
+	loaded := &b.view
+	loaded.bucketFences = map[record.BucketID]uint64{}
+	d.view.Store(&view{state: new(protocolState)}) // No other goroutine has the disk yet.
+	if err := d.recoverIndex(b); err != nil {
+		return err
 	}
 	bootTime := time.Now()
-	return b, errors.Join(
-		d.readIndex(keyspaceLog.getBounds(), func(index reader) error { return loadLogEnd(index.Iterator, loaded) }),
+	return errors.Join(
 		d.scanKeyspace(keyspacePrepare, nil, func(id, value []byte) bool {
-			b.prepares[record.WriteID(id)] = preparedWrite{key: record.Key(value[1:]), preparedAt: bootTime, lacksSegments: value[0] != 0}
+			b.prepares[record.WriteID(id)] = preparedWrite{key: record.Key(value[1:]), preparedAt: bootTime, lacksSegments: value[0] != 0, isIndexed: true}
 			return true
 		}),
 		d.scanKeyspace(keyspaceOrphanMark, nil, func(id, value []byte) bool {
@@ -109,8 +154,10 @@ func (d *Disk) loadBatch() (*batch, error) {
 	)
 }
 
-func (d *Disk) loadState(index reader, state *protocolState) error {
-	value, err := lookUp(index.Iterator, stateKey())
+func (d *Disk) loadState(b *batch) error {
+	state := new(protocolState)
+	b.state = state
+	value, err := d.getLatestValue(nil, stateKey())
 	if err != nil {
 		return err
 	}
@@ -141,5 +188,8 @@ func (b *batch) startBoot() error {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
 	state.BootID = binary.BigEndian.Uint64(random[:]) | 1
+	if b.disk.payloads.getActiveFile().number == 0 {
+		return b.rotatePayloadLog()
+	}
 	return nil
 }

@@ -29,21 +29,27 @@ func computeMemTableSize(cacheBytes int64, diskCount int) int64 {
 	return min(max(cacheBytes/int64(max(diskCount, 1))/4, minMemTableSize), maxMemTableSize)
 }
 
-// staggerMemTableSize gives each disk of a set another size. They receive the same writes, so with equal sizes
+// staggerSize gives each disk of a set another size. They receive the same writes, so with equal sizes
 // they would all flush and compact at once, and no quorum could avoid the busy ones.
-func staggerMemTableSize(size uint64, index layout.DiskIndex, setSize int) uint64 {
+func staggerSize(size uint64, index layout.DiskIndex, setSize int) uint64 {
 	return size - size/4*uint64(index)/uint64(setSize)
+}
+
+func (d *Disk) getMemTableSize() uint64 {
+	return staggerSize(d.host.memTableSize, d.id.Index, d.options.Layout.SetSize())
 }
 
 // newPebbleOptions returns the options of an index. journal/disk-engine.md has the measurements behind them.
 func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
-		FS:     guard,
-		Logger: pebbleLogger{guard, logger},
-		// This version tells a torn WAL tail from corruption of synced data.
-		FormatMajorVersion:          pebble.FormatWALSyncChunks,
-		MemTableSize:                minMemTableSize,
-		MemTableStopWritesThreshold: 3,
+		FS:                 guard,
+		Logger:             pebbleLogger{guard, logger},
+		FormatMajorVersion: pebble.FormatWALSyncChunks,
+		// The journal replaces it (checkpoint.go).
+		DisableWAL:   true,
+		MemTableSize: minMemTableSize,
+		// The committer bounds the memtables itself, because on a full disk it must refuse writes instead of blocking.
+		MemTableStopWritesThreshold: 1 << 10,
 		L0CompactionThreshold:       6,
 		// A write stall would block the committer, and with it Close, for as long as compactions fail.
 		L0StopWritesThreshold: 1 << 20,
@@ -51,7 +57,6 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 		// scattered. It must therefore be about as small as a few flushes (journal/compaction.md).
 		LBaseMaxBytes:       4 << 20,
 		MaxManifestFileSize: 1 << 20,
-		MaxOpenFiles:        500,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				guard.fail(fmt.Errorf("%w: %s: %v", errCorrupt, info.Path, info.Details))
@@ -72,7 +77,7 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 	}
 	// Row blocks seek and scan faster than columnar ones for long keys with shared prefixes. Their writer
 	// pools channels, which testing/synctest forbids, so simulated file systems get columnar blocks.
-	options.Experimental.EnableColumnarBlocks = func() bool { return guard.FS != vfs.Default }
+	options.Experimental.EnableColumnarBlocks = func() bool { return vfs.Root(guard) != vfs.Default }
 	options.Experimental.FileCacheShards = 1
 	// These compactions rewrote all records several times for each purge. forceCompactions bounds the
 	// deletion markers instead (journal/compaction.md).
@@ -81,9 +86,9 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 	// rise in the allowed concurrency, so that must stay constant.
 	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	// Tables end at keyspace boundaries, so that compacting records does not rewrite payloads or the change log.
+	// Tables end at keyspace boundaries, so that compacting records does not rewrite the payloads' locations.
 	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
-		for _, boundary := range [...]keyspace{keyspaceLog + 1, keyspaceRecord, keyspaceRecord + 1} {
+		for _, boundary := range [...]keyspace{keyspacePayload, keyspaceRecord, keyspaceRecord + 1} {
 			if len(start) == 0 || keyspace(start[0]) < boundary {
 				return pebble.SpanPolicy{}, []byte{byte(boundary)}, nil
 			}
@@ -91,6 +96,19 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 		return pebble.SpanPolicy{}, nil, nil
 	}
 	return options
+}
+
+// flushIndex returns once all that was applied to database is in its tables, or guard has failed.
+func flushIndex(database *pebble.DB, guard *guardedFS) error {
+	flushed, err := database.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-guard.ctx.Done():
+	}
+	return guard.getFailure()
 }
 
 // classifyIndexError marks an error that Pebble attributes to corruption.

@@ -2,7 +2,9 @@ package disk
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -41,24 +43,62 @@ func (d *Disk) read(request *diskapi.ReadRequest) (*diskapi.ReadReply, error) {
 			return err
 		}
 		if reply.Record.Kind == record.KindObject && request.Detail != diskapi.DetailRecord {
-			reply.Payload, _, err = lookUpPayload(index.Iterator, reply.Record.Version.WriteID, request.Detail)
+			reply.Payload, _, err = d.lookUpPayload(index.Iterator, reply.Record.Version.WriteID, request.Detail)
 		}
 		return err
 	})
 }
 
-// lookUpPayload returns a copy of a payload.
-func lookUpPayload(iterator *pebble.Iterator, id record.WriteID, detail diskapi.Detail) (payload diskapi.Payload, found bool, err error) {
-	value, err := lookUp(iterator, keyspacePayload.encodeWriteID(id))
-	if value == nil || err != nil {
-		return payload, false, err
+// lookUpPayload returns a copy of a payload. An unreadable payload is a missing one: a bad sector in the payload
+// log does not take the disk offline.
+func (d *Disk) lookUpPayload(iterator *pebble.Iterator, id record.WriteID, detail diskapi.Detail) (payload diskapi.Payload, found bool, err error) {
+	indexKey := keyspacePayload.encodeWriteID(id)
+	value, err := lookUp(iterator, indexKey)
+	for value != nil && err == nil {
+		if payload, err = d.loadPayload(value, detail); err == nil {
+			return payload, true, nil
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return diskapi.Payload{}, false, nil
+		}
+		// The collector has moved the payload since the iterator was created.
+		previous := value
+		if value, err = d.getLatestValue(nil, indexKey); bytes.Equal(value, previous) {
+			break
+		}
 	}
-	if detail == diskapi.DetailShard {
-		payload, err = decodePayload(bytes.Clone(value))
-		return payload, true, err
+	return diskapi.Payload{}, false, err
+}
+
+// loadPayload returns a copy of the payload that a value of keyspacePayload locates or holds.
+func (d *Disk) loadPayload(value []byte, detail diskapi.Detail) (diskapi.Payload, error) {
+	if !isLocation(value) {
+		payload, err := decodePayload(value)
+		if detail != diskapi.DetailShard {
+			payload.Shard = nil
+		}
+		return diskapi.Payload{Manifest: bytes.Clone(payload.Manifest), Shard: bytes.Clone(payload.Shard)}, err
 	}
-	payload, err = decodePayload(value)
-	return diskapi.Payload{Manifest: bytes.Clone(payload.Manifest)}, true, err
+	location, err := decodeLocation(value)
+	if err != nil {
+		return diskapi.Payload{}, err
+	}
+	if detail != diskapi.DetailShard {
+		location.shardSize = 0
+	}
+	return d.payloads.read(location)
+}
+
+// getLatestValue appends the value of an index key to buffer, or returns nil. Unlike an iterator, it stops at the
+// newest level that has the key.
+func (d *Disk) getLatestValue(buffer, key []byte) ([]byte, error) {
+	value, closer, err := d.database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	buffer = append(buffer, value...)
+	return buffer, closer.Close()
 }
 
 func (d *Disk) readPayload(request *diskapi.ReadPayloadRequest) (*diskapi.Payload, error) {
@@ -66,7 +106,7 @@ func (d *Disk) readPayload(request *diskapi.ReadPayloadRequest) (*diskapi.Payloa
 	reply := new(diskapi.Payload)
 	return reply, d.readIndex(newLookupOptions(), func(index reader) (err error) {
 		var found bool
-		if *reply, found, err = lookUpPayload(index.Iterator, request.WriteID, diskapi.DetailShard); !found && err == nil {
+		if *reply, found, err = d.lookUpPayload(index.Iterator, request.WriteID, diskapi.DetailShard); !found && err == nil {
 			return fmt.Errorf("%w: write %s", diskapi.ErrNoPayload, request.WriteID)
 		}
 		return err

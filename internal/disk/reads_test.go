@@ -166,8 +166,8 @@ func TestChangeLogAcrossBootsRestoresAndTrims(t *testing.T) {
 	f.restartAfterPowerLoss(f.options.FS.(*vfs.MemFS))
 	f.requireError(f.readChanges(start, 3).Failure.Err(), diskapi.ErrCursorInvalid)
 	requireCounters(recent, 291, 300)
-	if entryCount := f.countKeys(keyspaceLog); entryCount > int(f.options.ChangeLogBytes)/100 {
-		t.Fatalf("the log has %d entries, more than %d bytes hold", entryCount, f.options.ChangeLogBytes)
+	if size := f.measureFiles("journal"); size > 3*f.options.ChangeLogBytes {
+		t.Fatalf("the journal has %d bytes, and its limit is %d", size, f.options.ChangeLogBytes)
 	}
 }
 

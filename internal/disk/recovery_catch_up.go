@@ -79,7 +79,7 @@ func (h *Host) StoreCatchUpRecords(ctx context.Context, id layout.DiskID, bootID
 				return err
 			}
 			if change.Record.Kind == record.KindAbsent {
-				b.changes = append(b.changes, change)
+				b.logChange(change)
 			}
 		}
 		return nil
@@ -103,7 +103,7 @@ func (h *Host) FinishCatchUp(ctx context.Context, state *diskapi.AdvanceRequest,
 
 // isBeyondLog reports whether a peer has read entries that this log never had, so that the disk is an old copy.
 func (v *view) isBeyondLog(cursor diskapi.Cursor) bool {
-	return cursor.Sequence > v.trimmedSequence && v.validateCursor(cursor) != nil
+	return cursor.Sequence > v.getTrimmedSequence() && v.validateCursor(cursor) != nil
 }
 
 // MarkPreparesRebuilt clears Status.MayLackPrepares. Unlike the other changes, it is for a disk that votes.

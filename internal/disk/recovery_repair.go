@@ -2,13 +2,7 @@ package disk
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
@@ -103,41 +97,4 @@ func (h *Host) StoreScrubState(ctx context.Context, id layout.DiskID, state []by
 		b.setMetadata(scrubStateName, state)
 		return nil
 	})
-}
-
-// VerifyIndex checks every block of the index's tables, from the files and not the block cache, and
-// describes the first damage. throttle is called with the size of each table.
-func (h *Host) VerifyIndex(ctx context.Context, id layout.DiskID, throttle func(context.Context, int) error) (damage string, err error) {
-	d, err := h.GetDisk(id)
-	if err == nil {
-		err = d.acquire()
-	}
-	if err != nil {
-		return "", err
-	}
-	levels, err := d.database.SSTables()
-	d.release()
-	if err != nil {
-		return "", err
-	}
-	for _, table := range slices.Concat(levels...) {
-		if err := throttle(ctx, int(table.Size)); err != nil {
-			return "", err
-		}
-		path := h.options.FS.PathJoin(d.path, indexDirectory, table.BackingSSTNum.String()+tableSuffix)
-		if damage, err := d.verifyTable(ctx, path); damage != nil {
-			return fmt.Sprintf("%s: %v", path, damage), nil
-		} else if err != nil && !errors.Is(err, fs.ErrNotExist) { // A compaction may have removed the table.
-			return "", err
-		}
-	}
-	return "", nil
-}
-
-func (d *Disk) verifyTable(ctx context.Context, path string) (damage, err error) {
-	file, err := d.options.FS.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	return d.guard.verifyTable(ctx, file, (*sstable.Reader).ValidateBlockChecksums)
 }

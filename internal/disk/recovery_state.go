@@ -109,6 +109,7 @@ func (b *batch) applyStep(step *diskapi.AdvanceRequest) error {
 		state := b.editState()
 		state.CommitCutoff, state.Floor = max(state.CommitCutoff, step.CommitCutoff), max(state.Floor, step.Floor)
 	}
+	b.noteSyncCursors(step.SyncCursors)
 	stored := b.getRecoveryStatus().SyncCursors
 	cursors := slices.Clone(stored)
 	for index, cursor := range step.SyncCursors {

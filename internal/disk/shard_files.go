@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/record"
 )
 
@@ -28,10 +29,7 @@ func (s *shardStore) getPath(id record.WriteID, index uint32) string {
 
 // containWriteError returns ErrFull for a lack of space, and takes the disk offline for any other error.
 func (s *shardStore) containWriteError(err error) error {
-	if isOutOfSpace(err) {
-		return fmt.Errorf("%w: %v", diskapi.ErrFull, err)
-	}
-	return s.disk.containError(err)
+	return s.disk.containError(convertSpaceError(err))
 }
 
 // createDirectory creates and syncs the directory of a write's shard files, once in each boot.
@@ -47,9 +45,19 @@ func (s *shardStore) createDirectory(id record.WriteID) error {
 	if err := s.fileSystem.MkdirAll(s.getDirectory(id), directoryMode); err != nil {
 		return err
 	}
-	err := errors.Join(syncDirectory(s.fileSystem, s.root), syncDirectory(s.fileSystem, s.disk.path))
+	err := errors.Join(drive.SyncDirectory(s.fileSystem, s.root), drive.SyncDirectory(s.fileSystem, s.disk.path))
 	isCreated.Store(err == nil)
 	return err
+}
+
+func (d *Disk) startSegmentWrite(request *diskapi.WriteSegmentRequest, respond func(*diskapi.EmptyReply, error)) {
+	d.startShardWrite(len(request.Data), func(err error) {
+		if err != nil {
+			respond(nil, err)
+			return
+		}
+		respond(d.writeSegment(request))
+	})
 }
 
 func (d *Disk) writeSegment(request *diskapi.WriteSegmentRequest) (*diskapi.EmptyReply, error) {
@@ -143,7 +151,7 @@ func (s *shardStore) syncSegments(id record.WriteID, segments []diskapi.Segment,
 			missing = append(missing, segment.Index)
 		}
 	}
-	return missing, s.containWriteError(syncDirectory(s.fileSystem, s.getDirectory(id)))
+	return missing, s.containWriteError(drive.SyncDirectory(s.fileSystem, s.getDirectory(id)))
 }
 
 func (s *shardStore) syncSegment(id record.WriteID, segment diskapi.Segment) (isHeld bool, err error) {

@@ -1,24 +1,35 @@
 package disk
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
 	"sync/atomic"
 	"syscall"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 )
 
-// ballastSize is the space that a disk holds back in case another program fills its file system.
-const ballastSize = 4 << 20
+const (
+	// The small ballast files are for the index's own metadata, of which each open writes four files.
+	smallBallastSize, smallBallastCount = 64 << 10, 16
+	// The large ones hold a flush, and the live payloads of one file of the payload log.
+	largeBallastSize, flushBallastCount = 1 << 20, 3
+	// minUsableBytes is about the largest shard write. With less, a disk counts as full.
+	minUsableBytes = 1 << 20
+)
 
 func isOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// convertSpaceError turns a lack of space into diskapi.ErrFull.
+func convertSpaceError(err error) error {
+	if isOutOfSpace(err) {
+		return fmt.Errorf("%w: its file system has no free blocks or inodes", diskapi.ErrFull)
+	}
+	return err
 }
 
 // computeReserve returns the free space below which payloads are refused. It is left for records,
@@ -27,21 +38,31 @@ func computeReserve(totalBytes uint64) uint64 {
 	return min(max(totalBytes/50, 128<<20), 4<<30, totalBytes/4)
 }
 
-// computeMinimum returns the free space that is left for the WAL and flushes alone: below it, compactions
-// stop and the ballast is released.
-func computeMinimum(totalBytes uint64) uint64 { return min(computeReserve(totalBytes)/2, 32<<20) }
+// computeInodeReserve is computeReserve for inodes.
+func computeInodeReserve(totalInodes uint64) uint64 { return min(4096, totalInodes/4) }
 
 // spaceMonitor tracks the free space of a disk's file system.
 type spaceMonitor struct {
-	fileSystem vfs.FS
+	fileSystem *drive.FS
 	path       string
-	usage      atomic.Pointer[vfs.DiskUsage]
-	// budget is the space above the reserve at the last refresh, less the payloads accepted since.
-	budget atomic.Int64
-	// nextCompaction is the time before which admitCompaction waits.
-	nextCompaction atomic.Pointer[time.Time]
-	// hasBallast and isBallastKnown belong to the caller of refresh.
-	hasBallast, isBallastKnown bool
+	usage      atomic.Pointer[drive.Usage]
+	// budget is the space above the reserve at the last refresh, less the payloads accepted since. It is negative
+	// while only reserved inodes are left.
+	budget                     atomic.Int64
+	smallBallast, largeBallast ballast
+	// isDeficitKnown caches hasSuperuserDeficit.
+	isDeficitKnown atomic.Bool
+	// hasBallastDirectory belongs to the caller of refresh.
+	hasBallastDirectory bool
+}
+
+func newSpaceMonitor(fileSystem *drive.FS, path string) *spaceMonitor {
+	directory := fileSystem.PathJoin(path, ballastDirectory)
+	return &spaceMonitor{
+		fileSystem: fileSystem, path: path,
+		smallBallast: ballast{fileSystem: fileSystem, directory: directory, fileSize: smallBallastSize},
+		largeBallast: ballast{fileSystem: fileSystem, directory: directory, fileSize: largeBallastSize},
+	}
 }
 
 // reserve accounts for a payload, or returns ErrFull.
@@ -51,64 +72,98 @@ func (m *spaceMonitor) reserve(size int) error {
 	}
 	m.budget.Add(int64(size))
 	usage := m.usage.Load()
-	return fmt.Errorf("%w: %s has %d bytes available, of which %d are reserved", diskapi.ErrFull, m.path, usage.AvailBytes, computeReserve(usage.TotalBytes))
+	if reserve := computeInodeReserve(usage.TotalInodes); usage.AvailableInodes < reserve {
+		return fmt.Errorf("%w: its file system has %d free inodes, and %d are reserved", diskapi.ErrFull, usage.AvailableInodes, reserve)
+	}
+	return fmt.Errorf("%w: its file system has %d free bytes, and %d are reserved", diskapi.ErrFull, usage.AvailableBytes, computeReserve(usage.TotalBytes))
 }
 
 // isFull reports whether the disk refuses a payload of the largest usual size.
-func (m *spaceMonitor) isFull() bool { return m.budget.Load() < 1<<20 }
+func (m *spaceMonitor) isFull() bool { return m.budget.Load() < minUsableBytes }
 
-// admitCompaction returns ErrFull if a compaction could take the last free space, which would fail the WAL.
-// Pebble retries at once, so the call after a refusal waits.
-func (m *spaceMonitor) admitCompaction(ctx context.Context) error {
-	const retryDelay = 10 * time.Second
-	if next := m.nextCompaction.Swap(nil); next != nil {
-		select {
-		case <-time.After(time.Until(*next)):
-		case <-ctx.Done():
-			// Pebble keeps retrying until the offline disk is closed.
-			time.Sleep(10 * time.Millisecond)
-		}
+// getUsableBytes returns the space that payloads may still take, which is zero on a full disk.
+func (m *spaceMonitor) getUsableBytes() uint64 {
+	if budget := m.budget.Load(); budget >= minUsableBytes {
+		return uint64(budget)
 	}
+	return 0
+}
+
+// getRelocationBytes returns how much the payload collector may write before it frees anything. Other disks may share the free space.
+func (m *spaceMonitor) getRelocationBytes() uint64 {
 	usage := m.refreshUsage()
-	if usage.AvailBytes >= computeMinimum(usage.TotalBytes) {
-		return nil
+	if usage.TotalBytes == 0 {
+		return math.MaxUint64
 	}
-	m.nextCompaction.Store(new(time.Now().Add(retryDelay)))
-	return fmt.Errorf("%w: %s has %d bytes available, too few for a compaction", diskapi.ErrFull, m.path, usage.AvailBytes)
+	ballastCount := m.largeBallast.countFiles()
+	return usage.AvailableBytes/4 + uint64(max(ballastCount-flushBallastCount, min(ballastCount, 1)))*largeBallastSize
 }
 
 // refreshUsage reads the free space. A file system that does not report it counts as unlimited, and has zero usage.
-func (m *spaceMonitor) refreshUsage() vfs.DiskUsage {
-	usage, err := m.fileSystem.GetDiskUsage(m.path)
-	budget := int64(usage.AvailBytes) - int64(computeReserve(usage.TotalBytes))
+func (m *spaceMonitor) refreshUsage() drive.Usage {
+	usage, err := m.fileSystem.GetUsage(m.path)
+	budget := int64(usage.AvailableBytes) - int64(computeReserve(usage.TotalBytes))
 	if err != nil || usage.TotalBytes == 0 {
-		usage, budget = vfs.DiskUsage{}, math.MaxInt64
+		usage, budget = drive.Usage{}, math.MaxInt64
+	} else if usage.AvailableInodes < computeInodeReserve(usage.TotalInodes) {
+		budget = -1
+	}
+	if !usage.HasOnlyReservedBlocks {
+		m.isDeficitKnown.Store(false)
 	}
 	m.usage.Store(&usage)
 	m.budget.Store(budget)
 	return usage
 }
 
-// refresh reads the free space, and creates or releases the ballast file.
-func (m *spaceMonitor) refresh() error {
+// isExhausted reports whether a new file of size bytes may not fit.
+func (m *spaceMonitor) isExhausted(size int64) bool {
 	usage := m.refreshUsage()
-	path := m.fileSystem.PathJoin(m.path, ballastFile)
-	if !m.isBallastKnown {
-		_, err := m.fileSystem.Stat(path)
-		m.hasBallast, m.isBallastKnown = err == nil, true
+	return usage.TotalBytes > 0 && usage.AvailableBytes < uint64(size) || usage.TotalInodes > 0 && usage.AvailableInodes == 0
+}
+
+// hasSuperuserDeficit reports whether the superuser has used blocks that are reserved for it, so that freed ones
+// do not become available. No system call tells, so it frees one small ballast file to find out.
+func (m *spaceMonitor) hasSuperuserDeficit() bool {
+	if m.refreshUsage().HasOnlyReservedBlocks && !m.isDeficitKnown.Load() {
+		if path, isTaken := m.smallBallast.takeFile(smallBallastCount / 2); isTaken {
+			_ = m.fileSystem.Remove(path) // The file is adopted again at the next boot.
+		}
+		m.isDeficitKnown.Store(m.refreshUsage().HasOnlyReservedBlocks)
 	}
-	switch {
-	case m.hasBallast && usage.AvailBytes < computeMinimum(usage.TotalBytes):
-		m.hasBallast = false
-		return ignoreNotExist(m.fileSystem.Remove(path))
-	case !m.hasBallast && usage.AvailBytes > computeReserve(usage.TotalBytes)+ballastSize:
-		m.hasBallast = true
-		file, err := m.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
-		if err != nil {
+	return m.isDeficitKnown.Load()
+}
+
+// refresh reads the free space, and refills the ballast for a payload log with files of payloadFileSize bytes.
+func (m *spaceMonitor) refresh(payloadFileSize uint64) error {
+	usage := m.refreshUsage()
+	if usage.TotalBytes == 0 {
+		return nil
+	}
+	if err := m.createBallastDirectory(); err != nil {
+		return err
+	}
+	// The space that a write has just obtained from the ballast is left to it.
+	spareBytes, err := m.smallBallast.refill(smallBallastCount, int64(usage.AvailableBytes)-largeBallastSize)
+	if err == nil {
+		largeCount := min(flushBallastCount+(payloadFileSize+largeBallastSize-1)/largeBallastSize, max(usage.TotalBytes/8/largeBallastSize, 2))
+		_, err = m.largeBallast.refill(int(largeCount), spareBytes)
+	}
+	return err
+}
+
+func (m *spaceMonitor) createBallastDirectory() error {
+	if m.hasBallastDirectory {
+		return nil
+	}
+	path := m.smallBallast.directory
+	// In format version 1 the ballast was one file of this name.
+	if info, err := m.fileSystem.Stat(path); err == nil && !info.IsDir() {
+		if err := m.fileSystem.Remove(path); err != nil {
 			return err
 		}
-		_ = file.Preallocate(0, ballastSize) // Without support for preallocation, only the reserve protects the disk.
-		return file.Close()
 	}
-	return nil
+	err := m.fileSystem.MkdirAll(path, directoryMode)
+	m.hasBallastDirectory = err == nil
+	return err
 }

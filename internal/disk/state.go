@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"slices"
 
@@ -53,18 +54,31 @@ func (s *protocolState) encode() []byte {
 	return encoded
 }
 
-// totals is the persistent state that changes with most batches. Each log entry starts with it.
+// totals is the persistent state that changes with most batches. Each journal entry ends with it.
 type totals struct {
 	// highest is the highest version counter that the disk has stored or learned from a catch-up.
 	highest                                      uint64
 	liveRecords, tombstones, missingPayloadCount uint64
-	// The log has the entries after trimmedSequence, whose sizes, as logEntryOverhead counts them, add up to logBytes.
-	trimmedSequence, logBytes uint64
+	// garbageBytes estimates the bytes of dropped payloads in the payload log.
+	garbageBytes uint64
 }
 
 // listFields returns the fields in the order of the disk format.
-func (t *totals) listFields() [6]*uint64 {
-	return [...]*uint64{&t.highest, &t.liveRecords, &t.tombstones, &t.missingPayloadCount, &t.trimmedSequence, &t.logBytes}
+func (t *totals) listFields() [5]*uint64 {
+	return [...]*uint64{&t.highest, &t.liveRecords, &t.tombstones, &t.missingPayloadCount, &t.garbageBytes}
+}
+
+func (t *totals) appendTotals(buffer []byte) []byte {
+	for _, field := range t.listFields() {
+		buffer = binary.AppendUvarint(buffer, *field)
+	}
+	return buffer
+}
+
+func (t *totals) readTotals(fields *valueReader) {
+	for _, field := range t.listFields() {
+		*field = fields.readNumber()
+	}
 }
 
 // orphanMark is the progress of an orphan clean-up for one write id (I4). Its values are part of the disk format.

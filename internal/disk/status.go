@@ -24,7 +24,9 @@ type Status struct {
 	IsVoting, WasComplete bool
 	// IsFull is set while the disk refuses payloads.
 	IsFull bool
-	// TotalBytes and AvailableBytes describe the file system, which other disks may share.
+	// FileSystem identifies the file system among those of this machine. Other disks may share it.
+	FileSystem string
+	// TotalBytes is the size of the file system. AvailableBytes is what payloads may still take of it, without the reserve.
 	TotalBytes, AvailableBytes uint64
 	LiveRecords, Tombstones    uint64
 	// MissingPayloads counts the records whose payload or shard files are yet to be rebuilt.
@@ -51,14 +53,15 @@ func (h *Host) GetStatus() []Status {
 		current, usage := d.view.Load(), d.space.usage.Load()
 		status.IsVoting, status.WasComplete, status.IsFull = current.isVoting, current.state.WasComplete, d.space.isFull()
 		status.ReadLatency, status.SyncLatency = d.readLatency.get(), d.syncLatency.get()
-		status.TotalBytes, status.AvailableBytes = usage.TotalBytes, usage.AvailBytes
+		status.TotalBytes, status.AvailableBytes = usage.TotalBytes, min(d.space.getUsableBytes(), usage.AvailableBytes)
+		status.FileSystem = d.lockInfo.DeviceID().String()
 		status.LiveRecords, status.Tombstones, status.MissingPayloads = current.liveRecords, current.tombstones, current.missingPayloadCount
 	}
 	return statuses
 }
 
 type metrics struct {
-	scannedRecords, purgedTombstones, batches, mutations, failures prometheus.Counter
+	scannedRecords, purgedTombstones, batches, mutations, relocatedBytes, failures prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -70,6 +73,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		purgedTombstones: newCounter("purged_tombstones_total", "Tombstones that purges dropped from this node's disks."),
 		batches:          newCounter("synced_batches_total", "Batches that this node's disks synced."),
 		mutations:        newCounter("batched_writes_total", "Prepares, commits and other writes in those batches."),
+		relocatedBytes:   newCounter("relocated_bytes_total", "Bytes of small objects' shards that were copied to free the space around them."),
 		failures:         newCounter("failures_total", "Times that a disk went offline or failed to open for a new reason."),
 	}
 }

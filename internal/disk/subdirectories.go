@@ -125,7 +125,7 @@ func (h *Host) OpenStoredDisk(id layout.DiskID) (*Disk, error) {
 	if err := errors.Join(h.ctx.Err(), root.verifyDirectory()); err != nil {
 		return nil, err
 	}
-	if err := createDirectory(h.options.FS, path); err != nil {
+	if err := createDirectory(root.fileSystem, path); err != nil {
 		return nil, err
 	}
 	if host := entry.host.Load(); host == nil || host.options.Paths[0] != path {
@@ -133,6 +133,7 @@ func (h *Host) OpenStoredDisk(id layout.DiskID) (*Disk, error) {
 		options := h.options
 		options.Paths, options.subdirectoryID, options.Registerer, options.sharedMetrics = []string{path}, &directoryID, nil, h.metrics
 		options.CacheBytes = max(options.CacheBytes/int64(h.countStoredDisks()), 1)
+		options.StateDirectory = "" // The root directory shows whether the drive is mounted.
 		if host, err = OpenHost(options); err != nil {
 			return nil, err
 		}
@@ -168,7 +169,7 @@ func (h *Host) countStoredDisks() (count int) {
 // An id below Table.NextSet that a table does not name is never named again, so an old table drops too little and
 // never too much. A directory that the table assigns to another node is kept: its drive may be in the wrong machine.
 func (h *Host) DropReplacedDisks(root *Disk, table *layout.Table) (isDone bool, err error) {
-	fileSystem, used := h.options.FS, listUsedDirectories(table)
+	fileSystem, used := root.fileSystem, listUsedDirectories(table)
 	isReplaced := func(id layout.DiskID) bool {
 		_, isUsed := used[id]
 		return !isUsed && id.Set < table.NextSet
@@ -233,7 +234,7 @@ func (d *Disk) StoreTable(ctx context.Context, encoded []byte) error {
 func (d *Disk) EstimateSize() (indexBytes, shardBytes int64) {
 	estimate := func(name string) int64 {
 		statBudget := 2048
-		return estimateTreeSize(d.options.FS, d.options.FS.PathJoin(d.path, name), &statBudget)
+		return estimateTreeSize(d.fileSystem, d.fileSystem.PathJoin(d.path, name), &statBudget)
 	}
 	return estimate(indexDirectory), estimate(shardDirectory)
 }

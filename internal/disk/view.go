@@ -4,6 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/journal"
 	"shardwalk/internal/disk/record"
 )
 
@@ -16,13 +17,13 @@ type view struct {
 	resumesVoting bool
 	// sequence is the number of the last log entry.
 	sequence uint64
-	// purgeSequence and obsoleteSequence are the values of sequence at the last two purges of this boot.
-	purgeSequence, obsoleteSequence uint64
+	// segments are those of the journal.
+	segments []journal.Segment
 	// logTail has the changes of the last log entries, ending with sequence.
 	logTail [][]diskapi.Change
 	// bucketFences has the highest fenced generation of each bucket that has one.
 	bucketFences map[record.BucketID]uint64
-	// unsyncedChanges belong to the batch in flight. Pebble shows them to readers before they are synced.
+	// unsyncedChanges belong to the batch in flight. Readers see them in the index before the change log has them.
 	unsyncedChanges []diskapi.Change
 }
 
@@ -54,8 +55,8 @@ type reader struct {
 // readIndex runs read with an iterator, without waiting for the committer. Any error of read other than an
 // *rpc.Error takes the disk offline.
 //
-// Batches that only store prepares and records are visible before their sync, and are reported through
-// view.unsyncedChanges. Any other batch is isolated: until it is synced, readers use a snapshot from before it.
+// Batches that only store prepares and records are visible before their view, and are reported through
+// view.unsyncedChanges. Any other batch is isolated: until its view is published, readers use a snapshot from before it.
 // A snapshot for every batch would be simpler, but closing one runs Pebble's compaction picker.
 func (d *Disk) readIndex(options *pebble.IterOptions, read func(reader) error) error {
 	if err := d.acquire(); err != nil {

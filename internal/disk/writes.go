@@ -159,8 +159,13 @@ func (d *Disk) acceptPayload(request *diskapi.PrepareRequest, requiresCoverage b
 	}
 	enqueue := func(missingSegments []uint32) {
 		d.enqueue(mutation{
-			size:  size,
-			apply: func(b *batch) error { return apply(b, request, len(missingSegments) > 0) },
+			size: size,
+			apply: func(b *batch) error {
+				if err := b.checkPayloadSpace(); err != nil {
+					return err
+				}
+				return apply(b, request, len(missingSegments) > 0)
+			},
 			finish: func(synced *view, err error) {
 				if len(request.Segments) > 0 {
 					d.shards.unpin(request.WriteID, supersededGracePeriod)
@@ -177,7 +182,7 @@ func (d *Disk) acceptPayload(request *diskapi.PrepareRequest, requiresCoverage b
 		enqueue(nil)
 		return
 	}
-	d.startTask(func(err error) {
+	d.startShardWrite(size, func(err error) {
 		if err != nil {
 			respond(nil, err)
 			return

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"shardwalk/internal/admin"
@@ -47,7 +46,7 @@ func (s *server) GetDiskStatuses() []admin.DiskStatus {
 func describeDisk(directory *disk.Status, healing *heal.DiskStatus) admin.DiskStatus {
 	status := admin.DiskStatus{
 		Set: healing.Disk.Set, Index: healing.Disk.Index, Path: directory.Path, State: admin.DiskState(healing.Phase), Detail: healing.Detail,
-		IsFull: directory.IsFull, Capacity: admin.Capacity{TotalBytes: directory.TotalBytes, FreeBytes: directory.AvailableBytes},
+		FileSystem: directory.FileSystem, IsFull: directory.IsFull, Capacity: admin.Capacity{TotalBytes: directory.TotalBytes, FreeBytes: directory.AvailableBytes},
 		ReadLatencySeconds: directory.ReadLatency.Seconds(), SyncLatencySeconds: directory.SyncLatency.Seconds(),
 		RecordCount: directory.LiveRecords, TombstoneCount: directory.Tombstones,
 		MissingObjects: healing.MissingPayloads, RebuiltObjects: healing.RebuiltPayloads,
@@ -57,11 +56,8 @@ func describeDisk(directory *disk.Status, healing *heal.DiskStatus) admin.DiskSt
 	if directory.Slowdown > 1 {
 		status.InjectedSlowdown = directory.Slowdown
 	}
-	var info syscall.Stat_t
 	if directory.Err != nil {
 		status.Detail = directory.Err.Error()
-	} else if syscall.Stat(directory.Path, &info) == nil {
-		status.FileSystem = fmt.Sprint(info.Dev)
 	}
 	return status
 }

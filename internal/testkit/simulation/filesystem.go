@@ -4,15 +4,15 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
-	"runtime"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+
+	"shardwalk/internal/disk/journal"
 )
 
 // slowFileSystem makes the sync of each commit take simulated time, so that crashes and reads
@@ -38,16 +38,16 @@ func (s *slowFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 func (s *slowFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := s.FS.Create(name, category)
-	return s.wrapLog(name, file), err
+	return s.wrapLog(category, file), err
 }
 
-func (s *slowFileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := s.FS.ReuseForWrite(oldName, newName, category)
-	return s.wrapLog(newName, file), err
+func (s *slowFileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := s.FS.OpenReadWrite(name, category, options...)
+	return s.wrapLog(category, file), err
 }
 
-func (s *slowFileSystem) wrapLog(name string, file vfs.File) vfs.File {
-	if file == nil || !strings.HasSuffix(name, ".log") {
+func (s *slowFileSystem) wrapLog(category vfs.DiskWriteCategory, file vfs.File) vfs.File {
+	if file == nil || category != journal.WriteCategory {
 		return file
 	}
 	return &slowLog{file, s}
@@ -59,21 +59,13 @@ type slowLog struct {
 }
 
 func (l *slowLog) SyncData() error {
-	if limit := uint64(l.owner.maxSyncDelay.Load()); limit > 0 && isCommitSync() {
+	if limit := uint64(l.owner.maxSyncDelay.Load()); limit > 0 {
 		time.Sleep(time.Duration(xxh3.HashStringSeed("", l.owner.seed+l.owner.syncCount.Add(1)) % limit))
 	}
 	if l.owner.failsNextSync.Swap(false) {
 		return syscall.EIO
 	}
 	return l.File.SyncData()
-}
-
-// isCommitSync reports whether the caller is the goroutine that syncs Pebble's commits, as opposed to one that closes a log.
-func isCommitSync() bool {
-	var callers [16]uintptr
-	return slices.ContainsFunc(callers[:runtime.Callers(2, callers[:])], func(caller uintptr) bool {
-		return strings.HasSuffix(runtime.FuncForPC(caller-1).Name(), "(*LogWriter).flushLoop")
-	})
 }
 
 // listFiles returns the paths of the files under directory that are not empty, in order.

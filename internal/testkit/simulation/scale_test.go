@@ -16,6 +16,12 @@ var scaledConstants = []struct{ directory, name, value string }{
 	{"store/object", "MinPartSize", "5 << 10"},
 	{"store/object", "MaxInlineSize", "1 << 10"},
 	{"store/object", "MaxSmallBodySize", "256"},
+	{"disk", "minSegmentSize", "4 << 10"},
+	{"disk", "maxTailChanges", "16"},
+	{"disk", "minPayloadFileSize", "2 << 10"},
+	{"disk", "minSyncedPayloadSize", "256"},
+	{"disk", "payloadWriteSize", "512"},
+	{"disk", "minGarbageBytes", "256"},
 	{"store/erasure", "StripeBufferSize", "4 << 10"},
 	{"listing/changefeed", "maxStableEntries", "12"},
 }

@@ -75,11 +75,11 @@ func TestWriteFixture(t *testing.T) {
 	requireNoError(t, cluster.Stop())
 	directory := filepath.Dir(cluster.ManifestPath)
 	requireNoError(t, os.WriteFile(filepath.Join(directory, fixtureIndexName), content, 0o600))
-	for _, pattern := range []string{"*.pid", "*/*.pid", "*/*.log", "*/*/shardwalk-ballast"} {
+	for _, pattern := range []string{"*.pid", "*/*.pid", "*/*.log", "*/*/shardwalk-ballast", "state"} {
 		paths, err := fs.Glob(os.DirFS(directory), pattern)
 		requireNoError(t, err)
 		for _, path := range paths {
-			requireNoError(t, os.Remove(filepath.Join(directory, path)))
+			requireNoError(t, os.RemoveAll(filepath.Join(directory, path)))
 		}
 	}
 	var archive bytes.Buffer

@@ -1,0 +1,93 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ballast is a supply of empty files of one preallocated size, for the time when another program has filled the
+// file system. A file is given up only when a write needs it, or that program would take its space too. If possible
+// it is renamed to the file that needs the space: on ext4, freed blocks first refill those reserved for the superuser.
+type ballast struct {
+	fileSystem vfs.FS
+	directory  string
+	fileSize   int64
+	// isLoaded belongs to the caller of refill.
+	isLoaded bool
+
+	mutex sync.Mutex // Guards the fields below. No I/O happens under it.
+	// numbers name the files.
+	numbers    []int
+	nextNumber int
+}
+
+const ballastFileFormat = "%d-%d"
+
+func (b *ballast) getPath(number int) string {
+	return b.fileSystem.PathJoin(b.directory, fmt.Sprintf(ballastFileFormat, b.fileSize, number))
+}
+
+func (b *ballast) countFiles() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.numbers)
+}
+
+// takeFile returns the path of a file that now belongs to the caller, unless only keptCount are left.
+func (b *ballast) takeFile(keptCount int) (path string, isTaken bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.numbers) <= keptCount {
+		return "", false
+	}
+	path, b.numbers = b.getPath(b.numbers[0]), b.numbers[1:]
+	return path, true
+}
+
+// addFile creates a file or adopts an existing one, whose preallocation a copy of the directory has lost.
+func (b *ballast) addFile(number int) error {
+	file, err := b.fileSystem.OpenReadWrite(b.getPath(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Without support for preallocation, only the reserve protects the disk.
+	if err := file.Preallocate(0, b.fileSize); isOutOfSpace(err) {
+		return errors.Join(err, file.Close(), b.fileSystem.Remove(b.getPath(number)))
+	}
+	b.mutex.Lock()
+	b.numbers, b.nextNumber = append(b.numbers, number), max(b.nextNumber, number+1)
+	b.mutex.Unlock()
+	return file.Close()
+}
+
+// refill adopts the files of earlier boots, and adds files up to targetCount, within spareBytes. It returns the bytes left.
+func (b *ballast) refill(targetCount int, spareBytes int64) (int64, error) {
+	if !b.isLoaded {
+		names, err := b.fileSystem.List(b.directory)
+		if err != nil {
+			return 0, err
+		}
+		b.isLoaded = true
+		slices.Sort(names)
+		for _, name := range names {
+			var size int64
+			var number int
+			if _, err := fmt.Sscanf(name, ballastFileFormat, &size, &number); err != nil || size != b.fileSize {
+				continue
+			}
+			if err := b.addFile(number); err != nil && !isOutOfSpace(err) {
+				return 0, err
+			}
+		}
+	}
+	for ; b.countFiles() < targetCount && spareBytes >= b.fileSize; spareBytes -= b.fileSize {
+		if err := b.addFile(b.nextNumber); err != nil {
+			return 0, err
+		}
+	}
+	return spareBytes, nil
+}

@@ -1,0 +1,246 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/journal"
+	"shardwalk/internal/disk/record"
+)
+
+// Pebble has no write-ahead log here. A batch reaches its memtable only after the journal has synced it, so the
+// tables are never ahead of the journal, and replaying the journal from a checkpoint restores the rest. The
+// operations are absolute, so it does no harm to replay some that Pebble has flushed on its own.
+
+const (
+	minSegmentSize = 64 << 10
+	maxSegmentSize = 1 << 20
+	// segmentsPerCheckpoint bounds the replay at an open, and is the number of segments that a journal recycles.
+	segmentsPerCheckpoint = 8
+	// memTableEntryOverhead is what an entry takes in Pebble's skiplist beyond its size in a pebble.Batch.
+	memTableEntryOverhead = 44
+)
+
+// checkpoint is the value of keyspaceCheckpoint. The index and the payload files have all that precedes position.
+type checkpoint struct {
+	position journal.Position
+	sequence uint64
+	totals
+}
+
+func checkpointKey() []byte { return []byte{byte(keyspaceCheckpoint)} }
+
+func (c *checkpoint) encode() []byte {
+	return c.appendTotals(appendNumbers(nil, c.position.SegmentNumber, uint64(c.position.Offset), c.sequence))
+}
+
+func decodeCheckpoint(value []byte) (checkpoint, error) {
+	fields := valueReader{remaining: value}
+	decoded := checkpoint{position: journal.Position{SegmentNumber: fields.readNumber(), Offset: int(fields.readNumber())}, sequence: fields.readNumber()}
+	decoded.readTotals(&fields)
+	return decoded, fields.err
+}
+
+func appendNumbers(buffer []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		buffer = binary.AppendUvarint(buffer, number)
+	}
+	return buffer
+}
+
+// checkpointState is the committer's knowledge of its checkpoints.
+type checkpointState struct {
+	// startedSegment and durableSegment hold the positions of the last checkpoint, and of the last one that is in a table.
+	startedSegment, durableSegment uint64
+	// flushed is closed when the started checkpoint is in a table, and is nil once that was noticed.
+	flushed <-chan struct{}
+	// journalBytes and memTableBytes were written since the last checkpoint.
+	journalBytes, memTableBytes int64
+	isRequested                 bool
+}
+
+func (d *Disk) getJournalDirectory() journal.Directory {
+	return journal.Directory{FS: d.indexFS, Path: d.getIndexPath()}
+}
+
+// getSegmentSize returns the size of a busy journal's segments. It is small on a small file system.
+func (d *Disk) getSegmentSize() int64 {
+	size := min(max(int64(d.space.usage.Load().TotalBytes/128), minSegmentSize), maxSegmentSize, d.options.ChangeLogBytes/segmentsPerCheckpoint)
+	return int64(staggerSize(uint64(size), d.id.Index, d.options.Layout.SetSize()))
+}
+
+// applyToIndex makes b.writes visible.
+func (b *batch) applyToIndex() error {
+	if b.writes.Empty() {
+		return nil
+	}
+	b.checkpoints.memTableBytes += int64(b.writes.Len()) + int64(b.writes.Count())*memTableEntryOverhead
+	err := b.disk.database.Apply(b.writes, pebble.NoSync)
+	b.writes.Reset()
+	return err
+}
+
+func (b *batch) isCheckpointDue() bool {
+	state := &b.checkpoints
+	return state.journalBytes >= (segmentsPerCheckpoint-2)*b.disk.getSegmentSize() || state.memTableBytes >= int64(b.disk.getMemTableSize())*15/16
+}
+
+// requestCheckpoint has a checkpoint start before the next batch.
+func (b *batch) requestCheckpoint() error {
+	b.checkpoints.isRequested = true
+	return nil
+}
+
+// startCheckpoint writes what only the journal has to the index and the payload log, and starts a flush. It runs between batches.
+func (b *batch) startCheckpoint() error {
+	payloads := &b.disk.payloads
+	if err := payloads.sync(); err != nil {
+		return err
+	}
+	if active := payloads.getActiveFile(); active.number != 0 {
+		_ = b.writes.Set(active.encodeKey(), active.encodeValue(), nil)
+	}
+	for id := range b.prepares {
+		b.indexPrepare(id)
+	}
+	started := checkpoint{b.journal.GetEnd(), b.sequence, b.totals}
+	_ = b.writes.Set(checkpointKey(), started.encode(), nil)
+	if err := b.applyToIndex(); err != nil {
+		return err
+	}
+	flushed, err := b.disk.database.AsyncFlush()
+	b.checkpoints = checkpointState{startedSegment: started.position.SegmentNumber, durableSegment: b.checkpoints.durableSegment, flushed: flushed}
+	return err
+}
+
+// finishCheckpoint notices the end of the flush. If the next checkpoint is due it waits, which bounds the
+// memtables, unless the flush itself waits for space.
+func (b *batch) finishCheckpoint() error {
+	for state := &b.checkpoints; state.flushed != nil; time.Sleep(time.Millisecond) {
+		select {
+		case <-state.flushed:
+			state.durableSegment, state.flushed = state.startedSegment, nil
+			return b.disk.guard.getFailure() // A failed guard lets a flush succeed without writing.
+		default:
+		}
+		if !b.isCheckpointDue() || b.disk.guard.isWaitingForSpace() || b.disk.guard.ctx.Err() != nil {
+			break
+		}
+	}
+	return nil
+}
+
+// makeRoom prepares the journal for an entry of about entrySize bytes. It runs between batches. isIndexFull
+// says that the memtables should not grow. The error is diskapi.ErrFull if the journal has no room.
+func (b *batch) makeRoom(entrySize int) (isIndexFull bool, err error) {
+	if err := b.finishCheckpoint(); err != nil {
+		return false, err
+	}
+	// On a full disk the journal cannot grow, so each segment must become recyclable soon.
+	isUrgent := b.checkpoints.startedSegment < b.journal.GetEnd().SegmentNumber && b.disk.space.isFull() && !b.isOldestSegmentObsolete()
+	if b.checkpoints.flushed == nil && (isUrgent || b.checkpoints.isRequested || b.isCheckpointDue()) {
+		if err := b.startCheckpoint(); err != nil && !isOutOfSpace(err) {
+			return false, err
+		}
+	}
+	const minEntrySize = 16 << 10 // The size of some mutations is not known in advance.
+	if b.journal.NeedsSegment(max(entrySize, min(minEntrySize, int(b.disk.getSegmentSize()/4)))) {
+		err = b.rotateJournal()
+	}
+	b.segments = b.journal.GetSegments()
+	if isOutOfSpace(err) {
+		err = fmt.Errorf("%w: %s has no space for its journal", diskapi.ErrFull, b.disk.id)
+	}
+	return b.isCheckpointDue(), err
+}
+
+// rotateJournal starts a segment, if possible in the file of an obsolete one.
+func (b *batch) rotateJournal() error {
+	segmentSize, isFull := b.disk.getSegmentSize(), b.disk.space.isFull()
+	for b.isOldestSegmentObsolete() {
+		isSurplus := b.getJournalSize() > 2*segmentsPerCheckpoint*segmentSize
+		if isSmall := b.journal.GetSegments()[0].Size < segmentSize; !isSurplus && (isFull || !isSmall) {
+			return b.journal.RecycleOldestSegment(b.sequence)
+		}
+		if err := b.journal.RemoveOldestSegment(); err != nil {
+			return err
+		}
+	}
+	// The sizes double, so that a disk with few writes has a small journal.
+	return b.journal.AddSegment(b.sequence, min(b.getJournalSize(), segmentSize))
+}
+
+func (b *batch) getJournalSize() (size int64) {
+	for _, segment := range b.journal.GetSegments() {
+		size += segment.Size
+	}
+	return size
+}
+
+// isOldestSegmentObsolete reports whether no open replays the oldest segment, and the change log can do without it.
+// The second is only a matter of speed: a reader whose cursor is rejected scans the records instead.
+func (b *batch) isOldestSegmentObsolete() bool {
+	segments := b.journal.GetSegments()
+	if segments[0].Number >= b.checkpoints.durableSegment {
+		return false
+	}
+	size := b.getJournalSize()
+	return b.disk.space.isFull() || size >= b.disk.options.ChangeLogBytes ||
+		size >= segmentsPerCheckpoint*b.disk.getSegmentSize() && (segments[1].BaseSequence <= b.obsoleteSequence || !b.state.WasComplete)
+}
+
+// createJournal creates the journal of a new index, and adds its first checkpoint to writes.
+func createJournal(directory journal.Directory, writes *pebble.Batch) error {
+	created, err := journal.Create(directory, 0, minSegmentSize)
+	if err != nil {
+		return err
+	}
+	first := checkpoint{position: created.GetEnd()}
+	return errors.Join(created.Close(), writes.Set(checkpointKey(), first.encode(), nil))
+}
+
+// replayJournal opens the journal and the payload log, and restores the index and b.view from start on.
+func (b *batch) replayJournal(start checkpoint) (err error) {
+	b.sequence, b.totals = start.sequence, start.totals
+	b.checkpoints = checkpointState{startedSegment: start.position.SegmentNumber, durableSegment: start.position.SegmentNumber}
+	var appends []payloadAppend
+	replayOperation := func(kind operationKind, key, value []byte) error {
+		switch kind {
+		case operationSet:
+			return b.writes.Set(key, value, nil)
+		case operationDelete:
+			return b.writes.Delete(key, nil)
+		case operationStoreRecord:
+			return b.writes.Set(b.encodeKey(keyspaceRecord, record.Key(key)), value, nil)
+		case operationAppendPayloads:
+			location, err := decodeLocation(key)
+			appends = append(appends, payloadAppend{location, value})
+			return err
+		case operationSetTotals:
+			fields := valueReader{remaining: value}
+			b.readTotals(&fields)
+			return fields.err
+		}
+		return nil
+	}
+	b.journal, err = journal.Open(b.disk.getJournalDirectory(), start.position, func(entry journal.Entry) error {
+		b.sequence = decodeSequence(entry)
+		b.checkpoints.journalBytes += int64(len(entry.Body))
+		if err := visitOperations(entry, replayOperation); err != nil {
+			return err
+		}
+		return b.applyToIndex()
+	})
+	if errors.Is(err, journal.ErrLost) {
+		return fmt.Errorf("%w: %v", errCorrupt, err)
+	} else if err != nil {
+		return err
+	}
+	b.segments, b.checkpoints.isRequested = b.journal.GetSegments(), b.sequence != start.sequence && !b.disk.space.isFull()
+	return b.disk.openPayloadLog(appends)
+}

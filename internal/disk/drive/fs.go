@@ -1,0 +1,250 @@
+// Package drive adapts the operating system's file system to the faults of real drives: it notices operations
+// that do not return, waits out a lack of file descriptors, and offers the system calls that vfs.FS lacks.
+package drive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const descriptorRetryDelay = 20 * time.Millisecond
+
+// FS is the file system of one disk directory. It counts the operations in progress in two generations, which
+// costs an operation two atomic additions and no reading of the clock.
+type FS struct {
+	vfs.FS
+	// ctx ends the wait for a file descriptor.
+	ctx             context.Context
+	generation      atomic.Uint32
+	operationCounts [2]atomic.Int32
+}
+
+// NewFS wraps fileSystem.
+func NewFS(ctx context.Context, fileSystem vfs.FS) *FS { return &FS{FS: fileSystem, ctx: ctx} }
+
+// CheckProgress reports whether every operation has returned that began before the last call that reported true.
+// Only one goroutine may call it.
+func (f *FS) CheckProgress() bool {
+	if f.operationCounts[(f.generation.Load()+1)%2].Load() > 0 {
+		return false
+	}
+	f.generation.Add(1)
+	return true
+}
+
+// operation is a file system call in progress.
+type operation struct{ count *atomic.Int32 }
+
+func (f *FS) beginOperation() operation {
+	count := &f.operationCounts[f.generation.Load()%2]
+	count.Add(1)
+	return operation{count}
+}
+
+func (o operation) end() { o.count.Add(-1) }
+
+// runWithDescriptor repeats run while the process or the machine has no free file descriptor, which is no fault of the drive.
+func runWithDescriptor[Result any](f *FS, run func() (Result, error)) (Result, error) {
+	for {
+		attempt := f.beginOperation()
+		result, err := run()
+		attempt.end()
+		if !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) || f.ctx.Err() != nil {
+			return result, err
+		}
+		time.Sleep(descriptorRetryDelay)
+	}
+}
+
+func (f *FS) openFile(isReadOnly bool, open func() (vfs.File, error)) (vfs.File, error) {
+	opened, err := runWithDescriptor(f, open)
+	if err != nil {
+		return nil, err
+	}
+	return &file{File: opened, owner: f, isReadOnly: isReadOnly}, nil
+}
+
+// Create implements vfs.FS.
+func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.openFile(false, func() (vfs.File, error) { return f.FS.Create(name, category) })
+}
+
+// Open implements vfs.FS. A Sync of the returned file is not counted as an operation: it writes all that other
+// handles have left in the page cache, so its duration has no bound on a healthy drive.
+func (f *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.openFile(true, func() (vfs.File, error) { return f.FS.Open(name, options...) })
+}
+
+// OpenReadWrite implements vfs.FS.
+func (f *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.openFile(false, func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
+}
+
+// OpenDir implements vfs.FS.
+func (f *FS) OpenDir(name string) (vfs.File, error) {
+	return f.openFile(false, func() (vfs.File, error) { return f.FS.OpenDir(name) })
+}
+
+// ReuseForWrite implements vfs.FS. The steps are separate, because only the second may be repeated.
+func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := f.Rename(oldName, newName); err != nil {
+		return nil, err
+	}
+	return f.OpenReadWrite(newName, category)
+}
+
+// Lock implements vfs.FS.
+func (f *FS) Lock(name string) (io.Closer, error) {
+	return runWithDescriptor(f, func() (io.Closer, error) { return f.FS.Lock(name) })
+}
+
+// List implements vfs.FS.
+func (f *FS) List(directory string) ([]string, error) {
+	return runWithDescriptor(f, func() ([]string, error) { return f.FS.List(directory) })
+}
+
+// RemoveAll implements vfs.FS. Each entry is one operation, so that a large tree does not look like a hung drive.
+func (f *FS) RemoveAll(name string) error {
+	err := f.Remove(name)
+	if errors.Is(err, os.ErrExist) { // ENOTEMPTY matches.
+		var children []string
+		children, err = f.List(name)
+		for _, child := range children {
+			err = errors.Join(err, f.RemoveAll(f.PathJoin(name, child)))
+		}
+		if err == nil {
+			err = f.Remove(name)
+		}
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// Link implements vfs.FS.
+func (f *FS) Link(oldName, newName string) error {
+	defer f.beginOperation().end()
+	return f.FS.Link(oldName, newName)
+}
+
+// Remove implements vfs.FS.
+func (f *FS) Remove(name string) error {
+	defer f.beginOperation().end()
+	return f.FS.Remove(name)
+}
+
+// Rename implements vfs.FS.
+func (f *FS) Rename(oldName, newName string) error {
+	defer f.beginOperation().end()
+	return f.FS.Rename(oldName, newName)
+}
+
+// MkdirAll implements vfs.FS.
+func (f *FS) MkdirAll(directory string, mode os.FileMode) error {
+	defer f.beginOperation().end()
+	return f.FS.MkdirAll(directory, mode)
+}
+
+// Stat implements vfs.FS.
+func (f *FS) Stat(name string) (vfs.FileInfo, error) {
+	defer f.beginOperation().end()
+	return f.FS.Stat(name)
+}
+
+// Unwrap implements vfs.FS.
+func (f *FS) Unwrap() vfs.FS { return f.FS }
+
+// Usage describes a file system. The totals are zero for a resource that it does not limit or report.
+type Usage struct {
+	// AvailableBytes excludes the blocks that the file system keeps for the superuser.
+	TotalBytes, AvailableBytes   uint64
+	TotalInodes, AvailableInodes uint64
+	// HasOnlyReservedBlocks is set if there are free blocks, and this process may use none of them.
+	HasOnlyReservedBlocks bool
+}
+
+// GetUsage returns the usage of the file system that holds path.
+func (f *FS) GetUsage(path string) (Usage, error) {
+	defer f.beginOperation().end()
+	if f.FS == vfs.Default {
+		return getSystemUsage(path)
+	}
+	usage, err := f.GetDiskUsage(path)
+	return Usage{TotalBytes: usage.TotalBytes, AvailableBytes: usage.AvailBytes}, err
+}
+
+// file is a file of an FS.
+type file struct {
+	vfs.File
+	owner      *FS
+	isReadOnly bool
+}
+
+func (f *file) Read(buffer []byte) (int, error) {
+	defer f.owner.beginOperation().end()
+	return f.File.Read(buffer)
+}
+
+func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer f.owner.beginOperation().end()
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (f *file) Write(data []byte) (int, error) {
+	defer f.owner.beginOperation().end()
+	return f.File.Write(data)
+}
+
+func (f *file) WriteAt(data []byte, offset int64) (int, error) {
+	defer f.owner.beginOperation().end()
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *file) Preallocate(offset, length int64) error {
+	defer f.owner.beginOperation().end()
+	return f.File.Preallocate(offset, length)
+}
+
+func (f *file) Stat() (vfs.FileInfo, error) {
+	defer f.owner.beginOperation().end()
+	return f.File.Stat()
+}
+
+func (f *file) Sync() error {
+	if !f.isReadOnly {
+		defer f.owner.beginOperation().end()
+	}
+	return f.File.Sync()
+}
+
+func (f *file) SyncData() error {
+	defer f.owner.beginOperation().end()
+	return f.File.SyncData()
+}
+
+func (f *file) SyncTo(length int64) (bool, error) {
+	defer f.owner.beginOperation().end()
+	return f.File.SyncTo(length)
+}
+
+func (f *file) Close() error {
+	defer f.owner.beginOperation().end()
+	return f.File.Close()
+}
+
+// SyncDirectory makes the entries of the directory path durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,18 @@
+//go:build !linux
+
+package drive
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+func getSystemUsage(path string) (Usage, error) {
+	usage, err := vfs.Default.GetDiskUsage(path)
+	return Usage{TotalBytes: usage.TotalBytes, AvailableBytes: usage.AvailBytes}, err
+}
+
+func isMountPoint(path string) (bool, error) { return hasOwnDevice(path) }
+
+// EnableDirectIO has an effect only on Linux.
+func EnableDirectIO(vfs.File, uint32) {}
+
+// EvictCachedPages has an effect only on Linux.
+func EvictCachedPages(vfs.File) {}

@@ -1,0 +1,75 @@
+package disk
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// heartbeatChecks is the number of health checks between two heartbeats of an idle disk.
+const heartbeatChecks = 12
+
+func (d *Disk) getIndexPath() string { return d.fileSystem.PathJoin(d.path, indexDirectory) }
+
+func (d *Disk) statLockFile() (vfs.FileInfo, error) {
+	return d.fileSystem.Stat(d.fileSystem.PathJoin(d.getIndexPath(), "LOCK"))
+}
+
+// verifyDirectory checks that the disk's path still leads to the open index. Open files outlive their
+// directory, so writes would keep succeeding. The lock file is open, so its inode cannot be reused.
+func (d *Disk) verifyDirectory() error {
+	info, err := d.statLockFile()
+	if err != nil {
+		return fmt.Errorf("directory %s was emptied or removed, or is unreadable: %w", d.path, err)
+	}
+	isSame := info.ModTime().Equal(d.lockInfo.ModTime())
+	if current, hasInode := info.Sys().(*syscall.Stat_t); hasInode {
+		original, _ := d.lockInfo.Sys().(*syscall.Stat_t)
+		isSame = original != nil && current.Dev == original.Dev && current.Ino == original.Ino
+	}
+	if !isSame {
+		return fmt.Errorf("directory %s was replaced", d.path)
+	}
+	return nil
+}
+
+// verifyFiles takes the disk offline if its directory or a file of its index is gone.
+func (d *Disk) verifyFiles() error {
+	err := d.verifyDirectory()
+	if err == nil {
+		err = d.indexFS.verifyFiles()
+	}
+	return d.containError(err)
+}
+
+// monitorDisk checks the disk's files and free space until it is offline or the Host closes.
+func (h *Host) monitorDisk(d *Disk) {
+	ctx, cancel := context.WithCancel(h.ctx)
+	defer cancel()
+	defer context.AfterFunc(d.guard.ctx, cancel)()
+	var batchCount uint64
+	for idleCheckCount := 0; h.waitForTick(ctx.Done(), healthCheckInterval) && d.verifyFiles() == nil; idleCheckCount++ {
+		if err := d.space.refresh(d.payloads.getTargetFileSize()); !isOutOfSpace(err) {
+			_ = d.containError(err) // The directory's supervisor reports the failure.
+		}
+		if count := d.batchCount.Load(); count != batchCount {
+			batchCount, idleCheckCount = count, 0
+		}
+		if idleCheckCount%heartbeatChecks == 1 {
+			d.enqueue(mutation{apply: (*batch).requestHeartbeat, finish: func(*view, error) {}})
+		}
+	}
+	closeContext, cancelClose := context.WithTimeout(d.guard.ctx, time.Second)
+	defer cancelClose()
+	_, _ = d.waitForMutation(closeContext, 0, (*batch).requestHeartbeat) // Without it, a stop is like a kill.
+}
+
+// requestHeartbeat makes the batch write a journal entry even if it is empty. The entry shows that the drive still
+// takes writes, and that the entry before it was synced, so that damage there is not taken for a torn write.
+func (b *batch) requestHeartbeat() error {
+	b.isHeartbeat = true
+	return nil
+}

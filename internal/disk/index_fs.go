@@ -1,0 +1,228 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/journal"
+)
+
+const (
+	compactionWriteCategory vfs.DiskWriteCategory = "pebble-compaction"
+	// filesPerCheck is the number of closed files that a health check looks at, in turn.
+	filesPerCheck = 4
+)
+
+// indexFS is the file system of one boot's index directory, which holds Pebble's files, the journal and the payload
+// log. It draws on the ballast when space runs out, and notices files that someone else deletes or truncates.
+type indexFS struct {
+	vfs.FS
+	space *spaceMonitor
+	// verifyDirectory, once set, precedes each change of a directory entry: the path may lead to another disk by now.
+	verifyDirectory atomic.Pointer[func() error]
+
+	mutex sync.Mutex // Guards the fields below and those of the files. No I/O happens under it.
+	files map[string]*trackedFile
+	// uncheckedPaths is the rest of the current turn through files, and writablePaths has those that are open for writing.
+	uncheckedPaths, writablePaths []string
+}
+
+// trackedFile is a file that must exist. No file of an index ever shrinks.
+type trackedFile struct{ minSize int64 }
+
+func (x *indexFS) track(path string) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.files[path] = new(trackedFile)
+}
+
+// beginChange precedes the replacement or removal of paths.
+func (x *indexFS) beginChange(paths ...string) error {
+	x.mutex.Lock()
+	for _, path := range paths {
+		delete(x.files, path)
+	}
+	x.mutex.Unlock()
+	if verify := x.verifyDirectory.Load(); verify != nil {
+		return (*verify)()
+	}
+	return nil
+}
+
+// verifyFiles checks the files that are open for writing, and the next few of the others. An open file outlives
+// its name, so writes to a deleted journal would keep succeeding. The next open decides whether anything is lost.
+func (x *indexFS) verifyFiles() error {
+	x.mutex.Lock()
+	if len(x.uncheckedPaths) == 0 {
+		x.uncheckedPaths = slices.Sorted(maps.Keys(x.files))
+	}
+	count := min(filesPerCheck, len(x.uncheckedPaths))
+	paths := slices.Concat(x.writablePaths, x.uncheckedPaths[:count])
+	x.uncheckedPaths = x.uncheckedPaths[count:]
+	x.mutex.Unlock()
+	for _, path := range paths {
+		if err := x.verifyFile(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *indexFS) verifyFile(path string) error {
+	x.mutex.Lock()
+	tracked, minSize := x.files[path], int64(0)
+	if tracked != nil {
+		minSize = tracked.minSize
+	}
+	x.mutex.Unlock()
+	info, err := x.Stat(path)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	switch {
+	case tracked == nil || x.files[path] != tracked:
+		return nil
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%s was deleted while the disk was in use", path)
+	case err != nil:
+		return err
+	case info.Size() < minSize:
+		return fmt.Errorf("%s was truncated from %d to %d bytes while the disk was in use", path, minSize, info.Size())
+	}
+	tracked.minSize = max(tracked.minSize, info.Size())
+	return nil
+}
+
+// selectBallast returns the ballast that a file may draw on, and how many of its files must be left. A compaction
+// can wait, so it leaves enough for a flush and for the payload collector.
+func (x *indexFS) selectBallast(name string, category vfs.DiskWriteCategory) (source *ballast, keptCount int) {
+	switch {
+	case category == compactionWriteCategory:
+		return &x.space.largeBallast, 2
+	case category == journal.WriteCategory || category == payloadWriteCategory || strings.HasSuffix(name, tableSuffix):
+		return &x.space.largeBallast, 0
+	}
+	return &x.space.smallBallast, 0
+}
+
+func (x *indexFS) openForWrite(name string, category vfs.DiskWriteCategory, open func(*indexFile) (vfs.File, error)) (_ vfs.File, err error) {
+	if err := x.beginChange(name); err != nil {
+		return nil, err
+	}
+	file := &indexFile{owner: x, path: name}
+	file.ballast, file.keptCount = x.selectBallast(name, category)
+	if file.File, err = open(file); err != nil {
+		return nil, err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.files[name], x.writablePaths = new(trackedFile), append(x.writablePaths, name)
+	return file, nil
+}
+
+func (x *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return x.openForWrite(name, category, func(file *indexFile) (vfs.File, error) {
+		// Most tables of a full disk are small, and would waste a large file's blocks.
+		sources := []*ballast{file.ballast, &x.space.smallBallast}
+		if strings.HasSuffix(name, tableSuffix) && !x.space.hasSuperuserDeficit() {
+			sources = nil
+		}
+		for _, source := range sources {
+			if !x.space.isExhausted(source.fileSize) {
+				break
+			}
+			if path, isTaken := source.takeFile(file.keptCount); isTaken {
+				return x.FS.ReuseForWrite(path, name, category)
+			}
+		}
+		created, err := x.FS.Create(name, category)
+		for isOutOfSpace(err) && file.releaseBallast() {
+			created, err = x.FS.Create(name, category)
+		}
+		return created, err
+	})
+}
+
+func (x *indexFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return x.openForWrite(name, category, func(*indexFile) (vfs.File, error) { return x.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (x *indexFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := x.Rename(oldName, newName); err != nil {
+		return nil, err
+	}
+	return x.OpenReadWrite(newName, category)
+}
+
+func (x *indexFS) Remove(name string) error {
+	if err := x.beginChange(name); err != nil {
+		return err
+	}
+	return ignoreNotExist(x.FS.Remove(name))
+}
+
+func (x *indexFS) Rename(oldName, newName string) error {
+	err := x.beginChange(oldName, newName)
+	if err == nil {
+		err = x.FS.Rename(oldName, newName)
+	}
+	if err == nil {
+		x.track(newName)
+	}
+	return err
+}
+
+func (x *indexFS) Unwrap() vfs.FS { return x.FS }
+
+// indexFile is a file of an indexFS that is open for writing.
+type indexFile struct {
+	vfs.File
+	owner     *indexFS
+	path      string
+	ballast   *ballast
+	keptCount int
+}
+
+// releaseBallast frees the space of one ballast file, and reports whether there was one.
+func (f *indexFile) releaseBallast() bool {
+	path, isTaken := f.ballast.takeFile(f.keptCount)
+	if !isTaken {
+		path, isTaken = f.owner.space.largeBallast.takeFile(f.keptCount)
+	}
+	return isTaken && f.owner.FS.Remove(path) == nil
+}
+
+// writeAll calls write for the rest of data until it succeeds, or fails for another reason than space that makeSpace can free.
+func writeAll(data []byte, write func(rest []byte) (int, error), makeSpace func() bool) (writtenSize int, _ error) {
+	for {
+		size, err := write(data[writtenSize:])
+		if writtenSize += size; !isOutOfSpace(err) || !makeSpace() {
+			return writtenSize, err
+		}
+	}
+}
+
+// makeSpace keeps the ballast if its blocks would go to the superuser.
+func (f *indexFile) makeSpace() bool {
+	return !f.owner.space.hasSuperuserDeficit() && f.releaseBallast()
+}
+
+func (f *indexFile) Write(data []byte) (int, error) { return writeAll(data, f.File.Write, f.makeSpace) }
+
+func (f *indexFile) WriteAt(data []byte, offset int64) (int, error) {
+	return writeAll(data, func(rest []byte) (int, error) { return f.File.WriteAt(rest, offset+int64(len(data)-len(rest))) }, f.makeSpace)
+}
+
+func (f *indexFile) Close() error {
+	f.owner.mutex.Lock()
+	f.owner.writablePaths = slices.DeleteFunc(f.owner.writablePaths, func(path string) bool { return path == f.path })
+	f.owner.mutex.Unlock()
+	return f.File.Close()
+}

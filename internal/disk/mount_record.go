@@ -1,0 +1,59 @@
+package disk
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"shardwalk/internal/system/atomicfile"
+)
+
+// The mount point of an unmounted drive is an empty directory, like a new drive. Nothing in it can tell the two apart,
+// so the node records each disk's mount point outside of the drives, in HostOptions.StateDirectory (I12).
+
+func (h *Host) getMountRecordPath(recorded *directory) string {
+	return filepath.Join(h.options.StateDirectory, fmt.Sprintf("mount-%016x", xxh3.HashString(recorded.path)))
+}
+
+// readMountRecord returns the mount point on which the directory last held a disk, or "".
+func (h *Host) readMountRecord(recorded *directory) (string, error) {
+	content, err := os.ReadFile(h.getMountRecordPath(recorded))
+	return strings.TrimSuffix(string(content), "\n"), ignoreNotExist(err)
+}
+
+// recordMountPoint remembers where an opened disk is mounted. A failure only loses the protection.
+func (h *Host) recordMountPoint(opened *directory) {
+	if h.options.StateDirectory == "" {
+		return
+	}
+	_, mountPoint, err := opened.fileSystem.FindMountPoint(opened.path)
+	if recorded, _ := h.readMountRecord(opened); err == nil && recorded != mountPoint {
+		if err = os.MkdirAll(h.options.StateDirectory, directoryMode); err == nil {
+			err = atomicfile.Replace(h.getMountRecordPath(opened), []byte(mountPoint+"\n"), 0o600)
+		}
+	}
+	if err != nil {
+		h.options.Logger.Warn("cannot record the disk's mount point, so an unmounted drive would look like a new one", "disk", opened.path, "error", err)
+	}
+}
+
+// checkMounted returns an error that wraps ErrRefused if the directory lies under its recorded mount point, and
+// nothing is mounted there or below. Any file system at that point passes, so a new drive needs no command.
+func (h *Host) checkMounted(checked *directory) error {
+	if h.options.StateDirectory == "" {
+		return nil
+	}
+	recorded, err := h.readMountRecord(checked)
+	if recorded == "" || err != nil {
+		return err
+	}
+	resolvedPath, mountPoint, err := checked.fileSystem.FindMountPoint(checked.path)
+	if err != nil || len(mountPoint) >= len(recorded) || !strings.HasPrefix(resolvedPath+"/", recorded+"/") {
+		return err
+	}
+	return fmt.Errorf("%w: the drive of %s is not mounted at %s; mount it or a new drive there, or delete %s to rebuild the disk on the file system at %s",
+		ErrRefused, checked.path, recorded, h.getMountRecordPath(checked), mountPoint)
+}

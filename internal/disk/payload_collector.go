@@ -1,0 +1,224 @@
+package disk
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	// minGarbageBytes is tolerated on any disk that is not full.
+	minGarbageBytes = 256 << 10
+	// idleCollectionDelay is the time without new garbage after which less of it is tolerated.
+	idleCollectionDelay = time.Minute
+	// A batch relocates at most this much, which bounds the delay that it adds to client writes.
+	maxRelocatedBytes, maxRelocatedCount = 512 << 10, 256
+)
+
+// payloadCollector frees the space of dropped payloads. A round scans the locations in the index to find each file's
+// live bytes, appends the live payloads of the emptiest files to the log again, and deletes those files. Writes
+// therefore keep no statistics for each file, and a delete needs no lookup of its payload.
+type payloadCollector struct {
+	disk *Disk
+	// roundGarbage is totals.garbageBytes after the last round, and isExhausted says that this round freed nothing.
+	roundGarbage uint64
+	isExhausted  bool
+	// seenGarbage has been the value of totals.garbageBytes since seenAt.
+	seenGarbage uint64
+	seenAt      time.Time
+	// nextRound keeps the scans of a large index from taking much of the drive's time.
+	nextRound time.Time
+}
+
+// fileUsage is the result of a scan for one file.
+type fileUsage struct {
+	payloadFile
+	liveBytes uint64
+}
+
+// computeGarbageLimit returns the garbage that the log may hold. At half of the log, uniform overwrites
+// relocate about a quarter of a byte for each byte written, whatever the size of the disk.
+func (c *payloadCollector) computeGarbageLimit(logBytes uint64) uint64 {
+	limit := logBytes / 2
+	if time.Since(c.seenAt) >= idleCollectionDelay {
+		limit = logBytes / 4
+	}
+	return min(max(limit, minGarbageBytes), c.disk.space.getUsableBytes())
+}
+
+// collectIfDue runs rounds while there is too much garbage, or enough new garbage that whole files may be free.
+func (c *payloadCollector) collectIfDue() error {
+	for c.disk.guard.ctx.Err() == nil && !time.Now().Before(c.nextRound) {
+		garbage, logBytes := c.disk.view.Load().garbageBytes, c.disk.payloads.getSize()
+		if garbage != c.seenGarbage {
+			c.seenGarbage, c.seenAt = garbage, time.Now()
+		}
+		limit := c.computeGarbageLimit(logBytes)
+		isOverLimit := garbage > limit && (!c.isExhausted || garbage != c.roundGarbage)
+		if !isOverLimit && garbage < c.roundGarbage+max(logBytes/16, minGarbageBytes) {
+			return nil
+		}
+		if err := c.runRound(garbage, limit); err != nil || c.isExhausted {
+			return err
+		}
+	}
+	return nil
+}
+
+// runRound frees files, and replaces estimatedGarbage in the totals with the garbage that is really left.
+func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
+	d, start := c.disk, time.Now()
+	files, garbage, err := d.measurePayloadFiles()
+	if err != nil {
+		return err
+	}
+	c.nextRound = start.Add(8 * time.Since(start))
+	activeNumber := files[len(files)-1].number
+	victims := selectVictims(files, garbage, limit, d.space.getRelocationBytes())
+	if _, isVictim := victims[activeNumber]; isVictim {
+		if err := d.sealPayloadFile(activeNumber); err != nil {
+			return err
+		}
+	}
+	if err := d.relocatePayloads(victims); err != nil {
+		return err
+	}
+	for _, victim := range victims {
+		garbage -= victim.size - victim.liveBytes
+	}
+	_, err = d.waitForMutation(d.guard.ctx, 0, func(b *batch) error {
+		for _, victim := range victims {
+			b.remove(victim.encodeKey())
+		}
+		b.garbageBytes += garbage - estimatedGarbage
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	c.roundGarbage, c.seenGarbage, c.isExhausted = garbage, garbage, len(victims) == 0 && garbage > limit
+	for number := range victims {
+		if err := d.payloads.removeFile(number); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// measurePayloadFiles returns the files in ascending order, and the sum of their garbage.
+func (d *Disk) measurePayloadFiles() (files []fileUsage, garbage uint64, err error) {
+	for _, file := range d.payloads.listFiles() {
+		files, garbage = append(files, fileUsage{payloadFile: file}), garbage+file.size
+	}
+	err = d.scanLocations(nil, func(_ record.WriteID, location payloadLocation) bool {
+		index, isFound := slices.BinarySearchFunc(files, location.fileNumber, func(file fileUsage, number uint64) int { return cmp.Compare(file.number, number) })
+		if isFound && location.offset < files[index].size {
+			files[index].liveBytes, garbage = files[index].liveBytes+location.getSize(), garbage-location.getSize()
+		}
+		return true
+	})
+	return files, garbage, err
+}
+
+// scanLocations calls visit for the payloads in the log, from the write id start on, until it returns false.
+func (d *Disk) scanLocations(start []byte, visit func(record.WriteID, payloadLocation) bool) error {
+	var decodeErr error
+	err := d.scanKeyspace(keyspacePayload, start, func(id, value []byte) bool {
+		if !isLocation(value) {
+			return true
+		}
+		var location payloadLocation
+		location, decodeErr = decodeLocation(value)
+		return decodeErr == nil && d.guard.ctx.Err() == nil && visit(record.WriteID(id), location)
+	})
+	return cmp.Or(err, decodeErr)
+}
+
+// selectVictims returns, by number, the emptiest files: those that are nearly all garbage, and then as many as bring
+// the garbage well below limit. Their live bytes add up to at most relocationBytes. It reorders files.
+func selectVictims(files []fileUsage, garbage, limit, relocationBytes uint64) map[uint64]fileUsage {
+	files = slices.DeleteFunc(files, func(file fileUsage) bool { return file.size-file.liveBytes <= file.size/32 })
+	slices.SortFunc(files, func(a, b fileUsage) int { return cmp.Compare(a.liveBytes*b.size, b.liveBytes*a.size) })
+	if garbage > limit {
+		limit -= limit / 8
+	}
+	victims := map[uint64]fileUsage{}
+	for _, file := range files {
+		if garbage <= limit && file.liveBytes > file.size/16 {
+			break
+		}
+		if file.liveBytes <= relocationBytes {
+			victims[file.number], garbage, relocationBytes = file, garbage-(file.size-file.liveBytes), relocationBytes-file.liveBytes
+		}
+	}
+	return victims
+}
+
+// sealPayloadFile returns once the file is not the active one, and the index has every location in it.
+func (d *Disk) sealPayloadFile(number uint64) error {
+	_, err := d.waitForMutation(d.guard.ctx, 0, func(b *batch) error {
+		if d.payloads.getActiveFile().number != number {
+			return nil
+		}
+		return convertSpaceError(b.rotatePayloadLog())
+	})
+	return err
+}
+
+// relocation is a live payload of a file that is to be deleted.
+type relocation struct {
+	id       record.WriteID
+	location payloadLocation
+	payload  diskapi.Payload
+}
+
+// relocatePayloads moves every payload out of victims, which are sealed. A file with an unreadable payload
+// leaves victims: the error may pass, and otherwise a read or the scrub has the payload rebuilt.
+func (d *Disk) relocatePayloads(victims map[uint64]fileUsage) error {
+	var start []byte
+	for len(victims) > 0 {
+		var relocations []relocation
+		var size uint64
+		err := d.scanLocations(start, func(id record.WriteID, location payloadLocation) bool {
+			if _, isVictim := victims[location.fileNumber]; !isVictim {
+				return true
+			}
+			payload, err := d.payloads.read(location)
+			if err != nil {
+				delete(victims, location.fileNumber)
+				return true
+			}
+			relocations, size, start = append(relocations, relocation{id, location, payload}), size+location.getSize(), slices.Concat(id[:], []byte{0})
+			return size < maxRelocatedBytes && len(relocations) < maxRelocatedCount
+		})
+		if err != nil || len(relocations) == 0 {
+			return err
+		}
+		if _, err := d.waitForMutation(d.guard.ctx, 0, func(b *batch) error { return b.applyRelocations(relocations) }); err != nil {
+			return err
+		}
+		d.metrics.relocatedBytes.Add(float64(size))
+	}
+	return nil
+}
+
+// applyRelocations appends each payload again, unless it was dropped or replaced since it was read.
+func (b *batch) applyRelocations(relocations []relocation) error {
+	if err := b.checkPayloadSpace(); err != nil {
+		return err
+	}
+	changedEarlier := b.changedPayloads
+	for _, moved := range relocations {
+		current, err := b.get(b.encodeWriteID(keyspacePayload, moved.id))
+		if err != nil {
+			return err
+		}
+		if slices.Equal(current, moved.location.appendTo(nil)) && !slices.Contains(changedEarlier, moved.id) {
+			b.setPayload(moved.id, moved.payload)
+		}
+	}
+	return nil
+}

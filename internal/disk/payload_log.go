@@ -1,0 +1,254 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
+)
+
+const (
+	payloadFileFormat                          = "payloads-%06d.dat"
+	payloadWriteCategory vfs.DiskWriteCategory = "payload-log"
+	// A file holds about 1/payloadFileDivisor of the log, within these bounds. The collector then has a choice
+	// of files, and a large disk has few.
+	minPayloadFileSize = 1 << 20
+	maxPayloadFileSize = 64 << 20
+	payloadFileDivisor = 32
+	// payloadWriteSize is the size from which the buffer is written.
+	payloadWriteSize = 64 << 10
+	// maxIdleBufferSize is the capacity that a buffer may keep between batches.
+	maxIdleBufferSize = 512 << 10
+)
+
+// payloadLocation is a payload's manifest and shard in the payload log.
+type payloadLocation struct{ fileNumber, offset, manifestSize, shardSize uint64 }
+
+func (l payloadLocation) getSize() uint64 { return l.manifestSize + l.shardSize }
+
+// appendTo appends a value of keyspacePayload. Its zero byte tells it from the values of format version 1,
+// which are the payload itself and start with the size of its manifest.
+func (l payloadLocation) appendTo(buffer []byte) []byte {
+	return appendNumbers(buffer, 0, l.fileNumber, l.offset, l.manifestSize, l.shardSize)
+}
+
+func isLocation(value []byte) bool { return len(value) > 0 && value[0] == 0 }
+
+func decodeLocation(value []byte) (payloadLocation, error) {
+	fields := valueReader{remaining: value}
+	fields.readNumber()
+	location := payloadLocation{fields.readNumber(), fields.readNumber(), fields.readNumber(), fields.readNumber()}
+	return location, fields.err
+}
+
+// payloadFile is an entry of keyspacePayloadFile: a file of the log, and the bytes of it that are synced.
+type payloadFile struct{ number, size uint64 }
+
+func (f payloadFile) encodeKey() []byte   { return keyspacePayloadFile.encodeNumber(f.number) }
+func (f payloadFile) encodeValue() []byte { return appendNumbers(nil, f.size) }
+
+// payloadAppend is an operationAppendPayloads.
+type payloadAppend struct {
+	location payloadLocation
+	content  []byte
+}
+
+// payloadLog holds the payloads in append-only files, so that no compaction of the index rewrites them. The files
+// have no structure: the index locates each payload, whose manifest and shard carry their own checksums.
+// Only the committer changes the log. Until a payload's file is synced, the journal has a copy of it.
+type payloadLog struct {
+	fileSystem vfs.FS
+	directory  string
+	readers    *fileCache
+	// file is the active file, of which syncedSize bytes are synced.
+	file       vfs.File
+	syncedSize uint64
+
+	mutex sync.Mutex // Guards the changes of the fields below, and reads by others than the committer.
+	// sealedSizes has the size of each file but the active one, and sealedBytes their sum.
+	sealedSizes map[uint64]uint64
+	sealedBytes uint64
+	// The active file has writtenSize bytes, which buffer continues. activeNumber is zero while there is none.
+	activeNumber, writtenSize uint64
+	buffer                    []byte
+}
+
+func (l *payloadLog) getPath(number uint64) string {
+	return l.fileSystem.PathJoin(l.directory, fmt.Sprintf(payloadFileFormat, number))
+}
+
+// getActiveFile returns the active file with its buffered bytes. Only the committer may call it.
+func (l *payloadLog) getActiveFile() payloadFile {
+	return payloadFile{l.activeNumber, l.writtenSize + uint64(len(l.buffer))}
+}
+
+// getSize returns the bytes of all files.
+func (l *payloadLog) getSize() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.sealedBytes + l.getActiveFile().size
+}
+
+func (l *payloadLog) getTargetFileSize() uint64 {
+	return min(max(l.getSize()/payloadFileDivisor, minPayloadFileSize), maxPayloadFileSize)
+}
+
+// listFiles returns the files in ascending order. The last is the active one.
+func (l *payloadLog) listFiles() (files []payloadFile) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, number := range slices.Sorted(maps.Keys(l.sealedSizes)) {
+		files = append(files, payloadFile{number, l.sealedSizes[number]})
+	}
+	return append(files, l.getActiveFile())
+}
+
+// appendPayload adds a payload to the buffer.
+func (l *payloadLog) appendPayload(payload diskapi.Payload) payloadLocation {
+	location := payloadLocation{l.activeNumber, l.getActiveFile().size, uint64(len(payload.Manifest)), uint64(len(payload.Shard))}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.buffer = append(append(l.buffer, payload.Manifest...), payload.Shard...)
+	return location
+}
+
+// flush writes the buffer. After an error the buffer is unchanged, and still serves reads.
+func (l *payloadLog) flush() error {
+	if len(l.buffer) == 0 {
+		return nil
+	}
+	if _, err := l.file.WriteAt(l.buffer, int64(l.writtenSize)); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.writtenSize, l.buffer = l.getActiveFile().size, l.buffer[:0]; cap(l.buffer) > maxIdleBufferSize {
+		l.buffer = nil
+	}
+	return nil
+}
+
+// sync makes the whole active file durable.
+func (l *payloadLog) sync() error {
+	if err := l.flush(); err != nil || l.syncedSize == l.writtenSize {
+		return err
+	}
+	if err := l.file.SyncData(); err != nil {
+		// A sync cannot be repeated, because Linux drops the pages that it failed to write. So this is never a mere lack of space.
+		return fmt.Errorf("sync %s: %v", l.getPath(l.activeNumber), err)
+	}
+	l.syncedSize = l.writtenSize
+	return nil
+}
+
+// rotate seals the active file, which must be synced, and starts the next.
+func (l *payloadLog) rotate() error {
+	next, err := l.fileSystem.Create(l.getPath(l.activeNumber+1), payloadWriteCategory)
+	if err != nil {
+		return err
+	}
+	if err := drive.SyncDirectory(l.fileSystem, l.directory); err != nil {
+		return errors.Join(err, next.Close())
+	}
+	if l.file != nil {
+		err = l.file.Close()
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sealActiveFile()
+	l.file, l.activeNumber, l.writtenSize, l.syncedSize = next, l.activeNumber+1, 0, 0
+	return err
+}
+
+func (l *payloadLog) sealActiveFile() {
+	if l.activeNumber != 0 {
+		l.sealedSizes[l.activeNumber], l.sealedBytes = l.writtenSize, l.sealedBytes+l.writtenSize
+	}
+}
+
+// removeFile deletes a sealed file that the index no longer lists.
+func (l *payloadLog) removeFile(number uint64) error {
+	l.mutex.Lock()
+	l.sealedBytes -= l.sealedSizes[number]
+	delete(l.sealedSizes, number)
+	l.mutex.Unlock()
+	defer l.readers.evict(number)
+	return l.fileSystem.Remove(l.getPath(number))
+}
+
+// read returns a copy of the payload at location.
+func (l *payloadLog) read(location payloadLocation) (diskapi.Payload, error) {
+	content := make([]byte, location.getSize())
+	payload := diskapi.Payload{Manifest: content[:location.manifestSize:location.manifestSize], Shard: content[location.manifestSize:]}
+	l.mutex.Lock()
+	isBuffered := location.fileNumber == l.activeNumber && location.offset >= l.writtenSize && location.offset <= l.getActiveFile().size
+	if isBuffered {
+		copy(content, l.buffer[location.offset-l.writtenSize:])
+	}
+	l.mutex.Unlock()
+	if isBuffered || len(content) == 0 {
+		return payload, nil
+	}
+	return payload, l.readers.readAt(location.fileNumber, content, int64(location.offset))
+}
+
+func (l *payloadLog) close() {
+	l.readers.close()
+	if l.file != nil {
+		_ = l.file.Close() // The journal has what is not synced.
+	}
+}
+
+// openPayloadLog checks that the files have the sizes that the index lists, removes the files that it does not
+// list, and restores the buffer from the journal's appends.
+func (d *Disk) openPayloadLog(appends []payloadAppend) error {
+	l := &d.payloads
+	err := d.scanKeyspace(keyspacePayloadFile, nil, func(key, value []byte) bool {
+		l.sealActiveFile()
+		l.activeNumber, l.writtenSize = decodeNumber(key), (&valueReader{remaining: value}).readNumber()
+		return true
+	})
+	if err != nil || l.activeNumber == 0 {
+		return err
+	}
+	for _, listed := range l.listFiles() {
+		info, err := l.fileSystem.Stat(l.getPath(listed.number))
+		if errors.Is(err, fs.ErrNotExist) || err == nil && uint64(info.Size()) < listed.size {
+			return fmt.Errorf("%w: %s is missing or has less than its %d synced bytes", errCorrupt, l.getPath(listed.number), listed.size)
+		} else if err != nil {
+			return err
+		}
+	}
+	for _, appended := range appends {
+		if (payloadFile{appended.location.fileNumber, appended.location.offset}) == l.getActiveFile() {
+			l.buffer = append(l.buffer, appended.content...)
+		}
+	}
+	if err := l.removeUnlistedFiles(); err != nil {
+		return err
+	}
+	l.syncedSize = l.writtenSize
+	l.file, err = l.fileSystem.OpenReadWrite(l.getPath(l.activeNumber), payloadWriteCategory)
+	return err
+}
+
+func (l *payloadLog) removeUnlistedFiles() error {
+	names, err := l.fileSystem.List(l.directory)
+	for _, name := range names {
+		var number uint64
+		if _, scanErr := fmt.Sscanf(name, payloadFileFormat, &number); scanErr != nil || number == l.activeNumber {
+			continue
+		}
+		if _, isListed := l.sealedSizes[number]; !isListed {
+			err = errors.Join(err, l.fileSystem.Remove(l.getPath(number)))
+		}
+	}
+	return err
+}

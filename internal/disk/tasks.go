@@ -1,0 +1,90 @@
+package disk
+
+import (
+	"fmt"
+
+	"shardwalk/internal/cluster/rpc"
+)
+
+const (
+	// maxTasks bounds the reads and shard file operations that one disk has accepted.
+	maxTasks = 4096
+	// The requests of a disk's tasks hold memory that all disks of the node share. maxTaskBytes bounds it, and
+	// maxStalledTaskBytes does so while the drive does not respond.
+	maxTaskBytes, maxStalledTaskBytes = 48 << 20, 4 << 20
+	// taskOverheadBytes is what the transport charges for a request besides its content.
+	taskOverheadBytes = 2 << 10
+)
+
+// openFileLimits divides HostOptions.OpenFilesPerDisk.
+type openFileLimits struct {
+	// tasks is the number of running tasks of either kind. Each has one file open, and on a hung drive blocks one thread.
+	tasks                int
+	payloadFiles, tables int
+}
+
+func divideOpenFiles(total int) openFileLimits {
+	// The lock, the directories, and the files that the committer, a flush, a compaction and the maintenance use.
+	const fixedCount = 16
+	limits := openFileLimits{tasks: min(total/8, 32), payloadFiles: total / 8}
+	limits.tables = total - fixedCount - 2*limits.tasks - limits.payloadFiles
+	return limits
+}
+
+// startTask runs task(nil) on its own goroutine, during which the disk stays open, or else task(err).
+func (d *Disk) startTask(task func(error)) { d.startTaskInSlots(d.readSlots, 0, task) }
+
+// startShardWrite is startTask for a write or sync of shard files, whose request holds size bytes. Reads do not queue behind these.
+func (d *Disk) startShardWrite(size int, task func(error)) {
+	d.startTaskInSlots(d.shardWriteSlots, size, task)
+}
+
+func (d *Disk) startTaskInSlots(slots chan struct{}, size int, task func(error)) {
+	count, heldBytes := d.taskCount.Load(), d.taskBytes.Load()
+	if count >= maxTasks || size > 0 && heldBytes >= maxTaskBytes || heldBytes >= maxStalledTaskBytes && d.directory.getStallDuration() >= stallThreshold {
+		task(fmt.Errorf("%w: %s has %d operations of %d bytes in progress", rpc.ErrOverloaded, d.id, count, heldBytes))
+		return
+	}
+	if err := d.acquire(); err != nil {
+		task(err)
+		return
+	}
+	d.taskCount.Add(1)
+	d.taskBytes.Add(int64(size + taskOverheadBytes))
+	go func() {
+		defer d.release()
+		defer d.taskCount.Add(-1)
+		defer d.taskBytes.Add(-int64(size + taskOverheadBytes))
+		if !d.acquireSlot(slots) {
+			task(d.getOfflineError())
+			return
+		}
+		defer func() { <-slots }()
+		growStack(0)
+		task(nil)
+	}()
+}
+
+// acquireSlot returns false if the disk goes offline first.
+func (d *Disk) acquireSlot(slots chan<- struct{}) bool {
+	select {
+	case slots <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case slots <- struct{}{}:
+		return true
+	case <-d.guard.ctx.Done():
+		return false
+	}
+}
+
+// growStack gives a new goroutine the 16 KiB stack that a Pebble read needs. The runtime would otherwise
+// double the stack several times in mid-read, and adjust every frame each time (journal/disk-engine.md).
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	return frame[index]
+}

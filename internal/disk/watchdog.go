@@ -1,0 +1,63 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// After stallThreshold in one file system call, a disk's requests may hold little memory, and no other disk waits for it.
+	stallThreshold = 2 * healthCheckInterval
+	// After abandonThreshold, the node starts or stops without the disk.
+	abandonThreshold = 5 * time.Second
+	// After hangThreshold, the disk is offline. With heartbeatChecks, an idle disk is found within 26 s.
+	hangThreshold = 20 * time.Second
+)
+
+var (
+	errHung    = errors.New("the drive does not respond")
+	errOpening = errors.New("the disk is being opened")
+)
+
+// watchDirectory takes a directory's disk offline while its drive hangs, until its supervisor ends. It makes no file
+// system call itself. It counts checks instead of reading the clock, so a pause of the process is not taken for a hang.
+func (h *Host) watchDirectory(watched *directory) {
+	for h.waitForTick(watched.stopped, healthCheckInterval) {
+		if watched.fileSystem.CheckProgress() {
+			watched.stalledCheckCount.Store(0)
+		} else if watched.stalledCheckCount.Add(1); watched.getStallDuration() == hangThreshold {
+			h.mutex.Lock()
+			if watched.disk != nil {
+				watched.disk.guard.fail(watched.checkResponsive())
+			}
+			h.recordFailureLocked(watched, watched.checkResponsive())
+			h.mutex.Unlock()
+		}
+	}
+}
+
+// getStallDuration returns a lower bound of the age of the directory's oldest file system call.
+func (d *directory) getStallDuration() time.Duration {
+	return time.Duration(d.stalledCheckCount.Load()) * healthCheckInterval
+}
+
+// checkResponsive returns an error that wraps errHung while the drive hangs.
+func (d *directory) checkResponsive() error {
+	if d.getStallDuration() < hangThreshold {
+		return nil
+	}
+	return fmt.Errorf("%w: a file system call in %s has not returned for %v; check the drive and the kernel's log", errHung, d.path, hangThreshold)
+}
+
+// waitUnlessStalled reports whether done was closed before the drive had stalled for maxStall.
+func (d *directory) waitUnlessStalled(done <-chan struct{}, maxStall time.Duration) bool {
+	for d.getStallDuration() < maxStall {
+		select {
+		case <-done:
+			return true
+		case <-time.After(healthCheckInterval / 4):
+		}
+	}
+	return false
+}
