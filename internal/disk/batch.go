@@ -79,6 +79,9 @@ func (b *batch) begin(previous *view) {
 
 // seal adds the payloads, the protocol state and the log entry, and reports whether the batch changes anything.
 func (b *batch) seal(previous *view) (hasWrites bool, err error) {
+	if b.isVoting && !previous.isVoting {
+		b.resetReservations()
+	}
 	err = b.sealPayloads()
 	if b.isStateEdited {
 		b.set(stateKey(), b.state.encode())
@@ -211,6 +214,7 @@ func (b *batch) replaceRecord(key record.Key, incoming record.Record) error {
 		b.set(b.encodeKey(keyspaceSample, key), []byte{byte(incoming.Kind)})
 	}
 	b.highest = max(b.highest, incoming.Version.Counter)
+	b.disk.reservations.noteCommit(key, incoming.Version.Counter, b.state.Floor)
 	if incoming.Kind == record.KindTombstone {
 		b.tombstones++
 		b.set(encodeTombstoneKey(key, incoming.Version.Counter), nil)

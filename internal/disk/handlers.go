@@ -15,13 +15,14 @@ import (
 // Register serves every method of diskapi on mux.
 func (h *Host) Register(mux *rpc.Mux) {
 	getPrepareDisk := func(r *diskapi.PrepareRequest) layout.DiskID { return r.Disk }
-	handleAsync(h, mux, diskapi.Probe, func(r *diskapi.ProbeRequest) layout.DiskID { return r.Disk }, (*Disk).probe)
+	handleAsync(h, mux, diskapi.Reserve, func(r *diskapi.ReserveRequest) layout.DiskID { return r.Disk }, (*Disk).reserve)
+	handleBlocking(h, mux, diskapi.InspectKey, func(r *diskapi.InspectKeyRequest) layout.DiskID { return r.Disk }, (*Disk).inspectKey)
 	handleAsync(h, mux, diskapi.Prepare, getPrepareDisk, (*Disk).prepare)
 	handleAsync(h, mux, diskapi.StorePayload, getPrepareDisk, (*Disk).storePayload)
 	handleAsync(h, mux, diskapi.Commit, func(r *diskapi.CommitRequest) layout.DiskID { return r.Disk }, (*Disk).commit)
 	handleAsync(h, mux, diskapi.WriteBack, func(r *diskapi.WriteBackRequest) layout.DiskID { return r.Disk }, (*Disk).writeBack)
 	handleBlocking(h, mux, diskapi.Read, func(r *diskapi.ReadRequest) layout.DiskID { return r.Disk }, (*Disk).read)
-	handleBlocking(h, mux, diskapi.ReadPayload, func(r *diskapi.ReadPayloadRequest) layout.DiskID { return r.Disk }, (*Disk).readPayload)
+	handleBlocking(h, mux, diskapi.ReadPayload, func(r *diskapi.ReadPayloadRequest) layout.DiskID { return r.Disk }, (*Disk).readRecentPayload)
 	handleAsync(h, mux, diskapi.WriteSegment, func(r *diskapi.WriteSegmentRequest) layout.DiskID { return r.Disk }, (*Disk).startSegmentWrite)
 	handleBlocking(h, mux, diskapi.ReadSegment, func(r *diskapi.ReadSegmentRequest) layout.DiskID { return r.Disk }, (*Disk).readSegment)
 	handleBlocking(h, mux, diskapi.Samples, func(r *diskapi.SamplesRequest) layout.DiskID { return r.Disk }, (*Disk).readSamples)

@@ -17,15 +17,6 @@ import (
 // maxRunBytes ends a scan early, whatever its limit.
 const maxRunBytes = 1 << 20
 
-func (d *Disk) probe(request *diskapi.ProbeRequest, respond func(*diskapi.StateReply, error)) {
-	current := d.view.Load()
-	if err := d.containError(current.checkVoting()); err != nil {
-		respond(nil, err)
-		return
-	}
-	respond(&diskapi.StateReply{State: current.getState(request.Key)}, nil)
-}
-
 func (d *Disk) read(request *diskapi.ReadRequest) (*diskapi.ReadReply, error) {
 	defer d.finishRead(time.Now())
 	reply := new(diskapi.ReadReply)

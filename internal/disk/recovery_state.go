@@ -34,7 +34,7 @@ func (h *Host) registerRecovery(mux *rpc.Mux) {
 func (v *view) getRecoveryStatus() *diskapi.Status {
 	status := &diskapi.Status{
 		State: v.getState(""), Head: v.getCursor(), CommitCutoff: v.state.CommitCutoff, SyncCursors: v.state.SyncCursors,
-		OrphanMarkDigest: v.state.OrphanMarkDigest, ExpiredWriteID: v.state.ExpiredWriteID,
+		ReservationCeiling: v.state.ReservationCeiling, OrphanMarkDigest: v.state.OrphanMarkDigest, ExpiredWriteID: v.state.ExpiredWriteID,
 		TombstoneCount: v.tombstones, MissingPayloadCount: v.missingPayloadCount, MayLackPrepares: v.state.MayLackPrepares,
 	}
 	if status.SyncCursors == nil {

@@ -24,6 +24,8 @@ type protocolState struct {
 	// Floor is the purge floor, and CommitCutoff the counter at or below which client commits are refused.
 	Floor        uint64
 	CommitCutoff uint64 `json:"Fence"`
+	// ReservationCeiling is at least every counter whose reservation the disk has confirmed.
+	ReservationCeiling uint64
 	// SyncCursors, OrphanMarkDigest and ExpiredWriteID are those of diskapi.Status.
 	SyncCursors      []diskapi.Cursor
 	OrphanMarkDigest uint64 `json:"WriteFenceDigest"`

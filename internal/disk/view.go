@@ -31,7 +31,7 @@ type view struct {
 func (v *view) getState(key record.Key) diskapi.State {
 	state := diskapi.State{
 		KnownBoots: v.state.KnownBoots, IsVoting: v.isVoting, WasComplete: v.state.WasComplete,
-		Floor: v.state.Floor, Highest: max(v.highest, v.state.CommitCutoff, v.state.Floor),
+		Floor: v.state.Floor, Highest: record.RoundUpCounter(max(v.highest, v.getCommitCutoff())),
 	}
 	if len(v.bucketFences) > 0 && len(key) >= record.KeyPrefixSize {
 		state.BucketFence = v.bucketFences[key.Bucket()]

@@ -78,7 +78,7 @@ func (b *batch) applyCommit(request *diskapi.CommitRequest) error {
 		return err
 	}
 	version := request.Record.Version
-	if limit := max(b.state.CommitCutoff, b.state.Floor); version.Counter <= limit {
+	if limit := b.getCommitCutoff(); version.Counter <= limit {
 		return fmt.Errorf("%w: version %d is not above the commit cutoff %d", diskapi.ErrCommitTooLate, version.Counter, limit)
 	}
 	if b.isWriteMarked(version.WriteID) {
@@ -158,13 +158,19 @@ func (d *Disk) acceptPayload(request *diskapi.PrepareRequest, requiresCoverage b
 		return
 	}
 	enqueue := func(missingSegments []uint32) {
+		var prior priorActivity
+		hasProposal := request.Proposal != diskapi.Proposal{}
 		d.enqueue(mutation{
 			size: size,
 			apply: func(b *batch) error {
 				if err := b.checkPayloadSpace(); err != nil {
 					return err
 				}
-				return apply(b, request, len(missingSegments) > 0)
+				err := apply(b, request, len(missingSegments) > 0)
+				if err == nil && hasProposal {
+					prior = b.reservePrepared(request)
+				}
+				return err
 			},
 			finish: func(synced *view, err error) {
 				if len(request.Segments) > 0 {
@@ -174,7 +180,11 @@ func (d *Disk) acceptPayload(request *diskapi.PrepareRequest, requiresCoverage b
 					respond(nil, err)
 					return
 				}
-				respond(&diskapi.PrepareReply{State: synced.getState(request.Key), MissingSegments: missingSegments}, nil)
+				reply := &diskapi.PrepareReply{State: synced.getState(request.Key), MissingSegments: missingSegments}
+				if hasProposal {
+					reply.Reservation = d.describeReservation(prior, synced)
+				}
+				respond(reply, nil)
 			},
 		})
 	}

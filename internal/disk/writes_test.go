@@ -88,7 +88,7 @@ func TestAcceptanceRulesSurvivePowerLoss(t *testing.T) {
 	})
 	f.restartAfterPowerLoss(memory)
 
-	state := mustCall(f, diskapi.Probe, diskapi.ProbeRequest{Key: prepared.key}).State
+	state := mustCall(f, diskapi.Reserve, diskapi.ReserveRequest{Key: prepared.key}).State
 	requireEqual(t, "floor, highest and bucket fence", [3]uint64{state.Floor, state.Highest, state.BucketFence}, [3]uint64{10, 40, 3})
 	for _, refused := range []struct {
 		written    testWrite

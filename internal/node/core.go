@@ -84,7 +84,8 @@ func NewCore(options CoreOptions) (*Core, error) {
 	disks.Register(options.Mux)
 	core := &Core{Disks: disks, Client: quorum.NewClient(options.Layout, options.Transport, options.Now), node: options.Node}
 	core.lifetime, core.cancel = context.WithCancel(context.Background())
-	relay.Register(options.Mux, options.Layout, options.Transport)
+	core.Client.Node = options.Node
+	relay.Register(options.Mux, options.Layout, options.Node, options.Transport)
 	if !settings.Storage.DirectWrites {
 		core.Client.Relay = relay.NewClient(options.Layout, options.Node, options.Transport)
 	}

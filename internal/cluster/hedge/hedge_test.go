@@ -31,9 +31,9 @@ func startNodes(t *testing.T, behaviors [3]behavior) *hedge.Policy {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // Calls in flight reach their timeouts.
 	for _, node := range nodes {
 		mux := new(rpc.Mux)
-		diskapi.Probe.Handle(mux, func(context.Context, *diskapi.ProbeRequest) (*diskapi.StateReply, error) {
+		diskapi.Reserve.Handle(mux, func(context.Context, *diskapi.ReserveRequest) (*diskapi.ReserveReply, error) {
 			time.Sleep(behaviors[node].latency)
-			return &diskapi.StateReply{State: diskapi.State{Highest: uint64(node)}}, behaviors[node].err
+			return &diskapi.ReserveReply{State: diskapi.State{Highest: uint64(node)}}, behaviors[node].err
 		})
 		network.Attach(node, mux)
 		if behaviors[node].isPaused {
@@ -67,7 +67,7 @@ func TestCallSelectsTheNextNode(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 4*minDelay)
 				defer cancel()
 				startTime := time.Now()
-				reply, err := hedge.Call(ctx, startNodes(t, test.behaviors), diskapi.Probe, nodes, &diskapi.ProbeRequest{})
+				reply, err := hedge.Call(ctx, startNodes(t, test.behaviors), diskapi.Reserve, nodes, &diskapi.ReserveRequest{})
 				if !errors.Is(err, test.expectedErr) || err == nil && reply.State.Highest != test.expectedNode {
 					t.Fatalf("reply=%+v, err=%v, expected node %d and error %v", reply, err, test.expectedNode, test.expectedErr)
 				}

@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple wireDiskID State StateReply EmptyReply ProbeRequest Payload Segment SegmentID PrepareRequest PrepareReply CommitRequest
+//msgp:tuple wireDiskID State StateReply EmptyReply Payload Segment SegmentID PrepareRequest PrepareReply CommitRequest
 //msgp:tuple ReadRequest ReadReply ReadPayloadRequest WriteBackItem WriteBackRequest WriteBackReply WriteSegmentRequest
 //msgp:tuple ReadSegmentRequest ReadSegmentReply ScanRequest ScanResult ScanReply Cursor DiskCursor ChangesRequest Change
 //msgp:tuple ChangesResult ChangesReply SamplesRequest Sample SamplesReply Failure
@@ -38,6 +38,7 @@ type State struct {
 	WasComplete bool
 	Floor       uint64
 	// Highest is at least the highest version counter that the disk has ever committed, and at least its commit cutoff and floor.
+	// It is even, and so are the cutoffs that derive from it: the counter above a cutoff belongs to rewrites.
 	Highest uint64
 	// BucketFence is the highest fenced generation of the request key's bucket, or zero.
 	BucketFence uint64
@@ -64,12 +65,6 @@ func (f Failure) Err() error {
 		return nil
 	}
 	return &rpc.Error{Code: f.Code, Message: f.Message}
-}
-
-// ProbeRequest asks for the State that applies to Key.
-type ProbeRequest struct {
-	Disk layout.DiskID
-	Key  record.Key
 }
 
 // SegmentID names a shard file on a disk.
@@ -103,6 +98,8 @@ type PrepareRequest struct {
 	Payload Payload
 	// Segments lists the payload's shard files. The disk deletes other files of the write id after the commit.
 	Segments []Segment
+	// Proposal is applied as by Reserve, unless it is zero.
+	Proposal Proposal
 }
 
 // PrepareReply confirms a synced payload.
@@ -111,6 +108,8 @@ type PrepareReply struct {
 	// MissingSegments has the Index of each listed segment that the disk does not hold in full.
 	// If such a write commits, the disk reports its payload as in need of healing.
 	MissingSegments []uint32
+	// Reservation is set if the request has a Proposal.
+	Reservation Reservation
 }
 
 // CommitRequest commits a client's write.
@@ -157,6 +156,8 @@ type ReadReply struct {
 type ReadPayloadRequest struct {
 	Disk    layout.DiskID
 	WriteID record.WriteID
+	// AllowsOverwritten accepts a copy in memory, which the disk may no longer store.
+	AllowsOverwritten bool
 }
 
 // WriteBackItem is a record and the evidence for it.

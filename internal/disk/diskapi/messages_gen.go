@@ -684,8 +684,8 @@ func (z *Payload) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.State.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "State")
@@ -694,6 +694,11 @@ func (z *PrepareReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.MissingSegments)))
 	for za0001 := range z.MissingSegments {
 		o = msgp.AppendUint32(o, z.MissingSegments[za0001])
+	}
+	o, err = z.Reservation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reservation")
+		return
 	}
 	return
 }
@@ -706,8 +711,8 @@ func (z *PrepareReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.State.UnmarshalMsg(bts)
@@ -733,21 +738,26 @@ func (z *PrepareReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	bts, err = z.Reservation.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reservation")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PrepareReply) Msgsize() (s int) {
-	s = 1 + z.State.Msgsize() + msgp.ArrayHeaderSize + (len(z.MissingSegments) * (msgp.Uint32Size))
+	s = 1 + z.State.Msgsize() + msgp.ArrayHeaderSize + (len(z.MissingSegments) * (msgp.Uint32Size)) + z.Reservation.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -771,6 +781,11 @@ func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.Proposal.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Proposal")
+		return
+	}
 	return
 }
 
@@ -782,8 +797,8 @@ func (z *PrepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
@@ -843,6 +858,11 @@ func (z *PrepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	bts, err = z.Proposal.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Proposal")
+		return
+	}
 	o = bts
 	return
 }
@@ -853,64 +873,15 @@ func (z *PrepareRequest) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ProbeRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Disk")
-		return
-	}
-	o = msgp.AppendString(o, string(z.Key))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Disk")
-		return
-	}
-	{
-		var zb0002 string
-		zb0002, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Key")
-			return
-		}
-		z.Key = record.Key(zb0002)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ProbeRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.StringPrefixSize + len(string(z.Key))
+	s += z.Proposal.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadPayloadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -921,6 +892,7 @@ func (z *ReadPayloadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "WriteID")
 		return
 	}
+	o = msgp.AppendBool(o, z.AllowsOverwritten)
 	return
 }
 
@@ -932,8 +904,8 @@ func (z *ReadPayloadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
@@ -946,13 +918,18 @@ func (z *ReadPayloadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "WriteID")
 		return
 	}
+	z.AllowsOverwritten, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AllowsOverwritten")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadPayloadRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + (*wireWriteID)(&z.WriteID).Msgsize()
+	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + (*wireWriteID)(&z.WriteID).Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -13,10 +13,12 @@ const (
 	bulkTimeout = 30 * time.Second
 )
 
-// The methods. Probe, Prepare, Commit, Read, WriteBack and Scan fail with ErrNotVoting unless the disk votes.
+// The methods. Reserve, InspectKey, Prepare, Commit, Read, WriteBack and Scan fail with ErrNotVoting unless the disk votes.
 var (
-	// Probe is the prepare of a record without a payload. It stores nothing.
-	Probe = rpc.Method[ProbeRequest, StateReply]{ID: 1, Timeout: callTimeout}
+	// Reserve reserves a version counter for a key. It is the first phase of a write without a payload.
+	Reserve = rpc.Method[ReserveRequest, ReserveReply]{ID: 1, Timeout: callTimeout}
+	// InspectKey reports the committed and the pending writes of a key.
+	InspectKey = rpc.Method[InspectKeyRequest, InspectKeyReply]{ID: 30, Timeout: callTimeout}
 	// Prepare syncs a payload, invisible, under its write id. It may be repeated before the commit, and then replaces the payload.
 	Prepare = rpc.Method[PrepareRequest, PrepareReply]{ID: 2, Timeout: bulkTimeout}
 	// Commit stores a client's record unless the disk has a higher version; either way it succeeds.

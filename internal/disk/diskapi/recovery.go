@@ -62,6 +62,8 @@ type Status struct {
 	Head Cursor
 	// CommitCutoff is the version counter at or below which client commits are refused.
 	CommitCutoff uint64
+	// ReservationCeiling is at least every counter that the disk has reserved. A catch-up adopts it as a highest version (I10).
+	ReservationCeiling uint64
 	// SyncCursors has, for each disk index, a cursor of that disk through which this one has every change
 	// or a higher version. An unknown cursor is zero.
 	SyncCursors []Cursor

@@ -894,8 +894,8 @@ func (z *ReopenRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.State.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "State")
@@ -907,6 +907,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.CommitCutoff)
+	o = msgp.AppendUint64(o, z.ReservationCeiling)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SyncCursors)))
 	for za0001 := range z.SyncCursors {
 		o, err = z.SyncCursors[za0001].MarshalMsg(o)
@@ -935,8 +936,8 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.State.UnmarshalMsg(bts)
@@ -952,6 +953,11 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.CommitCutoff, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "CommitCutoff")
+		return
+	}
+	z.ReservationCeiling, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReservationCeiling")
 		return
 	}
 	var zb0002 uint32
@@ -1003,7 +1009,7 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + z.State.Msgsize() + z.Head.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.State.Msgsize() + z.Head.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.SyncCursors {
 		s += z.SyncCursors[za0001].Msgsize()
 	}

@@ -26,13 +26,18 @@ type Client struct {
 	ReadHealth, WriteHealth *Health
 	// Relay, if set, carries small writes.
 	Relay *relay.Client
+	// Node makes the counters of this client differ from those of every other node's.
+	Node layout.NodeIndex
+
+	reserveHealth *Health
+	clock         counterClock
 }
 
 // NewClient returns a client for the cluster.
 func NewClient(cluster *layout.Layout, transport rpc.Transport, now func() time.Time) *Client {
 	return &Client{
 		Layout: cluster, Transport: transport, Now: now,
-		ReadHealth: NewHealth(cluster, transport), WriteHealth: NewHealth(cluster, transport),
+		ReadHealth: NewHealth(cluster, transport), WriteHealth: NewHealth(cluster, transport), reserveHealth: NewHealth(cluster, transport),
 	}
 }
 

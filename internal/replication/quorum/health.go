@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	firstProbeInterval = 100 * time.Millisecond
-	// maxPenalty caps the probe interval at firstProbeInterval << maxPenalty.
+	firstTrialInterval = 100 * time.Millisecond
+	// maxPenalty caps the trial interval at firstTrialInterval << maxPenalty.
 	maxPenalty = 5
 	// toleratedPenalty has no effect: on a busy machine, any disk is late now and then.
 	toleratedPenalty = 1
@@ -31,8 +31,8 @@ type Health struct {
 type diskHealth struct {
 	// penalty rises with each late or failed call and falls with each timely one. Zero is healthy.
 	penalty atomic.Int32
-	// nextProbe is the time since origin after which a penalized disk is tried again.
-	nextProbe atomic.Int64
+	// nextTrial is the time since origin after which a penalized disk is tried again.
+	nextTrial atomic.Int64
 }
 
 // NewHealth returns a tracker in which every disk is healthy.
@@ -53,14 +53,14 @@ func (h *Health) RecordLate(disk layout.DiskID) {
 	health := h.getDisk(disk)
 	penalty := min(health.penalty.Load()+1, maxPenalty)
 	health.penalty.Store(penalty)
-	health.nextProbe.Store(int64(time.Since(h.origin) + firstProbeInterval<<penalty))
+	health.nextTrial.Store(int64(time.Since(h.origin) + firstTrialInterval<<penalty))
 }
 
 // RecordTimely notes a call that succeeded about as quickly as on the set's other disks.
 func (h *Health) RecordTimely(disk layout.DiskID) {
 	if health := h.getDisk(disk); health.penalty.Load() != 0 {
 		health.penalty.Store(health.penalty.Load() / 2)
-		health.nextProbe.Store(0)
+		health.nextTrial.Store(0)
 	}
 }
 
@@ -87,8 +87,8 @@ func (h *Health) GetHealthy(set layout.SetIndex) layout.DiskMask {
 }
 
 // SelectDisks returns the Q least penalized disks, preferring those that follow index offset (modulo N),
-// and the other penalized disks that are due for a probe. A probe is sent but never waited for.
-func (h *Health) SelectDisks(set layout.SetIndex, offset int) (selected, probes layout.DiskMask) {
+// and the other penalized disks that are due for a trial call. A trial is sent but never waited for.
+func (h *Health) SelectDisks(set layout.SetIndex, offset int) (selected, trials layout.DiskMask) {
 	setSize := h.layout.SetSize()
 	var penalties [layout.MaxSetSize]int
 	for index := range setSize {
@@ -104,10 +104,10 @@ func (h *Health) SelectDisks(set layout.SetIndex, offset int) (selected, probes 
 	for index := range (h.layout.AllDisks() &^ selected).All() {
 		if penalty := penalties[index]; penalty != 0 && penalty <= maxPenalty {
 			health, now := h.getDisk(layout.DiskID{Set: set, Index: index}), time.Since(h.origin)
-			if due := health.nextProbe.Load(); due <= int64(now) && health.nextProbe.CompareAndSwap(due, int64(now+firstProbeInterval<<penalty)) {
-				probes = probes.With(index)
+			if due := health.nextTrial.Load(); due <= int64(now) && health.nextTrial.CompareAndSwap(due, int64(now+firstTrialInterval<<penalty)) {
+				trials = trials.With(index)
 			}
 		}
 	}
-	return selected, probes
+	return selected, trials
 }

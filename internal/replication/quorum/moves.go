@@ -77,7 +77,7 @@ func (w *Write) retryAfterMove(ctx context.Context, cause error) *Write {
 		return nil
 	}
 	next := w.Restart()
-	if next.failure == nil && w.counter != 0 {
+	if next.failure == nil && w.request.counter != 0 {
 		next.failure = cause
 	}
 	return next

@@ -13,7 +13,7 @@ import (
 	"shardwalk/internal/replication/quorum"
 )
 
-var target = quorum.Target{Key: record.NewKey(record.SpaceBucket, 0, "key")}
+var target = quorum.Target{Key: record.NewKey(record.SpaceObject, 1, "key")}
 
 func runOnSet(t *testing.T, test func(*testing.T, *disktest.Cluster, *quorum.Client)) {
 	synctest.Test(t, func(t *testing.T) {

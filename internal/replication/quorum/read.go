@@ -71,8 +71,8 @@ func (c *Client) collectReads(ctx context.Context, set layout.SetIndex, key reco
 	if detail != diskapi.DetailShard {
 		offset = int(c.Layout.HashName(0, string(key)) % layout.MaxSetSize)
 	}
-	selected, probes := c.ReadHealth.SelectDisks(set, offset)
-	return reads.run(ctx, selected|probes)
+	selected, trials := c.ReadHealth.SelectDisks(set, offset)
+	return reads.run(ctx, selected|trials)
 }
 
 func (c *Client) resolveReads(ctx context.Context, set layout.SetIndex, key record.Key, replies *Replies[diskapi.ReadReply]) (*ReadResult, error) {

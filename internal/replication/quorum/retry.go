@@ -35,8 +35,8 @@ func (c *Client) isTransient(ctx context.Context, set layout.SetIndex, err error
 // observer (I2).
 func (w *Write) Restart() *Write {
 	next := w.client.BeginWrite(w.target)
-	next.moves = w.moves
-	if next.counter, next.failure = w.counter, w.failure; w.counter != 0 {
+	next.request, next.failure, next.moves = w.request, w.failure, w.moves
+	if w.request.counter != 0 {
 		next.ID = w.ID
 		binary.BigEndian.PutUint64(next.ID[8:], binary.BigEndian.Uint64(w.ID[8:])+1)
 	}

@@ -49,23 +49,27 @@ type Replies[Reply any] struct {
 	Disks  layout.DiskMask
 	ByDisk [layout.MaxSetSize]*Reply
 	// BucketFence is the highest State.BucketFence of the replies.
-	BucketFence uint64
-	highest     uint64
-	boots       BootTally
+	BucketFence    uint64
+	highest, floor uint64
+	boots          BootTally
 }
 
 func (r *Replies[Reply]) add(disk layout.DiskIndex, reply *Reply, state *diskapi.State) {
 	r.ByDisk[disk] = reply
 	r.boots.Add(disk, state)
-	r.Disks, r.BucketFence, r.highest = r.boots.GetCurrent(), max(r.BucketFence, state.BucketFence), max(r.highest, state.Highest)
+	r.Disks, r.BucketFence = r.boots.GetCurrent(), max(r.BucketFence, state.BucketFence)
+	r.highest, r.floor = max(r.highest, state.Highest), max(r.floor, state.Floor)
 }
 
-// tryRelay sends all N requests through a relay. It returns nil unless that yields a quorum.
-func tryRelay[Request, Reply any](ctx context.Context, client *Client, set layout.SetIndex, method rpc.Method[Request, Reply],
+// tryRelay sends all N requests through route, which may be nil. It returns nil unless that yields a quorum.
+func tryRelay[Request, Reply any](ctx context.Context, client *Client, route *relay.Route, method rpc.Method[Request, Reply],
 	build func(layout.DiskID) *Request, getState func(*Reply) *diskapi.State,
 ) *Replies[Reply] {
+	if route == nil {
+		return nil
+	}
 	replies := new(Replies[Reply])
-	relay.Send(ctx, client.Relay, set, method, build, func(disk layout.DiskIndex, reply *Reply) { replies.add(disk, reply, getState(reply)) })
+	relay.Send(ctx, route, method, build, func(disk layout.DiskIndex, reply *Reply) { replies.add(disk, reply, getState(reply)) })
 	if replies.Disks.Count() < client.Layout.Quorum() {
 		return nil
 	}

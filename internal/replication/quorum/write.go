@@ -2,13 +2,17 @@ package quorum
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/relay"
 )
 
 const (
@@ -24,9 +28,12 @@ type Target struct {
 	// BucketGeneration, if not zero, makes the write fail once that generation of the key's bucket is fenced.
 	// An error that matches diskapi.ErrBucketFenced and not ErrNoQuorum means that nothing was committed.
 	BucketGeneration uint64
+	// Rewrite is nil for an ordinary write.
+	Rewrite *Rewrite
 }
 
 // WriteRecord writes a tombstone (value is ignored) or a KindValue record, and returns its version.
+// That is zero if the write succeeded without a commit, because a concurrent one had replaced it.
 func (c *Client) WriteRecord(ctx context.Context, target Target, kind record.Kind, value []byte) (record.Version, error) {
 	for write := c.BeginWrite(target); ; {
 		version, err := write.writeRecord(ctx, kind, value)
@@ -40,37 +47,29 @@ func (c *Client) WriteRecord(ctx context.Context, target Target, kind record.Kin
 }
 
 func (w *Write) writeRecord(ctx context.Context, kind record.Kind, value []byte) (record.Version, error) {
-	replies, err := w.probe(ctx)
+	proposal, err := w.newFirstProposal(ctx)
 	if err != nil {
 		return record.Version{}, err
 	}
-	if err := w.target.checkFence(replies.BucketFence); err != nil {
+	w.route = w.client.Relay.SelectRoute(w.target.Set)
+	if w.reserved, err = w.client.reserve(ctx, w.route, w.target, proposal); err != nil {
 		return record.Version{}, err
 	}
 	if kind != record.KindValue {
 		value = nil
 	}
-	w.highest = replies.highest
 	return w.commitRecord(ctx, diskapi.CommitRequest{Record: record.Record{Kind: kind, Value: value}}, nil)
 }
 
-func (w *Write) probe(ctx context.Context) (*Replies[diskapi.StateReply], error) {
-	client, set := w.client, w.target.Set
-	build := func(disk layout.DiskID) *diskapi.ProbeRequest {
-		return &diskapi.ProbeRequest{Disk: disk, Key: w.target.Key}
+// newFirstProposal returns the proposal of the attempt's first phase.
+func (w *Write) newFirstProposal(ctx context.Context) (diskapi.Proposal, error) {
+	switch {
+	case w.target.Rewrite != nil:
+		return w.newProposal(ctx, 0)
+	case w.request.counter != 0 || w.target.Key.Space() == record.SpaceMarker:
+		return diskapi.Proposal{}, nil
 	}
-	if replies := tryRelay(ctx, client, set, diskapi.Probe, build, getReplyState); replies != nil {
-		w.isRelayed = true
-		return replies, nil
-	}
-	probes := round[diskapi.StateReply]{
-		client: client, set: set, operation: "prepare", health: client.ReadHealth, slack: readSlack, getState: getReplyState,
-		send: func(disk layout.DiskID, done func(*diskapi.StateReply, error)) {
-			diskapi.Probe.Start(client.Transport, client.Layout.GetNode(disk), build(disk), done)
-		},
-	}
-	selected, extra := client.ReadHealth.SelectDisks(set, int(w.ID[len(w.ID)-1]))
-	return probes.run(ctx, selected|extra)
+	return w.newProposal(ctx, w.takeCounter())
 }
 
 func getPrepareState(reply *diskapi.PrepareReply) *diskapi.State { return &reply.State }
@@ -87,16 +86,16 @@ func (t Target) checkFence(fence uint64) error {
 // Write is one attempt to write an object: one call of Prepare, then at most one of Commit.
 // An abandoned Write leaves prepares that the orphan clean-up removes.
 type Write struct {
-	ID     record.WriteID
-	client *Client
-	target Target
-	// highest and prepared are set by Prepare.
-	highest  uint64
-	prepared *Replies[diskapi.PrepareReply]
-	// isRelayed sends the commit through the relay too, whose connections deliver it after each disk's prepare.
-	isRelayed bool
-	// counter is that of the request's version, or zero until one of its attempts commits.
-	counter uint64
+	ID      record.WriteID
+	client  *Client
+	target  Target
+	request *request
+	// reserved, prepared and buildPrepare are set by the first phase.
+	reserved     reservation
+	prepared     *Replies[diskapi.PrepareReply]
+	buildPrepare func(layout.DiskID) *diskapi.PrepareRequest
+	// route is nil if the attempt sends its requests directly.
+	route *relay.Route
 	// failure is the error after which the request was retried.
 	failure error
 	// placement is the one with which the attempt began. moves is shared by the attempts of a request.
@@ -110,11 +109,35 @@ type Write struct {
 	deferredCommits map[layout.DiskIndex]func()
 }
 
+// request is the state that the attempts of one write share.
+type request struct {
+	// id is that of diskapi.Proposal. It is zero unless I10 applies to the key.
+	id uint64
+	// counter is that of the request's version, or zero until one of its attempts sends a commit.
+	counter uint64
+	// priorCounter is at least the counter of every write that had ended when the request began. It is nil until a quorum has replied.
+	priorCounter atomic.Pointer[uint64]
+}
+
+func newRequestID() uint64 { return rand.Uint64() | 1 }
+
+func (r *request) notePriorCounter(seen reservation) {
+	r.priorCounter.CompareAndSwap(nil, new(max(seen.keyHighest, seen.commitCutoff)))
+}
+
+func (r *request) getPriorCounter() uint64 { return *r.priorCounter.Load() }
+
 // BeginWrite returns a write with a new id. If a move has replaced the target's set, it goes to the key's new set.
 func (c *Client) BeginWrite(target Target) *Write {
 	placement := c.Layout.GetPlacement()
 	target.Set = c.relocateKey(placement, target.Set, target.Key)
-	return &Write{ID: record.NewWriteID(c.Now()), client: c, target: target, placement: placement}
+	write := &Write{ID: record.NewWriteID(c.Now()), client: c, target: target, placement: placement, request: new(request)}
+	if rewrite := target.Rewrite; rewrite != nil {
+		write.ID, write.request.id = rewrite.newWriteID(c.Now()), rewrite.requestID
+	} else if target.isGuarded() {
+		write.request.id = newRequestID()
+	}
+	return write
 }
 
 // GetTarget returns the key and the set of this attempt.
@@ -122,9 +145,13 @@ func (w *Write) GetTarget() Target { return w.target }
 
 // Prepare sends each disk the payload and segments that build returns for it. It returns once shardCount
 // disks have synced them, or else once a quorum has and the others have failed or are late; the caller
-// checks the replies against I1. build is called before Prepare returns, and its buffers are not retained.
+// checks the replies against I1. build may be called again until Commit returns, and its buffers are not retained.
 func (w *Write) Prepare(ctx context.Context, shardCount int, build func(layout.DiskIndex) (diskapi.Payload, []diskapi.Segment)) (*Replies[diskapi.PrepareReply], error) {
-	request := &diskapi.PrepareRequest{Key: w.target.Key, WriteID: w.ID}
+	proposal, err := w.newFirstProposal(ctx)
+	if err != nil {
+		return nil, err
+	}
+	request := &diskapi.PrepareRequest{Key: w.target.Key, WriteID: w.ID, Proposal: proposal}
 	buildRequest := func(disk layout.DiskID) *diskapi.PrepareRequest {
 		request.Disk = disk
 		request.Payload, request.Segments = build(disk.Index)
@@ -133,10 +160,11 @@ func (w *Write) Prepare(ctx context.Context, shardCount int, build func(layout.D
 	var replies *Replies[diskapi.PrepareReply]
 	_, segments := build(0)
 	if len(segments) == 0 && shardCount <= w.client.Layout.Quorum() {
-		replies = tryRelay(ctx, w.client, w.target.Set, diskapi.Prepare, buildRequest, getPrepareState)
+		w.route = w.client.Relay.SelectRoute(w.target.Set)
+		replies = tryRelay(ctx, w.client, w.route, diskapi.Prepare, buildRequest, getPrepareState)
 	}
-	if w.isRelayed = replies != nil; !w.isRelayed {
-		var err error
+	if replies == nil {
+		w.route = nil
 		if replies, err = w.prepareDirectly(ctx, shardCount, segments, buildRequest); err != nil {
 			return nil, err
 		}
@@ -144,7 +172,8 @@ func (w *Write) Prepare(ctx context.Context, shardCount int, build func(layout.D
 	if err := w.target.checkFence(replies.BucketFence); err != nil {
 		return nil, err
 	}
-	w.prepared, w.highest = replies, replies.highest
+	w.prepared, w.buildPrepare = replies, buildRequest
+	w.reserved = summarizeReservation(w.client, proposal.Counter, replies, func(reply *diskapi.PrepareReply) *diskapi.Reservation { return &reply.Reservation })
 	return replies, nil
 }
 
@@ -219,6 +248,27 @@ func (w *Write) Commit(ctx context.Context, summary record.Summary, shardCount i
 	}, hasShards)
 }
 
+// fixCounter sets the counter of the attempt's commit. Once a commit has been sent, some disk may hold it, so an
+// ordinary write keeps its counter (I2) and cannot be refused any more.
+func (w *Write) fixCounter(ctx context.Context) (err error) {
+	w.request.notePriorCounter(w.reserved)
+	counter, isFirstCommit := w.request.counter, w.request.counter == 0
+	if w.target.Rewrite != nil {
+		if counter, err = w.chooseRewriteCounter(ctx, w.reserved); err == nil && counter != w.request.counter {
+			err = w.confirmClient(ctx, w.reserved)
+		}
+	} else if isFirstCommit {
+		counter, err = w.chooseCounter(ctx, w.reserved)
+	}
+	if errors.Is(err, ErrOvertaken) && isFirstCommit {
+		return w.waitForSuccessor(ctx, err)
+	}
+	if err == nil {
+		w.request.counter = counter
+	}
+	return err
+}
+
 // commitRecord adds the target and a version to template, and sends it to every disk.
 func (w *Write) commitRecord(ctx context.Context, template diskapi.CommitRequest, hasShards func(*Replies[diskapi.StateReply]) bool) (record.Version, error) {
 	if err := ctx.Err(); err != nil {
@@ -226,17 +276,25 @@ func (w *Write) commitRecord(ctx context.Context, template diskapi.CommitRequest
 	}
 	client := w.client
 	template.Key, template.BucketGeneration = w.target.Key, w.target.BucketGeneration
-	if w.counter == 0 {
-		w.counter = max(uint64(max(client.Now().UnixMicro(), 0)), w.highest+1)
+	if err := w.fixCounter(ctx); errors.Is(err, errSuperseded) {
+		return record.Version{}, nil
+	} else if err != nil {
+		return record.Version{}, err
 	}
-	template.Record.Version = record.Version{Counter: w.counter, WriteID: w.ID}
+	template.Record.Version = record.Version{Counter: w.request.counter, WriteID: w.ID}
 	buildShared := func(disk layout.DiskID) *diskapi.CommitRequest {
 		template.Disk = disk
 		return &template
 	}
 	// The fallback below repeats the same version, so the request still commits under one version only (I2).
-	if w.isRelayed && hasShards == nil && tryRelay(ctx, client, w.target.Set, diskapi.Commit, buildShared, getReplyState) != nil {
+	if tryRelay(ctx, client, w.route, diskapi.Commit, buildShared, getReplyState) != nil {
 		return template.Record.Version, nil
+	}
+	if w.route != nil && w.buildPrepare != nil {
+		// The quorum that this node reaches may differ from the one that the relay reached, and a commit needs its payload.
+		if _, err := w.prepareDirectly(ctx, template.ShardCount, nil, w.buildPrepare); err != nil {
+			return record.Version{}, err
+		}
 	}
 	commits := round[diskapi.StateReply]{
 		client: client, set: w.target.Set, operation: "commit", health: client.WriteHealth, slack: writeSlack,

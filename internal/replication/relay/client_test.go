@@ -13,12 +13,12 @@ import (
 )
 
 func TestSendWithPausedRelays(t *testing.T) {
-	const setSize, parity = 16, 4
+	const setSize, parity, timeout = 16, 4, 2 * time.Second
 	for name, test := range map[string]struct {
 		groupCount, pausedCount, expectedReplyCount int
 	}{
 		"healthy":                            {1, 0, setSize - parity},
-		"narrow cluster leaves it to direct": {1, 1, 0},
+		"narrow cluster uses the next relay": {1, 1, setSize - parity},
 		"wide cluster uses the next relay":   {9, 1, setSize - parity},
 		"wide cluster uses the last relay":   {9, parity, setSize - parity},
 		"wide cluster without any relay":     {9, parity + 1, 0},
@@ -33,11 +33,11 @@ func TestSendWithPausedRelays(t *testing.T) {
 				network := rpctest.NewNetwork(1)
 				for _, node := range cluster.GetPlacement().Groups()[0].Nodes {
 					mux := new(rpc.Mux)
-					diskapi.Probe.HandleInline(mux, func(_ *diskapi.ProbeRequest, respond func(*diskapi.StateReply, error)) {
-						respond(&diskapi.StateReply{}, nil)
+					diskapi.Reserve.HandleInline(mux, func(_ *diskapi.ReserveRequest, respond func(*diskapi.ReserveReply, error)) {
+						respond(&diskapi.ReserveReply{}, nil)
 					})
 					endpoint := network.NewEndpoint(node)
-					Register(mux, cluster, endpoint)
+					Register(mux, cluster, node, endpoint)
 					endpoint.Serve(mux)
 					defer network.Detach(node)
 				}
@@ -47,11 +47,11 @@ func TestSendWithPausedRelays(t *testing.T) {
 					network.Pause(client.getCandidates().relays[0][rank].node)
 				}
 				startTime, replyCount := time.Now(), 0
-				Send(t.Context(), client, 0, diskapi.Probe,
-					func(disk layout.DiskID) *diskapi.ProbeRequest { return &diskapi.ProbeRequest{Disk: disk} },
-					func(layout.DiskIndex, *diskapi.StateReply) { replyCount++ })
-				if elapsed := time.Since(startTime); replyCount != test.expectedReplyCount || elapsed > wideTimeout {
-					t.Errorf("replyCount=%d after %s, expected %d within %s", replyCount, elapsed, test.expectedReplyCount, wideTimeout)
+				Send(t.Context(), client.SelectRoute(0), diskapi.Reserve,
+					func(disk layout.DiskID) *diskapi.ReserveRequest { return &diskapi.ReserveRequest{Disk: disk} },
+					func(layout.DiskIndex, *diskapi.ReserveReply) { replyCount++ })
+				if elapsed := time.Since(startTime); replyCount != test.expectedReplyCount || elapsed > timeout {
+					t.Errorf("replyCount=%d after %s, expected %d within %s", replyCount, elapsed, test.expectedReplyCount, timeout)
 				}
 			})
 		})

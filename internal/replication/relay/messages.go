@@ -12,6 +12,7 @@ import (
 //msgp:tuple fanOutRequest fanOutReply
 //msgp:replace layout.SetIndex with:uint16
 //msgp:replace layout.DiskIndex with:uint8
+//msgp:replace layout.NodeIndex with:uint16
 //msgp:replace rpc.MethodID with:uint16
 
 var fanOutMethod = rpc.Method[fanOutRequest, fanOutReply]{ID: 74, Timeout: 5 * time.Second}
@@ -25,8 +26,9 @@ type fanOutRequest struct {
 	Sizes    []uint32
 }
 
-// fanOutReply holds the first Q successful replies, or all if there are fewer.
+// fanOutReply holds the first Q successful replies, or fewer if only failed disks and suspect nodes remain.
 type fanOutReply struct {
+	Relay layout.NodeIndex
 	// Replies are concatenated in the order of Disks.
 	Replies []byte
 	Disks   []layout.DiskIndex

@@ -12,8 +12,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *fanOutReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, uint16(z.Relay))
 	o = msgp.AppendBytes(o, z.Replies)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Disks)))
 	for za0001 := range z.Disks {
@@ -30,35 +31,44 @@ func (z *fanOutReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
+	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Relay")
+			return
+		}
+		z.Relay = layout.NodeIndex(zb0002)
 	}
 	z.Replies, bts, err = msgp.ReadBytesBytes(bts, z.Replies)
 	if err != nil {
 		err = msgp.WrapError(err, "Replies")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Disks")
 		return
 	}
-	if cap(z.Disks) >= int(zb0002) {
-		z.Disks = (z.Disks)[:zb0002]
+	if cap(z.Disks) >= int(zb0003) {
+		z.Disks = (z.Disks)[:zb0003]
 	} else {
-		z.Disks = make([]layout.DiskIndex, zb0002)
+		z.Disks = make([]layout.DiskIndex, zb0003)
 	}
 	for za0001 := range z.Disks {
 		{
-			var zb0003 uint8
-			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Disks", za0001)
 				return
 			}
-			z.Disks[za0001] = layout.DiskIndex(zb0003)
+			z.Disks[za0001] = layout.DiskIndex(zb0004)
 		}
 	}
 	o = bts
@@ -67,7 +77,7 @@ func (z *fanOutReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *fanOutReply) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Replies) + msgp.ArrayHeaderSize + (len(z.Disks) * (msgp.Uint8Size))
+	s = 1 + msgp.Uint16Size + msgp.BytesPrefixSize + len(z.Replies) + msgp.ArrayHeaderSize + (len(z.Disks) * (msgp.Uint8Size))
 	return
 }
 

@@ -9,8 +9,8 @@ import (
 	"shardwalk/internal/cluster/rpc"
 )
 
-// Register makes the node a relay.
-func Register(mux *rpc.Mux, cluster *layout.Layout, transport rpc.Transport) {
+// Register makes the node self a relay.
+func Register(mux *rpc.Mux, cluster *layout.Layout, self layout.NodeIndex, transport rpc.Transport) {
 	fanOutMethod.HandleInline(mux, func(request *fanOutRequest, respond func(*fanOutReply, error)) {
 		totalSize := 0
 		for _, size := range request.Sizes {
@@ -21,15 +21,19 @@ func Register(mux *rpc.Mux, cluster *layout.Layout, transport rpc.Transport) {
 			return
 		}
 		shared := &fanOut{respond: respond, quorum: cluster.Quorum(), pendingCount: cluster.SetSize()}
-		shared.reply = fanOutReply{Replies: make([]byte, 0, 64*shared.quorum), Disks: make([]layout.DiskIndex, 0, shared.quorum)}
-		calls, remaining, finishCall := make([]forwardedCall, len(request.Sizes)), request.Requests, shared.finishCall
+		shared.reply = fanOutReply{Relay: self, Replies: make([]byte, 0, 80*shared.quorum), Disks: make([]layout.DiskIndex, 0, shared.quorum)}
+		calls, remaining := make([]forwardedCall, len(request.Sizes)), request.Requests
+		finishAwaited := func(error) { shared.finishCalls(1) }
 		for index, size := range request.Sizes {
 			call := &calls[index]
 			*call, remaining = forwardedCall{shared, layout.DiskIndex(index), remaining[:size]}, remaining[size:]
-			transport.Start(rpc.Call{
-				Node: cluster.GetNode(layout.DiskID{Set: request.Set, Index: call.disk}), Method: request.Method, Timeout: fanOutMethod.Timeout,
-				Request: call, Reply: call, Done: finishCall,
-			})
+			node, done := cluster.GetNode(layout.DiskID{Set: request.Set, Index: call.disk}), finishAwaited
+			// A suspect node is asked but not waited for, because the gateway may have a working link to it.
+			if transport.IsSuspect(node) {
+				done = func(error) { shared.finishCalls(0) }
+				shared.finishCalls(1)
+			}
+			transport.Start(rpc.Call{Node: node, Method: request.Method, Timeout: fanOutMethod.Timeout, Request: call, Reply: call, Done: done})
 			call.request = nil
 		}
 	})
@@ -46,9 +50,10 @@ type fanOut struct {
 	isAnswered   bool
 }
 
-func (f *fanOut) finishCall(error) {
+// finishCalls answers once a quorum has replied or no awaited call is pending.
+func (f *fanOut) finishCalls(awaitedCount int) {
 	f.mutex.Lock()
-	f.pendingCount--
+	f.pendingCount -= awaitedCount
 	isLast := !f.isAnswered && (len(f.reply.Disks) >= f.quorum || f.pendingCount == 0)
 	f.isAnswered = f.isAnswered || isLast
 	f.mutex.Unlock()

@@ -24,14 +24,14 @@ func runOnGroup(t *testing.T, failedCount int, test func(*testing.T, *rpctest.Ne
 		network := rpctest.NewNetwork(1)
 		for node := range layout.NodeIndex(minGroupSize) {
 			mux, endpoint := new(rpc.Mux), network.NewEndpoint(node)
-			diskapi.Probe.HandleInline(mux, func(request *diskapi.ProbeRequest, respond func(*diskapi.StateReply, error)) {
+			diskapi.Reserve.HandleInline(mux, func(request *diskapi.ReserveRequest, respond func(*diskapi.ReserveReply, error)) {
 				if int(request.Disk.Index) < failedCount || cluster.GetNode(request.Disk) != node {
 					respond(nil, diskapi.ErrOffline)
 					return
 				}
-				respond(&diskapi.StateReply{State: diskapi.State{Highest: uint64(request.Disk.Index)}}, nil)
+				respond(&diskapi.ReserveReply{State: diskapi.State{Highest: uint64(request.Disk.Index)}}, nil)
 			})
-			Register(mux, cluster, endpoint)
+			Register(mux, cluster, node, endpoint)
 			endpoint.Serve(mux)
 		}
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // Calls in flight reach their timeouts.
@@ -39,11 +39,11 @@ func runOnGroup(t *testing.T, failedCount int, test func(*testing.T, *rpctest.Ne
 	})
 }
 
-// sendProbes returns the disks that replied, and checks that each reply is that disk's own.
-func sendProbes(t *testing.T, client *Client) (replied layout.DiskMask) {
-	Send(t.Context(), client, 0, diskapi.Probe,
-		func(disk layout.DiskID) *diskapi.ProbeRequest { return &diskapi.ProbeRequest{Disk: disk} },
-		func(disk layout.DiskIndex, reply *diskapi.StateReply) {
+// sendReservations returns the disks that replied, and checks that each reply is that disk's own.
+func sendReservations(t *testing.T, client *Client) (replied layout.DiskMask) {
+	Send(t.Context(), client.SelectRoute(0), diskapi.Reserve,
+		func(disk layout.DiskID) *diskapi.ReserveRequest { return &diskapi.ReserveRequest{Disk: disk} },
+		func(disk layout.DiskIndex, reply *diskapi.ReserveReply) {
 			if reply.State.Highest != uint64(disk) || replied.Has(disk) {
 				t.Errorf("disk %d has the reply of disk %d, after replies from %b", disk, reply.State.Highest, replied)
 			}
@@ -55,7 +55,7 @@ func sendProbes(t *testing.T, client *Client) (replied layout.DiskMask) {
 func TestFailedDisksAreNotReportedAsReplies(t *testing.T) {
 	for failedCount, expected := range map[int]layout.DiskMask{2: 0b11111100, 3: 0b11111000} {
 		runOnGroup(t, failedCount, func(t *testing.T, _ *rpctest.Network, client *Client) {
-			if actual := sendProbes(t, client); actual != expected {
+			if actual := sendReservations(t, client); actual != expected {
 				t.Errorf("failedCount=%d: expected replies from %b, actual %b", failedCount, expected, actual)
 			}
 		})
@@ -65,41 +65,13 @@ func TestFailedDisksAreNotReportedAsReplies(t *testing.T) {
 func TestSlowRelayIsAvoidedAndNoDiskIsWaitedFor(t *testing.T) {
 	runOnGroup(t, 0, func(t *testing.T, network *rpctest.Network, client *Client) {
 		network.Pause(client.getCandidates().relays[0][0].node)
-		if first, second := sendProbes(t, client), sendProbes(t, client); first != 0 || second.Count() != client.layout.Quorum() {
-			t.Fatalf("replies from %b and then %b, expected none and then a quorum", first, second)
+		for _, maxElapsed := range []time.Duration{2 * minHedgeDelay, 0} {
+			startTime := time.Now()
+			if replied := sendReservations(t, client); replied.Count() != client.layout.Quorum() || time.Since(startTime) > maxElapsed {
+				t.Fatalf("replies from %b after %v, expected a quorum within %v", replied, time.Since(startTime), maxElapsed)
+			}
 		}
 	})
-}
-
-func TestHighLoadLeavesTheSharedRelay(t *testing.T) {
-	for name, raiseLoad := range map[string]func(*testing.T, *Client){
-		"rate": func(t *testing.T, client *Client) {
-			for range maxWindowRequests + 1 {
-				sendProbes(t, client)
-			}
-		},
-		"backlog": func(_ *testing.T, client *Client) {
-			for range maxInFlight + 1 {
-				client.load.beginRequest(time.Now())
-				defer client.load.endRequest()
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runOnGroup(t, 0, func(t *testing.T, network *rpctest.Network, client *Client) {
-				sharedRelay := client.getCandidates().relays[0][0].node
-				client = NewClient(client.layout, (sharedRelay+1)%minGroupSize, client.transport)
-				raiseLoad(t, client)
-				network.Pause(sharedRelay)
-				if replied := sendProbes(t, client); replied.Count() != client.layout.Quorum() {
-					t.Fatalf("under a high load: replies from %b, expected a quorum", replied)
-				}
-				if client.load.beginRequest(time.Now().Add(highLoadTime)) {
-					t.Fatalf("the load is still high after %s without requests", highLoadTime)
-				}
-			})
-		})
-	}
 }
 
 func TestMalformedFanOutIsRefused(t *testing.T) {

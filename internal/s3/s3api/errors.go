@@ -8,6 +8,7 @@ import (
 
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/object"
@@ -58,10 +59,15 @@ var storeErrors = []struct {
 	{object.ErrTooLarge, http.StatusBadRequest, "EntityTooLarge", ""},
 	{object.ErrBodySize, http.StatusBadRequest, "IncompleteBody", ""},
 	{object.ErrInvalidRange, http.StatusRequestedRangeNotSatisfiable, "InvalidRange", ""},
-	{object.ErrBusy, http.StatusServiceUnavailable, "SlowDown", ""},
-	{bucket.ErrConflict, http.StatusServiceUnavailable, "SlowDown", ""},
-	{rpc.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown", ""},
-	{diskapi.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage", ""},
+	{object.ErrCopyConflict, http.StatusConflict, "ConditionalRequestConflict", "This upload copies the object onto itself, and the object has been replaced or deleted since. Abort the upload and start again."},
+	{object.ErrBusy, http.StatusServiceUnavailable, "SlowDown", "All transfer buffers of this node are in use; reduce the number of concurrent transfers."},
+	{bucket.ErrConflict, http.StatusServiceUnavailable, "SlowDown", "Other requests keep creating or deleting this bucket; retry the request."},
+	{rpc.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown", "The storage nodes are overloaded; reduce the request rate."},
+	{quorum.ErrOvertaken, http.StatusServiceUnavailable, "SlowDown", "The request was delayed, and a newer write of the same name may exist. It was not applied; retry it if it still applies."},
+	{quorum.ErrSourceChanged, http.StatusServiceUnavailable, "SlowDown", "The object kept changing while it was copied onto itself; retry the request."},
+	{quorum.ErrUndecidedWrite, http.StatusServiceUnavailable, "ServiceUnavailable", "An unreachable disk may hold an unfinished write of this object, so it cannot be copied onto itself. Retry later, or upload the object again."},
+	{diskapi.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage", "The disks that store this object are full; delete objects or add capacity."},
+	{object.ErrShardsLost, http.StatusServiceUnavailable, "ServiceUnavailable", "Too few intact shards of this object remain. Ask the operator to run `shardwalk status`."},
 }
 
 // classifyError returns the response for err. An unknown error is a 503, so that a lost quorum never looks like absence.
@@ -71,6 +77,9 @@ func classifyError(r *request, err error) *apiError {
 	}
 	if failure, found := errors.AsType[*apiError](err); found {
 		return failure
+	}
+	if errors.Is(err, quorum.ErrClientClosed) {
+		return errClientClosed
 	}
 	for _, known := range storeErrors {
 		if errors.Is(err, known.cause) {
@@ -90,7 +99,8 @@ func classifyError(r *request, err error) *apiError {
 	if r.identity.AccessKeyID == "" {
 		return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "The access key cannot be looked up at the moment.")
 	}
-	return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "The storage is unavailable: %v.", err)
+	return newError(http.StatusServiceUnavailable, "ServiceUnavailable",
+		"Too few disks answered. Retry the request; a write may or may not have been applied. The node's log has the cause under this request id.")
 }
 
 type errorDocument struct {

@@ -105,13 +105,15 @@ func (h *Handler) uploadPartCopy(r *request) error {
 	if err != nil {
 		return err
 	}
-	reader, err := h.openCopySource(r, source, requested)
+	reader, err := h.options.Objects.Get(r.ctx, source.bucket, source.key, h.newCopyRangeSelector(r, requested))
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
+	body := newChecksummedBody(reader, reader.Range.Length, algorithm)
+	body.CopyOf = reader
 	stopKeepAlive := r.keepAlive()
-	part, err := h.options.Objects.PutPart(r.ctx, r.bucket, r.key, r.getUploadID(), partNumber, newChecksummedBody(reader, reader.Range.Length, algorithm))
+	part, err := h.options.Objects.PutPart(r.ctx, r.bucket, r.key, r.getUploadID(), partNumber, body)
 	stopKeepAlive()
 	if err != nil {
 		return err

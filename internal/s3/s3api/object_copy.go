@@ -57,9 +57,9 @@ func parseCopySource(escapedPath string) (source copySource, isValid bool) {
 	return source, err == nil && source.key != ""
 }
 
-// openCopySource opens source, or its range requested if that is not nil, under the x-amz-copy-source-if-* conditions.
-func (h *Handler) openCopySource(r *request, source copySource, requested *byteRange) (*object.Reader, error) {
-	return h.options.Objects.Get(r.ctx, source.bucket, source.key, func(info *object.Info) (object.Range, error) {
+// newCopyRangeSelector selects the whole source, or requested if that is not nil, under the x-amz-copy-source-if-* conditions.
+func (h *Handler) newCopyRangeSelector(r *request, requested *byteRange) func(*object.Info) (object.Range, error) {
+	return func(info *object.Info) (object.Range, error) {
 		selected := object.Range{Length: info.Size}
 		if err := checkConditions(r.http.Header, copySourceHeader+"-", &info.Summary); err != nil {
 			return selected, errPreconditionFailed
@@ -74,7 +74,7 @@ func (h *Handler) openCopySource(r *request, source copySource, requested *byteR
 			return selected, newBadRequest("InvalidRequest", "The copy has %d bytes; the limit for one request is %d.", selected.Length, int64(object.MaxPutSize))
 		}
 		return selected, h.admitRequest(r, info.Size)
-	})
+	}
 }
 
 // copyResult is a CopyObjectResult or a CopyPartResult.
@@ -115,21 +115,20 @@ func (h *Handler) copyObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	reader, err := h.openCopySource(r, source, nil)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	if directive == "COPY" {
-		metadata = reader.Info.Metadata
-	}
-	algorithm, err := findChecksumAlgorithm(cmp.Or(r.http.Header.Get(checksumAlgorithmHeader), reader.Info.Checksum.Algorithm))
-	if err != nil {
-		return err
-	}
-	stopKeepAlive := r.keepAlive()
-	info, err := h.options.Objects.Put(r.ctx, r.bucket, r.key, metadata, newChecksummedBody(reader, reader.Range.Length, algorithm))
-	stopKeepAlive()
+	info, err := h.options.Objects.Copy(r.ctx, r.bucket, r.key, object.Copy{
+		SourceBucket: source.bucket, SourceKey: source.key, SelectRange: h.newCopyRangeSelector(r, nil),
+		Transfer: func(reader *object.Reader, put func(object.Metadata, object.Body) error) error {
+			if directive == "COPY" {
+				metadata = reader.Info.Metadata
+			}
+			algorithm, err := findChecksumAlgorithm(cmp.Or(r.http.Header.Get(checksumAlgorithmHeader), reader.Info.Checksum.Algorithm))
+			if err != nil {
+				return err
+			}
+			defer r.keepAlive()()
+			return put(metadata, newChecksummedBody(reader, reader.Range.Length, algorithm))
+		},
+	})
 	if err != nil {
 		return err
 	}

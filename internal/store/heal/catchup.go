@@ -208,7 +208,7 @@ func (c *catchUp) finish(ctx context.Context, boot uint32) error {
 	for index := range confirmed.disks.All() {
 		status := confirmed.byDisk[index]
 		peerCursors = append(peerCursors, status.SyncCursors[c.id.Index])
-		highest, state.CommitCutoff = max(highest, status.State.Highest), max(state.CommitCutoff, status.CommitCutoff)
+		highest, state.CommitCutoff = max(highest, status.State.Highest, status.ReservationCeiling), max(state.CommitCutoff, status.CommitCutoff)
 		if bytes.Compare(status.ExpiredWriteID[:], state.ExpiredWriteID[:]) > 0 {
 			state.ExpiredWriteID = status.ExpiredWriteID
 		}

@@ -175,7 +175,7 @@ func TestAcknowledgementOfWipedDiskDoesNotCount(t *testing.T) {
 		c.waitUntilVoting(0)
 		// Without its probes, the retry cannot store the write on a third disk.
 		c.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
-			if envelope.Method == diskapi.Probe.ID || envelope.Method == diskapi.Commit.ID && envelope.To == 3 {
+			if envelope.Method == diskapi.Reserve.ID || envelope.Method == diskapi.Commit.ID && envelope.To == 3 {
 				return rpctest.Drop
 			}
 			return rpctest.Deliver

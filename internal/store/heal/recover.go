@@ -91,7 +91,7 @@ func (s *Service) RecoverSet(ctx context.Context, set layout.SetIndex, options R
 	}
 	if options.DeleteLost {
 		// Every write that starts after the inspection has a higher version than this.
-		err = deleteObjects(ctx, client, report.Lost, record.Version{Counter: highest + 1})
+		err = deleteObjects(ctx, client, report.Lost, record.Version{Counter: highest + 2})
 	}
 	report.IsApplied = err == nil
 	return report, err
@@ -99,7 +99,7 @@ func (s *Service) RecoverSet(ctx context.Context, set layout.SetIndex, options R
 
 // getRecoveryVersion returns the version counter from which a recovered set continues. The lost disks may have
 // issued higher versions than any survivor knows, and those live on as the stamps of cached blocks. The result
-// exceeds every clock's microseconds, and the counters since an earlier recovery, which grow by one for each write.
+// exceeds the counter of every clock, and the counters since an earlier recovery, which rise at a quarter of its rate.
 func getRecoveryVersion(now time.Time) uint64 { return 1<<62 + uint64(max(now.UnixNano(), 0)) }
 
 func describeUnknownLoss(cluster *layout.Layout, survivorCount int) string {

@@ -22,23 +22,28 @@ func (s *Store) Head(ctx context.Context, bucketName, key string) (info *Info, e
 // A copy is a Put or PutPart whose Body.Reader is the result.
 func (s *Store) Get(ctx context.Context, bucketName, key string, selectRange func(*Info) (Range, error)) (reader *Reader, err error) {
 	err = s.readObject(ctx, bucketName, key, diskapi.DetailShard, func(current *payload) (err error) {
-		info := newInfo(current.stored.Summary, &current.manifest)
-		span := Range{Length: info.Size}
-		if selectRange != nil {
-			if span, err = selectRange(info); err != nil {
-				return err
-			}
-		}
-		if span.Offset < 0 || span.Length < 0 || span.Length > info.Size-span.Offset {
-			return fmt.Errorf("%w: offset=%d, length=%d, size=%d", ErrInvalidRange, span.Offset, span.Length, info.Size)
-		}
-		if reader, err = s.openPayload(ctx, current, span); err != nil {
-			return err
-		}
-		reader.Info = info
-		return nil
+		reader, err = s.openObject(ctx, current, selectRange)
+		return err
 	})
 	return reader, err
+}
+
+func (s *Store) openObject(ctx context.Context, current *payload, selectRange func(*Info) (Range, error)) (reader *Reader, err error) {
+	info := newInfo(current.stored.Summary, &current.manifest)
+	span := Range{Length: info.Size}
+	if selectRange != nil {
+		if span, err = selectRange(info); err != nil {
+			return nil, err
+		}
+	}
+	if span.Offset < 0 || span.Length < 0 || span.Length > info.Size-span.Offset {
+		return nil, fmt.Errorf("%w: offset=%d, length=%d, size=%d", ErrInvalidRange, span.Offset, span.Length, info.Size)
+	}
+	if reader, err = s.openPayload(ctx, current, span); err != nil {
+		return nil, err
+	}
+	reader.Info, reader.key = info, current.key
+	return reader, nil
 }
 
 func (s *Store) readObject(ctx context.Context, bucketName, key string, detail diskapi.Detail, use func(*payload) error) error {
@@ -59,6 +64,7 @@ func (s *Store) openPayload(ctx context.Context, current *payload, span Range) (
 		return &Reader{Range: span, current: inline}, nil
 	}
 	reader := s.newSegmentReader(ctx, &current.shardSource, current.getSegments(), span)
+	reader.startLeaseRenewal()
 	if err := reader.advance(true); err != nil {
 		reader.Close()
 		return nil, err

@@ -25,6 +25,8 @@ type manifest struct {
 	uploadID string
 	// segments has one element for each PUT or part. The position of an element is the index of its file.
 	segments []segment
+	// origin is set for a part that was copied from the key of its own upload.
+	origin *partOrigin
 }
 
 // segment is data that is stored as one shard file on each disk. An empty segment has no files.
@@ -54,6 +56,9 @@ func (m *manifest) encode(writeID record.WriteID) []byte {
 			buffer = append(binary.AppendUvarint(buffer, uint64(segment.size)), byte(segment.dataShards))
 			buffer = binary.LittleEndian.AppendUint64(buffer, segment.seed)
 		}
+	}
+	if m.origin != nil {
+		buffer = m.origin.append(buffer)
 	}
 	return appendManifestChecksum(buffer, writeID)
 }
@@ -102,6 +107,9 @@ func parseManifest(encoded []byte, writeID record.WriteID, setSize int) (manifes
 			m.segments[index] = segment{size: int64(size), dataShards: dataShards, seed: fields.readUint64()}
 			isValid = isValid && size <= MaxPutSize && dataShards >= 1 && dataShards <= setSize
 		}
+	}
+	if len(fields.remaining) > 0 && m.inlineDataShards == 0 {
+		m.origin = fields.readPartOrigin()
 	}
 	if !fields.isComplete() || !isValid {
 		return manifest{}, fmt.Errorf("%w: manifest of write %v is invalid for set size %d", record.ErrMalformed, writeID, setSize)

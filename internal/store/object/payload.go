@@ -23,6 +23,8 @@ const (
 type payload struct {
 	shardSource
 	needsShards bool
+	// allowsOverwritten is set for the read of a client, which stays valid after its version is overwritten.
+	allowsOverwritten bool
 
 	manifest    manifest
 	hasManifest bool
@@ -102,7 +104,7 @@ func (p *payload) fetch(ctx context.Context) error {
 	pending := p.store.layout.AllDisks() &^ p.intact
 	results := make(chan result, pending.Count())
 	for index := range pending.All() {
-		request := &diskapi.ReadPayloadRequest{Disk: p.getDisk(index), WriteID: p.stored.Version.WriteID}
+		request := &diskapi.ReadPayloadRequest{Disk: p.getDisk(index), WriteID: p.stored.Version.WriteID, AllowsOverwritten: p.allowsOverwritten}
 		diskapi.ReadPayload.Start(p.store.client.Transport, p.store.layout.GetNode(request.Disk), request, func(copied *diskapi.Payload, err error) {
 			results <- result{index, copied, err}
 		})
@@ -151,6 +153,7 @@ func (s *Store) readPayload(ctx context.Context, target quorum.Target, detail di
 			break
 		}
 		current := s.newPayload(result.Set, target.Key, &result.Record, detail == diskapi.DetailShard)
+		current.allowsOverwritten = true
 		if lastErr = current.complete(ctx, result.Payloads, failureCount == 0); lastErr == nil {
 			lastErr = use(current)
 		}

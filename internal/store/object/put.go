@@ -27,16 +27,25 @@ func newBodyBuffer() any { return new(bytes.Buffer) }
 
 // Put stores an object.
 func (s *Store) Put(ctx context.Context, bucketName, key string, metadata Metadata, body Body) (*Info, error) {
+	return s.putBody(ctx, metadata, body, func(commit func(quorum.Target) error) error {
+		return s.options.Buckets.WithBucket(ctx, bucketName, func(current bucket.Bucket) error { return commit(s.locateObject(current, key)) })
+	})
+}
+
+// targetResolver calls commit with the target of a write, and may call it again if that was fenced.
+type targetResolver func(commit func(quorum.Target) error) error
+
+func (s *Store) putBody(ctx context.Context, metadata Metadata, body Body, withTarget targetResolver) (*Info, error) {
 	source, err := newSizedReader(&body)
 	if err != nil {
 		return nil, err
 	}
 	// A missing bucket is reported before the client sends the body.
-	if err := s.options.Buckets.WithBucket(ctx, bucketName, func(bucket.Bucket) error { return nil }); err != nil {
+	if err := withTarget(func(quorum.Target) error { return nil }); err != nil {
 		return nil, err
 	}
 	if body.Size > MaxInlineSize {
-		return s.putStream(ctx, bucketName, key, metadata, source, &body)
+		return s.putStream(ctx, withTarget, metadata, source, &body)
 	}
 	// The buffer grows with the bytes that arrive, so a client that stalls after its headers holds no memory.
 	pool := &mediumBodyBuffers
@@ -50,27 +59,23 @@ func (s *Store) Put(ctx context.Context, bucketName, key string, metadata Metada
 		return nil, err
 	}
 	if buffer.Len() > MaxInlineSize {
-		return s.putStream(ctx, bucketName, key, metadata, io.MultiReader(buffer, source), &body)
+		return s.putStream(ctx, withTarget, metadata, io.MultiReader(buffer, source), &body)
 	}
 	summary := record.Summary{ETag: md5.Sum(buffer.Bytes()), Size: int64(buffer.Len()), ModifiedMillis: s.client.Now().UnixMilli()}
 	inline := manifest{metadata: metadata}
 	if inline.checksum, err = body.finish(summary.ETag); err != nil {
 		return nil, err
 	}
-	err = s.options.Buckets.WithBucket(ctx, bucketName, func(current bucket.Bucket) error {
-		return s.commitInline(ctx, s.locateObject(current, key), summary, &inline, buffer)
-	})
+	err = withTarget(func(target quorum.Target) error { return s.commitInline(ctx, target, summary, &inline, buffer) })
 	if err != nil {
 		return nil, err
 	}
 	return newInfo(summary, &inline), nil
 }
 
-func (s *Store) putStream(ctx context.Context, bucketName, key string, metadata Metadata, source io.Reader, body *Body) (*Info, error) {
+func (s *Store) putStream(ctx context.Context, withTarget targetResolver, metadata Metadata, source io.Reader, body *Body) (*Info, error) {
 	object := segmentedWrite{store: s, manifest: manifest{metadata: metadata}}
-	err := s.options.Buckets.WithBucket(ctx, bucketName, func(current bucket.Bucket) error {
-		return object.commitBody(ctx, s.locateObject(current, key), source, body)
-	})
+	err := withTarget(func(target quorum.Target) error { return object.commitBody(ctx, target, source, body) })
 	if err != nil {
 		return nil, err
 	}

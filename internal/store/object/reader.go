@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
+	"shardwalk/internal/disk/record"
 	"shardwalk/internal/store/erasure"
 )
 
@@ -12,19 +14,21 @@ import (
 const readaheadStripes = 8
 
 // Reader reads a range of one version of an object. It must be closed, and is not safe for concurrent use.
-// If that version's shards are removed in mid-stream, after an overwrite, it fails with ErrUnreadable.
+// While it is open, the disks keep that version's shard files, even after an overwrite.
 type Reader struct {
 	Info  *Info
 	Range Range
 
+	key     record.Key
 	current extent
 	err     error
 
 	// The other fields are set only for data in segments.
-	ctx    context.Context
-	cancel context.CancelFunc
-	source *shardSource
-	budget *budget
+	ctx        context.Context
+	cancel     context.CancelFunc
+	leaseTimer *time.Timer
+	source     *shardSource
+	budget     *budget
 	// The unrequested bytes start at unrequested.Offset from the beginning of segments[0].
 	segments    []storedSegment
 	unrequested Range
@@ -82,6 +86,9 @@ func (r *Reader) CopyTo(writer io.Writer, interrupt func()) error {
 func (r *Reader) Close() {
 	if r.cancel != nil {
 		r.cancel()
+	}
+	if r.leaseTimer != nil {
+		r.leaseTimer.Stop()
 	}
 	r.releaseCurrent()
 	for range r.fetches {

@@ -68,6 +68,7 @@ type segmentedWrite struct {
 func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, source io.Reader, body *Body) error {
 	store := w.store
 	write := store.client.BeginWrite(target)
+	defer write.WatchKey(ctx)()
 	if w.segments == nil {
 		stream := store.newShardStream(write.GetTarget(), diskapi.SegmentID{WriteID: write.ID}, store.layout.SetSize())
 		stored, md5Sum, err := stream.writeFrom(ctx, source, body.Interrupt)

@@ -29,6 +29,7 @@ var (
 	ErrInvalidRange     = errors.New("range is outside the object")
 	ErrBusy             = errors.New("all stream buffers are in use")
 	ErrUnreadable       = errors.New("too few intact shards")
+	ErrCopyConflict     = errors.New("the object has changed since its parts were copied")
 	ErrDamaged          = errors.New("payload is missing or corrupt")
 	// ErrShardsLost is an ErrUnreadable that would remain if every disk were reachable.
 	ErrShardsLost = fmt.Errorf("%w, counting those of unreachable disks", ErrUnreadable)
@@ -55,6 +56,8 @@ type Body struct {
 	// Interrupt, if set, makes a blocked Reader.Read fail. It is called from another goroutine, never after
 	// the write has returned, when the client has stalled and other requests wait for its buffer.
 	Interrupt func()
+	// CopyOf, if set, is the source whose range Reader yields.
+	CopyOf *Reader
 }
 
 // Info describes a stored object.
@@ -89,6 +92,8 @@ type Part struct {
 	Number int
 	record.Summary
 	Checksum Checksum
+
+	origin *partOrigin
 }
 
 // CompletedPart is an element of a client's part list.

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
@@ -49,8 +50,11 @@ func (s *Store) PutPart(ctx context.Context, bucketName, key, uploadID string, n
 		return nil, err
 	}
 	part, isCommitted := segmentedWrite{store: s}, false
-	err = s.withUpload(ctx, bucketName, key, uploadID, func(_ bucket.Bucket, upload quorum.Target) error {
+	err = s.withUpload(ctx, bucketName, key, uploadID, func(current bucket.Bucket, upload quorum.Target) error {
 		if !isCommitted {
+			if body.CopyOf != nil && body.CopyOf.key == s.locateObject(current, key).Key {
+				part.manifest.origin = newPartOrigin(body.CopyOf)
+			}
 			if _, err := s.readUpload(ctx, upload); err != nil {
 				return err
 			}
@@ -62,7 +66,7 @@ func (s *Store) PutPart(ctx context.Context, bucketName, key, uploadID string, n
 		// An upload ends before its parts are scanned, so either that scan or this read sees the other's write.
 		_, err := s.readUpload(ctx, upload)
 		if errors.Is(err, ErrNoSuchUpload) {
-			s.logCleanupError(upload, s.writeTombstone(ctx, locatePart(upload, number)))
+			s.logCleanupError(upload, s.deletePart(ctx, upload, number))
 		}
 		return err
 	})
@@ -99,8 +103,13 @@ func (s *Store) deleteParts(ctx context.Context, upload quorum.Target) error {
 		return err
 	}
 	return runForParts(ctx, len(numbers), func(ctx context.Context, index int) error {
-		return s.writeTombstone(ctx, locatePart(upload, numbers[index]))
+		return s.deletePart(ctx, upload, numbers[index])
 	})
+}
+
+// deletePart deletes a part of an upload that has ended. No later write of it counts, so the client's silence does not matter.
+func (s *Store) deletePart(ctx context.Context, upload quorum.Target, number int) error {
+	return s.writeTombstone(presence.NewContext(ctx, nil), locatePart(upload, number))
 }
 
 func (s *Store) logCleanupError(upload quorum.Target, err error) {
@@ -142,7 +151,7 @@ func (s *Store) readParts(ctx context.Context, upload quorum.Target, numbers []i
 			if len(part.manifest.segments) != 1 {
 				return fmt.Errorf("%w: part %v has %d segments", record.ErrMalformed, part.key, len(part.manifest.segments))
 			}
-			parts[index] = Part{Number: numbers[index], Summary: part.stored.Summary, Checksum: part.manifest.checksum}
+			parts[index] = Part{Number: numbers[index], Summary: part.stored.Summary, Checksum: part.manifest.checksum, origin: part.manifest.origin}
 			segments[index] = part.getSegments()[0]
 			return nil
 		})

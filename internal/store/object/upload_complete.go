@@ -24,7 +24,7 @@ func (s *Store) CompleteUpload(ctx context.Context, bucketName, key, uploadID st
 	err = s.withUpload(ctx, bucketName, key, uploadID, func(current bucket.Bucket, upload quorum.Target) (err error) {
 		target := s.locateObject(current, key)
 		for range maxAssemblyAttempts {
-			if info, err = s.assemble(ctx, target, upload, &completion, etag); !errors.Is(err, ErrUnreadable) {
+			if info, err = s.assemble(ctx, target, upload, &completion, etag); !errors.Is(err, ErrUnreadable) && !errors.Is(err, quorum.ErrSourceChanged) {
 				break
 			}
 		}
@@ -66,6 +66,8 @@ func (c *Completion) computeETag() ([md5.Size]byte, error) {
 
 // assemble checks the parts against the client's list and commits the object.
 func (s *Store) assemble(ctx context.Context, target, upload quorum.Target, completion *Completion, etag [md5.Size]byte) (*Info, error) {
+	write := s.client.BeginWrite(target)
+	defer write.WatchKey(ctx)()
 	started, err := s.readUpload(ctx, upload)
 	if err != nil {
 		return nil, err
@@ -94,7 +96,12 @@ func (s *Store) assemble(ctx context.Context, target, upload quorum.Target, comp
 		}
 	}
 	object.summary.ETag, object.summary.PartCount, object.summary.ModifiedMillis = etag, uint16(len(parts)), s.client.Now().UnixMilli()
-	if err := object.commit(ctx, s.client.BeginWrite(target)); err != nil {
+	if isWholeSelfCopy(parts) {
+		if write, err = s.beginMultipartRewrite(ctx, target, started.ID, parts); err != nil {
+			return nil, err
+		}
+	}
+	if err := object.commit(ctx, write); err != nil {
 		return nil, err
 	}
 	return newInfo(object.summary, &object.manifest), nil

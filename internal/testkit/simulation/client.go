@@ -88,6 +88,7 @@ func listRequestKinds() []requestKind {
 		{"abandon-upload", func(c *client) { c.abandonUpload(c.drawKey()) }},
 		{"delete-objects", func(c *client) { c.deleteObjects(c.drawKey(), c.drawKey(), c.drawKey()) }},
 		{"copy", func(c *client) { pick(c.random, c.copyNewObject, c.copyToNewKey)(c.drawKey()) }},
+		{"self-copy", func(c *client) { key := c.drawKey(); c.copyFrom(key, mainBucket, key) }},
 		{"slow-read", func(c *client) { c.overwriteDuringRead(c.drawKey()) }},
 		{"list", func(c *client) { c.listObjects(c.drawListing()) }},
 		{"write-and-list", func(c *client) { c.putObject(c.drawKey()); c.listObjects(c.drawListing()) }},

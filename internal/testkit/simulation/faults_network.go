@@ -69,7 +69,7 @@ func (i *injector) delayScans(m *machine) { i.disturbMessages(m, diskapi.Scan.ID
 // disturbMethod delays the requests or the replies of one method.
 func (i *injector) disturbMethod(m *machine) {
 	method := pick(i.random,
-		diskapi.Probe.ID, diskapi.Prepare.ID, diskapi.Commit.ID, diskapi.Read.ID, diskapi.WriteBack.ID, diskapi.Scan.ID, diskapi.ReadPayload.ID,
+		diskapi.Reserve.ID, diskapi.Prepare.ID, diskapi.Commit.ID, diskapi.Read.ID, diskapi.WriteBack.ID, diskapi.Scan.ID, diskapi.ReadPayload.ID,
 		diskapi.Changes.ID, diskapi.Register.ID, diskapi.Inspect.ID, diskapi.Lookup.ID, diskapi.Advance.ID, diskapi.WriteSegment.ID)
 	i.disturbMessages(m, method, i.random.IntN(2) == 0, rpctest.Hold)
 }

@@ -11,7 +11,28 @@ var _ = registerMutations([]mutation{
 		{"replication/quorum/boots.go", "t.own[disk] < t.latest[disk]", "false"},
 	}},
 	{"a retry takes a new counter", "TestRetriedCommitStaysBelowLaterWrite", []sourceEdit{
-		{"replication/quorum/write.go", "if w.counter == 0 {", "if true {"},
+		{"replication/quorum/write.go", "} else if isFirstCommit {", "} else {"},
+	}},
+	{"a close is ignored", "TestWriteOfAPausedGatewayStaysBelowLaterWrite", []sourceEdit{
+		{"cluster/presence/presence.go", "return observer.Observe()", "return Status{Silence: observer.Observe().Silence}"},
+	}},
+	{"silence is ignored", "TestWriteOfAPausedGatewayStaysBelowLaterWrite", []sourceEdit{
+		{"replication/quorum/abandonment.go", "status.Silence < presence.SilenceLimit+idleTime", "true"},
+	}},
+	{"a restart loses reservations", "TestFailedWriteWithAFastClockStaysBelowLaterWrite", []sourceEdit{
+		{"disk/reservations.go", "if b.isNearCeiling(counter) {", "if false {"},
+	}},
+	{"catch-up copies no reservations", "TestReservationSurvivesTheReplacementOfEveryDisk", []sourceEdit{
+		{"store/heal/catchup.go", "status.ReservationCeiling", "0"},
+	}},
+	{"a self-copy takes a new counter", "TestSelfCopyDoesNotUndoAConcurrentWrite", []sourceEdit{
+		{"replication/quorum/rewrite.go", "record.GetRewriteCounter(source.Counter)", "w.takeCounter()"},
+	}},
+	{"a self-copy skips purged writes", "TestSelfCopyDoesNotUndoAConcurrentWrite", []sourceEdit{
+		{"replication/quorum/rewrite.go", "current.Version != source && !isOwnAttempt", "false && !isOwnAttempt"},
+	}},
+	{"a reader renews no lease", "TestStalledReadOutlastsAnOverwrite", []sourceEdit{
+		{"store/object/get.go", "reader.startLeaseRenewal()", ""},
 	}},
 	{"commit ignores lost prepares", "TestCommitAfterItsPreparesWereLost", []sourceEdit{
 		{"disk/writes.go", "currentCount < request.ShardCount", "false"},

@@ -19,7 +19,6 @@ import (
 func (c *client) recordWrite(kind history.Kind, method, key string, value history.Value, request history.Request, err error) {
 	c.recorder.AddOperation(history.Operation{
 		Request: request, Kind: kind, Method: method, Bucket: mainBucket, Key: key, Value: value, Unsent: errors.Is(err, errGatewayDown),
-		CloseDelay: time.Hour,
 	})
 }
 

@@ -52,7 +52,7 @@ func TestRequestSurvivesLossOfItsCalls(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 				s.strict.timeout = retryTimeout
-				s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Prepare.ID, 0, 1), matchRequestsTo(rpctest.Drop, diskapi.Probe.ID, 0, 1),
+				s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Prepare.ID, 0, 1), matchRequestsTo(rpctest.Drop, diskapi.Reserve.ID, 0, 1),
 					matchRequestsTo(rpctest.Drop, diskapi.Read.ID, 0, 1))
 				wait := startTask(func() bool { return request(s.strict) })
 				time.Sleep(time.Second)

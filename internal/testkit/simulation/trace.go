@@ -125,7 +125,7 @@ func addFormat[Request, Reply any](formats messageFormats, name string, method r
 
 func newMessageFormats() messageFormats {
 	formats := messageFormats{}
-	addFormat(formats, "Probe", diskapi.Probe)
+	addFormat(formats, "Reserve", diskapi.Reserve)
 	addFormat(formats, "Prepare", diskapi.Prepare)
 	addFormat(formats, "Commit", diskapi.Commit)
 	addFormat(formats, "Read", diskapi.Read)

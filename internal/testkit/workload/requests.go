@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/history"
@@ -15,7 +14,7 @@ import (
 
 // recordOperation adds operation, with the outcome request and err, to the history.
 func (w *Workload) recordOperation(operation history.Operation, request history.Request, err error) {
-	operation.Request, operation.CloseDelay = request, time.Hour
+	operation.Request = request
 	operation.Unsent = operation.Unsent || s3client.IsNotSent(err)
 	if operation.Bucket == w.raceBucket {
 		operation.MayFail = true

@@ -1,0 +1,66 @@
+package diskapi
+
+import (
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/record"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+
+//msgp:tuple Proposal Reservation ReserveRequest ReserveReply InspectKeyRequest InspectKeyReply
+//msgp:replace layout.DiskID with:wireDiskID
+//msgp:replace record.Key with:string
+//msgp:replace record.WriteID with:wireWriteID
+
+// Proposal is the counter under which a request intends to commit. The zero value proposes nothing.
+type Proposal struct {
+	// Counter is reserved unless it is zero.
+	Counter uint64
+	// RequestID is random, and the same in all attempts of a request. Unless it is zero, the disk notes that the
+	// request began at least AgeMillis before.
+	RequestID uint64
+	AgeMillis uint32
+}
+
+// Reservation describes a key just before a disk applied a Proposal.
+type Reservation struct {
+	// Highest is at least every counter that the disk has stored or reserved for the key, in any boot.
+	Highest      uint64
+	CommitCutoff uint64
+	// IdleMillis is a lower bound, at the time of the reply, on the age of every other request that had sent
+	// this disk a Proposal for the key.
+	IdleMillis uint32
+}
+
+// ReserveRequest applies a Proposal to Key.
+type ReserveRequest struct {
+	Disk     layout.DiskID
+	Key      record.Key
+	Proposal Proposal
+}
+
+// ReserveReply confirms a reservation, which survives a restart of the disk.
+type ReserveReply struct {
+	State       State
+	Reservation Reservation
+}
+
+// InspectKeyRequest applies a Proposal without a counter, and raises the disk's commit cutoff to CommitCutoff.
+type InspectKeyRequest struct {
+	Disk         layout.DiskID
+	Key          record.Key
+	Proposal     Proposal
+	CommitCutoff uint64
+}
+
+// InspectKeyReply describes the writes of a key that a disk knows of, committed or not.
+type InspectKeyReply struct {
+	State        State
+	CommitCutoff uint64
+	// Record is the key's record, which may be absent.
+	Record record.Record
+	// Reserved is at least every counter that is reserved for the key and exceeds both Record and State.Floor.
+	Reserved uint64
+	// HighestWriteID is the highest id of Record and of the key's uncommitted prepares.
+	HighestWriteID record.WriteID
+}

@@ -1,0 +1,155 @@
+package disk
+
+import (
+	"hash/maphash"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	// generationSize is the number of keys in each of a reservationTable's two generations, about 1.5 MiB.
+	generationSize = 27_000
+	// maxRetainedReservations bounds the uncommitted reservations that outlive their generation.
+	maxRetainedReservations = generationSize / 4
+)
+
+// keyActivity is what a disk remembers of the writes of one key. Times are readings of reservationTable.getTime.
+type keyActivity struct {
+	reserved, committed uint64
+	// latestBegin is an upper bound on the beginning of every request, and latestRequestID the request that set it.
+	// otherBegin is the same bound for all other requests.
+	latestRequestID         uint64
+	latestBegin, otherBegin time.Duration
+}
+
+// addRequest returns the bound on the beginnings of the key's other requests.
+func (a *keyActivity) addRequest(requestID uint64, begin time.Duration) time.Duration {
+	if requestID == a.latestRequestID {
+		return a.otherBegin
+	}
+	previousBegin := a.latestBegin
+	if a.otherBegin = max(a.otherBegin, min(begin, previousBegin)); begin > previousBegin {
+		a.latestRequestID, a.latestBegin = requestID, begin
+	}
+	return previousBegin
+}
+
+// reservationTable holds the reservations of the recently written keys, in bounded memory (I10). It replaces
+// whatever it forgets by bounds that apply to every key, so forgetting can delay or refuse a write, but never
+// misorder one. It is safe for concurrent use after its first reset.
+type reservationTable struct {
+	mutex  sync.Mutex // Guards the fields below.
+	seed   maphash.Seed
+	origin time.Time
+	// A key's hash is in at most one generation.
+	current, previous map[uint64]keyActivity
+	// forgottenCounter and forgottenBegin bound the counters and beginnings of all forgotten writes, and
+	// forgottenReservation the counters of those that had not committed.
+	forgottenCounter, forgottenReservation uint64
+	forgottenBegin                         time.Duration
+}
+
+// priorActivity is a key's activity before a proposal.
+type priorActivity struct {
+	highest    uint64
+	otherBegin time.Duration
+	// isContended is set if the disk knows of another request that began within contentionWindow.
+	isContended bool
+}
+
+// reset forgets everything. highest is at least every counter that was ever stored or reserved.
+func (t *reservationTable) reset(highest uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.origin.IsZero() {
+		t.seed, t.origin = maphash.MakeSeed(), time.Now()
+	}
+	t.current, t.previous = map[uint64]keyActivity{}, map[uint64]keyActivity{}
+	t.forgottenCounter, t.forgottenReservation, t.forgottenBegin = highest, highest, t.getTime()
+}
+
+// getTime reads the monotonic clock.
+func (t *reservationTable) getTime() time.Duration { return time.Since(t.origin) }
+
+// getIdleMillis returns the value of diskapi.Reservation.IdleMillis.
+func (t *reservationTable) getIdleMillis(prior priorActivity) uint32 {
+	return uint32(min((t.getTime() - prior.otherBegin).Milliseconds(), math.MaxUint32))
+}
+
+// takeLocked returns the activity of key, which the caller stores in the current generation under hash.
+func (t *reservationTable) takeLocked(key record.Key, floor uint64) (hash uint64, activity keyActivity) {
+	hash = maphash.String(t.seed, string(key))
+	activity, found := t.current[hash]
+	if found {
+		return hash, activity
+	}
+	if activity, found = t.previous[hash]; found {
+		delete(t.previous, hash)
+	} else {
+		activity = keyActivity{latestBegin: t.forgottenBegin, otherBegin: t.forgottenBegin}
+	}
+	if len(t.current) >= generationSize {
+		t.forgetPreviousLocked(floor)
+	}
+	return hash, activity
+}
+
+// forgetPreviousLocked starts a new generation. No write at or below floor can still commit.
+func (t *reservationTable) forgetPreviousLocked(floor uint64) {
+	retained := map[uint64]keyActivity{}
+	for hash, activity := range t.previous {
+		if activity.reserved > max(activity.committed, floor) {
+			if len(retained) < maxRetainedReservations {
+				retained[hash] = activity
+				continue
+			}
+			t.forgottenReservation = max(t.forgottenReservation, activity.reserved)
+		}
+		t.forgottenCounter = max(t.forgottenCounter, activity.reserved, activity.committed)
+		t.forgottenBegin = max(t.forgottenBegin, activity.latestBegin)
+	}
+	clear(t.previous)
+	t.current, t.previous = t.previous, t.current
+	maps.Copy(t.current, retained)
+}
+
+// reserve applies proposal. Even the zero Proposal keeps the key from being forgotten.
+func (t *reservationTable) reserve(key record.Key, proposal diskapi.Proposal, floor uint64) priorActivity {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	hash, activity := t.takeLocked(key, floor)
+	prior := priorActivity{highest: max(t.forgottenCounter, activity.reserved, activity.committed), otherBegin: activity.latestBegin}
+	if proposal.RequestID != 0 {
+		now := t.getTime()
+		prior.isContended = activity.latestRequestID != 0 && now-activity.latestBegin < contentionWindow
+		prior.otherBegin = activity.addRequest(proposal.RequestID, now-time.Duration(proposal.AgeMillis)*time.Millisecond)
+	}
+	activity.reserved = max(activity.reserved, proposal.Counter)
+	t.current[hash] = activity
+	return prior
+}
+
+// noteCommit records that the disk has stored a version of key.
+func (t *reservationTable) noteCommit(key record.Key, counter, floor uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.current == nil {
+		return // The first reset covers the counter.
+	}
+	hash, activity := t.takeLocked(key, floor)
+	activity.committed = max(activity.committed, counter)
+	t.current[hash] = activity
+}
+
+// getReserved returns a bound on the reservations of key that have not committed on this disk.
+func (t *reservationTable) getReserved(key record.Key) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	hash := maphash.String(t.seed, string(key))
+	return max(t.forgottenReservation, t.current[hash].reserved, t.previous[hash].reserved)
+}

@@ -1,0 +1,54 @@
+package disk
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+func TestForgottenWritesStillBoundTheirKey(t *testing.T) {
+	for _, commitsOthers := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var table reservationTable
+			table.reset(10)
+			time.Sleep(time.Minute)
+			table.reserve("committed", diskapi.Proposal{Counter: 300, RequestID: 1}, 0)
+			table.noteCommit("committed", 300, 0)
+			table.reserve("pending", diskapi.Proposal{Counter: 200, RequestID: 2}, 0)
+			time.Sleep(time.Second)
+			for index := range 4 * generationSize {
+				key := record.Key(fmt.Sprint(index))
+				if table.reserve(key, diskapi.Proposal{Counter: 100}, 0); commitsOthers {
+					table.noteCommit(key, 100, 0)
+				}
+				table.reserve("watched", diskapi.Proposal{}, 0)
+			}
+			requireEqual(t, "table is bounded", len(table.current)+len(table.previous) <= 2*generationSize, true)
+			requireEqual(t, "pending reservation", table.getReserved("pending"), 200)
+			requireEqual(t, "unrelated key has no reservation", table.getReserved("unrelated") == 10, commitsOthers)
+			prior := table.reserve("committed", diskapi.Proposal{RequestID: 3}, 0)
+			requireEqual(t, "highest counter", prior.highest, 300)
+			requireEqual(t, "idle time of the forgotten key", table.getIdleMillis(prior), 1000)
+			requireEqual(t, "idle time of the watched key", table.getIdleMillis(table.reserve("watched", diskapi.Proposal{RequestID: 4}, 0)), 61_000)
+		})
+	}
+}
+
+func TestIdleTimeCountsOnlyOtherRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table reservationTable
+		table.reset(0)
+		time.Sleep(time.Minute)
+		for _, step := range []struct {
+			requestID               uint64
+			ageMillis, expectedIdle uint32
+		}{{1, 5000, 60_000}, {1, 0, 60_000}, {2, 9000, 5000}, {1, 0, 9000}, {3, 1000, 5000}, {1, 5000, 1000}, {3, 0, 5000}} {
+			prior := table.reserve("key", diskapi.Proposal{RequestID: step.requestID, AgeMillis: step.ageMillis}, 0)
+			requireEqual(t, fmt.Sprintf("idle time of %+v", step), table.getIdleMillis(prior), step.expectedIdle)
+		}
+	})
+}

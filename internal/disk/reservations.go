@@ -1,0 +1,116 @@
+package disk
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// This file serves the reservations that fix the order of a write before its commit (I10).
+//
+// A reservation is kept only in memory. What is synced is the reservation ceiling, a counter above all of them.
+// A disk that starts to vote treats its ceiling, and those of its catch-up's sources, as reserved for every key.
+// The ceiling is raised ahead of need, so on a busy disk a reservation waits for no sync.
+
+// ceilingLead is how far the ceiling is raised beyond a proposal, once less than half of that remains.
+const ceilingLead = 2 * time.Second
+
+func (v *view) isNearCeiling(counter uint64) bool {
+	return counter != 0 && counter+record.GetCounterSpan(ceilingLead/2) > v.state.ReservationCeiling
+}
+
+// raiseCeiling needs no isolation of readers, because the ceiling says nothing about the records.
+func (b *batch) raiseCeiling(counter uint64) {
+	if b.isNearCeiling(counter) {
+		b.editState().ReservationCeiling = counter + record.GetCounterSpan(ceilingLead)
+	}
+}
+
+// resetReservations runs in the batch with which the disk starts to vote.
+func (b *batch) resetReservations() {
+	b.highest = max(b.highest, b.state.ReservationCeiling)
+	b.disk.reservations.reset(b.highest)
+}
+
+// reservePrepared applies the proposal of a prepare that the batch has accepted.
+func (b *batch) reservePrepared(request *diskapi.PrepareRequest) priorActivity {
+	b.raiseCeiling(request.Proposal.Counter)
+	prior := b.disk.reservations.reserve(request.Key, request.Proposal, b.state.Floor)
+	b.disk.contendedPayloads.removeExpired()
+	if prior.isContended {
+		b.disk.contendedPayloads.add(request.WriteID, request.Payload)
+	}
+	return prior
+}
+
+func (d *Disk) describeReservation(prior priorActivity, synced *view) diskapi.Reservation {
+	return diskapi.Reservation{Highest: prior.highest, CommitCutoff: synced.getCommitCutoff(), IdleMillis: d.reservations.getIdleMillis(prior)}
+}
+
+func (v *view) getCommitCutoff() uint64 { return max(v.state.CommitCutoff, v.state.Floor) }
+
+func (d *Disk) reserve(request *diskapi.ReserveRequest, respond func(*diskapi.ReserveReply, error)) {
+	current, counter := d.view.Load(), request.Proposal.Counter
+	if err := d.containError(current.checkVoting()); err != nil {
+		respond(nil, err)
+		return
+	}
+	prior := d.reservations.reserve(request.Key, request.Proposal, current.state.Floor)
+	finish := func(synced *view, err error) {
+		if err != nil {
+			respond(nil, err)
+			return
+		}
+		respond(&diskapi.ReserveReply{State: synced.getState(request.Key), Reservation: d.describeReservation(prior, synced)}, nil)
+	}
+	// The view is loaded after the reservation, so either it has the cutoff of an inspectKey, or that call sees the reservation.
+	if current = d.view.Load(); counter <= current.state.ReservationCeiling {
+		finish(current, current.checkVoting())
+		if !current.isNearCeiling(counter) || d.isRaisingCeiling.Swap(true) {
+			return
+		}
+		finish = func(*view, error) { d.isRaisingCeiling.Store(false) }
+	}
+	d.enqueue(mutation{finish: finish, apply: func(b *batch) error {
+		err := b.checkVoting()
+		if err == nil {
+			b.raiseCeiling(counter)
+		}
+		return err
+	}})
+}
+
+func (d *Disk) inspectKey(request *diskapi.InspectKeyRequest) (*diskapi.InspectKeyReply, error) {
+	if err := validateKey(request.Key); err != nil {
+		return nil, err
+	}
+	reply := new(diskapi.InspectKeyReply)
+	// The wait cannot be cancelled: the committer answers every mutation, if only with ErrOffline.
+	synced, err := d.waitForMutation(context.Background(), len(request.Key), func(b *batch) (err error) {
+		if err := b.checkVoting(); err != nil {
+			return err
+		}
+		if reply.Record, err = b.getRecord(request.Key); err != nil {
+			return err
+		}
+		if request.CommitCutoff > b.getCommitCutoff() {
+			b.isIsolated, b.editState().CommitCutoff = true, request.CommitCutoff
+		}
+		d.reservations.reserve(request.Key, request.Proposal, b.state.Floor)
+		reply.HighestWriteID = reply.Record.Version.WriteID
+		for id, prepared := range b.prepares {
+			if prepared.key == request.Key && bytes.Compare(id[:], reply.HighestWriteID[:]) > 0 {
+				reply.HighestWriteID = id
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply.State, reply.CommitCutoff, reply.Reserved = synced.getState(request.Key), synced.getCommitCutoff(), d.reservations.getReserved(request.Key)
+	return reply, nil
+}

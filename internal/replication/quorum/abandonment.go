@@ -1,0 +1,177 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// This file keeps a write that its client has abandoned from replacing a later one (I10).
+
+var (
+	// ErrClientClosed marks a write that was not committed, because its client had closed the connection.
+	ErrClientClosed = errors.New("the client has closed its connection")
+	// ErrOvertaken marks a write that was not committed, because it may have been abandoned for a later one.
+	ErrOvertaken = errors.New("the write was delayed, and a later write of its key may exist")
+	// errSuperseded ends a write that succeeds without a commit.
+	errSuperseded = errors.New("a concurrent write has replaced this one")
+)
+
+const (
+	// maxIdleRefreshes bounds the rounds that a silent write spends on a higher idle time.
+	maxIdleRefreshes = 2
+	// successorTimeout is how long an overtaken write waits for the commit of the write that overtook it.
+	successorTimeout = time.Second
+	// A watched key is first read after firstWatchDelay, before a write can overtake it, and then at every watchInterval.
+	firstWatchDelay = presence.SilenceLimit / 2
+	watchInterval   = time.Second
+)
+
+// isGuarded reports whether clients write the key directly, so that I10 applies to it.
+func (t Target) isGuarded() bool {
+	return t.Key.Space() == record.SpaceObject || t.Key.Space() == record.SpacePart
+}
+
+// newProposal returns the proposal of counter, or ErrClientClosed.
+func (w *Write) newProposal(ctx context.Context, counter uint64) (diskapi.Proposal, error) {
+	if w.request.id == 0 {
+		return diskapi.Proposal{Counter: counter}, nil
+	}
+	status := presence.Observe(ctx)
+	if status.IsClosed {
+		return diskapi.Proposal{}, ErrClientClosed
+	}
+	return diskapi.Proposal{Counter: counter, RequestID: w.request.id, AgeMillis: uint32(min(status.Age.Milliseconds(), math.MaxUint32))}, nil
+}
+
+// isOrderSafe reports whether a write whose counter is reserved on a quorum is below every write that begins
+// after its client gives up.
+//
+// A client gives up no earlier than SilenceLimit into its silence. A write L that begins after that has its first
+// phase on a quorum, which includes one of the more than P disks that reported idleTime. Had L come first on that
+// disk, its age there would be under Silence - SilenceLimit. So L comes second, sees the reservation and exceeds it.
+func isOrderSafe(status presence.Status, idleTime time.Duration) bool {
+	return status.Silence < presence.SilenceLimit+idleTime
+}
+
+// confirmClient returns nil if the write may send its first commit. It must follow the reservation of its counter:
+// a close that arrives later is harmless, because the client's next write will see that reservation.
+func (w *Write) confirmClient(ctx context.Context, reserved reservation) error {
+	if w.request.id == 0 {
+		return nil
+	}
+	for refreshCount := 0; ; refreshCount++ {
+		status := presence.Observe(ctx)
+		if status.IsClosed {
+			return ErrClientClosed
+		}
+		idleTime := reserved.getIdleTime(w.client.Layout.Parity())
+		if isOrderSafe(status, idleTime) {
+			return nil
+		}
+		if refreshCount == maxIdleRefreshes {
+			return fmt.Errorf("%w: silence=%v, idleTime=%v", ErrOvertaken, status.Silence, idleTime)
+		}
+		// A delay of the replies adds to the silence and not to the idle time, so new replies may pass.
+		refreshed, err := w.client.reserve(ctx, w.route, w.target, diskapi.Proposal{RequestID: w.request.id, AgeMillis: math.MaxUint32})
+		if err != nil {
+			return err
+		}
+		for index := range reserved.disks.All() {
+			reserved.idleMillis[index] = max(reserved.idleMillis[index], refreshed.idleMillis[index])
+		}
+	}
+}
+
+// waitForSuccessor returns errSuperseded once the key has a version that this write may directly precede, and
+// otherwise refusal. Such a version was not complete when this request began, so the request can take effect just
+// before it does, and no observer can tell that it stored nothing. That argument uses no clock (I2).
+func (w *Write) waitForSuccessor(ctx context.Context, refusal error) error {
+	for start := time.Now(); time.Since(start) < successorTimeout; {
+		current, err := w.client.Read(ctx, w.target.Set, w.target.Key, diskapi.DetailRecord)
+		if err != nil {
+			break
+		}
+		if w.isSuccessor(&current.Record) {
+			return errSuperseded
+		}
+		if !waitBeforePoll(ctx, start) {
+			break
+		}
+	}
+	return refusal
+}
+
+func (w *Write) isSuccessor(current *record.Record) bool {
+	if rewrite := w.target.Rewrite; rewrite != nil {
+		return rewrite.isSuccessor(current, w.ID)
+	}
+	// A rewrite is no successor of an ordinary write, whose content it would have had to copy.
+	return current.Version.Counter > w.request.getPriorCounter() && !record.IsRewriteCounter(current.Version.Counter)
+}
+
+// waitBeforePoll sleeps for longer the older start is, and reports whether ctx is still active.
+func waitBeforePoll(ctx context.Context, start time.Time) bool {
+	const minDelay, maxDelay = 2 * time.Millisecond, 200 * time.Millisecond
+	select {
+	case <-time.After(min(max(time.Since(start)/2, minDelay), maxDelay)):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// WatchKey is for a request that may take long before its first phase. Until stop is called, it keeps the disks from
+// forgetting how long the key has been idle. It also makes any write that overtakes this one a successor.
+func (w *Write) WatchKey(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(firstWatchDelay, func() {
+		for target := w.target; ctx.Err() == nil; {
+			target.Set = w.client.relocateKey(w.client.Layout.GetPlacement(), target.Set, target.Key)
+			if seen, err := w.client.reserve(ctx, nil, target, diskapi.Proposal{}); err == nil {
+				w.request.notePriorCounter(seen)
+			}
+			select {
+			case <-time.After(watchInterval):
+			case <-ctx.Done():
+			}
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+// ClientCheck applies the test of I10 to a request that is not a single write of the register.
+type ClientCheck struct{ write *Write }
+
+// NewClientCheck returns the check of one request. Requests that may undo each other use the same target, under which nothing is stored.
+func (c *Client) NewClientCheck(target Target) ClientCheck {
+	write := c.BeginWrite(target)
+	write.request.id = newRequestID()
+	return ClientCheck{write}
+}
+
+// Confirm fails with ErrClientClosed or ErrOvertaken if another request with the same target may have been
+// confirmed after the client of ctx gave up.
+func (c ClientCheck) Confirm(ctx context.Context) error {
+	for write := c.write.Restart(); ; {
+		var seen reservation
+		proposal, err := write.newProposal(ctx, 0)
+		if err == nil {
+			seen, err = write.client.reserve(ctx, nil, write.target, proposal)
+		}
+		if err == nil {
+			return write.confirmClient(ctx, seen)
+		}
+		if write, err = write.Retry(ctx, err); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package quorum_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+)
+
+// fakeClient sent its last byte at sendTime, and closes its connection at closeTime unless that is zero.
+type fakeClient struct{ sendTime, closeTime time.Time }
+
+func (c fakeClient) Observe() presence.Status {
+	age := time.Since(c.sendTime)
+	return presence.Status{IsClosed: !c.closeTime.IsZero() && !time.Now().Before(c.closeTime), Silence: age, Age: age}
+}
+
+func newRequestContext(t *testing.T) context.Context {
+	return presence.NewContext(t.Context(), fakeClient{sendTime: time.Now()})
+}
+
+func requireWriteError(ctx context.Context, t *testing.T, client *quorum.Client, value string, expected error) {
+	t.Helper()
+	if _, err := client.WriteRecord(ctx, target, record.KindValue, []byte(value)); !errors.Is(err, expected) {
+		t.Errorf("write of %q: expected error %v, actual %v", value, expected, err)
+	}
+}
+
+// delayReplies holds the replies to Reserve for delay.
+func delayReplies(cluster *disktest.Cluster, delay time.Duration) {
+	cluster.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
+		if envelope.IsReply && envelope.Method == diskapi.Reserve.ID {
+			return rpctest.Hold
+		}
+		return rpctest.Deliver
+	})
+	time.AfterFunc(delay, func() {
+		cluster.Network.SetFilter(nil)
+		cluster.Network.ReleaseHeld()
+	})
+}
+
+func TestCloseDuringTheFirstPhasePreventsTheCommit(t *testing.T) {
+	runOnSet(t, func(t *testing.T, cluster *disktest.Cluster, client *quorum.Client) {
+		writeValue(t, client, "old")
+		delayReplies(cluster, 20*time.Millisecond)
+		ctx := presence.NewContext(t.Context(), fakeClient{time.Now(), time.Now().Add(10 * time.Millisecond)})
+		requireWriteError(ctx, t, client, "abandoned", quorum.ErrClientClosed)
+		requireValue(t, client, "old")
+	})
+}
+
+func TestSilentWriteOfAnIdleKeyCommits(t *testing.T) {
+	runOnSet(t, func(t *testing.T, cluster *disktest.Cluster, client *quorum.Client) {
+		writeValue(t, client, "old")
+		ctx := newRequestContext(t)
+		time.Sleep(3 * time.Second)
+		// Restarted disks cannot vouch for the key, but more than P others can.
+		for node := range layout.NodeIndex(3) {
+			cluster.StopNode(node)
+			cluster.StartNode(node)
+		}
+		delayReplies(cluster, 3*time.Second)
+		requireWriteError(ctx, t, client, "slow", nil)
+		requireValue(t, client, "slow")
+	})
+}
+
+func TestSilentWriteIsRefusedAfterALaterWrite(t *testing.T) {
+	for _, restartsDisks := range []bool{false, true} {
+		runOnSet(t, func(t *testing.T, cluster *disktest.Cluster, client *quorum.Client) {
+			ctx := newRequestContext(t)
+			time.Sleep(presence.SilenceLimit)
+			writeValue(t, client, "later")
+			for _, node := range cluster.Nodes {
+				if restartsDisks {
+					cluster.StopNode(node.Index)
+					cluster.StartNode(node.Index)
+				}
+			}
+			requireWriteError(ctx, t, client, "abandoned", quorum.ErrOvertaken)
+			requireValue(t, client, "later")
+		})
+	}
+}
+
+// Half of the writers of one key wait in a queue for four times the silence limit, while the others do not.
+func TestQueuedWritesOfAContendedKeySucceed(t *testing.T) {
+	runOnSet(t, func(t *testing.T, cluster *disktest.Cluster, _ *quorum.Client) {
+		cluster.Network.SetConditions(rpctest.Conditions{MinDelay: time.Millisecond, MaxDelay: 30 * time.Millisecond})
+		var writers sync.WaitGroup
+		start := time.Now()
+		for node := range layout.NodeIndex(8) {
+			client, queueTime := quorum.NewClient(cluster.Layout, cluster.Client, time.Now), time.Duration(node%2)*4*presence.SilenceLimit
+			client.Node = node
+			writers.Go(func() {
+				for time.Since(start)+2*queueTime < 7*time.Second {
+					ctx := newRequestContext(t)
+					time.Sleep(queueTime)
+					requireWriteError(ctx, t, client, "value", nil)
+				}
+			})
+		}
+		writers.Wait()
+	})
+}
+
+func TestUncontendedWriteTakesTwoRoundTrips(t *testing.T) {
+	runOnSet(t, func(t *testing.T, cluster *disktest.Cluster, client *quorum.Client) {
+		const delay = time.Millisecond
+		cluster.Network.SetConditions(rpctest.Conditions{MinDelay: delay, MaxDelay: delay})
+		ahead := quorum.NewClient(cluster.Layout, cluster.Client, func() time.Time { return time.Now().Add(time.Hour) })
+		for round := range 3 {
+			writeValue(t, ahead, "ahead")
+			startTime := time.Now()
+			requireValue(t, client, "ahead")
+			roundTrip := time.Since(startTime)
+			time.Sleep(time.Duration(round) * time.Second)
+			startTime = time.Now()
+			// Only the first write of the gateway whose clock is behind has a conflict.
+			if writeValue(t, client, "behind"); round > 0 && time.Since(startTime) != 2*roundTrip {
+				t.Errorf("round %d took %v of simulated time, expected %v", round, time.Since(startTime), 2*roundTrip)
+			}
+		}
+	})
+}

@@ -1,0 +1,108 @@
+package quorum
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/relay"
+)
+
+const (
+	// maxProposalLag is how far a counter may be behind its set's highest. A purge could otherwise pass it before its commit.
+	maxProposalLag = 500 * time.Millisecond
+	// maxReserveRounds bounds the rounds after the first phase. More than one is needed only if a commit cutoff rises meanwhile.
+	maxReserveRounds = 3
+)
+
+// reservation sums up the replies of a quorum to one proposal.
+type reservation struct {
+	// counter is the proposed counter, or zero.
+	counter uint64
+	// The other counters are the maxima of the replies.
+	keyHighest, setHighest, commitCutoff uint64
+	// disks have the reservation. idleMillis has their diskapi.Reservation.IdleMillis, and zero elsewhere.
+	disks      layout.DiskMask
+	idleMillis [layout.MaxSetSize]uint32
+}
+
+func summarizeReservation[Reply any](c *Client, counter uint64, replies *Replies[Reply], getReservation func(*Reply) *diskapi.Reservation) reservation {
+	summary := reservation{counter: counter, setHighest: replies.highest, disks: replies.Disks}
+	for index := range replies.Disks.All() {
+		reply := getReservation(replies.ByDisk[index])
+		summary.keyHighest, summary.commitCutoff = max(summary.keyHighest, reply.Highest), max(summary.commitCutoff, reply.CommitCutoff)
+		summary.idleMillis[index] = reply.IdleMillis
+	}
+	c.clock.observeCounter(max(summary.keyHighest, summary.setHighest))
+	return summary
+}
+
+// getIdleTime returns the highest idle time that more than parity disks have reported.
+func (r reservation) getIdleTime(parity int) time.Duration {
+	sorted := r.idleMillis
+	slices.Sort(sorted[:])
+	return time.Duration(sorted[len(sorted)-1-parity]) * time.Millisecond
+}
+
+// hasConflict reports whether the proposal must be replaced by a higher one.
+func (r reservation) hasConflict() bool {
+	return r.counter <= max(r.keyHighest, r.commitCutoff) || r.counter+record.GetCounterSpan(maxProposalLag) < r.setHighest
+}
+
+// reserve applies proposal on a quorum, through route unless that is nil or fails.
+func (c *Client) reserve(ctx context.Context, route *relay.Route, target Target, proposal diskapi.Proposal) (reservation, error) {
+	build := func(disk layout.DiskID) *diskapi.ReserveRequest {
+		return &diskapi.ReserveRequest{Disk: disk, Key: target.Key, Proposal: proposal}
+	}
+	getState := func(reply *diskapi.ReserveReply) *diskapi.State { return &reply.State }
+	replies := tryRelay(ctx, c, route, diskapi.Reserve, build, getState)
+	if replies == nil {
+		reservations := round[diskapi.ReserveReply]{
+			client: c, set: target.Set, operation: "reserve", health: c.ReadHealth, slack: readSlack, getState: getState,
+			send: func(disk layout.DiskID, done func(*diskapi.ReserveReply, error)) {
+				diskapi.Reserve.Start(c.Transport, c.Layout.GetNode(disk), build(disk), done)
+			},
+		}
+		if proposal.Counter != 0 {
+			// The reply may wait for a sync, which must not make its disk look slow to readers.
+			reservations.health = c.reserveHealth
+		}
+		selected, trials := reservations.health.SelectDisks(target.Set, int(record.GetCounterTick(proposal.Counter)%layout.MaxSetSize))
+		var err error
+		if replies, err = reservations.run(ctx, selected|trials); err != nil {
+			return reservation{}, err
+		}
+	}
+	getReservation := func(reply *diskapi.ReserveReply) *diskapi.Reservation { return &reply.Reservation }
+	return summarizeReservation(c, proposal.Counter, replies, getReservation), target.checkFence(replies.BucketFence)
+}
+
+// chooseCounter returns the counter of an ordinary write, given the reservation of its first phase.
+//
+// The counter exceeds that of every write that had finished or had been abandoned when this one began, because
+// such a write has its counter on a quorum, which shares a disk with the first phase (I2, I10). A write that the
+// first phase missed is concurrent, so later rounds ignore conflicts with other writes. On a contended key they
+// would otherwise never end.
+func (w *Write) chooseCounter(ctx context.Context, reserved reservation) (uint64, error) {
+	if w.target.Key.Space() == record.SpaceMarker {
+		return w.takeCounter(), nil // A marker has no content, so a late commit of one does no harm.
+	}
+	for roundCount, hasConflict := 0, reserved.hasConflict(); hasConflict; roundCount++ {
+		if roundCount == maxReserveRounds {
+			return 0, fmt.Errorf("%w: set %d: %w", ErrNoQuorum, w.target.Set, diskapi.ErrCommitTooLate)
+		}
+		proposal, err := w.newProposal(ctx, w.takeCounter())
+		if err != nil {
+			return 0, err
+		}
+		if reserved, err = w.client.reserve(ctx, w.route, w.target, proposal); err != nil {
+			return 0, err
+		}
+		hasConflict = reserved.counter <= reserved.commitCutoff
+	}
+	return reserved.counter, w.confirmClient(ctx, reserved)
+}

@@ -1,0 +1,126 @@
+package object
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/store/bucket"
+)
+
+// maxRewriteAttempts bounds how often a copy onto itself starts over because its source was replaced.
+const maxRewriteAttempts = 4
+
+// Copy describes the source of Store.Copy.
+type Copy struct {
+	SourceBucket, SourceKey string
+	// SelectRange is that of Store.Get. For a copy onto itself it must select the whole object.
+	SelectRange func(*Info) (Range, error)
+	// Transfer calls put with the copy's metadata and a body that reads source. It may be called again with a newer source.
+	Transfer func(source *Reader, put func(Metadata, Body) error) error
+}
+
+// Copy stores a copy of an object. A copy onto itself is atomic: it never undoes a concurrent write or delete.
+func (s *Store) Copy(ctx context.Context, bucketName, key string, request Copy) (info *Info, err error) {
+	if request.SourceBucket == bucketName && request.SourceKey == key {
+		err = s.options.Buckets.WithBucket(ctx, bucketName, func(current bucket.Bucket) (err error) {
+			target := s.locateObject(current, key)
+			for range maxRewriteAttempts {
+				if target.Rewrite, err = s.client.BeginRewrite(ctx, target); err != nil {
+					break
+				}
+				if info, err = s.rewriteObject(ctx, target, &request); !errors.Is(err, quorum.ErrSourceChanged) {
+					break
+				}
+			}
+			return err
+		})
+		return info, err
+	}
+	source, err := s.Get(ctx, request.SourceBucket, request.SourceKey, request.SelectRange)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	err = request.Transfer(source, func(metadata Metadata, body Body) (err error) {
+		info, err = s.Put(ctx, bucketName, key, metadata, body)
+		return err
+	})
+	return info, err
+}
+
+func (s *Store) rewriteObject(ctx context.Context, target quorum.Target, request *Copy) (info *Info, err error) {
+	var source *Reader
+	err = s.readPayload(ctx, target, diskapi.DetailShard, func(current *payload) (err error) {
+		target.Rewrite.Source = current.stored.Version
+		source, err = s.openObject(ctx, current, request.SelectRange)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	err = request.Transfer(source, func(metadata Metadata, body Body) (err error) {
+		info, err = s.putBody(ctx, metadata, body, func(commit func(quorum.Target) error) error { return commit(target) })
+		return err
+	})
+	return info, err
+}
+
+// partOrigin identifies the content that a part was copied from, and the part's position in it.
+type partOrigin struct {
+	etag               [md5.Size]byte
+	objectSize, offset int64
+}
+
+func newPartOrigin(source *Reader) *partOrigin {
+	return &partOrigin{etag: source.Info.ETag, objectSize: source.Info.Size, offset: source.Range.Offset}
+}
+
+func (o *partOrigin) append(buffer []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(buffer, o.etag[:]...), uint64(o.objectSize)), uint64(o.offset))
+}
+
+func (d *decoder) readPartOrigin() *partOrigin {
+	origin := new(partOrigin)
+	copy(origin.etag[:], d.readBytes(md5.Size))
+	origin.objectSize, origin.offset = int64(d.readUvarint()), int64(d.readUvarint())
+	return origin
+}
+
+// isWholeSelfCopy reports whether parts are consecutive copies of their upload's own object, from its start to its
+// end. That is how clients copy a large object onto itself. Any other list makes new content, and is an ordinary write.
+func isWholeSelfCopy(parts []Part) bool {
+	var size int64
+	for _, part := range parts {
+		if part.origin == nil || part.origin.offset != size {
+			return false
+		}
+		size += part.Size
+	}
+	return slices.ContainsFunc(parts, func(part Part) bool { return part.origin.objectSize == size })
+}
+
+// beginMultipartRewrite returns the write that completes a copy onto itself. The parts were read by earlier
+// requests, so it cannot start over: it fails with ErrCopyConflict if the object no longer has their content.
+func (s *Store) beginMultipartRewrite(ctx context.Context, target quorum.Target, uploadID string, parts []Part) (_ *quorum.Write, err error) {
+	if target.Rewrite, err = s.client.BeginRewrite(ctx, target); err != nil {
+		return nil, err
+	}
+	err = s.readPayload(ctx, target, diskapi.DetailManifest, func(current *payload) error {
+		// An earlier completion of the same upload changes the ETag, but not the content.
+		if current.manifest.uploadID != uploadID && slices.ContainsFunc(parts, func(part Part) bool { return part.origin.etag != current.stored.ETag }) {
+			return ErrCopyConflict
+		}
+		target.Rewrite.Source = current.stored.Version
+		return nil
+	})
+	if errors.Is(err, ErrNotFound) {
+		return nil, ErrCopyConflict
+	}
+	return s.client.BeginWrite(target), err
+}
