@@ -27,15 +27,20 @@ func findScenario(name string) Scenario {
 // The scenarios that need processes are tested through the command, in package e2e/benchmarks.
 func TestScenariosReportTheirRunsAndRemoveTemporaryBuckets(t *testing.T) {
 	for name, expectedRuns := range map[string][]string{
-		"own-prefixes":  {"own prefixes"},
-		"rotate":        {"same node", "rotating"},
-		"markers":       {"v2", "v1", "start-after"},
-		"amplification": {"first page", "last page", "tenth", "full"},
-		"directories":   {"directory walk", "max-keys=1"},
-		"root-listing":  {"tenth", "full"},
-		"after-delete":  {"before", "deleted", "purged"},
-		"small-objects": {"PUT", "GET", "HEAD", "DELETE"},
-		"large-object":  {"PUT", "GET"},
+		"own-prefixes":     {"own prefixes"},
+		"rotate":           {"same node", "rotating"},
+		"markers":          {"v2", "v1", "start-after"},
+		"amplification":    {"first page", "last page", "tenth", "full"},
+		"directories":      {"directory walk", "max-keys=1"},
+		"root-listing":     {"tenth", "full"},
+		"after-delete":     {"before", "deleted", "purged"},
+		"queue":            {`no deletes, delimiter=""`, `no deletes, delimiter="/"`, `behind deletes, delimiter=""`, `behind deletes, delimiter="/"`},
+		"small-buckets":    {"burst"},
+		"long-keys":        {"passes"},
+		"many-directories": {"first pass", "second pass", "third pass"},
+		"small-pages":      {"two pages"},
+		"small-objects":    {"PUT", "GET", "HEAD", "DELETE"},
+		"large-object":     {"PUT", "GET"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
