@@ -13,7 +13,10 @@ import (
 	"shardwalk/internal/s3/s3client"
 )
 
-const walksMetric = "shardwalk_list_block_walks_total"
+const (
+	walksMetric    = "shardwalk_list_block_walks_total"
+	barriersMetric = "shardwalk_list_barriers_total"
+)
 
 func runWithObjects(t *testing.T, objectCount int, test func(*testing.T, *testCluster, *referenceBucket)) {
 	t.Parallel()
@@ -74,7 +77,7 @@ func TestNewPassRevalidatesCachedBlocks(t *testing.T) {
 // Reading a directory by token revalidates only its blocks, so neighboring blocks have different positions.
 func TestPageAcrossBlocksIsRevalidatedOnce(t *testing.T) {
 	runWithObjects(t, 400, func(t *testing.T, cluster *testCluster, reference *referenceBucket) {
-		const barriersMetric, pageSize = "shardwalk_list_barriers_total", 8
+		const pageSize = 8
 		reference.requireExactPass(s3client.ListRequest{MaxKeys: pageSize}, selectFirstNode)
 		reference.putNumbered(400)
 		reference.requireExactPass(s3client.ListRequest{MaxKeys: pageSize, Prefix: "d3/"}, selectFirstNode)

@@ -65,6 +65,11 @@ func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, erro
 
 func newTestCluster(t *testing.T, configure func(*config.ListingSettings)) *testCluster {
 	t.Helper()
+	return newClusterOfSize(t, nodeCount, configure)
+}
+
+func newClusterOfSize(t *testing.T, nodeCount int, configure func(*config.ListingSettings)) *testCluster {
+	t.Helper()
 	clusterLayout, err := layout.New(layout.Shape{DiskCounts: slices.Repeat([]int{1}, nodeCount), SetSize: 4, Parity: 1, SampleSpacing: 2})
 	requireNoError(t, err)
 	cluster := &testCluster{t: t, layout: clusterLayout, network: rpctest.NewNetwork(1), settings: config.GetDefaultSettings()}

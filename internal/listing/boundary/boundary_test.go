@@ -120,3 +120,19 @@ func TestSplitPointsAreLiveAscendingAndEven(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyKeysThatStayLongAfterFrontCodingGetSmallerBlocks(t *testing.T) {
+	padding := strings.Repeat("x", 1000)
+	for format, expectedSize := range map[string]int{"%06d" + padding: 1, padding + "%06d": SamplesPerBlock} {
+		samples := newSamples(2000)
+		for index := range samples {
+			samples[index].Key = record.NewKey(record.SpaceObject, testBucket, fmt.Sprintf(format, index))
+		}
+		runWithSamples(t, &samples, func(t *testing.T, index *Index) {
+			cuts := selectCuts(record.Sampler{Layout: index.client.Layout}, samples, true, true)
+			if meanSize := len(samples) / len(cuts); meanSize < expectedSize-1 || meanSize > expectedSize+1 {
+				t.Errorf("format=%.10q: the mean block has %d samples, expected %d", format, meanSize, expectedSize)
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -254,4 +255,65 @@ func TestOnlyCurrentVotingDisksMakeQuorum(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUnstableNameIsReportedUntilItIsStable(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		positions := feed.getPositions()
+		feed.commit(newObjectKey("key"), 1, 0, 1)
+		for range 2 {
+			result, err := feed.query(positions)
+			if err != nil || len(result.Changes) != 0 || !slices.Equal(result.Unstable, []string{"key"}) {
+				t.Fatalf("expected only an unstable name, actual %+v, error %v", result, err)
+			}
+			positions = result.Positions
+		}
+		feed.commit(newObjectKey("key"), 1, 2, 3)
+		feed.requireChanges(positions, map[string]uint64{"key": 1})
+	})
+}
+
+func TestEachQueryOfACallHasItsOwnResult(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		positions := feed.getPositions()
+		feed.commit(newObjectKey("c"), 1, 0, 1, 2, 3)
+		results, err := feed.client.Revalidate(t.Context(), []Query{
+			{Bucket: testBucket, Start: "a", End: "z"},
+			{Bucket: testBucket, Start: "a", End: "c", Positions: positions},
+			{Bucket: testBucket, Start: "a", End: "z", Positions: []Position{{Node: feed.ranked[1], FeedID: 1}}},
+			{Bucket: testBucket, Start: "c", End: "z", Positions: positions},
+		})
+		if err != nil || results[0].IsCovered || !results[1].IsCovered || len(results[1].Changes) != 0 || results[2].IsCovered || len(results[3].Changes) != 1 {
+			t.Fatalf("results=%+v, error %v", results, err)
+		}
+	})
+}
+
+// Three calls start from the same cursor, and their replies arrive in the order 2, 1, 3.
+func TestOverlappingPollsReportEachChangeOnce(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		cluster := feed.cluster.Layout
+		holder := newHolder(t.Context(), quorum.NewClient(cluster, feed.cluster.Client, time.Now), 0, cluster.GetPlacement())
+		id := cluster.GetDisks(0)[0]
+		disk := &holder.sets[id.Set].disks[id.Index]
+		applyReply := func(sent diskFeed, round uint64) {
+			result := &diskapi.ChangesResult{State: diskapi.State{KnownBoots: []uint32{1, 1, 1, 1}, IsVoting: true}, Next: diskapi.Cursor{BootID: 1, Sequence: round}}
+			for index := range int(round) {
+				result.Changes = append(result.Changes, diskapi.Change{Key: newObjectKey(strconv.Itoa(index)), Record: newRecord(1)})
+			}
+			if !holder.applyResultLocked(id, &sent, result, round) || disk.answeredRound < round {
+				t.Fatalf("the reply of round %d was not accepted: disk=%+v", round, disk)
+			}
+		}
+		applyReply(diskFeed{}, 0)
+		sent := *disk
+		for _, round := range []uint64{2, 1, 3} {
+			applyReply(sent, round)
+		}
+		for index := range 3 {
+			if reported := holder.log.byKey[newObjectKey(strconv.Itoa(index))]; reported == nil || reported.reportCount != 1 {
+				t.Fatalf("change %d has entry %+v, expected one report", index, reported)
+			}
+		}
+	})
 }

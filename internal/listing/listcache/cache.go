@@ -119,7 +119,7 @@ func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
 	cache.metrics = newMetrics(options.Registerer, cache)
 	cache.files = newFileTier(&options, cache.metrics)
 	go cache.files.runSaver(lifetime)
-	fetchMethod.Handle(mux, cache.serveFetch)
+	FetchMethod.Handle(mux, cache.serveFetch)
 	prefetchMethod.HandleInline(mux, cache.servePrefetch)
 	cache.feed.RegisterIntermediary(mux)
 	walkMethod.Handle(mux, cache.serveWalk)

@@ -35,7 +35,7 @@ func (c *Cache) fetchCopy(span boundary.Span, epoch uint64, intermediaries []lay
 	c.metrics.copyFetches.Inc()
 	intermediaries = intermediaries[:min(len(intermediaries), 1)]
 	request := newFetchRequest(span, epoch)
-	reply, err := hedge.CallEach(c.lifetime, c.fetchPolicy, fetchMethod, slices.Concat(intermediaries, c.selectOwners(getSpanKey(span))), func(rank int) *fetchRequest {
+	reply, err := hedge.CallEach(c.lifetime, c.fetchPolicy, FetchMethod, slices.Concat(intermediaries, c.selectOwners(getSpanKey(span))), func(rank int) *fetchRequest {
 		request.IsForIntermediary = rank < len(intermediaries)
 		return request
 	})
@@ -51,7 +51,7 @@ func (c *Cache) fetchSlice(ctx context.Context, span boundary.Span, query *Query
 	c.metrics.sliceFetches.Inc()
 	request := newFetchRequest(span, query.Epoch)
 	request.Slice, request.IsOptional = query.getWalkRequest(), isOptional
-	reply, err := hedge.Call(ctx, c.fetchPolicy, fetchMethod, c.selectOwners(getSpanKey(span)), request)
+	reply, err := hedge.Call(ctx, c.fetchPolicy, FetchMethod, c.selectOwners(getSpanKey(span)), request)
 	if err != nil || reply.Entry == nil {
 		return walk.Objects{}, err
 	}

@@ -16,7 +16,8 @@ import (
 //msgp:replace record.BucketID with:uint64
 
 var (
-	fetchMethod = rpc.Method[fetchRequest, fetchReply]{ID: 72, Lane: rpc.LaneBulk, Timeout: 15 * time.Second}
+	// FetchMethod asks an owner or an intermediary for a block, or an owner for a slice of one.
+	FetchMethod = rpc.Method[fetchRequest, fetchReply]{ID: 72, Lane: rpc.LaneBulk, Timeout: 15 * time.Second}
 	// prefetchMethod makes an owner start on a block that a lister will soon need. The reply is empty.
 	prefetchMethod = rpc.Method[fetchRequest, fetchReply]{ID: 73, Timeout: 5 * time.Second}
 	walkMethod     = rpc.Method[walkRequest, walkReply]{ID: 75, Lane: rpc.LaneBulk, Timeout: 5 * time.Second}

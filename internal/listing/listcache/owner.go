@@ -73,7 +73,7 @@ func (c *Cache) refreshOwned(span boundary.Span, epoch uint64) (*entry, error) {
 }
 
 func (c *Cache) walkBlock(span boundary.Span, epoch uint64) (*entry, error) {
-	ctx, cancel := context.WithTimeout(c.lifetime, fetchMethod.Timeout)
+	ctx, cancel := context.WithTimeout(c.lifetime, FetchMethod.Timeout)
 	defer cancel()
 	if err := c.walks.Acquire(ctx, 1); err != nil {
 		return nil, fmt.Errorf("%w: too many block walks are queued", rpc.ErrOverloaded)

@@ -24,6 +24,11 @@ var scaledConstants = []struct{ directory, name, value string }{
 	{"disk", "minGarbageBytes", "256"},
 	{"store/erasure", "StripeBufferSize", "4 << 10"},
 	{"listing/changefeed", "maxStableEntries", "12"},
+	{"listing/changefeed", "maxScannedRecentEntries", "3"},
+	{"listing/changefeed", "maxNodeCalls", "2"},
+	{"listing/revalidation", "maxJoinedCopies", "2"},
+	{"listing/revalidation", "entryMargin", "0"},
+	{"listing/listcache", "minBucketRequests", "2"},
 }
 
 // TestScaledSeeds runs TestSeeds in a build with scaledConstants.

@@ -1,0 +1,134 @@
+package revalidation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
+)
+
+type testCopy struct{ block *block.Block }
+
+func (c *testCopy) GetBlock() *block.Block { return c.block }
+
+const namesPerCopy = 200
+
+func formatName(index int) string { return fmt.Sprintf("%02d/%d", index/10, index%10) }
+
+// testCluster holds consecutive copies, and answers their queries from changes and unstable.
+type testCluster struct {
+	copies    []*testCopy
+	changes   []block.Change
+	unstable  []string
+	uncovered *testCopy
+	calls     [][]Query[*testCopy]
+}
+
+func newTestCluster(copyCount int) *testCluster {
+	cluster := new(testCluster)
+	for first := 0; first < copyCount*namesPerCopy; first += namesPerCopy {
+		var builder block.Builder
+		for index := range namesPerCopy {
+			builder.Add([]byte(formatName(first+index)), &record.Summary{})
+		}
+		cluster.copies = append(cluster.copies, &testCopy{builder.Finish(formatName(first), formatName(first+namesPerCopy))})
+	}
+	return cluster
+}
+
+func (c *testCluster) findCopy(name string) *testCopy {
+	if index := slices.IndexFunc(c.copies, func(held *testCopy) bool { return held.block.Contains(name) }); index >= 0 {
+		return c.copies[index]
+	}
+	return nil
+}
+
+func (c *testCluster) exchangeChanges(queries []Query[*testCopy]) ([]Result[*testCopy], error) {
+	c.calls = append(c.calls, queries)
+	results := make([]Result[*testCopy], len(queries))
+	for index, query := range queries {
+		if query.Held == c.uncovered {
+			continue
+		}
+		var applied []block.Change
+		for _, change := range c.changes {
+			switch {
+			case !query.Held.block.Contains(change.Name):
+			case slices.Contains(c.unstable, change.Name) && !slices.Contains(query.Resolve, change.Name):
+				results[index].Unstable = append(results[index].Unstable, change.Name)
+			default:
+				applied = append(applied, change)
+			}
+		}
+		results[index].Refreshed = &testCopy{block.Patch(query.Held.block, applied)}
+	}
+	return results, nil
+}
+
+func (c *testCluster) readWindow(t *testing.T, window Window) (*block.Block, error) {
+	exact, _, err := NewBarrier(c.exchangeChanges).Read(t.Context(), c.findCopy(window.Start), window, c.findCopy)
+	return exact, err
+}
+
+func hasName(source *block.Block, name string) bool {
+	var iterator block.Iterator
+	return iterator.Seek(source, name) && string(iterator.Name) == name
+}
+
+func TestWindowAcrossCopiesNeedsOneBarrier(t *testing.T) {
+	for _, window := range []Window{
+		{Start: formatName(150), End: block.EndOfBucket, EntryCount: 300},
+		{Start: formatName(150), End: block.EndOfBucket, EntryCount: 26, Rollup: record.Rollup{Delimiter: []byte("/")}},
+		{Start: formatName(150), End: formatName(410), EntryCount: 1000},
+	} {
+		cluster := newTestCluster(4)
+		cluster.changes = []block.Change{{Name: formatName(160)}, {Name: formatName(400)}}
+		exact, err := cluster.readWindow(t, window)
+		if err != nil || len(cluster.calls) != 1 || len(cluster.calls[0]) != 3 {
+			t.Fatalf("window=%+v: expected one call with 3 queries, actual %v, error %v", window, cluster.calls, err)
+		}
+		if hasName(exact, formatName(160)) || hasName(exact, formatName(400)) || !hasName(exact, formatName(409)) {
+			t.Fatalf("window=%+v: the block [%q, %q) does not reflect the changes", window, exact.Start, exact.End)
+		}
+	}
+}
+
+func TestOnlyAWindowWithAnUnstableNameResolvesIt(t *testing.T) {
+	deleted := formatName(150)
+	for entryCount, expectedCallCount := range map[int]int{10: 1, 160: 2} {
+		cluster := newTestCluster(1)
+		cluster.changes, cluster.unstable = []block.Change{{Name: deleted}}, []string{deleted}
+		exact, err := cluster.readWindow(t, Window{Start: formatName(0), End: block.EndOfBucket, EntryCount: entryCount})
+		if err != nil || len(cluster.calls) != expectedCallCount || hasName(exact, deleted) {
+			t.Fatalf("entryCount=%d: expected %d calls and no %q, actual calls %v, error %v", entryCount, expectedCallCount, deleted, cluster.calls, err)
+		}
+	}
+}
+
+func TestWindowEndsBeforeAnUncoveredCopy(t *testing.T) {
+	cluster := newTestCluster(3)
+	cluster.uncovered = cluster.copies[1]
+	window := Window{Start: formatName(0), End: block.EndOfBucket, EntryCount: 1000}
+	if exact, err := cluster.readWindow(t, window); err != nil || exact.End != formatName(namesPerCopy) {
+		t.Fatalf("expected only the first copy, actual %+v, error %v", exact, err)
+	}
+	window.Start = formatName(namesPerCopy)
+	if _, err := cluster.readWindow(t, window); !errors.Is(err, ErrNotCovered) {
+		t.Fatalf("expected ErrNotCovered, actual %v", err)
+	}
+}
+
+func TestQueriesForOneCopyAreSentOnce(t *testing.T) {
+	cluster := newTestCluster(2)
+	queries := []Query[*testCopy]{{Held: cluster.copies[1]}, {Held: cluster.copies[0]}, {Held: cluster.copies[1]}}
+	results, err := Exchange[*testCopy](cluster.exchangeChanges).callDistinct(queries)
+	if err != nil || len(cluster.calls[0]) != 2 ||
+		!slices.EqualFunc(queries, results, func(query Query[*testCopy], result Result[*testCopy]) bool {
+			return query.Held.block == result.Refreshed.block
+		}) {
+		t.Fatalf("calls=%v, results=%v, error %v", cluster.calls, results, err)
+	}
+}
