@@ -118,6 +118,7 @@ func (c *Client) RunDiskOperation(ctx context.Context, operation DiskOperation, 
 func (c *Client) RecoverSet(ctx context.Context, set int, options heal.RecoverOptions) (*RecoveryReport, error) {
 	return sendRequest[*RecoveryReport](ctx, c, http.MethodPost, recoverPath, url.Values{
 		"set": {strconv.Itoa(set)}, "confirm": {strconv.FormatBool(!options.DryRun)}, "delete-lost": {strconv.FormatBool(options.DeleteLost)},
+		"keep-access-keys": {strconv.FormatBool(options.KeepAccessKeys)},
 	})
 }
 

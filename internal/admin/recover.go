@@ -17,14 +17,10 @@ func (h *Handler) recoverSet(ctx context.Context, query url.Values) (any, error)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
 	}
-	options := heal.RecoverOptions{DryRun: query.Get("confirm") != "true", DeleteLost: query.Get("delete-lost") == "true"}
+	options := heal.RecoverOptions{DryRun: query.Get("confirm") != "true", DeleteLost: query.Get("delete-lost") == "true", KeepAccessKeys: query.Get("keep-access-keys") == "true"}
 	report, err := h.options.Heal.RecoverSet(ctx, layout.SetIndex(set), options)
 	if err != nil {
 		return nil, err
-	}
-	if len(report.Lost) > 0 {
-		// A set without a quorum, such as this one in a dry run, is skipped. A bucket without a name is shown by its id.
-		_ = h.options.Buckets.CollectNames(ctx, report.BucketNames)
 	}
 	return report, nil
 }

@@ -44,13 +44,14 @@ type DiskState string
 const (
 	DiskHealthy     DiskState = "healthy"
 	DiskHealing     DiskState = "healing"
+	DiskNoQuorum    DiskState = "no-quorum"
 	DiskCatchingUp  DiskState = "catching-up"
 	DiskOffline     DiskState = "offline"
 	DiskUnreachable DiskState = "unreachable"
 )
 
 // IsVoting reports whether a disk in this state counts toward a quorum.
-func (s DiskState) IsVoting() bool { return s == DiskHealthy || s == DiskHealing }
+func (s DiskState) IsVoting() bool { return s == DiskHealthy || s == DiskHealing || s == DiskNoQuorum }
 
 // Status is the state of the cluster, as one node gathered it.
 type Status struct {

@@ -78,6 +78,9 @@ func listKeys(ctx context.Context, client *admin.Client, _ []string) (any, func(
 			if key.IsAdmin {
 				readWrite = "(admin)"
 			}
+			if key.IsDisabled {
+				key.Description = strings.TrimSpace("(disabled by a recovery; rotate or revoke it) " + key.Description)
+			}
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", key.ID, key.Created.Format(time.RFC3339), cmp.Or(strings.Join(key.ReadOnlyScopes, ","), "-"), readWrite, key.Description)
 		}
 		return table.Flush()

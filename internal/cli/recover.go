@@ -16,7 +16,7 @@ import (
 
 func newRecoverCommand() *cobra.Command {
 	var set int
-	var isConfirmed, deletesLost bool
+	var isConfirmed, deletesLost, keepsAccessKeys bool
 	command := &cobra.Command{
 		Use:   "recover --set INDEX",
 		Short: "Report what a set beyond parity has lost, and return it to service",
@@ -30,12 +30,13 @@ hold. That cannot be undone: bring back any disk that may still work before you 
 	command.Flags().IntVar(&set, "set", 0, "index of the set, from \"shardwalk status\"")
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept the loss and return the set to service")
 	command.Flags().BoolVar(&deletesLost, "delete-lost", false, "also delete the lost objects, so that a sync uploads them again; otherwise they stay listed and fail to read")
+	command.Flags().BoolVar(&keepsAccessKeys, "keep-access-keys", false, "do not disable the access keys whose revocation or rotation may have been lost; repeat those yourself")
 	command.MarkFlagsOneRequired("set")
 	return bindAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) (any, func(io.Writer) error, error) {
 		if deletesLost && !isConfirmed {
 			return nil, nil, errors.New("--delete-lost needs --confirm")
 		}
-		report, err := client.RecoverSet(ctx, set, heal.RecoverOptions{DryRun: !isConfirmed, DeleteLost: deletesLost})
+		report, err := client.RecoverSet(ctx, set, heal.RecoverOptions{DryRun: !isConfirmed, DeleteLost: deletesLost, KeepAccessKeys: keepsAccessKeys})
 		if err != nil {
 			return nil, nil, err
 		}
@@ -52,6 +53,12 @@ func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletes
 		}
 		bucketName := cmp.Or(report.BucketNames[lost.BucketID], fmt.Sprintf("(bucket id %d)", lost.BucketID))
 		fmt.Fprintf(buffered, "lost %s: %s %q, %d bytes\n", kind, bucketName, lost.Name, lost.Size)
+	}
+	for _, name := range report.RestoredBuckets {
+		fmt.Fprintf(buffered, "bucket %s: its latest creation or deletion is restored from another set\n", name)
+	}
+	for _, id := range report.DisabledAccessKeys {
+		fmt.Fprintf(buffered, "access key %s: disabled by the recovery, which may have lost its revocation or rotation; rotate it to enable it, or revoke it\n", id)
 	}
 	fmt.Fprintf(buffered, "Set %d: surviving disks %v, blank disks %v; %d objects intact, %d lost.\n%s\n",
 		report.Set, report.Survivors, report.BlankDisks, report.IntactCount, len(report.Lost), report.Unknown)

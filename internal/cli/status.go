@@ -75,7 +75,7 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		fmt.Fprintf(table, "%d\t%s\t%d\t%d/%d\t%s\n", set.Index, set.Health, max(set.FaultTolerance, 0), set.VotingCount, status.SetSize, &symbols)
 	}
 	if len(notableDisks) > 0 {
-		fmt.Fprintln(table, "(. healthy, S slow, F full, H healing, C catching up, X offline, ? unreachable)\n\nSET\tDISK\tNODE\tPATH\tSTATE\tDETAIL")
+		fmt.Fprintln(table, "(. healthy, S slow, F full, H healing, Q no quorum, C catching up, X offline, ? unreachable)\n\nSET\tDISK\tNODE\tPATH\tSTATE\tDETAIL")
 	}
 	for _, disk := range notableDisks {
 		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\t%s\n", disk.Set, disk.Index, disk.Node, disk.Path, disk.State, joinLines(disk.Detail))
@@ -119,6 +119,8 @@ func getDiskSymbol(disk *admin.DiskStatus) byte {
 	switch {
 	case disk.State == admin.DiskHealing:
 		return 'H'
+	case disk.State == admin.DiskNoQuorum:
+		return 'Q'
 	case disk.State == admin.DiskCatchingUp:
 		return 'C'
 	case disk.State == admin.DiskOffline:

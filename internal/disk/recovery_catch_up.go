@@ -43,21 +43,35 @@ func (h *Host) mutateBeforeVoting(ctx context.Context, id layout.DiskID, bootID 
 	})
 }
 
-// SetBoot syncs the disk's own boot number.
-func (h *Host) SetBoot(ctx context.Context, id layout.DiskID, bootID uint64, boot uint32) error {
+// SetBoot syncs the disk's own boot number. It also records whether the statuses of its peers show it to be an
+// older copy of itself, because the new number erases that evidence.
+func (h *Host) SetBoot(ctx context.Context, id layout.DiskID, bootID uint64, boot uint32, peers []*diskapi.Status) error {
 	return h.mutateBeforeVoting(ctx, id, bootID, func(b *batch) error {
-		b.editState().KnownBoots[id.Index] = boot
+		isRestored := b.state.IsRestored || slices.ContainsFunc(peers, b.isOlderThanSeenBy)
+		state := b.editState()
+		// A copy of a retired disk may stand in for one that has rejoined and voted since.
+		state.IsRestored, state.IsRetired = isRestored, state.IsRetired && !isRestored
+		state.KnownBoots[id.Index], b.hasChosenBoot = boot, true
 		return nil
 	})
 }
 
-// MarkIncomplete makes the disk rejoin as if blank, but keeps its records and payloads for the catch-up to
-// compare. It reopens the disk, so that no catch-up of a peer goes on using it as a source.
-func (h *Host) MarkIncomplete(ctx context.Context, id layout.DiskID, bootID uint64) error {
+// isOlderThanSeenBy reports whether peer has read changes of this disk that it has lost since it last voted. It
+// ignores a cursor from before that, which a peer that was absent may hold for a loss that is long healed.
+func (v *view) isOlderThanSeenBy(peer *diskapi.Status) bool {
+	index := v.state.Disk.Index
+	cursor := peer.SyncCursors[index]
+	isRecent := cursor.BootID == v.state.VotingBootID || peer.State.KnownBoots[index] > v.state.KnownBoots[index]
+	return isRecent && v.isBeyondLog(cursor)
+}
+
+// MarkRetired makes the disk rejoin as if blank, but keeps its records and payloads for the catch-up to
+// compare. It reopens the disk, so that no catch-up of a peer goes on copying from it.
+func (h *Host) MarkRetired(ctx context.Context, id layout.DiskID, bootID uint64) error {
 	var marked *Disk
 	err := h.mutateBeforeVoting(ctx, id, bootID, func(b *batch) error {
 		state := b.editState()
-		state.WasComplete, state.Floor, state.SyncCursors, marked = false, 0, nil, b.disk
+		state.IsRetired, state.WasComplete, state.Floor, state.SyncCursors, marked = true, false, 0, nil, b.disk
 		return nil
 	})
 	if err == nil {
@@ -93,12 +107,23 @@ func (h *Host) FinishCatchUp(ctx context.Context, state *diskapi.AdvanceRequest,
 		if err := b.validateStep(state); err != nil {
 			return err
 		}
-		if !b.state.WasComplete || slices.ContainsFunc(peerCursors, b.isBeyondLog) {
-			b.editState().MayLackPrepares = true
-		}
-		b.editState().WasComplete, b.isVoting, b.highest = true, true, max(b.highest, highest)
+		stamp, own := b.disk.readDirectoryStamp(), b.editState()
+		own.HasLostState = own.HasLostState || !own.WasComplete || stamp != own.DirectoryStamp || slices.ContainsFunc(peerCursors, b.isBeyondLog)
+		own.WasComplete, own.IsRestored, own.IsRetired = true, false, false
+		own.VotingBootID, own.DirectoryStamp = own.BootID, stamp
+		b.isVoting, b.highest = true, max(b.highest, highest)
 		return b.applyStep(state)
 	})
+}
+
+// readDirectoryStamp returns a value that a restart keeps and a copy of the directory changes: the time at which
+// the file system last changed the inode of the identity file. Copying tools cannot preserve that time.
+func (d *Disk) readDirectoryStamp() int64 {
+	info, err := d.options.FS.Stat(d.options.FS.PathJoin(d.path, identityFile))
+	if err != nil {
+		return 0
+	}
+	return getChangeTime(info).UnixNano()
 }
 
 // isBeyondLog reports whether a peer has read entries that this log never had, so that the disk is an old copy.
@@ -112,7 +137,7 @@ func (h *Host) MarkPreparesRebuilt(ctx context.Context, id layout.DiskID, bootID
 		if err := b.checkBootID(bootID); err != nil {
 			return err
 		}
-		b.editState().MayLackPrepares = false
+		b.editState().HasLostState, b.hasRebuiltPrepares = false, true
 		return nil
 	})
 }

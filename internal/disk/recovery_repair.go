@@ -73,9 +73,22 @@ func (h *Host) MarkPayloadMissing(ctx context.Context, id layout.DiskID, key rec
 	return err == nil && isMarked, err
 }
 
-// DiscardIndex makes the disk rejoin as if blank.
-func (h *Host) DiscardIndex(id layout.DiskID, reason error) error {
+// IsPayloadMissing reports whether a write is listed as in need of healing.
+func (h *Host) IsPayloadMissing(ctx context.Context, id layout.DiskID, writeID record.WriteID) (bool, error) {
+	var isMissing bool
+	err := h.mutateDisk(ctx, id, func(b *batch) (err error) {
+		isMissing, err = b.isPayloadMissing(writeID)
+		return err
+	})
+	return err == nil && isMissing, err
+}
+
+// DiscardIndex makes the disk rejoin as if blank, unless the start bootID has ended.
+func (h *Host) DiscardIndex(id layout.DiskID, bootID uint64, reason error) error {
 	d, err := h.GetDisk(id)
+	if err == nil {
+		err = d.view.Load().checkBootID(bootID)
+	}
 	if err == nil {
 		d.ReopenBlank(reason)
 	}

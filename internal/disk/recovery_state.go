@@ -35,12 +35,27 @@ func (v *view) getRecoveryStatus() *diskapi.Status {
 	status := &diskapi.Status{
 		State: v.getState(""), Head: v.getCursor(), CommitCutoff: v.state.CommitCutoff, SyncCursors: v.state.SyncCursors,
 		ReservationCeiling: v.state.ReservationCeiling, OrphanMarkDigest: v.state.OrphanMarkDigest, ExpiredWriteID: v.state.ExpiredWriteID,
-		TombstoneCount: v.tombstones, MissingPayloadCount: v.missingPayloadCount, MayLackPrepares: v.state.MayLackPrepares,
+		TombstoneCount: v.tombstones, MissingPayloadCount: v.missingPayloadCount, FloorTarget: v.state.FloorTarget,
+		Integrity: v.getIntegrity(), MayLackPrepares: !v.hasRebuiltPrepares, HasLostState: v.state.HasLostState,
 	}
 	if status.SyncCursors == nil {
 		status.SyncCursors = make([]diskapi.Cursor, len(v.state.KnownBoots))
 	}
 	return status
+}
+
+func (v *view) getIntegrity() diskapi.Integrity {
+	switch {
+	case v.state.IsRetired:
+		return diskapi.IntegrityRetired
+	case !v.state.WasComplete:
+		return diskapi.IntegrityBlank
+	case v.state.IsRestored:
+		return diskapi.IntegrityRestored
+	case v.isVoting || v.hasChosenBoot:
+		return diskapi.IntegrityIntact
+	}
+	return diskapi.IntegrityUnchecked
 }
 
 func (v *view) checkBootID(bootID uint64) error {
@@ -110,6 +125,9 @@ func (b *batch) applyStep(step *diskapi.AdvanceRequest) error {
 		state.CommitCutoff, state.Floor = max(state.CommitCutoff, step.CommitCutoff), max(state.Floor, step.Floor)
 	}
 	b.noteSyncCursors(step.SyncCursors)
+	if step.FloorTarget > b.state.FloorTarget {
+		b.editState().FloorTarget, b.highest = step.FloorTarget, max(b.highest, step.FloorTarget)
+	}
 	stored := b.getRecoveryStatus().SyncCursors
 	cursors := slices.Clone(stored)
 	for index, cursor := range step.SyncCursors {
@@ -152,6 +170,10 @@ func (b *batch) addOrphanMark(added diskapi.OrphanMark) error {
 func (b *batch) expireOrphanMarks(through record.WriteID) {
 	if !b.isWriteExpired(through) {
 		b.editState().ExpiredWriteID = through
+	}
+	// Until the floor has passed an aborted write, only its mark keeps a restored copy of its record from winning (I11).
+	if b.state.Floor < b.state.FloorTarget {
+		return
 	}
 	for id := range b.orphanMarks {
 		if b.isWriteExpired(id) {

@@ -19,8 +19,14 @@ type protocolState struct {
 	// KnownBoots has N elements. The one at Disk.Index is this disk's last registered boot number.
 	KnownBoots  []uint32
 	WasComplete bool
-	// MayLackPrepares is that of diskapi.Status.
-	MayLackPrepares bool
+	// HasLostState and FloorTarget are those of diskapi.Status.
+	HasLostState bool `json:"MayLackPrepares"`
+	FloorTarget  uint64
+	// IsRestored and IsRetired decide Status.Integrity until the next catch-up has finished.
+	IsRestored, IsRetired bool
+	// VotingBootID is the last boot that finished a catch-up, and DirectoryStamp that boot's result of readDirectoryStamp.
+	VotingBootID   uint64
+	DirectoryStamp int64
 	// Floor is the purge floor, and CommitCutoff the counter at or below which client commits are refused.
 	Floor        uint64
 	CommitCutoff uint64 `json:"Fence"`

@@ -15,6 +15,8 @@ type view struct {
 	isVoting bool
 	// resumesVoting is set on a sealed disk that voted until its seal, and on a finished copy of one.
 	resumesVoting bool
+	// hasChosenBoot and hasRebuiltPrepares are false at every start, and are set by SetBoot and MarkPreparesRebuilt.
+	hasChosenBoot, hasRebuiltPrepares bool
 	// sequence is the number of the last log entry.
 	sequence uint64
 	// segments are those of the journal.
@@ -34,9 +36,14 @@ func (v *view) getState(key record.Key) diskapi.State {
 		Floor: v.state.Floor, Highest: record.RoundUpCounter(max(v.highest, v.getCommitCutoff())),
 	}
 	if len(v.bucketFences) > 0 && len(key) >= record.KeyPrefixSize {
-		state.BucketFence = v.bucketFences[key.Bucket()]
+		state.BucketFence = v.getFence(key.Bucket())
 	}
 	return state
+}
+
+// getFence returns the highest fenced generation of a bucket, or zero.
+func (v *view) getFence(bucket record.BucketID) uint64 {
+	return max(v.bucketFences[bucket], v.bucketFences[record.AllBuckets])
 }
 
 func (v *view) getCursor() diskapi.Cursor {

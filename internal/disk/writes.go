@@ -84,8 +84,8 @@ func (b *batch) applyCommit(request *diskapi.CommitRequest) error {
 	if b.isWriteMarked(version.WriteID) {
 		return fmt.Errorf("%w: write %s", diskapi.ErrCommitTooLate, version.WriteID)
 	}
-	if fence := b.bucketFences[request.Key.Bucket()]; request.BucketGeneration != 0 && request.BucketGeneration <= fence {
-		return fmt.Errorf("%w: generation=%d, fence=%d", diskapi.ErrBucketFenced, request.BucketGeneration, fence)
+	if err := diskapi.CheckFence(request.BucketGeneration, b.getFence(request.Key.Bucket())); err != nil {
+		return err
 	}
 	if request.Record.Kind == record.KindObject && b.prepares[version.WriteID].key != request.Key {
 		// A write-back may have adopted the prepare.
@@ -237,6 +237,10 @@ func (d *Disk) writeBack(request *diskapi.WriteBackRequest, respond func(*diskap
 		}
 		size += len(item.Key) + item.Record.Msgsize() + 4*len(item.HolderBoots)
 	}
+	var firstKey record.Key
+	if len(request.Items) != 0 {
+		firstKey = request.Items[0].Key
+	}
 	isAccepted := make([]bool, len(request.Items))
 	d.enqueue(mutation{
 		size: size,
@@ -252,7 +256,7 @@ func (d *Disk) writeBack(request *diskapi.WriteBackRequest, respond func(*diskap
 				respond(nil, err)
 				return
 			}
-			respond(&diskapi.WriteBackReply{State: synced.getState(""), IsAccepted: isAccepted}, nil)
+			respond(&diskapi.WriteBackReply{State: synced.getState(firstKey), IsAccepted: isAccepted}, nil)
 		},
 	})
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -65,6 +66,7 @@ type Core struct {
 	Blocks  *blockserver.Server
 
 	node     layout.NodeIndex
+	logger   *slog.Logger
 	lifetime context.Context
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
@@ -83,6 +85,7 @@ func NewCore(options CoreOptions) (*Core, error) {
 	}
 	disks.Register(options.Mux)
 	core := &Core{Disks: disks, Client: quorum.NewClient(options.Layout, options.Transport, options.Now), node: options.Node}
+	core.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	core.lifetime, core.cancel = context.WithCancel(context.Background())
 	core.Client.Node = options.Node
 	relay.Register(options.Mux, options.Layout, options.Node, options.Transport)
@@ -95,9 +98,12 @@ func NewCore(options CoreOptions) (*Core, error) {
 	core.Objects = object.New(object.Options{
 		Quorum: core.Client, Walker: core.Walker, Buckets: core.Buckets, SmallObjectBytes: int64(settings.Storage.SmallObjectBytes),
 		UploadLifetime: settings.Maintenance.UploadLifetime,
-		BufferBytes:    int(min(settings.Runtime.MemoryLimitBytes/streamMemoryDivisor, object.DefaultBufferBytes)),
-		OnDamage:       func(id layout.DiskID, key record.Key, held record.Record) { core.Heal.ReportDamage(id, key, held) },
-		Logger:         options.Logger, Registerer: options.Registerer,
+		ReadSetClock: func(ctx context.Context, set layout.SetIndex) (time.Time, error) {
+			return core.Heal.ReadSetClock(ctx, set)
+		},
+		BufferBytes: int(min(settings.Runtime.MemoryLimitBytes/streamMemoryDivisor, object.DefaultBufferBytes)),
+		OnDamage:    func(id layout.DiskID, key record.Key, held record.Record) { core.Heal.ReportDamage(id, key, held) },
+		Logger:      options.Logger, Registerer: options.Registerer,
 	})
 	core.addHealing(&options)
 	core.addListing(&options)
@@ -139,7 +145,7 @@ func (c *Core) addListing(options *CoreOptions) {
 // Start begins the background work. The transport must be serving the Mux.
 func (c *Core) Start() {
 	c.tasks.Go(func() { c.Heal.Run(c.lifetime) })
-	c.tasks.Go(func() { c.Objects.RunExpiry(c.lifetime, c.node) })
+	c.tasks.Go(func() { c.runSetTasks(c.lifetime) })
 }
 
 // Close ends the background work and closes the disks.

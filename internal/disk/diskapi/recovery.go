@@ -9,7 +9,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 
 //msgp:tuple DiskRequest Status RegisterRequest OrphanMark OrphanMarksRequest OrphanMarksReply LookupRequest
-//msgp:tuple AdvanceRequest OrphansRequest ReopenRequest HeartbeatRequest HeartbeatReply DamageRequest RecoverRequest
+//msgp:tuple AdvanceRequest OrphansRequest ReopenRequest HeartbeatRequest HeartbeatReply DamageRequest RecoverRequest ClockReply
 //msgp:replace layout.DiskID with:wireDiskID
 //msgp:replace layout.DiskIndex with:uint8
 //msgp:replace layout.DiskMask with:uint32
@@ -43,6 +43,8 @@ var (
 	ReportDamage = rpc.Method[DamageRequest, EmptyReply]{ID: 51, Timeout: callTimeout}
 	// Recover lets a blank disk catch up from fewer than Q sources.
 	Recover = rpc.Method[RecoverRequest, EmptyReply]{ID: 52, Timeout: callTimeout}
+	// ReadClock returns the wall clock of a disk's node.
+	ReadClock = rpc.Method[DiskRequest, ClockReply]{ID: 53, Timeout: callTimeout}
 )
 
 // ErrBootChanged means that the disk, or a peer that it knows of, has restarted since the caller looked. Nothing was changed.
@@ -73,9 +75,32 @@ type Status struct {
 	ExpiredWriteID record.WriteID
 	// TombstoneCount and MissingPayloadCount count the disk's records of those kinds.
 	TombstoneCount, MissingPayloadCount uint64
-	// MayLackPrepares is set from the catch-up of a blank or restored disk until it has rebuilt its uncommitted prepares.
+	// FloorTarget is a version counter that the next purges must reach. No aborted write has a higher one.
+	FloorTarget uint64
+	Integrity   Integrity
+	// MayLackPrepares is set from every start until the disk holds each uncommitted write that can still win.
+	// Until then, a shard that it lacks is no evidence that it never had one (I11).
 	MayLackPrepares bool
+	// HasLostState is set while MayLackPrepares is, if the disk is known to have been blank, retired or copied.
+	HasLostState bool
 }
+
+// Integrity says what a disk is worth as the source of a catch-up.
+type Integrity uint8
+
+// The values of Integrity.
+const (
+	// IntegrityBlank is a blank or half-filled disk.
+	IntegrityBlank Integrity = iota
+	// IntegrityUnchecked is a complete disk that has not yet compared its log with its peers' cursors in this start.
+	IntegrityUnchecked
+	// IntegrityIntact is a complete disk that votes, or that has passed that comparison.
+	IntegrityIntact
+	// IntegrityRestored is an older copy of a complete disk: it has lost changes that it had synced (I12).
+	IntegrityRestored
+	// IntegrityRetired is a disk that has returned after its retirement and has not caught up yet.
+	IntegrityRetired
+)
 
 // RegisterRequest announces that the disk at Index has started with Boot.
 type RegisterRequest struct {
@@ -118,9 +143,11 @@ type AdvanceRequest struct {
 	// KnownBoots are registered with the disk.
 	KnownBoots          []uint32
 	CommitCutoff, Floor uint64
+	// FloorTarget also raises the disk's highest version.
+	FloorTarget uint64
 	// OrphanMarks are added. An aborted write loses its payload, unless the disk has its record.
 	OrphanMarks []OrphanMark
-	// ExpiredWriteID forgets the orphan marks at or below it.
+	// ExpiredWriteID refuses the writes at or below it, and forgets their orphan marks if the floor has reached its target.
 	ExpiredWriteID record.WriteID
 	SyncCursors    []Cursor
 }
@@ -146,6 +173,8 @@ type HeartbeatRequest struct {
 	SessionID uint64
 	// WasUnreachable is set if the coordinator's last heartbeat to this disk failed.
 	WasUnreachable bool
+	// Unreachable are all the disks whose last heartbeat failed. The receiver calls them too.
+	Unreachable layout.DiskMask
 	// SyncedToken is the disk's last SyncToken that the coordinator has served.
 	SyncedToken uint64
 }
@@ -155,9 +184,14 @@ type HeartbeatReply struct {
 	Status Status
 	// SyncToken, if not zero, asks for a confirmation that the disk has every record written before this reply.
 	SyncToken uint64
-	// IsHealthy is set if the disk votes and has all its payloads.
+	// IsHealthy is set if the disk votes, has all its payloads, and is not about to be discarded.
 	IsHealthy bool
+	// Absent are the disks that neither a coordinator nor this node reaches. Overdue ones have been so for the time to retire them.
+	Absent, Overdue layout.DiskMask
 }
+
+// ClockReply is a reading of a wall clock.
+type ClockReply struct{ UnixMicros int64 }
 
 // DamageRequest names a record whose payload on Disk may be damaged.
 type DamageRequest struct {
@@ -171,4 +205,8 @@ type RecoverRequest struct {
 	Disk      layout.DiskID
 	BootID    uint64
 	Survivors layout.DiskMask
+	// Version is the counter from which the set continues.
+	Version uint64
+	// Records are stored before the disk votes, so that the set never serves without them.
+	Records []Change
 }

@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *AdvanceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -26,6 +26,7 @@ func (z *AdvanceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.CommitCutoff)
 	o = msgp.AppendUint64(o, z.Floor)
+	o = msgp.AppendUint64(o, z.FloorTarget)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OrphanMarks)))
 	for za0002 := range z.OrphanMarks {
 		// array header, size 3
@@ -62,8 +63,8 @@ func (z *AdvanceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
@@ -102,6 +103,11 @@ func (z *AdvanceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Floor, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Floor")
+		return
+	}
+	z.FloorTarget, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FloorTarget")
 		return
 	}
 	var zb0003 uint32
@@ -175,7 +181,7 @@ func (z *AdvanceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AdvanceRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.KnownBoots) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.KnownBoots) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0002 := range z.OrphanMarks {
 		s += 1 + (*wireWriteID)(&z.OrphanMarks[za0002].WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.OrphanMarks[za0002].Key)) + msgp.BoolSize
 	}
@@ -183,6 +189,42 @@ func (z *AdvanceRequest) Msgsize() (s int) {
 	for za0003 := range z.SyncCursors {
 		s += z.SyncCursors[za0003].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ClockReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendInt64(o, z.UnixMicros)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.UnixMicros, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UnixMicros")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ClockReply) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size
 	return
 }
 
@@ -289,8 +331,8 @@ func (z *DiskRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HeartbeatReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Status.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Status")
@@ -298,6 +340,8 @@ func (z *HeartbeatReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.SyncToken)
 	o = msgp.AppendBool(o, z.IsHealthy)
+	o = msgp.AppendUint32(o, uint32(z.Absent))
+	o = msgp.AppendUint32(o, uint32(z.Overdue))
 	return
 }
 
@@ -309,8 +353,8 @@ func (z *HeartbeatReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Status.UnmarshalMsg(bts)
@@ -328,21 +372,39 @@ func (z *HeartbeatReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsHealthy")
 		return
 	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Absent")
+			return
+		}
+		z.Absent = layout.DiskMask(zb0002)
+	}
+	{
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Overdue")
+			return
+		}
+		z.Overdue = layout.DiskMask(zb0003)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HeartbeatReply) Msgsize() (s int) {
-	s = 1 + z.Status.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Status.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *HeartbeatRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -351,6 +413,7 @@ func (z *HeartbeatRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Coordinator))
 	o = msgp.AppendUint64(o, z.SessionID)
 	o = msgp.AppendBool(o, z.WasUnreachable)
+	o = msgp.AppendUint32(o, uint32(z.Unreachable))
 	o = msgp.AppendUint64(o, z.SyncedToken)
 	return
 }
@@ -363,8 +426,8 @@ func (z *HeartbeatRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
@@ -391,6 +454,15 @@ func (z *HeartbeatRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "WasUnreachable")
 		return
 	}
+	{
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreachable")
+			return
+		}
+		z.Unreachable = layout.DiskMask(zb0003)
+	}
 	z.SyncedToken, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "SyncedToken")
@@ -402,7 +474,35 @@ func (z *HeartbeatRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HeartbeatRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Integrity) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Integrity) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Integrity(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Integrity) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -736,8 +836,8 @@ func (z *OrphansRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoverRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -745,6 +845,15 @@ func (z *RecoverRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.BootID)
 	o = msgp.AppendUint32(o, uint32(z.Survivors))
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0001 := range z.Records {
+		o, err = z.Records[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -756,8 +865,8 @@ func (z *RecoverRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
@@ -779,13 +888,39 @@ func (z *RecoverRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Survivors = layout.DiskMask(zb0002)
 	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Records")
+		return
+	}
+	if cap(z.Records) >= int(zb0003) {
+		z.Records = (z.Records)[:zb0003]
+	} else {
+		z.Records = make([]Change, zb0003)
+	}
+	for za0001 := range z.Records {
+		bts, err = z.Records[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0001)
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecoverRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Records {
+		s += z.Records[za0001].Msgsize()
+	}
 	return
 }
 
@@ -894,8 +1029,8 @@ func (z *ReopenRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.State.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "State")
@@ -924,7 +1059,10 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.TombstoneCount)
 	o = msgp.AppendUint64(o, z.MissingPayloadCount)
+	o = msgp.AppendUint64(o, z.FloorTarget)
+	o = msgp.AppendUint8(o, uint8(z.Integrity))
 	o = msgp.AppendBool(o, z.MayLackPrepares)
+	o = msgp.AppendBool(o, z.HasLostState)
 	return
 }
 
@@ -936,8 +1074,8 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	bts, err = z.State.UnmarshalMsg(bts)
@@ -998,9 +1136,28 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "MissingPayloadCount")
 		return
 	}
+	z.FloorTarget, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FloorTarget")
+		return
+	}
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Integrity")
+			return
+		}
+		z.Integrity = Integrity(zb0003)
+	}
 	z.MayLackPrepares, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "MayLackPrepares")
+		return
+	}
+	z.HasLostState, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasLostState")
 		return
 	}
 	o = bts
@@ -1013,6 +1170,6 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.SyncCursors {
 		s += z.SyncCursors[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }

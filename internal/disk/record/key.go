@@ -17,6 +17,8 @@ const (
 	SpaceAccessKey Space = 'a'
 	// SpaceBucket holds bucket records. The bucket id is zero.
 	SpaceBucket Space = 'b'
+	// SpaceBucketCopy holds copies of the bucket records of other sets, which only a recovery reads. The bucket id is zero.
+	SpaceBucketCopy Space = 'c'
 	// SpaceFence holds the bucket fences of NewFenceKey.
 	SpaceFence Space = 'f'
 	// SpaceMarker holds each bucket's listing marker, whose versions are epochs.
@@ -33,6 +35,9 @@ const (
 
 // BucketID identifies one incarnation of a bucket. It is random and not zero.
 type BucketID uint64
+
+// AllBuckets is the bucket id of a fence that applies to every bucket. The recovery of a set writes one.
+const AllBuckets BucketID = 0
 
 // Key is a space byte, a big-endian bucket id and a name. Keys sort bytewise.
 type Key string

@@ -25,7 +25,7 @@ func HashKey(cluster *layout.Layout, key Key) (hash uint32, isEverywhere bool) {
 	case SpaceBucket:
 		// The bucket's name is between a tag byte and a zero byte.
 		name, _, _ = strings.Cut(name[min(1, len(name)):], "\x00")
-	case SpaceFence:
+	case SpaceFence, SpaceBucketCopy:
 		return 0, true
 	default:
 		return 0, false

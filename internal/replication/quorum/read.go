@@ -92,9 +92,11 @@ func (c *Client) resolveReads(ctx context.Context, set layout.SetIndex, key reco
 	}
 	if !c.IsStable(holders & synced) {
 		item := diskapi.WriteBackItem{Key: key, Record: *winner, HolderBoots: replies.boots.GetHolderBoots(holders, c.Layout.SetSize())}
-		if err := c.WriteBack(ctx, set, []diskapi.WriteBackItem{item}); err != nil {
+		fence, err := c.WriteBack(ctx, set, []diskapi.WriteBackItem{item})
+		if err != nil {
 			return nil, err
 		}
+		result.BucketFence = max(result.BucketFence, fence)
 	}
 	result.Record, result.Payloads = *winner, make([]*diskapi.Payload, c.Layout.SetSize())
 	for index := range holders.All() {
@@ -105,8 +107,10 @@ func (c *Client) resolveReads(ctx context.Context, set layout.SetIndex, key reco
 	return result, nil
 }
 
-// WriteBack makes items, or higher versions, durable on a quorum.
-func (c *Client) WriteBack(ctx context.Context, set layout.SetIndex, items []diskapi.WriteBackItem) error {
+// WriteBack makes items, or higher versions, durable on a quorum. It returns the fence of the first item's bucket,
+// which the caller must check like that of its read: a deletion of the bucket may have missed a record that reached
+// a quorum only after the fence.
+func (c *Client) WriteBack(ctx context.Context, set layout.SetIndex, items []diskapi.WriteBackItem) (bucketFence uint64, err error) {
 	getAcceptors := func(replies *Replies[diskapi.WriteBackReply], item int) (count int) {
 		for index := range replies.Disks.All() {
 			if isAccepted := replies.ByDisk[index].IsAccepted; item < len(isAccepted) && isAccepted[item] {
@@ -131,8 +135,11 @@ func (c *Client) WriteBack(ctx context.Context, set layout.SetIndex, items []dis
 		getState: func(reply *diskapi.WriteBackReply) *diskapi.State { return &reply.State },
 	}
 	replies, err := writes.run(ctx, c.Layout.AllDisks())
-	if err == nil && !isAccepted(replies) {
-		return fmt.Errorf("%w: set=%d, firstKey=%v", ErrWriteBackRefused, set, items[0].Key)
+	if err != nil {
+		return 0, err
 	}
-	return err
+	if !isAccepted(replies) {
+		return 0, fmt.Errorf("%w: set=%d, firstKey=%v", ErrWriteBackRefused, set, items[0].Key)
+	}
+	return replies.BucketFence, nil
 }

@@ -77,10 +77,7 @@ func getPrepareState(reply *diskapi.PrepareReply) *diskapi.State { return &reply
 func getReplyState(reply *diskapi.StateReply) *diskapi.State { return &reply.State }
 
 func (t Target) checkFence(fence uint64) error {
-	if t.BucketGeneration != 0 && t.BucketGeneration <= fence {
-		return fmt.Errorf("%w: generation=%d, fence=%d", diskapi.ErrBucketFenced, t.BucketGeneration, fence)
-	}
-	return nil
+	return diskapi.CheckFence(t.BucketGeneration, fence)
 }
 
 // Write is one attempt to write an object: one call of Prepare, then at most one of Commit.

@@ -64,7 +64,9 @@ func (w *Walker) mergeSet(ctx context.Context, scan *setScan, request *diskapi.S
 		return covered, nil
 	}
 	w.metrics.writeBacks.Add(float64(len(writeBacks)))
-	return covered, w.client.WriteBack(ctx, scan.set, writeBacks)
+	fence, err := w.client.WriteBack(ctx, scan.set, writeBacks)
+	covered.bucketFence = max(covered.bucketFence, fence)
+	return covered, err
 }
 
 func hasLiveAnswer(answers []record.Answer) bool {

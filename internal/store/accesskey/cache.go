@@ -121,7 +121,9 @@ func (c *Cache) readSnapshot(ctx context.Context) (*snapshot, error) {
 	result := &snapshot{keys: map[string]sigv4.Key{}, readStart: time.Now()}
 	keys, err := c.store.readKeys(ctx)
 	for id, key := range keys {
-		result.keys[id] = sigv4.Key{Secret: key.Secret, Permissions: key.buildPermissions(), ValidUntil: result.readStart.Add(MaxStaleness)}
+		if !key.IsDisabled {
+			result.keys[id] = sigv4.Key{Secret: key.Secret, Permissions: key.buildPermissions(), ValidUntil: result.readStart.Add(MaxStaleness)}
+		}
 	}
 	return result, err
 }

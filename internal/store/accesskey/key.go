@@ -29,6 +29,8 @@ type Key struct {
 	ID      string    `json:"access_key"`
 	Secret  string    `json:"secret_key,omitempty"`
 	Created time.Time `json:"created"`
+	// IsDisabled is set from the recovery of the keys' set until the key is rotated. A disabled key is refused like an unknown one.
+	IsDisabled bool `json:"disabled,omitempty"`
 	Grant
 }
 

@@ -45,15 +45,14 @@ func (s *Store) readKeys(ctx context.Context) (map[string]*Key, error) {
 		return nil, fmt.Errorf("read the access keys: %w", err)
 	}
 	keys := make(map[string]*Key, len(values))
-	for id, value := range values {
-		if _, isRevoked := values[id+revocationSuffix]; isRevoked || strings.HasSuffix(id, revocationSuffix) {
-			continue
-		}
-		key, err := s.codec.decodeKey(id, value)
+	unrevoked, disabled := SelectIDs(values)
+	for _, id := range unrevoked {
+		key, err := s.codec.decodeKey(id, values[id])
 		if err != nil {
 			s.logger.Error("access key is unusable", "error", err)
 			continue
 		}
+		_, key.IsDisabled = slices.BinarySearch(disabled, id)
 		keys[id] = key
 	}
 	return keys, nil
@@ -89,7 +88,7 @@ func (s *Store) AddKey(ctx context.Context, grant Grant) (*Key, error) {
 	return s.writeWithNewSecret(ctx, &Key{ID: config.GenerateAccessKey(), Created: s.now().UTC().Truncate(time.Second), Grant: grant})
 }
 
-// RotateKey replaces a key's secret.
+// RotateKey replaces a key's secret, and enables a key that a recovery has disabled.
 func (s *Store) RotateKey(ctx context.Context, id string) (*Key, error) {
 	keys, err := s.readKeys(ctx)
 	if err != nil {
@@ -98,7 +97,17 @@ func (s *Store) RotateKey(ctx context.Context, id string) (*Key, error) {
 	if keys[id] == nil {
 		return nil, newNotFoundError(id)
 	}
-	return s.writeWithNewSecret(ctx, keys[id])
+	wasDisabled := keys[id].IsDisabled
+	keys[id].IsDisabled = false
+	rotated, err := s.writeWithNewSecret(ctx, keys[id])
+	if err != nil || !wasDisabled {
+		return rotated, err
+	}
+	// The old secret is gone by now, so no failure can enable it.
+	if err := s.records.WriteValue(ctx, id+disabledSuffix, nil); err != nil {
+		return nil, fmt.Errorf("enable access key %s: %w", id, err)
+	}
+	return rotated, nil
 }
 
 func (s *Store) writeWithNewSecret(ctx context.Context, key *Key) (*Key, error) {
@@ -119,7 +128,7 @@ func (s *Store) RevokeKey(ctx context.Context, id string) error {
 	if err != nil {
 		return fmt.Errorf("read the access keys: %w", err)
 	}
-	if values[id] == nil && values[id+revocationSuffix] == nil || strings.HasSuffix(id, revocationSuffix) {
+	if values[id] == nil && values[id+revocationSuffix] == nil || strings.Contains(id, "/") {
 		return newNotFoundError(id)
 	}
 	if err := s.records.WriteValue(ctx, id+revocationSuffix, []byte{formatVersion}); err != nil {

@@ -5,7 +5,6 @@ package bucket
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
@@ -24,7 +23,7 @@ var (
 type Bucket struct {
 	Name string
 	ID   record.BucketID
-	// Generation starts at 1 and grows with every deletion that is aborted.
+	// Generation is positive. It grows with every deletion that is aborted, and after the recovery of any set.
 	Generation uint64
 	Created    time.Time
 
@@ -43,10 +42,7 @@ const (
 // CheckFence takes the highest diskapi.State.BucketFence in the replies of a quorum. It returns an error
 // that wraps diskapi.ErrBucketFenced if b may be stale, which makes Store.WithBucket retry.
 func (b Bucket) CheckFence(fence uint64) error {
-	if fence < b.Generation {
-		return nil
-	}
-	return fmt.Errorf("%w: generation=%d, fence=%d", diskapi.ErrBucketFenced, b.Generation, fence)
+	return diskapi.CheckFence(b.Generation, fence)
 }
 
 // Query selects a page of buckets. After is exclusive. A Limit of zero means all.

@@ -29,10 +29,13 @@ func (s *Store) Delete(ctx context.Context, name string) error {
 			if err := s.checkEmpty(ctx, latest.bucket); err != nil {
 				return err
 			}
-			// Every successor of an active bucket is a deletion, so this call can finish another's.
 			if latest, _, err = s.swap(ctx, latest, latest.bucket.withState(stateDeleting)); err != nil {
 				return err
 			}
+		}
+		// The successor of an active bucket is a renewal or a deletion. This call can finish another's deletion.
+		if latest.bucket.state != stateDeleting {
+			continue
 		}
 		if isDeleted, err := s.finishDeletion(ctx, latest); isDeleted || err != nil {
 			return err

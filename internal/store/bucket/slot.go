@@ -33,6 +33,8 @@ type slot struct {
 	bucket Bucket
 	// proposer is random, and tells a swap whether its own value was decided.
 	proposer uint64
+	// recoveryFence, which is not stored, is the fence of record.AllBuckets that readLatest saw.
+	recoveryFence uint64
 }
 
 // slotValue is the disk format of a slot, in big-endian order.
@@ -92,7 +94,9 @@ func (s *Store) readLatest(ctx context.Context, name string) (slot, error) {
 	prefix := newNamePrefix(decisionTag, name)
 	result, err := s.walker.ScanSet(ctx, s.locateName(name), prefix, record.PrefixEnd(prefix), 1)
 	if err != nil || len(result.Entries) == 0 {
-		return slot{bucket: Bucket{Name: name}}, err
+		return slot{bucket: Bucket{Name: name}, recoveryFence: result.BucketFence}, err
 	}
-	return decodeDecision(result.Entries[0])
+	latest, err := decodeDecision(result.Entries[0])
+	latest.recoveryFence = result.BucketFence
+	return latest, err
 }

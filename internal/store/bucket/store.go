@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
@@ -28,7 +29,8 @@ type Store struct {
 	client *quorum.Client
 	walker *walk.Walker
 	// cache maps a name to a Bucket that was once active. Missing buckets are never cached.
-	cache sync.Map
+	cache    sync.Map
+	renewals coalesce.Flights[string, struct{}]
 }
 
 // New returns a store. It starts no goroutines.
@@ -43,7 +45,7 @@ func (s *Store) Create(ctx context.Context, name string) error {
 		return err
 	}
 	// Every successor of a deleted bucket is a creation, so it does not matter whose is decided.
-	_, _, err = s.swap(ctx, latest, Bucket{Name: name, ID: record.BucketID(newRandomID()), Generation: 1, Created: s.client.Now(), state: stateActive})
+	_, _, err = s.swap(ctx, latest, Bucket{Name: name, ID: record.BucketID(newRandomID()), Generation: latest.recoveryFence + 1, Created: s.client.Now(), state: stateActive})
 	return err
 }
 
@@ -65,8 +67,9 @@ func (s *Store) readExisting(ctx context.Context, name string) (slot, error) {
 // diskapi.ErrBucketFenced. operation passes the generation to its writes, and the fence of its reads to CheckFence.
 // An error that also matches quorum.ErrNoQuorum is not retried: some disk may have stored that commit.
 func (s *Store) WithBucket(ctx context.Context, name string, operation func(Bucket) error) error {
+	var fenced Bucket
 	for range maxAttemptCount {
-		current, err := s.getActive(ctx, name)
+		current, err := s.getActive(ctx, name, fenced)
 		if err != nil {
 			return err
 		}
@@ -77,19 +80,26 @@ func (s *Store) WithBucket(ctx context.Context, name string, operation func(Buck
 		if errors.Is(err, quorum.ErrNoQuorum) {
 			return err
 		}
+		if cause := new(diskapi.FenceError); errors.As(err, &cause) {
+			fenced = Bucket{ID: current.ID, Generation: cause.Fence}
+		}
 	}
 	return fmt.Errorf("%w: bucket %q was fenced %d times", ErrConflict, name, maxAttemptCount)
 }
 
 // getActive returns a generation that was active at some time. It waits for a deletion in progress, or aborts it.
-func (s *Store) getActive(ctx context.Context, name string) (Bucket, error) {
-	if cached, isCached := s.cache.Load(name); isCached {
+// fenced, if not zero, has a bucket id and the highest generation of it that the caller knows to be fenced.
+func (s *Store) getActive(ctx context.Context, name string, fenced Bucket) (Bucket, error) {
+	isFenced := func(active Bucket) bool { return active.ID == fenced.ID && active.Generation <= fenced.Generation }
+	if cached, isCached := s.cache.Load(name); isCached && !isFenced(cached.(Bucket)) {
 		return cached.(Bucket), nil
 	}
 	for start, interval := time.Now(), firstPollInterval; ; interval = min(2*interval, deletionTimeout/8) {
 		latest, err := s.readExisting(ctx, name)
 		switch {
 		case err != nil:
+		case latest.bucket.state == stateActive && isFenced(latest.bucket):
+			err = s.renewGeneration(ctx, latest, fenced.Generation)
 		case latest.bucket.state == stateActive:
 			s.cache.Store(name, latest.bucket)
 			return latest.bucket, nil
@@ -102,6 +112,18 @@ func (s *Store) getActive(ctx context.Context, name string) (Bucket, error) {
 			return Bucket{}, err
 		}
 	}
+}
+
+// renewGeneration moves an active bucket above the fence of a recovery. The fence has then done its job: the bucket
+// was read again, and has survived. A gateway's requests share one swap, since competing ones delay each other.
+func (s *Store) renewGeneration(ctx context.Context, active slot, fence uint64) error {
+	_, err := s.renewals.Do(ctx, active.bucket.Name, func() (struct{}, error) {
+		renewed := active.bucket
+		renewed.Generation = fence + 1
+		_, _, err := s.swap(context.WithoutCancel(ctx), active, renewed)
+		return struct{}{}, err
+	})
+	return err
 }
 
 // List returns a page of buckets.

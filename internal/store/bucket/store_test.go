@@ -3,7 +3,6 @@ package bucket
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -215,22 +214,6 @@ func TestList(t *testing.T) {
 			if actual := fmt.Sprint(names, page.IsTruncated); actual != expected {
 				t.Errorf("query=%+v: expected %s, actual %s", query, expected, actual)
 			}
-		}
-	})
-}
-
-func TestCollectNamesReadsEverySet(t *testing.T) {
-	runCluster(t, func(t *testing.T, cluster *disktest.Cluster) {
-		store, expected, actual := newGateway(cluster, 0), Names{}, Names{}
-		for index := range 8 {
-			name := fmt.Sprint("name", index)
-			expectError(t, store.Create(t.Context(), name), nil)
-			created, err := store.Get(t.Context(), name)
-			expectError(t, err, nil)
-			expected[created.ID] = name
-		}
-		if err := store.CollectNames(t.Context(), actual); err != nil || !maps.Equal(actual, expected) {
-			t.Fatalf("expected %v, actual %v, error %v", expected, actual, err)
 		}
 	})
 }

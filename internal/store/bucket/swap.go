@@ -43,7 +43,9 @@ func (s *Store) swap(ctx context.Context, previous slot, next Bucket) (decided s
 		return slot{}, false, err
 	}
 	p.deleteBallots(ctx)
-	decided, err = decodeSlot(next.Name, own.number, encoded)
+	if decided, err = decodeSlot(next.Name, own.number, encoded); err == nil && decided.bucket.state != stateDeleting {
+		s.copyDecision(ctx, decided)
+	}
 	return decided, decided.proposer == own.proposer, err
 }
 

@@ -49,6 +49,16 @@ type replies[Reply any] struct {
 	byDisk [layout.MaxSetSize]*Reply
 }
 
+// selectDisks returns the disks whose reply matches.
+func (r *replies[Reply]) selectDisks(isMatch func(*Reply) bool) (selected layout.DiskMask) {
+	for index := range r.disks.All() {
+		if isMatch(r.byDisk[index]) {
+			selected = selected.With(index)
+		}
+	}
+	return selected
+}
+
 // setCall is one call to several disks of a set.
 type setCall[Request, Reply any] struct {
 	operation string
@@ -58,7 +68,9 @@ type setCall[Request, Reply any] struct {
 	required int
 	// essential are disks that are waited for even when the other replies suffice.
 	essential layout.DiskMask
-	build     func(layout.DiskID) *Request
+	// skipsStragglers ends the call as soon as the required replies have arrived.
+	skipsStragglers bool
+	build           func(layout.DiskID) *Request
 	// check, if set, rejects a reply. It runs on the caller's goroutine.
 	check func(layout.DiskIndex, *Reply) error
 }
@@ -81,7 +93,7 @@ func (call setCall[Request, Reply]) run(ctx context.Context, client setClient) (
 	accepted, pending := &replies[Reply]{}, call.disks
 	var cause error = rpc.ErrUnreachable
 	var lateAfter time.Duration
-	for pending != 0 {
+	for pending != 0 && (!call.skipsStragglers || accepted.disks.Count() < call.required) {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -119,6 +131,17 @@ func (c setClient) inspectDisks(ctx context.Context, disks layout.DiskMask, requ
 		operation: "inspect", method: diskapi.Inspect, disks: disks, required: required, check: check,
 		build: func(id layout.DiskID) *diskapi.DiskRequest { return &diskapi.DiskRequest{Disk: id} },
 	}.run(ctx, c)
+}
+
+// confirmStarts fails unless each of disks is still in the start that statuses show.
+func (c setClient) confirmStarts(ctx context.Context, statuses *replies[diskapi.Status], disks layout.DiskMask) error {
+	_, err := c.inspectDisks(ctx, disks, disks.Count(), func(index layout.DiskIndex, status *diskapi.Status) error {
+		if status.Head.BootID != statuses.byDisk[index].Head.BootID {
+			return diskapi.ErrBootChanged
+		}
+		return nil
+	})
+	return err
 }
 
 // mergeKnownBoots returns, for each disk index, the highest boot that any of the statuses knows.

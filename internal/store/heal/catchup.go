@@ -16,6 +16,7 @@ import (
 var (
 	errNeverComplete = errors.New("disk is blank or half filled")
 	errFloorRaised   = errors.New("a purge raised the floor during the catch-up")
+	errTooFewIntact  = errors.New("too few disks of the set are known to be intact; the others are older copies or have yet to check that")
 	errRetired       = errors.New("disk was retired and rejoins as if blank")
 )
 
@@ -33,12 +34,16 @@ type catchUp struct {
 	// candidates may be sources, and required of them must be.
 	candidates layout.DiskMask
 	required   int
-	// minHighest is the least highest version that the disk adopts. Only a recovery sets it.
-	minHighest uint64
+	// recovery is set if an operator has accepted the loss of the set's quorum.
+	recovery *diskapi.RecoverRequest
 
 	// registered holds the sources' replies to the registration. sources shrinks as they fail.
 	registered *replies[diskapi.Status]
 	sources    layout.DiskMask
+	// retired are registered disks whose records are not copied, and which count toward required all the same. Any Q
+	// disks suffice because at most P lack an acknowledged write, and a retired disk is always one of those P: the
+	// others were synced before its retirement, and it has not voted since.
+	retired layout.DiskMask
 	// floor is the highest floor among the sources. It is fixed for the attempt.
 	floor       uint64
 	orphanMarks map[record.WriteID]diskapi.OrphanMark
@@ -76,8 +81,8 @@ func (c *catchUp) run(ctx context.Context, boot *uint32) error {
 	return c.finish(ctx, *boot)
 }
 
-func checkComplete(_ layout.DiskIndex, status *diskapi.Status) error {
-	if !status.State.WasComplete {
+func checkNotBlank(_ layout.DiskIndex, status *diskapi.Status) error {
+	if status.Integrity == diskapi.IntegrityBlank {
 		return errNeverComplete
 	}
 	return nil
@@ -86,7 +91,7 @@ func checkComplete(_ layout.DiskIndex, status *diskapi.Status) error {
 // chooseBoot stores an own boot number above any that the sources know. It asks them twice, because
 // answers from different times could each come from a disk that was restored just then.
 func (c *catchUp) chooseBoot(ctx context.Context) (uint32, error) {
-	first, err := c.client.inspectDisks(ctx, c.candidates, c.required, checkComplete)
+	first, err := c.client.inspectDisks(ctx, c.candidates, c.required, checkNotBlank)
 	if err != nil {
 		return 0, err
 	}
@@ -101,16 +106,20 @@ func (c *catchUp) chooseBoot(ctx context.Context) (uint32, error) {
 	}
 	known := max(c.client.mergeKnownBoots(second)[c.id.Index], c.own.State.KnownBoots[c.id.Index])
 	if diskapi.IsRetiredBoot(known) && c.own.State.WasComplete {
-		return 0, errors.Join(errRetired, c.disks.MarkIncomplete(ctx, c.id, c.own.Head.BootID))
+		return 0, errors.Join(errRetired, c.disks.MarkRetired(ctx, c.id, c.own.Head.BootID))
 	}
 	boot := known + 2 - known%2
-	return boot, c.disks.SetBoot(ctx, c.id, c.own.Head.BootID, boot)
+	var peers []*diskapi.Status
+	for index := range second.disks.Without(c.id.Index).All() {
+		peers = append(peers, second.byDisk[index])
+	}
+	return boot, c.disks.SetBoot(ctx, c.id, c.own.Head.BootID, boot, peers)
 }
 
 // registerBoot selects the sources. It resets boot if a source knows a higher one.
 func (c *catchUp) registerBoot(ctx context.Context, boot *uint32) error {
 	registered, err := setCall[diskapi.RegisterRequest, diskapi.Status]{
-		operation: "register boot", method: diskapi.Register, disks: c.candidates, required: c.required, check: checkComplete,
+		operation: "register boot", method: diskapi.Register, disks: c.candidates, required: c.required, check: checkNotBlank,
 		build: func(id layout.DiskID) *diskapi.RegisterRequest {
 			return &diskapi.RegisterRequest{Disk: id, Index: c.id.Index, Boot: *boot}
 		},
@@ -127,15 +136,34 @@ func (c *catchUp) registerBoot(ctx context.Context, boot *uint32) error {
 	for index := range registered.disks.All() {
 		tally.Add(index, &registered.byDisk[index].State)
 	}
-	c.registered, c.sources = registered, tally.GetCurrent()
-	if c.sources.Count() < c.required || c.own.State.WasComplete && !c.sources.Has(c.id.Index) {
-		return fmt.Errorf("%w: currentSourceCount=%d, required=%d", diskapi.ErrBootChanged, c.sources.Count(), c.required)
+	c.retired = registered.selectDisks(func(status *diskapi.Status) bool { return status.Integrity == diskapi.IntegrityRetired }) & tally.GetCurrent()
+	c.registered, c.sources = registered, tally.GetCurrent()&^c.retired
+	// A disk that was superseded while it was cut off still votes, and the set may have no coordinator to tell it.
+	for index := range (registered.selectDisks(isVoting) &^ tally.GetCurrent()).All() {
+		c.client.requestReopen(index, registered.byDisk[index].Head.BootID)
+	}
+	if c.sources.Count() < c.getRequiredSourceCount() || c.own.State.WasComplete && !c.sources.Has(c.id.Index) {
+		return fmt.Errorf("%w: currentSourceCount=%d, required=%d", diskapi.ErrBootChanged, c.sources.Count(), c.getRequiredSourceCount())
+	}
+	if !c.hasEnoughIntact(c.sources | c.retired) {
+		return errTooFewIntact
 	}
 	for index := range c.sources.All() {
 		c.floor = max(c.floor, registered.byDisk[index].State.Floor)
 	}
 	c.cursors = slices.Clone(c.own.SyncCursors)
 	return nil
+}
+
+func isVoting(status *diskapi.Status) bool { return status.State.IsVoting }
+
+func (c *catchUp) getRequiredSourceCount() int { return c.required - c.retired.Count() }
+
+// hasEnoughIntact reports whether disks hold every acknowledged write, however many of them are older copies (I12).
+// At most P disks never received such a write, so one of any P + 1 that have lost nothing has it.
+func (c *catchUp) hasEnoughIntact(disks layout.DiskMask) bool {
+	intact := c.retired | c.registered.selectDisks(func(status *diskapi.Status) bool { return status.Integrity == diskapi.IntegrityIntact })
+	return c.recovery != nil || (disks&intact).Count() > c.client.layout.Parity()
 }
 
 // checkSource rejects an answer that does not come from the start in which the source was registered.
@@ -145,7 +173,7 @@ func (c *catchUp) checkSource(index layout.DiskIndex, state *diskapi.State, boot
 		return nil
 	case index == c.id.Index || bootID != c.registered.byDisk[index].Head.BootID:
 		return diskapi.ErrBootChanged
-	case !state.WasComplete:
+	case !state.WasComplete && !c.retired.Has(index):
 		return errNeverComplete
 	case state.Floor > c.floor:
 		return errFloorRaised
@@ -194,21 +222,32 @@ func (c *catchUp) inspectSources(ctx context.Context, disks layout.DiskMask, req
 
 // finish confirms that the sources have not restarted, adopts their state and starts to vote.
 func (c *catchUp) finish(ctx context.Context, boot uint32) error {
-	confirmed, err := c.inspectSources(ctx, c.sources, c.required)
+	confirmed, err := c.inspectSources(ctx, c.sources|c.retired, c.required)
 	if err != nil {
 		return err
+	}
+	if !c.hasEnoughIntact(confirmed.disks) {
+		return errTooFewIntact
 	}
 	state := &diskapi.AdvanceRequest{
 		Disk: c.id, BootID: c.own.Head.BootID, KnownBoots: c.client.mergeKnownBoots(confirmed), Floor: c.floor, SyncCursors: c.cursors,
 	}
 	// A higher number for this disk makes it superseded, which its coordinator notices and resolves.
 	state.KnownBoots[c.id.Index] = boot
-	highest := c.minHighest
+	if c.recovery != nil {
+		if err := c.storeRecords(ctx, c.recovery.Records, false); err != nil {
+			return err
+		}
+		// Once the floor is there, a disk that was given up can return without bringing any record back.
+		state.FloorTarget = c.recovery.Version
+	}
+	var highest uint64
 	var peerCursors []diskapi.Cursor
 	for index := range confirmed.disks.All() {
 		status := confirmed.byDisk[index]
 		peerCursors = append(peerCursors, status.SyncCursors[c.id.Index])
 		highest, state.CommitCutoff = max(highest, status.State.Highest, status.ReservationCeiling), max(state.CommitCutoff, status.CommitCutoff)
+		state.FloorTarget = max(state.FloorTarget, status.FloorTarget)
 		if bytes.Compare(status.ExpiredWriteID[:], state.ExpiredWriteID[:]) > 0 {
 			state.ExpiredWriteID = status.ExpiredWriteID
 		}

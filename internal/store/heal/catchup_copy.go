@@ -21,7 +21,7 @@ var errNeedsFullScan = errors.New("the change logs do not cover what the disk ha
 // newReader returns a reader of the sources and of the disk itself, which counts only if it was once complete.
 func (c *catchUp) newReader() *pageReader {
 	reader := &pageReader{
-		client: c.client, disks: c.sources.With(c.id.Index), required: c.required, essential: newMask(c.id.Index), check: c.checkSource,
+		client: c.client, disks: c.sources.With(c.id.Index), required: c.getRequiredSourceCount(), essential: newMask(c.id.Index), check: c.checkSource,
 	}
 	if !c.own.State.WasComplete {
 		reader.required++
@@ -55,8 +55,8 @@ func (c *catchUp) copyChanges(ctx context.Context) error {
 		}
 	}
 	usable, recent := finished|pending, map[record.Key]record.Version{}
-	for pending != 0 && usable.Count() >= c.required {
-		results, err := c.client.readChanges(ctx, pending, max(c.required-finished.Count(), 0), c.cursors, pageSize,
+	for pending != 0 && usable.Count() >= c.getRequiredSourceCount() {
+		results, err := c.client.readChanges(ctx, pending, max(c.getRequiredSourceCount()-finished.Count(), 0), c.cursors, pageSize,
 			func(index layout.DiskIndex, result *diskapi.ChangesResult) error {
 				if err := result.Failure.Err(); err != nil {
 					if errors.Is(err, diskapi.ErrCursorInvalid) {
@@ -66,7 +66,7 @@ func (c *catchUp) copyChanges(ctx context.Context) error {
 				}
 				return c.checkSource(index, &result.State, result.Next.BootID)
 			})
-		if usable.Count() < c.required {
+		if usable.Count() < c.getRequiredSourceCount() {
 			break
 		} else if err != nil {
 			return err
@@ -88,7 +88,7 @@ func (c *catchUp) copyChanges(ctx context.Context) error {
 			return err
 		}
 	}
-	if _, hasAuthority := c.findAuthority(finished); finished.Count() < c.required || !hasAuthority {
+	if _, hasAuthority := c.findAuthority(finished); finished.Count() < c.getRequiredSourceCount() || !hasAuthority || !c.hasEnoughIntact(finished|c.retired) {
 		return errNeedsFullScan
 	}
 	c.sources = finished

@@ -57,10 +57,11 @@ type coordinator struct {
 	tokenSignal chan struct{}
 
 	// The fields below belong to the goroutine of run.
-	latest              observation
-	inFlight, unreached layout.DiskMask
-	offlineSince        [layout.MaxSetSize]time.Time
-	session             *session
+	latest     observation
+	heartbeats replies[diskapi.HeartbeatReply]
+	// unreached disks have not been told yet of a failed heartbeat. offline ones have not answered since.
+	inFlight, unreached, offline layout.DiskMask
+	session                      *session
 
 	mutex        sync.Mutex // guards syncedTokens
 	syncedTokens [layout.MaxSetSize]uint64
@@ -97,13 +98,8 @@ func (c *coordinator) run(ctx context.Context) {
 			if c.supervisor.getTakeoverDelay() > 0 {
 				return
 			}
-			suspects := c.client.selectSuspects(c.inFlight)
-			for index := range suspects.All() {
+			for index := range c.client.selectSuspects(c.inFlight).All() {
 				c.markOffline(index)
-			}
-			// A heartbeat that was lost before its node returned must not get the disk retired.
-			for index := range (c.inFlight &^ suspects).All() {
-				c.offlineSince[index] = time.Time{}
 			}
 			if awaited != 0 {
 				c.updateSession(ctx)
@@ -123,7 +119,7 @@ func (c *coordinator) sendHeartbeats(results chan<- heartbeatResult) layout.Disk
 	for index := range targets.All() {
 		request := &diskapi.HeartbeatRequest{
 			Disk: c.client.getDiskID(index), Coordinator: c.supervisor.id.Index,
-			WasUnreachable: c.unreached.Has(index), SyncedToken: syncedTokens[index],
+			WasUnreachable: c.unreached.Has(index), Unreachable: c.offline, SyncedToken: syncedTokens[index],
 		}
 		if c.session != nil {
 			request.SessionID = c.session.id
@@ -144,14 +140,13 @@ func (c *coordinator) recordResult(result heartbeatResult) {
 		return
 	}
 	c.latest.statuses.disks, c.latest.statuses.byDisk[index] = c.latest.statuses.disks.With(index), &result.reply.Status
-	c.latest.syncTokens[index], c.offlineSince[index] = result.reply.SyncToken, time.Time{}
+	c.heartbeats.disks, c.heartbeats.byDisk[index] = c.heartbeats.disks.With(index), result.reply
+	c.latest.syncTokens[index], c.offline = result.reply.SyncToken, c.offline.Without(index)
 }
 
 func (c *coordinator) markOffline(index layout.DiskIndex) {
 	c.latest.statuses.disks, c.unreached = c.latest.statuses.disks.Without(index), c.unreached.With(index)
-	if c.offlineSince[index].IsZero() {
-		c.offlineSince[index] = time.Now()
-	}
+	c.heartbeats.disks, c.offline = c.heartbeats.disks.Without(index), c.offline.With(index)
 }
 
 // updateSession replaces the session if it has failed or the membership has changed, and passes it the observation.
@@ -168,18 +163,14 @@ func (c *coordinator) updateSession(ctx context.Context) {
 		c.stopSession()
 	}
 	if current.members.Count() < c.client.layout.Quorum() {
-		// Time without a quorum does not count toward a retirement: this node may be the one that is cut off.
-		c.offlineSince = [layout.MaxSetSize]time.Time{}
 		return
 	}
 	if c.session == nil {
 		c.session = startSession(ctx, c, sessionID, current)
 	}
 	update := sessionUpdate{observation: c.latest}
-	for index := range current.getAbsentDisks().All() {
-		if since := c.offlineSince[index]; !since.IsZero() && time.Since(since) > c.supervisor.service.options.Settings.RetireAfter {
-			update.overdue = update.overdue.With(index)
-		}
+	if current.hasHealthyQuorum(&c.heartbeats) {
+		update.overdue = current.selectByQuorum(&c.heartbeats, func(reply *diskapi.HeartbeatReply) layout.DiskMask { return reply.Overdue })
 	}
 	c.session.sendUpdate(update)
 }

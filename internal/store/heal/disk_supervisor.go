@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
@@ -30,6 +31,9 @@ type diskSupervisor struct {
 	// The signals wake the loops of rebuildPayloads, dropTombstones and scrubDisk.
 	rebuildSignal, floorSignal, scrubSignal chan struct{}
 	damageReports                           chan *diskapi.DamageRequest
+	peerAbsences                            absenceTracker
+	// discardCount is the number of calls of discardIndex that are asking the set. The disk is not healthy meanwhile.
+	discardCount atomic.Int32
 
 	mutex sync.Mutex // guards the fields below
 	// votingBootID is the start of the disk that the fields below describe, or zero.
@@ -41,14 +45,18 @@ type diskSupervisor struct {
 	absenceCount int
 	// backlogSince is the start of the first rebuild pass after the last one that left nothing to do, or zero.
 	backlogSince time.Time
-	sessionID    uint64
+	// sessionIDs has the last session of each coordinator. coordinatorIndex is the sender of lastHeartbeat.
+	sessionIDs       [layout.MaxSetSize]uint64
+	coordinatorIndex layout.DiskIndex
+	// isCutOff is set while the node reaches no quorum of the set and hears no coordinator.
+	isCutOff bool
 	// lastCheck, lastHeartbeat and lastPreferredHeartbeat are the times of the supervisor's last check, of the last
 	// heartbeat of any coordinator with a quorum, and of the last one of a coordinator that ranks before this node's.
 	lastCheck, lastHeartbeat, lastPreferredHeartbeat time.Time
-	// survivors, if recoveryBootID is the disk's start, replaces the quorum of sources.
-	survivors      layout.DiskMask
-	recoveryBootID uint64
-	progress       DiskStatus
+	// recovery replaces the quorum of sources in the start that it names, until recoveryLifetime after recoveryTime.
+	recovery     *diskapi.RecoverRequest
+	recoveryTime time.Time
+	progress     DiskStatus
 }
 
 func newDiskSupervisor(service *Service, id layout.DiskID) *diskSupervisor {
@@ -93,6 +101,7 @@ func (d *diskSupervisor) runBoot(ctx context.Context, bootID uint64) {
 		d.mutex.Unlock()
 		group.Go(func() { d.coordinate(ctx) })
 		group.Go(func() { d.rebuildPayloads(ctx) })
+		group.Go(func() { d.retryUndecidedPrepares(ctx) })
 		group.Go(func() { d.scrubDisk(ctx) })
 		d.dropTombstones(ctx)
 	})
@@ -168,9 +177,8 @@ func (d *diskSupervisor) newCatchUp(own *diskapi.Status) *catchUp {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.progress.Detail = "copying records"
-	if d.recoveryBootID == own.Head.BootID {
-		attempt.candidates, attempt.required = d.survivors, d.survivors.Count()
-		attempt.minHighest = getRecoveryVersion(d.service.options.Now())
+	if d.recovery != nil && d.recovery.BootID == own.Head.BootID && time.Since(d.recoveryTime) < recoveryLifetime {
+		attempt.recovery, attempt.candidates, attempt.required = d.recovery, d.recovery.Survivors, d.recovery.Survivors.Count()
 	}
 	return attempt
 }
@@ -183,7 +191,7 @@ func (d *diskSupervisor) detectAbsence() {
 	isCutOff := isSilent && d.client.selectSuspects(d.client.layout.AllDisks()).Count() > d.client.layout.Parity()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.lastCheck = time.Now(); isPaused || isCutOff {
+	if d.lastCheck, d.isCutOff = time.Now(), isCutOff; isPaused || isCutOff {
 		d.markAbsentLocked()
 	}
 }
@@ -195,28 +203,37 @@ func (d *diskSupervisor) markAbsentLocked() {
 }
 
 func (d *diskSupervisor) receiveHeartbeat(request *diskapi.HeartbeatRequest) (*diskapi.HeartbeatReply, error) {
+	// The count is read first: once it has dropped after a discard, the inspection fails.
+	isKept := d.discardCount.Load() == 0
 	status, err := d.inspectDisk()
 	if err != nil {
 		return nil, err
 	}
-	reply := &diskapi.HeartbeatReply{Status: *status, IsHealthy: d.describeDisk(status).Phase == PhaseHealthy}
+	reachesMore := request.SessionID != 0 && d.peerAbsences.addReport(d.client, request.Unreachable.Without(d.id.Index))
+	reply := &diskapi.HeartbeatReply{
+		Status: *status, IsHealthy: isKept && d.describeDisk(status).Phase == PhaseHealthy,
+		Absent: d.peerAbsences.selectAbsent(0), Overdue: d.peerAbsences.selectAbsent(d.service.options.Settings.RetireAfter),
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if request.SessionID != 0 {
-		d.lastHeartbeat = time.Now()
-		if d.client.getRank(request.Coordinator) < d.client.getRank(d.id.Index) {
+	// A coordinator that gets no reply from this disk does not sync it, so its heartbeats do not count. Nor does the
+	// node defer to one that misses a disk which it reaches itself: only a coordinator that reaches all can purge.
+	isSyncedByAnother := request.Coordinator != d.coordinatorIndex && time.Since(d.lastHeartbeat) < 2*heartbeatInterval
+	if request.SessionID != 0 && !request.WasUnreachable {
+		d.lastHeartbeat, d.coordinatorIndex = time.Now(), request.Coordinator
+		if !reachesMore && d.client.getRank(request.Coordinator) < d.client.getRank(d.id.Index) {
 			d.lastPreferredHeartbeat = d.lastHeartbeat
 		}
-		if request.SessionID != d.sessionID && d.progress.UnrecoverableCount > 0 {
+		if request.SessionID != d.sessionIDs[request.Coordinator] && d.progress.UnrecoverableCount > 0 {
 			// A disk with the missing shards may have returned.
 			d.markAbsentLocked()
 		}
-		d.sessionID = request.SessionID
+		d.sessionIDs[request.Coordinator] = request.SessionID
 	}
 	if status.Head.BootID != d.votingBootID {
 		return reply, nil
 	}
-	if request.WasUnreachable {
+	if request.WasUnreachable && !isSyncedByAnother {
 		d.markAbsentLocked()
 	} else if d.syncToken != 0 && request.SyncedToken == d.syncToken {
 		d.syncToken = 0

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
@@ -24,7 +25,7 @@ const (
 // maintenanceSchedule says when a set's next purge and orphan clean-up are due.
 type maintenanceSchedule struct {
 	// nextFloor is the lowest of the members' highest versions at observedTime. A commit in progress then
-	// has long finished when the commit cutoffs it.
+	// has long finished when the commit cutoff reaches its version.
 	nextFloor    uint64
 	observedTime time.Time
 	cleanUpTime  time.Time
@@ -57,7 +58,15 @@ func (s *session) runMaintenance(ctx context.Context, statuses *replies[diskapi.
 	if err := s.storeCheckpoint(ctx); err != nil {
 		return err
 	}
-	if _, err := s.advanceMembers(ctx, diskapi.AdvanceRequest{Floor: floor, OrphanMarks: aborted}); err != nil {
+	final := diskapi.AdvanceRequest{Floor: floor, OrphanMarks: aborted}
+	if len(aborted) != 0 {
+		// A copy of a disk may hold the record of an aborted write, whose shards are dropped now. Q disks reserved its
+		// version, so a floor at their ceiling excludes it for good, and its mark may then expire (I11).
+		for index := range s.members.All() {
+			final.FloorTarget = max(final.FloorTarget, heads.byDisk[index].State.Highest, heads.byDisk[index].ReservationCeiling)
+		}
+	}
+	if _, err := s.advanceMembers(ctx, final); err != nil {
 		return err
 	}
 	s.service.metrics.abortedWrites.Add(float64(len(aborted)))
@@ -70,20 +79,21 @@ func (s *session) runMaintenance(ctx context.Context, statuses *replies[diskapi.
 	return nil
 }
 
-// chooseFloor returns the floor of a purge that is due, or zero. A set without tombstones needs none.
+// chooseFloor returns the floor of a purge that is due, or zero. The floor also advances in a set without
+// tombstones, because it settles failed writes: below it, no returning disk can make one win.
 func (s *session) chooseFloor(statuses *replies[diskapi.Status]) uint64 {
 	schedule := &s.coordinator.schedule
 	if time.Since(schedule.observedTime) < s.service.options.Settings.PurgeInterval/2 {
 		return 0
 	}
-	floor, hasTombstone := schedule.nextFloor, false
+	floor, isNeeded := schedule.nextFloor, false
 	schedule.nextFloor, schedule.observedTime = math.MaxUint64, time.Now()
 	for index := range s.members.All() {
 		status := statuses.byDisk[index]
 		schedule.nextFloor = min(schedule.nextFloor, status.State.Highest)
-		hasTombstone = hasTombstone || status.TombstoneCount != 0
+		isNeeded = isNeeded || status.TombstoneCount != 0 || status.State.Floor < floor
 	}
-	if !hasTombstone {
+	if !isNeeded {
 		return 0
 	}
 	return floor
@@ -96,7 +106,8 @@ func (s *session) collectOrphans(ctx context.Context, statuses *replies[diskapi.
 		return nil, nil
 	}
 	schedule.cleanUpTime = time.Now()
-	if err := s.expireOrphanMarks(ctx, statuses); err != nil {
+	// Further aborts would keep raising the floor target that the expiry waits for.
+	if isWaiting, err := s.expireOrphanMarks(ctx, statuses); isWaiting || err != nil {
 		return nil, err
 	}
 	listed, err := setCall[diskapi.OrphansRequest, diskapi.OrphanMarksReply]{
@@ -140,24 +151,51 @@ func (s *session) selectUncommitted(ctx context.Context, marked []diskapi.Orphan
 	return slices.Collect(maps.Values(aborted)), err
 }
 
-// expireOrphanMarks bounds the orphan marks. It never lifts one, so it needs no barrier.
-func (s *session) expireOrphanMarks(ctx context.Context, statuses *replies[diskapi.Status]) error {
-	deadline := s.service.options.Now().Add(-orphanMarkLifetime).UnixMilli()
+// expireOrphanMarks bounds the orphan marks, and reports whether that waits for a purge. It never lifts a mark, so
+// it needs no barrier. The new bound is the id of a real write, so even wrong clocks cannot move it into the future.
+func (s *session) expireOrphanMarks(ctx context.Context, statuses *replies[diskapi.Status]) (isWaiting bool, err error) {
+	var step diskapi.AdvanceRequest
+	readClock := sync.OnceValues(func() (time.Time, error) { return s.service.ReadSetClock(ctx, s.client.set) })
+	isRead := map[uint64]bool{0: true}
 	for index := range s.members.All() {
-		if statuses.byDisk[index].OrphanMarkDigest == 0 {
+		status := statuses.byDisk[index]
+		isWaiting = isWaiting || status.State.Floor < status.FloorTarget
+		if isRead[status.OrphanMarkDigest] {
 			continue
 		}
-		request := &diskapi.OrphanMarksRequest{Disk: s.client.getDiskID(index), Limit: 1}
-		oldest, err := diskapi.ListOrphanMarks.Call(ctx, s.client.transport, s.client.getNode(index), request)
-		if err != nil {
-			return err
+		isRead[status.OrphanMarkDigest] = true
+		now, err := readClock()
+		if err == nil {
+			step.ExpiredWriteID, err = s.findLastMark(ctx, index, step.ExpiredWriteID, now.Add(-orphanMarkLifetime))
 		}
-		if len(oldest.Marks) != 0 && int64(binary.BigEndian.Uint64(oldest.Marks[0].WriteID[:])>>16) < deadline {
-			var expired record.WriteID
-			binary.BigEndian.PutUint64(expired[:], uint64(deadline)<<16)
-			_, err := s.advanceMembers(ctx, diskapi.AdvanceRequest{ExpiredWriteID: expired})
-			return err
+		if err != nil {
+			return false, err
 		}
 	}
-	return nil
+	if step.ExpiredWriteID == (record.WriteID{}) {
+		return false, nil
+	}
+	_, err = s.advanceMembers(ctx, step)
+	return isWaiting, err
+}
+
+// findLastMark returns the highest write id above after that a member has marked and that is older than deadline, or else after.
+func (s *session) findLastMark(ctx context.Context, index layout.DiskIndex, after record.WriteID, deadline time.Time) (record.WriteID, error) {
+	// The first call reads one mark, because usually none is due.
+	request := &diskapi.OrphanMarksRequest{Disk: s.client.getDiskID(index), After: after, Limit: 1}
+	for ; ; request.Limit = pageSize {
+		listed, err := diskapi.ListOrphanMarks.Call(ctx, s.client.transport, s.client.getNode(index), request)
+		if err != nil {
+			return after, err
+		}
+		for _, mark := range listed.Marks {
+			if int64(binary.BigEndian.Uint64(mark.WriteID[:])>>16) >= deadline.UnixMilli() {
+				return request.After, nil
+			}
+			request.After = mark.WriteID
+		}
+		if !listed.HasMore {
+			return request.After, nil
+		}
+	}
 }

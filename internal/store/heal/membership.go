@@ -83,27 +83,6 @@ func (m *membership) advanceMembers(ctx context.Context, step diskapi.AdvanceReq
 	}.run(ctx, m.client)
 }
 
-// retireDisks records on every member that the absent ones of disks are retired. The membership is then outdated.
-//
-// A step that fails may still have reached some members, and spreads from there. The disks are therefore first
-// superseded, which costs them only a catch-up. Once that is on all members, no other membership that counts
-// those disks can advance, so concurrent retirements cannot exceed the parity together.
-func (m *membership) retireDisks(ctx context.Context, disks layout.DiskMask) error {
-	// supersede skips the boot number that a returning disk may have chosen already.
-	const confirm, supersede, retire = 0, 4, 1
-	boots := m.knownBoots
-	for _, increment := range []uint32{confirm, supersede, retire} {
-		boots = slices.Clone(boots)
-		for index := range (disks & m.getAbsentDisks()).All() {
-			boots[index] += increment
-		}
-		if _, err := m.advanceMembers(ctx, diskapi.AdvanceRequest{KnownBoots: boots}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // requestReopen makes a disk catch up again. It does not wait: whoever still sees the need asks again.
 func (c setClient) requestReopen(index layout.DiskIndex, bootID uint64) {
 	request := &diskapi.ReopenRequest{Disk: c.getDiskID(index), BootID: bootID}

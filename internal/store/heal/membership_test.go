@@ -26,7 +26,9 @@ func TestConcurrentRetirementsStayWithinParity(t *testing.T) {
 			observed := statuses
 			observed.disks = observed.disks.Without(absent)
 			current := newMembership(c.services[1].newSetClient(0), &observed)
-			retirements.Go(func() { _ = current.retireDisks(c.t.Context(), newMask(absent)) }) // Either or both may fail.
+			logs, err := openTail(c.t.Context(), current, c.services[1].metrics)
+			c.check(err)
+			retirements.Go(func() { _ = current.retireDisks(c.t.Context(), newMask(absent), logs) }) // Either or both may fail.
 		}
 		synctest.Wait()
 		c.Network.SetFilter(nil)

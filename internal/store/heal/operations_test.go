@@ -198,6 +198,6 @@ func TestRecoverSetWithoutSurvivors(t *testing.T) {
 		}
 		c.waitUntilReady()
 		c.writeValue("b", "1")
-		c.expectEqualDisks(1)
+		c.expectEqualDisks(2) // The other record is the fence of the recovery.
 	})
 }

@@ -48,6 +48,16 @@ type pageReader struct {
 	check func(index layout.DiskIndex, state *diskapi.State, bootID uint64) error
 }
 
+// newPinnedReader returns a reader that needs all of disks, in the starts that statuses show.
+func (c setClient) newPinnedReader(statuses *replies[diskapi.Status], disks layout.DiskMask) *pageReader {
+	return &pageReader{client: c, disks: disks, required: disks.Count(), check: func(index layout.DiskIndex, _ *diskapi.State, bootID uint64) error {
+		if bootID != statuses.byDisk[index].Head.BootID {
+			return diskapi.ErrBootChanged
+		}
+		return nil
+	}}
+}
+
 func (r *pageReader) checkResult(index layout.DiskIndex, result *diskapi.ScanResult) error {
 	if err := result.Failure.Err(); err != nil {
 		return err
@@ -57,11 +67,16 @@ func (r *pageReader) checkResult(index layout.DiskIndex, result *diskapi.ScanRes
 
 // scanFrom visits the keyspace from start, in ascending pages.
 func (r *pageReader) scanFrom(ctx context.Context, start record.Key, visit func(*page) error) error {
-	for start < keyspaceEnd {
+	return r.scanRange(ctx, start, keyspaceEnd, visit)
+}
+
+// scanRange visits the keys in [start, end), in ascending pages.
+func (r *pageReader) scanRange(ctx context.Context, start, end record.Key, visit func(*page) error) error {
+	for start < end {
 		scans, err := setCall[diskapi.ScanRequest, diskapi.ScanReply]{
 			operation: "scan", method: diskapi.Scan, disks: r.disks, required: r.required, essential: r.essential,
 			build: func(id layout.DiskID) *diskapi.ScanRequest {
-				return &diskapi.ScanRequest{Disks: []layout.DiskID{id}, Start: start, End: keyspaceEnd, Limit: pageSize, AllowsNonVoting: true}
+				return &diskapi.ScanRequest{Disks: []layout.DiskID{id}, Start: start, End: end, Limit: pageSize, AllowsNonVoting: true}
 			},
 			check: func(index layout.DiskIndex, reply *diskapi.ScanReply) error {
 				if len(reply.Results) != 1 {
@@ -73,7 +88,7 @@ func (r *pageReader) scanFrom(ctx context.Context, start record.Key, visit func(
 		if err != nil {
 			return err
 		}
-		scanned := &page{end: keyspaceEnd}
+		scanned := &page{end: end}
 		r.disks, scanned.disks = scans.disks, scans.disks
 		for index := range scans.disks.All() {
 			scanned.byDisk[index] = &scans.byDisk[index].Results[0]

@@ -181,8 +181,15 @@ func (d *diskSupervisor) checkPayload(ctx context.Context, key record.Key, held 
 	if !errors.Is(damage, object.ErrDamaged) {
 		return false, damage
 	}
-	// The payload of a record that has been overwritten since is missing too, and that is no damage.
-	// Nor is one that awaits its rebuild: disks that fail to rebuild it would wake each other endlessly with reports.
+	// A payload that awaits its rebuild has holes, which are no damage. If the rebuild has finished since the
+	// read above, a second read finds the payload whole.
+	if isMissing, err := d.service.options.Disks.IsPayloadMissing(ctx, d.id, held.Version.WriteID); isMissing || err != nil {
+		return false, err
+	}
+	if damage = d.service.options.Payloads.VerifyPayload(ctx, d.id, held, throttle); !errors.Is(damage, object.ErrDamaged) {
+		return false, damage
+	}
+	// The payload of a record that has been overwritten since is missing too, and that is no damage either.
 	if isDamaged, err = d.service.options.Disks.MarkPayloadMissing(ctx, d.id, key, held.Version.WriteID); isDamaged {
 		d.service.metrics.damagedPayloads.Inc()
 		d.logger.Warn("payload is damaged and will be rebuilt", "key", key, "error", damage)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,21 +19,44 @@ const (
 	// maxPrepareCount bounds the uncommitted prepares that a rebuild reads from one disk.
 	maxPrepareCount = 1 << 16
 	// maxConcurrentPrepares is small because the size of an uncommitted write is not known in advance.
-	maxConcurrentPrepares = 4
+	maxConcurrentPrepares  = 4
+	undecidedRetryInterval = 2 * time.Second
 )
 
 // rebuildPrepares gives the disk its shard of each write that its peers have prepared but not committed (I4).
 // An absent disk may hold that write's only record, which wins when the disk returns. Replacing the other
 // disks one after another would otherwise destroy its shards, and the acknowledged version with them.
+//
+// A write is undecided if it can be neither rebuilt nor shown to have lost, for lack of unreachable disks. That is
+// an error on a disk that is known to have lost state. A disk that looks merely restarted becomes ready, because
+// it usually never received the write. It keeps MayLackPrepares, since it may be a snapshot that was rolled back.
 func (d *diskSupervisor) rebuildPrepares(ctx context.Context) error {
 	own, err := d.inspectDisk()
 	if err != nil {
 		return err
 	}
 	lacking, err := d.listLackingPrepares(ctx)
+	if err == nil && len(lacking) != 0 {
+		err = d.rebuildListedPrepares(ctx, lacking)
+	}
+	switch {
+	case errors.Is(err, errUndecided) && !own.HasLostState:
+		return nil
+	case err != nil || !own.MayLackPrepares:
+		return err
+	}
+	return d.service.options.Disks.MarkPreparesRebuilt(ctx, d.id, own.Head.BootID)
+}
+
+var errUndecided = errors.New("waiting for unreachable disks that may have committed an interrupted write")
+
+func (d *diskSupervisor) rebuildListedPrepares(ctx context.Context, lacking map[record.WriteID]record.Key) error {
+	statuses, err := d.client.inspectDisks(ctx, d.client.layout.AllDisks(), d.client.layout.Quorum(), nil)
 	if err != nil {
 		return err
 	}
+	witnesses := statuses.selectDisks(func(status *diskapi.Status) bool { return !status.MayLackPrepares })
+	var undecidedCount atomic.Int64
 	var tasks errgroup.Group
 	tasks.SetLimit(maxConcurrentPrepares)
 	for writeID, key := range lacking {
@@ -39,18 +64,38 @@ func (d *diskSupervisor) rebuildPrepares(ctx context.Context) error {
 			if err := d.service.rebuildThrottle(ctx, minRebuildCost); err != nil {
 				return err
 			}
-			err := d.service.options.Payloads.RebuildPrepare(ctx, d.id, key, writeID, own.MayLackPrepares)
-			// Such a write never had enough shards to commit, or has been overwritten or aborted.
-			if errors.Is(err, object.ErrShardsLost) || errors.Is(err, diskapi.ErrCommitTooLate) {
-				return nil
+			switch err := d.service.options.Payloads.RebuildPrepare(ctx, d.id, key, writeID, witnesses); {
+			case errors.Is(err, object.ErrShardsLost) || errors.Is(err, diskapi.ErrCommitTooLate):
+				// Such a write never had enough shards to commit, or has been overwritten or aborted.
+			case errors.Is(err, object.ErrUnreadable):
+				undecidedCount.Add(1)
+			default:
+				return err
 			}
-			return err
+			return nil
 		})
 	}
-	if err := tasks.Wait(); err != nil || !own.MayLackPrepares {
+	if err := tasks.Wait(); err != nil {
 		return err
 	}
-	return d.service.options.Disks.MarkPreparesRebuilt(ctx, d.id, own.Head.BootID)
+	if count := undecidedCount.Load(); count != 0 {
+		return fmt.Errorf("%w (%d such writes)", errUndecided, count)
+	}
+	// A witness that has restarted since the inspection may have lost the shards that it reported as missing.
+	return d.client.confirmStarts(ctx, statuses, witnesses)
+}
+
+// retryUndecidedPrepares repeats rebuildPrepares for a disk that is ready, until no write is undecided.
+func (d *diskSupervisor) retryUndecidedPrepares(ctx context.Context) {
+	for sleepFor(ctx, undecidedRetryInterval) {
+		own, err := d.inspectDisk()
+		if err != nil || !own.MayLackPrepares {
+			return
+		}
+		if d.describeDisk(own).Phase == PhaseHealthy {
+			_ = d.rebuildPrepares(ctx) // A failure leaves MayLackPrepares set.
+		}
+	}
 }
 
 func (d *diskSupervisor) listLackingPrepares(ctx context.Context) (map[record.WriteID]record.Key, error) {

@@ -30,10 +30,10 @@ import (
 type LocalDisks interface {
 	// Inspect fails with diskapi.ErrOffline unless the disk is online.
 	Inspect(id layout.DiskID) (*diskapi.Status, error)
-	// SetBoot syncs the own boot number of a disk that does not vote.
-	SetBoot(ctx context.Context, id layout.DiskID, bootID uint64, boot uint32) error
-	// MarkIncomplete makes the disk no source for any catch-up, and reopens it. It keeps records and payloads.
-	MarkIncomplete(ctx context.Context, id layout.DiskID, bootID uint64) error
+	// SetBoot syncs the own boot number of a disk that does not vote. The statuses of peers reveal a restored copy.
+	SetBoot(ctx context.Context, id layout.DiskID, bootID uint64, boot uint32, peers []*diskapi.Status) error
+	// MarkRetired makes the disk no source for any catch-up, and reopens it. It keeps records and payloads.
+	MarkRetired(ctx context.Context, id layout.DiskID, bootID uint64) error
 	// StoreCatchUpRecords stores and logs each change that is newer or, with overwrites, different or absent.
 	StoreCatchUpRecords(ctx context.Context, id layout.DiskID, bootID uint64, changes []diskapi.Change, overwrites bool) error
 	// FinishCatchUp syncs the records, then state, and lets the disk vote. peerCursors reveal a restored copy.
@@ -46,10 +46,12 @@ type LocalDisks interface {
 	ListMissingPayloads(id layout.DiskID, after record.WriteID, limit int) ([]diskapi.Change, error)
 	// MarkPayloadMissing adds a record to that list, and reports whether the disk still has the record and had not listed it.
 	MarkPayloadMissing(ctx context.Context, id layout.DiskID, key record.Key, writeID record.WriteID) (bool, error)
+	// IsPayloadMissing reports whether a write is on that list.
+	IsPayloadMissing(ctx context.Context, id layout.DiskID, writeID record.WriteID) (bool, error)
 	// VerifyIndex reads the index files past any cache. It returns a description of the first damage, or "".
 	VerifyIndex(ctx context.Context, id layout.DiskID, throttle Throttle) (damage string, err error)
 	// DiscardIndex makes the disk rejoin as if blank.
-	DiscardIndex(id layout.DiskID, reason error) error
+	DiscardIndex(id layout.DiskID, bootID uint64, reason error) error
 	// LoadScrubState returns the bytes of the last StoreScrubState, or nil.
 	LoadScrubState(id layout.DiskID) ([]byte, error)
 	StoreScrubState(ctx context.Context, id layout.DiskID, state []byte) error
@@ -59,7 +61,7 @@ type LocalDisks interface {
 type Payloads interface {
 	RebuildPayload(ctx context.Context, set layout.SetIndex, key record.Key, held *record.Record, targets layout.DiskMask) (layout.DiskMask, error)
 	CheckReadable(ctx context.Context, set layout.SetIndex, held *record.Record) error
-	RebuildPrepare(ctx context.Context, target layout.DiskID, key record.Key, writeID record.WriteID, mayLackPrepares bool) error
+	RebuildPrepare(ctx context.Context, target layout.DiskID, key record.Key, writeID record.WriteID, witnesses layout.DiskMask) error
 	VerifyPayload(ctx context.Context, disk layout.DiskID, held *record.Record, throttle Throttle) error
 }
 
@@ -93,7 +95,7 @@ type Options struct {
 	Transport rpc.Transport
 	Disks     LocalDisks
 	Payloads  Payloads
-	// Now is the wall clock. It schedules scrubs and the expiry of orphan marks; no safety property depends on it.
+	// Now is the wall clock. It schedules scrubs, and is this node's vote in ReadSetClock.
 	Now        func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -130,6 +132,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	handle(s, mux, diskapi.Heartbeat, func(r *diskapi.HeartbeatRequest) layout.DiskID { return r.Disk }, (*diskSupervisor).receiveHeartbeat)
 	handle(s, mux, diskapi.ReportDamage, func(r *diskapi.DamageRequest) layout.DiskID { return r.Disk }, (*diskSupervisor).receiveDamageReport)
 	handle(s, mux, diskapi.Recover, func(r *diskapi.RecoverRequest) layout.DiskID { return r.Disk }, (*diskSupervisor).receiveRecovery)
+	diskapi.ReadClock.HandleInline(mux, s.readClock)
 }
 
 // handle routes a method to the supervisor of its disk. handler must not block.

@@ -145,7 +145,7 @@ func (s *session) storeCheckpoint(ctx context.Context) error {
 }
 
 func (s *session) retireOverdue(ctx context.Context, overdue layout.DiskMask) error {
-	if err := s.retireDisks(ctx, overdue); err != nil {
+	if err := s.retireDisks(ctx, overdue, s.tail); err != nil {
 		return err
 	}
 	for index := range overdue.All() {

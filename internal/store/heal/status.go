@@ -10,7 +10,7 @@ import (
 // Phase is how far a disk has recovered.
 type Phase string
 
-// The phases, in the order in which a disk passes them.
+// The phases. A disk that starts passes the first four in order.
 const (
 	PhaseOffline Phase = "offline"
 	// PhaseCatchingUp is a disk that does not vote yet.
@@ -18,6 +18,8 @@ const (
 	// PhaseHealing is a voting disk that may lack records or payloads.
 	PhaseHealing Phase = "healing"
 	PhaseHealthy Phase = "healthy"
+	// PhaseNoQuorum is a voting disk that is not known to lack anything, and whose node reaches no quorum of its set.
+	PhaseNoQuorum Phase = "no-quorum"
 )
 
 // DiskStatus describes one disk.
@@ -69,6 +71,8 @@ func (d *diskSupervisor) describeDisk(own *diskapi.Status) DiskStatus {
 	switch {
 	case !own.State.IsVoting || own.Head.BootID != d.votingBootID:
 		status.Phase = PhaseCatchingUp
+	case d.isCutOff && status.MissingPayloads <= int64(status.UnrecoverableCount):
+		status.Phase, status.Detail = PhaseNoQuorum, "intact, and waiting for more disks of its set to answer"
 	case d.syncToken != 0 || time.Since(d.lastCheck) > absenceThreshold:
 		status.Phase, status.Detail = PhaseHealing, "waiting for the set's coordinator to copy missed records"
 	case !d.isHealed || !d.backlogSince.IsZero() && time.Since(d.backlogSince) > backlogThreshold:

@@ -88,7 +88,7 @@ func (p *payload) addReplies(copies []*diskapi.Payload) {
 	for disk, copied := range copies {
 		if copied != nil && !p.isComplete() {
 			if err := p.add(layout.DiskIndex(disk), copied); err != nil {
-				p.reportDamage(layout.DiskIndex(disk), err)
+				p.reportDamage(layout.DiskIndex(disk))
 			}
 		}
 	}
@@ -110,10 +110,11 @@ func (p *payload) fetch(ctx context.Context) error {
 		})
 	}
 	var cause error
-	var damaged layout.DiskMask
+	var failures shardFailures
 	for !p.isComplete() {
-		if (p.intact|pending).Count() < p.getRequiredCount() || ctx.Err() != nil {
-			return p.newUnreadableError(p.stored.Version.WriteID, p.intact.Count(), p.getRequiredCount(), damaged, errors.Join(cause, ctx.Err()))
+		isInfeasible := (p.intact | pending).Count() < p.getRequiredCount()
+		if isInfeasible && !p.needsMoreAnswers(failures, p.getRequiredCount(), pending) || ctx.Err() != nil {
+			return p.newUnreadableError(p.stored.Version.WriteID, p.intact.Count(), p.getRequiredCount(), failures, errors.Join(cause, ctx.Err()))
 		}
 		select {
 		case received := <-results:
@@ -122,11 +123,9 @@ func (p *payload) fetch(ctx context.Context) error {
 				cause = received.err
 			} else if received.err = p.add(received.disk, received.copied); received.err != nil {
 				cause = received.err
-				p.reportDamage(received.disk, cause)
+				p.reportDamage(received.disk)
 			}
-			if isDamage(received.err) {
-				damaged = damaged.With(received.disk)
-			}
+			failures.add(received.disk, received.err)
 		case <-ctx.Done():
 		}
 	}

@@ -20,15 +20,11 @@ func (s *Store) RebuildPayload(ctx context.Context, set layout.SetIndex, key rec
 }
 
 // RebuildPrepare is RebuildPayload for a write whose record no reachable disk has: it prepares the write on target.
-// The error wraps ErrShardsLost if the write cannot have been committed while at most P disks are out.
-// mayLackPrepares says that target may have lost a shard of the write, as opposed to never having received one.
-func (s *Store) RebuildPrepare(ctx context.Context, target layout.DiskID, key record.Key, writeID record.WriteID, mayLackPrepares bool) error {
+// The error wraps ErrShardsLost if the write cannot have been committed, or if no returning disk can make it readable.
+// witnesses are the disks that have lost no prepare, so that a shard which one of them lacks was never there.
+func (s *Store) RebuildPrepare(ctx context.Context, target layout.DiskID, key record.Key, writeID record.WriteID, witnesses layout.DiskMask) error {
 	source := s.newPayload(target.Set, key, &record.Record{Version: record.Version{WriteID: writeID}}, true)
-	// A write that could commit had k + P shards.
-	source.isUncommitted, source.requiredSurplus = true, s.layout.Parity()
-	if mayLackPrepares {
-		source.requiredSurplus--
-	}
+	source.isUncommitted, source.witnesses = true, witnesses
 	source.reported.Store(uint32(s.layout.AllDisks()))
 	_, err := source.rebuild(ctx, layout.DiskMask(0).With(target.Index))
 	return err

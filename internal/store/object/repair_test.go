@@ -28,12 +28,12 @@ func TestRebuildPrepareWaitsOnlyBeyondParity(t *testing.T) {
 			f.check(err)
 			f.StopNode(1)
 			f.StopNode(2)
-			rebuild := func(mayLackPrepares bool) error {
-				return f.store.RebuildPrepare(f.Context(), layout.DiskID{}, prepared.Marks[0].Key, prepared.Marks[0].WriteID, mayLackPrepares)
+			rebuild := func(witnesses layout.DiskMask) error {
+				return f.store.RebuildPrepare(f.Context(), layout.DiskID{}, prepared.Marks[0].Key, prepared.Marks[0].WriteID, witnesses)
 			}
-			f.expectError(rebuild(false), ErrShardsLost)
-			if err := rebuild(true); !errors.Is(err, ErrUnreadable) || errors.Is(err, ErrShardsLost) {
-				f.Errorf("size=%d, mayLackPrepares=true: expected ErrUnreadable but not ErrShardsLost, actual %v", size, err)
+			f.expectError(rebuild(f.Layout.AllDisks()), ErrShardsLost)
+			if err := rebuild(f.Layout.AllDisks().Without(0)); !errors.Is(err, ErrUnreadable) || errors.Is(err, ErrShardsLost) {
+				f.Errorf("size=%d, disk 0 is no witness: expected ErrUnreadable but not ErrShardsLost, actual %v", size, err)
 			}
 		})
 	}

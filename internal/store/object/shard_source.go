@@ -30,8 +30,8 @@ type shardSource struct {
 	stored record.Record
 	// isUncommitted is set if stored has only a write id.
 	isUncommitted bool
-	// requiredSurplus is how many more than k disks must still be able to hold a shard, or the write counts as lost.
-	requiredSurplus int
+	// witnesses are those of RebuildPrepare.
+	witnesses layout.DiskMask
 	// avoided are the disks whose last block failed or was late, and reported those that are known as damaged.
 	avoided, reported atomic.Uint32
 }
@@ -40,23 +40,52 @@ func (s *shardSource) getDisk(index layout.DiskIndex) layout.DiskID {
 	return layout.DiskID{Set: s.set, Index: index}
 }
 
-func (s *shardSource) reportDamage(disk layout.DiskIndex, cause error) {
+// reportDamage asks the disk's node to verify its copy. That node logs the damage, if there is any: only it can
+// tell a corrupt shard from a file that is still being written or rebuilt.
+func (s *shardSource) reportDamage(disk layout.DiskIndex) {
 	if s.key == "" || layout.DiskMask(s.reported.Or(1<<disk)).Has(disk) {
 		return
 	}
 	s.store.damageCount.Inc()
-	if !errors.Is(cause, diskapi.ErrNoPayload) {
-		s.store.options.Logger.Warn("read found a corrupt shard", "disk", s.getDisk(disk), "key", s.key, "error", cause)
-	}
 	if onDamage := s.store.options.OnDamage; onDamage != nil {
 		onDamage(s.getDisk(disk), s.key, s.stored)
 	}
 }
 
-// newUnreadableError describes a failed read. damaged are the disks that answered with a missing or corrupt copy.
-func (s *shardSource) newUnreadableError(writeID record.WriteID, shardCount, dataShards int, damaged layout.DiskMask, cause error) error {
+// shardFailures are the disks that answered a read without a usable shard.
+type shardFailures struct {
+	// damaged disks have a missing or corrupt copy, and missing ones have none.
+	damaged, missing layout.DiskMask
+}
+
+func (f *shardFailures) add(disk layout.DiskIndex, err error) {
+	if isDamage(err) {
+		f.damaged = f.damaged.With(disk)
+	}
+	if errors.Is(err, diskapi.ErrNoPayload) {
+		f.missing = f.missing.With(disk)
+	}
+}
+
+// isLost reports whether it is pointless to wait for unreachable disks. A write commits only with k + P shards,
+// so one that too many witnesses lack can never win.
+func (s *shardSource) isLost(failures shardFailures, dataShards int) bool {
+	cluster := s.store.layout
+	return cluster.SetSize()-failures.damaged.Count() < dataShards ||
+		s.isUncommitted && cluster.SetSize()-(failures.missing&s.witnesses).Count() < dataShards+cluster.Parity()
+}
+
+// needsMoreAnswers reports whether a read that cannot succeed must go on, because the answers of the outstanding
+// disks may yet show an uncommitted write to be lost.
+func (s *shardSource) needsMoreAnswers(failures shardFailures, dataShards int, outstanding layout.DiskMask) bool {
+	worstCase := shardFailures{failures.damaged | outstanding, failures.missing | outstanding}
+	return s.isUncommitted && !s.isLost(failures, dataShards) && s.isLost(worstCase, dataShards)
+}
+
+// newUnreadableError describes a failed read.
+func (s *shardSource) newUnreadableError(writeID record.WriteID, shardCount, dataShards int, failures shardFailures, cause error) error {
 	class := ErrUnreadable
-	if s.store.layout.SetSize()-damaged.Count() < dataShards+s.requiredSurplus {
+	if s.isLost(failures, dataShards) {
 		class = ErrShardsLost
 	}
 	// The cause is text only: the error of one disk must not classify the read.
@@ -82,7 +111,8 @@ func (s *shardSource) readStripe(ctx context.Context, stored *storedSegment, str
 	preferred := s.store.client.ReadHealth.GetHealthy(s.set) &^ layout.DiskMask(s.avoided.Load()) &^ stored.dropped
 	results, blocks := make(chan blockResult, cluster.SetSize()), make(erasure.Blocks, cluster.SetSize())
 	unasked := cluster.AllDisks()
-	var pending, intact, late, damaged layout.DiskMask
+	var pending, intact, late layout.DiskMask
+	var failures shardFailures
 	ask := func(disks layout.DiskMask) {
 		unasked, pending = unasked&^disks, pending|disks
 		for disk := range disks.All() {
@@ -108,15 +138,17 @@ func (s *shardSource) readStripe(ctx context.Context, stored *storedSegment, str
 	var cause error
 	for required&^intact != 0 && intact.Count() < stripe.DataShards {
 		if (intact|pending|unasked).Count() < stripe.DataShards && required&^(intact|pending) != 0 {
-			return nil, s.newUnreadableError(stored.file.WriteID, (intact | pending | unasked).Count(), stripe.DataShards, damaged, cause)
+			if !s.needsMoreAnswers(failures, stripe.DataShards, pending|unasked) {
+				return nil, s.newUnreadableError(stored.file.WriteID, (intact | pending | unasked).Count(), stripe.DataShards, failures, cause)
+			}
+			ask(unasked)
 		}
 		select {
 		case result := <-results:
 			pending = pending.Without(result.disk)
 			if blocks[result.disk], result.err = s.checkBlock(stripe, result); result.err != nil {
-				if cause = result.err; isDamage(cause) {
-					damaged = damaged.With(result.disk)
-				}
+				cause = result.err
+				failures.add(result.disk, cause)
 				askForDecoding()
 			} else if intact = intact.With(result.disk); intact.Count() == referenceCount {
 				hedgeTimer.Reset((hedgeFactor-1)*time.Since(start) + hedgeSlack)
@@ -163,7 +195,7 @@ func (s *shardSource) checkBlock(stripe erasure.Stripe, result blockResult) (blo
 	}
 	s.avoided.Or(1 << result.disk)
 	if isDamage(err) {
-		s.reportDamage(result.disk, err)
+		s.reportDamage(result.disk)
 	}
 	return nil, err
 }

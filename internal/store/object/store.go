@@ -37,6 +37,8 @@ type Options struct {
 	BufferBytes int
 	// UploadLifetime is the age at which a multipart upload counts as abandoned. The default is 7 days.
 	UploadLifetime time.Duration
+	// ReadSetClock returns the time that the nodes of a set agree on. The default is the local clock.
+	ReadSetClock func(context.Context, layout.SetIndex) (time.Time, error)
 	// OnDamage is called when a read finds that disk's payload of stored missing or corrupt. It must not block.
 	OnDamage   func(disk layout.DiskID, key record.Key, stored record.Record)
 	Registerer prometheus.Registerer

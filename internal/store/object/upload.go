@@ -19,11 +19,14 @@ const maxConcurrentParts = 32
 
 // CreateUpload starts a multipart upload and returns its id.
 func (s *Store) CreateUpload(ctx context.Context, bucketName, key string, options UploadOptions) (string, error) {
-	now := s.client.Now()
-	uploadID := record.NewWriteID(now).String()
-	created := uploadRecord{Upload: Upload{Initiated: now, UploadOptions: options}, bucketName: bucketName}
+	uploadID := record.NewWriteID(s.client.Now()).String()
 	return uploadID, s.withUpload(ctx, bucketName, key, uploadID, func(_ bucket.Bucket, upload quorum.Target) error {
-		_, err := s.client.WriteRecord(ctx, upload, record.KindValue, created.encode())
+		now, err := s.readSetClock(ctx, upload.Set)
+		if err != nil {
+			return err
+		}
+		created := uploadRecord{Upload: Upload{Initiated: now, UploadOptions: options}, bucketName: bucketName}
+		_, err = s.client.WriteRecord(ctx, upload, record.KindValue, created.encode())
 		return err
 	})
 }

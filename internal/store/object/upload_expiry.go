@@ -3,6 +3,7 @@ package object
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
@@ -13,47 +14,18 @@ import (
 	"shardwalk/internal/store/bucket"
 )
 
-const (
-	expiryInterval  = 10 * time.Minute
-	expiryBatchSize = 256
-)
-
-// RunExpiry calls ExpireUploads at intervals until ctx ends, for each set in which node has the first disk on a
-// reachable node. It is harmless if two nodes expire the same set.
-func (s *Store) RunExpiry(ctx context.Context, node layout.NodeIndex) {
-	ticker := time.NewTicker(expiryInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
-		for _, disk := range s.layout.GetDisks(node) {
-			if !s.isFirstReachable(disk) {
-				continue
-			}
-			if err := s.ExpireUploads(ctx, disk.Set); err != nil && ctx.Err() == nil {
-				s.options.Logger.Warn("upload expiry failed", "set", disk.Set, "error", err)
-			}
-		}
-	}
-}
-
-func (s *Store) isFirstReachable(disk layout.DiskID) bool {
-	for index := range disk.Index {
-		if !s.client.Transport.IsSuspect(s.layout.GetNode(layout.DiskID{Set: disk.Set, Index: index})) {
-			return false
-		}
-	}
-	return true
-}
+const expiryBatchSize = 256
 
 // ExpireUploads deletes the uploads of a set that are older than Options.UploadLifetime or whose bucket is
 // deleted, and the parts whose upload has ended. It carries on after an error, and returns the first.
 func (s *Store) ExpireUploads(ctx context.Context, set layout.SetIndex) error {
+	readClock := sync.OnceValues(func() (time.Time, error) { return s.readSetClock(ctx, set) })
 	uploadErr := s.visitUploads(ctx, set, record.SpaceUpload, func(entry walk.Entry) (record.Key, error) {
-		return record.Successor(entry.Key), s.expireUpload(ctx, set, entry)
+		now, err := readClock()
+		if err == nil {
+			err = s.expireUpload(ctx, set, entry, now)
+		}
+		return record.Successor(entry.Key), err
 	})
 	return errors.Join(uploadErr, s.visitUploads(ctx, set, record.SpacePart, func(entry walk.Entry) (record.Key, error) {
 		uploadKey, _ := splitPartKey(entry.Key)
@@ -88,12 +60,20 @@ func (s *Store) visitUploads(ctx context.Context, set layout.SetIndex, space rec
 	}
 }
 
-func (s *Store) expireUpload(ctx context.Context, set layout.SetIndex, entry walk.Entry) error {
+// readSetClock returns the time by which the uploads of a set start and expire. One node's clock must decide neither (I13).
+func (s *Store) readSetClock(ctx context.Context, set layout.SetIndex) (time.Time, error) {
+	if s.options.ReadSetClock == nil {
+		return s.client.Now(), nil
+	}
+	return s.options.ReadSetClock(ctx, set)
+}
+
+func (s *Store) expireUpload(ctx context.Context, set layout.SetIndex, entry walk.Entry, now time.Time) error {
 	upload, err := decodeUpload(entry.Key, entry.Record.Value)
 	if err != nil {
 		return err
 	}
-	if s.client.Now().Sub(upload.Initiated) < s.options.UploadLifetime {
+	if now.Sub(upload.Initiated) < s.options.UploadLifetime {
 		current, err := s.options.Buckets.Get(ctx, upload.bucketName)
 		if err == nil && current.ID == entry.Key.Bucket() || err != nil && !errors.Is(err, bucket.ErrNotFound) {
 			return err

@@ -152,10 +152,12 @@ func TestExpiry(t *testing.T) {
 		f.Network.SetFilter(nil)
 		f.expectRecordCounts(2, 4)
 
-		go f.newGateway(Options{UploadLifetime: expiryInterval * 3 / 2}).RunExpiry(f.Context(), 0)
-		time.Sleep(expiryInterval + time.Second)
+		expirer := f.newGateway(Options{UploadLifetime: 15 * time.Minute})
+		time.Sleep(10 * time.Minute)
+		f.check(expirer.ExpireUploads(f.Context(), 0))
 		f.expectRecordCounts(1, 2)
-		time.Sleep(expiryInterval)
+		time.Sleep(10 * time.Minute)
+		f.check(expirer.ExpireUploads(f.Context(), 0))
 		f.expectRecordCounts(0, 0)
 	})
 }

@@ -272,7 +272,9 @@ func TestRejoinedDiskIsNotRetiredAgain(t *testing.T) {
 	settings.settings.Maintenance.RetireAfter = time.Second
 	runScript(t, settings, func(s *script) {
 		getBoot := func() uint32 { return s.inspectDisk(0).State.KnownBoots[3] }
-		s.network.Block(0, 3)
+		for node := range layout.NodeIndex(3) {
+			s.network.Block(node, 3)
+		}
 		s.waitUntil("the disk is retired", func() bool { return diskapi.IsRetiredBoot(getBoot()) })
 		s.network.Heal()
 		s.waitUntil("the disk has rejoined", func() bool { return !diskapi.IsRetiredBoot(getBoot()) })

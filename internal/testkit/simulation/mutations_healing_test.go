@@ -18,15 +18,17 @@ var _ = registerMutations([]mutation{
 		{"store/heal/rebuild.go", "errors.Is(err, object.ErrShardsLost)", "errors.Is(err, object.ErrUnreadable)"},
 	}},
 	{"a lost heartbeat retires a disk", "TestRejoinedDiskIsNotRetiredAgain", []sourceEdit{
-		{"store/heal/coordinator.go", "(c.inFlight &^ suspects).All()", "layout.DiskMask(0).All()"},
+		{"store/heal/absence.go", "if err == nil {", "if false {"},
 	}},
 	{"a repeated damage report restarts the rebuild", "TestLostObjectCausesNoMessageStorm", []sourceEdit{
 		{"disk/recovery_repair.go", "isMarked = !wasMissing", "isMarked = !wasMissing || true"},
+		{"store/heal/rebuild.go", "isMissing || err != nil", "isMissing && err != nil"},
 	}},
 	{"healing ignores uncommitted prepares", "TestPartialWriteOnAnAbsentDiskKeepsItsShards", []sourceEdit{
 		{"store/heal/rebuild.go", "pass.err = d.rebuildPrepares(ctx)", ""},
 	}},
 	{"a restored disk counts as restarted", "TestRestoredDiskWaitsForTheShardsOfAPartialWrite", []sourceEdit{
 		{"disk/recovery_catch_up.go", "v.validateCursor(cursor) != nil", "false"},
+		{"disk/recovery_catch_up.go", "stamp != own.DirectoryStamp", "false"},
 	}},
 })

@@ -1,0 +1,146 @@
+package heal
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/store/object"
+)
+
+const (
+	// recoveryConcurrency bounds the objects that a recovery reads at once.
+	recoveryConcurrency = 32
+	// maxDeleteAttempts bounds the repetitions of a deletion that purges overtake.
+	maxDeleteAttempts = 4
+)
+
+func (s *Service) findLostObjects(ctx context.Context, client setClient, statuses *replies[diskapi.Status], survivors layout.DiskMask, report *RecoveryReport) error {
+	reader := client.newPinnedReader(statuses, survivors)
+	err := reader.scanFrom(ctx, "", func(scanned *page) error {
+		objects, err := scanned.listObjects()
+		if err != nil {
+			return err
+		}
+		unreadable, err := s.selectUnreadable(ctx, client.set, objects)
+		if err != nil {
+			return err
+		}
+		lost, err := selectCurrent(ctx, reader, unreadable)
+		report.IntactCount += len(objects) - len(lost)
+		for _, item := range lost {
+			key := item.Key
+			report.Lost = append(report.Lost, LostObject{
+				BucketID: key.Bucket(), Name: key.Name(), Size: item.Record.Size, IsObject: key.Space() == record.SpaceObject, key: key, version: item.Record.Version,
+			})
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// A disk that was away during the reads would have made objects look lost.
+	return client.confirmStarts(ctx, statuses, statuses.disks)
+}
+
+// selectUnreadable returns the objects whose shards are lost. A read that fails for another reason is an error.
+func (s *Service) selectUnreadable(ctx context.Context, set layout.SetIndex, objects []diskapi.Change) ([]diskapi.Change, error) {
+	isLost := make([]bool, len(objects))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(recoveryConcurrency)
+	for index := range objects {
+		group.Go(func() error {
+			err := s.options.Payloads.CheckReadable(groupContext, set, &objects[index].Record)
+			if isLost[index] = errors.Is(err, object.ErrShardsLost); isLost[index] {
+				return nil
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	var lost []diskapi.Change
+	for index, item := range objects {
+		if isLost[index] {
+			lost = append(lost, item)
+		}
+	}
+	return lost, err
+}
+
+// selectCurrent returns those of objects that have not been overwritten or deleted.
+func selectCurrent(ctx context.Context, reader *pageReader, objects []diskapi.Change) (current []diskapi.Change, err error) {
+	keys, isListed := keySet{}, map[record.Version]bool{}
+	for _, item := range objects {
+		keys[item.Key], isListed[item.Record.Version] = struct{}{}, true
+	}
+	err = reader.lookUpKeys(ctx, keys, func(found *page) error {
+		winners, err := found.listObjects()
+		current = append(current, slices.DeleteFunc(winners, func(item diskapi.Change) bool { return !isListed[item.Record.Version] })...)
+		return err
+	})
+	return current, err
+}
+
+// deleteObjects deletes those of lost that have not been overwritten.
+func deleteObjects(ctx context.Context, client setClient, lost []LostObject) error {
+	statuses, err := client.inspectDisks(ctx, client.layout.AllDisks(), client.layout.SetSize(), nil)
+	if err != nil {
+		return err
+	}
+	current := newMembership(client, statuses)
+	if current.members != statuses.disks {
+		return errors.New("a disk restarted before the lost objects were deleted; run the recovery again")
+	}
+	for chunk := range slices.Chunk(lost, pageSize) {
+		keys, isLost := keySet{}, map[record.Version]bool{}
+		for _, item := range chunk {
+			keys[item.key], isLost[item.version] = struct{}{}, true
+		}
+		for attempt, isFinished := 0, false; !isFinished; attempt++ {
+			if attempt > maxDeleteAttempts {
+				return errors.New("purges kept passing the version of the deletes; run the recovery again")
+			}
+			err := current.newReader().lookUpKeys(ctx, keys, func(found *page) error {
+				items, err := current.listTombstones(found, isLost)
+				if isFinished = len(items) == 0; isFinished || err != nil {
+					return err
+				}
+				_, err = setCall[diskapi.WriteBackRequest, diskapi.WriteBackReply]{
+					operation: "delete lost objects", method: diskapi.WriteBack, disks: current.members, required: current.members.Count(),
+					build: func(id layout.DiskID) *diskapi.WriteBackRequest {
+						return &diskapi.WriteBackRequest{Disk: id, Items: items}
+					},
+				}.run(ctx, client)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// listTombstones returns a tombstone for each key of which some disk holds a lost version and none a higher live one.
+// Each has the lowest version above the lost one and the floor, so every write that the page does not show wins over it.
+func (m *membership) listTombstones(found *page, isLost map[record.Version]bool) (items []diskapi.WriteBackItem, err error) {
+	err = found.forEachKey(func(key []byte, answers []record.Answer) {
+		var newestLive record.Version
+		var floor uint64
+		for _, answer := range answers {
+			if floor = max(floor, answer.Floor); answer.Record != nil && answer.Record.Kind.IsLive() && answer.Record.Version.Compare(newestLive) > 0 {
+				newestLive = answer.Record.Version
+			}
+		}
+		if isLost[newestLive] {
+			tombstone := record.Record{Kind: record.KindTombstone, Version: record.Version{Counter: max(newestLive.Counter, floor) + 1}}
+			items = append(items, diskapi.WriteBackItem{Key: record.Key(key), Record: tombstone, HolderBoots: m.knownBoots})
+		}
+	})
+	return items, err
+}

@@ -1,0 +1,206 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
+)
+
+// The tests in this file check I11: within parity, a failed write never makes a key unreadable.
+
+var _ = registerMutations([]mutation{
+	{"a replaced disk is a witness", "TestConcurrentReplacementsKeepKeyReadable", []sourceEdit{
+		{"store/heal/rebuild_prepares.go", "return !status.MayLackPrepares", "return true"},
+	}},
+	{"only tombstones raise the floor", "TestOldCopyDoesNotReviveAbortedWrite", []sourceEdit{
+		{"store/heal/maintenance.go", " || status.State.Floor < floor", ""},
+		{"disk/recovery_state.go", "b.state.Floor < b.state.FloorTarget", "false"},
+	}},
+	{"orphan marks expire above the floor", "TestOldCopyDoesNotReviveAbortedWrite", []sourceEdit{
+		{"disk/recovery_state.go", "b.state.Floor < b.state.FloorTarget", "false"},
+	}},
+	{"a recent copy counts as restarted", "TestRecentCopyWaitsForTheAbsentDisk", []sourceEdit{
+		{"disk/recovery_catch_up.go", "stamp != own.DirectoryStamp", "false"},
+	}},
+	{"a restarted disk waits for undecided writes", "TestRestartedNodeIsReadyWhileParityDisksAreDown", []sourceEdit{
+		{"store/heal/rebuild_prepares.go", "&& !own.HasLostState", "&& false"},
+	}},
+})
+
+// runForPayloadKinds runs test with an object of N - P data shards that is stored inline, and with one in shard files.
+func runForPayloadKinds(t *testing.T, settings scenario, test func(s *script, content []byte)) {
+	for name, size := range map[string]int{"inline": 100 << 10, "shard files": 300 << 10} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, settings, func(s *script) { test(s, bytes.Repeat([]byte{1}, size)) })
+		})
+	}
+}
+
+func deliverCommitsOnlyTo(node layout.NodeIndex) rule {
+	return matchRequests(rpctest.Drop, diskapi.Commit.ID, func(e rpctest.Envelope) bool { return e.To != node })
+}
+
+// commitOnNodeAndCrash leaves an overwrite of scriptKey that all disks have prepared, and only a crashed one has committed.
+func (s *script) commitOnNodeAndCrash(node layout.NodeIndex, content []byte) {
+	s.setRules(deliverCommitsOnlyTo(node))
+	s.tolerant.putContent(scriptKey, content)
+	s.crash(s.machines[node])
+	s.setRules()
+}
+
+// destroyDisks stops the machines and empties their disks.
+func (c *cluster) destroyDisks(machines ...*machine) {
+	for _, m := range machines {
+		c.crash(m)
+		c.emptyDisks(m)
+	}
+}
+
+// At most 3 of 16 disks lack data at any time, and the second replacement waits for readiness.
+func TestConcurrentReplacementsKeepKeyReadable(t *testing.T) {
+	hardware := topology{nodeCount: 16, disksPerNode: 1, setSize: 16, parity: 4}
+	runForPayloadKinds(t, newQuietScenario(hardware), func(s *script, content []byte) {
+		s.commitOnNodeAndCrash(15, content)
+		// The held requests order the crash of node 14 between the catch-ups and the rebuild of the prepares.
+		s.setRules(matchRequests(rpctest.Hold, diskapi.ListOrphans.ID, func(e rpctest.Envelope) bool { return e.From < 3 }))
+		s.destroyDisks(s.machines[:3]...)
+		for node := range 3 {
+			s.start(s.machines[node])
+			s.waitUntilVoting(node)
+		}
+		s.crash(s.machines[14])
+		s.setRules()
+		time.Sleep(15 * time.Second)
+		s.start(s.machines[14])
+		s.waitUntilReady(s.machines[:15]...)
+		s.destroyDisks(s.machines[5:7]...)
+		s.startAll()
+		s.waitUntilReady(s.machines...)
+		s.strict.getObject(scriptKey)
+	})
+}
+
+// The copy of disk 0 holds a failed write that the set aborted more than a day before the restore.
+func TestOldCopyDoesNotReviveAbortedWrite(t *testing.T) {
+	for _, purgeInterval := range []time.Duration{time.Minute, time.Hour} {
+		settings := newQuietScenario(topology3Plus1)
+		settings.settings.Maintenance.PurgeInterval = purgeInterval
+		t.Run(fmt.Sprint("purgeInterval=", purgeInterval), func(t *testing.T) {
+			runForPayloadKinds(t, settings, func(s *script, content []byte) {
+				s.setRules(dropWriteBacks(), deliverCommitsOnlyTo(0))
+				s.tolerant.putContent(scriptKey, content)
+				backup := s.backUp(0)
+				s.replaceAndHeal(0, nil)
+				s.setRules()
+				time.Sleep(3 * time.Minute)
+				for _, m := range s.getStorageMachines() {
+					m.clockOffset.Store(int64(25 * time.Hour))
+				}
+				time.Sleep(2 * time.Minute)
+				if hasMark := s.inspectDisk(1).OrphanMarkDigest != 0; hasMark && purgeInterval == time.Minute {
+					s.test.Error("the orphan mark has not expired")
+				}
+				s.replaceAndHeal(0, backup)
+				time.Sleep(10 * time.Second)
+				s.readFromEveryQuorum()
+			})
+		})
+	}
+}
+
+// The copy of disk 0 is so recent that no peer's cursor reveals it, and lacks only the shard of the failed write.
+func TestRecentCopyWaitsForTheAbsentDisk(t *testing.T) {
+	runForPayloadKinds(t, newQuietScenario(topology3Plus1), func(s *script, content []byte) {
+		time.Sleep(10 * time.Second)
+		backup := s.backUp(0)
+		s.commitOnNodeAndCrash(3, content)
+		s.replaceDisk(0, backup)
+		s.waitUntilVoting(0)
+		if time.Sleep(30 * time.Second); s.machines[0].isReady() {
+			s.test.Error("node 0 is ready without its shard")
+		}
+		s.startAll()
+		s.waitUntilReady(s.machines...)
+		s.replaceAndHeal(1, nil)
+		s.readFromEveryQuorum()
+	})
+}
+
+// Disk 0 never received a write that the other disks have prepared, which it cannot prove while disk 3 is down.
+func TestRestartedNodeIsReadyWhileParityDisksAreDown(t *testing.T) {
+	runForPayloadKinds(t, newQuietScenario(topology3Plus1), func(s *script, content []byte) {
+		s.setRules(isolateNodes(0))
+		s.tolerant.timeout = 20 * time.Millisecond
+		s.tolerant.putContent(scriptKey, content)
+		s.crash(s.machines[3])
+		s.crash(s.machines[0])
+		s.setRules()
+		s.start(s.machines[0])
+		s.waitUntilReady(s.machines[0])
+		s.strict.getObject(scriptKey)
+		s.startAll()
+		s.waitUntil("disk 0 has every prepare", func() bool { return !s.inspectDisk(0).MayLackPrepares })
+	})
+}
+
+func (s *script) hasLogLine(substring string) bool {
+	var text bytes.Buffer
+	s.requireNoError(s.trace.writeText(&text))
+	return bytes.Contains(text.Bytes(), []byte(substring))
+}
+
+// A read and a scrub meet the hole in a shard file whose rebuild has written only its later blocks.
+func TestRebuildIsNotReportedAsCorruption(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		s.strict.putContent(scriptKey, bytes.Repeat([]byte{1}, 4<<20))
+		s.setRules(matchRequests(rpctest.Hold, diskapi.WriteSegment.ID, func(e rpctest.Envelope) bool {
+			var request diskapi.WriteSegmentRequest
+			_, err := request.UnmarshalMsg(e.Payload)
+			return err == nil && request.Offset == 0
+		}))
+		s.replaceDisk(0, nil)
+		s.waitUntilVoting(0)
+		time.Sleep(3 * time.Second)
+		s.requireNoError(s.machines[0].process.Load().Heal.StartScrub(layout.DiskID{}))
+		s.strict.getObject(scriptKey)
+		s.setRules()
+		s.waitUntilReady(s.machines...)
+		s.readFromEveryQuorum()
+		if s.hasLogLine("corrupt shard") || s.hasLogLine("payload is damaged") {
+			s.test.Error("the rebuild was logged as damage")
+		}
+	})
+}
+
+// Disks 0 and 1 are restored from before a write that disk 3 missed, and disk 2 is down (I12).
+func TestOlderCopiesFormNoQuorum(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		first, second := s.backUp(0), s.backUp(1)
+		s.strict.putObject("other")
+		time.Sleep(5 * time.Second)
+		s.crash(s.machines[3])
+		s.strict.putContent(scriptKey, []byte("acknowledged"))
+		s.strict.deleteObject(scriptKey)
+		for _, m := range s.machines[:3] {
+			s.crash(m)
+		}
+		s.restore(s.machines[0], first)
+		s.restore(s.machines[1], second)
+		for _, node := range []int{0, 1, 3} {
+			s.start(s.machines[node])
+		}
+		time.Sleep(10 * time.Second)
+		if _, err := s.machines[4].process.Load().Objects.Head(context.Background(), mainBucket, scriptKey); err == nil {
+			s.test.Error("the older copies served a deleted object")
+		}
+		s.startAll()
+		s.waitUntilReady(s.machines...)
+		s.readFromEveryQuorum()
+	})
+}
