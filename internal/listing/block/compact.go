@@ -41,18 +41,20 @@ func (h *compactHeader) getPackedSize() int {
 	return int(h.Count)*int(h.TimeBits+h.SizeBits)/8 + packedPadding
 }
 
-// The constructors fail only for invalid options. The reply that carries a block has its own checksum.
+// The constructors fail only for invalid options.
 var (
-	getCompressor = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithEncoderCRC(false), zstd.WithWindowSize(256<<10), zstd.WithEncoderConcurrency(4), zstd.WithLowerEncoderMem(true))
-		return encoder
-	})
-	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
-		return decoder
-	})
+	compressor      = newCompressor()
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 )
+
+// newCompressor omits the checksums of frames, because the reply that carries a block has its own.
+func newCompressor() *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
+		zstd.WithEncoderCRC(false), zstd.WithWindowSize(256<<10), zstd.WithEncoderConcurrency(4), zstd.WithLowerEncoderMem(true))
+	// The first use creates a channel, which must not belong to the synctest bubble of one simulation.
+	encoder.EncodeAll([]byte{0}, nil)
+	return encoder
+}
 
 // columns are the uncompressed shapes and text of one block.
 type columns struct{ shapes, text []byte }
@@ -89,10 +91,10 @@ func (b *Block) EncodeCompact(start, end string) []byte {
 		iterator.Next()
 	}
 	scratch.shapes, scratch.text = shapes, text
-	frames := getCompressor().EncodeAll(shapes, make([]byte, 0, len(text)))
+	frames := compressor.EncodeAll(shapes, make([]byte, 0, len(text)))
 	header.ShapesSize = uint32(len(frames))
 	encodedHeader, _ := binary.Append(nil, binary.LittleEndian, &header) // It fails only for a type without a fixed size.
-	return slices.Concat(encodedHeader, fixed, getCompressor().EncodeAll(text, frames))
+	return slices.Concat(encodedHeader, fixed, compressor.EncodeAll(text, frames))
 }
 
 func (b *Block) measureEntries(start string, count int) compactHeader {
@@ -179,7 +181,7 @@ func (c *columns) decompress(header *compactHeader, frames []byte) (dataSize int
 func decompressFrame(buffer, frame []byte, expectedSize int) ([]byte, error) {
 	// With spare capacity the decompressor copies whole words.
 	const spareSize = 64
-	buffer, err := getDecompressor().DecodeAll(frame, slices.Grow(buffer[:0], expectedSize+spareSize))
+	buffer, err := decompressor.DecodeAll(frame, slices.Grow(buffer[:0], expectedSize+spareSize))
 	if err == nil && len(buffer) != expectedSize {
 		err = fmt.Errorf("a column has %d bytes, expected %d", len(buffer), expectedSize)
 	}
