@@ -117,7 +117,16 @@ func (c *Client) DeleteObjects(ctx context.Context, bucket string, keys []string
 
 // CopyObject copies an object with its metadata and returns the copy's ETag.
 func (c *Client) CopyObject(ctx context.Context, bucket, key, sourceBucket, sourceKey string) (string, error) {
-	header := http.Header{"X-Amz-Copy-Source": {escapePath("/" + sourceBucket + "/" + sourceKey)}}
+	return c.copyObject(ctx, bucket, key, sourceBucket, sourceKey, http.Header{})
+}
+
+// CopyObjectWithoutMetadata is CopyObject with empty metadata. The source may be the destination.
+func (c *Client) CopyObjectWithoutMetadata(ctx context.Context, bucket, key, sourceBucket, sourceKey string) (string, error) {
+	return c.copyObject(ctx, bucket, key, sourceBucket, sourceKey, http.Header{"X-Amz-Metadata-Directive": {"REPLACE"}})
+}
+
+func (c *Client) copyObject(ctx context.Context, bucket, key, sourceBucket, sourceKey string, header http.Header) (string, error) {
+	header.Set("X-Amz-Copy-Source", escapePath("/"+sourceBucket+"/"+sourceKey))
 	var output struct{ ETag string }
 	err := c.exchangeXML(ctx, Request{Method: http.MethodPut, Bucket: bucket, Key: key, Header: header}, nil, &output)
 	return strings.Trim(output.ETag, `"`), err

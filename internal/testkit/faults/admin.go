@@ -24,6 +24,23 @@ const (
 
 // WaitUntilReady returns once each of nodes serves, with every disk voting and healed.
 func (i *Injector) WaitUntilReady(nodes []int) {
+	i.waitUntil(nodes, func(ctx context.Context, node int) error {
+		return devcluster.CheckReady(ctx, i.httpClient, i.Manifest.Nodes[node].Endpoint)
+	})
+}
+
+// WaitUntilListening returns once each of nodes answers requests, whatever the state of its disks.
+func (i *Injector) WaitUntilListening(nodes []int) {
+	i.waitUntil(nodes, func(ctx context.Context, node int) error {
+		_, err := i.Clients[node].Fetch(ctx, s3client.Request{Method: http.MethodGet, Path: "/-/ready"})
+		if s3client.GetStatusCode(err) != 0 {
+			return nil
+		}
+		return err
+	})
+}
+
+func (i *Injector) waitUntil(nodes []int, check func(ctx context.Context, node int) error) {
 	ctx, cancel := context.WithTimeout(i.ctx, readyTimeout)
 	defer cancel()
 	i.applyToNodes("wait for", nodes, func(node int) error {
@@ -32,7 +49,7 @@ func (i *Injector) WaitUntilReady(nodes []int) {
 			if err := i.checkNodeRunning(node); err != nil {
 				return err
 			}
-			reason := devcluster.CheckReady(ctx, i.httpClient, i.Manifest.Nodes[node].Endpoint)
+			reason := check(ctx, node)
 			if reason == nil {
 				return nil
 			}
@@ -44,10 +61,14 @@ func (i *Injector) WaitUntilReady(nodes []int) {
 	})
 }
 
-func (i *Injector) sendAdminRequest(node int, path string, query url.Values) error {
+func (i *Injector) fetchAdminResponse(node int, path string, query url.Values) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(i.ctx, adminTimeout)
 	defer cancel()
-	_, err := i.Clients[node].Fetch(ctx, s3client.Request{Method: http.MethodPost, Path: "/-/admin/" + path, Query: query})
+	return i.Clients[node].Fetch(ctx, s3client.Request{Method: http.MethodPost, Path: "/-/admin/" + path, Query: query})
+}
+
+func (i *Injector) sendAdminRequest(node int, path string, query url.Values) error {
+	_, err := i.fetchAdminResponse(node, path, query)
 	return err
 }
 

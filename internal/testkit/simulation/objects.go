@@ -3,13 +3,10 @@ package simulation
 import (
 	"bytes"
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"shardwalk/internal/s3/s3client"
@@ -166,18 +163,13 @@ func (c *client) copyToNewKey(key string) {
 func (c *client) copyFrom(key, destinationBucket, destinationKey string) history.Operation {
 	method := fmt.Sprintf("CopyObject to %s/%s from", destinationBucket, destinationKey)
 	return c.sendRead(method, key, func(ctx context.Context, gateway *process) (history.Value, error) {
-		header := http.Header{"X-Amz-Copy-Source": {mainBucket + "/" + key}, "X-Amz-Metadata-Directive": {"REPLACE"}}
-		document, err := gateway.s3.Fetch(ctx, s3client.Request{Method: http.MethodPut, Bucket: destinationBucket, Key: destinationKey, Header: header})
+		etag, err := gateway.s3.CopyObjectWithoutMetadata(ctx, destinationBucket, destinationKey, mainBucket, key)
 		if err != nil {
 			return history.Value{}, ignoreNoSuchKey(err)
 		}
-		var result struct{ ETag string }
-		if err := xml.Unmarshal(document, &result); err != nil || result.ETag == "" {
-			return history.Value{}, fmt.Errorf("the copy failed after its status line: %s", document)
-		}
-		written, isKnown := c.valuesByDigest.Load(strings.Trim(result.ETag, `"`))
+		written, isKnown := c.valuesByDigest.Load(etag)
 		if !isKnown {
-			c.cluster.test.Errorf("G1: a copy of %q has the ETag %s, which no write had", key, result.ETag)
+			c.cluster.test.Errorf("G1: a copy of %q has the ETag %s, which no write had", key, etag)
 			return history.Value{}, errors.New("unknown content")
 		}
 		return written.(history.Value), nil

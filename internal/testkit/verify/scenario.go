@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"shardwalk/internal/config"
@@ -107,10 +108,11 @@ func (s Scenario) Run(ctx context.Context, dataDirectory string, options Options
 type scenarioRun struct {
 	*faults.Injector
 	*recording
-	ctx          context.Context
-	allNodes     []int
-	parity       int
-	measurements []string
+	ctx                 context.Context
+	allNodes            []int
+	parity              int
+	measurements        []string
+	abandonedWriteCount atomic.Int64
 }
 
 // beginPhase shadows that of recording, which must not run after an error.

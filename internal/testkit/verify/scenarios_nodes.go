@@ -31,6 +31,8 @@ func getNodeScenarios() []Scenario {
 		{Name: "paused-gateway", Description: "pause a gateway in mid-write for many clean-up intervals", run: runPausedGateway, gatewayCount: 1},
 		{Name: "clock-skew", Description: "clocks an hour apart, which also jump, with restarts", run: runClockSkew},
 		{Name: "random", Description: "overlapping kills, pauses, partitions and clock jumps, beyond parity too", run: runRandomFaults},
+		{Name: "abandoned-writes", Description: "clients of a paused gateway time out, and write newer values elsewhere", run: runAbandonedWrites},
+		{Name: "overlapping-faults", Description: "random faults of every kind at once, with partial and one-way links and concurrent operator commands", run: runOverlappingFaults},
 	}
 }
 

@@ -117,7 +117,11 @@ func (r *recording) startLoad(ctx context.Context) error {
 func (r *recording) beginPhase(name string, expectation history.Expectation, faultyNodes ...int) {
 	now := r.endPhase()
 	r.phase = &history.Phase{Name: name, Start: now, Expectation: expectation, FaultyEndpoints: faultyNodes, SkewedClocks: r.skewedClocks}
-	fmt.Fprintf(r.options.Progress, "%s %7.1fs %s\n", time.Now().Format(time.TimeOnly), now.Seconds(), name)
+	r.reportProgress(name)
+}
+
+func (r *recording) reportProgress(text string) {
+	fmt.Fprintf(r.options.Progress, "%s %7.1fs %s\n", time.Now().Format(time.TimeOnly), r.load.GetElapsedTime().Seconds(), text)
 }
 
 func (r *recording) endPhase() time.Duration {

@@ -30,6 +30,8 @@ type contentTable struct {
 	lastSerial atomic.Uint64
 	// serials maps each history.Value to the serial number of its body.
 	serials sync.Map
+	// sizes maps each ETag to the size of its body.
+	sizes sync.Map
 }
 
 // generateBody returns a header that names serial and size, then pseudorandom bytes.
@@ -49,7 +51,15 @@ func (t *contentTable) createBody(size int, computeETag func([]byte) string) ([]
 	body := t.generateBody(serial, size)
 	value := history.Value{ETag: computeETag(body), Size: int64(size)}
 	t.serials.Store(value, serial)
+	t.sizes.Store(value.ETag, value.Size)
 	return body, value
+}
+
+// findValue returns the value with etag. Its size is zero if no body has that ETag.
+func (t *contentTable) findValue(etag string) history.Value {
+	stored, _ := t.sizes.Load(etag)
+	size, _ := stored.(int64)
+	return history.Value{ETag: etag, Size: size}
 }
 
 // describeMismatch returns "" if actual is the range [start, end) of the body of value.

@@ -55,6 +55,13 @@ func (p *endpointPool) releaseEndpoint(index int, err error) {
 	}
 }
 
+type exemptionKey struct{}
+
+// ExemptRequests returns a context whose requests are exempt from the expectation of their phase. Their results are still checked.
+func ExemptRequests(ctx context.Context) context.Context {
+	return context.WithValue(ctx, exemptionKey{}, true)
+}
+
 // sendFunc sends one request.
 type sendFunc func(ctx context.Context, client *s3client.Client) error
 
@@ -70,7 +77,7 @@ func (w *Workload) sendRequest(ctx context.Context, send sendFunc) (history.Requ
 
 // sendRequestTo sends one request to endpoint, with no timeout of its own.
 func (w *Workload) sendRequestTo(ctx context.Context, endpoint int, send sendFunc) (history.Request, error) {
-	request := history.Request{Endpoint: endpoint, Call: w.GetElapsedTime()}
+	request := history.Request{Endpoint: endpoint, Call: w.GetElapsedTime(), MayFail: ctx.Value(exemptionKey{}) != nil}
 	err := send(ctx, w.endpoints.clients[endpoint])
 	request.Return = w.GetElapsedTime()
 	if err != nil {

@@ -56,9 +56,7 @@ func (p *Pass) FetchPage(ctx context.Context) error {
 // that of ctx, and exempt from the expectation of its phase.
 func (p *Pass) FetchPageThrough(ctx context.Context, endpoint int) error {
 	return p.fetchPage(func(send sendFunc) (history.Request, error) {
-		request, err := p.workload.sendRequestTo(ctx, endpoint, send)
-		request.MayFail = true
-		return request, err
+		return p.workload.sendRequestTo(ExemptRequests(ctx), endpoint, send)
 	})
 }
 

@@ -63,8 +63,11 @@ func (w *Workload) putObject(ctx context.Context, bucket, key string, size int) 
 // of ctx. The request is recorded, but exempt from the expectation of its phase.
 func (w *Workload) PutThrough(ctx context.Context, endpoint int, key string, size int) error {
 	operation, send := w.preparePutObject(w.bucket, key, size)
-	request, err := w.sendRequestTo(ctx, endpoint, send)
-	request.MayFail = true
+	return w.sendOperationTo(ctx, endpoint, operation, send)
+}
+
+func (w *Workload) sendOperationTo(ctx context.Context, endpoint int, operation *history.Operation, send sendFunc) error {
+	request, err := w.sendRequestTo(ExemptRequests(ctx), endpoint, send)
 	w.recordOperation(*operation, request, err)
 	return err
 }
@@ -73,16 +76,23 @@ func (w *Workload) PutThrough(ctx context.Context, endpoint int, key string, siz
 func (w *Workload) DeleteThrough(ctx context.Context, endpoint int, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, w.config.RequestTimeout)
 	defer cancel()
-	request, err := w.sendRequestTo(ctx, endpoint, func(ctx context.Context, client *s3client.Client) error {
-		return client.DeleteObject(ctx, w.bucket, key)
-	})
-	w.recordOperation(history.Operation{Kind: history.Delete, Method: "DeleteObject", Bucket: w.bucket, Key: key}, request, err)
+	operation, send := prepareDelete(w.bucket, key)
+	request, err := w.sendRequestTo(ctx, endpoint, send)
+	w.recordOperation(*operation, request, err)
 	return err
 }
 
 // putMultipart sends each request of the upload to an endpoint of its own. The
 // recorded put spans only the completion, before which nothing may be visible.
 func (w *Workload) putMultipart(ctx context.Context, key string, size int) error {
+	operation, complete, err := w.prepareCompletion(ctx, key, size)
+	if err != nil {
+		return err
+	}
+	return w.sendOperation(ctx, operation, complete)
+}
+
+func (w *Workload) prepareCompletion(ctx context.Context, key string, size int) (*history.Operation, sendFunc, error) {
 	body, value := w.contents.createBody(size, computeMultipartETag)
 	var upload s3client.Upload
 	var parts []s3client.Part
@@ -105,23 +115,33 @@ func (w *Workload) putMultipart(ctx context.Context, key string, size int) error
 		if request, err := w.sendRequest(ctx, step); err != nil {
 			operation.Method, operation.Unsent = "UploadPart", true
 			w.recordOperation(*operation, request, err)
-			return err
+			return nil, nil, err
 		}
 	}
-	return w.sendOperation(ctx, operation, complete)
+	return operation, complete, nil
 }
 
-// copyObject copies a new object to key, then deletes the source.
-func (w *Workload) copyObject(ctx context.Context, key string, size int) error {
-	sourceKey := fmt.Sprintf("staging/%d", w.contents.lastSerial.Add(1))
-	source, send := w.preparePutObject(w.bucket, sourceKey, size)
-	if err := w.sendOperation(ctx, source, send); err != nil {
-		return err
-	}
+func (w *Workload) newSourceKey() string {
+	return fmt.Sprintf("staging/%d", w.contents.lastSerial.Add(1))
+}
+
+// prepareCopy writes a new object to sourceKey, and returns its copy to key.
+func (w *Workload) prepareCopy(ctx context.Context, sourceKey, key string, size int) (*history.Operation, sendFunc, error) {
+	source, putSource := w.preparePutObject(w.bucket, sourceKey, size)
 	operation, send := preparePut("CopyObject", w.bucket, key, source.Value,
 		func(ctx context.Context, client *s3client.Client) (string, error) {
 			return client.CopyObject(ctx, w.bucket, key, w.bucket, sourceKey)
 		})
+	return operation, send, w.sendOperation(ctx, source, putSource)
+}
+
+// copyObject copies a new object to key, then deletes the source.
+func (w *Workload) copyObject(ctx context.Context, key string, size int) error {
+	sourceKey := w.newSourceKey()
+	operation, send, err := w.prepareCopy(ctx, sourceKey, key, size)
+	if err != nil {
+		return err
+	}
 	request, err := w.sendRequest(ctx, send)
 	w.recordOperation(*operation, request, err)
 	if s3client.IsNotFound(err) {
@@ -131,11 +151,27 @@ func (w *Workload) copyObject(ctx context.Context, key string, size int) error {
 	return w.deleteObject(ctx, w.bucket, sourceKey)
 }
 
-func (w *Workload) deleteObject(ctx context.Context, bucket, key string) error {
-	operation := &history.Operation{Kind: history.Delete, Method: "DeleteObject", Bucket: bucket, Key: key}
-	return w.sendOperation(ctx, operation, func(ctx context.Context, client *s3client.Client) error {
-		return client.DeleteObject(ctx, bucket, key)
+// copyOntoItself replaces the metadata of key, which was not uploaded in parts. That must leave the value as it is,
+// also if it fails, so it is recorded as a read. It may be refused while a failed write of key is undecided.
+func (w *Workload) copyOntoItself(ctx context.Context, key string) error {
+	operation := &history.Operation{Kind: history.Read, Method: "CopyObject onto itself", Bucket: w.bucket, Key: key}
+	return w.sendOperation(ExemptRequests(ctx), operation, func(ctx context.Context, client *s3client.Client) error {
+		etag, err := client.CopyObjectWithoutMetadata(ctx, w.bucket, key, w.bucket, key)
+		if err == nil {
+			operation.Value = w.contents.findValue(etag)
+		}
+		return ignoreNotFound(err)
 	})
+}
+
+func prepareDelete(bucket, key string) (*history.Operation, sendFunc) {
+	operation := &history.Operation{Kind: history.Delete, Method: "DeleteObject", Bucket: bucket, Key: key}
+	return operation, func(ctx context.Context, client *s3client.Client) error { return client.DeleteObject(ctx, bucket, key) }
+}
+
+func (w *Workload) deleteObject(ctx context.Context, bucket, key string) error {
+	operation, send := prepareDelete(bucket, key)
+	return w.sendOperation(ctx, operation, send)
 }
 
 func (w *Workload) deleteObjects(ctx context.Context, keys []string) error {
