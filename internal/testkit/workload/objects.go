@@ -51,6 +51,8 @@ func (c *objectClient) sendRandomRequest(ctx context.Context) error {
 		return c.putObject(ctx, c.bucket, hotKey, c.pickBodySize())
 	case draw < 560:
 		return c.writeFreshKey(ctx)
+	case draw < 575:
+		return c.copyOntoItself(ctx, hotKey)
 	case draw < 660:
 		return c.headObject(ctx, hotKey)
 	case draw < 720:
