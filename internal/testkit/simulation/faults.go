@@ -39,7 +39,10 @@ func listFaultKinds() []faultKind {
 		{"swapped-disks", (*injector).swapDisks},
 		{"cache-loss", (*injector).damageCache},
 		{"clock-skew", (*injector).skewClock},
+		{"skipped-days", (*injector).skipTime},
+		{"clock-jump", (*injector).jumpClock},
 		{"upload-expiry", (*injector).startUploadExpiry},
+		{"replace-command", (*injector).replaceDisks},
 		{"retire-command", (*injector).retireDisks},
 		{"scrub-command", (*injector).scrubDisk},
 	}
