@@ -31,6 +31,7 @@ type workload struct {
 	cluster *cluster
 	// keys starts with the hot keys.
 	keys         []string
+	busyGateway  *machine
 	recorder     history.Recorder
 	lifecycle    lifecycleRecorder
 	idleUploads  idleUploads
@@ -42,11 +43,11 @@ type workload struct {
 func newWorkload(c *cluster) *workload {
 	// Some directories have one key, so that common prefixes come and go.
 	keys := []string{"a-", "b/only", "c/x/only", "c/y/only", "d/", "e"}
-	for index := range 24 {
+	for index := range c.scenario.keyCount - len(keys) {
 		keys = append(keys, fmt.Sprintf("%s%d", [...]string{"a/", "a/x/", "d/", "f"}[index%4], index))
 	}
 	c.random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
-	return &workload{cluster: c, keys: keys}
+	return &workload{cluster: c, keys: keys, busyGateway: pick(c.random, c.machines...)}
 }
 
 // client sends one request at a time, and records it.
@@ -92,6 +93,8 @@ func listRequestKinds() []requestKind {
 		{"slow-read", func(c *client) { c.overwriteDuringRead(c.drawKey()) }},
 		{"list", func(c *client) { c.listObjects(c.drawListing()) }},
 		{"write-and-list", func(c *client) { c.putObject(c.drawKey()); c.listObjects(c.drawListing()) }},
+		{"write-and-poll", func(c *client) { c.pollAfterWrite(c.drawKey()) }},
+		{"list-directories", (*client).listDirectories},
 		{"bucket", (*client).sendLifecycleRequest},
 	}
 }

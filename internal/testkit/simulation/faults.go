@@ -30,6 +30,7 @@ func listFaultKinds() []faultKind {
 		{"partial-commits", (*injector).disturbCommits},
 		{"late-messages", (*injector).disturbMethod},
 		{"late-scans", (*injector).delayScans},
+		{"late-barriers", (*injector).delayBarriers},
 		{"wipe", (*injector).wipeNode},
 		{"restore", (*injector).restoreNode},
 		{"corrupt", (*injector).corruptDisk},
@@ -102,7 +103,8 @@ func (i *injector) injectFaults() {
 		}
 		i.runRepairsUntil(time.Now().Add(drawInterval(i.random, i.scenario.faultInterval)))
 		if i.random.IntN(2) == 0 {
-			i.waitForMessage(pick(i.random, diskapi.Commit.ID, diskapi.Commit.ID, diskapi.WriteBack.ID, diskapi.Register.ID, diskapi.Advance.ID, diskapi.Scan.ID))
+			i.waitForMessage(pick(i.random, i.drawUsedMethod(), i.drawUsedMethod(),
+				diskapi.Commit.ID, diskapi.Commit.ID, diskapi.WriteBack.ID, diskapi.Register.ID, diskapi.Advance.ID, diskapi.Scan.ID))
 		}
 		kind := pick(i.random, i.scenario.faults...)
 		i.counts[kind.name]++

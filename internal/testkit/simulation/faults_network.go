@@ -9,6 +9,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/listing/changefeed"
 )
 
 // drawMinority returns m and often more nodes, usually no more than the cluster tolerates.
@@ -66,12 +67,20 @@ func (i *injector) disturbCommits(m *machine) {
 // delayScans stalls walks after the disks have been read.
 func (i *injector) delayScans(m *machine) { i.disturbMessages(m, diskapi.Scan.ID, true, rpctest.Hold) }
 
+// delayBarriers holds answers that prove freshness, so that they arrive out of order and after newer writes.
+func (i *injector) delayBarriers(m *machine) {
+	i.disturbMessages(m, pick(i.random, changefeed.ChangesMethod.ID, diskapi.Changes.ID), true, rpctest.Hold)
+}
+
+// drawUsedMethod returns one of the methods that the run has called so far, rare ones as often as frequent ones.
+func (i *injector) drawUsedMethod() rpc.MethodID { return pick(i.random, i.trace.listUsedMethods()...) }
+
 // disturbMethod delays the requests or the replies of one method.
 func (i *injector) disturbMethod(m *machine) {
 	method := pick(i.random,
 		diskapi.Reserve.ID, diskapi.Prepare.ID, diskapi.Commit.ID, diskapi.Read.ID, diskapi.WriteBack.ID, diskapi.Scan.ID, diskapi.ReadPayload.ID,
 		diskapi.Changes.ID, diskapi.Register.ID, diskapi.Inspect.ID, diskapi.Lookup.ID, diskapi.Advance.ID, diskapi.WriteSegment.ID)
-	i.disturbMessages(m, method, i.random.IntN(2) == 0, rpctest.Hold)
+	i.disturbMessages(m, pick(i.random, method, method, i.drawUsedMethod()), i.random.IntN(2) == 0, rpctest.Hold)
 }
 
 // disturbMessages applies action to a share of all messages of one kind, or to those of a subset of the links, which m defines.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"shardwalk/internal/s3/s3client"
@@ -19,7 +20,7 @@ func newListing(pageSize int) s3client.ListRequest {
 }
 
 func (c *client) drawListing() s3client.ListRequest {
-	request := newListing(pick(c.random, 2, 3, 5, 8, 100))
+	request := newListing(pick(c.random, 2, 3, 5, 8, 100) * len(c.keys) / smallKeyCount)
 	request.V1, request.ForceWalk, request.EncodeURL = c.random.IntN(4) == 0, c.random.IntN(12) == 0, c.random.IntN(2) == 0
 	request.Prefix, request.Delimiter = pick(c.random, "", "", "", "", "a", "a/", "c/"), pick(c.random, "", "", "/")
 	if c.random.IntN(4) == 0 {
@@ -80,4 +81,29 @@ func (w *workload) collectEntries(page *s3client.ListPage) []history.Entry {
 		entries[index].Value = w.resolveValue(entries[index].Value.ETag, entries[index].Value.Size)
 	}
 	return entries
+}
+
+// pinToBusyGateway returns a client of the one gateway that gets enough requests without a token to serve them from
+// copies of blocks, under a shared barrier.
+func (c *client) pinToBusyGateway() *client {
+	pinned := *c
+	pinned.gateways = []*machine{c.busyGateway}
+	return &pinned
+}
+
+// pollAfterWrite writes a key, and at once lists its directory with one request that other clients repeat too (G4).
+func (c *client) pollAfterWrite(key string) {
+	pick(c.random, c.putObject, c.deleteObject)(key)
+	request := newListing(100)
+	request.V1, request.Prefix, request.Delimiter = true, key[:strings.Index(key, "/")+1], pick(c.random, "", "/")
+	c.pinToBusyGateway().listObjects(request)
+}
+
+// listDirectories lists one directory after another, as a synchronization job does.
+func (c *client) listDirectories() {
+	for _, directory := range drawSubset(c.random, []string{"", "a/", "a/x/", "c/", "c/x/", "d/"}) {
+		request := newListing(pick(c.random, 5, 100, 100))
+		request.V1, request.Prefix, request.Delimiter = true, directory, "/"
+		c.pinToBusyGateway().listObjects(request)
+	}
 }

@@ -64,6 +64,7 @@ func runSeed(t *testing.T, seed uint64) (counts map[string]int) {
 		counts["messages"] = w.cluster.network.CountMessages()
 	})
 	counts[s.getCodeName()]++
+	counts["profile-"+s.profile.name]++
 	counts["requests"], counts["listed-entries"] = report.OperationCount, report.ListedEntryCount
 	counts["failed-requests"] = report.Total.Writes.Failed + report.Total.Reads.Failed
 	for source, pageCount := range report.PagesBySource {

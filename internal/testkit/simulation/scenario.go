@@ -43,6 +43,7 @@ func selectTopology(seed uint64) topology {
 type scenario struct {
 	topology
 	seed          uint64
+	profile       profile
 	sampleSpacing int
 	settings      config.Settings
 	conditions    rpctest.Conditions
@@ -53,11 +54,14 @@ type scenario struct {
 
 	// duration is the length of the phase with faults. The intervals are means.
 	duration, faultInterval, requestInterval time.Duration
-	clientCount, hotKeyCount                 int
+	clientCount, keyCount, hotKeyCount       int
 	// Each run draws from its own subsets of faults and requests: rare combinations are then frequent in some runs.
 	faults   []faultKind
 	requests []requestKind
 }
+
+// smallKeyCount keys fill about three blocks.
+const smallKeyCount = 30
 
 // neverRetire is a RetireAfter that no run reaches.
 const neverRetire = 24 * time.Hour
@@ -67,7 +71,7 @@ func newQuietScenario(hardware topology) scenario {
 	settings := config.GetDefaultSettings()
 	settings.Storage.DiskCacheBytes, settings.Maintenance.RetireAfter = config.MiB, neverRetire
 	return scenario{
-		topology: hardware, sampleSpacing: 1, settings: settings, hotKeyCount: 1,
+		topology: hardware, sampleSpacing: 1, settings: settings, keyCount: smallKeyCount, hotKeyCount: 1,
 		conditions: rpctest.Conditions{MinDelay: 100 * time.Microsecond, MaxDelay: 200 * time.Microsecond, InlineProbability: 0.5},
 	}
 }
@@ -98,17 +102,8 @@ func drawScenario(seed uint64) scenario {
 	s.clientCount, s.hotKeyCount = 3+random.IntN(4), pick(random, 1, 3, 8)
 	s.requestInterval = s.duration / 25
 	s.faults, s.requests = drawSubset(random, listFaultKinds()), drawSubset(random, listRequestKinds())
-	// Half of the runs concentrate on one part of the protocol.
-	switch random.IntN(6) {
-	case 0, 1:
-		s.faults = append(s.faults[:2], selectByName(listFaultKinds(), "wipe", "restore", "restore", "partial-commits", "late-messages")...)
-		s.requests = append(s.requests[:2], selectByName(listRequestKinds(), "delete", "read-twice")...)
-		s.duration, s.faultInterval, s.requestInterval = 12*time.Second, 300*time.Millisecond, 300*time.Millisecond
-		maintenance.RetireAfter = neverRetire
-	case 2:
-		s.faults = append(s.faults[:2], selectByName(listFaultKinds(), "late-scans", "late-scans", "partial-commits")...)
-		s.requests = append(s.requests[:1], selectByName(listRequestKinds(), "write-and-list", "write-and-list", "delete")...)
-	}
+	s.profile = pick(random, listProfiles()...)
+	s.profile.apply(&s)
 	return s
 }
 
@@ -134,8 +129,8 @@ func (s *scenario) newLayout() (*layout.Layout, error) {
 }
 
 func (s *scenario) String() string {
-	return fmt.Sprintf("seed=%d topology=%+v duration=%v faults=%v requests=%v hidesCloses=%t maxSyncDelay=%v conditions=%+v listing=%+v maintenance=%+v",
-		s.seed, s.topology, s.duration, s.faults, s.requests, s.hidesCloses, s.maxSyncDelay, s.conditions, s.settings.Listing, s.settings.Maintenance)
+	return fmt.Sprintf("seed=%d profile=%s topology=%+v duration=%v faults=%v requests=%v hidesCloses=%t maxSyncDelay=%v conditions=%+v listing=%+v maintenance=%+v",
+		s.seed, s.profile.name, s.topology, s.duration, s.faults, s.requests, s.hidesCloses, s.maxSyncDelay, s.conditions, s.settings.Listing, s.settings.Maintenance)
 }
 
 func pick[Value any](random *rand.Rand, choices ...Value) Value {

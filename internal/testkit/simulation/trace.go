@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -28,6 +30,7 @@ type trace struct {
 	mutex       sync.Mutex // guards the fields below
 	entries     []traceEntry
 	lastInstant time.Duration
+	usedMethods map[rpc.MethodID]struct{}
 }
 
 // traceEntry is a message if text is empty.
@@ -38,7 +41,9 @@ type traceEntry struct {
 	action   rpctest.Action
 }
 
-func newTrace() *trace { return &trace{startTime: time.Now()} }
+func newTrace() *trace {
+	return &trace{startTime: time.Now(), usedMethods: map[rpc.MethodID]struct{}{}}
+}
 
 // takeInstant returns the time since the start, made strictly increasing: many events share a simulated instant.
 func (t *trace) takeInstant() time.Duration {
@@ -53,6 +58,15 @@ func (t *trace) addEntry(entry traceEntry) {
 	defer t.mutex.Unlock()
 	entry.time = time.Since(t.startTime)
 	t.entries = append(t.entries, entry)
+	if entry.text == "" && !entry.envelope.IsReply {
+		t.usedMethods[entry.envelope.Method] = struct{}{}
+	}
+}
+
+func (t *trace) listUsedMethods() []rpc.MethodID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Sorted(maps.Keys(t.usedMethods))
 }
 
 // getLastTime returns the time of the last entry.

@@ -23,6 +23,7 @@ func getListingScenarios() []Scenario {
 			settings: config.Overrides{"listing.memory_cache_bytes": "64KiB", "listing.disk_cache_bytes": "64KiB"}},
 		{Name: "cache-loss", Description: "caches dropped, deleted and corrupted in mid-pass", run: runCacheLoss},
 		{Name: "cache-volume", Description: "cache directories that are full or read-only (needs the right to mount)", run: runCacheVolume},
+		{Name: "shared-barrier", Description: "V1 and directory listings right after each write, on one busy gateway, while other nodes fail", run: runSharedBarrier},
 		{Name: "tokens", Description: "every single-character change of a token; its lifetime on shifted clocks", run: runTokens},
 		{Name: "token-real-clock", Description: "a token after 14 minutes and a full restart, and after 16 minutes", run: runTokenRealClock, isExplicit: true},
 	}

@@ -1,0 +1,72 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"shardwalk/internal/config"
+)
+
+// profile concentrates a scenario on one part of the protocol. It keeps a few of the drawn faults and requests.
+type profile struct {
+	name  string
+	apply func(*scenario)
+}
+
+// listProfiles returns each profile as often as its weight, of 100.
+func listProfiles() (profiles []profile) {
+	add := func(weight int, name string, apply func(*scenario)) {
+		profiles = append(profiles, slices.Repeat([]profile{{name, apply}}, weight)...)
+	}
+	add(35, "mixed", func(*scenario) {})
+	add(22, "data-loss", focusOnDataLoss)
+	add(15, "write-order", focusOnWriteOrder)
+	add(10, "passes", focusOnPasses)
+	add(10, "barriers", focusOnBarriers)
+	add(7, "commands", focusOnCommands)
+	add(1, "large-index", focusOnLargeIndex)
+	return profiles
+}
+
+func (s *scenario) focusFaults(names ...string) {
+	s.faults = append(s.faults[:2], selectByName(listFaultKinds(), names...)...)
+}
+
+func (s *scenario) focusRequests(names ...string) {
+	s.requests = append(s.requests[:2], selectByName(listRequestKinds(), names...)...)
+}
+
+func focusOnDataLoss(s *scenario) {
+	s.focusFaults("wipe", "restore", "restore", "partial-commits", "late-messages")
+	s.focusRequests("delete", "read-twice")
+	s.duration, s.faultInterval, s.requestInterval = 12*time.Second, 300*time.Millisecond, 300*time.Millisecond
+	s.settings.Maintenance.RetireAfter = neverRetire
+}
+
+func focusOnWriteOrder(s *scenario) {
+	s.focusFaults("pause", "pause", "partial-commits", "late-messages", "clock-skew")
+	s.focusRequests("delete", "read-twice")
+	s.hotKeyCount = min(s.hotKeyCount, 3)
+}
+
+func focusOnPasses(s *scenario) {
+	s.focusFaults("late-scans", "late-scans", "partial-commits")
+	s.focusRequests("write-and-list", "write-and-list", "delete")
+}
+
+func focusOnBarriers(s *scenario) {
+	s.focusFaults("late-barriers", "late-barriers", "partial-commits")
+	s.focusRequests("write-and-poll", "write-and-poll", "write-and-poll", "list-directories")
+	s.settings.Listing.MemoryCacheBytes, s.settings.Listing.Rewalk = config.MiB, false
+}
+
+func focusOnCommands(s *scenario) {
+	s.focusFaults("replace-command", "retire-command", "one-way-partition", "late-messages", "wipe")
+}
+
+// focusOnLargeIndex makes blocks of several chunks.
+func focusOnLargeIndex(s *scenario) {
+	focusOnPasses(s)
+	s.requests = append(s.requests, selectByName(listRequestKinds(), "write-and-poll")...)
+	s.keyCount, s.hotKeyCount, s.sampleSpacing = 10*smallKeyCount, 40, 10
+}
