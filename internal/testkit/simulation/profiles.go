@@ -45,7 +45,7 @@ func focusOnDataLoss(s *scenario) {
 
 func focusOnWriteOrder(s *scenario) {
 	s.focusFaults("pause", "pause", "partial-commits", "late-messages", "clock-skew")
-	s.focusRequests("delete", "read-twice")
+	s.focusRequests("delete", "read-twice", "self-copy")
 	s.hotKeyCount = min(s.hotKeyCount, 3)
 }
 
