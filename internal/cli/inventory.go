@@ -84,19 +84,18 @@ func isTerminal(stream io.Writer) bool {
 	return ok && term.IsTerminal(int(file.Fd()))
 }
 
-// showProgress draws a bar on a terminal until the returned function clears it.
+// showProgress draws the object count on a terminal until the returned function clears it.
 func showProgress(output io.Writer, source *inventory.Source) (clearBar func()) {
 	if !isTerminal(output) {
 		return func() {}
 	}
-	bar := progressbar.NewOptions(1, progressbar.OptionSetWriter(output), progressbar.OptionClearOnFinish(), progressbar.OptionSetPredictTime(true))
+	bar := progressbar.NewOptions(-1, progressbar.OptionSetWriter(output), progressbar.OptionClearOnFinish(), progressbar.OptionSetSpinnerChangeInterval(0))
 	var lastDrawn time.Time
 	source.OnProgress = func(progress inventory.Progress) {
 		if time.Since(lastDrawn) >= progressBarInterval {
 			lastDrawn = time.Now()
-			bar.ChangeMax(progress.RangeCount)
 			bar.Describe(humanize.Comma(int64(progress.ObjectCount)) + " objects")
-			_ = bar.Set(progress.FinishedRangeCount) // Terminal output has no recovery path.
+			_ = bar.Set(progress.ObjectCount) // Terminal output has no recovery path.
 		}
 	}
 	return func() { _ = bar.Clear() }

@@ -93,18 +93,18 @@ func scanPages[Value any](ctx context.Context, source *Source, startAfter string
 		})
 	}
 	group.Go(func() error {
-		progress, startedCount := Progress{RangeCount: len(ranges)}, 0
-		for progress.FinishedRangeCount < len(ranges) {
-			for ; startedCount < min(progress.FinishedRangeCount+source.Concurrency, len(ranges)); startedCount++ {
+		progress, startedCount, finishedCount := Progress{}, 0, 0
+		for finishedCount < len(ranges) {
+			for ; startedCount < min(finishedCount+source.Concurrency, len(ranges)); startedCount++ {
 				startRange(startedCount)
 			}
 			select {
 			case <-ctx.Done():
 				return ctx.Err()
-			case page, isOpen := <-channels[progress.FinishedRangeCount]:
+			case page, isOpen := <-channels[finishedCount]:
 				if !isOpen {
-					channels[progress.FinishedRangeCount] = nil
-					progress.FinishedRangeCount++
+					channels[finishedCount] = nil
+					finishedCount++
 				} else if err := consume(page); err != nil {
 					return err
 				}

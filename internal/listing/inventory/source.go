@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"strings"
 
+	"shardwalk/internal/listing/blockclient"
 	"shardwalk/internal/s3/s3client"
 )
 
@@ -50,8 +51,8 @@ type Source struct {
 
 // Progress says how much of a scan has been delivered.
 type Progress struct {
-	// RangeCount is 0 if it is unknown. ObjectCount includes the objects that the filter rejects.
-	FinishedRangeCount, RangeCount, ObjectCount int
+	// ObjectCount includes the objects that the filter rejects.
+	ObjectCount int
 }
 
 // convertedRun is a non-empty run of consecutive keys, in the form that the scan's consumer needs.
@@ -68,23 +69,30 @@ type runConverter[Value any] func(entrySequence) convertedRun[Value]
 // scan passes every selected key above startAfter to convert, concurrently, and the results to
 // consume, in key order. convert must read all its entries, once, and keep none.
 func scan[Value any](ctx context.Context, source *Source, startAfter string, convert func(entrySequence) Value, consume func(convertedRun[Value]) error) error {
-	if source.Concurrency < 1 {
-		return fmt.Errorf("concurrency %d must be at least 1", source.Concurrency)
-	}
-	convertRun := func(entries entrySequence) (run convertedRun[Value]) {
+	convertRun := newRunConverter(&source.Filter, convert)
+	return source.readPass(ctx,
+		func(pass *blockclient.Pass) error {
+			return scanBlocks(ctx, source, pass, startAfter, convertRun, consume)
+		},
+		func() error { return scanPages(ctx, source, startAfter, convertRun, consume) })
+}
+
+func newRunConverter[Value any](filter *Filter, convert func(entrySequence) Value) runConverter[Value] {
+	return func(entries entrySequence) (run convertedRun[Value]) {
 		var lastEntry *Entry
 		run.value = convert(func(yield func(*Entry) bool) {
 			for lastEntry = range entries {
-				if run.listedCount++; source.Filter.selectsEntry(lastEntry) {
+				if run.listedCount++; filter.selectsEntry(lastEntry) {
 					run.objectCount++
 					yield(lastEntry)
 				}
 			}
 		})
-		run.lastKey = string(lastEntry.Key)
+		if lastEntry != nil {
+			run.lastKey = string(lastEntry.Key)
+		}
 		return run
 	}
-	return scanPages(ctx, source, startAfter, convertRun, consume)
 }
 
 func (s *Source) reportProgress(progress Progress) {

@@ -1,18 +1,16 @@
 package inventory
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"strings"
+
+	"shardwalk/internal/listing/block"
+	"shardwalk/internal/listing/blockclient"
 )
 
 // Usage is the total of the objects under a prefix, at any depth.
-type Usage struct {
-	Prefix      string `json:"prefix"`
-	ObjectCount int64  `json:"objects"`
-	ByteCount   int64  `json:"bytes"`
-}
+type Usage = block.Usage
 
 // SumUsage reports each directory up to depth levels below the source's prefix,
 // after the directories inside it, and last the prefix itself. It holds only
@@ -22,39 +20,24 @@ func SumUsage(ctx context.Context, source *Source, depth int, report func(Usage)
 		return fmt.Errorf("depth %d must not be negative", depth)
 	}
 	totals := usageStack{open: []Usage{{Prefix: source.Prefix}}, report: report}
-	sumPage := func(entries entrySequence) []Usage { return sumByDirectory(entries, len(source.Prefix), depth) }
-	err := scan(ctx, source, "", sumPage, func(page convertedRun[[]Usage]) error {
-		for _, usage := range page.value {
-			if err := totals.add(usage); err != nil {
-				return err
-			}
+	sumPage := newRunConverter(new(Filter), func(entries entrySequence) (sums []Usage) {
+		for entry := range entries {
+			sums = block.AddUsage(sums, entry.Key, entry.Size, len(source.Prefix), depth)
 		}
-		return nil
+		return sums
+	})
+	err := source.readPass(ctx, func(pass *blockclient.Pass) error {
+		return pass.Sum(ctx, depth, func(sums []Usage) error {
+			source.reportProgress(Progress{ObjectCount: int(totals.open[0].ObjectCount)})
+			return totals.addAll(sums)
+		})
+	}, func() error {
+		return scanPages(ctx, source, "", sumPage, func(page convertedRun[[]Usage]) error { return totals.addAll(page.value) })
 	})
 	for err == nil && len(totals.open) > 0 {
 		err = totals.closeInnermost()
 	}
 	return err
-}
-
-// sumByDirectory adds up consecutive entries that have the same directory at most depth levels down.
-func sumByDirectory(entries entrySequence, prefixLength, depth int) (sums []Usage) {
-	for entry := range entries {
-		key, length := entry.Key, prefixLength
-		for range depth {
-			slashIndex := bytes.IndexByte(key[length:], '/')
-			if slashIndex < 0 {
-				break
-			}
-			length += slashIndex + 1
-		}
-		if len(sums) == 0 || sums[len(sums)-1].Prefix != string(key[:length]) {
-			sums = append(sums, Usage{Prefix: string(key[:length])})
-		}
-		sums[len(sums)-1].ObjectCount++
-		sums[len(sums)-1].ByteCount += entry.Size
-	}
-	return sums
 }
 
 // usageStack holds the running totals of nested directories, outermost first.
@@ -65,6 +48,15 @@ type usageStack struct {
 
 func (s *usageStack) getInnermostPrefix() string {
 	return s.open[len(s.open)-1].Prefix
+}
+
+func (s *usageStack) addAll(sums []Usage) error {
+	for _, usage := range sums {
+		if err := s.add(usage); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *usageStack) add(usage Usage) error {

@@ -1,11 +1,9 @@
 package s3api
 
 import (
-	"encoding/hex"
 	"mime"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -101,11 +99,7 @@ func measureMetadataValue(value string) int {
 
 // formatETag returns the quoted ETag.
 func formatETag(summary *record.Summary) string {
-	text := hex.AppendEncode(append(make([]byte, 0, 40), '"'), summary.ETag[:])
-	if summary.PartCount > 0 {
-		text = strconv.AppendUint(append(text, '-'), uint64(summary.PartCount), 10)
-	}
-	return string(append(text, '"'))
+	return `"` + string(record.AppendETag(nil, &summary.ETag, summary.PartCount)) + `"`
 }
 
 // setETagHeader uses S3's spelling of the name, which some clients match exactly.
