@@ -130,8 +130,11 @@ func (s *fakeStore) serveObject(writer http.ResponseWriter, request *http.Reques
 		}
 		putObject(slices.Concat(parts...), fmt.Sprintf("%x-%d", digests.Sum(nil), len(parts)))
 	case source != "":
-		original := objects[strings.SplitN(source, "/", 3)[2]]
-		putObject(original.body, original.etag)
+		if original, exists := objects[strings.SplitN(source, "/", 3)[2]]; exists && !original.isDeleted {
+			putObject(original.body, original.etag)
+		} else {
+			s3test.WriteError(writer, http.StatusNotFound, "NoSuchKey")
+		}
 	case request.Method == http.MethodPut:
 		putObject(body, fmt.Sprintf("%x", md5.Sum(body)))
 	case request.Method == http.MethodDelete:
