@@ -317,3 +317,27 @@ func TestOverlappingPollsReportEachChangeOnce(t *testing.T) {
 		}
 	})
 }
+
+// The fence precedes the feed, so only the quorum read reveals it.
+func TestResolvedNameCarriesTheFenceOfItsRead(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		feed.commit(record.NewFenceKey(testBucket, 5), 1, 0, 1, 2, 3)
+		positions := feed.getPositions()
+		feed.commit(newObjectKey("key"), 1, 0, 1)
+		for range 2 {
+			if result := feed.requireChanges(positions, map[string]uint64{"key": 1}); result.BucketFence != 5 {
+				t.Fatalf("bucketFence=%d, expected 5", result.BucketFence)
+			}
+		}
+	})
+}
+
+func TestFenceOfAllBucketsAppliesToEach(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		positions := feed.getPositions()
+		feed.commit(record.NewFenceKey(record.AllBuckets, 5), 1, 0, 1, 2, 3)
+		if result := feed.requireChanges(positions, nil); result.BucketFence != 5 {
+			t.Fatalf("bucketFence=%d, expected 5", result.BucketFence)
+		}
+	})
+}

@@ -42,7 +42,7 @@ type Holder struct {
 	group     *layout.Group
 	standby   *standby
 	polls     *coalesce.Batcher[roundWaiter]
-	reads     coalesce.Flights[string, record.Record]
+	reads     coalesce.Flights[string, *quorum.ReadResult]
 
 	mutex sync.Mutex // guards the fields below
 	log   *changeLog
@@ -167,7 +167,7 @@ func (h *Holder) collectChanges(queries []Query, round uint64) (reply *changesRe
 
 // collectRangeLocked fills in result and subtracts its size from remainingBytes, unless the range has too many changes.
 func (h *Holder) collectRangeLocked(query *Query, result *Result, remainingBytes *int) (reads []*unstableRead) {
-	*result = Result{IsCovered: true, Positions: query.Positions, BucketFence: h.log.fences[query.Bucket]}
+	*result = Result{IsCovered: true, Positions: query.Positions, BucketFence: max(h.log.fences[query.Bucket], h.log.fences[record.AllBuckets])}
 	size := 0
 	start, end := record.NewKey(record.SpaceObject, query.Bucket, query.Start), record.NewKey(record.SpaceObject, query.Bucket, query.End)
 	h.log.visitChanges(start, end, query.Positions[0].Clock, func(changed *entry) bool {

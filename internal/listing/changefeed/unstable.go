@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/block"
+	"shardwalk/internal/replication/quorum"
 )
 
 // unstableRead is a quorum read of an unstable entry, with the state in which the read began.
@@ -19,7 +19,7 @@ type unstableRead struct {
 	gapCount    uint64
 	// target is the result that lacks the entry. It is nil in a sweep.
 	target *Result
-	result record.Record
+	result *quorum.ReadResult
 }
 
 func (h *Holder) newReadLocked(unstable *entry, target *Result) *unstableRead {
@@ -32,7 +32,8 @@ func (h *Holder) addReadResults(reads []*unstableRead, round uint64) error {
 		return err
 	}
 	for _, read := range reads {
-		read.target.Changes = append(read.target.Changes, block.Change{Name: read.entry.key.Name(), Record: read.result})
+		read.target.Changes = append(read.target.Changes, block.Change{Name: read.entry.key.Name(), Record: read.result.Record})
+		read.target.BucketFence = max(read.target.BucketFence, read.result.BucketFence)
 	}
 	return nil
 }
@@ -44,7 +45,7 @@ func (h *Holder) readUnstable(reads []*unstableRead, round uint64) error {
 	tasks.SetLimit(maxReads)
 	for _, read := range reads {
 		tasks.Go(func() (err error) {
-			read.result, err = h.reads.Do(h.lifetime, fmt.Sprintf("%d/%s", round, string(read.entry.key)), func() (record.Record, error) { return h.readEntry(read) })
+			read.result, err = h.reads.Do(h.lifetime, fmt.Sprintf("%d/%s", round, string(read.entry.key)), func() (*quorum.ReadResult, error) { return h.readEntry(read) })
 			return err
 		})
 	}
@@ -52,18 +53,23 @@ func (h *Holder) readUnstable(reads []*unstableRead, round uint64) error {
 }
 
 // readEntry reads an unstable entry by quorum. A result that raced with no report also settles the entry.
-func (h *Holder) readEntry(read *unstableRead) (record.Record, error) {
+func (h *Holder) readEntry(read *unstableRead) (*quorum.ReadResult, error) {
 	result, err := h.client.Read(h.lifetime, read.entry.set, read.entry.key, diskapi.DetailRecord)
 	if err != nil {
-		return record.Record{}, fmt.Errorf("resolve %v: %w", read.entry.key, err)
+		return nil, fmt.Errorf("resolve %v: %w", read.entry.key, err)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	// The write-back may have completed a write that the bucket's deletion missed, so every result that has
+	// the record must also have the fence.
+	if bucket := read.entry.key.Bucket(); result.BucketFence > h.log.fences[bucket] {
+		h.log.fences[bucket] = result.BucketFence
+	}
 	if read.log == h.log && read.entry.stableClock == 0 && read.entry.reportCount == read.reportCount && h.sets[read.entry.set].gapCount == read.gapCount {
 		read.entry.record = result.Record
 		h.log.markStable(read.entry)
 	}
-	return result.Record, nil
+	return result, nil
 }
 
 func (h *Holder) startSweepLocked() {
