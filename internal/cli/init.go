@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,9 +24,11 @@ import (
 )
 
 const (
-	peerProbeTimeout     = 2 * time.Second
-	peerProbeConcurrency = 256
-	replacementAdvice    = "A replaced disk needs no formatting: start the server and it heals the empty directory. For a set beyond parity, see \"shardwalk recover --help\""
+	peerDialTimeout     = 2 * time.Second
+	peerDialConcurrency = 256
+	// sampledPeerCount is how many nodes "init --format" checks besides those of its own group.
+	sampledPeerCount  = 16
+	replacementAdvice = "A replaced disk needs no formatting: start the server and it heals the empty directory. For a set beyond parity, see \"shardwalk recover --help\""
 )
 
 type initOptions struct {
@@ -174,7 +177,7 @@ func formatExistingNode(ctx context.Context, output io.Writer, options *initOpti
 	if err != nil {
 		return err
 	}
-	if err := checkNoNodeRunning(ctx, cluster); err != nil {
+	if err := checkNoNodeRunning(ctx, cluster, index); err != nil {
 		return err
 	}
 	if err := formatNodeOnce(cluster, index, options.clusterPath); err != nil {
@@ -202,12 +205,27 @@ func formatNodeOnce(cluster *config.Cluster, index layout.NodeIndex, clusterPath
 	return nil
 }
 
+// selectCheckedNodes returns the group of self, which shares its data, and a sample from all over the cluster, which
+// reveals a running cluster even if the whole group is new. Checking every node from every node would be quadratic.
+func selectCheckedNodes(cluster *layout.Layout, self layout.NodeIndex) []layout.NodeIndex {
+	var selected []layout.NodeIndex
+	if group := cluster.GetPlacement().FindGroup(self); group != nil {
+		selected = slices.Clone(group.Nodes)
+	}
+	for sample := range sampledPeerCount {
+		selected = append(selected, layout.NodeIndex((int(self)+sample*cluster.NodeCount()/sampledPeerCount)%cluster.NodeCount()))
+	}
+	slices.Sort(selected)
+	return slices.Compact(selected)
+}
+
 // checkNoNodeRunning detects a cluster that is in use from a machine that has lost its own marker file.
-func checkNoNodeRunning(ctx context.Context, cluster *config.Cluster) error {
+func checkNoNodeRunning(ctx context.Context, cluster *config.Cluster, self layout.NodeIndex) error {
 	var group errgroup.Group
-	group.SetLimit(peerProbeConcurrency)
-	dialer := net.Dialer{Timeout: peerProbeTimeout}
-	for _, member := range cluster.Nodes {
+	group.SetLimit(peerDialConcurrency)
+	dialer := net.Dialer{Timeout: peerDialTimeout}
+	for _, index := range selectCheckedNodes(cluster.Layout, self) {
+		member := cluster.Nodes[index]
 		group.Go(func() error {
 			connection, err := dialer.DialContext(ctx, "tcp", member.GetAddress(member.RPCPort))
 			if err != nil {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"sync"
@@ -94,11 +95,21 @@ func (t *callTable) expireCalls(now time.Duration) (hadCalls bool) {
 	return hadCalls
 }
 
+// drainIfEmpty makes add fail with errDrained, unless a call is pending.
+func (t *callTable) drainIfEmpty() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.calls) == 0 {
+		t.closeErr = cmp.Or(t.closeErr, errDrained)
+	}
+	return len(t.calls) == 0
+}
+
 // failAll fails every pending and future call with err.
 func (t *callTable) failAll(err error) {
 	t.mutex.Lock()
 	calls := t.calls
-	t.calls, t.closeErr = nil, err
+	t.calls, t.closeErr = nil, cmp.Or(t.closeErr, err)
 	t.mutex.Unlock()
 	for _, call := range calls {
 		t.metrics.failCall(call.done, err)

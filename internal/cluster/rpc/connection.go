@@ -33,6 +33,8 @@ type connection struct {
 	hasReceivedFrame atomic.Bool
 	// lastReadTime is the uptime at the latest socket read.
 	lastReadTime atomic.Int64
+	// wasUsed is set by a call in either direction, and cleared by closeIdleConnections.
+	wasUsed, isDrainedByPeer atomic.Bool
 	// silentCheckCount belongs to the monitor.
 	silentCheckCount int
 
@@ -62,6 +64,7 @@ func newConnection(remote *peer, lane Lane, dialer layout.NodeIndex) *connection
 		serveAccount: memoryAccount{budget: &e.serveBudget},
 	}
 	c.receiver.connection = c
+	c.markUsed()
 	c.ctx, c.cancel = context.WithCancel(e.ctx)
 	return c
 }
@@ -133,7 +136,7 @@ func (c *connection) sendPing() {
 	c.endpoint.monitor.scheduleCheck()
 }
 
-// sendSignal sends a ping or a pong, unless the queue is full, in which case it would tell the peer nothing new.
+// sendSignal sends a frame without a payload, unless the queue is full, in which case it would tell the peer nothing new.
 func (c *connection) sendSignal(kind frameKind) {
 	frame := encodeTextFrame(frameHeader{kind: kind}, "")
 	if !c.sendAccount.tryCharge(cap(frame.data)) {
@@ -149,6 +152,7 @@ func (c *connection) sendRequest(call pendingCall, frame *buffer, timeout time.D
 		frame.release()
 		return c.sendAccount.describeRefusal(ErrOverloaded, c.peer.node, "send queue")
 	}
+	c.markUsed()
 	callID, err := c.calls.add(call)
 	if err != nil {
 		c.releaseFrames(frame)

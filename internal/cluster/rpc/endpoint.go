@@ -35,14 +35,15 @@ type Config struct {
 }
 
 // Endpoint is a node's Transport and its server. It multiplexes calls over TCP with mutual TLS 1.3.
-// A connection opens on demand for each peer and lane, carries calls in both directions, and uses no
-// timer while it is idle.
+// A connection opens on demand for each peer and lane, carries calls in both directions, and closes
+// after a few idle minutes.
 type Endpoint struct {
-	node      layout.NodeIndex
-	identity  *identity
-	logger    *slog.Logger
-	metrics   *metrics
-	startTime time.Time
+	node        layout.NodeIndex
+	identity    *identity
+	logger      *slog.Logger
+	metrics     *metrics
+	startTime   time.Time
+	idleTimeout time.Duration
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -72,7 +73,7 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e := &Endpoint{
-		node: config.Node, identity: nodeIdentity, logger: config.Logger, startTime: time.Now(),
+		node: config.Node, identity: nodeIdentity, logger: config.Logger, startTime: time.Now(), idleTimeout: defaultIdleTimeout,
 		sendBudget:  memoryBudget{memoryLimits: defaultMemoryLimits},
 		serveBudget: memoryBudget{memoryLimits: defaultMemoryLimits},
 		refusalLog:  rate.Sometimes{First: 10, Interval: 10 * time.Second},
@@ -132,7 +133,11 @@ func (e *Endpoint) startCall(call Call) error {
 	if route == nil {
 		return e.startLocalCall(pending, frame, timeout)
 	}
-	return route.sendRequest(pending, frame, timeout, call.IsUrgent)
+	if err = route.sendRequest(pending, frame, timeout, call.IsUrgent); errors.Is(err, errDrained) {
+		route.removeRoute()
+		return e.startCall(call)
+	}
+	return err
 }
 
 // startLocalCall dispatches on the caller's goroutine. Both messages pass through their codecs, so

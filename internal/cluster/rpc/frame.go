@@ -34,6 +34,8 @@ const (
 	frameError
 	framePing
 	framePong
+	// frameDrain says that its sender has no pending call on the connection, and will start none.
+	frameDrain
 )
 
 var errMalformedFrame = errors.New("malformed frame")
@@ -61,7 +63,7 @@ func decodeFrameHeader(source []byte) (frameHeader, error) {
 	switch {
 	case source[0] != frameVersion:
 		return frameHeader{}, fmt.Errorf("%w: version=%d, expected %d", errMalformedFrame, source[0], frameVersion)
-	case kind < frameRequest || kind > framePong:
+	case kind < frameRequest || kind > frameDrain:
 		return frameHeader{}, fmt.Errorf("%w: unknown kind=%d", errMalformedFrame, kind)
 	case payloadSize > MaxMessageBytes:
 		return frameHeader{}, fmt.Errorf("%w: payloadSize=%d exceeds %d", errMalformedFrame, payloadSize, MaxMessageBytes)

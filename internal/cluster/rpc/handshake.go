@@ -31,6 +31,7 @@ func (e *Endpoint) Serve(listener net.Listener, dispatcher Dispatcher) {
 		closeListener()
 	}
 	e.startGoroutine(func() { e.acceptConnections(listener) })
+	e.startGoroutine(e.closeIdleConnections)
 }
 
 func (e *Endpoint) acceptConnections(listener net.Listener) {

@@ -44,6 +44,7 @@ func (m *monitor) checkEndpoint() {
 	now := e.getUptime()
 	isWaiting := e.localCalls.expireCalls(now)
 	for _, open := range e.listConnections() {
+		open.closeIfDrained()
 		isWaiting = open.checkHealth(now) || isWaiting
 	}
 	if isDelaying := e.batcher.adjustDelay(now); isDelaying || isWaiting {
@@ -53,7 +54,7 @@ func (m *monitor) checkEndpoint() {
 
 // checkHealth reports whether the connection awaits a reply, a pong or space in its socket.
 func (c *connection) checkHealth(now time.Duration) (isWaiting bool) {
-	isWaiting = c.calls.expireCalls(now) || c.isPongExpected.Load() || c.sendAccount.usedBytes.Load() > 0
+	isWaiting = c.calls.expireCalls(now) || c.isPongExpected.Load() || c.sendAccount.usedBytes.Load() > 0 || c.isDrainedByPeer.Load()
 	if c.hasReceived.Swap(false) || !isWaiting || c.silentCheckCount >= pingCheckCount && c.isReaderBehind() {
 		c.silentCheckCount = 0
 		return isWaiting

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// redialDelay is the pause after a failed dial, during which calls fail at once, and the interval of probes.
+	// redialDelay is the pause after a failed dial, during which calls fail at once, and the interval of the pings to a suspect peer.
 	redialDelay = 50 * time.Millisecond
-	// Nothing probes a peer that nobody asks about, so suspicion expires. A refused
+	// Nothing pings a peer that nobody asks about, so suspicion expires. A refused
 	// connection is cheap to discover again; silence costs the caller a delay.
 	disconnectSuspicionLifetime = time.Second
 	silenceSuspicionLifetime    = 30 * time.Second
@@ -28,7 +28,7 @@ type peer struct {
 	routes [len(laneProtocols)]atomic.Pointer[connection]
 	// suspectUntil is 0 if the peer has sent data since its last failure.
 	suspectUntil  atomic.Int64
-	nextProbeTime atomic.Int64
+	nextPingTime  atomic.Int64
 	isPartitioned atomic.Bool
 
 	// mutex guards the fields below.
@@ -95,20 +95,20 @@ func (p *peer) clearSuspicion() {
 	}
 }
 
-// checkSuspicion reports whether the peer is suspect, and starts a probe if one is due.
+// checkSuspicion reports whether the peer is suspect, and sends a ping if one is due.
 func (p *peer) checkSuspicion() bool {
 	until := time.Duration(p.suspectUntil.Load())
 	if until == 0 {
 		return false
 	}
 	now := p.endpoint.getUptime()
-	if due := p.nextProbeTime.Load(); int64(now) >= due && p.nextProbeTime.CompareAndSwap(due, int64(now+redialDelay)) {
-		go p.sendProbe()
+	if due := p.nextPingTime.Load(); int64(now) >= due && p.nextPingTime.CompareAndSwap(due, int64(now+redialDelay)) {
+		go p.pingSuspect()
 	}
 	return now < until
 }
 
-func (p *peer) sendProbe() {
+func (p *peer) pingSuspect() {
 	if route, err := p.getConnection(LaneControl, p.endpoint.getUptime()); err == nil && !route.isPongExpected.Load() {
 		route.sendPing()
 	}

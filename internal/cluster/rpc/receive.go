@@ -111,6 +111,7 @@ func (r *receiver) handleFrame(header frameHeader, payload []byte) {
 	c := r.connection
 	switch header.kind {
 	case frameRequest:
+		c.markUsed()
 		if c.endpoint.batcher.recordRequest(header.batchLevel); header.batchLevel > 0 {
 			c.endpoint.monitor.scheduleCheck()
 		}
@@ -127,5 +128,7 @@ func (r *receiver) handleFrame(header frameHeader, payload []byte) {
 	case framePing:
 		c.sendSignal(framePong)
 	case framePong:
+	case frameDrain:
+		c.receiveDrain()
 	}
 }

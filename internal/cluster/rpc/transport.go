@@ -60,7 +60,7 @@ type Transport interface {
 	// Start never blocks on the network. A call to a peer that is down or whose queue is full fails promptly.
 	Start(call Call)
 	// IsSuspect reports whether recent traffic shows the node as down, paused or unreachable. It is cheap,
-	// and a hint for speed only. A suspect node is probed in the background while callers ask about it.
+	// and a hint for speed only. A suspect node is pinged in the background while callers ask about it.
 	IsSuspect(node layout.NodeIndex) bool
 }
 

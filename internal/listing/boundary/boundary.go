@@ -186,9 +186,14 @@ func (i *Index) fetchSamples(ctx context.Context, bucket record.BucketID, name s
 // fetchSetSamples asks any one disk of set.
 func (i *Index) fetchSetSamples(ctx context.Context, set layout.SetIndex, bucket record.BucketID, name string, countBefore, countAfter int) ([]diskapi.Sample, error) {
 	cluster := i.client.Layout
-	selected, _ := i.client.ReadHealth.SelectDisks(set, rand.IntN(cluster.SetSize()))
-	disks := slices.Collect(selected.All())
-	rand.Shuffle(len(disks), func(a, b int) { disks[a], disks[b] = disks[b], disks[a] })
+	// In a wide cluster each node keeps to one disk, so that the set's nodes share the connections of all others.
+	offset := rand.IntN(cluster.SetSize())
+	if cluster.IsWide() {
+		offset = int(i.client.Node) % cluster.SetSize()
+	}
+	selected, _ := i.client.ReadHealth.SelectDisks(set, offset)
+	preceding := selected & (1<<offset - 1)
+	disks := slices.AppendSeq(slices.Collect((selected &^ preceding).All()), preceding.All())
 	nodes := make([]layout.NodeIndex, cluster.Parity()+1)
 	for rank := range nodes {
 		nodes[rank] = cluster.GetNode(layout.DiskID{Set: set, Index: disks[rank]})

@@ -22,8 +22,11 @@ import (
 // blockWalkRecords is the recordCount above which a walk is hedged as a block's rather than a page's.
 const blockWalkRecords = 4000
 
-// Register makes the node a group walker.
-func (w *Walker) Register(mux *rpc.Mux) { walkGroupMethod.Handle(mux, w.walkGroup) }
+// Register makes the node a group walker, and a delegate for ScanShared.
+func (w *Walker) Register(mux *rpc.Mux) {
+	walkGroupMethod.Handle(mux, w.walkGroup)
+	sharedScanMethod.HandleInline(mux, w.receiveSharedScan)
+}
 
 // WalkObjects reads about recordCount records, tombstones included, from the start of objectRange.
 // It makes one call for each group, whose walker makes one for each of its nodes.

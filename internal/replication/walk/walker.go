@@ -51,6 +51,7 @@ type Walker struct {
 	// pagePolicy and blockPolicy are separate because the latencies of the two kinds of walk differ tenfold.
 	pagePolicy, blockPolicy *hedge.Policy
 	scanPolicy              *hedge.Policy
+	shared                  sharedScans
 	metrics                 struct{ hedgedSets, unmatchedDigests, writeBacks prometheus.Counter }
 }
 
@@ -64,6 +65,7 @@ func NewWalker(options Options) *Walker {
 		pagePolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 250 * time.Millisecond},
 		blockPolicy: &hedge.Policy{Transport: client.Transport, MinDelay: 400 * time.Millisecond},
 	}
+	walker.shared = newSharedScans(walker)
 	factory := promauto.With(options.Registerer)
 	walker.metrics.hedgedSets = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_hedged_sets_total", Help: "Set scans in which a late disk made the walker ask the remaining disks."})
 	walker.metrics.unmatchedDigests = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_unmatched_digests_total", Help: "Disks that a walk scanned again because their digest matched no other disk's records."})

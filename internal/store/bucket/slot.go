@@ -92,7 +92,7 @@ func (s *Store) readLatest(ctx context.Context, name string) (slot, error) {
 		return slot{}, fmt.Errorf("%w: name %q contains a zero byte", ErrNotFound, name)
 	}
 	prefix := newNamePrefix(decisionTag, name)
-	result, err := s.walker.ScanSet(ctx, s.locateName(name), prefix, record.PrefixEnd(prefix), 1)
+	result, err := s.walker.ScanShared(ctx, s.locateName(name), prefix, record.PrefixEnd(prefix), 1)
 	if err != nil || len(result.Entries) == 0 {
 		return slot{bucket: Bucket{Name: name}, recoveryFence: result.BucketFence}, err
 	}
