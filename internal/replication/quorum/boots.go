@@ -5,13 +5,23 @@ import (
 	"shardwalk/internal/disk/diskapi"
 )
 
+// KnownBoots has, for each disk index, the highest boot number in the states that were merged into it.
+type KnownBoots [layout.MaxSetSize]uint32
+
+// Merge raises each number to the one that state knows.
+func (k *KnownBoots) Merge(state *diskapi.State) {
+	for index, boot := range state.KnownBoots[:min(len(state.KnownBoots), len(k))] {
+		k[index] = max(k[index], boot)
+	}
+}
+
 // BootTally collects the boot numbers in the replies of one set and finds the replies that still count.
 // A reply from a superseded boot does not: its disk may have been wiped or restored since.
 // The zero value is empty.
 type BootTally struct {
 	replied layout.DiskMask
 	own     [layout.MaxSetSize]uint32
-	latest  [layout.MaxSetSize]uint32
+	latest  KnownBoots
 }
 
 // Add records a reply of disk, replacing an earlier one.
@@ -20,9 +30,7 @@ func (t *BootTally) Add(disk layout.DiskIndex, state *diskapi.State) {
 		return
 	}
 	t.replied, t.own[disk] = t.replied.With(disk), state.KnownBoots[disk]
-	for index, boot := range state.KnownBoots {
-		t.latest[index] = max(t.latest[index], boot)
-	}
+	t.latest.Merge(state)
 }
 
 // GetCurrent returns the disks that replied from a boot that no reply supersedes.

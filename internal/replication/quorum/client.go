@@ -49,7 +49,11 @@ func (c *Client) IsStable(syncedHolders layout.DiskMask) bool {
 
 // NewNoQuorumError describes a failed operation. cause, which may be nil, is the error of one of the disks.
 func (c *Client) NewNoQuorumError(operation string, set layout.SetIndex, replyCount int, cause error) error {
-	err := fmt.Errorf("%w: %s in set %d: replyCount=%d, quorum=%d", ErrNoQuorum, operation, set, replyCount, c.Layout.Quorum())
+	return newNoQuorumError(operation, set, replyCount, c.Layout.Quorum(), cause)
+}
+
+func newNoQuorumError(operation string, set layout.SetIndex, replyCount, requiredCount int, cause error) error {
+	err := fmt.Errorf("%w: %s in set %d: %d disks answered and %d are required", ErrNoQuorum, operation, set, replyCount, requiredCount)
 	if errors.Is(cause, diskapi.ErrMoving) {
 		// Only the first class crosses the wire, and a remote caller needs this one to try again.
 		return fmt.Errorf("%w: %w", cause, err)

@@ -59,20 +59,19 @@ func (c *Client) readOnce(ctx context.Context, set layout.SetIndex, key record.K
 }
 
 func (c *Client) collectReads(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*Replies[diskapi.ReadReply], error) {
-	reads := round[diskapi.ReadReply]{
-		client: c, set: set, operation: "read", health: c.ReadHealth, slack: readSlack,
-		send: func(disk layout.DiskID, done func(*diskapi.ReadReply, error)) {
-			diskapi.Read.Start(c.Transport, c.Layout.GetNode(disk), &diskapi.ReadRequest{Disk: disk, Key: key, Detail: detail}, done)
+	reads := newRound(c, set, "read", diskapi.Read,
+		func(disk layout.DiskID) *diskapi.ReadRequest {
+			return &diskapi.ReadRequest{Disk: disk, Key: key, Detail: detail}
 		},
-		getState: func(reply *diskapi.ReadReply) *diskapi.State { return &reply.State },
-	}
+		func(reply *diskapi.ReadReply) *diskapi.State { return &reply.State })
+	reads.Health, reads.Slack = c.ReadHealth, readSlack
 	// The data shards are on the first disks, and reading them avoids decoding. Other reads spread over the set.
 	offset := 0
 	if detail != diskapi.DetailShard {
 		offset = int(c.Layout.HashName(0, string(key)) % layout.MaxSetSize)
 	}
 	selected, trials := c.ReadHealth.SelectDisks(set, offset)
-	return reads.run(ctx, selected|trials)
+	return reads.Run(ctx, selected|trials)
 }
 
 func (c *Client) resolveReads(ctx context.Context, set layout.SetIndex, key record.Key, replies *Replies[diskapi.ReadReply]) (*ReadResult, error) {
@@ -127,14 +126,13 @@ func (c *Client) WriteBack(ctx context.Context, set layout.SetIndex, items []dis
 		}
 		return true
 	}
-	writes := round[diskapi.WriteBackReply]{
-		client: c, set: set, operation: "write-back", health: c.WriteHealth, slack: writeSlack, isSufficient: isAccepted,
-		send: func(disk layout.DiskID, done func(*diskapi.WriteBackReply, error)) {
-			diskapi.WriteBack.Start(c.Transport, c.Layout.GetNode(disk), &diskapi.WriteBackRequest{Disk: disk, Items: items}, done)
+	writes := newRound(c, set, "write-back", diskapi.WriteBack,
+		func(disk layout.DiskID) *diskapi.WriteBackRequest {
+			return &diskapi.WriteBackRequest{Disk: disk, Items: items}
 		},
-		getState: func(reply *diskapi.WriteBackReply) *diskapi.State { return &reply.State },
-	}
-	replies, err := writes.run(ctx, c.Layout.AllDisks())
+		func(reply *diskapi.WriteBackReply) *diskapi.State { return &reply.State })
+	writes.IsSufficient = isAccepted
+	replies, err := writes.Run(ctx, c.Layout.AllDisks())
 	if err != nil {
 		return 0, err
 	}

@@ -61,19 +61,15 @@ func (c *Client) reserve(ctx context.Context, route *relay.Route, target Target,
 	getState := func(reply *diskapi.ReserveReply) *diskapi.State { return &reply.State }
 	replies := tryRelay(ctx, c, route, diskapi.Reserve, build, getState)
 	if replies == nil {
-		reservations := round[diskapi.ReserveReply]{
-			client: c, set: target.Set, operation: "reserve", health: c.ReadHealth, slack: readSlack, getState: getState,
-			send: func(disk layout.DiskID, done func(*diskapi.ReserveReply, error)) {
-				diskapi.Reserve.Start(c.Transport, c.Layout.GetNode(disk), build(disk), done)
-			},
-		}
+		reservations := newRound(c, target.Set, "reserve", diskapi.Reserve, build, getState)
+		reservations.Health, reservations.Slack = c.ReadHealth, readSlack
 		if proposal.Counter != 0 {
 			// The reply may wait for a sync, which must not make its disk look slow to readers.
-			reservations.health = c.reserveHealth
+			reservations.Health = c.reserveHealth
 		}
-		selected, trials := reservations.health.SelectDisks(target.Set, int(record.GetCounterTick(proposal.Counter)%layout.MaxSetSize))
+		selected, trials := reservations.Health.SelectDisks(target.Set, int(record.GetCounterTick(proposal.Counter)%layout.MaxSetSize))
 		var err error
-		if replies, err = reservations.run(ctx, selected|trials); err != nil {
+		if replies, err = reservations.Run(ctx, selected|trials); err != nil {
 			return reservation{}, err
 		}
 	}

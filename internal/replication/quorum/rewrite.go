@@ -27,6 +27,8 @@ const (
 	pendingWriteTimeout = 2 * time.Second
 	// decisionTimeout is how long a rewrite tries to decide such a write.
 	decisionTimeout = 3 * time.Second
+	// inspectionSlack is long, because a decision needs even the slowest disk.
+	inspectionSlack = time.Second
 )
 
 // Rewrite is a write that stores the content of its key's current version again, such as a copy onto itself.
@@ -110,24 +112,19 @@ func summarizeInspection(cluster *layout.Layout, replies *Replies[diskapi.Inspec
 	return summary
 }
 
-func (w *Write) inspectKey(ctx context.Context, commitCutoff uint64, waitsForAll bool) (inspection, error) {
+func (w *Write) inspectKey(ctx context.Context, commitCutoff uint64, awaitsAll bool) (inspection, error) {
 	client := w.client
 	proposal, err := w.newProposal(ctx, 0)
 	if err != nil {
 		return inspection{}, err
 	}
-	inspections := round[diskapi.InspectKeyReply]{
-		client: client, set: w.target.Set, operation: "inspect key", health: client.reserveHealth, slack: 4 * writeSlack,
-		getState: func(reply *diskapi.InspectKeyReply) *diskapi.State { return &reply.State },
-		isSufficient: func(replies *Replies[diskapi.InspectKeyReply]) bool {
-			return !waitsForAll || replies.Disks == client.Layout.AllDisks()
+	inspections := newRound(client, w.target.Set, "inspect key", diskapi.InspectKey,
+		func(disk layout.DiskID) *diskapi.InspectKeyRequest {
+			return &diskapi.InspectKeyRequest{Disk: disk, Key: w.target.Key, Proposal: proposal, CommitCutoff: commitCutoff}
 		},
-		send: func(disk layout.DiskID, done func(*diskapi.InspectKeyReply, error)) {
-			request := &diskapi.InspectKeyRequest{Disk: disk, Key: w.target.Key, Proposal: proposal, CommitCutoff: commitCutoff}
-			diskapi.InspectKey.Start(client.Transport, client.Layout.GetNode(disk), request, done)
-		},
-	}
-	replies, err := inspections.run(ctx, client.Layout.AllDisks())
+		func(reply *diskapi.InspectKeyReply) *diskapi.State { return &reply.State })
+	inspections.Health, inspections.Slack, inspections.AwaitsAll = nil, inspectionSlack, awaitsAll
+	replies, err := inspections.Run(ctx, client.Layout.AllDisks())
 	if err != nil {
 		return inspection{}, err
 	}

@@ -3,30 +3,43 @@ package quorum
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/replication/relay"
 )
 
-// round sends one request to the disks of a set and collects the replies until they suffice.
-// The waiting goroutine is woken once. Exported fields of Replies are frozen from then on.
-type round[Reply any] struct {
-	client    *Client
-	set       layout.SetIndex
-	operation string
-	health    *Health
-	// send starts the call to one disk. getState returns a reply's State.
-	send     func(disk layout.DiskID, done func(*Reply, error))
-	getState func(*Reply) *diskapi.State
-	// isSufficient, if set, is a condition beyond a quorum of current replies. The round ends without it
-	// once the other disks have failed or, unless slack is zero, are late.
-	isSufficient func(*Replies[Reply]) bool
-	// slack is added to the time after which a disk counts as late.
-	slack time.Duration
+// suspicionCheckInterval is how often a round that awaits all disks asks the transport about their nodes.
+const suspicionCheckInterval = 50 * time.Millisecond
+
+// Round sends one request to disks of a set and collects the replies until they suffice.
+// The waiting goroutine is woken once. A Round runs once.
+type Round[Reply any] struct {
+	Layout    *layout.Layout
+	Transport rpc.Transport
+	Set       layout.SetIndex
+	Operation string
+	// Disks may be asked. The round fails without Required replies, or without one from each of Essential.
+	Disks, Essential layout.DiskMask
+	Required         int
+	// Send starts the call to one disk.
+	Send func(disk layout.DiskID, done func(*Reply, error))
+	// GetState, if set, returns a reply's State. A reply from a superseded boot then does not count.
+	GetState func(*Reply) *diskapi.State
+	// Check, if set, rejects a reply. Its calls do not overlap or outlast Run, and must not block.
+	Check func(layout.DiskIndex, *Reply) error
+	// IsSufficient, if set, is a condition beyond the required replies. The round ends without it
+	// once the other disks have failed or, unless Slack is zero, are late.
+	IsSufficient func(*Replies[Reply]) bool
+	// AwaitsAll waits for every disk, except for late and suspect ones that the round can do without.
+	AwaitsAll bool
+	// Slack is added to the time after which a disk counts as late.
+	Slack time.Duration
+	// Health, if set, learns which disks are late.
+	Health *Health
 
 	startTime time.Time
 	finished  chan struct{}
@@ -34,8 +47,7 @@ type round[Reply any] struct {
 	mutex          sync.Mutex // guards the fields below
 	replies        Replies[Reply]
 	asked, pending layout.DiskMask
-	// lateAfter is zero until Q - P disks have replied. At most P disks are faulty, so that many always do,
-	// and their latency is the reference for the others.
+	// lateAfter is zero until the reference count of disks have replied.
 	lateAfter          time.Duration
 	lateTimer          *time.Timer
 	penalized          layout.DiskMask
@@ -43,9 +55,22 @@ type round[Reply any] struct {
 	cause              error
 }
 
+// newRound returns a round that needs a quorum of current replies to method.
+func newRound[Request, Reply any](c *Client, set layout.SetIndex, operation string, method rpc.Method[Request, Reply],
+	build func(layout.DiskID) *Request, getState func(*Reply) *diskapi.State,
+) *Round[Reply] {
+	return &Round[Reply]{
+		Layout: c.Layout, Transport: c.Transport, Set: set, Operation: operation, Disks: c.Layout.AllDisks(), Required: c.Layout.Quorum(),
+		GetState: getState, Health: c.WriteHealth, Slack: writeSlack,
+		Send: func(disk layout.DiskID, done func(*Reply, error)) {
+			method.Start(c.Transport, c.Layout.GetNode(disk), build(disk), done)
+		},
+	}
+}
+
 // Replies holds the replies of one round.
 type Replies[Reply any] struct {
-	// Disks are those whose replies count: none is from a superseded boot.
+	// Disks are those whose replies count.
 	Disks  layout.DiskMask
 	ByDisk [layout.MaxSetSize]*Reply
 	// BucketFence is the highest State.BucketFence of the replies.
@@ -54,119 +79,153 @@ type Replies[Reply any] struct {
 	boots          BootTally
 }
 
-func (r *Replies[Reply]) add(disk layout.DiskIndex, reply *Reply, state *diskapi.State) {
-	r.ByDisk[disk] = reply
+func (r *Replies[Reply]) add(disk layout.DiskIndex, reply *Reply, getState func(*Reply) *diskapi.State) {
+	if r.ByDisk[disk] = reply; getState == nil {
+		r.Disks = r.Disks.With(disk)
+		return
+	}
+	state := getState(reply)
 	r.boots.Add(disk, state)
 	r.Disks, r.BucketFence = r.boots.GetCurrent(), max(r.BucketFence, state.BucketFence)
 	r.highest, r.floor = max(r.highest, state.Highest), max(r.floor, state.Floor)
 }
 
-// tryRelay sends all N requests through route, which may be nil. It returns nil unless that yields a quorum.
-func tryRelay[Request, Reply any](ctx context.Context, client *Client, route *relay.Route, method rpc.Method[Request, Reply],
-	build func(layout.DiskID) *Request, getState func(*Reply) *diskapi.State,
-) *Replies[Reply] {
-	if route == nil {
-		return nil
-	}
-	replies := new(Replies[Reply])
-	relay.Send(ctx, route, method, build, func(disk layout.DiskIndex, reply *Reply) { replies.add(disk, reply, getState(reply)) })
-	if replies.Disks.Count() < client.Layout.Quorum() {
-		return nil
-	}
-	return replies
-}
-
-// run asks the disks in first, and all others as soon as one of them fails or is late.
-func (r *round[Reply]) run(ctx context.Context, first layout.DiskMask) (*Replies[Reply], error) {
+// Run asks the disks in first, and all others as soon as one of them fails or is late.
+func (r *Round[Reply]) Run(ctx context.Context, first layout.DiskMask) (*Replies[Reply], error) {
 	r.startTime, r.finished = time.Now(), make(chan struct{})
 	r.asked, r.pending = first, first
-	r.sendAll(first)
-	select {
-	case <-r.finished:
-	case <-ctx.Done():
-		r.mutex.Lock()
-		r.finishLocked()
-		r.mutex.Unlock()
-		return nil, r.client.NewNoQuorumError(r.operation, r.set, r.replies.Disks.Count(), ctx.Err())
+	if r.sendAll(first); first == 0 {
+		r.update(func() {})
 	}
-	if count := r.replies.Disks.Count(); count < r.client.Layout.Quorum() {
-		return nil, r.client.NewNoQuorumError(r.operation, r.set, count, r.cause)
+	var suspicionChecks <-chan time.Time
+	if r.AwaitsAll {
+		ticker := time.NewTicker(suspicionCheckInterval)
+		defer ticker.Stop()
+		suspicionChecks = ticker.C
 	}
-	return &r.replies, nil
+	for {
+		select {
+		case <-r.finished:
+			if !r.hasRequiredReplies() {
+				return nil, newNoQuorumError(r.Operation, r.Set, r.replies.Disks.Count(), r.Required, r.cause)
+			}
+			return &r.replies, nil
+		case <-suspicionChecks:
+			r.update(r.skipSuspectsLocked)
+		case <-ctx.Done():
+			r.update(r.finishLocked)
+			return nil, newNoQuorumError(r.Operation, r.Set, r.replies.Disks.Count(), r.Required, ctx.Err())
+		}
+	}
 }
 
-func (r *round[Reply]) sendAll(disks layout.DiskMask) {
+// hasRequiredReplies needs the mutex until the round has finished.
+func (r *Round[Reply]) hasRequiredReplies() bool {
+	return r.replies.Disks.Count() >= r.Required && r.Essential&^r.replies.Disks == 0
+}
+
+func (r *Round[Reply]) getDisk(index layout.DiskIndex) layout.DiskID {
+	return layout.DiskID{Set: r.Set, Index: index}
+}
+
+func (r *Round[Reply]) sendAll(disks layout.DiskMask) {
 	for index := range disks.All() {
-		r.send(layout.DiskID{Set: r.set, Index: index}, func(reply *Reply, err error) { r.receive(index, reply, err) })
+		r.Send(r.getDisk(index), func(reply *Reply, err error) {
+			r.update(func() { r.receiveLocked(index, reply, err) })
+		})
 	}
 }
 
-func (r *round[Reply]) receive(index layout.DiskIndex, reply *Reply, err error) {
+// update applies change under the mutex, and then finishes the round or asks more disks if that is due.
+func (r *Round[Reply]) update(change func()) {
 	r.mutex.Lock()
-	r.pending = r.pending.Without(index)
-	if err != nil || r.lateAfter != 0 && time.Since(r.startTime) > r.lateAfter && r.isFinished {
-		r.penalizeLocked(layout.DiskMask(0).With(index))
-	} else if !r.penalized.Has(index) {
-		r.health.RecordTimely(layout.DiskID{Set: r.set, Index: index})
-	}
-	switch {
-	case r.isFinished:
-	case err == nil:
-		r.replies.add(index, reply, r.getState(reply))
-	case r.cause == nil || errors.Is(err, diskapi.ErrFull) || errors.Is(err, diskapi.ErrMoving):
-		r.cause = err
-	}
+	change()
 	hedges := r.advanceLocked()
 	r.mutex.Unlock()
 	r.sendAll(hedges)
 }
 
+func (r *Round[Reply]) receiveLocked(index layout.DiskIndex, reply *Reply, err error) {
+	r.pending = r.pending.Without(index)
+	if err != nil || r.isFinished && r.lateAfter != 0 && time.Since(r.startTime) > r.lateAfter {
+		r.penalizeLocked(layout.DiskMask(0).With(index))
+	} else if r.Health != nil && !r.penalized.Has(index) {
+		r.Health.RecordTimely(r.getDisk(index))
+	}
+	if r.isFinished {
+		return
+	}
+	if err == nil && r.Check != nil {
+		err = r.Check(index, reply)
+	}
+	if err == nil {
+		r.replies.add(index, reply, r.GetState)
+	} else if r.cause == nil || errors.Is(err, diskapi.ErrFull) || errors.Is(err, diskapi.ErrMoving) {
+		r.cause = fmt.Errorf("disk %d: %w", index, err)
+	}
+}
+
 // advanceLocked finishes the round or returns the disks to ask next.
-func (r *round[Reply]) advanceLocked() (hedges layout.DiskMask) {
+func (r *Round[Reply]) advanceLocked() (hedges layout.DiskMask) {
 	if r.isFinished {
 		return 0
 	}
-	cluster := r.client.Layout
 	replyCount := r.replies.Disks.Count()
-	if r.isLate || replyCount+r.pending.Count() < cluster.Quorum() {
-		hedges = cluster.AllDisks() &^ r.asked
+	if r.isLate || replyCount+r.pending.Count() < r.Required {
+		hedges = r.Disks &^ r.asked
 		r.asked, r.pending = r.asked|hedges, r.pending|hedges
 	}
-	hasQuorum := replyCount >= cluster.Quorum()
-	if r.pending == 0 || replyCount+r.pending.Count() < cluster.Quorum() ||
-		hasQuorum && (r.isLate || r.isSufficient == nil || r.isSufficient(&r.replies)) {
+	hasFailed := replyCount+r.pending.Count() < r.Required
+	if r.pending == 0 || hasFailed && !r.AwaitsAll ||
+		r.hasRequiredReplies() && (r.isLate || !r.AwaitsAll && (r.IsSufficient == nil || r.IsSufficient(&r.replies))) {
 		r.finishLocked()
 		return hedges
 	}
-	if r.lateAfter == 0 && replyCount >= cluster.Quorum()-cluster.Parity() && r.slack != 0 {
+	// At most P disks are faulty, so Q - P of any Q reply, and their latency is the reference for the others.
+	referenceCount := r.Required - r.Layout.Parity()
+	if r.AwaitsAll {
+		referenceCount = max(r.Required, 1)
+	}
+	if r.lateAfter == 0 && replyCount >= referenceCount && r.Slack != 0 {
 		elapsed := time.Since(r.startTime)
-		r.lateAfter = 3*elapsed + r.slack
-		if r.asked != cluster.AllDisks() || r.isSufficient != nil {
-			r.lateTimer = time.AfterFunc(r.lateAfter-elapsed, r.markLate)
+		r.lateAfter = 3*elapsed + r.Slack
+		if r.asked != r.Disks || r.IsSufficient != nil || r.AwaitsAll {
+			r.lateTimer = time.AfterFunc(r.lateAfter-elapsed, func() { r.update(r.markLateLocked) })
 		}
 	}
 	return hedges
 }
 
-func (r *round[Reply]) markLate() {
-	r.mutex.Lock()
+func (r *Round[Reply]) markLateLocked() {
 	if !r.isFinished {
 		r.isLate = true
 		r.penalizeLocked(r.pending)
 	}
-	hedges := r.advanceLocked()
-	r.mutex.Unlock()
-	r.sendAll(hedges)
 }
 
-func (r *round[Reply]) penalizeLocked(disks layout.DiskMask) {
+// skipSuspectsLocked gives up suspect disks only if that costs nothing: suspicion is a hint, and may be wrong under load.
+func (r *Round[Reply]) skipSuspectsLocked() {
+	for index := range r.pending.All() {
+		if !r.Transport.IsSuspect(r.Layout.GetNode(r.getDisk(index))) {
+			return
+		}
+	}
+	if r.hasRequiredReplies() {
+		r.finishLocked()
+	}
+}
+
+func (r *Round[Reply]) penalizeLocked(disks layout.DiskMask) {
+	if r.Health == nil {
+		return
+	}
 	for index := range (disks &^ r.penalized).All() {
-		r.health.RecordLate(layout.DiskID{Set: r.set, Index: index})
+		r.Health.RecordLate(r.getDisk(index))
 	}
 	r.penalized |= disks
 }
 
-func (r *round[Reply]) finishLocked() {
+func (r *Round[Reply]) finishLocked() {
 	if r.isFinished {
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/relay"
@@ -185,17 +186,16 @@ func (w *Write) prepareDirectly(ctx context.Context, shardCount int, segments []
 	if shardCount <= client.Layout.Quorum() && len(segments) > 0 {
 		slack = 0 // A re-encode cannot lower k any further, so late disks are waited for.
 	}
-	prepares := round[diskapi.PrepareReply]{
-		client: client, set: w.target.Set, operation: "prepare", health: client.WriteHealth, slack: slack, getState: getPrepareState,
-		send: func(disk layout.DiskID, done func(*diskapi.PrepareReply, error)) {
-			diskapi.Prepare.Start(client.Transport, client.Layout.GetNode(disk), build(disk), func(reply *diskapi.PrepareReply, err error) {
-				w.finishPrepare(disk.Index)
-				done(reply, err)
-			})
-		},
+	prepares := newRound(client, w.target.Set, "prepare", diskapi.Prepare, build, getPrepareState)
+	sendPrepare := prepares.Send
+	prepares.Slack, prepares.Send = slack, func(disk layout.DiskID, done func(*diskapi.PrepareReply, error)) {
+		sendPrepare(disk, func(reply *diskapi.PrepareReply, err error) {
+			w.finishPrepare(disk.Index)
+			done(reply, err)
+		})
 	}
 	if shardCount > client.Layout.Quorum() || len(segments) > 0 {
-		prepares.isSufficient = func(replies *Replies[diskapi.PrepareReply]) bool {
+		prepares.IsSufficient = func(replies *Replies[diskapi.PrepareReply]) bool {
 			completeCount := 0
 			for index := range replies.Disks.All() {
 				if len(replies.ByDisk[index].MissingSegments) == 0 {
@@ -205,7 +205,7 @@ func (w *Write) prepareDirectly(ctx context.Context, shardCount int, segments []
 			return completeCount >= shardCount
 		}
 	}
-	return prepares.run(ctx, client.Layout.AllDisks())
+	return prepares.Run(ctx, client.Layout.AllDisks())
 }
 
 func (w *Write) finishPrepare(disk layout.DiskIndex) {
@@ -293,14 +293,11 @@ func (w *Write) commitRecord(ctx context.Context, template diskapi.CommitRequest
 			return record.Version{}, err
 		}
 	}
-	commits := round[diskapi.StateReply]{
-		client: client, set: w.target.Set, operation: "commit", health: client.WriteHealth, slack: writeSlack,
-		getState: getReplyState, isSufficient: hasShards,
-		send: func(disk layout.DiskID, done func(*diskapi.StateReply, error)) {
-			w.sendCommit(new(*buildShared(disk)), done)
-		},
+	commits := newRound(client, w.target.Set, "commit", diskapi.Commit, buildShared, getReplyState)
+	commits.IsSufficient, commits.Send = hasShards, func(disk layout.DiskID, done func(*diskapi.StateReply, error)) {
+		w.sendCommit(new(*buildShared(disk)), done)
 	}
-	replies, err := commits.run(ctx, client.Layout.AllDisks())
+	replies, err := commits.Run(ctx, client.Layout.AllDisks())
 	if err != nil {
 		return record.Version{}, err
 	}
@@ -326,4 +323,19 @@ func (w *Write) sendCommit(request *diskapi.CommitRequest, done func(*diskapi.St
 	if !isPreparing {
 		send()
 	}
+}
+
+// tryRelay sends all N requests through route, which may be nil. It returns nil unless that yields a quorum.
+func tryRelay[Request, Reply any](ctx context.Context, client *Client, route *relay.Route, method rpc.Method[Request, Reply],
+	build func(layout.DiskID) *Request, getState func(*Reply) *diskapi.State,
+) *Replies[Reply] {
+	if route == nil {
+		return nil
+	}
+	replies := new(Replies[Reply])
+	relay.Send(ctx, route, method, build, func(disk layout.DiskIndex, reply *Reply) { replies.add(disk, reply, getState) })
+	if replies.Disks.Count() < client.Layout.Quorum() {
+		return nil
+	}
+	return replies
 }
