@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 )
@@ -102,6 +103,19 @@ func (d *Disk) readPayload(request *diskapi.ReadPayloadRequest) (*diskapi.Payloa
 		}
 		return err
 	})
+}
+
+func (d *Disk) readManifests(request *diskapi.ReadManifestsRequest) (*diskapi.ReadManifestsReply, error) {
+	if len(request.WriteIDs) > diskapi.MaxManifestCount {
+		return nil, fmt.Errorf("%w: %d write ids exceed the limit of %d", rpc.ErrBadRequest, len(request.WriteIDs), diskapi.MaxManifestCount)
+	}
+	reply := &diskapi.ReadManifestsReply{Manifests: make([][]byte, len(request.WriteIDs))}
+	for index, id := range request.WriteIDs {
+		if payload, err := d.readPayload(&diskapi.ReadPayloadRequest{WriteID: id}); err == nil {
+			reply.Manifests[index] = payload.Manifest
+		}
+	}
+	return reply, d.containError(nil)
 }
 
 // scan answers a ScanRequest for this disk. The result's Run is appended to buffer[:0].

@@ -13,7 +13,7 @@ import (
 //msgp:tuple wireDiskID State StateReply EmptyReply Payload Segment SegmentID PrepareRequest PrepareReply CommitRequest
 //msgp:tuple ReadRequest ReadReply ReadPayloadRequest WriteBackItem WriteBackRequest WriteBackReply WriteSegmentRequest
 //msgp:tuple ReadSegmentRequest ReadSegmentReply ScanRequest ScanResult ScanReply Cursor DiskCursor ChangesRequest Change
-//msgp:tuple ChangesResult ChangesReply SamplesRequest Sample SamplesReply Failure
+//msgp:tuple ReadManifestsRequest ReadManifestsReply ChangesResult ChangesReply SamplesRequest Sample SamplesReply Failure
 //msgp:replace layout.DiskID with:wireDiskID
 //msgp:replace layout.SetIndex with:uint16
 //msgp:replace layout.DiskIndex with:uint8
@@ -159,6 +159,18 @@ type ReadPayloadRequest struct {
 	// AllowsOverwritten accepts a copy in memory, which the disk may no longer store.
 	AllowsOverwritten bool
 }
+
+// MaxManifestCount bounds ReadManifestsRequest.WriteIDs.
+const MaxManifestCount = 1000
+
+// ReadManifestsRequest reads the manifests of several payloads.
+type ReadManifestsRequest struct {
+	Disk     layout.DiskID
+	WriteIDs []record.WriteID
+}
+
+// ReadManifestsReply has one manifest for each requested write id. It is empty if the disk lacks the payload.
+type ReadManifestsReply struct{ Manifests [][]byte }
 
 // WriteBackItem is a record and the evidence for it.
 type WriteBackItem struct {

@@ -878,6 +878,130 @@ func (z *PrepareRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ReadManifestsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Manifests)))
+	for za0001 := range z.Manifests {
+		o = msgp.AppendBytes(o, z.Manifests[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadManifestsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Manifests")
+		return
+	}
+	if cap(z.Manifests) >= int(zb0002) {
+		z.Manifests = (z.Manifests)[:zb0002]
+	} else {
+		z.Manifests = make([][]byte, zb0002)
+	}
+	for za0001 := range z.Manifests {
+		z.Manifests[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Manifests[za0001])
+		if err != nil {
+			err = msgp.WrapError(err, "Manifests", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReadManifestsReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Manifests {
+		s += msgp.BytesPrefixSize + len(z.Manifests[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReadManifestsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Disk")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.WriteIDs)))
+	for za0001 := range z.WriteIDs {
+		o, err = (*wireWriteID)(&z.WriteIDs[za0001]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "WriteIDs", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadManifestsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Disk")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WriteIDs")
+		return
+	}
+	if cap(z.WriteIDs) >= int(zb0002) {
+		z.WriteIDs = (z.WriteIDs)[:zb0002]
+	} else {
+		z.WriteIDs = make([]record.WriteID, zb0002)
+	}
+	for za0001 := range z.WriteIDs {
+		bts, err = (*wireWriteID)(&z.WriteIDs[za0001]).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriteIDs", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReadManifestsRequest) Msgsize() (s int) {
+	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.WriteIDs {
+		s += (*wireWriteID)(&z.WriteIDs[za0001]).Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ReadPayloadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3

@@ -3,6 +3,7 @@
 package walk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -90,13 +91,13 @@ type Result struct {
 // If moves have replaced set, the records come from its descendants.
 func (w *Walker) ScanSet(ctx context.Context, set layout.SetIndex, start, end record.Key, limit int) (Result, error) {
 	return quorum.FollowMoves(ctx, w.layout, func(placement *layout.Placement) (Result, error) {
-		return w.scanEachSet(ctx, placement.GetDescendants(set), start, end, limit)
+		return w.scanEachSet(ctx, placement.GetDescendants(set), start, end, record.Rollup{}, limit)
 	})
 }
 
-func (w *Walker) scanOneSet(ctx context.Context, set layout.SetIndex, start, end record.Key, limit int) (Result, error) {
+func (w *Walker) scanOneSet(ctx context.Context, set layout.SetIndex, start, end record.Key, rollup record.Rollup, limit int) (Result, error) {
 	var result Result
-	request := diskapi.ScanRequest{Start: start, End: end, Limit: min(limit, maxScanLimit-8) + 8}
+	request := diskapi.ScanRequest{Start: start, End: end, Limit: min(limit, maxScanLimit-8) + 8, DelimiterOffset: rollup.Offset, Delimiter: rollup.Delimiter}
 	for attempt := 1; request.Start < end && len(result.Entries) < limit; {
 		scans, err := w.scanSets(ctx, []layout.SetIndex{set}, request)
 		if err != nil {
@@ -122,14 +123,19 @@ func (w *Walker) scanOneSet(ctx context.Context, set layout.SetIndex, start, end
 
 // ScanAllSets is ScanSet over every set. It makes calls for each set, so it suits rare requests only.
 func (w *Walker) ScanAllSets(ctx context.Context, start, end record.Key, limit int) (Result, error) {
+	return w.ScanDelimited(ctx, start, end, record.Rollup{}, limit)
+}
+
+// ScanDelimited is ScanAllSets, but returns only the first record under each common prefix. Disks seek past the others.
+func (w *Walker) ScanDelimited(ctx context.Context, start, end record.Key, rollup record.Rollup, limit int) (Result, error) {
 	return quorum.FollowMoves(ctx, w.layout, func(placement *layout.Placement) (Result, error) {
-		return w.scanEachSet(ctx, placement.Sets, start, end, limit)
+		return w.scanEachSet(ctx, placement.Sets, start, end, rollup, limit)
 	})
 }
 
-func (w *Walker) scanEachSet(ctx context.Context, sets []layout.Set, start, end record.Key, limit int) (Result, error) {
+func (w *Walker) scanEachSet(ctx context.Context, sets []layout.Set, start, end record.Key, rollup record.Rollup, limit int) (Result, error) {
 	if len(sets) == 1 {
-		return w.scanOneSet(ctx, sets[0].ID, start, end, limit)
+		return w.scanOneSet(ctx, sets[0].ID, start, end, rollup, limit)
 	}
 	var mutex sync.Mutex
 	var merged Result
@@ -137,7 +143,7 @@ func (w *Walker) scanEachSet(ctx context.Context, sets []layout.Set, start, end 
 	tasks.SetLimit(maxConcurrentScans)
 	for _, set := range sets {
 		tasks.Go(func() error {
-			result, err := w.scanOneSet(ctx, set.ID, start, end, limit)
+			result, err := w.scanOneSet(ctx, set.ID, start, end, rollup, limit)
 			mutex.Lock()
 			defer mutex.Unlock()
 			merged = Result{append(merged.Entries, result.Entries...), max(merged.BucketFence, result.BucketFence)}
@@ -148,6 +154,10 @@ func (w *Walker) scanEachSet(ctx context.Context, sets []layout.Set, start, end 
 		return Result{}, err
 	}
 	slices.SortFunc(merged.Entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
+	merged.Entries = slices.CompactFunc(merged.Entries, func(a, b Entry) bool {
+		commonPrefix := rollup.FindCommonPrefix([]byte(a.Key))
+		return commonPrefix != nil && bytes.HasPrefix([]byte(b.Key), commonPrefix)
+	})
 	merged.Entries = merged.Entries[:min(len(merged.Entries), limit)]
 	return merged, nil
 }

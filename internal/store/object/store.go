@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
@@ -53,6 +54,7 @@ type Store struct {
 	codec   *erasure.Codec
 
 	uploadBudget, downloadBudget budget
+	manifestPolicy               *hedge.Policy
 
 	reencodeCount, droppedDiskCount, hedgeCount, damageCount prometheus.Counter
 }
@@ -72,6 +74,7 @@ func New(options Options) *Store {
 		client:           options.Quorum,
 		layout:           options.Quorum.Layout,
 		codec:            erasure.NewCodec(options.Quorum.Layout.SetSize()),
+		manifestPolicy:   &hedge.Policy{Transport: options.Quorum.Transport, MinDelay: manifestHedgeDelay},
 		uploadBudget:     budget{capacity: stripeCount},
 		downloadBudget:   budget{capacity: stripeCount},
 		reencodeCount:    newCounter("reencodes_total", "Inline objects and segments encoded again because too few disks stored a shard."),

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/cluster/presence"
-	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/store/bucket"
@@ -101,12 +100,13 @@ func (s *Store) endUpload(ctx context.Context, upload quorum.Target) error {
 }
 
 func (s *Store) deleteParts(ctx context.Context, upload quorum.Target) error {
-	numbers, err := s.scanPartNumbers(ctx, upload, 0, MaxPartNumber)
+	entries, err := s.scanParts(ctx, upload, 0, MaxPartNumber)
 	if err != nil {
 		return err
 	}
-	return runForParts(ctx, len(numbers), func(ctx context.Context, index int) error {
-		return s.deletePart(ctx, upload, numbers[index])
+	return runForParts(ctx, len(entries), func(ctx context.Context, index int) error {
+		_, number := splitPartKey(entries[index].Key)
+		return s.deletePart(ctx, upload, number)
 	})
 }
 
@@ -133,34 +133,4 @@ func runForParts(ctx context.Context, count int, task func(ctx context.Context, 
 		})
 	}
 	return tasks.Wait()
-}
-
-// scanPartNumbers returns the first limit part numbers above marker.
-func (s *Store) scanPartNumbers(ctx context.Context, upload quorum.Target, marker, limit int) ([]int, error) {
-	start := locatePart(upload, min(max(marker, 0), MaxPartNumber)+1).Key
-	result, err := s.options.Walker.ScanSet(ctx, upload.Set, start, record.PrefixEnd(getPartPrefix(upload.Key)), limit)
-	numbers := make([]int, len(result.Entries))
-	for index, entry := range result.Entries {
-		_, numbers[index] = splitPartKey(entry.Key)
-	}
-	return numbers, err
-}
-
-// readParts returns the parts with the given numbers and their segments. A missing part is ErrInvalidPart.
-func (s *Store) readParts(ctx context.Context, upload quorum.Target, numbers []int) ([]Part, []storedSegment, error) {
-	parts, segments := make([]Part, len(numbers)), make([]storedSegment, len(numbers))
-	return parts, segments, runForParts(ctx, len(numbers), func(ctx context.Context, index int) error {
-		err := s.readPayload(ctx, locatePart(upload, numbers[index]), diskapi.DetailManifest, func(part *payload) error {
-			if len(part.manifest.segments) != 1 {
-				return fmt.Errorf("%w: part %v has %d segments", record.ErrMalformed, part.key, len(part.manifest.segments))
-			}
-			parts[index] = Part{Number: numbers[index], Summary: part.stored.Summary, Checksum: part.manifest.checksum, origin: part.manifest.origin}
-			segments[index] = part.getSegments()[0]
-			return nil
-		})
-		if errors.Is(err, ErrNotFound) {
-			return fmt.Errorf("%w: part %d has not been uploaded", ErrInvalidPart, numbers[index])
-		}
-		return err
-	})
 }

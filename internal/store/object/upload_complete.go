@@ -72,11 +72,7 @@ func (s *Store) assemble(ctx context.Context, target, upload quorum.Target, comp
 	if err != nil {
 		return nil, err
 	}
-	numbers := make([]int, len(completion.Parts))
-	for index, part := range completion.Parts {
-		numbers[index] = part.Number
-	}
-	parts, segments, err := s.readParts(ctx, upload, numbers)
+	parts, segments, err := s.readListedParts(ctx, upload, completion.Parts)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package object
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
@@ -13,17 +14,17 @@ import (
 func (s *Store) ListParts(ctx context.Context, bucketName, key, uploadID string, marker, limit int) (page *PartPage, err error) {
 	limit = min(max(limit, 0), MaxPartNumber)
 	err = s.withUpload(ctx, bucketName, key, uploadID, func(_ bucket.Bucket, upload quorum.Target) error {
-		numbers, err := s.scanPartNumbers(ctx, upload, marker, limit+1)
+		entries, err := s.scanParts(ctx, upload, marker, limit+1)
 		if err != nil {
 			return err
 		}
-		parts, _, partsErr := s.readParts(ctx, upload, numbers[:min(len(numbers), limit)])
+		parts, _, partsErr := s.readParts(ctx, upload, entries[:min(len(entries), limit)])
 		// Parts are deleted only after their upload, so the list is complete if the upload still exists.
 		started, err := s.readUpload(ctx, upload)
 		if err != nil || partsErr != nil {
 			return cmp.Or(err, partsErr)
 		}
-		page = &PartPage{Upload: started.Upload, Parts: parts, IsTruncated: limit > 0 && len(numbers) > limit}
+		page = &PartPage{Upload: started.Upload, Parts: parts, IsTruncated: limit > 0 && len(entries) > limit}
 		return nil
 	})
 	return page, err
@@ -38,6 +39,15 @@ func (s *Store) ListUploads(ctx context.Context, bucketName string, query Upload
 	return page, err
 }
 
+// getUploadRollup returns the rollup with which disks skip the uploads under a common prefix. They see an upload's whole
+// record key, so they skip nothing for a delimiter that could also match in its escapes, its terminator or its id.
+func getUploadRollup(id record.BucketID, query UploadQuery) record.Rollup {
+	if strings.ContainsAny(query.Delimiter, record.EscapedZero) || strings.Trim(query.Delimiter, "0123456789abcdef") == "" {
+		return record.Rollup{}
+	}
+	return record.Rollup{Offset: len(newUploadKey(id, query.Prefix)), Delimiter: []byte(query.Delimiter)}
+}
+
 func (s *Store) scanUploads(ctx context.Context, current bucket.Bucket, query UploadQuery) (*UploadPage, error) {
 	start := newUploadKey(current.ID, query.Prefix)
 	end := record.PrefixEnd(start)
@@ -50,7 +60,7 @@ func (s *Store) scanUploads(ctx context.Context, current bucket.Bucket, query Up
 	page, batchSize := &UploadPage{}, max(query.Limit, 0)+1
 	var nextKeyMarker, nextUploadIDMarker string
 	for {
-		result, err := s.options.Walker.ScanAllSets(ctx, start, end, batchSize)
+		result, err := s.options.Walker.ScanDelimited(ctx, start, end, getUploadRollup(current.ID, query), batchSize)
 		if err != nil {
 			return nil, err
 		}

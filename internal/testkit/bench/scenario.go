@@ -62,6 +62,7 @@ func ListScenarios() []Scenario {
 		{"many-directories", "passes with a delimiter over a temporary bucket with 50 keys in each directory", false, runManyDirectories},
 		{"small-pages", "listings that stop after two pages with max-keys=1, in a temporary bucket", false, runSmallPages},
 		{"small-objects", "PUT, GET, HEAD and DELETE of small objects in a temporary bucket", false, runSmallObjects},
+		{"multipart-listings", "ListParts of 1,000 parts, and ListMultipartUploads of 10 directories, in a temporary bucket", false, runMultipartListings},
 		{"large-object", "PUT and GET of one large object in a temporary bucket", false, runLargeObject},
 		{"memory", "resident memory over a looped wave, 30 minutes by default", true, runMemory},
 	}

@@ -1,0 +1,108 @@
+package object
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"shardwalk/internal/cluster/hedge"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/replication/walk"
+)
+
+// manifestHedgeDelay is the least wait for one disk's batch of manifests before the next disk is asked.
+const manifestHedgeDelay = 100 * time.Millisecond
+
+// scanParts returns the records of the first limit parts whose numbers exceed marker.
+func (s *Store) scanParts(ctx context.Context, upload quorum.Target, marker, limit int) ([]walk.Entry, error) {
+	start := locatePart(upload, min(max(marker, 0), MaxPartNumber)+1).Key
+	result, err := s.options.Walker.ScanSet(ctx, upload.Set, start, record.PrefixEnd(getPartPrefix(upload.Key)), limit)
+	return result.Entries, err
+}
+
+// readListedParts returns the parts of a client's list and their segments. A missing part is ErrInvalidPart.
+func (s *Store) readListedParts(ctx context.Context, upload quorum.Target, listed []CompletedPart) ([]Part, []storedSegment, error) {
+	stored, err := s.scanParts(ctx, upload, listed[0].Number-1, listed[len(listed)-1].Number-listed[0].Number+1)
+	if err != nil {
+		return nil, nil, err
+	}
+	entries := make([]walk.Entry, len(listed))
+	for index, part := range listed {
+		position, found := slices.BinarySearchFunc(stored, locatePart(upload, part.Number).Key, func(entry walk.Entry, key record.Key) int {
+			return cmp.Compare(entry.Key, key)
+		})
+		if !found {
+			return nil, nil, newMissingPartError(part.Number)
+		}
+		entries[index] = stored[position]
+	}
+	return s.readParts(ctx, upload, entries)
+}
+
+func newMissingPartError(number int) error {
+	return fmt.Errorf("%w: part %d has not been uploaded", ErrInvalidPart, number)
+}
+
+// readParts returns the parts that a scan has found, and their segments. A manifest is the same on every disk and its
+// checksum covers its write id, so one disk supplies them all. A part whose manifest that disk lacks is read by quorum.
+func (s *Store) readParts(ctx context.Context, upload quorum.Target, entries []walk.Entry) ([]Part, []storedSegment, error) {
+	parts, segments := make([]Part, len(entries)), make([]storedSegment, len(entries))
+	adoptPart := func(index int, part *payload) error {
+		if len(part.manifest.segments) != 1 {
+			return fmt.Errorf("%w: part %v has %d segments", record.ErrMalformed, part.key, len(part.manifest.segments))
+		}
+		_, number := splitPartKey(part.key)
+		parts[index] = Part{Number: number, Summary: part.stored.Summary, Checksum: part.manifest.checksum, origin: part.manifest.origin}
+		segments[index] = part.getSegments()[0]
+		return nil
+	}
+	var unreadIndexes []int
+	var manifests [][]byte
+	for index, entry := range entries {
+		position := index % diskapi.MaxManifestCount
+		if position == 0 {
+			manifests = s.fetchManifests(ctx, upload.Set, entries[index:min(index+diskapi.MaxManifestCount, len(entries))])
+		}
+		part := s.newPayload(upload.Set, entry.Key, &entry.Record, false)
+		if position >= len(manifests) || part.adoptManifest(&diskapi.Payload{Manifest: manifests[position]}) != nil || adoptPart(index, part) != nil {
+			unreadIndexes = append(unreadIndexes, index)
+		}
+	}
+	return parts, segments, runForParts(ctx, len(unreadIndexes), func(ctx context.Context, position int) error {
+		index := unreadIndexes[position]
+		_, number := splitPartKey(entries[index].Key)
+		err := s.readPayload(ctx, locatePart(upload, number), diskapi.DetailManifest, func(part *payload) error { return adoptPart(index, part) })
+		if errors.Is(err, ErrNotFound) {
+			return newMissingPartError(number)
+		}
+		return err
+	})
+}
+
+// fetchManifests returns one disk's unverified manifests of entries, or nil if no disk answers.
+func (s *Store) fetchManifests(ctx context.Context, set layout.SetIndex, entries []walk.Entry) [][]byte {
+	writeIDs := make([]record.WriteID, len(entries))
+	for index, entry := range entries {
+		writeIDs[index] = entry.Record.Version.WriteID
+	}
+	var disks []layout.DiskID
+	var nodes []layout.NodeIndex
+	healthiest, _ := s.client.ReadHealth.SelectDisks(set, int(writeIDs[0][len(record.WriteID{})-1]))
+	for index := range selectDisks(healthiest, healthiest, s.layout.Parity()+1).All() {
+		disk := layout.DiskID{Set: set, Index: index}
+		disks, nodes = append(disks, disk), append(nodes, s.layout.GetNode(disk))
+	}
+	reply, err := hedge.CallEach(ctx, s.manifestPolicy, diskapi.ReadManifests, nodes, func(position int) *diskapi.ReadManifestsRequest {
+		return &diskapi.ReadManifestsRequest{Disk: disks[position], WriteIDs: writeIDs}
+	})
+	if err != nil {
+		return nil // The quorum reads report the cause.
+	}
+	return reply.Manifests
+}
