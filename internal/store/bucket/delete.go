@@ -19,12 +19,16 @@ const maxConcurrentFences = 32
 // The quorums of an acknowledged commit, of the fence and of the second scan have a disk in common, because
 // N > 3P. That disk accepted the commit before the fence, and so the scan finds it.
 func (s *Store) Delete(ctx context.Context, name string) error {
+	check := s.newClientCheck(name)
 	for range maxAttemptCount {
 		latest, err := s.readExisting(ctx, name)
 		if err != nil {
 			return err
 		}
 		if latest.bucket.state == stateActive {
+			if err := check.Confirm(ctx); err != nil {
+				return err
+			}
 			// This first check keeps a mistaken request from fencing a bucket that is in use.
 			if err := s.checkEmpty(ctx, latest.bucket); err != nil {
 				return err
@@ -37,6 +41,10 @@ func (s *Store) Delete(ctx context.Context, name string) error {
 		if latest.bucket.state != stateDeleting {
 			continue
 		}
+		// A creation that this check misses begins after the deletion was decided, and aborts it (I10).
+		if err := check.Confirm(ctx); err != nil {
+			return err
+		}
 		if isDeleted, err := s.finishDeletion(ctx, latest); isDeleted || err != nil {
 			return err
 		}
@@ -47,6 +55,11 @@ func (s *Store) Delete(ctx context.Context, name string) error {
 func (b Bucket) withState(next state) Bucket {
 	b.state = next
 	return b
+}
+
+func (b Bucket) reactivate() Bucket {
+	b.Generation++
+	return b.withState(stateActive)
 }
 
 // finishDeletion reports whether this call has deleted the bucket.
@@ -68,9 +81,7 @@ func (s *Store) finishDeletion(ctx context.Context, deleting slot) (bool, error)
 
 // abortDeletion reactivates the bucket in a generation above the fence, unless its deletion is decided first.
 func (s *Store) abortDeletion(ctx context.Context, deleting slot) error {
-	active := deleting.bucket.withState(stateActive)
-	active.Generation++
-	_, _, err := s.swap(ctx, deleting, active)
+	_, _, err := s.swap(ctx, deleting, deleting.bucket.reactivate())
 	return err
 }
 

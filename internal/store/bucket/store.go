@@ -38,17 +38,6 @@ func New(client *quorum.Client, walker *walk.Walker) *Store {
 	return &Store{client: client, walker: walker}
 }
 
-// Create creates a bucket. If it exists, Create succeeds and changes nothing.
-func (s *Store) Create(ctx context.Context, name string) error {
-	latest, err := s.readLatest(ctx, name)
-	if err != nil || latest.bucket.state != stateDeleted {
-		return err
-	}
-	// Every successor of a deleted bucket is a creation, so it does not matter whose is decided.
-	_, _, err = s.swap(ctx, latest, Bucket{Name: name, ID: record.BucketID(newRandomID()), Generation: latest.recoveryFence + 1, Created: s.client.Now(), state: stateActive})
-	return err
-}
-
 // Get reads a bucket, bypassing the cache. A bucket exists until its deletion is decided.
 func (s *Store) Get(ctx context.Context, name string) (Bucket, error) {
 	latest, err := s.readExisting(ctx, name)
