@@ -71,7 +71,7 @@ func (h *Holder) resetLocked() {
 	setSize := h.client.Layout.SetSize()
 	h.log, h.sets, h.reportTime = newChangeLog(h.client.Layout.Quorum()), map[layout.SetIndex]*setFeed{}, time.Time{}
 	for _, set := range h.group.Sets {
-		h.sets[set] = &setFeed{disks: make([]diskFeed, setSize), latestBoots: make([]uint32, setSize)}
+		h.sets[set] = &setFeed{disks: make([]diskFeed, setSize)}
 	}
 }
 

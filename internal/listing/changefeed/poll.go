@@ -6,6 +6,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/replication/quorum"
 )
 
 const (
@@ -35,7 +36,7 @@ type diskFeed struct {
 
 type setFeed struct {
 	disks       []diskFeed
-	latestBoots []uint32
+	latestBoots quorum.KnownBoots
 	// gapCount counts the times that a disk of the set started or stopped being followed.
 	gapCount uint64
 	// movingRound is the last round in which a disk answered diskapi.ErrMoving.
@@ -161,8 +162,8 @@ func (h *Holder) mergeBootsLocked(id layout.DiskID, state *diskapi.State) bool {
 	if len(state.KnownBoots) != len(set.disks) {
 		return false
 	}
+	set.latestBoots.Merge(state)
 	for index, boot := range state.KnownBoots {
-		set.latestBoots[index] = max(set.latestBoots[index], boot)
 		if disk := &set.disks[index]; disk.coveredClock != 0 && disk.boot < boot {
 			disk.failedRound = max(disk.failedRound, disk.answeredRound) // Its answers in the rounds in flight no longer count.
 			h.stopFollowingLocked(layout.DiskID{Set: id.Set, Index: layout.DiskIndex(index)})

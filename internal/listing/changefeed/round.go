@@ -81,7 +81,7 @@ func (h *Holder) endRound(current *round, startTime time.Time) error {
 		// The recovery of a lost set may lower its boot numbers. The replies of each later round name the
 		// superseded boots again, which those that a round in flight has already counted would not.
 		for _, set := range h.sets {
-			clear(set.latestBoots)
+			clear(set.latestBoots[:])
 		}
 	}
 	return current.err

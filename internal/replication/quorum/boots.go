@@ -55,8 +55,3 @@ func (t *BootTally) GetHolderBoots(holders layout.DiskMask, setSize int) []uint3
 	}
 	return boots
 }
-
-// GetKnownBoots returns, for each disk index, the highest boot that any reply knows.
-func (t *BootTally) GetKnownBoots(setSize int) []uint32 {
-	return append([]uint32(nil), t.latest[:setSize]...)
-}

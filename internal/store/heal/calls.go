@@ -2,7 +2,6 @@ package heal
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
@@ -11,12 +10,8 @@ import (
 	"shardwalk/internal/replication/quorum"
 )
 
-const (
-	// stragglerSlack is how much longer than twice the time of the required replies a call waits for the others.
-	stragglerSlack = 250 * time.Millisecond
-	// suspicionCheckInterval is how often a waiting call asks the transport about the nodes that it waits for.
-	suspicionCheckInterval = 50 * time.Millisecond
-)
+// stragglerSlack is how much longer than three times the time of the required replies a call waits for the others.
+const stragglerSlack = 250 * time.Millisecond
 
 // setClient calls the disks of one set.
 type setClient struct {
@@ -71,58 +66,25 @@ type setCall[Request, Reply any] struct {
 	// skipsStragglers ends the call as soon as the required replies have arrived.
 	skipsStragglers bool
 	build           func(layout.DiskID) *Request
-	// check, if set, rejects a reply. It runs on the caller's goroutine.
+	// check, if set, rejects a reply. It runs under the rules of quorum.Round.Check.
 	check func(layout.DiskIndex, *Reply) error
 }
 
 // run returns once every disk has answered, or once the required ones have and the others are suspect or late.
 func (call setCall[Request, Reply]) run(ctx context.Context, client setClient) (*replies[Reply], error) {
-	type result struct {
-		index layout.DiskIndex
-		reply *Reply
-		err   error
+	round := quorum.Round[Reply]{
+		Layout: client.layout, Transport: client.transport, Set: client.set, Operation: call.operation,
+		Disks: call.disks, Essential: call.essential, Required: call.required,
+		Check: call.check, AwaitsAll: !call.skipsStragglers, Slack: stragglerSlack,
+		Send: func(disk layout.DiskID, done func(*Reply, error)) {
+			call.method.Start(client.transport, client.layout.GetNode(disk), call.build(disk), done)
+		},
 	}
-	results, startTime := make(chan result, call.disks.Count()), time.Now()
-	for index := range call.disks.All() {
-		call.method.Start(client.transport, client.getNode(index), call.build(client.getDiskID(index)), func(reply *Reply, err error) {
-			results <- result{index, reply, err}
-		})
+	accepted, err := round.Run(ctx, call.disks)
+	if err != nil {
+		return nil, err
 	}
-	ticker := time.NewTicker(suspicionCheckInterval)
-	defer ticker.Stop()
-	accepted, pending := &replies[Reply]{}, call.disks
-	var cause error = rpc.ErrUnreachable
-	var lateAfter time.Duration
-	for pending != 0 && (!call.skipsStragglers || accepted.disks.Count() < call.required) {
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case received := <-results:
-			pending = pending.Without(received.index)
-			if received.err == nil && call.check != nil {
-				received.err = call.check(received.index, received.reply)
-			}
-			if received.err != nil {
-				cause = fmt.Errorf("disk %d: %w", received.index, received.err)
-				continue
-			}
-			accepted.disks, accepted.byDisk[received.index] = accepted.disks.With(received.index), received.reply
-			if lateAfter == 0 && accepted.disks.Count() >= call.required {
-				lateAfter = 2*time.Since(startTime) + stragglerSlack
-			}
-		case <-ticker.C:
-			// A suspect disk is given up only if that costs nothing: suspicion is a hint, and may be wrong under load.
-			isLate := lateAfter != 0 && time.Since(startTime) > lateAfter
-			if accepted.disks.Count() >= call.required && pending&call.essential == 0 && (isLate || client.selectSuspects(pending) == pending) {
-				pending = 0
-			}
-		}
-	}
-	if accepted.disks.Count() < call.required || call.essential&^accepted.disks != 0 {
-		return nil, fmt.Errorf("%w: %s in set %d: replyCount=%d, required=%d: %w",
-			quorum.ErrNoQuorum, call.operation, client.set, accepted.disks.Count(), call.required, cause)
-	}
-	return accepted, nil
+	return &replies[Reply]{disks: accepted.Disks, byDisk: accepted.ByDisk}, nil
 }
 
 // inspectDisks returns the Status of at least required of disks.
@@ -146,13 +108,11 @@ func (c setClient) confirmStarts(ctx context.Context, statuses *replies[diskapi.
 
 // mergeKnownBoots returns, for each disk index, the highest boot that any of the statuses knows.
 func (c setClient) mergeKnownBoots(statuses *replies[diskapi.Status]) []uint32 {
-	boots := make([]uint32, c.layout.SetSize())
+	var boots quorum.KnownBoots
 	for index := range statuses.disks.All() {
-		for position, boot := range statuses.byDisk[index].State.KnownBoots {
-			boots[position] = max(boots[position], boot)
-		}
+		boots.Merge(&statuses.byDisk[index].State)
 	}
-	return boots
+	return boots[:c.layout.SetSize()]
 }
 
 // sleepFor waits for duration and reports whether ctx is still active.
