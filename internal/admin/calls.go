@@ -42,17 +42,24 @@ type (
 	diskMessage  = jsonMessage[layout.DiskID]
 )
 
+// reportRequest selects the optional parts of a nodeReport.
+type reportRequest struct{ IncludesIdleAccounts bool }
+
 var (
-	statusMethod  = rpc.Method[emptyMessage, jsonMessage[nodeReport]]{ID: 100, Timeout: samplingWindow + 2*time.Second}
+	statusMethod  = rpc.Method[jsonMessage[reportRequest], jsonMessage[nodeReport]]{ID: 100, Timeout: samplingWindow + 2*time.Second}
 	scrubMethod   = rpc.Method[diskMessage, emptyMessage]{ID: 101, Timeout: 10 * time.Second}
 	replaceMethod = rpc.Method[diskMessage, emptyMessage]{ID: 102, Timeout: time.Minute}
+	lastUseMethod = rpc.Method[emptyMessage, jsonMessage[map[string]time.Time]]{ID: 109, Timeout: 2 * time.Second}
 )
 
 // Register makes the node answer the admin calls of other nodes.
 func (h *Handler) Register(mux *rpc.Mux) {
-	statusMethod.Handle(mux, func(ctx context.Context, _ *emptyMessage) (*jsonMessage[nodeReport], error) {
-		report, err := h.buildNodeReport(ctx)
+	statusMethod.Handle(mux, func(ctx context.Context, request *jsonMessage[reportRequest]) (*jsonMessage[nodeReport], error) {
+		report, err := h.buildNodeReport(ctx, request.Value)
 		return &jsonMessage[nodeReport]{report}, err
+	})
+	lastUseMethod.Handle(mux, func(context.Context, *emptyMessage) (*jsonMessage[map[string]time.Time], error) {
+		return &jsonMessage[map[string]time.Time]{h.options.Usage.GetLastUses()}, nil
 	})
 	scrubMethod.Handle(mux, func(_ context.Context, request *diskMessage) (*emptyMessage, error) {
 		return new(emptyMessage), h.options.Heal.StartScrub(request.Value)
@@ -68,21 +75,24 @@ func sampleMetrics(gatherer prometheus.Gatherer) metricSample {
 	return newMetricSample(families)
 }
 
-func (h *Handler) buildNodeReport(ctx context.Context) (nodeReport, error) {
+func (h *Handler) buildNodeReport(ctx context.Context, request reportRequest) (nodeReport, error) {
 	first, windowStart := sampleMetrics(h.options.Gatherer), time.Now()
+	firstCounts := h.options.Usage.GetCounts()
 	select {
 	case <-time.After(samplingWindow):
 	case <-ctx.Done():
 		return nodeReport{}, ctx.Err()
 	}
+	accounts := h.buildUsageReport(firstCounts, request.IncludesIdleAccounts)
 	last, window := sampleMetrics(h.options.Gatherer), time.Since(windowStart)
 	return nodeReport{
 		Node: NodeStatus{
 			IsReady: h.options.Node.CheckReady() == nil, Version: version.Get(), UptimeSeconds: time.Since(h.startTime).Seconds(),
 			ResidentBytes: last.sumValues("process_resident_memory_bytes"),
 		},
-		Disks:   h.options.Node.GetDiskStatuses(),
-		Listing: buildListingReport(first, last, window.Seconds()),
+		Disks:    h.options.Node.GetDiskStatuses(),
+		Listing:  buildListingReport(first, last, window.Seconds()),
+		Accounts: accounts,
 	}, nil
 }
 
@@ -101,24 +111,32 @@ func callEach(count int, call func(index int) error) []error {
 	return failures
 }
 
+// callAllNodes returns the replies and the errors by node index.
+func callAllNodes[Request, Reply any](ctx context.Context, h *Handler, method rpc.Method[jsonMessage[Request], jsonMessage[Reply]], request Request) ([]Reply, []error) {
+	replies := make([]Reply, len(h.options.Cluster.Nodes))
+	return replies, callEach(len(replies), func(index int) error {
+		reply, err := method.Call(ctx, h.options.Transport, layout.NodeIndex(index), &jsonMessage[Request]{request})
+		if err == nil {
+			replies[index] = reply.Value
+		}
+		return err
+	})
+}
+
 // gatherStatus asks every node. Concurrent requests share one round of calls.
 func (h *Handler) gatherStatus() *Status {
-	status, _, _ := h.statusRounds.Do("", func() (any, error) {
-		reports := make([]nodeReport, len(h.options.Cluster.Nodes))
-		for index, err := range callEach(len(reports), func(index int) error {
-			reply, err := statusMethod.Call(context.Background(), h.options.Transport, layout.NodeIndex(index), new(emptyMessage))
-			if err == nil {
-				reports[index] = reply.Value
-			}
-			return err
-		}) {
-			if err != nil {
-				reports[index].Node.Error = err.Error()
-			}
-		}
-		status := buildStatus(h.options.Cluster, reports)
-		status.Time = time.Now().UTC()
-		return status, nil
-	})
+	status, _, _ := h.statusRounds.Do("", func() (any, error) { return h.collectStatus(context.Background(), reportRequest{}), nil })
 	return status.(*Status)
+}
+
+func (h *Handler) collectStatus(ctx context.Context, request reportRequest) *Status {
+	reports, failures := callAllNodes(ctx, h, statusMethod, request)
+	for index, err := range failures {
+		if err != nil {
+			reports[index].Node.Error = err.Error()
+		}
+	}
+	status := buildStatus(h.options.Cluster, reports)
+	status.Time, status.Accounts = time.Now().UTC(), summarizeUsage(reports)
+	return status
 }

@@ -71,6 +71,11 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	return sendRequest[*Status](ctx, c, http.MethodGet, statusPath, nil)
 }
 
+// GetUsage gathers the traffic of all access keys. It takes as long as GetStatus.
+func (c *Client) GetUsage(ctx context.Context) (*Usage, error) {
+	return sendRequest[*Usage](ctx, c, http.MethodGet, usagePath, nil)
+}
+
 // CreatePageLink returns a URL that shows the status page, and permits nothing else, for lifetime.
 func (c *Client) CreatePageLink(ctx context.Context, lifetime time.Duration) (string, error) {
 	query, err := sendRequest[string](ctx, c, http.MethodPost, pageLinkPath, url.Values{"lifetime": {lifetime.String()}})

@@ -25,6 +25,7 @@ import (
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/s3/usage"
 	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/heal"
@@ -38,6 +39,7 @@ const (
 	PagePath      = "/-/status"
 
 	statusPath    = "/-/admin/status"
+	usagePath     = "/-/admin/usage"
 	keysPath      = "/-/admin/keys"
 	rotateKeyPath = "/-/admin/keys/rotate"
 	revokeKeyPath = "/-/admin/keys/revoke"
@@ -78,7 +80,8 @@ type Options struct {
 	Transport rpc.Transport
 	Verifier  *sigv4.Verifier
 	// Credentials is the key store of Verifier.
-	Credentials sigv4.KeyStore
+	Credentials *accesskey.Cache
+	Usage       *usage.Meter
 	Keys        *accesskey.Store
 	Gatherer    prometheus.Gatherer
 	Logger      *slog.Logger
@@ -100,8 +103,12 @@ type operation func(ctx context.Context, query url.Values) (any, error)
 // NewHandler returns a handler. Register must precede its first request.
 func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, startTime: time.Now()}
-	h.addRoute("GET "+statusPath, func(context.Context, url.Values) (any, error) { return h.gatherStatus(), nil })
-	h.addRoute("GET "+keysPath, func(ctx context.Context, _ url.Values) (any, error) { return options.Keys.ListKeys(ctx) })
+	h.addRoute("GET "+statusPath, func(ctx context.Context, _ url.Values) (any, error) {
+		// A shared round may have begun before the caller stopped a node, and would then call it safe to stop another.
+		return h.collectStatus(ctx, reportRequest{}), nil
+	})
+	h.addRoute("GET "+keysPath, h.listKeys)
+	h.addRoute("GET "+usagePath, h.gatherUsage)
 	h.addRoute("POST "+keysPath, h.addKey, "description", "admin", "read-only", "read-write", "no-delete")
 	h.addRoute("POST "+rotateKeyPath, h.rotateKey, "id")
 	h.addRoute("POST "+revokeKeyPath, h.revokeKey, "id")
@@ -166,10 +173,8 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err == nil && !identity.Permissions.Admin {
 		err = &sigv4.Error{StatusCode: http.StatusForbidden, Code: "AccessDenied", Message: "This request needs the root key or an admin key."}
 	}
-	if err != nil && request.URL.Path == PagePath {
-		failure := classifyError(err)
-		setWriteDeadline(writer)
-		http.Error(writer, failure.Message+"\nRun \"shardwalk status --link\" for a signed link to this page.", failure.StatusCode)
+	if err != nil && (request.URL.Path == PagePath || IsFromBrowser(request)) {
+		writePageError(writer, request, err)
 		return
 	}
 	if err != nil {

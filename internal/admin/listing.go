@@ -3,9 +3,12 @@ package admin
 import (
 	"maps"
 	"slices"
+	"time"
 
 	dto "github.com/prometheus/client_model/go"
 )
+
+const failureMemory = 15 * time.Second
 
 // ListingStatus describes listing traffic. Counts start when each node started; rates and latencies cover
 // the sampling window of the status request.
@@ -19,6 +22,14 @@ type ListingStatus struct {
 	BlockWalks         uint64            `json:"block_walks"`
 	BlockRevalidations uint64            `json:"block_revalidations"`
 	PagesPerSecond     float64           `json:"pages_per_second"`
+	// RecentHitRate is the fraction of PagesPerSecond that came from the cache.
+	RecentHitRate float64 `json:"recent_hit_rate"`
+	// ProxiedPagesPerSecond are the pages that proxies answered. No other field includes them.
+	ProxiedPagesPerSecond float64 `json:"proxied_pages_per_second"`
+	// FailuresPerSecond are the listing requests that got status 500 or 503. HasRecentFailures is true for
+	// failureMemory after one, because clients back off for longer than the sampling window.
+	FailuresPerSecond float64 `json:"failures_per_second"`
+	HasRecentFailures bool    `json:"recent_failures"`
 	// The latencies are interpolated within histogram buckets. They are zero if no page was served.
 	PageP50Seconds float64 `json:"page_p50_seconds"`
 	PageP99Seconds float64 `json:"page_p99_seconds"`
@@ -26,9 +37,10 @@ type ListingStatus struct {
 
 // listingReport is one node's share of ListingStatus.
 type listingReport struct {
-	PagesBySource, FallbacksByReason map[string]uint64
-	BlockWalks, BlockRevalidations   uint64
-	PagesPerSecond                   float64
+	PagesBySource, FallbacksByReason                       map[string]uint64
+	BlockWalks, BlockRevalidations                         uint64
+	PagesPerSecond, CachePagesPerSecond, FailuresPerSecond float64
+	HasRecentFailures                                      bool
 	// Latencies is cumulative and covers the sampling window.
 	Latencies []latencyBucket
 }
@@ -85,13 +97,18 @@ func (s metricSample) sumBuckets(name string) map[float64]uint64 {
 
 func buildListingReport(first, last metricSample, windowSeconds float64) listingReport {
 	const pagesMetric, latencyMetric = "shardwalk_list_pages_total", "shardwalk_list_page_seconds"
+	const failuresMetric = "shardwalk_s3_failed_listings_total"
+	failedAt := time.Unix(int64(last.sumValues("shardwalk_s3_last_failed_listing_timestamp_seconds")), 0)
 	report := listingReport{
 		PagesBySource:      last.sumByLabel(pagesMetric, "source"),
 		FallbacksByReason:  last.sumByLabel("shardwalk_list_fallbacks_total", "reason"),
 		BlockWalks:         last.sumValues("shardwalk_list_block_walks_total"),
 		BlockRevalidations: last.sumValues("shardwalk_list_block_revalidations_total"),
 		PagesPerSecond:     float64(last.sumValues(pagesMetric)-first.sumValues(pagesMetric)) / windowSeconds,
+		FailuresPerSecond:  float64(last.sumValues(failuresMetric)-first.sumValues(failuresMetric)) / windowSeconds,
+		HasRecentFailures:  time.Since(failedAt) < failureMemory,
 	}
+	report.CachePagesPerSecond = float64(report.PagesBySource["cache"]-first.sumByLabel(pagesMetric, "source")["cache"]) / windowSeconds
 	firstCounts := first.sumBuckets(latencyMetric)
 	for bound, count := range last.sumBuckets(latencyMetric) {
 		report.Latencies = append(report.Latencies, latencyBucket{bound, count - firstCounts[bound]})
@@ -103,6 +120,7 @@ func summarizeListing(reports []nodeReport) ListingStatus {
 	status := ListingStatus{FallbacksByReason: map[string]uint64{}}
 	latencies := map[float64]uint64{}
 	var fallbackCount uint64
+	var cachePagesPerSecond float64
 	for _, report := range reports {
 		listing := report.Listing
 		status.CachePages += listing.PagesBySource["cache"]
@@ -110,6 +128,12 @@ func summarizeListing(reports []nodeReport) ListingStatus {
 		status.BlockWalks += listing.BlockWalks
 		status.BlockRevalidations += listing.BlockRevalidations
 		status.PagesPerSecond += listing.PagesPerSecond
+		cachePagesPerSecond += listing.CachePagesPerSecond
+		status.FailuresPerSecond += listing.FailuresPerSecond
+		status.HasRecentFailures = status.HasRecentFailures || listing.HasRecentFailures
+		for _, account := range report.Accounts {
+			status.ProxiedPagesPerSecond += float64(account.LastSecond.ProxiedPages)
+		}
 		for reason, count := range listing.FallbacksByReason {
 			if count > 0 {
 				status.FallbacksByReason[reason] += count
@@ -122,6 +146,9 @@ func summarizeListing(reports []nodeReport) ListingStatus {
 	}
 	if pageCount := float64(status.CachePages + status.WalkPages); pageCount > 0 {
 		status.HitRate, status.FallbackRate = float64(status.CachePages)/pageCount, float64(fallbackCount)/pageCount
+	}
+	if status.PagesPerSecond > 0 {
+		status.RecentHitRate = cachePagesPerSecond / status.PagesPerSecond
 	}
 	status.PageP50Seconds, status.PageP99Seconds = estimateQuantile(latencies, 0.5), estimateQuantile(latencies, 0.99)
 	return status

@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	_ "embed" // for the status page
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"html"
 	"io"
 	"net/http"
 	"net/url"
@@ -29,7 +31,35 @@ var (
 	pageStyle string
 	//go:embed page/status.js
 	pageScript string
+	//go:embed page/error.html
+	errorMarkup string
 )
+
+// IsFromBrowser reports whether request is a browser's navigation. No S3 client asks for HTML.
+func IsFromBrowser(request *http.Request) bool {
+	return request.Method == http.MethodGet && strings.Contains(request.Header.Get("Accept"), "text/html")
+}
+
+// writePageError tells a person whose request failed authentication how to reach the status page.
+func writePageError(writer http.ResponseWriter, request *http.Request, err error) {
+	failure := classifyError(err)
+	message := "This link is damaged, expired or no longer valid. " + failure.Message
+	switch {
+	case errors.Is(err, sigv4.ErrAnonymous):
+		message = "This is a Shardwalk node, an endpoint for S3 clients. Its status page needs a complete signed link."
+	case failure.StatusCode == http.StatusServiceUnavailable:
+		message = "This link's access key cannot be looked up at the moment. A link from the root key works without a quorum."
+	}
+	setWriteDeadline(writer)
+	if !IsFromBrowser(request) {
+		http.Error(writer, message+"\nRun \"shardwalk status --link\" for a new link.", failure.StatusCode)
+		return
+	}
+	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+	writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:")
+	writer.WriteHeader(failure.StatusCode)
+	_, _ = strings.NewReplacer("/*STYLE*/", pageStyle, "@MESSAGE@", html.EscapeString(message)).WriteString(writer, errorMarkup) // A write fails only if the client has disconnected.
+}
 
 // servePage answers the page and, for the page's own script, its data. Both use one URL, so one presigned
 // link grants exactly this read-only view, and the browser never holds a secret key.
@@ -44,7 +74,7 @@ func (h *Handler) servePage(writer http.ResponseWriter, request *http.Request) {
 	header.Set("Referrer-Policy", "no-referrer")
 	header.Set("Content-Security-Policy", "default-src 'none'; connect-src 'self'; style-src 'unsafe-inline'; img-src data:; "+
 		"frame-ancestors 'none'; script-src 'sha256-"+base64.StdEncoding.EncodeToString(scriptHash[:])+"'")
-	page := strings.NewReplacer("/*STYLE*/", pageStyle, "/*SCRIPT*/", pageScript).Replace(pageMarkup)
+	page := strings.NewReplacer("/*STYLE*/", pageStyle, "/*SCRIPT*/", pageScript, "@NODE@", html.EscapeString(h.options.Cluster.Nodes[h.options.Self].Name)).Replace(pageMarkup)
 	_, _ = io.WriteString(writer, page) // A write fails only if the client has disconnected.
 }
 

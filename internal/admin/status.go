@@ -65,6 +65,8 @@ type Status struct {
 	Listing  ListingStatus `json:"listing"`
 	Sets     []SetStatus   `json:"sets"`
 	Nodes    []NodeStatus  `json:"nodes"`
+	// Accounts has the traffic of the access keys that were used recently.
+	Accounts []AccountUsage `json:"accounts"`
 }
 
 // Capacity is raw space, parity included.
@@ -127,9 +129,10 @@ type NodeStatus struct {
 
 // nodeReport is a node's reply to the status call.
 type nodeReport struct {
-	Node    NodeStatus
-	Disks   []DiskStatus
-	Listing listingReport
+	Node     NodeStatus
+	Disks    []DiskStatus
+	Listing  listingReport
+	Accounts []AccountUsage
 }
 
 // addDetails extends Detail with what the other fields show.

@@ -72,7 +72,7 @@ func listKeys(ctx context.Context, client *admin.Client, _ []string) (any, func(
 	}
 	return keys, func(output io.Writer) error {
 		table := newTableWriter(output)
-		fmt.Fprintln(table, "ACCESS KEY\tCREATED\tREAD-ONLY\tREAD-WRITE\tDESCRIPTION")
+		fmt.Fprintln(table, "ACCESS KEY\tCREATED\tLAST USED\tREAD-ONLY\tREAD-WRITE\tDESCRIPTION")
 		for _, key := range keys {
 			readWrite := cmp.Or(strings.Join(key.ReadWriteScopes, ","), "-")
 			if key.IsAdmin {
@@ -81,7 +81,15 @@ func listKeys(ctx context.Context, client *admin.Client, _ []string) (any, func(
 			if key.IsDisabled {
 				key.Description = strings.TrimSpace("(disabled by a recovery; rotate or revoke it) " + key.Description)
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", key.ID, key.Created.Format(time.RFC3339), cmp.Or(strings.Join(key.ReadOnlyScopes, ","), "-"), readWrite, key.Description)
+			if key.DeniesDelete {
+				readWrite += " (no delete)"
+			}
+			lastUsed := "-"
+			if !key.LastUsed.IsZero() {
+				lastUsed = key.LastUsed.Format(time.RFC3339)
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", key.ID, key.Created.Format(time.RFC3339), lastUsed,
+				cmp.Or(strings.Join(key.ReadOnlyScopes, ","), "-"), readWrite, key.Description)
 		}
 		return table.Flush()
 	}, nil

@@ -69,7 +69,7 @@ A setting flag replaces the value in the cluster file.`,
 			}
 			logOutput = file
 		}
-		options.Logger = slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: level})).
+		options.Logger = slog.New(slog.NewJSONHandler(escapingWriter{logOutput}, &slog.HandlerOptions{Level: level})).
 			With("node", options.Cluster.Nodes[options.Index].Name)
 		defer file.reopenOnHangup(options.Logger)()
 		ignoreRepeatedTermination()

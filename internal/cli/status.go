@@ -17,17 +17,20 @@ import (
 )
 
 func newStatusCommand() *cobra.Command {
-	var printsLink, checksHealth bool
+	var printsLink bool
+	var checks statusChecks
 	var linkLifetime time.Duration
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show fault tolerance, disks, capacity and listing cache rates",
 		Args:  cobra.NoArgs,
 	}
-	command.Flags().BoolVar(&checksHealth, "check", false, "exit with status 1 unless the cluster is healthy")
+	checks.register(command)
 	command.Flags().BoolVar(&printsLink, "link", false, "print a signed link to the read-only status page")
 	command.Flags().DurationVar(&linkLifetime, "link-lifetime", 12*time.Hour, "time until that link expires")
-	command.MarkFlagsMutuallyExclusive("check", "link")
+	for _, name := range []string{"check", "safe-to-stop", "rejoined", "wait"} {
+		command.MarkFlagsMutuallyExclusive(name, "link")
+	}
 	return bindAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) (any, func(io.Writer) error, error) {
 		if printsLink {
 			link, err := client.CreatePageLink(ctx, linkLifetime)
@@ -36,12 +39,9 @@ func newStatusCommand() *cobra.Command {
 			}
 			return map[string]string{"link": link}, newLinePrinter(link), nil
 		}
-		status, err := client.GetStatus(ctx)
-		if err != nil {
+		status, err := checks.waitForStatus(ctx, client)
+		if status == nil {
 			return nil, nil, err
-		}
-		if checksHealth && status.Health != admin.HealthOK {
-			err = fmt.Errorf("the cluster is %s", status.Health)
 		}
 		return status, func(output io.Writer) error { return printStatus(output, status) }, err
 	})
@@ -108,7 +108,13 @@ func printStatusSummary(table io.Writer, status *admin.Status) {
 	if listing.PageP99Seconds > 0 {
 		fmt.Fprintf(table, "; p50 %.1f ms, p99 %.1f ms", 1000*listing.PageP50Seconds, 1000*listing.PageP99Seconds)
 	}
-	fmt.Fprintf(table, "\nCache:\t%d pages; %.1f%% hits, %.1f%% fallbacks", listing.CachePages+listing.WalkPages, 100*listing.HitRate, 100*listing.FallbackRate)
+	if listing.ProxiedPagesPerSecond > 0 {
+		fmt.Fprintf(table, "; %.0f pages/s from proxies", listing.ProxiedPagesPerSecond)
+	}
+	if listing.HasRecentFailures {
+		fmt.Fprintf(table, "; listings are failing (%.0f/s)", listing.FailuresPerSecond)
+	}
+	fmt.Fprintf(table, "\nCache:\t%d pages since the nodes started; %.1f%% hits, %.1f%% fallbacks", listing.CachePages+listing.WalkPages, 100*listing.HitRate, 100*listing.FallbackRate)
 	for _, reason := range slices.Sorted(maps.Keys(listing.FallbacksByReason)) {
 		fmt.Fprintf(table, "; %s %d", reason, listing.FallbacksByReason[reason])
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -26,8 +27,20 @@ type S3Settings struct {
 	TLSKeyFile          string
 	MaxClockSkew        time.Duration
 	MaxConnections      int
+	RequestLog          RequestLog
 	MaxRequests         int
 }
+
+// RequestLog selects the requests that are logged.
+type RequestLog string
+
+// The values of RequestLog. LogAll shows who read or overwrote an object. It is not the default because it writes
+// a line for each page and each read (journal/request-log.md).
+const (
+	LogNone    RequestLog = "none"
+	LogDeletes RequestLog = "deletes"
+	LogAll     RequestLog = "all"
+)
 
 // ListingSettings is the [listing] table.
 type ListingSettings struct {
@@ -69,7 +82,7 @@ type RuntimeSettings struct {
 // GetDefaultSettings returns the settings of a node that has a machine to itself.
 func GetDefaultSettings() Settings {
 	return Settings{
-		S3:      S3Settings{MaxClockSkew: 15 * time.Minute, MaxConnections: 4096, MaxRequests: 512},
+		S3:      S3Settings{MaxClockSkew: 15 * time.Minute, MaxConnections: 4096, MaxRequests: 512, RequestLog: LogDeletes},
 		Listing: ListingSettings{MemoryCacheBytes: 512 * MiB, DiskCacheBytes: 4 * GiB, ReadaheadBlocks: 24},
 		Storage: StorageSettings{SmallObjectBytes: 16 * KiB, DiskCacheBytes: 256 * MiB},
 		Maintenance: MaintenanceSettings{
@@ -90,6 +103,7 @@ func (s *Settings) GetFields() []Field {
 		{"s3.max_clock_skew", "largest accepted difference between a request's timestamp and the node's clock", &s.S3.MaxClockSkew},
 		{"s3.max_connections", "open client connections of a node; at the limit the longest idle one is closed", &s.S3.MaxConnections},
 		{"s3.max_requests", "requests in progress on a node in each of three classes (large transfers, bodies up to 32 KiB, the rest), and an eighth as many with a body of 32 to 256 KiB; in each class four times the setting may wait, and further ones get 503 SlowDown", &s.S3.MaxRequests},
+		{"s3.request_log", "requests that get a log line, at any log level: deletes (bucket changes too), all or none", (*string)(&s.S3.RequestLog)},
 		{"listing.memory_cache_bytes", "memory for a node's listing cache", &s.Listing.MemoryCacheBytes},
 		{"listing.disk_cache_bytes", "space for listing blocks in a node's cache directory", &s.Listing.DiskCacheBytes},
 		{"listing.force_walk", "serve every page from a fresh walk, without the cache", &s.Listing.ForceWalk},
@@ -126,12 +140,15 @@ func (s *Settings) Validate() error {
 	if _, err := s.Runtime.GetLogLevel(); err != nil {
 		return &keyError{"runtime.log_level", err}
 	}
+	s.S3.RequestLog = RequestLog(strings.ToLower(string(s.S3.RequestLog)))
 	cacheBytes := s.Listing.MemoryCacheBytes + s.Storage.DiskCacheBytes
 	switch {
 	case s.S3.TLSCertificateFile != "" && s.S3.TLSKeyFile == "":
 		return &keyError{"s3.tls_certificate_file", errors.New("set s3.tls_key_file too")}
 	case s.S3.TLSCertificateFile == "" && s.S3.TLSKeyFile != "":
 		return &keyError{"s3.tls_key_file", errors.New("set s3.tls_certificate_file too")}
+	case !slices.Contains([]RequestLog{LogNone, LogDeletes, LogAll}, s.S3.RequestLog):
+		return &keyError{"s3.request_log", fmt.Errorf("expected deletes, all or none, not %q", s.S3.RequestLog)}
 	case s.S3.MaxConnections == 0:
 		return &keyError{"s3.max_connections", errors.New("expected at least 1")}
 	case s.S3.MaxRequests == 0:

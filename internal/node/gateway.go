@@ -9,6 +9,7 @@ import (
 	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/s3api"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/s3/usage"
 	"shardwalk/internal/store/accesskey"
 )
 
@@ -18,8 +19,10 @@ type GatewayOptions struct {
 	Settings config.Settings
 	// EndpointNames are the host names, besides localhost, at which clients reach the gateway.
 	EndpointNames []string
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// IsOverloaded is s3api.Options.IsOverloaded.
+	IsOverloaded func() bool
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 // Gateway is the S3 API of a Core, without sockets.
@@ -28,6 +31,7 @@ type Gateway struct {
 	Credentials *accesskey.Cache
 	Hosts       *addressing.Resolver
 	Verifier    *sigv4.Verifier
+	Usage       *usage.Meter
 	Handler     *s3api.Handler
 }
 
@@ -40,10 +44,16 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 	}
 	gateway := &Gateway{Keys: keys, Credentials: accesskey.NewCache(keys, options.Secrets.RootAccessKey, options.Secrets.RootSecretKey)}
 	c.tasks.Go(func() { gateway.Credentials.Run(c.lifetime) })
+	gateway.Usage = usage.NewMeter()
 	gateway.Hosts = addressing.NewResolver(options.EndpointNames...)
 	gateway.Verifier = sigv4.NewVerifier(sigv4.Options{Keys: gateway.Credentials, Hosts: gateway.Hosts, MaxSkew: options.Settings.S3.MaxClockSkew})
+	var requestLog slog.Handler
+	if options.Settings.S3.RequestLog != config.LogNone {
+		requestLog = options.Logger.Handler()
+	}
 	gateway.Handler = s3api.NewHandler(s3api.Options{
 		Verifier: gateway.Verifier, Hosts: gateway.Hosts, Objects: c.Objects, Buckets: c.Buckets, Listing: c.Listing, Blocks: c.Blocks,
+		IsOverloaded: options.IsOverloaded, Usage: gateway.Usage, RequestLog: requestLog, LogsAllRequests: options.Settings.S3.RequestLog == config.LogAll,
 		MaxConcurrentRequests: options.Settings.S3.MaxRequests, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	return gateway, nil

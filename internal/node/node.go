@@ -112,15 +112,19 @@ func (s *server) openCore(mux *rpc.Mux) (err error) {
 }
 
 func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsConfig *tls.Config) error {
+	var scheduler schedulerMonitor
 	gateway, err := s.core.NewGateway(GatewayOptions{
-		Secrets: s.Secrets, Settings: s.Cluster.Settings, EndpointNames: s.Cluster.ListEndpointNames(), Logger: s.Logger, Registerer: s.registry,
+		IsOverloaded: func() bool { return scheduler.isOverloaded() || s.core.Listing.HasQueuedWalks() },
+		Secrets:      s.Secrets, Settings: s.Cluster.Settings, EndpointNames: s.Cluster.ListEndpointNames(), Logger: s.Logger, Registerer: s.registry,
 	})
 	if err != nil {
 		return err
 	}
+	s.registry.MustRegister(gateway.Usage)
+	s.core.tasks.Go(func() { gateway.Credentials.SaveLastUses(s.core.lifetime, gateway.Usage.GetLastUses) })
 	adminOptions := admin.Options{
 		Cluster: s.Cluster, Self: s.Index, Node: s, Heal: s.core.Heal, Buckets: s.core.Buckets, Transport: s.endpoint,
-		Verifier: gateway.Verifier, Credentials: gateway.Credentials, Keys: gateway.Keys, Gatherer: s.registry, Logger: s.Logger,
+		Verifier: gateway.Verifier, Credentials: gateway.Credentials, Keys: gateway.Keys, Usage: gateway.Usage, Gatherer: s.registry, Logger: s.Logger,
 	}
 	if s.AllowFaultInjection {
 		adminOptions.Faults = s

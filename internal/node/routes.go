@@ -24,13 +24,18 @@ func (r *router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // isAdminRequest is false if the host names a bucket, because the whole path is then a key. Under an unknown
 // host name it is true only for an unsigned request, such as a health check, which no S3 operation can be.
+// A browser that opens the bare URL gets the admin handler's directions to the status page.
 func (r *router) isAdminRequest(request *http.Request) bool {
+	isUnsigned := request.Header["Authorization"] == nil && request.URL.RawQuery == ""
+	if isUnsigned && request.URL.Path == "/" && admin.IsFromBrowser(request) {
+		return true
+	}
 	if !strings.HasPrefix(request.URL.Path, admin.PathPrefix) {
 		return false
 	}
 	bucket, err := r.hosts.FindHostBucket(request.Host)
 	if err != nil {
-		return request.Header["Authorization"] == nil && request.URL.RawQuery == ""
+		return isUnsigned
 	}
 	return bucket == ""
 }

@@ -2,7 +2,12 @@
 
 // Server text is inserted only as text nodes, never as markup.
 
-const POLL_INTERVAL_MS = 1000;
+const POLL_INTERVAL_MS = 500;
+// A status takes 1 s, or 3 s while some other node does not answer.
+const STALE_TIMEOUT_MS = 5000;
+const FETCH_TIMEOUT_MS = 15000;
+const MAX_ACCOUNT_ROWS = 25;
+const NODE_NAME = document.body.dataset.node;
 const CHART_POINT_COUNT = 120;
 // Each state has a symbol, so that the grid does not depend on color.
 const DISK_SYMBOLS = { healthy: "", slow: "S", full: "F", healing: "H", "catching-up": "C", offline: "×", unreachable: "?" };
@@ -10,8 +15,36 @@ const chartValues = { "page-rate-chart": [], "latency-chart": [] };
 
 const getElement = (id) => document.getElementById(id);
 
+// updateChildren makes the children of parent equal to replacements. It changes only what differs, so that
+// selected text and open tooltips outlast a refresh. A child with a data-key is matched by that key.
+function updateChildren(parent, replacements) {
+  const getKey = (node) => node.dataset?.key;
+  const keys = new Set(replacements.map(getKey));
+  [...parent.childNodes].filter((child) => getKey(child) && !keys.has(getKey(child))).forEach((child) => child.remove());
+  replacements.forEach((replacement, index) => {
+    const current = parent.childNodes[index];
+    if (current?.nodeName !== replacement.nodeName || getKey(current) !== getKey(replacement)) {
+      parent.insertBefore(replacement, current ?? null);
+    } else if (current.nodeType === Node.TEXT_NODE) {
+      updateTextNode(current, replacement.data);
+    } else {
+      for (const { name, value } of replacement.attributes) {
+        if (current.getAttribute(name) !== value) current.setAttribute(name, value);
+      }
+      updateChildren(current, [...replacement.childNodes]);
+    }
+  });
+  while (parent.childNodes.length > replacements.length) parent.lastChild.remove();
+}
+
+function updateTextNode(node, text) {
+  let sharedLength = 0;
+  while (sharedLength < text.length && node.data[sharedLength] === text[sharedLength]) sharedLength++;
+  if (node.data !== text) node.replaceData(sharedLength, node.length, text.slice(sharedLength));
+}
+
 function setText(id, text) {
-  getElement(id).textContent = text;
+  updateChildren(getElement(id), [document.createTextNode(text)]);
 }
 
 function createElement(tag, properties, ...children) {
@@ -20,8 +53,17 @@ function createElement(tag, properties, ...children) {
   return element;
 }
 
-function createRow(cells) {
-  return createElement("tr", {}, ...cells.map((text) => createElement("td", {}, text)));
+// setRows fills a table body. The first keyLength cells of a row identify it.
+function setRows(id, keyLength, rows) {
+  const headings = getElement(id).parentElement.tHead.rows[0].cells;
+  updateChildren(getElement(id), rows.map((values) => {
+    const row = document.createElement("tr");
+    row.dataset.key = JSON.stringify(values.slice(0, keyLength));
+    values.forEach((textContent, index) => {
+      Object.assign(row.insertCell(), { textContent }).dataset.label = headings[index].textContent;
+    });
+    return row;
+  }));
 }
 
 function createDiskCell(state, title) {
@@ -57,63 +99,116 @@ function appendChartValue(id, value) {
   getElement(id).firstElementChild.setAttribute("points", points.join(" "));
 }
 
-function renderCards({ sets, parity, capacity, listing }) {
+function renderStorageCards({ sets, parity, capacity }) {
   const weakest = sets.reduce((a, b) => (b.fault_tolerance < a.fault_tolerance ? b : a));
   setText("tolerance", `${Math.max(weakest.fault_tolerance, 0)} of ${parity} disks`);
   setText("tolerance-detail", weakest.fault_tolerance === parity ? "in every set" : `lowest in set ${weakest.index}`);
   const usedBytes = capacity.total_bytes - capacity.free_bytes;
   setText("capacity", formatPercent(usedBytes / (capacity.total_bytes || 1)));
   setText("capacity-detail", `${formatBytes(usedBytes)} of ${formatBytes(capacity.total_bytes)}`);
+}
+
+function renderListingCards({ health, listing }) {
   const reasons = Object.entries(listing.fallbacks_by_reason).map(([reason, count]) => `${reason} ${formatCount(count)}`);
-  setText("hit-rate", listing.cache_pages + listing.walk_pages > 0 ? formatPercent(listing.hit_rate) : "no pages");
-  setText("fallbacks", reasons.length > 0 ? `fallbacks ${formatPercent(listing.fallback_rate)}: ${reasons.join(", ")}` : "no fallbacks");
-  setText("page-rate", formatCount(listing.pages_per_second));
-  setText("latency", listing.page_p99_seconds > 0
-    ? `${formatMilliseconds(listing.page_p50_seconds)} / ${formatMilliseconds(listing.page_p99_seconds)} ms` : "idle");
-  appendChartValue("page-rate-chart", listing.pages_per_second);
+  const fallbacks = reasons.length > 0 ? `${formatPercent(listing.fallback_rate)} fallbacks (${reasons.join(", ")})` : "no fallbacks";
+  setText("hit-rate", listing.pages_per_second > 0 ? formatPercent(listing.recent_hit_rate) : "no pages");
+  setText("fallbacks", listing.cache_pages + listing.walk_pages > 0 ? `since the nodes started: ${formatPercent(listing.hit_rate)}, ${fallbacks}` : "");
+
+  const pageRate = listing.pages_per_second + listing.proxied_pages_per_second;
+  const isFailing = listing.recent_failures || health === "unavailable";
+  const details = [
+    listing.proxied_pages_per_second > 0 && `${formatCount(listing.proxied_pages_per_second)} from proxies`,
+    listing.failures_per_second > 0 ? `${formatCount(listing.failures_per_second)} failed a second` : listing.recent_failures && "recent listings failed",
+  ];
+  setText("page-rate", formatCount(pageRate));
+  setText("page-rate-detail", details.filter(Boolean).join(", "));
+  getElement("page-rate-detail").classList.toggle("failing", listing.recent_failures);
+
+  let latency = pageRate > 0 ? "at the proxies" : "idle";
+  if (listing.page_p99_seconds > 0) latency = `${formatMilliseconds(listing.page_p50_seconds)} / ${formatMilliseconds(listing.page_p99_seconds)} ms`;
+  else if (isFailing) latency = "listings fail";
+  setText("latency", latency);
+  getElement("latency").classList.toggle("failing", isFailing && listing.page_p99_seconds === 0);
+  appendChartValue("page-rate-chart", pageRate);
   appendChartValue("latency-chart", listing.page_p99_seconds);
 }
 
 function renderSets(sets) {
-  getElement("sets").replaceChildren(...sets.map((set) => createElement("div", { className: "set" },
+  updateChildren(getElement("sets"), sets.map((set) => createElement("div", { className: "set" },
     createElement("span", {}, `set ${set.index}`),
-    ...set.disks.map((disk) => createDiskCell(getDisplayState(disk), `${disk.node} ${disk.path}: ${getDisplayState(disk)}`)),
-    createElement("span", {}, set.health === "unavailable" ? "no quorum" : `may lose ${Math.max(set.fault_tolerance, 0)}`))));
+    set.health === "unavailable"
+      ? createElement("span", { className: "tolerance failing" }, "no quorum")
+      : createElement("span", { className: "tolerance" }, `may lose ${Math.max(set.fault_tolerance, 0)}`),
+    createElement("div", {}, ...set.disks.map((disk) => createDiskCell(getDisplayState(disk), `${disk.node} ${disk.path}: ${getDisplayState(disk)}`))))));
   const notableDisks = sets.flatMap((set) => set.disks).filter((disk) => disk.state !== "healthy" || disk.detail);
+  const hasFailed = (disk) => disk.state === "offline" || disk.state === "unreachable";
+  notableDisks.sort((a, b) => hasFailed(b) - hasFailed(a));
   getElement("attention").hidden = notableDisks.length === 0;
-  getElement("disks").replaceChildren(...notableDisks.map((disk) =>
-    createRow([disk.set, disk.index, disk.node, disk.path, getDisplayState(disk), disk.detail ?? ""])));
+  setRows("disks", 2, notableDisks.map((disk) => [disk.set, disk.index, disk.node, disk.path, getDisplayState(disk), disk.detail ?? ""]));
+}
+
+function renderAccounts(accounts) {
+  getElement("traffic").hidden = accounts.length === 0;
+  const rows = accounts.slice(0, MAX_ACCOUNT_ROWS).map(({ access_key, description, bucket, last_second: rate, total }) => [
+    access_key || "(not authenticated)", description ?? "", bucket, ...[rate.requests, rate.pages, rate.errors].map(formatCount),
+    formatBytes(rate.received_bytes), formatBytes(rate.sent_bytes), formatCount(total.requests), formatCount(total.errors)]);
+  // The rows are ordered by key, so that they do not move while someone reads or selects them.
+  setRows("accounts", 3, rows.sort());
+  setText("traffic-detail", accounts.length > rows.length ? `The busiest ${rows.length} of ${accounts.length}; "shardwalk top --once" prints all.` : "");
 }
 
 function renderNodes(nodes) {
-  getElement("nodes").replaceChildren(...nodes.map((node) => createRow(node.error
+  setRows("nodes", 1, nodes.map((node) => node.error
     ? [node.name, node.endpoint, node.error, "", "", ""]
-    : [node.name, node.endpoint, node.ready ? "ready" : "not ready", node.version, formatUptime(node.uptime_seconds), formatBytes(node.resident_bytes)])));
+    : [node.name, node.endpoint, node.ready ? "ready" : "not ready", node.version, formatUptime(node.uptime_seconds), formatBytes(node.resident_bytes)]));
+}
+
+function setHealth(text, className) {
+  setText("health", text);
+  getElement("health").className = `badge ${className}`;
+}
+
+// setStaleReason marks the page as stale, or as current if reason is empty.
+function setStaleReason(reason) {
+  setText("error", reason && `This page is stale, and the data below is out of date: ${reason}`);
+  getElement("error").hidden = !reason;
+  document.body.classList.toggle("stale", Boolean(reason));
+  if (reason) setHealth("stale", "unreachable");
+}
+
+function reportSilentNode() {
+  setStaleReason(`${NODE_NAME} (${location.host}) does not answer. Run "shardwalk status --link" for a link to another node.`);
 }
 
 function renderStatus(status) {
-  Object.assign(getElement("health"), { textContent: status.health, className: `badge ${status.health}` });
+  setHealth(status.health, status.health);
   const readyCount = status.nodes.filter((node) => node.ready).length;
   setText("summary", `${readyCount} of ${status.nodes.length} nodes ready, ` +
     `${status.sets.length} × (${status.set_size - status.parity} data + ${status.parity} parity) disks`);
-  setText("updated", `updated ${new Date(status.time).toLocaleTimeString()}`);
-  renderCards(status);
+  setText("updated", `updated ${new Date(status.time).toLocaleTimeString()} by ${NODE_NAME}`);
+  renderStorageCards(status);
+  renderListingCards(status);
   renderSets(status.sets);
+  renderAccounts(status.accounts);
   renderNodes(status.nodes);
 }
 
+let staleTimer = setTimeout(reportSilentNode, STALE_TIMEOUT_MS);
+
 async function pollStatus() {
-  let failure = "";
   try {
-    const response = await fetch(location.href, { headers: { Accept: "application/json" }, signal: AbortSignal.timeout(30000) });
-    if (!response.ok) throw new Error(await response.text());
-    renderStatus(await response.json());
+    const response = await fetch(location.href, { headers: { Accept: "application/json" }, signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
+    const body = await response.text();
+    clearTimeout(staleTimer);
+    if (response.ok) {
+      renderStatus(JSON.parse(body));
+      staleTimer = setTimeout(reportSilentNode, STALE_TIMEOUT_MS);
+    }
+    setStaleReason(response.ok ? "" : `${NODE_NAME} (${location.host}) answers with status ${response.status}. ${body.slice(0, 400)}`);
   } catch (error) {
-    failure = `The data below is out of date: ${error.message}`;
-    Object.assign(getElement("health"), { textContent: "unknown", className: "badge unreachable" });
+    console.error(error);
+    reportSilentNode();
   }
-  Object.assign(getElement("error"), { textContent: failure, hidden: failure === "" });
-  document.body.classList.toggle("stale", failure !== "");
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 

@@ -1,9 +1,10 @@
 package s3api
 
 import (
+	"container/list"
 	"context"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,19 +19,30 @@ const (
 	evictionInterval  = 100 * time.Millisecond
 )
 
-// admission bounds the number of requests in progress, and the number that wait in FIFO order.
+// admission bounds the number of requests in progress, and the number that wait. It is fair between access keys:
+// a free slot goes to the waiting key that holds the fewest, and a full queue refuses the key with the most waiters.
 type admission struct {
 	slots          []slot
-	free           chan *slot
-	queueLength    atomic.Int64
-	maxQueueLength int64
+	maxQueueLength int
 	evictionLimit  *rate.Limiter
 	metrics        *metrics
+
+	mutex sync.Mutex // guards the fields below, and slot.accessKeyID
+	// free is empty whenever a request waits.
+	free []*slot
+	// heldCounts and queues are indexed by access key id, and have no empty entries. A queue holds a chan *slot
+	// for each waiter, oldest first, which receives nil if the waiter is refused.
+	heldCounts  map[string]int
+	queues      map[string]*list.List
+	queueLength int
+	// queueOrder has the keys of queues, the least recently served first.
+	queueOrder []string
 }
 
 // slot is the right to run one request.
 type slot struct {
-	admission *admission
+	admission   *admission
+	accessKeyID string
 	// mutex guards holder, so that a connection is never interrupted after its request has ended.
 	mutex  sync.Mutex
 	holder *clientStream
@@ -38,49 +50,93 @@ type slot struct {
 
 func newAdmission(slotCount, maxQueueLength int, metrics *metrics) *admission {
 	a := &admission{
-		slots: make([]slot, slotCount), free: make(chan *slot, slotCount), maxQueueLength: int64(maxQueueLength),
-		evictionLimit: rate.NewLimiter(rate.Every(evictionInterval), 1), metrics: metrics,
+		slots: make([]slot, slotCount), maxQueueLength: maxQueueLength, evictionLimit: rate.NewLimiter(rate.Every(evictionInterval), 1), metrics: metrics,
+		heldCounts: map[string]int{}, queues: map[string]*list.List{},
 	}
 	for index := range a.slots {
 		a.slots[index].admission = a
-		a.free <- &a.slots[index]
+		a.free = append(a.free, &a.slots[index])
 	}
 	return a
 }
 
 // acquire returns a slot that the caller must release, errSlowDown, or the error of ctx.
-func (a *admission) acquire(ctx context.Context, holder *clientStream) (*slot, error) {
-	var acquired *slot
-	select {
-	case acquired = <-a.free:
-	default:
-		var err error
-		if acquired, err = a.waitForSlot(ctx); err != nil {
-			return nil, err
-		}
+func (a *admission) acquire(ctx context.Context, accessKeyID string, holder *clientStream) (acquired *slot, err error) {
+	a.mutex.Lock()
+	if last := len(a.free) - 1; last >= 0 {
+		acquired, a.free = a.assignLocked(a.free[last], accessKeyID), a.free[:last]
+		a.mutex.Unlock()
+	} else if acquired, err = a.unlockAndWait(ctx, accessKeyID); err != nil {
+		return nil, err
 	}
 	acquired.setHolder(holder)
 	return acquired, nil
 }
 
-func (a *admission) waitForSlot(ctx context.Context) (*slot, error) {
-	defer a.queueLength.Add(-1)
-	if a.queueLength.Add(1) <= a.maxQueueLength {
-		a.metrics.queuedRequests.Inc()
-		defer a.metrics.queuedRequests.Dec()
-		// Eviction runs on a timer of its own, because leaving the select would forfeit the position in the queue.
-		stopEviction := runPeriodically(evictionInterval, a.evictStalledClients)
-		defer stopEviction()
-		select {
-		case acquired := <-a.free:
-			return acquired, nil
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(queueTimeout):
-		}
+func (a *admission) assignLocked(assigned *slot, accessKeyID string) *slot {
+	assigned.accessKeyID = accessKeyID
+	a.heldCounts[accessKeyID]++
+	return assigned
+}
+
+func (a *admission) unlockAndWait(ctx context.Context, accessKeyID string) (*slot, error) {
+	if a.queues[accessKeyID] == nil {
+		a.queues[accessKeyID], a.queueOrder = list.New(), append(a.queueOrder, accessKeyID)
 	}
-	a.metrics.rejections.Inc()
-	return nil, errSlowDown
+	granted := make(chan *slot, 1)
+	element := a.queues[accessKeyID].PushBack(granted)
+	if a.queueLength++; a.queueLength > a.maxQueueLength {
+		refusedKeyID := accessKeyID
+		for _, candidate := range a.queueOrder {
+			if a.queues[candidate].Len() > a.queues[refusedKeyID].Len() {
+				refusedKeyID = candidate
+			}
+		}
+		a.dequeueLocked(refusedKeyID, a.queues[refusedKeyID].Back()) <- nil
+	}
+	a.mutex.Unlock()
+
+	stopEviction := runPeriodically(evictionInterval, a.evictStalledClients)
+	defer stopEviction()
+	acquired, err := waitInQueue(ctx, granted, a.metrics, &a.mutex, func() { a.dequeueLocked(accessKeyID, element) })
+	if err == nil && acquired == nil {
+		a.metrics.rejections.Inc()
+		return nil, errSlowDown
+	}
+	return acquired, err
+}
+
+func (a *admission) dequeueLocked(accessKeyID string, element *list.Element) chan *slot {
+	queue := a.queues[accessKeyID]
+	if a.queueLength--; queue.Len() == 1 {
+		delete(a.queues, accessKeyID)
+		a.queueOrder = slices.DeleteFunc(a.queueOrder, func(id string) bool { return id == accessKeyID })
+	}
+	return queue.Remove(element).(chan *slot)
+}
+
+// waitInQueue receives from granted, to which values are sent only under mutex. If ctx ends or queueTimeout
+// passes first, it calls leaveQueue under mutex and returns an error.
+func waitInQueue[Grant any](ctx context.Context, granted chan Grant, metrics *metrics, mutex *sync.Mutex, leaveQueue func()) (grant Grant, err error) {
+	metrics.queuedRequests.Inc()
+	defer metrics.queuedRequests.Dec()
+	select {
+	case grant = <-granted:
+		return grant, nil
+	case <-ctx.Done():
+	case <-time.After(queueTimeout):
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	if len(granted) > 0 {
+		return <-granted, nil
+	}
+	leaveQueue()
+	if ctx.Err() != nil {
+		return grant, ctx.Err()
+	}
+	metrics.rejections.Inc()
+	return grant, errSlowDown
 }
 
 // evictStalledClients interrupts at most one stalled client for each waiting request.
@@ -88,7 +144,9 @@ func (a *admission) evictStalledClients() {
 	if !a.evictionLimit.Allow() {
 		return
 	}
-	remainingCount := a.queueLength.Load()
+	a.mutex.Lock()
+	remainingCount := a.queueLength
+	a.mutex.Unlock()
 	for index := 0; index < len(a.slots) && remainingCount > 0; index++ {
 		if a.slots[index].evictIfStalled() {
 			a.metrics.evictions.Inc()
@@ -116,7 +174,19 @@ func (s *slot) setHolder(holder *clientStream) {
 
 func (s *slot) release() {
 	s.setHolder(nil)
-	s.admission.free <- s
+	a := s.admission
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.heldCounts[s.accessKeyID]--; a.heldCounts[s.accessKeyID] == 0 {
+		delete(a.heldCounts, s.accessKeyID)
+	}
+	if a.queueLength == 0 {
+		a.free = append(a.free, s)
+		return
+	}
+	nextKeyID := slices.MinFunc(a.queueOrder, func(left, right string) int { return a.heldCounts[left] - a.heldCounts[right] })
+	a.queueOrder = append(slices.DeleteFunc(a.queueOrder, func(id string) bool { return id == nextKeyID }), nextKeyID)
+	a.dequeueLocked(nextKeyID, a.queues[nextKeyID].Front()) <- a.assignLocked(s, nextKeyID)
 }
 
 // runPeriodically calls action after every interval. No call is in progress once stop has returned.

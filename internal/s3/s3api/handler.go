@@ -21,6 +21,7 @@ import (
 	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/listxml"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/s3/usage"
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/object"
 )
@@ -38,6 +39,15 @@ type Options struct {
 	// MaxConcurrentRequests bounds the requests in progress in each of three classes: large transfers,
 	// small bodies and the rest. The default is 512. Four times as many may wait for admission.
 	MaxConcurrentRequests int
+	// IsOverloaded reports whether work has queued inside the node since its previous call. It is never called
+	// concurrently. If it is nil, no access key is throttled.
+	IsOverloaded func() bool
+	// Usage counts requests by access key and bucket. The default is a meter of the Handler's own.
+	Usage *usage.Meter
+	// RequestLog, which may be nil, receives every authenticated delete and bucket change, whatever its level.
+	// With LogsAllRequests it receives every request.
+	RequestLog      slog.Handler
+	LogsAllRequests bool
 	// Logger receives failed requests. The default discards them.
 	Logger *slog.Logger
 	// Registerer receives the metrics. It may be nil.
@@ -51,6 +61,7 @@ type Handler struct {
 	metrics    *metrics
 	logLimiter *rate.Limiter
 	compressor *listxml.Compressor
+	throttle   *throttle
 	// A request holds a slot of streams if it transfers more than object.MaxInlineSize, of smallBodies if it
 	// has a smaller body, and otherwise of requests. Streams can wait long for buffers, and a client can
 	// withhold a body, so in one pool either would exclude listings and small reads.
@@ -65,6 +76,7 @@ type Handler struct {
 func NewHandler(options Options) *Handler {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Hosts = cmp.Or(options.Hosts, addressing.NewResolver())
+	options.Usage = cmp.Or(options.Usage, usage.NewMeter())
 	slotCount := cmp.Or(options.MaxConcurrentRequests, 512)
 	metrics := newMetrics(options.Registerer)
 	handler := &Handler{
@@ -72,6 +84,7 @@ func NewHandler(options Options) *Handler {
 		metrics:        metrics,
 		logLimiter:     rate.NewLimiter(10, 100),
 		compressor:     listxml.NewCompressor(),
+		throttle:       &throttle{isOverloaded: options.IsOverloaded, maxQueueLength: 4 * slotCount, metrics: metrics, flows: map[flowID]*flow{}},
 		requests:       newAdmission(slotCount, 4*slotCount, metrics),
 		smallBodies:    newAdmission(slotCount, 4*slotCount, metrics),
 		mediumBodies:   newAdmission(max(slotCount/8, 1), 4*slotCount, metrics),
@@ -89,7 +102,10 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	defer r.releaseSlots()
 	err := h.serve(r)
 	mustAbort := err != nil && h.reportError(r, err)
-	h.metrics.observe(r, time.Since(start))
+	duration := time.Since(start)
+	h.metrics.observe(r, duration)
+	h.countUsage(r)
+	h.logRequest(r, duration)
 	if mustAbort {
 		panic(http.ErrAbortHandler)
 	}
@@ -99,18 +115,27 @@ func (h *Handler) serve(r *request) error {
 	if err := r.parseTarget(h.options.Hosts); err != nil {
 		return err
 	}
+	// Routing comes first so that a failed authentication is counted under its operation, but its error comes second.
+	selected, routingErr := h.route(r)
+	if routingErr == nil {
+		r.operation = selected
+	}
 	var err error
 	if r.identity, err = h.options.Verifier.Authenticate(r.http); err != nil {
 		return err
 	}
-	selected, err := h.route(r)
-	if err != nil {
-		return err
+	h.options.Usage.RecordUse(r.identity.AccessKeyID, r.stream.createdAt)
+	if routingErr != nil {
+		return routingErr
 	}
-	r.operationName = selected.name
 	if err := selected.validate(r); err != nil {
 		return err
 	}
+	held, err := h.throttle.acquire(r.ctx, flowID{r.identity.AccessKeyID, selected.isListing()})
+	if err != nil {
+		return err
+	}
+	defer h.throttle.release(held)
 	if err := h.admitRequest(r, r.http.ContentLength); err != nil {
 		return err
 	}
@@ -161,7 +186,7 @@ func (h *Handler) logError(r *request, failure *apiError, cause error) {
 		level = slog.LevelInfo
 	}
 	if h.options.Logger.Enabled(r.ctx, level) && h.logLimiter.Allow() {
-		h.options.Logger.Log(r.ctx, level, "S3 request failed", "request_id", r.id, "operation", r.operationName,
+		h.options.Logger.Log(r.ctx, level, "S3 request failed", "request_id", r.id, "operation", r.operation.name,
 			"bucket", r.bucket, "key", r.key, "access_key_id", r.identity.AccessKeyID, "remote_address", r.http.RemoteAddr,
 			"status", failure.StatusCode, "code", failure.Code, "error", cause)
 	}

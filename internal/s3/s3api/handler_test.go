@@ -46,7 +46,7 @@ func signRequest(t testing.TB, httpRequest *http.Request, accessKeyID string) *h
 }
 
 func TestEveryOperationEnforcesPermissions(t *testing.T) {
-	handler := newTestHandler(1, func(r *request) error { return r.writeBody(http.StatusOK, []byte(r.operationName)) })
+	handler := newTestHandler(1, func(r *request) error { return r.writeBody(http.StatusOK, []byte(r.operation.name)) })
 	for _, tested := range handler.operations {
 		if tested.resource == serviceResource {
 			continue

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"net/http"
 	"strconv"
 	"time"
 
@@ -9,11 +10,13 @@ import (
 )
 
 type metrics struct {
-	requests                 *prometheus.CounterVec
-	requestSeconds           *prometheus.HistogramVec
-	receivedBytes, sentBytes prometheus.Counter
-	queuedRequests           prometheus.Gauge
-	rejections, evictions    prometheus.Counter
+	requests                          *prometheus.CounterVec
+	requestSeconds                    *prometheus.HistogramVec
+	receivedBytes, sentBytes          prometheus.Counter
+	queuedRequests                    prometheus.Gauge
+	rejections, evictions             prometheus.Counter
+	throttledRequests, failedListings prometheus.Counter
+	listingFailureTime                prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -34,16 +37,25 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		queuedRequests: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "shardwalk_s3_queued_requests", Help: "Requests that wait for admission.",
 		}),
-		receivedBytes: newCounter("shardwalk_s3_received_bytes_total", "Bytes of request bodies."),
-		sentBytes:     newCounter("shardwalk_s3_sent_bytes_total", "Bytes of response bodies."),
-		rejections:    newCounter("shardwalk_s3_admission_rejections_total", "Requests that admission control answered with SlowDown."),
-		evictions:     newCounter("shardwalk_s3_stalled_client_evictions_total", "Requests of stalled clients that were interrupted to admit others."),
+		listingFailureTime: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "shardwalk_s3_last_failed_listing_timestamp_seconds", Help: "Time of the last listing request that got status 500 or 503.",
+		}),
+		failedListings:    newCounter("shardwalk_s3_failed_listings_total", "Listing requests that got status 500 or 503."),
+		throttledRequests: newCounter("shardwalk_s3_throttled_requests_total", "Requests that waited because their access key overloaded the node."),
+		receivedBytes:     newCounter("shardwalk_s3_received_bytes_total", "Bytes of request bodies."),
+		sentBytes:         newCounter("shardwalk_s3_sent_bytes_total", "Bytes of response bodies."),
+		rejections:        newCounter("shardwalk_s3_admission_rejections_total", "Requests that admission control answered with SlowDown."),
+		evictions:         newCounter("shardwalk_s3_stalled_client_evictions_total", "Requests of stalled clients that were interrupted to admit others."),
 	}
 }
 
 func (m *metrics) observe(r *request, duration time.Duration) {
-	m.requests.WithLabelValues(r.operationName, strconv.Itoa(r.statusCode)).Inc()
-	m.requestSeconds.WithLabelValues(r.operationName).Observe(duration.Seconds())
+	m.requests.WithLabelValues(r.operation.name, strconv.Itoa(r.statusCode)).Inc()
+	m.requestSeconds.WithLabelValues(r.operation.name).Observe(duration.Seconds())
+	if r.statusCode >= http.StatusInternalServerError && r.statusCode != http.StatusNotImplemented && r.operation.isListing() {
+		m.failedListings.Inc()
+		m.listingFailureTime.SetToCurrentTime()
+	}
 	m.receivedBytes.Add(float64(r.stream.receivedBytes))
 	m.sentBytes.Add(float64(r.stream.sentBytes))
 }

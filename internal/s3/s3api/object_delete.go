@@ -128,8 +128,11 @@ func (h *Handler) deleteConcurrently(r *request, targets []deleteTarget) []error
 		if failures[index] == nil {
 			group.Go(func() error {
 				failures[index] = h.options.Objects.Delete(ctx, r.bucket, target.Key)
+				h.logBatchDelete(r, target.Key, failures[index])
 				return nil
 			})
+		} else {
+			h.logBatchDelete(r, target.Key, failures[index])
 		}
 	}
 	_ = group.Wait() // Errors are in failures.

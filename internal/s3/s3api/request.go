@@ -20,11 +20,12 @@ type request struct {
 	http *http.Request
 	id   string
 	// bucket, key and query are decoded. They are valid and authorized when an operation runs.
-	bucket, key   string
-	query         url.Values
-	identity      sigv4.Identity
-	operationName string
-	slots         []*slot
+	bucket, key string
+	query       url.Values
+	identity    sigv4.Identity
+	// operation is unknownOperation until the request has been routed.
+	operation *operation
+	slots     []*slot
 
 	// header is the response's header.
 	header http.Header
@@ -44,7 +45,7 @@ func newRequestID() string {
 func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request {
 	r := &request{
 		ctx: httpRequest.Context(), http: httpRequest, id: newRequestID(),
-		operationName: "Unknown", header: writer.Header(),
+		operation: &unknownOperation, header: writer.Header(),
 	}
 	r.stream.initialize(writer, httpRequest)
 	r.header["X-Amz-Request-Id"] = []string{r.id}
@@ -63,7 +64,7 @@ func (r *request) parseTarget(hosts *addressing.Resolver) error {
 
 // acquireSlot admits the request. The slot is held until releaseSlots.
 func (r *request) acquireSlot(pool *admission) error {
-	acquired, err := pool.acquire(r.ctx, &r.stream)
+	acquired, err := pool.acquire(r.ctx, r.identity.AccessKeyID, &r.stream)
 	if err == nil {
 		r.slots = append(r.slots, acquired)
 	}

@@ -33,6 +33,8 @@ type operation struct {
 	serve      func(*request) error
 }
 
+var unknownOperation = operation{name: "Unknown"}
+
 // listOperations returns the routing table. The first match wins.
 func (h *Handler) listOperations() []operation {
 	read := []string{"partNumber", "versionId"}
@@ -93,6 +95,13 @@ func (h *Handler) route(r *request) (*operation, error) {
 }
 
 func (o *operation) isRead() bool { return o.method == http.MethodGet || o.method == http.MethodHead }
+
+func (o *operation) isListing() bool { return o.permission == listPermission }
+
+// isAudited reports whether the operation deletes something or changes a bucket.
+func (o *operation) isAudited() bool {
+	return o.method == http.MethodDelete || o.resource == bucketResource && !o.isRead() && !o.isListing()
+}
 
 // checkParameters refuses an unknown subresource, which must never run as a listing or a write.
 // Subresources have no value, so a read ignores other unknown parameters, as S3 does.

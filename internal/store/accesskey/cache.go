@@ -34,7 +34,8 @@ type Cache struct {
 }
 
 type snapshot struct {
-	keys map[string]sigv4.Key
+	keys         map[string]sigv4.Key
+	descriptions map[string]string
 	// readStart is on the monotonic clock.
 	readStart time.Time
 }
@@ -82,6 +83,17 @@ func (c *Cache) LookupKey(ctx context.Context, id string) (sigv4.Key, error) {
 	return key, nil
 }
 
+// GetDescription returns the description of a key that is in the cache, or "". It reads nothing.
+func (c *Cache) GetDescription(id string) string {
+	if id == c.rootID {
+		return "root key"
+	}
+	if cached := c.current.Load(); cached != nil {
+		return cached.descriptions[id]
+	}
+	return ""
+}
+
 func (c *Cache) requestRefresh() *refresh {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -118,9 +130,10 @@ func (c *Cache) Run(ctx context.Context) {
 func (c *Cache) readSnapshot(ctx context.Context) (*snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, MaxStaleness)
 	defer cancel()
-	result := &snapshot{keys: map[string]sigv4.Key{}, readStart: time.Now()}
+	result := &snapshot{keys: map[string]sigv4.Key{}, descriptions: map[string]string{}, readStart: time.Now()}
 	keys, err := c.store.readKeys(ctx)
 	for id, key := range keys {
+		result.descriptions[id] = key.Description
 		if !key.IsDisabled {
 			result.keys[id] = sigv4.Key{Secret: key.Secret, Permissions: key.buildPermissions(), ValidUntil: result.readStart.Add(MaxStaleness)}
 		}

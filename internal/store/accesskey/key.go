@@ -31,6 +31,8 @@ type Key struct {
 	Created time.Time `json:"created"`
 	// IsDisabled is set from the recovery of the keys' set until the key is rotated. A disabled key is refused like an unknown one.
 	IsDisabled bool `json:"disabled,omitempty"`
+	// LastUsed is the time of the last authenticated request, or zero if none is known. Only a listing has it.
+	LastUsed time.Time `json:"last_used,omitzero"`
 	Grant
 }
 

@@ -53,6 +53,7 @@ func (s *Store) readKeys(ctx context.Context) (map[string]*Key, error) {
 			continue
 		}
 		_, key.IsDisabled = slices.BinarySearch(disabled, id)
+		key.LastUsed = parseLastUse(values, id)
 		keys[id] = key
 	}
 	return keys, nil
@@ -111,7 +112,7 @@ func (s *Store) RotateKey(ctx context.Context, id string) (*Key, error) {
 }
 
 func (s *Store) writeWithNewSecret(ctx context.Context, key *Key) (*Key, error) {
-	key.Secret = config.GenerateSecretKey()
+	key.Secret, key.LastUsed = config.GenerateSecretKey(), time.Time{}
 	value, err := s.codec.encodeKey(key)
 	if err != nil {
 		return nil, err
@@ -134,7 +135,7 @@ func (s *Store) RevokeKey(ctx context.Context, id string) error {
 	if err := s.records.WriteValue(ctx, id+revocationSuffix, []byte{formatVersion}); err != nil {
 		return fmt.Errorf("revoke access key %s: %w", id, err)
 	}
-	if err := s.records.WriteValue(ctx, id, nil); err != nil {
+	if err := cmp.Or(s.records.WriteValue(ctx, id, nil), s.records.WriteValue(ctx, id+lastUseSuffix, nil)); err != nil {
 		return fmt.Errorf("access key %s is revoked, but its record is not deleted: %w", id, err)
 	}
 	return nil

@@ -1,0 +1,65 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// CheckSafeToStop returns nil if every set with a disk on the named nodes has a quorum of healthy disks on the
+// other nodes. A healing disk does not count, because the objects whose shards it lacks could become unreadable.
+func (s *Status) CheckSafeToStop(nodeNames []string) error {
+	if err := s.CheckNodeNames(nodeNames); err != nil {
+		return err
+	}
+	for _, set := range s.Sets {
+		var problems []string
+		isAffected, remainingCount := false, 0
+		for _, disk := range set.Disks {
+			switch {
+			case containsName(nodeNames, disk.Node):
+				isAffected = true
+			case disk.State == DiskHealthy:
+				remainingCount++
+			default:
+				problems = append(problems, fmt.Sprintf("; %s on %s is %s", disk.Path, disk.Node, disk.State))
+			}
+		}
+		if quorum := s.SetSize - s.Parity; isAffected && remainingCount < quorum {
+			return fmt.Errorf("it is not safe to stop %s: set %d would have %d healthy disks, and needs %d%s",
+				strings.Join(nodeNames, ", "), set.Index, remainingCount, quorum, strings.Join(problems, ""))
+		}
+	}
+	return nil
+}
+
+// CheckRejoined returns nil if the named nodes answer, and each of their disks either votes or is offline.
+func (s *Status) CheckRejoined(nodeNames []string) error {
+	for _, node := range s.Nodes {
+		if containsName(nodeNames, node.Name) && node.Error != "" {
+			return fmt.Errorf("%s has not rejoined: %s", node.Name, node.Error)
+		}
+	}
+	for _, set := range s.Sets {
+		for _, disk := range set.Disks {
+			if containsName(nodeNames, disk.Node) && !disk.State.IsVoting() && disk.State != DiskOffline {
+				return fmt.Errorf("%s has not rejoined: %s is %s", disk.Node, disk.Path, disk.State)
+			}
+		}
+	}
+	return s.CheckNodeNames(nodeNames)
+}
+
+// CheckNodeNames returns an error for a name that no node has.
+func (s *Status) CheckNodeNames(nodeNames []string) error {
+	for _, name := range nodeNames {
+		if !slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return strings.EqualFold(node.Name, name) }) {
+			return fmt.Errorf("the cluster has no node named %q", name)
+		}
+	}
+	return nil
+}
+
+func containsName(names []string, expected string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, expected) })
+}

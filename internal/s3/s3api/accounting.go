@@ -1,0 +1,92 @@
+package s3api
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"shardwalk/internal/s3/addressing"
+	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/s3/usage"
+)
+
+// ProxyUsageHeader holds "PAGES,BYTES,ERRORS": the listings that a proxy has answered itself since its last such
+// header. They count under the access key and the bucket of the request that carries it.
+const ProxyUsageHeader = "X-Shardwalk-Proxy-Usage"
+
+// countUsage adds a finished request to the meter.
+func (h *Handler) countUsage(r *request) {
+	account := usage.Account{AccessKeyID: r.identity.AccessKeyID}
+	counts := usage.Counts{Requests: 1, ReceivedBytes: uint64(r.stream.receivedBytes), SentBytes: uint64(r.stream.sentBytes)}
+	switch {
+	case r.statusCode >= http.StatusInternalServerError:
+		counts.Errors, counts.ServerErrors = 1, 1
+	case r.statusCode >= http.StatusBadRequest:
+		counts.Errors = 1
+	case r.header[listSourceHeader] != nil:
+		counts.Pages = 1
+	}
+	if r.identity.Permissions.AllowsAnyPrefix(r.bucket, sigv4.ReadOnly) && addressing.IsValidBucketName(r.bucket) {
+		account.Bucket = r.bucket
+		if values := r.http.Header[ProxyUsageHeader]; values != nil {
+			counts.Add(parseProxyUsage(values[0]))
+		}
+	}
+	h.options.Usage.AddCounts(account, counts)
+}
+
+// parseProxyUsage returns zero counts for a malformed value.
+func parseProxyUsage(value string) usage.Counts {
+	var pageCount, errorCount uint32
+	var byteCount uint64
+	if _, err := fmt.Sscanf(value, "%d,%d,%d", &pageCount, &byteCount, &errorCount); err != nil {
+		return usage.Counts{}
+	}
+	pages, failures := uint64(pageCount), uint64(errorCount)
+	return usage.Counts{Requests: pages + failures, Errors: failures, SentBytes: byteCount, Pages: pages, ProxiedPages: pages}
+}
+
+// logRequest writes the line of a finished request, if the request log covers it.
+func (h *Handler) logRequest(r *request, duration time.Duration) {
+	isAudited := r.operation.isAudited() && r.identity.AccessKeyID != ""
+	if h.options.RequestLog == nil || !isAudited && !h.options.LogsAllRequests {
+		return
+	}
+	line := r.newLogRecord("S3 request", r.key, r.statusCode)
+	line.AddAttrs(slog.Int64("received_bytes", r.stream.receivedBytes), slog.Int64("sent_bytes", r.stream.sentBytes), slog.Int64("microseconds", duration.Microseconds()))
+	addOptionalAttribute(&line, "prefix", r.query.Get("prefix"))
+	addOptionalAttribute(&line, "copy_source", r.http.Header.Get(copySourceHeader))
+	_ = h.options.RequestLog.Handle(r.ctx, line) // There is nowhere to report a failure of the log.
+}
+
+// logBatchDelete writes the line of one key of a DeleteObjects request. err is that key's result.
+func (h *Handler) logBatchDelete(r *request, key string, err error) {
+	if h.options.RequestLog == nil {
+		return
+	}
+	statusCode := http.StatusNoContent
+	if err != nil {
+		statusCode = classifyError(r, err).StatusCode
+	}
+	_ = h.options.RequestLog.Handle(r.ctx, r.newLogRecord("S3 batch delete", key, statusCode)) // There is nowhere to report a failure of the log.
+}
+
+// newLogRecord omits the query, which may hold a presigned signature.
+func (r *request) newLogRecord(message, key string, statusCode int) slog.Record {
+	line := slog.NewRecord(time.Now(), slog.LevelInfo, message, 0)
+	line.AddAttrs(slog.String("request_id", r.id), slog.String("operation", r.operation.name), slog.String("access_key_id", r.identity.AccessKeyID),
+		slog.String("remote_address", r.http.RemoteAddr), slog.Int("status", statusCode))
+	addOptionalAttribute(&line, "forwarded_for", strings.Join(r.http.Header["X-Forwarded-For"], ", "))
+	addOptionalAttribute(&line, "bucket", r.bucket)
+	addOptionalAttribute(&line, "key", key)
+	return line
+}
+
+// addOptionalAttribute skips an empty value, and cuts one that is longer than a valid request can make it.
+func addOptionalAttribute(line *slog.Record, name, value string) {
+	if value != "" {
+		line.AddAttrs(slog.String(name, value[:min(len(value), 4*maxKeyBytes)]))
+	}
+}

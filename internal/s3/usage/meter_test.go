@@ -1,0 +1,18 @@
+package usage
+
+import (
+	"strconv"
+	"testing"
+)
+
+func TestManyBucketsOfOneKeyAreCountedTogether(t *testing.T) {
+	meter := NewMeter()
+	for index := range maxAccountCount {
+		meter.AddCounts(Account{"busy", strconv.Itoa(index)}, Counts{Requests: 1})
+	}
+	meter.AddCounts(Account{"other", "results"}, Counts{Requests: 1})
+	counts := meter.GetCounts()
+	if len(counts) != maxBucketsPerKey+2 || counts[Account{"busy", ""}].Requests != maxAccountCount-maxBucketsPerKey || counts[Account{"other", "results"}].Requests != 1 {
+		t.Errorf("unexpected counts in %d accounts: %v", len(counts), counts)
+	}
+}
