@@ -10,7 +10,7 @@ const MAX_ACCOUNT_ROWS = 25;
 const NODE_NAME = document.body.dataset.node;
 const CHART_POINT_COUNT = 120;
 // Each state has a symbol, so that the grid does not depend on color.
-const DISK_SYMBOLS = { healthy: "", slow: "S", full: "F", healing: "H", "catching-up": "C", offline: "×", unreachable: "?" };
+const DISK_SYMBOLS = { healthy: "", slow: "S", full: "F", healing: "H", "no-quorum": "Q", "catching-up": "C", offline: "×", unreachable: "?" };
 const chartValues = { "page-rate-chart": [], "latency-chart": [] };
 
 const getElement = (id) => document.getElementById(id);

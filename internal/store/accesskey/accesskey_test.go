@@ -188,3 +188,19 @@ func TestInvalidGrantsAreRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestLastUseIsStoredRarely(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		initialCount := f.records.readCount
+		go f.cache.SaveLastUses(t.Context(), func() map[string]time.Time { return map[string]time.Time{f.key.ID: time.Now(), "root": time.Now()} })
+		time.Sleep(3*lastUseResolution + time.Minute)
+		synctest.Wait()
+		if readCount := f.records.readCount - initialCount; readCount != 4 {
+			t.Errorf("expected 4 reads, actual %d", readCount)
+		}
+		listed, err := f.store.ListKeys(t.Context())
+		if err != nil || len(listed) != 1 || time.Since(listed[0].LastUsed) > time.Minute {
+			t.Errorf("expected one recently used key, actual %+v, error=%v", listed, err)
+		}
+	})
+}

@@ -4,9 +4,11 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -42,6 +44,7 @@ func TestClientsBehindExampleLoadBalancers(t *testing.T) {
 			for _, scenario := range []func(*s3Fixture){testSizes, testMetadata, testMultipart} {
 				scenario(newS3Fixture(t, manifest))
 			}
+			expectETagSpelling(newS3Fixture(t, manifest))
 			s := newClientSession(newS3Fixture(t, manifest), clientPrograms[0])
 			s.writeFile("tree/a b+c%.bin", generateContent(9<<20))
 			s.runTreeWorkflow("tree", func() {})
@@ -59,6 +62,18 @@ func TestClientsBehindExampleLoadBalancers(t *testing.T) {
 				virtual.expectContent(key, []byte("content"))
 			}
 		})
+	}
+}
+
+// expectETagSpelling reads the raw response, because samtools matches the name of that header exactly.
+func expectETagSpelling(f *s3Fixture) {
+	request := f.newRequest(http.MethodPut, "/key", "content", "Connection", "close")
+	connection, err := tls.Dial("tcp", request.URL.Host, f.httpClient.Transport.(*http.Transport).TLSClientConfig)
+	f.expectSuccess(err)
+	defer connection.Close()
+	f.expectSuccess(request.Write(connection))
+	if response, err := io.ReadAll(connection); !bytes.Contains(response, []byte(`ETag: "`)) {
+		f.Errorf("expected the header ETag, actual %q, error %v", response, err)
 	}
 }
 

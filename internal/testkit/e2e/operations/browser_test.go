@@ -5,6 +5,8 @@ package operations
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"shardwalk/internal/admin"
+	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/devcluster"
 	"shardwalk/internal/testkit/devcluster/devtest"
 )
@@ -65,12 +68,78 @@ func TestBrowserShowsStatus(t *testing.T) {
 			t.Errorf("%s: expected %d cells, actual %d", class, expected, actual)
 		}
 	}
-	if path := os.Getenv("SHARDWALK_SCREENSHOT"); path != "" {
-		picture, err := chromedp.Run(tab, chromedp.CaptureScreenshot())
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(path, picture, 0o644))
-	}
+	assertContains(t, document, cluster.Manifest.AccessKey, "root key", "since the nodes started")
+	saveScreenshot(tab, t, "")
+
+	const selectedCell = `document.querySelector("#nodes tr").cells[1]`
+	evaluateScript[bool](tab, t, `getSelection().selectAllChildren(`+selectedCell+`); window.firstUpdate = updated.textContent; true`)
+	waitForCondition(tab, t, `updated.textContent !== firstUpdate && document.getElementById("hit-rate").textContent === "no pages"`)
+	assertContains(t, evaluateScript[string](tab, t, "getSelection().toString()"), client.Endpoint())
+
+	pid := cluster.Manifest.Nodes[0].PID
+	requireNoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	document = waitForElement(tab, t, "#error")
+	saveScreenshot(tab, t, "-stale")
+	requireNoError(t, syscall.Kill(pid, syscall.SIGCONT))
+	assertContains(t, document, "This page is stale", "node0 (127.0.0.1:", `role="status">stale<`)
+	waitForElement(tab, t, "#health.degraded")
 
 	requireNoError(t, cluster.Stop())
 	assertContains(t, waitForElement(tab, t, "#error"), "out of date")
+}
+
+func TestBrowserShowsOutageOnPhone(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Options{DisksPerNode: 4, SetSize: 16})
+	client := newRootClient(t, cluster.Manifest, 0)
+	requireNoError(t, client.CreateBucket(t.Context(), testBucket))
+	link, err := (&admin.Client{S3: client}).CreatePageLink(t.Context(), time.Hour)
+	requireNoError(t, err)
+	tab := openPage(t, link)
+	requireNoError(t, chromedp.Do(tab, chromedp.EmulateViewport(360, 1600)))
+	cluster.StopNode(2, syscall.SIGKILL)
+	cluster.StopNode(3, syscall.SIGKILL)
+	waitUntil(t, func() error {
+		_, err := client.Fetch(t.Context(), s3client.Request{Method: http.MethodGet, Path: "/" + testBucket})
+		if !evaluateScript[bool](tab, t, `document.querySelector("#page-rate-detail.failing") !== null`) {
+			return fmt.Errorf("the page does not show the failed listing: %v", err)
+		}
+		return nil
+	})
+	assertContains(t, waitForElement(tab, t, "#sets .no-quorum"), ">listings fail<", ">no quorum<")
+	saveScreenshot(tab, t, "-phone")
+	if hidden := evaluateScript[[]string](tab, t, `[...document.querySelectorAll("body *")].filter((e) => e.getBoundingClientRect().right > 360).map((e) => e.outerHTML)`); len(hidden) > 0 {
+		t.Errorf("%d elements are off screen, first %.200s", len(hidden), hidden[0])
+	}
+	for _, url := range []string{client.Endpoint(), link[:len(link)-30], strings.Replace(link, admin.PagePath, "/-/statu", 1)} {
+		requireNoError(t, chromedp.Do(tab, chromedp.Navigate(url)))
+		assertContains(t, waitForElement(tab, t, "#directions"), "shardwalk status --link")
+	}
+	saveScreenshot(tab, t, "-error")
+}
+
+func evaluateScript[Result any](tab context.Context, t *testing.T, script string) Result {
+	t.Helper()
+	result, err := chromedp.Run(tab, chromedp.Evaluate[Result](script))
+	requireNoError(t, err)
+	return result
+}
+
+func waitForCondition(tab context.Context, t *testing.T, expression string) {
+	t.Helper()
+	waitUntil(t, func() error {
+		if !evaluateScript[bool](tab, t, expression) {
+			return fmt.Errorf("%s is false", expression)
+		}
+		return nil
+	})
+}
+
+// saveScreenshot writes to the path in SHARDWALK_SCREENSHOT, if that is set, with suffix before ".png".
+func saveScreenshot(tab context.Context, t *testing.T, suffix string) {
+	t.Helper()
+	if path := os.Getenv("SHARDWALK_SCREENSHOT"); path != "" {
+		picture, err := chromedp.Run(tab, chromedp.CaptureScreenshot())
+		requireNoError(t, err)
+		requireNoError(t, os.WriteFile(strings.TrimSuffix(path, ".png")+suffix+".png", picture, 0o644))
+	}
 }
