@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -11,10 +10,6 @@ import (
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/s3/usage"
 )
-
-// ProxyUsageHeader holds "PAGES,BYTES,ERRORS": the listings that a proxy has answered itself since its last such
-// header. They count under the access key and the bucket of the request that carries it.
-const ProxyUsageHeader = "X-Shardwalk-Proxy-Usage"
 
 // countUsage adds a finished request to the meter.
 func (h *Handler) countUsage(r *request) {
@@ -30,22 +25,12 @@ func (h *Handler) countUsage(r *request) {
 	}
 	if r.identity.Permissions.AllowsAnyPrefix(r.bucket, sigv4.ReadOnly) && addressing.IsValidBucketName(r.bucket) {
 		account.Bucket = r.bucket
-		if values := r.http.Header[ProxyUsageHeader]; values != nil {
-			counts.Add(parseProxyUsage(values[0]))
+		// A proxy sends the same counts again after a failed request.
+		if values := r.http.Header[usage.ProxyHeader]; values != nil && counts.Errors == 0 {
+			counts.Add(usage.ParseProxyHeader(values[0]))
 		}
 	}
 	h.options.Usage.AddCounts(account, counts)
-}
-
-// parseProxyUsage returns zero counts for a malformed value.
-func parseProxyUsage(value string) usage.Counts {
-	var pageCount, errorCount uint32
-	var byteCount uint64
-	if _, err := fmt.Sscanf(value, "%d,%d,%d", &pageCount, &byteCount, &errorCount); err != nil {
-		return usage.Counts{}
-	}
-	pages, failures := uint64(pageCount), uint64(errorCount)
-	return usage.Counts{Requests: pages + failures, Errors: failures, SentBytes: byteCount, Pages: pages, ProxiedPages: pages}
 }
 
 // logRequest writes the line of a finished request, if the request log covers it.

@@ -102,7 +102,7 @@ func parseVariantVersions(r *request) (listVariant, error) {
 }
 
 func (h *Handler) listObjects(r *request) error {
-	variant, err := listVariantParsers[r.operationName](r)
+	variant, err := listVariantParsers[r.operation.name](r)
 	if err != nil {
 		return err
 	}

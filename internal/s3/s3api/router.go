@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"shardwalk/internal/listing/blockapi"
+	"shardwalk/internal/s3/sigv4"
 )
 
 // resourceKind is what a request names.
@@ -96,11 +97,13 @@ func (h *Handler) route(r *request) (*operation, error) {
 
 func (o *operation) isRead() bool { return o.method == http.MethodGet || o.method == http.MethodHead }
 
-func (o *operation) isListing() bool { return o.permission == listPermission }
+func (o *operation) isListing() bool {
+	return o.permission == listPermission || o.selector == blockapi.VersionParameter
+}
 
 // isAudited reports whether the operation deletes something or changes a bucket.
 func (o *operation) isAudited() bool {
-	return o.method == http.MethodDelete || o.resource == bucketResource && !o.isRead() && !o.isListing()
+	return o.method == http.MethodDelete || o.resource == bucketResource && o.permission.access >= sigv4.ReadWrite
 }
 
 // checkParameters refuses an unknown subresource, which must never run as a listing or a write.

@@ -9,21 +9,24 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"shardwalk/internal/admin"
-	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/accesskey"
 )
+
+func (f *s3Fixture) newAdminClient() *admin.Client {
+	f.Helper()
+	client, err := s3client.New(s3client.Config{
+		Endpoint: f.manifest.Nodes[0].Endpoint, AccessKey: f.manifest.AccessKey, SecretKey: f.manifest.SecretKey, Transport: f.httpClient.Transport,
+	})
+	f.expectSuccess(err)
+	return &admin.Client{S3: client}
+}
 
 // withNewKey returns a fixture for the same bucket that signs with a new access key.
 func (f *s3Fixture) withNewKey(grant accesskey.Grant) *s3Fixture {
 	f.Helper()
 	manifest := *f.manifest
-	tlsConfig, err := config.NewClientTLSConfig(manifest.CACertificate)
-	f.expectSuccess(err)
-	root, err := s3client.New(s3client.Config{Endpoint: manifest.Nodes[0].Endpoint, AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey, TLS: tlsConfig})
-	f.expectSuccess(err)
-	defer root.Close()
-	key, err := (&admin.Client{S3: root}).AddKey(f.Context(), grant)
+	key, err := f.newAdminClient().AddKey(f.Context(), grant)
 	f.expectSuccess(err)
 	manifest.AccessKey, manifest.SecretKey = key.ID, key.Secret
 	limited := *f

@@ -14,8 +14,8 @@ import (
 
 	"shardwalk/internal/admin"
 	"shardwalk/internal/config"
-	"shardwalk/internal/s3/s3api"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/s3/usage"
 	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/testkit/devcluster"
 	"shardwalk/internal/testkit/devcluster/devtest"
@@ -99,7 +99,7 @@ func TestUsageAndLastUseByKey(t *testing.T) {
 	start := time.Now().Truncate(time.Second)
 	sendSigned(t, key, http.MethodPut, nodes[1].Endpoint+"/results/key", "content", http.Header{})
 	sendSigned(t, key, http.MethodGet, nodes[1].Endpoint+"/results/absent", "", http.Header{})
-	sendSigned(t, key, http.MethodGet, nodes[2].Endpoint+"/results", "", http.Header{s3api.ProxyUsageHeader: {"40,1000000,2"}})
+	sendSigned(t, key, http.MethodGet, nodes[2].Endpoint+"/results", "", http.Header{usage.ProxyHeader: {"40,1000000,2"}})
 	waitUntil(t, func() error {
 		busiest := runForJSON[admin.Usage](t, path, "top").Accounts[0]
 		if total := busiest.Total; busiest.AccessKeyID != key.ID || busiest.Bucket != testBucket ||

@@ -38,9 +38,9 @@ func openPage(t *testing.T, link string) context.Context {
 }
 
 // waitForElement returns the document, without its script, once selector matches a visible element.
-func waitForElement(tab context.Context, t *testing.T, selector chromedp.CSS) string {
+func waitForElement(tab context.Context, t *testing.T, selector string) string {
 	t.Helper()
-	requireNoError(t, chromedp.Do(tab, chromedp.WaitVisible(selector)))
+	waitForCondition(tab, t, fmt.Sprintf("document.querySelector(%q)?.checkVisibility() === true", selector))
 	document, err := chromedp.Run(tab, chromedp.Evaluate[string]("document.body.innerHTML"))
 	requireNoError(t, err)
 	document, _, _ = strings.Cut(document, "<script>")
