@@ -25,6 +25,7 @@ import (
 	"shardwalk/internal/s3/listxml"
 	"shardwalk/internal/s3/s3api"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/s3/sigv4"
 )
 
 // RouteHeader says, in each response, whether the proxy answered from blocks or forwarded the request.
@@ -162,18 +163,24 @@ func (p *Proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		p.metrics.pageSeconds.Observe(time.Since(startTime).Seconds())
 		return
 	}
-	p.metrics.forwarded.WithLabelValues(string(reason)).Inc()
+	defer p.metrics.forwarded.WithLabelValues(string(reason)).Inc()
 	writer.Header()[RouteHeader] = []string{RouteForwarded}
 	err := p.forwarder.Forward(writer, request)
 	if err == nil {
 		return
 	}
-	if request.Context().Err() != nil || presence.Observe(request.Context()).IsClosed {
-		panic(http.ErrAbortHandler)
+	failure, isClientFault := errors.AsType[*sigv4.Error](err)
+	if !isClientFault {
+		failure = &sigv4.Error{
+			StatusCode: http.StatusServiceUnavailable, Code: "ServiceUnavailable",
+			Message: fmt.Sprintf("The proxy received no answer from a node (%v). Send the request again.", err),
+		}
+		if request.Context().Err() == nil && !presence.Observe(request.Context()).IsClosed {
+			p.metrics.failures.Inc()
+			p.logFailure(request, slog.LevelWarn, "no node answered a request", err)
+		}
 	}
-	p.metrics.failures.Inc()
-	p.logFailure(request, slog.LevelWarn, "no node answered a request", err)
-	s3api.WriteUnavailable(writer, request, fmt.Sprintf("The proxy received no answer from a node (%v). Send the request again.", err))
+	s3api.WriteError(writer, request, failure)
 }
 
 // serveListing answers request, unless it returns a reason to forward it.

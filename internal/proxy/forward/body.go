@@ -62,6 +62,9 @@ func (b *requestBody) attach(upstream, original *http.Request) {
 	delete(upstream.Header, "Expect") // A node restores it if it is signed.
 	if len(b.buffered) > 0 {
 		upstream.Body = io.NopCloser(bytes.NewReader(b.buffered))
+	} else if original.Method == http.MethodPut && original.Header["Content-Length"] == nil {
+		// A node refuses an upload without a length. With the length 0 that net/http would add, it would empty the object.
+		upstream.ContentLength, upstream.TransferEncoding, upstream.Body = -1, []string{"identity"}, io.NopCloser(http.NoBody)
 	}
 }
 
@@ -90,6 +93,7 @@ func (b *requestBody) discardRest(original *http.Request) {
 	if awaitsContinue := b.detach() && original.Header["Expect"] != nil; b.isBuffered || awaitsContinue {
 		return
 	}
+	b.setDeadline(discardTimeout) // This also bounds a read in progress.
 	b.readMutex.Lock()
 	defer b.readMutex.Unlock()
 	if b.setDeadline(discardTimeout) {

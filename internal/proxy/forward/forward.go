@@ -17,6 +17,7 @@ import (
 
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/s3/sigv4"
 )
 
 const (
@@ -51,8 +52,9 @@ func New(lifetime context.Context, endpoints *s3client.EndpointGroup, transport 
 	return f, nil
 }
 
-// Forward sends request to a node and its response to writer. If it fails, it has written nothing. If the
-// response breaks off, it panics with http.ErrAbortHandler, so that the client sees a short body.
+// Forward sends request to a node and its response to writer. If it fails, it has written nothing, and
+// a *sigv4.Error is the fault of the client. If the response breaks off, it panics with
+// http.ErrAbortHandler, so that the client sees a short body.
 func (f *Forwarder) Forward(writer http.ResponseWriter, request *http.Request) error {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
@@ -68,16 +70,15 @@ func (f *Forwarder) Forward(writer http.ResponseWriter, request *http.Request) e
 		if response, err = f.sendWrite(ctx, request, body, watch); err != nil || response.StatusCode >= http.StatusMultipleChoices {
 			body.discardRest(request)
 		}
+		if err != nil && body.hasFailed.Load() {
+			return sigv4.ErrIncompleteBody
+		}
 	}
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	removeHopHeaders(response.Header)
-	maps.Copy(writer.Header(), response.Header)
-	if response.Header["Content-Type"] == nil {
-		writer.Header()["Content-Type"] = nil // net/http would otherwise guess one.
-	}
+	copyResponseHeader(writer.Header(), response.Header)
 	_ = controller.SetWriteDeadline(time.Now().Add(stallTimeout)) // It fails only where the write does too, or needs no deadline.
 	writer.WriteHeader(response.StatusCode)
 	if response.Body != http.NoBody {
@@ -96,12 +97,26 @@ func (f *Forwarder) newUpstreamRequest(ctx context.Context, request *http.Reques
 	if target.RawPath != "" && target.RawPath != target.EscapedPath() && !strings.HasPrefix(target.RawPath, "//") {
 		target.Opaque = target.RawPath // Some signers sign the path as sent, so it must not be encoded again.
 	}
-	upstream := &http.Request{Method: request.Method, URL: &target, Host: request.Host, Header: maps.Clone(request.Header)}
+	upstream := &http.Request{Method: request.Method, URL: &target, ProtoMajor: 1, ProtoMinor: 1, Host: request.Host, Header: maps.Clone(request.Header)}
 	removeHopHeaders(upstream.Header)
 	if upstream.Header["User-Agent"] == nil {
 		upstream.Header["User-Agent"] = []string{""} // net/http would otherwise add its own.
 	}
 	return upstream.WithContext(ctx)
+}
+
+// copyResponseHeader restores the spelling that nodes use, because boto3 exposes the names of metadata verbatim.
+func copyResponseHeader(destination, source http.Header) {
+	removeHopHeaders(source)
+	destination["Content-Type"] = nil // net/http would otherwise guess one.
+	for key, values := range source {
+		if key == "Etag" {
+			key = "ETag"
+		} else if strings.HasPrefix(key, "X-Amz-Meta-") {
+			key = strings.ToLower(key)
+		}
+		destination[key] = values
+	}
 }
 
 // removeHopHeaders removes the headers that concern one connection, unless they are signed.

@@ -27,7 +27,7 @@ var (
 // sendWrite tries endpoints until one may have received the whole request.
 func (f *Forwarder) sendWrite(ctx context.Context, request *http.Request, body *requestBody, watch *watch) (*http.Response, error) {
 	if err := body.bufferIfSmall(request.ContentLength); err != nil {
-		return nil, fmt.Errorf("read the request's body: %w", err)
+		return nil, err
 	}
 	index := rand.IntN(len(f.urls))
 	for attemptCount := 1; ; attemptCount++ {
@@ -50,7 +50,10 @@ func (f *Forwarder) sendWrite(ctx context.Context, request *http.Request, body *
 		}
 		watch.removeEndpoint(index)
 		isWithheld, refusal := attempt.end()
-		if refusal == nil && !body.hasFailed.Load() {
+		if body.hasFailed.Load() {
+			return nil, err
+		}
+		if refusal == nil {
 			f.endpoints.RecordOutcome(ctx, index, err)
 		}
 		canRepeat := isWithheld || s3client.IsNotSent(err)

@@ -10,9 +10,8 @@ import (
 
 const (
 	// maxObjectBytes exceeds the XML of an object whose key has 1,024 control characters.
-	maxObjectBytes = 7 << 10
-	// maxSlabs bounds a rendering at 20 MiB.
-	maxSlabs = 64
+	maxObjectBytes    = 7 << 10
+	maxRenderingBytes = 16 << 20
 )
 
 // Rendering is the XML of the objects of one block, for all the pages that contain them. It renders only as
@@ -61,7 +60,7 @@ func (r *Rendering) renderLocked(endIndex int) bool {
 	hasRoom := func(text []byte) bool { return cap(text)-len(text) >= maxObjectBytes }
 	for len(r.ends) < endIndex {
 		if len(r.slabs) == 0 || !hasRoom(*r.slabs[len(r.slabs)-1].buffer) {
-			if len(r.slabs) == maxSlabs {
+			if r.memorySize.Load() >= maxRenderingBytes {
 				return false
 			}
 			buffer := bodyPool.Get().(*[]byte)

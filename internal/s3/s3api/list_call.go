@@ -95,8 +95,7 @@ func (c *ListingCall) Respond(document *listxml.Page, page *listing.Page) (bodyS
 	})
 }
 
-// WriteUnavailable answers a request that no node has answered with a 503 in the form of S3.
-func WriteUnavailable(writer http.ResponseWriter, httpRequest *http.Request, message string) {
-	r := newRequest(writer, httpRequest)
-	_ = r.writeError(newError(http.StatusServiceUnavailable, "ServiceUnavailable", "%s", message)) // The client has then disconnected.
+// WriteError answers, in the form of S3, a request that a proxy could not pass to a node.
+func WriteError(writer http.ResponseWriter, httpRequest *http.Request, failure *sigv4.Error) {
+	_ = newRequest(writer, httpRequest).writeError(failure) // It fails only if the client has disconnected.
 }

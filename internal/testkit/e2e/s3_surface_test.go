@@ -29,11 +29,17 @@ func (s s3Scenarios) runAll(t *testing.T, options devcluster.Options) {
 	t.Parallel()
 	options.Settings = config.Overrides{"s3.domains": testDomain}
 	manifest := devtest.StartCluster(t, options).Manifest
-	for name, scenario := range s {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			scenario(newS3Fixture(t, manifest))
-		})
+	routes := map[string]*devcluster.Manifest{"": manifest}
+	if manifest.CACertificate == "" {
+		routes[" through a proxy"] = devtest.StartProxy(t, manifest).Manifest
+	}
+	for suffix, route := range routes {
+		for name, scenario := range s {
+			t.Run(name+suffix, func(t *testing.T) {
+				t.Parallel()
+				scenario(newS3Fixture(t, route))
+			})
+		}
 	}
 }
 

@@ -20,6 +20,10 @@ def list_objects(url):
     return {entry["Key"].removeprefix(prefix): entry for page in pages for entry in page.get("Contents", [])}
 
 
+def print_keys(url):
+    print(*list_objects(url), sep="\n")
+
+
 def run_concurrently(function, names):
     with ThreadPoolExecutor(10) as executor:
         list(executor.map(function, names))

@@ -1,0 +1,62 @@
+package listxml
+
+import (
+	"bytes"
+	"crypto/md5"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
+)
+
+func buildNumberedBlock(count int, suffix string) *block.Block {
+	var builder block.Builder
+	for index := range count {
+		name := fmt.Appendf(nil, "%06d%s", index, suffix)
+		builder.Add(name, &record.Summary{ETag: md5.Sum(name), Size: int64(index)})
+	}
+	return builder.Finish("", block.EndOfBucket)
+}
+
+func TestPageOfRenderedObjectsEqualsPageThatRendersThem(t *testing.T) {
+	const count = 3000
+	random, source := rand.New(rand.NewPCG(1, 2)), buildNumberedBlock(count, strings.Repeat("a&é", 40))
+	for _, format := range []Format{{}, {IsURLEncoded: true, HasOwner: true}, {IsVersions: true}} {
+		rendering := NewRendering(source, format)
+		for range 30 {
+			expected, actual, element := NewPage(format), NewPage(format), strings.Repeat("x", random.IntN(2*headroom))
+			for range random.IntN(4) {
+				firstIndex := random.IntN(count)
+				runSize := 1 + random.IntN(count-firstIndex)
+				if expected.AddObjects(source, firstIndex, runSize); random.IntN(3) == 0 {
+					actual.AddObjects(source, firstIndex, runSize)
+				} else if !actual.AddRendered(rendering, firstIndex, runSize) {
+					t.Fatalf("the rendering refused %d objects from index %d", runSize, firstIndex)
+				}
+			}
+			for _, page := range []*Page{expected, actual} {
+				page.AddCommonPrefix([]byte("prefix/"))
+				page.AddElement("Name", element)
+			}
+			if !bytes.Equal(expected.Finish("Root"), bytes.Join(actual.FinishPieces("Root"), nil)) {
+				t.Fatalf("format %+v: the documents differ", format)
+			}
+			expected.Release()
+			actual.Release()
+		}
+		rendering.Release()
+	}
+}
+
+func TestRenderingIsBounded(t *testing.T) {
+	const count = 4000
+	rendering, page := NewRendering(buildNumberedBlock(count, strings.Repeat("\x01", 1018)), Format{}), NewPage(Format{})
+	defer rendering.Release()
+	defer page.Release()
+	if page.AddRendered(rendering, count-1, 1) || !page.AddRendered(rendering, 0, 1) {
+		t.Fatalf("expected only the start of the block to be kept; the rendering has %d bytes", rendering.GetMemorySize())
+	}
+}
