@@ -102,7 +102,7 @@ func (i *Injector) DropCaches(nodes []int) {
 	i.applyToNodes("drop the cache of", nodes, func(node int) error { return i.sendAdminRequest(node, "cache/drop", nil) })
 }
 
-// SumMetric returns the sum of a counter or gauge over all its labels and over nodes.
+// SumMetric returns the sum of a counter, a gauge or a histogram's count over all its labels and over nodes.
 func (i *Injector) SumMetric(nodes []int, name string) (sum float64) {
 	values := make([]float64, len(i.Manifest.Nodes))
 	i.applyToNodes("read the metrics of", nodes, func(node int) error {
@@ -120,7 +120,7 @@ func (i *Injector) SumMetric(nodes []int, name string) (sum float64) {
 		parser := expfmt.NewTextParser(model.UTF8Validation)
 		families, err := parser.TextToMetricFamilies(response.Body)
 		for _, metric := range families[name].GetMetric() {
-			values[node] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			values[node] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue() + float64(metric.GetHistogram().GetSampleCount())
 		}
 		return err
 	})

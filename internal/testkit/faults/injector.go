@@ -1,8 +1,8 @@
 // Package faults injects faults into a local cluster, from outside: it uses
 // only the cluster's manifest, signals, directories and admin requests.
 //
-// It signals only processes that hold the pid file of a node, and modifies
-// only the disk and cache directories that the manifest names, and copies of
+// It signals only processes that hold the pid file of a node or that it started, and
+// modifies only the disk and cache directories that the manifest names, and copies of
 // them under the cluster's data directory.
 package faults
 
@@ -47,8 +47,12 @@ type Injector struct {
 	// workDirectory holds the logs of restarted nodes and copies of disks.
 	workDirectory string
 	// processes has nil for a node that is stopped.
-	processes   []*os.Process
-	mountPoints []string
+	processes []*os.Process
+	// environment replaces that of this process in the processes that it starts, unless it is nil.
+	environment  []string
+	mountPoints  []string
+	clientConfig s3client.Config
+	proxies      *Proxies
 }
 
 // Open attaches to the cluster in dataDirectory. Cancelling ctx stops all injection.
@@ -68,9 +72,8 @@ func Open(ctx context.Context, dataDirectory string, seed uint64) (*Injector, er
 	if err != nil {
 		return nil, err
 	}
-	injector.Clients, err = s3client.NewClients(s3client.Config{
-		AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey, Region: manifest.Region, TLS: tlsConfig,
-	}, manifest.GetEndpoints())
+	injector.clientConfig = s3client.Config{AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey, Region: manifest.Region, TLS: tlsConfig}
+	injector.Clients, err = s3client.NewClients(injector.clientConfig, manifest.GetEndpoints())
 	if err != nil {
 		return nil, err
 	}
@@ -91,6 +94,9 @@ func (i *Injector) Close() error {
 			_ = process.Signal(syscall.SIGCONT) // It fails only if the process has exited.
 		}
 		i.Clients[node].Close()
+	}
+	if i.proxies != nil {
+		errs = append(errs, i.proxies.stopAll()...)
 	}
 	for _, path := range i.mountPoints {
 		errs = append(errs, unmount(path))

@@ -87,7 +87,7 @@ func (i *Injector) Start(nodes []int) {
 		defer logFile.Close()
 		arguments := slices.Concat(i.Manifest.Nodes[node].Command, i.Settings.FormatFlags())
 		command := exec.Command(arguments[0], arguments[1:]...)
-		command.Stdout, command.Stderr = logFile, logFile
+		command.Stdout, command.Stderr, command.Env = logFile, logFile, i.environment
 		if err := command.Start(); err != nil {
 			return err
 		}

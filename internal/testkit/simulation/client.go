@@ -60,6 +60,9 @@ type client struct {
 	isStrict bool
 	// timeout is drawn for each request if it is zero.
 	timeout time.Duration
+	// usesJobKey signs listings with the secret of the cluster's jobKey that is secretAge rotations old.
+	usesJobKey bool
+	secretAge  int
 }
 
 func (w *workload) newClient(id uint64, gateways ...*machine) *client {
@@ -113,6 +116,7 @@ func (c *client) sendRequests(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-time.After(delay):
+			c.usesJobKey, c.secretAge = s.proxyCount > 0 && c.random.IntN(3) == 0, pick(c.random, 0, 0, 1, 100)
 			pick(c.random, kinds...).send(c)
 		}
 	}

@@ -35,7 +35,7 @@ const (
 
 var secrets = config.Secrets{ClusterSecret: [32]byte{1}, RootAccessKey: "ROOT", RootSecretKey: "root secret"}
 
-// process is one run of a node's software.
+// process is one run of a node's software, or of a proxy, which has no Core, gateway or fileSystem.
 type process struct {
 	*node.Core
 	gateway    *node.Gateway
@@ -44,22 +44,13 @@ type process struct {
 	// s3 sends requests to handler, with the root key.
 	s3       *s3client.Client
 	scenario *scenario
-	// pause, unless it is nil, ends when the process resumes or crashes.
-	pause atomic.Pointer[pause]
+	unpaused gate
+	close    func()
+	// proxiedPageCount is that of the cluster.
+	proxiedPageCount *atomic.Int64
 	// lifetime ends with the crash, like the connections of the node's clients.
 	lifetime context.Context
 	cancel   context.CancelFunc
-}
-
-type pause struct {
-	context.Context
-	end context.CancelFunc
-}
-
-func (p *process) waitUntilResumed() {
-	if current := p.pause.Load(); current != nil {
-		<-current.Done()
-	}
 }
 
 // machine is a node's hardware. Clients use only process.
@@ -70,6 +61,8 @@ type machine struct {
 	// process is nil while the node is down.
 	process     atomic.Pointer[process]
 	clockOffset atomic.Int64
+	// uplink and downlink pass the requests of a proxy and the replies to it.
+	uplink, downlink gate
 }
 
 // cluster is the simulated machines. Only the bubble's main goroutine calls its methods.
@@ -82,6 +75,10 @@ type cluster struct {
 	random   *rand.Rand
 	// machines ends with the gateway that has no disks.
 	machines []*machine
+	proxies  []*machine
+	jobKey   jobKey
+	// proxiedPageCount counts the pages that proxies answered from blocks.
+	proxiedPageCount atomic.Int64
 	// skippedTime is added to every wall clock.
 	skippedTime atomic.Int64
 	// exits counts the crashed processes whose goroutines are still ending.
@@ -137,6 +134,15 @@ func (c *cluster) start(m *machine) {
 	}
 	c.trace.addEvent("start node %d", m.index)
 	started := c.newProcess(m)
+	if m.isProxy() {
+		c.startProxy(m, started)
+	} else {
+		c.startNode(m, started)
+	}
+	m.process.Store(started)
+}
+
+func (c *cluster) startNode(m *machine, started *process) {
 	started.fileSystem = &slowFileSystem{FS: m.storage, seed: c.random.Uint64()}
 	transport, mux, logger := c.network.NewEndpoint(m.index), new(rpc.Mux), c.trace.newLogger(m.index)
 	var err error
@@ -148,15 +154,14 @@ func (c *cluster) start(m *machine) {
 	c.requireNoError(err)
 	started.gateway, err = started.NewGateway(node.GatewayOptions{Secrets: &secrets, Settings: c.scenario.settings, Logger: logger})
 	c.requireNoError(err)
-	started.handler = started.gateway.Handler
+	started.handler, started.close = started.gateway.Handler, started.Close
 	started.fileSystem.maxSyncDelay.Store(int64(c.scenario.maxSyncDelay))
 	transport.Serve(mux)
 	started.Start()
-	m.process.Store(started)
 }
 
 func (c *cluster) newProcess(m *machine) *process {
-	created := &process{scenario: c.scenario}
+	created := &process{scenario: c.scenario, proxiedPageCount: &c.proxiedPageCount}
 	created.lifetime, created.cancel = context.WithCancel(context.Background())
 	var err error
 	created.s3, err = s3client.New(s3client.Config{
@@ -172,17 +177,16 @@ func (m *machine) getEndpoint() string { return fmt.Sprint("http://node", m.inde
 func (c *cluster) pause(m *machine) {
 	c.trace.addEvent("pause node %d", m.index)
 	c.network.Pause(m.index)
-	if running := m.process.Load(); running != nil && running.pause.Load() == nil {
-		ctx, end := context.WithCancel(running.lifetime)
-		running.pause.Store(&pause{ctx, end})
+	if running := m.process.Load(); running != nil {
+		running.unpaused.close()
 	}
 }
 
 func (c *cluster) resume(m *machine) {
 	c.trace.addEvent("resume node %d", m.index)
 	c.network.Resume(m.index)
-	if running := m.process.Load(); running != nil && running.pause.Load() != nil {
-		running.pause.Swap(nil).end()
+	if running := m.process.Load(); running != nil {
+		running.unpaused.open()
 	}
 }
 
@@ -205,13 +209,17 @@ func (c *cluster) crash(m *machine) {
 	if crashed == nil {
 		return
 	}
+	defer c.exits.Go(crashed.close)
+	defer crashed.cancel()
+	if m.isProxy() {
+		c.trace.addEvent("crash node %d", m.index)
+		return
+	}
 	unsyncedPercent := pick(c.random, 0, 0, 50, 100)
 	c.trace.addEvent("crash node %d, keeping %d%% of unsynced data", m.index, unsyncedPercent)
 	c.network.Detach(m.index)
 	m.storage = c.copyStorage(m, unsyncedPercent)
 	crashed.fileSystem.maxSyncDelay.Store(0)
-	crashed.cancel()
-	c.exits.Go(crashed.Close)
 }
 
 // emptyDisks empties a node's disk directories, whether or not it is running.
@@ -348,7 +356,7 @@ func (c *cluster) describeDisks() (text string) {
 
 func (c *cluster) shutDown() {
 	c.trace.addEvent("shut down")
-	for _, m := range c.machines {
+	for _, m := range slices.Concat(c.proxies, c.machines) {
 		c.crash(m)
 	}
 	c.exits.Wait()

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/proxy"
 )
 
 // This file connects HTTP clients to the handlers of simulated processes. It calls them directly, without net/http's
@@ -32,6 +33,7 @@ type exchange struct {
 	closeConnection context.CancelFunc
 	server          *process
 	sendTime        time.Time
+	proxySilence    time.Duration
 	// hidesClose models a load balancer that keeps its connection to the server open. I10 then holds for a client
 	// that waits for presence.SilenceLimit.
 	hidesClose bool
@@ -49,17 +51,26 @@ type exchange struct {
 
 // RoundTrip implements http.RoundTripper.
 func (p *process) RoundTrip(request *http.Request) (*http.Response, error) {
+	return p.serveRequest(request, time.Now())
+}
+
+func (p *process) serveRequest(request *http.Request, sendTime time.Time) (*http.Response, error) {
 	if p.lifetime.Err() != nil {
 		return nil, errConnectionRefused
 	}
 	e := &exchange{server: p, header: http.Header{}, hasHeader: make(chan struct{}), chunks: make(chan []byte, socketBufferWrites)}
 	e.clientContext, e.closeConnection = context.WithCancel(request.Context())
 	deadline, _ := request.Context().Deadline()
-	e.sendTime, e.hidesClose = time.Now(), p.scenario.hidesCloses && time.Until(deadline) > presence.SilenceLimit
+	e.sendTime, e.hidesClose = sendTime, p.scenario.hidesCloses && time.Until(deadline) > presence.SilenceLimit
+	silenceMillis, _ := strconv.Atoi(request.Header.Get(presence.SilenceHeader)) // Only a proxy sends the header.
+	e.proxySilence = time.Duration(silenceMillis) * time.Millisecond
 	e.response = &http.Response{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, ContentLength: -1, Body: e, Request: request}
 	go e.serve(newServerRequest(request))
 	select {
 	case <-e.hasHeader:
+		if e.response.Header.Get(proxy.RouteHeader) == proxy.RouteBlocks {
+			p.proxiedPageCount.Add(1)
+		}
 		return e.response, nil
 	case <-e.clientContext.Done():
 		return nil, e.clientContext.Err()
@@ -88,7 +99,7 @@ func (e *exchange) serve(request *http.Request) {
 	ctx, cancel := context.WithCancel(e.server.lifetime)
 	defer cancel()
 	defer context.AfterFunc(e.clientContext, func() {
-		e.server.waitUntilResumed()
+		e.server.unpaused.waitUntilOpen(e.server.lifetime)
 		if !e.hidesClose {
 			time.AfterFunc(e.server.scenario.cancelDelay, cancel)
 		}
@@ -105,14 +116,14 @@ func (e *exchange) serve(request *http.Request) {
 		}
 		close(e.chunks)
 	}()
-	e.server.waitUntilResumed()
+	e.server.unpaused.waitUntilOpen(e.server.lifetime)
 	e.server.handler.ServeHTTP(e, request.WithContext(presence.NewContext(ctx, e)))
 }
 
 // Observe implements presence.Observer.
 func (e *exchange) Observe() presence.Status {
 	age := time.Since(e.sendTime)
-	return presence.Status{IsClosed: !e.hidesClose && e.clientContext.Err() != nil, Silence: age, Age: age}
+	return presence.Status{IsClosed: !e.hidesClose && e.clientContext.Err() != nil, Silence: e.proxySilence + age, Age: age}
 }
 
 func (e *exchange) Header() http.Header { return e.header }
@@ -121,7 +132,7 @@ func (e *exchange) WriteHeader(statusCode int) {
 	if e.response.StatusCode != 0 {
 		return
 	}
-	e.server.waitUntilResumed()
+	e.server.unpaused.waitUntilOpen(e.server.lifetime)
 	e.response.StatusCode, e.response.Header = statusCode, make(http.Header, len(e.header))
 	for name, values := range e.header {
 		e.response.Header[http.CanonicalHeaderKey(name)] = values

@@ -32,6 +32,7 @@ const (
 	putKey       lifecycleAction = "PUT"
 	deleteKey    lifecycleAction = "DELETE"
 	getKey       lifecycleAction = "GET"
+	listKey      lifecycleAction = "LIST"
 )
 
 type lifecycleOutcome string
@@ -52,7 +53,8 @@ type lifecycleStep struct {
 type lifecycleState struct {
 	exists bool
 	value  history.Value
-	// isProtected is set from an acknowledged PUT to the next DELETE. A failed PUT need not prevent the bucket's deletion.
+	// isProtected is set from an acknowledged PUT, or a GET of the object, to the next DELETE. A failed PUT need not
+	// prevent the bucket's deletion.
 	isProtected bool
 }
 
@@ -76,6 +78,7 @@ func applyLifecycleStep(state lifecycleState, step lifecycleStep) (bool, lifecyc
 	case step.action == deleteKey:
 		state = lifecycleState{exists: true}
 	default:
+		state.isProtected = state.isProtected || step.action == getKey && !step.value.IsAbsent()
 		return step.value == state.value, state
 	}
 	return true, state
@@ -124,6 +127,7 @@ func (c *client) sendLifecycleRequest() {
 	for range 2 {
 		if !c.lifecycle.isFull() {
 			c.sendLifecycleAction(pick(c.random, createBucket, createBucket, deleteBucket, deleteBucket, putKey, deleteKey, deleteKey, getKey))
+			c.pinToBusyGateway().sendLifecycleAction(listKey)
 		}
 	}
 }
@@ -144,7 +148,7 @@ func (c *client) sendLifecycleAction(action lifecycleAction) {
 	if err != nil {
 		step.outcome = outcomeIndeterminate
 	}
-	if err == nil || action != getKey && !errors.Is(err, errGatewayDown) {
+	if err == nil || action != getKey && action != listKey && !errors.Is(err, errGatewayDown) {
 		c.lifecycle.addStep(step, request)
 	}
 }
@@ -163,6 +167,13 @@ func (c *client) executeLifecycleStep(ctx context.Context, gateway *process, ste
 		err = gateway.s3.DeleteObject(ctx, volatileBucket, volatileKey)
 	case getKey:
 		step.value, err = c.readValue(ctx, gateway, volatileBucket, volatileKey)
+	case listKey:
+		err = gateway.s3.VisitPages(ctx, s3client.ListRequest{Bucket: volatileBucket}, func(page *s3client.ListPage) error {
+			for _, entry := range c.collectEntries(page) {
+				step.value = entry.Value
+			}
+			return nil
+		})
 	}
 	return err
 }

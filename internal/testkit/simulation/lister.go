@@ -62,7 +62,11 @@ func (c *client) listPage(gateway *machine, request *s3client.ListRequest, pass 
 	var page *s3client.ListPage
 	description := fmt.Sprintf("LIST v1=%t prefix=%q delimiter=%q after=%q page=%d", request.V1, request.Prefix, request.Delimiter, request.StartAfter, len(pass.Pages))
 	outcome, err := c.send(gateway, description, func(ctx context.Context, gateway *process) (err error) {
-		page, err = gateway.s3.ListObjects(ctx, *request)
+		if c.usesJobKey {
+			page, err = c.fetchPageWithJobKey(ctx, gateway, *request)
+		} else {
+			page, err = gateway.s3.ListObjects(ctx, *request)
+		}
 		return err
 	})
 	recorded := history.Page{Request: outcome}

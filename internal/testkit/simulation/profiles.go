@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,11 +19,12 @@ func listProfiles() (profiles []profile) {
 	add := func(weight int, name string, apply func(*scenario)) {
 		profiles = append(profiles, slices.Repeat([]profile{{name, apply}}, weight)...)
 	}
-	add(35, "mixed", func(*scenario) {})
+	add(28, "mixed", func(*scenario) {})
 	add(22, "data-loss", focusOnDataLoss)
-	add(15, "write-order", focusOnWriteOrder)
-	add(10, "passes", focusOnPasses)
-	add(10, "barriers", focusOnBarriers)
+	add(12, "write-order", focusOnWriteOrder)
+	add(8, "passes", focusOnPasses)
+	add(8, "barriers", focusOnBarriers)
+	add(14, "proxies", focusOnProxies)
 	add(7, "commands", focusOnCommands)
 	add(1, "large-index", focusOnLargeIndex)
 	return profiles
@@ -58,6 +60,15 @@ func focusOnBarriers(s *scenario) {
 	s.focusFaults("late-barriers", "late-barriers", "partial-commits")
 	s.focusRequests("write-and-poll", "write-and-poll", "write-and-poll", "list-directories")
 	s.settings.Listing.MemoryCacheBytes, s.settings.Listing.Rewalk = config.MiB, false
+}
+
+func focusOnProxies(s *scenario) {
+	random := rand.New(rand.NewPCG(s.seed, 3))
+	s.proxyCount, s.proxyMemoryBytes = 1+random.IntN(2), pick[int64](random, 0, 0, 4<<10, 16<<10)
+	s.focusFaults("late-barriers", "late-scans", "partial-commits", "clock-skew")
+	proxyFault := faultKind{"proxy-fault", (*injector).disturbProxy}
+	s.faults = append(s.faults, proxyFault, proxyFault, proxyFault, faultKind{"key-command", (*injector).startKeyChange})
+	s.focusRequests("write-and-list", "write-and-list", "write-and-poll", "write-and-poll", "list-directories", "bucket")
 }
 
 func focusOnCommands(s *scenario) {

@@ -13,6 +13,9 @@ import (
 	"shardwalk/internal/testkit/history"
 )
 
+// reportLifetime is how long a report of quorum is valid (I3).
+const reportLifetime = 2 * time.Second
+
 // runWorkload starts a cluster with an empty bucket in a bubble, calls script, and checks what the clients
 // have recorded. If the test has failed, it writes the trace to a temporary file.
 func runWorkload(t *testing.T, s *scenario, script func(*workload)) (report *history.Report) {
@@ -31,6 +34,9 @@ func runWorkload(t *testing.T, s *scenario, script func(*workload)) (report *his
 		gateway := w.cluster.machines[0].process.Load()
 		for _, name := range []string{mainBucket, copyBucket} {
 			w.cluster.requireNoError(gateway.s3.CreateBucket(t.Context(), name))
+		}
+		if w.cluster.addProxies(); s.proxyCount > 0 {
+			w.busyGateway = w.cluster.proxies[0]
 		}
 		script(w)
 	})
@@ -61,6 +67,7 @@ func runSeed(t *testing.T, seed uint64) (counts map[string]int) {
 		w.runFaultPhase(faults)
 		w.checkRecovery(faults)
 		w.checkTolerance(faults)
+		counts["pages-from-proxies"] = int(w.cluster.proxiedPageCount.Load())
 		counts["messages"] = w.cluster.network.CountMessages()
 	})
 	counts[s.getCodeName()]++
@@ -89,8 +96,9 @@ func (w *workload) runFaultPhase(faults *injector) {
 	ctx, stopClients := context.WithCancel(context.Background())
 	defer stopClients()
 	var clients sync.WaitGroup
+	endpoints := c.listEndpoints()
 	for id := range uint64(c.scenario.clientCount) {
-		clients.Go(func() { w.newClient(id, c.machines...).sendRequests(ctx) })
+		clients.Go(func() { w.newClient(id, endpoints...).sendRequests(ctx) })
 	}
 	faults.injectFaults()
 	stopClients()
@@ -167,6 +175,11 @@ func (w *workload) checkTolerance(faults *injector) {
 	survivor.listObjects(newListing(10))
 
 	gateway := c.machines[len(c.machines)-1]
+	if len(c.proxies) > 0 {
+		// A proxy has the clock of a node's report for as long as that is valid.
+		time.Sleep(reportLifetime)
+		gateway = c.proxies[0]
+	}
 	request := newListing(1)
 	pass := newPass(&request)
 	for range 2 {
@@ -175,8 +188,7 @@ func (w *workload) checkTolerance(faults *injector) {
 	for _, m := range candidates[:c.scenario.getNodeTolerance()+1] {
 		c.crash(m)
 	}
-	// A report of quorum is valid for 2 s (I3).
-	time.Sleep(2 * time.Second)
+	time.Sleep(reportLifetime)
 	if _, isListed := w.newClient(0, gateway).listPage(gateway, &request, &pass); isListed {
 		c.test.Error("G1: a page was served with more than P disks of a set down")
 	}

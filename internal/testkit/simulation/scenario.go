@@ -49,7 +49,10 @@ type scenario struct {
 	conditions    rpctest.Conditions
 	maxSyncDelay  time.Duration
 	// cancelDelay is the time that a server needs to read the close of a connection.
-	cancelDelay                  time.Duration
+	cancelDelay time.Duration
+	proxyCount  int
+	// proxyMemoryBytes is zero for the default.
+	proxyMemoryBytes             int64
 	hidesCloses, hasLargeObjects bool
 
 	// duration is the length of the phase with faults. The intervals are means.

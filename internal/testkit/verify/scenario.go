@@ -35,13 +35,15 @@ type Scenario struct {
 	run      func(*scenarioRun)
 	// gatewayCount is the number of nodes without disks that RunOnNewCluster adds.
 	gatewayCount int
+	// proxyCount is the number of proxies that receive a share of the load.
+	proxyCount int
 	// isExplicit excludes the scenario from "all".
 	isExplicit bool
 }
 
 // GetScenarios returns every scenario.
 func GetScenarios() []Scenario {
-	return slices.Concat(getNodeScenarios(), getDiskScenarios(), getListingScenarios(), getResourceScenarios())
+	return slices.Concat(getNodeScenarios(), getDiskScenarios(), getListingScenarios(), getProxyScenarios(), getResourceScenarios())
 }
 
 // SelectScenarios returns the named scenarios. The name "all" stands for every
@@ -82,15 +84,24 @@ func (s Scenario) Run(ctx context.Context, dataDirectory string, options Options
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, injector.Close()) }()
-	run := &scenarioRun{
-		Injector: injector, recording: newRecording(options, injector.Clients),
-		ctx: injector.GetContext(), allNodes: injector.GetNodesExcept(), parity: injector.Manifest.Parity,
+	run := &scenarioRun{Injector: injector, ctx: injector.GetContext(), allNodes: injector.GetNodesExcept(), parity: injector.Manifest.Parity}
+	clients := injector.Clients
+	if s.proxyCount > 0 {
+		if run.proxies, err = injector.NewProxies(s.proxyCount); err != nil {
+			return nil, err
+		}
+		clients, options.Load.CloseDelay = slices.Concat(clients, run.proxies.Clients), silenceLimit
 	}
+	run.recording = newRecording(options, clients)
 	run.Settings = getCommonSettings()
 	maps.Copy(run.Settings, s.settings)
 	run.Terminate(run.allNodes)
 	run.Start(run.allNodes)
 	run.WaitUntilReady(run.allNodes)
+	if run.proxies != nil {
+		run.proxies.Start(run.proxies.GetNodesExcept())
+		run.proxies.WaitUntilReady(run.proxies.GetNodesExcept())
+	}
 	run.Abort(run.startLoad(run.ctx))
 	run.expectHealthy()
 	if run.ctx.Err() == nil {
@@ -108,6 +119,8 @@ func (s Scenario) Run(ctx context.Context, dataDirectory string, options Options
 type scenarioRun struct {
 	*faults.Injector
 	*recording
+	// proxies is nil unless the scenario has some.
+	proxies             *faults.Proxies
 	ctx                 context.Context
 	allNodes            []int
 	parity              int

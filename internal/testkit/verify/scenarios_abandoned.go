@@ -34,6 +34,7 @@ func (r *scenarioRun) abandonWrites(gateway int, inject func()) (keys []string) 
 					break
 				}
 			}
+			r.sleep(r.options.Load.CloseDelay)
 			ctx, cancel := context.WithTimeout(r.ctx, faultDuration)
 			defer cancel()
 			_ = r.load.PutThrough(ctx, others[client%len(others)], key, 100) // The history has the outcome.

@@ -24,6 +24,10 @@ import (
 // timelineInterval is the length of the phases of a run without scenarios.
 const timelineInterval = 10 * time.Second
 
+// silenceLimit is the time after which an abandoned write cannot replace a newer one, even if its node never sees the
+// close of the connection (docs/guarantees.md). Only a direct loopback connection delivers the close at once.
+const silenceLimit = 500 * time.Millisecond
+
 // Options configures a run.
 type Options struct {
 	Load workload.Config
@@ -61,6 +65,7 @@ func RunLoad(ctx context.Context, clients []*s3client.Client, duration time.Dura
 	if err := options.Load.Validate(); err != nil {
 		return nil, err
 	}
+	options.Load.CloseDelay = silenceLimit
 	run := newRecording(options, clients)
 	run.skewedClocks = skewedClocks
 	if err := run.startLoad(ctx); err != nil {

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/history"
@@ -19,6 +20,8 @@ type Pass struct {
 	// keepsEndpoint sends each token to the endpoint that issued it, tokenIssuer.
 	keepsEndpoint bool
 	tokenIssuer   int
+	// clients replace those of the workload, unless it is nil.
+	clients []*s3client.Client
 }
 
 // NewPass returns a pass over the main bucket. It sends nothing.
@@ -32,6 +35,9 @@ func (w *Workload) NewPass(request s3client.ListRequest) *Pass {
 		Method: method, Bucket: w.bucket, Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.StartAfter,
 	}}
 }
+
+// SetClients makes the pass sign with clients, which have the workload's endpoints.
+func (p *Pass) SetClients(clients []*s3client.Client) { p.clients = clients }
 
 // GetToken returns the token that the next page will send.
 func (p *Pass) GetToken() string { return p.request.ContinuationToken }
@@ -63,6 +69,9 @@ func (p *Pass) FetchPageThrough(ctx context.Context, endpoint int) error {
 func (p *Pass) fetchPage(dispatch func(sendFunc) (history.Request, error)) error {
 	var response *s3client.ListPage
 	request, err := dispatch(func(ctx context.Context, client *s3client.Client) (err error) {
+		if p.clients != nil {
+			client = p.clients[slices.Index(p.workload.endpoints.clients, client)]
+		}
 		response, err = client.ListObjects(ctx, p.request)
 		return err
 	})

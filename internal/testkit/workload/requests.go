@@ -14,7 +14,7 @@ import (
 
 // recordOperation adds operation, with the outcome request and err, to the history.
 func (w *Workload) recordOperation(operation history.Operation, request history.Request, err error) {
-	operation.Request = request
+	operation.Request, operation.CloseDelay = request, w.config.CloseDelay
 	operation.Unsent = operation.Unsent || s3client.IsNotSent(err)
 	if operation.Bucket == w.raceBucket {
 		operation.MayFail = true

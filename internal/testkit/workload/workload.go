@@ -41,6 +41,8 @@ type Config struct {
 	// RetryTimeout limits the retries of Populate, ReadBack and DeleteBuckets
 	// after their last successful request.
 	RetryTimeout time.Duration
+	// CloseDelay is the history.Operation.CloseDelay of every write.
+	CloseDelay time.Duration
 }
 
 // GetDefaultConfig returns a load whose bucket spans several listing blocks.

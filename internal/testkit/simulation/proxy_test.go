@@ -1,0 +1,151 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"shardwalk/internal/store/accesskey"
+)
+
+var _ = registerMutations([]mutation{
+	{"a proxy ignores the stamp of a shared fetch", "TestBlockFetchedBeforeAPassDoesNotServeIt", []sourceEdit{
+		{"proxy/lister/view.go", "held.stamp >= epoch &&", ""},
+	}},
+	{"a proxy's lease never expires", "TestCutOffProxyRefusesARevokedKey", []sourceEdit{
+		{"proxy/lister/session.go", "current.expiryTime.Before(arrivalTime)", "false"},
+	}},
+	{"a proxy skips the barrier", "TestProxiedPollsReflectEachWrite", []sourceEdit{
+		{"proxy/lister/reader.go", "if r.grant.Epoch == 0 {", "if false {"},
+	}},
+})
+
+// proxyScript is a script with one proxy, which lister uses.
+type proxyScript struct {
+	*script
+	proxy  *machine
+	lister *client
+}
+
+// runProxyScript writes every key, and requires the proxy to have answered pages of body from its blocks.
+func runProxyScript(t *testing.T, body func(*proxyScript)) {
+	t.Helper()
+	settings := newQuietScenario(topology3Plus1)
+	settings.proxyCount, settings.cancelDelay, settings.hidesCloses = 1, time.Second, true
+	runScript(t, settings, func(s *script) {
+		driver := &proxyScript{s, s.proxies[0], s.newStrictClient(s.proxies[0])}
+		driver.overwriteKeys()
+		body(driver)
+		if s.proxiedPageCount.Load() == 0 {
+			s.test.Error("the proxy answered no page itself")
+		}
+	})
+}
+
+func (s *proxyScript) overwriteKeys() {
+	runConcurrently(s.keys, s.strict, func(c *client, key string) { c.putObject(key) })
+}
+
+// A block is on its way to the proxy while every key is overwritten, and a pass that a node began then moves to the proxy.
+func TestBlockFetchedBeforeAPassDoesNotServeIt(t *testing.T) {
+	runProxyScript(t, func(s *proxyScript) {
+		s.lister.listObjects(newListing(5))
+		startPass := func() (wait func() bool) {
+			lister, request := s.newStrictClient(s.proxy), newListing(1)
+			pass := newPass(&request)
+			for range 2 {
+				lister.listPage(s.machines[0], &request, &pass)
+			}
+			return startTask(func() bool {
+				_, isListed := lister.listPage(s.proxy, &request, &pass)
+				s.recorder.AddPass(pass)
+				return isListed
+			})
+		}
+		s.proxy.downlink.close()
+		waitForFirstPass := startPass()
+		s.overwriteKeys()
+		waitForSecondPass := startPass()
+		s.proxy.downlink.open()
+		waitForFirstPass()
+		waitForSecondPass()
+	})
+}
+
+func TestProxiedPollsReflectEachWrite(t *testing.T) {
+	runProxyScript(t, func(s *proxyScript) {
+		s.busyGateway = s.proxy
+		for range 2 * warmUpRequestCount {
+			s.strict.pollAfterWrite("c/x/only")
+		}
+	})
+}
+
+func TestCutOffProxyRefusesARevokedKey(t *testing.T) {
+	runProxyScript(t, func(s *proxyScript) {
+		request := newListing(1)
+		pass := newPass(&request)
+		s.lister.usesJobKey, s.tolerant.usesJobKey = true, true
+		for range 3 {
+			s.lister.listPage(s.proxy, &request, &pass)
+		}
+		s.proxy.uplink.close()
+		s.changeJobKey(s.machines[0].process.Load(), true)
+		time.Sleep(accesskey.MaxStaleness + time.Millisecond)
+		s.tolerant.listPage(s.proxy, &request, &pass)
+		s.recorder.AddPass(pass)
+	})
+}
+
+func TestTokenOutlivesRotationAndRestartOfItsProxy(t *testing.T) {
+	runProxyScript(t, func(s *proxyScript) {
+		request := newListing(3)
+		pass := newPass(&request)
+		s.lister.usesJobKey = true
+		for round := 0; !pass.Complete && !s.test.Failed(); round++ {
+			s.lister.listPage([]*machine{s.proxy, s.proxy, s.machines[round%4]}[round%3], &request, &pass)
+			s.changeJobKey(s.machines[0].process.Load(), false)
+			time.Sleep(accesskey.MaxStaleness)
+			s.crash(s.proxy)
+			s.start(s.proxy)
+			time.Sleep(time.Second)
+		}
+		s.recorder.AddPass(pass)
+	})
+}
+
+// The bucket is deleted and created again within the lease of a proxy that holds its blocks.
+func TestProxyListsTheNewIncarnationOfABucket(t *testing.T) {
+	runProxyScript(t, func(s *proxyScript) {
+		gateway := s.machines[0].process.Load().s3
+		for _, usesMarkers := range []bool{false, true, false, true} {
+			request := newListing(4)
+			request.V1 = usesMarkers
+			s.lister.listObjects(request)
+			s.lister.listObjects(request)
+			s.strict.deleteObjects(append([]string{scriptKey}, s.keys...)...)
+			s.requireNoError(gateway.DeleteBucket(s.test.Context(), mainBucket))
+			s.requireNoError(gateway.CreateBucket(s.test.Context(), mainBucket))
+			s.overwriteKeys()
+		}
+	})
+}
+
+// The second client is behind a load balancer that hides its close.
+func TestPausedProxyDoesNotForwardAnAbandonedWrite(t *testing.T) {
+	runProxyScript(t, func(s *proxyScript) {
+		s.lister.listObjects(newListing(5))
+		for _, timeout := range []time.Duration{100 * time.Millisecond, time.Second} {
+			abandoning := s.newClient(1, s.proxy)
+			abandoning.timeout = timeout
+			for _, write := range []func(string) bool{abandoning.putObject, abandoning.deleteObject} {
+				s.pause(s.proxy)
+				write(scriptKey)
+				time.Sleep(time.Second)
+				s.strict.putObject(scriptKey)
+				s.resume(s.proxy)
+				time.Sleep(time.Second)
+				s.strict.getObject(scriptKey)
+			}
+		}
+	})
+}
