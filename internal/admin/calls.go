@@ -2,11 +2,9 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/cluster/layout"
@@ -21,45 +19,29 @@ const (
 	callConcurrency = 256
 )
 
-// jsonMessage carries a value as JSON, so that nodes of different releases ignore each other's new fields.
-type jsonMessage[T any] struct{ Value T }
-
-func (m *jsonMessage[T]) MarshalMsg(buffer []byte) ([]byte, error) {
-	encoded, err := json.Marshal(m.Value)
-	return msgp.AppendBytes(buffer, encoded), err
-}
-
-func (m *jsonMessage[T]) UnmarshalMsg(data []byte) ([]byte, error) {
-	encoded, rest, err := msgp.ReadBytesZC(data)
-	if err != nil {
-		return data, err
-	}
-	return rest, json.Unmarshal(encoded, &m.Value)
-}
-
 type (
-	emptyMessage = jsonMessage[struct{}]
-	diskMessage  = jsonMessage[layout.DiskID]
+	emptyMessage = rpc.JSONMessage[struct{}]
+	diskMessage  = rpc.JSONMessage[layout.DiskID]
 )
 
 // reportRequest selects the optional parts of a nodeReport.
 type reportRequest struct{ IncludesIdleAccounts bool }
 
 var (
-	statusMethod  = rpc.Method[jsonMessage[reportRequest], jsonMessage[nodeReport]]{ID: 100, Timeout: samplingWindow + 2*time.Second}
+	statusMethod  = rpc.Method[rpc.JSONMessage[reportRequest], rpc.JSONMessage[nodeReport]]{ID: 100, Timeout: samplingWindow + 2*time.Second}
 	scrubMethod   = rpc.Method[diskMessage, emptyMessage]{ID: 101, Timeout: 10 * time.Second}
 	replaceMethod = rpc.Method[diskMessage, emptyMessage]{ID: 102, Timeout: time.Minute}
-	lastUseMethod = rpc.Method[emptyMessage, jsonMessage[map[string]time.Time]]{ID: 109, Timeout: 2 * time.Second}
+	lastUseMethod = rpc.Method[emptyMessage, rpc.JSONMessage[map[string]time.Time]]{ID: 109, Timeout: 2 * time.Second}
 )
 
 // Register makes the node answer the admin calls of other nodes.
 func (h *Handler) Register(mux *rpc.Mux) {
-	statusMethod.Handle(mux, func(ctx context.Context, request *jsonMessage[reportRequest]) (*jsonMessage[nodeReport], error) {
+	statusMethod.Handle(mux, func(ctx context.Context, request *rpc.JSONMessage[reportRequest]) (*rpc.JSONMessage[nodeReport], error) {
 		report, err := h.buildNodeReport(ctx, request.Value)
-		return &jsonMessage[nodeReport]{report}, err
+		return &rpc.JSONMessage[nodeReport]{Value: report}, err
 	})
-	lastUseMethod.Handle(mux, func(context.Context, *emptyMessage) (*jsonMessage[map[string]time.Time], error) {
-		return &jsonMessage[map[string]time.Time]{h.options.Usage.GetLastUses()}, nil
+	lastUseMethod.Handle(mux, func(context.Context, *emptyMessage) (*rpc.JSONMessage[map[string]time.Time], error) {
+		return &rpc.JSONMessage[map[string]time.Time]{Value: h.options.Usage.GetLastUses()}, nil
 	})
 	scrubMethod.Handle(mux, func(_ context.Context, request *diskMessage) (*emptyMessage, error) {
 		return new(emptyMessage), h.options.Heal.StartScrub(request.Value)
@@ -93,6 +75,7 @@ func (h *Handler) buildNodeReport(ctx context.Context, request reportRequest) (n
 		Disks:    h.options.Node.GetDiskStatuses(),
 		Listing:  buildListingReport(first, last, window.Seconds()),
 		Accounts: accounts,
+		Moves:    h.options.Moves.GetReport(),
 	}, nil
 }
 
@@ -111,11 +94,14 @@ func callEach(count int, call func(index int) error) []error {
 	return failures
 }
 
-// callAllNodes returns the replies and the errors by node index.
-func callAllNodes[Request, Reply any](ctx context.Context, h *Handler, method rpc.Method[jsonMessage[Request], jsonMessage[Reply]], request Request) ([]Reply, []error) {
-	replies := make([]Reply, len(h.options.Cluster.Nodes))
+// callAllNodes returns the replies and the errors by node index. It skips removed nodes.
+func callAllNodes[Request, Reply any](ctx context.Context, h *Handler, method rpc.Method[rpc.JSONMessage[Request], rpc.JSONMessage[Reply]], request Request) ([]Reply, []error) {
+	replies := make([]Reply, len(h.options.Cluster.ListNodes()))
 	return replies, callEach(len(replies), func(index int) error {
-		reply, err := method.Call(ctx, h.options.Transport, layout.NodeIndex(index), &jsonMessage[Request]{request})
+		if !isMember(h.options.Cluster, layout.NodeIndex(index)) {
+			return nil
+		}
+		reply, err := method.Call(ctx, h.options.Transport, layout.NodeIndex(index), &rpc.JSONMessage[Request]{Value: request})
 		if err == nil {
 			replies[index] = reply.Value
 		}

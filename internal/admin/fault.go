@@ -52,7 +52,7 @@ func (h *Handler) applyFault(query url.Values) error {
 	case len(query) == 1 && query.Has("partition"):
 		var nodes []layout.NodeIndex
 		for text := range strings.FieldsFuncSeq(query.Get("partition"), func(char rune) bool { return char == ',' }) {
-			index, err := parseIndex("an element of partition", text, len(h.options.Cluster.Nodes))
+			index, err := parseIndex("an element of partition", text, len(h.options.Cluster.ListNodes()))
 			if err != nil {
 				return err
 			}

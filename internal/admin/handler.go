@@ -29,6 +29,7 @@ import (
 	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/store/rebalance"
 )
 
 // The paths. No bucket name can start with "-", so they hide no S3 resource.
@@ -76,6 +77,7 @@ type Options struct {
 	Self      layout.NodeIndex
 	Node      Node
 	Heal      *heal.Service
+	Moves     *rebalance.Service
 	Buckets   *bucket.Store
 	Transport rpc.Transport
 	Verifier  *sigv4.Verifier
@@ -120,6 +122,7 @@ func NewHandler(options Options) *Handler {
 		options.Node.DropListingCache()
 		return struct{}{}, nil
 	})
+	h.addMoveRoutes()
 	h.addRoute("POST "+faultPath, h.injectFault, "disk", "slowdown", "clock-offset", "partition")
 	h.routes.HandleFunc("GET "+PagePath, h.servePage)
 	h.routes.Handle("GET "+profilePath, http.StripPrefix("/-", http.HandlerFunc(pprof.Index)))

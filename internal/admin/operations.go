@@ -67,7 +67,7 @@ func (h *Handler) selectDisks(query url.Values) ([]DiskResult, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errInvalid, err)
 		}
-		member := h.options.Cluster.Nodes[index]
+		member := h.options.Cluster.GetNode(index)
 		if nodeName = member.Name; query.Has("disk") {
 			if path = filepath.Clean(query.Get("disk")); !slices.Contains(member.Disks, path) {
 				return nil, fmt.Errorf("%w: node %s has no disk %q; its disks are %q", errInvalid, nodeName, path, member.Disks)
@@ -83,7 +83,7 @@ func (h *Handler) selectDisks(query url.Values) ([]DiskResult, error) {
 			}
 		}
 	}
-	if len(disks) == 0 || path != "" && len(disks) > 1 {
+	if len(disks) == 0 {
 		return nil, fmt.Errorf("%w: the selection matches %d disks of node %s", errInvalid, len(disks), nodeName)
 	}
 	return disks, nil
@@ -104,7 +104,7 @@ func (h *Handler) runOnDisks(query url.Values, run func(layout.DiskID) error) (a
 }
 
 func (h *Handler) callDiskOwner(ctx context.Context, method rpc.Method[diskMessage, emptyMessage], disk layout.DiskID) error {
-	_, err := method.Call(ctx, h.options.Transport, h.options.Cluster.Layout.GetNode(disk), &diskMessage{disk})
+	_, err := method.Call(ctx, h.options.Transport, h.options.Cluster.Layout.GetNode(disk), &diskMessage{Value: disk})
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/store/rebalance"
 )
 
 // StatusFormatVersion changes when a field of Status is removed or changes its meaning.
@@ -63,8 +64,10 @@ type Status struct {
 	// Capacity counts each file system once, however many disk directories it holds.
 	Capacity Capacity      `json:"capacity"`
 	Listing  ListingStatus `json:"listing"`
-	Sets     []SetStatus   `json:"sets"`
-	Nodes    []NodeStatus  `json:"nodes"`
+	// Move is absent until nodes have been added or removed.
+	Move  *rebalance.Progress `json:"move,omitempty"`
+	Sets  []SetStatus         `json:"sets"`
+	Nodes []NodeStatus        `json:"nodes"`
 	// Accounts has the traffic of the access keys that were used recently.
 	Accounts []AccountUsage `json:"accounts"`
 }
@@ -132,6 +135,7 @@ type nodeReport struct {
 	Node     NodeStatus
 	Disks    []DiskStatus
 	Listing  listingReport
+	Moves    *rebalance.Report
 	Accounts []AccountUsage
 }
 
@@ -159,44 +163,52 @@ func (d *DiskStatus) addDetails() {
 
 // buildStatus combines the reports, which are indexed by node. A node that failed has only Node.Error set.
 func buildStatus(cluster *config.Cluster, reports []nodeReport) *Status {
-	placement := cluster.Layout
+	placement := cluster.Layout.GetPlacement()
 	status := &Status{
-		FormatVersion: StatusFormatVersion, Health: HealthOK, SetSize: placement.SetSize(), Parity: placement.Parity(),
-		Sets: make([]SetStatus, placement.GetPlacement().SetCount()), Listing: summarizeListing(reports),
-	}
-	for index := range status.Sets {
-		status.Sets[index] = SetStatus{Index: layout.SetIndex(index), Disks: make([]DiskStatus, placement.SetSize())}
+		FormatVersion: StatusFormatVersion, Health: HealthOK, SetSize: cluster.Layout.SetSize(), Parity: cluster.Layout.Parity(),
+		Listing: summarizeListing(reports), Move: summarizeMoves(cluster, placement, reports),
 	}
 	type fileSystemID struct {
 		host, device string
 	}
 	fileSystems := map[fileSystemID]Capacity{}
 	for index, report := range reports {
-		nodeIndex, member := layout.NodeIndex(index), cluster.Nodes[index]
-		report.Node.Name, report.Node.Endpoint = member.Name, cluster.GetEndpoint(nodeIndex)
+		nodeIndex := layout.NodeIndex(index)
+		if !isMember(cluster, nodeIndex) {
+			continue
+		}
+		report.Node.Name, report.Node.Endpoint = cluster.GetNodeName(nodeIndex), cluster.GetEndpoint(nodeIndex)
 		status.Nodes = append(status.Nodes, report.Node)
 		if !report.Node.IsReady {
 			status.Health = HealthDegraded
 		}
-		for position, id := range placement.GetDisks(nodeIndex) {
-			disk := DiskStatus{State: DiskUnreachable, Path: member.Disks[position]}
-			if position < len(report.Disks) {
-				disk = report.Disks[position]
+	}
+	for _, set := range placement.Sets {
+		described := SetStatus{Index: set.ID}
+		for index, location := range set.Disks {
+			member := cluster.GetNode(location.Node)
+			disk := DiskStatus{Set: set.ID, Index: layout.DiskIndex(index), State: DiskUnreachable, Path: member.Disks[min(location.Index, len(member.Disks)-1)]}
+			if int(location.Node) < len(reports) {
+				reported := reports[location.Node].Disks
+				if position := slices.IndexFunc(reported, func(other DiskStatus) bool { return other.Set == disk.Set && other.Index == disk.Index }); position >= 0 {
+					disk = reported[position]
+				}
 			}
-			disk.Set, disk.Index, disk.Node = id.Set, id.Index, member.Name
-			status.Sets[id.Set].Disks[id.Index] = disk
-			if disk.TotalBytes > 0 {
+			disk.Node = member.Name
+			if described.Disks = append(described.Disks, disk); disk.TotalBytes > 0 {
 				fileSystems[fileSystemID{member.Host, disk.FileSystem}] = disk.Capacity
 			}
 		}
+		status.Sets = append(status.Sets, described)
 	}
+	slices.SortFunc(status.Sets, func(a, b SetStatus) int { return cmp.Compare(a.Index, b.Index) })
 	for _, capacity := range fileSystems {
 		status.Capacity.TotalBytes += capacity.TotalBytes
 		status.Capacity.FreeBytes += capacity.FreeBytes
 	}
 	for index := range status.Sets {
 		set := &status.Sets[index]
-		set.assessHealth(placement)
+		set.assessHealth(cluster.Layout)
 		if set.Health != HealthOK && status.Health != HealthUnavailable {
 			status.Health = set.Health
 		}

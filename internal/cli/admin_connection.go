@@ -29,17 +29,32 @@ type adminFlags struct {
 // adminAction returns a result for --json, and a function that prints it for people.
 type adminAction func(ctx context.Context, client *admin.Client, arguments []string) (result any, printText func(io.Writer) error, err error)
 
+func (f *adminFlags) registerAll(command *cobra.Command) {
+	f.register(command.Flags())
+	command.Flags().StringVar(&f.clusterPath, "cluster", "", "cluster file, which supplies endpoints and root credentials (default "+
+		clusterFileVariable+", "+systemClusterFile+" or that of ./"+devcluster.DefaultDataDir+")")
+	command.Flags().BoolVar(&f.isJSON, "json", false, "print JSON")
+	for _, name := range []string{"dev-dir", "endpoints", "profile"} {
+		command.MarkFlagsMutuallyExclusive("cluster", name)
+	}
+}
+
+// printResult prints result as JSON, or with printText.
+func (f *adminFlags) printResult(output io.Writer, result any, printText func(io.Writer) error) error {
+	if !f.isJSON {
+		return printText(output)
+	}
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(result)
+}
+
 // bindAdminAction gives command the connection flags, and makes it run action. An action may return both
 // a result and an error.
 func bindAdminAction(command *cobra.Command, action adminAction) *cobra.Command {
 	var flags adminFlags
-	flags.register(command.Flags())
-	command.Flags().StringVar(&flags.clusterPath, "cluster", "", "cluster file, which supplies endpoints and root credentials (default "+
-		clusterFileVariable+", "+systemClusterFile+" or that of ./"+devcluster.DefaultDataDir+")")
-	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
-	for _, name := range []string{"dev-dir", "endpoints", "profile"} {
-		command.MarkFlagsMutuallyExclusive("cluster", name)
-	}
+	flags.registerAll(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		client, err := flags.connectToAnyNode(command.Context())
 		if err != nil {
@@ -47,17 +62,10 @@ func bindAdminAction(command *cobra.Command, action adminAction) *cobra.Command 
 		}
 		defer client.S3.Close()
 		result, printText, err := action(command.Context(), client, arguments)
-		switch {
-		case printText == nil:
+		if printText == nil {
 			return err
-		case flags.isJSON:
-			encoder := json.NewEncoder(command.OutOrStdout())
-			encoder.SetIndent("", "  ")
-			encoder.SetEscapeHTML(false)
-			return errors.Join(encoder.Encode(result), err)
-		default:
-			return errors.Join(printText(command.OutOrStdout()), err)
 		}
+		return errors.Join(flags.printResult(command.OutOrStdout(), result, printText), err)
 	}
 	return command
 }
@@ -83,14 +91,17 @@ func (f *adminFlags) findClusterFile() string {
 	return ""
 }
 
-func (f *adminFlags) connectToAnyNode(ctx context.Context) (*admin.Client, error) {
-	var candidates []*s3client.Client
-	var err error
+// listCandidates returns a client for each endpoint, in the order of the cluster file if there is one.
+func (f *adminFlags) listCandidates(ctx context.Context) ([]*s3client.Client, error) {
 	if path := f.findClusterFile(); path != "" {
-		candidates, err = newRootClients(path)
-	} else {
-		candidates, _, err = f.connect(ctx)
+		return newRootClients(path)
 	}
+	candidates, _, err := f.connect(ctx)
+	return candidates, err
+}
+
+func (f *adminFlags) connectToAnyNode(ctx context.Context) (*admin.Client, error) {
+	candidates, err := f.listCandidates(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,7 @@ credentials. Once every node is ready, DIR/dev.json describes the cluster. Setti
 for this run only; DIR/cluster.toml holds permanent ones.`,
 		Args: cobra.NoArgs,
 	}
+	command.AddCommand(newDevAddCommand(), newDevRemoveCommand())
 	flags := command.Flags()
 	flags.StringVar(&options.DataDir, "data-dir", devcluster.DefaultDataDir, "directory for the disks, caches, logs and credentials")
 	flags.IntVar(&options.NodeCount, "nodes", 0, fmt.Sprintf("node processes, at most %d (default %d)", devcluster.MaxNodeCount, devcluster.DefaultNodeCount))
@@ -59,7 +60,7 @@ for this run only; DIR/cluster.toml holds permanent ones.`,
 			return err
 		}
 		printDevSummary(command.OutOrStdout(), cluster)
-		<-command.Context().Done()
+		cluster.FollowChanges(command.Context())
 		return cluster.Stop()
 	}
 	return command

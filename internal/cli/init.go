@@ -177,6 +177,13 @@ func formatExistingNode(ctx context.Context, output io.Writer, options *initOpti
 	if err != nil {
 		return err
 	}
+	if member := &cluster.Nodes[index]; member.IsAdded {
+		if err := node.CreateDirectories(member); err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "Created the %d disk directories of %s. Start its server, and then run \"shardwalk cluster add\".\n", len(member.Disks), member.Name)
+		return nil
+	}
 	if err := checkNoNodeRunning(ctx, cluster, index); err != nil {
 		return err
 	}

@@ -104,6 +104,7 @@ func printStatusSummary(table io.Writer, status *admin.Status) {
 	fmt.Fprintf(table, "Cluster:\t%s; %d x (%d data + %d parity) disks\n", status.Health, len(status.Sets), status.SetSize-status.Parity, status.Parity)
 	fmt.Fprintf(table, "Nodes:\t%d of %d ready; version %s\n", readyCount, len(status.Nodes), strings.Join(slices.Sorted(maps.Keys(versions)), ", "))
 	fmt.Fprintf(table, "Capacity:\t%s free of %s, raw\n", humanize.IBytes(capacity.FreeBytes), humanize.IBytes(capacity.TotalBytes))
+	printMoveProgress(table, status.Move)
 	fmt.Fprintf(table, "Listing:\t%.0f pages/s", listing.PagesPerSecond)
 	if listing.PageP99Seconds > 0 {
 		fmt.Fprintf(table, "; p50 %.1f ms, p99 %.1f ms", 1000*listing.PageP50Seconds, 1000*listing.PageP99Seconds)

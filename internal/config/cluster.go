@@ -44,7 +44,7 @@ type File struct {
 // Cluster is a validated cluster file. Its paths are absolute.
 type Cluster struct {
 	File
-	// Nodes is indexed by layout.NodeIndex.
+	// Nodes is indexed by layout.NodeIndex. ListNodes also has those that were added since the file was written.
 	Nodes  []Node
 	Layout *layout.Layout
 }
@@ -148,6 +148,9 @@ func (f *File) Resolve(directory string) (*Cluster, error) {
 	}
 	shape := layout.Shape{SetSize: f.SetSize, Parity: f.Parity, PlacementSeed: binary.BigEndian.Uint64(f.PlacementSeed[:])}
 	for _, node := range cluster.Nodes {
+		if node.IsAdded {
+			node.Disks = nil
+		}
 		shape.DiskCounts = append(shape.DiskCounts, len(node.Disks))
 	}
 	if cluster.Layout, err = layout.New(shape); err != nil {
@@ -155,7 +158,7 @@ func (f *File) Resolve(directory string) (*Cluster, error) {
 	}
 	if f.LayoutChecksum != "" && !strings.EqualFold(f.LayoutChecksum, cluster.computeLayoutChecksum()) {
 		return nil, &keyError{"layout_checksum", errors.New("cluster_id, placement_seed, set_size, parity or the number of storage nodes or disks " +
-			"differs from what \"shardwalk init\" wrote, so stored objects would not be found: restore those values, or create a new cluster")}
+			"differs from what \"shardwalk init\" wrote, so stored objects would not be found: restore those values; a new storage node needs added = true, and a removed one keeps its entry")}
 	}
 	return cluster, nil
 }
@@ -179,13 +182,14 @@ func resolvePath(directory, path string) string {
 
 // FindNode returns the node with the given name, ignoring letter case.
 func (c *Cluster) FindNode(name string) (layout.NodeIndex, error) {
-	for index, node := range c.Nodes {
-		if strings.EqualFold(node.Name, name) {
+	nodes := c.ListNodes()
+	for index, node := range nodes {
+		if name != "" && strings.EqualFold(node.Name, name) {
 			return layout.NodeIndex(index), nil
 		}
 	}
 	return 0, fmt.Errorf("the cluster file has no node named %q: its %d nodes run from %q to %q",
-		name, len(c.Nodes), c.Nodes[0].Name, c.Nodes[len(c.Nodes)-1].Name)
+		name, len(nodes), nodes[0].Name, nodes[len(nodes)-1].Name)
 }
 
 // GetEndpoint returns the URL of a node's S3 endpoint.
@@ -194,7 +198,7 @@ func (c *Cluster) GetEndpoint(index layout.NodeIndex) string {
 	if c.S3.UsesTLS() {
 		scheme = "https://"
 	}
-	node := c.Nodes[index]
+	node := c.GetNode(index)
 	return scheme + node.GetAddress(node.S3Port)
 }
 
@@ -207,15 +211,12 @@ func (f *File) Format() []byte {
 		fmt.Fprintf(&text, "\n# %s\n%s = %s\n", field.Help, field.Key, field.formatTOML())
 	}
 	text.WriteString("\n# The order of the storage nodes and of their disks is permanent. A range such as {01..48} expands\n" +
-		"# in host, name and disks. A node with disks = [] is a gateway; add those at the end.")
+		"# in host, name and disks. A node with disks = [] is a gateway. Add new nodes at the end, those with\n" +
+		"# disks with added = true, and keep the entries of removed ones.")
 	for _, entry := range f.NodeEntries {
-		text.WriteString("\n[[nodes]]\n")
-		for _, field := range entry.getFields() {
-			if value := field.formatTOML(); value != `""` {
-				fmt.Fprintf(&text, "%s = %s\n", field.Key, value)
-			}
-		}
+		text.WriteString(entry.Format())
 	}
+
 	defaults := GetDefaultSettings()
 	defaultFields, previousTable := defaults.GetFields(), ""
 	for index, field := range f.GetFields() {

@@ -84,7 +84,8 @@ func TestLoadAcceptsEditorVariants(t *testing.T) {
 		"formatted":        string((&File{expected.ClusterID, expected.PlacementSeed, 16, 4, "", SecretsFileName, expected.NodeEntries, expected.Settings}).Format()),
 	} {
 		actual, err := loadText(t, directory, text)
-		if err != nil || !reflect.DeepEqual(actual, expected) {
+		if err != nil || !reflect.DeepEqual(actual.File, expected.File) || !reflect.DeepEqual(actual.Nodes, expected.Nodes) ||
+			!reflect.DeepEqual(actual.Layout.GetPlacement().Table, expected.Layout.GetPlacement().Table) {
 			t.Errorf("%s: result differs from that of the plain file: error=%v", name, err)
 		}
 	}

@@ -27,8 +27,8 @@ type document struct {
 	lines map[string]int
 }
 
-// readDocument accepts any line ends, and UTF-8 or UTF-16 with a byte order mark.
-func readDocument(path string) (*document, error) {
+// readText accepts any line ends, and UTF-8 or UTF-16 with a byte order mark.
+func readText(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -42,7 +42,14 @@ func readDocument(path string) (*document, error) {
 	if len(content) > int(maxFileSize) {
 		return nil, fmt.Errorf("%s exceeds the size limit of %s", path, maxFileSize)
 	}
-	content = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)))
+	return []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content))), nil
+}
+
+func readDocument(path string) (*document, error) {
+	content, err := readText(path)
+	if err != nil {
+		return nil, err
+	}
 	parsed := &document{path: path, lines: map[string]int{}}
 	if err := toml.Unmarshal(content, &parsed.root); err != nil {
 		if syntaxErr, found := errors.AsType[*toml.DecodeError](err); found {

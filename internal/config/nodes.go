@@ -42,6 +42,9 @@ type Node struct {
 	CacheDir    string
 	// Disks is empty for a gateway-only node.
 	Disks []string
+	// IsAdded marks a storage node that is not one of those with which the cluster was created. It holds no data
+	// until "shardwalk cluster add" has entered it in the placement table.
+	IsAdded bool
 }
 
 // NewNodeEntry returns an entry with the default ports.
@@ -54,6 +57,7 @@ func (e *NodeEntry) getFields() []Field {
 		{Key: "host", target: &e.Host},
 		{Key: "name", target: &e.Name},
 		{Key: "disks", target: &e.Disks},
+		{Key: "added", target: &e.IsAdded},
 		{Key: "cache_dir", target: &e.CacheDir},
 		{Key: "listen_host", target: &e.ListenHost},
 		{Key: "s3_port", target: &e.S3Port},
@@ -88,10 +92,10 @@ func expandNodes(entries []NodeEntry, directory string) ([]Node, error) {
 		for nodeIndex := 0; invalid == nil && nodeIndex < len(expanded); nodeIndex++ {
 			invalid = claims.addNode(&expanded[nodeIndex])
 		}
-		if invalid == nil {
+		if invalid == nil && !entry.IsAdded {
 			diskCount := len(expanded[0].Disks)
 			if disksPerNode = cmp.Or(disksPerNode, diskCount); diskCount != 0 && diskCount != disksPerNode {
-				invalid = &keyError{"disks", fmt.Errorf("%d disks, but earlier nodes have %d: give all storage nodes the same disk count", diskCount, disksPerNode)}
+				invalid = &keyError{"disks", fmt.Errorf("%d disks, but earlier nodes have %d: give all storage nodes the same disk count, or write added = true for one that joins an existing cluster", diskCount, disksPerNode)}
 			}
 		}
 		if nodes = append(nodes, expanded...); invalid == nil && len(nodes) > maxExpansionCount {

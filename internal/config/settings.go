@@ -70,6 +70,7 @@ type MaintenanceSettings struct {
 	UploadLifetime        time.Duration
 	RebuildBytesPerSecond ByteSize
 	ScrubBytesPerSecond   ByteSize
+	MoveBytesPerSecond    ByteSize
 }
 
 // RuntimeSettings is the [runtime] table.
@@ -88,6 +89,7 @@ func GetDefaultSettings() Settings {
 		Maintenance: MaintenanceSettings{
 			PurgeInterval: time.Minute, ScrubInterval: 7 * 24 * time.Hour, OrphanInterval: time.Minute, RetireAfter: time.Hour,
 			UploadLifetime: 7 * 24 * time.Hour, RebuildBytesPerSecond: 256 * MiB, ScrubBytesPerSecond: 128 * MiB,
+			MoveBytesPerSecond: 128 * MiB,
 		},
 		Runtime: RuntimeSettings{MemoryLimitBytes: 1536 * MiB, LogLevel: "info"},
 	}
@@ -120,6 +122,7 @@ func (s *Settings) GetFields() []Field {
 		{"maintenance.upload_lifetime", "age at which an incomplete multipart upload is aborted; checked every 10 minutes", &s.Maintenance.UploadLifetime},
 		{"maintenance.rebuild_bytes_per_second", "limit on the object bytes that a node rebuilds", &s.Maintenance.RebuildBytesPerSecond},
 		{"maintenance.scrub_bytes_per_second", "limit on the disk bytes that a node scrubs", &s.Maintenance.ScrubBytesPerSecond},
+		{"maintenance.move_bytes_per_second", "limit on the disk bytes that a node copies or deletes when nodes are added or removed", &s.Maintenance.MoveBytesPerSecond},
 		{"runtime.max_procs", "GOMAXPROCS of a node; 0 uses every core", &s.Runtime.MaxProcs},
 		{"runtime.memory_limit_bytes", "soft memory limit of a node, caches included; 0 sets none", &s.Runtime.MemoryLimitBytes},
 		{"runtime.log_level", "debug, info, warn or error", &s.Runtime.LogLevel},

@@ -29,6 +29,9 @@ func (h *Host) registerExports(mux *rpc.Mux) {
 	handleExport(h, mux, diskapi.ExportOrphanMarks, func(r *diskapi.OrphanMarksRequest) diskapi.ExportHeader {
 		return diskapi.ExportHeader{Disk: r.Disk}
 	}, (*Disk).listOrphanMarks)
+	handleExport(h, mux, diskapi.ExportSegment, func(r *diskapi.ReadSegmentRequest) diskapi.ExportHeader {
+		return diskapi.ExportHeader{Disk: r.Disk}
+	}, (*Disk).readSegment)
 }
 
 // handleExport is handleBlocking for a disk that need not serve.

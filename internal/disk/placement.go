@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -173,4 +174,10 @@ func (h *Host) GetRootDisk(drive int) (*Disk, error) {
 		return nil, fmt.Errorf("%w: node %d has no drive %d", diskapi.ErrOffline, h.options.Node, drive)
 	}
 	return h.getDirectoryDisk(h.ids[drive])
+}
+
+// IsDriveUsable reports whether a drive's root directory is online, or only reopens because its disk was dropped.
+func (h *Host) IsDriveUsable(drive int) bool {
+	err := h.DescribeDrive(drive).Err
+	return err == nil || errors.Is(err, errDropped)
 }

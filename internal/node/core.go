@@ -26,6 +26,7 @@ import (
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/object"
+	"shardwalk/internal/store/rebalance"
 )
 
 // streamMemoryDivisor bounds the share of the memory limit that the stripes of uploads and downloads take.
@@ -36,8 +37,10 @@ type CoreOptions struct {
 	ClusterID [16]byte
 	Layout    *layout.Layout
 	Node      layout.NodeIndex
-	Settings  config.Settings
-	TokenKey  []byte
+	// Host names the machine, whose nodes may share file systems.
+	Host     string
+	Settings config.Settings
+	TokenKey []byte
 
 	FileSystem     vfs.FS
 	DiskPaths      []string
@@ -61,6 +64,7 @@ type Core struct {
 	Buckets *bucket.Store
 	Objects *object.Store
 	Heal    *heal.Service
+	Moves   *rebalance.Service
 	Cache   *listcache.Cache
 	Listing *listing.Service
 	Blocks  *blockserver.Server
@@ -106,6 +110,12 @@ func NewCore(options CoreOptions) (*Core, error) {
 		Logger:      options.Logger, Registerer: options.Registerer,
 	})
 	core.addHealing(&options)
+	core.Moves = rebalance.New(rebalance.Options{
+		ClusterID: options.ClusterID, Node: options.Node, Host: options.Host, Client: core.Client, Walker: core.Walker,
+		Disks: disks, Heal: core.Heal, Objects: core.Objects, FileSystem: options.FileSystem, CacheDirectory: options.CacheDirectory,
+		BytesPerSecond: int64(settings.Maintenance.MoveBytesPerSecond), Logger: options.Logger, Registerer: options.Registerer,
+	})
+	core.Moves.Register(options.Mux)
 	core.addListing(&options)
 	return core, nil
 }
@@ -145,6 +155,7 @@ func (c *Core) addListing(options *CoreOptions) {
 // Start begins the background work. The transport must be serving the Mux.
 func (c *Core) Start() {
 	c.tasks.Go(func() { c.Heal.Run(c.lifetime) })
+	c.tasks.Go(func() { c.Moves.Run(c.lifetime) })
 	c.tasks.Go(func() { c.runSetTasks(c.lifetime) })
 }
 

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -33,4 +35,12 @@ func FormatDisks(cluster *config.Cluster, nodes []layout.NodeIndex) error {
 		}
 	}
 	return group.Wait()
+}
+
+// CreateDirectories creates the missing disk directories of an added node. Its server fills them, so they need no formatting.
+func CreateDirectories(member *config.Node) (err error) {
+	for _, path := range member.Disks {
+		err = errors.Join(err, os.MkdirAll(path, 0o700))
+	}
+	return err
 }

@@ -92,19 +92,15 @@ func Run(ctx context.Context, options Options) error {
 func (s *server) getTime() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load())) }
 
 func (s *server) openEndpoint() (err error) {
-	addresses := make([]string, len(s.Cluster.Nodes))
-	for index, member := range s.Cluster.Nodes {
-		addresses[index] = member.GetAddress(member.RPCPort)
-	}
 	secret := s.Secrets.DeriveKey(config.PurposeRPC)
-	s.endpoint, err = rpc.NewEndpoint(rpc.Config{Node: s.Index, Addresses: addresses, Secret: secret[:], Logger: s.Logger, Registerer: s.registry})
+	s.endpoint, err = rpc.NewEndpoint(rpc.Config{Node: s.Index, Addresses: s.listAddresses(), Secret: secret[:], Logger: s.Logger, Registerer: s.registry})
 	return err
 }
 
 func (s *server) openCore(mux *rpc.Mux) (err error) {
 	member, tokenKey := s.Cluster.Nodes[s.Index], s.Secrets.DeriveKey(config.PurposeToken)
 	s.core, err = NewCore(CoreOptions{
-		ClusterID: s.Cluster.ClusterID, Layout: s.Cluster.Layout, Node: s.Index, Settings: s.Cluster.Settings, TokenKey: tokenKey[:],
+		ClusterID: s.Cluster.ClusterID, Layout: s.Cluster.Layout, Node: s.Index, Host: member.Host, Settings: s.Cluster.Settings, TokenKey: tokenKey[:],
 		FileSystem: vfs.Default, DiskPaths: member.Disks, CacheDirectory: member.CacheDir,
 		Transport: s.endpoint, GetBatchDelay: s.endpoint.GetBatchDelay, Mux: mux, Now: s.getTime, Logger: s.Logger, Registerer: s.registry,
 	})
@@ -123,7 +119,7 @@ func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsCo
 	s.registry.MustRegister(gateway.Usage)
 	s.core.tasks.Go(func() { gateway.Credentials.SaveLastUses(s.core.lifetime, gateway.Usage.GetLastUses) })
 	adminOptions := admin.Options{
-		Cluster: s.Cluster, Self: s.Index, Node: s, Heal: s.core.Heal, Buckets: s.core.Buckets, Transport: s.endpoint,
+		Cluster: s.Cluster, Self: s.Index, Node: s, Heal: s.core.Heal, Moves: s.core.Moves, Buckets: s.core.Buckets, Transport: s.endpoint,
 		Verifier: gateway.Verifier, Credentials: gateway.Credentials, Keys: gateway.Keys, Usage: gateway.Usage, Gatherer: s.registry, Logger: s.Logger,
 	}
 	if s.AllowFaultInjection {
@@ -135,6 +131,9 @@ func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsCo
 	s3Server.TLSConfig = tlsConfig
 	metricsServer := s.newMetricsServer()
 
+	if err := s.applyMembership(); err != nil {
+		return err
+	}
 	s.endpoint.Serve(bound.rpc, mux)
 	s.core.Start()
 	s.Logger.Info("node started", "version", version.Get(), "endpoint", s.Cluster.GetEndpoint(s.Index), "max_procs", runtime.GOMAXPROCS(0))
@@ -143,6 +142,7 @@ func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsCo
 	group.Go(func() error {
 		return httpserver.Serve(ctx, metricsServer, bound.metrics, maxMetricsConnections, s.Logger)
 	})
+	group.Go(func() error { return s.followMembership(ctx) })
 	return group.Wait()
 }
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +16,9 @@ func (s *server) CheckReady() error {
 	// A caller that has just emptied a directory must not take the old boot's state for the end of healing.
 	s.core.Disks.VerifyDirectories()
 	var reasons []string
+	if !s.core.Moves.IsTableKnown() {
+		reasons = append(reasons, "no other node has sent its placement table yet")
+	}
 	for _, status := range s.core.Heal.GetStatus() {
 		if status.Phase != heal.PhaseHealthy {
 			reasons = append(reasons, fmt.Sprintf("%v is %s", status.Disk, status.Phase))
@@ -30,14 +32,9 @@ func (s *server) CheckReady() error {
 
 // GetDiskStatuses implements admin.Node.
 func (s *server) GetDiskStatuses() []admin.DiskStatus {
-	directories := s.core.Disks.GetStatus()
 	var statuses []admin.DiskStatus
-	for position, healing := range s.core.Heal.GetStatus() {
-		// Directories of one node may have been swapped, and a refused one may name another's disk.
-		directory := directories[position]
-		if index := slices.IndexFunc(directories, func(status disk.Status) bool { return status.ID == healing.Disk && status.Err == nil }); index >= 0 {
-			directory = directories[index]
-		}
+	for _, healing := range s.core.Heal.GetStatus() {
+		directory := s.core.Disks.DescribeDisk(healing.Disk)
 		statuses = append(statuses, describeDisk(&directory, &healing))
 	}
 	return statuses

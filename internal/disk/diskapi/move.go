@@ -30,6 +30,8 @@ var (
 	ExportState = rpc.Method[ExportStateRequest, ExportStateReply]{ID: 123, Lane: rpc.LaneBulk, Timeout: callTimeout, IsUrgent: true}
 	// ExportOrphanMarks is ListOrphanMarks for a copy.
 	ExportOrphanMarks = rpc.Method[OrphanMarksRequest, OrphanMarksReply]{ID: 124, Lane: rpc.LaneBulk, Timeout: callTimeout, IsUrgent: true}
+	// ExportSegment is ReadSegment for a copy.
+	ExportSegment = rpc.Method[ReadSegmentRequest, ReadSegmentReply]{ID: 126, Lane: rpc.LaneBulk, Timeout: bulkTimeout}
 	// Release records on a sealed disk that a child has finished its copy, and may never copy from it again.
 	Release = rpc.Method[ReleaseRequest, EmptyReply]{ID: 125, Timeout: callTimeout, IsUrgent: true}
 )

@@ -9,16 +9,14 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/consensus"
 	"shardwalk/internal/replication/walk"
 )
 
-// The history of a bucket name is a sequence of slots, each decided once. The keys in record.SpaceBucket are:
+// The history of a bucket name is a consensus.Sequence. The keys in record.SpaceBucket are:
 //
 //	"d" name 0x00 ^slot          the decided value, newest first
 //	"p" name 0x00 slot ballot    a proposal, deleted once the slot is decided
-//
-// Decided values are never deleted. A scan is not a snapshot, so it could see an old value's tombstone on one
-// disk and miss the new value on the others, and report a live bucket as missing.
 const (
 	decisionTag = "d"
 	proposalTag = "p"
@@ -75,24 +73,25 @@ func newNamePrefix(tag, name string) record.Key {
 	return record.NewKey(record.SpaceBucket, 0, tag+name+"\x00")
 }
 
-func appendNumber(key record.Key, number uint64) record.Key {
-	return key + record.Key(binary.BigEndian.AppendUint64(nil, number))
-}
-
 func newDecisionKey(name string, number uint64) record.Key {
-	return appendNumber(newNamePrefix(decisionTag, name), ^number)
+	return consensus.NewDecisionKey(newNamePrefix(decisionTag, name), number)
 }
 
 func (s *Store) locateName(name string) layout.SetIndex { return s.client.Layout.LocateSet(0, name) }
 
-// readLatest returns the newest decided slot. A swap takes effect when its decision is written, so a reader
-// never looks at proposals.
+func (s *Store) getSequence(name string) consensus.Sequence {
+	return consensus.Sequence{
+		Client: s.client, Walker: s.walker, Set: s.locateName(name),
+		Decisions: newNamePrefix(decisionTag, name), Proposals: newNamePrefix(proposalTag, name),
+	}
+}
+
+// readLatest returns the newest decided slot.
 func (s *Store) readLatest(ctx context.Context, name string) (slot, error) {
 	if strings.Contains(name, "\x00") {
 		return slot{}, fmt.Errorf("%w: name %q contains a zero byte", ErrNotFound, name)
 	}
-	prefix := newNamePrefix(decisionTag, name)
-	result, err := s.walker.ScanShared(ctx, s.locateName(name), prefix, record.PrefixEnd(prefix), 1)
+	result, err := s.getSequence(name).ReadLatest(ctx)
 	if err != nil || len(result.Entries) == 0 {
 		return slot{bucket: Bucket{Name: name}, recoveryFence: result.BucketFence}, err
 	}

@@ -120,7 +120,7 @@ func New(options Options) *Service {
 	service := &Service{
 		options: options, metrics: newMetrics(options.Registerer), rebuildSlots: semaphore.NewWeighted(rebuildSlotCount),
 		register:        quorum.NewClient(options.Layout, options.Transport, options.Now),
-		rebuildThrottle: newThrottle(options.Settings.RebuildBytesPerSecond), scrubThrottle: newThrottle(options.Settings.ScrubBytesPerSecond),
+		rebuildThrottle: NewThrottle(options.Settings.RebuildBytesPerSecond), scrubThrottle: NewThrottle(options.Settings.ScrubBytesPerSecond),
 	}
 	service.supervisors.Store(new([]*diskSupervisor))
 	service.updateSupervisors(options.Layout.GetPlacement())

@@ -9,8 +9,8 @@ import (
 // Throttle waits until byteCount more bytes may be read.
 type Throttle = func(ctx context.Context, byteCount int) error
 
-// newThrottle returns a Throttle that admits bursts of a tenth of a second.
-func newThrottle(bytesPerSecond int64) Throttle {
+// NewThrottle returns a Throttle that admits bursts of a tenth of a second.
+func NewThrottle(bytesPerSecond int64) Throttle {
 	burst := int(max(bytesPerSecond/10, 1))
 	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), burst)
 	return func(ctx context.Context, byteCount int) error {

@@ -144,17 +144,30 @@ func (p *payload) verifyDisk(ctx context.Context, index layout.DiskIndex, thrott
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(p.add(index, copied), throttle(ctx, len(copied.Manifest)+len(copied.Shard))); err != nil {
+	if err := throttle(ctx, len(copied.Manifest)+len(copied.Shard)); err != nil {
+		return err
+	}
+	return p.store.VerifyCopy(disk, &p.stored, copied, func(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error) {
+		if err := throttle(ctx, request.Size); err != nil {
+			return nil, err
+		}
+		return diskapi.ReadSegment.Call(ctx, transport, node, request)
+	})
+}
+
+// VerifyCopy verifies every checksum of one disk's copy of the payload of stored. readSegment supplies its shard files.
+func (s *Store) VerifyCopy(disk layout.DiskID, stored *record.Record, copied *diskapi.Payload,
+	readSegment func(*diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error),
+) error {
+	p, index := s.newPayload(disk.Set, "", stored, true), disk.Index
+	if err := p.add(index, copied); err != nil {
 		return err
 	}
 	for _, stored := range p.getSegments() {
 		code := p.store.getCode(stored.segment)
 		for offset := int64(0); offset < stored.size; offset += int64(code.GetStripeSize()) {
 			stripe := code.FindStripe(stored.size, offset)
-			if err := throttle(ctx, stripe.GetStoredSize()); err != nil {
-				return err
-			}
-			reply, err := diskapi.ReadSegment.Call(ctx, transport, node, newBlockRequest(disk, stored.file, stripe))
+			reply, err := readSegment(newBlockRequest(disk, stored.file, stripe))
 			if err != nil {
 				return err
 			}

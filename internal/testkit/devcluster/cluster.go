@@ -3,7 +3,6 @@ package devcluster
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,9 +15,9 @@ import (
 	"sync"
 	"syscall"
 
+	"shardwalk/internal/admin"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
-	"shardwalk/internal/system/atomicfile"
 	"shardwalk/internal/system/pidfile"
 	"shardwalk/internal/testkit/ports"
 )
@@ -47,6 +46,8 @@ type Options struct {
 	// ReservesPorts replaces a zero BasePort with free ports that stay reserved until Stop, also while a node is
 	// down. NodeCount and GatewayCount must then be those of an existing DataDir.
 	ReservesPorts bool
+	// SpareNodeCount is the number of added nodes for which ReservesPorts also reserves ports.
+	SpareNodeCount int
 	// TLS serves S3 under the cluster's private authority. It may change between starts.
 	TLS *bool
 	// Settings become flags of the nodes' commands. They are not stored.
@@ -104,6 +105,12 @@ type Cluster struct {
 	reservation *ports.Reservation
 	processes   []*process
 	stopOnce    sync.Once
+
+	// clusterFileSize is the size at which the cluster file's nodes were last started.
+	clusterFileSize int64
+	// tableClient, if set, is connected to the node with index tableNode, modulo the number of nodes.
+	tableClient *admin.Client
+	tableNode   int
 }
 
 // Start formats or reopens the data directory, starts the nodes, waits until all are ready and writes the
@@ -134,7 +141,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.options.ReservesPorts && c.options.BasePort == 0 {
-		if c.reservation, err = ports.Reserve(PortsPerNode * (cmp.Or(c.options.NodeCount, DefaultNodeCount) + c.options.GatewayCount)); err != nil {
+		if c.reservation, err = ports.Reserve(PortsPerNode * (cmp.Or(c.options.NodeCount, DefaultNodeCount) + c.options.GatewayCount + c.options.SpareNodeCount)); err != nil {
 			return err
 		}
 		c.options.BasePort = c.reservation.FirstPort
@@ -166,11 +173,8 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err
 	}
-	content, err := json.MarshalIndent(c.Manifest, "", "  ")
-	if err != nil {
-		return err
-	}
-	return atomicfile.Replace(c.ManifestPath, append(content, '\n'), config.SecretsFileMode)
+	defer c.closeTableClient()
+	return errors.Join(c.fetchTable(ctx), c.writeManifest())
 }
 
 func (c *Cluster) buildManifest(configuration *config.Cluster) (*Manifest, error) {
@@ -202,8 +206,8 @@ func (c *Cluster) buildManifest(configuration *config.Cluster) (*Manifest, error
 				"--allow-fault-injection",
 			}, overrides.FormatFlags()...),
 		}
-		for diskIndex, id := range configuration.Layout.GetDisks(layout.NodeIndex(index)) {
-			described.Disks = append(described.Disks, Disk{Path: member.Disks[diskIndex], Set: int(id.Set)})
+		for _, path := range member.Disks {
+			described.Disks = append(described.Disks, Disk{Path: path})
 		}
 		manifest.Nodes = append(manifest.Nodes, described)
 	}
@@ -250,6 +254,7 @@ func (c *Cluster) Stop() (err error) {
 }
 
 func (c *Cluster) stopProcesses() {
+	c.closeTableClient()
 	var group sync.WaitGroup
 	for index, started := range c.processes {
 		if started != nil {

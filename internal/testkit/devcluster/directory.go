@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"shardwalk/internal/cluster/layout"
@@ -106,7 +107,11 @@ func GetDefaultSettings() config.Settings {
 func checkShape(cluster *config.Cluster, options *Options) error {
 	disksPerNode := max(len(cluster.Nodes[0].Disks), 1)
 	nodeCount := cluster.Layout.GetPlacement().SetCount() * cluster.SetSize / disksPerNode
-	gatewayCount := len(cluster.Nodes) - nodeCount
+	addedCount := len(slices.DeleteFunc(slices.Clone(cluster.Nodes), func(member config.Node) bool { return !member.IsAdded }))
+	gatewayCount := len(cluster.Nodes) - nodeCount - addedCount
+	if options.NodeCount == nodeCount+addedCount {
+		nodeCount += addedCount
+	}
 	for _, flag := range []struct {
 		name              string
 		requested, stored int
@@ -130,12 +135,17 @@ func checkShape(cluster *config.Cluster, options *Options) error {
 	return nil
 }
 
-// applyNetworkOptions gives the nodes consecutive S3 ports, then RPC ports, then metrics ports.
+// applyNetworkOptions gives the nodes consecutive S3 ports, then RPC ports, then metrics ports. Each
+// added node takes the next three ports.
 func applyNetworkOptions(file *config.File, options *Options) {
 	if options.BasePort != 0 {
-		nodeCount := len(file.NodeEntries)
+		nodeCount := len(slices.DeleteFunc(slices.Clone(file.NodeEntries), func(entry config.NodeEntry) bool { return entry.IsAdded }))
 		for index := range file.NodeEntries {
 			entry := &file.NodeEntries[index]
+			if entry.IsAdded {
+				assignPorts(entry, options.BasePort+PortsPerNode*index)
+				continue
+			}
 			entry.S3Port = options.BasePort + index
 			entry.RPCPort = entry.S3Port + nodeCount
 			entry.MetricsPort = entry.RPCPort + nodeCount

@@ -11,7 +11,8 @@ import (
 // ManifestFileName is the manifest's name in the data directory.
 const ManifestFileName = "dev.json"
 
-// Manifest describes a running local cluster. It is written atomically once every node is ready.
+// Manifest describes a running local cluster. It is written atomically once every node is ready, and again
+// when nodes are added or sets move.
 type Manifest struct {
 	AccessKey string `json:"access_key"`
 	SecretKey string `json:"secret_key"`
@@ -19,7 +20,9 @@ type Manifest struct {
 	Parity    int    `json:"parity"`
 	// CACertificate is the path of the PEM certificate that clients must trust. It is empty without TLS.
 	CACertificate string `json:"ca_certificate,omitempty"`
-	Nodes         []Node `json:"nodes"`
+	// TableVersion is that of the placement table that the disks' sets follow. Release 0.1.0 omits it.
+	TableVersion *uint64 `json:"table_version"`
+	Nodes        []Node  `json:"nodes"`
 }
 
 // Node describes one node process. Its index in Manifest.Nodes is its layout.NodeIndex.
@@ -33,12 +36,16 @@ type Node struct {
 	Command  []string `json:"command"`
 	CacheDir string   `json:"cache_dir"`
 	Disks    []Disk   `json:"disks"`
+	// IsRemoved marks a node whose data has moved to others.
+	IsRemoved bool `json:"removed,omitempty"`
 }
 
 // Disk describes one disk directory.
 type Disk struct {
 	Path string `json:"path"`
-	Set  int    `json:"set"`
+	// Set is the directory's set, or -1 if it has none. Once directories hold several sets, it is the lowest id among
+	// all directories that sets connect, so the cluster survives the loss of Parity directories of each value.
+	Set int `json:"set"`
 }
 
 // ReadManifest reads the manifest file at path.

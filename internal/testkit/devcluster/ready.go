@@ -31,7 +31,10 @@ func (m *Manifest) NewHTTPClient() (*http.Client, error) {
 
 // WaitUntilReady returns once every node has reported ready. It fails if a process that this Cluster
 // started has exited.
-func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+func (c *Cluster) WaitUntilReady(ctx context.Context) error { return c.waitForNodes(ctx, 0) }
+
+// waitForNodes is WaitUntilReady for the nodes from firstIndex on.
+func (c *Cluster) waitForNodes(ctx context.Context, firstIndex int) error {
 	client, err := c.Manifest.NewHTTPClient()
 	if err != nil {
 		return err
@@ -39,7 +42,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	client.Timeout = readyRequestTimeout
 	defer client.CloseIdleConnections()
 	lastProgress := time.Now()
-	for readyCount := 0; readyCount < len(c.processes); {
+	for readyCount := firstIndex; readyCount < len(c.processes); {
 		member := c.Manifest.Nodes[readyCount]
 		reason := CheckReady(ctx, client, member.Endpoint)
 		if reason == nil {
@@ -47,7 +50,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 			continue
 		}
 		for index, started := range c.processes {
-			if started.hasExited() {
+			if index >= firstIndex && started.hasExited() {
 				return fmt.Errorf("node %s ended with %s", c.Manifest.Nodes[index].Name, started.describeExit())
 			}
 		}

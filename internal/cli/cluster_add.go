@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"shardwalk/internal/admin"
+	"shardwalk/internal/config"
+	"shardwalk/internal/s3/s3client"
+)
+
+func newClusterAddCommand() *cobra.Command {
+	var flags changeFlags
+	var hosts, disks []string
+	var cacheDir string
+	command := &cobra.Command{
+		Use:   "add [NAME,...]",
+		Short: "Spread the data over new machines",
+		Long: `Add machines to a running cluster, in three steps:
+
+  1. Run this command with --hosts and --disks. It only appends the machines to the cluster file.
+  2. Copy that file and the secrets file to them. On each, run "shardwalk init --format" and
+     start the server.
+  3. Run this command without those flags. It prints a plan, and starts it.
+
+Without names, the last step adds every node of the file that has never been added. The other
+nodes need neither the new file nor a restart.`,
+		Example: `  shardwalk cluster add --hosts 'store{49..64}' --disks '/mnt/disk{1..12}/shardwalk'
+  shardwalk cluster add`,
+	}
+	flags.registerAll(command)
+	command.Flags().StringSliceVar(&hosts, "hosts", nil, "new machines, with ranges such as 'store{49..64}'")
+	command.Flags().StringSliceVar(&disks, "disks", nil, "disk directories of each new machine, with ranges")
+	command.Flags().StringVar(&cacheDir, "cache-dir", "", "directory of each new machine's listing cache (default that of the first node)")
+	command.MarkFlagsRequiredTogether("hosts", "disks")
+	command.MarkFlagsMutuallyExclusive("hosts", "dry-run")
+	command.MarkFlagsMutuallyExclusive("hosts", "json")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		names, err := parseNodeNames(arguments)
+		path := flags.findClusterFile()
+		switch {
+		case err != nil:
+			return err
+		case path == "":
+			return errors.New("the new nodes are described in the cluster file: pass --cluster FILE")
+		case len(hosts) == 0 && cacheDir == "":
+			return flags.addNodes(command, names)
+		case len(hosts) == 0 || len(names) > 0:
+			return errors.New("pass either --hosts and --disks, with an optional --cache-dir, or node names")
+		}
+		if err := appendHosts(path, hosts, disks, cacheDir); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Added the machines to %s. Copy it and the secrets file to them, run \"shardwalk init --format\" and start the server on each, and then run: shardwalk cluster add --cluster %s\n", path, quoteShellWord(path))
+		return nil
+	}
+	return command
+}
+
+// appendHosts adds entries with the ports of the first node.
+func appendHosts(path string, hosts, disks []string, cacheDir string) error {
+	file, _, err := config.LoadWithFile(path)
+	if err != nil {
+		return err
+	}
+	var entries []config.NodeEntry
+	for _, host := range hosts {
+		first := file.NodeEntries[0]
+		entries = append(entries, config.NodeEntry{
+			Host: host, Disks: disks, CacheDir: cmp.Or(cacheDir, first.CacheDir), IsAdded: true,
+			S3Port: first.S3Port, RPCPort: first.RPCPort, MetricsPort: first.MetricsPort,
+		})
+	}
+	return config.AppendNodeEntries(path, entries)
+}
+
+// addNodes sends the change to one of the added nodes, since only those are sure to have their entries.
+func (f *changeFlags) addNodes(command *cobra.Command, names []string) error {
+	ctx, path := command.Context(), f.findClusterFile()
+	cluster, err := config.Load(path)
+	if err != nil {
+		return err
+	}
+	candidates, err := f.listCandidates(ctx)
+	if err != nil {
+		return err
+	}
+	if len(names) == 0 {
+		if names, err = listNewNodes(ctx, cluster, candidates); err != nil {
+			return err
+		} else if len(names) == 0 {
+			return fmt.Errorf("%s has no new node: pass --hosts and --disks first, or name a removed node to add it again", path)
+		}
+	}
+	var added []*s3client.Client
+	for _, name := range slices.Backward(names) {
+		index, err := cluster.FindNode(name)
+		if err != nil {
+			return err
+		}
+		added = append(added, candidates[index])
+	}
+	client, err := admin.Connect(ctx, added)
+	if err != nil {
+		return fmt.Errorf("start the new nodes with this cluster file first: %w", err)
+	}
+	return f.runChange(command, client, admin.Change{Added: names})
+}
+
+// listNewNodes returns the names of the storage nodes of the cluster file that the placement table lacks.
+func listNewNodes(ctx context.Context, cluster *config.Cluster, candidates []*s3client.Client) ([]string, error) {
+	// A new node that has just started may not have the table yet, but the progress request makes it fetch that.
+	client, err := admin.Connect(ctx, candidates)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := client.GetMoveProgress(ctx); err != nil {
+		return nil, err
+	}
+	table, err := client.GetTable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for index, node := range cluster.Nodes {
+		if len(node.Disks) > 0 && (index >= len(table.Nodes) || len(table.Nodes[index].Drives) == 0) {
+			names = append(names, node.Name)
+		}
+	}
+	return names, nil
+}

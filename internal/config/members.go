@@ -1,0 +1,98 @@
+package config
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/system/atomicfile"
+)
+
+// This file joins the cluster file with the placement table, which describes the nodes that were added since.
+
+// GetNode returns a node as the cluster file describes it, or else as the placement table does. Its Name is
+// empty if neither does, which is the case for a gateway that only a later cluster file has.
+func (c *Cluster) GetNode(index layout.NodeIndex) Node {
+	var listed Node
+	if int(index) < len(c.Nodes) {
+		listed = c.Nodes[index]
+	}
+	members := c.Layout.GetPlacement().Nodes
+	if int(index) >= len(members) || members[index].Name == "" || strings.EqualFold(members[index].Name, listed.Name) {
+		return listed
+	}
+	member := members[index]
+	return Node{Name: member.Name, Host: member.Host, S3Port: member.S3Port, RPCPort: member.RPCPort, Disks: member.Drives, IsAdded: true}
+}
+
+// GetNodeName returns the name of GetNode.
+func (c *Cluster) GetNodeName(index layout.NodeIndex) string { return c.GetNode(index).Name }
+
+// ListNodes returns GetNode of every node, by index.
+func (c *Cluster) ListNodes() []Node {
+	nodes := make([]Node, max(len(c.Nodes), c.Layout.NodeCount()))
+	for index := range nodes {
+		nodes[index] = c.GetNode(layout.NodeIndex(index))
+	}
+	return nodes
+}
+
+// GetMember returns the node's description for the placement table.
+func (n *Node) GetMember() layout.Member {
+	return layout.Member{Name: n.Name, Host: n.Host, S3Port: n.S3Port, RPCPort: n.RPCPort, Drives: n.Disks}
+}
+
+// CheckMembership fails if the placement table has another node at index than the cluster file does.
+func (c *Cluster) CheckMembership(index layout.NodeIndex) error {
+	listed, members := c.Nodes[index], c.Layout.GetPlacement().Nodes
+	for position, member := range members {
+		isSameName := strings.EqualFold(member.Name, listed.Name)
+		switch {
+		case member.Name != "" && isSameName != (position == int(index)):
+			return fmt.Errorf("%s is node %d in the cluster file, but the cluster added %s as node %d: restore the order of the [[nodes]] entries, and keep those of removed nodes",
+				listed.Name, index, member.Name, position)
+		case isSameName && len(member.Drives) != len(listed.Disks):
+			return fmt.Errorf("%s has %d disks in the cluster file, but was added with %d: restore its entry", listed.Name, len(listed.Disks), len(member.Drives))
+		}
+	}
+	return nil
+}
+
+// Format returns the entry as a [[nodes]] table.
+func (e *NodeEntry) Format() string {
+	var text strings.Builder
+	text.WriteString("\n[[nodes]]\n")
+	for _, field := range e.getFields() {
+		if value := field.formatTOML(); value != `""` && value != "false" {
+			fmt.Fprintf(&text, "%s = %s\n", field.Key, value)
+		}
+	}
+	return text.String()
+}
+
+// AppendNodeEntries adds entries at the end of the cluster file at path, and keeps the rest of its text. It
+// changes nothing unless the result is valid.
+func AppendNodeEntries(path string, entries []NodeEntry) error {
+	file, _, err := LoadWithFile(path)
+	if err != nil {
+		return err
+	}
+	file.NodeEntries = append(file.NodeEntries, entries...)
+	if _, err := file.Resolve(filepath.Dir(path)); err != nil {
+		return err
+	}
+	content, err := readText(path)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		content = append(content, entry.Format()...)
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Replace(path, content, info.Mode().Perm())
+}

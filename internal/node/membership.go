@@ -1,0 +1,38 @@
+package node
+
+import "context"
+
+// listAddresses returns the RPC address of every node that the cluster file or the placement table has.
+func (s *server) listAddresses() []string {
+	var addresses []string
+	for _, member := range s.Cluster.ListNodes() {
+		address := ""
+		if member.Name != "" {
+			address = member.GetAddress(member.RPCPort)
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses
+}
+
+// applyMembership lets the node call the nodes of the current placement table. It fails if the table
+// contradicts the node's own entry, since the node would then act under the index of another.
+func (s *server) applyMembership() error {
+	s.endpoint.SetAddresses(s.listAddresses())
+	return s.Cluster.CheckMembership(s.Index)
+}
+
+// followMembership runs applyMembership for each new table, until ctx ends.
+func (s *server) followMembership(ctx context.Context) error {
+	for {
+		placement := s.Cluster.Layout.GetPlacement()
+		if err := s.applyMembership(); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-placement.Superseded():
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package rebalance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk"
+	"shardwalk/internal/disk/diskapi"
+)
+
+// followInterval is the time between two passes of a copy that is current.
+const followInterval = 500 * time.Millisecond
+
+var (
+	errParentBlank = errors.New("its source is blank and has yet to catch up")
+	errNotSealed   = errors.New("its source is not sealed yet")
+)
+
+// copier makes one disk of a child from the parent's disk of the same index, and lets it serve after the switch.
+type copier struct {
+	*Service
+	parent, child *layout.Set
+	id            layout.DiskID
+	// flushes has the requests for a pass that announces the switch. Each channel is closed after that pass.
+	flushes chan chan struct{}
+
+	// The fields below belong to the goroutine of runCopier.
+	isSwitchSpread bool
+	// markedDisk is the boot that has the orphan marks with markDigest.
+	markedDisk *disk.Disk
+	markDigest uint64
+
+	statusMutex sync.Mutex // guards status
+	status      CopyReport
+}
+
+func (s *Service) runCopier(ctx context.Context, parent, child *layout.Set, index layout.DiskIndex) {
+	c := &copier{Service: s, parent: parent, child: child, id: layout.DiskID{Set: child.ID, Index: index}, flushes: make(chan chan struct{})}
+	c.status.Disk = c.id
+	s.mutex.Lock()
+	s.copiers[c.id] = c
+	s.mutex.Unlock()
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.copiers, c.id)
+	}()
+	var flushed chan struct{}
+	var previous *layout.Placement
+	for failingSince := time.Now(); ctx.Err() == nil; {
+		placement := s.layout.GetPlacement()
+		status, err := c.advance(ctx, placement, flushed != nil)
+		if err == nil || placement != previous {
+			previous, failingSince = placement, time.Now()
+		}
+		delay := followInterval
+		if err != nil {
+			status.Error, delay = err.Error(), computeRetryDelay(failingSince)
+		} else if !status.IsCurrent && !placement.IsPaused && !placement.IsServing(child.ID) {
+			delay = minRetryDelay
+		}
+		c.statusMutex.Lock()
+		c.status = status
+		c.statusMutex.Unlock()
+		if flushed != nil {
+			close(flushed)
+			flushed = nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-placement.Superseded():
+		case flushed = <-c.flushes:
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (c *copier) getStatus() CopyReport {
+	c.statusMutex.Lock()
+	defer c.statusMutex.Unlock()
+	return c.status
+}
+
+// flush returns after a pass that began after the call, so that little is left to copy after the seal.
+func (c *copier) flush(ctx context.Context) error {
+	flushed := make(chan struct{})
+	select {
+	case c.flushes <- flushed:
+	case <-ctx.Done():
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// advance takes the next step that placement allows.
+func (c *copier) advance(ctx context.Context, placement *layout.Placement, announcesSwitch bool) (status CopyReport, err error) {
+	status.Disk = c.id
+	d, err := c.options.Disks.OpenStoredDisk(c.id)
+	if err != nil {
+		return status, err
+	}
+	pass := &copyPass{
+		copier: c, target: disk.NewCopy(d), targetDisk: d, source: c.parent.Disks[c.id.Index].Node,
+		header: diskapi.ExportHeader{Disk: layout.DiskID{Set: c.parent.ID, Index: c.id.Index}, Child: c.child.ID, Hashes: c.child.Range},
+	}
+	switch {
+	case placement.IsServing(c.child.ID):
+		err = pass.handOff(ctx)
+	case !placement.IsPaused:
+		status.IsCurrent, err = pass.follow(ctx, announcesSwitch)
+	}
+	status.RecordCount = d.GetHandoffStatus().RecordCount
+	return status, err
+}
+
+// follow runs one pass before the switch, and reports whether the copy is current.
+func (p *copyPass) follow(ctx context.Context, announcesSwitch bool) (isCurrent bool, err error) {
+	state, err := p.fetchState(ctx, announcesSwitch)
+	if err != nil {
+		return false, err
+	} else if !state.IsUsable {
+		return false, errParentBlank
+	}
+	p.isThrottled = true
+	if isCurrent, err = p.copyContent(ctx, state); isCurrent && announcesSwitch {
+		// The first announcement may have expired while the pass copied large files.
+		_, err = p.fetchState(ctx, true)
+	}
+	return isCurrent && err == nil, err
+}
+
+// handOff finishes the copy after the switch, and lets the disk serve.
+//
+// The release comes before the service. A child that is emptied later therefore finds its parent's disk unusable
+// and starts blank, instead of passing for complete without the writes that it has acknowledged since. The release
+// is repeated while the handoff lasts, because a parent's disk that is restored from an old copy waits for it again.
+func (p *copyPass) handOff(ctx context.Context) error {
+	if status := p.targetDisk.GetHandoffStatus(); status.Set == 0 && !status.IsCopied {
+		if err := p.finishCopy(ctx); err != nil {
+			return err
+		}
+	}
+	p.header.BootID = 0
+	if _, err := diskapi.Release.Call(ctx, p.transport, p.source, &diskapi.ReleaseRequest{Header: p.header}); err != nil {
+		return fmt.Errorf("release its source: %w", err)
+	}
+	return p.targetDisk.StartServing(ctx, p.child)
+}
+
+// finishCopy copies the rest from the sealed parent. If that is unusable, the copy stays incomplete.
+func (p *copyPass) finishCopy(ctx context.Context) error {
+	if !p.isSwitchSpread {
+		if err := p.spreadSwitch(ctx, p.parent); err != nil {
+			return err
+		}
+		p.isSwitchSpread = true
+	}
+	// The state is fetched again after the last pass, to confirm that no child had taken over the directory meanwhile.
+	for isCurrent := false; ; {
+		state, err := p.fetchState(ctx, false)
+		switch {
+		case err != nil || !state.IsUsable:
+			return err
+		case !state.IsSealed:
+			return errNotSealed
+		case isCurrent:
+			return p.target.Finish(ctx, state)
+		}
+		if isCurrent, err = p.copyContent(ctx, state); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,200 @@
+package rebalance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	// recordsPerPage bounds the records of one scan and of one batch, and changesPerPage those of one read of the log.
+	recordsPerPage = 256
+	changesPerPage = 4096
+	// maxPageBytes ends a page of large objects early, and scanDuration a pass, so that the change log is read before it is trimmed.
+	maxPageBytes = 64 << 20
+	scanDuration = time.Second
+	// minRecordCost is what a record counts as in Options.BytesPerSecond, and comparisonCost what one counts as that the copy has already.
+	minRecordCost  = 16 << 10
+	comparisonCost = 512
+)
+
+// copyPass is one pass of a copier, between one boot of the source and one boot of the target.
+type copyPass struct {
+	*copier
+	target     disk.Copy
+	targetDisk *disk.Disk
+	source     layout.NodeIndex
+	// header names the source's boot from the first fetchState on.
+	header diskapi.ExportHeader
+	// isThrottled applies to the scan. The changes are never throttled, or a copy might not keep up with the clients.
+	isThrottled bool
+	progress    disk.CopyProgress
+}
+
+func (p *copyPass) fetchState(ctx context.Context, announcesSwitch bool) (*diskapi.ExportStateReply, error) {
+	state, err := diskapi.ExportState.Call(ctx, p.transport, p.source, &diskapi.ExportStateRequest{Header: p.header, DelaysLargeWrites: announcesSwitch})
+	if err != nil {
+		return nil, fmt.Errorf("read its source: %w", err)
+	}
+	p.header.BootID = state.Head.BootID
+	return state, nil
+}
+
+func (p *copyPass) getNextKey() record.Key { return record.Key(p.progress.NextKey) }
+
+// copyContent applies the source's changes and continues the scan. It reports whether the copy now has
+// everything that the source had when state was read.
+func (p *copyPass) copyContent(ctx context.Context, state *diskapi.ExportStateReply) (isCurrent bool, err error) {
+	if p.progress, err = p.target.LoadProgress(); err != nil {
+		return false, err
+	}
+	storedCursor, storedKey := p.progress.Cursor, p.getNextKey()
+	// A source that has restarted may have lost records that the scan saw, or may be an older copy of itself, and
+	// its log shows neither. The scan then compares all keys again, which copies only the differences.
+	if storedCursor.BootID == state.Head.BootID {
+		err = p.applyChanges(ctx)
+	}
+	if storedCursor.BootID != state.Head.BootID || errors.Is(err, diskapi.ErrCursorInvalid) {
+		p.progress, err = disk.CopyProgress{Cursor: state.Head}, nil
+	}
+	for start := time.Now(); err == nil && p.getNextKey() != diskapi.KeyspaceEnd && time.Since(start) < scanDuration; {
+		err = p.scanPage(ctx)
+	}
+	if err == nil && (p.progress.Cursor != storedCursor || p.getNextKey() != storedKey) {
+		err = p.target.StoreProgress(ctx, p.progress)
+	}
+	if err != nil || p.getNextKey() != diskapi.KeyspaceEnd {
+		return false, err
+	}
+	if err := errors.Join(p.copyRebuiltPayloads(ctx), p.copyOrphanMarks(ctx, state.OrphanMarkDigest)); err != nil {
+		return false, err
+	}
+	prepares, err := p.target.RetainPrepares(ctx, state.Prepares)
+	if err == nil {
+		err = p.copyWrites(ctx, prepares, nil)
+	}
+	return err == nil, err
+}
+
+// applyChanges follows the source's log to its end, for the keys that the scan has passed.
+func (p *copyPass) applyChanges(ctx context.Context) error {
+	for hasMore := true; hasMore; {
+		reply, err := diskapi.ExportChanges.Call(ctx, p.transport, p.source, &diskapi.ExportChangesRequest{Header: p.header, Cursor: p.progress.Cursor, Limit: changesPerPage})
+		if err != nil {
+			return err
+		}
+		var writes []disk.CopiedWrite
+		isSuperseded := map[record.Key]bool{}
+		for _, change := range slices.Backward(reply.Changes) {
+			if change.Key < p.getNextKey() && !isSuperseded[change.Key] {
+				isSuperseded[change.Key], writes = true, append(writes, disk.CopiedWrite{Change: change})
+			}
+		}
+		if err := p.copyWrites(ctx, writes, nil); err != nil {
+			return err
+		}
+		p.progress.Cursor, hasMore = reply.Next, reply.HasMore
+	}
+	return nil
+}
+
+// scanPage makes the next page of keys equal to the source's, tombstones included.
+func (p *copyPass) scanPage(ctx context.Context) error {
+	page, err := diskapi.ExportRecords.Call(ctx, p.transport, p.source, &diskapi.ExportRecordsRequest{Header: p.header, Start: p.getNextKey(), Limit: recordsPerPage})
+	if err != nil {
+		return err
+	}
+	held, end, err := p.target.ListRecords(p.getNextKey(), page.Next)
+	if err != nil {
+		return err
+	}
+	writes, end := findDifferences(page.Records, held, end, maxPageBytes*int64(p.layout.Quorum()))
+	throttle := func(byteCount int) error {
+		if !p.isThrottled {
+			return nil
+		}
+		return p.throttle(ctx, byteCount)
+	}
+	if err := errors.Join(throttle(len(page.Records)*comparisonCost), p.copyWrites(ctx, writes, throttle)); err != nil {
+		return err
+	}
+	p.progress.NextKey = []byte(end)
+	return nil
+}
+
+// findDifferences returns the writes that turn held into expected, both in ascending order, below the returned
+// key. That is end, or less if the objects to copy would exceed maxObjectBytes.
+func findDifferences(expected, held []diskapi.Change, end record.Key, maxObjectBytes int64) ([]disk.CopiedWrite, record.Key) {
+	var writes []disk.CopiedWrite
+	removeBefore := func(key record.Key) {
+		for ; len(held) > 0 && held[0].Key < key; held = held[1:] {
+			writes = append(writes, disk.CopiedWrite{Change: diskapi.Change{Key: held[0].Key}})
+		}
+	}
+	for _, change := range expected {
+		if change.Key >= end || maxObjectBytes < 0 {
+			end = min(end, change.Key)
+			break
+		}
+		removeBefore(change.Key)
+		isEqual := false
+		if len(held) > 0 && held[0].Key == change.Key {
+			isEqual, held = held[0].Record.Version == change.Record.Version, held[1:]
+		}
+		if !isEqual {
+			writes, maxObjectBytes = append(writes, disk.CopiedWrite{Change: change}), maxObjectBytes-change.Record.Size
+		}
+	}
+	removeBefore(end)
+	return writes, end
+}
+
+// copyRebuiltPayloads fetches the payloads that the source lacked when their records were copied. Its log does not show a rebuild.
+func (p *copyPass) copyRebuiltPayloads(ctx context.Context) error {
+	for after := (record.WriteID{}); ; {
+		missing, err := p.target.ListMissingPayloads(after, recordsPerPage)
+		if err != nil || len(missing) == 0 {
+			return err
+		}
+		writes := make([]disk.CopiedWrite, len(missing))
+		for index, change := range missing {
+			writes[index].Change, after = change, change.Record.Version.WriteID
+		}
+		err = p.fetchPayloads(ctx, writes, func(fetched []disk.CopiedWrite) error {
+			whole := slices.DeleteFunc(slices.Clone(fetched), func(write disk.CopiedWrite) bool { return write.IsIncomplete || len(write.Payload.Manifest) == 0 })
+			return p.storeWrites(ctx, whole, nil)
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// copyOrphanMarks copies all marks, also those of other children's keys, so that the child's disks agree on their digest.
+func (p *copyPass) copyOrphanMarks(ctx context.Context, digest uint64) error {
+	if digest == 0 || p.markedDisk == p.targetDisk && p.markDigest == digest {
+		return nil
+	}
+	request := &diskapi.OrphanMarksRequest{Disk: p.header.Disk, Limit: changesPerPage}
+	for hasMore := true; hasMore; {
+		reply, err := diskapi.ExportOrphanMarks.Call(ctx, p.transport, p.source, request)
+		if err != nil {
+			return err
+		}
+		if err := p.target.AddOrphanMarks(ctx, reply.Marks); err != nil {
+			return err
+		}
+		if hasMore = reply.HasMore; hasMore {
+			request.After = reply.Marks[len(reply.Marks)-1].WriteID
+		}
+	}
+	p.markedDisk, p.markDigest = p.targetDisk, digest
+	return nil
+}

@@ -1,0 +1,201 @@
+package rebalance
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk"
+)
+
+const (
+	// A step of a handoff is retried after a tenth of the time for which it has failed, within these bounds.
+	minRetryDelay, maxRetryDelay = 5 * time.Millisecond, 250 * time.Millisecond
+	// idleDelay stands for a wait that only an event ends.
+	idleDelay = time.Hour
+)
+
+var errNotReleased = errors.New("a sibling has not finished its copy")
+
+func computeRetryDelay(failingSince time.Time) time.Duration {
+	return min(max(time.Since(failingSince)/10, minRetryDelay), maxRetryDelay)
+}
+
+type taskKind uint8
+
+const (
+	taskCopy taskKind = iota
+	taskSeal
+	taskServe
+)
+
+// taskKey identifies the work that the table asks of this node for one disk. Each has its own goroutine, so
+// that a drive that hangs holds up no other.
+type taskKey struct {
+	kind taskKind
+	disk layout.DiskID
+}
+
+// listDiskTasks returns the node's tasks under placement. Each runs until its context ends.
+func (s *Service) listDiskTasks(placement *layout.Placement) map[taskKey]func(context.Context) {
+	tasks := map[taskKey]func(context.Context){}
+	for _, id := range placement.GetDisks(s.options.Node) {
+		if !s.layout.GetInitialPlacement().IsServing(id.Set) {
+			tasks[taskKey{taskServe, id}] = func(ctx context.Context) { s.keepServing(ctx, placement.GetSet(id.Set), id) }
+		}
+	}
+	for position, move := range slices.Concat(placement.Handoffs, placement.Moves) {
+		for index := range s.layout.AllDisks().All() {
+			if isSwitched := position < len(placement.Handoffs); isSwitched && move.Parent.Disks[index].Node == s.options.Node {
+				tasks[taskKey{taskSeal, layout.DiskID{Set: move.Parent.ID, Index: index}}] = func(ctx context.Context) { s.sealParent(ctx, &move, index) }
+			}
+			for _, child := range move.Children {
+				id := layout.DiskID{Set: child.ID, Index: index}
+				delete(tasks, taskKey{taskServe, id})
+				if child.Disks[index].Node == s.options.Node && move.IsCopied(&child, index) {
+					tasks[taskKey{taskCopy, id}] = func(ctx context.Context) { s.runCopier(ctx, &move.Parent, &child, index) }
+				}
+			}
+		}
+	}
+	return tasks
+}
+
+// runDiskTasks starts and stops tasks as the table changes.
+func (s *Service) runDiskTasks(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	cancels := map[taskKey]context.CancelFunc{}
+	for ctx.Err() == nil {
+		placement := s.layout.GetPlacement()
+		tasks := s.listDiskTasks(placement)
+		for key, cancel := range cancels {
+			if tasks[key] == nil {
+				cancel()
+				delete(cancels, key)
+			}
+		}
+		for key, run := range tasks {
+			if cancels[key] == nil {
+				taskContext, cancel := context.WithCancel(ctx)
+				cancels[key] = cancel
+				group.Go(func() { run(taskContext) })
+			}
+		}
+		waitForChange(ctx, placement, idleDelay)
+	}
+}
+
+// runForEachBoot repeats step until it succeeds, and again after each start of the disk: it may have been emptied or restored.
+func (s *Service) runForEachBoot(ctx context.Context, id layout.DiskID, step func(*disk.Disk) error) {
+	for startTime := time.Now(); ctx.Err() == nil; {
+		d, err := s.options.Disks.OpenStoredDisk(id)
+		if err != nil || step(d) != nil {
+			waitForChange(ctx, s.layout.GetPlacement(), computeRetryDelay(startTime))
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-d.Context().Done():
+		}
+	}
+}
+
+// sealParent seals a disk of a replaced set. If a child stays in its directory, that child takes over once
+// the others have their copies, because it goes on to change and delete what they read.
+func (s *Service) sealParent(ctx context.Context, move *layout.Move, index layout.DiskIndex) {
+	var sealed *disk.Disk
+	s.runForEachBoot(ctx, layout.DiskID{Set: move.Parent.ID, Index: index}, func(d *disk.Disk) error {
+		if d != sealed {
+			if err := d.Seal(ctx, move.Parent.ID); err != nil {
+				return err
+			}
+			sealed = d
+		}
+		var successor *layout.Set
+		for _, child := range move.Children {
+			if status := d.GetHandoffStatus(); !move.IsCopied(&child, index) {
+				successor = &child
+			} else if status.Set <= move.Parent.ID && !slices.Contains(status.Released, child.ID) {
+				return errNotReleased
+			}
+		}
+		if successor == nil {
+			return nil
+		}
+		return d.StartServing(ctx, successor)
+	})
+}
+
+// keepServing looks after a disk of a child whose handoff is over. A directory that does not serve the child by
+// then was retired, emptied or restored, so it starts with what it has. The keys of siblings are deleted.
+func (s *Service) keepServing(ctx context.Context, child *layout.Set, id layout.DiskID) {
+	s.runForEachBoot(ctx, id, func(d *disk.Disk) error {
+		if d.GetHandoffStatus().Set < child.ID {
+			if err := d.StartServing(ctx, child); err != nil {
+				return err
+			}
+		}
+		if !d.GetHandoffStatus().HasForeignKeys {
+			return nil
+		}
+		defer func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			delete(s.foreignKeyCounts, id)
+		}()
+		return d.DropForeignKeys(ctx, func(keyCount int) error {
+			s.droppedKeys.Add(float64(keyCount))
+			s.mutex.Lock()
+			s.foreignKeyCounts[id] += uint64(keyCount)
+			s.mutex.Unlock()
+			for placement := s.layout.GetPlacement(); placement.IsPaused && waitForChange(ctx, placement, idleDelay); {
+				placement = s.layout.GetPlacement()
+			}
+			return errors.Join(ctx.Err(), s.throttle(ctx, keyCount*minRecordCost))
+		})
+	})
+}
+
+// maintainDrive keeps the table on a drive current, and deletes the disks that the table no longer names.
+func (s *Service) maintainDrive(ctx context.Context, drive int) {
+	for ctx.Err() == nil {
+		placement := s.layout.GetPlacement()
+		root, err := s.options.Disks.GetRootDisk(drive)
+		if err == nil {
+			err = s.syncDriveTable(ctx, root)
+		}
+		isDone := placement.Version == 0
+		if err == nil && !isDone {
+			isDone, err = s.options.Disks.DropReplacedDisks(root, placement.Table)
+		}
+		if err != nil || !isDone {
+			waitForChange(ctx, placement, maxRetryDelay)
+			continue
+		}
+		s.mutex.Lock()
+		s.cleanVersions[drive] = placement.Version
+		s.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+		case <-placement.Superseded():
+		case <-root.Context().Done():
+		}
+	}
+}
+
+// syncDriveTable gives the later of the drive's table and the node's to both.
+func (s *Service) syncDriveTable(ctx context.Context, root *disk.Disk) error {
+	saved, err := root.LoadTable()
+	if _, encoded := s.getEncodedTable(); err != nil || slices.Equal(saved, encoded) {
+		return err
+	}
+	if table, err := s.decodeTable(saved); err == nil && table.Version > s.layout.GetPlacement().Version {
+		return s.adoptTable(ctx, table, saved)
+	}
+	_, encoded := s.getEncodedTable()
+	return root.StoreTable(ctx, encoded)
+}

@@ -1,0 +1,144 @@
+package rebalance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/store/heal"
+	"shardwalk/internal/store/rebalance/planner"
+)
+
+// maxProposalCount bounds the attempts of a command whose table keeps losing to those of the coordinator.
+const maxProposalCount = 8
+
+// Change is an operator's change of the cluster's nodes. The zero value only balances the drives.
+type Change struct {
+	// Added has the nodes that are to hold disks. The description of one that the table has with drives is ignored.
+	Added   map[layout.NodeIndex]layout.Member
+	Removed []layout.NodeIndex
+	// GetName returns a node's name, for messages.
+	GetName func(layout.NodeIndex) string
+}
+
+// PlanChange returns what ApplyChange would do now. An error that wraps heal.ErrRefused says what to do instead.
+func (s *Service) PlanChange(ctx context.Context, change Change) (*planner.Plan, error) {
+	placement, err := s.fetchDecidedTable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.planChange(ctx, placement.NewSuccessor(), change)
+}
+
+// ApplyChange starts the moves for change. They replace those of an earlier change that are not switched yet.
+func (s *Service) ApplyChange(ctx context.Context, change Change) (plan *planner.Plan, err error) {
+	err = s.updateTable(ctx, func(next *layout.Table) error {
+		if plan, err = s.planChange(ctx, next, change); err == nil {
+			*next = *plan.Table
+		}
+		return err
+	})
+	return plan, err
+}
+
+// SetPaused stops or resumes copies, switches and the deletion of moved keys. Handoffs always finish.
+func (s *Service) SetPaused(ctx context.Context, isPaused bool) error {
+	return s.updateTable(ctx, func(next *layout.Table) error {
+		next.IsPaused = isPaused
+		return nil
+	})
+}
+
+// CancelMoves abandons the moves that are not switched yet. Sets that have moved stay where they are, and draining nodes stay in the cluster.
+func (s *Service) CancelMoves(ctx context.Context) error {
+	return s.updateTable(ctx, func(next *layout.Table) error {
+		if len(next.Moves) == 0 {
+			return fmt.Errorf("%w: no set is being copied, so there is nothing to cancel", heal.ErrRefused)
+		}
+		next.Moves, next.IsPaused = nil, false
+		for index := range next.Nodes {
+			if member := &next.Nodes[index]; member.State == layout.NodeDraining {
+				member.State, member.IsLost = layout.NodeActive, false
+			}
+		}
+		return nil
+	})
+}
+
+// updateTable decides a successor of the newest table, which edit has changed.
+func (s *Service) updateTable(ctx context.Context, edit func(next *layout.Table) error) error {
+	for range maxProposalCount {
+		placement, err := s.fetchDecidedTable(ctx)
+		if err != nil {
+			return err
+		}
+		next := placement.NewSuccessor()
+		if err := edit(next); err != nil {
+			return err
+		}
+		if isApplied, err := s.proposeTable(ctx, next); isApplied || err != nil {
+			return err
+		}
+	}
+	return errors.New("the placement table keeps changing: run the command again")
+}
+
+func listNodesWithDrives(table *layout.Table) []layout.NodeIndex {
+	var nodes []layout.NodeIndex
+	for node, member := range table.Nodes {
+		if len(member.Drives) > 0 && member.State != layout.NodeRemoved {
+			nodes = append(nodes, layout.NodeIndex(node))
+		}
+	}
+	return nodes
+}
+
+func (s *Service) planChange(ctx context.Context, next *layout.Table, change Change) (*planner.Plan, error) {
+	for node, member := range change.Added {
+		for len(next.Nodes) <= int(node) {
+			next.Nodes = append(next.Nodes, layout.Member{State: layout.NodeActive})
+		}
+		if len(next.Nodes[node].Drives) == 0 {
+			next.Nodes[node] = member
+		}
+		next.Nodes[node].State, next.Nodes[node].IsLost = layout.NodeActive, false
+	}
+	reports := s.gatherReports(ctx, listNodesWithDrives(next), reportRequest{MeasuresDrives: true})
+	for _, node := range change.Removed {
+		if int(node) >= len(next.Nodes) || len(next.Nodes[node].Drives) == 0 {
+			return nil, fmt.Errorf("%w: node %s holds no disks, so it needs no removal: switch it off", heal.ErrRefused, change.GetName(node))
+		}
+		if member := &next.Nodes[node]; member.State != layout.NodeRemoved {
+			member.State, member.IsLost = layout.NodeDraining, reports[node] == nil
+		}
+	}
+	input := planner.Input{Table: next, Parity: s.layout.Parity(), Usages: map[layout.NodeIndex][]planner.DriveUsage{}, GetName: change.GetName}
+	for node, report := range reports {
+		input.Usages[node] = report.Drives
+	}
+	for node := range change.Added {
+		if err := checkAddedDrives(next.Nodes[node], reports[node]); err != nil {
+			return nil, fmt.Errorf("%w: node %s %v", heal.ErrRefused, change.GetName(node), err)
+		}
+	}
+	plan, err := planner.NewPlan(input)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %v", heal.ErrRefused, err)
+	}
+	return plan, nil
+}
+
+func checkAddedDrives(member layout.Member, report *Report) error {
+	if report == nil {
+		return errors.New("does not answer: start it with the new cluster file first")
+	}
+	if len(report.Drives) != len(member.Drives) {
+		return fmt.Errorf("runs with %d disks, expected %d: give it the same cluster file", len(report.Drives), len(member.Drives))
+	}
+	if index := slices.IndexFunc(report.Drives, func(usage planner.DriveUsage) bool { return usage.Error != "" }); index >= 0 {
+		return fmt.Errorf("cannot use a drive: %s", report.Drives[index].Error)
+	}
+	return nil
+}

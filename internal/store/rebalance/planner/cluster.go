@@ -1,0 +1,200 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"shardwalk/internal/cluster/layout"
+)
+
+// drive is the planner's view of a drive. Loads are sums of the hash range sizes of a drive's disks.
+type drive struct {
+	layout.Drive
+	isDraining bool
+	// fileSystem is nil if the drive was not measured.
+	fileSystem  *fileSystem
+	capacity    float64
+	initialLoad float64
+	// target is the load that is proportional to the capacity.
+	target float64
+}
+
+type fileSystem struct {
+	totalBytes, availableBytes float64
+	driveCount                 int
+}
+
+// cluster is the part of the problem that all candidate plans share.
+type cluster struct {
+	*Input
+	setSize int
+	// drives is ordered so that the drives of a set, and those that would form a new one, are adjacent. The
+	// balancer breaks ties by this order, which keeps sets on the same drives and groups small.
+	drives       []drive
+	driveIndexes map[layout.Drive]int
+	// maxDisksPerNode bounds the disks of one set on one node.
+	maxDisksPerNode int
+	// indexBytes and shardBytes are the size of a disk for each hash.
+	indexBytes, shardBytes float64
+}
+
+func newCluster(input *Input) (*cluster, error) {
+	c := &cluster{Input: input, setSize: len(input.Table.Sets[0].Disks), driveIndexes: map[layout.Drive]int{}}
+	c.addDrives()
+	c.measureDrives()
+	if err := c.chooseMaxDisksPerNode(); err != nil {
+		return nil, err
+	}
+	c.assignTargets()
+	return c, nil
+}
+
+func (c *cluster) addDrive(id layout.Drive) *drive {
+	if _, isAdded := c.driveIndexes[id]; !isAdded {
+		c.driveIndexes[id] = len(c.drives)
+		c.drives = append(c.drives, drive{Drive: id, isDraining: c.Table.Nodes[id.Node].State != layout.NodeActive})
+	}
+	return &c.drives[c.driveIndexes[id]]
+}
+
+func (c *cluster) addDrives() {
+	for _, set := range c.Table.Sets {
+		for _, location := range set.Disks {
+			c.addDrive(location.Drive).initialLoad += float64(set.Range.End - set.Range.Start)
+		}
+	}
+	// Empty drives are ordered as a new cluster would assign them: by groups of nodes, and round-robin within each.
+	var nodes []layout.NodeIndex
+	var empty []layout.Drive
+	for node, member := range c.Table.Nodes {
+		for index := range member.Drives {
+			id := layout.Drive{Node: layout.NodeIndex(node), Index: index}
+			if _, isAdded := c.driveIndexes[id]; !isAdded && member.State == layout.NodeActive {
+				nodes, empty = append(nodes, id.Node), append(empty, id)
+			}
+		}
+	}
+	nodes = slices.Compact(nodes)
+	getGroup := func(id layout.Drive) int {
+		rank, _ := slices.BinarySearch(nodes, id.Node)
+		return min(rank/c.setSize, max(len(nodes)/c.setSize-1, 0))
+	}
+	slices.SortStableFunc(empty, func(a, b layout.Drive) int {
+		return cmp.Or(cmp.Compare(getGroup(a), getGroup(b)), cmp.Compare(a.Index, b.Index))
+	})
+	for _, id := range empty {
+		c.addDrive(id)
+	}
+}
+
+// measureDrives sets the capacities, and the size of the data.
+func (c *cluster) measureDrives() {
+	fileSystems := map[string]*fileSystem{}
+	var share float64
+	for index := range c.drives {
+		d := &c.drives[index]
+		usages := c.Usages[d.Node]
+		if d.Index >= len(usages) || usages[d.Index].Error != "" {
+			continue
+		}
+		usage := &usages[d.Index]
+		name := cmp.Or(usage.FileSystem, fmt.Sprint(d.Drive))
+		if fileSystems[name] == nil {
+			fileSystems[name] = &fileSystem{totalBytes: float64(usage.TotalBytes), availableBytes: float64(usage.AvailableBytes)}
+		}
+		d.fileSystem = fileSystems[name]
+		d.fileSystem.driveCount++
+		c.indexBytes, c.shardBytes, share = c.indexBytes+float64(usage.IndexBytes), c.shardBytes+float64(usage.ShardBytes), share+usage.Share
+	}
+	hashCount := max(share*layout.HashCount, 1)
+	c.indexBytes, c.shardBytes = c.indexBytes/hashCount, c.shardBytes/hashCount
+	var loadedCapacity, load float64
+	for index := range c.drives {
+		if d := &c.drives[index]; d.fileSystem != nil {
+			// Drives of one nominal size differ a little, which must not cause moves.
+			exact := max(d.fileSystem.totalBytes, 1) / float64(d.fileSystem.driveCount)
+			if d.capacity = math.Exp(math.Round(50*math.Log(exact)) / 50); d.initialLoad > 0 {
+				loadedCapacity, load = loadedCapacity+d.capacity, load+d.initialLoad
+			}
+		}
+	}
+	// A drive that was not measured is assumed to be as full as the others.
+	for index := range c.drives {
+		if d := &c.drives[index]; d.fileSystem == nil {
+			d.capacity = d.initialLoad * max(loadedCapacity, 1) / max(load, 1)
+		}
+	}
+}
+
+func (d *drive) isUsable() bool { return !d.isDraining && d.capacity > 0 }
+
+// countMaxDisksPerNode returns the most disks that one of sets has on one node.
+func countMaxDisksPerNode(sets []layout.Set) (maxCount int) {
+	for _, set := range sets {
+		counts := map[layout.NodeIndex]int{}
+		for _, location := range set.Disks {
+			counts[location.Node]++
+			maxCount = max(maxCount, counts[location.Node])
+		}
+	}
+	return maxCount
+}
+
+// chooseMaxDisksPerNode keeps the present limit if the remaining nodes allow that. It raises the limit only so
+// far that a set still survives the loss of a node.
+func (c *cluster) chooseMaxDisksPerNode() error {
+	driveCounts := map[layout.NodeIndex]int{}
+	for _, d := range c.drives {
+		if d.isUsable() {
+			driveCounts[d.Node]++
+		}
+	}
+	present := countMaxDisksPerNode(c.Table.Sets)
+	for c.maxDisksPerNode = present; c.maxDisksPerNode <= c.setSize; c.maxDisksPerNode++ {
+		slotCount := 0
+		for _, count := range driveCounts {
+			slotCount += min(count, c.maxDisksPerNode)
+		}
+		if slotCount < c.setSize {
+			continue
+		}
+		if c.maxDisksPerNode > max(present, c.Parity) {
+			return fmt.Errorf("with %d nodes left, one would hold %d of a set's %d disks, and the set survives the loss of only %d",
+				len(driveCounts), c.maxDisksPerNode, c.setSize, c.Parity)
+		}
+		return nil
+	}
+	return fmt.Errorf("fewer drives would be left than the %d that a set needs", c.setSize)
+}
+
+// assignTargets divides the load in proportion to the capacities. A drive can hold each hash once and a node
+// maxDisksPerNode times, so whatever exceeds that goes to the other drives.
+func (c *cluster) assignTargets() {
+	nodeCapacities := map[layout.NodeIndex]float64{}
+	for _, d := range c.drives {
+		if d.isUsable() {
+			nodeCapacities[d.Node] += d.capacity
+		}
+	}
+	assign := func(loadPerByte float64) (total float64) {
+		for index := range c.drives {
+			if d := &c.drives[index]; d.isUsable() {
+				nodeLimit := float64(c.maxDisksPerNode) * layout.HashCount / nodeCapacities[d.Node]
+				d.target = min(d.capacity*min(loadPerByte, nodeLimit), layout.HashCount)
+				total += d.target
+			}
+		}
+		return total
+	}
+	low, high := 1e-20, 1e20
+	for range 100 {
+		if middle := math.Sqrt(low * high); assign(middle) < float64(c.setSize)*layout.HashCount {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	assign(high)
+}

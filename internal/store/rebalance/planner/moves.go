@@ -1,0 +1,139 @@
+package planner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"shardwalk/internal/cluster/layout"
+)
+
+// reservedFraction of a file system stays free for the disks' own reserves and for new objects.
+const reservedFraction = 0.05
+
+// buildPlan turns the pieces into moves, and checks that they fit.
+func (b *balancer) buildPlan() (*Plan, error) {
+	table := *b.Table
+	table.Moves, table.IsPaused = nil, false
+	piecesBySet := map[layout.SetIndex][]*piece{}
+	for _, p := range b.pieces {
+		piecesBySet[p.parent.ID] = append(piecesBySet[p.parent.ID], p)
+	}
+	if int(table.NextSet)+len(b.pieces) >= math.MaxUint16 {
+		return nil, errors.New("the cluster has used up its set ids")
+	}
+	var finalSets []layout.Set
+	for _, set := range table.Sets {
+		children := b.buildChildren(&set, piecesBySet[set.ID], table.NextSet)
+		if len(children) == 1 && slices.Equal(children[0].Disks, set.Disks) {
+			finalSets = append(finalSets, set)
+			continue
+		}
+		table.NextSet += layout.SetIndex(len(children))
+		table.Moves, finalSets = append(table.Moves, layout.Move{Parent: set, Children: children}), append(finalSets, children...)
+	}
+	plan := &Plan{
+		Table: &table, MovedSetCount: len(table.Moves), SetCounts: [2]int{len(table.Sets), len(finalSets)},
+		NodeTolerances: [2]int{b.Parity / countMaxDisksPerNode(table.Sets), b.Parity / countMaxDisksPerNode(finalSets)},
+	}
+	b.describeDrives(plan)
+	return plan, b.measureCopies(plan)
+}
+
+// buildChildren gives each piece of parent a range and an id from firstID on. For each disk index, the largest
+// child that stays on the parent's drive takes over its directory.
+func (b *balancer) buildChildren(parent *layout.Set, pieces []*piece, firstID layout.SetIndex) []layout.Set {
+	var merged []piece
+	for _, p := range pieces {
+		if index := slices.IndexFunc(merged, func(other piece) bool { return slices.Equal(other.drives, p.drives) }); index >= 0 {
+			merged[index].size += p.size
+		} else {
+			merged = append(merged, *p)
+		}
+	}
+	slices.SortStableFunc(merged, func(x, y piece) int { return cmp.Compare(y.size, x.size) })
+	children, start, isTakenOver := make([]layout.Set, len(merged)), parent.Range.Start, make([]bool, b.setSize)
+	for position, p := range merged {
+		child := &children[position]
+		child.ID, child.Range = firstID+layout.SetIndex(position), layout.HashRange{Start: start, End: start + uint64(p.size)}
+		start = child.Range.End
+		for index, drive := range p.drives {
+			location := layout.Location{Drive: b.drives[drive].Drive, Origin: child.ID}
+			if location.Drive == parent.Disks[index].Drive && !isTakenOver[index] {
+				location, isTakenOver[index] = parent.Disks[index], true
+			}
+			child.Disks = append(child.Disks, location)
+		}
+	}
+	return children
+}
+
+func (b *balancer) describeDrives(plan *Plan) {
+	bytesPerHash := b.indexBytes + b.shardBytes
+	var totalCapacity, totalLoad, highestUse float64
+	for node, member := range b.Table.Nodes {
+		id, nodeLoad := layout.NodeIndex(node), 0.0
+		if len(member.Drives) == 0 || member.State == layout.NodeRemoved {
+			continue
+		}
+		for drive := range member.Drives {
+			index, isListed := b.driveIndexes[layout.Drive{Node: id, Index: drive}]
+			if !isListed {
+				continue
+			}
+			d, load := &b.drives[index], b.loads[index]
+			plan.Drives = append(plan.Drives, DrivePlan{b.GetName(id), drive, int64(d.capacity), int64(d.initialLoad * bytesPerHash), int64(load * bytesPerHash)})
+			plan.MinimumBytes += int64(max(d.initialLoad-d.target, 0) * bytesPerHash)
+			if nodeLoad += load; d.isUsable() {
+				totalCapacity, totalLoad, highestUse = totalCapacity+d.capacity, totalLoad+load, max(highestUse, load/d.capacity)
+			}
+		}
+		if nodeLoad == 0 && member.State == layout.NodeActive {
+			plan.UnusedNodeCount++
+		}
+		if _, hasAnswered := b.Usages[id]; !hasAnswered && member.IsLost {
+			plan.LostNodes = append(plan.LostNodes, b.GetName(id))
+		} else if !hasAnswered {
+			plan.UnreachableNodes = append(plan.UnreachableNodes, b.GetName(id))
+		}
+	}
+	plan.Imbalance = highestUse * totalCapacity / totalLoad
+}
+
+// measureCopies sums the copied bytes, and fails if they would overfill a file system. The old copies are deleted
+// only after the switch, so their space does not count. Within a drive, shard files are hard links.
+func (b *balancer) measureCopies(plan *Plan) error {
+	table, addedBytes := plan.Table, map[*fileSystem]float64{}
+	table.PlannedShare = 0
+	for _, move := range table.Moves {
+		for _, child := range move.Children {
+			for index, location := range child.Disks {
+				if !move.IsCopied(&child, layout.DiskIndex(index)) {
+					continue
+				}
+				hashCount := float64(child.Range.End - child.Range.Start)
+				size, total := hashCount*b.indexBytes, &plan.RewrittenBytes
+				if location.Drive != move.Parent.Disks[index].Drive {
+					size, total = size+hashCount*b.shardBytes, &plan.MovedBytes
+				}
+				*total += int64(size)
+				table.PlannedShare += child.Range.GetShare()
+				addedBytes[b.drives[b.driveIndexes[location.Drive]].fileSystem] += size
+			}
+		}
+	}
+	table.PlannedBytes = plan.MovedBytes + plan.RewrittenBytes
+	for _, d := range b.drives {
+		if system := d.fileSystem; system != nil && system.totalBytes > 0 && addedBytes[system] > 0 {
+			if spare := max(system.availableBytes-reservedFraction*system.totalBytes, 0); addedBytes[system] > spare {
+				return fmt.Errorf("the file system of drive %d of node %s would receive %s, and has room for %s",
+					d.Index, b.GetName(d.Node), humanize.IBytes(uint64(addedBytes[system])), humanize.IBytes(uint64(spare)))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+// Package planner chooses the moves that fill every drive in proportion to its capacity, and empty the drives
+// of draining nodes. It performs no I/O. More sets cost more seeks and syncs, so it splits
+// sets only as far as the balance needs.
+package planner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"shardwalk/internal/cluster/layout"
+)
+
+// tolerances are the fractions by which a drive may exceed its share, in the order of preference. The planner
+// takes a later one if a node would otherwise get too many disks. The last finds a use for a single small node.
+var tolerances = []float64{0.05, 0.1, 0.2, 0.4, 0.8, 1.6, 0.01}
+
+// A node gets at most maxDisksPerDrive disks for each drive, or minDiskLimit in all. Each disk has its own memtables and log.
+const maxDisksPerDrive, minDiskLimit = 6, 24
+
+// DriveUsage is a node's measurement of one drive.
+type DriveUsage struct {
+	// Error is set if the drive is offline. The other fields are then zero.
+	Error string
+	// FileSystem is equal for drives that share one, or empty if unknown. TotalBytes and AvailableBytes describe it.
+	FileSystem                 string
+	TotalBytes, AvailableBytes uint64
+	// IndexBytes and ShardBytes are the size of disks on the drive that together hold Share of the keys.
+	IndexBytes, ShardBytes int64
+	Share                  float64
+}
+
+// Input describes the cluster after a change of its nodes.
+type Input struct {
+	// Table has the new states of the nodes. Its Moves are replaced.
+	Table  *layout.Table
+	Parity int
+	// Usages has the drives of the nodes that answered.
+	Usages  map[layout.NodeIndex][]DriveUsage
+	GetName func(layout.NodeIndex) string
+}
+
+// Plan is a table with moves, and their expected effect. Sizes are estimates, and include parity.
+type Plan struct {
+	Table *layout.Table `json:"-"`
+	// MovedBytes go to another drive, and MinimumBytes is the least that any balanced placement would move.
+	MovedBytes   int64 `json:"moved_bytes"`
+	MinimumBytes int64 `json:"minimum_bytes"`
+	// RewrittenBytes are copied within a drive, because their set is split.
+	RewrittenBytes int64 `json:"rewritten_bytes"`
+	MovedSetCount  int   `json:"moved_sets"`
+	// SetCounts and NodeTolerances are the values before and after. A node tolerance is the number of nodes that may fail.
+	SetCounts      [2]int `json:"set_counts"`
+	NodeTolerances [2]int `json:"node_tolerances"`
+	// Imbalance is the use of the fullest drive afterwards, by share of its capacity, relative to the mean.
+	Imbalance float64     `json:"imbalance"`
+	Drives    []DrivePlan `json:"drives"`
+	// LostNodes are being removed and did not answer. UnreachableNodes are the others that did not.
+	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
+	LostNodes        []string `json:"lost_nodes,omitempty"`
+	// UnusedNodeCount counts the nodes that get no data, because they are too small a part of the cluster.
+	UnusedNodeCount int `json:"unused_nodes"`
+}
+
+// DrivePlan is the use of one drive before and after the moves. Drives that share a file system divide its capacity.
+type DrivePlan struct {
+	Node          string `json:"node"`
+	Drive         int    `json:"drive"`
+	CapacityBytes int64  `json:"capacity_bytes"`
+	BytesBefore   int64  `json:"bytes_before"`
+	BytesAfter    int64  `json:"bytes_after"`
+}
+
+// NewPlan returns the best plan. An error says why none is safe, and what would be.
+func NewPlan(input Input) (*Plan, error) {
+	plan, err := findBestPlan(&input)
+	if err != nil {
+		return nil, fmt.Errorf("%w; %s", err, describeAlternatives(input))
+	}
+	return plan, nil
+}
+
+func findBestPlan(input *Input) (best *Plan, firstErr error) {
+	cluster, err := newCluster(input)
+	if err != nil {
+		return nil, err
+	}
+	for _, tolerance := range tolerances {
+		for _, spreadsWholeDisks := range []bool{false, true} {
+			plan, err := newBalancer(cluster, tolerance).run(spreadsWholeDisks)
+			if err != nil && (firstErr == nil || errors.Is(firstErr, errTooManyDisks)) {
+				firstErr = err
+			}
+			if err == nil && (best == nil || comparePlans(plan, best, tolerance) < 0) {
+				best = plan
+			}
+		}
+		if best != nil && best.UnusedNodeCount == 0 {
+			break
+		}
+	}
+	if best == nil {
+		return nil, firstErr
+	}
+	return best, nil
+}
+
+// comparePlans prefers the plan that uses more nodes, then one within tolerance, then the one that copies less.
+func comparePlans(a, b *Plan, tolerance float64) int {
+	getExcess := func(plan *Plan) float64 {
+		return math.Round(100 * max(plan.Imbalance-1-max(tolerance, tolerances[0]), 0))
+	}
+	return cmp.Or(cmp.Compare(a.UnusedNodeCount, b.UnusedNodeCount), cmp.Compare(getExcess(a), getExcess(b)), cmp.Compare(a.Table.PlannedShare*1.01, b.Table.PlannedShare))
+}
+
+// describeAlternatives finds the largest number of the draining nodes that could be removed.
+func describeAlternatives(input Input) string {
+	var draining []layout.NodeIndex
+	for node, member := range input.Table.Nodes {
+		if member.State == layout.NodeDraining {
+			draining = append(draining, layout.NodeIndex(node))
+		}
+	}
+	if len(draining) == 0 {
+		return fmt.Sprintf("add at least %d nodes at once, so that no set is rewritten on its old drives, or delete objects first", len(input.Table.Sets[0].Disks))
+	}
+	table := *input.Table
+	table.Nodes, input.Table = slices.Clone(table.Nodes), &table
+	for count := len(draining) - 1; count > 0; count-- {
+		table.Nodes[draining[count]].State = layout.NodeActive
+		if _, err := findBestPlan(&input); err == nil {
+			var names []string
+			for _, node := range draining[:count] {
+				names = append(names, input.GetName(node))
+			}
+			return fmt.Sprintf("remove only %d nodes, such as %s, or add nodes first", count, strings.Join(names, ","))
+		}
+	}
+	return "add nodes first"
+}

@@ -1,0 +1,175 @@
+package planner
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"shardwalk/internal/cluster/layout"
+)
+
+const terabyte = 1 << 40
+
+// testCluster applies plans at once.
+type testCluster struct {
+	t      *testing.T
+	layout *layout.Layout
+	// capacities has the size of each node's drives, and diskBytes that of a disk with all keys.
+	capacities []uint64
+	diskBytes  float64
+}
+
+func newTestCluster(t *testing.T, nodeCount, driveCount, setSize int, usedFraction float64) *testCluster {
+	cluster, err := layout.New(layout.Shape{DiskCounts: slices.Repeat([]int{driveCount}, nodeCount), SetSize: setSize, Parity: setSize / 4})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &testCluster{t, cluster, slices.Repeat([]uint64{terabyte}, nodeCount), usedFraction * terabyte * float64(cluster.GetPlacement().SetCount())}
+}
+
+func (c *testCluster) addNodes(count, driveCount int, capacity uint64) (*Plan, error) {
+	table := c.layout.GetPlacement().NewSuccessor()
+	c.capacities = c.capacities[:len(table.Nodes)]
+	for range count {
+		table.Nodes, c.capacities = append(table.Nodes, layout.Member{Drives: make([]string, driveCount), State: layout.NodeActive}), append(c.capacities, capacity)
+	}
+	return c.applyPlan(table)
+}
+
+func (c *testCluster) removeNodes(first, count int) (*Plan, error) {
+	table := c.layout.GetPlacement().NewSuccessor()
+	for node := first; node < first+count; node++ {
+		table.Nodes[node].State = layout.NodeDraining
+	}
+	return c.applyPlan(table)
+}
+
+func (c *testCluster) applyPlan(table *layout.Table) (*Plan, error) {
+	input := Input{
+		Table: table, Parity: c.layout.Parity(), Usages: map[layout.NodeIndex][]DriveUsage{},
+		GetName: func(node layout.NodeIndex) string { return fmt.Sprint("node", node) },
+	}
+	for node, member := range table.Nodes {
+		input.Usages[layout.NodeIndex(node)] = slices.Repeat([]DriveUsage{{TotalBytes: c.capacities[node], AvailableBytes: c.capacities[node]}}, len(member.Drives))
+	}
+	for _, set := range table.Sets {
+		for _, location := range set.Disks {
+			usage, size := &input.Usages[location.Node][location.Index], set.Range.GetShare()*c.diskBytes
+			usage.Share, usage.IndexBytes = usage.Share+set.Range.GetShare(), usage.IndexBytes+int64(size)
+			usage.AvailableBytes -= min(uint64(size), usage.AvailableBytes)
+		}
+	}
+	plan, err := NewPlan(input)
+	if err != nil {
+		return nil, err
+	}
+	final := plan.Table.NewSuccessor()
+	for _, move := range plan.Table.Moves {
+		final.SwitchMove(move)
+	}
+	final.Handoffs = nil
+	for node := range final.Nodes {
+		if final.Nodes[node].State == layout.NodeDraining {
+			final.Nodes[node].State = layout.NodeRemoved
+		}
+	}
+	if err := c.layout.AdoptTable(final); err != nil {
+		c.t.Fatal(err)
+	}
+	c.checkSets(max(countMaxDisksPerNode(table.Sets), c.layout.Parity()))
+	return plan, nil
+}
+
+func (c *testCluster) checkSets(maxDisksPerNode int) {
+	placement, owners := c.layout.GetPlacement(), map[layout.DiskID]bool{}
+	for _, set := range placement.Sets {
+		isUsed := map[layout.Drive]bool{}
+		for index, location := range set.Disks {
+			directory := layout.DiskID{Set: location.Origin, Index: layout.DiskIndex(index)}
+			if isUsed[location.Drive] || owners[directory] || placement.Nodes[location.Node].State != layout.NodeActive {
+				c.t.Fatalf("disk %d shares a drive or a directory, or is on a removed node: %+v", index, set)
+			}
+			isUsed[location.Drive], owners[directory] = true, true
+		}
+	}
+	if actual := countMaxDisksPerNode(placement.Sets); actual > maxDisksPerNode {
+		c.t.Fatalf("a node holds %d disks of a set, expected at most %d", actual, maxDisksPerNode)
+	}
+}
+
+func (c *testCluster) expectPlan(maxImbalance, maxMovedRatio float64, maxSetCount, groupCount int) func(*Plan, error) {
+	return func(plan *Plan, err error) {
+		c.t.Helper()
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		ratio, groups := float64(plan.MovedBytes)/float64(plan.MinimumBytes), c.layout.GetPlacement().Groups()
+		description := fmt.Sprintf("imbalance=%.3f, movedRatio=%.2f, rewrittenRatio=%.2f, setCounts=%v, groupCount=%d",
+			plan.Imbalance, ratio, float64(plan.RewrittenBytes)/float64(plan.MinimumBytes), plan.SetCounts, len(groups))
+		c.t.Log(description)
+		if plan.Imbalance > maxImbalance || ratio > maxMovedRatio || plan.SetCounts[1] > maxSetCount || groupCount != 0 && len(groups) != groupCount || plan.UnusedNodeCount > 0 {
+			c.t.Errorf("the plan exceeds its limits, or leaves %d nodes unused: %s", plan.UnusedNodeCount, description)
+		}
+	}
+}
+
+func TestWholeGroupsMoveTheMinimumAndStaySeparate(t *testing.T) {
+	c := newTestCluster(t, 48, 8, 16, 0.4)
+	c.expectPlan(1.001, 1.001, 48, 4)(c.addNodes(16, 8, terabyte))
+	c.expectPlan(1.001, 1.001, 48, 3)(c.removeNodes(48, 16))
+	c.expectPlan(1.001, 1.001, 48, 4)(c.addNodes(16, 8, terabyte))
+	c.expectPlan(1.001, 1.001, 64, 3)(c.removeNodes(0, 16))
+	c.expectPlan(1.06, 1.06, 120, 5)(c.addNodes(32, 3, 4*terabyte))
+}
+
+func TestAnyNumberOfNodesIsUsed(t *testing.T) {
+	for _, test := range []struct{ nodeCount, driveCount, setSize, addedCount int }{
+		{4, 2, 8, 1}, {4, 2, 8, 4}, {4, 1, 4, 2}, {8, 2, 8, 3}, {16, 1, 16, 1}, {16, 2, 16, 4}, {16, 8, 16, 1}, {48, 8, 16, 1}, {48, 8, 16, 4}, {240, 1, 16, 16},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			c := newTestCluster(t, test.nodeCount, test.driveCount, test.setSize, 0.3)
+			c.expectPlan(1.1, 2.1, 200, 0)(c.addNodes(test.addedCount, test.driveCount, terabyte))
+			c.expectPlan(1.21, 2.1, 200, 0)(c.removeNodes(0, test.addedCount))
+		})
+	}
+}
+
+func TestUnsafePlansAreRefusedWithAlternatives(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount, driveCount, setSize, removedCount int
+		usedFraction                                 float64
+		expected                                     []string
+	}{
+		{4, 2, 4, 1, 0.1, []string{"one would hold 2 of a set's 4 disks", "add nodes first"}},
+		{6, 2, 4, 3, 0.1, []string{"one would hold 2", "remove only 2 nodes, such as node0,node1"}},
+		{4, 1, 4, 1, 0.1, []string{"fewer drives would be left"}},
+		{8, 1, 4, 4, 0.6, []string{"would receive", "add nodes first"}},
+	} {
+		_, err := newTestCluster(t, test.nodeCount, test.driveCount, test.setSize, test.usedFraction).removeNodes(0, test.removedCount)
+		for _, expected := range test.expected {
+			if err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("%+v: error=%v, expected it to contain %q", test, err, expected)
+			}
+		}
+	}
+}
+
+func TestRandomChangesKeepThePlacementValid(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c := newTestCluster(t, 8+4*random.IntN(4), 2, 8, 0.05)
+		for step := range 6 {
+			var err error
+			if step%2 == 0 {
+				_, err = c.addNodes(1+random.IntN(9), 1+random.IntN(4), terabyte<<random.IntN(3))
+			} else if first := random.IntN(c.layout.NodeCount() - 2); c.layout.GetPlacement().FindGroup(layout.NodeIndex(first)) != nil {
+				_, err = c.removeNodes(first, 1)
+			}
+			if err != nil {
+				t.Errorf("seed=%d, step=%d: %v", seed, step, err)
+			}
+		}
+	}
+}

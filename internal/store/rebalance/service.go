@@ -1,0 +1,146 @@
+// Package rebalance moves sets between drives while they serve, so that machines can be added and removed.
+// A set id has one range forever, one set serves a key, and a walk uses one table (I15).
+//
+// Nodes act on decided placement tables. A move goes through these steps:
+//
+//  1. Plan. A table lists the move. Each new disk of a child copies the parent's disk of the same index,
+//     restricted to the child's range, and follows its change log. It serves nothing.
+//  2. Switch. Once all copies are current, a table replaces the parent by its children. That is never undone.
+//  3. Hand off, for each disk index by itself. The parent's disk seals itself. Each copy fetches the rest, syncs
+//     it, has the sealed disk record its release, and serves. After all releases, a child that stays on the
+//     drive takes over the directory, and hides the keys of its siblings.
+//  4. Finish. Once every disk of the children serves or is retired, a table drops the parent, and nodes delete
+//     what is left of it.
+//
+// For each key, a handoff looks like a pause of one disk of its set: that disk stops with some state and goes on
+// with exactly that state. Every argument about quorums therefore holds across a move, and no step needs the
+// disks of a set to act together. If either side restarts in between, the child catches up like any restarted
+// disk. If the parent's disk is lost before the copy is finished, the child starts blank, like any replaced disk.
+package rebalance
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/replication/walk"
+	"shardwalk/internal/store/heal"
+	"shardwalk/internal/store/object"
+)
+
+const defaultBytesPerSecond = 128 << 20
+
+// Options configure a Service. Logger and Registerer may be nil.
+type Options struct {
+	ClusterID [16]byte
+	Node      layout.NodeIndex
+	// Host tells the planner which nodes may share a file system.
+	Host    string
+	Client  *quorum.Client
+	Walker  *walk.Walker
+	Disks   *disk.Host
+	Heal    *heal.Service
+	Objects *object.Store
+	// A node without drives saves the table in CacheDirectory.
+	FileSystem     vfs.FS
+	CacheDirectory string
+	// BytesPerSecond limits the disk bytes that the node copies or deletes. A record counts as at least minRecordCost.
+	BytesPerSecond int64
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+}
+
+// Service does one node's part of every move. Its methods are safe for concurrent use.
+type Service struct {
+	options   Options
+	layout    *layout.Layout
+	transport rpc.Transport
+	logger    *slog.Logger
+	throttle  heal.Throttle
+
+	copiedBytes, droppedKeys prometheus.Counter
+
+	// hasExchanged is set once a peer has told this node its table version.
+	hasExchanged atomic.Bool
+	// adoptionSlot holds a token while a table is saved and adopted.
+	adoptionSlot chan struct{}
+
+	mutex sync.Mutex // guards the fields below
+	// encodedTable is the encoding of the table with encodedVersion, the newest that the node has.
+	encodedTable   []byte
+	encodedVersion uint64
+	copiers        map[layout.DiskID]*copier
+	// cleanVersions has, for each drive, the last table version whose replaced disks are deleted.
+	cleanVersions []uint64
+	// foreignKeyCounts has the keys that each running clean-up has deleted.
+	foreignKeyCounts map[layout.DiskID]uint64
+	// preferredReportTime is when a coordinator that ranks before this node last asked for a report.
+	preferredReportTime time.Time
+}
+
+// New returns a service that does nothing until Run. It adopts the newest table that the node has saved.
+func New(options Options) *Service {
+	factory := promauto.With(options.Registerer)
+	s := &Service{
+		options: options, layout: options.Client.Layout, transport: options.Client.Transport,
+		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), throttle: heal.NewThrottle(cmp.Or(options.BytesPerSecond, defaultBytesPerSecond)),
+		copiedBytes:  factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_move_copied_bytes_total", Help: "Bytes of records and shards that moves copied to this node."}),
+		droppedKeys:  factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_move_deleted_keys_total", Help: "Keys that this node deleted because they have moved to another disk."}),
+		adoptionSlot: make(chan struct{}, 1), copiers: map[layout.DiskID]*copier{}, foreignKeyCounts: map[layout.DiskID]uint64{},
+		cleanVersions: make([]uint64, options.Disks.DriveCount()),
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardwalk_move_table_version", Help: "Version of this node's placement table."},
+		func() float64 { return float64(s.layout.GetPlacement().Version) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardwalk_move_pending_sets", Help: "Sets that are being copied or handed off."}, func() float64 {
+		placement := s.layout.GetPlacement()
+		return float64(len(placement.Moves) + len(placement.Handoffs))
+	})
+	s.loadSavedTables()
+	return s
+}
+
+// Register adds the service's methods to mux.
+func (s *Service) Register(mux *rpc.Mux) {
+	exchangeMethod.Handle(mux, s.serveExchange)
+	reportMethod.Handle(mux, s.serveReport)
+}
+
+// Run works until ctx ends, and returns when all its goroutines have.
+func (s *Service) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { s.runExchanges(ctx) })
+	group.Go(func() { s.runCoordinator(ctx) })
+	group.Go(func() { s.runDiskTasks(ctx) })
+	for drive := range s.options.Disks.DriveCount() {
+		group.Go(func() { s.maintainDrive(ctx, drive) })
+	}
+	group.Wait()
+}
+
+// IsTableKnown is false while an added node has not heard from any peer. Its drives may have been emptied, and it
+// then cannot know which disks it lacks.
+func (s *Service) IsTableKnown() bool {
+	isAdded := s.options.Disks.DriveCount() > 0 && len(s.layout.GetInitialPlacement().GetDisks(s.options.Node)) == 0
+	return !isAdded || s.hasExchanged.Load() || len(s.layout.GetPlacement().StorageNodes()) == 1 && len(s.layout.GetDisks(s.options.Node)) > 0
+}
+
+// waitForChange waits for duration, or until placement is superseded. It reports whether ctx is still active.
+func waitForChange(ctx context.Context, placement *layout.Placement, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-placement.Superseded():
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
