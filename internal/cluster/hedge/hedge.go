@@ -4,7 +4,6 @@ package hedge
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -59,51 +58,9 @@ func Call[Request, Reply any](ctx context.Context, policy *Policy, method rpc.Me
 
 // CallEach is Call with a request that depends on the node's index in nodes.
 func CallEach[Request, Reply any](ctx context.Context, policy *Policy, method rpc.Method[Request, Reply], nodes []layout.NodeIndex, getRequest func(int) *Request) (*Reply, error) {
-	type outcome struct {
-		reply *Reply
-		err   error
+	replies, err := CallAll(ctx, policy, method, [][]layout.NodeIndex{nodes}, func(_, rank int) *Request { return getRequest(rank) })
+	if err != nil {
+		return nil, err
 	}
-	outcomes := make(chan outcome, len(nodes))
-	delay := policy.GetDelay()
-	var hedgeTime time.Time
-	var firstErr error
-	sentCount, failedCount := 0, 0
-	sendNext := func() {
-		sendTime := time.Now()
-		hedgeTime = sendTime.Add(delay)
-		sentCount++
-		method.Start(policy.Transport, nodes[sentCount-1], getRequest(sentCount-1), func(reply *Reply, err error) {
-			if err == nil {
-				policy.RecordLatency(time.Since(sendTime))
-			}
-			outcomes <- outcome{reply, err}
-		})
-	}
-	sendNext()
-	ticker := time.NewTicker(min(suspicionInterval, policy.MinDelay))
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-ticker.C:
-			if sentCount < len(nodes) && (!time.Now().Before(hedgeTime) || policy.Transport.IsSuspect(nodes[sentCount-1])) {
-				delay *= 2
-				sendNext()
-			}
-		case received := <-outcomes:
-			if received.err == nil {
-				return received.reply, nil
-			}
-			if failedCount++; firstErr == nil || errors.Is(firstErr, rpc.ErrUnreachable) {
-				firstErr = received.err
-			}
-			if failedCount == len(nodes) {
-				return nil, firstErr
-			}
-			if sentCount < len(nodes) {
-				sendNext()
-			}
-		}
-	}
+	return replies[0], nil
 }

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
@@ -82,7 +80,6 @@ type holderCall struct {
 	// queryIndexes has the caller's index of each query of request.
 	queryIndexes []int
 	request      changesRequest
-	reply        *changesReply
 }
 
 // planCalls normally returns one call for each group. It omits the queries that lack a position for each.
@@ -117,29 +114,27 @@ func (c *Client) queryHolders(ctx context.Context, queries []Query) ([]Result, e
 
 func (c *Client) queryGroups(ctx context.Context, groups []layout.Group, queries []Query) ([]Result, error) {
 	calls := planCalls(groups, queries)
-	tasks, ctx := errgroup.WithContext(ctx)
-	for _, call := range calls {
+	candidates := make([][]layout.NodeIndex, len(calls))
+	for index, call := range calls {
 		holders, since := selectHolders(c.layout, c.transport, call.group), call.request.Queries[0].Positions[0]
 		if since.StandbyFeedID != 0 {
 			c.moveToFront(holders, since.StandbyNode)
 		}
 		c.moveToFront(holders, since.Node)
-		tasks.Go(func() (err error) {
-			call.reply, err = hedge.Call(ctx, c.holderPolicy, ChangesMethod, holders, &call.request)
-			return err
-		})
+		candidates[index] = holders
 	}
-	if err := tasks.Wait(); err != nil {
+	replies, err := hedge.CallAll(ctx, c.holderPolicy, ChangesMethod, candidates, func(index, _ int) *changesRequest { return &calls[index].request })
+	if err != nil {
 		return nil, newUnavailableError(err)
 	}
-	return mergeReplies(calls, len(queries), len(groups)), nil
+	return mergeReplies(calls, replies, len(queries), len(groups)), nil
 }
 
 // mergeReplies combines the results of calls, which are in the order of their groups. A query is covered only if every group covers it.
-func mergeReplies(calls []*holderCall, queryCount, groupCount int) []Result {
+func mergeReplies(calls []*holderCall, replies []*changesReply, queryCount, groupCount int) []Result {
 	results := make([]Result, queryCount)
-	for _, call := range calls {
-		for index, part := range call.reply.Results {
+	for callIndex, call := range calls {
+		for index, part := range replies[callIndex].Results {
 			if merged := &results[call.queryIndexes[index]]; part.IsCovered {
 				merged.Changes, merged.Unstable = append(merged.Changes, part.Changes...), append(merged.Unstable, part.Unstable...)
 				merged.Positions = append(slices.Grow(merged.Positions, groupCount-len(merged.Positions)), part.Positions[0])

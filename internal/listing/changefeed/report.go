@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/replication/quorum"
@@ -90,15 +88,13 @@ func (c *Client) refreshReport(selected route) (_ *Report, err error) {
 
 // collectReports combines the reports of all groups.
 func (c *Client) collectReports(placement *layout.Placement) (*reportReply, error) {
-	replies := make([]*reportReply, len(placement.Groups()))
-	tasks, ctx := errgroup.WithContext(c.lifetime)
-	for index, group := range placement.Groups() {
-		tasks.Go(func() (err error) {
-			replies[index], err = hedge.Call(ctx, c.holderPolicy, reportMethod, selectHolders(c.layout, c.transport, &group), &reportRequest{GroupID: group.ID})
-			return err
-		})
+	groups := placement.Groups()
+	candidates := make([][]layout.NodeIndex, len(groups))
+	for index := range groups {
+		candidates[index] = selectHolders(c.layout, c.transport, &groups[index])
 	}
-	if err := tasks.Wait(); err != nil {
+	replies, err := hedge.CallAll(c.lifetime, c.holderPolicy, reportMethod, candidates, func(index, _ int) *reportRequest { return &reportRequest{GroupID: groups[index].ID} })
+	if err != nil {
 		return nil, newUnavailableError(err)
 	}
 	combined := new(reportReply)
