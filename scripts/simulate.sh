@@ -19,7 +19,7 @@ cd "$output_directory"
 mv overlay/variant scaled.test
 
 # A schedule is sequential in simulated time, so separate single-threaded processes are the fastest.
-export GOMAXPROCS=1 GOGC=300 TMPDIR=$output_directory
+export GOMAXPROCS=1 GOGC=400 TMPDIR=$output_directory
 for ((seed = first_seed; seed < end_seed; seed += batch_size)); do
   build=scaled
   ((seed / batch_size % 4 > 0)) || build=ordinary

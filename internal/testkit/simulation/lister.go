@@ -20,7 +20,7 @@ func newListing(pageSize int) s3client.ListRequest {
 }
 
 func (c *client) drawListing() s3client.ListRequest {
-	request := newListing(pick(c.random, 2, 3, 5, 8, 100) * len(c.keys) / smallKeyCount)
+	request := newListing(pick(c.random, 2, 3, 5, 8, 100) * max(len(c.keys)/smallKeyCount, 1))
 	request.V1, request.ForceWalk, request.EncodeURL = c.random.IntN(4) == 0, c.random.IntN(12) == 0, c.random.IntN(2) == 0
 	request.Prefix, request.Delimiter = pick(c.random, "", "", "", "", "a", "a/", "c/"), pick(c.random, "", "", "/")
 	if c.random.IntN(4) == 0 {

@@ -71,6 +71,9 @@ func runSeed(t *testing.T, seed uint64) (counts map[string]int) {
 		counts["messages"] = w.cluster.network.CountMessages()
 	})
 	counts[s.getCodeName()]++
+	if s.isShort {
+		counts["short"]++
+	}
 	counts["profile-"+s.profile.name]++
 	counts["requests"], counts["listed-entries"] = report.OperationCount, report.ListedEntryCount
 	counts["failed-requests"] = report.Total.Writes.Failed + report.Total.Reads.Failed

@@ -44,6 +44,7 @@ type scenario struct {
 	topology
 	seed          uint64
 	profile       profile
+	isShort       bool
 	sampleSpacing int
 	settings      config.Settings
 	conditions    rpctest.Conditions
@@ -62,6 +63,9 @@ type scenario struct {
 	faults   []faultKind
 	requests []requestKind
 }
+
+// shortPercent of the schedules are shortened (journal/simulation.md).
+const shortPercent = 75
 
 // smallKeyCount keys fill about three blocks.
 const smallKeyCount = 30
@@ -107,7 +111,17 @@ func drawScenario(seed uint64) scenario {
 	s.faults, s.requests = drawSubset(random, listFaultKinds()), drawSubset(random, listRequestKinds())
 	s.profile = pick(random, listProfiles()...)
 	s.profile.apply(&s)
+	if s.keyCount == smallKeyCount && random.IntN(100) < shortPercent {
+		s.shorten()
+	}
 	return s
+}
+
+// shorten leaves a third of the requests. For the same CPU time, short schedules try more combinations of settings and
+// faults, and check more recoveries. Only long ones reach states that take many faults in a row.
+func (s *scenario) shorten() {
+	s.isShort, s.duration, s.keyCount = true, s.duration/3, 20
+	s.faultInterval = min(s.faultInterval, s.duration/4)
 }
 
 func (s *scenario) hasFault(name string) bool {
