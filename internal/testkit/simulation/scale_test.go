@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"flag"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -50,7 +51,8 @@ func TestScaledSeeds(t *testing.T) {
 	case !*runsMutations:
 		t.Skip("the variant needs a build; pass -mutations")
 	default:
-		if output := runVariant(t, buildVariant(t, sources), "-test.run=^TestSeeds$"); !strings.HasPrefix(output, "PASS") {
+		output := runVariant(t, buildVariant(t, sources), "-test.run=^TestSeeds$", fmt.Sprint("-seed=", *firstSeed), fmt.Sprint("-seeds=", *seedCount))
+		if !strings.HasPrefix(output, "PASS") {
 			t.Error(output)
 		}
 	}
