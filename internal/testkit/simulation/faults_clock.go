@@ -37,7 +37,8 @@ func (i *injector) jumpClock(m *machine) {
 	} else if !slices.Contains(i.jumpingMachines, m) {
 		i.jumpingMachines = append(i.jumpingMachines, m)
 	}
-	i.setClockOffset(m, pick[time.Duration](i.random, 1, 1, -1)*pick(i.random, 2*day, 8*day, 365*day))
+	distance := pick(i.random, 2*day, 8*day, 365*day)
+	i.setClockOffset(m, pick(i.random, distance, distance, -distance))
 	i.scheduleRepair(func() { i.setClockOffset(m, 0) })
 }
 

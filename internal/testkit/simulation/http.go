@@ -163,7 +163,8 @@ func (e *exchange) Read(buffer []byte) (int, error) {
 	if e.response.Request.Method == http.MethodHead {
 		return 0, io.EOF
 	}
-	for isOpen := true; len(e.unread) == 0; {
+	for len(e.unread) == 0 {
+		var isOpen bool
 		select {
 		case e.unread, isOpen = <-e.chunks:
 		case <-e.clientContext.Done():

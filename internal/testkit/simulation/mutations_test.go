@@ -36,9 +36,9 @@ const maxConcurrentBuilds = 3
 var mutations []mutation
 
 // registerMutations adds variants to TestMutations. Any test file can call it from the initializer of a blank variable.
-func registerMutations(variants []mutation) struct{} {
+func registerMutations(variants []mutation) (totalCount int) {
 	mutations = append(mutations, variants...)
-	return struct{}{}
+	return len(mutations)
 }
 
 // TestMutationSourcesExist needs no build, so that a change that outdates a variant fails at once.

@@ -61,11 +61,16 @@ func TestBlockFetchedBeforeAPassDoesNotServeIt(t *testing.T) {
 				return isListed
 			})
 		}
+		// The proxy first asks for the token's grant, and then for the block.
 		s.proxy.downlink.close()
 		waitForFirstPass := startPass()
+		grantReply := s.proxy.downlink.opened.Swap(new(make(chan struct{})))
+		close(*grantReply)
+		time.Sleep(10 * time.Millisecond)
+		blockReply := s.proxy.downlink.opened.Swap(nil)
 		s.overwriteKeys()
 		waitForSecondPass := startPass()
-		s.proxy.downlink.open()
+		close(*blockReply)
 		waitForFirstPass()
 		waitForSecondPass()
 	})
