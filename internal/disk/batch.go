@@ -79,9 +79,6 @@ func (b *batch) begin(previous *view) {
 
 // seal adds the payloads, the protocol state and the log entry, and reports whether the batch changes anything.
 func (b *batch) seal(previous *view) (hasWrites bool, err error) {
-	if b.isVoting && !previous.isVoting {
-		b.resetReservations()
-	}
 	err = b.sealPayloads()
 	if b.isStateEdited {
 		b.set(stateKey(), b.state.encode())

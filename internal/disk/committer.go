@@ -207,11 +207,18 @@ func (b *batch) applyMutations(mutations []mutation) error {
 		case isIndexFull && applied.size > 0:
 			applied.refusal = convertSpaceError(syscall.ENOSPC)
 		default:
-			applied.refusal = applied.apply(b)
+			b.applyMutation(applied)
 		}
 		if applied.refusal != nil && !isRefusal(applied.refusal) {
 			return applied.refusal
 		}
 	}
 	return nil
+}
+
+func (b *batch) applyMutation(applied *mutation) {
+	wasVoting := b.isVoting
+	if applied.refusal = applied.apply(b); b.isVoting && !wasVoting {
+		b.resetReservations()
+	}
 }

@@ -52,3 +52,14 @@ func TestIdleTimeCountsOnlyOtherRequests(t *testing.T) {
 		}
 	})
 }
+
+func TestReservationInTheBatchThatStartsVoting(t *testing.T) {
+	b := &batch{disk: new(Disk), view: view{state: &protocolState{ReservationCeiling: 100}}}
+	var prior priorActivity
+	b.applyMutation(&mutation{apply: func(b *batch) error { b.isVoting = true; return nil }})
+	b.applyMutation(&mutation{apply: func(b *batch) error {
+		prior = b.reservePrepared(&diskapi.PrepareRequest{Key: "key", Proposal: diskapi.Proposal{RequestID: 1}})
+		return nil
+	}})
+	requireEqual(t, "highest counter", prior.highest, 100)
+}
