@@ -49,9 +49,11 @@ type Disk struct {
 
 	// lastSegmentUse is the time of the last call for a shard file, and switchAnnouncedAt that of the last announcement of a switch.
 	lastSegmentUse, switchAnnouncedAt atomic.Pointer[time.Time]
-	reservations                      reservationTable
-	isRaisingCeiling                  atomic.Bool
-	contendedPayloads                 contendedPayloads
+	// isReclaimDue asks the payload collector to free the garbage that a move has left.
+	isReclaimDue      atomic.Bool
+	reservations      reservationTable
+	isRaisingCeiling  atomic.Bool
+	contendedPayloads contendedPayloads
 
 	view atomic.Pointer[view]
 	// snapshotMutex guards snapshot, and makes its changes atomic with those of view.

@@ -16,9 +16,8 @@ import (
 
 const (
 	// largeWriteBytes is the size of shard files from which a prepare waits for an announced switch, for at most largeWriteDelay.
-	largeWriteBytes     = 4 << 20
-	largeWriteDelay     = 2 * time.Second
-	foreignKeysPerBatch = 256
+	largeWriteBytes = 4 << 20
+	largeWriteDelay = 2 * time.Second
 )
 
 // handoffState is the part of protocolState that moves change. It is zero on a disk that never took part in one.
@@ -135,38 +134,6 @@ func (d *Disk) isForeign(state *protocolState, key record.Key) bool {
 // sibling may have changed or deleted it since, so no answer may contain it.
 func isHidden[Key ~string | ~[]byte](d *Disk, current *view, key Key) bool {
 	return current.state.Handoff.HasForeignKeys && d.isForeign(current.state, record.Key(key))
-}
-
-// DropForeignKeys deletes the hidden records and their payloads, without logging that. It calls onBatch with the
-// number of keys before each batch, and ends with its error.
-func (d *Disk) DropForeignKeys(ctx context.Context, onBatch func(keyCount int) error) error {
-	state := d.view.Load().state
-	for start := record.Key(""); start != diskapi.KeyspaceEnd; {
-		foreign, next, err := d.listRecords(start, diskapi.KeyspaceEnd, foreignKeysPerBatch, func(key record.Key) bool { return d.isForeign(state, key) })
-		if err == nil {
-			err = onBatch(len(foreign))
-		}
-		if err != nil {
-			return err
-		}
-		start = next
-		if _, err := d.waitForMutation(ctx, 0, func(b *batch) (err error) {
-			for index := 0; index < len(foreign) && err == nil; index++ {
-				err = b.replaceRecord(foreign[index].Key, record.Record{})
-			}
-			return err
-		}); err != nil {
-			return err
-		}
-		d.droppedTombstones.Add(uint64(len(foreign)))
-	}
-	_, err := d.mutate(ctx, func(b *batch) error {
-		if b.state.Handoff.Set == state.Handoff.Set {
-			b.editState().Handoff.HasForeignKeys = false
-		}
-		return nil
-	})
-	return err
 }
 
 // waitForAnnouncedSwitch delays the prepare of large shard files until the disk is sealed, or the announcement expires.

@@ -21,7 +21,8 @@ func (d *Disk) startMaintenance() {
 		return err
 	}
 	payloads, index := &payloadCollector{disk: d, roundGarbage: d.view.Load().garbageBytes}, &indexCompactor{disk: d}
-	for _, step := range []func() error{collectShardFiles, payloads.collectIfDue, index.compactIfDue} {
+	collectPayloads := func() error { return errors.Join(payloads.reclaimIfDue(), payloads.collectIfDue()) }
+	for _, step := range []func() error{collectShardFiles, collectPayloads, index.compactIfDue} {
 		d.users.Go(func() {
 			for d.host.waitForTick(d.guard.ctx.Done(), interval) {
 				if d.view.Load().isVoting {
@@ -53,6 +54,10 @@ func (c *indexCompactor) compactIfDue() error {
 	if dropCount := d.droppedPayloads.Load(); dropCount != c.dropCount {
 		c.dropCount, c.droppedAt = dropCount, time.Now()
 	}
+	// DropForeignKeys compacts once, at its end.
+	if current.state.Handoff.HasForeignKeys && !d.space.isFull() {
+		return nil
+	}
 	recordCount := current.liveRecords + current.tombstones
 	payloadThreshold, tombstoneThreshold := max(minDroppedPayloads, current.liveRecords/4), max(minDroppedTombstones, d.staggerThreshold(recordCount/8))
 	isFull := d.space.isFull()
@@ -82,7 +87,7 @@ func (d *Disk) compactAfterRemovals(removals *atomic.Uint64, threshold uint64, f
 	}
 	err := d.database.Compact(d.guard.ctx, []byte{byte(first)}, []byte{byte(last) + 1}, true)
 	if err == nil {
-		removals.Add(-count)
+		removals.Add(-min(count, removals.Load()))
 	}
 	return err
 }

@@ -17,7 +17,7 @@ func (s *server) CheckReady() error {
 	s.core.Disks.VerifyDirectories()
 	var reasons []string
 	if !s.core.Moves.IsTableKnown() {
-		reasons = append(reasons, "no other node has sent its placement table yet")
+		reasons = append(reasons, "the node has not read the placement table yet")
 	}
 	for _, status := range s.core.Heal.GetStatus() {
 		if status.Phase != heal.PhaseHealthy {

@@ -14,6 +14,8 @@ import (
 const (
 	// A step of a handoff is retried after a tenth of the time for which it has failed, within these bounds.
 	minRetryDelay, maxRetryDelay = 5 * time.Millisecond, 250 * time.Millisecond
+	// What a key counts as in Options.BytesPerSecond when it is deleted, and when the space around it is reclaimed.
+	deletionCost, rewriteCost = minRecordCost / 2, minRecordCost / 4
 	// idleDelay stands for a wait that only an event ends.
 	idleDelay = time.Hour
 )
@@ -71,6 +73,9 @@ func (s *Service) runDiskTasks(ctx context.Context) {
 	cancels := map[taskKey]context.CancelFunc{}
 	for ctx.Err() == nil {
 		placement := s.layout.GetPlacement()
+		if len(placement.Moves) > 0 {
+			s.deletedKeyCount.Store(0)
+		}
 		tasks := s.listDiskTasks(placement)
 		for key, cancel := range cancels {
 			if tasks[key] == nil {
@@ -142,21 +147,30 @@ func (s *Service) keepServing(ctx context.Context, child *layout.Set, id layout.
 		if !d.GetHandoffStatus().HasForeignKeys {
 			return nil
 		}
-		defer func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			delete(s.foreignKeyCounts, id)
-		}()
-		return d.DropForeignKeys(ctx, func(keyCount int) error {
-			s.droppedKeys.Add(float64(keyCount))
-			s.mutex.Lock()
-			s.foreignKeyCounts[id] += uint64(keyCount)
-			s.mutex.Unlock()
-			for placement := s.layout.GetPlacement(); placement.IsPaused && waitForChange(ctx, placement, idleDelay); {
-				placement = s.layout.GetPlacement()
-			}
-			return errors.Join(ctx.Err(), s.throttle(ctx, keyCount*minRecordCost))
-		})
+		return s.dropForeignKeys(ctx, d)
+	})
+}
+
+// dropForeignKeys cleans one disk of the node at a time, so that their compactions do not coincide.
+func (s *Service) dropForeignKeys(ctx context.Context, d *disk.Disk) error {
+	select {
+	case s.cleanUpSlot <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	releaseSlot := sync.OnceFunc(func() { <-s.cleanUpSlot })
+	defer releaseSlot()
+	return d.DropForeignKeys(ctx, func(deletedCount, rewrittenCount int) error {
+		s.droppedKeys.Add(float64(deletedCount))
+		s.deletedKeyCount.Add(uint64(deletedCount))
+		for placement := s.layout.GetPlacement(); placement.IsPaused && waitForChange(ctx, placement, idleDelay); {
+			placement = s.layout.GetPlacement()
+		}
+		if rewrittenCount > 0 {
+			// The rest is mostly waiting.
+			defer releaseSlot()
+		}
+		return errors.Join(ctx.Err(), s.throttle(ctx, deletedCount*deletionCost+rewrittenCount*rewriteCost))
 	})
 }
 

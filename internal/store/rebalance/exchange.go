@@ -116,7 +116,6 @@ func (s *Service) runExchanges(ctx context.Context) {
 		for rank, peer := range peers {
 			calls.Go(func() {
 				if peer != s.options.Node && s.exchangeTables(ctx, peer) == nil {
-					s.hasExchanged.Store(true)
 					hasUsualPeerAnswered.CompareAndSwap(false, rank < usualCount)
 				}
 			})

@@ -122,7 +122,7 @@ func (s *Service) serveReport(ctx context.Context, message *rpc.JSONMessage[repo
 // GetReport describes this node. It waits for no drive.
 func (s *Service) GetReport() *Report {
 	disks := s.options.Disks
-	report := &Report{TableVersion: s.layout.GetPlacement().Version}
+	report := &Report{TableVersion: s.layout.GetPlacement().Version, DeletedKeyCount: s.deletedKeyCount.Load()}
 	for _, status := range s.options.Heal.GetStatus() {
 		described := DiskReport{Disk: status.Disk, Phase: status.Phase, RetiredPeers: status.RetiredPeers}
 		if d, err := disks.GetDisk(status.Disk); err == nil {
@@ -142,9 +142,6 @@ func (s *Service) GetReport() *Report {
 		if version < report.TableVersion && disks.IsDriveUsable(drive) {
 			report.CleanUpCount++
 		}
-	}
-	for _, count := range s.foreignKeyCounts {
-		report.DeletedKeyCount += count
 	}
 	return report
 }

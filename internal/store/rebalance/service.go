@@ -71,10 +71,12 @@ type Service struct {
 
 	copiedBytes, droppedKeys prometheus.Counter
 
-	// hasExchanged is set once a peer has told this node its table version.
-	hasExchanged atomic.Bool
+	isTableKnown atomic.Bool
 	// adoptionSlot holds a token while a table is saved and adopted.
 	adoptionSlot chan struct{}
+	// cleanUpSlot holds a token while a disk deletes the keys of its siblings. deletedKeyCount counts those since the last copy.
+	cleanUpSlot     chan struct{}
+	deletedKeyCount atomic.Uint64
 
 	mutex sync.Mutex // guards the fields below
 	// encodedTable is the encoding of the table with encodedVersion, the newest that the node has.
@@ -83,8 +85,6 @@ type Service struct {
 	copiers        map[layout.DiskID]*copier
 	// cleanVersions has, for each drive, the last table version whose replaced disks are deleted.
 	cleanVersions []uint64
-	// foreignKeyCounts has the keys that each running clean-up has deleted.
-	foreignKeyCounts map[layout.DiskID]uint64
 	// preferredReportTime is when a coordinator that ranks before this node last asked for a report.
 	preferredReportTime time.Time
 }
@@ -97,7 +97,7 @@ func New(options Options) *Service {
 		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), throttle: heal.NewThrottle(cmp.Or(options.BytesPerSecond, defaultBytesPerSecond)),
 		copiedBytes:  factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_move_copied_bytes_total", Help: "Bytes of records and shards that moves copied to this node."}),
 		droppedKeys:  factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_move_deleted_keys_total", Help: "Keys that this node deleted because they have moved to another disk."}),
-		adoptionSlot: make(chan struct{}, 1), copiers: map[layout.DiskID]*copier{}, foreignKeyCounts: map[layout.DiskID]uint64{},
+		adoptionSlot: make(chan struct{}, 1), copiers: map[layout.DiskID]*copier{}, cleanUpSlot: make(chan struct{}, 1),
 		cleanVersions: make([]uint64, options.Disks.DriveCount()),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardwalk_move_table_version", Help: "Version of this node's placement table."},
@@ -107,6 +107,8 @@ func New(options Options) *Service {
 		return float64(len(placement.Moves) + len(placement.Handoffs))
 	})
 	s.loadSavedTables()
+	placement := s.layout.GetPlacement()
+	s.isTableKnown.Store(options.Disks.DriveCount() == 0 || placement.Version == 0 && len(placement.GetDisks(options.Node)) > 0)
 	return s
 }
 
@@ -119,6 +121,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 // Run works until ctx ends, and returns when all its goroutines have.
 func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
+	group.Go(func() { s.confirmTable(ctx) })
 	group.Go(func() { s.runExchanges(ctx) })
 	group.Go(func() { s.runCoordinator(ctx) })
 	group.Go(func() { s.runDiskTasks(ctx) })
@@ -128,11 +131,19 @@ func (s *Service) Run(ctx context.Context) {
 	group.Wait()
 }
 
-// IsTableKnown is false while an added node has not heard from any peer. Its drives may have been emptied, and it
-// then cannot know which disks it lacks.
-func (s *Service) IsTableKnown() bool {
-	isAdded := s.options.Disks.DriveCount() > 0 && len(s.layout.GetInitialPlacement().GetDisks(s.options.Node)) == 0
-	return !isAdded || s.hasExchanged.Load() || len(s.layout.GetPlacement().StorageNodes()) == 1 && len(s.layout.GetDisks(s.options.Node)) > 0
+// IsTableKnown is false from the start of a node that has taken part in moves, or may have, until it has read the
+// newest table from a quorum. Its drives may have been emptied or restored, and it then cannot know which disks it lacks.
+func (s *Service) IsTableKnown() bool { return s.isTableKnown.Load() }
+
+// confirmTable reads the newest table once, if IsTableKnown needs that.
+func (s *Service) confirmTable(ctx context.Context) {
+	for startTime := time.Now(); !s.IsTableKnown(); {
+		if _, err := s.fetchDecidedTable(ctx); err == nil {
+			s.isTableKnown.Store(true)
+		} else if s.layout.RequestRefresh(); !waitForChange(ctx, s.layout.GetPlacement(), computeRetryDelay(startTime)) {
+			return
+		}
+	}
 }
 
 // waitForChange waits for duration, or until placement is superseded. It reports whether ctx is still active.

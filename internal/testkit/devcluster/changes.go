@@ -149,11 +149,6 @@ func (c *Cluster) startAddedNodes(ctx context.Context) error {
 	return c.waitForNodes(ctx, firstIndex)
 }
 
-// NewRootClients returns a client with the root key for each node.
-func (m *Manifest) NewRootClients() ([]*s3client.Client, error) {
-	return m.newRootClients(m.GetEndpoints())
-}
-
 func (m *Manifest) newRootClients(endpoints []string) ([]*s3client.Client, error) {
 	tlsConfig, err := config.NewClientTLSConfig(m.CACertificate)
 	if err != nil {

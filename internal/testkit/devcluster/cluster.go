@@ -46,7 +46,7 @@ type Options struct {
 	// ReservesPorts replaces a zero BasePort with free ports that stay reserved until Stop, also while a node is
 	// down. NodeCount and GatewayCount must then be those of an existing DataDir.
 	ReservesPorts bool
-	// SpareNodeCount is the number of added nodes for which ReservesPorts also reserves ports.
+	// SpareNodeCount gives a new DataDir that many more nodes, after the gateways. They run, and hold no data until they are added.
 	SpareNodeCount int
 	// TLS serves S3 under the cluster's private authority. It may change between starts.
 	TLS *bool

@@ -67,12 +67,12 @@ func formatDirectory(path string, options *Options) (*config.Cluster, error) {
 	if options.SetSize == 0 && options.getParity(1) == 0 {
 		setSize = 1
 	}
-	entries := make([]config.NodeEntry, nodeCount+options.GatewayCount)
+	entries := make([]config.NodeEntry, nodeCount+options.GatewayCount+options.SpareNodeCount)
 	for index := range entries {
 		name := fmt.Sprintf("node%0*d", len(strconv.Itoa(len(entries)-1)), index)
 		entries[index] = config.NewNodeEntry(loopbackHost, name+"/cache", nil)
 		entries[index].Name = name
-		if index < nodeCount {
+		if entries[index].IsAdded = index >= nodeCount+options.GatewayCount; index < nodeCount || entries[index].IsAdded {
 			entries[index].Disks = []string{fmt.Sprintf("%s/disk{0..%d}", name, disksPerNode-1)}
 		}
 	}
@@ -84,6 +84,11 @@ func formatDirectory(path string, options *Options) (*config.Cluster, error) {
 	return file.CreateFiles(path, func(cluster *config.Cluster) error {
 		if err := checkStartable(cluster, options); err != nil {
 			return err
+		}
+		for index := range cluster.Nodes[nodeCount:] {
+			if err := node.CreateDirectories(&cluster.Nodes[nodeCount+index]); err != nil {
+				return err
+			}
 		}
 		indexes := make([]layout.NodeIndex, nodeCount)
 		for index := range indexes {

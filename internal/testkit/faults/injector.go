@@ -147,7 +147,9 @@ func (i *Injector) CountDisksBySet(nodes []int) map[int]int {
 	counts := map[int]int{}
 	for _, node := range nodes {
 		for _, disk := range i.Manifest.Nodes[node].Disks {
-			counts[disk.Set]++
+			if disk.Set >= 0 {
+				counts[disk.Set]++
+			}
 		}
 	}
 	return counts

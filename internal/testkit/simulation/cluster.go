@@ -73,7 +73,7 @@ type cluster struct {
 	network  *rpctest.Network
 	trace    *trace
 	random   *rand.Rand
-	// machines ends with the gateway that has no disks.
+	// machines has the storage nodes, then the gateway that has no disks, then any spare nodes.
 	machines []*machine
 	proxies  []*machine
 	jobKey   jobKey
@@ -99,6 +99,10 @@ func newCluster(test testing.TB, s *scenario, recorded *trace) *cluster {
 			added.paths = append(added.paths, fmt.Sprintf("/disk%d", position))
 			c.requireNoError(disk.Format(added.storage, added.paths[position], [16]byte{1}, id))
 		}
+		for position := 0; int(index) > s.nodeCount && position < s.disksPerNode; position++ {
+			added.paths = append(added.paths, fmt.Sprintf("/disk%d", position))
+			c.requireNoError(emptyDirectory(added.storage, added.paths[position]))
+		}
 		c.machines = append(c.machines, added)
 	}
 	test.Cleanup(c.shutDown)
@@ -113,7 +117,9 @@ func (c *cluster) requireNoError(err error) {
 	}
 }
 
-func (c *cluster) getStorageMachines() []*machine { return c.machines[:c.scenario.nodeCount] }
+func (c *cluster) getStorageMachines() []*machine {
+	return slices.Concat(c.machines[:c.scenario.nodeCount], c.machines[c.scenario.nodeCount+1:])
+}
 
 // setFilter replaces the network's filter, which may be nil, and offers it the held messages.
 func (c *cluster) setFilter(filter rpctest.Filter) {
@@ -145,9 +151,11 @@ func (c *cluster) start(m *machine) {
 func (c *cluster) startNode(m *machine, started *process) {
 	started.fileSystem = &slowFileSystem{FS: m.storage, seed: c.random.Uint64()}
 	transport, mux, logger := c.network.NewEndpoint(m.index), new(rpc.Mux), c.trace.newLogger(m.index)
-	var err error
+	// Each process has its own view of the placement table.
+	ownLayout, err := c.scenario.newLayout()
+	c.requireNoError(err)
 	started.Core, err = node.NewCore(node.CoreOptions{
-		ClusterID: [16]byte{1}, Layout: c.layout, Node: m.index, Settings: c.scenario.settings, TokenKey: []byte("token key"),
+		ClusterID: [16]byte{1}, Layout: ownLayout, Node: m.index, Settings: c.scenario.settings, TokenKey: []byte("token key"),
 		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, Transport: transport, Mux: mux,
 		Now: func() time.Time { return c.readClock(m) }, Logger: logger,
 	})
@@ -258,7 +266,7 @@ func (c *cluster) corruptFiles(m *machine, directory string, count int) {
 
 func (m *machine) isReady() bool {
 	running := m.process.Load()
-	return running != nil && running.Heal.IsReady()
+	return running != nil && running.Moves.IsTableKnown() && running.Heal.IsReady()
 }
 
 // inspect returns nil while the disk is offline or its node is down.
@@ -301,8 +309,8 @@ func (c *cluster) waitUntilReady(machines ...*machine) {
 func (c *cluster) countTombstones() (count uint64) {
 	for _, m := range c.machines {
 		if running := m.process.Load(); running != nil {
-			for _, status := range running.Disks.GetStatus() {
-				count += status.Tombstones
+			for _, id := range running.Client.Layout.GetDisks(m.index) {
+				count += running.Disks.DescribeDisk(id).Tombstones
 			}
 		}
 	}
@@ -344,8 +352,8 @@ func (c *cluster) waitForScrub(m *machine) {
 func (c *cluster) describeDisks() (text string) {
 	for _, m := range c.machines {
 		if running := m.process.Load(); running != nil {
-			for position, status := range running.Heal.GetStatus() {
-				stored := running.Disks.GetStatus()[position]
+			for _, status := range running.Heal.GetStatus() {
+				stored := running.Disks.DescribeDisk(status.Disk)
 				text += fmt.Sprintf("\n  node %d, %v: phase=%s detail=%q missingPayloads=%d unrecoverable=%q tombstones=%d error=%v",
 					m.index, status.Disk, status.Phase, status.Detail, status.MissingPayloads, status.UnrecoverableKeys, stored.Tombstones, stored.Err)
 			}

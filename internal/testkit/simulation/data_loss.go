@@ -1,6 +1,9 @@
 package simulation
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // This file has the faults that destroy stored data, and their budget.
 
@@ -24,7 +27,7 @@ func (i *injector) mayDamage(m *machine) bool {
 	lostCount := 1
 	for _, other := range i.getStorageMachines() {
 		damageTime, isDamaged := i.damageTimes[other]
-		if isDamaged && time.Since(damageTime) > damageDetectionTime && other.isReady() {
+		if isDamaged && time.Since(damageTime) > damageDetectionTime && i.hasHealed(other) {
 			delete(i.damageTimes, other)
 			isDamaged = false
 		}
@@ -33,6 +36,17 @@ func (i *injector) mayDamage(m *machine) bool {
 		}
 	}
 	return lostCount <= i.scenario.getNodeTolerance()
+}
+
+// hasHealed reports whether the loss of m's data is repaired. A move hands a blank disk over as it is, so the loss may be on any node by now.
+func (i *injector) hasHealed(m *machine) bool {
+	if i.scenario.spareNodeCount == 0 {
+		return m.isReady()
+	}
+	version := i.observeTable().Version
+	return !slices.ContainsFunc(i.getStorageMachines(), func(other *machine) bool {
+		return !other.isReady() || other.process.Load().Client.Layout.GetPlacement().Version != version
+	})
 }
 
 // hasUndetectedDamage reports whether a node may have lost data without knowing it yet.

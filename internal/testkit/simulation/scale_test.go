@@ -26,6 +26,15 @@ var scaledConstants = []struct{ directory, name, value string }{
 	{"disk", "minMemTableSize", "64 << 10"},
 	{"disk", "minFilterKeys", "1 << 6"},
 	{"store/heal", "pageSize", "16"},
+	{"disk", "foreignKeysPerBatch", "3"},
+	{"disk", "maxExaminedRecords", "7"},
+	{"disk", "maxExportedBytes", "300"},
+	{"disk", "largeWriteBytes", "2 << 10"},
+	{"store/rebalance", "recordsPerPage", "4"},
+	{"store/rebalance", "changesPerPage", "3"},
+	{"store/rebalance", "maxPageBytes", "1 << 10"},
+	{"store/rebalance", "scanDuration", "5 * time.Millisecond"},
+	{"store/rebalance", "segmentChunkSize", "700"},
 	{"store/erasure", "StripeBufferSize", "4 << 10"},
 	{"listing/changefeed", "maxStableEntries", "12"},
 	{"listing/changefeed", "maxScannedRecentEntries", "3"},
@@ -53,6 +62,7 @@ func TestScaledSeeds(t *testing.T) {
 	default:
 		output := runVariant(t, buildVariant(t, sources), "-test.run=^TestSeeds$", fmt.Sprint("-seed=", *firstSeed), fmt.Sprint("-seeds=", *seedCount))
 		if !strings.HasPrefix(output, "PASS") {
+		if output := runVariant(t, buildVariant(t, sources), "-test.run=^Test(Move)?Seeds$"); !strings.HasPrefix(output, "PASS") {
 			t.Error(output)
 		}
 	}

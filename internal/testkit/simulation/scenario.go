@@ -46,9 +46,11 @@ type scenario struct {
 	profile       profile
 	isShort       bool
 	sampleSpacing int
-	settings      config.Settings
-	conditions    rpctest.Conditions
-	maxSyncDelay  time.Duration
+	// spareNodeCount nodes follow the gateway. They have drives, and hold no data until they are added.
+	spareNodeCount int
+	settings       config.Settings
+	conditions     rpctest.Conditions
+	maxSyncDelay   time.Duration
 	// cancelDelay is the time that a server needs to read the close of a connection.
 	cancelDelay time.Duration
 	proxyCount  int
@@ -140,8 +142,8 @@ func selectByName[Kind fmt.Stringer](kinds []Kind, names ...string) (selected []
 }
 
 func (s *scenario) newLayout() (*layout.Layout, error) {
-	// The last node is a gateway without disks.
-	diskCounts := append(slices.Repeat([]int{s.disksPerNode}, s.nodeCount), 0)
+	// The storage nodes are followed by a gateway without disks, and by the spare nodes.
+	diskCounts := append(slices.Repeat([]int{s.disksPerNode}, s.nodeCount), make([]int, 1+s.spareNodeCount)...)
 	return layout.New(layout.Shape{DiskCounts: diskCounts, SetSize: s.setSize, Parity: s.parity, PlacementSeed: s.seed, SampleSpacing: s.sampleSpacing})
 }
 

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ type Scenario struct {
 	run      func(*scenarioRun)
 	// gatewayCount is the number of nodes without disks that RunOnNewCluster adds.
 	gatewayCount int
+	// hasSpareNodes makes RunOnNewCluster start as many nodes again, which hold no data.
+	hasSpareNodes bool
 	// proxyCount is the number of proxies that receive a share of the load.
 	proxyCount int
 	// isExplicit excludes the scenario from "all".
@@ -43,7 +46,7 @@ type Scenario struct {
 
 // GetScenarios returns every scenario.
 func GetScenarios() []Scenario {
-	return slices.Concat(getNodeScenarios(), getDiskScenarios(), getListingScenarios(), getProxyScenarios(), getResourceScenarios())
+	return slices.Concat(getNodeScenarios(), getDiskScenarios(), getListingScenarios(), getProxyScenarios(), getResourceScenarios(), getMoveScenarios())
 }
 
 // SelectScenarios returns the named scenarios. The name "all" stands for every
@@ -240,6 +243,9 @@ func (r *scenarioRun) checkRedundancy(repairedNodes []int) {
 // cluster.DataDir, with free ports unless cluster.BasePort is set.
 func (s Scenario) RunOnNewCluster(ctx context.Context, cluster devcluster.Options, options Options) (*Result, error) {
 	cluster.GatewayCount, cluster.ReservesPorts = s.gatewayCount, true
+	if s.hasSpareNodes {
+		cluster.SpareNodeCount = cmp.Or(cluster.NodeCount, devcluster.DefaultNodeCount)
+	}
 	started, err := devcluster.Start(ctx, cluster)
 	if err != nil {
 		return nil, err

@@ -15,6 +15,9 @@ import (
 // reservedFraction of a file system stays free for the disks' own reserves and for new objects.
 const reservedFraction = 0.05
 
+// localCopyCost is the cost of a copy within a drive, which links shard files and needs no network, relative to any other.
+const localCopyCost = 0.2
+
 // buildPlan turns the pieces into moves, and checks that they fit.
 func (b *balancer) buildPlan() (*Plan, error) {
 	table := *b.Table
@@ -116,11 +119,12 @@ func (b *balancer) measureCopies(plan *Plan) error {
 					continue
 				}
 				hashCount := float64(child.Range.End - child.Range.Start)
-				size, total := hashCount*b.indexBytes, &plan.RewrittenBytes
+				size, total, cost := hashCount*b.indexBytes, &plan.RewrittenBytes, localCopyCost
 				if location.Drive != move.Parent.Disks[index].Drive {
-					size, total = size+hashCount*b.shardBytes, &plan.MovedBytes
+					size, total, cost = size+hashCount*b.shardBytes, &plan.MovedBytes, 1
 				}
 				*total += int64(size)
+				plan.cost += cost * child.Range.GetShare()
 				table.PlannedShare += child.Range.GetShare()
 				addedBytes[b.drives[b.driveIndexes[location.Drive]].fileSystem] += size
 			}

@@ -63,6 +63,9 @@ type Plan struct {
 	LostNodes        []string `json:"lost_nodes,omitempty"`
 	// UnusedNodeCount counts the nodes that get no data, because they are too small a part of the cluster.
 	UnusedNodeCount int `json:"unused_nodes"`
+
+	// cost sums the shares of the copies. One within a drive counts as localCopyCost.
+	cost float64
 }
 
 // DrivePlan is the use of one drive before and after the moves. Drives that share a file system divide its capacity.
@@ -113,7 +116,7 @@ func comparePlans(a, b *Plan, tolerance float64) int {
 	getExcess := func(plan *Plan) float64 {
 		return math.Round(100 * max(plan.Imbalance-1-max(tolerance, tolerances[0]), 0))
 	}
-	return cmp.Or(cmp.Compare(a.UnusedNodeCount, b.UnusedNodeCount), cmp.Compare(getExcess(a), getExcess(b)), cmp.Compare(a.Table.PlannedShare*1.01, b.Table.PlannedShare))
+	return cmp.Or(cmp.Compare(a.UnusedNodeCount, b.UnusedNodeCount), cmp.Compare(getExcess(a), getExcess(b)), cmp.Compare(a.cost*1.01, b.cost))
 }
 
 // describeAlternatives finds the largest number of the draining nodes that could be removed.

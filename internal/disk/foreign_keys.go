@@ -1,0 +1,106 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	foreignKeysPerBatch = 256
+	// reclaimedGarbageDivisor bounds the part of the payload log that may be garbage after a move.
+	reclaimedGarbageDivisor = 20
+)
+
+// DropForeignKeys deletes the hidden records and their payloads, without logging that, and returns once their
+// space is free. It calls throttle before each step with the number of keys that it deletes and that it rewrites.
+func (d *Disk) DropForeignKeys(ctx context.Context, throttle func(deletedCount, rewrittenCount int) error) error {
+	state, hadShardFiles := d.view.Load().state, false
+	for start := record.Key(""); start != diskapi.KeyspaceEnd; {
+		foreign, next, err := d.listRecords(start, diskapi.KeyspaceEnd, foreignKeysPerBatch, func(key record.Key) bool { return d.isForeign(state, key) })
+		if err = errors.Join(err, throttle(len(foreign), 0)); err != nil {
+			return err
+		}
+		start = next
+		if _, err := d.waitForMutation(ctx, 0, func(b *batch) (err error) {
+			for index := 0; index < len(foreign) && err == nil; index++ {
+				err = b.replaceRecord(foreign[index].Key, record.Record{})
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+		d.droppedTombstones.Add(uint64(len(foreign)))
+		hadShardFiles = d.shards.expireUnlessStreaming(foreign) || hadShardFiles
+	}
+	filesExpireAt := time.Now()
+	if hadShardFiles && d.isStreaming() {
+		filesExpireAt = filesExpireAt.Add(supersededGracePeriod)
+	}
+	if err := errors.Join(throttle(0, int(d.view.Load().liveRecords)), d.reclaimSpace(ctx, filesExpireAt)); err != nil {
+		return err
+	}
+	_, err := d.mutate(ctx, func(b *batch) error {
+		if b.state.Handoff.Set == state.Handoff.Set {
+			b.editState().Handoff.HasForeignKeys = false
+		}
+		return nil
+	})
+	return err
+}
+
+// expireUnlessStreaming ends the grace period of the files of dropped, unless some download may still read one.
+// It reports whether there are any.
+func (s *shardStore) expireUnlessStreaming(dropped []diskapi.Change) (hasFiles bool) {
+	isStreaming := s.disk.isStreaming()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, change := range dropped {
+		if released := s.candidates[change.Record.Version.WriteID]; released != nil {
+			if hasFiles = true; !isStreaming {
+				released.deadline = time.Now()
+			}
+		}
+	}
+	return hasFiles
+}
+
+// reclaimSpace compacts the index, and waits for the maintenance to collect payloads and shard files. It would
+// otherwise tolerate more garbage than a move leaves, and the drive would stay as full as it was.
+func (d *Disk) reclaimSpace(ctx context.Context, filesExpireAt time.Time) error {
+	if err := d.acquire(); err != nil {
+		return err
+	}
+	err := d.containError(d.compactAfterRemovals(&d.droppedTombstones, 1, keyspacePayload, keyspaceState))
+	d.release()
+	if err != nil && !isRefusal(err) {
+		return err
+	}
+	d.droppedPayloads.Store(0)
+	for d.isReclaimDue.Store(true); d.isReclaimDue.Load() || time.Now().Before(filesExpireAt); {
+		select {
+		case <-time.After(healthCheckInterval / 4):
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-d.guard.ctx.Done():
+			return d.getOfflineError()
+		}
+	}
+	return nil
+}
+
+// reclaimIfDue runs the round that reclaimSpace waits for.
+func (c *payloadCollector) reclaimIfDue() error {
+	if !c.disk.isReclaimDue.Load() {
+		return nil
+	}
+	defer c.disk.isReclaimDue.Store(false)
+	garbage, limit := c.disk.view.Load().garbageBytes, c.disk.payloads.getSize()/reclaimedGarbageDivisor
+	if garbage <= limit {
+		return nil
+	}
+	return c.runRound(garbage, limit)
+}
