@@ -188,13 +188,13 @@ func (w *workload) checkMovedData() {
 	var survivors []*machine
 	placement, absentCount := c.observeTable(), 0
 	for _, index := range c.random.Perm(len(c.machines)) {
-		m := c.machines[index]
-		if placement.Nodes[index].State == layout.NodeRemoved {
+		switch m := c.machines[index]; {
+		case placement.Nodes[index].State == layout.NodeRemoved:
 			c.crash(m)
-		} else if placement.FindGroup(m.index) != nil && absentCount < c.scenario.parity {
+		case placement.FindGroup(m.index) != nil && absentCount < c.scenario.parity:
 			absentCount++
 			c.crash(m)
-		} else {
+		default:
 			survivors = append(survivors, m)
 		}
 	}
