@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
 )
 
@@ -37,6 +38,7 @@ func TestBuildStatus(t *testing.T) {
 				disk = test.disks[index]
 			}
 			if disk != nil {
+				disk.Index = layout.DiskIndex(index)
 				reports[index] = nodeReport{Node: NodeStatus{IsReady: disk.State == DiskHealthy}, Disks: []DiskStatus{*disk}}
 			}
 		}

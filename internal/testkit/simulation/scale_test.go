@@ -60,9 +60,8 @@ func TestScaledSeeds(t *testing.T) {
 	case !*runsMutations:
 		t.Skip("the variant needs a build; pass -mutations")
 	default:
-		output := runVariant(t, buildVariant(t, sources), "-test.run=^TestSeeds$", fmt.Sprint("-seed=", *firstSeed), fmt.Sprint("-seeds=", *seedCount))
+		output := runVariant(t, buildVariant(t, sources), "-test.run=^Test(Move)?Seeds$", fmt.Sprint("-seed=", *firstSeed), fmt.Sprint("-seeds=", *seedCount))
 		if !strings.HasPrefix(output, "PASS") {
-		if output := runVariant(t, buildVariant(t, sources), "-test.run=^Test(Move)?Seeds$"); !strings.HasPrefix(output, "PASS") {
 			t.Error(output)
 		}
 	}
