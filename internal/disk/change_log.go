@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -46,7 +47,22 @@ func (b *batch) noteSyncCursors(cursors []diskapi.Cursor) {
 }
 
 // getTrimmedSequence returns the sequence number after which the log has every entry.
-func (v *view) getTrimmedSequence() uint64 { return v.segments[0].BaseSequence }
+func (v *view) getTrimmedSequence() uint64 {
+	return max(v.segments[0].BaseSequence, v.unreadableSequence)
+}
+
+// rejectUnreadableLog trims the log through sequence, so that every reader's cursor is rejected alike, whatever its
+// limit. The checkpoint keeps the next open from needing the damaged entries.
+func (d *Disk) rejectUnreadableLog(sequence uint64) error {
+	_, err := d.waitForMutation(d.guard.ctx, 0, func(b *batch) error {
+		if sequence <= b.getTrimmedSequence() {
+			return nil
+		}
+		b.unreadableSequence = sequence
+		return b.requestCheckpoint()
+	})
+	return d.containError(cmp.Or(err, fmt.Errorf("%w: the entries through %d were trimmed or are unreadable", diskapi.ErrCursorInvalid, sequence)))
+}
 
 // validateCursor checks that the log has every entry after cursor.
 func (v *view) validateCursor(cursor diskapi.Cursor) error {
@@ -132,7 +148,10 @@ func (d *Disk) readChanges(cursor diskapi.Cursor, limit int) (diskapi.ChangesRes
 		}
 	}
 	if !isDone() || err != nil {
-		return result, d.containError(fmt.Errorf("%w: entry %d was trimmed or is unreadable", diskapi.ErrCursorInvalid, result.Next.Sequence+1))
+		if len(segments) > 0 {
+			return result, d.rejectUnreadableLog(segments[0].BaseSequence)
+		}
+		return result, d.rejectUnreadableLog(current.sequence)
 	}
 	result.HasMore = result.Next.Sequence < current.sequence
 	return result, d.containError(nil)

@@ -70,8 +70,15 @@ func (d *Disk) getJournalDirectory() journal.Directory {
 
 // getSegmentSize returns the size of a busy journal's segments. It is small on a small file system.
 func (d *Disk) getSegmentSize() int64 {
-	size := min(max(int64(d.space.usage.Load().TotalBytes/128), minSegmentSize), maxSegmentSize, d.options.ChangeLogBytes/segmentsPerCheckpoint)
+	size := min(max(int64(d.space.usage.Load().TotalBytes/512), minSegmentSize), maxSegmentSize, d.options.ChangeLogBytes/segmentsPerCheckpoint)
 	return int64(staggerSize(uint64(size), d.id.Index, d.options.Layout.SetSize()))
+}
+
+func (d *Disk) getChangeLogLimit() int64 {
+	if totalBytes := int64(d.space.usage.Load().TotalBytes); totalBytes > 0 {
+		return min(d.options.ChangeLogBytes, totalBytes/32)
+	}
+	return d.options.ChangeLogBytes
 }
 
 // applyToIndex makes b.writes visible.
@@ -105,7 +112,10 @@ func (b *batch) startCheckpoint() error {
 	if active := payloads.getActiveFile(); active.number != 0 {
 		_ = b.writes.Set(active.encodeKey(), active.encodeValue(), nil)
 	}
-	for id := range b.prepares {
+	for id, prepared := range b.prepares {
+		// A replay does not verify the entries before its checkpoint, so no later entry may refer to their bytes.
+		prepared.indexKeyPosition, prepared.keyPosition = journal.Position{}, journal.Position{}
+		b.prepares[id] = prepared
 		b.indexPrepare(id)
 	}
 	started := checkpoint{b.journal.GetEnd(), b.sequence, b.totals}
@@ -163,13 +173,16 @@ func (b *batch) makeRoom(entrySize int) (isIndexFull bool, err error) {
 func (b *batch) rotateJournal() error {
 	segmentSize, isFull := b.disk.getSegmentSize(), b.disk.space.isFull()
 	for b.isOldestSegmentObsolete() {
-		isSurplus := b.getJournalSize() > 2*segmentsPerCheckpoint*segmentSize
+		isSurplus := b.getJournalSize() > (segmentsPerCheckpoint+4)*segmentSize
 		if isSmall := b.journal.GetSegments()[0].Size < segmentSize; !isSurplus && (isFull || !isSmall) {
 			return b.journal.RecycleOldestSegment(b.sequence)
 		}
 		if err := b.journal.RemoveOldestSegment(); err != nil {
 			return err
 		}
+	}
+	if b.disk.space.isExhausted(largeBallastSize) && b.disk.space.largeBallast.countFiles() > int(b.disk.space.collectorBallastCount.Load()) {
+		return b.journal.AddSegment(b.sequence, largeBallastSize) // It takes the place of a ballast file.
 	}
 	// The sizes double, so that a disk with few writes has a small journal.
 	return b.journal.AddSegment(b.sequence, min(b.getJournalSize(), segmentSize))
@@ -190,7 +203,7 @@ func (b *batch) isOldestSegmentObsolete() bool {
 		return false
 	}
 	size := b.getJournalSize()
-	return b.disk.space.isFull() || size >= b.disk.options.ChangeLogBytes ||
+	return b.disk.space.isFull() || size >= b.disk.getChangeLogLimit() ||
 		size >= segmentsPerCheckpoint*b.disk.getSegmentSize() && (segments[1].BaseSequence <= b.obsoleteSequence || !b.state.WasComplete)
 }
 

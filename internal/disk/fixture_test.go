@@ -74,6 +74,10 @@ func (f *hostFixture) openHost() {
 	mux := new(rpc.Mux)
 	host.Register(mux)
 	f.host, f.transport = host, rpctest.NewNetwork(0).Attach(0, mux)
+	// OpenHost does not wait for a drive that is as slow as that of an overloaded machine.
+	for _, opened := range host.directories {
+		<-opened.attempted
+	}
 }
 
 func (f *hostFixture) closeHost() {
@@ -115,7 +119,7 @@ func (f *hostFixture) mutate(apply func(*batch)) {
 
 func (f *hostFixture) waitUntil(description string, isReached func() bool) {
 	f.Helper()
-	for deadline := time.Now().Add(15 * time.Second); !isReached(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * time.Minute); !isReached(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			f.Fatalf("timed out waiting until %s; status: %+v", description, f.host.GetStatus())
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/journal"
 )
 
@@ -100,24 +101,34 @@ func (x *indexFS) verifyFile(path string) error {
 	return nil
 }
 
-// selectBallast returns the ballast that a file may draw on, and how many of its files must be left. A compaction
-// can wait, so it leaves enough for a flush and for the payload collector.
-func (x *indexFS) selectBallast(name string, category vfs.DiskWriteCategory) (source *ballast, keptCount int) {
+// ballastShare is a ballast that a file may draw on, until keptCount of its files are left.
+type ballastShare struct {
+	*ballast
+	keptCount int
+}
+
+// selectBallast returns the shares of a file in order of preference. The payload collector frees more than it
+// writes, so the last large files are its own. A compaction can wait, and the last small files are for the next open.
+func (x *indexFS) selectBallast(name string, category vfs.DiskWriteCategory) []ballastShare {
+	small, large := ballastShare{&x.space.smallBallast, smallBallastCount / 2}, ballastShare{&x.space.largeBallast, int(x.space.collectorBallastCount.Load())}
 	switch {
+	case category == payloadWriteCategory:
+		return []ballastShare{{large.ballast, 0}, small}
+	case category == journal.WriteCategory:
+		return []ballastShare{large}
 	case category == compactionWriteCategory:
-		return &x.space.largeBallast, 2
-	case category == journal.WriteCategory || category == payloadWriteCategory || strings.HasSuffix(name, tableSuffix):
-		return &x.space.largeBallast, 0
+		return []ballastShare{small, {large.ballast, large.keptCount + 1}}
+	case strings.HasSuffix(name, tableSuffix):
+		return []ballastShare{small, large}
 	}
-	return &x.space.smallBallast, 0
+	return []ballastShare{{small.ballast, 0}, {large.ballast, 0}}
 }
 
 func (x *indexFS) openForWrite(name string, category vfs.DiskWriteCategory, open func(*indexFile) (vfs.File, error)) (_ vfs.File, err error) {
 	if err := x.beginChange(name); err != nil {
 		return nil, err
 	}
-	file := &indexFile{owner: x, path: name}
-	file.ballast, file.keptCount = x.selectBallast(name, category)
+	file := &indexFile{owner: x, path: name, category: category}
 	if file.File, err = open(file); err != nil {
 		return nil, err
 	}
@@ -129,16 +140,14 @@ func (x *indexFS) openForWrite(name string, category vfs.DiskWriteCategory, open
 
 func (x *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return x.openForWrite(name, category, func(file *indexFile) (vfs.File, error) {
-		// Most tables of a full disk are small, and would waste a large file's blocks.
-		sources := []*ballast{file.ballast, &x.space.smallBallast}
-		if strings.HasSuffix(name, tableSuffix) && !x.space.hasSuperuserDeficit() {
-			sources = nil
-		}
-		for _, source := range sources {
-			if !x.space.isExhausted(source.fileSize) {
-				break
+		// Pebble would otherwise make a marker durable together with the MANIFEST that it names, in either order.
+		if strings.HasPrefix(x.PathBase(name), "marker.") {
+			if err := drive.SyncDirectory(x.FS, x.PathDir(name)); err != nil {
+				return nil, err
 			}
-			if path, isTaken := source.takeFile(file.keptCount); isTaken {
+		}
+		if share := x.selectBallast(name, category)[0]; x.space.isExhausted(share.fileSize) {
+			if path, isTaken := share.takeFile(share.keptCount); isTaken {
 				return x.FS.ReuseForWrite(path, name, category)
 			}
 		}
@@ -184,19 +193,19 @@ func (x *indexFS) Unwrap() vfs.FS { return x.FS }
 // indexFile is a file of an indexFS that is open for writing.
 type indexFile struct {
 	vfs.File
-	owner     *indexFS
-	path      string
-	ballast   *ballast
-	keptCount int
+	owner    *indexFS
+	path     string
+	category vfs.DiskWriteCategory
 }
 
 // releaseBallast frees the space of one ballast file, and reports whether there was one.
 func (f *indexFile) releaseBallast() bool {
-	path, isTaken := f.ballast.takeFile(f.keptCount)
-	if !isTaken {
-		path, isTaken = f.owner.space.largeBallast.takeFile(f.keptCount)
+	for _, share := range f.owner.selectBallast(f.path, f.category) {
+		if path, isTaken := share.takeFile(share.keptCount); isTaken {
+			return f.owner.FS.Remove(path) == nil
+		}
 	}
-	return isTaken && f.owner.FS.Remove(path) == nil
+	return false
 }
 
 // writeAll calls write for the rest of data until it succeeds, or fails for another reason than space that makeSpace can free.

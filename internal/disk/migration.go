@@ -60,9 +60,9 @@ func (b *batch) migrateChangeLog() (checkpoint, error) {
 	if b.state.FormatVersion != 0 || b.state.BootID != 0 && len(entries) == 0 {
 		return first, fmt.Errorf("%w: it has neither a checkpoint nor a change log", errCorrupt)
 	}
-	// A journal that has its second segment is whole. It even has later writes if the MANIFEST has lost the flush below.
-	lastSegment, err := journal.FindLastSegment(d.getJournalDirectory())
-	if err == nil && lastSegment < migratedSegment {
+	// If the journal is in use already, the MANIFEST has lost the flush below.
+	isInUse, err := journal.HasEntriesAfter(d.getJournalDirectory(), migratedSegment-1)
+	if err == nil && !isInUse {
 		err = b.writeMigratedJournal(first, entries)
 	}
 	if err != nil {

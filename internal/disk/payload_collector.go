@@ -78,7 +78,8 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 	c.nextRound = start.Add(8 * time.Since(start))
 	activeNumber := files[len(files)-1].number
 	victims := selectVictims(files, garbage, limit, d.space.getRelocationBytes())
-	if _, isVictim := victims[activeNumber]; isVictim {
+	// During a deficit, only a new file can get space, from the ballast.
+	if _, isVictim := victims[activeNumber]; isVictim || len(victims) > 0 && d.space.hasSuperuserDeficit() {
 		if err := d.sealPayloadFile(activeNumber); err != nil {
 			return err
 		}

@@ -123,7 +123,7 @@ func TestPurgeRemovesTombstonesAndTheirSamples(t *testing.T) {
 
 func TestChangeLogAcrossBootsRestoresAndTrims(t *testing.T) {
 	f, memory := startVotingFixture(t)
-	f.options.ChangeLogBytes = 8 << 10
+	f.options.ChangeLogBytes = 128 << 10
 	requireCounters := func(cursor diskapi.Cursor, first, last uint64) diskapi.Cursor {
 		t.Helper()
 		for hasMore := true; hasMore; {

@@ -50,6 +50,8 @@ type spaceMonitor struct {
 	// while only reserved inodes are left.
 	budget                     atomic.Int64
 	smallBallast, largeBallast ballast
+	// collectorBallastCount is the number of large files that only the payload log may use.
+	collectorBallastCount atomic.Int32
 	// isDeficitKnown caches hasSuperuserDeficit.
 	isDeficitKnown atomic.Bool
 	// hasBallastDirectory belongs to the caller of refresh.
@@ -95,8 +97,11 @@ func (m *spaceMonitor) getRelocationBytes() uint64 {
 	if usage.TotalBytes == 0 {
 		return math.MaxUint64
 	}
-	ballastCount := m.largeBallast.countFiles()
-	return usage.AvailableBytes/4 + uint64(max(ballastCount-flushBallastCount, min(ballastCount, 1)))*largeBallastSize
+	ballastCount := min(m.largeBallast.countFiles(), int(m.collectorBallastCount.Load()))
+	if m.hasSuperuserDeficit() {
+		ballastCount = min(ballastCount, 1)
+	}
+	return usage.AvailableBytes/4 + uint64(ballastCount)*largeBallastSize
 }
 
 // refreshUsage reads the free space. A file system that does not report it counts as unlimited, and has zero usage.
@@ -146,8 +151,9 @@ func (m *spaceMonitor) refresh(payloadFileSize uint64) error {
 	// The space that a write has just obtained from the ballast is left to it.
 	spareBytes, err := m.smallBallast.refill(smallBallastCount, int64(usage.AvailableBytes)-largeBallastSize)
 	if err == nil {
-		largeCount := min(flushBallastCount+(payloadFileSize+largeBallastSize-1)/largeBallastSize, max(usage.TotalBytes/8/largeBallastSize, 2))
-		_, err = m.largeBallast.refill(int(largeCount), spareBytes)
+		collectorCount := (payloadFileSize + largeBallastSize - 1) / largeBallastSize
+		m.collectorBallastCount.Store(int32(collectorCount))
+		_, err = m.largeBallast.refill(int(collectorCount+min(flushBallastCount, 1+usage.TotalBytes/(16*largeBallastSize))), spareBytes)
 	}
 	return err
 }

@@ -21,6 +21,8 @@ type view struct {
 	sequence uint64
 	// segments are those of the journal.
 	segments []journal.Segment
+	// unreadableSequence is the end of the last part of the log that could not be read.
+	unreadableSequence uint64
 	// logTail has the changes of the last log entries, ending with sequence.
 	logTail [][]diskapi.Change
 	// bucketFences has the highest fenced generation of each bucket that has one.

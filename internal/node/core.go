@@ -45,7 +45,10 @@ type CoreOptions struct {
 	FileSystem     vfs.FS
 	DiskPaths      []string
 	CacheDirectory string
-	Transport      rpc.Transport
+	// StateDirectory and OpenFilesPerDisk are those of disk.HostOptions.
+	StateDirectory   string
+	OpenFilesPerDisk int
+	Transport        rpc.Transport
 	// GetBatchDelay, which may be nil, returns the delay that the transport adds under load. The disks batch for as long.
 	GetBatchDelay func() time.Duration
 	// Mux receives the node's handlers. It must not serve calls before NewCore returns.
@@ -82,6 +85,7 @@ func NewCore(options CoreOptions) (*Core, error) {
 	disks, err := disk.OpenHost(disk.HostOptions{
 		FS: options.FileSystem, ClusterID: options.ClusterID, Layout: options.Layout, Node: options.Node, Paths: options.DiskPaths,
 		CacheBytes: int64(settings.Storage.DiskCacheBytes), GetCommitInterval: options.GetBatchDelay,
+		StateDirectory: options.StateDirectory, OpenFilesPerDisk: options.OpenFilesPerDisk,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	if err != nil {

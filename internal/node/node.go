@@ -37,6 +37,8 @@ type Options struct {
 	Secrets *config.Secrets
 	Index   layout.NodeIndex
 	Logger  *slog.Logger
+	// StateDirectory keeps what the node must remember outside of its drives. It is created if possible.
+	StateDirectory string
 	// AllowFaultInjection enables the admin requests that slow disks, skew the clock and drop traffic.
 	AllowFaultInjection bool
 }
@@ -44,9 +46,10 @@ type Options struct {
 // server is a Core with its sockets.
 type server struct {
 	Options
-	registry *prometheus.Registry
-	endpoint *rpc.Endpoint
-	core     *Core
+	registry  *prometheus.Registry
+	endpoint  *rpc.Endpoint
+	core      *Core
+	openFiles openFileBudget
 	// clockOffset is the injected skew in nanoseconds.
 	clockOffset  atomic.Int64
 	availability availabilityCache
@@ -73,6 +76,9 @@ func Run(ctx context.Context, options Options) error {
 	}
 
 	s := &server{Options: options, registry: prometheus.NewRegistry()}
+	if s.openFiles, err = getOpenFileBudget(&options); err != nil {
+		return err
+	}
 	if err := s.openEndpoint(); err != nil {
 		return err
 	}
@@ -102,6 +108,7 @@ func (s *server) openCore(mux *rpc.Mux) (err error) {
 	s.core, err = NewCore(CoreOptions{
 		ClusterID: s.Cluster.ClusterID, Layout: s.Cluster.Layout, Node: s.Index, Host: member.Host, Settings: s.Cluster.Settings, TokenKey: tokenKey[:],
 		FileSystem: vfs.Default, DiskPaths: member.Disks, CacheDirectory: member.CacheDir,
+		StateDirectory: s.getStateDirectory(), OpenFilesPerDisk: s.openFiles.perDisk,
 		Transport: s.endpoint, GetBatchDelay: s.endpoint.GetBatchDelay, Mux: mux, Now: s.getTime, Logger: s.Logger, Registerer: s.registry,
 	})
 	return err
@@ -138,7 +145,7 @@ func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsCo
 	s.core.Start()
 	s.Logger.Info("node started", "version", version.Get(), "endpoint", s.Cluster.GetEndpoint(s.Index), "max_procs", runtime.GOMAXPROCS(0))
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return httpserver.Serve(ctx, s3Server, bound.s3, s.Cluster.S3.MaxConnections, s.Logger) })
+	group.Go(func() error { return httpserver.Serve(ctx, s3Server, bound.s3, s.openFiles.connections, s.Logger) })
 	group.Go(func() error {
 		return httpserver.Serve(ctx, metricsServer, bound.metrics, maxMetricsConnections, s.Logger)
 	})

@@ -69,13 +69,19 @@ func Create(directory Directory, baseSequence uint64, segmentSize int64) (*Journ
 	return j, j.AddSegment(baseSequence, segmentSize)
 }
 
-// FindLastSegment returns the highest segment number in directory, or zero.
-func FindLastSegment(directory Directory) (number uint64, err error) {
+// HasEntriesAfter reports whether directory has an entry in a segment after the one with the given number.
+func HasEntriesAfter(directory Directory, segmentNumber uint64) (bool, error) {
 	segments, _, err := directory.listSegments()
 	for _, segment := range segments {
-		number = max(number, segment.Number)
+		if segment.Number <= segmentNumber {
+			continue
+		}
+		content, err := directory.readFile(segment.FileIndex, math.MaxInt64)
+		if err != nil || hasIntactEntry(content, sectorSize, segment.Seed) {
+			return err == nil, err
+		}
 	}
-	return number, err
+	return false, err
 }
 
 // Open calls replay for each entry from start on, and returns the journal, ready to append after them.
@@ -88,8 +94,11 @@ func Open(directory Directory, start Position, replay func(Entry) error) (*Journ
 	if err != nil {
 		return nil, err
 	}
-	if err := verifyUnlinkedSegments(directory, found, end.SegmentNumber); err != nil {
+	// A crash can leave a segment without its link, but only an empty one.
+	if hasLaterEntries, err := HasEntriesAfter(directory, end.SegmentNumber); err != nil {
 		return nil, err
+	} else if hasLaterEntries {
+		return nil, fmt.Errorf("%w: the end of segment %d is damaged", ErrLost, end.SegmentNumber)
 	}
 	j := &Journal{directory: directory, offset: end.Offset, buffer: newAlignedBuffer(bufferSize)}
 	for number := end.SegmentNumber; found[number].Number != 0; number-- {
@@ -101,10 +110,6 @@ func Open(directory Directory, start Position, replay func(Entry) error) (*Journ
 	}
 	if j.file, err = directory.FS.OpenReadWrite(directory.getPath(j.getLastSegment().FileIndex), WriteCategory); err != nil {
 		return nil, err
-	}
-	// A killed process may have written its last entry without syncing it.
-	if err := j.file.Sync(); err != nil {
-		return nil, errors.Join(err, j.Close())
 	}
 	drive.EnableDirectIO(j.file, sectorSize)
 	return j, nil
@@ -118,6 +123,10 @@ func replaySegments(directory Directory, found map[uint64]Segment, start Positio
 			return position, fmt.Errorf("%w: the file of segment %d is missing or has a damaged header", ErrLost, position.SegmentNumber)
 		}
 		path := directory.getPath(segment.FileIndex)
+		// A killed process may have written its last entry or link without syncing it.
+		if err := directory.syncFile(segment.FileIndex); err != nil {
+			return position, err
+		}
 		content, err := directory.readFile(segment.FileIndex, math.MaxInt64)
 		if err != nil {
 			return position, err
@@ -138,23 +147,6 @@ func replaySegments(directory Directory, found map[uint64]Segment, start Positio
 		}
 		return position, nil
 	}
-}
-
-// verifyUnlinkedSegments checks that no segment after lastNumber was ever used. A crash can leave one without its link.
-func verifyUnlinkedSegments(directory Directory, found map[uint64]Segment, lastNumber uint64) error {
-	for number, segment := range found {
-		if number <= lastNumber {
-			continue
-		}
-		content, err := directory.readFile(segment.FileIndex, math.MaxInt64)
-		if err != nil {
-			return err
-		}
-		if hasIntactEntry(content, sectorSize, segment.Seed) {
-			return fmt.Errorf("%w: segment %d has entries, but the end of segment %d is damaged", ErrLost, number, lastNumber)
-		}
-	}
-	return nil
 }
 
 // removeUnusedFiles durably removes the files that hold none of the segments. The next segment would otherwise

@@ -92,6 +92,14 @@ func (d Directory) getPath(fileIndex uint64) string {
 	return d.FS.PathJoin(d.Path, fmt.Sprintf(fileNameFormat, fileIndex))
 }
 
+func (d Directory) syncFile(fileIndex uint64) error {
+	file, err := d.FS.OpenReadWrite(d.getPath(fileIndex), WriteCategory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
 // readFile returns at most limit bytes of a file, from the device.
 func (d Directory) readFile(fileIndex uint64, limit int64) ([]byte, error) {
 	file, err := d.FS.Open(d.getPath(fileIndex))

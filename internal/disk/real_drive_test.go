@@ -1,0 +1,195 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/mounttest"
+)
+
+const testVolumeBytes = 64 << 20
+
+// runOnVolumes runs body with one voting disk on each kind of file system. fill uses up its blocks or inodes as the superuser.
+func runOnVolumes(t *testing.T, inodeCount int, body func(f *hostFixture, fill func(fileSize int))) {
+	for _, kind := range []string{"tmpfs", "ext4", "ext4_unprivileged"} {
+		t.Run(kind, func(t *testing.T) {
+			mounttest.RunInNamespace(t, func(t *testing.T) {
+				path, user := t.TempDir(), 0
+				if kind == "tmpfs" {
+					mounttest.MountTmpfs(t, path, testVolumeBytes, inodeCount)
+				} else {
+					mounttest.MountExt4(t, path, testVolumeBytes, inodeCount)
+				}
+				if kind == "ext4_unprivileged" {
+					user = 12345
+				}
+				t.Cleanup(func() { _ = syscall.Seteuid(0) })
+				if err := errors.Join(os.Chmod(filepath.Dir(path), 0o755), os.Chown(path, user, user), syscall.Setgroups(nil), syscall.Setegid(user), syscall.Seteuid(user)); err != nil {
+					t.Skip(err)
+				}
+				if _, err := os.Stat(path); err != nil {
+					t.Skip(err)
+				}
+				f := newHostFixture(t, vfs.Default, filepath.Join(path, "disk"))
+				f.openHost()
+				f.startVoting()
+				body(f, func(fileSize int) {
+					f.requireSuccess(syscall.Seteuid(0))
+					fillVolume(f, path, fileSize)
+					f.requireSuccess(syscall.Seteuid(user))
+				})
+			})
+		})
+	}
+}
+
+// fillVolume creates files until the file system refuses. ext4 returns some blocks after a sync, so it repeats that.
+func fillVolume(f *hostFixture, path string, fileSize int) {
+	for range 3 {
+		var err error
+		for err == nil {
+			var file *os.File
+			if file, err = os.CreateTemp(path, "filler"); err != nil {
+				break
+			}
+			for size := 0; size < fileSize && err == nil; size += 4096 {
+				_, err = file.Write(make([]byte, 4096))
+			}
+			f.requireSuccess(errors.Join(file.Sync(), file.Close()))
+		}
+		f.requireError(err, syscall.ENOSPC)
+		time.Sleep(healthCheckInterval)
+	}
+}
+
+func (f *hostFixture) restart() {
+	f.Helper()
+	f.closeHost()
+	f.openHost()
+	requireEqual(f, "WasComplete after a restart", f.getDisk().GetState().WasComplete, true)
+	f.startVoting()
+}
+
+// tryWriteObject stores a shard of up to 16 KiB as a payload, and a larger one as a file.
+func (f *hostFixture) tryWriteObject(counter uint64, shardSize int) (testWrite, error) {
+	if shardSize <= 16<<10 {
+		written := newSizedWrite(fmt.Sprint(counter), counter, shardSize)
+		return written, f.tryWrite(written)
+	}
+	written := newWrite(fmt.Sprint(counter), record.KindObject, counter)
+	if err := f.tryWriteSegment(written, 0, 0, strings.Repeat("x", shardSize)); err != nil {
+		return written, err
+	}
+	return written, f.tryWrite(written, diskapi.Segment{Size: int64(shardSize)})
+}
+
+func (f *hostFixture) writeUntilFull(shardSize int) (stored []testWrite) {
+	for counter := uint64(1); ; counter++ {
+		written, err := f.tryWriteObject(counter, shardSize)
+		if err != nil {
+			f.requireError(err, diskapi.ErrFull)
+			f.waitUntil("the disk is full", func() bool { return f.host.GetStatus()[0].IsFull })
+			return stored
+		}
+		stored = append(stored, written)
+	}
+}
+
+// requireDeletesFreeSpace deletes three of every four objects of a full disk, across a restart.
+func (f *hostFixture) requireDeletesFreeSpace(stored []testWrite, fill func()) {
+	const firstDeleteCounter = 1 << 20
+	fill()
+	f.write(stored[1].key.Name(), record.KindTombstone, firstDeleteCounter)
+	f.closeHost()
+	fill()
+	f.restart()
+	names, _ := f.scanNames(newFullScan())
+	requireEqual(f, "listed records", len(names), len(stored))
+	d := f.getDisk()
+	for index, written := range stored {
+		if index%4 != 0 {
+			f.write(written.key.Name(), record.KindTombstone, firstDeleteCounter+uint64(index))
+		}
+	}
+	f.waitUntil("the disk has space again", func() bool {
+		d.shards.mutex.Lock()
+		defer d.shards.mutex.Unlock()
+		for _, dropped := range d.shards.candidates {
+			dropped.deadline = time.Now().Add(-time.Hour)
+		}
+		return f.host.GetStatus()[0].AvailableBytes > 0
+	})
+	for index := 0; index < len(stored); index += 4 {
+		f.requireStored(stored[index])
+	}
+	f.write("new", record.KindObject, 2*firstDeleteCounter)
+	f.requireSuccess(d.guard.getFailure())
+}
+
+func TestDeletesFreeSpaceAfterAnotherProgramTookTheReserve(t *testing.T) {
+	t.Parallel()
+	for _, shardSize := range []int{10 << 10, 200 << 10} {
+		t.Run(fmt.Sprint(shardSize), func(t *testing.T) {
+			runOnVolumes(t, 4096, func(f *hostFixture, fill func(int)) {
+				f.requireDeletesFreeSpace(f.writeUntilFull(shardSize), func() { fill(testVolumeBytes) })
+			})
+		})
+	}
+}
+
+func TestDiskWithoutInodesIsFull(t *testing.T) {
+	t.Parallel()
+	runOnVolumes(t, 1280, func(f *hostFixture, fill func(int)) {
+		stored := f.writeUntilFull(17 << 10)
+		if usage := f.getDisk().space.usage.Load(); usage.AvailableBytes < 2*computeReserve(usage.TotalBytes) || usage.AvailableInodes == 0 {
+			f.Fatalf("expected free bytes and only the reserved inodes, actual %+v", usage)
+		}
+		f.requireDeletesFreeSpace(stored, func() { fill(0) })
+	})
+}
+
+func TestScrubFindsDamageUnderThePageCache(t *testing.T) {
+	mounttest.RunInNamespace(t, func(t *testing.T) {
+		path := t.TempDir()
+		volume := mounttest.MountExt4(t, path, testVolumeBytes, 1024)
+		f := newHostFixture(t, vfs.Default, path)
+		f.openHost()
+		f.startVoting()
+		small, large := newSizedWrite("text of a table", 1, 1<<10), newWrite("large", record.KindObject, 2)
+		f.requireSuccess(f.tryWriteSegment(large, 0, 0, "text of a file"))
+		f.requireSuccess(errors.Join(f.tryWrite(small), f.tryWrite(large, diskapi.Segment{Size: 14})))
+		f.countKeys(keyspaceRecord)
+		damageAndVerify := func(text string) (damage string) {
+			content, err := os.ReadFile(volume.ImagePath)
+			f.requireSuccess(err)
+			device, err := os.OpenFile(volume.ImagePath, os.O_WRONLY, 0)
+			f.requireSuccess(err)
+			defer device.Close()
+			for end := bytes.LastIndex(content, []byte(text)); end >= 0; end = bytes.LastIndex(content[:end], []byte(text)) {
+				_, err = device.WriteAt([]byte("?"), int64(end))
+				f.requireSuccess(err)
+			}
+			damage, err = f.host.VerifyIndex(t.Context(), layout.DiskID{}, skipThrottle)
+			f.requireSuccess(err)
+			return damage
+		}
+		requireEqual(t, "damage of the index", damageAndVerify("shard 1shard")+damageAndVerify("text of a file"), "")
+		requireEqual(t, "first byte of the payload", mustCall(f, diskapi.ReadPayload, diskapi.ReadPayloadRequest{WriteID: small.getID()}).Shard[0], '?')
+		requireEqual(t, "shard file", f.readSegment(large, 0), "?ext")
+		if damageAndVerify("text of a table") == "" {
+			t.Error("the scrub missed the damaged table")
+		}
+	})
+}

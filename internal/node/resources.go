@@ -1,0 +1,56 @@
+package node
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"shardwalk/internal/disk"
+)
+
+const (
+	// baseOpenFiles covers the listeners, the logs, the metrics connections and the listing cache.
+	baseOpenFiles = 96
+	// openFilesPerPeer covers two lanes, and the time in which a connection is being replaced.
+	openFilesPerPeer = 3
+	minConnections   = 64
+)
+
+// openFileBudget divides the process's file descriptors, so that clients cannot take those of the disks and peers.
+type openFileBudget struct{ perDisk, connections int }
+
+// divideOpenFileLimit gives the disks up to half of what the node and its peers leave of limit, and the S3 connections the rest.
+func divideOpenFileLimit(limit, nodeCount, diskCount, maxConnections int) (openFileBudget, error) {
+	sharedCount := limit - baseOpenFiles - openFilesPerPeer*nodeCount
+	if deficit := diskCount*disk.MinOpenFilesPerDisk + minConnections - sharedCount; deficit > 0 {
+		return openFileBudget{}, fmt.Errorf("the limit on open files is %d, and a node with %d disks among %d nodes needs at least %d; raise it with \"ulimit -n\" or LimitNOFILE",
+			limit, diskCount, nodeCount, limit+deficit)
+	}
+	perDisk := min(max(sharedCount/2/max(diskCount, 1), disk.MinOpenFilesPerDisk), disk.MaxOpenFilesPerDisk)
+	return openFileBudget{perDisk, min(sharedCount-diskCount*perDisk, maxConnections)}, nil
+}
+
+func getOpenFileBudget(options *Options) (openFileBudget, error) {
+	var limit syscall.Rlimit // The Go runtime has raised it to the hard limit.
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return openFileBudget{}, fmt.Errorf("read the limit on open files: %w", err)
+	}
+	cluster := options.Cluster
+	budget, err := divideOpenFileLimit(int(min(limit.Cur, math.MaxInt32)), len(cluster.Nodes), len(cluster.Nodes[options.Index].Disks), cluster.S3.MaxConnections)
+	if err == nil && budget.connections < cluster.S3.MaxConnections {
+		options.Logger.Warn("the limit on open files allows fewer connections than s3.max_connections; further clients wait",
+			"open_files", limit.Cur, "connections", budget.connections)
+	}
+	return budget, err
+}
+
+// getStateDirectory returns where the node records its drives' mount points. The cache directory, which anyone may
+// delete, serves if Options.StateDirectory cannot be created.
+func (s *server) getStateDirectory() string {
+	if os.MkdirAll(s.StateDirectory, 0o700) == nil {
+		return s.StateDirectory
+	}
+	return filepath.Join(s.Cluster.Nodes[s.Index].CacheDir, "state")
+}
