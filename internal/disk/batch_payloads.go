@@ -80,7 +80,7 @@ func (b *batch) sealPayloads() (err error) {
 	active := log.getActiveFile()
 	switch {
 	case b.appendedBytes > 0 && active.size >= log.getTargetFileSize():
-		err = b.rotatePayloadLog()
+		err = b.rotatePayloadLog(0)
 	case b.maxPayloadBytes >= minSyncedPayloadSize || b.appendedBytes >= minSyncedBatchSize:
 		err = b.syncPayloadLog()
 	}
@@ -92,7 +92,7 @@ func (b *batch) sealPayloads() (err error) {
 		b.addOperation(operationAppendPayloads, b.keyBuffer, log.buffer[uint64(len(log.buffer))-b.appendedBytes:])
 		b.appendedBytes, b.maxPayloadBytes = 0, 0
 	}
-	if err == nil && (len(log.buffer) >= payloadWriteSize || b.isHeartbeat || b.isPayloadLogFull) {
+	if err == nil && (len(log.buffer) >= payloadWriteSize || b.isHeartbeat || b.isPayloadLogFull || b.disk.space.isFull()) {
 		err = log.flush()
 	}
 	if b.isPayloadLogFull = isOutOfSpace(err); b.isPayloadLogFull {
@@ -113,12 +113,12 @@ func (b *batch) syncPayloadLog() error {
 	return nil
 }
 
-// rotatePayloadLog seals the active file, and lists the next one.
-func (b *batch) rotatePayloadLog() error {
+// rotatePayloadLog seals the active file, and lists the next one. reusedNumber is that of payloadLog.rotate.
+func (b *batch) rotatePayloadLog(reusedNumber uint64) error {
 	if err := b.syncPayloadLog(); err != nil {
 		return err
 	}
-	if err := b.disk.payloads.rotate(); err != nil {
+	if err := b.disk.payloads.rotate(reusedNumber); err != nil {
 		return err
 	}
 	return b.syncPayloadLog()

@@ -92,9 +92,12 @@ func (b *batch) applyToIndex() error {
 	return err
 }
 
+func (b *batch) isMemTableFull() bool {
+	return b.checkpoints.memTableBytes >= int64(b.disk.getMemTableSize())*15/16
+}
+
 func (b *batch) isCheckpointDue() bool {
-	state := &b.checkpoints
-	return state.journalBytes >= (segmentsPerCheckpoint-2)*b.disk.getSegmentSize() || state.memTableBytes >= int64(b.disk.getMemTableSize())*15/16
+	return b.checkpoints.journalBytes >= (segmentsPerCheckpoint-2)*b.disk.getSegmentSize() || b.isMemTableFull()
 }
 
 // requestCheckpoint has a checkpoint start before the next batch.
@@ -166,7 +169,7 @@ func (b *batch) makeRoom(entrySize int) (isIndexFull bool, err error) {
 	if isOutOfSpace(err) {
 		err = fmt.Errorf("%w: %s has no space for its journal", diskapi.ErrFull, b.disk.id)
 	}
-	return b.isCheckpointDue(), err
+	return b.isMemTableFull(), err
 }
 
 // rotateJournal starts a segment, if possible in the file of an obsolete one.

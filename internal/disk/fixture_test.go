@@ -97,6 +97,14 @@ func (f *hostFixture) restartAfterPowerLoss(memory *vfs.MemFS) {
 	f.startVoting()
 }
 
+func (f *hostFixture) restart() {
+	f.Helper()
+	f.closeHost()
+	f.openHost()
+	requireEqual(f, "WasComplete after a restart", f.getDisk().GetState().WasComplete, true)
+	f.startVoting()
+}
+
 func (f *hostFixture) getDisk() *Disk {
 	f.Helper()
 	d, err := f.host.GetDisk(layout.DiskID{})

@@ -22,8 +22,9 @@ import (
 
 const (
 	defaultCacheBytes = 64 << 20
-	// MinOpenFilesPerDisk and MaxOpenFilesPerDisk bound HostOptions.OpenFilesPerDisk.
+	// MinOpenFilesPerDisk is the least HostOptions.OpenFilesPerDisk with which a disk works.
 	MinOpenFilesPerDisk = 40
+	// MaxOpenFilesPerDisk is as many as a disk can make use of.
 	MaxOpenFilesPerDisk = 1024
 	// MaxSlowdown is the highest factor that SetSlowdown accepts.
 	MaxSlowdown = 1e6

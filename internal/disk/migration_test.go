@@ -47,15 +47,16 @@ func (f *hostFixture) describeContent() string {
 	f.requireSuccess(err)
 	current := d.view.Load()
 	changes := f.readChanges(diskapi.Cursor{BootID: current.state.BootID}, 1000)
-	text := fmt.Sprintln(current.state.WasComplete, current.totals, records, changes.Failure, changes.Changes)
+	var text strings.Builder
+	fmt.Fprintln(&text, current.state.WasComplete, current.totals, records, changes.Failure, changes.Changes)
 	for _, stored := range records {
 		if stored.Record.Kind == record.KindObject {
-			text += fmt.Sprintln(mustCall(f, diskapi.ReadPayload, diskapi.ReadPayloadRequest{WriteID: stored.Record.Version.WriteID}))
+			fmt.Fprintln(&text, mustCall(f, diskapi.ReadPayload, diskapi.ReadPayloadRequest{WriteID: stored.Record.Version.WriteID}))
 		}
 	}
 	f.requireSuccess(changes.Failure.Err())
 	requireEqual(f, "the change log covers the records", len(changes.Changes) >= len(records), true)
-	return text
+	return text.String()
 }
 
 func TestMigrationSurvivesACrashAtEveryOperation(t *testing.T) {

@@ -189,7 +189,7 @@ func (b *batch) startBoot() error {
 	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
 	state.BootID = binary.BigEndian.Uint64(random[:]) | 1
 	if b.disk.payloads.getActiveFile().number == 0 {
-		return b.rotatePayloadLog()
+		return b.rotatePayloadLog(0)
 	}
 	return nil
 }

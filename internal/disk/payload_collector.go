@@ -2,6 +2,7 @@ package disk
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type payloadCollector struct {
 	seenAt      time.Time
 	// nextRound keeps the scans of a large index from taking much of the drive's time.
 	nextRound time.Time
+	// reused is the last file that took the blocks of an emptied one, with their size.
+	reused payloadFile
 }
 
 // fileUsage is the result of a scan for one file.
@@ -76,11 +79,19 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 		return err
 	}
 	c.nextRound = start.Add(8 * time.Since(start))
-	activeNumber := files[len(files)-1].number
-	victims := selectVictims(files, garbage, limit, d.space.getRelocationBytes())
-	// During a deficit, only a new file can get space, from the ballast.
-	if _, isVictim := victims[activeNumber]; isVictim || len(victims) > 0 && d.space.hasSuperuserDeficit() {
-		if err := d.sealPayloadFile(activeNumber); err != nil {
+	active, relocationBytes := files[len(files)-1].payloadFile, d.space.getRelocationBytes()
+	// While freed blocks go to the superuser, a round writes to a file from the ballast, or to one that the previous round emptied.
+	hasDeficit := d.space.hasSuperuserDeficit()
+	needsBallast := hasDeficit && (active.number != c.reused.number || active.size > 0)
+	if hasDeficit && !needsBallast {
+		relocationBytes = min(c.reused.size, d.payloads.getTargetFileSize()-1)
+	}
+	victims := selectVictims(files, garbage, limit, relocationBytes)
+	if hasDeficit && len(victims) < 2 {
+		clear(victims)
+	}
+	if _, isVictim := victims[active.number]; isVictim || len(victims) > 0 && needsBallast {
+		if err := d.sealPayloadFile(active.number); err != nil {
 			return err
 		}
 	}
@@ -101,12 +112,24 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 		return err
 	}
 	c.roundGarbage, c.seenGarbage, c.isExhausted = garbage, garbage, len(victims) == 0 && garbage > limit
-	for number := range victims {
-		if err := d.payloads.removeFile(number); err != nil {
-			return err
+	return c.removeFiles(victims, hasDeficit)
+}
+
+// removeFiles deletes emptied files. With reusesOne, one of them becomes the active file instead.
+func (c *payloadCollector) removeFiles(victims map[uint64]fileUsage, reusesOne bool) (err error) {
+	d := c.disk
+	for number, victim := range victims {
+		if d.payloads.forgetFile(number); reusesOne {
+			reusesOne = false
+			// The wait cannot be cancelled: the committer answers every mutation, if only with ErrOffline.
+			_, err = d.waitForMutation(context.Background(), 0, func(b *batch) error {
+				c.reused = payloadFile{d.payloads.getActiveFile().number + 1, victim.size}
+				return convertSpaceError(b.rotatePayloadLog(number))
+			})
 		}
+		err = cmp.Or(d.indexFS.Remove(d.payloads.getPath(number)), err)
 	}
-	return nil
+	return err
 }
 
 // measurePayloadFiles returns the files in ascending order, and the sum of their garbage.
@@ -164,7 +187,7 @@ func (d *Disk) sealPayloadFile(number uint64) error {
 		if d.payloads.getActiveFile().number != number {
 			return nil
 		}
-		return convertSpaceError(b.rotatePayloadLog())
+		return convertSpaceError(b.rotatePayloadLog(0))
 	})
 	return err
 }

@@ -149,8 +149,14 @@ func (l *payloadLog) sync() error {
 }
 
 // rotate seals the active file, which must be synced, and starts the next.
-func (l *payloadLog) rotate() error {
-	next, err := l.fileSystem.Create(l.getPath(l.activeNumber+1), payloadWriteCategory)
+// Unless reusedNumber is zero, the next file takes the blocks of that file, which the index no longer lists.
+func (l *payloadLog) rotate(reusedNumber uint64) (err error) {
+	var next vfs.File
+	if path := l.getPath(l.activeNumber + 1); reusedNumber != 0 {
+		next, err = l.fileSystem.ReuseForWrite(l.getPath(reusedNumber), path, payloadWriteCategory)
+	} else {
+		next, err = l.fileSystem.Create(path, payloadWriteCategory)
+	}
 	if err != nil {
 		return err
 	}
@@ -173,14 +179,13 @@ func (l *payloadLog) sealActiveFile() {
 	}
 }
 
-// removeFile deletes a sealed file that the index no longer lists.
-func (l *payloadLog) removeFile(number uint64) error {
+// forgetFile precedes the deletion or reuse of a sealed file that the index no longer lists.
+func (l *payloadLog) forgetFile(number uint64) {
 	l.mutex.Lock()
 	l.sealedBytes -= l.sealedSizes[number]
 	delete(l.sealedSizes, number)
 	l.mutex.Unlock()
-	defer l.readers.evict(number)
-	return l.fileSystem.Remove(l.getPath(number))
+	l.readers.evict(number)
 }
 
 // read returns a copy of the payload at location.
@@ -196,7 +201,13 @@ func (l *payloadLog) read(location payloadLocation) (diskapi.Payload, error) {
 	if isBuffered || len(content) == 0 {
 		return payload, nil
 	}
-	return payload, l.readers.readAt(location.fileNumber, content, int64(location.offset))
+	err := l.readers.readAt(location.fileNumber, content, int64(location.offset))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if _, isSealed := l.sealedSizes[location.fileNumber]; !isSealed && location.fileNumber != l.activeNumber {
+		return diskapi.Payload{}, fs.ErrNotExist // The file may have been reused during the read.
+	}
+	return payload, err
 }
 
 func (l *payloadLog) close() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -46,9 +47,12 @@ func runOnVolumes(t *testing.T, inodeCount int, body func(f *hostFixture, fill f
 				f.openHost()
 				f.startVoting()
 				body(f, func(fileSize int) {
-					f.requireSuccess(syscall.Seteuid(0))
+					// Only this thread acts as the superuser.
+					runtime.LockOSThread()
+					defer runtime.UnlockOSThread()
+					f.requireSuccess(syscall.Setfsuid(0))
 					fillVolume(f, path, fileSize)
-					f.requireSuccess(syscall.Seteuid(user))
+					f.requireSuccess(syscall.Setfsuid(user))
 				})
 			})
 		})
@@ -72,14 +76,6 @@ func fillVolume(f *hostFixture, path string, fileSize int) {
 		f.requireError(err, syscall.ENOSPC)
 		time.Sleep(healthCheckInterval)
 	}
-}
-
-func (f *hostFixture) restart() {
-	f.Helper()
-	f.closeHost()
-	f.openHost()
-	requireEqual(f, "WasComplete after a restart", f.getDisk().GetState().WasComplete, true)
-	f.startVoting()
 }
 
 // tryWriteObject stores a shard of up to 16 KiB as a payload, and a larger one as a file.
