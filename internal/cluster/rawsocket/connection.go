@@ -1,13 +1,11 @@
-// Package rawsocket reads and writes non-blocking sockets without the scheduler's system call hooks. Those wake
-// the runtime's monitor thread, which hands the processor of a long write to another thread
-// (journal/transport.md, journal/page-rendering.md). Its connections also report whether their client
-// has closed or been silent, which only the descriptor shows (I10).
+// Package rawsocket has what needs a socket's descriptor. Its connections report whether their client has closed
+// or been silent (I10). Its Read and Write, for calls between nodes, skip the scheduler's system call hooks, which
+// wake the runtime's monitor thread (journal/transport.md).
 package rawsocket
 
 import (
 	"errors"
 	"net"
-	"sync/atomic"
 	"syscall"
 )
 
@@ -28,18 +26,14 @@ func (l Listener) Accept() (net.Conn, error) {
 	return &Connection{TCPConn: tcpConnection, raw: raw}, nil
 }
 
-// Connection is a TCP connection with one writer at a time. It repeats a failed call on TCPConn, which
+// Connection is a TCP connection with one writer at a time. It repeats a failed read on TCPConn, which
 // reports the error in the form that callers know.
 type Connection struct {
 	*net.TCPConn
 	raw     syscall.RawConn
-	hasMore atomic.Bool
 	silence silenceTracker
 	gather  gatherState
 }
-
-// JoinNextWrites sends the next write together with the one after it, which must follow at once.
-func (c *Connection) JoinNextWrites() { c.hasMore.Store(true) }
 
 func (c *Connection) Read(buffer []byte) (int, error) {
 	var size int
@@ -63,16 +57,5 @@ func (c *Connection) Write(data []byte) (int, error) {
 		c.gather.add(data)
 		return len(data), nil
 	}
-	size, hasMore := 0, c.hasMore.Swap(false)
-	_ = c.raw.Write(func(descriptor uintptr) bool { // The write of the remainder reports any error.
-		if writtenSize, err := Write(descriptor, data, hasMore); err == nil {
-			size = writtenSize
-		}
-		return true
-	})
-	if size == len(data) {
-		return size, nil
-	}
-	remainderSize, err := c.TCPConn.Write(data[size:])
-	return size + remainderSize, err
+	return c.TCPConn.Write(data)
 }

@@ -37,7 +37,6 @@ func TestWritesBeyondTheSocketBufferArriveInOrder(t *testing.T) {
 	_, _ = rand.Read(expected)
 	writeResult := make(chan error, 1)
 	go func() {
-		server.JoinNextWrites()
 		_, firstErr := server.Write(expected[:100])
 		_, secondErr := server.Write(expected[100:])
 		writeResult <- errors.Join(firstErr, secondErr, server.Close())

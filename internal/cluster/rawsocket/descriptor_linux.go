@@ -15,13 +15,9 @@ func Read(descriptor uintptr, data []byte) (int, error) {
 	return transferBytes(unix.SYS_RECVFROM, descriptor, data, 0)
 }
 
-// Write writes to a non-blocking socket. With hasMore, the kernel holds a partial segment until the next write.
-func Write(descriptor uintptr, data []byte, hasMore bool) (int, error) {
-	flags := uintptr(unix.MSG_NOSIGNAL)
-	if hasMore {
-		flags |= unix.MSG_MORE
-	}
-	return transferBytes(unix.SYS_SENDTO, descriptor, data, flags)
+// Write writes to a non-blocking socket.
+func Write(descriptor uintptr, data []byte) (int, error) {
+	return transferBytes(unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL)
 }
 
 func transferBytes(systemCall, descriptor uintptr, data []byte, flags uintptr) (int, error) {

@@ -17,7 +17,7 @@ func Read(descriptor uintptr, data []byte) (int, error) {
 }
 
 // Write writes to a non-blocking socket. Only Linux uses the hint that more data follows.
-func Write(descriptor uintptr, data []byte, _ bool) (int, error) {
+func Write(descriptor uintptr, data []byte) (int, error) {
 	return syscall.Write(int(descriptor), data)
 }
 

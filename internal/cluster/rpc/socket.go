@@ -50,7 +50,7 @@ func newSocket(conn net.Conn) (*socket, error) {
 	result := &socket{Conn: conn, raw: raw}
 	result.tryWriteFunc = func(descriptor uintptr) bool {
 		// The blocking write that follows a failure reports the error.
-		if size, err := rawsocket.Write(descriptor, result.unwritten, false); err == nil {
+		if size, err := rawsocket.Write(descriptor, result.unwritten); err == nil {
 			result.unwritten = result.unwritten[size:]
 		}
 		return true

@@ -83,7 +83,6 @@ func (r *request) writeFrame(message msgp.Marshaler) error {
 	r.header["Content-Type"], r.header["Cache-Control"] = []string{blockapi.ContentType}, []string{"no-store"}
 	r.header["Content-Length"] = []string{strconv.Itoa(len(frame))}
 	r.writeStatus(http.StatusOK)
-	joinHeaderAndBody(r.http, len(frame))
 	_, err = r.stream.Write(frame)
 	return err
 }

@@ -120,7 +120,6 @@ func (r *request) writeBody(statusCode int, body []byte) error {
 	r.header["Content-Type"] = []string{xmlContentType}
 	r.header["Content-Length"] = []string{strconv.Itoa(len(body))}
 	r.writeStatus(statusCode)
-	joinHeaderAndBody(r.http, len(body))
 	_, err := r.stream.Write(body)
 	return err
 }

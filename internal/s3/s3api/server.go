@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/presence"
-	"shardwalk/internal/cluster/rawsocket"
 )
 
 const (
@@ -35,16 +34,4 @@ type connectionKey struct{}
 
 func addConnection(ctx context.Context, connection net.Conn) context.Context {
 	return context.WithValue(presence.AddConnection(ctx, connection), connectionKey{}, connection)
-}
-
-// joinHeaderAndBody must precede the single write of a body of bodySize bytes. net/http sends its 4 KiB buffer and
-// the rest separately, and each would wake the client (journal/page-rendering.md).
-func joinHeaderAndBody(httpRequest *http.Request, bodySize int) {
-	const minJoinedBytes = 16 << 10
-	if bodySize < minJoinedBytes || httpRequest.Method == http.MethodHead {
-		return
-	}
-	if connection, isPlain := httpRequest.Context().Value(connectionKey{}).(*rawsocket.Connection); isPlain {
-		connection.JoinNextWrites()
-	}
 }
