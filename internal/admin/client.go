@@ -126,9 +126,3 @@ func (c *Client) RecoverSet(ctx context.Context, set int, options heal.RecoverOp
 		"keep-access-keys": {strconv.FormatBool(options.KeepAccessKeys)},
 	})
 }
-
-// InjectFault applies one fault to this client's node: disk with slowdown, clock-offset, or partition.
-func (c *Client) InjectFault(ctx context.Context, fault url.Values) error {
-	_, err := sendRequest[struct{}](ctx, c, http.MethodPost, faultPath, fault)
-	return err
-}

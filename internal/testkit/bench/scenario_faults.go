@@ -5,13 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"slices"
 	"strconv"
 	"time"
 
+	"shardwalk/internal/admin"
 	"shardwalk/internal/config"
-	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/faults"
 )
 
@@ -121,8 +120,10 @@ func runSlowDisk(ctx context.Context, run *scenarioRun) (err error) {
 
 func (r *scenarioRun) setSlowdown(ctx context.Context, disks []diskLocation, factor int) error {
 	for _, disk := range disks {
-		query := url.Values{"disk": {disk.path}, "slowdown": {strconv.Itoa(factor)}}
-		if err := r.target.postAdmin(ctx, disk.nodeIndex, s3client.Request{Path: "/-/admin/fault", Query: query}); err != nil {
+		send := func(ctx context.Context, client *admin.Client) error {
+			return client.SetSlowdown(ctx, disk.path, factor)
+		}
+		if err := r.target.postAdmin(ctx, disk.nodeIndex, send); err != nil {
 			return err
 		}
 	}

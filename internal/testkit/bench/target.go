@@ -10,11 +10,11 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"shardwalk/internal/admin"
 	"shardwalk/internal/s3/s3client"
 )
 
@@ -42,18 +42,17 @@ func (t *Target) DropCaches(ctx context.Context) error {
 	group.SetLimit(adminConcurrency)
 	for index := range t.Clients {
 		group.Go(func() error {
-			return t.postAdmin(ctx, index, s3client.Request{Path: "/-/admin/cache/drop"})
+			return t.postAdmin(ctx, index, func(ctx context.Context, client *admin.Client) error { return client.DropListingCache(ctx) })
 		})
 	}
 	return group.Wait()
 }
 
-func (t *Target) postAdmin(ctx context.Context, endpointIndex int, request s3client.Request) error {
+func (t *Target) postAdmin(ctx context.Context, endpointIndex int, send func(context.Context, *admin.Client) error) error {
 	ctx, cancel := context.WithTimeout(ctx, t.AttemptTimeout)
 	defer cancel()
-	request.Method = http.MethodPost
-	if _, err := t.Clients[endpointIndex].Fetch(ctx, request); err != nil {
-		return fmt.Errorf("admin request %s to %s: %w", request.Path, t.Clients[endpointIndex].Endpoint(), err)
+	if err := send(ctx, &admin.Client{S3: t.Clients[endpointIndex]}); err != nil {
+		return fmt.Errorf("admin request to %s: %w", t.Clients[endpointIndex].Endpoint(), err)
 	}
 	return nil
 }

@@ -4,14 +4,12 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/url"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"shardwalk/internal/admin"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/devcluster"
 )
@@ -61,45 +59,38 @@ func (i *Injector) waitUntil(nodes []int, check func(ctx context.Context, node i
 	})
 }
 
-func (i *Injector) fetchAdminResponse(node int, path string, query url.Values) ([]byte, error) {
+func (i *Injector) sendAdminRequest(node int, send func(context.Context, *admin.Client) error) error {
 	ctx, cancel := context.WithTimeout(i.ctx, adminTimeout)
 	defer cancel()
-	return i.Clients[node].Fetch(ctx, s3client.Request{Method: http.MethodPost, Path: "/-/admin/" + path, Query: query})
-}
-
-func (i *Injector) sendAdminRequest(node int, path string, query url.Values) error {
-	_, err := i.fetchAdminResponse(node, path, query)
-	return err
+	return send(ctx, &admin.Client{S3: i.Clients[node]})
 }
 
 // DropTraffic makes nodes drop the traffic of peers, in place of any earlier peers.
 func (i *Injector) DropTraffic(nodes, peers []int) {
-	indexes := make([]string, len(peers))
-	for position, peer := range peers {
-		indexes[position] = strconv.Itoa(peer)
-	}
 	i.applyToNodes("partition", nodes, func(node int) error {
-		return i.sendAdminRequest(node, "fault", url.Values{"partition": {strings.Join(indexes, ",")}})
+		return i.sendAdminRequest(node, func(ctx context.Context, client *admin.Client) error { return client.SetPartition(ctx, peers) })
 	})
 }
 
 // SetClockOffset shifts the wall clock of nodes until they restart.
 func (i *Injector) SetClockOffset(nodes []int, offset time.Duration) {
 	i.applyToNodes("shift the clock of", nodes, func(node int) error {
-		return i.sendAdminRequest(node, "fault", url.Values{"clock-offset": {offset.String()}})
+		return i.sendAdminRequest(node, func(ctx context.Context, client *admin.Client) error { return client.SetClockOffset(ctx, offset) })
 	})
 }
 
 // SlowDisks multiplies the latency of every disk of nodes by factor.
 func (i *Injector) SlowDisks(nodes []int, factor int) {
 	i.applyToDisks("slow", nodes, func(node int, path string) error {
-		return i.sendAdminRequest(node, "fault", url.Values{"disk": {path}, "slowdown": {strconv.Itoa(factor)}})
+		return i.sendAdminRequest(node, func(ctx context.Context, client *admin.Client) error { return client.SetSlowdown(ctx, path, factor) })
 	})
 }
 
 // DropCaches empties the listing cache of nodes.
 func (i *Injector) DropCaches(nodes []int) {
-	i.applyToNodes("drop the cache of", nodes, func(node int) error { return i.sendAdminRequest(node, "cache/drop", nil) })
+	i.applyToNodes("drop the cache of", nodes, func(node int) error {
+		return i.sendAdminRequest(node, func(ctx context.Context, client *admin.Client) error { return client.DropListingCache(ctx) })
+	})
 }
 
 // SumMetric returns the sum of a counter, a gauge or a histogram's count over all its labels and over nodes.
