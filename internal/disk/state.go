@@ -96,6 +96,6 @@ const (
 	writeUnmarked orphanMark = iota
 	// writeMarked refuses the write's commit.
 	writeMarked
-	// writeAborted refuses its write-back too.
+	// writeAborted refuses its prepare too, and makes a catch-up drop its record from a restored disk.
 	writeAborted
 )

@@ -114,7 +114,9 @@ func (b *batch) applyWriteBack(item *diskapi.WriteBackItem) (bool, error) {
 	if hasVersion, err := b.hasVersion(item.Key, version); hasVersion || err != nil {
 		return hasVersion, err
 	}
-	if version.Counter <= b.state.Floor || b.orphanMarks[version.WriteID] == writeAborted || b.countCurrentBoots(item.HolderBoots) == 0 {
+	// An aborted write needs no rule here. Every disk that held it before the abort has a newer boot or version. One
+	// that holds it since was restored while the abort had reached only other disks, and the write may have been read.
+	if version.Counter <= b.state.Floor || b.countCurrentBoots(item.HolderBoots) == 0 {
 		return false, nil
 	}
 	return true, b.replaceRecord(item.Key, item.Record)

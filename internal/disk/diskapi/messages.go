@@ -181,7 +181,7 @@ type WriteBackItem struct {
 }
 
 // WriteBackRequest copies records to a disk. An item is accepted if the disk has that version or a higher
-// one. Otherwise it is refused if it is at or below the floor, if its write id is aborted, or if the disk
+// one. Otherwise it is refused if it is at or below the floor, or if the disk
 // knows every holder's boot to be superseded; else it is stored, with or without a payload.
 type WriteBackRequest struct {
 	Disk  layout.DiskID

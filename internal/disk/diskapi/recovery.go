@@ -109,7 +109,7 @@ type RegisterRequest struct {
 	Boot  uint32
 }
 
-// OrphanMark refuses the commit of one write and, once IsAborted, its write-back.
+// OrphanMark refuses the commit of one write. Once IsAborted, the write has lost its shards.
 type OrphanMark struct {
 	WriteID   record.WriteID
 	Key       record.Key

@@ -196,7 +196,7 @@ func (c *catchUp) copyPage(ctx context.Context, read *page) error {
 func (c *catchUp) selectAnswers(counted, answers []record.Answer, authority layout.DiskIndex, voters layout.DiskMask) []record.Answer {
 	isAuthorityCounted := false
 	for _, answer := range answers {
-		if answer.Disks&c.sources != 0 && (answer.Disks&voters != 0 || !c.isAborted(answer.Record)) {
+		if answer.Disks&c.sources != 0 && (!c.isAborted(answer.Record) || c.mayHaveBeenRead(answer.Record, answers, voters)) {
 			counted, isAuthorityCounted = append(counted, answer), isAuthorityCounted || answer.Disks.Has(authority)
 		}
 	}
@@ -210,6 +210,18 @@ func (c *catchUp) selectAnswers(counted, answers []record.Answer, authority layo
 		}
 	}
 	return kept
+}
+
+// mayHaveBeenRead reports whether the record of an aborted write is on a voting source, or on more sources than
+// can have been restored. It then returned before the abort had reached a quorum, and it has won.
+func (c *catchUp) mayHaveBeenRead(aborted *record.Record, answers []record.Answer, voters layout.DiskMask) bool {
+	var holders layout.DiskMask
+	for _, answer := range answers {
+		if answer.Record != nil && answer.Record.Version == aborted.Version {
+			holders |= answer.Disks & c.sources
+		}
+	}
+	return holders&voters != 0 || holders.Count() > c.client.layout.Parity()
 }
 
 func (c *catchUp) storeRecords(ctx context.Context, changes []diskapi.Change, overwrites bool) error {

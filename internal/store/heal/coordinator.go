@@ -51,8 +51,10 @@ type observation struct {
 type coordinator struct {
 	supervisor *diskSupervisor
 	client     setClient
-	// schedule outlives sessions, which use it one at a time.
+	// schedule and isLogBroken outlive sessions, which use them one at a time.
 	schedule maintenanceSchedule
+	// isLogBroken is set if the last session could not read a change log.
+	isLogBroken bool
 	// tokenSignal asks for heartbeats at once, to deliver syncedTokens.
 	tokenSignal chan struct{}
 

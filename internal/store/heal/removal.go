@@ -110,7 +110,7 @@ func (s *Service) RetireDisk(ctx context.Context, id layout.DiskID) error {
 	if err != nil || diskapi.IsRetiredBoot(current.knownBoots[id.Index]) {
 		return err
 	}
-	logs, err := openTail(ctx, current, s.metrics)
+	logs, err := openTail(ctx, current, s.metrics, false)
 	if err != nil {
 		return err
 	}

@@ -74,7 +74,7 @@ func (s *session) sendUpdate(update sessionUpdate) {
 
 func (s *session) run(ctx context.Context) error {
 	var err error
-	if s.tail, err = openTail(ctx, s.membership, s.service.metrics); err != nil {
+	if s.tail, err = openTail(ctx, s.membership, s.service.metrics, s.coordinator.isLogBroken); err != nil {
 		return err
 	}
 	for err == nil {
@@ -85,6 +85,8 @@ func (s *session) run(ctx context.Context) error {
 			err = s.applyUpdate(ctx, &update)
 		}
 	}
+	// A log can accept a cursor and yet have an unreadable entry behind it, at which every successor would fail too.
+	s.coordinator.isLogBroken = errors.Is(err, diskapi.ErrCursorInvalid)
 	return err
 }
 

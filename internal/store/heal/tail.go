@@ -55,15 +55,15 @@ type tail struct {
 }
 
 // openTail starts at the oldest cursor that any member has for each other member. If one is missing or
-// rejected, it compares all records instead.
-func openTail(ctx context.Context, current *membership, counters *metrics) (*tail, error) {
+// rejected, or with isLogBroken, it compares all records instead.
+func openTail(ctx context.Context, current *membership, counters *metrics, isLogBroken bool) (*tail, error) {
 	statuses, err := current.inspectMembers(ctx)
 	if err != nil {
 		return nil, err
 	}
 	opened := &tail{membership: current, metrics: counters, holders: map[changeID]layout.DiskMask{}}
 	opened.synced, err = opened.findOldestCursors(ctx, statuses)
-	if errors.Is(err, diskapi.ErrCursorInvalid) {
+	if isLogBroken || errors.Is(err, diskapi.ErrCursorInvalid) {
 		counters.fullSyncs.Inc()
 		opened.synced, opened.hasUnstoredProgress = getHeads(current, statuses), true
 		err = current.newReader().scanFrom(ctx, "", func(scanned *page) error { return opened.repairPage(ctx, scanned) })

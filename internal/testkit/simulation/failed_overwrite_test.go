@@ -25,6 +25,9 @@ var _ = registerMutations([]mutation{
 	{"orphan marks expire above the floor", "TestOldCopyDoesNotReviveAbortedWrite", []sourceEdit{
 		{"disk/recovery_state.go", "b.state.Floor < b.state.FloorTarget", "false"},
 	}},
+	{"a restart drops a write that won despite its abort", "TestCopyThatReturnsDuringAnAbort", []sourceEdit{
+		{"store/heal/catchup_copy.go", "holders.Count() > c.client.layout.Parity()", "false"},
+	}},
 	{"a recent copy counts as restarted", "TestRecentCopyWaitsForTheAbsentDisk", []sourceEdit{
 		{"disk/recovery_catch_up.go", "stamp != own.DirectoryStamp", "false"},
 	}},
@@ -112,6 +115,36 @@ func TestOldCopyDoesNotReviveAbortedWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The abort of a failed write reaches only disk 1. Disk 3 is then restored with the write's record, and catches up
+// without disk 1, so the write wins. It must survive the spread of the abort and a restart of the whole set.
+func TestCopyThatReturnsDuringAnAbort(t *testing.T) {
+	runForPayloadKinds(t, newQuietScenario(topology3Plus1), func(s *script, content []byte) {
+		s.setRules(dropWriteBacks(), deliverCommitsOnlyTo(3))
+		s.tolerant.putContent(scriptKey, content)
+		backup := s.backUp(3)
+		s.replaceAndHeal(3, nil)
+		dropAborts := matchRequests(rpctest.Drop, diskapi.Advance.ID, func(e rpctest.Envelope) bool {
+			var request diskapi.AdvanceRequest
+			_, err := request.UnmarshalMsg(e.Payload)
+			return err == nil && e.To != 1 && len(request.OrphanMarks) != 0 && request.OrphanMarks[0].IsAborted
+		})
+		s.setRules(dropAborts)
+		s.waitUntil("disk 1 has aborted the write", func() bool { return s.inspectDisk(1).FloorTarget != 0 })
+		s.setRules(dropAborts, isolateNodes(1))
+		s.replaceDisk(3, backup)
+		s.waitUntilVoting(3)
+		s.strict.getObject(scriptKey)
+		s.setRules()
+		s.waitUntilReady(s.machines...)
+		for _, m := range s.getStorageMachines() {
+			s.crash(m)
+		}
+		s.startAll()
+		s.waitUntilReady(s.machines...)
+		s.readFromEveryQuorum()
+	})
 }
 
 // The copy of disk 0 is so recent that no peer's cursor reveals it, and lacks only the shard of the failed write.

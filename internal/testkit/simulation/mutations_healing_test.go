@@ -19,6 +19,7 @@ var _ = registerMutations([]mutation{
 	}},
 	{"a lost heartbeat retires a disk", "TestRejoinedDiskIsNotRetiredAgain", []sourceEdit{
 		{"store/heal/absence.go", "if err == nil {", "if false {"},
+		{"store/heal/absence.go", "t.absentFor[index] = 0", ""},
 	}},
 	{"a repeated damage report restarts the rebuild", "TestLostObjectCausesNoMessageStorm", []sourceEdit{
 		{"disk/recovery_repair.go", "isMarked = !wasMissing", "isMarked = !wasMissing || true"},
