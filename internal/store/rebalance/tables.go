@@ -66,9 +66,14 @@ func (s *Service) getSequence() consensus.Sequence {
 // fetchDecidedTable adopts the newest decided table, and returns the placement afterwards. It also finds a
 // table whose proposer failed before it told any node.
 func (s *Service) fetchDecidedTable(ctx context.Context) (*layout.Placement, error) {
-	latest, err := s.getSequence().ReadLatest(ctx)
-	if len(latest.Entries) > 0 {
+	sequence := s.getSequence()
+	version, encoded := s.getEncodedTable()
+	latest, err := sequence.ReadLatest(ctx)
+	if len(latest.Entries) > 0 && latest.Entries[0].Key <= consensus.NewDecisionKey(sequence.Decisions, version) {
 		err = s.adoptAndAnnounce(ctx, latest.Entries[0].Record.Value)
+	} else if err == nil && version > 0 {
+		// The set was recovered beyond its parity. A node with emptied drives must find the table there again.
+		_, err = sequence.Decide(ctx, version, rand.Uint64(), encoded)
 	}
 	return s.layout.GetPlacement(), err
 }

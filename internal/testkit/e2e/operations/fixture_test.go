@@ -88,6 +88,20 @@ func TestWriteFixture(t *testing.T) {
 	requireNoError(t, os.WriteFile("testdata/release-"+version.Release+".zip", archive.Bytes(), 0o644))
 }
 
+func extractFixture(t *testing.T, path string) (directory string, index fixtureIndex) {
+	t.Helper()
+	archive, err := zip.OpenReader(path)
+	requireNoError(t, err)
+	defer archive.Close()
+	directory = t.TempDir()
+	requireNoError(t, os.CopyFS(directory, archive))
+	requireNoError(t, os.Chmod(filepath.Join(directory, config.SecretsFileName), config.SecretsFileMode))
+	content, err := fs.ReadFile(archive, fixtureIndexName)
+	requireNoError(t, err)
+	requireNoError(t, json.Unmarshal(content, &index))
+	return directory, index
+}
+
 func TestOpenFixtures(t *testing.T) {
 	t.Parallel()
 	paths, err := filepath.Glob("testdata/release-*.zip")
@@ -96,17 +110,7 @@ func TestOpenFixtures(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			archive, err := zip.OpenReader(path)
-			requireNoError(t, err)
-			defer archive.Close()
-			directory := t.TempDir()
-			requireNoError(t, os.CopyFS(directory, archive))
-			requireNoError(t, os.Chmod(filepath.Join(directory, config.SecretsFileName), config.SecretsFileMode))
-			content, err := fs.ReadFile(archive, fixtureIndexName)
-			requireNoError(t, err)
-			var index fixtureIndex
-			requireNoError(t, json.Unmarshal(content, &index))
-
+			directory, index := extractFixture(t, path)
 			cluster := devtest.StartCluster(t, devcluster.Options{DataDir: directory})
 			client := newClient(t, cluster.Manifest.Nodes[3].Endpoint, index.ReadOnlyKey.ID, index.ReadOnlyKey.Secret)
 			assertFixtureContent(t, client, &index)
