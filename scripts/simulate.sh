@@ -2,7 +2,7 @@
 # Runs many simulation schedules in parallel processes, and prints the failed seeds and the total coverage.
 # Usage: scripts/simulate.sh OUTPUT_DIRECTORY [FIRST_SEED [SEED_COUNT [PROCESS_COUNT]]]
 # The logs, and the trace of each failed schedule, stay in OUTPUT_DIRECTORY, which must not exist.
-# Three of four batches of seeds run in the scaled build (docs/simulation.md).
+# Three of four batches of seeds run in the scaled build, and one of nine adds and removes nodes (docs/simulation.md).
 set -euo pipefail
 
 mkdir "${1:?usage: $0 OUTPUT_DIRECTORY [FIRST_SEED [SEED_COUNT [PROCESS_COUNT]]]}"
@@ -23,13 +23,14 @@ export GOMAXPROCS=1 GOGC=400 TMPDIR=$output_directory
 for ((seed = first_seed; seed < end_seed; seed += batch_size)); do
   build=scaled
   ((seed / batch_size % 4 > 0)) || build=ordinary
-  echo "./$build.test -test.run='^TestSeeds$' -test.v -seed=$seed" \
-    "-seeds=$((end_seed - seed < batch_size ? end_seed - seed : batch_size)) >$seed-$build.log 2>&1 || true"
+  test_name=TestSeeds count=$((end_seed - seed < batch_size ? end_seed - seed : batch_size))
+  ((seed / batch_size % 9 != 8)) || test_name=TestMoveSeeds
+  echo "./$build.test -test.run='^$test_name$' -test.v -seed=$seed -seeds=$count -move-seeds=$count >$seed-$build.log 2>&1 || true"
 done | xargs -P "$process_count" -I{} sh -c {}
 
 awk -v expected_count="$seed_count" '
-  /--- PASS: TestSeeds\// { passed_count++ }
-  /--- FAIL: TestSeeds\/|^panic:|^fatal error:/ { print FILENAME ": " $0 }
+  /--- PASS: Test(Move)?Seeds\// { passed_count++ }
+  /--- FAIL: Test(Move)?Seeds\/|^panic:|^fatal error:/ { print FILENAME ": " $0 }
   /coverage: map\[/ {
     gsub(/.*\[|\]/, "")
     for (field = 1; field <= NF; field++) { split($field, pair, ":"); totals[pair[1]] += pair[2] }
