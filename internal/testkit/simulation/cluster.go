@@ -230,6 +230,20 @@ func (c *cluster) crash(m *machine) {
 	crashed.fileSystem.maxSyncDelay.Store(0)
 }
 
+// kill ends the process of a node, unless it is down. What it has not synced stays visible, and can still be lost in a
+// later crash. Closing a disk writes nothing, and the commit in progress fails its sync.
+func (c *cluster) kill(m *machine) {
+	killed := m.process.Swap(nil)
+	if killed == nil {
+		return
+	}
+	c.trace.addEvent("kill node %d", m.index)
+	c.network.Detach(m.index)
+	killed.fileSystem.failsNextSync.Store(true)
+	killed.cancel()
+	killed.close()
+}
+
 // emptyDisks empties a node's disk directories, whether or not it is running.
 func (c *cluster) emptyDisks(m *machine) {
 	c.trace.addEvent("empty the disks of node %d", m.index)

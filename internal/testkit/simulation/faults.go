@@ -24,6 +24,7 @@ func listFaultKinds() []faultKind {
 	return []faultKind{
 		{"crash", (*injector).crashNode},
 		{"crash-all", (*injector).crashAllNodes},
+		{"kill", (*injector).killNode},
 		{"pause", (*injector).pauseNode},
 		{"partition", (*injector).partitionNodes},
 		{"one-way-partition", (*injector).blockLinks},
@@ -171,6 +172,16 @@ func (i *injector) endFaults() {
 func (i *injector) crashNode(m *machine) {
 	i.crash(m)
 	i.scheduleRepair(func() { i.start(m) })
+}
+
+// killNode often cuts the power soon after the restart.
+func (i *injector) killNode(m *machine) {
+	i.kill(m)
+	i.scheduleRepair(func() {
+		if i.start(m); i.random.IntN(2) == 0 {
+			i.scheduleRepair(func() { i.crashNode(m) })
+		}
+	})
 }
 
 func (i *injector) crashAllNodes(*machine) {
