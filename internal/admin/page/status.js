@@ -147,6 +147,16 @@ function renderSets(sets) {
   setRows("disks", 2, notableDisks.map((disk) => [disk.set, disk.index, disk.node, disk.path, getDisplayState(disk), disk.detail ?? ""]));
 }
 
+function renderMove(move) {
+  const notes = [];
+  if (move?.draining_nodes?.length) notes.push(`Still draining: ${move.draining_nodes.join(", ")}.`);
+  if (move?.removed_nodes?.length) notes.push(`May be switched off: ${move.removed_nodes.join(", ")}.`);
+  getElement("move").hidden = !move;
+  setText("move-summary", move?.summary ?? "");
+  setText("move-nodes", notes.join(" "));
+  Object.assign(getElement("move-progress"), { hidden: move?.stage === "idle", value: move?.copied_fraction ?? 0 });
+}
+
 function renderAccounts(accounts) {
   getElement("traffic").hidden = accounts.length === 0;
   const rows = accounts.slice(0, MAX_ACCOUNT_ROWS).map(({ access_key, description, bucket, last_second: rate, total }) => [
@@ -188,6 +198,7 @@ function renderStatus(status) {
   setText("updated", `updated ${new Date(status.time).toLocaleTimeString()} by ${NODE_NAME}`);
   renderStorageCards(status);
   renderListingCards(status);
+  renderMove(status.move);
   renderSets(status.sets);
   renderAccounts(status.accounts);
   renderNodes(status.nodes);
