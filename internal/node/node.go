@@ -124,6 +124,8 @@ func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsCo
 		return err
 	}
 	s.registry.MustRegister(gateway.Usage)
+	registerLoad(mux, gateway.Handler)
+	s.core.tasks.Go(func() { s.core.pollPeerLoad(gateway.Handler) })
 	s.core.tasks.Go(func() { gateway.Credentials.SaveLastUses(s.core.lifetime, gateway.Usage.GetLastUses) })
 	adminOptions := admin.Options{
 		Cluster: s.Cluster, Self: s.Index, Node: s, Heal: s.core.Heal, Moves: s.core.Moves, Buckets: s.core.Buckets, Transport: s.endpoint,

@@ -134,3 +134,31 @@ func TestStalledRequestsDoNotBlockTheirThrottledKey(t *testing.T) {
 		}
 	})
 }
+
+func TestFloodYieldsToAnotherKeyOnOverloadedPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, serviceTime = 50, 10 * time.Millisecond
+		const fullRate = int64(clientCount * time.Second / serviceTime)
+		node := newModelNode(t, 512, 2*clientCount, serviceTime)
+		node.startFlood(clientCount, http.MethodPut, "/bucket/key")
+		for _, test := range []struct {
+			peer        Load
+			isThrottled bool
+		}{
+			{Load{[]string{"writer"}, true}, false}, {Load{[]string{"reader"}, true}, true}, {Load{[]string{"reader"}, false}, false},
+		} {
+			for range 4 {
+				node.servedCount.Store(0)
+				for range time.Second / adjustInterval {
+					time.Sleep(adjustInterval)
+					if node.handler.HasBusyKey() {
+						node.handler.AddPeerLoad(test.peer)
+					}
+				}
+			}
+			if rate := node.servedCount.Load(); (rate < fullRate/2) != test.isThrottled {
+				t.Errorf("%+v: the flood has %d of %d requests a second", test, rate, fullRate)
+			}
+		}
+	})
+}

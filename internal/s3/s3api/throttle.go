@@ -3,6 +3,7 @@ package s3api
 import (
 	"container/list"
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
@@ -13,7 +14,8 @@ const (
 	// raiseDelay is how long a node must be without overload before limits rise.
 	raiseDelay = 500 * time.Millisecond
 	// activityTimeout is how long after its last request an access key still counts as active.
-	activityTimeout = 5 * time.Second
+	activityTimeout    = 2 * time.Second
+	peerReportLifetime = time.Second
 	// stallInterval is the time without progress after which a flow's running requests stop counting toward its
 	// limit. They are then waiting for a client or a peer, and must not hold up the flow's other requests.
 	stallInterval = 25 * time.Millisecond
@@ -26,7 +28,7 @@ const (
 //
 // While the node is overloaded and several keys are active, each flow with more than freeConcurrency requests
 // gets a limit on those that run, and the rest wait. The limit halves under overload and rises without it.
-// Nothing waits on a node that has only one active key (journal/fair-admission.md).
+// Nothing waits while only one key is active on the node and its peers (journal/fair-admission.md).
 type throttle struct {
 	isOverloaded   func() bool
 	maxQueueLength int
@@ -35,6 +37,11 @@ type throttle struct {
 	mutex                    sync.Mutex // guards the fields below, and every flow
 	flows                    map[flowID]*flow
 	adjustedAt, overloadedAt time.Time
+	// load is the node's own, as of adjustedAt.
+	load Load
+	// peerActiveAt is when a peer last reported another access key. isPeerOverloaded lasts for one adjustment.
+	peerActiveAt     time.Time
+	isPeerOverloaded bool
 }
 
 // flowID separates a key's listings, which mostly compute, from its other requests, which mostly wait for disks.
@@ -147,9 +154,10 @@ func (t *throttle) adjustLimitsLocked(now time.Time) {
 		return
 	}
 	t.adjustedAt = now
-	isShared := t.removeIdleFlowsLocked(now)
-	isOverloaded := isShared && t.isOverloaded != nil && t.isOverloaded()
-	if isOverloaded {
+	t.load = Load{ActiveKeyIDs: t.removeIdleFlowsLocked(now), IsOverloaded: t.isOverloaded != nil && t.isOverloaded()}
+	isShared := len(t.load.ActiveKeyIDs) > 1 || now.Sub(t.peerActiveAt) < peerReportLifetime
+	isOverloaded := t.load.IsOverloaded || t.isPeerOverloaded
+	if t.isPeerOverloaded = false; isOverloaded {
 		t.overloadedAt = now
 	}
 	for id, f := range t.flows {
@@ -168,16 +176,14 @@ func (t *throttle) adjustLimitsLocked(now time.Time) {
 	}
 }
 
-// removeIdleFlowsLocked reports whether the remaining flows have more than one access key.
-func (t *throttle) removeIdleFlowsLocked(now time.Time) (isShared bool) {
-	previousKeyID := ""
+// removeIdleFlowsLocked returns up to two access keys of the remaining flows.
+func (t *throttle) removeIdleFlowsLocked(now time.Time) (activeKeyIDs []string) {
 	for id, f := range t.flows {
 		if f.requestCount == 0 && now.Sub(f.activeAt) > activityTimeout {
 			delete(t.flows, id)
-			continue
+		} else if len(activeKeyIDs) < 2 && !slices.Contains(activeKeyIDs, id.accessKeyID) {
+			activeKeyIDs = append(activeKeyIDs, id.accessKeyID)
 		}
-		isShared = isShared || previousKeyID != "" && id.accessKeyID != previousKeyID
-		previousKeyID = id.accessKeyID
 	}
-	return isShared
+	return activeKeyIDs
 }
