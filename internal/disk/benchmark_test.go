@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"crypto/md5"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -25,9 +27,8 @@ func newBenchmarkKey(random *rand.Rand) record.Key {
 		leaf%97, leaf%1009, leaf*2654435761%(1<<32), leaf%8, random.Uint64()))
 }
 
-// writeGroup deletes the keys of deleted, and prepares and commits an object with a 256-byte shard for each key of stored.
-func writeGroup(b *testing.B, d *Disk, stored, deleted []record.Key) {
-	payload := diskapi.Payload{Manifest: make([]byte, 40), Shard: make([]byte, 256)}
+// writeGroup deletes the keys of deleted, and prepares and commits an object for each key of stored.
+func writeGroup(b *testing.B, d *Disk, stored, deleted []record.Key, shardSize int) {
 	var replies sync.WaitGroup
 	finish := func(err error) {
 		if err != nil {
@@ -37,11 +38,16 @@ func writeGroup(b *testing.B, d *Disk, stored, deleted []record.Key) {
 	}
 	commit := func(key record.Key, kind record.Kind, id record.WriteID) {
 		committed := record.Record{Kind: kind, Version: record.Version{Counter: uint64(time.Now().UnixMicro()), WriteID: id}}
+		if kind == record.KindObject {
+			committed.Summary = record.Summary{ETag: md5.Sum(id[:]), ModifiedMillis: time.Now().UnixMilli(), Size: 2 * int64(shardSize)}
+		}
 		d.commit(&diskapi.CommitRequest{Key: key, Record: committed}, func(_ *diskapi.StateReply, err error) { finish(err) })
 	}
 	prepares := make([]diskapi.PrepareRequest, len(stored))
 	replies.Add(len(stored))
 	for index, key := range stored {
+		payload := diskapi.Payload{Manifest: make([]byte, 40), Shard: make([]byte, shardSize)}
+		_, _ = cryptorand.Read(payload.Shard[:min(shardSize, 512)])
 		prepares[index] = diskapi.PrepareRequest{Key: key, WriteID: record.NewWriteID(time.Now()), Payload: payload}
 		d.prepare(&prepares[index], func(_ *diskapi.PrepareReply, err error) { finish(err) })
 	}
@@ -64,14 +70,15 @@ func putObjects(b *testing.B, d *Disk, count, groupSize int) []record.Key {
 		keys[index] = newBenchmarkKey(random)
 	}
 	for group := range slices.Chunk(keys, groupSize) {
-		writeGroup(b, d, group, nil)
+		writeGroup(b, d, group, nil, 256)
 	}
 	return keys
 }
 
 func openBenchmarkDisk(b *testing.B, objectCount int) (*Disk, []record.Key) {
 	f := newHostFixture(b, vfs.Default, b.TempDir())
-	f.options.CacheBytes = 32 << 20 // One disk's share of a node's default.
+	f.options.CacheBytes = 32 << 20                                   // One disk's share of a node's default.
+	f.options.ChangeLogBytes = segmentsPerCheckpoint * maxSegmentSize // As while no peer is absent.
 	f.openHost()
 	f.startVoting()
 	return f.getDisk(), putObjects(b, f.getDisk(), objectCount, 100)
@@ -85,20 +92,21 @@ func waitForCompactions(d *Disk) *pebble.Metrics {
 	return metrics
 }
 
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // measureCPU restarts the timer, and returns a function that reports the process's CPU time for each unit since.
 func measureCPU(b *testing.B) func(unitCount int, unit string) {
-	readCPU := func() time.Duration {
-		var usage syscall.Rusage
-		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-			b.Fatal(err)
-		}
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
 	b.ReportAllocs()
 	b.ResetTimer()
-	start := readCPU()
+	start := readCPUTime(b)
 	return func(unitCount int, unit string) {
-		b.ReportMetric(float64(readCPU()-start)/float64(unitCount), "cpu-ns/"+unit)
+		b.ReportMetric(float64(readCPUTime(b)-start)/float64(unitCount), "cpu-ns/"+unit)
 	}
 }
 
@@ -138,7 +146,7 @@ func BenchmarkChurn(b *testing.B) {
 				}
 				recent = append(recent, stored[1:]...)
 				deletedCount := max(len(recent)-recentCount, 0)
-				writeGroup(b, d, stored, recent[:deletedCount])
+				writeGroup(b, d, stored, recent[:deletedCount], 256)
 				if recent = recent[deletedCount:]; round%roundsPerRead != 0 {
 					continue
 				}
