@@ -60,11 +60,6 @@ func (b *batch) writePayload(request *diskapi.PrepareRequest, mayExist bool) err
 
 // setPayload appends a payload to the payload log, and stores its location.
 func (b *batch) setPayload(id record.WriteID, payload diskapi.Payload) {
-	if storesPayloadsInIndex {
-		b.valueBuffer = append(appendField(b.valueBuffer[:0], payload.Manifest), payload.Shard...)
-		b.set(b.encodeWriteID(keyspacePayload, id), b.valueBuffer)
-		return
-	}
 	location := b.disk.payloads.appendPayload(payload)
 	b.appendedBytes, b.maxPayloadBytes = b.appendedBytes+location.getSize(), max(b.maxPayloadBytes, location.getSize())
 	b.valueBuffer, b.changedPayloads = location.appendTo(b.valueBuffer[:0]), append(b.changedPayloads, id)

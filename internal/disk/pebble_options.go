@@ -95,7 +95,6 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 		}
 		return pebble.SpanPolicy{}, nil, nil
 	}
-	applyExperiments(options)
 	return options
 }
 
