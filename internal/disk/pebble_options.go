@@ -39,7 +39,7 @@ func (d *Disk) getMemTableSize() uint64 {
 	return staggerSize(d.host.memTableSize, d.id.Index, d.options.Layout.SetSize())
 }
 
-// newPebbleOptions returns the options of an index. journal/disk-engine.md has the measurements behind them.
+// newPebbleOptions returns the options of an index. journal/disk-engine.md and write-journal.md have the measurements behind them.
 func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS:                 guard,
@@ -50,12 +50,12 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 		MemTableSize: minMemTableSize,
 		// The committer bounds the memtables itself, because on a full disk it must refuse writes instead of blocking.
 		MemTableStopWritesThreshold: 1 << 10,
-		L0CompactionThreshold:       6,
+		L0CompactionThreshold:       8,
 		// A write stall would block the committer, and with it Close, for as long as compactions fail.
 		L0StopWritesThreshold: 1 << 20,
 		// Every compaction of level 0 rewrites the whole base level, because keys and deleted payloads are
 		// scattered. It must therefore be about as small as a few flushes (journal/compaction.md).
-		LBaseMaxBytes:       4 << 20,
+		LBaseMaxBytes:       16 << 20,
 		MaxManifestFileSize: 1 << 20,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -72,8 +72,8 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 		BlockSize:      8 << 10,
 		IndexBlockSize: 64 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
-		// Write ids, ETags and shards are incompressible, and keys are prefix-compressed.
-		Compression: func() *sstable.CompressionProfile { return sstable.NoCompression },
+		// The tables hold no shards, and the ends of keys, counters, times and sizes compress by a third.
+		Compression: func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}
 	// Row blocks seek and scan faster than columnar ones for long keys with shared prefixes. Their writer
 	// pools channels, which testing/synctest forbids, so simulated file systems get columnar blocks.
