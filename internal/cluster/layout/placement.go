@@ -142,5 +142,7 @@ func (p *Placement) FindGroup(node NodeIndex) *Group {
 	return &p.groups[p.nodeGroups[node]]
 }
 
+const minWideGroups = 9
+
 // IsWide reports whether the cluster has so many groups that a node should connect to few nodes of each.
-func (p *Placement) IsWide() bool { return len(p.groups) > 8 }
+func (p *Placement) IsWide() bool { return len(p.groups) >= minWideGroups }

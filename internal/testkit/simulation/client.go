@@ -93,11 +93,13 @@ func listRequestKinds() []requestKind {
 		{"delete-objects", func(c *client) { c.deleteObjects(c.drawKey(), c.drawKey(), c.drawKey()) }},
 		{"copy", func(c *client) { pick(c.random, c.copyNewObject, c.copyToNewKey)(c.drawKey()) }},
 		{"self-copy", func(c *client) { key := c.drawKey(); c.copyFrom(key, mainBucket, key) }},
+		{"multipart-self-copy", func(c *client) { c.copyOntoItselfInParts(c.drawKey()) }},
 		{"slow-read", func(c *client) { c.overwriteDuringRead(c.drawKey()) }},
 		{"list", func(c *client) { c.listObjects(c.drawListing()) }},
 		{"write-and-list", func(c *client) { c.putObject(c.drawKey()); c.listObjects(c.drawListing()) }},
 		{"write-and-poll", func(c *client) { c.pollAfterWrite(c.drawKey()) }},
 		{"list-directories", (*client).listDirectories},
+		{"scan-blocks", (*client).scanBlocks},
 		{"bucket", (*client).sendLifecycleRequest},
 	}
 }

@@ -74,6 +74,14 @@ func (w *workload) registerContent(content []byte, value history.Value) {
 	w.valuesByDigest.Store(describeContent(content, false).ETag, value)
 }
 
+// registerSinglePartCopy records that the content whose MD5 is hexDigest is about to become the only part of an object.
+func (w *workload) registerSinglePartCopy(hexDigest string) {
+	if written, isKnown := w.valuesByDigest.Load(hexDigest); isKnown {
+		digest, _ := hex.DecodeString(hexDigest) // Every key of the map is hexadecimal.
+		w.valuesByDigest.Store(describeContent(digest, false).ETag, written)
+	}
+}
+
 // resolveValue returns the value of the write whose content has etag. A copy of a multipart object has the digest of
 // its content as its ETag, and counts as the same value, so that a copy onto itself changes nothing.
 func (w *workload) resolveValue(etag string, size int64) history.Value {

@@ -2,10 +2,13 @@ package simulation
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"strings"
 	"time"
 
+	"shardwalk/internal/listing/block"
+	"shardwalk/internal/listing/blockclient"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/history"
 	s3load "shardwalk/internal/testkit/workload"
@@ -85,6 +88,33 @@ func (w *workload) collectEntries(page *s3client.ListPage) []history.Entry {
 		entries[index].Value = w.resolveValue(entries[index].Value.ETag, entries[index].Value.Size)
 	}
 	return entries
+}
+
+// scanBlocks lists through the block API, as "shardwalk ls" does, and records that as a pass of one page.
+func (c *client) scanBlocks() {
+	request := c.drawListing()
+	pass := history.Pass{Method: "blocks", Bucket: mainBucket, Prefix: request.Prefix, StartAfter: request.StartAfter}
+	var entries []history.Entry
+	outcome, err := c.send(c.drawGateway(), fmt.Sprintf("SCAN prefix=%q after=%q", pass.Prefix, pass.StartAfter), func(ctx context.Context, gateway *process) error {
+		opened, err := blockclient.New(s3client.NewEndpointGroup([]*s3client.Client{gateway.s3})).OpenPass(ctx, mainBucket, pass.Prefix)
+		if err != nil {
+			return err
+		}
+		return blockclient.Scan(ctx, opened, pass.StartAfter, c.convertBlock, func(converted []history.Entry) error {
+			entries = append(entries, converted...)
+			return nil
+		})
+	})
+	pass.Pages, pass.Complete = []history.Page{{Request: outcome, EntryIndexes: c.recorder.InternEntries(entries), Source: "blocks"}}, err == nil
+	c.recorder.AddPass(pass)
+}
+
+func (w *workload) convertBlock(source *block.Block) (entries []history.Entry, _ error) {
+	var iterator block.Iterator
+	for hasEntry := iterator.Seek(source, ""); hasEntry; hasEntry = iterator.Next() {
+		entries = append(entries, history.Entry{Name: string(iterator.Name), Value: w.resolveValue(hex.EncodeToString(iterator.ETag()[:]), iterator.Size())})
+	}
+	return entries, nil
 }
 
 // pinToBusyGateway returns a client of the one gateway that gets enough requests without a token to serve them from

@@ -53,7 +53,7 @@ func focusOnWriteOrder(s *scenario) {
 
 func focusOnPasses(s *scenario) {
 	s.focusFaults("late-scans", "late-scans", "partial-commits")
-	s.focusRequests("write-and-list", "write-and-list", "delete")
+	s.focusRequests("write-and-list", "write-and-list", "scan-blocks", "delete")
 }
 
 func focusOnBarriers(s *scenario) {

@@ -25,6 +25,8 @@ var scaledConstants = []struct{ directory, name, value string }{
 	{"disk", "minGarbageBytes", "256"},
 	{"disk", "minMemTableSize", "64 << 10"},
 	{"disk", "minFilterKeys", "1 << 6"},
+	{"disk", "generationSize", "8"},
+	{"cluster/layout", "minWideGroups", "2"},
 	{"store/heal", "pageSize", "16"},
 	{"disk", "foreignKeysPerBatch", "3"},
 	{"disk", "maxExaminedRecords", "7"},

@@ -1,9 +1,14 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
+	"encoding/xml"
 	"fmt"
+	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -59,6 +64,27 @@ func (c *client) abandonUpload(key string) {
 	if err == nil {
 		c.requireUploadEnded(started)
 	}
+}
+
+// copyOntoItselfInParts is how clients copy a large object. It is not recorded, since it must leave the value as it is.
+func (c *client) copyOntoItselfInParts(key string) {
+	_, _ = c.send(c.drawGateway(), fmt.Sprintf("multipart copy of %q onto itself", key), func(ctx context.Context, gateway *process) error {
+		started, err := gateway.s3.CreateMultipartUpload(ctx, mainBucket, key)
+		if err != nil {
+			return err
+		}
+		document, err := gateway.s3.Fetch(ctx, s3client.Request{
+			Method: http.MethodPut, Bucket: mainBucket, Key: key, Query: url.Values{"uploadId": {started.ID}, "partNumber": {"1"}},
+			Header: http.Header{"X-Amz-Copy-Source": {mainBucket + "/" + key}},
+		})
+		part := s3client.Part{PartNumber: 1}
+		if err := cmp.Or(err, xml.Unmarshal(document, &part)); err != nil {
+			return err
+		}
+		c.registerSinglePartCopy(strings.Trim(part.ETag, `"`))
+		_, err = gateway.s3.CompleteMultipartUpload(ctx, started, []s3client.Part{part})
+		return err
+	})
 }
 
 // startUpload sends each request to another gateway, and replaces some parts. It returns nil if a request fails.
