@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// pollLimit bounds the changes that one disk returns. A longer backlog is skipped, and the blocks that needed it are walked again.
-	pollLimit = 1024
+	// pollLimit bounds the changes that the disks of one node return together, except that each may return
+	// minDiskPollLimit. A longer backlog is skipped, and the blocks that needed it are walked again.
+	pollLimit        = 8192
+	minDiskPollLimit = 1024
 	// pollTimeout ends a round in which more than P disks of a set neither answer nor fail.
 	pollTimeout = 2 * time.Second
 	// lingerTime is how long a round waits, beyond its quorum, for a quorum of the disks that have been
@@ -72,7 +74,7 @@ func (h *Holder) prepareCallLocked(node *nodeFeed) *pollCall {
 	disks := h.placement.GetDisks(node.index)
 	call := &pollCall{
 		node: node, round: h.lastRound, log: h.log, sentFeeds: make([]diskFeed, len(disks)),
-		request: diskapi.ChangesRequest{Limit: pollLimit, Cursors: make([]diskapi.DiskCursor, len(disks))},
+		request: diskapi.ChangesRequest{Limit: max(minDiskPollLimit, pollLimit/len(disks)), Cursors: make([]diskapi.DiskCursor, len(disks))},
 	}
 	for index, disk := range disks {
 		call.sentFeeds[index] = h.sets[disk.Set].disks[disk.Index]

@@ -14,8 +14,13 @@ import (
 	"shardwalk/internal/listing/revalidation"
 )
 
-// excerptMargin is how many entries an excerpt may keep beyond those of its request.
-const excerptMargin = 1000
+const (
+	// excerptMargin is how many entries an excerpt may keep beyond those of its request.
+	excerptMargin = 1000
+	// positionTimeout is how long an ordinary walk waits for the positions without which it cannot be kept.
+	// An idle feed may take longer to start, and the first pages of a wave must not wait for that.
+	positionTimeout = 20 * time.Millisecond
+)
 
 // excerptKind marks an entry as an excerpt: the result of a repeated shared walk, which is kept and
 // revalidated like a block. It serves the pages that would pass many blocks for few entries, such as a
@@ -43,8 +48,9 @@ func (r *walkRequest) getExcerptKind() excerptKind {
 	return excerptKind{r.Range.PrefixSize + 1, r.Range.Delimiter}
 }
 
-// readExcerpt is walkEntries, except that it walks only what a revalidated excerpt lacks, and keeps the result.
-func (c *Cache) readExcerpt(ctx context.Context, request walkRequest) (walkReply, error) {
+// readExcerpt is walkEntries, except that it walks only what a revalidated excerpt lacks, and keeps the result
+// if the feed's positions arrive within timeout.
+func (c *Cache) readExcerpt(ctx context.Context, request walkRequest, timeout time.Duration) (walkReply, error) {
 	held, err := c.refreshExcerpt(ctx, &request)
 	if err != nil {
 		return walkReply{}, err
@@ -57,12 +63,13 @@ func (c *Cache) readExcerpt(ctx context.Context, request walkRequest) (walkReply
 		}
 		rest.Range.Start = held.Block.End
 	}
-	// The positions are taken before any disk is scanned.
-	report, err := c.feed.CheckQuorum(ctx)
-	if err != nil {
-		return walkReply{}, err
+	kept := &entry{Bucket: request.Range.Bucket, refreshTime: time.Now(), excerpt: request.getExcerptKind()}
+	// The positions are taken before any disk is scanned. The walk itself reports a lost quorum.
+	reportCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if report, err := c.feed.CheckQuorum(reportCtx); err == nil {
+		kept.Positions = report.Positions
 	}
-	kept := &entry{Bucket: request.Range.Bucket, Positions: report.Positions, refreshTime: time.Now(), excerpt: request.getExcerptKind()}
 	c.metrics.sharedWalks.Inc()
 	reply, err := c.walkEntries(ctx, rest)
 	if err != nil {
@@ -71,11 +78,14 @@ func (c *Cache) readExcerpt(ctx context.Context, request walkRequest) (walkReply
 	kept.Block, kept.BucketFence = reply.Objects.Block, reply.Objects.BucketFence
 	if held != nil {
 		kept.Block = rollUp(block.Join([]*block.Block{held.Block, kept.Block}), window.Start, window.Rollup)
-		// Without common positions the excerpt is not covered, so the next request walks all of it again.
 		kept.Positions, kept.BucketFence = changefeed.MergePositions(held.Positions, kept.Positions), max(held.BucketFence, kept.BucketFence)
 	}
 	kept.Block = kept.Block.Slice(window.Start, window.End, window.EntryCount+excerptMargin).Compact()
-	c.memory.put(kept)
+	if kept.Positions != nil {
+		c.memory.put(kept)
+	} else if held != nil {
+		c.memory.remove(held.getKey())
+	}
 	reply.Objects = kept.getObjects()
 	return reply, nil
 }

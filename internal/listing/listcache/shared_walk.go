@@ -92,7 +92,11 @@ func (c *Cache) runSharedWalk(queue *walkQueue, request walkRequest) (reply walk
 	defer cancel()
 	request.Range.Start = min(request.Range.Start, queue.takeLowestStart())
 	if queue.isRepeated && !c.rewalks {
-		reply, err = c.readExcerpt(ctx, request)
+		timeout := positionTimeout
+		if queue.hasManyTombstones {
+			timeout = maxWalkTime
+		}
+		reply, err = c.readExcerpt(ctx, request, timeout)
 	} else {
 		c.metrics.sharedWalks.Inc()
 		reply, err = c.walkEntries(ctx, request)
