@@ -277,6 +277,10 @@ func TestRejoinedDiskIsNotRetiredAgain(t *testing.T) {
 		}
 		s.waitUntil("the disk is retired", func() bool { return diskapi.IsRetiredBoot(getBoot()) })
 		s.network.Heal()
+		// The disk's own heartbeats were lost too, so without this it would learn of its retirement only after the coordinator's timeout.
+		retired, err := s.machines[3].process.Load().Disks.GetDisk(layout.DiskID{Index: 3})
+		s.requireNoError(err)
+		retired.Reopen(errors.New("the test reopens the disk"))
 		s.waitUntil("the disk has rejoined", func() bool { return !diskapi.IsRetiredBoot(getBoot()) })
 		expected := getBoot()
 		time.Sleep(20 * time.Second)

@@ -12,7 +12,7 @@ import (
 )
 
 // firstProxyIndex is above the index of every node. Traces call a proxy a node too.
-const firstProxyIndex = 100
+const firstProxyIndex = 10_000
 
 func (m *machine) isProxy() bool { return m.index >= firstProxyIndex }
 
