@@ -104,7 +104,8 @@ func (d *Disk) StartServing(ctx context.Context, child *layout.Set) error {
 			return nil
 		}
 		previousSet, state := d.getServedSet(b.state), b.editState()
-		state.Handoff = handoffState{Set: child.ID, Hashes: child.Range, HasForeignKeys: d.id.Set != child.ID && state.Handoff.Hashes != child.Range}
+		isNarrowed := d.id.Set != child.ID && state.Handoff.Hashes != child.Range
+		state.Handoff = handoffState{Set: child.ID, Hashes: child.Range, HasForeignKeys: state.Handoff.HasForeignKeys || isNarrowed}
 		b.isVoting, b.resumesVoting = b.isVoting || b.resumesVoting, false
 		// A peer in a newer directory has a new change log, in which the old cursors mean nothing.
 		state.SyncCursors = slices.Clone(state.SyncCursors)

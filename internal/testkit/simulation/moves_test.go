@@ -41,7 +41,7 @@ type moveScript struct{ *script }
 
 func runMoveScript(t *testing.T, s scenario, body func(*moveScript)) {
 	t.Helper()
-	s.spareNodeCount = 4
+	s.spareNodeCount = max(s.spareNodeCount, 4)
 	runScript(t, s, func(s *script) {
 		for _, key := range s.keys[:12] {
 			s.strict.putObject(key)
@@ -56,7 +56,7 @@ func (s *moveScript) changeNodes(added, removed []*machine) {
 }
 
 // startSplit moves half of the keys to the spare nodes, and startFullMove all of them.
-func (s *moveScript) startSplit()    { s.changeNodes(s.machines[5:], nil) }
+func (s *moveScript) startSplit()    { s.changeNodes(s.machines[5:9], nil) }
 func (s *moveScript) startFullMove() { s.changeNodes(s.machines[5:], s.machines[:4]) }
 
 func matchAll(action rpctest.Action, method rpc.MethodID) rule {
@@ -226,12 +226,17 @@ func TestRetryAfterASwitchKeepsItsVersion(t *testing.T) {
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.runUntilSwitch()
-		s.setRules(matchAll(rpctest.Hold, tableExchangeMethod),
-			matchRequests(rpctest.Hold, diskapi.Commit.ID, func(envelope rpctest.Envelope) bool { return envelope.From == 4 && envelope.To > 1 }))
+		holdCommits := matchRequests(rpctest.Hold, diskapi.Commit.ID, func(envelope rpctest.Envelope) bool { return envelope.From == 4 && envelope.To > 1 })
+		s.setRules(matchAll(rpctest.Hold, tableExchangeMethod), holdCommits)
 		waitForWrite := startTask(func() bool { return s.newClient(1, s.machines[4]).putObject(scriptKey) })
 		other := s.newStrictClient(s.machines[1])
 		other.getObject(scriptKey)
 		other.putObject(scriptKey)
+		// Node 1 reads the table and announces it, while the commits are still held.
+		s.network.SetFilter(holdCommits)
+		_, err := s.machines[1].process.Load().Moves.GatherProgress(context.Background(), getNodeName)
+		s.requireNoError(err)
+		s.waitUntilChildrenVote()
 		s.setRules()
 		waitForWrite()
 		other.getObject(scriptKey)
@@ -305,6 +310,7 @@ func TestSealOutlastsARestart(t *testing.T) {
 		s.startFullMove()
 		s.runUntilSwitch()
 		s.setRules(matchAll(rpctest.Drop, moveReportMethod))
+		s.waitUntilChildrenVote()
 		s.strict.putObject(scriptKey)
 		// The nodes must not read the decided table from the parent either.
 		s.setRules(isolateNodes(0, 4, 5, 6, 7, 8))
@@ -313,9 +319,9 @@ func TestSealOutlastsARestart(t *testing.T) {
 		}
 		s.startAll()
 		for range 10 {
-			time.Sleep(100 * time.Millisecond)
+			time.Sleep(time.Second)
 			reader := s.newClient(1, s.machines[1])
-			reader.timeout = 50 * time.Millisecond
+			reader.timeout = time.Second
 			reader.getObject(scriptKey)
 		}
 		s.setRules()
