@@ -16,9 +16,11 @@ const (
 	// activityTimeout is how long after its last request an access key still counts as active.
 	activityTimeout    = 2 * time.Second
 	peerReportLifetime = time.Second
-	// stallInterval is the time without progress after which a flow's running requests stop counting toward its
-	// limit. They are then waiting for a client or a peer, and must not hold up the flow's other requests.
-	stallInterval = 25 * time.Millisecond
+	// While a flow has waiters, a running request counts toward its limit for at most two generations. By then it
+	// is waiting for a client or a peer, and must not hold up the flow's other requests.
+	generationInterval = 12 * time.Millisecond
+	// The lowest limits of a flow. The second admits over 160 requests a second on each node, however slow they are.
+	minListingLimit, minOtherLimit = 1, 4
 	// freeConcurrency is the number of requests that a flow may have in progress without ever being limited.
 	freeConcurrency = 8
 )
@@ -27,7 +29,7 @@ const (
 // a few busy requests saturate the cores, and all others then queue in the scheduler, which knows no keys.
 //
 // While the node is overloaded and several keys are active, each flow with more than freeConcurrency requests
-// gets a limit on those that run, and the rest wait. The limit halves under overload and rises without it.
+// gets a limit on those that run, and the rest wait. The limit starts at its minimum, rises without overload and halves with it.
 // Nothing waits while only one key is active on the node and its peers (journal/fair-admission.md).
 type throttle struct {
 	isOverloaded   func() bool
@@ -51,17 +53,17 @@ type flowID struct {
 }
 
 type flow struct {
-	// limit bounds runningCount. Zero means no limit.
+	// limit bounds the sum of runningCounts. Zero means no limit.
 	limit int
-	// runningCount counts the running requests that started in the current generation.
-	runningCount int
-	generation   uint64
+	// runningCounts counts the running requests that started in the current generation, and in the previous one.
+	runningCounts [2]int
+	generation    uint64
 	// requestCount counts the running and the waiting requests, and peakCount is its maximum since the last adjustment.
 	requestCount, peakCount int
-	activeAt, startedAt     time.Time
+	activeAt                time.Time
 	// waiters holds a chan uint64 for each waiting request, which receives the generation in which it starts.
-	waiters    list.List
-	stallTimer *time.Timer
+	waiters         list.List
+	generationTimer *time.Timer
 }
 
 // permit is a request's right to run.
@@ -89,12 +91,12 @@ func (t *throttle) acquire(ctx context.Context, id flowID) (permit, error) {
 	f.requestCount++
 	if f.waiters.Len() == 0 && f.hasCapacity() {
 		defer t.mutex.Unlock()
-		return permit{f, f.startRequest(now)}, nil
+		return permit{f, f.startRequest()}, nil
 	}
 	started := make(chan uint64, 1)
 	element := f.waiters.PushBack(started)
-	if f.stallTimer == nil {
-		f.stallTimer = time.AfterFunc(stallInterval, func() { t.resolveStall(f) })
+	if f.generationTimer == nil {
+		f.generationTimer = time.AfterFunc(generationInterval, func() { t.advanceGeneration(f) })
 	}
 	t.mutex.Unlock()
 
@@ -112,40 +114,40 @@ func (t *throttle) acquire(ctx context.Context, id flowID) (permit, error) {
 func (t *throttle) release(held permit) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if held.flow.requestCount--; held.generation == held.flow.generation {
-		held.flow.runningCount--
-		held.flow.startWaiters()
+	f := held.flow
+	f.requestCount--
+	if age := f.generation - held.generation; age < uint64(len(f.runningCounts)) {
+		f.runningCounts[age]--
+		f.startWaiters()
 	}
 }
 
-func (f *flow) hasCapacity() bool { return f.limit == 0 || f.runningCount < f.limit }
+func (f *flow) hasCapacity() bool {
+	return f.limit == 0 || f.runningCounts[0]+f.runningCounts[1] < f.limit
+}
 
-func (f *flow) startRequest(now time.Time) (generation uint64) {
-	f.runningCount++
-	f.startedAt = now
+func (f *flow) startRequest() (generation uint64) {
+	f.runningCounts[0]++
 	return f.generation
 }
 
 func (f *flow) startWaiters() {
 	for f.waiters.Len() > 0 && f.hasCapacity() {
-		f.waiters.Remove(f.waiters.Front()).(chan uint64) <- f.startRequest(time.Now())
+		f.waiters.Remove(f.waiters.Front()).(chan uint64) <- f.startRequest()
 	}
 }
 
-// resolveStall runs every stallInterval while f has waiters.
-func (t *throttle) resolveStall(f *flow) {
+// advanceGeneration runs every generationInterval while f has waiters.
+func (t *throttle) advanceGeneration(f *flow) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.adjustLimitsLocked(time.Now())
-	if time.Since(f.startedAt) >= stallInterval {
-		f.generation++
-		f.runningCount = 0
-		f.startWaiters()
-	}
-	if f.waiters.Len() > 0 {
-		f.stallTimer.Reset(stallInterval)
+	f.generation++
+	f.runningCounts = [2]int{0, f.runningCounts[0]}
+	if f.startWaiters(); f.waiters.Len() > 0 {
+		f.generationTimer.Reset(generationInterval)
 	} else {
-		f.stallTimer = nil
+		f.generationTimer = nil
 	}
 }
 
@@ -165,9 +167,9 @@ func (t *throttle) adjustLimitsLocked(now time.Time) {
 		case !isShared || f.peakCount <= freeConcurrency:
 			f.limit = 0
 		case isOverloaded && id.isListing:
-			f.limit = max(f.limit/2, 1)
+			f.limit = max(f.limit/2, minListingLimit)
 		case isOverloaded:
-			f.limit = max(f.limit/2, freeConcurrency)
+			f.limit = max(f.limit/2, minOtherLimit)
 		case f.limit > 0 && f.limit < f.peakCount && now.Sub(t.overloadedAt) >= raiseDelay:
 			f.limit += 1 + f.limit/8
 		}
