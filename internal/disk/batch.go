@@ -40,6 +40,9 @@ type batch struct {
 	checkpoints                                     checkpointState
 	// isPayloadLogFull is set while the payload log's buffer cannot be written.
 	isPayloadLogFull bool
+	// isIndexFull is set while only the disk's own upkeep may write, because a flush waits for space.
+	isIndexFull bool
+	pacer       syncPacer
 
 	// entry is the batch for the journal, and writes the part of it that goes to the index.
 	entry  []byte

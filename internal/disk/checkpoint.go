@@ -148,18 +148,21 @@ func (b *batch) finishCheckpoint() error {
 	return nil
 }
 
-// makeRoom prepares the journal for an entry of about entrySize bytes. It runs between batches. isIndexFull
-// says that the memtables should not grow. The error is diskapi.ErrFull if the journal has no room.
-func (b *batch) makeRoom(entrySize int) (isIndexFull bool, err error) {
+// makeRoom prepares the journal for an entry of about entrySize bytes. It runs between batches. It sets
+// b.isIndexFull. The error is diskapi.ErrFull if the journal has no room.
+func (b *batch) makeRoom(entrySize int) (err error) {
 	if err := b.finishCheckpoint(); err != nil {
-		return false, err
+		return err
 	}
 	// On a full disk the journal cannot grow, so each segment must become recyclable soon.
 	isUrgent := b.checkpoints.startedSegment < b.journal.GetEnd().SegmentNumber && b.disk.space.isFull() && !b.isOldestSegmentObsolete()
 	if b.checkpoints.flushed == nil && (isUrgent || b.checkpoints.isRequested || b.isCheckpointDue()) {
 		if err := b.startCheckpoint(); err != nil && !isOutOfSpace(err) {
-			return false, err
+			return err
 		}
+	}
+	if b.isIndexFull = b.isMemTableFull() || b.isJournalNearlyFull(entrySize); b.isIndexFull {
+		entrySize = 0
 	}
 	const minEntrySize = 16 << 10 // The size of some mutations is not known in advance.
 	if b.journal.NeedsSegment(max(entrySize, min(minEntrySize, int(b.disk.getSegmentSize()/4)))) {
@@ -169,7 +172,14 @@ func (b *batch) makeRoom(entrySize int) (isIndexFull bool, err error) {
 	if isOutOfSpace(err) {
 		err = fmt.Errorf("%w: %s has no space for its journal", diskapi.ErrFull, b.disk.id)
 	}
-	return b.isMemTableFull(), err
+	return err
+}
+
+// isJournalNearlyFull reports whether no segment can be recycled or added. The rest of the last one is then kept for
+// starts and catch-ups, without which the disk could not even serve reads.
+func (b *batch) isJournalNearlyFull(entrySize int) bool {
+	const keptBytes = 48 << 10
+	return b.disk.guard.isWaitingForSpace() && !b.disk.space.hasSpareBallast() && !b.isOldestSegmentObsolete() && b.journal.NeedsSegment(entrySize+keptBytes)
 }
 
 // rotateJournal starts a segment, if possible in the file of an obsolete one.
@@ -184,8 +194,11 @@ func (b *batch) rotateJournal() error {
 			return err
 		}
 	}
-	if b.disk.space.isExhausted(largeBallastSize) && b.disk.space.largeBallast.countFiles() > int(b.disk.space.collectorBallastCount.Load()) {
+	if b.disk.space.hasSuperuserDeficit() && b.disk.space.hasSpareBallast() {
 		return b.journal.AddSegment(b.sequence, largeBallastSize) // It takes the place of a ballast file.
+	}
+	if b.isIndexFull {
+		return b.journal.AddSegment(b.sequence, smallBallastSize)
 	}
 	// The sizes double, so that a disk with few writes has a small journal.
 	return b.journal.AddSegment(b.sequence, min(b.getJournalSize(), segmentSize))

@@ -115,7 +115,7 @@ func (d *Disk) runCommitter(b *batch) {
 	for isLast := false; !isLast; {
 		if d.guard.ctx.Err() == nil {
 			<-d.queue.wakeUp
-			d.waitForCommitTime()
+			d.waitForCommitTime(&b.pacer)
 		}
 		isLast = d.guard.ctx.Err() != nil
 		mutations = d.queue.takeAll(mutations, isLast)
@@ -136,10 +136,10 @@ func (d *Disk) runCommitter(b *batch) {
 }
 
 // waitForCommitTime lets the queue grow. The disks of a node wake together, so their replies share socket writes.
-func (d *Disk) waitForCommitTime() {
+func (d *Disk) waitForCommitTime(pacer *syncPacer) {
 	if getInterval := d.host.options.GetCommitInterval; getInterval != nil {
 		if interval := getInterval(); interval > 0 {
-			time.Sleep(d.host.getTimeUntilTick(interval))
+			time.Sleep(d.host.getTimeUntilTick(pacer.stretchInterval(interval)))
 		}
 	}
 }
@@ -159,7 +159,7 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 	hasWrites, err := b.seal(previous)
 	if err == nil && (hasWrites || b.isHeartbeat) {
 		var size int
-		size, err = b.journal.Append(b.finishEntry())
+		b.pacer.runSync(func() { size, err = b.journal.Append(b.finishEntry()) })
 		b.checkpoints.journalBytes += int64(size)
 	}
 	if err != nil {
@@ -195,16 +195,17 @@ func (b *batch) applyMutations(mutations []mutation) error {
 	for index := range mutations {
 		entrySize += min(mutations[index].size, minSyncedPayloadSize) + operationOverhead
 	}
-	isIndexFull, roomErr := b.makeRoom(entrySize)
+	roomErr := b.makeRoom(entrySize)
 	if roomErr != nil && !isRefusal(roomErr) {
 		return roomErr
 	}
+	refusesClients := b.isIndexFull || b.awaitsCompaction(b.tombstones+b.disk.droppedTombstones.Load())
 	for index := range mutations {
 		applied := &mutations[index]
 		switch {
 		case roomErr != nil:
 			applied.refusal = roomErr
-		case isIndexFull && applied.size > 0:
+		case refusesClients && applied.size > 0:
 			applied.refusal = convertSpaceError(syscall.ENOSPC)
 		default:
 			b.applyMutation(applied)

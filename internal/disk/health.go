@@ -52,7 +52,7 @@ func (h *Host) monitorDisk(d *Disk) {
 	defer context.AfterFunc(d.guard.ctx, cancel)()
 	var batchCount uint64
 	for idleCheckCount := 0; h.waitForTick(ctx.Done(), healthCheckInterval) && d.verifyFiles() == nil; idleCheckCount++ {
-		if err := d.space.refresh(d.payloads.getTargetFileSize()); !isOutOfSpace(err) {
+		if err := d.space.refresh(d.payloads.getTargetFileSize(), d.indexFS.getTableBytes()); !isOutOfSpace(err) {
 			_ = d.containError(err) // The directory's supervisor reports the failure.
 		}
 		if count := d.batchCount.Load(); count != batchCount {
@@ -70,6 +70,6 @@ func (h *Host) monitorDisk(d *Disk) {
 // requestHeartbeat makes the batch write a journal entry even if it is empty. The entry shows that the drive still
 // takes writes, and that the entry before it was synced, so that damage there is not taken for a torn write.
 func (b *batch) requestHeartbeat() error {
-	b.isHeartbeat = true
+	b.isHeartbeat = !b.isIndexFull
 	return nil
 }

@@ -32,14 +32,20 @@ type indexFS struct {
 
 	mutex sync.Mutex // Guards the fields below and those of the files. No I/O happens under it.
 	files map[string]*trackedFile
+	// tableBytes is the size of the finished tables among files.
+	tableBytes uint64
 	// uncheckedPaths is the rest of the current turn through files, and writablePaths has those that are open for writing.
 	uncheckedPaths, writablePaths []string
 }
 
 // trackedFile is a file that must exist. No file of an index ever shrinks.
-type trackedFile struct{ minSize int64 }
+type trackedFile struct {
+	minSize    int64
+	tableBytes uint64
+}
 
 func (x *indexFS) track(path string) {
+	defer x.measureTable(path)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.files[path] = new(trackedFile)
@@ -49,7 +55,10 @@ func (x *indexFS) track(path string) {
 func (x *indexFS) beginChange(paths ...string) error {
 	x.mutex.Lock()
 	for _, path := range paths {
-		delete(x.files, path)
+		if tracked := x.files[path]; tracked != nil {
+			x.tableBytes -= tracked.tableBytes
+			delete(x.files, path)
+		}
 	}
 	x.mutex.Unlock()
 	if verify := x.verifyDirectory.Load(); verify != nil {
@@ -101,6 +110,25 @@ func (x *indexFS) verifyFile(path string) error {
 	return nil
 }
 
+// measureTable counts the file at path in tableBytes, if it is a table. A table that cannot be measured fails its next check.
+func (x *indexFS) measureTable(path string) {
+	if !strings.HasSuffix(path, tableSuffix) {
+		return
+	}
+	info, err := x.Stat(path)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if tracked := x.files[path]; tracked != nil && err == nil {
+		x.tableBytes, tracked.tableBytes = x.tableBytes+uint64(info.Size())-tracked.tableBytes, uint64(info.Size())
+	}
+}
+
+func (x *indexFS) getTableBytes() uint64 {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.tableBytes
+}
+
 // ballastShare is a ballast that a file may draw on, until keptCount of its files are left.
 type ballastShare struct {
 	*ballast
@@ -115,7 +143,7 @@ func (x *indexFS) selectBallast(name string, category vfs.DiskWriteCategory) []b
 	case category == payloadWriteCategory:
 		return []ballastShare{{large.ballast, 0}, small}
 	case category == journal.WriteCategory:
-		return []ballastShare{large}
+		return []ballastShare{large, {small.ballast, smallBallastCount / 4}}
 	case category == compactionWriteCategory:
 		return []ballastShare{small, {large.ballast, large.keptCount + 1}}
 	case strings.HasSuffix(name, tableSuffix):
@@ -146,7 +174,9 @@ func (x *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 				return nil, err
 			}
 		}
-		if share := x.selectBallast(name, category)[0]; x.space.isExhausted(share.fileSize) {
+		// A segment may be much smaller than a ballast file, so it takes one whole only if it must.
+		share := x.selectBallast(name, category)[0]
+		if x.space.isExhausted(share.fileSize) && (category != journal.WriteCategory || x.space.hasSuperuserDeficit()) {
 			if path, isTaken := share.takeFile(share.keptCount); isTaken {
 				return x.FS.ReuseForWrite(path, name, category)
 			}
@@ -233,5 +263,6 @@ func (f *indexFile) Close() error {
 	f.owner.mutex.Lock()
 	f.owner.writablePaths = slices.DeleteFunc(f.owner.writablePaths, func(path string) bool { return path == f.path })
 	f.owner.mutex.Unlock()
+	f.owner.measureTable(f.path)
 	return f.File.Close()
 }

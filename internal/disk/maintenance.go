@@ -74,6 +74,12 @@ func (c *indexCompactor) compactIfDue() error {
 	return d.compactAfterRemovals(&d.droppedTombstones, tombstoneThreshold, keyspaceRecord, keyspaceState)
 }
 
+// awaitsCompaction reports whether removalCount tombstones or purged ones are enough to be worth a compaction, and
+// more of them could take the room that it needs. Nothing would free space after that.
+func (b *batch) awaitsCompaction(removalCount uint64) bool {
+	return b.disk.space.isFull() && removalCount > 1+(b.liveRecords+b.tombstones)/8 && b.disk.space.hasJustRoomForCompaction(b.disk.indexFS.getTableBytes())
+}
+
 // staggerThreshold returns between one and two times threshold, so that a set's disks do not all compact at once.
 func (d *Disk) staggerThreshold(threshold uint64) uint64 {
 	return threshold + threshold*uint64(d.id.Index)/uint64(d.options.Layout.SetSize())

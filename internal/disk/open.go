@@ -34,7 +34,7 @@ func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 		fileSystem: d.indexFS, directory: d.getIndexPath(), sealedSizes: map[uint64]uint64{},
 		readers: newFileCache(limits.payloadFiles, func(number uint64) (vfs.File, error) { return fileSystem.Open(d.payloads.getPath(number)) }),
 	}
-	if err := d.space.refresh(minPayloadFileSize); err != nil && !isOutOfSpace(err) {
+	if err := d.space.refresh(minPayloadFileSize, 0); err != nil && !isOutOfSpace(err) {
 		return nil, err
 	}
 	if err := d.openIndex(limits.tables); err != nil {

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -121,16 +122,15 @@ func (f *hostFixture) requireDeletesFreeSpace(stored []testWrite, fill func()) {
 	}
 	f.waitUntil("the disk has space again", func() bool {
 		d.shards.mutex.Lock()
-		defer d.shards.mutex.Unlock()
 		for _, dropped := range d.shards.candidates {
 			dropped.deadline = time.Now().Add(-time.Hour)
 		}
-		return f.host.GetStatus()[0].AvailableBytes > 0
+		d.shards.mutex.Unlock()
+		return f.tryWrite(newWrite("new", record.KindObject, 2*firstDeleteCounter)) == nil
 	})
 	for index := 0; index < len(stored); index += 4 {
 		f.requireStored(stored[index])
 	}
-	f.write("new", record.KindObject, 2*firstDeleteCounter)
 	f.requireSuccess(d.guard.getFailure())
 }
 
@@ -143,6 +143,46 @@ func TestDeletesFreeSpaceAfterAnotherProgramTookTheReserve(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The objects are empty and have long keys, so that only a purge and a compaction free their space.
+func TestFullDiskCompactsItsIndex(t *testing.T) {
+	mounttest.RunInNamespace(t, func(t *testing.T) {
+		path, counter := t.TempDir(), uint64(0)
+		mounttest.MountTmpfs(t, path, 32<<20, 1024)
+		f := newHostFixture(t, vfs.Default, filepath.Join(path, "disk"))
+		f.openHost()
+		f.startVoting()
+		var names []string
+		for len(names) < 4000 {
+			var name strings.Builder
+			for name.Len() < 900 {
+				name.WriteString(rand.Text())
+			}
+			counter, names = counter+1, append(names, name.String())
+			f.write(name.String(), record.KindObject, counter)
+		}
+		d := f.getDisk()
+		f.waitUntil("the ballast covers a compaction", func() bool { return d.space.largeBallast.countFiles() >= 9 })
+		fillVolume(f, path, testVolumeBytes)
+		for index, name := range names {
+			counter++
+			f.waitUntil("the disk takes a delete", func() bool {
+				err := f.tryWrite(newWrite(name, record.KindTombstone, counter))
+				if err != nil || index == len(names)-1 {
+					// A refused purge is repeated.
+					_, _ = d.mutate(t.Context(), func(b *batch) error { return b.applyStep(&diskapi.AdvanceRequest{Floor: counter - 1}) })
+					_, _ = d.dropTombstones(t.Context(), 0)
+				}
+				return err == nil
+			})
+		}
+		f.waitUntil("the tables are small", func() bool {
+			_, err := d.dropTombstones(t.Context(), 0)
+			return err == nil && f.measureFiles(tableSuffix) < 2<<20
+		})
+		f.requireSuccess(d.guard.getFailure())
+	})
 }
 
 func TestDiskWithoutInodesIsFull(t *testing.T) {

@@ -16,6 +16,8 @@ const (
 	smallBallastSize, smallBallastCount = 64 << 10, 16
 	// The large ones hold a flush, and the live payloads of one file of the payload log.
 	largeBallastSize, flushBallastCount = 1 << 20, 3
+	// maxCompactionBytes is about the largest output of one compaction.
+	maxCompactionBytes = 64 << 20
 	// minUsableBytes is about the largest shard write. With less, a disk counts as full.
 	minUsableBytes = 1 << 20
 )
@@ -140,7 +142,8 @@ func (m *spaceMonitor) hasSuperuserDeficit() bool {
 }
 
 // refresh reads the free space, and refills the ballast for a payload log with files of payloadFileSize bytes.
-func (m *spaceMonitor) refresh(payloadFileSize uint64) error {
+// A disk that is nearly full also keeps room for a compaction, which writes its output before it frees its input.
+func (m *spaceMonitor) refresh(payloadFileSize, tableBytes uint64) error {
 	usage := m.refreshUsage()
 	if usage.TotalBytes == 0 {
 		return nil
@@ -150,12 +153,43 @@ func (m *spaceMonitor) refresh(payloadFileSize uint64) error {
 	}
 	// The space that a write has just obtained from the ballast is left to it.
 	spareBytes, err := m.smallBallast.refill(smallBallastCount, int64(usage.AvailableBytes)-largeBallastSize)
-	if err == nil {
-		collectorCount := (payloadFileSize + largeBallastSize - 1) / largeBallastSize
-		m.collectorBallastCount.Store(int32(collectorCount))
-		_, err = m.largeBallast.refill(int(collectorCount+min(flushBallastCount, 1+usage.TotalBytes/(16*largeBallastSize))), spareBytes)
+	if err != nil {
+		return err
 	}
+	collectorCount := (payloadFileSize + largeBallastSize - 1) / largeBallastSize
+	m.collectorBallastCount.Store(int32(collectorCount))
+	count := int(collectorCount + min(flushBallastCount, 1+usage.TotalBytes/(16*largeBallastSize)))
+	if spareBytes, err = m.largeBallast.refill(count, spareBytes); err != nil {
+		return err
+	}
+	reserve := computeReserve(usage.TotalBytes)
+	if usage.AvailableBytes < 3*reserve {
+		count += int(2 * min(tableBytes, maxCompactionBytes) / largeBallastSize)
+	}
+	if usage.AvailableBytes >= reserve/2 {
+		if path, isSurplus := m.largeBallast.takeFile(count + 1); isSurplus {
+			return ignoreNotExist(m.fileSystem.Remove(path))
+		}
+	}
+	_, err = m.largeBallast.refill(count, spareBytes-int64(reserve/2))
 	return err
+}
+
+// hasJustRoomForCompaction reports whether the free space and the ballast probably suffice to compact tables of
+// tableBytes, but for little else.
+func (m *spaceMonitor) hasJustRoomForCompaction(tableBytes uint64) bool {
+	neededBytes := min(tableBytes, maxCompactionBytes)
+	if neededBytes < largeBallastSize || m.hasSuperuserDeficit() {
+		return false
+	}
+	spareCount := max(m.largeBallast.countFiles()-int(m.collectorBallastCount.Load()), 0)
+	roomBytes := m.usage.Load().AvailableBytes + uint64(spareCount)*largeBallastSize
+	return neededBytes/2 <= roomBytes && roomBytes < neededBytes+2*largeBallastSize
+}
+
+// hasSpareBallast reports whether a large file is left besides those of the payload log.
+func (m *spaceMonitor) hasSpareBallast() bool {
+	return m.largeBallast.countFiles() > int(m.collectorBallastCount.Load())
 }
 
 func (m *spaceMonitor) createBallastDirectory() error {

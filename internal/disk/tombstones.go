@@ -3,6 +3,7 @@ package disk
 import (
 	"context"
 	"encoding/binary"
+	"syscall"
 	"time"
 
 	"shardwalk/internal/disk/record"
@@ -46,6 +47,9 @@ func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, e
 }
 
 func (b *batch) dropTombstones(keys []record.Key) error {
+	if b.isIndexFull || b.awaitsCompaction(b.disk.droppedTombstones.Load()) {
+		return convertSpaceError(syscall.ENOSPC)
+	}
 	for _, key := range keys {
 		current, err := b.getRecord(key)
 		if err == nil && current.Kind == record.KindTombstone && current.Version.Counter <= b.state.Floor {
