@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,12 +15,14 @@ const minEvictionAge = time.Second
 
 // connectionLimiter bounds an http.Server's connections. At the limit it closes the connection that has been
 // without a request for longest, so idle clients and clients that stall in their headers cannot lock others
-// out. If all connections are busy, the server stops accepting.
+// out. If all connections are busy, the server stops accepting, and asks clients to close theirs in turn.
 type connectionLimiter struct {
 	// slots has one element for each open connection.
 	slots chan struct{}
 	// stopped is closed when the server stops accepting for good.
 	stopped chan struct{}
+	// isWaiting is set while an accepted connection waits for a slot.
+	isWaiting atomic.Bool
 
 	mutex sync.Mutex // guards the fields below
 	// connections has the admitted connections. The value is nil while a request is active.
@@ -68,6 +71,8 @@ func (l *connectionLimiter) acquireSlot() bool {
 		return true
 	default:
 	}
+	l.isWaiting.Store(true)
+	defer l.isWaiting.Store(false)
 	for {
 		l.evictOldest(minEvictionAge)
 		select {
@@ -78,6 +83,17 @@ func (l *connectionLimiter) acquireSlot() bool {
 		case <-time.After(minEvictionAge / 10):
 		}
 	}
+}
+
+// wrapHandler ends keep-alive while a connection waits. Clients that send one request after another are never
+// idle for minEvictionAge, so they would otherwise exclude all others for as long as they run.
+func (l *connectionLimiter) wrapHandler(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if l.isWaiting.Load() {
+			writer.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 // evictOldest closes the oldest inactive connection if it is at least minAge old, and reports whether it did.

@@ -24,7 +24,7 @@ const (
 // Serve serves until ctx ends, then finishes the active requests. It uses TLS if server.TLSConfig is set.
 func Serve(ctx context.Context, server *http.Server, listener net.Listener, connectionLimit int, logger *slog.Logger) error {
 	limiter := newConnectionLimiter(connectionLimit)
-	server.ConnState = limiter.trackState
+	server.ConnState, server.Handler = limiter.trackState, limiter.wrapHandler(server.Handler)
 	server.ErrorLog = log.New(newHTTPErrorLog(logger), "", 0)
 	listener = rawsocket.Listener{Listener: listener}
 	failure := make(chan error, 1)

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -92,6 +93,28 @@ func TestStalledClientsDoNotExcludeOthers(t *testing.T) {
 		t.Error("the oldest stalled connection is still open")
 	}
 	if err := stop(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestBusyClientDoesNotExcludeOthers(t *testing.T) {
+	address, stop := startHTTP(t, 1, func(http.ResponseWriter, *http.Request) {})
+	busyClient := http.Client{Transport: new(http.Transport)}
+	defer busyClient.CloseIdleConnections()
+	result := make(chan error, 1)
+	for requestCount := 0; len(result) == 0; requestCount++ {
+		response, err := busyClient.Get("http://" + address)
+		if err != nil || response.Body.Close() != nil {
+			t.Fatalf("request %d of the busy client failed: %v", requestCount, err)
+		}
+		if requestCount == 0 {
+			go func() {
+				_, err := fetchBody(address)
+				result <- err
+			}()
+		}
+	}
+	if err := errors.Join(<-result, stop()); err != nil {
 		t.Error(err)
 	}
 }
