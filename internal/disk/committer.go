@@ -139,7 +139,7 @@ func (d *Disk) runCommitter(b *batch) {
 func (d *Disk) waitForCommitTime(pacer *syncPacer) {
 	if getInterval := d.host.options.GetCommitInterval; getInterval != nil {
 		if interval := getInterval(); interval > 0 {
-			time.Sleep(d.host.getTimeUntilTick(pacer.stretchInterval(interval)))
+			pacer.sleepFor(d.host.getTimeUntilTick(pacer.stretchInterval(interval)))
 		}
 	}
 }

@@ -8,8 +8,13 @@ import (
 )
 
 const (
-	// syncCostFactor is the least ratio of the time between two batches to the CPU time of a sync, while calls queue.
+	// syncCostFactor is the ratio of the time between two batches to the CPU time of a sync, on a node without an idle core.
 	syncCostFactor = 300
+	// waitFactor bounds that time by a multiple of the committer's wait for a core. With idle cores, pacing would only
+	// slow the clients that wait for each reply.
+	waitFactor = 16
+	// timerResolution is how late a timer may fire in an idle process.
+	timerResolution = time.Millisecond
 	// maxPacedInterval bounds what pacing adds to each phase of a write.
 	maxPacedInterval = 32 * time.Millisecond
 	// syncsPerSample spreads the cost of reading the thread's CPU clock.
@@ -20,8 +25,8 @@ const (
 // some devices and hundreds on others, such as a virtual disk that many threads share. Its duration says nothing
 // about that: a pause after a slow but cheap sync would only add latency (journal/write-journal.md).
 type syncPacer struct {
-	cost      movingAverage
-	syncCount int
+	cost, lateness movingAverage
+	syncCount      int
 }
 
 // runSync runs sync, and now and then measures it.
@@ -39,10 +44,18 @@ func (p *syncPacer) runSync(sync func()) {
 
 // stretchInterval doubles the node's commit interval until it is long enough for this disk's syncs.
 func (p *syncPacer) stretchInterval(interval time.Duration) time.Duration {
-	for interval < maxPacedInterval && 3*interval < 2*syncCostFactor*p.cost.get() {
+	target := min(syncCostFactor*p.cost.get(), waitFactor*(p.lateness.get()-timerResolution), maxPacedInterval)
+	for 3*interval < 2*target {
 		interval *= 2
 	}
 	return interval
+}
+
+// sleepFor sleeps, and measures how much longer that takes than delay.
+func (p *syncPacer) sleepFor(delay time.Duration) {
+	start := time.Now()
+	time.Sleep(delay)
+	p.lateness.add(min(time.Since(start)-delay, maxPacedInterval))
 }
 
 func readThreadCPUTime() time.Duration {

@@ -1,17 +1,24 @@
 package disk
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
 
-func TestOnlyCostlySyncsArePaced(t *testing.T) {
+func TestOnlyCostlySyncsOnABusyNodeArePaced(t *testing.T) {
 	const interval = 2 * time.Millisecond
-	for cost, expected := range map[time.Duration]time.Duration{0: interval, 5 * time.Microsecond: interval, 8 * time.Millisecond / syncCostFactor: 8 * time.Millisecond, time.Second: maxPacedInterval} {
+	for _, scenario := range []struct{ cost, lateness, expected time.Duration }{
+		{5 * time.Microsecond, time.Second, interval},
+		{time.Second, timerResolution, interval},
+		{8 * time.Millisecond / syncCostFactor, time.Second, 8 * time.Millisecond},
+		{time.Second, time.Second, maxPacedInterval},
+	} {
 		var pacer syncPacer
 		for range 200 {
-			pacer.cost.add(cost)
+			pacer.cost.add(scenario.cost)
+			pacer.lateness.add(scenario.lateness)
 		}
-		requireEqual(t, "interval for a cost of "+cost.String(), pacer.stretchInterval(interval), expected)
+		requireEqual(t, fmt.Sprint(scenario), pacer.stretchInterval(interval), scenario.expected)
 	}
 }
