@@ -134,7 +134,13 @@ func (c *payloadCollector) removeFiles(victims map[uint64]fileUsage, reusesOne b
 
 // measurePayloadFiles returns the files in ascending order, and the sum of their garbage.
 func (d *Disk) measurePayloadFiles() (files []fileUsage, garbage uint64, err error) {
-	for _, file := range d.payloads.listFiles() {
+	// A batch seals a file before the index has its locations in it. The end of this mutation follows both, so no
+	// later scan misses a payload in the listed bytes.
+	var listed []payloadFile
+	if _, err := d.waitForMutation(d.guard.ctx, 0, func(*batch) error { listed = d.payloads.listFiles(); return nil }); err != nil {
+		return nil, 0, err
+	}
+	for _, file := range listed {
 		files, garbage = append(files, fileUsage{payloadFile: file}), garbage+file.size
 	}
 	err = d.scanLocations(nil, func(_ record.WriteID, location payloadLocation) bool {

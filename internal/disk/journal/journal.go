@@ -31,9 +31,6 @@ const bufferSize = 32 << 10
 // ErrLost means that an entry which was synced is missing or damaged.
 var ErrLost = errors.New("the journal has lost synced entries")
 
-// errUnlinked marks a failure to start a segment before its link was written.
-var errUnlinked = errors.New("start a journal segment")
-
 // Position is the start of an entry.
 type Position struct {
 	SegmentNumber uint64
@@ -223,12 +220,7 @@ func (j *Journal) AddSegment(baseSequence uint64, size int64) error {
 	if err := drive.SyncDirectory(j.directory.FS, j.directory.Path); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	if err = j.startSegment(added, file, newAlignedBuffer(int(added.Size))); errors.Is(err, errUnlinked) {
-		if err := j.removeUnusedFiles([]uint64{added.FileIndex}); err != nil {
-			return err
-		}
-	}
-	return err
+	return j.startSegment(added, file, newAlignedBuffer(int(added.Size)))
 }
 
 // RecycleOldestSegment continues the journal in the file of the oldest segment, which must not be the last.
@@ -265,7 +257,12 @@ func (j *Journal) startSegment(next Segment, file vfs.File, initialContent []byt
 		err = file.Sync()
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("%w: %w", errUnlinked, err), file.Close())
+		// The header may have reached the device. The journal can go on only without this file, or the next attempt
+		// would give its number to a second one, and Open could take the empty one for the end of the log.
+		if removalErr := errors.Join(file.Close(), j.removeUnusedFiles([]uint64{next.FileIndex})); removalErr != nil {
+			return fmt.Errorf("remove a journal segment that failed to start (%v): %v", err, removalErr)
+		}
+		return fmt.Errorf("start a journal segment: %w", err)
 	}
 	if j.file != nil {
 		encodeEntry(j.buffer[:sectorSize], linkMarker, nil, j.getLastSegment().Seed+uint64(j.offset))

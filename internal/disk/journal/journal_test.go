@@ -139,3 +139,27 @@ func TestDamageIsReportedOrHarmless(t *testing.T) {
 		t.Error("no damage was reported")
 	}
 }
+
+// A copy-on-write or thinly provisioned file system can accept the header of a recycled file, and fail its sync.
+func TestFailedRecyclingLeavesNoSecondFileOfASegment(t *testing.T) {
+	// Either file may be listed first, so the failure meets each position of the recycling order.
+	for recycledCount := range 12 {
+		memory, isFull := vfs.NewMem(), false
+		w := createWriter(t, Directory{errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFull && operation.Kind == errorfs.OpFileSync {
+				isFull = false
+				return syscall.ENOSPC
+			}
+			return nil
+		})), "/"})
+		requireNoError(t, errors.Join(w.AddSegment(0, testSegmentSize), w.AddSegment(0, testSegmentSize)))
+		for range recycledCount {
+			requireNoError(t, w.RecycleOldestSegment(0))
+		}
+		w.start, isFull = w.GetEnd(), true
+		if err := w.RecycleOldestSegment(0); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("expected ENOSPC, actual %v", err)
+		}
+		requireNoError(t, errors.Join(w.RecycleOldestSegment(0), w.appendEntries(2), w.reopen(t, Directory{memory, "/"})))
+	}
+}
