@@ -171,6 +171,7 @@ func (b *batch) releaseSegments(id record.WriteID) error {
 // holdPrepare records an uncommitted prepare.
 func (b *batch) holdPrepare(key record.Key, id record.WriteID, lacksSegments bool) {
 	previous, _ := b.takePrepare(id)
+	b.needsLogEntry, b.prepareSequence = true, b.sequence+1
 	prepared := preparedWrite{key: key, preparedAt: time.Now(), lacksSegments: lacksSegments}
 	indexKey := b.encodeWriteID(keyspacePrepare, id)
 	b.beginOperation(operationSet, indexKey)

@@ -194,12 +194,12 @@ func (c Copy) RetainPrepares(ctx context.Context, prepares []diskapi.ExportedPre
 
 // AddOrphanMarks syncs marks of the parent.
 func (c Copy) AddOrphanMarks(ctx context.Context, marks []diskapi.OrphanMark) error {
-	return c.mutate(ctx, 0, func(b *batch) (err error) {
+	return c.mutate(ctx, 0, func(b *batch) error {
 		b.isIsolated = true
-		for index := 0; index < len(marks) && err == nil; index++ {
-			err = b.addOrphanMark(marks[index])
+		for _, mark := range marks {
+			b.addOrphanMark(mark)
 		}
-		return err
+		return nil
 	})
 }
 

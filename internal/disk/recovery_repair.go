@@ -56,10 +56,17 @@ func (d *Disk) listMissingPayloads(after record.WriteID, limit int) (missing []d
 	return missing, err
 }
 
-// MarkPayloadMissing lists a record as in need of healing, and reports whether the disk still has it and had not listed it.
+// MarkPayloadMissing lists a record or a prepare as in need of healing, and reports whether the disk still has it and had not listed it.
 func (h *Host) MarkPayloadMissing(ctx context.Context, id layout.DiskID, key record.Key, writeID record.WriteID) (bool, error) {
 	var isMarked bool
 	err := h.mutateDisk(ctx, id, func(b *batch) error {
+		if prepared, isHeld := b.prepares[writeID]; isHeld {
+			if isMarked = !prepared.lacksSegments; isMarked {
+				b.holdPrepare(prepared.key, writeID, true)
+				b.editState().HasLostState, b.hasRebuiltPrepares = true, false
+			}
+			return nil
+		}
 		current, err := b.getRecord(key)
 		if !holdsWrite(&current, writeID) || err != nil {
 			return err
@@ -78,9 +85,40 @@ func (h *Host) IsPayloadMissing(ctx context.Context, id layout.DiskID, writeID r
 	var isMissing bool
 	err := h.mutateDisk(ctx, id, func(b *batch) (err error) {
 		isMissing, err = b.isPayloadMissing(writeID)
+		isMissing = isMissing || b.prepares[writeID].lacksSegments
 		return err
 	})
 	return err == nil && isMissing, err
+}
+
+// FindLostShardFiles looks for about limit shard files, in the order of their write ids above after. It returns
+// the payloads that count as whole although a file is deleted or truncated. next is zero after the last payload.
+func (h *Host) FindLostShardFiles(id layout.DiskID, after record.WriteID, limit int) (lost []record.WriteID, next record.WriteID, err error) {
+	d, err := h.GetDisk(id)
+	if err != nil {
+		return nil, next, err
+	}
+	var incomplete []record.WriteID
+	err = d.scanKeyspace(keyspaceSegments, append(after[:], 0), func(key, value []byte) bool {
+		segments, _ := decodeSegments(value) // The next use of the payload reports a malformed list.
+		if !d.shards.hasFiles(record.WriteID(key), segments) {
+			incomplete = append(incomplete, record.WriteID(key))
+		}
+		if limit -= max(len(segments), 1); limit <= 0 {
+			next = record.WriteID(key)
+		}
+		return limit > 0
+	})
+	for index := 0; index < len(incomplete) && err == nil; index++ {
+		var found references
+		if found, err = d.lookUpReferences(incomplete[index]); len(found.segments) > 0 && !found.isMissing {
+			lost = append(lost, incomplete[index])
+		}
+	}
+	if err == nil && len(lost) > 0 {
+		err = d.containError(d.verifyDirectory()) // The files of an unmounted drive are not lost.
+	}
+	return lost, next, err
 }
 
 // DiscardIndex makes the disk rejoin as if blank, unless the start bootID has ended.

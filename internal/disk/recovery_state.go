@@ -36,7 +36,7 @@ func (v *view) getRecoveryStatus() *diskapi.Status {
 		State: v.getState(""), Head: v.getCursor(), CommitCutoff: v.state.CommitCutoff, SyncCursors: v.state.SyncCursors,
 		ReservationCeiling: v.state.ReservationCeiling, OrphanMarkDigest: v.state.OrphanMarkDigest, ExpiredWriteID: v.state.ExpiredWriteID,
 		TombstoneCount: v.tombstones, MissingPayloadCount: v.missingPayloadCount, FloorTarget: v.state.FloorTarget,
-		Integrity: v.getIntegrity(), MayLackPrepares: !v.hasRebuiltPrepares, HasLostState: v.state.HasLostState,
+		Integrity: v.getIntegrity(), MayLackPrepares: !v.hasRebuiltPrepares, HasLostState: v.state.HasLostState, PrepareSequence: v.prepareSequence,
 	}
 	if status.SyncCursors == nil {
 		status.SyncCursors = make([]diskapi.Cursor, len(v.state.KnownBoots))
@@ -139,11 +139,14 @@ func (b *batch) applyStep(step *diskapi.AdvanceRequest) error {
 		b.editState().SyncCursors = cursors
 	}
 	for _, mark := range step.OrphanMarks {
-		if err := b.addOrphanMark(mark); err != nil {
+		b.addOrphanMark(mark)
+	}
+	for _, id := range step.DroppedWrites {
+		if err := b.dropPrepare(id); err != nil {
 			return err
 		}
 	}
-	if step.ExpiredWriteID != (record.WriteID{}) {
+	if step.ExpiredWriteID != (record.WriteID{}) || step.Floor != 0 {
 		b.expireOrphanMarks(step.ExpiredWriteID)
 	}
 	return nil
@@ -158,17 +161,16 @@ func (b *batch) isWriteExpired(id record.WriteID) bool {
 	return b.state.ExpiredWriteID != record.WriteID{} && bytes.Compare(id[:], b.state.ExpiredWriteID[:]) <= 0
 }
 
-func (b *batch) addOrphanMark(added diskapi.OrphanMark) error {
-	if !added.IsAborted {
-		b.setOrphanMark(added.WriteID, added.Key, max(b.orphanMarks[added.WriteID], writeMarked))
-		return nil
+func (b *batch) addOrphanMark(added diskapi.OrphanMark) {
+	mark := max(b.orphanMarks[added.WriteID], writeMarked)
+	if added.IsAborted {
+		mark = writeAborted
 	}
-	b.setOrphanMark(added.WriteID, added.Key, writeAborted)
-	return b.dropPrepare(added.WriteID)
+	b.setOrphanMark(added.WriteID, added.Key, mark)
 }
 
 func (b *batch) expireOrphanMarks(through record.WriteID) {
-	if !b.isWriteExpired(through) {
+	if bytes.Compare(through[:], b.state.ExpiredWriteID[:]) > 0 {
 		b.editState().ExpiredWriteID = through
 	}
 	// Until the floor has passed an aborted write, only its mark keeps a restored copy of its record from winning (I11).
@@ -226,7 +228,7 @@ func (d *Disk) listOrphans(request *diskapi.OrphansRequest) (*diskapi.OrphanMark
 				break
 			}
 			if !prepared.preparedAt.After(deadline) {
-				reply.Marks = append(reply.Marks, diskapi.OrphanMark{WriteID: id, Key: prepared.key})
+				reply.Marks = append(reply.Marks, diskapi.OrphanMark{WriteID: id, Key: prepared.key, IsIncomplete: prepared.lacksSegments})
 			}
 		}
 		return nil

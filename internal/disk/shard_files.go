@@ -27,6 +27,16 @@ func (s *shardStore) getPath(id record.WriteID, index uint32) string {
 	return s.fileSystem.PathJoin(s.getDirectory(id), fmt.Sprintf("%s-%d", id, index))
 }
 
+// hasFiles reports whether none of a write's files is known to be deleted or truncated.
+func (s *shardStore) hasFiles(id record.WriteID, segments []diskapi.Segment) bool {
+	for _, segment := range segments {
+		if info, err := s.fileSystem.Stat(s.getPath(id, segment.Index)); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() < segment.Size {
+			return false
+		}
+	}
+	return true
+}
+
 // containWriteError returns ErrFull for a lack of space, and takes the disk offline for any other error.
 func (s *shardStore) containWriteError(err error) error {
 	return s.disk.containError(convertSpaceError(err))

@@ -17,8 +17,8 @@ type view struct {
 	resumesVoting bool
 	// hasChosenBoot and hasRebuiltPrepares are false at every start, and are set by SetBoot and MarkPreparesRebuilt.
 	hasChosenBoot, hasRebuiltPrepares bool
-	// sequence is the number of the last log entry.
-	sequence uint64
+	// sequence is the number of the last log entry, and prepareSequence that of this boot's last one with a prepare.
+	sequence, prepareSequence uint64
 	// segments are those of the journal.
 	segments []journal.Segment
 	// unreadableSequence is the end of the last part of the log that could not be read.

@@ -45,8 +45,8 @@ func (b *batch) applyPrepare(request *diskapi.PrepareRequest, lacksSegments bool
 		}
 		return b.applyStorePayload(request, lacksSegments)
 	}
-	// A write that is only marked may have been committed elsewhere, and healing then restores its shards.
-	if b.orphanMarks[request.WriteID] == writeAborted || b.isWriteExpired(request.WriteID) {
+	// A write whose shards healing can still decode may win on another disk, whatever its mark is here.
+	if !request.IsRebuild && (b.orphanMarks[request.WriteID] == writeAborted || b.isWriteExpired(request.WriteID)) {
 		return fmt.Errorf("%w: write %s", diskapi.ErrCommitTooLate, request.WriteID)
 	}
 	prepared, isRepeated := b.prepares[request.WriteID]
@@ -116,6 +116,7 @@ func (b *batch) applyWriteBack(item *diskapi.WriteBackItem) (bool, error) {
 	}
 	// An aborted write needs no rule here. Every disk that held it before the abort has a newer boot or version. One
 	// that holds it since was restored while the abort had reached only other disks, and the write may have been read.
+	// It still has its shards, which are dropped only once the abort has reached every disk.
 	if version.Counter <= b.state.Floor || b.countCurrentBoots(item.HolderBoots) == 0 {
 		return false, nil
 	}

@@ -116,6 +116,14 @@ func TestAcceptanceRulesSurvivePowerLoss(t *testing.T) {
 	requireEqual(t, "write-back of an aborted write from a superseded boot", f.writeBack(aborted, 0, 4), false)
 	requireEqual(t, "write-back of a marked write", f.writeBack(marked, 0, 5), true)
 	f.requireStored(marked)
+	// An aborted write can still win on a restored disk, and must then be readable.
+	_, err := call(f, diskapi.Prepare, aborted.newPrepare())
+	f.requireError(err, diskapi.ErrCommitTooLate)
+	rebuilt := aborted.newPrepare()
+	rebuilt.IsRebuild = true
+	mustCall(f, diskapi.Prepare, rebuilt)
+	requireEqual(t, "write-back of an aborted write from a current boot", f.writeBack(aborted, 0, 5), true)
+	f.requireStored(aborted)
 }
 
 func TestOpenedDiskDoesNotVote(t *testing.T) {

@@ -100,6 +100,8 @@ type PrepareRequest struct {
 	Segments []Segment
 	// Proposal is applied as by Reserve, unless it is zero.
 	Proposal Proposal
+	// IsRebuild marks a prepare that healing has decoded from other disks' shards. No orphan mark refuses it.
+	IsRebuild bool
 }
 
 // PrepareReply confirms a synced payload.

@@ -756,8 +756,8 @@ func (z *PrepareReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -786,6 +786,7 @@ func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Proposal")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsRebuild)
 	return
 }
 
@@ -797,8 +798,8 @@ func (z *PrepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
@@ -863,6 +864,11 @@ func (z *PrepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Proposal")
 		return
 	}
+	z.IsRebuild, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsRebuild")
+		return
+	}
 	o = bts
 	return
 }
@@ -873,7 +879,7 @@ func (z *PrepareRequest) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}
-	s += z.Proposal.Msgsize()
+	s += z.Proposal.Msgsize() + msgp.BoolSize
 	return
 }
 

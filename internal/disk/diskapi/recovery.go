@@ -69,6 +69,9 @@ type Status struct {
 	// SyncCursors has, for each disk index, a cursor of that disk through which this one has every change
 	// or a higher version. An unknown cursor is zero.
 	SyncCursors []Cursor
+	// PrepareSequence is the log entry of the last prepare in this start. Peers that store a cursor at or after it
+	// reveal a copy of the disk that lacks the prepare.
+	PrepareSequence uint64
 	// OrphanMarkDigest is equal on disks that have the same orphan marks.
 	OrphanMarkDigest uint64
 	// ExpiredWriteID is the highest write id whose mark has expired. It and all lower ids count as marked.
@@ -109,11 +112,13 @@ type RegisterRequest struct {
 	Boot  uint32
 }
 
-// OrphanMark refuses the commit of one write. Once IsAborted, the write has lost its shards.
+// OrphanMark refuses the commit of one write. Once IsAborted, the write may have lost its shards.
 type OrphanMark struct {
 	WriteID   record.WriteID
 	Key       record.Key
 	IsAborted bool
+	// IsIncomplete is set by ListOrphans if a part of the prepared payload is missing or damaged.
+	IsIncomplete bool
 }
 
 // OrphanMarksRequest reads up to Limit marks with write ids above After.
@@ -145,8 +150,10 @@ type AdvanceRequest struct {
 	CommitCutoff, Floor uint64
 	// FloorTarget also raises the disk's highest version.
 	FloorTarget uint64
-	// OrphanMarks are added. An aborted write loses its payload, unless the disk has its record.
+	// OrphanMarks are added.
 	OrphanMarks []OrphanMark
+	// DroppedWrites lose their payloads, unless the disk has their records.
+	DroppedWrites []record.WriteID
 	// ExpiredWriteID refuses the writes at or below it, and forgets their orphan marks if the floor has reached its target.
 	ExpiredWriteID record.WriteID
 	SyncCursors    []Cursor

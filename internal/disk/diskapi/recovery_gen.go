@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *AdvanceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -29,15 +29,19 @@ func (z *AdvanceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.FloorTarget)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OrphanMarks)))
 	for za0002 := range z.OrphanMarks {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = (*wireWriteID)(&z.OrphanMarks[za0002].WriteID).MarshalMsg(o)
+		o, err = z.OrphanMarks[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "OrphanMarks", za0002, "WriteID")
+			err = msgp.WrapError(err, "OrphanMarks", za0002)
 			return
 		}
-		o = msgp.AppendString(o, string(z.OrphanMarks[za0002].Key))
-		o = msgp.AppendBool(o, z.OrphanMarks[za0002].IsAborted)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DroppedWrites)))
+	for za0003 := range z.DroppedWrites {
+		o, err = (*wireWriteID)(&z.DroppedWrites[za0003]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DroppedWrites", za0003)
+			return
+		}
 	}
 	o, err = (*wireWriteID)(&z.ExpiredWriteID).MarshalMsg(o)
 	if err != nil {
@@ -45,10 +49,10 @@ func (z *AdvanceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SyncCursors)))
-	for za0003 := range z.SyncCursors {
-		o, err = z.SyncCursors[za0003].MarshalMsg(o)
+	for za0004 := range z.SyncCursors {
+		o, err = z.SyncCursors[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "SyncCursors", za0003)
+			err = msgp.WrapError(err, "SyncCursors", za0004)
 			return
 		}
 	}
@@ -63,8 +67,8 @@ func (z *AdvanceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
@@ -122,33 +126,27 @@ func (z *AdvanceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.OrphanMarks = make([]OrphanMark, zb0003)
 	}
 	for za0002 := range z.OrphanMarks {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.OrphanMarks[za0002].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "OrphanMarks", za0002)
 			return
 		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
-		}
-		bts, err = (*wireWriteID)(&z.OrphanMarks[za0002].WriteID).UnmarshalMsg(bts)
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "DroppedWrites")
+		return
+	}
+	if cap(z.DroppedWrites) >= int(zb0004) {
+		z.DroppedWrites = (z.DroppedWrites)[:zb0004]
+	} else {
+		z.DroppedWrites = make([]record.WriteID, zb0004)
+	}
+	for za0003 := range z.DroppedWrites {
+		bts, err = (*wireWriteID)(&z.DroppedWrites[za0003]).UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "OrphanMarks", za0002, "WriteID")
-			return
-		}
-		{
-			var zb0005 string
-			zb0005, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "OrphanMarks", za0002, "Key")
-				return
-			}
-			z.OrphanMarks[za0002].Key = record.Key(zb0005)
-		}
-		z.OrphanMarks[za0002].IsAborted, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "OrphanMarks", za0002, "IsAborted")
+			err = msgp.WrapError(err, "DroppedWrites", za0003)
 			return
 		}
 	}
@@ -157,21 +155,21 @@ func (z *AdvanceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ExpiredWriteID")
 		return
 	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "SyncCursors")
 		return
 	}
-	if cap(z.SyncCursors) >= int(zb0006) {
-		z.SyncCursors = (z.SyncCursors)[:zb0006]
+	if cap(z.SyncCursors) >= int(zb0005) {
+		z.SyncCursors = (z.SyncCursors)[:zb0005]
 	} else {
-		z.SyncCursors = make([]Cursor, zb0006)
+		z.SyncCursors = make([]Cursor, zb0005)
 	}
-	for za0003 := range z.SyncCursors {
-		bts, err = z.SyncCursors[za0003].UnmarshalMsg(bts)
+	for za0004 := range z.SyncCursors {
+		bts, err = z.SyncCursors[za0004].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SyncCursors", za0003)
+			err = msgp.WrapError(err, "SyncCursors", za0004)
 			return
 		}
 	}
@@ -183,11 +181,15 @@ func (z *AdvanceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *AdvanceRequest) Msgsize() (s int) {
 	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.KnownBoots) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0002 := range z.OrphanMarks {
-		s += 1 + (*wireWriteID)(&z.OrphanMarks[za0002].WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.OrphanMarks[za0002].Key)) + msgp.BoolSize
+		s += z.OrphanMarks[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.DroppedWrites {
+		s += (*wireWriteID)(&z.DroppedWrites[za0003]).Msgsize()
 	}
 	s += (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.ArrayHeaderSize
-	for za0003 := range z.SyncCursors {
-		s += z.SyncCursors[za0003].Msgsize()
+	for za0004 := range z.SyncCursors {
+		s += z.SyncCursors[za0004].Msgsize()
 	}
 	return
 }
@@ -578,8 +580,8 @@ func (z *LookupRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OrphanMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = (*wireWriteID)(&z.WriteID).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "WriteID")
@@ -587,6 +589,7 @@ func (z *OrphanMark) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, string(z.Key))
 	o = msgp.AppendBool(o, z.IsAborted)
+	o = msgp.AppendBool(o, z.IsIncomplete)
 	return
 }
 
@@ -598,8 +601,8 @@ func (z *OrphanMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = (*wireWriteID)(&z.WriteID).UnmarshalMsg(bts)
@@ -621,13 +624,18 @@ func (z *OrphanMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsAborted")
 		return
 	}
+	z.IsIncomplete, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsIncomplete")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OrphanMark) Msgsize() (s int) {
-	s = 1 + (*wireWriteID)(&z.WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BoolSize
+	s = 1 + (*wireWriteID)(&z.WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -638,15 +646,11 @@ func (z *OrphanMarksReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
 	for za0001 := range z.Marks {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = (*wireWriteID)(&z.Marks[za0001].WriteID).MarshalMsg(o)
+		o, err = z.Marks[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Marks", za0001, "WriteID")
+			err = msgp.WrapError(err, "Marks", za0001)
 			return
 		}
-		o = msgp.AppendString(o, string(z.Marks[za0001].Key))
-		o = msgp.AppendBool(o, z.Marks[za0001].IsAborted)
 	}
 	o = msgp.AppendBool(o, z.HasMore)
 	return
@@ -676,33 +680,9 @@ func (z *OrphanMarksReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Marks = make([]OrphanMark, zb0002)
 	}
 	for za0001 := range z.Marks {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Marks[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Marks", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		bts, err = (*wireWriteID)(&z.Marks[za0001].WriteID).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Marks", za0001, "WriteID")
-			return
-		}
-		{
-			var zb0004 string
-			zb0004, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Marks", za0001, "Key")
-				return
-			}
-			z.Marks[za0001].Key = record.Key(zb0004)
-		}
-		z.Marks[za0001].IsAborted, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Marks", za0001, "IsAborted")
 			return
 		}
 	}
@@ -719,7 +699,7 @@ func (z *OrphanMarksReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *OrphanMarksReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Marks {
-		s += 1 + (*wireWriteID)(&z.Marks[za0001].WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.Marks[za0001].Key)) + msgp.BoolSize
+		s += z.Marks[za0001].Msgsize()
 	}
 	s += msgp.BoolSize
 	return
@@ -1029,8 +1009,8 @@ func (z *ReopenRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.State.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "State")
@@ -1051,6 +1031,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.PrepareSequence)
 	o = msgp.AppendUint64(o, z.OrphanMarkDigest)
 	o, err = (*wireWriteID)(&z.ExpiredWriteID).MarshalMsg(o)
 	if err != nil {
@@ -1074,8 +1055,8 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 13 {
-		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	bts, err = z.State.UnmarshalMsg(bts)
@@ -1115,6 +1096,11 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "SyncCursors", za0001)
 			return
 		}
+	}
+	z.PrepareSequence, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PrepareSequence")
+		return
 	}
 	z.OrphanMarkDigest, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
@@ -1170,6 +1156,6 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.SyncCursors {
 		s += z.SyncCursors[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }

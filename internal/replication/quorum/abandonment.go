@@ -35,7 +35,8 @@ const (
 
 // isGuarded reports whether clients write the key directly, so that I10 applies to it.
 func (t Target) isGuarded() bool {
-	return t.Key.Space() == record.SpaceObject || t.Key.Space() == record.SpacePart
+	space := t.Key.Space()
+	return space == record.SpaceObject || space == record.SpacePart || space == record.SpaceAccessKey
 }
 
 // newProposal returns the proposal of counter, or ErrClientClosed.

@@ -75,6 +75,9 @@ func (c *catchUp) run(ctx context.Context, boot *uint32) error {
 		c.sources, c.isFullScan = registeredSources, true
 		err = c.copyAllRecords(ctx)
 	}
+	if err == nil {
+		err = c.copyRecoveryFence(ctx)
+	}
 	if err != nil {
 		return err
 	}

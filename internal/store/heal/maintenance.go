@@ -61,12 +61,16 @@ func (s *session) runMaintenance(ctx context.Context, statuses *replies[diskapi.
 	final := diskapi.AdvanceRequest{Floor: floor, OrphanMarks: aborted}
 	if len(aborted) != 0 {
 		// A copy of a disk may hold the record of an aborted write, whose shards are dropped now. Q disks reserved its
-		// version, so a floor at their ceiling excludes it for good, and its mark may then expire (I11).
+		// version, or it is a rewrite directly above their highest. A floor beyond both excludes it for good, and its
+		// mark may then expire (I11).
 		for index := range s.members.All() {
-			final.FloorTarget = max(final.FloorTarget, heads.byDisk[index].State.Highest, heads.byDisk[index].ReservationCeiling)
+			final.FloorTarget = max(final.FloorTarget, record.RoundUpCounter(heads.byDisk[index].State.Highest+1), heads.byDisk[index].ReservationCeiling)
 		}
 	}
 	if _, err := s.advanceMembers(ctx, final); err != nil {
+		return err
+	}
+	if err := s.dropAborted(ctx, aborted); err != nil {
 		return err
 	}
 	s.service.metrics.abortedWrites.Add(float64(len(aborted)))
@@ -77,6 +81,20 @@ func (s *session) runMaintenance(ctx context.Context, statuses *replies[diskapi.
 		s.coordinator.schedule.cleanUpTime = time.Time{}
 	}
 	return nil
+}
+
+// dropAborted drops the shards of writes that every member has marked as aborted. Until all have, a restored disk
+// with the record of one may catch up from disks without the mark, and that write then wins (I11).
+func (s *session) dropAborted(ctx context.Context, aborted []diskapi.OrphanMark) error {
+	if len(aborted) == 0 {
+		return nil
+	}
+	var step diskapi.AdvanceRequest
+	for _, mark := range aborted {
+		step.DroppedWrites = append(step.DroppedWrites, mark.WriteID)
+	}
+	_, err := s.advanceMembers(ctx, step)
+	return err
 }
 
 // chooseFloor returns the floor of a purge that is due, or zero. The floor also advances in a set without

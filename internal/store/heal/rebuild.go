@@ -45,16 +45,22 @@ type rebuildPass struct {
 	err error
 }
 
-// rebuildPayloads runs a pass at each signal, and checks the payloads that readers report.
+// rebuildPayloads runs a pass at each signal, checks the payloads that readers report, and looks for deleted shard files.
 func (d *diskSupervisor) rebuildPayloads(ctx context.Context) {
 	var failures map[record.WriteID]uint8
 	var lastRetry time.Time
 	var unrecoverableCount int
 	gauge := d.service.metrics.unrecoverablePayloads.WithLabelValues(strconv.Itoa(int(d.id.Set)), strconv.Itoa(int(d.id.Index)))
+	var fileCursor record.WriteID
+	fileChecks := time.NewTicker(fileCheckInterval)
+	defer fileChecks.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-fileChecks.C:
+			fileCursor, _ = d.checkShardFiles(ctx, fileCursor, periodicFileCount) // After an error the same files are next.
+			continue
 		case report := <-d.damageReports:
 			// A report that cannot be checked is dropped: the next read or scrub repeats it.
 			_, _ = d.checkPayload(ctx, report.Key, &report.Record, nil)
@@ -74,7 +80,9 @@ func (d *diskSupervisor) rebuildPayloads(ctx context.Context) {
 			lastRetry = time.Now()
 		}
 		if isSynced && !isHealed {
-			pass.err = d.rebuildPrepares(ctx)
+			if _, pass.err = d.checkShardFiles(ctx, record.WriteID{}, initialFileCount); pass.err == nil {
+				pass.err = d.rebuildPrepares(ctx)
+			}
 		}
 		d.runRebuildPass(ctx, pass)
 		if ctx.Err() != nil {

@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,14 @@ func (d *diskSupervisor) rebuildPrepares(ctx context.Context) error {
 
 var errUndecided = errors.New("waiting for unreachable disks that may have committed an interrupted write")
 
-func (d *diskSupervisor) rebuildListedPrepares(ctx context.Context, lacking map[record.WriteID]record.Key) error {
+// lackingPrepare is an uncommitted write of which a disk has no whole shard.
+type lackingPrepare struct {
+	key record.Key
+	// unprepared are the disks that have reported no prepare of it. Any other may have had a shard that it lacks now.
+	unprepared layout.DiskMask
+}
+
+func (d *diskSupervisor) rebuildListedPrepares(ctx context.Context, lacking map[record.WriteID]lackingPrepare) error {
 	statuses, err := d.client.inspectDisks(ctx, d.client.layout.AllDisks(), d.client.layout.Quorum(), nil)
 	if err != nil {
 		return err
@@ -59,12 +67,12 @@ func (d *diskSupervisor) rebuildListedPrepares(ctx context.Context, lacking map[
 	var undecidedCount atomic.Int64
 	var tasks errgroup.Group
 	tasks.SetLimit(maxConcurrentPrepares)
-	for writeID, key := range lacking {
+	for writeID, write := range lacking {
 		tasks.Go(func() error {
 			if err := d.service.rebuildThrottle(ctx, minRebuildCost); err != nil {
 				return err
 			}
-			switch err := d.service.options.Payloads.RebuildPrepare(ctx, d.id, key, writeID, witnesses); {
+			switch err := d.service.options.Payloads.RebuildPrepare(ctx, d.id, write.key, writeID, witnesses&write.unprepared); {
 			case errors.Is(err, object.ErrShardsLost) || errors.Is(err, diskapi.ErrCommitTooLate):
 				// Such a write never had enough shards to commit, or has been overwritten or aborted.
 			case errors.Is(err, object.ErrUnreadable):
@@ -98,7 +106,7 @@ func (d *diskSupervisor) retryUndecidedPrepares(ctx context.Context) {
 	}
 }
 
-func (d *diskSupervisor) listLackingPrepares(ctx context.Context) (map[record.WriteID]record.Key, error) {
+func (d *diskSupervisor) listLackingPrepares(ctx context.Context) (map[record.WriteID]lackingPrepare, error) {
 	listed, err := setCall[diskapi.OrphansRequest, diskapi.OrphanMarksReply]{
 		operation: "list prepares", method: diskapi.ListOrphans,
 		disks: d.client.layout.AllDisks(), required: d.client.layout.Quorum(), essential: newMask(d.id.Index),
@@ -115,14 +123,18 @@ func (d *diskSupervisor) listLackingPrepares(ctx context.Context) (map[record.Wr
 	if err != nil {
 		return nil, err
 	}
-	lacking := map[record.WriteID]record.Key{}
+	lacking := map[record.WriteID]lackingPrepare{}
 	for index := range listed.disks.All() {
 		for _, prepared := range listed.byDisk[index].Marks {
-			lacking[prepared.WriteID] = prepared.Key
+			write := cmp.Or(lacking[prepared.WriteID], lackingPrepare{prepared.Key, listed.disks})
+			write.unprepared = write.unprepared.Without(index)
+			lacking[prepared.WriteID] = write
 		}
 	}
 	for _, held := range listed.byDisk[d.id.Index].Marks {
-		delete(lacking, held.WriteID)
+		if !held.IsIncomplete {
+			delete(lacking, held.WriteID)
+		}
 	}
 	return lacking, nil
 }

@@ -30,7 +30,8 @@ const (
 // recoveryPlan is what a recovery writes.
 type recoveryPlan struct {
 	request diskapi.RecoverRequest
-	// fencedSets are the other sets, without those that need a recovery too, which will write a fence of its own.
+	// fencedSets are the other sets, without those that need a recovery too, which write a fence of
+	// their own or, if their disks return, copy this one.
 	fencedSets []layout.SetIndex
 }
 

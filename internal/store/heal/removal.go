@@ -44,13 +44,20 @@ func (m *membership) hasHealthyQuorum(heartbeats *replies[diskapi.HeartbeatReply
 	return (healthy & m.members).Count() >= m.client.layout.Quorum()
 }
 
-// checkHealthyQuorum fails unless Q of disks are healthy now.
-func (c setClient) checkHealthyQuorum(ctx context.Context, disks layout.DiskMask) error {
+// checkHealthyQuorum fails unless Q of disks are healthy now. With needsPrepares, a disk with an undecided write does
+// not count, because it may be a snapshot that was rolled back (I11). A retirement decides such writes, and a discard does not.
+func (c setClient) checkHealthyQuorum(ctx context.Context, disks layout.DiskMask, needsPrepares bool) error {
 	heartbeats, current, err := c.surveyDisks(ctx, disks)
-	if err == nil && !current.hasHealthyQuorum(heartbeats) {
-		return fmt.Errorf("fewer than %d other disks of set %d are healthy; try again when \"shardwalk status\" shows that they are", c.layout.Quorum(), c.set)
+	if err != nil {
+		return err
 	}
-	return err
+	if needsPrepares {
+		heartbeats.disks = heartbeats.selectDisks(func(reply *diskapi.HeartbeatReply) bool { return !reply.Status.MayLackPrepares })
+	}
+	if !current.hasHealthyQuorum(heartbeats) {
+		return fmt.Errorf("fewer than %d other disks of set %d are healthy and known to have all their shards; try again when \"shardwalk status\" shows every other disk as healthy or retired", c.layout.Quorum(), c.set)
+	}
+	return nil
 }
 
 // selectByQuorum returns the absent disks that getVote names in the replies of at least Q members.
@@ -93,7 +100,7 @@ func (d *diskSupervisor) discardIndex(ctx context.Context, reason error) error {
 	if err != nil {
 		return err
 	}
-	if err := d.client.checkHealthyQuorum(ctx, d.client.layout.AllDisks()); err != nil {
+	if err := d.client.checkHealthyQuorum(ctx, d.client.layout.AllDisks(), true); err != nil {
 		return err
 	}
 	return d.service.options.Disks.DiscardIndex(d.id, own.Head.BootID, reason)
@@ -169,7 +176,7 @@ func (m *membership) retireDisks(ctx context.Context, disks layout.DiskMask, log
 	if err := logs.drain(ctx, heads); err != nil {
 		return err
 	}
-	if err := m.client.checkHealthyQuorum(ctx, m.members); err != nil {
+	if err := m.client.checkHealthyQuorum(ctx, m.members, false); err != nil {
 		return err
 	}
 	// A write-back of the sync is refused only after a restart, which this repetition detects.

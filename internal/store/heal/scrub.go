@@ -121,30 +121,43 @@ func (d *diskSupervisor) scrubIndex(ctx context.Context) error {
 }
 
 func (d *diskSupervisor) scrubPayloads(ctx context.Context, state *scrubState) error {
+	lastSave := time.Now()
+	return d.visitPayloads(ctx, record.Key(state.ResumeKey), func(held *diskapi.Change) error {
+		if held.Record.Kind == record.KindObject && time.Since(lastSave) > scrubSaveInterval {
+			state.ResumeKey, lastSave = []byte(held.Key), time.Now()
+			if err := d.storeScrubState(ctx, state); err != nil {
+				return err
+			}
+		}
+		isDamaged, err := d.checkPayload(ctx, held.Key, &held.Record, d.throttleScrub)
+		if isDamaged {
+			d.updateScrubStatus(func(status *ScrubStatus) { status.DamagedCount++ })
+		}
+		return err
+	})
+}
+
+// visitPayloads calls visit for the disk's prepares, whose records have only a write id, and then for its objects from
+// the key start on. In that order it does not miss a prepare that commits meanwhile.
+func (d *diskSupervisor) visitPayloads(ctx context.Context, start record.Key, visit func(*diskapi.Change) error) error {
+	prepares, err := diskapi.ListOrphans.Call(ctx, d.client.transport, d.client.getNode(d.id.Index), &diskapi.OrphansRequest{Disk: d.id, Limit: maxPrepareCount})
+	if err != nil {
+		return err
+	}
+	for _, prepared := range prepares.Marks {
+		if err := visit(&diskapi.Change{Key: prepared.Key, Record: record.Record{Version: record.Version{WriteID: prepared.WriteID}}}); err != nil {
+			return err
+		}
+	}
 	reader := &pageReader{
 		client: d.client, disks: newMask(d.id.Index), required: 1,
 		check: func(layout.DiskIndex, *diskapi.State, uint64) error { return nil },
 	}
-	lastSave := time.Now()
-	return reader.scanFrom(ctx, record.Key(state.ResumeKey), func(scanned *page) error {
+	return reader.scanFrom(ctx, start, func(scanned *page) error {
 		objects, err := scanned.listObjects()
-		if err != nil {
-			return err
+		for index := 0; index < len(objects) && err == nil; index++ {
+			err = visit(&objects[index])
 		}
-		for index := range objects {
-			if time.Since(lastSave) > scrubSaveInterval {
-				state.ResumeKey, lastSave = []byte(objects[index].Key), time.Now()
-				if err := d.storeScrubState(ctx, state); err != nil {
-					return err
-				}
-			}
-			isDamaged, err := d.checkPayload(ctx, objects[index].Key, &objects[index].Record, d.throttleScrub)
-			if err != nil {
-				return err
-			} else if isDamaged {
-				d.updateScrubStatus(func(status *ScrubStatus) { status.DamagedCount++ })
-			}
-		}
-		return nil
+		return err
 	})
 }

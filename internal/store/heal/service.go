@@ -44,10 +44,12 @@ type LocalDisks interface {
 	DropTombstones(ctx context.Context, id layout.DiskID, spread time.Duration) error
 	// ListMissingPayloads returns up to limit records that lack their payload, in the order of their write ids above after.
 	ListMissingPayloads(id layout.DiskID, after record.WriteID, limit int) ([]diskapi.Change, error)
-	// MarkPayloadMissing adds a record to that list, and reports whether the disk still has the record and had not listed it.
+	// MarkPayloadMissing adds a record to that list, or marks a prepare as incomplete. It reports whether that changed anything.
 	MarkPayloadMissing(ctx context.Context, id layout.DiskID, key record.Key, writeID record.WriteID) (bool, error)
 	// IsPayloadMissing reports whether a write is on that list.
 	IsPayloadMissing(ctx context.Context, id layout.DiskID, writeID record.WriteID) (bool, error)
+	// FindLostShardFiles looks for about limit shard files above the write id after, and returns the payloads that have lost one.
+	FindLostShardFiles(id layout.DiskID, after record.WriteID, limit int) (lost []record.WriteID, next record.WriteID, err error)
 	// VerifyIndex reads the index files past any cache. It returns a description of the first damage, or "".
 	VerifyIndex(ctx context.Context, id layout.DiskID, throttle Throttle) (damage string, err error)
 	// DiscardIndex makes the disk rejoin as if blank.

@@ -100,12 +100,26 @@ func (s *session) applyUpdate(ctx context.Context, update *sessionUpdate) error 
 	if err := s.tail.follow(ctx, &update.statuses); err != nil {
 		return err
 	}
-	if time.Since(s.lastCheckpoint) >= checkpointInterval && s.tail.hasUnstoredProgress {
-		if err := s.storeCheckpoint(ctx); err != nil {
-			return err
+	if err := s.runMaintenance(ctx, &update.statuses); err != nil {
+		return err
+	}
+	if time.Since(s.lastCheckpoint) >= checkpointInterval && (s.tail.hasUnstoredProgress || s.hasUnstoredPrepare(&update.statuses)) {
+		return s.storeCheckpoint(ctx)
+	}
+	return nil
+}
+
+// hasUnstoredPrepare reports whether a member has a prepare beyond a peer's cursor. A rollback of that disk could
+// lose the shard of a failed write, and yet pass for a restart (I11).
+func (s *session) hasUnstoredPrepare(statuses *replies[diskapi.Status]) bool {
+	for index := range s.members.All() {
+		for peer := range s.members.Without(index).All() {
+			if statuses.byDisk[peer].SyncCursors[index].Sequence < statuses.byDisk[index].PrepareSequence {
+				return true
+			}
 		}
 	}
-	return s.runMaintenance(ctx, &update.statuses)
+	return false
 }
 
 // serveTokens syncs the members if one of them has issued a new token.

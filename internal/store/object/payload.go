@@ -35,7 +35,10 @@ type payload struct {
 }
 
 func (s *Store) newPayload(set layout.SetIndex, key record.Key, stored *record.Record, needsShards bool) *payload {
-	return &payload{shardSource: shardSource{store: s, set: set, key: key, stored: *stored}, needsShards: needsShards}
+	return &payload{
+		shardSource: shardSource{store: s, set: set, key: key, stored: *stored, isUncommitted: stored.Kind == record.KindAbsent},
+		needsShards: needsShards,
+	}
 }
 
 func (s *Store) getInlineStripe(writeID record.WriteID, inline *manifest, size int64) erasure.Stripe {

@@ -24,7 +24,7 @@ func (s *Store) RebuildPayload(ctx context.Context, set layout.SetIndex, key rec
 // witnesses are the disks that have lost no prepare, so that a shard which one of them lacks was never there.
 func (s *Store) RebuildPrepare(ctx context.Context, target layout.DiskID, key record.Key, writeID record.WriteID, witnesses layout.DiskMask) error {
 	source := s.newPayload(target.Set, key, &record.Record{Version: record.Version{WriteID: writeID}}, true)
-	source.isUncommitted, source.witnesses = true, witnesses
+	source.witnesses = witnesses
 	source.reported.Store(uint32(s.layout.AllDisks()))
 	_, err := source.rebuild(ctx, layout.DiskMask(0).With(target.Index))
 	return err
@@ -81,7 +81,9 @@ func (p *payload) storeOnDisks(ctx context.Context, targets layout.DiskMask, fil
 	}
 	encoded, results := p.manifest.encode(writeID), make(chan blockResult, targets.Count())
 	for index := range targets.All() {
-		request := &diskapi.PrepareRequest{Disk: p.getDisk(index), Key: p.key, WriteID: writeID, Payload: diskapi.Payload{Manifest: encoded}, Segments: files}
+		request := &diskapi.PrepareRequest{
+			Disk: p.getDisk(index), Key: p.key, WriteID: writeID, Payload: diskapi.Payload{Manifest: encoded}, Segments: files, IsRebuild: true,
+		}
 		if p.blocks != nil {
 			request.Payload.Shard = p.stripe.AppendStored(nil, index, p.blocks[index])
 		}
@@ -125,6 +127,7 @@ func (s *Store) CheckReadable(ctx context.Context, set layout.SetIndex, stored *
 
 // VerifyPayload reads one disk's whole copy of the payload of stored and verifies every checksum. The error wraps
 // ErrDamaged if the copy is missing or corrupt; any other error means that it could not be checked.
+// The record of an uncommitted write has only its write id.
 // throttle, which may be nil, is called with the size of each read, which is at most 2 MiB and a checksum.
 func (s *Store) VerifyPayload(ctx context.Context, disk layout.DiskID, stored *record.Record, throttle func(ctx context.Context, byteCount int) error) error {
 	if throttle == nil {

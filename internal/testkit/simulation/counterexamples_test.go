@@ -255,7 +255,7 @@ func TestPassDoesNotWaitForAStuckMarkerWrite(t *testing.T) {
 	})
 }
 
-// The harness depends on a function name in Pebble to slow down commits, without which no crash would meet unsynced data.
+// The harness depends on the write category of the journal to slow down commits, without which no crash would meet unsynced data.
 func TestCommitsTakeSimulatedTime(t *testing.T) {
 	settings := newQuietScenario(topology3Plus1)
 	settings.maxSyncDelay = 100 * time.Millisecond

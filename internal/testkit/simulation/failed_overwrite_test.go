@@ -31,6 +31,13 @@ var _ = registerMutations([]mutation{
 	{"a recent copy counts as restarted", "TestRecentCopyWaitsForTheAbsentDisk", []sourceEdit{
 		{"disk/recovery_catch_up.go", "stamp != own.DirectoryStamp", "false"},
 	}},
+	{"a read logs the hole of a rebuild", "TestRebuildIsNotReportedAsCorruption", []sourceEdit{
+		{"store/object/shard_source.go", "s.avoided.Or(1 << result.disk)", `if errors.Is(err, erasure.ErrCorrupt) { s.store.options.Logger.Warn("corrupt shard") }`},
+	}},
+	{"a scrub logs the hole of a rebuild", "TestRebuildIsNotReportedAsCorruption", []sourceEdit{
+		{"disk/recovery_repair.go", "isMarked = !wasMissing", "isMarked = !wasMissing || true"},
+		{"store/heal/rebuild.go", "isMissing || err != nil", "isMissing && err != nil"},
+	}},
 	{"a restarted disk waits for undecided writes", "TestRestartedNodeIsReadyWhileParityDisksAreDown", []sourceEdit{
 		{"store/heal/rebuild_prepares.go", "&& !own.HasLostState", "&& false"},
 	}},
@@ -117,24 +124,30 @@ func TestOldCopyDoesNotReviveAbortedWrite(t *testing.T) {
 	}
 }
 
-// The abort of a failed write reaches only disk 1. Disk 3 is then restored with the write's record, and catches up
-// without disk 1, so the write wins. It must survive the spread of the abort and a restart of the whole set.
+// restoreDuringAnAbort lets the abort of a failed write reach only disk 1. Disk 3 is then restored with the write's
+// record, and catches up under rules and without disk 1, so the write wins. The result keeps the abort from the other disks.
+func (s *script) restoreDuringAnAbort(content []byte, rules ...rule) (dropAborts rule) {
+	s.setRules(dropWriteBacks(), deliverCommitsOnlyTo(3))
+	s.tolerant.putContent(scriptKey, content)
+	backup := s.backUp(3)
+	s.replaceAndHeal(3, nil)
+	dropAborts = matchRequests(rpctest.Drop, diskapi.Advance.ID, func(e rpctest.Envelope) bool {
+		var request diskapi.AdvanceRequest
+		_, err := request.UnmarshalMsg(e.Payload)
+		return err == nil && e.To != 1 && len(request.OrphanMarks) != 0 && request.OrphanMarks[0].IsAborted
+	})
+	s.setRules(dropAborts)
+	s.waitUntil("disk 1 has aborted the write", func() bool { return s.inspectDisk(1).FloorTarget != 0 })
+	s.setRules(append(rules, dropAborts, isolateNodes(1))...)
+	s.replaceDisk(3, backup)
+	s.waitUntilVoting(3)
+	return dropAborts
+}
+
+// A write that has won during its abort must survive the spread of the abort and a restart of the whole set.
 func TestCopyThatReturnsDuringAnAbort(t *testing.T) {
 	runForPayloadKinds(t, newQuietScenario(topology3Plus1), func(s *script, content []byte) {
-		s.setRules(dropWriteBacks(), deliverCommitsOnlyTo(3))
-		s.tolerant.putContent(scriptKey, content)
-		backup := s.backUp(3)
-		s.replaceAndHeal(3, nil)
-		dropAborts := matchRequests(rpctest.Drop, diskapi.Advance.ID, func(e rpctest.Envelope) bool {
-			var request diskapi.AdvanceRequest
-			_, err := request.UnmarshalMsg(e.Payload)
-			return err == nil && e.To != 1 && len(request.OrphanMarks) != 0 && request.OrphanMarks[0].IsAborted
-		})
-		s.setRules(dropAborts)
-		s.waitUntil("disk 1 has aborted the write", func() bool { return s.inspectDisk(1).FloorTarget != 0 })
-		s.setRules(dropAborts, isolateNodes(1))
-		s.replaceDisk(3, backup)
-		s.waitUntilVoting(3)
+		s.restoreDuringAnAbort(content)
 		s.strict.getObject(scriptKey)
 		s.setRules()
 		s.waitUntilReady(s.machines...)

@@ -31,6 +31,9 @@ var _ = registerMutations([]mutation{
 	{"a self-copy skips purged writes", "TestSelfCopyDoesNotUndoAConcurrentWrite", []sourceEdit{
 		{"replication/quorum/rewrite.go", "current.Version != source && !isOwnAttempt", "false && !isOwnAttempt"},
 	}},
+	{"access keys ignore a close", "TestAbandonedRotationKeepsTheLaterSecret", []sourceEdit{
+		{"replication/quorum/abandonment.go", " || space == record.SpaceAccessKey", ""},
+	}},
 	{"a reader renews no lease", "TestStalledReadOutlastsAnOverwrite", []sourceEdit{
 		{"store/object/get.go", "reader.startLeaseRenewal()", ""},
 	}},

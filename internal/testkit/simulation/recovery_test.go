@@ -95,6 +95,15 @@ func (c *cluster) putIntoLastSet(gateway *process, bucketName string) string {
 	return key
 }
 
+// createBucketWithoutCopies creates a bucket whose record only set 0 stores.
+func (c *cluster) createBucketWithoutCopies(gateway *process, name string) {
+	c.setFilter(matchRequests(rpctest.Drop, diskapi.Commit.ID, func(e rpctest.Envelope) bool {
+		return !slices.Contains(c.getMachinesOfSet(0), c.machines[e.To])
+	}))
+	c.requireNoError(gateway.Buckets.Create(context.Background(), name))
+	c.setFilter(nil)
+}
+
 // A bucket loses its record and has no copy. The gateway that has cached it is cut off during the recovery.
 func TestRecoveryInvalidatesCachedBuckets(t *testing.T) {
 	for _, hardware := range []topology{topology3Plus1, topologyTwoGroups} {
@@ -102,11 +111,7 @@ func TestRecoveryInvalidatesCachedBuckets(t *testing.T) {
 			runWorkload(t, new(newQuietScenario(hardware)), func(w *workload) {
 				c, ctx := w.cluster, context.Background()
 				name, gateway := c.findBucketName("lost"), c.getProcess(hardware.nodeCount)
-				c.setFilter(matchRequests(rpctest.Drop, diskapi.Commit.ID, func(e rpctest.Envelope) bool {
-					return !slices.Contains(c.getMachinesOfSet(0), c.machines[e.To])
-				}))
-				c.requireNoError(gateway.Buckets.Create(ctx, name))
-				c.setFilter(nil)
+				c.createBucketWithoutCopies(gateway, name)
 				key := c.putIntoLastSet(gateway, name)
 
 				c.setFilter(isolateNodes(layout.NodeIndex(hardware.nodeCount)))

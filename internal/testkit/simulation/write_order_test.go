@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 )
@@ -219,5 +221,22 @@ func TestCommitAfterTheLossOfItsRelay(t *testing.T) {
 		)
 		s.strict.timeout = 3 * time.Second
 		s.strict.putContent(scriptKey, []byte("content"))
+	})
+}
+
+// An operator gives up a rotation on a paused node, and repeats it on another one.
+func TestAbandonedRotationKeepsTheLaterSecret(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		s.addJobKey()
+		id, gateway := s.jobKey.getNewest().ID, s.getProcess(4).gateway
+		closed, cancel := context.WithCancel(context.Background())
+		cancel()
+		rotated, err := gateway.Keys.RotateKey(context.Background(), id)
+		s.requireNoError(err)
+		// The node has not read the close yet, so the request's context is still active.
+		_, _ = s.getProcess(0).gateway.Keys.RotateKey(presence.NewContext(context.Background(), &exchange{clientContext: closed, sendTime: time.Now()}), id)
+		if key, err := gateway.Credentials.LookupKey(context.Background(), id); err != nil || key.Secret != rotated.Secret {
+			s.test.Errorf("the acknowledged secret was replaced; error %v", err)
+		}
 	})
 }

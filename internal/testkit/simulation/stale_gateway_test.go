@@ -1,0 +1,111 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/store/heal"
+)
+
+// The tests in this file check that no cache of a gateway outlives its bucket.
+
+var _ = registerMutations([]mutation{
+	{"a feed ignores the fence of a recovery", "TestRecoveryInvalidatesCachedListings", []sourceEdit{
+		{"listing/changefeed/holder.go", "h.log.fences[record.AllBuckets]", "uint64(record.AllBuckets)"},
+	}},
+	{"a feed ignores the fence of a write-back", "TestCachedListingOfAnObjectPreventsBucketDeletion", []sourceEdit{
+		{"listing/changefeed/unstable.go", "read.result.BucketFence)", "0)"},
+		{"listing/changefeed/unstable.go", "h.log.fences[bucket] = result.BucketFence", ""},
+	}},
+})
+
+// Both sets are lost, and with them the record of a bucket. Set 0 is recovered, and set 1 gets its old disks back.
+func TestSetThatMissedARecoveryLearnsItsFence(t *testing.T) {
+	runWorkload(t, new(newQuietScenario(topologyTwoGroups)), func(w *workload) {
+		c, ctx := w.cluster, context.Background()
+		name, gateway := c.findBucketName("lost"), c.getProcess(8)
+		c.requireNoError(gateway.Buckets.Create(ctx, name))
+		key := c.putIntoLastSet(gateway, name)
+		originals := map[*machine]*vfs.MemFS{}
+		for _, m := range c.getMachinesOfSet(1) {
+			originals[m] = c.copyStorage(m, 0)
+		}
+		c.destroyDisks(c.getStorageMachines()...)
+		c.recoverSet(0, heal.RecoverOptions{})
+		for _, m := range c.getMachinesOfSet(1) {
+			c.crash(m)
+			m.storage = originals[m]
+		}
+		c.startAll()
+		c.waitUntilReady(c.machines...)
+		c.expectError(putText(ctx, gateway, name, key), bucket.ErrNotFound)
+	})
+}
+
+// listFromCache repeats a listing without a token until the gateway answers it from its cache.
+func (c *cluster) listFromCache(gateway *process, bucketName string) {
+	c.test.Helper()
+	c.waitUntil("a page comes from the cache", func() bool {
+		page, err := gateway.s3.ListObjects(context.Background(), s3client.ListRequest{Bucket: bucketName, V1: true})
+		c.requireNoError(err)
+		return page.Source == "cache"
+	})
+}
+
+// A gateway has cached the listing of a bucket that loses its record and has no copy.
+func TestRecoveryInvalidatesCachedListings(t *testing.T) {
+	runWorkload(t, new(newQuietScenario(topologyTwoGroups)), func(w *workload) {
+		c, ctx := w.cluster, context.Background()
+		name, gateway := c.findBucketName("lost"), c.getProcess(8)
+		c.createBucketWithoutCopies(gateway, name)
+		c.putIntoLastSet(gateway, name)
+		c.listFromCache(gateway, name)
+		c.destroyDisks(c.getMachinesOfSet(0)...)
+		c.recoverSet(0, heal.RecoverOptions{})
+		if _, err := gateway.s3.ListObjects(ctx, s3client.ListRequest{Bucket: name}); s3client.GetErrorCode(err) != "NoSuchBucket" {
+			c.test.Errorf("expected NoSuchBucket, actual error %v", err)
+		}
+	})
+}
+
+// A failed PUT has reached disk 0. A cached listing resolves that key, and its write-back is delayed until after the
+// scans of a DeleteBucket, which miss disk 0.
+func TestCachedListingOfAnObjectPreventsBucketDeletion(t *testing.T) {
+	const name, key = "second", "partial"
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		ctx, gateway := context.Background(), s.getProcess(4)
+		s.requireNoError(gateway.Buckets.Create(ctx, name))
+		s.requireNoError(putText(ctx, gateway, name, "first"))
+		s.listFromCache(gateway, name)
+		s.requireNoError(gateway.Objects.Delete(ctx, name, "first"))
+		s.listFromCache(gateway, name)
+		holdWriteBacks := matchRequests(rpctest.Hold, diskapi.WriteBack.ID, func(e rpctest.Envelope) bool { return bytes.Contains(e.Payload, []byte(key)) })
+		s.setRules(holdWriteBacks, deliverCommitsOnlyTo(0), matchRequestsTo(rpctest.Drop, diskapi.Read.ID, 3), matchRequestsTo(rpctest.Drop, diskapi.Scan.ID, 0, 1, 2, 3))
+		putContext, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
+		defer cancel()
+		if err := putText(putContext, gateway, name, key); !errors.Is(err, context.DeadlineExceeded) {
+			s.test.Fatalf("expected the PUT to time out, actual error %v", err)
+		}
+		waitForListing := startTask(func() bool {
+			page, err := gateway.s3.ListObjects(ctx, s3client.ListRequest{Bucket: name, V1: true})
+			return err == nil && len(s.collectEntries(page)) != 0
+		})
+		time.Sleep(100 * time.Millisecond)
+		// The feed does not see the fence, so only the reply to the write-back can reveal it.
+		holdChanges := matchRequestsTo(rpctest.Hold, diskapi.Changes.ID, 0, 1, 2, 3)
+		s.setRules(holdWriteBacks, holdChanges, matchRequestsTo(rpctest.Drop, diskapi.Scan.ID, 0))
+		s.requireNoError(s.getProcess(1).Buckets.Delete(ctx, name))
+		if s.setRules(holdChanges); waitForListing() {
+			s.test.Error("a listing returned the object, and DeleteBucket succeeded without a DELETE of it")
+		}
+	})
+}
