@@ -218,7 +218,7 @@ func (b *batch) applyMutations(mutations []mutation) error {
 }
 
 func (b *batch) applyMutation(applied *mutation) {
-	wasVoting := b.isVoting
+	wasVoting := b.isVoting || b.resumesVoting
 	if applied.refusal = applied.apply(b); b.isVoting && !wasVoting {
 		b.resetReservations()
 	}

@@ -222,6 +222,10 @@ func (c Copy) Finish(ctx context.Context, parent *diskapi.ExportStateReply) erro
 		*own = inherited
 		b.expireOrphanMarks(inherited.ExpiredWriteID)
 		b.highest, b.resumesVoting = max(b.highest, parent.Highest), parent.WasVoting
+		if parent.WasVoting {
+			b.resetReservations()
+			c.disk.reservations.inheritActivity(&parent.Activity)
+		}
 		return nil
 	})
 }

@@ -140,6 +140,9 @@ func (d *Disk) exportState(request *diskapi.ExportStateRequest) (*diskapi.Export
 			IsUsable: true, IsSealed: b.isSealedAs(header.Disk.Set), WasVoting: b.resumesVoting,
 			ProtocolState: b.state.encode(), Highest: b.highest, OrphanMarkDigest: b.state.OrphanMarkDigest,
 		}
+		if reply.WasVoting {
+			reply.Activity = d.reservations.exportActivity()
+		}
 		for id, prepared := range b.prepares {
 			if isInRange(prepared.key) {
 				reply.Prepares = append(reply.Prepares, diskapi.ExportedPrepare{WriteID: id, Key: prepared.key, IsIncomplete: prepared.lacksSegments})

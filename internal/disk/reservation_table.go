@@ -1,11 +1,13 @@
 package disk
 
 import (
-	"hash/maphash"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
@@ -44,7 +46,7 @@ func (a *keyActivity) addRequest(requestID uint64, begin time.Duration) time.Dur
 // misorder one. It is safe for concurrent use after its first reset.
 type reservationTable struct {
 	mutex  sync.Mutex // Guards the fields below.
-	seed   maphash.Seed
+	seed   uint64
 	origin time.Time
 	// A key's hash is in at most one generation.
 	current, previous map[uint64]keyActivity
@@ -67,7 +69,7 @@ func (t *reservationTable) reset(highest uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.origin.IsZero() {
-		t.seed, t.origin = maphash.MakeSeed(), time.Now()
+		t.seed, t.origin = rand.Uint64(), time.Now()
 	}
 	t.current, t.previous = map[uint64]keyActivity{}, map[uint64]keyActivity{}
 	t.forgottenCounter, t.forgottenReservation, t.forgottenBegin = highest, highest, t.getTime()
@@ -83,7 +85,7 @@ func (t *reservationTable) getIdleMillis(prior priorActivity) uint32 {
 
 // takeLocked returns the activity of key, which the caller stores in the current generation under hash.
 func (t *reservationTable) takeLocked(key record.Key, floor uint64) (hash uint64, activity keyActivity) {
-	hash = maphash.String(t.seed, string(key))
+	hash = xxh3.HashStringSeed(string(key), t.seed)
 	activity, found := t.current[hash]
 	if found {
 		return hash, activity
@@ -150,6 +152,6 @@ func (t *reservationTable) noteCommit(key record.Key, counter, floor uint64) {
 func (t *reservationTable) getReserved(key record.Key) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	hash := maphash.String(t.seed, string(key))
+	hash := xxh3.HashStringSeed(string(key), t.seed)
 	return max(t.forgottenReservation, t.current[hash].reserved, t.previous[hash].reserved)
 }

@@ -29,7 +29,7 @@ func (b *batch) raiseCeiling(counter uint64) {
 	}
 }
 
-// resetReservations runs when the disk starts to vote, before the next mutation of the same batch.
+// resetReservations runs when the disk starts to vote, before the next mutation of the same batch. A handoff is only a pause.
 func (b *batch) resetReservations() {
 	b.highest = max(b.highest, b.state.ReservationCeiling)
 	b.disk.reservations.reset(b.highest)

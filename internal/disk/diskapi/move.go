@@ -1,6 +1,8 @@
 package diskapi
 
 import (
+	"time"
+
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/record"
@@ -10,6 +12,7 @@ import (
 
 //msgp:tuple wireHashRange ExportHeader ExportRecordsRequest ExportRecordsReply ExportChangesRequest ExportChangesReply
 //msgp:tuple ExportPayloadsRequest ExportedPayload ExportPayloadsReply ExportStateRequest ExportedPrepare ExportStateReply ReleaseRequest
+//msgp:tuple ExportedActivity KeyActivity
 //msgp:replace layout.DiskID with:wireDiskID
 //msgp:replace layout.HashRange with:wireHashRange
 //msgp:replace layout.SetIndex with:uint16
@@ -124,6 +127,23 @@ type ExportStateReply struct {
 	Highest          uint64
 	OrphanMarkDigest uint64
 	Prepares         []ExportedPrepare
+	// Activity is set if WasVoting is.
+	Activity ExportedActivity
+}
+
+// ExportedActivity says how long ago the writes of each key began, at least. A child that did not know would have
+// to refuse the writes that have waited for its handoff (I10).
+type ExportedActivity struct {
+	// Seed is that of the hashes in Keys. Age applies to all other keys.
+	Seed uint64
+	Age  time.Duration
+	Keys []KeyActivity
+}
+
+// KeyActivity has the age of a key's latest request, and a lower bound on that of its others.
+type KeyActivity struct {
+	Hash, LatestRequestID uint64
+	LatestAge, OtherAge   time.Duration
 }
 
 // ReleaseRequest ends a child's copy.

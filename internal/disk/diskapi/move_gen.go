@@ -464,8 +464,8 @@ func (z *ExportRecordsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportStateReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBool(o, z.IsUsable)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
@@ -489,6 +489,11 @@ func (z *ExportStateReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, string(z.Prepares[za0001].Key))
 		o = msgp.AppendBool(o, z.Prepares[za0001].IsIncomplete)
 	}
+	o, err = z.Activity.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Activity")
+		return
+	}
 	return
 }
 
@@ -500,8 +505,8 @@ func (z *ExportStateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.IsUsable, bts, err = msgp.ReadBoolBytes(bts)
@@ -581,6 +586,11 @@ func (z *ExportStateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	bts, err = z.Activity.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Activity")
+		return
+	}
 	o = bts
 	return
 }
@@ -591,6 +601,7 @@ func (z *ExportStateReply) Msgsize() (s int) {
 	for za0001 := range z.Prepares {
 		s += 1 + (*wireWriteID)(&z.Prepares[za0001].WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.Prepares[za0001].Key)) + msgp.BoolSize
 	}
+	s += z.Activity.Msgsize()
 	return
 }
 
@@ -637,6 +648,77 @@ func (z *ExportStateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportStateRequest) Msgsize() (s int) {
 	s = 1 + z.Header.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ExportedActivity) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Seed)
+	o = msgp.AppendDuration(o, z.Age)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o, err = z.Keys[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ExportedActivity) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Seed, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seed")
+		return
+	}
+	z.Age, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Age")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	if cap(z.Keys) >= int(zb0002) {
+		z.Keys = (z.Keys)[:zb0002]
+	} else {
+		z.Keys = make([]KeyActivity, zb0002)
+	}
+	for za0001 := range z.Keys {
+		bts, err = z.Keys[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ExportedActivity) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += z.Keys[za0001].Msgsize()
+	}
 	return
 }
 
@@ -769,6 +851,60 @@ func (z *ExportedPrepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportedPrepare) Msgsize() (s int) {
 	s = 1 + (*wireWriteID)(&z.WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *KeyActivity) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Hash)
+	o = msgp.AppendUint64(o, z.LatestRequestID)
+	o = msgp.AppendDuration(o, z.LatestAge)
+	o = msgp.AppendDuration(o, z.OtherAge)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyActivity) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	z.LatestRequestID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LatestRequestID")
+		return
+	}
+	z.LatestAge, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LatestAge")
+		return
+	}
+	z.OtherAge, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "OtherAge")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyActivity) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize
 	return
 }
 

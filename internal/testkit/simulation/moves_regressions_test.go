@@ -6,11 +6,15 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/config"
+	"shardwalk/internal/disk/diskapi"
 )
 
 var _ = registerMutations([]mutation{
 	{"second move reveals foreign keys", "TestForeignKeysStayHiddenInASecondMove", []sourceEdit{
 		{"disk/handoff.go", "state.Handoff.HasForeignKeys || isNarrowed", "isNarrowed"},
+	}},
+	{"copy omits the recent writes of its source", "TestAbandonedWriteStaysBelowALaterOneAcrossASwitch", []sourceEdit{
+		{"disk/reservation_handoff.go", "range parent.Keys {", "range parent.Keys[:0] {"},
 	}},
 })
 
@@ -29,5 +33,37 @@ func TestForeignKeysStayHiddenInASecondMove(t *testing.T) {
 		s.setRules()
 		s.waitUntilMoved()
 		s.readAndList(s.strict)
+	})
+}
+
+func TestWriteOutlastsASlowHandoff(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		time.Sleep(5 * time.Second)
+		s.startSplit()
+		s.runUntilSwitch()
+		s.setRules(matchAll(rpctest.Hold, diskapi.Release.ID))
+		time.Sleep(100 * time.Millisecond)
+		time.AfterFunc(2*time.Second, func() { s.setRules() })
+		runConcurrently(s.keys[:8], s.strict, func(c *client, key string) { c.putObject(key) })
+	})
+}
+
+func TestAbandonedWriteStaysBelowALaterOneAcrossASwitch(t *testing.T) {
+	scenario := newQuietScenario(topology3Plus1)
+	scenario.hidesCloses = true
+	runMoveScript(t, scenario, func(s *moveScript) {
+		time.Sleep(15 * time.Second)
+		abandoning := s.newClient(1, s.machines[3])
+		abandoning.getObject(scriptKey)
+		abandoning.timeout = 600 * time.Millisecond
+		s.setRules(matchRequests(rpctest.Hold, diskapi.Prepare.ID, func(envelope rpctest.Envelope) bool { return envelope.From == 3 }))
+		abandoning.putContent(scriptKey, []byte("abandoned"))
+		s.strict.putContent(scriptKey, []byte("later"))
+		s.startFullMove()
+		s.waitUntil("the switch is decided", func() bool { return !s.observeTable().IsServing(0) })
+		s.waitUntilChildrenVote()
+		s.setRules()
+		time.Sleep(5 * time.Second)
+		s.strict.getObject(scriptKey)
 	})
 }

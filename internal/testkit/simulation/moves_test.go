@@ -149,9 +149,9 @@ func TestChildrenInheritTheStateOfTheirParent(t *testing.T) {
 			t.Errorf("the children hold %d items, expected the parent's %d:\n%q\n%q", len(actual), len(expected), actual, expected)
 		}
 		for _, set := range s.observeTable().Sets {
-			child := s.inspect(layout.DiskID{Set: set.ID, Index: 1})
+			child, isCopy := s.inspect(layout.DiskID{Set: set.ID, Index: 1}), set.Disks[1].Origin == set.ID
 			if child.State.Floor < parent.State.Floor || child.CommitCutoff < parent.CommitCutoff || child.OrphanMarkDigest != parent.OrphanMarkDigest ||
-				child.State.Highest < parent.ReservationCeiling || !slices.Equal(child.State.KnownBoots, parent.State.KnownBoots) {
+				isCopy && child.State.Highest < parent.ReservationCeiling || !slices.Equal(child.State.KnownBoots, parent.State.KnownBoots) {
 				t.Errorf("set %d has the state %+v, and its parent had %+v", set.ID, child, parent)
 			}
 			fences, err := gateway.Walker.ScanSet(context.Background(), set.ID, record.NewKey(record.SpaceFence, 0, ""), record.NewKey(record.SpaceFence+1, 0, ""), 1)
@@ -312,9 +312,8 @@ func TestSealOutlastsARestart(t *testing.T) {
 		s.setRules(matchAll(rpctest.Drop, moveReportMethod))
 		s.waitUntilChildrenVote()
 		s.strict.putObject(scriptKey)
-		// The nodes must not read the decided table from the parent either.
-		s.setRules(isolateNodes(0, 4, 5, 6, 7, 8))
-		for _, m := range s.machines[1:4] {
+		s.setRules(isolateNodes(4, 5, 6, 7, 8))
+		for _, m := range s.machines[:4] {
 			s.crash(m)
 		}
 		s.startAll()

@@ -1,0 +1,39 @@
+package disk
+
+import (
+	"time"
+
+	"shardwalk/internal/disk/diskapi"
+)
+
+// maxExportedAge exceeds the time for which a write waits for a handoff.
+const maxExportedAge = 12 * time.Second
+
+// exportActivity returns the recent beginnings of writes. The disk must be sealed.
+func (t *reservationTable) exportActivity() diskapi.ExportedActivity {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.getTime()
+	exported := diskapi.ExportedActivity{Seed: t.seed, Age: min(now-t.forgottenBegin, maxExportedAge)}
+	for _, generation := range []map[uint64]keyActivity{t.previous, t.current} {
+		for hash, activity := range generation {
+			if now-activity.latestBegin < exported.Age {
+				exported.Keys = append(exported.Keys, diskapi.KeyActivity{
+					Hash: hash, LatestRequestID: activity.latestRequestID, LatestAge: now - activity.latestBegin, OtherAge: now - activity.otherBegin,
+				})
+			}
+		}
+	}
+	return exported
+}
+
+// inheritActivity fills a table that has just been reset. The time since the export makes every write seem more recent, which is safe.
+func (t *reservationTable) inheritActivity(parent *diskapi.ExportedActivity) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.getTime()
+	t.seed, t.forgottenBegin = parent.Seed, now-parent.Age
+	for _, key := range parent.Keys {
+		t.previous[key.Hash] = keyActivity{latestRequestID: key.LatestRequestID, latestBegin: now - key.LatestAge, otherBegin: now - key.OtherAge}
+	}
+}
