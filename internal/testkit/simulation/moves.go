@@ -24,7 +24,7 @@ func getNodeName(node layout.NodeIndex) string { return fmt.Sprint("node", node)
 // observeTable gives c.layout the newest table that any running node has, and returns its placement.
 func (c *cluster) observeTable() *layout.Placement {
 	for _, m := range c.machines {
-		if running := m.process.Load(); running != nil {
+		if running := m.process.Load(); running != nil && running.Client.Layout.GetPlacement().Version > c.layout.GetPlacement().Version {
 			c.requireNoError(c.layout.AdoptTable(running.Client.Layout.GetPlacement().Table))
 		}
 	}
@@ -202,7 +202,7 @@ func (w *workload) checkMovedData() {
 	runConcurrently(w.keys, survivor, func(c *client, key string) { c.getObject(key) })
 	survivor.sendLifecycleAction(getKey)
 	for _, idle := range w.idleUploads.uploads {
-		if !w.hasOutlivedLifetime(idle) {
+		if !w.hasLifetimePassed(idle.skippedBefore) {
 			survivor.completeUpload(idle)
 			survivor.getObject(idle.Key)
 		}

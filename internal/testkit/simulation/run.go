@@ -166,10 +166,10 @@ func (w *workload) checkTolerance(faults *injector) {
 	runConcurrently(w.keys, survivor, func(c *client, key string) { c.getObject(key) })
 	survivor.sendLifecycleAction(getKey)
 	for _, idle := range w.idleUploads.uploads {
-		if !w.hasOutlivedLifetime(idle) {
+		if !w.hasLifetimePassed(idle.skippedBefore) {
 			survivor.completeUpload(idle)
 			survivor.getObject(idle.Key)
-		} else if len(faults.jumpingMachines) == 0 { // An upload that began during a jump can be younger by its own date.
+		} else if w.hasLifetimePassed(idle.skippedAfter) {
 			survivor.requireUploadEnded(idle)
 		}
 	}

@@ -25,8 +25,8 @@ type upload struct {
 	s3client.Upload
 	parts []s3client.Part
 	value history.Value
-	// skippedTime is cluster.skippedTime at the creation.
-	skippedTime time.Duration
+	// skippedBefore and skippedAfter are cluster.skippedTime before and after the request that created it.
+	skippedBefore, skippedAfter time.Duration
 }
 
 // idleUploads holds the uploads that must outlast every fault, unless they expire.
@@ -93,12 +93,13 @@ func (c *client) startUpload(key string) *upload {
 	for c.drawLarge(2, 60) {
 		contents = slices.Insert(contents, 0, c.newContentOfSize(object.MinPartSize+c.random.IntN(400)))
 	}
-	started := &upload{value: describeParts(contents...), skippedTime: c.cluster.getSkippedTime(), parts: make([]s3client.Part, len(contents))}
+	started := &upload{value: describeParts(contents...), skippedBefore: c.cluster.getSkippedTime(), parts: make([]s3client.Part, len(contents))}
 	c.registerContent(slices.Concat(contents...), started.value)
 	_, err := c.send(c.drawGateway(), "CreateUpload "+key, func(ctx context.Context, gateway *process) (err error) {
 		started.Upload, err = gateway.s3.CreateMultipartUpload(ctx, mainBucket, key)
 		return err
 	})
+	started.skippedAfter = c.cluster.getSkippedTime()
 	for _, index := range c.random.Perm(len(contents)) {
 		if err == nil && !c.isStrict && c.random.IntN(4) == 0 {
 			err = c.uploadPart(started, index, c.newContent())
@@ -134,12 +135,13 @@ func (c *client) completeUpload(started *upload) {
 	})
 }
 
-func (w *workload) hasOutlivedLifetime(started *upload) bool {
-	return w.cluster.getSkippedTime()-started.skippedTime > w.cluster.scenario.settings.Maintenance.UploadLifetime
+// hasLifetimePassed reports whether an upload's lifetime has been skipped since cluster.skippedTime was skippedTime.
+func (w *workload) hasLifetimePassed(skippedTime time.Duration) bool {
+	return w.cluster.getSkippedTime()-skippedTime > w.cluster.scenario.settings.Maintenance.UploadLifetime
 }
 
 func (c *client) checkUploadError(started *upload, err error) {
-	if code := s3client.GetErrorCode(err); (code == "NoSuchUpload" || code == "InvalidPart") && !c.hasOutlivedLifetime(started) {
+	if code := s3client.GetErrorCode(err); (code == "NoSuchUpload" || code == "InvalidPart") && !c.hasLifetimePassed(started.skippedBefore) {
 		c.cluster.test.Errorf("G1: upload %s of %q or an acknowledged part of it is gone: %v", started.ID, started.Key, err)
 	}
 }
