@@ -47,6 +47,8 @@ type HostOptions struct {
 	OpenFilesPerDisk int
 	// StateDirectory, if set, is a directory of the operating system's file system, on none of the drives. It records their mount points.
 	StateDirectory string
+	// PurgeInterval is that of the healing service, or zero if nothing is purged.
+	PurgeInterval time.Duration
 	// GetCommitInterval, if set, returns the period at which the disks start their batches, or zero to start
 	// each at once. Under load a period trades a little latency for fewer, larger batches.
 	GetCommitInterval func() time.Duration

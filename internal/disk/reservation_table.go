@@ -54,6 +54,9 @@ type reservationTable struct {
 	// forgottenReservation the counters of those that had not committed.
 	forgottenCounter, forgottenReservation uint64
 	forgottenBegin                         time.Duration
+	// sampledCounter was the disk's highest counter at sampleTime.
+	sampledCounter uint64
+	sampleTime     time.Duration
 }
 
 // priorActivity is a key's activity before a proposal.
@@ -134,6 +137,21 @@ func (t *reservationTable) reserve(key record.Key, proposal diskapi.Proposal, fl
 	activity.reserved = max(activity.reserved, proposal.Counter)
 	t.current[hash] = activity
 	return prior
+}
+
+// ageCounters makes every counter that the disk already had maxAge ago conflict for all keys. highest is its current one.
+// A purge takes its cutoff from such a counter, and would otherwise pass a low proposal between the two phases of its write.
+func (t *reservationTable) ageCounters(highest uint64, maxAge time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.getTime()
+	if now-t.sampleTime < maxAge/2 {
+		return
+	}
+	if now-t.sampleTime >= maxAge {
+		t.sampledCounter = highest
+	}
+	t.forgottenCounter, t.sampledCounter, t.sampleTime = max(t.forgottenCounter, t.sampledCounter), highest, now
 }
 
 // noteCommit records that the disk has stored a version of key.

@@ -54,7 +54,7 @@ func TestIdleTimeCountsOnlyOtherRequests(t *testing.T) {
 }
 
 func TestReservationInTheBatchThatStartsVoting(t *testing.T) {
-	b := &batch{disk: new(Disk), view: view{state: &protocolState{ReservationCeiling: 100}}}
+	b := &batch{disk: &Disk{options: new(HostOptions)}, view: view{state: &protocolState{ReservationCeiling: 100}}}
 	var prior priorActivity
 	b.applyMutation(&mutation{apply: func(b *batch) error { b.isVoting = true; return nil }})
 	b.applyMutation(&mutation{apply: func(b *batch) error {
@@ -62,4 +62,23 @@ func TestReservationInTheBatchThatStartsVoting(t *testing.T) {
 		return nil
 	}})
 	requireEqual(t, "highest counter", prior.highest, 100)
+}
+
+func TestOldCountersConflictForEveryKey(t *testing.T) {
+	for _, interval := range []time.Duration{time.Second, 7 * time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			const maxAge = 10 * time.Second
+			var table reservationTable
+			table.reset(0)
+			for range 50 {
+				time.Sleep(interval)
+				now := table.getTime()
+				table.ageCounters(uint64(now), maxAge)
+				age := now - time.Duration(table.reserve("key", diskapi.Proposal{}, 0).highest)
+				if age > maxAge || interval < maxAge && now > maxAge && age < maxAge/2 {
+					t.Fatalf("interval=%v: the counters of %v ago conflict, expected from %v to %v", interval, age, maxAge/2, maxAge)
+				}
+			}
+		})
+	}
 }

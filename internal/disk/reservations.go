@@ -38,12 +38,20 @@ func (b *batch) resetReservations() {
 // reservePrepared applies the proposal of a prepare that the batch has accepted.
 func (b *batch) reservePrepared(request *diskapi.PrepareRequest) priorActivity {
 	b.raiseCeiling(request.Proposal.Counter)
-	prior := b.disk.reservations.reserve(request.Key, request.Proposal, b.state.Floor)
+	prior := b.disk.applyProposal(&b.view, request.Key, request.Proposal)
 	b.disk.contendedPayloads.removeExpired()
 	if prior.isContended {
 		b.disk.contendedPayloads.add(request.WriteID, request.Payload)
 	}
 	return prior
+}
+
+func (d *Disk) applyProposal(current *view, key record.Key, proposal diskapi.Proposal) priorActivity {
+	// A cutoff is a counter of half a purge interval ago, so this leaves a write a quarter of one for its commit.
+	if purgeInterval := d.options.PurgeInterval; purgeInterval > 0 {
+		d.reservations.ageCounters(record.RoundUpCounter(current.highest), purgeInterval/4)
+	}
+	return d.reservations.reserve(key, proposal, current.state.Floor)
 }
 
 func (d *Disk) describeReservation(prior priorActivity, synced *view) diskapi.Reservation {
@@ -58,7 +66,7 @@ func (d *Disk) reserve(request *diskapi.ReserveRequest, respond func(*diskapi.Re
 		respond(nil, err)
 		return
 	}
-	prior := d.reservations.reserve(request.Key, request.Proposal, current.state.Floor)
+	prior := d.applyProposal(current, request.Key, request.Proposal)
 	finish := func(synced *view, err error) {
 		if err != nil {
 			respond(nil, err)

@@ -84,7 +84,7 @@ func NewCore(options CoreOptions) (*Core, error) {
 	settings := options.Settings
 	disks, err := disk.OpenHost(disk.HostOptions{
 		FS: options.FileSystem, ClusterID: options.ClusterID, Layout: options.Layout, Node: options.Node, Paths: options.DiskPaths,
-		CacheBytes: int64(settings.Storage.DiskCacheBytes), GetCommitInterval: options.GetBatchDelay,
+		CacheBytes: int64(settings.Storage.DiskCacheBytes), PurgeInterval: settings.Maintenance.PurgeInterval, GetCommitInterval: options.GetBatchDelay,
 		StateDirectory: options.StateDirectory, OpenFilesPerDisk: options.OpenFilesPerDisk,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})

@@ -12,32 +12,28 @@ import (
 	"shardwalk/internal/replication/relay"
 )
 
-const (
-	// maxProposalLag is how far a counter may be behind its set's highest. A purge could otherwise pass it before its commit.
-	maxProposalLag = 500 * time.Millisecond
-	// maxReserveRounds bounds the rounds after the first phase. More than one is needed only if a commit cutoff rises meanwhile.
-	maxReserveRounds = 3
-)
+// maxReserveRounds bounds the rounds after the first phase. More than one is needed only if a commit cutoff rises meanwhile.
+const maxReserveRounds = 3
 
 // reservation sums up the replies of a quorum to one proposal.
 type reservation struct {
 	// counter is the proposed counter, or zero.
 	counter uint64
 	// The other counters are the maxima of the replies.
-	keyHighest, setHighest, commitCutoff uint64
+	keyHighest, commitCutoff uint64
 	// disks have the reservation. idleMillis has their diskapi.Reservation.IdleMillis, and zero elsewhere.
 	disks      layout.DiskMask
 	idleMillis [layout.MaxSetSize]uint32
 }
 
 func summarizeReservation[Reply any](c *Client, counter uint64, replies *Replies[Reply], getReservation func(*Reply) *diskapi.Reservation) reservation {
-	summary := reservation{counter: counter, setHighest: replies.highest, disks: replies.Disks}
+	summary := reservation{counter: counter, disks: replies.Disks}
 	for index := range replies.Disks.All() {
 		reply := getReservation(replies.ByDisk[index])
 		summary.keyHighest, summary.commitCutoff = max(summary.keyHighest, reply.Highest), max(summary.commitCutoff, reply.CommitCutoff)
 		summary.idleMillis[index] = reply.IdleMillis
 	}
-	c.clock.observeCounter(max(summary.keyHighest, summary.setHighest))
+	c.clock.observeCounter(max(summary.keyHighest, replies.highest))
 	return summary
 }
 
@@ -50,7 +46,7 @@ func (r reservation) getIdleTime(parity int) time.Duration {
 
 // hasConflict reports whether the proposal must be replaced by a higher one.
 func (r reservation) hasConflict() bool {
-	return r.counter <= max(r.keyHighest, r.commitCutoff) || r.counter+record.GetCounterSpan(maxProposalLag) < r.setHighest
+	return r.counter <= max(r.keyHighest, r.commitCutoff)
 }
 
 // reserve applies proposal on a quorum, through route unless that is nil or fails.
