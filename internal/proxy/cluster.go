@@ -85,7 +85,7 @@ func (p *Proxy) CheckCluster(ctx context.Context) error {
 		case s3client.IsTransient(err):
 			p.logger.Warn("the cluster cannot check an access key at the moment", "access_key_id", key.ID, "error", err)
 		default:
-			return fmt.Errorf("the cluster refuses the access key %s: %w", key.ID, err)
+			return fmt.Errorf("the cluster refuses a request with the access key %s: %w", key.ID, err)
 		}
 	}
 	return nil

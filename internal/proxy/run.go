@@ -42,7 +42,7 @@ func Run(ctx context.Context, address string, options Options) error {
 	if err := p.CheckCluster(ctx); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := (&net.ListenConfig{Control: configureListener}).Listen(ctx, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("start the proxy: %w", err)
 	}

@@ -19,17 +19,38 @@ func (c *Connection) Gather(stable [][]byte, write func() error) error {
 	state := &c.gather
 	state.stable = stable
 	err := write()
-	if buffers := net.Buffers(state.pending); err == nil {
-		_, err = buffers.WriteTo(c.TCPConn)
+	if err == nil {
+		err = c.sendBuffers(state.pending)
 	}
 	clear(state.pending)
 	*state = gatherState{pending: state.pending[:0], copies: state.copies[:0]}
 	return err
 }
 
+func (c *Connection) sendBuffers(buffers [][]byte) error {
+	size := 0
+	_ = c.raw.Write(func(descriptor uintptr) bool { // The write of the remainder reports any error.
+		size = writeBuffers(descriptor, buffers)
+		return true
+	})
+	for len(buffers) > 0 && size >= len(buffers[0]) {
+		size, buffers = size-len(buffers[0]), buffers[1:]
+	}
+	if len(buffers) == 0 {
+		return nil
+	}
+	buffers[0] = buffers[0][size:]
+	remainder := net.Buffers(buffers)
+	_, err := remainder.WriteTo(c.TCPConn)
+	return err
+}
+
 func (s *gatherState) add(data []byte) {
+	if len(data) == 0 {
+		return
+	}
 	hasSameEnd := func(piece []byte) bool { return len(piece) > 0 && &piece[len(piece)-1] == &data[len(data)-1] }
-	if len(data) > 0 && !slices.ContainsFunc(s.stable, hasSameEnd) {
+	if !slices.ContainsFunc(s.stable, hasSameEnd) {
 		s.copies = append(s.copies, data...)
 		data = s.copies[len(s.copies)-len(data):]
 	}

@@ -57,11 +57,7 @@ func (b *Builder) Add(name []byte, summary *record.Summary) {
 	var header [entryHeaderSize]byte
 	putFields(&header, &summary.ETag, uint64(summary.ModifiedMillis), uint64(summary.Size), summary.PartCount)
 	shared := record.CountSharedBytes(b.previousName, name)
-	unchecked := name
-	if b.previousFlags == 0 {
-		unchecked = name[shared:]
-	}
-	header[offsetFlags] = findEscapeFlags(unchecked)
+	header[offsetFlags] = updateEscapeFlags(b.previousFlags, name, shared)
 	b.appendEntry(&header, name, shared)
 }
 
@@ -73,7 +69,18 @@ func putFields(header *[entryHeaderSize]byte, etag *[etagSize]byte, modifiedMill
 	binary.LittleEndian.PutUint16(header[offsetPartCount:], partCount)
 }
 
+// updateEscapeFlags returns the flags of a name whose first shared bytes are those of a name with previousFlags.
+func updateEscapeFlags(previousFlags byte, name []byte, shared int) byte {
+	if previousFlags == 0 {
+		name = name[shared:]
+	}
+	return findEscapeFlags(name)
+}
+
 func findEscapeFlags(text []byte) (flags byte) {
+	for table := &escapeFlags; len(text) >= 8; text = text[8:] {
+		flags |= table[text[0]] | table[text[1]] | table[text[2]] | table[text[3]] | table[text[4]] | table[text[5]] | table[text[6]] | table[text[7]]
+	}
 	for _, character := range text {
 		flags |= escapeFlags[character]
 	}

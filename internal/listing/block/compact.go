@@ -143,13 +143,14 @@ func (d *Decoder) Decode(start, end string, compact []byte) (*Block, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	if cap(d.data) < dataSize {
-		d.data = make([]byte, dataSize)
+	if cap(d.data) < dataSize+2*wordSize {
+		d.data = make([]byte, dataSize+2*wordSize)
 	}
 	d.data, d.chunks = d.data[:dataSize], slices.Grow(d.chunks[:0], int(header.Count)/restartInterval+1)
-	if err := d.decodeEntries(&header, compact[headerSize:], scratch); err != nil {
+	if err := d.decodeNames(scratch); err != nil {
 		return nil, err
 	}
+	decodeFields(d.data, &header, compact[headerSize:])
 	decoded := &Block{Start: start, End: end, chunks: d.chunks, count: int(header.Count), size: dataSize, retainedSize: cap(d.data)}
 	if decoded.FindIndex(start) != 0 || decoded.FindIndex(end) != decoded.count {
 		return nil, fmt.Errorf("%w: a name is outside the range [%q, %q)", ErrMalformed, start, end)
@@ -179,63 +180,100 @@ func (c *columns) decompress(header *compactHeader, frames []byte) (dataSize int
 }
 
 func decompressFrame(buffer, frame []byte, expectedSize int) ([]byte, error) {
-	// With spare capacity the decompressor copies whole words.
-	const spareSize = 64
-	buffer, err := decompressor.DecodeAll(frame, slices.Grow(buffer[:0], expectedSize+spareSize))
+	buffer, err := decompressor.DecodeAll(frame, slices.Grow(buffer[:0], expectedSize+4*wordSize))
 	if err == nil && len(buffer) != expectedSize {
 		err = fmt.Errorf("a column has %d bytes, expected %d", len(buffer), expectedSize)
 	}
-	return buffer, err
+	return slices.Grow(buffer, wordSize), err
 }
 
 func splitShape(shape uint64) (headSize, middleSize, tailSize int) {
 	return int(uint16(shape)), int(uint16(shape >> 16)), int(uint16(shape >> 32))
 }
 
-func unpackNumber(packed []byte, bitOffset uint, bitCount uint8) uint64 {
-	return binary.LittleEndian.Uint64(packed[bitOffset/8:]) >> (bitOffset % 8) & (1<<(bitCount%64) - 1)
-}
+// wordSize is the size of a word, and the spare capacity after the buffers that are copied in words.
+const wordSize = 16
 
-// decodeEntries fills data and chunks. fixed starts with the ETags and the packed numbers.
-func (d *Decoder) decodeEntries(header *compactHeader, fixed []byte, source *columns) error {
-	count, text, data := int(header.Count), source.text, d.data
-	packed, entryBits := fixed[count*etagSize:], uint(header.TimeBits+header.SizeBits)
+// word is copied with one instruction. A call of memmove for each part of each name would take half of the time to decode.
+type word = [wordSize]byte
+
+// decodeNames writes everything but the ETags and numbers of the entries to data, and fills chunks.
+func (d *Decoder) decodeNames(source *columns) error {
 	// Every byte of every name occurs in the text, so most blocks need no search for escapes in each name.
-	mayNeedEscape := findEscapeFlags(text) != 0
-	var name [maxNameSize]byte
-	var flags byte
-	nameSize, offset, chunkOffset := 0, 0, 0
-	for index := range count {
-		shape := binary.LittleEndian.Uint64(source.shapes[index*shapeSize:])
-		headSize, middleSize, tailSize := splitShape(shape)
-		if headSize+tailSize > nameSize || middleSize+tailSize == 0 {
-			return fmt.Errorf("%w: name %d has the invalid shape %#x", ErrMalformed, index, shape)
+	names := nameDecoder{text: source.text, mayNeedEscape: findEscapeFlags(source.text) != 0}
+	data, firstIndex := d.data, 0
+	for shapes := range slices.Chunk(source.shapes, restartInterval*shapeSize) {
+		size, isValid := names.decodeChunk(data, shapes)
+		if !isValid {
+			return fmt.Errorf("%w: the names from index %d on have an invalid shape, or do not ascend", ErrMalformed, firstIndex)
 		}
-		previousSize, previousByte := nameSize, name[headSize]
-		if nameSize = headSize + middleSize + tailSize; nameSize != previousSize {
-			copy(name[nameSize-tailSize:], name[previousSize-tailSize:previousSize])
-		}
-		text = text[copy(name[headSize:], text[:middleSize]):]
-		if headSize < previousSize && name[headSize] <= previousByte {
-			return fmt.Errorf("%w: name %d is not greater than the previous one", ErrMalformed, index)
-		}
-		if flags != 0 {
-			flags = findEscapeFlags(name[:nameSize])
-		} else if mayNeedEscape {
-			flags = findEscapeFlags(name[headSize:nameSize])
-		}
-		entry, bitOffset := (*[entryHeaderSize]byte)(data[offset:]), uint(index)*entryBits
-		if entry[offsetFlags] = flags; index%restartInterval == 0 {
-			entry[offsetFlags], headSize, chunkOffset = flags|flagRestart, 0, offset
-		}
-		binary.LittleEndian.PutUint16(entry[offsetShared:], uint16(headSize))
-		binary.LittleEndian.PutUint16(entry[offsetSuffixSize:], uint16(nameSize-headSize))
-		putFields(entry, (*[etagSize]byte)(fixed[index*etagSize:]), header.MinMillis+unpackNumber(packed, bitOffset, header.TimeBits),
-			unpackNumber(packed, bitOffset+uint(header.TimeBits), header.SizeBits), uint16(shape>>48))
-		offset += entryHeaderSize + copy(data[offset+entryHeaderSize:], name[headSize:nameSize])
-		if position := index % restartInterval; position == restartInterval-1 || index == count-1 {
-			d.chunks = append(d.chunks, chunk{data: data[chunkOffset:offset], count: position + 1, firstIndex: index - position})
-		}
+		d.chunks = append(d.chunks, chunk{data: data[:size], count: len(shapes) / shapeSize, firstIndex: firstIndex})
+		data, firstIndex = data[size:], firstIndex+restartInterval
 	}
 	return nil
+}
+
+// nameDecoder holds the previous name and the remaining text.
+type nameDecoder struct {
+	text          []byte
+	mayNeedEscape bool
+	flags         byte
+	nameSize      int
+	name          [maxNameSize + wordSize]byte
+}
+
+// decodeChunk writes the entries of shapes to data, and returns their size.
+func (n *nameDecoder) decodeChunk(data, shapes []byte) (size int, isValid bool) {
+	for text, nameSize := n.text, n.nameSize; len(shapes) >= shapeSize; shapes = shapes[shapeSize:] {
+		shape := binary.LittleEndian.Uint64(shapes)
+		headSize, middleSize, tailSize := splitShape(shape)
+		if headSize+tailSize > nameSize || middleSize+tailSize == 0 {
+			return 0, false
+		}
+		previousSize, previousByte := nameSize, n.name[headSize]
+		nameSize = headSize + middleSize + tailSize
+		entry, shared := (*[entryHeaderSize + 2*wordSize]byte)(data[size:cap(data)]), headSize
+		if size > 0 && middleSize <= wordSize && tailSize <= wordSize {
+			middle, tail := word(text[:wordSize]), word(n.name[previousSize-tailSize:])
+			*(*word)(n.name[headSize:]), *(*word)(entry[entryHeaderSize:]) = middle, middle
+			*(*word)(n.name[headSize+middleSize:]), *(*word)(entry[entryHeaderSize+middleSize:]) = tail, tail
+		} else {
+			copy(n.name[nameSize-tailSize:], n.name[previousSize-tailSize:previousSize])
+			if copy(n.name[headSize:], text[:middleSize]); size == 0 {
+				shared = 0
+			}
+			copy(data[size+entryHeaderSize:], n.name[shared:nameSize])
+		}
+		if headSize < previousSize && n.name[headSize] <= previousByte {
+			return 0, false
+		}
+		if n.mayNeedEscape {
+			n.flags = updateEscapeFlags(n.flags, n.name[:nameSize], headSize)
+		}
+		binary.LittleEndian.PutUint16(entry[offsetShared:], uint16(shared))
+		binary.LittleEndian.PutUint16(entry[offsetSuffixSize:], uint16(nameSize-shared))
+		binary.LittleEndian.PutUint16(entry[offsetPartCount:], uint16(shape>>48))
+		entry[offsetFlags], size, text = n.flags, size+entryHeaderSize+nameSize-shared, text[middleSize:]
+		if len(shapes) == shapeSize {
+			n.text, n.nameSize = text, nameSize
+		}
+	}
+	data[offsetFlags] |= flagRestart
+	return size, true
+}
+
+// decodeFields completes the entries in data. fixed starts with the ETags and the packed numbers.
+func decodeFields(data []byte, header *compactHeader, fixed []byte) {
+	packed, minMillis := fixed[int(header.Count)*etagSize:], header.MinMillis
+	timeBits, sizeBits := uint(header.TimeBits), uint(header.SizeBits)
+	timeMask, sizeMask := uint64(1)<<timeBits-1, uint64(1)<<sizeBits-1
+	unpack := func(bitOffset uint) uint64 {
+		return binary.LittleEndian.Uint64(packed[bitOffset/8:bitOffset/8+8]) >> (bitOffset % 8)
+	}
+	for offset, etagOffset, bitOffset := 0, 0, uint(0); offset < len(data); etagOffset, bitOffset = etagOffset+etagSize, bitOffset+timeBits+sizeBits {
+		entry := (*[entryHeaderSize]byte)(data[offset : offset+entryHeaderSize])
+		offset += entryHeaderSize + int(binary.LittleEndian.Uint16(entry[offsetSuffixSize:]))
+		putFields(entry, (*[etagSize]byte)(fixed[etagOffset:etagOffset+etagSize]), minMillis+unpack(bitOffset)&timeMask,
+			unpack(bitOffset+timeBits)&sizeMask, binary.LittleEndian.Uint16(entry[offsetPartCount:]))
+	}
 }

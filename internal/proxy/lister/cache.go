@@ -14,8 +14,10 @@ const (
 	// typicalBlockBytes is the first estimate of the size of a compact block.
 	typicalBlockBytes = 256 << 10
 	// One lister reads ahead by at most 1/listerShare of the capacity, and all loads in flight take at most 1/loadShare.
-	listerShare, loadShare = 12, 6
+	listerShare, loadShare = 8, 6
 	maxLoads               = 192
+	// Readahead without an epoch refreshes a block from maxBasisAge on, so that no page finds that its changes are unknown.
+	maxBasisAge = 10 * time.Second
 
 	// evictionSampleSize is the number of blocks among which the one to evict is chosen.
 	evictionSampleSize = 64
@@ -91,13 +93,13 @@ func (c *blockCache) findHeld(key viewKey, name string) *heldBlock {
 func (c *blockCache) getOrLoad(target *slot, epoch uint64, loader blockLoader) (*heldBlock, *load) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.getOrLoadLocked(target, epoch, loader)
-}
-
-func (c *blockCache) getOrLoadLocked(target *slot, epoch uint64, loader blockLoader) (*heldBlock, *load) {
 	if target.held != nil && target.held.stamp >= epoch {
 		return target.held, nil
 	}
+	return nil, c.startLoadLocked(target, loader)
+}
+
+func (c *blockCache) startLoadLocked(target *slot, loader blockLoader) *load {
 	if target.load == nil {
 		started, blockRange, stale := &load{finished: make(chan struct{})}, target.Range, target.held
 		target.load = started
@@ -108,7 +110,7 @@ func (c *blockCache) getOrLoadLocked(target *slot, epoch uint64, loader blockLoa
 			close(started.finished)
 		}()
 	}
-	return nil, target.load
+	return target.load
 }
 
 // finishLoad takes nil for a load that failed.
@@ -139,7 +141,9 @@ func (c *blockCache) loadAhead(key viewKey, plan *readahead, loader blockLoader)
 		}
 		expectedTime, plan.blockCount = expectedTime.Add(plan.blockInterval), plan.blockCount-1
 		next.expectedTime = expectedTime
-		c.getOrLoadLocked(next, plan.epoch, loader)
+		if held := next.held; held == nil || held.stamp < plan.epoch || plan.epoch == 0 && time.Since(held.refreshTime) > maxBasisAge {
+			c.startLoadLocked(next, loader)
+		}
 		return true
 	})
 	return plan.blockCount > 0 && plan.start < plan.end

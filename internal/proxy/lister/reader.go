@@ -13,7 +13,7 @@ import (
 
 const (
 	// A long pass reads ahead by what it lists in the time of a hedged fetch plus readaheadMargin, within these limits.
-	readaheadMargin    = 400 * time.Millisecond
+	readaheadMargin    = 700 * time.Millisecond
 	minReadaheadBlocks = 3
 	maxReadaheadBlocks = 128
 	// A pass earns one block of readahead for every readaheadEntries, so one that ends early has wasted a bounded multiple of what it listed.

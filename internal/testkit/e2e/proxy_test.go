@@ -13,7 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
 	"shardwalk/internal/proxy"
+	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/testkit/devcluster"
 	"shardwalk/internal/testkit/devcluster/devtest"
 	"shardwalk/internal/testkit/ports"
@@ -63,6 +67,16 @@ func TestProxyPagesEqualThoseOfANode(t *testing.T) {
 	} {
 		expected, actual := direct.sendRequest(direct.newRequest(http.MethodGet, target, "")), proxied.waitForResponse(target, isFromBlocks)
 		direct.expectEqual(target, tokenPattern.ReplaceAllString(expected.body, ""), tokenPattern.ReplaceAllString(actual.body, ""))
+	}
+	presigned, err := http.NewRequest(http.MethodGet, proxied.manifest.Nodes[0].Endpoint+"/"+*direct.bucket+withToken+"&X-Amz-Expires=600", nil)
+	direct.expectSuccess(err)
+	for age, expectedStatus := range map[time.Duration]int{0: http.StatusOK, 11 * time.Minute: http.StatusForbidden} {
+		signedURL, _, err := v4.NewSigner().PresignHTTP(t.Context(), aws.Credentials{AccessKeyID: manifest.AccessKey, SecretAccessKey: manifest.SecretKey},
+			presigned, sigv4.UnsignedPayload, "s3", manifest.Region, time.Now().Add(-age))
+		direct.expectSuccess(err)
+		if response := proxied.sendUnsignedRequest(http.MethodGet, signedURL, ""); response.statusCode != expectedStatus || isFromBlocks(response) != (age == 0) {
+			t.Errorf("listing presigned %v ago: unexpected response %+v", age, response)
+		}
 	}
 	forced := proxied.sendRequest(proxied.newRequest(http.MethodGet, withToken, "", "X-Shardwalk-List-Mode", "walk"))
 	direct.expectEqual("route of a forced walk", proxy.RouteForwarded, forced.header.Get(proxy.RouteHeader))
@@ -150,7 +164,7 @@ func TestProxyExplainsWhyItCannotStart(t *testing.T) {
 		{"", "AWS_ENDPOINT_URL=http://" + address, "the proxy's own address"},
 		{"--endpoints " + endpoint, "AWS_SECRET_ACCESS_KEY=wrong", "SignatureDoesNotMatch"},
 		{"--endpoints " + endpoint, "AWS_ACCESS_KEY_ID=", "no credentials"},
-		{"--extra-profiles second --endpoints " + endpoint, "AWS_SHARED_CREDENTIALS_FILE=" + credentialsPath, "refuses the access key SECOND"},
+		{"--extra-profiles second --endpoints " + endpoint, "AWS_SHARED_CREDENTIALS_FILE=" + credentialsPath, "with the access key SECOND"},
 		{"--memory 1MiB --endpoints " + endpoint, "", "expected at least 128MiB"},
 		{"--listen 8900 --endpoints " + endpoint, "", "must be HOST:PORT"},
 		{"--listen " + strings.TrimPrefix(endpoint, "http://") + " --endpoints " + manifest.Nodes[1].Endpoint, "", "address already in use"},

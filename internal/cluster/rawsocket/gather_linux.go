@@ -1,0 +1,25 @@
+package rawsocket
+
+import (
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// writeBuffers writes some of buffers, none of which is empty, to a non-blocking socket. After a failure it returns zero.
+func writeBuffers(descriptor uintptr, buffers [][]byte) (size int) {
+	var vectors [16]unix.Iovec
+	buffers = buffers[:min(len(buffers), len(vectors))]
+	for index, buffer := range buffers {
+		vectors[index].Base = &buffer[0]
+		vectors[index].SetLen(len(buffer))
+	}
+	message := unix.Msghdr{Iov: &vectors[0]}
+	message.SetIovlen(len(buffers))
+	writtenSize, _, errno := syscall.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
+	if errno != 0 {
+		return 0
+	}
+	return int(writtenSize)
+}
