@@ -74,14 +74,20 @@ func (c *dateCache) putTime(destination *[23]byte, millis int64) {
 		copy(slot.text[:], time.UnixMilli(millis).UTC().Format(time.DateOnly))
 	}
 	*(*[10]byte)(destination[:]) = slot.text
-	seconds := rest / 1000
-	minutes := seconds / 60
-	hours := minutes / 60
-	// Hours, minutes and seconds are three lanes of one word, each divided by 10 in one multiplication.
-	lanes := uint64(hours) | uint64(minutes-60*hours)<<24 | uint64(seconds-60*minutes)<<48
-	tens := lanes * 103 >> 10 & 0x000f00000f00000f
-	binary.LittleEndian.PutUint64(destination[11:], 0x30303a30303a3030+tens+(lanes-10*tens)<<8)
+	minute := rest / 60_000
+	binary.LittleEndian.PutUint64(destination[11:], minuteTexts[minute]|uint64(digitPairs[(rest/1000-60*minute)%128])<<48)
 }
+
+// digitPairs has the two digits of each number below 100, and minuteTexts "HH:MM:" for each minute of a day, as little-endian words.
+var digitPairs, minuteTexts = func() (pairs [128]uint16, minutes [24 * 60]uint64) {
+	for value := range uint16(100) {
+		pairs[value] = '0' + value/10 | ('0'+value%10)<<8
+	}
+	for minute := range minutes {
+		minutes[minute] = uint64(pairs[minute/60]) | ':'<<16 | uint64(pairs[minute%60])<<24 | ':'<<40
+	}
+	return pairs, minutes
+}()
 
 // appendDecimal is strconv.AppendUint without the branches on the number of digits, which object sizes make unpredictable.
 func appendDecimal(buffer []byte, value uint64) []byte {
