@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -275,6 +276,36 @@ func TestProxyListsNothingOfADeletedBucket(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		pass.requireStatus(f.proxy.index, http.StatusBadRequest)
+		f.beginPass(f.proxy.index, "")
+	})
+}
+
+// stalledWriter is the connection of a client that reads nothing until resume is closed.
+type stalledWriter struct {
+	*httptest.ResponseRecorder
+	resume chan struct{}
+}
+
+func (w stalledWriter) Write(data []byte) (int, error) {
+	<-w.resume
+	return len(data), nil
+}
+
+func TestProxyForwardsListingsWhileStalledClientsHoldItsMemory(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		pass, resume := f.beginPass(f.proxy.index, ""), make(chan struct{})
+		for range 300 {
+			request := httptest.NewRequest(http.MethodGet, "http://localhost/bucket?list-type=2&max-keys=1&continuation-token="+pass.request.ContinuationToken, nil)
+			requireNoError(t, sigv4.NewSigner(adminKey, testSecret, "us-east-1").Sign(request, sigv4.EmptyPayloadHash, time.Now()))
+			go f.proxy.handler.ServeHTTP(stalledWriter{httptest.NewRecorder(), resume}, request)
+			synctest.Wait()
+		}
+		f.requireExactPass(s3client.ListRequest{MaxKeys: 50}, f.proxy.selectProxy)
+		close(resume)
+		synctest.Wait()
+		if f.proxy.getMetric("shardwalk_proxy_forwarded_requests_total", "overload") == 0 {
+			t.Error("the proxy held a page for every stalled client")
+		}
 		f.beginPass(f.proxy.index, "")
 	})
 }

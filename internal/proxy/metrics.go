@@ -7,12 +7,8 @@ import (
 	"shardwalk/internal/proxy/lister"
 )
 
-const (
-	// reasonOther is any request but a valid listing that is signed with one of the proxy's keys.
-	reasonOther lister.Reason = "other_request"
-	// reasonOverload means that the proxy's memory allows no further listing in progress.
-	reasonOverload lister.Reason = "overload"
-)
+// reasonOther is any request but a valid listing that is signed with one of the proxy's keys.
+const reasonOther lister.Reason = "other_request"
 
 type metrics struct {
 	pageSeconds          prometheus.Histogram
@@ -24,7 +20,7 @@ type metrics struct {
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
 	forwarded := factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_proxy_forwarded_requests_total", Help: "Requests passed to a node, by reason."}, []string{"reason"})
-	for _, reason := range []lister.Reason{reasonOther, reasonOverload, lister.ReasonSinglePage, lister.ReasonSparse, lister.ReasonForced, lister.ReasonError} {
+	for _, reason := range []lister.Reason{reasonOther, lister.ReasonOverload, lister.ReasonSinglePage, lister.ReasonSparse, lister.ReasonForced, lister.ReasonError} {
 		forwarded.WithLabelValues(string(reason))
 	}
 	return &metrics{

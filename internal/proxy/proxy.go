@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,12 +42,10 @@ const (
 )
 
 const (
-	// The held blocks and their expansions get these percentages of the memory. The rest is for the pages in
-	// progress, the connections, and the garbage between two collections.
-	blockPercent, expansionPercent = 52, 18
-	// The proxy answers one listing at a time for every pageBytes of memory, and forwards further ones.
-	pageBytes          = 2 << 20
-	minConcurrentPages = 16
+	// The held blocks, their expansions and the pages in progress get these percentages of the memory. The rest
+	// is for the connections, and for the garbage between two collections.
+	blockPercent, expansionPercent, pagePercent = 52, 18, 12
+	minPageBytes                                = 8 << 20
 )
 
 // Key is an access key.
@@ -74,10 +71,6 @@ type Proxy struct {
 	listings  *lister.Service
 	forwarder *forward.Forwarder
 
-	// pageCount is the number of listings in progress.
-	pageCount    atomic.Int64
-	maxPageCount int64
-
 	logger         *slog.Logger
 	logLimiter     *rate.Limiter
 	metrics        *metrics
@@ -97,7 +90,6 @@ func New(options Options) (*Proxy, error) {
 	p := &Proxy{
 		cancel: cancel, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), logLimiter: rate.NewLimiter(1, 20),
 		metrics: newMetrics(options.Registry), metricsHandler: promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{}),
-		maxPageCount: max(options.MemoryBytes/pageBytes, minConcurrentPages),
 	}
 	clients, err := p.connect(lifetime, &options)
 	if err != nil {
@@ -108,6 +100,7 @@ func New(options Options) (*Proxy, error) {
 	p.listings = lister.New(lifetime, lister.Options{
 		Clients: clients, Registerer: options.Registry,
 		BlockBytes: options.MemoryBytes * blockPercent / 100, ExpansionBytes: options.MemoryBytes * expansionPercent / 100,
+		PageBytes: max(options.MemoryBytes*pagePercent/100, minPageBytes),
 	})
 	return p, nil
 }
@@ -192,10 +185,6 @@ func (p *Proxy) serveListing(writer http.ResponseWriter, request *http.Request) 
 	call := parser.Parse(writer, request)
 	if call == nil {
 		return reasonOther
-	}
-	defer p.pageCount.Add(-1)
-	if p.pageCount.Add(1) > p.maxPageCount {
-		return reasonOverload
 	}
 	var writeErr error
 	reason, err := p.listings.List(request.Context(), &lister.Call{

@@ -21,7 +21,7 @@ const (
 	// programBytes is the resident memory that the Go runtime does not count.
 	programBytes = 40 << 20
 	// The proxy accepts one connection for every connectionBytes of memory.
-	connectionBytes = 512 << 10
+	connectionBytes = 192 << 10
 	// usageTimeout bounds the last report of usage at shutdown.
 	usageTimeout = time.Second
 )

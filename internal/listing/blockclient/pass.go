@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"runtime"
 
-	"golang.org/x/sync/errgroup"
-
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/block"
 	"shardwalk/internal/listing/blockapi"
@@ -60,22 +58,40 @@ func Scan[Value any](ctx context.Context, pass *Pass, after string, convert func
 	if after != "" {
 		start = max(start, record.Successor(after))
 	}
-	return readRanges(ctx, pass, start, scanWindow, consume, func(ctx context.Context, blockRange Range) (value Value, end string, err error) {
-		var reply *blockapi.BlockReply
-		if err := pass.client.endpoints.Repeat(ctx, func(ctx context.Context) (err error) {
-			reply, err = pass.client.FetchBlock(ctx, pass.scope, pass.grant, blockRange)
-			return err
-		}); err != nil {
-			return value, "", err
-		}
+	// Blocks wait for their turn in the compact form, because a converted one is several times larger.
+	fetchBlocks := func(ctx context.Context, emit func(fetchedBlock) error) error {
+		return readRanges(ctx, pass, start, scanWindow, emit, pass.fetchBlock)
+	}
+	return runInOrder(ctx, 2*cap(decoders), fetchBlocks, consume, func(_ context.Context, fetched fetchedBlock, emit func(Value) error) error {
 		decoder := <-decoders
 		defer func() { decoders <- decoder }()
-		decoded, err := decoder.Decode(blockRange.Start, reply.End, reply.Entries)
-		if err == nil {
-			value, err = convert(decoded)
+		decoded, err := decoder.Decode(fetched.start, fetched.End, fetched.Entries)
+		if err != nil {
+			return err
 		}
-		return value, reply.End, err
+		value, err := convert(decoded)
+		if err != nil {
+			return err
+		}
+		return emit(value)
 	})
+}
+
+type fetchedBlock struct {
+	start string
+	*blockapi.BlockReply
+}
+
+// fetchBlock is a rangeReader.
+func (p *Pass) fetchBlock(ctx context.Context, blockRange Range) (fetchedBlock, string, error) {
+	fetched := fetchedBlock{start: blockRange.Start}
+	if err := p.client.endpoints.Repeat(ctx, func(ctx context.Context) (err error) {
+		fetched.BlockReply, err = p.client.FetchBlock(ctx, p.scope, p.grant, blockRange)
+		return err
+	}); err != nil {
+		return fetched, "", err
+	}
+	return fetched, fetched.End, nil
 }
 
 // Sum passes the results of block.AddUsage for each block to consume, in order. The nodes that hold the blocks compute them.
@@ -101,24 +117,18 @@ type rangeReader[Value any] func(ctx context.Context, blockRange Range) (value V
 
 // readRanges reads up to window ranges at a time, and passes their values to consume in order.
 func readRanges[Value any](ctx context.Context, pass *Pass, start string, window int, consume func(Value) error, read rangeReader[Value]) error {
-	tasks, ctx := errgroup.WithContext(ctx)
-	// A channel of values is closed only when its range is complete, and so is the queue.
-	queue := make(chan chan Value, min(window, windowPerEndpoint*(1+len(pass.client.endpoints.Clients))))
-	tasks.Go(func() error {
-		err := pass.visitRanges(ctx, start, func(blockRange Range) error {
-			values := make(chan Value, 2)
-			tasks.Go(func() error { return readWholeRange(ctx, blockRange, read, values) })
-			return sendValue(ctx, queue, values)
-		})
-		if err == nil {
-			close(queue)
+	window = min(window, windowPerEndpoint*(1+len(pass.client.endpoints.Clients)))
+	listRanges := func(ctx context.Context, emit func(Range) error) error { return pass.visitRanges(ctx, start, emit) }
+	return runInOrder(ctx, window, listRanges, consume, func(ctx context.Context, remaining Range, emit func(Value) error) (err error) {
+		// A range needs several reads if the node's block ends earlier than expected.
+		for err == nil && remaining.Start < remaining.End {
+			var value Value
+			if value, remaining.Start, err = read(ctx, remaining); err == nil {
+				err = emit(value)
+			}
 		}
 		return err
 	})
-	tasks.Go(func() error {
-		return receiveAll(ctx, queue, func(values chan Value) error { return receiveAll(ctx, values, consume) })
-	})
-	return tasks.Wait()
 }
 
 // visitRanges calls visit for consecutive ranges that cover exactly the keys of the pass from start on.
@@ -139,46 +149,4 @@ func (p *Pass) visitRanges(ctx context.Context, start string, visit func(Range) 
 		}
 	}
 	return nil
-}
-
-// readWholeRange needs several reads if the node's block ends earlier than expected.
-func readWholeRange[Value any](ctx context.Context, remaining Range, read rangeReader[Value], values chan<- Value) error {
-	for remaining.Start < remaining.End {
-		value, end, err := read(ctx, remaining)
-		if err != nil {
-			return err
-		}
-		if err := sendValue(ctx, values, value); err != nil {
-			return err
-		}
-		remaining.Start = end
-	}
-	close(values)
-	return nil
-}
-
-func sendValue[Value any](ctx context.Context, values chan<- Value, value Value) error {
-	select {
-	case values <- value:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// receiveAll calls consume for each value until values is closed.
-func receiveAll[Value any](ctx context.Context, values <-chan Value, consume func(Value) error) error {
-	for {
-		select {
-		case value, isOpen := <-values:
-			if !isOpen {
-				return nil
-			}
-			if err := consume(value); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
 }

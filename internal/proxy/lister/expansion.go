@@ -64,6 +64,10 @@ func (c *expansionCache) acquire(source *content) *expansion {
 	found.decodeOnce.Do(func() {
 		found.decoder = decoderPool.Get().(*block.Decoder)
 		found.block, found.err = source.decode(found.decoder)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.updateSizeLocked(found)
+		c.evictLocked()
 	})
 	return found
 }
@@ -72,7 +76,7 @@ func (c *expansionCache) acquire(source *content) *expansion {
 func (c *expansionCache) getRendering(held *expansion, format listxml.Format, creates bool) *listxml.Rendering {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	// Pages that stalled clients have not received keep their expansions, and must not keep much more than the capacity.
+	// Pages that stalled clients have not received keep their expansions, which must then not grow.
 	if held.renderings[format] == nil && creates && c.size <= c.capacity {
 		if held.renderings == nil {
 			held.renderings = map[listxml.Format]*listxml.Rendering{}
@@ -86,6 +90,17 @@ func (c *expansionCache) getRendering(held *expansion, format listxml.Format, cr
 func (c *expansionCache) release(held *expansion, isSpent bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.updateSizeLocked(held)
+	held.isSpent = held.isSpent || isSpent || held.err != nil
+	if held.referenceCount--; held.referenceCount == 0 && held.isSpent {
+		c.freeLocked(held)
+	} else if held.referenceCount == 0 {
+		held.idleElement = c.idle.PushFront(held)
+	}
+	c.evictLocked()
+}
+
+func (c *expansionCache) updateSizeLocked(held *expansion) {
 	var size int64
 	if held.err == nil {
 		size = held.block.GetMemorySize() + int64(len(held.source.compact))
@@ -94,13 +109,10 @@ func (c *expansionCache) release(held *expansion, isSpent bool) {
 		size += rendering.GetMemorySize()
 	}
 	c.size, held.countedSize = c.size+size-held.countedSize, size
-	held.isSpent = held.isSpent || isSpent || held.err != nil
-	if held.referenceCount--; held.referenceCount == 0 && held.isSpent {
-		c.freeLocked(held)
-	} else if held.referenceCount == 0 {
-		held.idleElement = c.idle.PushFront(held)
-	}
-	for c.size > c.capacity && c.idle.Len() > 1 {
+}
+
+func (c *expansionCache) evictLocked() {
+	for c.size > c.capacity && c.idle.Len() > 0 {
 		c.freeLocked(c.idle.Remove(c.idle.Back()).(*expansion))
 	}
 }

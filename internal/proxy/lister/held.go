@@ -3,6 +3,7 @@ package lister
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"shardwalk/internal/listing/block"
@@ -36,7 +37,7 @@ func (h *heldBlock) getMemorySize() int64 {
 }
 
 // content is the objects of a block. It is immutable. Passes with tokens keep it compact, at half the size,
-// and expand it while they read it. Pages without a token patch it at each barrier, so for them it is decoded for good.
+// and expand it while they read it. Pages without a token patch it at each barrier, so for them it is decoded permanently.
 type content struct {
 	block *block.Block
 	// If isCompact is set, the objects are those of compact with changes applied.
@@ -46,6 +47,11 @@ type content struct {
 	changeBytes int
 	// changeCount counts the changes since the block was fetched.
 	changeCount int
+
+	// decoded and decodeErr are valid after decodeOnce.
+	decodeOnce sync.Once
+	decoded    *content
+	decodeErr  error
 }
 
 // applyChanges takes ascending and distinct changes.
@@ -79,4 +85,13 @@ func (c *content) decode(decoder *block.Decoder) (*block.Block, error) {
 		return nil, err
 	}
 	return block.Patch(decoded, c.changes), nil
+}
+
+// decodePermanently returns compact content in the decoded form. All the pages that waited for a block share the result.
+func (c *content) decodePermanently() (*content, error) {
+	c.decodeOnce.Do(func() {
+		c.decoded = &content{changeCount: c.changeCount}
+		c.decoded.block, c.decodeErr = c.decode(new(block.Decoder))
+	})
+	return c.decoded, c.decodeErr
 }

@@ -41,6 +41,8 @@ type pageReader struct {
 	pass  token.Token
 
 	document *listxml.Page
+	// documentBytes is the part of Options.PageBytes that the page has taken.
+	documentBytes int64
 	// used are the blocks so far, in order. The first elements are in usedBuffer.
 	used       []usedBlock
 	usedBuffer [2]usedBlock
@@ -61,6 +63,13 @@ func (r *pageReader) checkRoute() error {
 	return nil
 }
 
+// checkMemory is called after each wait, just before the page grows. Expansions exceed their capacity only while pages hold them.
+func (r *pageReader) checkMemory() error {
+	expansions := r.service.expansions
+	r.route.lacksMemory = r.service.freePageBytes.Load() < max(0, expansions.getSize()-expansions.capacity)
+	return r.checkRoute()
+}
+
 // ReadBlock implements page.Source.
 func (r *pageReader) ReadBlock(ctx context.Context, demand page.Demand) (*block.Block, error) {
 	held, err := r.getBlock(ctx, demand)
@@ -70,6 +79,9 @@ func (r *pageReader) ReadBlock(ctx context.Context, demand page.Demand) (*block.
 	used := r.useBlock(held)
 	if r.grant.Epoch == 0 {
 		return r.readAfterBarrier(ctx, held, demand)
+	}
+	if err := r.checkMemory(); err != nil {
+		return nil, err
 	}
 	if !held.content.isCompact {
 		return held.content.block, nil
@@ -189,7 +201,10 @@ func (r *pageReader) readAfterBarrier(ctx context.Context, first *heldBlock, dem
 		}
 		return next
 	})
-	return exact, err
+	if err != nil {
+		return nil, err
+	}
+	return exact, r.checkMemory()
 }
 
 // decodeHeld returns held with decoded content, and stores that in its place.
@@ -197,13 +212,13 @@ func (r *pageReader) decodeHeld(held *heldBlock) (*heldBlock, error) {
 	if !held.content.isCompact {
 		return held, nil
 	}
-	whole, err := held.content.decode(new(block.Decoder))
+	whole, err := held.content.decodePermanently()
 	if err != nil {
 		r.service.blocks.discard(held)
 		return nil, err
 	}
 	decoded := *held
-	decoded.content = &content{block: whole, changeCount: held.content.changeCount}
+	decoded.content = whole
 	r.service.blocks.update(&decoded)
 	return &decoded, nil
 }
@@ -219,6 +234,12 @@ func (r *pageReader) AddObjects(source *block.Block, firstIndex, count int) {
 	}
 	r.document.AddObjects(source, firstIndex, count)
 	r.service.metrics.ownObjects.Add(float64(count))
+	r.countDocumentBytes(r.document.GetMemorySize())
+}
+
+func (r *pageReader) countDocumentBytes(size int64) {
+	r.service.freePageBytes.Add(r.documentBytes - size)
+	r.documentBytes = size
 }
 
 // AddCommonPrefix implements page.Sink.
@@ -230,6 +251,7 @@ func (r *pageReader) Reset() { r.document.Reset() }
 func (r *pageReader) release() {
 	if r.document != nil {
 		r.document.Release()
+		r.countDocumentBytes(0)
 	}
 	for _, used := range r.used {
 		if used.expansion != nil {

@@ -19,6 +19,8 @@ const (
 	ReasonSparse Reason = "sparse"
 	// ReasonForced means that the client asked for a fresh walk.
 	ReasonForced Reason = "forced"
+	// ReasonOverload means that the pages in progress have used up their memory.
+	ReasonOverload Reason = "overload"
 	// ReasonError means that a call of the block API failed, or that the request will be refused.
 	ReasonError Reason = "error"
 )
@@ -55,6 +57,7 @@ type routeInputs struct {
 	blockCount int
 	// lacksRareBlock is set if the next block is not held, and has had fewer than minBlockRequests.
 	lacksRareBlock bool
+	lacksMemory    bool
 }
 
 func newRouteInputs(request *page.Request, bucketRequests int) routeInputs {
@@ -76,6 +79,8 @@ func selectRoute(in *routeInputs) Reason {
 	switch {
 	case in.forcesWalk:
 		return ReasonForced
+	case in.lacksMemory:
+		return ReasonOverload
 	case in.pageSize == 0, in.isEmptyRange:
 		return ReasonSinglePage
 	case in.blockCount > maxPageBlocks && (in.hasDelimiter || !in.isLongPass()):

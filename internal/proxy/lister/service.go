@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -34,7 +35,9 @@ type Options struct {
 	Clients map[string]*blockclient.Client
 	// BlockBytes bounds the held blocks, and ExpansionBytes the decoded and rendered forms of those in use.
 	BlockBytes, ExpansionBytes int64
-	Registerer                 prometheus.Registerer
+	// PageBytes bounds the memory of the pages in progress.
+	PageBytes  int64
+	Registerer prometheus.Registerer
 }
 
 // Service is safe for concurrent use.
@@ -48,6 +51,8 @@ type Service struct {
 	expansions *expansionCache
 	passes     *passTable
 	metrics    *metrics
+	// freePageBytes is what the pages in progress have left of Options.PageBytes. A page that waits for its first block takes none.
+	freePageBytes atomic.Int64
 }
 
 // New returns a service whose background work ends with lifetime.
@@ -58,6 +63,7 @@ func New(lifetime context.Context, options Options) *Service {
 	}
 	s.sessions, _ = lru.New[sessionKey, *session](maxSessions) // It fails only for a size below 1.
 	s.grants, _ = lru.New[token.GrantID, token.Grant](maxGrants)
+	s.freePageBytes.Store(options.PageBytes)
 	s.metrics = newMetrics(options.Registerer, s)
 	return s
 }
@@ -82,6 +88,7 @@ func (s *Service) List(ctx context.Context, call *Call) (Reason, error) {
 	} else if err != nil {
 		return ReasonError, err
 	}
+	r.countDocumentBytes(r.document.GetMemorySize())
 	r.session.addUsage(call.Respond(r.document, &listed))
 	return ReasonNone, nil
 }

@@ -14,6 +14,7 @@ import (
 	"shardwalk/internal/listing/blockapi"
 	"shardwalk/internal/listing/blockclient"
 	"shardwalk/internal/listing/token"
+	"shardwalk/internal/s3/usage"
 )
 
 const (
@@ -23,9 +24,8 @@ const (
 	// After a report has failed, requests go to the nodes for failureInterval without asking for another.
 	failureInterval = 500 * time.Millisecond
 
-	// usageHeader tells the nodes about the pages, body bytes and errors that they did not see.
-	usageHeader = "X-Shardwalk-Proxy-Usage"
-	usageDelay  = time.Second
+	// usageDelay bounds the time until the nodes are told about a page.
+	usageDelay = time.Second
 )
 
 type sessionKey struct{ accessKeyID, bucketName string }
@@ -44,10 +44,10 @@ type session struct {
 	renewalTime time.Time
 	requests    requestCount
 	// unreported is the usage that no report has carried yet.
-	unreported usage
+	unreported pageTotals
 }
 
-type usage struct{ pageCount, byteCount int }
+type pageTotals struct{ pageCount, byteCount int }
 
 // lease is a report of the cluster. It is immutable.
 type lease struct {
@@ -113,11 +113,11 @@ func (s *session) renewLease() (*lease, error) {
 	defer cancel()
 	s.mutex.Lock()
 	reported := s.unreported
-	s.unreported = usage{}
+	s.unreported = pageTotals{}
 	s.mutex.Unlock()
 	var header http.Header
 	if reported.pageCount > 0 {
-		header = http.Header{usageHeader: {fmt.Sprintf("%d,%d,0", reported.pageCount, reported.byteCount)}}
+		header = http.Header{usage.ProxyHeader: {fmt.Sprintf("%d,%d,0", reported.pageCount, reported.byteCount)}}
 	}
 	sendTime := time.Now()
 	report, err := s.client.FetchReport(ctx, s.bucketName, header)
@@ -125,7 +125,7 @@ func (s *session) renewLease() (*lease, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.failure, s.renewalTime = err, time.Now(); err != nil {
-		s.lease, s.unreported = nil, usage{s.unreported.pageCount + reported.pageCount, s.unreported.byteCount + reported.byteCount}
+		s.lease, s.unreported = nil, pageTotals{s.unreported.pageCount + reported.pageCount, s.unreported.byteCount + reported.byteCount}
 		return nil, err
 	}
 	s.lease = s.newLeaseLocked(report, sendTime)
@@ -156,7 +156,7 @@ func (s *session) newLeaseLocked(report *blockapi.Report, sendTime time.Time) *l
 func (s *session) addUsage(bodySize int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unreported = (usage{s.unreported.pageCount + 1, s.unreported.byteCount + bodySize}); s.unreported.pageCount == 1 {
+	if s.unreported = (pageTotals{s.unreported.pageCount + 1, s.unreported.byteCount + bodySize}); s.unreported.pageCount == 1 {
 		time.AfterFunc(usageDelay, s.flushUsage)
 	}
 }

@@ -29,6 +29,8 @@ const (
 	OwnerName = "shardwalk"
 	// headroom is left before the entries for the elements that are known only after them.
 	headroom = 2048
+	// bodyCapacity holds a full page of typical keys.
+	bodyCapacity = 320 << 10
 	// maxPooledSize keeps rare pages of long, escaped keys out of the pool.
 	maxPooledSize = 1 << 20
 
@@ -69,7 +71,7 @@ type objectRenderer struct {
 var (
 	pagePool = sync.Pool{New: func() any { return new(Page) }}
 	// bodyPool is separate so that a request that waits for its first block holds no body.
-	bodyPool = sync.Pool{New: func() any { return new(make([]byte, headroom, 320<<10)) }}
+	bodyPool = sync.Pool{New: func() any { return new(make([]byte, headroom, bodyCapacity)) }}
 )
 
 // NewPage returns an empty page. The caller must Release it.
@@ -97,6 +99,9 @@ func (p *Page) Reset() {
 	clear(p.pieces)
 	p.insertions, p.pieces = p.insertions[:0], p.pieces[:0]
 }
+
+// GetMemorySize returns the bytes that the page retains, or will once it is finished.
+func (p *Page) GetMemorySize() int64 { return int64(max(cap(p.body), bodyCapacity) + cap(p.prefixes)) }
 
 func (p *Page) acquireBody() {
 	p.pooledBody = bodyPool.Get().(*[]byte)
