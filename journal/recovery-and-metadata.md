@@ -17,7 +17,7 @@ node could find. The lost record also hid the bucket's objects in all intact set
 
 The other sets are fenced first. The recovered set's own fence, restored buckets and disabled keys are stored by each forced catch-up before the disk votes. Writing them
 after the set is back would leave it serving without them if the command were interrupted. A set that needs a recovery itself is skipped, and is fenced by its own.
-If its original disks are put back instead, it has no fence; restart the gateways then.
+If its original disks are put back instead, they copy the fence from other sets before they vote ([review](review-writes.md)).
 
 ## Lost and revived buckets
 

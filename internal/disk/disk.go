@@ -42,6 +42,9 @@ type Disk struct {
 	database   *pebble.DB
 	// lockInfo identifies the index's lock file as it was at the open.
 	lockInfo vfs.FileInfo
+	// openingStamp is the result of readDirectoryStamp at the open.
+	openingStamp int64
+
 	shards   shardStore
 	payloads payloadLog
 	space    *spaceMonitor

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"syscall"
 	"time"
@@ -45,13 +46,40 @@ func (d *Disk) verifyFiles() error {
 	return d.containError(err)
 }
 
+// identityMonitor notices that someone else has deleted or written the identity file of an open disk.
+type identityMonitor struct {
+	disk *Disk
+	// mismatchCount counts the consecutive checks that have not found Disk.openingStamp.
+	mismatchCount int
+}
+
+// verifyIdentity ends the boot after such a change. A copy over the directory has also replaced the journal, whose
+// inode and size stay the same, and the next open decides what is lost (I12). It first writes a deleted identity again,
+// without which that open would discard an intact index. It waits until a removal of the whole directory is unlikely.
+func (m *identityMonitor) verifyIdentity() error {
+	const toleratedMismatchCount = 5
+	d, stamp := m.disk, m.disk.readDirectoryStamp()
+	if m.mismatchCount++; stamp == d.openingStamp {
+		m.mismatchCount = 0
+	}
+	if m.mismatchCount <= toleratedMismatchCount {
+		return nil
+	}
+	err := fmt.Errorf("%s in %s was changed or deleted while the disk was in use", identityFile, d.path)
+	if stamp == 0 {
+		err = errors.Join(err, writeIdentity(d.fileSystem, d.path, newIdentity(d.options.ClusterID, d.id)))
+	}
+	return d.containError(err)
+}
+
 // monitorDisk checks the disk's files and free space until it is offline or the Host closes.
 func (h *Host) monitorDisk(d *Disk) {
 	ctx, cancel := context.WithCancel(h.ctx)
 	defer cancel()
 	defer context.AfterFunc(d.guard.ctx, cancel)()
 	var batchCount uint64
-	for idleCheckCount := 0; h.waitForTick(ctx.Done(), healthCheckInterval) && d.verifyFiles() == nil; idleCheckCount++ {
+	identity := identityMonitor{disk: d}
+	for idleCheckCount := 0; h.waitForTick(ctx.Done(), healthCheckInterval) && d.verifyFiles() == nil && identity.verifyIdentity() == nil; idleCheckCount++ {
 		if err := d.space.refresh(d.payloads.getTargetFileSize(), d.indexFS.getTableBytes()); !isOutOfSpace(err) {
 			_ = d.containError(err) // The directory's supervisor reports the failure.
 		}

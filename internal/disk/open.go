@@ -28,7 +28,7 @@ func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 		readSlots: make(chan struct{}, limits.tasks), shardWriteSlots: make(chan struct{}, limits.tasks),
 	}
 	d.indexFS = &indexFS{FS: fileSystem, space: d.space, files: map[string]*trackedFile{}}
-	d.guard = newGuardedFS(d.indexFS)
+	d.guard, d.openingStamp = newGuardedFS(d.indexFS), d.readDirectoryStamp()
 	d.shards = shardStore{disk: d, fileSystem: fileSystem, root: fileSystem.PathJoin(d.path, shardDirectory), candidates: map[record.WriteID]*candidate{}}
 	d.payloads = payloadLog{
 		fileSystem: d.indexFS, directory: d.getIndexPath(), sealedSizes: map[uint64]uint64{},

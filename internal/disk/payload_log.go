@@ -124,6 +124,12 @@ func (l *payloadLog) flush() error {
 	if len(l.buffer) == 0 {
 		return nil
 	}
+	// The write would extend a truncated file over the hole, and no later check of its size could tell (I12).
+	if info, err := l.file.Stat(); err != nil {
+		return err
+	} else if uint64(info.Size()) < l.writtenSize {
+		return fmt.Errorf("%s was truncated from %d to %d bytes while the disk was in use", l.getPath(l.activeNumber), l.writtenSize, info.Size())
+	}
 	if _, err := l.file.WriteAt(l.buffer, int64(l.writtenSize)); err != nil {
 		return err
 	}

@@ -119,7 +119,7 @@ func (h *Host) FinishCatchUp(ctx context.Context, state *diskapi.AdvanceRequest,
 // readDirectoryStamp returns a value that a restart keeps and a copy of the directory changes: the time at which
 // the file system last changed the inode of the identity file. Copying tools cannot preserve that time.
 func (d *Disk) readDirectoryStamp() int64 {
-	info, err := d.options.FS.Stat(d.options.FS.PathJoin(d.path, identityFile))
+	info, err := d.fileSystem.Stat(d.fileSystem.PathJoin(d.path, identityFile))
 	if err != nil {
 		return 0
 	}

@@ -19,7 +19,8 @@ import (
 // The tests in this file check that no cache of a gateway outlives its bucket.
 
 var _ = registerMutations([]mutation{
-	{"a feed ignores the fence of a recovery", "TestRecoveryInvalidatesCachedListings", []sourceEdit{
+	{"listings ignore the fence of a recovery", "TestRecoveryInvalidatesCachedListings", []sourceEdit{
+		{"disk/view.go", "v.bucketFences[record.AllBuckets]", "0"},
 		{"listing/changefeed/holder.go", "h.log.fences[record.AllBuckets]", "uint64(record.AllBuckets)"},
 	}},
 	{"a feed ignores the fence of a write-back", "TestCachedListingOfAnObjectPreventsBucketDeletion", []sourceEdit{
