@@ -166,10 +166,11 @@ func (t *reservationTable) noteCommit(key record.Key, counter, floor uint64) {
 	t.current[hash] = activity
 }
 
-// getReserved returns a bound on the reservations of key that have not committed on this disk.
-func (t *reservationTable) getReserved(key record.Key) uint64 {
+// getReserved returns a bound on the reservations of key that have not committed on this disk, and the highest one that it remembers.
+func (t *reservationTable) getReserved(key record.Key) (bound, remembered uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	hash := xxh3.HashStringSeed(string(key), t.seed)
-	return max(t.forgottenReservation, t.current[hash].reserved, t.previous[hash].reserved)
+	remembered = max(t.current[hash].reserved, t.previous[hash].reserved)
+	return max(t.forgottenReservation, remembered), remembered
 }

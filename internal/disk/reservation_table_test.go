@@ -28,8 +28,10 @@ func TestForgottenWritesStillBoundTheirKey(t *testing.T) {
 				table.reserve("watched", diskapi.Proposal{}, 0)
 			}
 			requireEqual(t, "table is bounded", len(table.current)+len(table.previous) <= 2*generationSize, true)
-			requireEqual(t, "pending reservation", table.getReserved("pending"), 200)
-			requireEqual(t, "unrelated key has no reservation", table.getReserved("unrelated") == 10, commitsOthers)
+			pendingBound, _ := table.getReserved("pending")
+			unrelatedBound, _ := table.getReserved("unrelated")
+			requireEqual(t, "pending reservation", pendingBound, 200)
+			requireEqual(t, "unrelated key has no reservation", unrelatedBound == 10, commitsOthers)
 			prior := table.reserve("committed", diskapi.Proposal{RequestID: 3}, 0)
 			requireEqual(t, "highest counter", prior.highest, 300)
 			requireEqual(t, "idle time of the forgotten key", table.getIdleMillis(prior), 1000)

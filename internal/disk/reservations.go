@@ -119,6 +119,7 @@ func (d *Disk) inspectKey(request *diskapi.InspectKeyRequest) (*diskapi.InspectK
 	if err != nil {
 		return nil, err
 	}
-	reply.State, reply.CommitCutoff, reply.Reserved = synced.getState(request.Key), synced.getCommitCutoff(), d.reservations.getReserved(request.Key)
+	reply.State, reply.CommitCutoff = synced.getState(request.Key), synced.getCommitCutoff()
+	reply.Reserved, reply.Remembered = d.reservations.getReserved(request.Key)
 	return reply, nil
 }

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *InspectKeyReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.State.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "State")
@@ -25,6 +25,7 @@ func (z *InspectKeyReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Reserved)
+	o = msgp.AppendUint64(o, z.Remembered)
 	o, err = (*wireWriteID)(&z.HighestWriteID).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "HighestWriteID")
@@ -41,8 +42,8 @@ func (z *InspectKeyReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.State.UnmarshalMsg(bts)
@@ -65,6 +66,11 @@ func (z *InspectKeyReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Reserved")
 		return
 	}
+	z.Remembered, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Remembered")
+		return
+	}
 	bts, err = (*wireWriteID)(&z.HighestWriteID).UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "HighestWriteID")
@@ -76,7 +82,7 @@ func (z *InspectKeyReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InspectKeyReply) Msgsize() (s int) {
-	s = 1 + z.State.Msgsize() + msgp.Uint64Size + z.Record.Msgsize() + msgp.Uint64Size + (*wireWriteID)(&z.HighestWriteID).Msgsize()
+	s = 1 + z.State.Msgsize() + msgp.Uint64Size + z.Record.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + (*wireWriteID)(&z.HighestWriteID).Msgsize()
 	return
 }
 

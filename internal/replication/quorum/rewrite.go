@@ -85,7 +85,8 @@ func (r *Rewrite) isSuccessor(current *record.Record, id record.WriteID) bool {
 // inspection sums up the replies of a quorum to diskapi.InspectKey.
 type inspection struct {
 	// pending is at least the counter of every write that had sent a commit. Such a write is reserved on a quorum,
-	// so it is on one of any P + 1 disks.
+	// so it is on one of any P + 1 disks. It also covers each reservation that a single disk remembers, because
+	// isOrderSafe lets a write commit that has preceded this request on only P + 1 disks.
 	pending uint64
 	// decided is a counter through which no write can appear that a later read does not see.
 	decided        uint64
@@ -99,6 +100,7 @@ func summarizeInspection(cluster *layout.Layout, replies *Replies[diskapi.Inspec
 	for index := range replies.Disks.All() {
 		reply := replies.ByDisk[index]
 		bounds = append(bounds, max(reply.Reserved, reply.Record.Version.Counter))
+		summary.pending = max(summary.pending, reply.Remembered)
 		summary.highestWriteID = getHigherWriteID(summary.highestWriteID, reply.HighestWriteID)
 		lowestCutoff = min(lowestCutoff, reply.CommitCutoff)
 		isUnanimous = isUnanimous && reply.Record.Version == replies.ByDisk[0].Record.Version
@@ -108,7 +110,7 @@ func summarizeInspection(cluster *layout.Layout, replies *Replies[diskapi.Inspec
 		summary.decided = max(summary.decided, lowestCutoff)
 	}
 	slices.Sort(bounds)
-	summary.pending = bounds[cluster.Parity()]
+	summary.pending = max(summary.pending, bounds[cluster.Parity()])
 	return summary
 }
 

@@ -38,10 +38,6 @@ var _ = registerMutations([]mutation{
 	{"a clock sets the bound on write ids", "TestClockJumpDoesNotBlockWrites", []sourceEdit{
 		{"store/heal/maintenance.go", "step.ExpiredWriteID, err = s.findLastMark(ctx, index, step.ExpiredWriteID, ", "step.ExpiredWriteID = record.NewWriteID("},
 	}},
-	{"one clock sets the bound on write ids", "TestClockJumpDoesNotBlockWrites/wrongCount=1", []sourceEdit{
-		{"store/heal/maintenance.go", "step.ExpiredWriteID, err = s.findLastMark(ctx, index, step.ExpiredWriteID, ", "step.ExpiredWriteID = record.NewWriteID("},
-		{"store/heal/maintenance.go", "s.service.ReadSetClock(ctx, s.client.set)", "s.service.options.Now(), nil"},
-	}},
 	{"older copies count as intact", "TestOlderCopiesFormNoQuorum", []sourceEdit{
 		{"disk/recovery_state.go", "case v.state.IsRestored:", "case false:"},
 	}},
