@@ -4,12 +4,15 @@ import (
 	"log/slog"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/record"
 )
 
 // The tables of an open index vanish, so that each compaction fails before it creates a file.
@@ -50,5 +53,34 @@ func TestFailedCompactionIsRetriedAfterADelay(t *testing.T) {
 			t.Errorf("expected a repeated compaction, actual %d attempts", actual)
 		}
 		_ = database.Close() // The index has failed.
+	})
+}
+
+// fullCompactionFS has no space for the output of a compaction.
+type fullCompactionFS struct{ vfs.FS }
+
+func (f fullCompactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionWriteCategory {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.Create(name, category)
+}
+
+func TestCompactionWithoutSpaceIsRetriedRarely(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newHostFixture(t, fullCompactionFS{vfs.NewMem()}, "/disk")
+		f.openHost()
+		f.startVoting()
+		d := f.getDisk()
+		for counter := uint64(1); d.database.Metrics().Compact.FailedCount == 0; counter++ {
+			f.write("a", record.KindValue, counter)
+			f.requireSuccess(d.database.Flush())
+			synctest.Wait()
+		}
+		time.Sleep(time.Minute)
+		if failedCount := d.database.Metrics().Compact.FailedCount; failedCount < 2 || failedCount > 10 {
+			t.Errorf("expected a few refused compactions in a minute, actual %d", failedCount)
+		}
+		f.requireSuccess(d.guard.getFailure())
 	})
 }

@@ -29,8 +29,9 @@ func (c *catchUp) copyRecoveryFence(ctx context.Context) error {
 	stride := (len(sets) + maxFenceSources - 1) / maxFenceSources
 	var sources []layout.DiskID
 	for position, set := range sets {
-		if set.ID != c.id.Set && (position+int(c.id.Index))%stride == 0 {
-			sources = append(sources, layout.DiskID{Set: set.ID, Index: c.id.Index})
+		source := layout.DiskID{Set: set.ID, Index: c.id.Index}
+		if source != c.id && (position+int(c.id.Index))%stride == 0 && !c.client.transport.IsSuspect(c.client.layout.GetNode(source)) {
+			sources = append(sources, source)
 		}
 	}
 	fence := c.client.readRecoveryFence(ctx, sources)

@@ -198,6 +198,8 @@ func TestRecoverSetWithoutSurvivors(t *testing.T) {
 		}
 		c.waitUntilReady()
 		c.writeValue("b", "1")
-		c.expectEqualDisks(2) // The other record is the fence of the recovery.
+		if c.expectEqualDisks(2); c.services[0].newSetClient(0).readRecoveryFence(c.t.Context(), []layout.DiskID{{}}) == 0 {
+			c.t.Error("expected the other record to be the fence of the recovery")
+		}
 	})
 }

@@ -200,6 +200,15 @@ func TestWrongClockKeepsUploads(t *testing.T) {
 	}
 }
 
+func TestNodesExpireUploadsWithoutACommand(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		started := s.strict.startUpload(scriptKey)
+		s.skippedTime.Store(int64(8 * day))
+		time.Sleep(time.Minute)
+		s.strict.requireUploadEnded(started)
+	})
+}
+
 func TestIntactDisksAreNotHealingBeyondParity(t *testing.T) {
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.crash(s.machines[2])

@@ -8,7 +8,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 0, "first seed of TestSeeds")
-	seedCount = flag.Uint64("seeds", 40, "number of consecutive seeds that TestSeeds runs")
+	seedCount = flag.Uint64("seeds", defaultSeedCount, "number of consecutive seeds that TestSeeds runs")
 )
 
 func TestSeeds(t *testing.T) {
