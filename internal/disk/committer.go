@@ -113,9 +113,10 @@ func (d *Disk) runCommitter(b *batch) {
 	})
 	var mutations []mutation
 	for isLast := false; !isLast; {
+		var tick *commitTick
 		if d.guard.ctx.Err() == nil {
 			<-d.queue.wakeUp
-			d.waitForCommitTime(&b.pacer)
+			tick = d.host.waitForCommitTick(&b.pacer)
 		}
 		isLast = d.guard.ctx.Err() != nil
 		mutations = d.queue.takeAll(mutations, isLast)
@@ -132,15 +133,7 @@ func (d *Disk) runCommitter(b *batch) {
 			}
 		}
 		clear(mutations)
-	}
-}
-
-// waitForCommitTime lets the queue grow. The disks of a node wake together, so their replies share socket writes.
-func (d *Disk) waitForCommitTime(pacer *syncPacer) {
-	if getInterval := d.host.options.GetCommitInterval; getInterval != nil {
-		if interval := getInterval(); interval > 0 {
-			pacer.sleepFor(d.host.getTimeUntilTick(pacer.stretchInterval(interval)))
-		}
+		d.host.finishCommit(tick)
 	}
 }
 

@@ -52,6 +52,8 @@ type HostOptions struct {
 	// GetCommitInterval, if set, returns the period at which the disks start their batches, or zero to start
 	// each at once. Under load a period trades a little latency for fewer, larger batches.
 	GetCommitInterval func() time.Duration
+	// OnCommitsFinished, which may be nil, is called when the disks that woke at one tick of that interval have all replied.
+	OnCommitsFinished func()
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -63,6 +65,7 @@ type HostOptions struct {
 
 // Host keeps a node's disks open and serves them. It is safe for concurrent use.
 type Host struct {
+	commitClock commitClock
 	options     HostOptions
 	ids         []layout.DiskID
 	directories []*directory

@@ -51,6 +51,8 @@ type CoreOptions struct {
 	Transport        rpc.Transport
 	// GetBatchDelay, which may be nil, returns the delay that the transport adds under load. The disks batch for as long.
 	GetBatchDelay func() time.Duration
+	// FlushBatch, which may be nil, makes the transport send what it has delayed.
+	FlushBatch func()
 	// Mux receives the node's handlers. It must not serve calls before NewCore returns.
 	Mux *rpc.Mux
 	// Now is the wall clock.
@@ -84,7 +86,8 @@ func NewCore(options CoreOptions) (*Core, error) {
 	settings := options.Settings
 	disks, err := disk.OpenHost(disk.HostOptions{
 		FS: options.FileSystem, ClusterID: options.ClusterID, Layout: options.Layout, Node: options.Node, Paths: options.DiskPaths,
-		CacheBytes: int64(settings.Storage.DiskCacheBytes), PurgeInterval: settings.Maintenance.PurgeInterval, GetCommitInterval: options.GetBatchDelay,
+		CacheBytes: int64(settings.Storage.DiskCacheBytes), PurgeInterval: settings.Maintenance.PurgeInterval,
+		GetCommitInterval: options.GetBatchDelay, OnCommitsFinished: options.FlushBatch,
 		StateDirectory: options.StateDirectory, OpenFilesPerDisk: options.OpenFilesPerDisk,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})

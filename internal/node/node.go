@@ -109,7 +109,8 @@ func (s *server) openCore(mux *rpc.Mux) (err error) {
 		ClusterID: s.Cluster.ClusterID, Layout: s.Cluster.Layout, Node: s.Index, Host: member.Host, Settings: s.Cluster.Settings, TokenKey: tokenKey[:],
 		FileSystem: vfs.Default, DiskPaths: member.Disks, CacheDirectory: member.CacheDir,
 		StateDirectory: s.getStateDirectory(), OpenFilesPerDisk: s.openFiles.perDisk,
-		Transport: s.endpoint, GetBatchDelay: s.endpoint.GetBatchDelay, Mux: mux, Now: s.getTime, Logger: s.Logger, Registerer: s.registry,
+		Transport: s.endpoint, GetBatchDelay: s.endpoint.GetBatchDelay, FlushBatch: s.endpoint.FlushBatch,
+		Mux: mux, Now: s.getTime, Logger: s.Logger, Registerer: s.registry,
 	})
 	return err
 }

@@ -39,9 +39,11 @@ type batcher struct {
 	// lastAdjustTime belongs to the monitor.
 	lastAdjustTime time.Duration
 
-	// mutex guards connections. A flush is scheduled whenever it is not empty.
-	mutex       sync.Mutex
-	connections []*connection
+	// mutex guards the fields below. flushTimer is active whenever connections is not empty.
+	mutex         sync.Mutex
+	connections   []*connection
+	flushTimer    *time.Timer
+	lastFlushTime time.Time
 }
 
 // GetBatchDelay returns the time for which small frames currently wait for others. It is zero unless calls
@@ -107,15 +109,34 @@ func (b *batcher) tryAdd(c *connection) bool {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.connections = append(b.connections, c); len(b.connections) == 1 {
-		time.AfterFunc(delay, b.flushConnections)
+	if b.connections = append(b.connections, c); len(b.connections) > 1 {
+		return true
+	}
+	// The margin lets FlushBatch come first if it is called once in each delay.
+	if delay += delay / 4; b.flushTimer == nil {
+		b.flushTimer = time.AfterFunc(delay, func() { b.flushConnections(0) })
+	} else {
+		b.flushTimer.Reset(delay)
 	}
 	return true
 }
 
-func (b *batcher) flushConnections() {
+// FlushBatch sends the delayed frames now, unless that has just been done. A node calls it when its disks have
+// answered the writes that they collected during one delay, so that the replies do not wait for a second one.
+func (e *Endpoint) FlushBatch() {
+	e.batcher.flushConnections(e.batcher.getDelay() / 2)
+}
+
+// flushConnections does nothing within minInterval of the last flush.
+func (b *batcher) flushConnections(minInterval time.Duration) {
 	b.mutex.Lock()
 	connections := b.connections
+	if len(connections) == 0 || time.Since(b.lastFlushTime) < minInterval {
+		b.mutex.Unlock()
+		return
+	}
+	b.flushTimer.Stop()
+	b.lastFlushTime = time.Now()
 	b.connections = make([]*connection, 0, len(connections))
 	b.mutex.Unlock()
 	for _, batched := range connections {

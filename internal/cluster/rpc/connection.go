@@ -43,7 +43,9 @@ type connection struct {
 	queue       []*buffer
 	spareQueue  []*buffer
 	queuedBytes int
-	frameGaps   frameGaps
+	// queuedFrameCount may exceed the length of queue, whose buffers can hold several frames.
+	queuedFrameCount int
+	frameGaps        frameGaps
 	// isFlushing gives one goroutine the right to write. It is set until the handshake is complete.
 	isFlushing bool
 	// isCorked is set while the reader handles a batch of frames, so that their replies share a write.

@@ -7,6 +7,8 @@ const (
 	maxInlineFlushBytes = 64 << 10
 	// maxBatchedBytes is the queue size at which waiting for more frames gains nothing.
 	maxBatchedBytes = 32 << 10
+	// sharedBufferBytes is the size of a buffer in which queued frames are concatenated.
+	sharedBufferBytes = 4 << 10
 )
 
 // enqueueFrame takes ownership of a frame that has been charged to sendAccount.
@@ -17,11 +19,30 @@ func (c *connection) enqueueFrame(frame *buffer, isUrgent bool) {
 		c.releaseFrames(frame)
 		return
 	}
-	c.queue = append(c.queue, frame)
 	c.queuedBytes += len(frame.data)
+	c.queuedFrameCount++
+	c.appendFrameLocked(frame)
 	c.hasUrgentFrame = c.hasUrgentFrame || isUrgent
 	c.frameGaps.recordFrame(c.endpoint.getUptime())
 	c.unlockAndFlush(true)
+}
+
+// appendFrameLocked copies a small frame behind the previous one. Its own buffer is then reused while it is in the CPU's cache.
+func (c *connection) appendFrameLocked(frame *buffer) {
+	if len(c.queue) == 0 || len(c.queue[len(c.queue)-1].data)+len(frame.data) > sharedBufferBytes {
+		c.queue = append(c.queue, frame)
+		return
+	}
+	last := c.queue[len(c.queue)-1]
+	if cap(last.data) < len(last.data)+len(frame.data) {
+		shared := acquireBuffer(sharedBufferBytes)
+		shared.data = append(shared.data, last.data...)
+		c.sendAccount.charge(cap(shared.data))
+		c.releaseFrames(last)
+		last, c.queue[len(c.queue)-1] = shared, shared
+	}
+	last.data = append(last.data, frame.data...)
+	c.releaseFrames(frame)
 }
 
 func (c *connection) releaseFrames(frames ...*buffer) {
@@ -80,7 +101,8 @@ func (c *connection) flushQueue(mayBlock bool) {
 			return
 		}
 		frames, c.queue, c.spareQueue, c.queuedBytes = c.queue, c.spareQueue, nil, 0
-		c.hasUrgentFrame = false
+		c.endpoint.metrics.sentFrames.Add(float64(c.queuedFrameCount))
+		c.hasUrgentFrame, c.queuedFrameCount = false, 0
 		c.sendMutex.Unlock()
 
 		opened := c.stream.Load()
@@ -103,7 +125,6 @@ func (c *connection) flushQueue(mayBlock bool) {
 // encryptFrames releases frames and returns the end of their ciphertext, or nil. It blocks to write the
 // beginning only if they exceed socketWriteBytes, which an inline flush never does.
 func (c *connection) encryptFrames(opened *stream, frames []*buffer) *buffer {
-	c.endpoint.metrics.sentFrames.Add(float64(len(frames)))
 	unwrittenSize := 0
 	encrypt := func(plaintext []byte) {
 		for chunk := range slices.Chunk(plaintext, socketWriteBytes) {
@@ -117,6 +138,11 @@ func (c *connection) encryptFrames(opened *stream, frames []*buffer) *buffer {
 				c.fail(err)
 			}
 		}
+	}
+	if len(frames) == 1 {
+		encrypt(frames[0].data)
+		c.releaseFrames(frames[0])
+		return opened.socket.takeOutput()
 	}
 	// Small frames are concatenated, so that they share TLS records.
 	shared := acquireBuffer(tlsRecordBytes)
