@@ -39,3 +39,42 @@ Wrong guess: that choosing for each request would combine the gains. Commits the
 At the wave's rate, own relays are too sparse: the pass took 14.9, 14.1 and 12.7 s against 17.2 (disturbed), 12.2 and 10.8 s.
 
 Kept: a gateway moves all its requests to its own relays for a second whenever it exceeds 250 requests a second or 24 in flight. This replaces the limit of 12.
+
+## One route
+
+There were four routes: the shared relay, an own relay under load, hedged relays in a wide cluster, and direct calls. Commit 36e0268 last had them all.
+Each phase chose anew, so with partial link failures a commit reached other disks than its prepare, and waited for the timeouts of the rest.
+Now a write keeps the relay that answered, every cluster hedges to the next relays, a relay does not wait for suspect nodes, and a direct commit repeats its prepare.
+With each of 16 nodes deaf to two others, the slowest of 14,630 PUTs took 0.18 s and none failed.
+
+Wrong guess: that the own relay could serve all rates (commit 453aaf1). 48 nodes with 8 disks on tmpfs, an idle 32-core machine, 150,000 objects;
+three clusters, each switched between the variants at run time. The waves looped for 3 s under 3,000 writes a second, and the PUTs had 512 in flight.
+
+| relays in a group | wave, pages/s | wave, server CPU (ms a page) | PUT/s |
+| --- | --- | --- | --- |
+| 1 | 18,168, 19,915, 22,097 | 1.17, 1.03, 0.94 | 12,457, 14,299, 15,809 |
+| 4 | 19,308, 16,055, 19,329 | 1.15, 1.37, 1.14 | 14,456, 15,317, 17,751 |
+| 16 | 17,587, 17,534, 21,480 | 1.29, 1.24, 1.03 | 15,790, 15,538, 18,099 |
+
+Kept: one route, whose number of relays follows from the write rate and the number of groups. Both ends have a reason on separate machines: one relay saves socket
+writes and wake-ups on every server, and many keep one node from limiting the rate. That was argued, not measured there. Direct calls remain as the last resort,
+for large shards and for small groups.
+
+## The cost of a small write outside the disks
+
+The roofline: a 2 KiB PUT at 12+4 is one HTTP request and 32 calls. At the 8 us of a call on a dense link (transport.md), the calls would take 0.26 ms.
+A profile of 32 nodes on 16 cores had 1.3 ms a PUT: committers 34%, the HTTP handler 22%, RPC readers 20%, delayed socket writes 12%, the scheduler 7%.
+Allocation was 10% and system calls 18% of the whole. A socket write carried 7.5 frames.
+
+A reply waited twice, for the disks' commit tick and then for the transport's batch delay. In the same three clusters as above:
+
+| variant | PUT/s | DELETE/s |
+| --- | --- | --- |
+| before | 14,366, 14,070, 16,553 | 16,914, 16,561, 19,759 |
+| flush when the disks of a tick have replied | 15,136, 15,026, 17,276 | 16,075, 16,940, 20,015 |
+| **and small frames concatenated as they are queued** | 15,790, 15,538, 18,099 | 17,686, 17,801, 20,174 |
+| and a delay of 2 ms instead of up to 4 | 15,567, 15,611, 16,191 | 16,638, 15,833, 17,939 |
+| and a delay of 6 ms | 13,278, 13,259, 14,269 | 13,951, 13,887, 15,904 |
+
+Wrong guess: that a longer delay would save CPU. It cost more for each PUT. The relay also stopped copying its request, which was not timed.
+The target of 1.7 times the rate of 0.1.0 is missed by far. No single cost is large, so it probably needs fewer calls, such as one for all the writes that a relay has for a node.

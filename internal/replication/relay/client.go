@@ -1,6 +1,6 @@
 // Package relay sends the N requests of a small write through one node of the set's group. Socket writes
 // and thread wake-ups are most of a call's cost, and a gateway's calls to all disks are too sparse to share them.
-// With relays, a node's writes use the links within its group and one link to each other group (journal/write-relay.md).
+// At a relay the calls of many writes do (journal/write-relay.md).
 //
 // A relay keeps no state and decides nothing. If it fails or is slow, the gateway sends the same requests
 // through another one or directly, so only idempotent requests may be relayed.
@@ -10,7 +10,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"shardwalk/internal/cluster/hedge"
@@ -37,19 +36,9 @@ type Client struct {
 	self      layout.NodeIndex
 	transport rpc.Transport
 	policy    *hedge.Policy
-	latest    atomic.Pointer[candidateLists]
-}
-
-// candidateLists holds the relays of one placement.
-type candidateLists struct {
-	placement *layout.Placement
-	// relays has each group's candidates, in order of preference. The first ones of all gateways cover the group's nodes evenly.
-	relays [][]candidate
-}
-
-type candidate struct {
-	node         layout.NodeIndex
-	avoidedUntil atomic.Pointer[time.Time]
+	writeRate rateMeter
+	// avoidedUntil maps the layout.NodeIndex of a relay that another one has overtaken to a time.Time.
+	avoidedUntil sync.Map
 }
 
 // NewClient returns the client of the gateway self.
@@ -57,37 +46,12 @@ func NewClient(cluster *layout.Layout, self layout.NodeIndex, transport rpc.Tran
 	return &Client{layout: cluster, self: self, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: minHedgeDelay}}
 }
 
-// getCandidates returns the relays of the current placement.
-func (c *Client) getCandidates() *candidateLists {
-	placement := c.layout.GetPlacement()
-	if lists := c.latest.Load(); lists != nil && lists.placement == placement {
-		return lists
-	}
-	lists := &candidateLists{placement: placement, relays: make([][]candidate, len(placement.Groups()))}
-	for index, group := range placement.Groups() {
-		if len(group.Nodes) < minGroupSize {
-			continue
-		}
-		first := slices.Index(group.Nodes, c.self)
-		if first < 0 {
-			first = int(c.self)
-		}
-		lists.relays[index] = make([]candidate, c.layout.Parity()+1)
-		for rank := range lists.relays[index] {
-			lists.relays[index][rank].node = group.Nodes[(first+rank)%len(group.Nodes)]
-		}
-	}
-	c.latest.Store(lists)
-	return lists
-}
-
 // Route carries the phases of one write to one set. Each phase first tries the relay that answered the one before,
 // which reaches the same disks and delivers the requests in order. One goroutine uses it.
 type Route struct {
-	client     *Client
-	set        layout.SetIndex
-	candidates []candidate
-	// nodes are the usable candidates, in the order in which they are tried.
+	client *Client
+	set    layout.SetIndex
+	// nodes are the usable relays, in the order in which they are tried.
 	nodes []layout.NodeIndex
 }
 
@@ -96,21 +60,35 @@ func (c *Client) SelectRoute(set layout.SetIndex) *Route {
 	if c == nil {
 		return nil
 	}
-	lists := c.getCandidates()
-	if !lists.placement.IsServing(set) {
+	placement := c.layout.GetPlacement()
+	if !placement.IsServing(set) {
 		return nil
 	}
-	candidates := lists.relays[lists.placement.GetGroup(set)]
-	nodes := make([]layout.NodeIndex, 0, len(candidates))
-	for rank := range candidates {
-		if until := candidates[rank].avoidedUntil.Load(); (until == nil || time.Since(*until) > 0) && !c.transport.IsSuspect(candidates[rank].node) {
-			nodes = append(nodes, candidates[rank].node)
+	members := placement.Groups()[placement.GetGroup(set)].Nodes
+	if len(members) < minGroupSize {
+		return nil
+	}
+	// If every node of a group is a relay, each is its own, which saves two hops.
+	first := slices.Index(members, c.self)
+	if first < 0 {
+		first = int(c.self)
+	}
+	first %= computeRelayCount(c.writeRate.addEvent(time.Now()), len(members), len(placement.Groups()))
+	nodes := make([]layout.NodeIndex, 0, c.layout.Parity()+1)
+	for rank := range cap(nodes) {
+		if node := members[(first+rank)%len(members)]; c.isUsable(node) {
+			nodes = append(nodes, node)
 		}
 	}
 	if len(nodes) == 0 {
 		return nil
 	}
-	return &Route{client: c, set: set, candidates: candidates, nodes: nodes}
+	return &Route{client: c, set: set, nodes: nodes}
+}
+
+func (c *Client) isUsable(node layout.NodeIndex) bool {
+	until, isAvoided := c.avoidedUntil.Load(node)
+	return (!isAvoided || time.Since(until.(time.Time)) > 0) && !c.transport.IsSuspect(node)
 }
 
 // preferRelay moves the relay that has answered to the front, and avoids those that it has overtaken.
@@ -119,10 +97,8 @@ func (r *Route) preferRelay(node layout.NodeIndex) {
 	if position <= 0 {
 		return
 	}
-	for rank := range r.candidates {
-		if slices.Contains(r.nodes[:position], r.candidates[rank].node) {
-			r.candidates[rank].avoidedUntil.Store(new(time.Now().Add(avoidanceTime)))
-		}
+	for _, overtaken := range r.nodes[:position] {
+		r.client.avoidedUntil.Store(overtaken, time.Now().Add(avoidanceTime))
 	}
 	r.nodes = slices.Concat(r.nodes[position:], r.nodes[:position])
 }

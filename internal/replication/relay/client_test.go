@@ -43,8 +43,9 @@ func TestSendWithPausedRelays(t *testing.T) {
 				}
 				client := NewClient(cluster, gateway, network.Attach(gateway, nil))
 				defer network.Detach(gateway)
+				relays := client.SelectRoute(0).nodes
 				for rank := range test.pausedCount {
-					network.Pause(client.getCandidates().relays[0][rank].node)
+					network.Pause(relays[rank])
 				}
 				startTime, replyCount := time.Now(), 0
 				Send(t.Context(), client.SelectRoute(0), diskapi.Reserve,

@@ -22,7 +22,8 @@ type fanOutRequest struct {
 	Set    layout.SetIndex
 	Method rpc.MethodID
 	// Requests are concatenated in the order of the disks. Sizes has the size of each.
-	Requests []byte
+	// The decoded slice refers to the frame, so it is valid only until the inline handler returns.
+	Requests []byte `msg:",zerocopy"`
 	Sizes    []uint32
 }
 

@@ -126,7 +126,7 @@ func (z *fanOutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Method = rpc.MethodID(zb0003)
 	}
-	z.Requests, bts, err = msgp.ReadBytesBytes(bts, z.Requests)
+	z.Requests, bts, err = msgp.ReadBytesZC(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Requests")
 		return

@@ -64,7 +64,7 @@ func TestFailedDisksAreNotReportedAsReplies(t *testing.T) {
 
 func TestSlowRelayIsAvoidedAndNoDiskIsWaitedFor(t *testing.T) {
 	runOnGroup(t, 0, func(t *testing.T, network *rpctest.Network, client *Client) {
-		network.Pause(client.getCandidates().relays[0][0].node)
+		network.Pause(client.SelectRoute(0).nodes[0])
 		for _, maxElapsed := range []time.Duration{2 * minHedgeDelay, 0} {
 			startTime := time.Now()
 			if replied := sendReservations(t, client); replied.Count() != client.layout.Quorum() || time.Since(startTime) > maxElapsed {
