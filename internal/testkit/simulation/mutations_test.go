@@ -36,7 +36,7 @@ const maxConcurrentBuilds = 3
 var mutations []mutation
 
 // registerMutations adds variants to TestMutations. Any test file can call it from the initializer of a blank variable.
-func registerMutations(variants []mutation) (totalCount int) {
+func registerMutations(variants []mutation) (totalCount int) { //nolint:unparam // An initializer needs a result.
 	mutations = append(mutations, variants...)
 	return len(mutations)
 }
@@ -85,7 +85,7 @@ func applyEdits(t *testing.T, edits []sourceEdit) overlay.Sources {
 
 // buildVariant returns the path of this package's test binary, built from sources.
 func buildVariant(t *testing.T, sources overlay.Sources) string {
-	executable, err := sources.Build(t.Context(), t.TempDir(), ".", "test", "-c", "-vet=off", "-ldflags=-s -w")
+	executable, err := sources.Build(t.Context(), t.TempDir(), ".", "test", "-c", "-vet=off", "-ldflags=-s -w", "-gcflags=shardwalk/...=-N -l -dwarf=false")
 	if err != nil {
 		t.Fatal(err)
 	}
