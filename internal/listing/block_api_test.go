@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"shardwalk/internal/config"
 	"shardwalk/internal/listing/block"
@@ -190,5 +191,36 @@ func TestForcedWalksDisableTheBlockAPI(t *testing.T) {
 		if _, err := cluster.newFrontend().newBlockClient(adminKey).OpenPass(t.Context(), testBucket, ""); !errors.Is(err, blockclient.ErrUnsupported) {
 			t.Fatalf("expected ErrUnsupported, actual %v", err)
 		}
+	})
+}
+
+// The holder of a grant signs its own tokens, so the MAC does not vouch for a token's position.
+func TestTokenWithAPositionBeforeItsPrefixIsRefused(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		report, err := f.frontend.newBlockClient(prefixKey).FetchReport(t.Context(), testBucket, nil)
+		requireNoError(t, err)
+		grant, listing := report.Grant.Decode(), token.Listing{BucketName: testBucket, Prefix: readablePrefix}
+		text := grant.Encode(listing, token.Token{Position: ""}, f.cluster.nodes[0].core.Client.Now())
+		listed, err := f.frontend.newClients(prefixKey)[0].ListObjects(t.Context(), s3client.ListRequest{Bucket: testBucket, Prefix: readablePrefix, ContinuationToken: text})
+		if err == nil {
+			t.Fatalf("a key that may read only %q has listed %q", readablePrefix, listed.Objects[0].Key)
+		}
+		requireStatus(t, "position before the prefix", http.StatusBadRequest, err)
+	})
+}
+
+func TestCachedBlocksAreRefusedWithoutAQuorum(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		client := blockclient.New(s3client.NewEndpointGroup(f.frontend.newClients(adminKey)[:1]))
+		grant, err := client.TakeEpoch(t.Context(), wholeBucket)
+		requireNoError(t, err)
+		_, err = client.FetchBlock(t.Context(), wholeBucket, grant, wholeRange)
+		requireNoError(t, err)
+		for index := 1; index < nodeCount; index++ {
+			f.cluster.stopNode(index)
+		}
+		time.Sleep(2 * time.Second)
+		_, err = client.FetchBlock(t.Context(), wholeBucket, grant, wholeRange)
+		requireStatus(t, "cached block", http.StatusServiceUnavailable, err)
 	})
 }

@@ -36,6 +36,9 @@ func (c *Cache) GetBlock(ctx context.Context, bucket record.BucketID, name strin
 			break
 		}
 		if found.Block.Contains(name) {
+			if _, err = c.feed.CheckQuorum(ctx); err != nil { // I3
+				break
+			}
 			return Copy{Block: found.Block, Stamp: found.Stamp, Positions: found.Positions, BucketFence: found.BucketFence}, nil
 		}
 		span, err = c.locateAfter(ctx, bucket, name, found.Block)

@@ -148,6 +148,9 @@ func decodeFields(listing Listing, content []byte, now time.Time) (Token, error)
 	if content[0] == formatVersion {
 		token.PassID, rest = binary.BigEndian.Uint32(rest), content[headerSize:]
 	}
-	token.Position = string(rest)
+	// The holder of a grant can sign any position, and its access key is authorized only for the prefix (I14).
+	if token.Position = string(rest); token.Position < listing.Prefix {
+		return Token{}, ErrWrongListing
+	}
 	return token, nil
 }
