@@ -18,6 +18,16 @@ const copySourceHeader = "X-Amz-Copy-Source"
 // copySource is the object that x-amz-copy-source names.
 type copySource struct{ bucket, key string }
 
+// hasCopySource also looks at the query, from which a presigned request gets its headers only when it is authenticated.
+func (r *request) hasCopySource() bool {
+	for name := range r.query {
+		if strings.EqualFold(name, copySourceHeader) {
+			return true
+		}
+	}
+	return r.http.Header[copySourceHeader] != nil
+}
+
 // resolveCopySource returns the request's source, validated and authorized.
 func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 	header := r.http.Header.Get(copySourceHeader)

@@ -85,7 +85,7 @@ func (h *Handler) route(r *request) (*operation, error) {
 		candidate := &h.operations[index]
 		if candidate.resource == resource && candidate.method == r.http.Method &&
 			(candidate.selector == "" || r.query.Has(candidate.selector)) &&
-			(!candidate.isCopy || r.http.Header[copySourceHeader] != nil) {
+			(!candidate.isCopy || r.hasCopySource()) {
 			return candidate, h.checkParameters(r, candidate)
 		}
 	}
