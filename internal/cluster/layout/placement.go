@@ -105,9 +105,10 @@ func (p *Placement) searchSets(hash uint64) int {
 func (p *Placement) LocateHash(hash uint32) SetIndex { return p.Sets[p.searchSets(uint64(hash))].ID }
 
 // GetDescendants returns the sets that serve the range of a known set: itself, or those that have replaced it.
+// The result is never empty. A peer with a later table may name a child that is only planned here, and that gives its parent.
 func (p *Placement) GetDescendants(id SetIndex) []Set {
 	hashes := p.knownSets[id].Range
-	return p.Sets[p.searchSets(hashes.Start):p.searchSets(hashes.End)]
+	return p.Sets[p.searchSets(hashes.Start) : p.searchSets(hashes.End-1)+1]
 }
 
 // GetNode returns the node that holds a disk of a known set.

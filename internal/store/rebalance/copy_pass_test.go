@@ -2,6 +2,7 @@ package rebalance
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"shardwalk/internal/disk/diskapi"
@@ -27,11 +28,11 @@ func TestFindDifferences(t *testing.T) {
 		{"c", 100, "a0 until c"},
 	} {
 		writes, end := findDifferences(source, held, test.end, test.maxObjectBytes)
-		var actual string
+		var description strings.Builder
 		for _, write := range writes {
-			actual += fmt.Sprint(string(write.Key), write.Record.Version.Counter, " ")
+			fmt.Fprint(&description, string(write.Key), write.Record.Version.Counter, " ")
 		}
-		if actual += "until " + string(end); actual != test.expected {
+		if actual := description.String() + "until " + string(end); actual != test.expected {
 			t.Errorf("expected %q, actual %q", test.expected, actual)
 		}
 	}
