@@ -192,13 +192,12 @@ func (b *batch) applyMutations(mutations []mutation) error {
 	if roomErr != nil && !isRefusal(roomErr) {
 		return roomErr
 	}
-	refusesClients := b.isIndexFull || b.awaitsCompaction(b.tombstones+b.disk.droppedTombstones.Load())
 	for index := range mutations {
 		applied := &mutations[index]
 		switch {
 		case roomErr != nil:
 			applied.refusal = roomErr
-		case refusesClients && applied.size > 0:
+		case b.isIndexFull && applied.size > 0:
 			applied.refusal = convertSpaceError(syscall.ENOSPC)
 		default:
 			b.applyMutation(applied)

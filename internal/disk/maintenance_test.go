@@ -166,3 +166,25 @@ func TestRelocationSkipsAPayloadThatItsBatchReplaced(t *testing.T) {
 	actual := mustCall(f, diskapi.ReadPayload, diskapi.ReadPayloadRequest{WriteID: written.getID()}).Shard
 	requireEqual(t, "the shard is the rebuilt one", bytes.Equal(actual, rebuilt.Payload.Shard), true)
 }
+
+// Another disk may have taken a delete that this one refuses. Listings and the purge then need its write-back, and
+// only that purge lets the compaction free any space.
+func TestDiskThatAwaitsACompactionTakesWriteBacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keyCount = 40
+		f, memory := startVotingFixture(t)
+		random, name := rand.NewChaCha8([32]byte{}), make([]byte, 32<<10)
+		for counter := range uint64(keyCount) {
+			_, _ = random.Read(name) // It never fails.
+			f.write(string(name), record.KindTombstone, 1+counter)
+		}
+		f.countKeys(keyspaceRecord)
+		for _, availableBytes := range []uint64{1 << 30, 0} {
+			memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: availableBytes})
+			time.Sleep(time.Minute)
+		}
+		deleted := newWrite("a", record.KindTombstone, 2*keyCount)
+		f.requireError(f.tryWrite(deleted), diskapi.ErrFull)
+		requireEqual(t, "the write-back is accepted", f.writeBack(deleted, 0, 2), true)
+	})
+}

@@ -3,6 +3,7 @@ package disk
 import (
 	"context"
 	"fmt"
+	"syscall"
 
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
@@ -76,6 +77,10 @@ func (b *batch) applyStorePayload(request *diskapi.PrepareRequest, lacksSegments
 func (b *batch) applyCommit(request *diskapi.CommitRequest) error {
 	if err := b.checkVoting(); err != nil {
 		return err
+	}
+	// Write-backs go on, because listings need them, and so does the purge that precedes the compaction.
+	if b.awaitsCompaction(b.tombstones + b.disk.droppedTombstones.Load()) {
+		return convertSpaceError(syscall.ENOSPC)
 	}
 	version := request.Record.Version
 	if limit := b.getCommitCutoff(); version.Counter <= limit {

@@ -1,0 +1,82 @@
+# A reading of the write path, the disk and healing
+
+## Problem
+
+The journal, the order of writes and the new healing rules were written in parallel, and the random schedules passed. A reader who had written
+none of it went through `disk`, `quorum`, `relay`, `object`, `heal`, `bucket` and `accesskey`, looking for schedules that lose data. Each finding
+below has a test that failed before its fix, or that fails in a variant built without it.
+
+## Findings
+
+| schedule | fix | test |
+| --- | --- | --- |
+| **No fault at all.** A batch seals a payload file and waits for its sync. The collector finds no location in that file, and deletes it. The disk acknowledges, and does not know that the shard is gone. | The collector lists the files from inside a batch. | `TestCollectorKeepsTheFileOfABatchInFlight` |
+| The sync of a recycled journal file fails with ENOSPC. The next file gets the same segment number, and an open may replay the empty one and delete the other. | The failed file is removed, or the disk goes offline. | `TestFailedRecyclingLeavesNoSecondFileOfASegment` |
+| Shard files are deleted on one disk after another. Every disk stays healthy until its weekly scrub. | A sample of files before readiness and every 2 s; one miss checks them all. | `TestDeletedShardFilesAreRebuilt` |
+| `rm DISK/*` removes only the identity files. Nothing notices, and the next restart discards every index. | They are written again. | `TestDeletedIdentityFilesAreWrittenAgain` |
+| A copy is written over a running disk. Inodes and the journal's size stay the same. | A changed identity file ends the boot. | `TestCopyOverARunningDiskEndsItsBoot` |
+| The active payload file is truncated, and the next write extends it over the hole. | The size is checked before each write of the buffer. | `TestTruncatedPayloadFileIsNotExtendedOverTheHole` |
+| An abort reaches one disk, and the write wins on a restored one. A third disk restarts, adopts the abort and drops its shard. Neither version is readable. | Shards are dropped in a second step, after every disk has the mark. | `TestInterruptedAbortKeepsTheShards` |
+| The floor target assumed that every write reserves its counter. A copy onto itself does not, so its mark expired above the floor, and an old copy revived it without shards. | The target is above the rewrite's counter. | `TestOldCopyDoesNotReviveAbortedSelfCopy` |
+| A silent write commits if it came first on `P + 1` disks, but a copy onto itself ignored reservations unless nearly all disks had them. The abandoned write replaced the acknowledged copy. | One remembered reservation suffices. Only the bounds for forgotten ones are outvoted. | `TestAbandonedWriteDoesNotReplaceALaterSelfCopy` |
+| An abandoned `key rotate` replaces the secret that its repetition returned. | Access keys get the checks of I10. | `TestAbandonedRotationKeepsTheLaterSecret` |
+| A full disk that awaits a compaction refuses write-backs. Listings and the purge need those, and the compaction needs the purge. | Only commits are refused. | `TestDiskThatAwaitsACompactionTakesWriteBacks` |
+| A disk whose prepared file was deleted counted as proof that the write never had enough shards. | Only a disk without the prepare is a witness. | `TestDeletedShardFileIsNoEvidenceAgainstAFailedWrite` |
+| The scrub skipped uncommitted shards, so damage to them added up. | It verifies prepares first. | `TestScrubRepairsUncommittedShards` |
+| A snapshot of any age passed for a restart, if the disk had only prepared since. | A prepare advances the log, and peers store a cursor behind it. A discard does not count a disk with an undecided write. | `TestRolledBackSnapshotWaitsForTheAbsentDisk`, `TestReplaceCommandWaitsForAnUndecidedWrite` |
+| A set that a recovery could not fence gets its old disks back, and takes writes into a lost bucket. | A set that starts without a quorum asks other sets for the fence. | `TestSetThatMissedARecoveryLearnsItsFence` |
+
+Three of them lie between two parts that are each right alone: the floor target, the two thresholds of `P + 1`, and the refused write-backs.
+The simulation could hardly find the first: its disks seldom fill a payload file.
+
+On a `dev` cluster with 60 objects and boto3, each node in turn lost its shard files, and then all restarted: 30 objects were readable before the fix and 60 after it.
+With the identity files deleted instead, the cluster did not become ready before the fix, and served all 60 after it.
+
+## Options that lost
+
+| option | why |
+| --- | --- |
+| Keep every restarted disk unready while a write is undecided | After a power loss with one dead disk, several disks can stay unready. Retiring the dead one needs Q healthy disks, so that would never end. |
+| Record the journal's position outside the drive | It is rolled back together with a virtual machine, and costs a write for each batch. The peers' cursors are not. |
+| Hand a recovery's fence to the blank disks of the other lost set | It leaves with them when the originals return. |
+| Check every shard file at each start | One seek for each file, before a disk with millions is ready. |
+
+## Still open
+
+None of these was reproduced.
+
+- A disk that stops within 3 s of a failed write and is then rolled back equals one that never received it ([healing](../docs/healing.md#limits)).
+- A write wins on a restored disk during its abort, is written back to at most `P` disks, and those restart before the others have it. Their catch-ups drop it,
+  and they have dropped the old version already. Closing this needs a full consensus round between the abort and the restored disk.
+- The fence is copied only if another set answers within 1 s, because a set must be able to start alone.
+- A DeleteBucket that is paused after its second scan, for the whole of a recovery that loses its `deleting` state, can decide a later slot.
+
+## Suspicions that proved wrong
+
+- **A replay lowers the listed size of a payload file** below that of a later checkpoint. The journal's appends continue at exactly that offset.
+- **A key reference points before the checkpoint.** A checkpoint clears all positions.
+- **Recycling, collection and ENOSPC lose data across several crashes.** `TestCrashLoopKeepsEveryPayload` passed 200 seeds, after the first two fixes.
+- **A superseded write is acknowledged too early.** Its successor was reserved after its own first phase, and has been read by quorum.
+- **The odd counters of 0.1.0 pass for rewrites.** A rewrite then shares the counter and wins by its write id.
+- **A retired disk weakens a catch-up's quorum.** The members were synced first, so it is a known non-holder.
+- **A pass with a token goes on after its bucket was lost.** It does, from blocks that were walked before, which G2 to G4 allow. A new pass gets `NoSuchBucket`.
+- One wrong guess went the other way: the test of the floor target passed at first, because the disks still had the aborted payload in memory.
+
+Cached listings observe both fences (`TestRecoveryInvalidatesCachedListings`, `TestCachedListingOfAnObjectPreventsBucketDeletion`). These tests, that of
+the clock jump and that of the "corrupt shard" warning now each have a broken variant that they catch.
+
+## Review of changed fault tests
+
+| test | verdict |
+| --- | --- |
+| `TestAcceptanceRulesSurvivePowerLoss` | Weaker. Accepting the write-back of an aborted write is right only while that write has its shards, which was not so. The test now requires the accepted write to have its payload, and its client's prepare to be refused. |
+| `TestRecoverSetWithoutSurvivors` | Weaker: any second record passed. It now requires the fence. |
+| `TestRejoinedDiskIsNotRetiredAgain` | As strict. A retirement now needs the links of a quorum to fail, and the test catches its broken variant. |
+| `TestSeeds` | Weaker: three of four schedules had a third of their length. The 40 default seeds have their full length again. |
+| `TestFullDiskRefusesOnlyPayloads` | Lost its bound on refused compactions. Restored as `TestCompactionWithoutSpaceIsRetriedRarely`. |
+| `TestExpiry` | No longer ran the periodic task. Restored as `TestNodesExpireUploadsWithoutACommand`. |
+| `TestDamagedIndexNeverHasGaps`, `TestCheckClassifiesHistories`, the bucket model, the relay's tests | Stricter. |
+| `TestReductionsPreserveTheVerdict`, `TestManyOverlappingPutsReachAVerdict` | Replaced. The new check may miss only a late failed delete, which the old model allowed. |
+| `TestTrimmedLogReleasesItsTables`, `TestLogIsTrimmedToThePreviousPurge`, `TestChangeLogAcrossBootsRestoresAndTrims` | The same properties of the journal, the first two in `TestJournalIsKeptOnlyWhileAPeerMayNeedIt`. |
+| `TestBlocksInUseDoNotEvictEachOther`, `TestHighLoadLeavesTheSharedRelay`, `TestCollectNamesReadsEverySet` | Deleted with the code that they tested. |
+| The others | Renames and new signatures. All 15 earlier broken variants are still built. |
