@@ -48,5 +48,9 @@ Listers that start over half a pass are spread over 500 MB of compact blocks, an
 | cluster, cold, one of four nodes cut off in mid-pass, twice | 7.36 and 6.90 s; slowest page 92 and 53 ms |
 | cluster, 200 MiB proxy, each node cut off for 8 s in turn, writes through the proxy too | slowest of 393,588 pages 52 ms; 68 of 18,001 writes got 503 |
 | cluster, V1 markers; directories, 64 in flight | 8.5 ms a page; 7,579 requests a second |
+| cluster, warm: `ls` to a Parquet file; `du` | 2.3 and 2.8 s; 0.26 and 0.28 s |
+| four local nodes on tmpfs, 1 GiB, MB/s in turn | PUT 657, 635, 639 against 667, 667, 642 direct; GET 1,530, 1,627, 1,617 against 1,747, 1,538, 1,466 |
+
+In that `ls`, a third of the CPU time went to growing the buffers of 96 converted blocks. Blocks now wait in the compact form. On the shared machine, with 12 million keys from the stub, that cut the system time from 0.79, 0.71, 0.73 s to 0.57, 0.58, 0.58 s, and left the total unchanged; it was not measured again on the VM.
 
 Listers that are apart remain the weak case: each costs the proxy twice as much, since XML is too large to keep for them.

@@ -41,12 +41,12 @@ func runProxyTest(t *testing.T, test func(*testing.T, *proxyFixture)) {
 // beginPass returns a pass whose next page the proxy can serve from a held block.
 func (f *proxyFixture) beginPass(clientIndex int, prefix string) *testPass {
 	pass, previousCount := f.cluster.newPass(s3client.ListRequest{Prefix: prefix, MaxKeys: 1}), f.proxy.blockPageCount.Load()
-	for range 3 {
+	for range 4 {
 		_, err := pass.readPage(clientIndex)
 		requireNoError(f.cluster.t, err)
 	}
 	if f.proxy.blockPageCount.Load() < previousCount+2 {
-		f.cluster.t.Fatal("the proxy forwarded a page with a token")
+		f.cluster.t.Fatal("the proxy forwarded a page after the second")
 	}
 	return pass
 }

@@ -63,6 +63,8 @@ func TestSelectRoute(t *testing.T) {
 	}{
 		"first page":                  {routeInputs{pageSize: 1000, bucketRequests: 1}, ReasonSinglePage},
 		"token":                       {routeInputs{pageSize: 1, hasToken: true, lacksRareBlock: true, blockCount: 50}, ReasonNone},
+		"small second page":           {routeInputs{pageSize: 1, hasToken: true, isSecondPage: true, bucketRequests: 2}, ReasonSinglePage},
+		"listing known to be sparse":  {routeInputs{pageSize: 1000, hasDelimiter: true, hasToken: true, wasSparse: true}, ReasonSparse},
 		"forced walk":                 {routeInputs{pageSize: 1000, hasToken: true, forcesWalk: true}, ReasonForced},
 		"empty page":                  {routeInputs{hasToken: true}, ReasonSinglePage},
 		"lone marker":                 {routeInputs{pageSize: 1000, hasMarker: true, bucketRequests: 1}, ReasonSinglePage},

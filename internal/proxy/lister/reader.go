@@ -108,7 +108,7 @@ func (r *pageReader) getBlock(ctx context.Context, demand page.Demand) (*heldBlo
 		return nil, err
 	}
 	if held == nil || held.stamp < r.grant.Epoch || !held.GetBlock().Contains(demand.Start) {
-		if r.route.isLongPass() && !r.route.hasDelimiter {
+		if r.route.isLongPass() && !r.route.hasDelimiter && r.route.pageSize >= minLargePageSize {
 			// A pass that starts here must not wait for its first block before it asks for the next ones.
 			r.view.loadAhead(readahead{start: demand.Start, end: demand.End, epoch: r.grant.Epoch, blockCount: minReadaheadBlocks})
 		}

@@ -40,6 +40,8 @@ const (
 	minBucketRequests    = 8
 	minBlockRequests     = 3
 	minTraversalRequests = 8
+	// sparsePeriod is how long the pages of a sparse listing are forwarded without another try.
+	sparsePeriod = time.Minute
 	// requestPeriod is the time after which a count of requests is halved.
 	requestPeriod = 2 * time.Second
 )
@@ -49,8 +51,10 @@ type routeInputs struct {
 	forcesWalk, hasToken, hasMarker, hasDelimiter bool
 	pageSize                                      int
 	// isContinued is set if the page starts where one that the proxy served has ended.
-	isContinued  bool
-	isEmptyRange bool
+	isContinued                bool
+	isEmptyRange, isSecondPage bool
+	// wasSparse is set if a recent page of the same listing needed more than maxPageBlocks.
+	wasSparse bool
 	// bucketRequests are the recent ones, this one included.
 	bucketRequests int
 	// blockCount is the number of blocks that the page is expected to need.
@@ -70,7 +74,7 @@ func newRouteInputs(request *page.Request, bucketRequests int) routeInputs {
 // isLongPass reports whether the lister is expected to go on, so that it is worth whole blocks and readahead.
 func (in *routeInputs) isLongPass() bool {
 	isLarge := in.pageSize >= minLargePageSize
-	return (isLarge || !in.hasDelimiter) && (in.hasToken || in.isContinued) || isLarge && in.hasMarker && in.bucketRequests > 1
+	return (isLarge || !in.hasDelimiter && !in.isSecondPage) && (in.hasToken || in.isContinued) || isLarge && in.hasMarker && in.bucketRequests > 1
 }
 
 // selectRoute is the one decision between the proxy's blocks and a node. It affects only speed, except that a
@@ -83,7 +87,7 @@ func selectRoute(in *routeInputs) Reason {
 		return ReasonOverload
 	case in.pageSize == 0, in.isEmptyRange:
 		return ReasonSinglePage
-	case in.blockCount > maxPageBlocks && (in.hasDelimiter || !in.isLongPass()):
+	case in.wasSparse, in.blockCount > maxPageBlocks && (in.hasDelimiter || !in.isLongPass()):
 		return ReasonSparse
 	case !in.isLongPass() && (in.bucketRequests < minBucketRequests || in.lacksRareBlock):
 		return ReasonSinglePage

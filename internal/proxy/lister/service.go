@@ -24,9 +24,10 @@ import (
 
 const (
 	// callTimeout bounds each call of the block API, with all its attempts.
-	callTimeout = 5 * time.Second
-	maxSessions = 1024
-	maxGrants   = 4096
+	callTimeout       = 5 * time.Second
+	maxSessions       = 1024
+	maxGrants         = 4096
+	maxSparseListings = 1024
 )
 
 // Options configure a Service. Registerer may be nil.
@@ -46,11 +47,13 @@ type Service struct {
 	clients  map[string]*blockclient.Client
 	sessions *lru.Cache[sessionKey, *session]
 	// grants are shared among the access keys, because a grant confers no permission.
-	grants     *lru.Cache[token.GrantID, token.Grant]
-	blocks     *blockCache
-	expansions *expansionCache
-	passes     *passTable
-	metrics    *metrics
+	grants *lru.Cache[token.GrantID, token.Grant]
+	// sparseListings has the time at which a long pass of each listing last fetched blocks in vain.
+	sparseListings *lru.Cache[token.Listing, time.Time]
+	blocks         *blockCache
+	expansions     *expansionCache
+	passes         *passTable
+	metrics        *metrics
 	// freePageBytes is what the pages in progress have left of Options.PageBytes. A page that waits for its first block takes none.
 	freePageBytes atomic.Int64
 }
@@ -63,6 +66,7 @@ func New(lifetime context.Context, options Options) *Service {
 	}
 	s.sessions, _ = lru.New[sessionKey, *session](maxSessions) // It fails only for a size below 1.
 	s.grants, _ = lru.New[token.GrantID, token.Grant](maxGrants)
+	s.sparseListings, _ = lru.New[token.Listing, time.Time](maxSparseListings)
 	s.freePageBytes.Store(options.PageBytes)
 	s.metrics = newMetrics(options.Registerer, s)
 	return s
@@ -84,6 +88,9 @@ func (s *Service) List(ctx context.Context, call *Call) (Reason, error) {
 	defer r.release()
 	listed, err := r.readPage(ctx)
 	if declined, isDeclined := errors.AsType[declinedError](err); isDeclined {
+		if Reason(declined) == ReasonSparse && r.route.isLongPass() && !r.route.wasSparse {
+			s.sparseListings.Add(call.Request.Listing, r.arrivalTime)
+		}
 		return Reason(declined), nil
 	} else if err != nil {
 		return ReasonError, err
@@ -107,6 +114,10 @@ func (r *pageReader) readPage(ctx context.Context) (listing.Page, error) {
 	request := r.call.Request
 	r.session = r.service.getSession(sessionKey{r.call.AccessKeyID, request.BucketName})
 	r.route = newRouteInputs(request, r.session.countRequest(r.arrivalTime))
+	if r.route.hasDelimiter {
+		sparseTime, exists := r.service.sparseListings.Peek(request.Listing)
+		r.route.wasSparse = exists && r.arrivalTime.Sub(sparseTime) < sparsePeriod
+	}
 	if err := r.checkRoute(); err != nil {
 		return listing.Page{}, err
 	}
@@ -136,10 +147,14 @@ func (r *pageReader) beginPage(ctx context.Context, current *lease) (err error) 
 	request := r.call.Request
 	if request.Token == nil {
 		r.grant, r.pass = current.zeroGrant, r.service.passes.findByPosition(r.view.key, request.GetPositionAfter(request.After))
-		r.route.isContinued = r.pass.PassID != 0
+		r.route.isContinued, r.route.isSecondPage = r.pass.PassID != 0, r.pass.PageCount == 1
 		return nil
 	}
 	if r.grant, r.pass, err = r.service.verifyToken(ctx, r.session, current, request); err != nil {
+		return err
+	}
+	r.route.isSecondPage = r.pass.PageCount == 1
+	if err := r.checkRoute(); err != nil {
 		return err
 	}
 	if r.pass.Epoch == 0 {
