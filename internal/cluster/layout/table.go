@@ -115,6 +115,13 @@ func (t *Table) SwitchMove(move Move) {
 	t.Handoffs = append(t.Handoffs, move)
 }
 
+// IsInHandoff reports whether id is a child of one of Handoffs.
+func (t *Table) IsInHandoff(id SetIndex) bool {
+	return slices.ContainsFunc(t.Handoffs, func(move Move) bool {
+		return slices.ContainsFunc(move.Children, func(child Set) bool { return child.ID == id })
+	})
+}
+
 // ListStoredSets returns the sets whose disks occupy drives: those that serve, those that are being copied,
 // and the parents of handoffs.
 func (t *Table) ListStoredSets() []Set {

@@ -69,6 +69,16 @@ func (c *Client) relocateKey(placement *layout.Placement, set layout.SetIndex, k
 	return placement.LocateHash(hash)
 }
 
+// WaitForHandoff returns once the write's set has a quorum, if it has just been switched. A write that streams its
+// body calls it first, because it cannot send those bytes again.
+func (w *Write) WaitForHandoff(ctx context.Context) error {
+	if !w.placement.IsInHandoff(w.target.Set) {
+		return nil
+	}
+	_, err := w.client.Read(ctx, w.target.Set, w.target.Key, diskapi.DetailRecord)
+	return err
+}
+
 // retryAfterMove returns the next attempt of a write that failed because its set is moving, or else nil. The
 // children inherit whatever the parent has committed, so the attempt keeps the counter like any other (I2).
 func (w *Write) retryAfterMove(ctx context.Context, cause error) *Write {

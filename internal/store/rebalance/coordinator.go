@@ -116,10 +116,7 @@ func (c *coordinator) advanceTable(ctx context.Context, placement *layout.Placem
 func (c *coordinator) selectDueMoves(table *layout.Table, reports Reports) []layout.Move {
 	ready := slices.DeleteFunc(slices.Clone(table.Moves), func(move layout.Move) bool {
 		// A directory takes part in one handoff at a time.
-		isHandedOff := slices.ContainsFunc(table.Handoffs, func(earlier layout.Move) bool {
-			return slices.ContainsFunc(earlier.Children, func(child layout.Set) bool { return child.ID == move.Parent.ID })
-		})
-		return table.IsPaused || isHandedOff || reports.findSwitchObstacle(&move) != nil
+		return table.IsPaused || table.IsInHandoff(move.Parent.ID) || reports.findSwitchObstacle(&move) != nil
 	})
 	if len(ready) == 0 || c.readySince.IsZero() {
 		c.readySince = time.Now()

@@ -20,6 +20,13 @@ var (
 	errNotSealed   = errors.New("its source is not sealed yet")
 )
 
+// markCopy identifies a copy of orphan marks. It names the source's boot, because one that was replaced during
+// the copy has listed fewer marks, and regains its digest when it is healed.
+type markCopy struct {
+	target               *disk.Disk
+	sourceBootID, digest uint64
+}
+
 // copier makes one disk of a child from the parent's disk of the same index, and lets it serve after the switch.
 type copier struct {
 	*Service
@@ -30,9 +37,7 @@ type copier struct {
 
 	// The fields below belong to the goroutine of runCopier.
 	isSwitchSpread bool
-	// markedDisk is the boot that has the orphan marks with markDigest.
-	markedDisk *disk.Disk
-	markDigest uint64
+	copiedMarks    markCopy
 
 	statusMutex sync.Mutex // guards status
 	status      CopyReport

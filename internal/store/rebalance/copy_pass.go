@@ -179,7 +179,8 @@ func (p *copyPass) copyRebuiltPayloads(ctx context.Context) error {
 
 // copyOrphanMarks copies all marks, also those of other children's keys, so that the child's disks agree on their digest.
 func (p *copyPass) copyOrphanMarks(ctx context.Context, digest uint64) error {
-	if digest == 0 || p.markedDisk == p.targetDisk && p.markDigest == digest {
+	current := markCopy{p.targetDisk, p.header.BootID, digest}
+	if digest == 0 || p.copiedMarks == current {
 		return nil
 	}
 	request := &diskapi.OrphanMarksRequest{Disk: p.header.Disk, Limit: changesPerPage}
@@ -195,6 +196,6 @@ func (p *copyPass) copyOrphanMarks(ctx context.Context, digest uint64) error {
 			request.After = reply.Marks[len(reply.Marks)-1].WriteID
 		}
 	}
-	p.markedDisk, p.markDigest = p.targetDisk, digest
+	p.copiedMarks = current
 	return nil
 }

@@ -24,6 +24,8 @@ const (
 	minExchangeInterval = 100 * time.Millisecond
 	// randomPeerCount nodes are asked as well when the usual peer fails, since it may have left the cluster.
 	randomPeerCount = 3
+	// One random node is asked in every exchange, or in a wide cluster in one of wideRandomPeerOdds.
+	wideRandomPeerOdds = 30
 )
 
 // tableOffer is both messages of an exchange. Table is empty unless the receiver is known or expected to lack it.
@@ -98,7 +100,8 @@ func listTableNodes(placement *layout.Placement) []layout.NodeIndex {
 }
 
 // runExchanges compares tables with one node of the set that holds them, at intervals and on request. Each node
-// keeps to one such peer, so that a large cluster needs few connections.
+// keeps to one such peer, so that a large cluster needs few connections. It also asks random nodes, because nodes
+// that are each other's usual peers may all have missed a table.
 func (s *Service) runExchanges(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -107,11 +110,14 @@ func (s *Service) runExchanges(ctx context.Context) {
 		placement := s.layout.GetPlacement()
 		candidates := slices.DeleteFunc(listTableNodes(placement), func(node layout.NodeIndex) bool { return node == s.options.Node })
 		peers := hedge.SelectNodes(s.transport, candidates, uint64(s.options.Node), s.layout.Parity()+1)
-		usualCount := min(len(peers), 1)
+		usualCount, randomCount := min(len(peers), 1), 0
 		if peers = peers[:usualCount]; !hasUsualPeerAnswered.Swap(false) {
-			for range randomPeerCount {
-				peers = append(peers, layout.NodeIndex(rand.IntN(s.countKnownNodes())))
-			}
+			randomCount = randomPeerCount
+		} else if !placement.IsWide() || rand.IntN(wideRandomPeerOdds) == 0 {
+			randomCount = 1
+		}
+		for range randomCount {
+			peers = append(peers, layout.NodeIndex(rand.IntN(s.countKnownNodes())))
 		}
 		for rank, peer := range peers {
 			calls.Go(func() {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk/diskapi"
@@ -65,5 +66,29 @@ func TestAbandonedWriteStaysBelowALaterOneAcrossASwitch(t *testing.T) {
 		s.setRules()
 		time.Sleep(5 * time.Second)
 		s.strict.getObject(scriptKey)
+	})
+}
+
+// A source is emptied between its report of its orphan marks and their copy, and is healed before the switch.
+func TestCopyRepeatsOrphanMarksAfterItsSourceIsReplaced(t *testing.T) {
+	scenario := newQuietScenario(topology3Plus1)
+	scenario.settings.Maintenance.OrphanInterval = 200 * time.Millisecond
+	runMoveScript(t, scenario, func(s *moveScript) {
+		s.setRules(matchAll(rpctest.Drop, diskapi.Commit.ID))
+		s.tolerant.putObject(scriptKey)
+		s.waitUntil("the orphan is aborted", func() bool { return !s.hasOrphans() })
+		s.setRules(matchAll(rpctest.Hold, diskapi.ExportOrphanMarks.ID), matchAll(rpctest.Drop, diskapi.Register.ID))
+		s.startFullMove()
+		time.Sleep(100 * time.Millisecond)
+		s.replaceDisk(1, nil)
+		s.setRules(matchAll(rpctest.Drop, diskapi.Advance.ID), matchAll(rpctest.Drop, diskapi.Register.ID))
+		time.Sleep(10 * time.Millisecond)
+		s.runUntilSwitch()
+		expected := s.inspectDisk(1).OrphanMarkDigest
+		s.setRules()
+		s.waitUntilChildrenVote()
+		if actual := s.inspect(layout.DiskID{Set: s.observeTable().Sets[0].ID, Index: 1}).OrphanMarkDigest; actual != expected || expected == 0 {
+			t.Errorf("expected the digest %x of orphan marks, actual %x", expected, actual)
+		}
 	})
 }
