@@ -28,7 +28,7 @@ const (
 	maxReplyBytes  = 12 << 20
 	changeOverhead = 64
 	// pollOverlap is the number of rounds in flight under load (journal/barrier.md).
-	pollOverlap = 3
+	pollOverlap = 2
 	// sweepAge is the age at which an unstable entry is taken for an abandoned write and resolved.
 	sweepAge = 2 * time.Second
 )

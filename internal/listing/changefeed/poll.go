@@ -20,7 +20,7 @@ const (
 	// followed since its walkClock, or for the first cursors of all disks.
 	lingerTime = 200 * time.Millisecond
 	// maxNodeCalls bounds the calls in flight to one node, so that a paused node accumulates no more.
-	maxNodeCalls = 2 * pollOverlap
+	maxNodeCalls = 3 * pollOverlap
 )
 
 // diskFeed is the polling state of one disk.

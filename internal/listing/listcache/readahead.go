@@ -53,6 +53,8 @@ func (c *Cache) startFollowingBlocks(plan readahead) {
 	if plan.copies {
 		copyDepth = min((c.readaheadBlocks+copyDepthDivisor-1)/copyDepthDivisor, max(1, int(c.memory.capacity/minCopyBlocks/blockBytes)))
 	}
+	// Once one copy needs a barrier, the stale copies within twice the depth share it.
+	hasBarrier := false
 	for distance := 1; distance <= depth && position < plan.end; distance++ {
 		local := c.memory.find(bucket, position)
 		span, err := c.locate(c.lifetime, bucket, position, local)
@@ -62,7 +64,8 @@ func (c *Cache) startFollowingBlocks(plan readahead) {
 		position = span.End
 		switch {
 		case local.satisfies(plan.epoch):
-		case distance <= copyDepth:
+		case distance <= copyDepth || local != nil && hasBarrier && distance <= 2*copyDepth:
+			hasBarrier = hasBarrier || local != nil && !c.rewalks
 			c.asGateway.startRefresh(span, plan.epoch)
 		case local == nil || c.rewalks:
 			c.requestPrefetch(span, plan.epoch)

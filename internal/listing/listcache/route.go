@@ -12,7 +12,7 @@ const (
 	// A gateway asks owners about the single pages of a bucket from minBucketRequests on, and makes them walk
 	// blocks from busyBucketRequests on. A count covers one to two periods.
 	bucketRequestPeriod = 2 * time.Second
-	minBucketRequests   = 8
+	minBucketRequests   = 4
 	busyBucketRequests  = 64
 	// A gateway copies a block from minCopyRequests on, since a copy costs about as much as that many slices.
 	// From minTraversalRequests on it expects a job that lists one directory after another, and reads ahead.
