@@ -1,0 +1,32 @@
+# Sharing the proof of freshness
+
+Problem: each request without a token made its own call to each group's holder, and waited there for the poll in flight and then for its own. V1 ran at about 0.37 of V2's rate, and a directory walk by 200 jobs delayed writes by up to a second.
+
+## Options
+
+1. **A mirror.** Each gateway keeps all recent changes of a bucket, and a barrier extends the mirror. Not built: it sends every write to every gateway, needs intervals for replies that arrive out of order and a second way to refresh an older block, and a proxy may see only some prefixes.
+2. **Batched revalidation.** A barrier is the existing question, what changed in this block since its position, for all waiting requests at once. Chosen. A reply applies to the copy that it was asked for, so order does not matter, and the same call serves token passes and the proxy. Its bytes grow with the blocks in use, not with the requests.
+3. **One holder for all groups,** which makes a barrier 2 messages instead of 6. Tried, and no faster; see below.
+
+Changes are not kept beside the block as an overlay. A block is a table of chunks of 32 keys, and a patch shares the unchanged chunks, so page assembly knows nothing about changes.
+
+Rendering the page during the barrier was not built. It takes about 0.1 ms of a 20 ms page, and would hold a 320 KiB buffer while the request waits, which once exhausted a gateway's memory (listing-review.md).
+
+An unstable key used to be read by quorum at once, with a write-back and its sync. In a batch that would delay every page. Now the reply names it, and only a page that contains it asks again, in a separate call. The holder reads it only if it is still unstable after that second poll.
+
+## Pacing
+
+Barriers and polls start at intervals of a third of their mean duration, so about three overlap. 48 nodes with 2 disks on 16 cores, 250,000 objects, 200 V1 listers, 1,000 writes a second, two runs of 3 s each. V2 gave 12,860 and 12,200 pages a second.
+
+| barriers in flight | polls in flight | nodes polled of 16 | a holder for each group | one holder |
+| --- | --- | --- | --- | --- |
+| **3** | **3** | **16** | **5,628, 5,664** | 5,357, 5,445 |
+| 3 | 1 | 16 | 5,373, 5,614 | 4,993, 4,656 |
+| 2 | 2 | 16 | 5,389, 5,659 | 4,689, 4,745 |
+| 9 | 2 | 16 | 5,807, 6,090 | 5,014, 4,593 |
+| 3 | 2 | 13 | 5,978, 5,856 | 5,667, 3,892 |
+
+On the local rig the last two rows gave no gain: 8,573, 6,682 and 8,412, and (with 4 barriers) 7,312, 6,485 and 8,179, against 8,250, 8,367 and 8,782.
+
+Wrong guess: that the wait for the poll in flight was most of a V1 page on one machine. With 4 listers on each gateway a barrier serves 1.3 pages, and no setting changes the rate by more than the noise.
+
