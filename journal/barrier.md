@@ -30,3 +30,33 @@ On the local rig the last two rows gave no gain: 8,573, 6,682 and 8,412, and (wi
 
 Wrong guess: that the wait for the poll in flight was most of a V1 page on one machine. With 4 listers on each gateway a barrier serves 1.3 pages, and no setting changes the rate by more than the noise.
 
+## Where the time goes
+
+Means in milliseconds, on the 16-core rig with 100 listers and three polls in flight:
+
+| | V1 | V1 without writes | directories |
+| --- | --- | --- | --- |
+| the page at its gateway | 18.1 | 11.1 | 41.8 |
+| its barrier, to the slowest of three holders | 16.7 | 10.4 | 33.0 |
+| inside one holder | 7.2 | 4.5 | 14.1 |
+| sending 16 polls; waiting for a quorum; sending the replies | 1.2; 3.3; 1.1 | 0.9; 1.9; 0.8 | 1.6; 5.7; 2.0 |
+
+Without writes a V1 page costs 0.8 ms more CPU than a V2 page, for 16 more messages. The rest of its latency is the wait for a core at each of four more hops. Under 3,000 writes a second the local rig's servers use about 20 cores even when the proxy renders every page. Four scheduler threads instead of two gave 5,206 pages a second against 4,607, in one run.
+
+The same run showed that the background refreshes of looped V2 passes kept each holder at 210 polls a second. Since more polls gained V1 nothing, two now overlap, and readahead refreshes several copies with one barrier. Neither change was timed by itself, nor was calling all holders from one goroutine.
+
+## Directories through the proxy
+
+The slowest 1% of requests took the whole run. The proxy admitted 944 connections, 200 jobs open 1,600, and only idle connections were evicted. Servers now end keep-alive while a connection waits, and the proxy admits more. On the local rig the rate went from 5,955, 6,503 and 9,059 requests a second to 21,340, 19,960 and 16,680, and the slowest request from over 4 s to under 0.8 s.
+
+## Real clients
+
+One client, 100,000 objects, 24 nodes on 16 reserved cores, no writes, alternately, in seconds. Each is limited by its own CPU time, so nothing changed.
+
+| | 0.1.0 | with barriers |
+| --- | --- | --- |
+| `rclone sync --dry-run` | 3.32, 3.53, 3.18 | 3.52, 3.31, 3.23 |
+| `rclone size` | 2.40, 2.56, 2.38 | 2.56, 2.58, 2.37 |
+| `s3cmd du` | 8.26, 8.55, 7.86 | 8.60, 8.19, 8.26 |
+
+In one short run of `night` (60 listers over 8 s, 1,500 writes a second), waiting added 2.2%, 4.4% and 3.8% to the median pass of each bucket. It added 12% to the worst pass of 200 pages, and 58% and 16% to the worst of 50 pages.

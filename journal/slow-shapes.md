@@ -1,6 +1,6 @@
 # Listings that the wave does not show
 
-Each shape has a `bench` scenario. The figures are single runs on 24 nodes with 4 disks (12 sets of 6+2), on 16 cores that other work shared, so counts are reliable and times are not.
+Each shape has a `bench` scenario. The figures are single runs on 24 nodes with 4 disks (12 sets of 6+2), on 16 reserved cores. "Before" is release 0.1.0.
 
 ## A queue behind deleted keys
 
@@ -16,21 +16,23 @@ shared-walks.md rejected this for directories, because deleting the key that sta
 
 | server CPU for each poll (ms) | no deletes | behind 109,000 deletes |
 | --- | --- | --- |
-| no delimiter | 1.04 | 0.78 |
-| delimiter | 1.02 | 0.71 |
+| no delimiter, before | 0.86 | 13.3 |
+| no delimiter, after | 0.71 | 0.73 |
+| delimiter, before | 0.80 | 30.1 |
+| delimiter, after | 0.72 | 0.56 |
 
-Polls behind deletes are cheaper because those of all gateways share barriers. Left: the first two polls scan, and so does one after the feed had a gap, which happens when nobody lists while a disk stores more than 1,024 to 8,192 changes.
+Left: the first two polls scan, and so does one after the feed had a gap, which happens when nobody lists while a disk stores more than 1,024 to 8,192 changes.
 
 ## The others
 
-| shape | change | result |
-| --- | --- | --- |
-| 2,000 small buckets at once | the queue of walks holds more than the S3 server admits | no `SlowDown`; the slowest took 1.7 s |
-| 60,000 keys of 1,024 bytes, 100 listers | a sample competes with fewer neighbors where front coding saves little; walks and readahead are bounded in bytes | 55 block walks and 1,194 copies for 24 gateways; the largest node had 425 MiB |
-| two pages with `max-keys=1` | a pass gets an epoch and blocks only after 4 pages or about 560 keys | 290 records scanned |
-| 3,000 directories of 50 keys | a page uses blocks only if the previous one passed at most 3; each walk's size follows from the yield of the last | 217,900 records scanned, where walking the bucket takes 900,000; 73,800 in the second pass and none in the third |
+| shape | change | before | after |
+| --- | --- | --- | --- |
+| 2,000 small buckets at once | the queue of walks holds more than the S3 server admits | 12,140 failed attempts; slowest 3.0 s | none; 0.87 s |
+| 60,000 keys of 1,024 bytes, 100 listers | a sample competes with fewer neighbors where front coding saves little; walks and readahead are bounded in bytes | slowest pass 10.3 s; largest node 506 MiB | 5.3 s; 428 MiB |
+| two pages with `max-keys=1` | a pass gets an epoch and blocks only after 4 pages or about 560 keys | 65,920 records scanned | 289 |
+| three passes over 3,000 directories of 50 keys | a page uses blocks only if the previous one passed at most 3; each walk's size follows from the yield of the last | 853,000, 240,000 and 240,000 records | 461,000, 148,000 and 0; in another run 218,000, 74,000 and 0 |
 
-The first directory pass cannot be much cheaper: every set must prove each gap between two directories empty, which is 213,000 records here.
+The first directory pass took no less time or CPU than before, because a seek costs more than a step. It cannot read much less than in the better run: every set must prove each gap between two directories empty, which is 213,000 records here.
 
 ## Refusals of owners with small caches, deleted
 
