@@ -25,6 +25,7 @@ below has a test that failed before its fix, or that fails in a variant built wi
 | The scrub skipped uncommitted shards, so damage to them added up. | It verifies prepares first. | `TestScrubRepairsUncommittedShards` |
 | A snapshot of any age passed for a restart, if the disk had only prepared since. | A prepare advances the log, and peers store a cursor behind it. A discard does not count a disk with an undecided write. | `TestRolledBackSnapshotWaitsForTheAbsentDisk`, `TestReplaceCommandWaitsForAnUndecidedWrite` |
 | A set that a recovery could not fence gets its old disks back, and takes writes into a lost bucket. | A set that starts without a quorum asks other sets for the fence. | `TestSetThatMissedARecoveryLearnsItsFence` |
+| A DeleteBucket is paused after its second scan. A recovery restores the bucket, a PUT is acknowledged, and the deletion then decides the next slot. | The recovery's fence refuses that decision. | `TestDeletionFromBeforeARecoveryIsRefused` |
 
 Three of them lie between two parts that are each right alone: the floor target, the two thresholds of `P + 1`, and the refused write-backs.
 The simulation could hardly find the first: its disks seldom fill a payload file.
@@ -49,7 +50,6 @@ None of these was reproduced.
 - A write wins on a restored disk during its abort, is written back to at most `P` disks, and those restart before the others have it. Their catch-ups drop it,
   and they have dropped the old version already. Closing this needs a full consensus round between the abort and the restored disk.
 - The fence is copied only if another set answers within 1 s, because a set must be able to start alone.
-- A DeleteBucket that is paused after its second scan, for the whole of a recovery that loses its `deleting` state, can decide a later slot.
 
 ## Suspicions that proved wrong
 

@@ -40,6 +40,8 @@ type Sequence struct {
 	Walker               *walk.Walker
 	Set                  layout.SetIndex
 	Decisions, Proposals record.Key
+	// Generation, if not zero, makes Decide fail with diskapi.ErrBucketFenced once a recovery has fenced it.
+	Generation uint64
 }
 
 func appendNumber(key record.Key, number uint64) record.Key {
@@ -83,7 +85,7 @@ type proposal struct {
 
 // decide returns the slot's value once its decision is on a quorum.
 func (p *proposal) decide(ctx context.Context) ([]byte, error) {
-	decision := quorum.Target{Set: p.Set, Key: NewDecisionKey(p.Decisions, p.slot)}
+	decision := quorum.Target{Set: p.Set, Key: NewDecisionKey(p.Decisions, p.slot), BucketGeneration: p.Generation}
 	for attempt := range maxBallotCount {
 		start := time.Now()
 		chosen, err := p.runBallot(ctx)
@@ -132,7 +134,7 @@ func (p *proposal) runBallot(ctx context.Context) ([]byte, error) {
 
 // writeAndScan runs one phase, and reports whether ballot is the highest of its slot afterwards.
 func (p *proposal) writeAndScan(ctx context.Context, ballot record.Key, value []byte) (isHighest bool, err error) {
-	if _, err := p.Client.WriteRecord(ctx, quorum.Target{Set: p.Set, Key: ballot}, record.KindValue, value); err != nil {
+	if _, err := p.Client.WriteRecord(ctx, quorum.Target{Set: p.Set, Key: ballot, BucketGeneration: p.Generation}, record.KindValue, value); err != nil {
 		return false, err
 	}
 	result, err := p.Walker.ScanSet(ctx, p.Set, p.Proposals, record.PrefixEnd(p.ballots), math.MaxInt)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"testing"
 	"time"
@@ -108,5 +109,29 @@ func TestCachedListingOfAnObjectPreventsBucketDeletion(t *testing.T) {
 		if s.setRules(holdChanges); waitForListing() {
 			s.test.Error("a listing returned the object, and DeleteBucket succeeded without a DELETE of it")
 		}
+	})
+}
+
+// A DeleteBucket has found its bucket empty, and is delayed while a recovery restores that bucket from its copy.
+func TestDeletionFromBeforeARecoveryIsRefused(t *testing.T) {
+	runWorkload(t, new(newQuietScenario(topologyTwoGroups)), func(w *workload) {
+		c, ctx := w.cluster, context.Background()
+		name, delayed := c.findBucketName("restored"), c.getProcess(8)
+		c.requireNoError(delayed.Buckets.Create(ctx, name))
+		lastBallot := binary.BigEndian.AppendUint64([]byte("p"+name+"\x00"), 3)
+		c.setFilter(matchRequests(rpctest.Hold, diskapi.Reserve.ID, func(e rpctest.Envelope) bool { return bytes.Contains(e.Payload, lastBallot) }))
+		waitForDeletion := startTask(func() bool { return delayed.Buckets.Delete(ctx, name) == nil })
+		time.Sleep(100 * time.Millisecond)
+		for _, m := range c.getMachinesOfSet(0) {
+			c.emptyDisks(m)
+		}
+		c.recoverSet(0, heal.RecoverOptions{})
+		c.requireNoError(putText(ctx, c.getProcess(0), name, "key"))
+		c.setFilter(nil)
+		if waitForDeletion() {
+			c.test.Error("DeleteBucket succeeded after an acknowledged PUT")
+		}
+		_, err := c.getProcess(1).Objects.Head(ctx, name, "key")
+		c.requireNoError(err)
 	})
 }
