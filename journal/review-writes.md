@@ -40,6 +40,7 @@ With the identity files deleted instead, the cluster did not become ready before
 | Keep every restarted disk unready while a write is undecided | After a power loss with one dead disk, several disks can stay unready. Retiring the dead one needs Q healthy disks, so that would never end. |
 | Record the journal's position outside the drive | It is rolled back together with a virtual machine, and costs a write for each batch. The peers' cursors are not. |
 | Hand a recovery's fence to the blank disks of the other lost set | It leaves with them when the originals return. |
+| While a disk is down, let a copy onto itself skip an undecided write instead of answering 503 | A reader that reaches the disk can return that write between the copy's read and its commit. Refusing its write-back leaves the key unreadable if the copy then fails. Only retired disks are left out now, so a retirement ends the 503s at once instead of at the next purge. |
 | Check every shard file at each start | One seek for each file, before a disk with millions is ready. |
 
 ## Still open
@@ -75,8 +76,10 @@ the clock jump and that of the "corrupt shard" warning now each have a broken va
 | `TestSeeds` | Weaker: three of four schedules had a third of their length. The 40 default seeds have their full length again. |
 | `TestFullDiskRefusesOnlyPayloads` | Lost its bound on refused compactions. Restored as `TestCompactionWithoutSpaceIsRetriedRarely`. |
 | `TestExpiry` | No longer ran the periodic task. Restored as `TestNodesExpireUploadsWithoutACommand`. |
-| `TestDamagedIndexNeverHasGaps`, `TestCheckClassifiesHistories`, the bucket model, the relay's tests | Stricter. |
+| `TestDamagedIndexNeverHasGaps`, `TestCheckClassifiesHistories`, the bucket model | Stricter. |
+| `TestSendWithPausedRelays`, `TestSlowRelayIsAvoidedAndNoDiskIsWaitedFor` | Stricter: a quorum of replies is required where none was, in no more time. |
 | `TestReductionsPreserveTheVerdict`, `TestManyOverlappingPutsReachAVerdict` | Replaced. The new check may miss only a late failed delete, which the old model allowed. |
 | `TestTrimmedLogReleasesItsTables`, `TestLogIsTrimmedToThePreviousPurge`, `TestChangeLogAcrossBootsRestoresAndTrims` | The same properties of the journal, the first two in `TestJournalIsKeptOnlyWhileAPeerMayNeedIt`. |
-| `TestBlocksInUseDoNotEvictEachOther`, `TestHighLoadLeavesTheSharedRelay`, `TestCollectNamesReadsEverySet` | Deleted with the code that they tested. |
+| `TestBlocksInUseDoNotEvictEachOther`, `TestCollectNamesReadsEverySet` | Deleted with the code that they tested. |
+| `TestHighLoadLeavesTheSharedRelay` | Replaced by a test of the formula alone. `TestHighRateSpreadsGatewaysOverRelays` checks the routes again. The backlog no longer selects a relay. |
 | The others | Renames and new signatures. All 15 earlier broken variants are still built. |

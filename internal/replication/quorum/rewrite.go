@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -96,14 +97,20 @@ type inspection struct {
 func summarizeInspection(cluster *layout.Layout, replies *Replies[diskapi.InspectKeyReply]) inspection {
 	summary := inspection{decided: replies.floor}
 	var bounds []uint64
-	lowestCutoff, isUnanimous := uint64(math.MaxUint64), replies.Disks == cluster.AllDisks()
+	var first *diskapi.InspectKeyReply
+	lowestCutoff, isUnanimous := uint64(math.MaxUint64), true
 	for index := range replies.Disks.All() {
 		reply := replies.ByDisk[index]
 		bounds = append(bounds, max(reply.Reserved, reply.Record.Version.Counter))
 		summary.pending = max(summary.pending, reply.Remembered)
 		summary.highestWriteID = getHigherWriteID(summary.highestWriteID, reply.HighestWriteID)
 		lowestCutoff = min(lowestCutoff, reply.CommitCutoff)
-		isUnanimous = isUnanimous && reply.Record.Version == replies.ByDisk[0].Record.Version
+		first = cmp.Or(first, reply)
+		isUnanimous = isUnanimous && reply.Record.Version == first.Record.Version
+		// No record of a retired disk ever counts again.
+		for absent := range (cluster.AllDisks() &^ replies.Disks).All() {
+			isUnanimous = isUnanimous && diskapi.IsRetiredBoot(reply.State.KnownBoots[absent])
+		}
 	}
 	// If every disk refuses the commits below a cutoff and none holds a partial write, the key is as settled as by a purge.
 	if isUnanimous {

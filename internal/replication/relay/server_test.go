@@ -84,3 +84,19 @@ func TestMalformedFanOutIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestHighRateSpreadsGatewaysOverRelays(t *testing.T) {
+	runOnGroup(t, 0, func(t *testing.T, _ *rpctest.Network, client *Client) {
+		sharedRelay := client.SelectRoute(0).nodes[0]
+		client = NewClient(client.layout, (sharedRelay+1)%minGroupSize, client.transport)
+		for range singleRelayRate {
+			client.SelectRoute(0)
+		}
+		for _, expected := range []layout.NodeIndex{client.self, sharedRelay} {
+			if actual := client.SelectRoute(0).nodes[0]; actual != expected {
+				t.Errorf("expected relay %d, actual %d", expected, actual)
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}

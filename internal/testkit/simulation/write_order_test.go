@@ -157,6 +157,13 @@ func TestSelfCopySucceedsAfterFaults(t *testing.T) {
 	for name, injectFault := range map[string]func(*script){
 		"restart of all nodes": func(s *script) { s.restartTogether(0, 1, 2, 3) },
 		"absent disk":          func(s *script) { s.crash(s.machines[3]) },
+		"failed write on a retired disk": func(s *script) {
+			s.failOnLastDisk(func(c *client) bool { return c.deleteObject(scriptKey) })
+			s.crash(s.machines[3])
+			s.setRules()
+			s.restartTogether(0, 1, 2)
+			s.requireNoError(s.getHealer(0).RetireDisk(context.Background(), layout.DiskID{Index: 3}))
+		},
 		"write without a commit": func(s *script) {
 			s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 0, 1, 2, 3))
 			s.tolerant.deleteObject(scriptKey)
