@@ -94,11 +94,17 @@ func (s *script) replaceDisk(node int, backup *vfs.MemFS) {
 	} else {
 		s.restore(s.machines[node], backup)
 	}
-	s.waitUntil("the disk is reopened", func() bool { return s.inspectDisk(node) != nil && s.inspectDisk(node).Head.BootID != previous })
+	s.waitUntil("the disk is reopened", func() bool {
+		status := s.inspectDisk(node)
+		return status != nil && status.Head.BootID != previous
+	})
 }
 
 func (s *script) waitUntilVoting(node int) {
-	s.waitUntil("the disk votes", func() bool { return s.inspectDisk(node) != nil && s.inspectDisk(node).State.IsVoting })
+	s.waitUntil("the disk votes", func() bool {
+		status := s.inspectDisk(node)
+		return status != nil && status.State.IsVoting
+	})
 }
 
 // replaceAndHeal is replaceDisk, and waits until the node is ready.
