@@ -17,7 +17,11 @@ const (
 	maxInboundHandshakes = 2048
 	handshakeTimeout     = 10 * time.Second
 	acceptRetryDelay     = 50 * time.Millisecond
+	// errNoApplicationProtocol is the TLS alert of a peer that supports none of laneProtocols (RFC 7301).
+	errNoApplicationProtocol = tls.AlertError(120)
 )
+
+var errIncompatibleRelease = fmt.Errorf("%w: it runs an incompatible release: stop all nodes, then start all with the same one", errPeerRefused)
 
 // Serve routes incoming calls, local ones included, to dispatcher, and accepts TCP connections from
 // listener in the background. It returns at once. Close closes listener.
@@ -105,7 +109,12 @@ func (e *Endpoint) performHandshake(ctx context.Context, conn net.Conn, wrap fun
 		err = opened.tls.HandshakeContext(ctx)
 	}
 	if err != nil {
-		if isRefusal(err) {
+		alert := getPeerAlert(err)
+		// crypto/tls does not export the type of a received alert, so only its text can be compared.
+		if alert != nil && alert.Error() == errNoApplicationProtocol.Error() {
+			err = errIncompatibleRelease
+		}
+		if alert != nil || errors.Is(err, errPeerRefused) {
 			e.metrics.refusedHandshakes.Inc()
 			e.refusalLog.Do(func() { e.logger.Error("RPC handshake refused", "address", conn.RemoteAddr().String(), "error", err) })
 		}
@@ -116,9 +125,11 @@ func (e *Endpoint) performHandshake(ctx context.Context, conn net.Conn, wrap fun
 	return opened, nil
 }
 
-// isRefusal reports whether either side rejected the other, as opposed to a network failure.
-func isRefusal(err error) bool {
-	networkErr, isNetworkErr := errors.AsType[*net.OpError](err)
+// getPeerAlert returns the TLS alert with which the peer refused a handshake, or nil if err is another failure.
+func getPeerAlert(err error) error {
 	// crypto/tls reports the peer's alert as a *net.OpError with this Op.
-	return errors.Is(err, errPeerRefused) || isNetworkErr && networkErr.Op == "remote error"
+	if networkErr, ok := errors.AsType[*net.OpError](err); ok && networkErr.Op == "remote error" {
+		return networkErr.Err
+	}
+	return nil
 }

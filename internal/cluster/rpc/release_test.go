@@ -1,0 +1,29 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"testing"
+
+	"shardwalk/internal/cluster/layout"
+)
+
+func TestPeerOfAnotherProtocolVersionIsNamedAsIncompatible(t *testing.T) {
+	listeners, addresses := openListeners(t, 2)
+	caller := startNode(t, Config{Addresses: addresses}, listeners[0])
+	config := caller.identity.newTLSConfig([]string{"shardwalk/1/control", "shardwalk/1/bulk"}, func(layout.NodeIndex) error { return nil })
+	t.Cleanup(func() { _ = listeners[1].Close() })
+	go func() {
+		for {
+			conn, err := listeners[1].Accept()
+			if err != nil {
+				return
+			}
+			_ = tls.Server(conn, config).HandshakeContext(t.Context()) // The caller's side of the failure is checked.
+			_ = conn.Close()
+		}
+	}()
+	expectResult(t, startEcho(echoMethod, caller, 1, 1), ErrUnreachable)
+	if !caller.log.containsText("incompatible release") {
+		t.Error("the caller's log does not name the cause")
+	}
+}
