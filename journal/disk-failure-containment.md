@@ -43,3 +43,7 @@ The first version had only a reserve and a ballast file. Reading it again showed
 On a 400 MiB tmpfs with four disks: PUTs were refused with 86 MiB free. Another program then filled it to zero; the
 ballast files freed 16 MiB, and listings, GETs and 490 deletes succeeded. Within 3 s of that program's file being
 removed, 178 MiB were free and PUTs succeeded.
+
+## Later changes
+
+real-drives.md replaces the last two sections: a truncated log is no longer taken for an old copy.
