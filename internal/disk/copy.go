@@ -17,10 +17,14 @@ const copyProgressName = "copy"
 
 // Copy fills one boot of a new directory with a part of a parent's disk. Its changes fail once the copy is
 // finished or the directory serves. One goroutine uses it.
-type Copy struct{ disk *Disk }
+type Copy struct {
+	disk *Disk
+	// UsesReserve stores payloads even while the disk counts as full.
+	UsesReserve bool
+}
 
 // NewCopy returns the means to fill d.
-func NewCopy(d *Disk) Copy { return Copy{d} }
+func NewCopy(d *Disk) Copy { return Copy{disk: d} }
 
 // CopyProgress says how far a copy has come.
 type CopyProgress struct {
@@ -91,7 +95,7 @@ func (c Copy) HasShardFiles(id record.WriteID) (bool, error) {
 
 // WriteSegment writes a part of a shard file, and releases data. StoreWrites syncs the file.
 func (c Copy) WriteSegment(segment diskapi.SegmentID, offset int64, data diskapi.Block) error {
-	_, err := c.disk.writeSegment(&diskapi.WriteSegmentRequest{Segment: segment, Offset: offset, Data: data})
+	_, err := c.disk.writeSegment(&diskapi.WriteSegmentRequest{Segment: segment, Offset: offset, Data: data}, c.UsesReserve)
 	return err
 }
 
@@ -131,7 +135,10 @@ func (c Copy) StoreWrites(ctx context.Context, writes []CopiedWrite) error {
 			write.IsIncomplete = write.IsIncomplete || len(missing) > 0
 		}
 	}
-	if err := d.space.reserve(size); err != nil || len(writes) == 0 {
+	if len(writes) == 0 {
+		return nil
+	}
+	if err := d.space.reserve(size); err != nil && !c.UsesReserve {
 		return err
 	}
 	return c.mutate(ctx, size, func(b *batch) (err error) {

@@ -43,6 +43,8 @@ type HandoffStatus struct {
 	IsCopied, HasForeignKeys bool
 	Released                 []layout.SetIndex
 	RecordCount              uint64
+	// IsFull is set while the disk refuses payloads.
+	IsFull bool
 }
 
 // GetHandoffStatus returns the synced state.
@@ -51,7 +53,7 @@ func (d *Disk) GetHandoffStatus() HandoffStatus {
 	handoff := &current.state.Handoff
 	return HandoffStatus{
 		Set: handoff.Set, IsCopied: handoff.IsCopied, HasForeignKeys: handoff.HasForeignKeys, Released: handoff.Released,
-		RecordCount: current.liveRecords + current.tombstones,
+		RecordCount: current.liveRecords + current.tombstones, IsFull: d.space.isFull(),
 	}
 }
 

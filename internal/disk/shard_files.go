@@ -66,18 +66,18 @@ func (d *Disk) startSegmentWrite(request *diskapi.WriteSegmentRequest, respond f
 			respond(nil, err)
 			return
 		}
-		respond(d.writeSegment(request))
+		respond(d.writeSegment(request, false))
 	})
 }
 
-func (d *Disk) writeSegment(request *diskapi.WriteSegmentRequest) (*diskapi.EmptyReply, error) {
+func (d *Disk) writeSegment(request *diskapi.WriteSegmentRequest, usesReserve bool) (*diskapi.EmptyReply, error) {
 	defer request.Data.Release()
 	if request.Offset < 0 || request.Offset > maxSegmentOffset {
 		return nil, fmt.Errorf("%w: segment offset %d is outside 0 to %d", rpc.ErrBadRequest, request.Offset, int64(maxSegmentOffset))
 	}
 	// Large uploads to disks that share a file system could use up its reserve between two health checks.
 	d.space.refreshUsage()
-	if err := d.space.reserve(len(request.Data)); err != nil {
+	if err := d.space.reserve(len(request.Data)); err != nil && !usesReserve {
 		return nil, err
 	}
 	defer d.applySlowdown(time.Now())

@@ -199,7 +199,7 @@ func (r Reports) findSwitchObstacle(move *layout.Move) (found *obstacle) {
 		if r.isRetired(&move.Parent, index) {
 			continue
 		}
-		if phase := r.getPhase(&move.Parent, index); phase != heal.PhaseHealthy {
+		if phase := r.getPhase(&move.Parent, index); phase != heal.PhaseHealthy && !r.lacksSpaceToHeal(&move.Parent, index) {
 			return r.newObstacle(&move.Parent, index, "it is "+string(phase))
 		}
 		for _, child := range move.Children {
@@ -213,6 +213,12 @@ func (r Reports) findSwitchObstacle(move *layout.Move) (found *obstacle) {
 		}
 	}
 	return found
+}
+
+// lacksSpaceToHeal reports whether a voting disk cannot rebuild its shards, so that only its children will.
+func (r Reports) lacksSpaceToHeal(set *layout.Set, index int) bool {
+	found := r.findDisk(set, index)
+	return found != nil && found.Phase == heal.PhaseHealing && found.IsFull
 }
 
 // findHandoffObstacle returns nil if every disk of the children serves or is retired. Only then may the parent's

@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // followInterval is the time between two passes of a copy that is current.
@@ -38,6 +39,10 @@ type copier struct {
 	// The fields below belong to the goroutine of runCopier.
 	isSwitchSpread bool
 	copiedMarks    markCopy
+	// wasCurrent is set once a pass before the switch has found nothing left to copy.
+	wasCurrent bool
+	// lastMissingWrite is where copyRebuiltPayloads continues.
+	lastMissingWrite record.WriteID
 
 	statusMutex sync.Mutex // guards status
 	status      CopyReport
@@ -121,6 +126,7 @@ func (c *copier) advance(ctx context.Context, placement *layout.Placement, annou
 		err = pass.handOff(ctx)
 	case !placement.IsPaused:
 		status.IsCurrent, err = pass.follow(ctx, announcesSwitch)
+		c.wasCurrent = c.wasCurrent || status.IsCurrent
 	}
 	status.RecordCount = d.GetHandoffStatus().RecordCount
 	return status, err
@@ -168,6 +174,8 @@ func (p *copyPass) finishCopy(ctx context.Context) error {
 		}
 		p.isSwitchSpread = true
 	}
+	// The rest of a current copy is small, and the set serves nothing until it is stored.
+	p.target.UsesReserve = p.wasCurrent
 	// The state is fetched again after the last pass, to confirm that no child had taken over the directory meanwhile.
 	for isCurrent := false; ; {
 		state, err := p.fetchState(ctx, false)

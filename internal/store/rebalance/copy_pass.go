@@ -157,15 +157,20 @@ func findDifferences(expected, held []diskapi.Change, end record.Key, maxObjectB
 }
 
 // copyRebuiltPayloads fetches the payloads that the source lacked when their records were copied. Its log does not show a rebuild.
+// A full source may lack very many, so a pass before the switch asks only for as many as fit in scanDuration.
 func (p *copyPass) copyRebuiltPayloads(ctx context.Context) error {
-	for after := (record.WriteID{}); ; {
-		missing, err := p.target.ListMissingPayloads(after, recordsPerPage)
+	if !p.isThrottled {
+		p.lastMissingWrite = record.WriteID{}
+	}
+	for start := time.Now(); !p.isThrottled || time.Since(start) < scanDuration; {
+		missing, err := p.target.ListMissingPayloads(p.lastMissingWrite, recordsPerPage)
 		if err != nil || len(missing) == 0 {
+			p.lastMissingWrite = record.WriteID{}
 			return err
 		}
 		writes := make([]disk.CopiedWrite, len(missing))
 		for index, change := range missing {
-			writes[index].Change, after = change, change.Record.Version.WriteID
+			writes[index].Change, p.lastMissingWrite = change, change.Record.Version.WriteID
 		}
 		err = p.fetchPayloads(ctx, writes, func(fetched []disk.CopiedWrite) error {
 			whole := slices.DeleteFunc(slices.Clone(fetched), func(write disk.CopiedWrite) bool { return write.IsIncomplete || len(write.Payload.Manifest) == 0 })
@@ -175,6 +180,7 @@ func (p *copyPass) copyRebuiltPayloads(ctx context.Context) error {
 			return err
 		}
 	}
+	return nil
 }
 
 // copyOrphanMarks copies all marks, also those of other children's keys, so that the child's disks agree on their digest.

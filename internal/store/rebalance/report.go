@@ -41,6 +41,7 @@ type DiskReport struct {
 	Phase        heal.Phase
 	RetiredPeers []int `json:",omitempty"`
 	RecordCount  uint64
+	IsFull       bool `json:",omitempty"`
 }
 
 // CopyReport describes a disk that is being copied.
@@ -127,7 +128,7 @@ func (s *Service) GetReport() *Report {
 		described := DiskReport{Disk: status.Disk, Phase: status.Phase, RetiredPeers: status.RetiredPeers}
 		if d, err := disks.GetDisk(status.Disk); err == nil {
 			handoff := d.GetHandoffStatus()
-			if described.RecordCount = handoff.RecordCount; handoff.HasForeignKeys {
+			if described.RecordCount, described.IsFull = handoff.RecordCount, handoff.IsFull; handoff.HasForeignKeys {
 				report.CleanUpCount++
 			}
 		}

@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
+)
+
+var _ = registerMutations([]mutation{
+	{"a switch waits for a full disk to heal", "TestFullDiskThatCannotHealIsMoved", []sourceEdit{
+		{"store/rebalance/coordinator.go", "found.IsFull", "false"},
+	}},
+	{"a handoff waits for space", "TestHandoffFinishesOnDrivesThatHaveJustFilledUp", []sourceEdit{
+		{"store/rebalance/copier.go", "UsesReserve = p.wasCurrent", "UsesReserve = false"},
+	}},
+})
+
+func (s *moveScript) fillDrives(nodes ...int) {
+	for _, node := range nodes {
+		s.getProcess(node).fileSystem.isFull.Store(true)
+	}
+	time.Sleep(2 * time.Second)
+}
+
+// The first drive of a set to fill up gets records without their shards, and only the move can make room for those.
+func TestFullDiskThatCannotHealIsMoved(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		s.fillDrives(1)
+		runConcurrently(s.keys[:12], s.strict, func(c *client, key string) { c.putObject(key) })
+		s.fillDrives(0, 2, 3)
+		s.waitUntil("the disk counts as healing", func() bool { return !s.machines[1].isReady() })
+		s.startFullMove()
+		s.waitUntilMoved()
+		s.crash(s.machines[5])
+		s.readAndList(s.strict)
+	})
+}
+
+// A sealed set serves no deletes and fails every listing, so its last writes must be copied even to full drives.
+func TestHandoffFinishesOnDrivesThatHaveJustFilledUp(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		s.startFullMove()
+		s.runUntilSwitch()
+		s.setRules(matchAll(rpctest.Drop, tableExchangeMethod), matchAll(rpctest.Drop, diskapi.ExportState.ID))
+		s.strict.putObject(s.keys[0])
+		s.strict.putContent(s.keys[1], s.strict.newContentOfSize(300<<10))
+		s.fillDrives(5, 6, 7, 8)
+		s.setRules()
+		s.waitUntilChildrenVote()
+		s.readAndList(s.strict)
+		for _, m := range s.machines {
+			m.process.Load().fileSystem.isFull.Store(false)
+		}
+	})
+}
