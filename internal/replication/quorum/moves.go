@@ -13,8 +13,8 @@ import (
 const (
 	// handoffTimeout is how long an operation waits for the children of a switched set to serve.
 	handoffTimeout = 10 * time.Second
-	// The delay between two attempts is a quarter of the time waited so far, within these bounds.
-	minHandoffDelay, maxHandoffDelay = 20 * time.Millisecond, 200 * time.Millisecond
+	// The delay between two attempts is the time waited so far, within these bounds. Attempts compete with the handoff for CPU.
+	minHandoffDelay, maxHandoffDelay = 40 * time.Millisecond, 300 * time.Millisecond
 )
 
 // moveWaiter paces the attempts of one operation while sets are handed over. The zero value is ready.
@@ -37,7 +37,7 @@ func (w *moveWaiter) waitForRetry(ctx context.Context, cluster *layout.Layout, b
 	cluster.RequestRefresh()
 	select {
 	case <-began.Superseded():
-	case <-time.After(min(max(elapsed/4, minHandoffDelay), maxHandoffDelay)):
+	case <-time.After(min(max(elapsed, minHandoffDelay), maxHandoffDelay)):
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil

@@ -21,7 +21,7 @@ const (
 	maxPageBytes = 64 << 20
 	scanDuration = time.Second
 	// minRecordCost is what a record counts as in Options.BytesPerSecond, and comparisonCost what one counts as that the copy has already.
-	minRecordCost  = 16 << 10
+	minRecordCost  = 32 << 10
 	comparisonCost = 512
 )
 

@@ -62,7 +62,7 @@ func drawMoveScenario(seed uint64) scenario {
 	s.spareNodeCount, s.keyCount = pick(random, 1, 2, s.setSize, s.setSize, s.setSize), smallKeyCount
 	s.hotKeyCount = min(s.hotKeyCount, 8)
 	s.duration, s.faultInterval, s.requestInterval = 15*time.Second, pick(random, 100*time.Millisecond, 700*time.Millisecond), 400*time.Millisecond
-	s.settings.Maintenance.MoveBytesPerSecond = pick(random, 256*config.KiB, 128*config.MiB, 128*config.MiB)
+	s.settings.Maintenance.MoveBytesPerSecond = pick(random, 512*config.KiB, 128*config.MiB, 128*config.MiB)
 	s.faults = append(s.faults, selectByName(listFaultKinds(), "crash", "partition", "wipe", "restore")...)
 	// A move copies flipped bits of a prepare to a disk that the budget of data loss does not know to be damaged.
 	s.faults = slices.DeleteFunc(s.faults, func(kind faultKind) bool { return kind.name == "corrupt" })

@@ -22,7 +22,7 @@ var _ = registerMutations([]mutation{
 // A child of a split moves one disk, with an unchanged range, before its other disks have deleted their foreign keys.
 func TestForeignKeysStayHiddenInASecondMove(t *testing.T) {
 	scenario := newQuietScenario(topology3Plus1)
-	scenario.spareNodeCount, scenario.settings.Maintenance.MoveBytesPerSecond = 5, 16*config.KiB
+	scenario.spareNodeCount, scenario.settings.Maintenance.MoveBytesPerSecond = 5, 32*config.KiB
 	runMoveScript(t, scenario, func(s *moveScript) {
 		s.startSplit()
 		s.runUntilSwitch()
