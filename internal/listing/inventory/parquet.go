@@ -3,6 +3,7 @@ package inventory
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"runtime"
 
@@ -116,7 +117,12 @@ func writeParquet(ctx context.Context, source *Source, output io.Writer) (object
 	return objectCount, file.Close()
 }
 
-func readParquet(input io.ReaderAt, size int64, visit func(*Entry) error) error {
+func readParquet(input io.ReaderAt, size int64, visit func(*Entry) error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // The library panics on some damaged footers, which have no checksum.
+			err = fmt.Errorf("the Parquet file is damaged: %v", cause)
+		}
+	}()
 	file, err := parquet.OpenFile(input, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
 	if err != nil {
 		return err
