@@ -17,6 +17,7 @@ below has a test that failed before its fix, or that fails in a variant built wi
 | A copy is written over a running disk. Inodes and the journal's size stay the same. | A changed identity file ends the boot. | `TestCopyOverARunningDiskEndsItsBoot` |
 | The active payload file is truncated, and the next write extends it over the hole. | The size is checked before each write of the buffer. | `TestTruncatedPayloadFileIsNotExtendedOverTheHole` |
 | An abort reaches one disk, and the write wins on a restored one. A third disk restarts, adopts the abort and drops its shard. Neither version is readable. | Shards are dropped in a second step, after every disk has the mark. | `TestInterruptedAbortKeepsTheShards` |
+| That write is written back to one disk, which restarts and drops it too, after it has dropped the old version. | A disk keeps its own aborted record unless a peer knows a later boot of it. The first guess was that this needs a round of consensus. | `TestOnlyHolderKeepsAWriteThatWonDuringItsAbort` |
 | The floor target assumed that every write reserves its counter. A copy onto itself does not, so its mark expired above the floor, and an old copy revived it without shards. | The target is above the rewrite's counter. | `TestOldCopyDoesNotReviveAbortedSelfCopy` |
 | A silent write commits if it came first on `P + 1` disks, but a copy onto itself ignored reservations unless nearly all disks had them. The abandoned write replaced the acknowledged copy. | One remembered reservation suffices. Only the bounds for forgotten ones are outvoted. | `TestAbandonedWriteDoesNotReplaceALaterSelfCopy` |
 | An abandoned `key rotate` replaces the secret that its repetition returned. | Access keys get the checks of I10. | `TestAbandonedRotationKeepsTheLaterSecret` |
@@ -45,11 +46,7 @@ With the identity files deleted instead, the cluster did not become ready before
 
 ## Still open
 
-None of these was reproduced.
-
 - A disk that stops within 3 s of a failed write and is then rolled back equals one that never received it ([healing](../docs/healing.md#limits)).
-- A write wins on a restored disk during its abort, is written back to at most `P` disks, and those restart before the others have it. Their catch-ups drop it,
-  and they have dropped the old version already. Closing this needs a full consensus round between the abort and the restored disk.
 - The fence is copied only if another set answers within 1 s, because a set must be able to start alone.
 
 ## Suspicions that proved wrong

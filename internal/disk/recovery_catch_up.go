@@ -51,6 +51,9 @@ func (h *Host) SetBoot(ctx context.Context, id layout.DiskID, bootID uint64, boo
 		state := b.editState()
 		// A copy of a retired disk may stand in for one that has rejoined and voted since.
 		state.IsRestored, state.IsRetired = isRestored, state.IsRetired && !isRestored
+		for _, peer := range peers {
+			state.WasSuperseded = state.WasSuperseded || peer.State.KnownBoots[id.Index] > state.KnownBoots[id.Index]
+		}
 		state.KnownBoots[id.Index], b.hasChosenBoot = boot, true
 		return nil
 	})
@@ -109,7 +112,7 @@ func (h *Host) FinishCatchUp(ctx context.Context, state *diskapi.AdvanceRequest,
 		}
 		stamp, own := b.disk.readDirectoryStamp(), b.editState()
 		own.HasLostState = own.HasLostState || !own.WasComplete || stamp != own.DirectoryStamp || slices.ContainsFunc(peerCursors, b.isBeyondLog)
-		own.WasComplete, own.IsRestored, own.IsRetired = true, false, false
+		own.WasComplete, own.IsRestored, own.IsRetired, own.WasSuperseded = true, false, false, false
 		own.VotingBootID, own.DirectoryStamp = own.BootID, stamp
 		b.isVoting, b.highest = true, max(b.highest, highest)
 		return b.applyStep(state)

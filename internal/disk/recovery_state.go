@@ -36,7 +36,8 @@ func (v *view) getRecoveryStatus() *diskapi.Status {
 		State: v.getState(""), Head: v.getCursor(), CommitCutoff: v.state.CommitCutoff, SyncCursors: v.state.SyncCursors,
 		ReservationCeiling: v.state.ReservationCeiling, OrphanMarkDigest: v.state.OrphanMarkDigest, ExpiredWriteID: v.state.ExpiredWriteID,
 		TombstoneCount: v.tombstones, MissingPayloadCount: v.missingPayloadCount, FloorTarget: v.state.FloorTarget,
-		Integrity: v.getIntegrity(), MayLackPrepares: !v.hasRebuiltPrepares, HasLostState: v.state.HasLostState, PrepareSequence: v.prepareSequence,
+		Integrity: v.getIntegrity(), MayLackPrepares: !v.hasRebuiltPrepares, HasLostState: v.state.HasLostState,
+		WasSuperseded: v.state.WasSuperseded, PrepareSequence: v.prepareSequence,
 	}
 	if status.SyncCursors == nil {
 		status.SyncCursors = make([]diskapi.Cursor, len(v.state.KnownBoots))

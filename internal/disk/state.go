@@ -24,6 +24,8 @@ type protocolState struct {
 	FloorTarget  uint64
 	// IsRestored and IsRetired decide Status.Integrity until the next catch-up has finished.
 	IsRestored, IsRetired bool
+	// WasSuperseded is that of diskapi.Status.
+	WasSuperseded bool
 	// VotingBootID is the last boot that finished a catch-up, and DirectoryStamp that boot's result of readDirectoryStamp.
 	VotingBootID   uint64
 	DirectoryStamp int64

@@ -86,6 +86,9 @@ type Status struct {
 	MayLackPrepares bool
 	// HasLostState is set while MayLackPrepares is, if the disk is known to have been blank, retired or copied.
 	HasLostState bool
+	// WasSuperseded is set from a catch-up's choice of its boot until the disk votes, if a peer knew a higher boot of
+	// this disk than the disk itself. Another directory may then have voted in its position.
+	WasSuperseded bool
 }
 
 // Integrity says what a disk is worth as the source of a catch-up.

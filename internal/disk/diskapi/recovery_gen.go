@@ -1009,8 +1009,8 @@ func (z *ReopenRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.State.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "State")
@@ -1044,6 +1044,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Integrity))
 	o = msgp.AppendBool(o, z.MayLackPrepares)
 	o = msgp.AppendBool(o, z.HasLostState)
+	o = msgp.AppendBool(o, z.WasSuperseded)
 	return
 }
 
@@ -1055,8 +1056,8 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 14 {
-		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
+	if zb0001 != 15 {
+		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
 		return
 	}
 	bts, err = z.State.UnmarshalMsg(bts)
@@ -1146,6 +1147,11 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasLostState")
 		return
 	}
+	z.WasSuperseded, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WasSuperseded")
+		return
+	}
 	o = bts
 	return
 }
@@ -1156,6 +1162,6 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.SyncCursors {
 		s += z.SyncCursors[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -168,7 +168,8 @@ func (c *catchUp) copyPage(ctx context.Context, read *page) error {
 	}
 	var voters layout.DiskMask
 	for index := range c.sources.All() {
-		if read.byDisk[index].State.IsVoting {
+		// An abort needs a member without the record in this disk's position. If there was none, the disk counts as if it still voted.
+		if read.byDisk[index].State.IsVoting || index == c.id.Index && !c.registered.byDisk[index].WasSuperseded {
 			voters = voters.With(index)
 		}
 	}

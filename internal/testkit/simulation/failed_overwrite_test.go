@@ -27,6 +27,7 @@ var _ = registerMutations([]mutation{
 	}},
 	{"a restart drops a write that won despite its abort", "TestCopyThatReturnsDuringAnAbort", []sourceEdit{
 		{"store/heal/catchup_copy.go", "holders.Count() > c.client.layout.Parity()", "false"},
+		{"store/heal/catchup_copy.go", "!c.registered.byDisk[index].WasSuperseded", "false"},
 	}},
 	{"a recent copy counts as restarted", "TestRecentCopyWaitsForTheAbsentDisk", []sourceEdit{
 		{"disk/recovery_catch_up.go", "stamp != own.DirectoryStamp", "false"},

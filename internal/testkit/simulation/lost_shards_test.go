@@ -25,6 +25,9 @@ var _ = registerMutations([]mutation{
 	{"no cursor covers a prepare", "TestRolledBackSnapshotWaitsForTheAbsentDisk", []sourceEdit{
 		{"store/heal/session.go", "|| s.hasUnstoredPrepare(&update.statuses)", ""},
 	}},
+	{"a disk drops a write that has won on it", "TestOnlyHolderKeepsAWriteThatWonDuringItsAbort", []sourceEdit{
+		{"store/heal/catchup_copy.go", "!c.registered.byDisk[index].WasSuperseded", "false"},
+	}},
 	{"the mark of an abort drops the shard", "TestInterruptedAbortKeepsTheShards", []sourceEdit{
 		{"disk/recovery_state.go", "mark = writeAborted", "mark, _ = writeAborted, b.dropPrepare(added.WriteID)"},
 	}},
@@ -146,6 +149,25 @@ func TestInterruptedAbortKeepsTheShards(t *testing.T) {
 		s.setRules(dropAborts, isolateNodes(3))
 		s.restartTogether(2)
 		s.setRules()
+		s.waitUntilReady(s.machines...)
+		s.readFromEveryQuorum()
+	})
+}
+
+// The write that has won on the restored disk 3 is written back to disk 0 only, which drops its shard of the older
+// version. Both disks then restart and learn of the abort.
+func TestOnlyHolderKeepsAWriteThatWonDuringItsAbort(t *testing.T) {
+	runForPayloadKinds(t, newQuietScenario(topology3Plus1), func(s *script, content []byte) {
+		s.strict.putContent(scriptKey, append([]byte("older"), content...))
+		time.Sleep(4 * time.Second) // The disks would keep the payloads of a contended key in memory.
+		dropOtherWriteBacks := matchRequestsTo(rpctest.Drop, diskapi.WriteBack.ID, 1, 2)
+		dropAborts := s.restoreDuringAnAbort(content, dropOtherWriteBacks)
+		s.tolerant.getObject(scriptKey)
+		s.crash(s.machines[3])
+		s.setRules(dropAborts, dropOtherWriteBacks)
+		s.restartTogether(0)
+		s.setRules()
+		s.startAll()
 		s.waitUntilReady(s.machines...)
 		s.readFromEveryQuorum()
 	})
