@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -19,10 +21,13 @@ const (
 	// While a flow has waiters, a running request counts toward its limit for at most two generations. By then it
 	// is waiting for a client or a peer, and must not hold up the flow's other requests.
 	generationInterval = 12 * time.Millisecond
-	// The lowest limits of a flow. The second admits over 160 requests a second on each node, however slow they are.
+	// The lowest limits of a flow.
 	minListingLimit, minOtherLimit = 1, 4
 	// freeConcurrency is the number of requests that a flow may have in progress without ever being limited.
 	freeConcurrency = 8
+	// A flow of requests other than listings may start guaranteedRate of them a second, whatever its limit. Its
+	// concurrency alone does not identify a flood: that of a writer with a fixed rate grows when another key overloads the node.
+	guaranteedRate, guaranteedBurst = 800, 200
 )
 
 // throttle keeps one access key from overloading the node while others use it. Admission slots cannot do that:
@@ -55,6 +60,8 @@ type flowID struct {
 type flow struct {
 	// limit bounds the sum of runningCounts. Zero means no limit.
 	limit int
+	// guarantee admits requests beyond limit. It is nil for listings.
+	guarantee *rate.Limiter
 	// runningCounts counts the running requests that started in the current generation, and in the previous one.
 	runningCounts [2]int
 	generation    uint64
@@ -79,6 +86,9 @@ func (t *throttle) acquire(ctx context.Context, id flowID) (permit, error) {
 	f := t.flows[id]
 	if f == nil {
 		f = new(flow)
+		if !id.isListing {
+			f.guarantee = rate.NewLimiter(guaranteedRate, guaranteedBurst)
+		}
 		t.flows[id] = f
 	}
 	f.activeAt, f.peakCount = now, max(f.peakCount, f.requestCount+1)
@@ -89,7 +99,7 @@ func (t *throttle) acquire(ctx context.Context, id flowID) (permit, error) {
 		return permit{}, errSlowDown
 	}
 	f.requestCount++
-	if f.waiters.Len() == 0 && f.hasCapacity() {
+	if f.waiters.Len() == 0 && f.admitRequest() {
 		defer t.mutex.Unlock()
 		return permit{f, f.startRequest()}, nil
 	}
@@ -122,8 +132,9 @@ func (t *throttle) release(held permit) {
 	}
 }
 
-func (f *flow) hasCapacity() bool {
-	return f.limit == 0 || f.runningCounts[0]+f.runningCounts[1] < f.limit
+// admitRequest reports whether one more request may start. Requests within the limit use up the guarantee too, so the two do not add up.
+func (f *flow) admitRequest() bool {
+	return f.guarantee != nil && f.guarantee.Allow() || f.limit == 0 || f.runningCounts[0]+f.runningCounts[1] < f.limit
 }
 
 func (f *flow) startRequest() (generation uint64) {
@@ -132,7 +143,7 @@ func (f *flow) startRequest() (generation uint64) {
 }
 
 func (f *flow) startWaiters() {
-	for f.waiters.Len() > 0 && f.hasCapacity() {
+	for f.waiters.Len() > 0 && f.admitRequest() {
 		f.waiters.Remove(f.waiters.Front()).(chan uint64) <- f.startRequest()
 	}
 }
