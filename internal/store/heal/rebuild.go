@@ -18,8 +18,9 @@ const (
 	rebuildSlotCount  = 128
 	bytesPerSlot      = 128 << 10
 	maxSlotsPerObject = 32
-	// minRebuildCost is what a small object counts as in Settings.RebuildBytesPerSecond.
-	minRebuildCost = 32 << 10
+	// minRebuildCost is what a small object counts as in Settings.RebuildBytesPerSecond: the one page that it
+	// reads from each source's drive. rebuildSlotCount bounds the requests that it puts ahead of clients.
+	minRebuildCost = 4 << 10
 	// backlogThreshold is how long a healthy disk may lack payloads before it counts as healing.
 	backlogThreshold = 2 * time.Second
 	// unrecoverableAfter is the number of passes that find too few shards before an object is reported.

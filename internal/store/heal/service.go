@@ -78,7 +78,7 @@ type Settings struct {
 	// RetireAfter is how long a disk may be offline before its set purges without it.
 	RetireAfter time.Duration
 	// RebuildBytesPerSecond and ScrubBytesPerSecond are limits for the node. They count object bytes for a
-	// rebuild and disk bytes for a scrub. An object counts as at least 32 KiB and 8 KiB.
+	// rebuild and disk bytes for a scrub. An object counts as at least 4 KiB and 8 KiB.
 	RebuildBytesPerSecond, ScrubBytesPerSecond int64
 }
 
