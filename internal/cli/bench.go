@@ -36,6 +36,7 @@ func newBenchLoadCommand() *cobra.Command {
 	flags := command.Flags()
 	objectCount := flags.Int("objects", defaultBenchObjectCount, "objects in the dataset")
 	seed := flags.Uint64("seed", 0, "seed of the dataset (default random; required with several clients)")
+	isTiny := flags.Bool("tiny", false, "write objects of about 64 bytes instead of 256 bytes to 4 KiB, so that a small drive holds many")
 	flags.IntVar(&options.Concurrency, "concurrency", defaultBenchConcurrency, "PUTs in flight on this machine")
 	targetFlags.register(flags)
 	shareFlags.register(flags)
@@ -55,7 +56,11 @@ func newBenchLoadCommand() *cobra.Command {
 			return err
 		}
 		defer target.Close()
-		dataset, err := bench.NewDataset(*seed, *objectCount)
+		newDataset := bench.NewDataset
+		if *isTiny {
+			newDataset = bench.NewTinyDataset
+		}
+		dataset, err := newDataset(*seed, *objectCount)
 		if err != nil {
 			return err
 		}

@@ -27,6 +27,8 @@ const (
 	// contentHeader starts every object, so that any object identifies the
 	// dataset. Its version changes whenever the generated keys or bodies do.
 	contentHeader = "shardwalk-bench version=2 seed=%d objects=%d\n"
+	// tinyMark follows the header in a dataset from NewTinyDataset.
+	tinyMark = "tiny\n"
 )
 
 // errEmptyBucket means that a bucket holds no object to identify a dataset by.
@@ -45,7 +47,9 @@ type etagText [2 * md5.Size]byte
 // contentTable holds, for each object size, the incompressible bytes before the id and the
 // state of MD5 after them. An ETag therefore costs one or two MD5 blocks, whatever the size.
 type contentTable struct {
-	prefixes, hashStates [contentCount][]byte
+	prefixes, hashStates [maxObjectBytes + 1][]byte
+	// tinySize is the size of all objects of a tiny dataset, and otherwise zero.
+	tinySize int
 }
 
 // resumableHash is the part of crypto/md5's digest that saves and restores its state.
@@ -55,15 +59,19 @@ type resumableHash interface {
 	encoding.BinaryUnmarshaler
 }
 
-func newContentTable(seed uint64, objectCount int) *contentTable {
+func newContentTable(seed uint64, objectCount int, isTiny bool) *contentTable {
 	table := new(contentTable)
 	random, header := newRandomReader(seed), fmt.Sprintf(contentHeader, seed, objectCount)
-	for index := range table.prefixes {
-		prefix, digest := make([]byte, minObjectBytes+index-contentIDBytes), md5.New().(resumableHash)
+	if isTiny {
+		header += tinyMark
+		table.tinySize = len(header) + contentIDBytes
+	}
+	for size := len(header) + contentIDBytes; size <= maxObjectBytes; size++ {
+		prefix, digest := make([]byte, size-contentIDBytes), md5.New().(resumableHash)
 		_, _ = random.Read(prefix[copy(prefix, header):]) // ChaCha8 never fails.
 		_, _ = digest.Write(prefix)                       // Neither does MD5.
-		table.prefixes[index] = prefix
-		table.hashStates[index], _ = digest.MarshalBinary()
+		table.prefixes[size] = prefix
+		table.hashStates[size], _ = digest.MarshalBinary()
 	}
 	return table
 }
@@ -79,7 +87,7 @@ func pickObjectSize() int {
 }
 
 func (t *contentTable) getBody(object content) []byte {
-	body := append(make([]byte, 0, object.size), t.prefixes[object.size-minObjectBytes]...)
+	body := append(make([]byte, 0, object.size), t.prefixes[object.size]...)
 	return binary.LittleEndian.AppendUint64(body, object.id)
 }
 
@@ -94,7 +102,7 @@ var etagHasherPool = sync.Pool{New: func() any { return &etagHasher{digest: md5.
 func (t *contentTable) getETag(object content) (etag etagText) {
 	hasher := etagHasherPool.Get().(*etagHasher)
 	defer etagHasherPool.Put(hasher)
-	_ = hasher.digest.UnmarshalBinary(t.hashStates[object.size-minObjectBytes]) // The state is MarshalBinary's own.
+	_ = hasher.digest.UnmarshalBinary(t.hashStates[object.size]) // The state is MarshalBinary's own.
 	_, _ = hasher.digest.Write(binary.LittleEndian.AppendUint64(hasher.buffer[:0], object.id))
 	hex.Encode(etag[:], hasher.digest.Sum(hasher.buffer[:0]))
 	return etag
@@ -161,5 +169,5 @@ func DiscoverDataset(ctx context.Context, target *Target) (*Dataset, error) {
 	if _, err := fmt.Sscanf(string(body), contentHeader, &seed, &objectCount); err != nil {
 		return nil, fmt.Errorf("bucket %q holds %q, which this version of \"bench load\" did not write; use another --bucket", target.Bucket, key)
 	}
-	return NewDataset(seed, objectCount)
+	return newDataset(seed, objectCount, bytes.HasPrefix(body, fmt.Appendf(nil, contentHeader+tinyMark, seed, objectCount)))
 }

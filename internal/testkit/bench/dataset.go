@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -61,10 +62,19 @@ func NewSeed() uint64 {
 
 // NewDataset generates the dataset of objectCount keys for seed.
 func NewDataset(seed uint64, objectCount int) (*Dataset, error) {
+	return newDataset(seed, objectCount, false)
+}
+
+// NewTinyDataset is NewDataset with objects of about 64 bytes, so that a small drive holds many records.
+func NewTinyDataset(seed uint64, objectCount int) (*Dataset, error) {
+	return newDataset(seed, objectCount, true)
+}
+
+func newDataset(seed uint64, objectCount int, isTiny bool) (*Dataset, error) {
 	if objectCount < 1 || objectCount > MaxObjectCount {
 		return nil, fmt.Errorf("object count %d must be between 1 and %d", objectCount, MaxObjectCount)
 	}
-	dataset := &Dataset{Seed: seed, contents: newContentTable(seed, objectCount)}
+	dataset := &Dataset{Seed: seed, contents: newContentTable(seed, objectCount, isTiny)}
 	random := rand.New(rand.NewPCG(seed, uint64(objectCount)))
 	for projectIndex, fileCount := range computeProjectSizes(random, objectCount) {
 		dataset.appendProject(random, projectIndex, fileCount)
@@ -232,7 +242,7 @@ func (c *keyCursor) generateFileName() {
 	name := (*[len(fileNameTemplate)]byte)(c.key[len(c.leaf.directory):])
 	name[ordinalOffset], name[ordinalOffset+1], name[ordinalOffset+2] = byte('0'+ordinal/100), byte('0'+ordinal/10%10), byte('0'+ordinal%10)
 	binary.LittleEndian.PutUint64(name[hashOffset:], formatNibbles(hash))
-	c.content = content{size: minObjectBytes + int((hash>>32)*contentCount>>32), id: hash}
+	c.content = content{size: cmp.Or(c.dataset.contents.tinySize, minObjectBytes+int((hash>>32)*contentCount>>32)), id: hash}
 }
 
 // mixBits is the SplitMix64 finalizer.
