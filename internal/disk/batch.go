@@ -201,6 +201,7 @@ func (b *batch) replaceRecord(key record.Key, incoming record.Record) error {
 	}
 	b.records[key] = incoming
 	b.filters.add(key)
+	b.disk.digests.noteReplacement(key, &current, &incoming)
 	isSampled := b.disk.sampler.IsSampled(key)
 	if incoming.Kind == record.KindAbsent {
 		b.remove(b.encodeKey(keyspaceRecord, key))

@@ -175,10 +175,10 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 		d.metrics.mutations.Add(float64(len(mutations)))
 	}
 	if !b.isIsolated && b.sequence == previous.sequence && b.getTrimmedSequence() == previous.getTrimmedSequence() {
-		return nil
+		return d.containError(d.publishBatch(nil))
 	}
 	next := b.view
-	return d.containError(d.publishView(&next))
+	return d.containError(d.publishBatch(&next))
 }
 
 // applyMutations adds mutations to the batch, or sets their refusals.

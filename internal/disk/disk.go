@@ -57,6 +57,7 @@ type Disk struct {
 	reservations      reservationTable
 	isRaisingCeiling  atomic.Bool
 	contendedPayloads contendedPayloads
+	digests           rangeDigests
 
 	view atomic.Pointer[view]
 	// snapshotMutex guards snapshot, and makes its changes atomic with those of view.

@@ -102,6 +102,14 @@ func (h *Host) serveScan(request *diskapi.ScanRequest, respond func(*diskapi.Sca
 	defer countDown()
 	for index, id := range request.Disks {
 		buffers[index] = runBuffers.Get().(*[]byte)
+		sendsDigest := index < len(request.SendsDigest) && request.SendsDigest[index]
+		if d, err := h.GetDisk(id); err == nil && sendsDigest {
+			if result, isAnswered := d.readRangeDigest(request); isAnswered && d.checkServing(id.Set) == nil {
+				results[index] = result
+				countDown()
+				continue
+			}
+		}
 		h.startDiskTask(id, func(d *Disk, err error) {
 			defer countDown()
 			if err == nil {
@@ -114,7 +122,7 @@ func (h *Host) serveScan(request *diskapi.ScanRequest, respond func(*diskapi.Sca
 			}
 			result := &results[index]
 			*buffers[index] = result.Run
-			if index < len(request.SendsDigest) && request.SendsDigest[index] {
+			if sendsDigest {
 				result.Run, result.Digest = nil, record.Run(result.Run).ComputeDigest()
 			}
 		})

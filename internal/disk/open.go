@@ -46,6 +46,9 @@ func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 	}
 	err := d.loadBatch(b)
 	if err == nil {
+		err = d.startDigestBuild()
+	}
+	if err == nil {
 		d.guard.waitsForSpace.Store(true)
 		d.view.Store(new(b.view))
 		d.users.Go(func() { d.runCommitter(b) })

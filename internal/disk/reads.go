@@ -118,51 +118,6 @@ func (d *Disk) readManifests(request *diskapi.ReadManifestsRequest) (*diskapi.Re
 	return reply, d.containError(nil)
 }
 
-// scan answers a ScanRequest for this disk. The result's Run is appended to buffer[:0].
-func (d *Disk) scan(request *diskapi.ScanRequest, buffer []byte) (diskapi.ScanResult, error) {
-	start := time.Now()
-	result := diskapi.ScanResult{Next: request.End}
-	bounds := &pebble.IterOptions{
-		LowerBound: keyspaceRecord.encodeKey(min(request.Start, request.End)),
-		UpperBound: keyspaceRecord.encodeKey(request.End),
-	}
-	err := d.readIndex(bounds, func(index reader) error {
-		if !request.AllowsNonVoting && !index.view.isVoting {
-			return diskapi.ErrNotVoting
-		}
-		result.State, result.Cursor = index.view.getState(request.Start), index.cursor
-		writer := record.RunWriter{Run: buffer[:0]}
-		rollup := record.Rollup{Offset: max(request.DelimiterOffset, 0), Delimiter: request.Delimiter}
-		recordCount, valid := 0, index.First()
-		for ; valid && recordCount < max(request.Limit, 1) && len(writer.Run) < maxRunBytes; recordCount++ {
-			key, value := index.Key()[1:], index.Value()
-			if isHidden(d, index.view, key) {
-				valid, recordCount = index.Next(), recordCount-1
-				continue
-			}
-			writer.Add(key, value)
-			if prefix := rollup.FindCommonPrefix(key); prefix != nil && record.GetEncodedKind(value).IsLive() {
-				valid = index.SeekGE(keyspaceRecord.encodeKey(record.PrefixEnd(record.Key(prefix))))
-			} else {
-				valid = index.Next()
-			}
-		}
-		if result.Run = writer.Run; valid {
-			result.Next = record.Key(index.Key()[1:])
-		}
-		for _, change := range index.view.unsyncedChanges {
-			if request.Start <= change.Key && change.Key < result.Next {
-				result.UnsyncedKeys = append(result.UnsyncedKeys, change.Key)
-			}
-		}
-		d.metrics.scannedRecords.Add(float64(recordCount))
-		return nil
-	})
-	d.finishRead(start)
-	result.Elapsed = time.Since(start)
-	return result, err
-}
-
 func (d *Disk) readSamples(request *diskapi.SamplesRequest) (*diskapi.SamplesReply, error) {
 	if err := validateKey(request.Key); err != nil {
 		return nil, err

@@ -229,6 +229,8 @@ type ScanRequest struct {
 	AllowsNonVoting bool
 	// SendsDigest, which may be shorter than Disks, marks the disks that answer with a Digest in place of a Run.
 	SendsDigest []bool
+	// ComparesDigests asks for a RangeDigest with each Run. The Run may then exceed Limit, up to the end of a digest range.
+	ComparesDigests bool
 }
 
 // ScanResult is one disk's answer to a scan, read from one consistent view.
@@ -238,8 +240,12 @@ type ScanResult struct {
 	// Run is a record.Run that covers [Start, Next), apart from skipped prefixes. Next is at most End, and equals it if nothing follows.
 	Run  []byte
 	Next record.Key
-	// Digest, if not empty, is the record.Run.ComputeDigest of the omitted Run.
-	Digest string
+	// Digest, if not empty, stands for the omitted Run. It is the Run's record.Run.ComputeDigest, or with
+	// IsFromMemory the RangeDigest of a disk that has the same records.
+	Digest       string
+	IsFromMemory bool
+	// RangeDigest, if not empty, is the digest of the records in Run and in the rest of its first and last digest range.
+	RangeDigest string
 	// UnsyncedKeys includes every key of Run whose record may not be synced yet.
 	UnsyncedKeys []record.Key
 	// Cursor precedes every change that Run does not reflect, and every unsynced change.

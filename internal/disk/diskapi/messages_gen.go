@@ -1570,8 +1570,8 @@ func (z *ScanReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Disks)))
 	for za0001 := range z.Disks {
 		o, err = (*wireDiskID)(&z.Disks[za0001]).MarshalMsg(o)
@@ -1590,6 +1590,7 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.SendsDigest {
 		o = msgp.AppendBool(o, z.SendsDigest[za0002])
 	}
+	o = msgp.AppendBool(o, z.ComparesDigests)
 	return
 }
 
@@ -1601,8 +1602,8 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -1679,6 +1680,11 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.ComparesDigests, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ComparesDigests")
+		return
+	}
 	o = bts
 	return
 }
@@ -1689,15 +1695,15 @@ func (z *ScanRequest) Msgsize() (s int) {
 	for za0001 := range z.Disks {
 		s += (*wireDiskID)(&z.Disks[za0001]).Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(string(z.Start)) + msgp.StringPrefixSize + len(string(z.End)) + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Delimiter) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.SendsDigest) * (msgp.BoolSize))
+	s += msgp.StringPrefixSize + len(string(z.Start)) + msgp.StringPrefixSize + len(string(z.End)) + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Delimiter) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.SendsDigest) * (msgp.BoolSize)) + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint16(o, uint16(z.Failure.Code))
@@ -1710,6 +1716,8 @@ func (z *ScanResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.Run)
 	o = msgp.AppendString(o, string(z.Next))
 	o = msgp.AppendString(o, z.Digest)
+	o = msgp.AppendBool(o, z.IsFromMemory)
+	o = msgp.AppendString(o, z.RangeDigest)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.UnsyncedKeys)))
 	for za0001 := range z.UnsyncedKeys {
 		o = msgp.AppendString(o, string(z.UnsyncedKeys[za0001]))
@@ -1730,8 +1738,8 @@ func (z *ScanResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -1780,6 +1788,16 @@ func (z *ScanResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Digest, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Digest")
+		return
+	}
+	z.IsFromMemory, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsFromMemory")
+		return
+	}
+	z.RangeDigest, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RangeDigest")
 		return
 	}
 	var zb0005 uint32
@@ -1835,7 +1853,7 @@ func (z *ScanResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanResult) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Failure.Message) + z.State.Msgsize() + msgp.BytesPrefixSize + len(z.Run) + msgp.StringPrefixSize + len(string(z.Next)) + msgp.StringPrefixSize + len(z.Digest) + msgp.ArrayHeaderSize
+	s = 1 + 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Failure.Message) + z.State.Msgsize() + msgp.BytesPrefixSize + len(z.Run) + msgp.StringPrefixSize + len(string(z.Next)) + msgp.StringPrefixSize + len(z.Digest) + msgp.BoolSize + msgp.StringPrefixSize + len(z.RangeDigest) + msgp.ArrayHeaderSize
 	for za0001 := range z.UnsyncedKeys {
 		s += msgp.StringPrefixSize + len(string(z.UnsyncedKeys[za0001]))
 	}

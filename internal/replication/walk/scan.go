@@ -44,26 +44,27 @@ type scanRound struct {
 
 // scanSets returns a quorum of answers for each of sets, in order. request.Disks is ignored.
 func (w *Walker) scanSets(ctx context.Context, sets []layout.SetIndex, request diskapi.ScanRequest) ([]*setScan, error) {
+	request.ComparesDigests = true
 	round := &scanRound{walker: w, request: request, startTime: time.Now(), finished: make(chan struct{})}
 	// One offset for all sets selects the same nodes in each, and so the fewest calls.
 	offset := w.selectOffset(sets[0])
-	batches, probes := callPlan{layout: w.layout}, callPlan{layout: w.layout}
+	batches, trials := callPlan{layout: w.layout}, callPlan{layout: w.layout}
 	for _, set := range sets {
-		selected, probed := w.health.SelectDisks(set, offset)
+		selected, tried := w.health.SelectDisks(set, offset)
 		if w.scansAllDisks {
 			selected |= w.health.GetHealthy(set)
-			probed = w.layout.AllDisks() &^ selected
+			tried = w.layout.AllDisks() &^ selected
 		}
 		scan := &setScan{set: set, source: selectSource(selected, offset)}
 		round.scans = append(round.scans, scan)
 		batches.addBatched(scan, selected, selected.Without(scan.source))
-		probes.addSingly(scan, probed)
+		trials.addSingly(scan, tried)
 	}
 	round.untilHedgeTimer = (len(batches.calls) + 1) / 2
 	round.mutex.Lock()
 	round.timers = append(round.timers, time.AfterFunc(w.scanPolicy.GetDelay(), round.isolateDisks))
 	round.mutex.Unlock()
-	round.sendCalls(append(batches.calls, probes.calls...))
+	round.sendCalls(append(batches.calls, trials.calls...))
 	select {
 	case <-round.finished:
 		w.scanPolicy.RecordLatency(time.Since(round.startTime))
@@ -137,9 +138,9 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 			}
 		case isNodeLate && scan.hasQuorum:
 			r.walker.health.RecordLate(disk)
-		case scan.hasQuorum:
+		case scan.isRated:
 			r.rateDiskLocked(scan, disk.Index, &reply.Results[resultIndex])
-		case !r.isFinished:
+		case !r.isFinished && !scan.hasQuorum:
 			r.addResultLocked(scan, disk.Index, &reply.Results[resultIndex])
 		}
 		if !r.isFinished && !scan.hasQuorum {
@@ -149,7 +150,8 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 			r.replaceFailedLocked(scan, &replacements)
 		}
 	}
-	if !slices.ContainsFunc(r.scans, func(scan *setScan) bool { return !scan.hasQuorum }) {
+	if !r.isFinished && !slices.ContainsFunc(r.scans, func(scan *setScan) bool { return !scan.hasQuorum }) {
+		r.rateSourcesLocked()
 		r.finishLocked(nil)
 	}
 	if callErr == nil {
@@ -170,8 +172,29 @@ func (r *scanRound) addResultLocked(scan *setScan, index layout.DiskIndex, resul
 		return
 	}
 	scan.hasQuorum = true
-	scan.medianElapsed = scan.computeMedianElapsed()
-	for disk := range current.All() {
+	if durations := scan.appendElapsed(make([]time.Duration, 0, layout.MaxSetSize)); len(durations) == current.Count() {
+		r.rateSetLocked(scan, durations)
+	}
+}
+
+// rateSourcesLocked rates the sets in which some disks answered from memory. Their sources are compared with each other.
+func (r *scanRound) rateSourcesLocked() {
+	var durations []time.Duration
+	for _, scan := range r.scans {
+		durations = scan.appendElapsed(durations)
+	}
+	for _, scan := range r.scans {
+		if !scan.isRated && len(durations) > 0 {
+			r.rateSetLocked(scan, durations)
+		}
+	}
+}
+
+// rateSetLocked compares the service time of each disk of scan with the median of durations.
+func (r *scanRound) rateSetLocked(scan *setScan, durations []time.Duration) {
+	slices.Sort(durations)
+	scan.medianElapsed, scan.isRated = durations[len(durations)/2], true
+	for disk := range scan.boots.GetCurrent().All() {
 		r.rateDiskLocked(scan, disk, scan.results[disk])
 	}
 }

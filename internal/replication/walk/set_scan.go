@@ -29,27 +29,29 @@ type setScan struct {
 	digested      layout.DiskMask
 	digestResults [layout.MaxSetSize]*diskapi.ScanResult
 	runs          []digestedRun
-	// medianElapsed is set, and results are frozen, once hasQuorum is.
-	hasQuorum     bool
-	medianElapsed time.Duration
+	// results are frozen once hasQuorum is set. medianElapsed is set once the disks are rated.
+	hasQuorum, isRated bool
+	medianElapsed      time.Duration
 }
 
 type digestedRun struct {
-	digest string
-	run    record.Run
+	digest, rangeDigest string
+	run                 record.Run
 }
 
 func (s *setScan) addResult(index layout.DiskIndex, result *diskapi.ScanResult) {
 	s.failed = s.failed.Without(index)
 	if result.Digest == "" {
-		s.runs = append(s.runs, digestedRun{record.Run(result.Run).ComputeDigest(), result.Run})
+		s.runs = append(s.runs, digestedRun{record.Run(result.Run).ComputeDigest(), result.RangeDigest, result.Run})
 		s.acceptResult(index, result)
 	} else if s.results[index] == nil {
 		s.digested, s.digestResults[index] = s.digested.With(index), result
 	}
 	for disk := range s.digested.All() {
 		waiting := s.digestResults[disk]
-		if match := slices.IndexFunc(s.runs, func(known digestedRun) bool { return known.digest == waiting.Digest }); match >= 0 {
+		if match := slices.IndexFunc(s.runs, func(known digestedRun) bool {
+			return known.digest == waiting.Digest || known.rangeDigest == waiting.Digest
+		}); match >= 0 {
 			waiting.Run = s.runs[match].run
 			s.acceptResult(disk, waiting)
 		}
@@ -81,12 +83,12 @@ func (s *setScan) getPending() layout.DiskMask {
 	return pending
 }
 
-// computeMedianElapsed returns the median service time of the current results.
-func (s *setScan) computeMedianElapsed() time.Duration {
-	durations := make([]time.Duration, 0, layout.MaxSetSize)
+// appendElapsed appends the service times of the current results that were read from an index.
+func (s *setScan) appendElapsed(durations []time.Duration) []time.Duration {
 	for disk := range s.boots.GetCurrent().All() {
-		durations = append(durations, s.results[disk].Elapsed)
+		if result := s.results[disk]; !result.IsFromMemory {
+			durations = append(durations, result.Elapsed)
+		}
 	}
-	slices.Sort(durations)
-	return durations[len(durations)/2]
+	return durations
 }
