@@ -221,7 +221,8 @@ func (r *scanRound) replaceFailedLocked(scan *setScan, replacements *callPlan) {
 }
 
 // hedge asks one more disk for each that a set still lacks. Asking all the others would add a third to
-// the load just when a saturated machine makes every call late (journal/walk-hedging.md).
+// the load just when a saturated machine makes every call late (journal/walk-hedging.md). For the same reason
+// the spares send digests, except for one that replaces a late source, or where digests have differed already.
 func (r *scanRound) hedge() {
 	hedges := callPlan{layout: r.walker.layout}
 	r.mutex.Lock()
@@ -230,12 +231,17 @@ func (r *scanRound) hedge() {
 			for index := range (scan.getPending() &^ scan.digested).All() {
 				r.walker.health.RecordLate(layout.DiskID{Set: scan.set, Index: index})
 			}
-			spares := r.selectSpares(scan)
-			if spares == 0 {
+			spares, digestDisks := r.selectSpares(scan), layout.DiskMask(0)
+			switch {
+			case spares == 0:
 				scan.isSourceLate = true
 				spares = scan.takeUnmatched()
+			case len(scan.runs) == 0:
+				digestDisks = spares.Without(selectSource(spares, 0))
+			case !scan.hasUnmatched:
+				digestDisks = spares
 			}
-			hedges.addBatched(scan, spares, 0)
+			hedges.addBatched(scan, spares, digestDisks)
 			r.walker.metrics.hedgedSets.Inc()
 		}
 	}

@@ -18,6 +18,8 @@ type setScan struct {
 	source layout.DiskIndex
 	// isSourceLate is set if the source has not answered in time and no other disk is left to send a run.
 	isSourceLate bool
+	// hasUnmatched is set once a digest has matched no run.
+	hasUnmatched bool
 	// results are the answers whose run is known, and boots tallies them.
 	results [layout.MaxSetSize]*diskapi.ScanResult
 	boots   quorum.BootTally
@@ -68,6 +70,7 @@ func (s *setScan) acceptResult(index layout.DiskIndex, result *diskapi.ScanResul
 func (s *setScan) takeUnmatched() (unmatched layout.DiskMask) {
 	if len(s.runs) > 0 || s.failed.Has(s.source) || s.isSourceLate {
 		unmatched, s.digested = s.digested, 0
+		s.hasUnmatched = s.hasUnmatched || unmatched != 0
 	}
 	return unmatched
 }
