@@ -5,11 +5,13 @@
 #
 # A STEP is one argument: "load", "wave" or a scenario's name, then its flags, as in "slow-disk --force-walk".
 # The step "clients" times the workflows of six real clients, which must be in PATH with Go.
+# The step "heal" empties the first disk, and times its catch-up and its rebuild.
 # Without steps, it loads the dataset and runs every scenario, which takes about an hour.
 # DIRECTORY keeps the cluster, so later calls need no load, and each step's JSON report and CSV series.
 #
 # Environment:
 #   SHARDWALK                   the executable (default: shardwalk in PATH)
+#   SERVER_CGROUP               the directory of a writable cgroup for Shardwalk's nodes, such as one with a memory limit
 #   STORE                       shardwalk (default), minio or seaweedfs; a peer needs its server in PATH, and root
 #   RIG_NODES, DISKS_PER_NODE   the layout, in sets of 12+4 (default 48 and 8, for 32 cores and 64 GiB)
 set -euo pipefail
@@ -54,8 +56,11 @@ wait_until() {
 }
 
 start_shardwalk() {
-  "$shardwalk" dev --data-dir "$directory/cluster" --nodes "$node_count" --disks-per-node "$disks_per_node" \
-    --set-size 16 --parity 4 "${dev_flags[@]}" >"$log_path" 2>&1 &
+  (
+    [[ -z ${SERVER_CGROUP:-} ]] || echo "$BASHPID" >"$SERVER_CGROUP/cgroup.procs"
+    exec "$shardwalk" dev --data-dir "$directory/cluster" --nodes "$node_count" --disks-per-node "$disks_per_node" \
+      --set-size 16 --parity 4 "${dev_flags[@]}"
+  ) >"$log_path" 2>&1 &
   server_pids+=($!)
   wait_until grep --quiet 'is ready' "$log_path"
   target_flags=(--dev-dir "$directory/cluster")
@@ -129,6 +134,29 @@ run_clients() {
   return "$status"
 }
 
+# Prints the seconds until an emptied disk votes again, and until it has all its shards.
+run_heal() {
+  local node_url start=$SECONDS voting_seconds=''
+  node_url=$(jq --raw-output '.nodes[0].endpoint' "$manifest_path")
+  # The node may create files during the deletion.
+  find "$(jq --raw-output '.nodes[0].disks[0].path' "$manifest_path")" -mindepth 1 -delete 2>"$1.log" || true
+  wait_until is_unready "$node_url"
+  while is_unready "$node_url"; do
+    kill -0 "${server_pids[@]}" || return
+    if [[ -z $voting_seconds ]] && has_rebuilt_payloads; then
+      voting_seconds=$((SECONDS - start))
+    fi
+    sleep 1
+  done
+  echo " heal: votes=${voting_seconds:-$((SECONDS - start))} healed=$((SECONDS - start))"
+}
+
+is_unready() { ! curl --silent --fail --noproxy '*' --output /dev/null "$1/-/ready"; }
+
+has_rebuilt_payloads() {
+  curl --silent --noproxy '*' "$(jq --raw-output '.nodes[0].metrics_url' "$manifest_path")" | grep '^shardwalk_.*rebuilt_payloads_total [1-9]' >/dev/null
+}
+
 run_benchmark() {
   local report_path=$1 words=("${@:2}") status=0
   [[ $2 == load || $2 == wave ]] || words=(scenario "${words[@]}")
@@ -151,8 +179,8 @@ for step in "${steps[@]}"; do
   echo "$step"
   read -r -a step_words <<<"$step"
   report_path=$directory/reports/$(date +%s.%3N)-${step_words[0]}
-  if [[ $step == clients ]]; then
-    run_clients "$report_path" && continue
+  if [[ $step == clients || $step == heal ]]; then
+    "run_$step" "$report_path" && continue
   else
     run_benchmark "$report_path" "${step_words[@]}" && continue
   fi

@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Measures pages, writes and healing on four disks at 3+1, each with a record of every one of OBJECT_COUNT tiny objects.
+# Usage: scripts/measure_density.sh DIRECTORY OBJECT_COUNT [STEP...]
+#
+# Compare 16700000 objects, which need 13 GB, with 1670000. DIRECTORY must not be on tmpfs, and keeps the load for later calls.
+# The steps and the environment are those of measure_targets.sh. SERVER_CGROUP applies to all but the load.
+# BASE_PORT is the first of 12 ports (default 9000).
+set -euo pipefail
+
+object_count=${2:?usage: $0 DIRECTORY OBJECT_COUNT [STEP...]}
+directory=$1/$object_count steps=("${@:3}")
+if ((${#steps[@]} == 0)); then
+  steps=("own-prefixes --listers 16 --writes-per-second 0 --force-walk" "wave --listers 1 --cold --writes-per-second 0"
+    "wave --listers 1 --min-pause 1s --max-pause 1s --duration 30s" heal)
+fi
+
+run_cluster() {
+  RIG_NODES=4 DISKS_PER_NODE=1 "$(dirname "$0")/measure_targets.sh" "$directory" --set-size 4 --parity 1 --base-port "${BASE_PORT:-9000}" "$@"
+}
+
+if [[ ! -e $directory/is-loaded ]]; then
+  SERVER_CGROUP='' run_cluster --storage-disk-cache-bytes 512MiB --runtime-memory-limit-bytes 2GiB \
+    -- "load --tiny --seed 1 --objects $object_count --concurrency 1024"
+  touch "$directory/is-loaded"
+fi
+# Pages that are in the page cache already would not count towards the limit of SERVER_CGROUP.
+find "$directory/cluster" -type f -size +64k -print0 | xargs --null --max-procs 8 -I {} dd of={} oflag=nocache conv=notrunc,fdatasync count=0 status=none
+run_cluster -- "${steps[@]}"
