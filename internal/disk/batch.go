@@ -230,10 +230,10 @@ func (b *batch) replaceRecord(key record.Key, incoming record.Record) error {
 		return nil
 	}
 	prepared, isPrepared := b.takePrepare(incoming.Version.WriteID)
-	if isPrepared && !prepared.lacksSegments {
-		return nil
+	if !isPrepared || prepared.lacksSegments {
+		b.addMissingPayload(key, &incoming)
 	}
-	return b.setPayloadMissing(key, incoming.Version.WriteID, true)
+	return nil
 }
 
 func isFenceKey(key record.Key) bool {
@@ -251,7 +251,11 @@ func (b *batch) releaseRecord(key record.Key, current *record.Record) error {
 	case record.KindObject:
 		b.liveRecords--
 		b.garbageBytes += b.estimatePayloadSize(current)
-		return errors.Join(b.setPayloadMissing(key, current.Version.WriteID, false), b.dropPayload(current.Version.WriteID))
+		isMissing, err := b.isPayloadMissing(current.Version.WriteID)
+		if isMissing {
+			b.removeMissingPayload(current.Version.WriteID)
+		}
+		return errors.Join(err, b.dropPayload(current.Version.WriteID))
 	}
 	return nil
 }

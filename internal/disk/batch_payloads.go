@@ -16,31 +16,6 @@ const (
 	minSyncedBatchSize   = 128 << 10
 )
 
-// isPayloadMissing reports whether the stored record with this write id is in need of healing.
-func (b *batch) isPayloadMissing(id record.WriteID) (bool, error) {
-	if b.missingPayloadCount == 0 {
-		return false, nil
-	}
-	value, err := b.get(b.encodeWriteID(keyspaceMissing, id))
-	return value != nil, err
-}
-
-// setPayloadMissing records whether key's current record, whose write id is id, is in need of healing.
-func (b *batch) setPayloadMissing(key record.Key, id record.WriteID, isMissing bool) error {
-	wasMissing, err := b.isPayloadMissing(id)
-	switch {
-	case err != nil || wasMissing == isMissing:
-	case isMissing:
-		b.missingPayloadCount++
-		b.setTracked(b.encodeWriteID(keyspaceMissing, id), []byte(key))
-	default:
-		b.missingPayloadCount--
-		b.setTracked(b.encodeWriteID(keyspaceMissing, id), nil)
-	}
-	b.needsLogEntry = b.needsLogEntry || wasMissing != isMissing
-	return err
-}
-
 // writePayload stores the payload of request and the list of its shard files.
 func (b *batch) writePayload(request *diskapi.PrepareRequest, mayExist bool) error {
 	if mayExist {

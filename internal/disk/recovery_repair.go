@@ -31,31 +31,6 @@ func (h *Host) ListMissingPayloads(id layout.DiskID, after record.WriteID, limit
 	return d.listMissingPayloads(after, limit)
 }
 
-func (d *Disk) listMissingPayloads(after record.WriteID, limit int) (missing []diskapi.Change, err error) {
-	err = d.readIndex(newLookupOptions(), func(index reader) error {
-		// The list and the records come from one iterator, so each entry matches its record.
-		index.SetBounds(append(keyspaceMissing.encodeWriteID(after), 0), []byte{byte(keyspaceMissing) + 1})
-		for valid := index.First(); valid && len(missing) < limit; valid = index.Next() {
-			missing = append(missing, diskapi.Change{Key: record.Key(index.Value())})
-		}
-		if err := index.Error(); err != nil {
-			return err
-		}
-		index.SetBounds(nil, nil)
-		for position := range missing {
-			value, err := lookUp(index.Iterator, keyspaceRecord.encodeKey(missing[position].Key))
-			if err == nil {
-				missing[position].Record, err = decodeRecord(value)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return missing, err
-}
-
 // MarkPayloadMissing lists a record or a prepare as in need of healing, and reports whether the disk still has it and had not listed it.
 func (h *Host) MarkPayloadMissing(ctx context.Context, id layout.DiskID, key record.Key, writeID record.WriteID) (bool, error) {
 	var isMarked bool
@@ -72,10 +47,10 @@ func (h *Host) MarkPayloadMissing(ctx context.Context, id layout.DiskID, key rec
 			return err
 		}
 		wasMissing, err := b.isPayloadMissing(writeID)
-		if isMarked = !wasMissing; err != nil {
-			return err
+		if isMarked = !wasMissing && err == nil; isMarked {
+			b.addMissingPayload(key, &current)
 		}
-		return b.setPayloadMissing(key, writeID, true)
+		return err
 	})
 	return err == nil && isMarked, err
 }

@@ -60,17 +60,19 @@ func (b *batch) applyPrepare(request *diskapi.PrepareRequest, lacksSegments bool
 
 // applyStorePayload stores the payload of a record that the disk holds.
 func (b *batch) applyStorePayload(request *diskapi.PrepareRequest, lacksSegments bool) error {
-	current, err := b.getRecord(request.Key)
+	current, wasMissing, err := b.getRecordOfPayload(request.Key, request.WriteID)
 	if err != nil {
 		return err
 	}
 	if !holdsWrite(&current, request.WriteID) {
 		return fmt.Errorf("%w: the record of key %s is not from write %s", diskapi.ErrNoPayload, request.Key, request.WriteID)
 	}
-	if err := b.writePayload(request, true); err != nil {
-		return err
+	if wasMissing && !lacksSegments {
+		b.removeMissingPayload(request.WriteID)
+	} else if lacksSegments && !wasMissing {
+		b.addMissingPayload(request.Key, &current)
 	}
-	return b.setPayloadMissing(request.Key, request.WriteID, lacksSegments)
+	return b.writePayload(request, true)
 }
 
 // applyCommit stores a client's record.

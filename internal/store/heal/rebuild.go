@@ -15,9 +15,9 @@ import (
 const (
 	// rebuildSlotCount bounds a node's concurrent rebuilds. Small objects need many, so that their syncs share
 	// batches. An object takes one more slot for each bytesPerSlot, up to maxSlotsPerObject, which bounds memory.
-	rebuildSlotCount  = 128
-	bytesPerSlot      = 128 << 10
-	maxSlotsPerObject = 32
+	rebuildSlotCount  = 512
+	bytesPerSlot      = 32 << 10
+	maxSlotsPerObject = 128
 	// minRebuildCost is what a small object counts as in Settings.RebuildBytesPerSecond: the one page that it
 	// reads from each source's drive. rebuildSlotCount bounds the requests that it puts ahead of clients.
 	minRebuildCost = 4 << 10
