@@ -75,7 +75,9 @@ func (d *Disk) listMissingPayloads(after record.WriteID, limit int) (missing []d
 			if err != nil {
 				return err
 			}
-			missing = append(missing, listed)
+			if !isHidden(d, index.view, listed.Key) {
+				missing = append(missing, listed)
+			}
 		}
 		if err := index.Error(); err != nil {
 			return err

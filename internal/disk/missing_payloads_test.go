@@ -1,9 +1,11 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 )
@@ -33,4 +35,20 @@ func TestMissingPayloadsOfBothFormatVersionsAreRebuilt(t *testing.T) {
 		mustCall(f, diskapi.StorePayload, expected.newPrepare())
 		f.requireStored(expected)
 	}
+}
+
+func TestSplitDiskListsNoMissingPayloadOfItsSibling(t *testing.T) {
+	t.Parallel()
+	f, _ := startVotingFixture(t)
+	d, child, expectedCount := f.getDisk(), &layout.Set{ID: 1, Range: layout.HashRange{End: 1 << 31}}, 0
+	for counter := uint64(1); counter <= 40; counter++ {
+		written := newWrite(fmt.Sprint(counter), record.KindObject, counter)
+		if f.writeBack(written, 1); record.IsInRange(f.options.Layout, child.Range, written.key) {
+			expectedCount++
+		}
+	}
+	f.requireSuccess(errors.Join(d.Seal(t.Context(), 0), d.StartServing(t.Context(), child)))
+	missing, err := d.listMissingPayloads(record.WriteID{}, 100)
+	f.requireSuccess(err)
+	requireEqual(t, "listed payloads", len(missing), expectedCount)
 }
