@@ -62,3 +62,5 @@ for 40 million keys, where whole digests would take 640 MB of a client machine's
 
 Client machines stopped writing when their own listers finished, so the slowest pass ran under a fraction of the write rate. They now
 meet through one object each in a second bucket, which needs no address besides the store's.
+They meet at the start too: two runs on 78 machines were lost
+to a start time that had passed before the clients were ready.

@@ -84,6 +84,7 @@ func newBenchWaveCommand() *cobra.Command {
 	flags := command.Flags()
 	registerWaveFlags(flags, &options)
 	route.register(flags)
+	flags.StringVar(&shareFlags.share.RunName, "run", "", "a new name, the same on all client machines, which then start together and write until the last has finished")
 	flags.BoolVar(&options.Cold, "cold", false, "drop every node's listing cache first (Shardwalk only)")
 	withCeiling := flags.Bool("with-ceiling", false, "then run the same listers against a ceiling server on this machine, and print the ratios")
 	targetFlags.register(flags)

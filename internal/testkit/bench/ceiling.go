@@ -164,7 +164,7 @@ func RunCeilingWave(ctx context.Context, target *Target, options WaveOptions) (*
 		return nil, err
 	}
 	options.Name, options.WritesPerSecond, options.Cold, options.repeatCount = "ceiling", 0, false, repeatCount
-	options.StartProxy = nil
+	options.StartProxy, options.Share.RunName = nil, "" // The ceiling stores no objects to meet through.
 	result, err := RunWave(ctx, target, dataset, options)
 	if err != nil {
 		return nil, err

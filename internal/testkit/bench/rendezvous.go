@@ -9,22 +9,30 @@ import (
 )
 
 const (
-	// rendezvousBucketSuffix names the bucket that has one object for each client machine.
+	// rendezvousBucketSuffix names the bucket that has one object for each client machine and phase.
 	rendezvousBucketSuffix = "-clients"
-	rendezvousPollInterval = 500 * time.Millisecond
+	rendezvousPollInterval = 200 * time.Millisecond
 	// A client waits for the others for minRendezvousTimeout plus rendezvousTimeoutFactor times its own run.
-	minRendezvousTimeout    = 2 * time.Minute
+	minRendezvousTimeout    = 3 * time.Minute
 	rendezvousTimeoutFactor = 4
 )
 
-// waitForOtherClients returns when the listers of every client machine have finished, so that the
-// slowest pass still runs under the full write rate. Each client writes the run's start time to an
-// object of its own, which therefore has the same ETag for all that have finished this run.
-func waitForOtherClients(ctx context.Context, target *Target, share ClientShare) error {
-	if share.getCount() == 1 || share.StartAt.IsZero() {
+// runPhase is a point of a wave at which the client machines wait for each other.
+type runPhase string
+
+const (
+	phasePrepared runPhase = "prepared"
+	// Waiting in phaseFinished keeps the slowest pass under the full write rate.
+	phaseFinished runPhase = "finished"
+)
+
+// waitForOtherClients returns when every client machine has reached phase. Each writes the run's name
+// to an object of its own, which therefore has the same ETag for all that have come as far in this run.
+func waitForOtherClients(ctx context.Context, target *Target, share ClientShare, phase runPhase, elapsed time.Duration) error {
+	if share.RunName == "" {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, minRendezvousTimeout+rendezvousTimeoutFactor*time.Since(share.StartAt))
+	ctx, cancel := context.WithTimeout(ctx, minRendezvousTimeout+rendezvousTimeoutFactor*elapsed)
 	defer cancel()
 	bucket := target.Bucket + rendezvousBucketSuffix
 	if err := ensureBucket(ctx, target, bucket); err != nil {
@@ -32,14 +40,14 @@ func waitForOtherClients(ctx context.Context, target *Target, share ClientShare)
 	}
 	var etag string
 	err := target.Retry(ctx, share.Index, func(ctx context.Context, client *s3client.Client) (err error) {
-		etag, err = client.PutObject(ctx, bucket, fmt.Sprint("finished-", share.Index), fmt.Append(nil, share.StartAt.UnixNano()))
+		etag, err = client.PutObject(ctx, bucket, fmt.Sprint(phase, "-", share.Index), []byte(share.RunName))
 		return err
 	})
 	for finishedCount := 0; err == nil && finishedCount < share.Count; {
 		sleepUntil(ctx, time.Now().Add(rendezvousPollInterval))
 		err = target.Retry(ctx, share.Index, func(ctx context.Context, client *s3client.Client) error {
 			finishedCount = 0
-			return client.VisitPages(ctx, s3client.ListRequest{Bucket: bucket}, func(page *s3client.ListPage) error {
+			return client.VisitPages(ctx, s3client.ListRequest{Bucket: bucket, Prefix: string(phase)}, func(page *s3client.ListPage) error {
 				for _, entry := range page.Objects {
 					if string(entry.ETag) == etag {
 						finishedCount++
@@ -50,7 +58,7 @@ func waitForOtherClients(ctx context.Context, target *Target, share ClientShare)
 		})
 	}
 	if err != nil {
-		return fmt.Errorf("wait for all %d clients to finish, through bucket %q: %w", share.Count, bucket, err)
+		return fmt.Errorf("wait until all %d clients of run %q have %s, through bucket %q: %w", share.Count, share.RunName, phase, bucket, err)
 	}
 	return nil
 }

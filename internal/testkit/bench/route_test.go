@@ -33,11 +33,11 @@ func TestClientWaitsUntilEveryClientOfItsRunHasFinished(t *testing.T) {
 		}
 		return false
 	}})
-	for range 2 { // The objects of the first run must not count for the second.
-		startAt, finished := time.Now(), make(chan error, 1)
+	for _, runName := range []string{"first", "second"} { // The objects of the first run must not count for the second.
+		finished := make(chan error, 1)
 		listCount.Store(0)
 		go func() {
-			finished <- waitForOtherClients(t.Context(), fixture.target, ClientShare{Index: 0, Count: 2, StartAt: startAt})
+			finished <- waitForOtherClients(t.Context(), fixture.target, ClientShare{Index: 0, Count: 2, RunName: runName}, phaseFinished, 0)
 		}()
 		for listCount.Load() < 2 {
 			select {
@@ -46,7 +46,7 @@ func TestClientWaitsUntilEveryClientOfItsRunHasFinished(t *testing.T) {
 			case <-time.After(10 * time.Millisecond):
 			}
 		}
-		if err := waitForOtherClients(t.Context(), fixture.target, ClientShare{Index: 1, Count: 2, StartAt: startAt}); err != nil {
+		if err := waitForOtherClients(t.Context(), fixture.target, ClientShare{Index: 1, Count: 2, RunName: runName}, phaseFinished, 0); err != nil {
 			t.Fatal(err)
 		}
 		if err := <-finished; err != nil {

@@ -90,6 +90,8 @@ type ClientShare struct {
 	Index, Count int
 	// StartAt, if set, is when all clients begin the measured phase.
 	StartAt time.Time
+	// RunName, if set, makes the clients of a wave start and stop together. No earlier run may have had it.
+	RunName string
 }
 
 func (s ClientShare) getCount() int {

@@ -136,6 +136,9 @@ func RunWave(ctx context.Context, target *Target, dataset *Dataset, options Wave
 		expectedPageCount = len(listers) * max(options.repeatCount, 1) * (1 + dataset.ObjectCount/keysPerPage)
 	}
 	run.recorder.result.Concurrency = len(listers)
+	if err := waitForOtherClients(ctx, target, options.Share, phasePrepared, 0); err != nil {
+		return nil, err
+	}
 	var waitErr error
 	err = run.recorder.measure(ctx, options.Share, expectedPageCount, func(start time.Time) { waitErr = run.runListers(ctx, start, listers) })
 	return run.recorder.result, cmp.Or(err, waitErr)
@@ -196,7 +199,7 @@ func (w *wave) runListers(ctx context.Context, start time.Time, listers []*liste
 	listerGroup.Wait()
 	w.recorder.recordEnd()
 	cancelHook()
-	err := waitForOtherClients(ctx, w.target, w.options.Share)
+	err := waitForOtherClients(ctx, w.target, w.options.Share, phaseFinished, time.Since(start))
 	stopWriter()
 	w.canaryGroup.Wait()
 	hookGroup.Wait()
