@@ -67,7 +67,9 @@ func (p *copyPass) copyContent(ctx context.Context, state *diskapi.ExportStateRe
 	for start := time.Now(); err == nil && p.getNextKey() != diskapi.KeyspaceEnd && time.Since(start) < scanDuration; {
 		err = p.scanPage(ctx)
 	}
-	if err == nil && (p.progress.Cursor != storedCursor || p.getNextKey() != storedKey) {
+	// Requests wait for the last pass, which is repeated after a failure anyway.
+	isLastPass := state.IsSealed && p.getNextKey() == diskapi.KeyspaceEnd
+	if err == nil && !isLastPass && (p.progress.Cursor != storedCursor || p.getNextKey() != storedKey) {
 		err = p.target.StoreProgress(ctx, p.progress)
 	}
 	if err != nil || p.getNextKey() != diskapi.KeyspaceEnd {

@@ -16,6 +16,8 @@ const (
 	minRetryDelay, maxRetryDelay = 5 * time.Millisecond, 250 * time.Millisecond
 	// What a key counts as in Options.BytesPerSecond when it is deleted, and when the space around it is reclaimed.
 	deletionCost, rewriteCost = minRecordCost / 2, minRecordCost / 4
+	// A batch of deletions waits for a multiple of the previous one's duration, so that it yields on a busy node.
+	deletionDelayFactor, maxDeletionDelay = 3, 250 * time.Millisecond
 	// idleDelay stands for a wait that only an event ends.
 	idleDelay = time.Hour
 )
@@ -160,7 +162,10 @@ func (s *Service) dropForeignKeys(ctx context.Context, d *disk.Disk) error {
 	}
 	releaseSlot := sync.OnceFunc(func() { <-s.cleanUpSlot })
 	defer releaseSlot()
+	stepStart := time.Now()
 	return d.DropForeignKeys(ctx, func(deletedCount, rewrittenCount int) error {
+		defer func() { stepStart = time.Now() }()
+		waitForChange(ctx, s.layout.GetPlacement(), min(deletionDelayFactor*time.Since(stepStart), maxDeletionDelay))
 		s.droppedKeys.Add(float64(deletedCount))
 		s.deletedKeyCount.Add(uint64(deletedCount))
 		for placement := s.layout.GetPlacement(); placement.IsPaused && waitForChange(ctx, placement, idleDelay); {
