@@ -5,6 +5,7 @@ package quorum
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
@@ -31,6 +32,8 @@ type Client struct {
 
 	reserveHealth *Health
 	clock         counterClock
+	// handoffProbes maps a layout.SetIndex to its *handoffProbe.
+	handoffProbes sync.Map
 }
 
 // NewClient returns a client for the cluster.

@@ -86,6 +86,7 @@ func (w *Write) retryAfterMove(ctx context.Context, cause error) *Write {
 	if _, isEverywhere := record.HashKey(cluster, w.target.Key); isEverywhere || !w.moves.waitForRetry(ctx, cluster, w.placement, cause) {
 		return nil
 	}
+	w.client.waitUntilServing(ctx, w.target, w.moves.firstFailure.Add(handoffTimeout))
 	next := w.Restart()
 	if next.failure == nil && w.request.counter != 0 {
 		next.failure = cause
