@@ -42,6 +42,8 @@ type pageReader struct {
 	query         listcache.Query
 	source        Source
 	cacheDeadline time.Time
+	// queueTime is how long the page has waited for walk slots.
+	queueTime time.Duration
 	// hasFallenBack keeps the page's walks on this gateway.
 	hasFallenBack bool
 }
@@ -116,16 +118,28 @@ func (r *pageReader) readCache(ctx context.Context) walk.Objects {
 	return walk.Objects{}
 }
 
-// walkFresh admits a walk up to a limit, then queues it, then refuses it with rpc.ErrOverloaded.
+// acquireWalkSlot admits a walk up to a limit, then queues it, then refuses it with rpc.ErrOverloaded. A page may need
+// several walks, and they share one walkQueueTimeout, so that its client gets an answer before it times out.
+func (r *pageReader) acquireWalkSlot(ctx context.Context) error {
+	s := r.service
+	if s.walkSlots.TryAcquire(1) {
+		return nil
+	}
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, walkQueueTimeout-r.queueTime)
+	defer cancel()
+	isAdmitted := s.queuedWalkCount.Add(1) <= maxQueuedWalks && s.walkSlots.Acquire(ctx, 1) == nil
+	s.queuedWalkCount.Add(-1)
+	if r.queueTime += time.Since(startTime); !isAdmitted {
+		return fmt.Errorf("%w: more than %d fresh walks are in progress", rpc.ErrOverloaded, maxConcurrentWalks)
+	}
+	return nil
+}
+
 func (r *pageReader) walkFresh(ctx context.Context) (walk.Objects, error) {
 	s := r.service
-	if !s.walkSlots.TryAcquire(1) {
-		queueCtx, cancel := context.WithTimeout(ctx, walkQueueTimeout)
-		defer cancel()
-		isAdmitted := s.queuedWalkCount.Add(1) <= maxQueuedWalks && s.walkSlots.Acquire(queueCtx, 1) == nil
-		if s.queuedWalkCount.Add(-1); !isAdmitted {
-			return walk.Objects{}, fmt.Errorf("%w: more than %d fresh walks are in progress", rpc.ErrOverloaded, maxConcurrentWalks)
-		}
+	if err := r.acquireWalkSlot(ctx); err != nil {
+		return walk.Objects{}, err
 	}
 	defer s.walkSlots.Release(1)
 	if !r.hasFallenBack && time.Now().Before(r.cacheDeadline) {
