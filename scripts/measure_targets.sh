@@ -4,6 +4,7 @@
 # Usage: scripts/measure_targets.sh DIRECTORY [DEV_FLAG...] [-- STEP...]
 #
 # A STEP is one argument: "load", "wave" or a scenario's name, then its flags, as in "slow-disk --force-walk".
+# A step that starts with "proxy", as in "proxy large-object", sends all its requests through a new proxy.
 # The step "clients" times the workflows of six real clients, which must be in PATH with Go.
 # The step "heal" empties the first disk, and times its catch-up and its rebuild.
 # Without steps, it loads the dataset and runs every scenario, which takes about an hour.
@@ -11,6 +12,7 @@
 #
 # Environment:
 #   SHARDWALK                   the executable (default: shardwalk in PATH)
+#   SHARDWALK_SERVER            the executable of the nodes, to time another release with the same client (default: SHARDWALK)
 #   SERVER_CGROUP               the directory of a writable cgroup for Shardwalk's nodes, such as one with a memory limit
 #   STORE                       shardwalk (default), minio or seaweedfs; a peer needs its server in PATH, and root
 #   RIG_NODES, DISKS_PER_NODE   the layout, in sets of 12+4 (default 48 and 8, for 32 cores and 64 GiB)
@@ -58,7 +60,7 @@ wait_until() {
 start_shardwalk() {
   (
     [[ -z ${SERVER_CGROUP:-} ]] || echo "$BASHPID" >"$SERVER_CGROUP/cgroup.procs"
-    exec "$shardwalk" dev --data-dir "$directory/cluster" --nodes "$node_count" --disks-per-node "$disks_per_node" \
+    exec "${SHARDWALK_SERVER:-$shardwalk}" dev --data-dir "$directory/cluster" --nodes "$node_count" --disks-per-node "$disks_per_node" \
       --set-size 16 --parity 4 "${dev_flags[@]}"
   ) >"$log_path" 2>&1 &
   server_pids+=($!)
@@ -118,10 +120,12 @@ print_summary() {
       field("write"; $summary.write_p99_ms), field("cpu"; $summary.server_cpu_ms_per_request),
       field("scan"; $summary.scanned_records_per_request), field("walks"; $summary.block_walks),
       field("fallbacks"; $summary.fallbacks), field("MiB"; $summary.peak_resident_mib),
+      field("proxyCPU"; $summary.proxy_cpu_ms_per_request), field("proxyMiB"; $summary.proxy_peak_resident_mib),
+      field("wait%"; $summary.median_wait_percent), field("maxWait%"; $summary.max_wait_percent),
       field("lost%"; 100 - ($summary.acknowledged_percent // 100)), field("errors"; $summary.errors),
       field("VIOLATIONS"; $summary.violations), if .valid then empty else "INVALID" end
     ] | join(" ")),
-    ([.figures[]? | select(.name | test("other nodes|quarter")) | .value | format] | select(length > 0) | " figures: \(join(" "))")' "$1"
+    ([.figures[]? | select(.name | test("other nodes|quarter|shared proxy")) | .value | format] | select(length > 0) | " figures: \(join(" "))")' "$1"
 }
 
 # Prints each client's seconds for upload, upload again, copy, move, download, download again and delete.
@@ -166,6 +170,19 @@ run_benchmark() {
   return "$status"
 }
 
+# The body is a subshell, so that the credentials, target_flags and the trap apply to this step only.
+run_through_proxy() (
+  address=127.0.0.1:$(jq '(.nodes[0].endpoint | split(":")[-1] | tonumber) + 3 * (.nodes | length) + 1' "$manifest_path")
+  "$shardwalk" proxy --listen "$address" "${target_flags[@]}" >"$1.log" 2>&1 &
+  proxy_pid=$!
+  trap 'kill "$proxy_pid"; wait' EXIT
+  wait_until curl --silent --fail --noproxy '*' --output /dev/null "http://$address/-/available"
+  read -r AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY AWS_REGION < <(jq --raw-output '[.access_key, .secret_key, .region] | @tsv' "$manifest_path")
+  export AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY AWS_REGION
+  target_flags=(--endpoints "http://$address")
+  run_benchmark "$@"
+)
+
 [[ $(type -t "start_$store") == function ]] || { echo "STORE=$store must be shardwalk, minio or seaweedfs" >&2; exit 2; }
 mkdir -p "$directory/reports"
 : >"$log_path"
@@ -181,6 +198,8 @@ for step in "${steps[@]}"; do
   report_path=$directory/reports/$(date +%s.%3N)-${step_words[0]}
   if [[ $step == clients || $step == heal ]]; then
     "run_$step" "$report_path" && continue
+  elif [[ ${step_words[0]} == proxy ]]; then
+    run_through_proxy "$report_path" "${step_words[@]:1}" && continue
   else
     run_benchmark "$report_path" "${step_words[@]}" && continue
   fi
