@@ -11,9 +11,12 @@ import (
 const (
 	// filterBitsPerKey leaves room for growth: a new filter has under 1% false positives.
 	filterBitsPerKey = 20
-	// A filter is sized for at least minFilterKeys. A disk with more than maxFilterKeys has none.
+	// A filter is sized for at least minFilterKeys.
 	minFilterKeys = 1 << 16
-	maxFilterKeys = 1 << 23
+	// A filter may take the disk's share of the cache size, or minFilterLimitBytes if that is more. A disk for which
+	// that is less than minFilterBitsPerKey has none.
+	minFilterLimitBytes = 20 << 20
+	minFilterBitsPerKey = 8
 	// A build scans every key, at about 1/256 of the cost of a busy node's lookup each.
 	keysScannedPerLookup = 256
 )
@@ -63,18 +66,22 @@ func (f *keyFilters) add(key record.Key) {
 	}
 }
 
+// getCacheShare returns the disk's part of the size of the node's cache.
+func (d *Disk) getCacheShare() int64 { return d.options.CacheBytes / int64(len(d.options.Paths)) }
+
 // refresh adopts a finished build or starts a new one. It runs between batches, so each key is either
 // visible to the build's scan or passed to add later.
 func (f *keyFilters) refresh(d *Disk, keyCount uint64) {
+	maxBits := 8 * uint64(max(d.getCacheShare(), minFilterLimitBytes))
 	switch {
 	case f.building != nil:
 		if f.building.isComplete.Load() {
 			*f = keyFilters{current: f.building}
 		}
-	case keyCount > maxFilterKeys:
+	case keyCount*minFilterBitsPerKey > maxBits:
 		f.current = nil
 	case f.missCount > max(keyCount/keysScannedPerLookup, 256):
-		built := &keyFilter{words: make([]atomic.Uint64, max(keyCount, minFilterKeys)*filterBitsPerKey/64)}
+		built := &keyFilter{words: make([]atomic.Uint64, min(max(keyCount, minFilterKeys)*filterBitsPerKey, maxBits)/64)}
 		f.building = built
 		d.users.Go(func() {
 			err := d.scanKeyspace(keyspaceRecord, nil, func(key, _ []byte) bool {

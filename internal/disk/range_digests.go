@@ -150,7 +150,7 @@ func resetUpdates(updates []digestUpdate) []digestUpdate {
 
 // getDigestLimit returns the memory beyond which the disk keeps no digests until its next start, and scans instead.
 func (d *Disk) getDigestLimit() int64 {
-	return max(d.options.CacheBytes/int64(len(d.options.Paths)), minDigestBytes)
+	return max(d.getCacheShare(), minDigestBytes)
 }
 
 func newRecordBounds(start, end record.Key) *pebble.IterOptions {
