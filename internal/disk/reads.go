@@ -110,12 +110,23 @@ func (d *Disk) readManifests(request *diskapi.ReadManifestsRequest) (*diskapi.Re
 		return nil, fmt.Errorf("%w: %d write ids exceed the limit of %d", rpc.ErrBadRequest, len(request.WriteIDs), diskapi.MaxManifestCount)
 	}
 	reply := &diskapi.ReadManifestsReply{Manifests: make([][]byte, len(request.WriteIDs))}
-	for index, id := range request.WriteIDs {
-		if payload, err := d.readPayload(&diskapi.ReadPayloadRequest{WriteID: id}); err == nil {
-			reply.Manifests[index] = payload.Manifest
-		}
+	detail := diskapi.DetailManifest
+	if request.IncludesShards {
+		detail, reply.Shards = diskapi.DetailShard, make([][]byte, len(request.WriteIDs))
 	}
-	return reply, d.containError(nil)
+	defer d.applySlowdown(time.Now())
+	return reply, d.readIndex(newLookupOptions(), func(index reader) error {
+		for position, id := range request.WriteIDs {
+			payload, _, err := d.lookUpPayload(index.Iterator, id, detail)
+			if err != nil {
+				return err
+			}
+			if reply.Manifests[position] = payload.Manifest; request.IncludesShards {
+				reply.Shards[position] = payload.Shard
+			}
+		}
+		return nil
+	})
 }
 
 func (d *Disk) readSamples(request *diskapi.SamplesRequest) (*diskapi.SamplesReply, error) {

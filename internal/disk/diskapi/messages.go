@@ -169,10 +169,16 @@ const MaxManifestCount = 1000
 type ReadManifestsRequest struct {
 	Disk     layout.DiskID
 	WriteIDs []record.WriteID
+	// IncludesShards asks for the inline shards too. The caller bounds their size.
+	IncludesShards bool
 }
 
 // ReadManifestsReply has one manifest for each requested write id. It is empty if the disk lacks the payload.
-type ReadManifestsReply struct{ Manifests [][]byte }
+type ReadManifestsReply struct {
+	Manifests [][]byte
+	// Shards has the same indexes, if the request includes them.
+	Shards [][]byte
+}
 
 // WriteBackItem is a record and the evidence for it.
 type WriteBackItem struct {

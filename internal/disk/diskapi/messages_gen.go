@@ -886,11 +886,15 @@ func (z *PrepareRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadManifestsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Manifests)))
 	for za0001 := range z.Manifests {
 		o = msgp.AppendBytes(o, z.Manifests[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0002 := range z.Shards {
+		o = msgp.AppendBytes(o, z.Shards[za0002])
 	}
 	return
 }
@@ -903,8 +907,8 @@ func (z *ReadManifestsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -925,6 +929,24 @@ func (z *ReadManifestsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shards")
+		return
+	}
+	if cap(z.Shards) >= int(zb0003) {
+		z.Shards = (z.Shards)[:zb0003]
+	} else {
+		z.Shards = make([][]byte, zb0003)
+	}
+	for za0002 := range z.Shards {
+		z.Shards[za0002], bts, err = msgp.ReadBytesBytes(bts, z.Shards[za0002])
+		if err != nil {
+			err = msgp.WrapError(err, "Shards", za0002)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -935,14 +957,18 @@ func (z *ReadManifestsReply) Msgsize() (s int) {
 	for za0001 := range z.Manifests {
 		s += msgp.BytesPrefixSize + len(z.Manifests[za0001])
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Shards {
+		s += msgp.BytesPrefixSize + len(z.Shards[za0002])
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadManifestsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -956,6 +982,7 @@ func (z *ReadManifestsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IncludesShards)
 	return
 }
 
@@ -967,8 +994,8 @@ func (z *ReadManifestsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
@@ -994,6 +1021,11 @@ func (z *ReadManifestsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.IncludesShards, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IncludesShards")
+		return
+	}
 	o = bts
 	return
 }
@@ -1004,6 +1036,7 @@ func (z *ReadManifestsRequest) Msgsize() (s int) {
 	for za0001 := range z.WriteIDs {
 		s += (*wireWriteID)(&z.WriteIDs[za0001]).Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -3,6 +3,7 @@ package heal
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -21,6 +22,10 @@ const (
 	// minRebuildCost is what a small object counts as in Settings.RebuildBytesPerSecond: the one page that it
 	// reads from each source's drive. rebuildSlotCount bounds the requests that it puts ahead of clients.
 	minRebuildCost = 4 << 10
+	// Objects of up to maxBatchedSize are read from the other disks in batches, unless there are only a few.
+	maxBatchedSize = 16 << 10
+	minBatchCount  = 8
+	maxBatchCount  = rebuildSlotCount / 4
 	// backlogThreshold is how long a healthy disk may lack payloads before it counts as healing.
 	backlogThreshold = 2 * time.Second
 	// unrecoverableAfter is the number of passes that find too few shards before an object is reported.
@@ -125,21 +130,23 @@ func (d *diskSupervisor) runRebuildPass(ctx context.Context, pass *rebuildPass) 
 			pass.recordResult(nil, err)
 			return
 		}
+		var small []*diskapi.Change
 		for index := range missing {
 			item := &missing[index]
 			after = item.Record.Version.WriteID
-			if pass.skipsUnrecoverable && pass.previousFailures[after] >= unrecoverableAfter {
+			switch failureCount := pass.previousFailures[after]; {
+			case pass.skipsUnrecoverable && failureCount >= unrecoverableAfter:
 				pass.recordResult(item, object.ErrShardsLost)
-				continue
-			}
-			slotCount := min(1+item.Record.Size/bytesPerSlot, maxSlotsPerObject)
-			if service.rebuildThrottle(ctx, int(max(item.Record.Size, minRebuildCost))) != nil || service.rebuildSlots.Acquire(ctx, slotCount) != nil {
+			case item.Record.Size <= maxBatchedSize && failureCount == 0:
+				small = append(small, item)
+			case d.startRebuilds(ctx, pass, &group, item) != nil:
 				return
 			}
-			group.Go(func() {
-				defer service.rebuildSlots.Release(slotCount)
-				pass.recordResult(item, d.rebuildPayload(ctx, item))
-			})
+		}
+		for batch := range slices.Chunk(small, maxBatchCount) {
+			if d.startRebuilds(ctx, pass, &group, batch...) != nil {
+				return
+			}
 		}
 		if len(missing) < pageSize {
 			return
@@ -147,9 +154,42 @@ func (d *diskSupervisor) runRebuildPass(ctx context.Context, pass *rebuildPass) 
 	}
 }
 
+func countRebuildSlots(item *diskapi.Change) int64 {
+	return min(1+item.Record.Size/bytesPerSlot, maxSlotsPerObject)
+}
+
+// startRebuilds waits until the node's limits admit items, and rebuilds them in group.
+func (d *diskSupervisor) startRebuilds(ctx context.Context, pass *rebuildPass, group *sync.WaitGroup, items ...*diskapi.Change) error {
+	service, writeIDs := d.service, make([]record.WriteID, len(items))
+	var byteCount, slotCount int64
+	for index, item := range items {
+		writeIDs[index] = item.Record.Version.WriteID
+		byteCount, slotCount = byteCount+max(item.Record.Size, minRebuildCost), slotCount+countRebuildSlots(item)
+	}
+	if err := service.rebuildThrottle(ctx, int(byteCount)); err != nil {
+		return err
+	}
+	if err := service.rebuildSlots.Acquire(ctx, slotCount); err != nil {
+		return err
+	}
+	group.Go(func() {
+		fetched := make([]object.PayloadCopies, len(items))
+		if len(items) >= minBatchCount {
+			fetched = service.options.Payloads.FetchPayloads(ctx, d.id, writeIDs)
+		}
+		for index, item := range items {
+			group.Go(func() {
+				defer service.rebuildSlots.Release(countRebuildSlots(item))
+				pass.recordResult(item, d.rebuildPayload(ctx, item, fetched[index]))
+			})
+		}
+	})
+	return nil
+}
+
 // rebuildPayload returns nil if the payload is rebuilt or no longer needed.
-func (d *diskSupervisor) rebuildPayload(ctx context.Context, item *diskapi.Change) error {
-	_, err := d.service.options.Payloads.RebuildPayload(ctx, d.id.Set, item.Key, &item.Record, newMask(d.id.Index))
+func (d *diskSupervisor) rebuildPayload(ctx context.Context, item *diskapi.Change, fetched object.PayloadCopies) error {
+	_, err := d.service.options.Payloads.RebuildPayload(ctx, d.id.Set, item.Key, &item.Record, newMask(d.id.Index), fetched)
 	if err == nil {
 		d.service.metrics.rebuiltPayloads.Inc()
 		d.mutex.Lock()

@@ -13,10 +13,11 @@ import (
 // RebuildPayload decodes the payload of stored from any intact shards and stores it on targets, which hold the
 // record. It returns the targets that now have it in full, and an error unless that is all of them.
 // The error wraps ErrUnreadable if too few shards are left, as is also the case once stored is overwritten.
-func (s *Store) RebuildPayload(ctx context.Context, set layout.SetIndex, key record.Key, stored *record.Record, targets layout.DiskMask) (layout.DiskMask, error) {
+// fetched is nil or from FetchPayloads.
+func (s *Store) RebuildPayload(ctx context.Context, set layout.SetIndex, key record.Key, stored *record.Record, targets layout.DiskMask, fetched PayloadCopies) (layout.DiskMask, error) {
 	source := s.newPayload(set, key, stored, true)
 	source.reported.Store(uint32(targets))
-	return source.rebuild(ctx, targets)
+	return source.rebuild(ctx, targets, fetched)
 }
 
 // RebuildPrepare is RebuildPayload for a write whose record no reachable disk has: it prepares the write on target.
@@ -26,12 +27,12 @@ func (s *Store) RebuildPrepare(ctx context.Context, target layout.DiskID, key re
 	source := s.newPayload(target.Set, key, &record.Record{Version: record.Version{WriteID: writeID}}, true)
 	source.witnesses = witnesses
 	source.reported.Store(uint32(s.layout.AllDisks()))
-	_, err := source.rebuild(ctx, layout.DiskMask(0).With(target.Index))
+	_, err := source.rebuild(ctx, layout.DiskMask(0).With(target.Index), nil)
 	return err
 }
 
-func (p *payload) rebuild(ctx context.Context, targets layout.DiskMask) (layout.DiskMask, error) {
-	if err := p.fetch(ctx); err != nil {
+func (p *payload) rebuild(ctx context.Context, targets layout.DiskMask, fetched PayloadCopies) (layout.DiskMask, error) {
+	if err := p.complete(ctx, fetched, false); err != nil {
 		return 0, errors.Join(ctx.Err(), err)
 	}
 	if p.blocks != nil {

@@ -1,0 +1,58 @@
+package object
+
+import (
+	"context"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// PayloadCopies has, by disk index, what the disks of a set returned of one payload, or nil. The copies are not verified.
+type PayloadCopies = []*diskapi.Payload
+
+// FetchPayloads reads small payloads for their rebuilds on target, with one call to each of the set's other disks. It
+// waits for as many disks as a small object needs, and never for the last P (I7). The result, one for each of writeIDs,
+// affects only speed: RebuildPayload fetches whatever is lacking.
+func (s *Store) FetchPayloads(ctx context.Context, target layout.DiskID, writeIDs []record.WriteID) []PayloadCopies {
+	type result struct {
+		disk  layout.DiskIndex
+		reply *diskapi.ReadManifestsReply
+		err   error
+	}
+	sources := s.layout.AllDisks().Without(target.Index)
+	results := make(chan result, sources.Count())
+	for index := range sources.All() {
+		request := &diskapi.ReadManifestsRequest{Disk: layout.DiskID{Set: target.Set, Index: index}, WriteIDs: writeIDs, IncludesShards: true}
+		diskapi.ReadManifests.Start(s.client.Transport, s.layout.GetNode(request.Disk), request, func(reply *diskapi.ReadManifestsReply, err error) {
+			results <- result{index, reply, err}
+		})
+	}
+	copies := make([]PayloadCopies, len(writeIDs))
+	for position := range copies {
+		copies[position] = make(PayloadCopies, s.layout.SetSize())
+	}
+	missingCount := s.layout.SetSize() - 2*s.layout.Parity()
+	for pendingCount := s.layout.Quorum() - 1; pendingCount > 0 && missingCount > 0; pendingCount-- {
+		select {
+		case received := <-results:
+			// A disk that is being rebuilt too has few of the payloads.
+			if received.err == nil && 2*addCopies(copies, received.disk, received.reply) > len(copies) {
+				missingCount--
+			}
+		case <-ctx.Done():
+			return copies
+		}
+	}
+	return copies
+}
+
+func addCopies(copies []PayloadCopies, disk layout.DiskIndex, reply *diskapi.ReadManifestsReply) (addedCount int) {
+	for position := range min(len(copies), len(reply.Manifests), len(reply.Shards)) {
+		if manifest := reply.Manifests[position]; len(manifest) > 0 {
+			copies[position][disk] = &diskapi.Payload{Manifest: manifest, Shard: reply.Shards[position]}
+			addedCount++
+		}
+	}
+	return addedCount
+}
