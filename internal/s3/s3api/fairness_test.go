@@ -163,26 +163,28 @@ func TestFloodYieldsToAnotherKeyOnOverloadedPeer(t *testing.T) {
 	})
 }
 
-func TestModerateWriterKeepsItsRateOnOverloadedNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		// The writes are slow enough for more than freeConcurrency of them to be in progress.
-		const writesPerSecond, serviceTime = 750, 100 * time.Millisecond
-		node := newModelNode(t, 512, 512, serviceTime)
-		node.handler.throttle.isOverloaded = func() bool { return true }
-		var clients sync.WaitGroup
-		var delayedCount atomic.Int64
-		clients.Go(func() { node.measureSlowestPage(15) })
-		for range 2 * writesPerSecond {
-			time.Sleep(time.Second / writesPerSecond)
-			clients.Go(func() {
-				if statusCode, latency := node.sendRequest(t.Context(), "writer", http.MethodPut, "/bucket/key"); statusCode != http.StatusOK || latency > serviceTime {
-					delayedCount.Add(1)
-				}
-			})
-		}
-		clients.Wait()
-		if count := delayedCount.Load(); count != 0 {
-			t.Errorf("%d writes were delayed or refused", count)
-		}
-	})
+func TestModerateKeyKeepsItsRateOnOverloadedNode(t *testing.T) {
+	for method, target := range map[string]string{http.MethodGet: "/bucket", http.MethodPut: "/bucket/key"} {
+		synctest.Test(t, func(t *testing.T) {
+			// The requests are slow enough for more than freeConcurrency of them to be in progress.
+			const requestsPerSecond, serviceTime = 750, 100 * time.Millisecond
+			node := newModelNode(t, 512, 512, serviceTime)
+			node.handler.throttle.isOverloaded = func() bool { return true }
+			var clients sync.WaitGroup
+			var delayedCount atomic.Int64
+			clients.Go(func() { node.measureSlowestPage(15) })
+			for range 2 * requestsPerSecond {
+				time.Sleep(time.Second / requestsPerSecond)
+				clients.Go(func() {
+					if statusCode, latency := node.sendRequest(t.Context(), "writer", method, target); statusCode != http.StatusOK || latency > serviceTime {
+						delayedCount.Add(1)
+					}
+				})
+			}
+			clients.Wait()
+			if count := delayedCount.Load(); count != 0 {
+				t.Errorf("%d %s requests were delayed or refused", count, method)
+			}
+		})
+	}
 }

@@ -25,8 +25,9 @@ const (
 	minListingLimit, minOtherLimit = 1, 4
 	// freeConcurrency is the number of requests that a flow may have in progress without ever being limited.
 	freeConcurrency = 8
-	// A flow of requests other than listings may start guaranteedRate of them a second, whatever its limit. Its
-	// concurrency alone does not identify a flood: that of a writer with a fixed rate grows when another key overloads the node.
+	// A flow may start guaranteedRate requests a second, whatever its limit, because concurrency alone does not
+	// identify a flood. That of a writer with a fixed rate grows when another key overloads the node, and
+	// listings without a token need theirs to share barriers.
 	guaranteedRate, guaranteedBurst = 800, 200
 )
 
@@ -60,7 +61,7 @@ type flowID struct {
 type flow struct {
 	// limit bounds the sum of runningCounts. Zero means no limit.
 	limit int
-	// guarantee admits requests beyond limit. It is nil for listings.
+	// guarantee admits requests beyond limit.
 	guarantee *rate.Limiter
 	// runningCounts counts the running requests that started in the current generation, and in the previous one.
 	runningCounts [2]int
@@ -85,10 +86,7 @@ func (t *throttle) acquire(ctx context.Context, id flowID) (permit, error) {
 	t.mutex.Lock()
 	f := t.flows[id]
 	if f == nil {
-		f = new(flow)
-		if !id.isListing {
-			f.guarantee = rate.NewLimiter(guaranteedRate, guaranteedBurst)
-		}
+		f = &flow{guarantee: rate.NewLimiter(guaranteedRate, guaranteedBurst)}
 		t.flows[id] = f
 	}
 	f.activeAt, f.peakCount = now, max(f.peakCount, f.requestCount+1)
@@ -134,7 +132,7 @@ func (t *throttle) release(held permit) {
 
 // admitRequest reports whether one more request may start. Requests within the limit use up the guarantee too, so the two do not add up.
 func (f *flow) admitRequest() bool {
-	return f.guarantee != nil && f.guarantee.Allow() || f.limit == 0 || f.runningCounts[0]+f.runningCounts[1] < f.limit
+	return f.guarantee.Allow() || f.limit == 0 || f.runningCounts[0]+f.runningCounts[1] < f.limit
 }
 
 func (f *flow) startRequest() (generation uint64) {
