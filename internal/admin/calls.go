@@ -9,6 +9,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/system/timing"
 	"shardwalk/internal/version"
 )
 
@@ -60,9 +61,7 @@ func sampleMetrics(gatherer prometheus.Gatherer) metricSample {
 func (h *Handler) buildNodeReport(ctx context.Context, request reportRequest) (nodeReport, error) {
 	first, windowStart := sampleMetrics(h.options.Gatherer), time.Now()
 	firstCounts := h.options.Usage.GetCounts()
-	select {
-	case <-time.After(samplingWindow):
-	case <-ctx.Done():
+	if !timing.Sleep(ctx, samplingWindow) {
 		return nodeReport{}, ctx.Err()
 	}
 	accounts := h.buildUsageReport(firstCounts, request.IncludesIdleAccounts)

@@ -7,6 +7,7 @@ import (
 
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -35,9 +36,6 @@ func WaitForMoves(ctx context.Context, candidates []*s3client.Client, onPoll fun
 			return progress, nil
 		}
 		onPoll(progress, err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(progressInterval):
-		}
+		timing.Sleep(ctx, progressInterval)
 	}
 }

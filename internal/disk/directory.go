@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -70,10 +71,8 @@ func (h *Host) superviseDirectory(supervised *directory) {
 				delay = minReopenDelay
 			}
 		}
-		select {
-		case <-h.ctx.Done():
+		if !timing.Sleep(h.ctx, delay) {
 			return
-		case <-time.After(delay):
 		}
 	}
 }
@@ -84,8 +83,6 @@ func (h *Host) setDirectoryState(changed *directory, d *Disk, failure error) {
 	defer h.mutex.Unlock()
 	if d != nil {
 		h.disks[slices.Index(h.ids, d.id)].Store(d)
-		close(h.diskOpened)
-		h.diskOpened = make(chan struct{})
 		if !errors.Is(changed.failure, errOpening) {
 			d.logger.Info("disk is online", "was_complete", d.GetState().WasComplete)
 		}

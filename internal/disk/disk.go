@@ -77,9 +77,6 @@ type Disk struct {
 	users      sync.WaitGroup
 }
 
-// GetID returns the disk's position.
-func (d *Disk) GetID() layout.DiskID { return d.id }
-
 // Context returns a context that ends when this boot goes offline.
 func (d *Disk) Context() context.Context { return d.guard.ctx }
 

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/system/timing"
 )
 
 // guardedFS is the file system under one Pebble database. Pebble answers a failed WAL or MANIFEST write
@@ -79,14 +81,7 @@ func (g *guardedFS) runAllocation(category vfs.DiskWriteCategory, operation func
 func (g *guardedFS) isWaitingForSpace() bool { return g.waiterCount.Load() > 0 }
 
 // sleepFor returns false at once when the guard fails.
-func (g *guardedFS) sleepFor(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-g.ctx.Done():
-		return false
-	}
-}
+func (g *guardedFS) sleepFor(duration time.Duration) bool { return timing.Sleep(g.ctx, duration) }
 
 // recordReadError records err unless it is a regular outcome of a read, and returns it.
 func (g *guardedFS) recordReadError(err error) error {

@@ -3,7 +3,6 @@ package disk
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -81,9 +80,7 @@ type Host struct {
 
 	subdirectories subdirectoryTable
 
-	mutex sync.Mutex // Guards diskOpened, and the fields of directories that name it.
-	// diskOpened is closed and replaced whenever a disk opens.
-	diskOpened chan struct{}
+	mutex sync.Mutex // Guards the fields of directories that name it.
 }
 
 // OpenHost tries once to open each disk, and keeps retrying in the background. A disk that cannot be opened
@@ -104,7 +101,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 	h := &Host{
 		options: options, ids: ids, disks: make([]atomic.Pointer[Disk], len(ids)),
 		cache: pebble.NewCache(options.CacheBytes + int64(len(ids))*memTableCount*memTableSize), memTableSize: uint64(memTableSize),
-		metrics: cmp.Or(options.sharedMetrics, newMetrics(options.Registerer)), diskOpened: make(chan struct{}), openedAt: time.Now(),
+		metrics: cmp.Or(options.sharedMetrics, newMetrics(options.Registerer)), openedAt: time.Now(),
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	for index, path := range options.Paths {
@@ -173,26 +170,6 @@ func (h *Host) getDirectoryDisk(id layout.DiskID) (*Disk, error) {
 		return nil, err
 	}
 	return d, nil
-}
-
-// WaitForDisk returns the current boot of a disk as soon as one is online. It fails when ctx ends or the Host closes.
-func (h *Host) WaitForDisk(ctx context.Context, id layout.DiskID) (*Disk, error) {
-	for {
-		h.mutex.Lock()
-		diskOpened := h.diskOpened
-		h.mutex.Unlock()
-		d, err := h.GetDisk(id)
-		if err == nil {
-			return d, nil
-		}
-		select {
-		case <-diskOpened:
-		case <-ctx.Done():
-			return nil, errors.Join(ctx.Err(), err)
-		case <-h.ctx.Done():
-			return nil, err
-		}
-	}
 }
 
 // VerifyDirectories takes each disk offline whose directory was emptied or replaced, without waiting for

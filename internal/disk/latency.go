@@ -3,6 +3,8 @@ package disk
 import (
 	"sync/atomic"
 	"time"
+
+	"shardwalk/internal/system/timing"
 )
 
 // minSlowdownBase is the least service time that a slowdown multiplies.
@@ -27,9 +29,6 @@ func (d *Disk) applySlowdown(start time.Time) time.Duration {
 	if factor <= 1 {
 		return elapsed
 	}
-	select {
-	case <-time.After(time.Duration(factor*float64(max(elapsed, minSlowdownBase))) - elapsed):
-	case <-d.guard.ctx.Done():
-	}
+	timing.Sleep(d.guard.ctx, time.Duration(factor*float64(max(elapsed, minSlowdownBase)))-elapsed)
 	return time.Since(start)
 }

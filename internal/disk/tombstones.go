@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/system/timing"
 )
 
 // tombstonesPerBatch bounds the delay that a purge adds to client writes.
@@ -38,10 +39,7 @@ func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, e
 		d.metrics.purgedTombstones.Add(float64(len(keys)))
 		d.droppedTombstones.Add(uint64(len(keys)))
 		if len(keys) == tombstonesPerBatch {
-			select {
-			case <-time.After(pause):
-			case <-ctx.Done():
-			}
+			timing.Sleep(ctx, pause)
 		}
 	}
 }

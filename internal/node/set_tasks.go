@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -17,9 +18,7 @@ const (
 // node has the first disk on a reachable node. It is harmless if two nodes work on the same set.
 func (c *Core) runSetTasks(ctx context.Context) {
 	for delay := firstSetTaskDelay; ; delay = setTaskInterval {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !timing.Sleep(ctx, delay) {
 			return
 		}
 		for _, disk := range c.Client.Layout.GetDisks(c.node) {

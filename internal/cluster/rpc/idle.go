@@ -3,6 +3,8 @@ package rpc
 import (
 	"errors"
 	"time"
+
+	"shardwalk/internal/system/timing"
 )
 
 // An idle connection closes without failing any call, in three steps. One side stops sending requests, and says so
@@ -18,10 +20,8 @@ var errDrained = errors.New("the connection was idle")
 // closeIdleConnections runs until the endpoint closes.
 func (e *Endpoint) closeIdleConnections() {
 	for {
-		select {
-		case <-e.ctx.Done():
+		if !timing.Sleep(e.ctx, e.idleTimeout) {
 			return
-		case <-time.After(e.idleTimeout):
 		}
 		for _, open := range e.listConnections() {
 			if !open.wasUsed.Swap(false) && open.serveAccount.usedBytes.Load() == 0 && open.calls.drainIfEmpty() {

@@ -42,9 +42,6 @@ func (it *Iterator) Next() bool {
 	return true
 }
 
-// IsLast reports whether the current entry is the block's last.
-func (it *Iterator) IsLast() bool { return len(it.remaining) == 0 && len(it.following) == 0 }
-
 // ETag returns the current entry's record.Summary.ETag.
 func (it *Iterator) ETag() *[16]byte { return (*[16]byte)(it.header[offsetETag:]) }
 

@@ -147,11 +147,6 @@ func (c *Cache) Drop() {
 	c.prefetches.clear()
 }
 
-// GetSizes returns the bytes of blocks in memory and on disk.
-func (c *Cache) GetSizes() (memoryBytes, fileBytes int64) {
-	return c.memory.getSize(), c.files.getSize()
-}
-
 type metrics struct {
 	walks, sharedWalks, barriers, revalidations, uncovered, copyFetches, sliceFetches, fileLoads, fileErrors prometheus.Counter
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -79,10 +80,7 @@ func (m *monitor) runChecks(index int) {
 			return
 		}
 		m.endpoints.Avoid(index, 2*checkTimeout)
-		select {
-		case <-time.After(checkInterval - time.Since(startTime)):
-		case <-m.lifetime.Done():
-		}
+		timing.Sleep(m.lifetime, checkInterval-time.Since(startTime))
 	}
 }
 

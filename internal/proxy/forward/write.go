@@ -13,6 +13,7 @@ import (
 
 	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/system/timing"
 )
 
 // extraWriteAttempts are allowed beyond one for each endpoint, for stale connections and pauses of the process.
@@ -63,10 +64,7 @@ func (f *Forwarder) sendWrite(ctx context.Context, request *http.Request, body *
 		if !canRepeat {
 			// The close of the connection may never reach the node. The node then relies on its client
 			// having waited for presence.SilenceLimit before it writes the key again (I10).
-			select {
-			case <-time.After(presence.SilenceLimit):
-			case <-request.Context().Done():
-			}
+			timing.Sleep(request.Context(), presence.SilenceLimit)
 			return nil, fmt.Errorf("the request may or may not have taken effect: %w", explainCancellation(ctx, err))
 		}
 		if ctx.Err() != nil || attemptCount == len(f.urls)+extraWriteAttempts {

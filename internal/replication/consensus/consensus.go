@@ -17,6 +17,7 @@ import (
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/replication/walk"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -104,9 +105,7 @@ func (p *proposal) decide(ctx context.Context) ([]byte, error) {
 			_, err := p.Client.WriteRecord(ctx, decision, record.KindValue, chosen)
 			return chosen, err
 		}
-		select {
-		case <-time.After(rand.N((time.Since(start) + time.Millisecond) << min(attempt+1, maxBackoffDoublings))):
-		case <-ctx.Done():
+		if !timing.Sleep(ctx, rand.N((time.Since(start)+time.Millisecond)<<min(attempt+1, maxBackoffDoublings))) {
 			return nil, ctx.Err()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/system/timing"
 )
 
 // This file keeps a write that its client has abandoned from replacing a later one (I10).
@@ -120,11 +121,7 @@ func (w *Write) isSuccessor(current *record.Record) bool {
 // waitBeforePoll sleeps for longer the older start is, and reports whether ctx is still active.
 func waitBeforePoll(ctx context.Context, start time.Time) bool {
 	const minDelay, maxDelay = 2 * time.Millisecond, 200 * time.Millisecond
-	select {
-	case <-time.After(min(max(time.Since(start)/2, minDelay), maxDelay)):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return timing.Sleep(ctx, min(max(time.Since(start)/2, minDelay), maxDelay))
 }
 
 // WatchKey is for a request that may take long before its first phase. Until stop is called, it keeps the disks from
@@ -137,10 +134,7 @@ func (w *Write) WatchKey(ctx context.Context) (stop func()) {
 			if seen, err := w.client.reserve(ctx, nil, target, diskapi.Proposal{}); err == nil {
 				w.request.notePriorCounter(seen)
 			}
-			select {
-			case <-time.After(watchInterval):
-			case <-ctx.Done():
-			}
+			timing.Sleep(ctx, watchInterval)
 		}
 	})
 	return func() {

@@ -44,9 +44,6 @@ func (t *BootTally) GetCurrent() layout.DiskMask {
 	return current
 }
 
-// GetBoot returns the boot from which disk replied.
-func (t *BootTally) GetBoot(disk layout.DiskIndex) uint32 { return t.own[disk] }
-
 // GetHolderBoots returns the value of diskapi.WriteBackItem.HolderBoots for holders.
 func (t *BootTally) GetHolderBoots(holders layout.DiskMask, setSize int) []uint32 {
 	boots := make([]uint32, setSize)

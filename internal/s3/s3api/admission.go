@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -96,7 +98,7 @@ func (a *admission) unlockAndWait(ctx context.Context, accessKeyID string) (*slo
 	}
 	a.mutex.Unlock()
 
-	stopEviction := runPeriodically(evictionInterval, a.evictStalledClients)
+	stopEviction := timing.RunPeriodically(evictionInterval, a.evictStalledClients)
 	defer stopEviction()
 	acquired, err := waitInQueue(ctx, granted, a.metrics, &a.mutex, func() { a.dequeueLocked(accessKeyID, element) })
 	if err == nil && acquired == nil {
@@ -187,26 +189,4 @@ func (s *slot) release() {
 	nextKeyID := slices.MinFunc(a.queueOrder, func(left, right string) int { return a.heldCounts[left] - a.heldCounts[right] })
 	a.queueOrder = append(slices.DeleteFunc(a.queueOrder, func(id string) bool { return id == nextKeyID }), nextKeyID)
 	a.dequeueLocked(nextKeyID, a.queues[nextKeyID].Front()) <- a.assignLocked(s, nextKeyID)
-}
-
-// runPeriodically calls action after every interval. No call is in progress once stop has returned.
-func runPeriodically(interval time.Duration, action func()) (stop func()) {
-	stopped, finished := make(chan struct{}), make(chan struct{})
-	timer := time.AfterFunc(interval, func() {
-		defer close(finished)
-		for {
-			action()
-			select {
-			case <-stopped:
-				return
-			case <-time.After(interval):
-			}
-		}
-	})
-	return func() {
-		if !timer.Stop() {
-			close(stopped)
-			<-finished
-		}
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/listxml"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -56,7 +57,7 @@ func (r *request) writeDocument(statusCode int, document any) error {
 // keepAlive sends a 200 and then a space at every interval until stop is called. As in S3, an error
 // that follows is an Error document in that 200. The caller must not use the response until stop returns.
 func (r *request) keepAlive() (stop func()) {
-	return runPeriodically(keepAliveInterval, func() {
+	return timing.RunPeriodically(keepAliveInterval, func() {
 		text := " "
 		if !r.isKeptAlive {
 			r.header.Set("Content-Type", xmlContentType)

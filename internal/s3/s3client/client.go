@@ -277,10 +277,8 @@ func closeBody(response *http.Response) {
 	_ = response.Body.Close()
 }
 
-var pathEscapeReplacer = strings.NewReplacer("+", "%20", "%2F", "/")
-
 // escapePath percent-encodes every byte other than '/' and the unreserved
 // characters, so that the path on the wire equals SigV4's canonical path.
 func escapePath(path string) string {
-	return pathEscapeReplacer.Replace(url.QueryEscape(path))
+	return string(sigv4.AppendEscapedPath(make([]byte, 0, len(path)), path))
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -107,10 +109,7 @@ func (g *EndpointGroup) repeatAttempts(ctx context.Context, roundSize int, isRet
 		if !isRetryable(last.Err) || isUnreachable || attemptCount == maxAttemptCount || failedTime >= retryTimeoutCount*g.AttemptTimeout {
 			return last
 		}
-		select {
-		case <-time.After(min(time.Millisecond<<min(attemptCount, 20), maxRetryDelay)):
-		case <-ctx.Done():
-		}
+		timing.Sleep(ctx, min(time.Millisecond<<min(attemptCount, 20), maxRetryDelay))
 	}
 }
 

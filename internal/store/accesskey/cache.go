@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -119,10 +120,8 @@ func (c *Cache) Run(ctx context.Context) {
 			}
 			close(next.done)
 		}
-		select {
-		case <-ctx.Done():
+		if !timing.Sleep(ctx, minRefreshInterval) {
 			return
-		case <-time.After(minRefreshInterval):
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -30,10 +32,8 @@ func parseLastUse(values map[string][]byte, id string) time.Time {
 func (c *Cache) SaveLastUses(ctx context.Context, getLastUses func() map[string]time.Time) {
 	saved := map[string]time.Time{}
 	for {
-		select {
-		case <-ctx.Done():
+		if !timing.Sleep(ctx, maxSaveInterval-rand.N(maxSaveInterval/2)) {
 			return
-		case <-time.After(maxSaveInterval - rand.N(maxSaveInterval/2)):
 		}
 		lastUses := getLastUses()
 		maps.DeleteFunc(lastUses, func(id string, lastUse time.Time) bool {

@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/replication/walk"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -93,7 +94,8 @@ func (s *Store) getActive(ctx context.Context, name string, fenced Bucket) (Buck
 			s.cache.Store(name, latest.bucket)
 			return latest.bucket, nil
 		case time.Since(start) < deletionTimeout:
-			err = sleep(ctx, interval)
+			timing.Sleep(ctx, interval)
+			err = ctx.Err()
 		default:
 			err = s.abortDeletion(ctx, latest)
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"time"
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/replication/consensus"
@@ -37,12 +36,3 @@ func (s *Store) swap(ctx context.Context, previous slot, next Bucket) (decided s
 
 // newRandomID returns a number that is not zero.
 func newRandomID() uint64 { return rand.Uint64N(math.MaxUint64) + 1 }
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

@@ -115,15 +115,4 @@ func (c setClient) mergeKnownBoots(statuses *replies[diskapi.Status]) []uint32 {
 	return boots[:c.layout.SetSize()]
 }
 
-// sleepFor waits for duration and reports whether ctx is still active.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 func newMask(index layout.DiskIndex) layout.DiskMask { return layout.DiskMask(0).With(index) }

@@ -8,6 +8,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/system/timing"
 )
 
 // takeoverStep separates the takeover times of successive ranks, so that usually one node takes over.
@@ -34,7 +35,7 @@ func (d *diskSupervisor) getTakeoverDelay() time.Duration {
 func (d *diskSupervisor) coordinate(ctx context.Context) {
 	for ctx.Err() == nil {
 		if delay := d.getTakeoverDelay(); delay > 0 {
-			sleepFor(ctx, delay)
+			timing.Sleep(ctx, delay)
 			continue
 		}
 		(&coordinator{supervisor: d, client: d.client, tokenSignal: make(chan struct{}, 1)}).run(ctx)

@@ -10,6 +10,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -78,7 +79,7 @@ func (d *diskSupervisor) run(ctx context.Context) {
 			d.runBoot(ctx, status.Head.BootID)
 			delay = minRetryDelay
 		}
-		sleepFor(ctx, delay)
+		timing.Sleep(ctx, delay)
 		delay = min(2*delay, heartbeatInterval)
 	}
 }
@@ -105,7 +106,7 @@ func (d *diskSupervisor) runBoot(ctx context.Context, bootID uint64) {
 		group.Go(func() { d.scrubDisk(ctx) })
 		d.dropTombstones(ctx)
 	})
-	for floor := uint64(0); sleepFor(ctx, heartbeatInterval); {
+	for floor := uint64(0); timing.Sleep(ctx, heartbeatInterval); {
 		status, err := d.inspectDisk()
 		if err != nil || status.Head.BootID != bootID {
 			return
@@ -129,7 +130,7 @@ func (d *diskSupervisor) dropTombstones(ctx context.Context) {
 			return
 		case <-d.floorSignal:
 		}
-		for d.service.options.Disks.DropTombstones(ctx, d.id, d.service.options.Settings.PurgeInterval/2) != nil && sleepFor(ctx, heartbeatInterval) {
+		for d.service.options.Disks.DropTombstones(ctx, d.id, d.service.options.Settings.PurgeInterval/2) != nil && timing.Sleep(ctx, heartbeatInterval) {
 			d.logger.Debug("retrying the removal of purged tombstones")
 		}
 	}
@@ -163,7 +164,7 @@ func (d *diskSupervisor) catchUp(ctx context.Context, bootID uint64) bool {
 			isLogged = true
 			d.logger.Warn("disk cannot catch up yet", "error", err)
 		}
-		if !sleepFor(ctx, delay) {
+		if !timing.Sleep(ctx, delay) {
 			return false
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/store/object"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -95,7 +96,7 @@ func (d *diskSupervisor) rebuildListedPrepares(ctx context.Context, lacking map[
 
 // retryUndecidedPrepares repeats rebuildPrepares for a disk that is ready, until no write is undecided.
 func (d *diskSupervisor) retryUndecidedPrepares(ctx context.Context) {
-	for sleepFor(ctx, undecidedRetryInterval) {
+	for timing.Sleep(ctx, undecidedRetryInterval) {
 		own, err := d.inspectDisk()
 		if err != nil || !own.MayLackPrepares {
 			return

@@ -9,6 +9,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -134,7 +135,7 @@ func (c setClient) assessDamage(statuses *replies[diskapi.Status]) *assessment {
 }
 
 func (c setClient) waitForAssessment(ctx context.Context) (*assessment, error) {
-	for deadline := time.Now().Add(integrityTimeout); time.Now().Before(deadline); sleepFor(ctx, drainPollInterval) {
+	for deadline := time.Now().Add(integrityTimeout); time.Now().Before(deadline); timing.Sleep(ctx, drainPollInterval) {
 		statuses, err := c.inspectDisks(ctx, c.layout.AllDisks(), c.layout.SetSize(), nil)
 		if err != nil {
 			return nil, fmt.Errorf("%w: an offline disk may still have the data; start it, or provide an empty directory at its path: %v", ErrRefused, err)
@@ -160,10 +161,10 @@ func describeUnknownLoss(cluster *layout.Layout, survivorCount, intactCount int)
 // waitUntilVoting returns once every disk votes. If the set needs a recovery, it sends template to the others,
 // which lets them catch up from the survivors alone.
 func (a *assessment) waitUntilVoting(ctx context.Context, template diskapi.RecoverRequest) error {
-	for client := a.client; ; sleepFor(ctx, heartbeatInterval) {
+	for client := a.client; ; timing.Sleep(ctx, heartbeatInterval) {
 		// A retired disk reopens once, when it learns of its retirement.
 		statuses, err := client.inspectDisks(ctx, client.layout.AllDisks(), client.layout.SetSize(), nil)
-		for deadline := time.Now().Add(integrityTimeout); err != nil && time.Now().Before(deadline) && sleepFor(ctx, heartbeatInterval); {
+		for deadline := time.Now().Add(integrityTimeout); err != nil && time.Now().Before(deadline) && timing.Sleep(ctx, heartbeatInterval); {
 			statuses, err = client.inspectDisks(ctx, client.layout.AllDisks(), client.layout.SetSize(), nil)
 		}
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/system/timing"
 )
 
 // This file has the two decisions that take a disk from its set: a discard and a retirement (I13). Each first
@@ -82,7 +83,7 @@ func (s *Service) ReplaceDisk(ctx context.Context, id layout.DiskID) error {
 		return fmt.Errorf("%w: %v; provide an empty directory at the disk's path, and it is rebuilt without a command", ErrRefused, err)
 	}
 	reason := errors.New("an operator replaced the disk")
-	if err = replaced.discardIndex(ctx, reason); err != nil && sleepFor(ctx, time.Duration(id.Index+1)*discardStagger) {
+	if err = replaced.discardIndex(ctx, reason); err != nil && timing.Sleep(ctx, time.Duration(id.Index+1)*discardStagger) {
 		err = replaced.discardIndex(ctx, reason)
 	}
 	if err != nil {
@@ -132,7 +133,7 @@ func (s *Service) RetireDisk(ctx context.Context, id layout.DiskID) error {
 // waitUntilAbsent returns a membership in which the disk at index is retired, or which can retire it.
 func (c setClient) waitUntilAbsent(ctx context.Context, index layout.DiskIndex) (*membership, error) {
 	id, getVote := c.getDiskID(index), func(reply *diskapi.HeartbeatReply) layout.DiskMask { return reply.Absent }
-	for deadline := time.Now().Add(absenceTimeout); ; sleepFor(ctx, heartbeatInterval) {
+	for deadline := time.Now().Add(absenceTimeout); ; timing.Sleep(ctx, heartbeatInterval) {
 		heartbeats, current, err := c.surveyDisks(ctx, c.layout.AllDisks())
 		switch {
 		case err != nil:

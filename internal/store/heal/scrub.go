@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -35,7 +36,7 @@ func (d *diskSupervisor) scrubDisk(ctx context.Context) {
 	for ctx.Err() == nil {
 		if err := d.scrubWhenDue(ctx); err != nil && ctx.Err() == nil {
 			d.logger.Debug("scrub was interrupted", "error", err)
-			sleepFor(ctx, scrubRetryDelay)
+			timing.Sleep(ctx, scrubRetryDelay)
 		}
 	}
 }
@@ -111,7 +112,7 @@ func (d *diskSupervisor) scrubIndex(ctx context.Context) error {
 	d.logger.Error("index is damaged; the disk rejoins as if blank once its set can spare it", "damage", damage)
 	d.updateScrubStatus(func(status *ScrubStatus) { status.DamagedCount++ })
 	// The disks of a set take turns, so that each sees the effect of the one before.
-	for delay := time.Duration(d.id.Index) * heartbeatInterval; sleepFor(ctx, delay); delay = scrubRetryDelay + time.Duration(d.id.Index)*heartbeatInterval {
+	for delay := time.Duration(d.id.Index) * heartbeatInterval; timing.Sleep(ctx, delay); delay = scrubRetryDelay + time.Duration(d.id.Index)*heartbeatInterval {
 		if d.discardIndex(ctx, fmt.Errorf("scrub: %s", damage)) == nil {
 			d.updateScrubStatus(func(status *ScrubStatus) { status.IsRunning = false })
 			return errors.New("the index was discarded")

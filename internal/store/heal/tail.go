@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -145,7 +146,7 @@ func (t *tail) drain(ctx context.Context, heads *replies[diskapi.Status]) error 
 		if err != nil || t.selectBehind(t.synced, heads) == 0 {
 			return err
 		}
-		sleepFor(ctx, drainPollInterval)
+		timing.Sleep(ctx, drainPollInterval)
 		if current, err = t.inspectMembers(ctx); err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ type sizedReader struct {
 
 func newSizedReader(body *Body) (*sizedReader, error) {
 	if body.Size > MaxPutSize {
-		return nil, fmt.Errorf("%w: size=%d", ErrTooLarge, body.Size)
+		return nil, fmt.Errorf("%w: its declared size is %d bytes; use a multipart upload", ErrTooLarge, body.Size)
 	}
 	return &sizedReader{source: body.Reader, declaredSize: body.Size}, nil
 }

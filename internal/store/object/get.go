@@ -37,7 +37,7 @@ func (s *Store) openObject(ctx context.Context, current *payload, selectRange fu
 		}
 	}
 	if span.Offset < 0 || span.Length < 0 || span.Length > info.Size-span.Offset {
-		return nil, fmt.Errorf("%w: offset=%d, length=%d, size=%d", ErrInvalidRange, span.Offset, span.Length, info.Size)
+		return nil, fmt.Errorf("%w: it starts at offset %d and has %d bytes, and the object has %d", ErrInvalidRange, span.Offset, span.Length, info.Size)
 	}
 	if reader, err = s.openPayload(ctx, current, span); err != nil {
 		return nil, err

@@ -125,7 +125,7 @@ func newInfo(summary record.Summary, m *manifest) *Info {
 // The error is ErrInvalidPart.
 func (i *Info) GetPartRange(number int) (Range, error) {
 	if partCount := max(int(i.PartCount), 1); number < 1 || number > partCount {
-		return Range{}, fmt.Errorf("%w: number=%d, partCount=%d", ErrInvalidPart, number, partCount)
+		return Range{}, fmt.Errorf("%w: number %d is outside the object's parts 1 to %d", ErrInvalidPart, number, partCount)
 	}
 	if i.PartCount == 0 {
 		return Range{Length: i.Size}, nil

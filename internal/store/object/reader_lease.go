@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/system/timing"
 )
 
 // leaseRenewalInterval is a quarter of the time for which a disk keeps an overwritten shard file after its last read.
@@ -20,10 +21,7 @@ func (r *Reader) startLeaseRenewal() {
 				// A failure needs no handling: the next renewal repeats the call, and a read reports a missing file.
 				diskapi.ReadSegment.Start(source.store.client.Transport, source.store.layout.GetNode(request.Disk), request, func(*diskapi.ReadSegmentReply, error) {})
 			}
-			select {
-			case <-time.After(leaseRenewalInterval):
-			case <-r.ctx.Done():
-			}
+			timing.Sleep(r.ctx, leaseRenewalInterval)
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/system/timing"
 )
 
 // maxCanaryWait bounds how long a pass waits for its canaries. They go through
@@ -153,7 +154,7 @@ func (l *lister) listPages(ctx context.Context, request s3client.ListRequest) er
 		}
 		if l.pause > 0 {
 			pauseTime += l.pause
-			sleepUntil(ctx, time.Now().Add(l.pause))
+			timing.Sleep(ctx, l.pause)
 		}
 	}
 	if pauseTime > 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -47,11 +48,11 @@ func (r *recorder) measure(ctx context.Context, share ClientShare, expectedCount
 	if err := share.waitForStart(ctx); err != nil {
 		return err
 	}
-	stopMonitor := runPeriodically(monitor.getInterval(), func() {
+	stopMonitor := timing.RunPeriodically(monitor.getInterval(), func() {
 		_ = monitor.sample(ctx) // A node may be down; its counters resume with its next sample.
 	})
 	previousCount := 0
-	stopProgress := runPeriodically(progressInterval, func() { previousCount = r.printProgress(previousCount, expectedCount) })
+	stopProgress := timing.RunPeriodically(progressInterval, func() { previousCount = r.printProgress(previousCount, expectedCount) })
 	start, startCPU := time.Now(), getProcessCPUSeconds()
 	r.update(func(result *Result) { result.Start = start })
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -44,7 +45,7 @@ func waitForOtherClients(ctx context.Context, target *Target, share ClientShare,
 		return err
 	})
 	for finishedCount := 0; err == nil && finishedCount < share.Count; {
-		sleepUntil(ctx, time.Now().Add(rendezvousPollInterval))
+		timing.Sleep(ctx, rendezvousPollInterval)
 		err = target.Retry(ctx, share.Index, func(ctx context.Context, client *s3client.Client) error {
 			finishedCount = 0
 			return client.VisitPages(ctx, s3client.ListRequest{Bucket: bucket, Prefix: string(phase)}, func(page *s3client.ListPage) error {

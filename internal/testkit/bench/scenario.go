@@ -53,7 +53,7 @@ func ListScenarios() []Scenario {
 		{"slow-disk", "one disk 10 times slower in one set, then in every set (needs --dev-dir)", true, runSlowDisk},
 		{"node-failure", "a node slowed, paused and killed in mid-wave (needs --dev-dir)", true, runNodeFailure},
 		{"amplification", "the cost of a page beside a bucket a tenth the size, and of the last page beside the first", true, runAmplification},
-		{"directories", "a directory-by-directory walk and max-keys=1 probes, under writes", true, runDirectories},
+		{"directories", "a directory-by-directory walk and max-keys=1 listings, under writes", true, runDirectories},
 		{"root-listing", "listings of the top level beside a bucket a tenth the size", true, runRootListing},
 		{"after-delete", "a pass before and after deleting 90% of a temporary bucket, and after the purge", false, runAfterDelete},
 		{"queue", "max-keys=10 polls of 1,000 keys behind recent deletes, beside the same without deletes", false, runQueue},

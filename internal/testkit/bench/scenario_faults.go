@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/admin"
 	"shardwalk/internal/config"
+	"shardwalk/internal/system/timing"
 	"shardwalk/internal/testkit/faults"
 )
 
@@ -142,7 +143,7 @@ func slowNodes(ctx context.Context, injector *faults.Injector, nodes []int, unti
 
 func pauseNodes(ctx context.Context, injector *faults.Injector, nodes []int, until time.Time) {
 	injector.Pause(nodes)
-	sleepUntil(ctx, until)
+	timing.Sleep(ctx, time.Until(until))
 	injector.Resume(nodes)
 }
 
@@ -174,7 +175,7 @@ func runNodeFailure(ctx context.Context, run *scenarioRun) error {
 	}{{"slowed", slowNodes}, {"paused", pauseNodes}, {"killed", killNodes}} {
 		result, err := run.runWave(ctx, step.name, func(options *WaveOptions) {
 			options.onStart = func(ctx context.Context) {
-				if start := time.Now(); sleepUntil(ctx, start.Add(options.Duration/4)) {
+				if start := time.Now(); timing.Sleep(ctx, time.Until(start.Add(options.Duration/4))) {
 					step.fault(ctx, injector, failing, start.Add(options.Duration))
 				}
 			}

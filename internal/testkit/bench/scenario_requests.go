@@ -117,11 +117,11 @@ func runDirectories(ctx context.Context, run *scenarioRun) error {
 	_, err = run.runLoop(ctx, closedLoop{
 		name: "max-keys=1", concurrency: run.Wave.ListerCount, writesPerSecond: run.Wave.WritesPerSecond,
 		send: func(ctx context.Context, client *s3client.Client, _ int) (int, error) {
-			probed := run.dataset.leaves[rand.IntN(len(run.dataset.leaves))]
-			expected := run.dataset.getKey(probed.firstIndex)
-			return run.checkPage(ctx, client, s3client.ListRequest{Prefix: probed.directory, Delimiter: "/", MaxKeys: 1}, func(page *s3client.ListPage) error {
+			leaf := run.dataset.leaves[rand.IntN(len(run.dataset.leaves))]
+			expected := run.dataset.getKey(leaf.firstIndex)
+			return run.checkPage(ctx, client, s3client.ListRequest{Prefix: leaf.directory, Delimiter: "/", MaxKeys: 1}, func(page *s3client.ListPage) error {
 				if len(page.Objects) != 1 || string(page.Objects[0].Key) != expected {
-					return newViolation(MissingKey, "a probe of %q returned %d keys and not just %q", probed.directory, len(page.Objects), expected)
+					return newViolation(MissingKey, "a listing of %q with max-keys=1 returned %d keys and not just %q", leaf.directory, len(page.Objects), expected)
 				}
 				return nil
 			})

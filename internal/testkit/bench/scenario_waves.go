@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"shardwalk/internal/system/timing"
 )
 
 const defaultMemoryDuration = 30 * time.Minute
@@ -130,7 +132,7 @@ func runAfterDelete(ctx context.Context, run *scenarioRun) error {
 			return err
 		}
 		fmt.Fprintf(run.target.Progress, "waiting %s for the purge\n", run.PurgeWait)
-		sleepUntil(ctx, time.Now().Add(run.PurgeWait))
+		timing.Sleep(ctx, run.PurgeWait)
 		purged, err := run.runWave(ctx, "purged", nil)
 		if err == nil {
 			run.report.addRatio(purged, before, p99Measure, scannedRecordsMeasure)

@@ -16,6 +16,7 @@ import (
 
 	"shardwalk/internal/admin"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/system/timing"
 )
 
 // adminConcurrency bounds requests that go to every node.
@@ -57,33 +58,6 @@ func (t *Target) postAdmin(ctx context.Context, endpointIndex int, send func(con
 	return nil
 }
 
-// sleepUntil returns false if ctx ended first.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	if delay := time.Until(deadline); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}
-
-// runPeriodically calls action every interval until the returned function is called.
-func runPeriodically(interval time.Duration, action func()) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		for sleepUntil(ctx, time.Now().Add(interval)) {
-			action()
-		}
-	}()
-	return func() {
-		cancel()
-		<-done
-	}
-}
-
 // ClientShare is one client machine's part of a workload that several run together.
 // The zero value is the whole workload.
 type ClientShare struct {
@@ -109,6 +83,6 @@ func (s ClientShare) waitForStart(ctx context.Context) error {
 	if lateness := time.Since(s.StartAt); lateness > 0 {
 		return fmt.Errorf("preparation ended %s after the start time %s; choose a later --start-at", lateness.Round(time.Millisecond), s.StartAt.Format(time.RFC3339))
 	}
-	sleepUntil(ctx, s.StartAt)
+	timing.Sleep(ctx, time.Until(s.StartAt))
 	return ctx.Err()
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/system/timing"
 )
 
 // keysPerPage is the page size that S3 stores use by default.
@@ -191,7 +192,7 @@ func (w *wave) runListers(ctx context.Context, start time.Time, listers []*liste
 	}
 	for _, next := range listers {
 		listerGroup.Go(func() {
-			if sleepUntil(ctx, start.Add(w.options.pickStartDelay(next.index))) {
+			if timing.Sleep(ctx, time.Until(start.Add(w.options.pickStartDelay(next.index)))) {
 				next.run(ctx)
 			}
 		})

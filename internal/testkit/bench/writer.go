@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -99,7 +100,7 @@ func (w *writer) start(ctx context.Context, startTime time.Time) (stop func()) {
 		slots := make(chan struct{}, maxWritesInFlight)
 		for index := 0; w.rate > 0; index++ {
 			scheduled := startTime.Add(time.Duration(float64(index) / w.rate * float64(time.Second)))
-			if !sleepUntil(scheduleContext, scheduled) {
+			if !timing.Sleep(scheduleContext, time.Until(scheduled)) {
 				w.recorder.update(func(result *Result) { result.OfferedWriteCount = index })
 				return
 			}

@@ -19,6 +19,7 @@ import (
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/system/atomicfile"
 	"shardwalk/internal/system/pidfile"
+	"shardwalk/internal/system/timing"
 	"shardwalk/internal/testkit/ports"
 )
 
@@ -99,10 +100,8 @@ func assignPorts(entry *config.NodeEntry, firstPort int) {
 func (c *Cluster) FollowChanges(ctx context.Context) {
 	var reported string
 	for {
-		select {
-		case <-ctx.Done():
+		if !timing.Sleep(ctx, changePollInterval) {
 			return
-		case <-time.After(changePollInterval):
 		}
 		if err := c.ApplyChanges(ctx); err != nil && err.Error() != reported && ctx.Err() == nil {
 			reported = err.Error()

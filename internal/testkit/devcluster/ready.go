@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/admin"
 	"shardwalk/internal/config"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -58,10 +59,8 @@ func (c *Cluster) waitForNodes(ctx context.Context, firstIndex int) error {
 			fmt.Fprintf(c.options.Progress, "waiting for %s: %v\n", member.Name, reason)
 			lastProgress = time.Now()
 		}
-		select {
-		case <-ctx.Done():
+		if !timing.Sleep(ctx, readyPollInterval) {
 			return fmt.Errorf("node %s is not ready (%v): %w", member.Name, reason, ctx.Err())
-		case <-time.After(readyPollInterval):
 		}
 	}
 	return nil

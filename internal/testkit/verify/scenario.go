@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"shardwalk/internal/config"
+	"shardwalk/internal/system/timing"
 	"shardwalk/internal/testkit/devcluster"
 	"shardwalk/internal/testkit/faults"
 	"shardwalk/internal/testkit/history"
@@ -138,7 +139,7 @@ func (r *scenarioRun) beginPhase(name string, expectation history.Expectation, f
 	}
 }
 
-func (r *scenarioRun) sleep(duration time.Duration) { sleep(r.ctx, duration) }
+func (r *scenarioRun) sleep(duration time.Duration) { timing.Sleep(r.ctx, duration) }
 
 func (r *scenarioRun) addMeasurement(format string, arguments ...any) {
 	if r.ctx.Err() == nil {

@@ -163,11 +163,11 @@ func runStalledClients(r *scenarioRun) {
 	}
 	start := time.Now()
 	r.monitorMemory(node, outageDuration)
-	probeContext, cancelProbe := context.WithDeadline(r.ctx, start.Add(stallTimeout))
-	defer cancelProbe()
-	err := r.load.PutThrough(probeContext, node, "probe", int(2*config.MiB))
-	for ; err != nil && probeContext.Err() == nil; r.sleep(time.Second) {
-		err = r.load.PutThrough(probeContext, node, "probe", int(2*config.MiB))
+	uploadContext, cancelUpload := context.WithDeadline(r.ctx, start.Add(stallTimeout))
+	defer cancelUpload()
+	err := r.load.PutThrough(uploadContext, node, "probe", int(2*config.MiB))
+	for ; err != nil && uploadContext.Err() == nil; r.sleep(time.Second) {
+		err = r.load.PutThrough(uploadContext, node, "probe", int(2*config.MiB))
 	}
 	r.require(err == nil, "node %d accepted no PUT within %v of the stalls: %v", node, stallTimeout, err)
 	r.addMeasurement("the node accepted a PUT %v after the clients stalled", time.Since(start).Round(time.Second))

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/system/timing"
 	"shardwalk/internal/testkit/faults"
 	"shardwalk/internal/testkit/history"
 	"shardwalk/internal/testkit/workload"
@@ -73,7 +74,7 @@ func RunLoad(ctx context.Context, clients []*s3client.Client, duration time.Dura
 	}
 	for remaining := duration; remaining > 0 && ctx.Err() == nil; remaining -= timelineInterval {
 		run.beginPhase("load", "")
-		sleep(ctx, min(remaining, timelineInterval))
+		timing.Sleep(ctx, min(remaining, timelineInterval))
 	}
 	result, err := run.finish(ctx, "load")
 	if err == nil && result.Passed() {
@@ -159,11 +160,4 @@ func (r *recording) finish(ctx context.Context, name string) (*Result, error) {
 		result.Error = runErr.Error()
 	}
 	return result, result.checkHistory()
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }
