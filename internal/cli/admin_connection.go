@@ -78,7 +78,7 @@ func (f *adminFlags) findClusterFile() string {
 	case len(f.endpoints) > 0 || f.profile != "":
 		return ""
 	case f.devDirectory != "":
-		// The manifest is absent while a set is beyond parity, which is when the admin commands are needed.
+		// The info file is absent while a set is beyond parity, which is when the admin commands are needed.
 		return filepath.Join(f.devDirectory, config.ClusterFileName)
 	case os.Getenv(clusterFileVariable) != "":
 		return os.Getenv(clusterFileVariable)

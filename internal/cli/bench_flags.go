@@ -40,14 +40,14 @@ func (f *benchTargetFlags) buildTarget(command *cobra.Command) (*bench.Target, e
 	if f.requestTimeout <= 0 {
 		return nil, fmt.Errorf("--request-timeout %s must be positive", f.requestTimeout)
 	}
-	clients, manifest, err := f.connection.connect(command.Context())
+	clients, clusterInfo, err := f.connection.connect(command.Context())
 	if err != nil {
 		return nil, err
 	}
 	target := bench.NewTarget(clients, f.bucket)
 	target.AttemptTimeout, target.Progress = f.requestTimeout, command.ErrOrStderr()
-	if manifest != nil && !command.Flags().Changed("metrics-urls") {
-		for _, node := range manifest.Nodes {
+	if clusterInfo != nil && !command.Flags().Changed("metrics-urls") {
+		for _, node := range clusterInfo.Nodes {
 			target.MetricsURLs = append(target.MetricsURLs, node.MetricsURL)
 		}
 		return target, nil

@@ -35,7 +35,7 @@ for this run only; DIR/cluster.toml holds permanent ones.`,
 	flags.IntVar(&options.GatewayCount, "gateways", 0, "additional nodes without disks")
 	addCodeFlags(command, &options.SetSize, &parity)
 	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first of 3 ports for each node (default %d)", devcluster.DefaultBasePort))
-	flags.BoolVar(&useTLS, "tls", false, "serve S3 over TLS with a self-signed certificate")
+	flags.BoolVar(&useTLS, "tls", false, "serve S3 over TLS under a private authority, whose certificate is DIR/dev.crt")
 	getOverrides := addSettingFlags(command, devcluster.GetDefaultSettings())
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if err := checkPositiveFlags(command, "nodes", "disks-per-node", "set-size", "base-port"); err != nil {
@@ -82,11 +82,11 @@ func checkPositiveFlags(command *cobra.Command, names ...string) error {
 }
 
 func printDevSummary(output io.Writer, cluster *devcluster.Cluster) {
-	manifest, placement := cluster.Manifest, cluster.Layout
-	endpoint := manifest.Nodes[0].Endpoint
+	clusterInfo, placement := cluster.Info, cluster.Layout
+	endpoint := clusterInfo.Nodes[0].Endpoint
 	awsOptions := "--endpoint-url " + endpoint
-	if manifest.CACertificate != "" {
-		awsOptions += " --ca-bundle " + quoteShellWord(manifest.CACertificate)
+	if clusterInfo.CACertificate != "" {
+		awsOptions += " --ca-bundle " + quoteShellWord(clusterInfo.CACertificate)
 	}
 	fmt.Fprintf(output, `Shardwalk is ready: %d nodes, %d x (%d data + %d parity) disks. Press Ctrl-C to stop.
 
@@ -98,7 +98,7 @@ func printDevSummary(output io.Writer, cluster *devcluster.Cluster) {
 
   AWS_ACCESS_KEY_ID=%[6]s AWS_SECRET_ACCESS_KEY=%[7]s AWS_DEFAULT_REGION=%[9]s aws %[10]s s3 mb s3://example
 `, placement.NodeCount(), placement.GetPlacement().SetCount(), placement.Quorum(), placement.Parity(),
-		endpoint, manifest.AccessKey, manifest.SecretKey, cluster.ManifestPath, manifest.Region, awsOptions, quoteShellWord(cluster.ClusterFilePath))
+		endpoint, clusterInfo.AccessKey, clusterInfo.SecretKey, cluster.InfoPath, clusterInfo.Region, awsOptions, quoteShellWord(cluster.ClusterFilePath))
 }
 
 var plainShellWord = regexp.MustCompile(`^[\w./:-]+$`)

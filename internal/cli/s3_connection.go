@@ -33,28 +33,28 @@ func (f *s3ConnectionFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.profile, "profile", "", "AWS profile (default AWS_PROFILE, or the AWS environment variables)")
 }
 
-// connect returns one client for each endpoint, and the manifest if --dev-dir is set.
-func (f *s3ConnectionFlags) connect(ctx context.Context) (clients []*s3client.Client, manifest *devcluster.Manifest, err error) {
-	clientConfig, endpoints, manifest, err := f.loadConfig(ctx)
+// connect returns one client for each endpoint, and the info file if --dev-dir is set.
+func (f *s3ConnectionFlags) connect(ctx context.Context) (clients []*s3client.Client, clusterInfo *devcluster.Info, err error) {
+	clientConfig, endpoints, clusterInfo, err := f.loadConfig(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	clients, err = s3client.NewClients(clientConfig, endpoints)
-	return clients, manifest, err
+	return clients, clusterInfo, err
 }
 
-// loadConfig returns the credentials and the endpoints, and the manifest if --dev-dir is set.
-func (f *s3ConnectionFlags) loadConfig(ctx context.Context) (clientConfig s3client.Config, endpoints []string, manifest *devcluster.Manifest, err error) {
+// loadConfig returns the credentials and the endpoints, and the info file if --dev-dir is set.
+func (f *s3ConnectionFlags) loadConfig(ctx context.Context) (clientConfig s3client.Config, endpoints []string, clusterInfo *devcluster.Info, err error) {
 	if f.devDirectory == "" {
 		clientConfig, endpoints, err = f.loadAWSConfig(ctx)
 	} else if f.profile != "" || len(f.endpoints) > 0 {
 		err = errors.New("--dev-dir supplies the endpoints and credentials, so it excludes --endpoints and --profile")
-	} else if manifest, err = devcluster.ReadManifest(filepath.Join(f.devDirectory, devcluster.ManifestFileName)); err == nil {
-		clientConfig = s3client.Config{AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey, Region: manifest.Region}
-		endpoints = manifest.GetEndpoints()
-		clientConfig.TLS, err = config.NewClientTLSConfig(manifest.CACertificate)
+	} else if clusterInfo, err = devcluster.ReadInfo(filepath.Join(f.devDirectory, devcluster.InfoFileName)); err == nil {
+		clientConfig = s3client.Config{AccessKey: clusterInfo.AccessKey, SecretKey: clusterInfo.SecretKey, Region: clusterInfo.Region}
+		endpoints = clusterInfo.GetEndpoints()
+		clientConfig.TLS, err = config.NewClientTLSConfig(clusterInfo.CACertificate)
 	}
-	return clientConfig, endpoints, manifest, err
+	return clientConfig, endpoints, clusterInfo, err
 }
 
 // loadAWSConfig reads the AWS environment variables and shared files. It never

@@ -28,10 +28,10 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 func TestEveryOperationOnARealClusterOverTLS(t *testing.T) {
-	manifest := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, TLS: new(true)}).Manifest
-	tlsConfig, err := config.NewClientTLSConfig(manifest.CACertificate)
+	clusterInfo := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, TLS: new(true)}).Info
+	tlsConfig, err := config.NewClientTLSConfig(clusterInfo.CACertificate)
 	requireSuccess(t, err)
-	client, err := s3client.New(s3client.Config{Endpoint: manifest.Nodes[0].Endpoint, AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey, TLS: tlsConfig})
+	client, err := s3client.New(s3client.Config{Endpoint: clusterInfo.Nodes[0].Endpoint, AccessKey: clusterInfo.AccessKey, SecretKey: clusterInfo.SecretKey, TLS: tlsConfig})
 	requireSuccess(t, err)
 	defer client.Close()
 	ctx, keys, content := t.Context(), []string{"a b+c%/../é?&<", "copy", "parts", "stream"}, []byte("content")

@@ -89,7 +89,7 @@ func runSlowDisk(ctx context.Context, run *scenarioRun) (err error) {
 		return err
 	}
 	disksBySet := map[int][]diskLocation{}
-	for nodeIndex, node := range injector.Manifest.Nodes {
+	for nodeIndex, node := range injector.Info.Nodes {
 		for _, disk := range node.Disks {
 			disksBySet[disk.Set] = append(disksBySet[disk.Set], diskLocation{nodeIndex, disk.Path})
 		}
@@ -158,12 +158,12 @@ func runNodeFailure(ctx context.Context, run *scenarioRun) error {
 		return err
 	}
 	candidates := slices.DeleteFunc(injector.GetNodesExcept(), func(index int) bool {
-		return run.FailingNode != "" && injector.Manifest.Nodes[index].Name != run.FailingNode
+		return run.FailingNode != "" && injector.Info.Nodes[index].Name != run.FailingNode
 	})
 	if len(candidates) == 0 {
-		return fmt.Errorf("failing node %q is not in the cluster, whose first node is %q", run.FailingNode, injector.Manifest.Nodes[0].Name)
+		return fmt.Errorf("failing node %q is not in the cluster, whose first node is %q", run.FailingNode, injector.Info.Nodes[0].Name)
 	}
-	failing := injector.PickNodes(candidates, injector.Manifest.Parity)[:1]
+	failing := injector.PickNodes(candidates, injector.Info.Parity)[:1]
 	run.Wave.Duration = run.getDuration()
 	healthy, err := run.runWave(ctx, "healthy", nil)
 	if err := errors.Join(err, getInjectionError(injector)); err != nil {

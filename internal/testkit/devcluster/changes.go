@@ -24,7 +24,7 @@ import (
 )
 
 // Another process adds nodes by appending them to the cluster file. The supervisor notices that, starts them as
-// its own children, and lists them in the manifest.
+// its own children, and lists them in the info file.
 
 const (
 	changePollInterval = 200 * time.Millisecond
@@ -38,14 +38,14 @@ func CheckChangeable(dataDir string) error {
 	if _, isRunning := pidfile.FindHolder(filepath.Join(dataDir, lockFileName)); !isRunning {
 		return fmt.Errorf("no \"shardwalk dev\" runs in %s: start it, or pass its --data-dir", dataDir)
 	}
-	manifest, err := ReadManifest(filepath.Join(dataDir, ManifestFileName))
-	if err == nil && manifest.TableVersion == nil {
+	clusterInfo, err := ReadInfo(filepath.Join(dataDir, InfoFileName))
+	if err == nil && clusterInfo.TableVersion == nil {
 		return fmt.Errorf("%s runs under release 0.1.0, which cannot add or remove nodes: stop it, and run \"shardwalk dev\" of this release on the directory", dataDir)
 	}
 	return err
 }
 
-// RequestNodes makes the supervisor of dataDir start more nodes, and returns their names once the manifest has them.
+// RequestNodes makes the supervisor of dataDir start more nodes, and returns their names once the info file has them.
 func RequestNodes(ctx context.Context, dataDir string, count, disksPerNode int) ([]string, error) {
 	lock, err := pidfile.Acquire(filepath.Join(dataDir, addLockFileName))
 	if err != nil {
@@ -54,8 +54,8 @@ func RequestNodes(ctx context.Context, dataDir string, count, disksPerNode int) 
 	defer lock.Close()
 	names, err := AppendNodes(dataDir, count, disksPerNode)
 	for deadline := time.Now().Add(addTimeout); err == nil; err = cmp.Or(ctx.Err(), CheckChangeable(dataDir)) {
-		manifest, err := ReadManifest(filepath.Join(dataDir, ManifestFileName))
-		if err == nil && manifest.Nodes[len(manifest.Nodes)-1].Name == names[count-1] {
+		clusterInfo, err := ReadInfo(filepath.Join(dataDir, InfoFileName))
+		if err == nil && clusterInfo.Nodes[len(clusterInfo.Nodes)-1].Name == names[count-1] {
 			return names, nil
 		} else if time.Now().After(deadline) {
 			return nil, fmt.Errorf("the new nodes are not ready after %v: see the output of \"shardwalk dev\"", addTimeout)
@@ -110,17 +110,17 @@ func (c *Cluster) FollowChanges(ctx context.Context) {
 	}
 }
 
-// ApplyChanges starts the nodes that the cluster file has gained, and brings the manifest up to date with the placement table.
+// ApplyChanges starts the nodes that the cluster file has gained, and brings the info file up to date with the placement table.
 func (c *Cluster) ApplyChanges(ctx context.Context) error {
-	nodeCount, version := len(c.Manifest.Nodes), c.Layout.GetPlacement().Version
+	nodeCount, version := len(c.Info.Nodes), c.Layout.GetPlacement().Version
 	err := c.startAddedNodes(ctx)
 	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
 	_ = c.fetchTable(ctx) // The node may be down, and the next call asks another.
-	if len(c.Manifest.Nodes) == nodeCount && c.Layout.GetPlacement().Version == version {
+	if len(c.Info.Nodes) == nodeCount && c.Layout.GetPlacement().Version == version {
 		return err
 	}
-	return errors.Join(err, c.writeManifest())
+	return errors.Join(err, c.writeInfo())
 }
 
 func (c *Cluster) startAddedNodes(ctx context.Context) error {
@@ -132,23 +132,23 @@ func (c *Cluster) startAddedNodes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	described, err := c.buildManifest(configuration)
+	described, err := c.buildInfo(configuration)
 	if err != nil {
 		return err
 	}
 	c.clusterFileSize = info.Size()
-	firstIndex := len(c.Manifest.Nodes)
+	firstIndex := len(c.Info.Nodes)
 	for index := firstIndex; index < len(described.Nodes); index++ {
-		c.Manifest.Nodes, c.processes = append(c.Manifest.Nodes, described.Nodes[index]), append(c.processes, nil)
+		c.Info.Nodes, c.processes = append(c.Info.Nodes, described.Nodes[index]), append(c.processes, nil)
 		if err := errors.Join(node.CreateDirectories(&configuration.Nodes[index]), c.StartNode(index)); err != nil {
 			return err
 		}
-		c.Manifest.Nodes[index].PID = c.processes[index].command.Process.Pid
+		c.Info.Nodes[index].PID = c.processes[index].command.Process.Pid
 	}
 	return c.waitForNodes(ctx, firstIndex)
 }
 
-func (m *Manifest) newRootClients(endpoints []string) ([]*s3client.Client, error) {
+func (m *Info) newRootClients(endpoints []string) ([]*s3client.Client, error) {
 	tlsConfig, err := config.NewClientTLSConfig(m.CACertificate)
 	if err != nil {
 		return nil, err
@@ -159,7 +159,7 @@ func (m *Manifest) newRootClients(endpoints []string) ([]*s3client.Client, error
 // fetchTable gives Layout the table of one node. After a failure, the next call asks the next node.
 func (c *Cluster) fetchTable(ctx context.Context) error {
 	if c.tableClient == nil {
-		clients, err := c.Manifest.newRootClients([]string{c.Manifest.Nodes[c.tableNode%len(c.Manifest.Nodes)].Endpoint})
+		clients, err := c.Info.newRootClients([]string{c.Info.Nodes[c.tableNode%len(c.Info.Nodes)].Endpoint})
 		if err != nil {
 			return err
 		}
@@ -181,17 +181,17 @@ func (c *Cluster) closeTableClient() {
 	}
 }
 
-func (c *Cluster) writeManifest() error {
-	c.Manifest.ApplyTable(c.Layout.GetPlacement().Table)
-	content, err := json.MarshalIndent(c.Manifest, "", "  ")
+func (c *Cluster) writeInfo() error {
+	c.Info.ApplyTable(c.Layout.GetPlacement().Table)
+	content, err := json.MarshalIndent(c.Info, "", "  ")
 	if err != nil {
 		return err
 	}
-	return atomicfile.Replace(c.ManifestPath, append(content, '\n'), config.SecretsFileMode)
+	return atomicfile.Replace(c.InfoPath, append(content, '\n'), config.SecretsFileMode)
 }
 
 // ApplyTable sets the fields that follow the placement table.
-func (m *Manifest) ApplyTable(table *layout.Table) {
+func (m *Info) ApplyTable(table *layout.Table) {
 	m.TableVersion = &table.Version
 	sets, labels := table.ListStoredSets(), map[layout.Drive]int{}
 	for _, set := range sets {

@@ -94,9 +94,9 @@ func (o *Options) normalize() (err error) {
 // Cluster supervises the node processes. It does not restart one that exits.
 // StopNode and StartNode may run concurrently for distinct nodes.
 type Cluster struct {
-	Manifest *Manifest
-	// ManifestPath and ClusterFilePath are in the data directory.
-	ManifestPath    string
+	Info *Info
+	// InfoPath and ClusterFilePath are in the data directory.
+	InfoPath        string
 	ClusterFilePath string
 	Layout          *layout.Layout
 
@@ -114,7 +114,7 @@ type Cluster struct {
 }
 
 // Start formats or reopens the data directory, starts the nodes, waits until all are ready and writes the
-// manifest. ctx bounds the start only. After an error no node is left running.
+// info file. ctx bounds the start only. After an error no node is left running.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err := options.normalize(); err != nil {
 		return nil, err
@@ -127,7 +127,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	cluster := &Cluster{
-		ManifestPath:    filepath.Join(options.DataDir, ManifestFileName),
+		InfoPath:        filepath.Join(options.DataDir, InfoFileName),
 		ClusterFilePath: filepath.Join(options.DataDir, config.ClusterFileName),
 		options:         options,
 		lock:            lock,
@@ -150,8 +150,8 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	// The ports are free, so an existing manifest describes no running node.
-	if err := os.Remove(c.ManifestPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// The ports are free, so an existing info file describes no running node.
+	if err := os.Remove(c.InfoPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if configuration.S3.TLSPrivateAuthority && configuration.S3.TLSCertificateFile == "" {
@@ -159,25 +159,25 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if c.Manifest, err = c.buildManifest(configuration); err != nil {
+	if c.Info, err = c.buildInfo(configuration); err != nil {
 		return err
 	}
 	c.Layout = configuration.Layout
-	c.processes = make([]*process, len(c.Manifest.Nodes))
+	c.processes = make([]*process, len(c.Info.Nodes))
 	for index := range c.processes {
 		if err := cmp.Or(ctx.Err(), c.StartNode(index)); err != nil {
 			return err
 		}
-		c.Manifest.Nodes[index].PID = c.processes[index].command.Process.Pid
+		c.Info.Nodes[index].PID = c.processes[index].command.Process.Pid
 	}
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err
 	}
 	defer c.closeTableClient()
-	return errors.Join(c.fetchTable(ctx), c.writeManifest())
+	return errors.Join(c.fetchTable(ctx), c.writeInfo())
 }
 
-func (c *Cluster) buildManifest(configuration *config.Cluster) (*Manifest, error) {
+func (c *Cluster) buildInfo(configuration *config.Cluster) (*Info, error) {
 	secrets, err := config.LoadSecrets(configuration.SecretsFile)
 	if err != nil {
 		return nil, err
@@ -189,7 +189,7 @@ func (c *Cluster) buildManifest(configuration *config.Cluster) (*Manifest, error
 		overrides[maxProcsKey] = strconv.Itoa(max(2, min(coreCount, 2*coreCount/len(configuration.Nodes))))
 	}
 	maps.Copy(overrides, c.options.Settings)
-	manifest := &Manifest{
+	clusterInfo := &Info{
 		AccessKey: secrets.RootAccessKey, SecretKey: secrets.RootSecretKey, Region: config.Region,
 		Parity: configuration.Parity, CACertificate: c.getCertificatePath(configuration),
 	}
@@ -209,9 +209,9 @@ func (c *Cluster) buildManifest(configuration *config.Cluster) (*Manifest, error
 		for _, path := range member.Disks {
 			described.Disks = append(described.Disks, Disk{Path: path})
 		}
-		manifest.Nodes = append(manifest.Nodes, described)
+		clusterInfo.Nodes = append(clusterInfo.Nodes, described)
 	}
-	return manifest, nil
+	return clusterInfo, nil
 }
 
 func (c *Cluster) getNodeFile(nodeName, fileName string) string {
@@ -220,12 +220,12 @@ func (c *Cluster) getNodeFile(nodeName, fileName string) string {
 
 // GetLogPath returns the log file of a node.
 func (c *Cluster) GetLogPath(index int) string {
-	return c.getNodeFile(c.Manifest.Nodes[index].Name, logFileName)
+	return c.getNodeFile(c.Info.Nodes[index].Name, logFileName)
 }
 
 // StartNode runs the command of a node that is not running. It does not wait for readiness.
 func (c *Cluster) StartNode(index int) error {
-	member := c.Manifest.Nodes[index]
+	member := c.Info.Nodes[index]
 	if previous := c.processes[index]; previous != nil && !previous.hasExited() {
 		return fmt.Errorf("start node %s: it is already running", member.Name)
 	}
@@ -240,11 +240,11 @@ func (c *Cluster) StartNode(index int) error {
 // StopNode sends signal, SIGTERM or SIGKILL, to a node and waits for its exit.
 func (c *Cluster) StopNode(index int, signal syscall.Signal) { c.processes[index].stop(signal) }
 
-// Stop removes the manifest and stops the nodes, also those that another program has restarted.
+// Stop removes the info file and stops the nodes, also those that another program has restarted.
 // Further calls do nothing.
 func (c *Cluster) Stop() (err error) {
 	c.stopOnce.Do(func() {
-		if err = os.Remove(c.ManifestPath); errors.Is(err, fs.ErrNotExist) {
+		if err = os.Remove(c.InfoPath); errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
 		c.stopProcesses()
@@ -260,7 +260,7 @@ func (c *Cluster) stopProcesses() {
 		if started != nil {
 			group.Go(func() {
 				started.stop(syscall.SIGTERM)
-				stopRestartedNode(c.getNodeFile(c.Manifest.Nodes[index].Name, pidFileName))
+				stopRestartedNode(c.getNodeFile(c.Info.Nodes[index].Name, pidFileName))
 			})
 		}
 	}

@@ -22,7 +22,7 @@ const (
 )
 
 // NewHTTPClient returns a client that trusts the cluster's certificate and uses no proxy.
-func (m *Manifest) NewHTTPClient() (*http.Client, error) {
+func (m *Info) NewHTTPClient() (*http.Client, error) {
 	tlsConfig, err := config.NewClientTLSConfig(m.CACertificate)
 	if err != nil {
 		return nil, err
@@ -36,7 +36,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error { return c.waitForNo
 
 // waitForNodes is WaitUntilReady for the nodes from firstIndex on.
 func (c *Cluster) waitForNodes(ctx context.Context, firstIndex int) error {
-	client, err := c.Manifest.NewHTTPClient()
+	client, err := c.Info.NewHTTPClient()
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (c *Cluster) waitForNodes(ctx context.Context, firstIndex int) error {
 	defer client.CloseIdleConnections()
 	lastProgress := time.Now()
 	for readyCount := firstIndex; readyCount < len(c.processes); {
-		member := c.Manifest.Nodes[readyCount]
+		member := c.Info.Nodes[readyCount]
 		reason := CheckReady(ctx, client, member.Endpoint)
 		if reason == nil {
 			readyCount++
@@ -52,7 +52,7 @@ func (c *Cluster) waitForNodes(ctx context.Context, firstIndex int) error {
 		}
 		for index, started := range c.processes {
 			if index >= firstIndex && started.hasExited() {
-				return fmt.Errorf("node %s ended with %s", c.Manifest.Nodes[index].Name, started.describeExit())
+				return fmt.Errorf("node %s ended with %s", c.Info.Nodes[index].Name, started.describeExit())
 			}
 		}
 		if time.Since(lastProgress) >= progressInterval {

@@ -17,7 +17,7 @@ import (
 // The tools read blocks, so they must agree with the pages that an SDK reads.
 func TestListingToolsAgreeWithPages(t *testing.T) {
 	dataDirectory := t.TempDir()
-	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{DataDir: dataDirectory}).Manifest)
+	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{DataDir: dataDirectory}).Info)
 	runTool := func(arguments ...string) string {
 		command := exec.CommandContext(t.Context(), devtest.BuildExecutable(t), append(arguments, "--dev-dir", dataDirectory)...)
 		command.Stderr = t.Output()

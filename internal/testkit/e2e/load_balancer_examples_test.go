@@ -34,25 +34,25 @@ func TestClientsBehindExampleLoadBalancers(t *testing.T) {
 	for exampleName, command := range map[string]string{"haproxy.cfg": "haproxy -db -n 200 -f haproxy.cfg", "nginx.conf": "nginx -e stderr -p . -c main.conf"} {
 		t.Run(exampleName, func(t *testing.T) {
 			cluster := devtest.StartCluster(t, devcluster.Options{TLS: new(true), SetSize: 4, DisksPerNode: 4})
-			direct := newS3Fixture(t, cluster.Manifest)
+			direct := newS3Fixture(t, cluster.Info)
 			// Each node loses a drive, each of another set.
-			for index, node := range cluster.Manifest.Nodes {
+			for index, node := range cluster.Info.Nodes {
 				direct.expectSuccess(os.Rename(node.Disks[index].Path, node.Disks[index].Path+".failed"))
 				direct.waitForStatusCode(node.Endpoint+"/-/ready", http.StatusServiceUnavailable)
 			}
-			manifest := replaceEndpoint(cluster.Manifest, startLoadBalancer(direct, cluster, exampleName, strings.Fields(command)))
+			clusterInfo := replaceEndpoint(cluster.Info, startLoadBalancer(direct, cluster, exampleName, strings.Fields(command)))
 			for _, scenario := range []func(*s3Fixture){testSizes, testMetadata, testMultipart} {
-				scenario(newS3Fixture(t, manifest))
+				scenario(newS3Fixture(t, clusterInfo))
 			}
-			expectETagSpelling(newS3Fixture(t, manifest))
-			s := newClientSession(newS3Fixture(t, manifest), clientPrograms[0])
+			expectETagSpelling(newS3Fixture(t, clusterInfo))
+			s := newClientSession(newS3Fixture(t, clusterInfo), clientPrograms[0])
 			s.writeFile("tree/a b+c%.bin", generateContent(9<<20))
 			s.runTreeWorkflow("tree", func() {})
 
 			virtual, key := s.withVirtualHosts("localhost"), "a//b/../c d+é"
 			virtual.bucket = direct.bucket
 			virtual.putObject(key, []byte("content"))
-			for index, node := range cluster.Manifest.Nodes {
+			for index, node := range cluster.Info.Nodes {
 				direct.expectSuccess(os.Rename(node.Disks[index].Path+".failed", node.Disks[index].Path))
 			}
 			direct.expectSuccess(cluster.WaitUntilReady(t.Context()))
@@ -100,10 +100,10 @@ func startLoadBalancer(f *s3Fixture, cluster *devcluster.Cluster, exampleName st
 	example, err := os.ReadFile(filepath.Join("../../../packaging/examples", exampleName))
 	f.expectSuccess(err)
 	text := regexp.MustCompile(`store0\d:9000`).ReplaceAllStringFunc(string(example), func(name string) string {
-		return strings.TrimPrefix(cluster.Manifest.Nodes[name[len("store0")]-'1'].Endpoint, "https://")
+		return strings.TrimPrefix(cluster.Info.Nodes[name[len("store0")]-'1'].Endpoint, "https://")
 	})
 	text = strings.NewReplacer("*:443", address, ":443", address, "s3.example.com", "localhost",
-		"/etc/ssl/private", directory, "/etc/shardwalk/ca.crt", cluster.Manifest.CACertificate).Replace(text)
+		"/etc/ssl/private", directory, "/etc/shardwalk/ca.crt", cluster.Info.CACertificate).Replace(text)
 	for name, content := range map[string][]byte{exampleName: []byte(text), "main.conf": []byte(nginxMainFile), "s3.pem": issueKeyPair(f, cluster)} {
 		f.expectSuccess(os.WriteFile(filepath.Join(directory, name), content, 0o600))
 	}

@@ -18,10 +18,10 @@ import (
 // runJob runs a program with shardwalk in its PATH and the fixture's cluster as its store, and returns its output.
 func (f *s3Fixture) runJob(program string, arguments ...string) string {
 	f.Helper()
-	endpoint, command := f.manifest.Nodes[0].Endpoint, exec.CommandContext(f.Context(), program, arguments...)
+	endpoint, command := f.clusterInfo.Nodes[0].Endpoint, exec.CommandContext(f.Context(), program, arguments...)
 	command.Stderr, command.Env = f.Output(), []string{
 		"PATH=" + filepath.Dir(devtest.BuildExecutable(f.T)) + ":" + os.Getenv("PATH"), "HOME=" + f.TempDir(), "AWS_EC2_METADATA_DISABLED=true",
-		"AWS_ENDPOINT_URL=" + endpoint, "AWS_ACCESS_KEY_ID=" + f.manifest.AccessKey, "AWS_SECRET_ACCESS_KEY=" + f.manifest.SecretKey,
+		"AWS_ENDPOINT_URL=" + endpoint, "AWS_ACCESS_KEY_ID=" + f.clusterInfo.AccessKey, "AWS_SECRET_ACCESS_KEY=" + f.clusterInfo.SecretKey,
 		"RCLONE_CONFIG_STORE_TYPE=s3", "RCLONE_CONFIG_STORE_PROVIDER=Other", "RCLONE_CONFIG_STORE_ENV_AUTH=true", "RCLONE_CONFIG_STORE_ENDPOINT=" + endpoint,
 	}
 	output, err := command.Output()
@@ -30,9 +30,9 @@ func (f *s3Fixture) runJob(program string, arguments ...string) string {
 }
 
 func TestClientNightlyJobs(t *testing.T) {
-	manifest := devtest.StartCluster(t, devcluster.Options{}).Manifest
+	clusterInfo := devtest.StartCluster(t, devcluster.Options{}).Info
 	t.Run("sync", func(t *testing.T) {
-		f, destination, stateDirectory := newS3Fixture(t, manifest), filepath.Join(t.TempDir(), "mirror"), t.TempDir()
+		f, destination, stateDirectory := newS3Fixture(t, clusterInfo), filepath.Join(t.TempDir(), "mirror"), t.TempDir()
 		expected := map[string]string{}
 		putObjects := func(content string, keys ...string) {
 			for _, key := range keys {
@@ -68,7 +68,7 @@ func TestClientNightlyJobs(t *testing.T) {
 		requireMirror() // Empty lists must select nothing.
 	})
 	t.Run("billing", func(t *testing.T) {
-		f := newS3Fixture(t, manifest)
+		f := newS3Fixture(t, clusterInfo)
 		for key, size := range map[string]int{"p1/a": 1000, "p1/b/c": 24, "=p2/a": 2048, "loose": 0} {
 			f.putObject(key, generateContent(size))
 		}

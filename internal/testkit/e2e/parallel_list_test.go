@@ -65,8 +65,8 @@ func TestClientParallelListExample(t *testing.T) {
 	}
 
 	t.Run("shardwalk", func(t *testing.T) {
-		manifest := devtest.StartCluster(t, devcluster.Options{}).Manifest
-		requireExactListing(t, manifest.Nodes[0].Endpoint, manifest.AccessKey, manifest.SecretKey)
+		clusterInfo := devtest.StartCluster(t, devcluster.Options{}).Info
+		requireExactListing(t, clusterInfo.Nodes[0].Endpoint, clusterInfo.AccessKey, clusterInfo.SecretKey)
 	})
 	for name, hasSplitPoints := range map[string]bool{"many ranges": true, "no split points": false} {
 		t.Run(name, func(t *testing.T) {

@@ -29,8 +29,8 @@ var listCommands = map[string]string{
 func TestClientWorkflowsThroughProxyWhileANodeDies(t *testing.T) {
 	const objectCount = 2100
 	cluster := devtest.StartCluster(t, devcluster.Options{TLS: new(true)})
-	manifest := devtest.StartProxy(t, cluster.Manifest).Manifest
-	listed := newS3Fixture(t, manifest)
+	clusterInfo := devtest.StartProxy(t, cluster.Info).Info
+	listed := newS3Fixture(t, clusterInfo)
 	var expectedNames []string
 	var uploads errgroup.Group
 	uploads.SetLimit(32)
@@ -46,7 +46,7 @@ func TestClientWorkflowsThroughProxyWhileANodeDies(t *testing.T) {
 	// The fixture's own client does not retry, so it creates the buckets before the node dies.
 	fixtures := make([]*s3Fixture, len(clientPrograms))
 	for index := range fixtures {
-		fixtures[index] = newS3Fixture(t, manifest)
+		fixtures[index] = newS3Fixture(t, clusterInfo)
 	}
 	killNode := sync.OnceFunc(func() { cluster.StopNode(0, syscall.SIGKILL) })
 	t.Run("clients", func(t *testing.T) {
@@ -64,7 +64,7 @@ func TestClientWorkflowsThroughProxyWhileANodeDies(t *testing.T) {
 			})
 		}
 	})
-	if metrics := listed.sendUnsignedRequest(http.MethodGet, manifest.Nodes[0].Endpoint+proxy.MetricsPath, "").body; strings.Contains(metrics, "shardwalk_proxy_page_seconds_count 0") {
+	if metrics := listed.sendUnsignedRequest(http.MethodGet, clusterInfo.Nodes[0].Endpoint+proxy.MetricsPath, "").body; strings.Contains(metrics, "shardwalk_proxy_page_seconds_count 0") {
 		t.Error("no page came from blocks")
 	}
 }

@@ -23,11 +23,11 @@ import (
 	"shardwalk/internal/testkit/ports"
 )
 
-// withManifest returns a fixture for the same bucket at other endpoints.
-func (f *s3Fixture) withManifest(manifest *devcluster.Manifest) *s3Fixture {
+// withClusterInfo returns a fixture for the same bucket at other endpoints.
+func (f *s3Fixture) withClusterInfo(clusterInfo *devcluster.Info) *s3Fixture {
 	other := *f
-	other.manifest = manifest
-	other.client = other.newClient(0, manifest.AccessKey, manifest.SecretKey)
+	other.clusterInfo = clusterInfo
+	other.client = other.newClient(0, clusterInfo.AccessKey, clusterInfo.SecretKey)
 	return &other
 }
 
@@ -51,9 +51,9 @@ func isFromBlocks(response rawResponse) bool {
 
 func TestProxyPagesEqualThoseOfANode(t *testing.T) {
 	t.Parallel()
-	manifest := devtest.StartCluster(t, devcluster.Options{TLS: new(true)}).Manifest
-	direct := newS3Fixture(t, manifest)
-	proxied := direct.withManifest(devtest.StartProxy(t, manifest).Manifest)
+	clusterInfo := devtest.StartCluster(t, devcluster.Options{TLS: new(true)}).Info
+	direct := newS3Fixture(t, clusterInfo)
+	proxied := direct.withClusterInfo(devtest.StartProxy(t, clusterInfo).Info)
 	for index := range 40 {
 		proxied.putObject(fmt.Sprintf("d%d/a <é> %03d%s", index%3, index, strings.Repeat("x", 200)), generateContent(index))
 	}
@@ -68,11 +68,11 @@ func TestProxyPagesEqualThoseOfANode(t *testing.T) {
 		expected, actual := direct.sendRequest(direct.newRequest(http.MethodGet, target, "")), proxied.waitForResponse(target, isFromBlocks)
 		direct.expectEqual(target, tokenPattern.ReplaceAllString(expected.body, ""), tokenPattern.ReplaceAllString(actual.body, ""))
 	}
-	presigned, err := http.NewRequest(http.MethodGet, proxied.manifest.Nodes[0].Endpoint+"/"+*direct.bucket+withToken+"&X-Amz-Expires=600", nil)
+	presigned, err := http.NewRequest(http.MethodGet, proxied.clusterInfo.Nodes[0].Endpoint+"/"+*direct.bucket+withToken+"&X-Amz-Expires=600", nil)
 	direct.expectSuccess(err)
 	for age, expectedStatus := range map[time.Duration]int{0: http.StatusOK, 11 * time.Minute: http.StatusForbidden} {
-		signedURL, _, err := v4.NewSigner().PresignHTTP(t.Context(), aws.Credentials{AccessKeyID: manifest.AccessKey, SecretAccessKey: manifest.SecretKey},
-			presigned, sigv4.UnsignedPayload, "s3", manifest.Region, time.Now().Add(-age))
+		signedURL, _, err := v4.NewSigner().PresignHTTP(t.Context(), aws.Credentials{AccessKeyID: clusterInfo.AccessKey, SecretAccessKey: clusterInfo.SecretKey},
+			presigned, sigv4.UnsignedPayload, "s3", clusterInfo.Region, time.Now().Add(-age))
 		direct.expectSuccess(err)
 		if response := proxied.sendUnsignedRequest(http.MethodGet, signedURL, ""); response.statusCode != expectedStatus || isFromBlocks(response) != (age == 0) {
 			t.Errorf("listing presigned %v ago: unexpected response %+v", age, response)
@@ -85,8 +85,8 @@ func TestProxyPagesEqualThoseOfANode(t *testing.T) {
 func TestProxyFailsOverAndReportsAvailability(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.StartCluster(t, devcluster.Options{})
-	f := newS3Fixture(t, devtest.StartProxy(t, cluster.Manifest).Manifest)
-	endpoint := f.manifest.Nodes[0].Endpoint
+	f := newS3Fixture(t, devtest.StartProxy(t, cluster.Info).Info)
+	endpoint := f.clusterInfo.Nodes[0].Endpoint
 	waitForAvailability := func(expected int) {
 		for deadline := time.Now().Add(time.Minute); f.sendUnsignedRequest(http.MethodGet, endpoint+"/-/available", "").statusCode != expected; {
 			if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
@@ -116,9 +116,9 @@ func TestProxyFailsOverAndReportsAvailability(t *testing.T) {
 
 func TestPausedProxyDoesNotForwardAbandonedWrites(t *testing.T) {
 	t.Parallel()
-	manifest := devtest.StartCluster(t, devcluster.Options{}).Manifest
-	direct, paused := newS3Fixture(t, manifest), devtest.StartProxy(t, manifest)
-	proxied := direct.withManifest(paused.Manifest)
+	clusterInfo := devtest.StartCluster(t, devcluster.Options{}).Info
+	direct, paused := newS3Fixture(t, clusterInfo), devtest.StartProxy(t, clusterInfo)
+	proxied := direct.withClusterInfo(paused.Info)
 	paused.Pause(t)
 	const keyCount = 16
 	for index := range keyCount {
@@ -133,7 +133,7 @@ func TestPausedProxyDoesNotForwardAbandonedWrites(t *testing.T) {
 		direct.putObject(fmt.Sprint(index), []byte("later"))
 	}
 	direct.expectSuccess(paused.Process.Signal(syscall.SIGCONT))
-	metricsURL, finished := paused.Manifest.Nodes[0].Endpoint+proxy.MetricsPath, fmt.Sprintf(`{reason="other_request"} %d`, keyCount)
+	metricsURL, finished := paused.Info.Nodes[0].Endpoint+proxy.MetricsPath, fmt.Sprintf(`{reason="other_request"} %d`, keyCount)
 	for deadline := time.Now().Add(time.Minute); !strings.Contains(direct.sendUnsignedRequest(http.MethodGet, metricsURL, "").body, finished); {
 		if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
 			t.Fatalf("the proxy has not finished %d requests", keyCount)
@@ -146,13 +146,13 @@ func TestPausedProxyDoesNotForwardAbandonedWrites(t *testing.T) {
 
 func TestProxyExplainsWhyItCannotStart(t *testing.T) {
 	t.Parallel()
-	manifest := devtest.StartCluster(t, devcluster.Options{}).Manifest
+	clusterInfo := devtest.StartCluster(t, devcluster.Options{}).Info
 	reservation, err := ports.Reserve(2)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer reservation.Close()
-	address, endpoint := fmt.Sprint("127.0.0.1:", reservation.FirstPort), manifest.Nodes[0].Endpoint
+	address, endpoint := fmt.Sprint("127.0.0.1:", reservation.FirstPort), clusterInfo.Nodes[0].Endpoint
 	credentialsPath := filepath.Join(t.TempDir(), "credentials")
 	if err := os.WriteFile(credentialsPath, []byte("[second]\naws_access_key_id=SECOND\naws_secret_access_key=secret\n"), 0o600); err != nil {
 		t.Fatal(err)
@@ -167,9 +167,9 @@ func TestProxyExplainsWhyItCannotStart(t *testing.T) {
 		{"--extra-profiles second --endpoints " + endpoint, "AWS_SHARED_CREDENTIALS_FILE=" + credentialsPath, "with the access key SECOND"},
 		{"--memory 1MiB --endpoints " + endpoint, "", "expected at least 128MiB"},
 		{"--listen 8900 --endpoints " + endpoint, "", "must be HOST:PORT"},
-		{"--listen " + strings.TrimPrefix(endpoint, "http://") + " --endpoints " + manifest.Nodes[1].Endpoint, "", "address already in use"},
+		{"--listen " + strings.TrimPrefix(endpoint, "http://") + " --endpoints " + clusterInfo.Nodes[1].Endpoint, "", "address already in use"},
 	} {
-		command := devtest.NewProxyCommand(t, manifest, strings.Fields("--listen "+address+" "+test.arguments)...)
+		command := devtest.NewProxyCommand(t, clusterInfo, strings.Fields("--listen "+address+" "+test.arguments)...)
 		command.Env = append(command.Env, strings.Fields(test.variable)...)
 		if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), test.expected) {
 			t.Errorf("%+v: actual output %q, error %v", test, output, err)

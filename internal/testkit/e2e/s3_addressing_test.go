@@ -15,7 +15,7 @@ import (
 
 // withVirtualHosts returns a fixture whose client puts the bucket before domain, and connects to the first node.
 func (f *s3Fixture) withVirtualHosts(domain string) *s3Fixture {
-	endpoint, err := url.Parse(f.manifest.Nodes[0].Endpoint)
+	endpoint, err := url.Parse(f.clusterInfo.Nodes[0].Endpoint)
 	f.expectSuccess(err)
 	transport := f.httpClient.Transport.(*http.Transport).Clone()
 	f.Cleanup(transport.CloseIdleConnections)
@@ -31,7 +31,7 @@ func (f *s3Fixture) withVirtualHosts(domain string) *s3Fixture {
 }
 
 func testVirtualHosts(f *s3Fixture) {
-	ctx, other := f.Context(), newS3Fixture(f.T, f.manifest)
+	ctx, other := f.Context(), newS3Fixture(f.T, f.clusterInfo)
 	keys := []string{"-/ready", *other.bucket + "/x"}
 	for _, domain := range []string{"localhost", "node2", testDomain} {
 		virtual := f.withVirtualHosts(domain)
@@ -42,7 +42,7 @@ func testVirtualHosts(f *s3Fixture) {
 		}
 		f.expectEqual("objects listed under "+domain, len(keys), len(virtual.listObjects("")))
 	}
-	if f.manifest.CACertificate == "" {
+	if f.clusterInfo.CACertificate == "" {
 		for _, domain := range []string{"internal", "unknown.test"} {
 			virtual := f.withVirtualHosts(domain)
 			_, err := virtual.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: f.bucket})

@@ -18,10 +18,10 @@ import (
 	"shardwalk/internal/testkit/devcluster/devtest"
 )
 
-// replaceEndpoint returns a copy of manifest whose first node has endpoint.
-func replaceEndpoint(manifest *devcluster.Manifest, endpoint string) *devcluster.Manifest {
-	replaced := *manifest
-	replaced.Nodes = slices.Clone(manifest.Nodes)
+// replaceEndpoint returns a copy of clusterInfo whose first node has endpoint.
+func replaceEndpoint(clusterInfo *devcluster.Info, endpoint string) *devcluster.Info {
+	replaced := *clusterInfo
+	replaced.Nodes = slices.Clone(clusterInfo.Nodes)
 	replaced.Nodes[0].Endpoint = endpoint
 	return &replaced
 }
@@ -30,14 +30,14 @@ func replaceEndpoint(manifest *devcluster.Manifest, endpoint string) *devcluster
 func TestClientsWithHostNames(t *testing.T) {
 	for scheme, isTLS := range map[string]bool{"http": false, "https": true} {
 		t.Run(scheme, func(t *testing.T) {
-			manifest := devtest.StartCluster(t, devcluster.Options{TLS: &isTLS}).Manifest
-			manifest = replaceEndpoint(manifest, strings.Replace(manifest.Nodes[0].Endpoint, "127.0.0.1", "localhost", 1))
+			clusterInfo := devtest.StartCluster(t, devcluster.Options{TLS: &isTLS}).Info
+			clusterInfo = replaceEndpoint(clusterInfo, strings.Replace(clusterInfo.Nodes[0].Endpoint, "127.0.0.1", "localhost", 1))
 			for name, run := range map[string]func(*clientSession){
 				"aws": runVirtualHostedCLI, "samtools": runSamtools, "duckdb": runDuckDB, "javascript": runJavaScriptSDK, "pyarrow": runPyarrow,
 			} {
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()
-					s := newClientSession(newS3Fixture(t, manifest), clientProgram{name: name})
+					s := newClientSession(newS3Fixture(t, clusterInfo), clientProgram{name: name})
 					s.writeFile("hosts", fmt.Appendf(nil, "127.0.0.1 localhost %s.localhost\n", *s.bucket))
 					s.environment = append(s.environment, "LD_PRELOAD=libnss_wrapper.so", "NSS_WRAPPER_HOSTS="+filepath.Join(s.directory, "hosts"))
 					run(s)
@@ -49,11 +49,11 @@ func TestClientsWithHostNames(t *testing.T) {
 
 // TestClientsWithPrefixKey runs each program with an access key that is limited to a prefix.
 func TestClientsWithPrefixKey(t *testing.T) {
-	manifest := devtest.StartCluster(t, devcluster.Options{}).Manifest
+	clusterInfo := devtest.StartCluster(t, devcluster.Options{}).Info
 	for _, program := range clientPrograms {
 		t.Run(program.name, func(t *testing.T) {
 			t.Parallel()
-			root := newS3Fixture(t, manifest)
+			root := newS3Fixture(t, clusterInfo)
 			s := newClientSession(root.withNewKey(accesskey.Grant{ReadWriteScopes: []string{*root.bucket + "/p001/"}}), program)
 			s.writeFile("source/run/a.txt", []byte("content"))
 			s.runStep("upload", program.upload, s.directory+"/source/", s.getRemotePath("p001/"))
@@ -102,7 +102,7 @@ func runVirtualHostedCLI(s *clientSession) {
 }
 
 func runSamtools(s *clientSession) {
-	scheme, host, _ := strings.Cut(s.manifest.Nodes[0].Endpoint, "://")
+	scheme, host, _ := strings.Cut(s.clusterInfo.Nodes[0].Endpoint, "://")
 	s.environment = append(s.environment, "HTS_S3_HOST="+host)
 	const alignment = "read1\t0\tchr1\t7\t60\t4M\t*\t0\t0\tACGT\tIIII\n"
 	s.writeFile("reads.sam", []byte("@HD\tVN:1.6\tSO:coordinate\n@SQ\tSN:chr1\tLN:100\n"+alignment))
@@ -118,12 +118,12 @@ func runSamtools(s *clientSession) {
 }
 
 func runDuckDB(s *clientSession) {
-	scheme, host, _ := strings.Cut(s.manifest.Nodes[0].Endpoint, "://")
+	scheme, host, _ := strings.Cut(s.clusterInfo.Nodes[0].Endpoint, "://")
 	s.writeFile("script.sql", fmt.Appendf(nil, `SET autoinstall_known_extensions = false; LOAD httpfs; SET ca_cert_file = '%s';
 		CREATE SECRET (TYPE s3, KEY_ID '%s', SECRET '%s', ENDPOINT '%s', USE_SSL %t);
 		COPY (SELECT range AS id, range %% 2 AS lane FROM range(1000)) TO 's3://%s/results' (FORMAT parquet, PARTITION_BY lane);
 		SELECT count(*), sum(id) FROM 's3://%[6]s/results/*/*.parquet';`,
-		s.manifest.CACertificate, s.manifest.AccessKey, s.manifest.SecretKey, host, scheme == "https", *s.bucket))
+		s.clusterInfo.CACertificate, s.clusterInfo.AccessKey, s.clusterInfo.SecretKey, host, scheme == "https", *s.bucket))
 	// The conda-forge build of httpfs has no signature of the DuckDB project.
 	s.expectEqual("results", "true\n1000,499500\n", s.runStep("query", "duckdb -unsigned -bail -csv -noheader -f $1", filepath.Join(s.directory, "script.sql")))
 	s.expectKeys("results/lane=0/data_0.parquet", "results/lane=1/data_0.parquet")

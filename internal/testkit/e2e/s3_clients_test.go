@@ -22,7 +22,7 @@ import (
 )
 
 var (
-	clientsManifest = flag.String("clients.manifest", "", "run against the store that this dev.json describes, one client at a time, to compare timings")
+	clientsInfoPath = flag.String("clients.manifest", "", "run against the store that this dev.json describes, one client at a time, to compare timings")
 	smallFileCount  = flag.Int("clients.files", 40, "number of small files in the tree")
 	largeFileBytes  = flag.Int("clients.large-bytes", 20<<20, "size of the multipart file")
 )
@@ -50,26 +50,26 @@ var clientPrograms = []clientProgram{
 
 // TestClientWorkflows runs the real programs, which must be in PATH. With -v it logs the time of each step.
 func TestClientWorkflows(t *testing.T) {
-	runAll := func(t *testing.T, manifest *devcluster.Manifest) {
+	runAll := func(t *testing.T, clusterInfo *devcluster.Info) {
 		for _, program := range clientPrograms {
 			t.Run(program.name, func(t *testing.T) {
-				if *clientsManifest == "" {
+				if *clientsInfoPath == "" {
 					t.Parallel()
 				}
-				newClientSession(newS3Fixture(t, manifest), program).runWorkflows()
+				newClientSession(newS3Fixture(t, clusterInfo), program).runWorkflows()
 			})
 		}
 	}
-	if *clientsManifest != "" {
-		manifest, err := devcluster.ReadManifest(*clientsManifest)
+	if *clientsInfoPath != "" {
+		clusterInfo, err := devcluster.ReadInfo(*clientsInfoPath)
 		if err != nil {
 			t.Fatal(err)
 		}
-		runAll(t, manifest)
+		runAll(t, clusterInfo)
 		return
 	}
 	for scheme, isTLS := range map[string]bool{"http": false, "https": true} {
-		t.Run(scheme, func(t *testing.T) { runAll(t, devtest.StartCluster(t, devcluster.Options{TLS: &isTLS}).Manifest) })
+		t.Run(scheme, func(t *testing.T) { runAll(t, devtest.StartCluster(t, devcluster.Options{TLS: &isTLS}).Info) })
 	}
 }
 
@@ -88,22 +88,22 @@ func newClientSession(f *s3Fixture, program clientProgram) *clientSession {
 
 // configureClient builds an environment that contains nothing of the user's own configuration.
 func (s *clientSession) configureClient() {
-	manifest := s.manifest
-	endpoint, err := url.Parse(manifest.Nodes[0].Endpoint)
+	clusterInfo := s.clusterInfo
+	endpoint, err := url.Parse(clusterInfo.Nodes[0].Endpoint)
 	s.expectSuccess(err)
 	s.environment = []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + s.directory, "LC_ALL=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true", "MC_UPDATE=off",
-		"AWS_ACCESS_KEY_ID=" + manifest.AccessKey, "AWS_SECRET_ACCESS_KEY=" + manifest.SecretKey, "AWS_DEFAULT_REGION=" + manifest.Region,
-		"AWS_REGION=" + manifest.Region, "NODE_PATH=" + os.Getenv("NODE_PATH"),
+		"AWS_ACCESS_KEY_ID=" + clusterInfo.AccessKey, "AWS_SECRET_ACCESS_KEY=" + clusterInfo.SecretKey, "AWS_DEFAULT_REGION=" + clusterInfo.Region,
+		"AWS_REGION=" + clusterInfo.Region, "NODE_PATH=" + os.Getenv("NODE_PATH"),
 		"AWS_ENDPOINT_URL=" + endpoint.String(), "S3_ENDPOINT_URL=" + endpoint.String(),
 		"RCLONE_CONFIG_STORE_TYPE=s3", "RCLONE_CONFIG_STORE_PROVIDER=Other", "RCLONE_CONFIG_STORE_ENV_AUTH=true", "RCLONE_CONFIG_STORE_ENDPOINT=" + endpoint.String(),
-		fmt.Sprintf("MC_HOST_store=%s://%s:%s@%s", endpoint.Scheme, manifest.AccessKey, manifest.SecretKey, endpoint.Host),
+		fmt.Sprintf("MC_HOST_store=%s://%s:%s@%s", endpoint.Scheme, clusterInfo.AccessKey, clusterInfo.SecretKey, endpoint.Host),
 	}
-	isTLS := manifest.CACertificate != ""
+	isTLS := clusterInfo.CACertificate != ""
 	if isTLS {
-		s.environment = append(s.environment, "SSL_CERT_FILE="+manifest.CACertificate, "CURL_CA_BUNDLE="+manifest.CACertificate, "NODE_EXTRA_CA_CERTS="+manifest.CACertificate)
+		s.environment = append(s.environment, "SSL_CERT_FILE="+clusterInfo.CACertificate, "CURL_CA_BUNDLE="+clusterInfo.CACertificate, "NODE_EXTRA_CA_CERTS="+clusterInfo.CACertificate)
 		if s.program.name == "aws" || s.program.name == "boto3" {
-			s.environment = append(s.environment, "AWS_CA_BUNDLE="+manifest.CACertificate)
+			s.environment = append(s.environment, "AWS_CA_BUNDLE="+clusterInfo.CACertificate)
 		}
 	}
 	s.writeFile(".s3cfg", fmt.Appendf(nil, "[default]\nhost_base = %s\nhost_bucket = %[1]s\nuse_https = %t\nsignurl_use_https = %[2]t\n", endpoint.Host, isTLS))
@@ -168,7 +168,7 @@ func (s *clientSession) runWorkflows() {
 		s.writeFile(fmt.Sprintf("small/project-%d/run-%d/sample-%d.txt", index%5, index%7, index), generateContent(256+index*97%3840))
 	}
 	presignedName := "a b+c=d&é日本.txt"
-	if *clientsManifest != "" {
+	if *clientsInfoPath != "" {
 		presignedName = "plain.txt" // s5cmd cannot copy a key with a space on MinIO.
 	} else if s.program.name == "boto3" {
 		s.runStep("control-key", "python testdata/boto3_client.py check_control_key $1", *s.bucket)

@@ -156,11 +156,11 @@ func testUnknownSize(f *s3Fixture) {
 func testAuthentication(f *s3Fixture) {
 	f.putObject("key", []byte("original"))
 	input := &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("key")}
-	_, err := f.newClient(0, f.manifest.AccessKey, "wrong").DeleteObject(f.Context(), input)
+	_, err := f.newClient(0, f.clusterInfo.AccessKey, "wrong").DeleteObject(f.Context(), input)
 	f.expectCode(err, "SignatureDoesNotMatch")
-	_, err = f.newClient(0, "UNKNOWN", f.manifest.SecretKey).DeleteObject(f.Context(), input)
+	_, err = f.newClient(0, "UNKNOWN", f.clusterInfo.SecretKey).DeleteObject(f.Context(), input)
 	f.expectCode(err, "InvalidAccessKeyId")
-	endpoint := f.manifest.Nodes[0].Endpoint
+	endpoint := f.clusterInfo.Nodes[0].Endpoint
 	f.expectEqual("anonymous GET", http.StatusForbidden, f.sendUnsignedRequest(http.MethodGet, endpoint+"/"+*f.bucket+"/key", "").statusCode)
 	otherService := *f
 	otherService.bucket = new("")
@@ -169,10 +169,10 @@ func testAuthentication(f *s3Fixture) {
 }
 
 func testPermissions(f *s3Fixture) {
-	ctx, readable, private := f.Context(), newS3Fixture(f.T, f.manifest), newS3Fixture(f.T, f.manifest)
+	ctx, readable, private := f.Context(), newS3Fixture(f.T, f.clusterInfo), newS3Fixture(f.T, f.clusterInfo)
 	readable.putObject("key", []byte("readable"))
 	private.putObject("key", []byte("private"))
-	root, err := s3client.New(s3client.Config{Endpoint: f.manifest.Nodes[0].Endpoint, AccessKey: f.manifest.AccessKey, SecretKey: f.manifest.SecretKey})
+	root, err := s3client.New(s3client.Config{Endpoint: f.clusterInfo.Nodes[0].Endpoint, AccessKey: f.clusterInfo.AccessKey, SecretKey: f.clusterInfo.SecretKey})
 	f.expectSuccess(err)
 	key, err := (&admin.Client{S3: root}).AddKey(ctx, accesskey.Grant{ReadWriteScopes: []string{*f.bucket}, ReadOnlyScopes: []string{*readable.bucket}})
 	f.expectSuccess(err)

@@ -28,24 +28,24 @@ import (
 // s3Fixture is a new bucket and an SDK client that does not retry.
 type s3Fixture struct {
 	*testing.T
-	manifest   *devcluster.Manifest
-	httpClient *http.Client
-	client     *s3.Client
-	bucket     *string
+	clusterInfo *devcluster.Info
+	httpClient  *http.Client
+	client      *s3.Client
+	bucket      *string
 }
 
-func newS3Fixture(t *testing.T, manifest *devcluster.Manifest) *s3Fixture {
+func newS3Fixture(t *testing.T, clusterInfo *devcluster.Info) *s3Fixture {
 	t.Helper()
 	transport := &http.Transport{DisableCompression: true, ExpectContinueTimeout: 10 * time.Second}
 	t.Cleanup(transport.CloseIdleConnections)
-	f := &s3Fixture{T: t, manifest: manifest, httpClient: &http.Client{Transport: transport}, bucket: new("test-" + strings.ToLower(rand.Text()))}
-	if manifest.CACertificate != "" {
-		certificate, err := os.ReadFile(manifest.CACertificate)
+	f := &s3Fixture{T: t, clusterInfo: clusterInfo, httpClient: &http.Client{Transport: transport}, bucket: new("test-" + strings.ToLower(rand.Text()))}
+	if clusterInfo.CACertificate != "" {
+		certificate, err := os.ReadFile(clusterInfo.CACertificate)
 		f.expectSuccess(err)
 		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificate)
 	}
-	f.client = f.newClient(0, manifest.AccessKey, manifest.SecretKey)
+	f.client = f.newClient(0, clusterInfo.AccessKey, clusterInfo.SecretKey)
 	_, err := f.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: f.bucket})
 	f.expectSuccess(err)
 	return f
@@ -53,7 +53,7 @@ func newS3Fixture(t *testing.T, manifest *devcluster.Manifest) *s3Fixture {
 
 func (f *s3Fixture) newClient(nodeIndex int, accessKeyID, secret string) *s3.Client {
 	return s3.New(s3.Options{
-		BaseEndpoint: &f.manifest.Nodes[nodeIndex].Endpoint, UsePathStyle: true, Region: f.manifest.Region,
+		BaseEndpoint: &f.clusterInfo.Nodes[nodeIndex].Endpoint, UsePathStyle: true, Region: f.clusterInfo.Region,
 		Credentials: credentials.NewStaticCredentialsProvider(accessKeyID, secret, ""),
 		HTTPClient:  f.httpClient, Retryer: aws.NopRetryer{},
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
@@ -118,13 +118,13 @@ func (f *s3Fixture) listObjects(prefix string) (objects []types.Object) {
 // newRequest returns a signed request. target follows the bucket name; header is name, value, name, value...
 func (f *s3Fixture) newRequest(method, target, body string, header ...string) *http.Request {
 	f.Helper()
-	request, err := http.NewRequestWithContext(f.Context(), method, f.manifest.Nodes[0].Endpoint+"/"+*f.bucket+target, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(f.Context(), method, f.clusterInfo.Nodes[0].Endpoint+"/"+*f.bucket+target, strings.NewReader(body))
 	f.expectSuccess(err)
 	request.Header.Set("X-Amz-Content-Sha256", sigv4.HashPayload([]byte(body)))
 	for index := 0; index < len(header); index += 2 {
 		request.Header.Set(header[index], header[index+1])
 	}
-	signer := sigv4.NewSigner(f.manifest.AccessKey, f.manifest.SecretKey, f.manifest.Region)
+	signer := sigv4.NewSigner(f.clusterInfo.AccessKey, f.clusterInfo.SecretKey, f.clusterInfo.Region)
 	f.expectSuccess(signer.Sign(request, request.Header.Get("X-Amz-Content-Sha256"), time.Now()))
 	return request
 }

@@ -78,7 +78,7 @@ func testMultipart(f *s3Fixture) {
 	}
 	expectedETag := fmt.Sprintf(`"%x-3"`, digest.Sum(nil))
 	for nodeIndex := range 2 {
-		output, err := f.newClient(nodeIndex, f.manifest.AccessKey, f.manifest.SecretKey).CompleteMultipartUpload(ctx, completion)
+		output, err := f.newClient(nodeIndex, f.clusterInfo.AccessKey, f.clusterInfo.SecretKey).CompleteMultipartUpload(ctx, completion)
 		f.expectSuccess(err)
 		f.expectEqual("ETag", expectedETag, *output.ETag)
 	}

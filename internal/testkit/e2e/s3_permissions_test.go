@@ -16,7 +16,7 @@ import (
 func (f *s3Fixture) newAdminClient() *admin.Client {
 	f.Helper()
 	client, err := s3client.New(s3client.Config{
-		Endpoint: f.manifest.Nodes[0].Endpoint, AccessKey: f.manifest.AccessKey, SecretKey: f.manifest.SecretKey, Transport: f.httpClient.Transport,
+		Endpoint: f.clusterInfo.Nodes[0].Endpoint, AccessKey: f.clusterInfo.AccessKey, SecretKey: f.clusterInfo.SecretKey, Transport: f.httpClient.Transport,
 	})
 	f.expectSuccess(err)
 	return &admin.Client{S3: client}
@@ -25,12 +25,12 @@ func (f *s3Fixture) newAdminClient() *admin.Client {
 // withNewKey returns a fixture for the same bucket that signs with a new access key.
 func (f *s3Fixture) withNewKey(grant accesskey.Grant) *s3Fixture {
 	f.Helper()
-	manifest := *f.manifest
+	clusterInfo := *f.clusterInfo
 	key, err := f.newAdminClient().AddKey(f.Context(), grant)
 	f.expectSuccess(err)
-	manifest.AccessKey, manifest.SecretKey = key.ID, key.Secret
+	clusterInfo.AccessKey, clusterInfo.SecretKey = key.ID, key.Secret
 	limited := *f
-	limited.manifest, limited.client = &manifest, f.newClient(0, key.ID, key.Secret)
+	limited.clusterInfo, limited.client = &clusterInfo, f.newClient(0, key.ID, key.Secret)
 	return &limited
 }
 

@@ -25,10 +25,10 @@ import (
 // presignURL returns a Version 4 URL for a target that follows the bucket name and has a query.
 func (f *s3Fixture) presignURL(method, target string) string {
 	f.Helper()
-	request, err := http.NewRequestWithContext(f.Context(), method, f.manifest.Nodes[0].Endpoint+"/"+*f.bucket+target+"&X-Amz-Expires=600", nil)
+	request, err := http.NewRequestWithContext(f.Context(), method, f.clusterInfo.Nodes[0].Endpoint+"/"+*f.bucket+target+"&X-Amz-Expires=600", nil)
 	f.expectSuccess(err)
-	credentials := aws.Credentials{AccessKeyID: f.manifest.AccessKey, SecretAccessKey: f.manifest.SecretKey}
-	signed, _, err := signer.NewSigner().PresignHTTP(f.Context(), credentials, request, sigv4.UnsignedPayload, "s3", f.manifest.Region, time.Now())
+	credentials := aws.Credentials{AccessKeyID: f.clusterInfo.AccessKey, SecretAccessKey: f.clusterInfo.SecretKey}
+	signed, _, err := signer.NewSigner().PresignHTTP(f.Context(), credentials, request, sigv4.UnsignedPayload, "s3", f.clusterInfo.Region, time.Now())
 	f.expectSuccess(err)
 	return signed
 }
@@ -39,16 +39,16 @@ func testSemicolonsInQueries(f *s3Fixture) {
 	f.expectEqual("metadata", map[string]string{"a": "b;c"}, f.expectContent("key", []byte("content")).Metadata)
 
 	resource, expires := "/"+*f.bucket+"/key?response-content-disposition=attachment;filename=a", time.Now().Add(time.Hour).Unix()
-	mac := hmac.New(sha1.New, []byte(f.manifest.SecretKey))
+	mac := hmac.New(sha1.New, []byte(f.clusterInfo.SecretKey))
 	fmt.Fprintf(mac, "GET\n\n\n%d\n%s", expires, resource)
 	version2 := fmt.Sprintf("%s%s&AWSAccessKeyId=%s&Expires=%d&Signature=%s",
-		f.manifest.Nodes[0].Endpoint, resource, f.manifest.AccessKey, expires, url.QueryEscape(base64.StdEncoding.EncodeToString(mac.Sum(nil))))
+		f.clusterInfo.Nodes[0].Endpoint, resource, f.clusterInfo.AccessKey, expires, url.QueryEscape(base64.StdEncoding.EncodeToString(mac.Sum(nil))))
 	f.expectEqual("signed override", "attachment;filename=a", f.sendUnsignedRequest(http.MethodGet, version2, "").header.Get("Content-Disposition"))
 	f.expectEqual("unsigned override", http.StatusForbidden, f.sendUnsignedRequest(http.MethodGet, version2+"&response-content-type=text/html;x", "").statusCode)
 
-	scrub, err := http.NewRequestWithContext(f.Context(), http.MethodPost, f.manifest.Nodes[0].Endpoint+"/-/admin/disk/scrub?node=absent;node", nil)
+	scrub, err := http.NewRequestWithContext(f.Context(), http.MethodPost, f.clusterInfo.Nodes[0].Endpoint+"/-/admin/disk/scrub?node=absent;node", nil)
 	f.expectSuccess(err)
-	f.expectSuccess(sigv4.NewSigner(f.manifest.AccessKey, f.manifest.SecretKey, f.manifest.Region).Sign(scrub, sigv4.EmptyPayloadHash, time.Now()))
+	f.expectSuccess(sigv4.NewSigner(f.clusterInfo.AccessKey, f.clusterInfo.SecretKey, f.clusterInfo.Region).Sign(scrub, sigv4.EmptyPayloadHash, time.Now()))
 	f.expectEqual("scrub of an unknown node", http.StatusBadRequest, f.sendRequest(scrub).statusCode)
 }
 

@@ -28,10 +28,10 @@ const testDomain = "s3.example.test"
 func (s s3Scenarios) runAll(t *testing.T, options devcluster.Options) {
 	t.Parallel()
 	options.Settings = config.Overrides{"s3.domains": testDomain}
-	manifest := devtest.StartCluster(t, options).Manifest
-	routes := map[string]*devcluster.Manifest{"": manifest}
-	if manifest.CACertificate == "" {
-		routes[" through a proxy"] = devtest.StartProxy(t, manifest).Manifest
+	clusterInfo := devtest.StartCluster(t, options).Info
+	routes := map[string]*devcluster.Info{"": clusterInfo}
+	if clusterInfo.CACertificate == "" {
+		routes[" through a proxy"] = devtest.StartProxy(t, clusterInfo).Info
 	}
 	for suffix, route := range routes {
 		for name, scenario := range s {
@@ -69,7 +69,7 @@ func TestS3OverTLS(t *testing.T) {
 func TestS3LostQuorumIsUnavailable(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.StartCluster(t, devcluster.Options{})
-	f := newS3Fixture(t, cluster.Manifest)
+	f := newS3Fixture(t, cluster.Info)
 	f.putObject("key", []byte("content"))
 	cluster.StopNode(2, syscall.SIGKILL)
 	cluster.StopNode(3, syscall.SIGKILL)
@@ -106,7 +106,7 @@ func testBuckets(f *s3Fixture) {
 	for range 2 {
 		f.expectEqual("DELETE", http.StatusNoContent, f.sendRequest(f.newRequest(http.MethodDelete, "/key", "")).statusCode)
 	}
-	otherNode := f.newClient(1, f.manifest.AccessKey, f.manifest.SecretKey)
+	otherNode := f.newClient(1, f.clusterInfo.AccessKey, f.clusterInfo.SecretKey)
 	_, err = otherNode.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})
 	f.expectSuccess(err)
 	_, err = f.client.PutObject(ctx, &s3.PutObjectInput{Bucket: f.bucket, Key: new("key")})
@@ -275,7 +275,7 @@ func testCopy(f *s3Fixture) {
 	original, replacement := map[string]string{"a": "1"}, map[string]string{"b": "2"}
 	_, err := f.client.PutObject(f.Context(), &s3.PutObjectInput{Bucket: f.bucket, Key: new("a+b"), Body: bytes.NewReader(content), Metadata: original})
 	f.expectSuccess(err)
-	destination := newS3Fixture(f.T, f.manifest)
+	destination := newS3Fixture(f.T, f.clusterInfo)
 	source := new("/" + *f.bucket + "/a+b?versionId=null")
 	output, err := f.client.CopyObject(f.Context(), &s3.CopyObjectInput{
 		Bucket: destination.bucket, Key: new("copy"), CopySource: source, Metadata: replacement, CopySourceIfMatch: new(computeETag(content)),

@@ -21,12 +21,12 @@ import (
 
 func TestSharedProxyLimitsAndCountsEachKey(t *testing.T) {
 	t.Parallel()
-	root := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{NodeCount: 1, DisksPerNode: 1}).Manifest)
-	options := proxy.Options{Endpoints: root.manifest.GetEndpoints(), Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry()}
+	root := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{NodeCount: 1, DisksPerNode: 1}).Info)
+	options := proxy.Options{Endpoints: root.clusterInfo.GetEndpoints(), Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry()}
 	jobs := map[string]*s3Fixture{}
 	for _, prefix := range []string{"p001/", "p002/"} {
 		job := root.withNewKey(accesskey.Grant{ReadOnlyScopes: []string{*root.bucket + "/" + prefix}})
-		jobs[prefix], options.Keys = job, append(options.Keys, proxy.Key{ID: job.manifest.AccessKey, Secret: job.manifest.SecretKey})
+		jobs[prefix], options.Keys = job, append(options.Keys, proxy.Key{ID: job.clusterInfo.AccessKey, Secret: job.clusterInfo.SecretKey})
 		for index := range 6 {
 			root.putObject(fmt.Sprint(prefix, index), nil)
 		}
@@ -39,9 +39,9 @@ func TestSharedProxyLimitsAndCountsEachKey(t *testing.T) {
 	defer server.Close()
 
 	for prefix, job := range jobs {
-		job.manifest.Nodes = slices.Clone(job.manifest.Nodes)
-		job.manifest.Nodes[0].Endpoint = server.URL
-		client := job.newClient(0, job.manifest.AccessKey, job.manifest.SecretKey)
+		job.clusterInfo.Nodes = slices.Clone(job.clusterInfo.Nodes)
+		job.clusterInfo.Nodes[0].Endpoint = server.URL
+		client := job.newClient(0, job.clusterInfo.AccessKey, job.clusterInfo.SecretKey)
 		// A proxy forwards a page when its node is slow, so passes are repeated until it has answered one itself.
 		for deadline, isCounted := time.Now().Add(2*time.Minute), false; !isCounted; {
 			var keys []string
@@ -56,7 +56,7 @@ func TestSharedProxyLimitsAndCountsEachKey(t *testing.T) {
 			usage, err := root.newAdminClient().GetUsage(t.Context())
 			root.expectSuccess(err)
 			isCounted = slices.ContainsFunc(usage.Accounts, func(account admin.AccountUsage) bool {
-				return account.AccessKeyID == job.manifest.AccessKey && account.Total.ProxiedPages > 0
+				return account.AccessKeyID == job.clusterInfo.AccessKey && account.Total.ProxiedPages > 0
 			})
 			if time.Now().After(deadline) {
 				t.Fatalf("no proxied page of %s was counted: %+v", prefix, usage)

@@ -31,20 +31,20 @@ const defaultHAProxyFile = `listen s3
 `
 
 func TestClientsAbandonWritesBehindHAProxyDefaults(t *testing.T) {
-	manifest := devtest.StartCluster(t, devcluster.Options{}).Manifest
+	clusterInfo := devtest.StartCluster(t, devcluster.Options{}).Info
 	setup := &s3Fixture{T: t, httpClient: new(http.Client)}
 	reservation, err := ports.Reserve(1)
 	setup.expectSuccess(err)
 	defer reservation.Close()
 	address, path := fmt.Sprint("127.0.0.1:", reservation.FirstPort), filepath.Join(t.TempDir(), "haproxy.cfg")
-	nodeAddress := netip.MustParseAddrPort(strings.TrimPrefix(manifest.Nodes[0].Endpoint, "http://"))
+	nodeAddress := netip.MustParseAddrPort(strings.TrimPrefix(clusterInfo.Nodes[0].Endpoint, "http://"))
 	setup.expectSuccess(os.WriteFile(path, fmt.Appendf(nil, defaultHAProxyFile, address, nodeAddress), 0o600))
 	command := exec.CommandContext(t.Context(), "haproxy", "-db", "-n", "200", "-f", path)
 	setup.expectSuccess(command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context has killed it.
 	setup.waitForStatusCode("http://"+address+"/-/ready", http.StatusOK)
 
-	testAbandonedWrites(newS3Fixture(t, replaceEndpoint(manifest, "http://"+address)), func(requestCount int) {
+	testAbandonedWrites(newS3Fixture(t, replaceEndpoint(clusterInfo, "http://"+address)), func(requestCount int) {
 		// HAProxy may forward the requests late on a busy machine, and the silence counts from their arrival.
 		setup.waitUntil("the requests have reached node 0", func() bool { return setup.countUnreadSockets(nodeAddress.Port()) >= requestCount })
 		time.Sleep(presence.SilenceLimit)

@@ -28,7 +28,7 @@ import (
 func TestAbandonedWritesDoNotReplaceLaterOnes(t *testing.T) {
 	for scheme, isTLS := range map[string]bool{"http": false, "https": true} {
 		t.Run(scheme, func(t *testing.T) {
-			testAbandonedWrites(newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{TLS: &isTLS}).Manifest), func(int) {})
+			testAbandonedWrites(newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{TLS: &isTLS}).Info), func(int) {})
 		})
 	}
 }
@@ -54,7 +54,7 @@ func (f *s3Fixture) newAbandonedRequests() map[string]*http.Request {
 
 // testAbandonedWrites sends writes to node 0 while it is paused, and closes their connections after waitForTimeout.
 func testAbandonedWrites(f *s3Fixture, waitForTimeout func(requestCount int)) {
-	requests, node := f.newAbandonedRequests(), f.manifest.Nodes[0]
+	requests, node := f.newAbandonedRequests(), f.clusterInfo.Nodes[0]
 	connections := map[string]net.Conn{}
 	for key, request := range requests {
 		connections[key] = f.openConnection(request.URL.Host)
@@ -66,7 +66,7 @@ func testAbandonedWrites(f *s3Fixture, waitForTimeout func(requestCount int)) {
 		f.expectSuccess(request.Write(connections[key]))
 	}
 	waitForTimeout(len(requests))
-	f.client = f.newClient(1, f.manifest.AccessKey, f.manifest.SecretKey)
+	f.client = f.newClient(1, f.clusterInfo.AccessKey, f.clusterInfo.SecretKey)
 	for key := range requests {
 		f.expectSuccess(connections[key].Close())
 		f.putObject(key, []byte("new"))
@@ -82,7 +82,7 @@ func testAbandonedWrites(f *s3Fixture, waitForTimeout func(requestCount int)) {
 
 func (f *s3Fixture) openConnection(address string) (connection net.Conn) {
 	var err error
-	if config := f.httpClient.Transport.(*http.Transport).TLSClientConfig; f.manifest.CACertificate != "" {
+	if config := f.httpClient.Transport.(*http.Transport).TLSClientConfig; f.clusterInfo.CACertificate != "" {
 		connection, err = tls.Dial("tcp", address, config)
 	} else {
 		connection, err = net.Dial("tcp", address)
@@ -125,8 +125,8 @@ func (f *s3Fixture) countFinishedRequests(metricsURL string) (count int) {
 }
 
 func TestSelfCopyDoesNotUndoConcurrentWrites(t *testing.T) {
-	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{}).Manifest)
-	copier := f.newClient(1, f.manifest.AccessKey, f.manifest.SecretKey)
+	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{}).Info)
+	copier := f.newClient(1, f.clusterInfo.AccessKey, f.clusterInfo.SecretKey)
 	for _, size := range []int{100, 100_000, 1 << 20, 8 << 20, 8 << 20} {
 		f.putObject("key", generateContent(size))
 		var copying sync.WaitGroup

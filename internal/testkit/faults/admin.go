@@ -23,7 +23,7 @@ const (
 // WaitUntilReady returns once each of nodes serves, with every disk voting and healed.
 func (i *Injector) WaitUntilReady(nodes []int) {
 	i.waitUntil(nodes, func(ctx context.Context, node int) error {
-		return devcluster.CheckReady(ctx, i.httpClient, i.Manifest.Nodes[node].Endpoint)
+		return devcluster.CheckReady(ctx, i.httpClient, i.Info.Nodes[node].Endpoint)
 	})
 }
 
@@ -95,11 +95,11 @@ func (i *Injector) DropCaches(nodes []int) {
 
 // SumMetric returns the sum of a counter, a gauge or a histogram's count over all its labels and over nodes.
 func (i *Injector) SumMetric(nodes []int, name string) (sum float64) {
-	values := make([]float64, len(i.Manifest.Nodes))
+	values := make([]float64, len(i.Info.Nodes))
 	i.applyToNodes("read the metrics of", nodes, func(node int) error {
 		ctx, cancel := context.WithTimeout(i.ctx, adminTimeout)
 		defer cancel()
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, i.Manifest.Nodes[node].MetricsURL, nil)
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, i.Info.Nodes[node].MetricsURL, nil)
 		if err != nil {
 			return err
 		}

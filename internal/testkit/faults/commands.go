@@ -14,7 +14,7 @@ import (
 func (i *Injector) RunDiskCommand(command string, receiver, owner int, diskPath string) bool {
 	var results []admin.DiskResult
 	err := i.sendAdminRequest(receiver, func(ctx context.Context, client *admin.Client) (err error) {
-		results, err = client.RunDiskOperation(ctx, admin.DiskOperation(command), i.Manifest.Nodes[owner].Name, diskPath)
+		results, err = client.RunDiskOperation(ctx, admin.DiskOperation(command), i.Info.Nodes[owner].Name, diskPath)
 		return err
 	})
 	return err == nil && len(results) == 1 && results[0].Error == ""
@@ -59,10 +59,10 @@ func (i *Injector) RevokeKey(key Key) {
 
 // NewClients returns a client with key for each node, and then for each proxy.
 func (i *Injector) NewClients(key Key) ([]*s3client.Client, error) {
-	clientConfig, endpoints := i.clientConfig, i.Manifest.GetEndpoints()
+	clientConfig, endpoints := i.clientConfig, i.Info.GetEndpoints()
 	clientConfig.AccessKey, clientConfig.SecretKey = key.ID, key.Secret
 	if i.proxies != nil {
-		endpoints = append(endpoints, i.proxies.Manifest.GetEndpoints()...)
+		endpoints = append(endpoints, i.proxies.Info.GetEndpoints()...)
 	}
 	return s3client.NewClients(clientConfig, endpoints)
 }

@@ -22,7 +22,7 @@ const (
 
 func (i *Injector) applyToDisks(description string, nodes []int, action func(node int, path string) error) {
 	i.applyToNodes(description+" the disks of", nodes, func(node int) error {
-		for _, disk := range i.Manifest.Nodes[node].Disks {
+		for _, disk := range i.Info.Nodes[node].Disks {
 			if err := action(node, disk.Path); err != nil {
 				return err
 			}
@@ -33,7 +33,7 @@ func (i *Injector) applyToDisks(description string, nodes []int, action func(nod
 
 func (i *Injector) applyToSet(description string, set int, action func(node int, path string) error) {
 	i.applyToDisks(description, i.GetNodesExcept(), func(node int, path string) error {
-		if !slices.Contains(i.Manifest.Nodes[node].Disks, devcluster.Disk{Path: path, Set: set}) {
+		if !slices.Contains(i.Info.Nodes[node].Disks, devcluster.Disk{Path: path, Set: set}) {
 			return nil
 		}
 		return action(node, path)
@@ -67,7 +67,7 @@ func (i *Injector) WipeSet(set int) {
 }
 
 func (i *Injector) getBackupPath(node int, diskPath string) string {
-	return filepath.Join(i.workDirectory, i.Manifest.Nodes[node].Name+"-"+filepath.Base(diskPath))
+	return filepath.Join(i.workDirectory, i.Info.Nodes[node].Name+"-"+filepath.Base(diskPath))
 }
 
 func (i *Injector) backUpDisk(node int, path string) error {
@@ -103,8 +103,8 @@ func (i *Injector) SwapDirectories(first, second string) {
 func (i *Injector) DeleteCacheDirectories(nodes []int) {
 	i.applyToNodes("delete the cache of", nodes, func(node int) error {
 		// A rename cannot lose a race with the running node.
-		removedPath := i.Manifest.Nodes[node].CacheDir + ".removed"
-		if err := os.Rename(i.Manifest.Nodes[node].CacheDir, removedPath); !errors.Is(err, fs.ErrNotExist) {
+		removedPath := i.Info.Nodes[node].CacheDir + ".removed"
+		if err := os.Rename(i.Info.Nodes[node].CacheDir, removedPath); !errors.Is(err, fs.ErrNotExist) {
 			return errors.Join(err, os.RemoveAll(removedPath))
 		}
 		return nil
@@ -158,7 +158,7 @@ func (i *Injector) FlipCacheBits(nodes []int) int {
 	seed := i.random.Uint64()
 	i.applyToNodes("corrupt the cache of", nodes, func(node int) error {
 		matchAll := func(string) bool { return true }
-		return flipBits(i.Manifest.Nodes[node].CacheDir, matchAll, rand.New(rand.NewPCG(seed, uint64(node))), &fileCount)
+		return flipBits(i.Info.Nodes[node].CacheDir, matchAll, rand.New(rand.NewPCG(seed, uint64(node))), &fileCount)
 	})
 	return int(fileCount.Load())
 }
@@ -196,7 +196,7 @@ func (i *Injector) mountOver(path string, sizeBytes int64, isReadOnly bool) {
 // MountCacheVolumes hides the cache directories of nodes under empty tmpfs volumes.
 func (i *Injector) MountCacheVolumes(nodes []int, sizeBytes int64, isReadOnly bool) {
 	for _, node := range nodes {
-		i.mountOver(i.Manifest.Nodes[node].CacheDir, sizeBytes, isReadOnly)
+		i.mountOver(i.Info.Nodes[node].CacheDir, sizeBytes, isReadOnly)
 	}
 }
 
@@ -204,7 +204,7 @@ func (i *Injector) MountCacheVolumes(nodes []int, sizeBytes int64, isReadOnly bo
 func (i *Injector) MountDiskVolumes(nodes []int, sizeBytes int64) {
 	i.BackUpDisks(nodes)
 	for _, node := range nodes {
-		for _, disk := range i.Manifest.Nodes[node].Disks {
+		for _, disk := range i.Info.Nodes[node].Disks {
 			i.mountOver(disk.Path, sizeBytes, false)
 		}
 	}

@@ -1,8 +1,8 @@
 // Package faults injects faults into a local cluster, from outside: it uses
-// only the cluster's manifest, signals, directories and admin requests.
+// only the cluster's info file, signals, directories and admin requests.
 //
 // It signals only processes that hold the pid file of a node or that it started, and
-// modifies only the disk and cache directories that the manifest names, and copies of
+// modifies only the disk and cache directories that the info file names, and copies of
 // them under the cluster's data directory.
 package faults
 
@@ -28,13 +28,13 @@ import (
 var ErrUnsupported = errors.New("unsupported")
 
 // Injector controls the nodes of one local cluster. Nodes are identified by
-// their index in the manifest. An Injector is not safe for concurrent use.
+// their index in the info file. An Injector is not safe for concurrent use.
 //
 // The first error cancels the Injector's context and turns every later call
 // into a no-op, which preserves the cluster's state for inspection and lets a
 // scenario be written as a plain sequence of steps.
 type Injector struct {
-	Manifest *devcluster.Manifest
+	Info *devcluster.Info
 	// Clients has an S3 client for each node.
 	Clients []*s3client.Client
 	// Settings are appended to the command of each node that is started.
@@ -57,27 +57,27 @@ type Injector struct {
 
 // Open attaches to the cluster in dataDirectory. Cancelling ctx stops all injection.
 func Open(ctx context.Context, dataDirectory string, seed uint64) (*Injector, error) {
-	manifest, err := devcluster.ReadManifest(filepath.Join(dataDirectory, devcluster.ManifestFileName))
+	clusterInfo, err := devcluster.ReadInfo(filepath.Join(dataDirectory, devcluster.InfoFileName))
 	if err != nil {
 		return nil, err
 	}
 	injector := &Injector{
-		Manifest: manifest, Settings: config.Overrides{}, random: rand.New(rand.NewPCG(seed, 0)),
+		Info: clusterInfo, Settings: config.Overrides{}, random: rand.New(rand.NewPCG(seed, 0)),
 		workDirectory: filepath.Join(dataDirectory, "verify"),
 	}
-	if injector.httpClient, err = manifest.NewHTTPClient(); err != nil {
+	if injector.httpClient, err = clusterInfo.NewHTTPClient(); err != nil {
 		return nil, err
 	}
-	tlsConfig, err := config.NewClientTLSConfig(manifest.CACertificate)
+	tlsConfig, err := config.NewClientTLSConfig(clusterInfo.CACertificate)
 	if err != nil {
 		return nil, err
 	}
-	injector.clientConfig = s3client.Config{AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey, Region: manifest.Region, TLS: tlsConfig}
-	injector.Clients, err = s3client.NewClients(injector.clientConfig, manifest.GetEndpoints())
+	injector.clientConfig = s3client.Config{AccessKey: clusterInfo.AccessKey, SecretKey: clusterInfo.SecretKey, Region: clusterInfo.Region, TLS: tlsConfig}
+	injector.Clients, err = s3client.NewClients(injector.clientConfig, clusterInfo.GetEndpoints())
 	if err != nil {
 		return nil, err
 	}
-	for _, node := range manifest.Nodes {
+	for _, node := range clusterInfo.Nodes {
 		injector.processes = append(injector.processes, findProcess(node))
 	}
 	injector.ctx, injector.cancel = context.WithCancelCause(ctx)
@@ -124,7 +124,7 @@ func (i *Injector) applyToNodes(description string, nodes []int, action func(nod
 	for _, node := range nodes {
 		group.Go(func() error {
 			if err := action(node); err != nil {
-				return fmt.Errorf("%s %s: %w", description, i.Manifest.Nodes[node].Name, err)
+				return fmt.Errorf("%s %s: %w", description, i.Info.Nodes[node].Name, err)
 			}
 			return nil
 		})
@@ -134,7 +134,7 @@ func (i *Injector) applyToNodes(description string, nodes []int, action func(nod
 
 // GetNodesExcept returns every node that is not in excluded.
 func (i *Injector) GetNodesExcept(excluded ...int) (nodes []int) {
-	for node := range i.Manifest.Nodes {
+	for node := range i.Info.Nodes {
 		if !slices.Contains(excluded, node) {
 			nodes = append(nodes, node)
 		}
@@ -146,7 +146,7 @@ func (i *Injector) GetNodesExcept(excluded ...int) (nodes []int) {
 func (i *Injector) CountDisksBySet(nodes []int) map[int]int {
 	counts := map[int]int{}
 	for _, node := range nodes {
-		for _, disk := range i.Manifest.Nodes[node].Disks {
+		for _, disk := range i.Info.Nodes[node].Disks {
 			if disk.Set >= 0 {
 				counts[disk.Set]++
 			}
@@ -160,7 +160,7 @@ func (i *Injector) CountDisksBySet(nodes []int) map[int]int {
 func (i *Injector) PickNodes(candidates []int, diskLimit int) (picked []int) {
 	for _, position := range i.random.Perm(len(candidates)) {
 		extended := append(slices.Clip(picked), candidates[position])
-		isWithinLimit := len(i.Manifest.Nodes[candidates[position]].Disks) > 0
+		isWithinLimit := len(i.Info.Nodes[candidates[position]].Disks) > 0
 		for _, count := range i.CountDisksBySet(extended) {
 			isWithinLimit = isWithinLimit && count <= diskLimit
 		}

@@ -12,7 +12,7 @@ import (
 func (i *Injector) ChangeNodes(added, removed []int) {
 	getNames := func(nodes []int) (names []string) {
 		for _, node := range nodes {
-			names = append(names, i.Manifest.Nodes[node].Name)
+			names = append(names, i.Info.Nodes[node].Name)
 		}
 		return names
 	}
@@ -25,14 +25,14 @@ func (i *Injector) ChangeNodes(added, removed []int) {
 	i.RefreshTable(0)
 }
 
-// RefreshTable gives the manifest the sets of the placement table of node, and reports whether that has a handoff.
+// RefreshTable gives the cluster info the sets of the placement table of node, and reports whether that has a handoff.
 func (i *Injector) RefreshTable(node int) (hasHandoff bool) {
 	i.applyToNodes("read the placement table of", []int{node}, func(node int) error {
 		ctx, cancel := context.WithTimeout(i.ctx, adminTimeout)
 		defer cancel()
 		table, err := (&admin.Client{S3: i.Clients[node]}).GetTable(ctx)
 		if err == nil {
-			i.Manifest.ApplyTable(table)
+			i.Info.ApplyTable(table)
 			hasHandoff = len(table.Handoffs) > 0
 		}
 		return err

@@ -20,7 +20,7 @@ const (
 )
 
 // findProcess returns the process that holds the pid file of node, or nil.
-// Unlike the pid in the manifest, that file follows restarts.
+// Unlike the pid in the info file, that file follows restarts.
 func findProcess(node devcluster.Node) *os.Process {
 	flagIndex := slices.Index(node.Command, "--pid-file")
 	if flagIndex < 0 || flagIndex+1 == len(node.Command) {
@@ -85,7 +85,7 @@ func (i *Injector) Start(nodes []int) {
 			return err
 		}
 		defer logFile.Close()
-		arguments := slices.Concat(i.Manifest.Nodes[node].Command, i.Settings.FormatFlags())
+		arguments := slices.Concat(i.Info.Nodes[node].Command, i.Settings.FormatFlags())
 		command := exec.Command(arguments[0], arguments[1:]...)
 		command.Stdout, command.Stderr, command.Env = logFile, logFile, i.environment
 		if err := command.Start(); err != nil {
@@ -98,7 +98,7 @@ func (i *Injector) Start(nodes []int) {
 }
 
 func (i *Injector) getStderrPath(node int) string {
-	return filepath.Join(i.workDirectory, i.Manifest.Nodes[node].Name+".stderr")
+	return filepath.Join(i.workDirectory, i.Info.Nodes[node].Name+".stderr")
 }
 
 // CheckRunning aborts if a node has exited without being stopped.

@@ -27,23 +27,23 @@ func (i *Injector) NewProxies(count int) (*Proxies, error) {
 		return nil, err
 	}
 	p := &Proxies{reservation: reservation, relays: make([][]*relay, count), Injector: &Injector{
-		Manifest: &devcluster.Manifest{}, ctx: i.ctx, cancel: i.cancel, httpClient: i.httpClient, random: i.random,
+		Info: &devcluster.Info{}, ctx: i.ctx, cancel: i.cancel, httpClient: i.httpClient, random: i.random,
 		workDirectory: i.workDirectory, processes: make([]*os.Process, count),
 	}}
 	i.proxies = p
-	p.SetKey(Key{i.Manifest.AccessKey, i.Manifest.SecretKey})
+	p.SetKey(Key{i.Info.AccessKey, i.Info.SecretKey})
 	for index := range count {
-		endpoints, err := p.startRelays(index, i.Manifest.GetEndpoints())
+		endpoints, err := p.startRelays(index, i.Info.GetEndpoints())
 		if err != nil {
 			return nil, err
 		}
 		address := fmt.Sprint("127.0.0.1:", reservation.FirstPort+index)
-		p.Manifest.Nodes = append(p.Manifest.Nodes, devcluster.Node{
+		p.Info.Nodes = append(p.Info.Nodes, devcluster.Node{
 			Name: fmt.Sprint("proxy", index+1), Endpoint: "http://" + address, MetricsURL: "http://" + address + "/-/metrics",
-			Command: []string{i.Manifest.Nodes[0].Command[0], "proxy", "--listen", address, "--endpoints", strings.Join(endpoints, ",")},
+			Command: []string{i.Info.Nodes[0].Command[0], "proxy", "--listen", address, "--endpoints", strings.Join(endpoints, ",")},
 		})
 	}
-	p.Clients, err = s3client.NewClients(i.clientConfig, p.Manifest.GetEndpoints())
+	p.Clients, err = s3client.NewClients(i.clientConfig, p.Info.GetEndpoints())
 	return p, err
 }
 

@@ -20,7 +20,7 @@ func TestQuickScenario(t *testing.T) {
 	}
 	load := workload.GetDefaultConfig()
 	load.Seed, load.StableKeyCount, load.OperationsPerSecond, load.PagesPerSecond = 1, 17000, 150, 40
-	result, err := scenarios[0].Run(t.Context(), filepath.Dir(cluster.ManifestPath), Options{Load: load})
+	result, err := scenarios[0].Run(t.Context(), filepath.Dir(cluster.InfoPath), Options{Load: load})
 	if err != nil {
 		t.Fatal(err)
 	}

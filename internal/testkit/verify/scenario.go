@@ -88,7 +88,7 @@ func (s Scenario) Run(ctx context.Context, dataDirectory string, options Options
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, injector.Close()) }()
-	run := &scenarioRun{Injector: injector, ctx: injector.GetContext(), allNodes: injector.GetNodesExcept(), parity: injector.Manifest.Parity}
+	run := &scenarioRun{Injector: injector, ctx: injector.GetContext(), allNodes: injector.GetNodesExcept(), parity: injector.Info.Parity}
 	clients := injector.Clients
 	if s.proxyCount > 0 {
 		if run.proxies, err = injector.NewProxies(s.proxyCount); err != nil {

@@ -150,7 +150,7 @@ func (r *scenarioRun) waitForPurges() {
 
 func runSwappedDisks(r *scenarioRun) {
 	nodes := r.pickTolerableNodes()
-	first, last := r.Manifest.Nodes[nodes[0]].Disks, r.Manifest.Nodes[nodes[len(nodes)-1]].Disks
+	first, last := r.Info.Nodes[nodes[0]].Disks, r.Info.Nodes[nodes[len(nodes)-1]].Disks
 	for _, other := range []string{first[len(first)-1].Path, last[0].Path} {
 		if other == first[0].Path {
 			continue

@@ -29,9 +29,9 @@ func getMoveScenarios() []Scenario {
 
 func runGrowAndShrink(r *scenarioRun) {
 	spares := slices.DeleteFunc(slices.Clone(r.allNodes), func(node int) bool {
-		return len(r.Manifest.Nodes[node].Disks) == 0 || len(r.CountDisksBySet([]int{node})) > 0
+		return len(r.Info.Nodes[node].Disks) == 0 || len(r.CountDisksBySet([]int{node})) > 0
 	})
-	originals := slices.DeleteFunc(r.GetNodesExcept(spares...), func(node int) bool { return len(r.Manifest.Nodes[node].Disks) == 0 })
+	originals := slices.DeleteFunc(r.GetNodesExcept(spares...), func(node int) bool { return len(r.Info.Nodes[node].Disks) == 0 })
 	if len(spares) < len(originals) {
 		r.Abort(fmt.Errorf("%w: the scenario needs a cluster of its own, with spare nodes", faults.ErrUnsupported))
 		return

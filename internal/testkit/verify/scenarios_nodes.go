@@ -163,7 +163,7 @@ func runPausedGateway(r *scenarioRun) {
 		r.recoverNodes(gateway, r.Resume)
 		writers.Wait()
 		r.addMeasurement("%d of %d writes failed after their gateway (%d disks) was paused for %v",
-			failureCount.Load(), writerCount, len(r.Manifest.Nodes[gateway[0]].Disks), 8*maintenanceInterval)
+			failureCount.Load(), writerCount, len(r.Info.Nodes[gateway[0]].Disks), 8*maintenanceInterval)
 	}
 	r.checkRedundancy(gateway)
 }

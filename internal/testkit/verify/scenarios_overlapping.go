@@ -155,7 +155,7 @@ func (f *overlappingFaults) dropCache(node int) string {
 // startCommand sends command for each disk that owners have in set, each through a node of its own.
 func (f *overlappingFaults) startCommand(command string, owners []int, set int) string {
 	for _, owner := range owners {
-		for _, disk := range f.Manifest.Nodes[owner].Disks {
+		for _, disk := range f.Info.Nodes[owner].Disks {
 			if receiver := pickOne(f.random, f.getResponsiveNodes()...); disk.Set == set {
 				f.commandCount.Add(1)
 				f.commands.Go(func() {

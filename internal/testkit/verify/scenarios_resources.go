@@ -135,7 +135,7 @@ func (r *scenarioRun) stallRequest(ctx context.Context, node, client int, largeK
 	// Errors are expected: the node may close any of these connections.
 	switch client % 3 {
 	case 0:
-		endpoint, _ := url.Parse(r.Manifest.Nodes[node].Endpoint)
+		endpoint, _ := url.Parse(r.Info.Nodes[node].Endpoint)
 		if connection, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host); err == nil {
 			defer connection.Close()
 			_, _ = io.WriteString(connection, "GET / HTTP/1.1\r\nHost: ")

@@ -82,7 +82,7 @@ func StartCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster 
 
 func printLogs(t testing.TB, cluster *devcluster.Cluster) {
 	const printedByteCount = 4096
-	for index, node := range cluster.Manifest.Nodes {
+	for index, node := range cluster.Info.Nodes {
 		if content, err := os.ReadFile(cluster.GetLogPath(index)); err == nil {
 			t.Logf("end of the log of %s:\n%s", node.Name, content[max(0, len(content)-printedByteCount):])
 		}

@@ -20,22 +20,22 @@ import (
 // Proxy is a running "shardwalk proxy".
 type Proxy struct {
 	Process *os.Process
-	// Manifest is the cluster's, with the proxy as the endpoint of every node.
-	Manifest *devcluster.Manifest
+	// Info is the cluster's, with the proxy as the endpoint of every node.
+	Info *devcluster.Info
 }
 
-// NewProxyCommand returns "shardwalk proxy" with the manifest's credentials, and nothing of the user's AWS configuration.
-func NewProxyCommand(t testing.TB, manifest *devcluster.Manifest, arguments ...string) *exec.Cmd {
+// NewProxyCommand returns "shardwalk proxy" with the credentials of clusterInfo, and nothing of the user's AWS configuration.
+func NewProxyCommand(t testing.TB, clusterInfo *devcluster.Info, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), BuildExecutable(t), append([]string{"proxy"}, arguments...)...)
 	command.Env = []string{
-		"HOME=" + t.TempDir(), "AWS_EC2_METADATA_DISABLED=true", "AWS_CA_BUNDLE=" + manifest.CACertificate,
-		"AWS_ACCESS_KEY_ID=" + manifest.AccessKey, "AWS_SECRET_ACCESS_KEY=" + manifest.SecretKey,
+		"HOME=" + t.TempDir(), "AWS_EC2_METADATA_DISABLED=true", "AWS_CA_BUNDLE=" + clusterInfo.CACertificate,
+		"AWS_ACCESS_KEY_ID=" + clusterInfo.AccessKey, "AWS_SECRET_ACCESS_KEY=" + clusterInfo.SecretKey,
 	}
 	return command
 }
 
 // StartProxy starts a proxy for all nodes of a cluster, and kills it when the test ends. If the test fails, its log is printed.
-func StartProxy(t testing.TB, manifest *devcluster.Manifest) *Proxy {
+func StartProxy(t testing.TB, clusterInfo *devcluster.Info) *Proxy {
 	t.Helper()
 	reservation, err := ports.Reserve(1)
 	if err != nil {
@@ -43,7 +43,7 @@ func StartProxy(t testing.TB, manifest *devcluster.Manifest) *Proxy {
 	}
 	defer reservation.Close()
 	address := fmt.Sprint("127.0.0.1:", reservation.FirstPort)
-	command := NewProxyCommand(t, manifest, "--listen", address, "--endpoints", strings.Join(manifest.GetEndpoints(), ","))
+	command := NewProxyCommand(t, clusterInfo, "--listen", address, "--endpoints", strings.Join(clusterInfo.GetEndpoints(), ","))
 	var log bytes.Buffer
 	command.Stderr = &log
 	if err := command.Start(); err != nil {
@@ -68,12 +68,12 @@ func StartProxy(t testing.TB, manifest *devcluster.Manifest) *Proxy {
 		case <-time.After(10 * time.Millisecond):
 		}
 	}
-	proxied := *manifest
-	proxied.Nodes, proxied.CACertificate = slices.Clone(manifest.Nodes), ""
+	proxied := *clusterInfo
+	proxied.Nodes, proxied.CACertificate = slices.Clone(clusterInfo.Nodes), ""
 	for index := range proxied.Nodes {
 		proxied.Nodes[index].Endpoint = "http://" + address
 	}
-	return &Proxy{Process: command.Process, Manifest: &proxied}
+	return &Proxy{Process: command.Process, Info: &proxied}
 }
 
 func isListening(address string) bool {

@@ -66,16 +66,16 @@ func TestDemoRunsAndRemovesItsCluster(t *testing.T) {
 
 func TestCommandsOnALoadedCluster(t *testing.T) {
 	cluster := devtest.StartCluster(t, devcluster.Options{TLS: new(true)})
-	devFlag := " --dev-dir " + filepath.Dir(cluster.ManifestPath)
+	devFlag := " --dev-dir " + filepath.Dir(cluster.InfoPath)
 	// Without writers, no write that a killed node had in flight can fall below the acknowledged share.
 	waveFlags := devFlag + " --listers 4 --writes-per-second 0 --duration 400ms"
 	requireRuns(t, "bench load --objects 1500"+devFlag, "load")
 	requireRuns(t, "bench wave --cold --with-ceiling --gzip --listers 4 --writes-per-second 50"+devFlag, "wave", "ceiling")
 
 	t.Run("profile", func(t *testing.T) {
-		manifest, path := cluster.Manifest, filepath.Join(t.TempDir(), "config")
+		clusterInfo, path := cluster.Info, filepath.Join(t.TempDir(), "config")
 		profile := fmt.Sprintf("[profile store]\naws_access_key_id = %s\naws_secret_access_key = %s\nendpoint_url = %s\nca_bundle = %s\n",
-			manifest.AccessKey, manifest.SecretKey, manifest.Nodes[1].Endpoint, manifest.CACertificate)
+			clusterInfo.AccessKey, clusterInfo.SecretKey, clusterInfo.Nodes[1].Endpoint, clusterInfo.CACertificate)
 		if err := os.WriteFile(path, []byte(profile), 0o600); err != nil {
 			t.Fatal(err)
 		}
@@ -94,7 +94,7 @@ func TestCommandsOnALoadedCluster(t *testing.T) {
 	requireRuns(t, "bench scenario cold-start"+waveFlags, "simultaneous", "simultaneous ceiling", "staggered", "staggered ceiling")
 	requireRuns(t, "bench scenario memory"+waveFlags, "loop")
 	requireRuns(t, "bench scenario slow-disk"+waveFlags, "healthy", "slow in one set", "slow in every set")
-	requireRuns(t, "bench scenario node-failure --failing-node "+cluster.Manifest.Nodes[1].Name+waveFlags, "healthy", "slowed", "paused", "killed")
+	requireRuns(t, "bench scenario node-failure --failing-node "+cluster.Info.Nodes[1].Name+waveFlags, "healthy", "slowed", "paused", "killed")
 	if _, err := runCommand(t, nil, "bench scenario node-failure --failing-node absent"+waveFlags); err == nil || !strings.Contains(err.Error(), `"absent" is not in the cluster`) {
 		t.Errorf("expected an unknown node to be refused, actual %v", err)
 	}

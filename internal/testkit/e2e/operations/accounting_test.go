@@ -73,7 +73,7 @@ func TestRequestLog(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, DisksPerNode: 1, Settings: test.settings})
 			key := runForJSON[accesskey.Key](t, cluster.ClusterFilePath, "key", "add", "--read-write", testBucket)
-			client := newClient(t, cluster.Manifest.Nodes[0].Endpoint, key.ID, key.Secret)
+			client := newClient(t, cluster.Info.Nodes[0].Endpoint, key.ID, key.Secret)
 			requireNoError(t, client.CreateBucket(t.Context(), testBucket))
 			requireNoError(t, client.DeleteObject(t.Context(), testBucket, putObjects(t, client, 1)[0]))
 			bucketURL := client.Endpoint() + "/" + testBucket
@@ -91,7 +91,7 @@ func TestRequestLog(t *testing.T) {
 func TestUsageAndLastUseByKey(t *testing.T) {
 	t.Parallel()
 	cluster, root := startSmallCluster(t)
-	path, nodes := cluster.ClusterFilePath, cluster.Manifest.Nodes
+	path, nodes := cluster.ClusterFilePath, cluster.Info.Nodes
 	key := runForJSON[accesskey.Key](t, path, "key", "add", "--read-write", testBucket, "--description", "nightly audit")
 	if listed := runForJSON[[]accesskey.Key](t, path, "key", "list"); !listed[0].LastUsed.IsZero() {
 		t.Errorf("a new key was last used at %v", listed[0].LastUsed)
@@ -123,7 +123,7 @@ func TestUsageAndLastUseByKey(t *testing.T) {
 func TestRollingRestartWithFailedDrive(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 8, DisksPerNode: 1})
-	nodes, flags := cluster.Manifest.Nodes, []string{"status", "--cluster", cluster.ClusterFilePath}
+	nodes, flags := cluster.Info.Nodes, []string{"status", "--cluster", cluster.ClusterFilePath}
 	requireNoError(t, os.Rename(nodes[0].Disks[0].Path, nodes[0].Disks[0].Path+".failed"))
 	waitForStatusCode(t, nodes[0].Endpoint+admin.ReadyPath, http.StatusServiceUnavailable)
 	for index, node := range nodes[:2] {

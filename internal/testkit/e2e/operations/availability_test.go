@@ -25,7 +25,7 @@ func waitForStatusCode(t *testing.T, url string, expected int) {
 func TestAvailabilityFollowsQuorums(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.StartCluster(t, devcluster.Options{SetSize: 4, GatewayCount: 1})
-	nodes := cluster.Manifest.Nodes
+	nodes := cluster.Info.Nodes
 	waitForAvailability := func(expected int) {
 		t.Helper()
 		waitForStatusCode(t, nodes[0].Endpoint+admin.AvailablePath, expected)
@@ -43,7 +43,7 @@ func TestAvailabilityFollowsQuorums(t *testing.T) {
 func TestAvailabilityOfManyGroups(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 9, DisksPerNode: 1, SetSize: 1})
-	url := cluster.Manifest.Nodes[0].Endpoint + admin.AvailablePath
+	url := cluster.Info.Nodes[0].Endpoint + admin.AvailablePath
 	waitForStatusCode(t, url, http.StatusOK)
 	cluster.StopNode(8, syscall.SIGKILL)
 	waitForStatusCode(t, url, http.StatusServiceUnavailable)
@@ -54,7 +54,7 @@ func TestHangupReopensLogFile(t *testing.T) {
 	cluster, client := startSmallCluster(t)
 	path := cluster.GetLogPath(0)
 	requireNoError(t, os.Rename(path, path+".1"))
-	requireNoError(t, syscall.Kill(cluster.Manifest.Nodes[0].PID, syscall.SIGHUP))
+	requireNoError(t, syscall.Kill(cluster.Info.Nodes[0].PID, syscall.SIGHUP))
 	waitUntil(t, func() error {
 		_, err := os.Stat(path)
 		return err

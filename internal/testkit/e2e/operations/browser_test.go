@@ -49,7 +49,7 @@ func waitForElement(tab context.Context, t *testing.T, selector string) string {
 
 func TestBrowserShowsStatus(t *testing.T) {
 	cluster := devtest.StartCluster(t, devcluster.Options{DataDir: filepath.Join(t.TempDir(), "<b>data"), NodeCount: 8, SetSize: 8})
-	client := newRootClient(t, cluster.Manifest, 0)
+	client := newRootClient(t, cluster.Info, 0)
 	requireNoError(t, client.CreateBucket(t.Context(), testBucket))
 	putObjects(t, client, 10)
 	listKeys(t, client, 2)
@@ -68,7 +68,7 @@ func TestBrowserShowsStatus(t *testing.T) {
 			t.Errorf("%s: expected %d cells, actual %d", class, expected, actual)
 		}
 	}
-	assertContains(t, document, cluster.Manifest.AccessKey, "root key", "since the nodes started")
+	assertContains(t, document, cluster.Info.AccessKey, "root key", "since the nodes started")
 	saveScreenshot(tab, t, "")
 
 	const selectedCell = `document.querySelector("#nodes tr").cells[1]`
@@ -76,7 +76,7 @@ func TestBrowserShowsStatus(t *testing.T) {
 	waitForCondition(tab, t, `updated.textContent !== firstUpdate && document.getElementById("hit-rate").textContent === "no pages"`)
 	assertContains(t, evaluateScript[string](tab, t, "getSelection().toString()"), client.Endpoint())
 
-	pid := cluster.Manifest.Nodes[0].PID
+	pid := cluster.Info.Nodes[0].PID
 	requireNoError(t, syscall.Kill(pid, syscall.SIGSTOP))
 	document = waitForElement(tab, t, "#error")
 	saveScreenshot(tab, t, "-stale")
@@ -90,7 +90,7 @@ func TestBrowserShowsStatus(t *testing.T) {
 
 func TestBrowserShowsOutageOnPhone(t *testing.T) {
 	cluster := devtest.StartCluster(t, devcluster.Options{DisksPerNode: 4, SetSize: 16})
-	client := newRootClient(t, cluster.Manifest, 0)
+	client := newRootClient(t, cluster.Info, 0)
 	requireNoError(t, client.CreateBucket(t.Context(), testBucket))
 	link, err := (&admin.Client{S3: client}).CreatePageLink(t.Context(), time.Hour)
 	requireNoError(t, err)

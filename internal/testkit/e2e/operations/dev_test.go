@@ -16,14 +16,14 @@ import (
 	"shardwalk/internal/testkit/ports"
 )
 
-func startDev(t *testing.T, directory string, flags ...string) (manifest *devcluster.Manifest, stop func() error) {
+func startDev(t *testing.T, directory string, flags ...string) (clusterInfo *devcluster.Info, stop func() error) {
 	t.Helper()
 	stop = startProcess(t, newCommand(t, append([]string{"dev", "--data-dir", directory}, flags...)...))
 	waitUntil(t, func() (err error) {
-		manifest, err = devcluster.ReadManifest(filepath.Join(directory, devcluster.ManifestFileName))
+		clusterInfo, err = devcluster.ReadInfo(filepath.Join(directory, devcluster.InfoFileName))
 		return err
 	})
-	return manifest, stop
+	return clusterInfo, stop
 }
 
 // reserveBasePort returns the first of the ports of nodeCount nodes, which stay reserved until the test ends.
@@ -39,19 +39,19 @@ func TestDevLifecycle(t *testing.T) {
 	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "data {1..2} with spaces")
 	flags := []string{"--nodes", "4", "--disks-per-node", "2", "--set-size", "4", "--parity", "1", "--base-port", strconv.Itoa(reserveBasePort(t, 4))}
-	manifest, stop := startDev(t, directory, flags...)
-	info, err := os.Stat(filepath.Join(directory, devcluster.ManifestFileName))
+	clusterInfo, stop := startDev(t, directory, flags...)
+	info, err := os.Stat(filepath.Join(directory, devcluster.InfoFileName))
 	requireNoError(t, err)
-	if info.Mode().Perm() != 0o600 || manifest.Parity != 1 || len(manifest.Nodes) != 4 || manifest.Nodes[3].Disks[1].Set != 1 {
-		t.Errorf("unexpected manifest with mode %v: %+v", info.Mode(), manifest.Nodes)
+	if info.Mode().Perm() != 0o600 || clusterInfo.Parity != 1 || len(clusterInfo.Nodes) != 4 || clusterInfo.Nodes[3].Disks[1].Set != 1 {
+		t.Errorf("unexpected manifest with mode %v: %+v", info.Mode(), clusterInfo.Nodes)
 	}
-	client := newRootClient(t, manifest, 0)
+	client := newRootClient(t, clusterInfo, 0)
 	requireNoError(t, client.CreateBucket(t.Context(), testBucket))
 	keys := putObjects(t, client, 20)
 	assertRefused(t, "is in use", "dev", "--data-dir", directory)
 
 	// A killed node is reaped and stays down. Its command restarts it, and its emptied disk heals.
-	killed := manifest.Nodes[1]
+	killed := clusterInfo.Nodes[1]
 	requireNoError(t, syscall.Kill(killed.PID, syscall.SIGKILL))
 	waitUntil(t, func() error {
 		if syscall.Kill(killed.PID, 0) == nil {
@@ -66,7 +66,7 @@ func TestDevLifecycle(t *testing.T) {
 	waitUntil(t, func() error { return devcluster.CheckReady(t.Context(), http.DefaultClient, killed.Endpoint) })
 
 	requireNoError(t, stop())
-	for _, node := range manifest.Nodes {
+	for _, node := range clusterInfo.Nodes {
 		if err := devcluster.CheckReady(t.Context(), http.DefaultClient, node.Endpoint); !errors.Is(err, syscall.ECONNREFUSED) {
 			t.Errorf("node %s: expected a refused connection after the stop, actual %v", node.Name, err)
 		}
@@ -76,7 +76,7 @@ func TestDevLifecycle(t *testing.T) {
 	}
 	for _, reopenFlags := range [][]string{nil, flags} {
 		reopened, stop := startDev(t, directory, reopenFlags...)
-		if reopened.SecretKey != manifest.SecretKey || reopened.Nodes[2].Endpoint != manifest.Nodes[2].Endpoint {
+		if reopened.SecretKey != clusterInfo.SecretKey || reopened.Nodes[2].Endpoint != clusterInfo.Nodes[2].Endpoint {
 			t.Errorf("flags %q: the credentials or the ports changed", reopenFlags)
 		}
 		assertObjects(t, newRootClient(t, reopened, 2), keys)
@@ -105,6 +105,6 @@ func TestDevRefusesInvalidFlags(t *testing.T) {
 func TestDevServesTLSThroughGateway(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, DisksPerNode: 1, GatewayCount: 1, TLS: new(true)})
-	assertContains(t, cluster.Manifest.Nodes[1].Endpoint, "https://")
+	assertContains(t, cluster.Info.Nodes[1].Endpoint, "https://")
 	assertContains(t, runShardwalk(t, "status", "--check", "--cluster", cluster.ClusterFilePath), "2 of 2 ready")
 }

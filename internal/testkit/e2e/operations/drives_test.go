@@ -27,7 +27,7 @@ func startNodes(t *testing.T, cluster *devcluster.Cluster, indexes ...int) {
 
 func waitForReadyNodes(t *testing.T, cluster *devcluster.Cluster) {
 	t.Helper()
-	for _, node := range cluster.Manifest.Nodes {
+	for _, node := range cluster.Info.Nodes {
 		waitUntil(t, func() error { return devcluster.CheckReady(t.Context(), http.DefaultClient, node.Endpoint) })
 	}
 }
@@ -56,7 +56,7 @@ func TestDisksWithoutTheirLogsFormNoQuorum(t *testing.T) {
 	for index := range 3 {
 		cluster.StopNode(index, syscall.SIGKILL)
 	}
-	for _, node := range cluster.Manifest.Nodes[:2] {
+	for _, node := range cluster.Info.Nodes[:2] {
 		paths, err := filepath.Glob(filepath.Join(node.Disks[0].Path, "*", "*.log"))
 		requireNoError(t, err)
 		for _, path := range paths {
@@ -78,7 +78,7 @@ func TestDisksWithoutTheirLogsFormNoQuorum(t *testing.T) {
 func TestUnmountedDriveStaysOffline(t *testing.T) {
 	mounttest.RunInNamespace(t, func(t *testing.T) {
 		cluster, client := startSmallCluster(t)
-		keys, path := putObjects(t, client, 5), cluster.Manifest.Nodes[1].Disks[0].Path
+		keys, path := putObjects(t, client, 5), cluster.Info.Nodes[1].Disks[0].Path
 		cluster.StopNode(1, syscall.SIGTERM)
 		emptyDirectory(t, path)
 		mounttest.MountTmpfs(t, path, 64<<20, 1024)
@@ -87,7 +87,7 @@ func TestUnmountedDriveStaysOffline(t *testing.T) {
 
 		cluster.StopNode(1, syscall.SIGTERM)
 		mounttest.Unmount(t, path)
-		requireNoError(t, os.RemoveAll(cluster.Manifest.Nodes[1].CacheDir))
+		requireNoError(t, os.RemoveAll(cluster.Info.Nodes[1].CacheDir))
 		startNodes(t, cluster, 1)
 		waitForOfflineDisk(t, client, path, "is not mounted")
 		if entries, err := os.ReadDir(path); len(entries) > 0 || err != nil {
@@ -109,7 +109,7 @@ func TestUnmountedDriveStaysOffline(t *testing.T) {
 func TestFrozenDriveGoesOfflineAlone(t *testing.T) {
 	mounttest.RunInNamespace(t, func(t *testing.T) {
 		cluster := devtest.StartCluster(t, devcluster.Options{DisksPerNode: 2})
-		client, node := newRootClient(t, cluster.Manifest, 0), cluster.Manifest.Nodes[0]
+		client, node := newRootClient(t, cluster.Info, 0), cluster.Info.Nodes[0]
 		requireNoError(t, client.CreateBucket(t.Context(), testBucket))
 		volume := mounttest.MountExt4(t, node.Disks[0].Path, 64<<20, 1024)
 		waitForReadyNodes(t, cluster)
@@ -133,7 +133,7 @@ func TestConnectionsCannotTakeTheFileDescriptorsOfDisks(t *testing.T) {
 	t.Parallel()
 	const openFileLimit = 300
 	cluster, client := startSmallCluster(t)
-	node := &cluster.Manifest.Nodes[1]
+	node := &cluster.Info.Nodes[1]
 	cluster.StopNode(1, syscall.SIGTERM)
 	node.Command = append([]string{"/bin/sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, openFileLimit), "sh"}, node.Command...)
 	startNodes(t, cluster, 1)

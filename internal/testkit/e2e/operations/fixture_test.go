@@ -73,7 +73,7 @@ func TestWriteFixture(t *testing.T) {
 	content, err := json.MarshalIndent(populateFixture(t, cluster, client), "", "  ")
 	requireNoError(t, err)
 	requireNoError(t, cluster.Stop())
-	directory := filepath.Dir(cluster.ManifestPath)
+	directory := filepath.Dir(cluster.InfoPath)
 	requireNoError(t, os.WriteFile(filepath.Join(directory, fixtureIndexName), content, 0o600))
 	for _, pattern := range []string{"*.pid", "*/*.pid", "*/*.log", "*/*/shardwalk-ballast", "state"} {
 		paths, err := fs.Glob(os.DirFS(directory), pattern)
@@ -112,7 +112,7 @@ func TestOpenFixtures(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			directory, index := extractFixture(t, path)
 			cluster := devtest.StartCluster(t, devcluster.Options{DataDir: directory})
-			client := newClient(t, cluster.Manifest.Nodes[3].Endpoint, index.ReadOnlyKey.ID, index.ReadOnlyKey.Secret)
+			client := newClient(t, cluster.Info.Nodes[3].Endpoint, index.ReadOnlyKey.ID, index.ReadOnlyKey.Secret)
 			assertFixtureContent(t, client, &index)
 			// Without the first data shard, reads depend on the stored parity.
 			cluster.StopNode(0, syscall.SIGTERM)

@@ -17,17 +17,17 @@ import (
 	"shardwalk/internal/testkit/devcluster/devtest"
 )
 
-// waitForRemoval returns the manifest once it marks the first count nodes as removed.
-func waitForRemoval(t *testing.T, manifestPath string, count int) (manifest *devcluster.Manifest) {
+// waitForRemoval returns the info file once it marks the first count nodes as removed.
+func waitForRemoval(t *testing.T, clusterInfoPath string, count int) (clusterInfo *devcluster.Info) {
 	t.Helper()
 	waitUntil(t, func() (err error) {
-		manifest, err = devcluster.ReadManifest(manifestPath)
-		if err == nil && slices.ContainsFunc(manifest.Nodes[:count], func(node devcluster.Node) bool { return !node.IsRemoved }) {
-			err = fmt.Errorf("expected %d removed nodes in %+v", count, manifest.Nodes)
+		clusterInfo, err = devcluster.ReadInfo(clusterInfoPath)
+		if err == nil && slices.ContainsFunc(clusterInfo.Nodes[:count], func(node devcluster.Node) bool { return !node.IsRemoved }) {
+			err = fmt.Errorf("expected %d removed nodes in %+v", count, clusterInfo.Nodes)
 		}
 		return err
 	})
-	return manifest
+	return clusterInfo
 }
 
 func TestFirstReleaseMovesToNewNodes(t *testing.T) {
@@ -43,17 +43,17 @@ func TestFirstReleaseMovesToNewNodes(t *testing.T) {
 	runShardwalk(t, "dev", "remove", "--data-dir", directory, "node{0..3}")
 	assertContains(t, runShardwalk(t, "cluster", "wait", "--dev-dir", directory), "node0", "node3")
 
-	manifest := waitForRemoval(t, cluster.ManifestPath, 4)
-	for _, node := range manifest.Nodes[:5] {
+	clusterInfo := waitForRemoval(t, cluster.InfoPath, 4)
+	for _, node := range clusterInfo.Nodes[:5] {
 		requireNoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
 	}
-	assertFixtureContent(t, newClient(t, manifest.Nodes[7].Endpoint, index.ReadOnlyKey.ID, index.ReadOnlyKey.Secret), &index)
+	assertFixtureContent(t, newClient(t, clusterInfo.Nodes[7].Endpoint, index.ReadOnlyKey.ID, index.ReadOnlyKey.Secret), &index)
 }
 
 func TestRequestsInProgressOutlastAMove(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.StartCluster(t, devcluster.Options{DisksPerNode: 1, SpareNodeCount: 4})
-	ctx, path, client := t.Context(), cluster.ClusterFilePath, newRootClient(t, cluster.Manifest, 0)
+	ctx, path, client := t.Context(), cluster.ClusterFilePath, newRootClient(t, cluster.Info, 0)
 	requireNoError(t, client.CreateBucket(ctx, testBucket))
 	keys := putObjects(t, client, 20)
 	// The size exceeds what socket buffers and readahead hold.

@@ -110,7 +110,7 @@ func startProcess(t *testing.T, command *exec.Cmd) (stop func() error) {
 func startSmallCluster(t *testing.T) (*devcluster.Cluster, *s3client.Client) {
 	t.Helper()
 	cluster := devtest.StartCluster(t, devcluster.Options{DisksPerNode: 1})
-	client := newRootClient(t, cluster.Manifest, 0)
+	client := newRootClient(t, cluster.Info, 0)
 	requireNoError(t, client.CreateBucket(t.Context(), testBucket))
 	return cluster, client
 }
@@ -123,9 +123,9 @@ func newClient(t *testing.T, endpoint, accessKey, secretKey string) *s3client.Cl
 	return client
 }
 
-func newRootClient(t *testing.T, manifest *devcluster.Manifest, nodeIndex int) *s3client.Client {
+func newRootClient(t *testing.T, clusterInfo *devcluster.Info, nodeIndex int) *s3client.Client {
 	t.Helper()
-	return newClient(t, manifest.Nodes[nodeIndex].Endpoint, manifest.AccessKey, manifest.SecretKey)
+	return newClient(t, clusterInfo.Nodes[nodeIndex].Endpoint, clusterInfo.AccessKey, clusterInfo.SecretKey)
 }
 
 // putObjects stores count objects whose content is their key.

@@ -15,7 +15,7 @@ import (
 func TestAccessKeys(t *testing.T) {
 	t.Parallel()
 	cluster, root := startSmallCluster(t)
-	ctx, path, endpoint := t.Context(), cluster.ClusterFilePath, cluster.Manifest.Nodes[3].Endpoint
+	ctx, path, endpoint := t.Context(), cluster.ClusterFilePath, cluster.Info.Nodes[3].Endpoint
 	keys := putObjects(t, root, 1)
 	requireNoError(t, root.CreateBucket(ctx, "scratch"))
 	requireNoError(t, root.CreateBucket(ctx, "private"))
@@ -52,10 +52,10 @@ func TestAccessKeys(t *testing.T) {
 	assertObjects(t, auditor, keys)
 	runShardwalk(t, "key", "revoke", key.ID, "--cluster", path)
 	waitForErrorCode(auditor, "InvalidAccessKeyId")
-	assertRefused(t, "no such access key", "key", "revoke", cluster.Manifest.AccessKey, "--cluster", path)
+	assertRefused(t, "no such access key", "key", "revoke", cluster.Info.AccessKey, "--cluster", path)
 
 	texts := []string{listing}
-	for index, node := range cluster.Manifest.Nodes {
+	for index, node := range cluster.Info.Nodes {
 		log, err := os.ReadFile(cluster.GetLogPath(index))
 		requireNoError(t, err)
 		_, metrics := fetchUnsigned(t, http.MethodGet, node.MetricsURL)
@@ -63,7 +63,7 @@ func TestAccessKeys(t *testing.T) {
 	}
 	published := strings.Join(texts, "\n")
 	assertContains(t, published, "access key revoked", `"request_id"`)
-	for _, secret := range []string{key.Secret, rotated.Secret, cluster.Manifest.SecretKey} {
+	for _, secret := range []string{key.Secret, rotated.Secret, cluster.Info.SecretKey} {
 		if strings.Contains(published, secret) {
 			t.Error("a secret key appears in a key listing, a log, a metric or a command line")
 		}

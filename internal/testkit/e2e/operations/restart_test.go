@@ -41,8 +41,8 @@ func TestRollingRestartFailsNoPass(t *testing.T) {
 	cluster, client := startSmallCluster(t)
 	expected := putObjects(t, client, 100)
 	var clients []*s3client.Client
-	for index := range cluster.Manifest.Nodes {
-		clients = append(clients, newRootClient(t, cluster.Manifest, index))
+	for index := range cluster.Info.Nodes {
+		clients = append(clients, newRootClient(t, cluster.Info, index))
 	}
 	var isFinished atomic.Bool
 	defer isFinished.Store(true)

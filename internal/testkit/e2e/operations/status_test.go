@@ -49,11 +49,11 @@ func TestStatusFollowsFailures(t *testing.T) {
 	cluster.StopNode(0, syscall.SIGKILL)
 	assertRefused(t, "the cluster is degraded", "status", "--check", "--cluster", path)
 	assertContains(t, runShardwalk(t, "disk", "retire", "node0", "--cluster", path), "retired")
-	client = newRootClient(t, cluster.Manifest, 3)
+	client = newRootClient(t, cluster.Info, 3)
 	waitForStatus(t, client, func(status *admin.Status) bool {
 		return status.Sets[0].Disks[0].IsRetired && status.Sets[0].FaultTolerance == 0
 	})
-	assertRefused(t, "cannot spare", "disk", "replace", "node1", cluster.Manifest.Nodes[1].Disks[0].Path, "--cluster", path)
+	assertRefused(t, "cannot spare", "disk", "replace", "node1", cluster.Info.Nodes[1].Disks[0].Path, "--cluster", path)
 
 	// The root key and the status need no quorum.
 	cluster.StopNode(1, syscall.SIGKILL)
@@ -65,7 +65,7 @@ func TestStatusMarksSlowDisk(t *testing.T) {
 	cluster, client := startSmallCluster(t)
 	assertContains(t, fmt.Sprint(injectFault(t, client, "disk=/absent&slowdown=10")), "not a disk directory")
 	assertContains(t, fmt.Sprint(injectFault(t, client, "partition=4")), "expected an index from 0 to 3")
-	requireNoError(t, injectFault(t, client, "slowdown=200&disk="+url.QueryEscape(cluster.Manifest.Nodes[0].Disks[0].Path)))
+	requireNoError(t, injectFault(t, client, "slowdown=200&disk="+url.QueryEscape(cluster.Info.Nodes[0].Disks[0].Path)))
 	waitForStatus(t, client, func(status *admin.Status) bool {
 		putObjects(t, client, 5)
 		return status.Sets[0].Disks[0].IsSlow
@@ -83,7 +83,7 @@ func TestScrubAndReplaceDisk(t *testing.T) {
 	}
 	waitForStatus(t, client, func(status *admin.Status) bool { return status.Sets[0].Disks[2].Scrub.VerifiedBytes > 0 })
 
-	runShardwalk(t, "disk", "replace", "node1", cluster.Manifest.Nodes[1].Disks[0].Path, "--cluster", path)
+	runShardwalk(t, "disk", "replace", "node1", cluster.Info.Nodes[1].Disks[0].Path, "--cluster", path)
 	waitForStatus(t, client, func(status *admin.Status) bool {
 		return status.Health == admin.HealthOK && status.Sets[0].Disks[1].RebuiltObjects >= int64(len(keys))
 	})
@@ -97,7 +97,7 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	listKeys(t, client, 1)
 	rules, err := os.ReadFile("../../../../packaging/alerts.yml")
 	requireNoError(t, err)
-	_, metrics := fetchUnsigned(t, http.MethodGet, cluster.Manifest.Nodes[0].MetricsURL)
+	_, metrics := fetchUnsigned(t, http.MethodGet, cluster.Info.Nodes[0].MetricsURL)
 	for _, name := range regexp.MustCompile(`shardwalk_\w+`).FindAllString(string(rules), -1) {
 		if !strings.Contains(metrics, "\n"+name+"{") && !strings.Contains(metrics, "\n"+name+" ") {
 			t.Errorf("the alert rules use %s, which a node does not export", name)
@@ -113,10 +113,10 @@ func TestRecoverSetBeyondParity(t *testing.T) {
 	keys := putObjects(t, client, 3)
 	_, err := client.PutObject(t.Context(), testBucket, "large", make([]byte, 64<<10))
 	requireNoError(t, err)
-	for index := range cluster.Manifest.Nodes {
+	for index := range cluster.Info.Nodes {
 		cluster.StopNode(index, syscall.SIGTERM)
 	}
-	for index, node := range cluster.Manifest.Nodes {
+	for index, node := range cluster.Info.Nodes {
 		if index >= 2 {
 			emptyDirectory(t, node.Disks[0].Path)
 		}

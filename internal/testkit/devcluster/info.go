@@ -1,5 +1,5 @@
 // Package devcluster runs a whole cluster as node processes on the loopback interface, and describes it
-// in a manifest file that other programs use to reach, kill and restart the nodes.
+// in an info file that other programs use to reach, kill and restart the nodes.
 package devcluster
 
 import (
@@ -8,12 +8,12 @@ import (
 	"os"
 )
 
-// ManifestFileName is the manifest's name in the data directory.
-const ManifestFileName = "dev.json"
+// InfoFileName is the info file's name in the data directory.
+const InfoFileName = "dev.json"
 
-// Manifest describes a running local cluster. It is written atomically once every node is ready, and again
+// Info describes a running local cluster. It is written atomically once every node is ready, and again
 // when nodes are added or sets move.
-type Manifest struct {
+type Info struct {
 	AccessKey string `json:"access_key"`
 	SecretKey string `json:"secret_key"`
 	Region    string `json:"region"`
@@ -25,7 +25,7 @@ type Manifest struct {
 	Nodes        []Node  `json:"nodes"`
 }
 
-// Node describes one node process. Its index in Manifest.Nodes is its layout.NodeIndex.
+// Node describes one node process. Its index in Info.Nodes is its layout.NodeIndex.
 type Node struct {
 	Name       string `json:"name"`
 	Endpoint   string `json:"endpoint"`
@@ -48,26 +48,26 @@ type Disk struct {
 	Set int `json:"set"`
 }
 
-// ReadManifest reads the manifest file at path.
-func ReadManifest(path string) (*Manifest, error) {
+// ReadInfo reads the info file at path.
+func ReadInfo(path string) (*Info, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("read the local cluster's manifest: %w", err)
+		return nil, fmt.Errorf("read the local cluster's info file: %w", err)
 	}
-	manifest := new(Manifest)
-	if err := json.Unmarshal(content, manifest); err != nil {
-		return nil, fmt.Errorf("parse manifest %s: %w", path, err)
+	clusterInfo := new(Info)
+	if err := json.Unmarshal(content, clusterInfo); err != nil {
+		return nil, fmt.Errorf("parse info file %s: %w", path, err)
 	}
-	if len(manifest.Nodes) == 0 {
-		return nil, fmt.Errorf("manifest %s lists no nodes", path)
+	if len(clusterInfo.Nodes) == 0 {
+		return nil, fmt.Errorf("info file %s lists no nodes", path)
 	}
-	return manifest, nil
+	return clusterInfo, nil
 }
 
 // GetEndpoints returns the nodes' S3 endpoints in node order.
-func (m *Manifest) GetEndpoints() []string {
-	endpoints := make([]string, len(m.Nodes))
-	for index, node := range m.Nodes {
+func (i *Info) GetEndpoints() []string {
+	endpoints := make([]string, len(i.Nodes))
+	for index, node := range i.Nodes {
 		endpoints[index] = node.Endpoint
 	}
 	return endpoints
