@@ -60,3 +60,20 @@ One client, 100,000 objects, 24 nodes on 16 reserved cores, no writes, alternate
 | `s3cmd du` | 8.26, 8.55, 7.86 | 8.60, 8.19, 8.26 |
 
 In one short run of `night` (60 listers over 8 s, 1,500 writes a second), waiting added 2.2%, 4.4% and 3.8% to the median pass of each bucket. It added 12% to the worst pass of 200 pages, and 58% and 16% to the worst of 50 pages.
+
+## Result
+
+The local rig on an idle 32-core machine, with 1 million objects that 0.1.0 had loaded, 200 listers and 3,000 writes a second. `bench wave --cold --duration 4s`, alternately. Commit eff53ec also has other changes, to writes and walks.
+
+| pages or requests a second | 0.1.0 | eff53ec | eff53ec, proxied |
+| --- | --- | --- | --- |
+| V2 | 19,230, 24,530, 27,160 | 26,600, 23,830, 24,960 | |
+| V2, staggered over 2 s | 13,870, 21,550, 22,350 | 17,380, 19,300, 21,700 | |
+| V1 | 7,968, 8,226, 8,967 | 7,321, 7,695, 9,344 | 10,220, 10,410, 11,940 |
+| directories | 5,727, 11,310, 11,720 | 16,700, 27,460, 28,000 | 22,310, 25,660, 22,440 |
+| their slowest request (s) | 2.9, 1.3, 1.2 | 0.91, 0.56, 0.59 | 0.69, 0.86, 0.89 |
+| their write p99 (ms) | 1,410, 357, 343 | 717, 217, 255 | 205, 166, 187 |
+
+Direct V1 gained nothing on one machine: it runs at 0.28 to 0.37 of V2, against a target of 0.7. Directories run at 2.4 to 2.9 times the release, against a target of 3.
+
+At an earlier commit two cold directory runs, the first two after the migration, fell to 1,000 requests a second and walked each block almost twice. It did not recur, and the cause was not found. Suspects: the hedge that makes a second owner walk a slow block, and nodes at their memory limit.
