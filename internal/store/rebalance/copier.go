@@ -39,7 +39,7 @@ type copier struct {
 	// The fields below belong to the goroutine of runCopier.
 	isSwitchSpread bool
 	copiedMarks    markCopy
-	// wasCurrent is set once a pass before the switch has found nothing left to copy.
+	// wasCurrent is set once a pass before the switch has found nothing left to copy, also in an earlier process.
 	wasCurrent bool
 	// lastMissingWrite is where copyRebuiltPayloads continues.
 	lastMissingWrite record.WriteID
@@ -175,6 +175,11 @@ func (p *copyPass) finishCopy(ctx context.Context) error {
 		p.isSwitchSpread = true
 	}
 	// The rest of a current copy is small, and the set serves nothing until it is stored.
+	progress, err := p.target.LoadProgress()
+	if err != nil {
+		return err
+	}
+	p.wasCurrent = p.wasCurrent || record.Key(progress.NextKey) == diskapi.KeyspaceEnd
 	p.target.UsesReserve = p.wasCurrent
 	// The state is fetched again after the last pass, to confirm that no child had taken over the directory meanwhile.
 	for isCurrent := false; ; {

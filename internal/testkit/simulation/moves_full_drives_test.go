@@ -46,6 +46,10 @@ func TestHandoffFinishesOnDrivesThatHaveJustFilledUp(t *testing.T) {
 		s.setRules(matchAll(rpctest.Drop, tableExchangeMethod), matchAll(rpctest.Drop, diskapi.ExportState.ID))
 		s.strict.putObject(s.keys[0])
 		s.strict.putContent(s.keys[1], s.strict.newContentOfSize(300<<10))
+		for _, m := range s.machines[7:] {
+			s.crash(m)
+			s.start(m)
+		}
 		s.fillDrives(5, 6, 7, 8)
 		s.setRules()
 		s.waitUntilChildrenVote()
