@@ -44,6 +44,24 @@ all its records once, unthrottled, because the copies have new change logs. Thei
 Then `verify` ran while the cluster grew to 32 again and lost its 16 original nodes. Power was cut on all 32 machines during a copy and during two open handoffs, and on the 16 new ones during another copy.
 63,909 operations had no violation. With the originals off and 4 more cut off, the large objects and both listings were unchanged.
 
+## 48 to 64 local nodes
+
+4 directories each, 12 + 4, 250,000 objects, 96 listers without a pause and 750 writes a second, all on 16 cores of a host with much other work. Compare within a row.
+
+| run | pages a second before; during the copy; afterwards | slowest page at the switch | failed requests |
+| --- | --- | --- | --- |
+| split to 64 | 11,700; 10,000; 8,500 | 4.3 s | 0 |
+| to 48 and back, with the host at half its speed | 5,300; 3,100; 5,100 | 12.9 and 12.3 s | 1 write |
+| the same, with one polling request for each node and set | 4,600; 3,500; 5,200 | 11.1 and 9.2 s | 0 |
+
+The split copied 466 MiB, and the old drives deleted 1.07 million records, against the 1.0 million that are a quarter of the loaded objects' records. The fullest directory was then 1.24 times the mean of 14 MiB, without ballast. It
+had been 1.12 before, because journals are a large part at this size. With 500,000 objects on 16 nodes at 3 + 1 it was 1.05, and 1.02 after the return to 12, whose slowest page took 0.25 s.
+
+Deleting foreign keys on 48 nodes at once took the rate down to 4,500, so a batch now waits for three times the duration of the previous one. The effect was not measured.
+
+Wrong guess: that the retries of waiting writes caused the long switches. Sharing one poll took their highest p99 from 14.8 to 8.5 s, and changed little for pages. Hundreds of peers a second still
+become suspect during such a switch. Walks still retry one by one; a profile of those seconds is the next step.
+
 ## Not built
 
 - Merging sets. A cluster that grows by a third and shrinks again has twice as many.
