@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding"
@@ -66,7 +67,7 @@ func newContentTable(seed uint64, objectCount int, isTiny bool) *contentTable {
 		header += tinyMark
 		table.tinySize = len(header) + contentIDBytes
 	}
-	for size := len(header) + contentIDBytes; size <= maxObjectBytes; size++ {
+	for size := cmp.Or(table.tinySize, minObjectBytes); size <= maxObjectBytes; size++ {
 		prefix, digest := make([]byte, size-contentIDBytes), md5.New().(resumableHash)
 		_, _ = random.Read(prefix[copy(prefix, header):]) // ChaCha8 never fails.
 		_, _ = digest.Write(prefix)                       // Neither does MD5.
