@@ -2,7 +2,7 @@
 
 ## Problem
 
-A review reproduced seven faults in 0.1.0, all within parity or after a documented command. They had three causes: absence of a shard was
+A model's review reproduced seven faults in 0.1.0, all within parity or after a documented command. They had three causes: absence of a shard was
 taken for evidence (I11), a disk that had lost state counted in full (I12), and one node's links or clock made lasting decisions (I13).
 The options below were compared by counterexample. Each kept rule has a scripted test, and most have a broken variant that the test catches.
 

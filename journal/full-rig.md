@@ -25,7 +25,7 @@ All 384 disks were healthy at the end.
 | --- | --- |
 | first, 50 clients | Lost to the rig script's 400 s timeout, with 7.58 of 8 million pages listed. The servers' counters show 4,527 block walks, 12.5 scanned records for each key (the floor is 12) and no fallback. |
 | second, 34 clients | 200 exact passes. Slowest 593 s, median 353 s, page p99 24.8 ms, slowest page 439 ms. |
-| ceiling, the same 34 clients | Stopped at 428 s, when the machine budget ran out, with 14 clients unfinished and the slowest at 57%. So the wave took less than 593 / 428 = 1.39 times the ceiling's slowest pass. 47 servers were left by then. |
+| ceiling, the same 34 clients | Stopped at 428 s, when the time on the machines ran out, with 14 clients unfinished and the slowest at 57%. So the wave took less than 593 / 428 = 1.39 times the ceiling's slowest pass. 47 servers were left by then. |
 
 For the second run I dropped the 16 clients that were slowest against the ceiling. That was a wrong guess: a client that had listed 700 pages/s then
 listed 266, with 41% of its CPU time stolen by its host. **The slowest pass on these VMs measures the busiest host**, and that changes from one minute to the next.

@@ -2,7 +2,7 @@
 
 ## The switch comes first
 
-The design and its model sealed all disks of a set, collected reports, and then decided the switch. A seal that timed out had to be undone, and the
+The first design and its executable model sealed all disks of a set, collected reports, and then decided the switch. A seal that timed out had to be undone, and the
 prototype's data losses and its endless timeout under a mass delete were all in that part. Deciding the switch first, and letting each disk index hand off by itself, removed
 attempts, unseals and the timeout. The model's variants `unseal_on_timeout`, `reuse_cancelled_reports` and `seal_unhealed_disk` therefore have no counterpart, and the model does not cover
 this protocol. The other variants are mutations of the simulation.

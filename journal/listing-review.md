@@ -1,6 +1,6 @@
 # Review of the listing packages
 
-A reviewer who wrote none of the code read `listing`, `listcache`, `changefeed`, `boundary`, `walk`, `block`, `quorum`, `relay`,
+A model that wrote none of the code read `listing`, `listcache`, `changefeed`, `boundary`, `walk`, `block`, `quorum`, `relay`,
 `hedge`, `coalesce`, `token`, `listxml`, `record` and the S3 listing handler, looking for counterexamples. Findings 1 to 5 were reproduced by a
 test that failed before the fix; 6 and 7 were found by measurement.
 

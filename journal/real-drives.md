@@ -16,7 +16,7 @@ so the disk got its own log (write-journal.md), which proves its own extent:
 | damage in the middle | only one entry is ever in flight, so an intact later entry proves that the damaged one was synced |
 | damage in the last entry | none, so an idle disk appends an empty entry within 0.8 s |
 
-Three faults of the first version were found by others or by a crash at every operation, and none by the random schedules of the ordinary test run:
+Three faults of the first version were found by long runs of the simulation, by reading or by a crash at every operation, and none by the random schedules of the ordinary test run:
 
 - An open synced only the last segment. A link that a killed process had not synced was lost at the next power loss (4 of 3,000 schedules showed this or the next fault).
 - A damaged old entry made a cursor valid for one limit and invalid for another, so a healing session restarted forever. Reading that code showed a worse one: a commit

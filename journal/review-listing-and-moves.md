@@ -1,6 +1,6 @@
 # Review of moves, barriers, the proxy and key permissions
 
-A reader who wrote none of this code read it line by line before 0.2.0, looking for schedules that break G1 to G5 or I14.
+A model that wrote none of this code read it line by line before 0.2.0, looking for schedules that break G1 to G5 or I14.
 Each finding has a test that failed before its fix. The random schedules had passed with all of them.
 
 ## Findings

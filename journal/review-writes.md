@@ -2,7 +2,7 @@
 
 ## Problem
 
-The journal, the order of writes and the new healing rules were written in parallel, and the random schedules passed. A reader who had written
+The journal, the order of writes and the new healing rules were new, and the random schedules passed. A model that had written
 none of it went through `disk`, `quorum`, `relay`, `object`, `heal`, `bucket` and `accesskey`, looking for schedules that lose data. Each finding
 below has a test that failed before its fix, or that fails in a variant built without it.
 

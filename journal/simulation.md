@@ -72,7 +72,7 @@ It costs a failed PUT when a disk restarts and rejoins between that write's prep
   A retired disk counts as lost, so that is beyond parity, and runs with retirement no longer flip bits. It does show the price of retirement:
   such a set needs `shardwalk recover` although the retired disks come back intact.
 
-A second reader checked both changes to the fault mix. Each removes only schedules with more than P disks lost, or with a directory that can no longer be identified, and neither weakens a check.
+A second model checked both changes to the fault mix. Each removes only schedules with more than P disks lost, or with a directory that can no longer be identified, and neither weakens a check.
 
 ## The long run
 

@@ -42,7 +42,7 @@ Where the time goes: a gateway waits 1.8 ms for a page on average (0.25 ms on th
 from one core. The extra walks are probably hedges to a second owner.
 
 I expected that fan-out to limit the wave, and deeper copying to fix it by making more owners send at once. It cut the mean wait from 1.8 ms to 1.4 ms, but no pass got faster, and there were more walks.
-It is reverted; the commit is "listcache: copy further ahead in a wide cluster". So the code on main is B's relays with A's readahead, a combination that did not run on the VMs.
+It is reverted; the commit is "listcache: copy further ahead in a wide cluster". So release 0.1.0 has B's relays with A's readahead, a combination that did not run on the VMs.
 
 ## An accident: 65 servers down
 

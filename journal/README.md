@@ -1,0 +1,107 @@
+# Journal
+
+Each entry records one decision: the problem, every option with its numbers, and the wrong guesses. Entries keep the terms, package paths and
+figures of their time; the [manual](../README.md#documentation) describes the present. All reviews were made by models.
+
+## Listing
+
+| entry | subject |
+| --- | --- |
+| [prior-art](prior-art.md) | Take the last key as the position from other stores, and add walks that listers share. |
+| [listing-wave](listing-wave.md) | Where the wave's CPU time goes, and which runtime settings help. |
+| [block-size](block-size.md) | Blocks of 9,000 keys, cut at sampled keys, with 24 of readahead. |
+| [revalidation](revalidation.md) | Refresh a block from a change feed instead of walking it again. |
+| [feed-standby](feed-standby.md) | A standby feed, so that a paused holder causes no burst of walks. |
+| [barrier](barrier.md) | Requests without a token share one batched revalidation. |
+| [shared-walks](shared-walks.md) | Concurrent listings of one directory share the next walk. |
+| [slow-shapes](slow-shapes.md) | Excerpts for queues and large directories; long keys and small pages; owner refusals deleted. |
+| [walk-hedging](walk-hedging.md) | Scan `Q` disks with hedging, of which one sends records and the others digests. |
+| [page-rendering](page-rendering.md) | Gateways render each page instead of caching XML. |
+| [gzip-pages](gzip-pages.md) | Compress pages in pieces that listers share. |
+| [staggered-starts](staggered-starts.md) | Why staggered listers, and a single one, are further from the ceiling. |
+| [multipart-listings](multipart-listings.md) | One disk supplies the payload headers of all parts. |
+
+## Proxy and tools
+
+| entry | subject |
+| --- | --- |
+| [proxy-design](proxy-design.md) | Grants, tokens and compact blocks let a proxy work with only an access key. |
+| [proxy-speed](proxy-speed.md) | Shared XML and eviction by next use, on a client machine's four cores. |
+| [parallel-manifest](parallel-manifest.md) | `ls` lists many small ranges in a sliding window. |
+| [listing-tools](listing-tools.md) | Parquet encoding, escapes in CSV, and lists for rclone. |
+
+## Writes and objects
+
+| entry | subject |
+| --- | --- |
+| [write-order](write-order.md) | Reserve a version while the client waits, and commit a copy onto itself directly above its source. |
+| [write-relay](write-relay.md) | Small writes pass through relays, on one route. |
+| [small-object-k](small-object-k.md) | Objects up to 16 KiB get twice the parity, so that they wait for no slow disk. |
+| [large-objects](large-objects.md) | Stream in stripes, and encode again from the disks if too few keep up. |
+| [bucket-compare-and-swap](bucket-compare-and-swap.md) | Paxos over ordinary records for buckets, cached under fences instead of timeouts. |
+
+## Disks
+
+| entry | subject |
+| --- | --- |
+| [disk-engine](disk-engine.md) | Pebble's options, and reads that never wait for a sync. |
+| [compaction](compaction.md) | Compaction settings that do not stall the wave's writes. |
+| [write-journal](write-journal.md) | A journal and a payload log outside the index, with paced syncs. |
+| [shared-device](shared-device.md) | The cost of syncs when 384 disks share one device. |
+| [disk-failure-containment](disk-failure-containment.md) | A guarded file system keeps Pebble from ending the process. |
+| [real-drives](real-drives.md) | Lost logs, and unmounted, full and hung drives. |
+| [churn](churn.md) | Flat disk use under endless writes and deletes. |
+
+## Healing and growth
+
+| entry | subject |
+| --- | --- |
+| [catch-up](catch-up.md) | Boot numbers, cursors and floors, so that a restart costs only what the disk missed. |
+| [healing-coordinator](healing-coordinator.md) | One coordinator follows a set's change logs, purges and cleans up. |
+| [failed-writes-and-lost-disks](failed-writes-and-lost-disks.md) | A missing shard is no evidence, an old copy counts for less, and lasting decisions need a quorum. |
+| [recovery-and-metadata](recovery-and-metadata.md) | A recovery fences all buckets, restores their records and disables doubtful keys. |
+| [growth](growth.md) | Decide a move's switch first, and let each disk hand off by itself. |
+
+## Cluster and S3
+
+| entry | subject |
+| --- | --- |
+| [transport](transport.md) | A transport with adaptive batching instead of gRPC or `net/http`. |
+| [wide-cluster](wide-cluster.md) | Delegates for first use, and closing idle connections, at 1,000 nodes. |
+| [scheduler-threads](scheduler-threads.md) | Two scheduler threads for each node that shares a machine. |
+| [deleted-socket-and-malloc-modes](deleted-socket-and-malloc-modes.md) | Raw S3 writes and the single malloc arena, timed and deleted. |
+| [node-lifecycle](node-lifecycle.md) | Stopping a node, its memory limit, and the detection of slow disks. |
+| [cluster-file](cluster-file.md) | Errors with line numbers, and guards against edits and formatting that hide data. |
+| [s3-admission](s3-admission.md) | Pools of request slots, and eviction of stalled clients on demand. |
+| [fair-admission](fair-admission.md) | Under overload, throttle the access key that floods. |
+| [access-keys](access-keys.md) | All keys in one set, cached as one table. |
+| [request-log](request-log.md) | Log deletes synchronously, and count usage in memory. |
+| [host-addressing](host-addressing.md) | Refuse a host name that can be read both ways. |
+| [private-authority](private-authority.md) | Derive a certificate authority from the cluster secret; the check for load balancers. |
+
+## Tests and reviews
+
+| entry | subject |
+| --- | --- |
+| [simulation](simulation.md) | The real code in simulated time, and what it found. |
+| [fault-tests](fault-tests.md) | Fault scenarios from outside, on one machine and on 16. |
+| [history-check](history-check.md) | Check a history in one sweep, the order of failed writes included. |
+| [flaky-tests](flaky-tests.md) | Finding rare failures by repeating single tests. |
+| [final-check](final-check.md) | Two checks of the promises of 0.1.0. |
+| [listing-review](listing-review.md) | Review of the listing packages of 0.1.0. |
+| [reference-review](reference-review.md) | Review against S3's reference and Pebble's source. |
+| [review-writes](review-writes.md) | Review of the write path, the disk, healing and changed fault tests. |
+| [review-listing-and-moves](review-listing-and-moves.md) | Review of moves, barriers, the proxy and key permissions. |
+
+## Measurements
+
+| entry | subject |
+| --- | --- |
+| [benchmark-client](benchmark-client.md) | A client that checks every key at 55,000 pages a second. |
+| [client-workflows](client-workflows.md) | Real clients beside MinIO, and the faults that they showed. |
+| [baseline](baseline.md) | The first version that ran the wave. |
+| [targets](targets.md) | The targets of 0.1.0, and every run behind them. |
+| targets-0.2.md | The targets of 0.2.0, met and missed. |
+| [full-rig](full-rig.md) | 40 million objects on 48 machines, listed directly. |
+| full-rig-proxied.md | The same size, listed through proxies. |
+| [wide-rig](wide-rig.md) | 2 million objects on hundreds of machines. |
