@@ -30,8 +30,9 @@ type mutation struct {
 	edits    []sourceEdit
 }
 
-// maxConcurrentBuilds bounds the memory of the linkers and the disk space of the executables.
-const maxConcurrentBuilds = 3
+// maxConcurrentBuilds bounds the memory of the linkers and the disk space of the executables. On a small machine, the
+// default of -test.parallel is lower.
+const maxConcurrentBuilds = 8
 
 var mutations []mutation
 
