@@ -38,16 +38,21 @@ func generateRequest(random *rand.Rand) s3client.ListRequest {
 	return request
 }
 
-// One disk of each set misses writes in turn, so that quorums mix current and stale answers.
-func TestRandomHistoriesMatchSortedMap(t *testing.T) {
+// runSeededHistories calls runHistory for each seed, with the cache modes in turn. stream selects the random sequence.
+func runSeededHistories(t *testing.T, stream uint64, runHistory func(*testing.T, *rand.Rand, cacheMode)) {
 	modeNames := slices.Sorted(maps.Keys(cacheModes))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		modeName := modeNames[seed%uint64(len(modeNames))]
 		t.Run(fmt.Sprintf("seed=%d,cache=%s", seed, modeName), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runRandomHistory(t, rand.New(rand.NewPCG(seed, 0)), cacheModes[modeName]) })
+			synctest.Test(t, func(t *testing.T) { runHistory(t, rand.New(rand.NewPCG(seed, stream)), cacheModes[modeName]) })
 		})
 	}
+}
+
+// One disk of each set misses writes in turn, so that quorums mix current and stale answers.
+func TestRandomHistoriesMatchSortedMap(t *testing.T) {
+	runSeededHistories(t, 0, runRandomHistory)
 }
 
 func runRandomHistory(t *testing.T, random *rand.Rand, mode cacheMode) {

@@ -59,14 +59,7 @@ func (p *testPass) requireStatus(clientIndex, expected int) {
 }
 
 func TestRandomHistoriesThroughProxiesMatchSortedMap(t *testing.T) {
-	modeNames := slices.Sorted(maps.Keys(cacheModes))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		modeName := modeNames[seed%uint64(len(modeNames))]
-		t.Run(fmt.Sprintf("seed=%d,cache=%s", seed, modeName), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runProxiedHistory(t, rand.New(rand.NewPCG(seed, 1)), cacheModes[modeName]) })
-		})
-	}
+	runSeededHistories(t, 1, runProxiedHistory)
 }
 
 func runProxiedHistory(t *testing.T, random *rand.Rand, mode cacheMode) {

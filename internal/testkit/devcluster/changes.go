@@ -148,12 +148,12 @@ func (c *Cluster) startAddedNodes(ctx context.Context) error {
 	return c.waitForNodes(ctx, firstIndex)
 }
 
-func (m *Info) newRootClients(endpoints []string) ([]*s3client.Client, error) {
-	tlsConfig, err := config.NewClientTLSConfig(m.CACertificate)
+func (c *Info) newRootClients(endpoints []string) ([]*s3client.Client, error) {
+	tlsConfig, err := config.NewClientTLSConfig(c.CACertificate)
 	if err != nil {
 		return nil, err
 	}
-	return s3client.NewClients(s3client.Config{AccessKey: m.AccessKey, SecretKey: m.SecretKey, TLS: tlsConfig}, endpoints)
+	return s3client.NewClients(s3client.Config{AccessKey: c.AccessKey, SecretKey: c.SecretKey, TLS: tlsConfig}, endpoints)
 }
 
 // fetchTable gives Layout the table of one node. After a failure, the next call asks the next node.
@@ -191,8 +191,8 @@ func (c *Cluster) writeInfo() error {
 }
 
 // ApplyTable sets the fields that follow the placement table.
-func (m *Info) ApplyTable(table *layout.Table) {
-	m.TableVersion = &table.Version
+func (c *Info) ApplyTable(table *layout.Table) {
+	c.TableVersion = &table.Version
 	sets, labels := table.ListStoredSets(), map[layout.Drive]int{}
 	for _, set := range sets {
 		for _, location := range set.Disks {
@@ -210,8 +210,8 @@ func (m *Info) ApplyTable(table *layout.Table) {
 			}
 		}
 	}
-	for index := range m.Nodes {
-		member := &m.Nodes[index]
+	for index := range c.Nodes {
+		member := &c.Nodes[index]
 		member.IsRemoved = index < len(table.Nodes) && table.Nodes[index].State == layout.NodeRemoved
 		for position := range member.Disks {
 			label, isUsed := labels[layout.Drive{Node: layout.NodeIndex(index), Index: position}]

@@ -65,9 +65,9 @@ func ReadInfo(path string) (*Info, error) {
 }
 
 // GetEndpoints returns the nodes' S3 endpoints in node order.
-func (i *Info) GetEndpoints() []string {
-	endpoints := make([]string, len(i.Nodes))
-	for index, node := range i.Nodes {
+func (c *Info) GetEndpoints() []string {
+	endpoints := make([]string, len(c.Nodes))
+	for index, node := range c.Nodes {
 		endpoints[index] = node.Endpoint
 	}
 	return endpoints

@@ -22,8 +22,8 @@ const (
 )
 
 // NewHTTPClient returns a client that trusts the cluster's certificate and uses no proxy.
-func (m *Info) NewHTTPClient() (*http.Client, error) {
-	tlsConfig, err := config.NewClientTLSConfig(m.CACertificate)
+func (c *Info) NewHTTPClient() (*http.Client, error) {
+	tlsConfig, err := config.NewClientTLSConfig(c.CACertificate)
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func TestDevLifecycle(t *testing.T) {
 	info, err := os.Stat(filepath.Join(directory, devcluster.InfoFileName))
 	requireNoError(t, err)
 	if info.Mode().Perm() != 0o600 || clusterInfo.Parity != 1 || len(clusterInfo.Nodes) != 4 || clusterInfo.Nodes[3].Disks[1].Set != 1 {
-		t.Errorf("unexpected manifest with mode %v: %+v", info.Mode(), clusterInfo.Nodes)
+		t.Errorf("unexpected dev.json with mode %v: %+v", info.Mode(), clusterInfo.Nodes)
 	}
 	client := newRootClient(t, clusterInfo, 0)
 	requireNoError(t, client.CreateBucket(t.Context(), testBucket))
