@@ -15,6 +15,9 @@ const (
 	readSlack = 2 * time.Millisecond
 	// maxReadAttempts bounds the restarts after a write-back that raced with a purge, an abort or a reboot.
 	maxReadAttempts = 4
+	// manifestCopyCount is the number of a quorum's disks that are asked for a manifest, which is the same on all.
+	// If neither has the winner, the caller fetches it by write id.
+	manifestCopyCount = 2
 )
 
 // ErrWriteBackRefused means that disks refused a write-back because their state moved on. The caller reads again.
@@ -65,18 +68,28 @@ func (c *Client) readOnce(ctx context.Context, set layout.SetIndex, key record.K
 }
 
 func (c *Client) collectReads(ctx context.Context, set layout.SetIndex, key record.Key, detail diskapi.Detail) (*Replies[diskapi.ReadReply], error) {
-	reads := newRound(c, set, "read", diskapi.Read,
-		func(disk layout.DiskID) *diskapi.ReadRequest {
-			return &diskapi.ReadRequest{Disk: disk, Key: key, Detail: detail}
-		},
-		func(reply *diskapi.ReadReply) *diskapi.State { return &reply.State })
-	reads.Health, reads.Slack = c.ReadHealth, readSlack
 	// The data shards are on the first disks, and reading them avoids decoding. Other reads spread over the set.
 	offset := 0
 	if detail != diskapi.DetailShard {
 		offset = int(c.Layout.HashName(0, string(key)) % layout.MaxSetSize)
 	}
 	selected, trials := c.ReadHealth.SelectDisks(set, offset)
+	var recordOnly layout.DiskMask
+	if detail == diskapi.DetailManifest {
+		recordOnly = selected
+		for index := offset; recordOnly.Count() > max(selected.Count()-manifestCopyCount, 0); index++ {
+			recordOnly = recordOnly.Without(layout.DiskIndex(index % c.Layout.SetSize()))
+		}
+	}
+	reads := newRound(c, set, "read", diskapi.Read,
+		func(disk layout.DiskID) *diskapi.ReadRequest {
+			if recordOnly.Has(disk.Index) {
+				return &diskapi.ReadRequest{Disk: disk, Key: key, Detail: diskapi.DetailRecord}
+			}
+			return &diskapi.ReadRequest{Disk: disk, Key: key, Detail: detail}
+		},
+		func(reply *diskapi.ReadReply) *diskapi.State { return &reply.State })
+	reads.Health, reads.Slack = c.ReadHealth, readSlack
 	return reads.Run(ctx, selected|trials)
 }
 
