@@ -94,15 +94,21 @@ func TestRoundEnds(t *testing.T) {
 
 func TestInspectionDecidesOnlyWithEveryDisk(t *testing.T) {
 	newReply := func(counter, reserved, cutoff uint64) *diskapi.InspectKeyReply {
-		return &diskapi.InspectKeyReply{Record: record.Record{Version: record.Version{Counter: counter}}, Reserved: reserved, CommitCutoff: cutoff}
+		return &diskapi.InspectKeyReply{
+			State:  diskapi.State{KnownBoots: []uint32{2, 2, 2, 2}},
+			Record: record.Record{Version: record.Version{Counter: counter}}, Reserved: reserved, CommitCutoff: cutoff,
+		}
 	}
-	idle, cutOff := newReply(10, 0, 0), newReply(10, 20, 20)
+	idle, cutOff, afterRetirement := newReply(10, 0, 0), newReply(10, 20, 20), newReply(10, 20, 20)
+	afterRetirement.State.KnownBoots[3] = 3
 	for name, test := range map[string]struct {
 		replies                          []*diskapi.InspectKeyReply
 		expectedPending, expectedDecided uint64
 	}{
 		"reservation without a quorum": {[]*diskapi.InspectKeyReply{idle, idle, newReply(10, 20, 0)}, 10, 0},
 		"absent disk":                  {[]*diskapi.InspectKeyReply{cutOff, cutOff, cutOff}, 20, 0},
+		"retired disk":                 {[]*diskapi.InspectKeyReply{afterRetirement, afterRetirement, afterRetirement}, 20, 20},
+		"partial retirement":           {[]*diskapi.InspectKeyReply{afterRetirement, afterRetirement, cutOff}, 20, 0},
 		"partial commit":               {[]*diskapi.InspectKeyReply{cutOff, cutOff, cutOff, newReply(20, 20, 20)}, 20, 0},
 		"disk without the cutoff":      {[]*diskapi.InspectKeyReply{cutOff, cutOff, cutOff, idle}, 20, 0},
 		"cutoff on every disk":         {[]*diskapi.InspectKeyReply{cutOff, cutOff, cutOff, cutOff}, 20, 20},
