@@ -268,7 +268,14 @@ func (r *scanRound) isolateDisks() {
 	r.mutex.Lock()
 	for _, scan := range r.scans {
 		if !r.isFinished && !scan.hasQuorum {
-			isolated.addSingly(scan, scan.getPending()&^scan.digested&scan.batched|r.walker.layout.AllDisks()&^scan.asked)
+			disks := scan.getPending()&^scan.digested&scan.batched | r.walker.layout.AllDisks()&^scan.asked
+			// Any P disks may hang, so more than P must be asked for a run (I7).
+			for index := range scan.digested.All() {
+				if (scan.digested &^ disks).Count() >= r.walker.layout.Quorum() {
+					disks = disks.With(index)
+				}
+			}
+			isolated.addSingly(scan, disks)
 		}
 	}
 	r.mutex.Unlock()

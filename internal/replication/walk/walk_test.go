@@ -268,3 +268,30 @@ func TestWalkOfAllDisksDoesNotWaitForItsSource(t *testing.T) {
 		}
 	})
 }
+
+// The source hangs and a second disk is late, so the hedge asks both spares. The one that is to send a run hangs too.
+func TestWalkDoesNotWaitForTheSpareOfItsSource(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const source, lateNode, spareSource = 0, 1, 6
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // Calls in flight reach their timeouts.
+		cluster := disktest.NewCluster(t, disktest.Options{SetSize: 8, Parity: 2})
+		var wasDelayed atomic.Bool
+		cluster.Network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
+			switch {
+			case message.IsReply:
+			case message.To == source || message.To == spareSource:
+				return rpctest.Drop
+			case message.To == lateNode && !wasDelayed.Swap(true):
+				time.AfterFunc(50*time.Millisecond, cluster.Network.ReleaseHeld)
+				return rpctest.Hold
+			}
+			return rpctest.Deliver
+		})
+		walker := walk.NewWalker(walk.Options{Client: quorum.NewClient(cluster.Layout, cluster.Client, time.Now), Self: source})
+		start, startTime := record.NewKey(record.SpaceObject, testBucket, ""), time.Now()
+		if _, err := walker.ScanSet(t.Context(), 0, start, record.PrefixEnd(start), 100); err != nil || time.Since(startTime) > time.Second {
+			t.Fatalf("a scan without 2 of 8 disks took %v; error %v", time.Since(startTime), err)
+		}
+	})
+}
