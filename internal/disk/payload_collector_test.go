@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"io/fs"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -37,4 +38,25 @@ func TestCollectorKeepsTheFileOfABatchInFlight(t *testing.T) {
 		}
 		f.requireStored(written)
 	})
+}
+
+// The numbers of a small log reach seven digits after a terabyte of overwrites.
+func TestOpenRemovesUnlistedPayloadFiles(t *testing.T) {
+	f, memory := startVotingFixture(t)
+	path := f.getDisk().payloads.getPath(1_000_000)
+	f.writeFile(path, []byte("garbage"))
+	f.restart()
+	_, err := memory.Stat(path)
+	f.requireError(err, fs.ErrNotExist)
+}
+
+// A reader opens a file between the collector's eviction and its deletion. An open file would keep its space.
+func TestLateReadKeepsNoCollectedFileOpen(t *testing.T) {
+	f, _ := startVotingFixture(t)
+	f.requireSuccess(f.tryWrite(newSizedWrite("a", 1, minPayloadFileSize+100)))
+	payloads := &f.getDisk().payloads
+	payloads.forgetFile(1)
+	_, err := payloads.read(payloadLocation{fileNumber: 1, manifestSize: 1})
+	f.requireError(err, fs.ErrNotExist)
+	requireEqual(t, "open file count", payloads.readers.files.Len(), 0)
 }

@@ -209,9 +209,13 @@ func (l *payloadLog) read(location payloadLocation) (diskapi.Payload, error) {
 	}
 	err := l.readers.readAt(location.fileNumber, content, int64(location.offset))
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if _, isSealed := l.sealedSizes[location.fileNumber]; !isSealed && location.fileNumber != l.activeNumber {
-		return diskapi.Payload{}, fs.ErrNotExist // The file may have been reused during the read.
+	_, isSealed := l.sealedSizes[location.fileNumber]
+	isCollected := !isSealed && location.fileNumber != l.activeNumber
+	l.mutex.Unlock()
+	if isCollected {
+		// The file may have been reused during the read, which may also have opened it again after forgetFile.
+		l.readers.evict(location.fileNumber)
+		return diskapi.Payload{}, fs.ErrNotExist
 	}
 	return payload, err
 }
@@ -260,7 +264,8 @@ func (l *payloadLog) removeUnlistedFiles() error {
 	names, err := l.fileSystem.List(l.directory)
 	for _, name := range names {
 		var number uint64
-		if _, scanErr := fmt.Sscanf(name, payloadFileFormat, &number); scanErr != nil || number == l.activeNumber {
+		// Sscanf would take the width in payloadFileFormat for a maximum.
+		if _, scanErr := fmt.Sscanf(name, "payloads-%d.dat", &number); scanErr != nil || number == l.activeNumber {
 			continue
 		}
 		if _, isListed := l.sealedSizes[number]; !isListed {
