@@ -14,6 +14,9 @@ import (
 // The mount point of an unmounted drive is an empty directory, like a new drive. Nothing in it can tell the two apart,
 // so the node records each disk's mount point outside of the drives, in HostOptions.StateDirectory (I12).
 
+// fstabPath stands in for the record of a disk that the node has not opened yet, as after "init" or an upgrade from 0.1.0.
+const fstabPath = "/etc/fstab"
+
 func (h *Host) getMountRecordPath(recorded *directory) string {
 	return filepath.Join(h.options.StateDirectory, fmt.Sprintf("mount-%016x", xxh3.HashString(recorded.path)))
 }
@@ -47,13 +50,31 @@ func (h *Host) checkMounted(checked *directory) error {
 		return nil
 	}
 	recorded, err := h.readMountRecord(checked)
-	if recorded == "" || err != nil {
+	expectedPoints, remedy := []string{recorded}, "delete "+h.getMountRecordPath(checked)
+	if recorded == "" {
+		expectedPoints, remedy = listConfiguredMountPoints(), "remove that line from "+fstabPath
+	}
+	if len(expectedPoints) == 0 || err != nil {
 		return err
 	}
 	resolvedPath, mountPoint, err := checked.fileSystem.FindMountPoint(checked.path)
-	if err != nil || len(mountPoint) >= len(recorded) || !strings.HasPrefix(resolvedPath+"/", recorded+"/") {
-		return err
+	for _, expected := range expectedPoints {
+		if err == nil && len(mountPoint) < len(expected) && strings.HasPrefix(resolvedPath+"/", expected+"/") {
+			return fmt.Errorf("%w: the drive of %s is not mounted at %s; mount it or a new drive there, or %s to rebuild the disk on the file system at %s",
+				ErrRefused, checked.path, expected, remedy, mountPoint)
+		}
 	}
-	return fmt.Errorf("%w: the drive of %s is not mounted at %s; mount it or a new drive there, or delete %s to rebuild the disk on the file system at %s",
-		ErrRefused, checked.path, recorded, h.getMountRecordPath(checked), mountPoint)
+	return err
+}
+
+// listConfiguredMountPoints returns the mount points in fstabPath. It accesses none of them, because one may hang.
+func listConfiguredMountPoints() (mountPoints []string) {
+	content, _ := os.ReadFile(fstabPath) // A container may have no such file.
+	unescaper := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`)
+	for line := range strings.Lines(string(content)) {
+		if fields := strings.Fields(line); len(fields) >= 2 && !strings.HasPrefix(fields[0], "#") {
+			mountPoints = append(mountPoints, filepath.Clean(unescaper.Replace(fields[1])))
+		}
+	}
+	return mountPoints
 }

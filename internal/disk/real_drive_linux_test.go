@@ -229,3 +229,22 @@ func TestScrubFindsDamageUnderThePageCache(t *testing.T) {
 		}
 	})
 }
+
+func TestUnmountedDriveWithoutARecordStaysOffline(t *testing.T) {
+	mounttest.RunInNamespace(t, func(t *testing.T) {
+		root, err := filepath.EvalSymlinks(t.TempDir())
+		path, fstab := filepath.Join(root, "drive 1"), filepath.Join(root, "fstab")
+		f := newHostFixture(t, vfs.NewMem(), path)
+		f.options.FS, f.options.StateDirectory = vfs.Default, filepath.Join(root, "state")
+		content := fmt.Sprintf("#/dev/sdb %s ext4\n/dev/sdc %[1]s/drive\\0401/ ext4 nofail 0 2\n", root)
+		f.requireSuccess(errors.Join(err, os.Mkdir(path, directoryMode), os.WriteFile(fstab, []byte(content), 0o600)))
+		if err := syscall.Mount(fstab, fstabPath, "", syscall.MS_BIND, ""); err != nil {
+			t.Skip(err)
+		}
+		f.openHost()
+		defer f.closeHost()
+		f.requireError(f.host.GetStatus()[0].Err, ErrRefused)
+		mounttest.MountTmpfs(t, path, testVolumeBytes, 1024)
+		f.waitUntil("the disk is online", func() bool { return f.host.GetStatus()[0].Err == nil })
+	})
+}
