@@ -10,8 +10,9 @@ set -euo pipefail
 object_count=${2:?usage: $0 DIRECTORY OBJECT_COUNT [STEP...]}
 directory=$1/$object_count steps=("${@:3}")
 if ((${#steps[@]} == 0)); then
-  steps=("own-prefixes --listers 16 --writes-per-second 0 --force-walk" "wave --listers 1 --cold --writes-per-second 0"
-    "wave --listers 1 --min-pause 1s --max-pause 1s --duration 30s" heal)
+  # With one page a second, "cpu" is that of 3,000 writes. The first such step also covers the scans that follow a start.
+  writes="wave --listers 1 --min-pause 1s --max-pause 1s --duration 25s"
+  steps=("$writes" "$writes" "wave --listers 1 --cold --writes-per-second 0" "wave --listers 1 --force-walk --writes-per-second 0 --duration 5s" heal)
 fi
 
 run_cluster() {
