@@ -69,7 +69,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [transport](transport.md) | A transport with adaptive batching instead of gRPC or `net/http`. |
 | [wide-cluster](wide-cluster.md) | Delegates for first use, and closing idle connections, at 1,000 nodes. |
 | [scheduler-threads](scheduler-threads.md) | Two scheduler threads for each node that shares a machine. |
-| [deleted-socket-and-malloc-modes](deleted-socket-and-malloc-modes.md) | Raw S3 writes and the single malloc arena, timed and deleted. |
+| [deleted-socket-and-malloc-modes](deleted-socket-and-malloc-modes.md) | Raw S3 writes, timed and deleted; the single malloc arena, deleted and restored. |
 | [node-lifecycle](node-lifecycle.md) | Stopping a node, its memory limit, and the detection of slow disks. |
 | [cluster-file](cluster-file.md) | Errors with line numbers, and guards against edits and formatting that hide data. |
 | [s3-admission](s3-admission.md) | Pools of request slots, and eviction of stalled clients on demand. |

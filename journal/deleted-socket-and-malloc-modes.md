@@ -1,4 +1,4 @@
-# Deleting raw S3 writes and the single malloc arena
+# Deleting raw S3 writes, and keeping the single malloc arena
 
 ## Problem
 
@@ -20,7 +20,12 @@ The CPU differences are within the spread of one build, which is too wide to exc
 
 ## Decision
 
-Both are deleted. Commit ebbf8ce last had the raw writes, and 5f0ab53 the arena limit. The packaged binary is static and never used `malloc`;
-for a build with cgo, `MALLOC_ARENA_MAX=1` in the environment does the same.
+The raw writes are deleted; commit ebbf8ce last had them.
+
+The arena limit was deleted too, and that was a wrong guess: 100,000 objects on 2 disks a node are too few to fill the block cache, so `malloc` had little to fragment.
+On the local rig (48 nodes of 8 disks, 1 million objects) the largest node then reached 517 to 526 MiB after six waves, against 415 to 429 MiB after four with 0.1.0, with similar Go heaps.
+The journal's buffers, the key filters and the range digests are in the Go heap and so under its limit, and the memtables are in the budget. That leaves the arenas,
+which [disk-engine.md](disk-engine.md) had measured at 514 against 465 MiB. The limit is therefore restored. Those waves were not repeated with it.
+The packaged binary is static and never uses `malloc`.
 
 Two raw calls on S3 sockets stay. Reads go through the descriptor, because I10 needs the kernel's timestamps. A page is sent with one `writev`, which a proxy on a shared machine gains from.
