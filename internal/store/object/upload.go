@@ -117,7 +117,7 @@ func (s *Store) deletePart(ctx context.Context, upload quorum.Target, number int
 
 func (s *Store) logCleanupError(upload quorum.Target, err error) {
 	if err != nil {
-		s.options.Logger.Warn("upload clean-up failed and is left to the expiry", "upload", upload.Key, "error", err)
+		s.options.Logger.Warn("upload clean-up failed and is left to the expiry", "upload", upload.Key.String(), "error", err)
 	}
 }
 
