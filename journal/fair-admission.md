@@ -42,6 +42,29 @@ The flood pays with 40% to 65% of its rate, because low latency needs idle cores
   pass, whose marker write queues with the flood's: its median was 17 ms with a limit of 8 and 4.5 ms with 4, against 3 ms idle.
   A limit of 2 was no better, and cost the flood more.
 
+## The wave with two keys
+
+The throttle first took any flow with more than 8 requests in progress for a flood. A wave whose listers and writers have different keys
+showed two mistakes. The concurrency of writers with a fixed rate rises when listers overload the node, so they were limited too, and their queue grew.
+Listings without a token, at a limit of one, had no other request to share a barrier with; that is the presumed cause of their slowdown.
+Every flow now keeps 800 requests a second on each node, which covers the main job's 3,000 writes on 4 nodes.
+
+Rig: 8 nodes with `max_procs` 2 on tmpfs, 150,000 objects, 16 cores of a busy machine. One `bench wave` has 200 listers for 3.5 s, and
+another 3,000 writes a second and one slow lister. The figures are ranges of three alternating runs. Every write was acknowledged, but the runs are shorter than the 5 s after which a waiting request is refused.
+
+| listers | measure | one key | two keys, before | two keys, now |
+| --- | --- | --- | --- | --- |
+| tokens, direct | write p99, ms | 102 to 140 | 1,067 to 1,144 | 64 to 123 |
+| | pages/s | 13,800 to 21,200 | 15,000 to 17,300 | 12,200 to 17,900 |
+| tokens, proxied | write p99, ms | 54 to 129 | 1,453 to 1,939 | 58 to 136 |
+| | pages/s | 14,500 to 21,100 | 11,500 to 20,700 | 10,200 to 20,600 |
+| V1 markers | pages/s | 3,800 to 9,200 | 2,100 to 2,200 | 6,700 to 6,800 |
+| directories | pages/s | 4,800 to 8,900 | 1,000 to 2,000 | 3,900 to 6,600 |
+
+The token rows measure the guarantee for writes alone (5a4b192), and the last two rows its extension to listings (a38a513).
+The extension costs some fairness. On 4 nodes, another key's page p99 was 0.9 to 1.2 times idle under V1 and directory floods, and
+2.3, 1.2 and 1.5 times under a flood of forced walks, against 0.9 to 1.2 before. The floods of the first table were not run again.
+
 ## Limits
 
 Connections are not shared by key, since a connection has none until it sends a request. Stream buffers and disk queues are first come,
