@@ -26,13 +26,18 @@ import (
 
 var writesFixture = flag.Bool("write-fixture", false, "write this release's data directory to testdata")
 
-const fixtureIndexName = "fixture.json"
+const (
+	fixtureIndexName   = "fixture.json"
+	currentFixturePath = "testdata/release-" + version.Release + ".zip"
+)
 
 // fixtureIndex is stored in a fixture, and says what it must contain. Its credentials open nothing else.
 type fixtureIndex struct {
 	// Objects maps each key of testBucket to its size. The content is generateContent's.
 	Objects     map[string]int
 	ReadOnlyKey accesskey.Key
+	// PrefixKey may read and write under "a/", and may not delete. The fixture of 0.1.0 has none.
+	PrefixKey *accesskey.Key
 }
 
 // generateContent is compressible, which keeps the archive small. Published fixtures depend on it.
@@ -49,10 +54,7 @@ func populateFixture(t *testing.T, cluster *devcluster.Cluster, client *s3client
 	}
 	requireNoError(t, client.DeleteObject(ctx, testBucket, "deleted"))
 	for key, size := range index.Objects {
-		_, err := client.Fetch(ctx, s3client.Request{
-			Method: http.MethodPut, Bucket: testBucket, Key: key, Body: generateContent(key, size), Header: http.Header{"X-Amz-Meta-Origin": {"fixture"}},
-		})
-		requireNoError(t, err)
+		putFixtureObject(t, client, key, size)
 	}
 	upload, err := client.CreateMultipartUpload(ctx, testBucket, "multipart")
 	requireNoError(t, err)
@@ -62,7 +64,33 @@ func populateFixture(t *testing.T, cluster *devcluster.Cluster, client *s3client
 	requireNoError(t, err)
 	index.Objects["multipart"] = 1000
 	index.ReadOnlyKey = runForJSON[accesskey.Key](t, cluster.ClusterFilePath, "key", "add", "--read-only", testBucket)
+	index.PrefixKey = runForJSON[*accesskey.Key](t, cluster.ClusterFilePath, "key", "add", "--read-write", testBucket+"/a/", "--no-delete")
+
+	// A restart moves the writes above into the index's tables. Those below are only in the journal.
+	for nodeIndex := range cluster.Info.Nodes {
+		cluster.StopNode(nodeIndex, syscall.SIGTERM)
+		startNodes(t, cluster, nodeIndex)
+	}
+	waitForReadyNodes(t, cluster)
+	client.Close()
+	for key, size := range map[string]int{"journal/small": 100, "journal/medium": 40 << 10} {
+		index.Objects[key] = size
+		putFixtureObject(t, client, key, size)
+	}
+	// A copy onto itself stores a version counter with the rewrite bit.
+	_, err = client.Fetch(ctx, s3client.Request{Method: http.MethodPut, Bucket: testBucket, Key: "a/medium", Header: http.Header{
+		"X-Amz-Copy-Source": {testBucket + "/a/medium"}, "X-Amz-Metadata-Directive": {"REPLACE"}, "X-Amz-Meta-Origin": {"fixture"},
+	}})
+	requireNoError(t, err)
 	return index
+}
+
+func putFixtureObject(t *testing.T, client *s3client.Client, key string, size int) {
+	t.Helper()
+	_, err := client.Fetch(t.Context(), s3client.Request{
+		Method: http.MethodPut, Bucket: testBucket, Key: key, Body: generateContent(key, size), Header: http.Header{"X-Amz-Meta-Origin": {"fixture"}},
+	})
+	requireNoError(t, err)
 }
 
 func TestWriteFixture(t *testing.T) {
@@ -85,7 +113,7 @@ func TestWriteFixture(t *testing.T) {
 	var archive bytes.Buffer
 	writer := zip.NewWriter(&archive)
 	requireNoError(t, errors.Join(writer.AddFS(os.DirFS(directory)), writer.Close(), os.MkdirAll("testdata", 0o755)))
-	requireNoError(t, os.WriteFile("testdata/release-"+version.Release+".zip", archive.Bytes(), 0o644))
+	requireNoError(t, os.WriteFile(currentFixturePath, archive.Bytes(), 0o644))
 }
 
 func extractFixture(t *testing.T, path string) (directory string, index fixtureIndex) {
@@ -105,8 +133,8 @@ func extractFixture(t *testing.T, path string) (directory string, index fixtureI
 func TestOpenFixtures(t *testing.T) {
 	t.Parallel()
 	paths, err := filepath.Glob("testdata/release-*.zip")
-	if len(paths) == 0 {
-		t.Fatalf("found no fixture: error=%v", err)
+	if !slices.Contains(paths, currentFixturePath) {
+		t.Fatalf("%s is missing; run scripts/write-fixture.sh: error=%v", currentFixturePath, err)
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
@@ -114,10 +142,25 @@ func TestOpenFixtures(t *testing.T) {
 			cluster := devtest.StartCluster(t, devcluster.Options{DataDir: directory})
 			client := newClient(t, cluster.Info.Nodes[3].Endpoint, index.ReadOnlyKey.ID, index.ReadOnlyKey.Secret)
 			assertFixtureContent(t, client, &index)
+			if key := index.PrefixKey; key != nil {
+				assertPrefixKeyLimits(t, newClient(t, client.Endpoint(), key.ID, key.Secret))
+			}
 			// Without the first data shard, reads depend on the stored parity.
 			cluster.StopNode(0, syscall.SIGTERM)
 			assertFixtureContent(t, client, &index)
 		})
+	}
+}
+
+func assertPrefixKeyLimits(t *testing.T, client *s3client.Client) {
+	t.Helper()
+	_, _, err := client.GetObject(t.Context(), testBucket, "a/small")
+	requireNoError(t, err)
+	if _, _, err := client.GetObject(t.Context(), testBucket, "b/large"); s3client.GetStatusCode(err) != http.StatusForbidden {
+		t.Errorf("read outside the prefix: expected status 403, actual error %v", err)
+	}
+	if err := client.DeleteObject(t.Context(), testBucket, "a/small"); s3client.GetStatusCode(err) != http.StatusForbidden {
+		t.Errorf("delete: expected status 403, actual error %v", err)
 	}
 }
 
