@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/accesskey"
 )
 
@@ -29,7 +30,11 @@ type proxyScript struct {
 // runProxyScript writes every key, and requires the proxy to have answered pages of body from its blocks.
 func runProxyScript(t *testing.T, body func(*proxyScript)) {
 	t.Helper()
-	settings := newQuietScenario(topology3Plus1)
+	runProxyScenario(t, newQuietScenario(topology3Plus1), body)
+}
+
+func runProxyScenario(t *testing.T, settings scenario, body func(*proxyScript)) {
+	t.Helper()
 	settings.proxyCount, settings.cancelDelay, settings.hidesCloses = 1, time.Second, true
 	runScript(t, settings, func(s *script) {
 		driver := &proxyScript{s, s.proxies[0], s.newStrictClient(s.proxies[0])}
@@ -47,7 +52,10 @@ func (s *proxyScript) overwriteKeys() {
 
 // A block is on its way to the proxy while every key is overwritten, and a pass that a node began then moves to the proxy.
 func TestBlockFetchedBeforeAPassDoesNotServeIt(t *testing.T) {
-	runProxyScript(t, func(s *proxyScript) {
+	// Boundaries are random. Without any, the proxy needs no other call before the one that is delayed.
+	settings := newQuietScenario(topology3Plus1)
+	settings.sampleSpacing = 1 << 24
+	runProxyScenario(t, settings, func(s *proxyScript) {
 		s.lister.listObjects(newListing(5))
 		startPass := func() (wait func() bool) {
 			lister, request := s.newStrictClient(s.proxy), newListing(1)
@@ -90,14 +98,17 @@ func TestCutOffProxyRefusesARevokedKey(t *testing.T) {
 		request := newListing(1)
 		pass := newPass(&request)
 		s.lister.usesJobKey, s.tolerant.usesJobKey = true, true
+		// The last page is repeated, because the next one may need a block that the proxy lacks.
+		var repeated s3client.ListRequest
 		for range 3 {
+			repeated = request
 			s.lister.listPage(s.proxy, &request, &pass)
 		}
+		s.recorder.AddPass(pass)
 		s.proxy.uplink.close()
 		s.changeJobKey(s.machines[0].process.Load(), true)
 		time.Sleep(accesskey.MaxStaleness + time.Millisecond)
-		s.tolerant.listPage(s.proxy, &request, &pass)
-		s.recorder.AddPass(pass)
+		s.tolerant.listPage(s.proxy, &repeated, new(newPass(&repeated)))
 	})
 }
 
