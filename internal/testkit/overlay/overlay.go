@@ -85,8 +85,8 @@ func findConstant(file *ast.File, name string) ast.Expr {
 }
 
 // Build runs the go command, such as "build" or "test -c", on packagePath with the edited sources. It writes them to
-// directory, and returns the path of the executable, which is there too.
-func (s Sources) Build(ctx context.Context, directory, packagePath string, command ...string) (string, error) {
+// directory, and returns the path of the executable, which is there too. An empty cacheDirectory selects the user's build cache.
+func (s Sources) Build(ctx context.Context, directory, cacheDirectory, packagePath string, command ...string) (string, error) {
 	replacements := map[string]string{}
 	for path, source := range s {
 		replacements[path] = filepath.Join(directory, fmt.Sprint(len(replacements), ".go"))
@@ -103,7 +103,11 @@ func (s Sources) Build(ctx context.Context, directory, packagePath string, comma
 		return "", err
 	}
 	arguments := slices.Concat(command, []string{"-o", executable, "-overlay", overlayPath, packagePath})
-	if output, err := exec.CommandContext(ctx, "go", arguments...).CombinedOutput(); err != nil {
+	build := exec.CommandContext(ctx, "go", arguments...)
+	if cacheDirectory != "" {
+		build.Env = append(os.Environ(), "GOCACHE="+cacheDirectory)
+	}
+	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build a variant of %s: %w\n%s", packagePath, err, output)
 	}
 	return executable, nil

@@ -53,6 +53,9 @@ func TestMutations(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("each variant needs a build; pass -mutations")
 	}
+	// Each variant would add up to 125 MB to the user's build cache, so it gets a temporary one.
+	baseCache := t.TempDir()
+	buildVariant(t, nil, baseCache)
 	buildSlots := make(chan struct{}, maxConcurrentBuilds)
 	for _, variant := range mutations {
 		t.Run(variant.name, func(t *testing.T) {
@@ -60,7 +63,11 @@ func TestMutations(t *testing.T) {
 			buildSlots <- struct{}{}
 			// Cleanups run in reverse order, so the executable is deleted before its slot is released.
 			t.Cleanup(func() { <-buildSlots })
-			executable := buildVariant(t, applyEdits(t, variant.edits))
+			cacheDirectory := t.TempDir()
+			if err := overlay.LinkCache(cacheDirectory, baseCache); err != nil {
+				t.Fatal(err)
+			}
+			executable := buildVariant(t, applyEdits(t, variant.edits), cacheDirectory)
 			output := runVariant(t, executable, "-test.run=^"+variant.caughtBy+"$")
 			if !strings.Contains(output, "--- FAIL: "+variant.caughtBy) || strings.Contains(output, "panic:") {
 				t.Errorf("%s does not catch the variant:\n%s", variant.caughtBy, output)
@@ -85,8 +92,8 @@ func applyEdits(t *testing.T, edits []sourceEdit) overlay.Sources {
 }
 
 // buildVariant returns the path of this package's test binary, built from sources.
-func buildVariant(t *testing.T, sources overlay.Sources) string {
-	executable, err := sources.Build(t.Context(), t.TempDir(), ".", "test", "-c", "-vet=off", "-ldflags=-s -w", "-gcflags=shardwalk/...=-N -l -dwarf=false")
+func buildVariant(t *testing.T, sources overlay.Sources, cacheDirectory string) string {
+	executable, err := sources.Build(t.Context(), t.TempDir(), cacheDirectory, ".", "test", "-c", "-vet=off", "-ldflags=-s -w", "-gcflags=shardwalk/...=-N -l -dwarf=false")
 	if err != nil {
 		t.Fatal(err)
 	}

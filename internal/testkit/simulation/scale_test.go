@@ -56,13 +56,13 @@ func TestScaledSeeds(t *testing.T) {
 	}
 	switch {
 	case *scaledDirectory != "":
-		if _, err := sources.Build(t.Context(), *scaledDirectory, ".", "test", "-c", "-vet=off"); err != nil {
+		if _, err := sources.Build(t.Context(), *scaledDirectory, "", ".", "test", "-c", "-vet=off"); err != nil {
 			t.Fatal(err)
 		}
 	case !*runsMutations:
 		t.Skip("the variant needs a build; pass -mutations")
 	default:
-		output := runVariant(t, buildVariant(t, sources), "-test.run=^Test(Move)?Seeds$", fmt.Sprint("-seed=", *firstSeed), fmt.Sprint("-seeds=", *seedCount))
+		output := runVariant(t, buildVariant(t, sources, ""), "-test.run=^Test(Move)?Seeds$", fmt.Sprint("-seed=", *firstSeed), fmt.Sprint("-seeds=", *seedCount))
 		if !strings.HasPrefix(output, "PASS") {
 			t.Error(output)
 		}

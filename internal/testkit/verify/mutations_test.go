@@ -40,7 +40,7 @@ func TestMutations(t *testing.T) {
 }
 
 func runOnVariant(t *testing.T, sources overlay.Sources, scenarioName string) *Result {
-	executable, err := sources.Build(t.Context(), t.TempDir(), "shardwalk/cmd/shardwalk", "build", "-buildvcs=false", "-ldflags=-s -w")
+	executable, err := sources.Build(t.Context(), t.TempDir(), "", "shardwalk/cmd/shardwalk", "build", "-buildvcs=false", "-ldflags=-s -w")
 	if err != nil {
 		t.Fatal(err)
 	}
