@@ -80,6 +80,11 @@ func (b *batch) awaitsCompaction(removalCount uint64) bool {
 	return b.disk.space.isFull() && removalCount > 1+(b.liveRecords+b.tombstones)/8 && b.disk.space.hasJustRoomForCompaction(b.disk.indexFS.getTableBytes())
 }
 
+// awaitsPurge reports whether the disk reserves no more writes until its tombstones are purged and compacted.
+func (b *batch) awaitsPurge() bool {
+	return b.awaitsCompaction(b.tombstones + b.disk.droppedTombstones.Load())
+}
+
 // staggerThreshold returns between one and two times threshold, so that a set's disks do not all compact at once.
 func (d *Disk) staggerThreshold(threshold uint64) uint64 {
 	return threshold + threshold*uint64(d.id.Index)/uint64(d.options.Layout.SetSize())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
@@ -20,7 +21,9 @@ func (h *Host) Inspect(id layout.DiskID) (*diskapi.Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d.view.Load().getRecoveryStatus(), nil
+	status, refusedAt := d.view.Load().getRecoveryStatus(), d.lastSpaceRefusal.Load()
+	status.RefusesDeletes = refusedAt != nil && time.Since(*refusedAt) < time.Second
+	return status, nil
 }
 
 func (h *Host) mutateDisk(ctx context.Context, id layout.DiskID, apply func(*batch) error) error {

@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"context"
+	"syscall"
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
@@ -74,8 +75,10 @@ func (d *Disk) reserve(request *diskapi.ReserveRequest, respond func(*diskapi.Re
 		}
 		respond(&diskapi.ReserveReply{State: synced.getState(request.Key), Reservation: d.describeReservation(prior, synced)}, nil)
 	}
+	// Only the committer knows whether a full disk has room for the commit.
+	checksSpace := counter != 0 && d.space.isFull()
 	// The view is loaded after the reservation, so either it has the cutoff of an inspectKey, or that call sees the reservation.
-	if current = d.view.Load(); counter <= current.state.ReservationCeiling {
+	if current = d.view.Load(); counter <= current.state.ReservationCeiling && !checksSpace {
 		finish(current, current.checkVoting())
 		if !current.isNearCeiling(counter) || d.isRaisingCeiling.Swap(true) {
 			return
@@ -84,6 +87,10 @@ func (d *Disk) reserve(request *diskapi.ReserveRequest, respond func(*diskapi.Re
 	}
 	d.enqueue(mutation{finish: finish, apply: func(b *batch) error {
 		err := b.checkVoting()
+		if err == nil && checksSpace && (b.isIndexFull || b.awaitsPurge()) {
+			d.lastSpaceRefusal.Store(new(time.Now()))
+			err = convertSpaceError(syscall.ENOSPC)
+		}
 		if err == nil {
 			b.raiseCeiling(counter)
 		}

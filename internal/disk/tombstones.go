@@ -15,7 +15,7 @@ const tombstonesPerBatch = 64
 
 // dropTombstones removes the tombstones at or below the synced floor, and returns their number.
 // Its pauses add up to at most spread: all disks purge at about the same time, and at full speed they
-// stalled every request for a second (journal/listing-wave.md).
+// stalled every request for a second (journal/listing-wave.md). A full disk does not pause, because deletes may wait for it.
 func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, error) {
 	floor, droppedCount := d.view.Load().state.Floor, 0
 	pause := spread / time.Duration(d.view.Load().tombstones/tombstonesPerBatch+1)
@@ -38,7 +38,7 @@ func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, e
 		droppedCount += len(keys)
 		d.metrics.purgedTombstones.Add(float64(len(keys)))
 		d.droppedTombstones.Add(uint64(len(keys)))
-		if len(keys) == tombstonesPerBatch {
+		if len(keys) == tombstonesPerBatch && !d.space.isFull() {
 			timing.Sleep(ctx, pause)
 		}
 	}

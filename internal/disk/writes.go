@@ -80,11 +80,14 @@ func (b *batch) applyCommit(request *diskapi.CommitRequest) error {
 	if err := b.checkVoting(); err != nil {
 		return err
 	}
-	// Write-backs go on, because listings need them, and so does the purge that precedes the compaction.
-	if b.awaitsCompaction(b.tombstones + b.disk.droppedTombstones.Load()) {
-		return convertSpaceError(syscall.ENOSPC)
-	}
 	version := request.Record.Version
+	// Write-backs go on, because listings need them, and so does the purge that precedes the compaction. So do
+	// reserved writes: a gateway can wait for space only before its first commit.
+	if b.awaitsPurge() {
+		if _, reserved := b.disk.reservations.getReserved(request.Key); reserved < version.Counter {
+			return convertSpaceError(syscall.ENOSPC)
+		}
+	}
 	if limit := b.getCommitCutoff(); version.Counter <= limit {
 		return fmt.Errorf("%w: version %d is not above the commit cutoff %d", diskapi.ErrCommitTooLate, version.Counter, limit)
 	}

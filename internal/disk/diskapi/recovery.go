@@ -89,6 +89,8 @@ type Status struct {
 	// WasSuperseded is set from a catch-up's choice of its boot until the disk votes, if a peer knew a higher boot of
 	// this disk than the disk itself. Another directory may then have voted in its position.
 	WasSuperseded bool
+	// RefusesDeletes is set in a heartbeat's reply if the disk has refused a reservation for lack of space in the last second.
+	RefusesDeletes bool
 }
 
 // Integrity says what a disk is worth as the source of a catch-up.

@@ -20,6 +20,8 @@ const (
 	// writeSlack exceeds readSlack because sync times vary more, and giving up on a disk costs a re-encode.
 	writeSlack       = 50 * time.Millisecond
 	slackPerMebibyte = 20 * time.Millisecond
+	// spaceTimeout is how long a record without a payload waits for full disks to purge and compact.
+	spaceTimeout = 30 * time.Second
 )
 
 // Target is the key of a write.
@@ -36,10 +38,15 @@ type Target struct {
 // WriteRecord writes a tombstone (value is ignored) or a KindValue record, and returns its version.
 // That is zero if the write succeeded without a commit, because a concurrent one had replaced it.
 func (c *Client) WriteRecord(ctx context.Context, target Target, kind record.Kind, value []byte) (record.Version, error) {
-	for write := c.BeginWrite(target); ; {
+	for write, start := c.BeginWrite(target), time.Now(); ; {
 		version, err := write.writeRecord(ctx, kind, value)
 		if err == nil {
 			return version, nil
+		}
+		// Refused reservations make the set purge early, which frees space.
+		if errors.Is(err, diskapi.ErrFull) && write.request.counter == 0 && time.Since(start) < spaceTimeout && waitBeforePoll(ctx, start) {
+			write = write.Restart()
+			continue
 		}
 		if write, err = write.Retry(ctx, err); err != nil {
 			return record.Version{}, err

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// earlyPurgeDelay replaces half of the purge interval while deletes wait for the space that a purge frees.
+	earlyPurgeDelay = 2 * time.Second
 	// maxOrphanCount bounds the orphans that one clean-up takes from a disk.
 	maxOrphanCount = 4096
 	// orphanMarkLifetime is how long an orphan mark is kept by itself. Then it is folded into
@@ -100,8 +102,12 @@ func (s *session) dropAborted(ctx context.Context, aborted []diskapi.OrphanMark)
 // chooseFloor returns the floor of a purge that is due, or zero. The floor also advances in a set without
 // tombstones, because it settles failed writes: below it, no returning disk can make one win.
 func (s *session) chooseFloor(statuses *replies[diskapi.Status]) uint64 {
-	schedule := &s.coordinator.schedule
-	if time.Since(schedule.observedTime) < s.service.options.Settings.PurgeInterval/2 {
+	schedule, delay := &s.coordinator.schedule, s.service.options.Settings.PurgeInterval/2
+	// A set that cannot reserve a delete has hardly any write in progress that an early cutoff would refuse.
+	if statuses.selectDisks(func(status *diskapi.Status) bool { return !status.RefusesDeletes }).Count() < s.client.layout.Quorum() {
+		delay = min(delay, earlyPurgeDelay)
+	}
+	if time.Since(schedule.observedTime) < delay {
 		return 0
 	}
 	floor, isNeeded := schedule.nextFloor, false

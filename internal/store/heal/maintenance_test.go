@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
@@ -212,5 +214,32 @@ func TestRestoredRecordOfAbortedWriteIsDropped(t *testing.T) {
 		c.waitUntilReady()
 		c.expectEqualDisks(1)
 		c.expectValue("a", "acknowledged")
+	})
+}
+
+// Another program has taken the reserves, and more tombstones would take the room for the compaction that frees their space.
+func TestDeleteOnAFullSetWaitsForAnEarlyPurge(t *testing.T) {
+	runCluster(t, testOptions{settings: Settings{PurgeInterval: time.Hour}}, func(c *testCluster) {
+		c.writeValue("a", "1")
+		for index := range 40 {
+			c.deleteKey(string(generateBody(32<<10 + index)))
+		}
+		// Each start writes the replayed journal to a table.
+		for index := range layout.NodeIndex(len(c.Nodes)) {
+			c.stopNode(index)
+			c.StartNode(index)
+			c.waitUntilReady()
+		}
+		for _, availableBytes := range []uint64{1 << 30, 0} {
+			for _, node := range c.Nodes {
+				node.FS.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: availableBytes})
+			}
+			time.Sleep(5 * time.Second)
+		}
+		c.deleteKey("a")
+		c.expectValue("a", "")
+		if c.inspectDisk(0).State.Floor == 0 {
+			c.t.Error("expected the delete to need a purge")
+		}
 	})
 }
