@@ -13,6 +13,11 @@ import (
 const (
 	maxQueuedMutations = 8192
 	maxQueuedBytes     = 16 << 20
+	// operationOverhead is about what a mutation adds to a journal entry beyond its size.
+	operationOverhead = 128
+	// smallBatchSize ends a batch on a disk without its reserve. The entry then fits in a recycled segment, although a
+	// tombstone has its key twice. An entry that fails to extend its file takes the disk offline.
+	smallBatchSize = 6 << 10
 )
 
 // mutation is a change that waits for the next batch. Both functions run on the committer and must not block.
@@ -120,20 +125,39 @@ func (d *Disk) runCommitter(b *batch) {
 		}
 		isLast = d.guard.ctx.Err() != nil
 		mutations = d.queue.takeAll(mutations, isLast)
-		err := d.commitMutations(b, mutations)
-		synced := d.view.Load()
-		for index := range mutations {
-			switch finished := &mutations[index]; {
-			case err != nil:
-				finished.finish(nil, err)
-			case finished.refusal != nil:
-				finished.finish(nil, finished.refusal)
-			default:
-				finished.finish(synced, nil)
-			}
+		for rest, isFirst := mutations, true; isFirst || len(rest) > 0; isFirst = false {
+			count := d.countBatchedMutations(rest)
+			d.runBatch(b, rest[:count])
+			rest = rest[count:]
 		}
 		clear(mutations)
 		d.host.finishCommit(tick)
+	}
+}
+
+// countBatchedMutations returns how many of mutations the next batch takes.
+func (d *Disk) countBatchedMutations(mutations []mutation) (count int) {
+	if !d.space.hasLostReserve() {
+		return len(mutations)
+	}
+	for size := 0; count < len(mutations) && size < smallBatchSize; count++ {
+		size += mutations[count].size + operationOverhead
+	}
+	return count
+}
+
+func (d *Disk) runBatch(b *batch, mutations []mutation) {
+	err := d.commitMutations(b, mutations)
+	synced := d.view.Load()
+	for index := range mutations {
+		switch finished := &mutations[index]; {
+		case err != nil:
+			finished.finish(nil, err)
+		case finished.refusal != nil:
+			finished.finish(nil, finished.refusal)
+		default:
+			finished.finish(synced, nil)
+		}
 	}
 }
 
@@ -183,7 +207,6 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 
 // applyMutations adds mutations to the batch, or sets their refusals.
 func (b *batch) applyMutations(mutations []mutation) error {
-	const operationOverhead = 128
 	entrySize := 0
 	for index := range mutations {
 		entrySize += min(mutations[index].size, minSyncedPayloadSize) + operationOverhead

@@ -18,6 +18,9 @@ const (
 	largeBallastSize, flushBallastCount = 1 << 20, 3
 	// maxCompactionBytes is about the largest output of one compaction.
 	maxCompactionBytes = 64 << 20
+	// lowSpaceBytes is more than another program writes between two health checks. With less free space, the
+	// ballast for a compaction might come too late.
+	lowSpaceBytes = 2 << 30
 	// minUsableBytes is about the largest shard write. With less, a disk counts as full.
 	minUsableBytes = 1 << 20
 )
@@ -84,6 +87,12 @@ func (m *spaceMonitor) reserve(size int) error {
 
 // isFull reports whether the disk refuses a payload of the largest usual size.
 func (m *spaceMonitor) isFull() bool { return m.budget.Load() < minUsableBytes }
+
+// hasLostReserve reports whether the last refresh found so little space that a file may be unable to grow.
+func (m *spaceMonitor) hasLostReserve() bool {
+	usage := m.usage.Load()
+	return usage.AvailableBytes < computeReserve(usage.TotalBytes)/2
+}
 
 // getUsableBytes returns the space that payloads may still take, which is zero on a full disk.
 func (m *spaceMonitor) getUsableBytes() uint64 {
@@ -163,7 +172,7 @@ func (m *spaceMonitor) refresh(payloadFileSize, tableBytes uint64) error {
 		return err
 	}
 	reserve := computeReserve(usage.TotalBytes)
-	if usage.AvailableBytes < 3*reserve {
+	if usage.AvailableBytes < max(3*reserve, lowSpaceBytes) {
 		count += int(2 * min(tableBytes, maxCompactionBytes) / largeBallastSize)
 	}
 	if usage.AvailableBytes >= reserve/2 {

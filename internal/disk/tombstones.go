@@ -22,12 +22,14 @@ func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, e
 	var start []byte
 	for {
 		var keys []record.Key
+		size := 0
 		err := d.scanKeyspace(keyspaceTombstone, start, func(key, _ []byte) bool {
 			if binary.BigEndian.Uint64(key) > floor {
 				return false
 			}
 			keys, start = append(keys, record.Key(key[8:])), append(append(start[:0], key...), 0)
-			return len(keys) < tombstonesPerBatch
+			size += len(key)
+			return len(keys) < tombstonesPerBatch && (size < smallBatchSize || !d.space.hasLostReserve())
 		})
 		if err != nil || len(keys) == 0 {
 			return droppedCount, err
