@@ -80,3 +80,58 @@ the clock jump and that of the "corrupt shard" warning now each have a broken va
 | `TestBlocksInUseDoNotEvictEachOther`, `TestCollectNamesReadsEverySet` | Deleted with the code that they tested. |
 | `TestHighLoadLeavesTheSharedRelay` | Replaced by a test of the formula alone. `TestHighRateSpreadsGatewaysOverRelays` checks the routes again. The backlog no longer selects a relay. |
 | The others | Renames and new signatures. All 15 earlier broken variants are still built. |
+
+## A second reading
+
+Another reader went through the range digests, the journal, checkpoints, the payload log, the migration, batched rebuilds and the fixes above.
+It found no schedule that loses an acknowledged write or gives a wrong listing. A race-detector run of the digest, collector and journal tests passed.
+
+| schedule | fix | test |
+| --- | --- | --- |
+| Another program fills a small drive, and keys of 900 bytes are deleted. A batch outgrows its journal file, and the failed append takes the disk offline. Each reopen uses ballast, until none succeeds. | Batches and purges of about 6 KiB once half of the reserve is gone. | `TestDeletesWithoutTheReserveExtendNoJournalFile` |
+| That program goes from over three reserves to nothing between two health checks, so there is no ballast for a compaction. Deletes get 507, and listings 503. | That ballast is kept below 2 GiB of free space. | `TestSmallFileSystemAlwaysKeepsRoomForACompaction` |
+| With the ballast, deletes got 507 until the next purge. | Disks refuse the reservation instead of the commit, so the gateway can wait and take a new counter. The set purges after 2 s. | `TestDeleteOnAFullSetWaitsForAnEarlyPurge` |
+| A walk's source hangs, and so does the spare that replaces it. A quorum of digests waits 10 s for a run. | After 400 ms, more than P disks have been asked for a run. | `TestWalkDoesNotWaitForTheSpareOfItsSource` |
+| A drive is unmounted at its first start after `init` or the upgrade. | `/etc/fstab` stands in for the record. | `TestUnmountedDriveWithoutARecordStaysOffline` |
+| A late read keeps a collected payload file open, with its space. | The read evicts it. | `TestLateReadKeepsNoCollectedFileOpen` |
+| `Sscanf` reads at most six digits for `%06d`, so a start leaves unlisted files from number 1,000,000 on. | `%d` | `TestOpenRemovesUnlistedPayloadFiles` |
+
+Reading missed the first two. They showed on a `dev` cluster with 48 MiB of tmpfs for each disk, under boto3's `DeleteObjects`: the disk tests delete one key
+at a time, and wait for the ballast before they fill the drive.
+
+### Small reads
+
+A manifest or shard now costs a `pread` of the payload log on each of Q disks, where 0.1.0 found it in the block cache. In a profile of PUT, GET, HEAD and DELETE,
+that read has 2.4% of all samples, which is more than the whole growth of the disk's read. Accounting and throttling have 0.4%. A HEAD now asks two disks for the manifest,
+which had [gained nothing](targets.md) in 0.1.0. A GET cannot tell in advance whether it needs `N - 2P` shards or Q.
+
+Server CPU in ms for each request, on 16 nodes with 2 disks in tmpfs and a busy machine, in three alternating runs of `bench scenario small-objects --objects 20000`:
+
+| | 0.1.0 | before | after |
+| --- | --- | --- | --- |
+| HEAD | 0.52, 0.58, 0.67 | 0.67, 0.64, 0.71 | 0.57, 0.57, 0.65 |
+| GET, unchanged | 0.64, 0.72, 0.75 | 0.70, 0.70, 0.73 | 0.68, 0.72, 0.78 |
+
+### Gaps that stay
+
+| gap | why |
+| --- | --- |
+| Damage in the last journal entry | After a power loss it equals a torn write. Telling them apart takes a second sync before each reply, or a checksum for each sector and drives that never tear one. After a mere kill, an unsynced marker would do, at one more write for each batch. Within parity the catch-up repairs it either way. |
+| A rollback within 3 s of a failed write | The disk is identical to one that never received the write, and no peer has stored the difference. |
+| 503 for a copy onto itself while a disk is down | Avoidable, but only if each key is a consensus register, in which a reader proposes a failed write again under a new ballot. |
+| One large write-back or catch-up batch can still outgrow a journal file on an exhausted drive. | It is a single mutation, which its sender would have to split. |
+
+### Suspicions that proved wrong
+
+- **Equal digests of differently cut ranges hide a key.** Both spans contain the request's start, and each disk reports its own end.
+- **A digest lags a record that a read has returned.** Until the digest is published, the record counts as unsynced, and its write-back waits for that.
+- **A deferred update starts a range, and a reader drops the split.** Such an update is never deferred.
+- **The key filter's build misses a key through an old snapshot.** The snapshot is from the build's own batch or a later one, whose keys are added directly.
+- **A replay undoes a checkpoint's unjournaled writes.** They are in the same Pebble batch as the checkpoint's position.
+- **Hidden records without payloads keep a split disk unready.** Readiness follows the list, not the count.
+
+### The first reader's tests
+
+No earlier fault test became weaker. `TestInspectionDecidesOnlyWithEveryDisk` panicked, because its replies had no boot numbers; it now covers retired disks too.
+Two broken variants got a second edit, since each rule now has a redundant one. So no variant shows that the count of more than P holders of an aborted write,
+or the feed's own fence of all buckets, is needed by itself.
