@@ -230,7 +230,7 @@ func TestDeleteOnAFullSetWaitsForAnEarlyPurge(t *testing.T) {
 			c.StartNode(index)
 			c.waitUntilReady()
 		}
-		for _, availableBytes := range []uint64{1 << 30, 0} {
+		for _, availableBytes := range []uint64{4 << 30, 0} {
 			for _, node := range c.Nodes {
 				node.FS.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: availableBytes})
 			}
