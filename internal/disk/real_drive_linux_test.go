@@ -92,16 +92,21 @@ func (f *hostFixture) tryWriteObject(counter uint64, shardSize int) (testWrite, 
 	return written, f.tryWrite(written, diskapi.Segment{Size: int64(shardSize)})
 }
 
+// writeUntilFull goes on after a refusal, because a compaction or the file system may free space again.
 func (f *hostFixture) writeUntilFull(shardSize int) (stored []testWrite) {
-	for counter := uint64(1); ; counter++ {
-		written, err := f.tryWriteObject(counter, shardSize)
-		if err != nil {
-			f.requireError(err, diskapi.ErrFull)
-			f.waitUntil("the disk is full", func() bool { return f.host.GetStatus()[0].IsFull })
-			return stored
+	counter := uint64(0)
+	f.waitUntil("the disk is full", func() bool {
+		for {
+			counter++
+			written, err := f.tryWriteObject(counter, shardSize)
+			if err != nil {
+				f.requireError(err, diskapi.ErrFull)
+				return f.host.GetStatus()[0].IsFull
+			}
+			stored = append(stored, written)
 		}
-		stored = append(stored, written)
-	}
+	})
+	return stored
 }
 
 // requireDeletesFreeSpace deletes three of every four objects of a full disk, across a restart.
