@@ -101,12 +101,12 @@ func (b *batch) rotatePayloadLog(reusedNumber uint64) error {
 
 // estimatePayloadSize saves a lookup for each overwrite and delete. The collector corrects the sum.
 func (b *batch) estimatePayloadSize(object *record.Record) uint64 {
-	const manifestSize, maxInlineSize = 32, 256 << 10
+	const headerSize, maxInlineSize = 32, 256 << 10
 	cluster := b.disk.options.Layout
 	if object.Size > maxInlineSize {
-		return manifestSize
+		return headerSize
 	}
-	return manifestSize + uint64(max(object.Size, 0))/uint64(max(cluster.SetSize()-2*cluster.Parity(), 1))
+	return headerSize + uint64(max(object.Size, 0))/uint64(max(cluster.SetSize()-2*cluster.Parity(), 1))
 }
 
 // countGarbage precedes the drop or replacement of a payload whose record does not tell its size.

@@ -46,7 +46,7 @@ func writeGroup(b *testing.B, d *Disk, stored, deleted []record.Key, shardSize i
 	prepares := make([]diskapi.PrepareRequest, len(stored))
 	replies.Add(len(stored))
 	for index, key := range stored {
-		payload := diskapi.Payload{Manifest: make([]byte, 40), Shard: make([]byte, shardSize)}
+		payload := diskapi.Payload{Header: make([]byte, 40), Shard: make([]byte, shardSize)}
 		_, _ = cryptorand.Read(payload.Shard[:min(shardSize, 512)])
 		prepares[index] = diskapi.PrepareRequest{Key: key, WriteID: record.NewWriteID(time.Now()), Payload: payload}
 		d.prepare(&prepares[index], func(_ *diskapi.PrepareReply, err error) { finish(err) })

@@ -36,7 +36,7 @@ type contendedPayload struct {
 
 // add retains the slices of payload.
 func (c *contendedPayloads) add(id record.WriteID, payload diskapi.Payload) {
-	size := len(payload.Manifest) + len(payload.Shard) + contendedOverheadBytes
+	size := len(payload.Header) + len(payload.Shard) + contendedOverheadBytes
 	c.queue, c.size = append(c.queue, contendedPayload{id, size, time.Now()}), c.size+size
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

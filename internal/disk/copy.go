@@ -124,7 +124,7 @@ func (c Copy) StoreWrites(ctx context.Context, writes []CopiedWrite) error {
 	d, size := c.disk, 0
 	for index := range writes {
 		write := &writes[index]
-		size += len(write.Key) + len(write.Payload.Manifest) + len(write.Payload.Shard)
+		size += len(write.Key) + len(write.Payload.Header) + len(write.Payload.Shard)
 		if id := write.Record.Version.WriteID; len(write.Segments) > 0 {
 			d.shards.pinAndWait(id, write.Segments)
 			defer d.shards.unpin(id, supersededGracePeriod)
@@ -151,7 +151,7 @@ func (c Copy) StoreWrites(ctx context.Context, writes []CopiedWrite) error {
 
 func (b *batch) storeCopiedWrite(write *CopiedWrite) error {
 	id := write.Record.Version.WriteID
-	if len(write.Payload.Manifest) > 0 {
+	if len(write.Payload.Header) > 0 {
 		request := &diskapi.PrepareRequest{Key: write.Key, WriteID: id, Payload: write.Payload, Segments: write.Segments}
 		current, err := b.getRecord(write.Key)
 		if err != nil {

@@ -168,7 +168,7 @@ func (w testWrite) getShard() string {
 }
 
 func (w testWrite) newPrepare(segments ...diskapi.Segment) diskapi.PrepareRequest {
-	payload := diskapi.Payload{Manifest: []byte("manifest"), Shard: []byte(w.getShard())}
+	payload := diskapi.Payload{Header: []byte("metadata"), Shard: []byte(w.getShard())}
 	return diskapi.PrepareRequest{Key: w.key, WriteID: w.getID(), Payload: payload, Segments: segments}
 }
 

@@ -218,7 +218,7 @@ func (f *guardedFile) Read(buffer []byte) (int, error) {
 	return size, f.guard.recordReadError(err)
 }
 
-// ReadAt serves only tables: logs and manifests are read sequentially.
+// ReadAt serves only tables: logs and the MANIFEST are read sequentially.
 func (f *guardedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err := f.guard.refuseTableRead(); err != nil {
 		return 0, err

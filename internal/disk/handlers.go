@@ -23,7 +23,7 @@ func (h *Host) Register(mux *rpc.Mux) {
 	handleAsync(h, mux, diskapi.WriteBack, func(r *diskapi.WriteBackRequest) layout.DiskID { return r.Disk }, (*Disk).writeBack)
 	handleBlocking(h, mux, diskapi.Read, func(r *diskapi.ReadRequest) layout.DiskID { return r.Disk }, (*Disk).read)
 	handleBlocking(h, mux, diskapi.ReadPayload, func(r *diskapi.ReadPayloadRequest) layout.DiskID { return r.Disk }, (*Disk).readRecentPayload)
-	handleBlocking(h, mux, diskapi.ReadManifests, func(r *diskapi.ReadManifestsRequest) layout.DiskID { return r.Disk }, (*Disk).readManifests)
+	handleBlocking(h, mux, diskapi.ReadPayloadHeaders, func(r *diskapi.ReadPayloadHeadersRequest) layout.DiskID { return r.Disk }, (*Disk).readPayloadHeaders)
 	handleAsync(h, mux, diskapi.WriteSegment, func(r *diskapi.WriteSegmentRequest) layout.DiskID { return r.Disk }, (*Disk).startSegmentWrite)
 	handleBlocking(h, mux, diskapi.ReadSegment, func(r *diskapi.ReadSegmentRequest) layout.DiskID { return r.Disk }, (*Disk).readSegment)
 	handleBlocking(h, mux, diskapi.Samples, func(r *diskapi.SamplesRequest) layout.DiskID { return r.Disk }, (*Disk).readSamples)

@@ -91,8 +91,8 @@ func (r *valueReader) readBytes(size uint64) []byte {
 // decodePayload returns slices of a value of keyspacePayload from format version 1.
 func decodePayload(value []byte) (diskapi.Payload, error) {
 	reader := valueReader{remaining: value}
-	manifest := reader.readField()
-	return diskapi.Payload{Manifest: manifest, Shard: reader.remaining}, reader.err
+	header := reader.readField()
+	return diskapi.Payload{Header: header, Shard: reader.remaining}, reader.err
 }
 
 func encodeSegments(segments []diskapi.Segment) []byte {

@@ -56,7 +56,7 @@ func TestLateReadKeepsNoCollectedFileOpen(t *testing.T) {
 	f.requireSuccess(f.tryWrite(newSizedWrite("a", 1, minPayloadFileSize+100)))
 	payloads := &f.getDisk().payloads
 	payloads.forgetFile(1)
-	_, err := payloads.read(payloadLocation{fileNumber: 1, manifestSize: 1})
+	_, err := payloads.read(payloadLocation{fileNumber: 1, headerSize: 1})
 	f.requireError(err, fs.ErrNotExist)
 	requireEqual(t, "open file count", payloads.readers.files.Len(), 0)
 }

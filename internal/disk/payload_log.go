@@ -28,15 +28,15 @@ const (
 	maxIdleBufferSize = 512 << 10
 )
 
-// payloadLocation is a payload's manifest and shard in the payload log.
-type payloadLocation struct{ fileNumber, offset, manifestSize, shardSize uint64 }
+// payloadLocation is a payload's header and shard in the payload log.
+type payloadLocation struct{ fileNumber, offset, headerSize, shardSize uint64 }
 
-func (l payloadLocation) getSize() uint64 { return l.manifestSize + l.shardSize }
+func (l payloadLocation) getSize() uint64 { return l.headerSize + l.shardSize }
 
 // appendTo appends a value of keyspacePayload. Its zero byte tells it from the values of format version 1,
-// which are the payload itself and start with the size of its manifest.
+// which are the payload itself and start with the size of its header.
 func (l payloadLocation) appendTo(buffer []byte) []byte {
-	return appendNumbers(buffer, 0, l.fileNumber, l.offset, l.manifestSize, l.shardSize)
+	return appendNumbers(buffer, 0, l.fileNumber, l.offset, l.headerSize, l.shardSize)
 }
 
 func isLocation(value []byte) bool { return len(value) > 0 && value[0] == 0 }
@@ -61,7 +61,7 @@ type payloadAppend struct {
 }
 
 // payloadLog holds the payloads in append-only files, so that no compaction of the index rewrites them. The files
-// have no structure: the index locates each payload, whose manifest and shard carry their own checksums.
+// have no structure: the index locates each payload, whose header and shard carry their own checksums.
 // Only the committer changes the log. Until a payload's file is synced, the journal has a copy of it.
 type payloadLog struct {
 	fileSystem vfs.FS
@@ -112,10 +112,10 @@ func (l *payloadLog) listFiles() (files []payloadFile) {
 
 // appendPayload adds a payload to the buffer.
 func (l *payloadLog) appendPayload(payload diskapi.Payload) payloadLocation {
-	location := payloadLocation{l.activeNumber, l.getActiveFile().size, uint64(len(payload.Manifest)), uint64(len(payload.Shard))}
+	location := payloadLocation{l.activeNumber, l.getActiveFile().size, uint64(len(payload.Header)), uint64(len(payload.Shard))}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.buffer = append(append(l.buffer, payload.Manifest...), payload.Shard...)
+	l.buffer = append(append(l.buffer, payload.Header...), payload.Shard...)
 	return location
 }
 
@@ -197,7 +197,7 @@ func (l *payloadLog) forgetFile(number uint64) {
 // read returns a copy of the payload at location.
 func (l *payloadLog) read(location payloadLocation) (diskapi.Payload, error) {
 	content := make([]byte, location.getSize())
-	payload := diskapi.Payload{Manifest: content[:location.manifestSize:location.manifestSize], Shard: content[location.manifestSize:]}
+	payload := diskapi.Payload{Header: content[:location.headerSize:location.headerSize], Shard: content[location.headerSize:]}
 	l.mutex.Lock()
 	isBuffered := location.fileNumber == l.activeNumber && location.offset >= l.writtenSize && location.offset <= l.getActiveFile().size
 	if isBuffered {

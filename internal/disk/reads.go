@@ -68,7 +68,7 @@ func (d *Disk) loadPayload(value []byte, detail diskapi.Detail) (diskapi.Payload
 		if detail != diskapi.DetailShard {
 			payload.Shard = nil
 		}
-		return diskapi.Payload{Manifest: bytes.Clone(payload.Manifest), Shard: bytes.Clone(payload.Shard)}, err
+		return diskapi.Payload{Header: bytes.Clone(payload.Header), Shard: bytes.Clone(payload.Shard)}, err
 	}
 	location, err := decodeLocation(value)
 	if err != nil {
@@ -105,12 +105,12 @@ func (d *Disk) readPayload(request *diskapi.ReadPayloadRequest) (*diskapi.Payloa
 	})
 }
 
-func (d *Disk) readManifests(request *diskapi.ReadManifestsRequest) (*diskapi.ReadManifestsReply, error) {
-	if len(request.WriteIDs) > diskapi.MaxManifestCount {
-		return nil, fmt.Errorf("%w: %d write ids exceed the limit of %d", rpc.ErrBadRequest, len(request.WriteIDs), diskapi.MaxManifestCount)
+func (d *Disk) readPayloadHeaders(request *diskapi.ReadPayloadHeadersRequest) (*diskapi.ReadPayloadHeadersReply, error) {
+	if len(request.WriteIDs) > diskapi.MaxPayloadHeaderCount {
+		return nil, fmt.Errorf("%w: %d write ids exceed the limit of %d", rpc.ErrBadRequest, len(request.WriteIDs), diskapi.MaxPayloadHeaderCount)
 	}
-	reply := &diskapi.ReadManifestsReply{Manifests: make([][]byte, len(request.WriteIDs))}
-	detail := diskapi.DetailManifest
+	reply := &diskapi.ReadPayloadHeadersReply{Headers: make([][]byte, len(request.WriteIDs))}
+	detail := diskapi.DetailPayloadHeader
 	if request.IncludesShards {
 		detail, reply.Shards = diskapi.DetailShard, make([][]byte, len(request.WriteIDs))
 	}
@@ -121,7 +121,7 @@ func (d *Disk) readManifests(request *diskapi.ReadManifestsRequest) (*diskapi.Re
 			if err != nil {
 				return err
 			}
-			if reply.Manifests[position] = payload.Manifest; request.IncludesShards {
+			if reply.Headers[position] = payload.Header; request.IncludesShards {
 				reply.Shards[position] = payload.Shard
 			}
 		}

@@ -72,7 +72,7 @@ func reportReadCosts(b *testing.B, d *Disk, keys []record.Key) {
 			return d.read(&diskapi.ReadRequest{Key: key, Detail: diskapi.DetailShard})
 		},
 		"cpu-ns/head": func(key record.Key) (any, error) {
-			return d.read(&diskapi.ReadRequest{Key: key, Detail: diskapi.DetailManifest})
+			return d.read(&diskapi.ReadRequest{Key: key, Detail: diskapi.DetailPayloadHeader})
 		},
 		"cpu-ns/scan": func(key record.Key) (any, error) {
 			return d.scan(&diskapi.ScanRequest{Start: key, End: newObjectKey("\xff"), Limit: 400}, nil)

@@ -160,7 +160,7 @@ func (d *Disk) storePayload(request *diskapi.PrepareRequest, respond func(*diska
 func (d *Disk) acceptPayload(request *diskapi.PrepareRequest, requiresCoverage bool,
 	apply func(*batch, *diskapi.PrepareRequest, bool) error, respond func(*diskapi.PrepareReply, error),
 ) {
-	size := len(request.Key) + len(request.Payload.Manifest) + len(request.Payload.Shard)
+	size := len(request.Key) + len(request.Payload.Header) + len(request.Payload.Shard)
 	err := validateKey(request.Key)
 	// The parts of a completed multipart upload and the files of a copy are links, which take no space.
 	if err == nil && (len(request.Segments) == 0 || request.Segments[0].LinkFrom == nil) {

@@ -13,7 +13,7 @@ import (
 //msgp:tuple wireDiskID State StateReply EmptyReply Payload Segment SegmentID PrepareRequest PrepareReply CommitRequest
 //msgp:tuple ReadRequest ReadReply ReadPayloadRequest WriteBackItem WriteBackRequest WriteBackReply WriteSegmentRequest
 //msgp:tuple ReadSegmentRequest ReadSegmentReply ScanRequest ScanResult ScanReply Cursor DiskCursor ChangesRequest Change
-//msgp:tuple ReadManifestsRequest ReadManifestsReply ChangesResult ChangesReply SamplesRequest Sample SamplesReply Failure
+//msgp:tuple ReadPayloadHeadersRequest ReadPayloadHeadersReply ChangesResult ChangesReply SamplesRequest Sample SamplesReply Failure
 //msgp:replace layout.DiskID with:wireDiskID
 //msgp:replace layout.SetIndex with:uint16
 //msgp:replace layout.DiskIndex with:uint8
@@ -84,8 +84,8 @@ type Segment struct {
 
 // Payload is what one disk stores for a record of KindObject. The disk does not interpret the bytes.
 type Payload struct {
-	// Manifest is the same on every disk: metadata and erasure parameters.
-	Manifest []byte
+	// Header is the same on every disk: metadata and erasure parameters.
+	Header []byte
 	// Shard is this disk's inline shard, with its checksum. It is empty if the data is in shard files.
 	Shard []byte
 }
@@ -134,7 +134,7 @@ type Detail uint8
 // The levels of detail.
 const (
 	DetailRecord Detail = iota
-	DetailManifest
+	DetailPayloadHeader
 	DetailShard
 )
 
@@ -150,7 +150,7 @@ type ReadReply struct {
 	State    State
 	Record   record.Record
 	IsSynced bool
-	// Payload has an empty Manifest if it was not requested or the disk lacks it.
+	// Payload has an empty Header if it was not requested or the disk lacks it.
 	Payload Payload
 }
 
@@ -162,20 +162,20 @@ type ReadPayloadRequest struct {
 	AllowsOverwritten bool
 }
 
-// MaxManifestCount bounds ReadManifestsRequest.WriteIDs.
-const MaxManifestCount = 1000
+// MaxPayloadHeaderCount bounds ReadPayloadHeadersRequest.WriteIDs.
+const MaxPayloadHeaderCount = 1000
 
-// ReadManifestsRequest reads the manifests of several payloads.
-type ReadManifestsRequest struct {
+// ReadPayloadHeadersRequest reads the headers of several payloads.
+type ReadPayloadHeadersRequest struct {
 	Disk     layout.DiskID
 	WriteIDs []record.WriteID
 	// IncludesShards asks for the inline shards too. The caller bounds their size.
 	IncludesShards bool
 }
 
-// ReadManifestsReply has one manifest for each requested write id. It is empty if the disk lacks the payload.
-type ReadManifestsReply struct {
-	Manifests [][]byte
+// ReadPayloadHeadersReply has one header for each requested write id. It is empty if the disk lacks the payload.
+type ReadPayloadHeadersReply struct {
+	Headers [][]byte
 	// Shards has the same indexes, if the request includes them.
 	Shards [][]byte
 }

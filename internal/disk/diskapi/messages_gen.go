@@ -644,7 +644,7 @@ func (z *Payload) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, z.Manifest)
+	o = msgp.AppendBytes(o, z.Header)
 	o = msgp.AppendBytes(o, z.Shard)
 	return
 }
@@ -661,9 +661,9 @@ func (z *Payload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	z.Manifest, bts, err = msgp.ReadBytesBytes(bts, z.Manifest)
+	z.Header, bts, err = msgp.ReadBytesBytes(bts, z.Header)
 	if err != nil {
-		err = msgp.WrapError(err, "Manifest")
+		err = msgp.WrapError(err, "Header")
 		return
 	}
 	z.Shard, bts, err = msgp.ReadBytesBytes(bts, z.Shard)
@@ -677,7 +677,7 @@ func (z *Payload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Payload) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Manifest) + msgp.BytesPrefixSize + len(z.Shard)
+	s = 1 + msgp.BytesPrefixSize + len(z.Header) + msgp.BytesPrefixSize + len(z.Shard)
 	return
 }
 
@@ -771,7 +771,7 @@ func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, z.Payload.Manifest)
+	o = msgp.AppendBytes(o, z.Payload.Header)
 	o = msgp.AppendBytes(o, z.Payload.Shard)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
 	for za0001 := range z.Segments {
@@ -831,9 +831,9 @@ func (z *PrepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
 		return
 	}
-	z.Payload.Manifest, bts, err = msgp.ReadBytesBytes(bts, z.Payload.Manifest)
+	z.Payload.Header, bts, err = msgp.ReadBytesBytes(bts, z.Payload.Header)
 	if err != nil {
-		err = msgp.WrapError(err, "Payload", "Manifest")
+		err = msgp.WrapError(err, "Payload", "Header")
 		return
 	}
 	z.Payload.Shard, bts, err = msgp.ReadBytesBytes(bts, z.Payload.Shard)
@@ -875,7 +875,7 @@ func (z *PrepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PrepareRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + (*wireWriteID)(&z.WriteID).Msgsize() + 1 + msgp.BytesPrefixSize + len(z.Payload.Manifest) + msgp.BytesPrefixSize + len(z.Payload.Shard) + msgp.ArrayHeaderSize
+	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + (*wireWriteID)(&z.WriteID).Msgsize() + 1 + msgp.BytesPrefixSize + len(z.Payload.Header) + msgp.BytesPrefixSize + len(z.Payload.Shard) + msgp.ArrayHeaderSize
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}
@@ -884,13 +884,13 @@ func (z *PrepareRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ReadManifestsReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ReadPayloadHeadersReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Manifests)))
-	for za0001 := range z.Manifests {
-		o = msgp.AppendBytes(o, z.Manifests[za0001])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Headers)))
+	for za0001 := range z.Headers {
+		o = msgp.AppendBytes(o, z.Headers[za0001])
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
 	for za0002 := range z.Shards {
@@ -900,7 +900,7 @@ func (z *ReadManifestsReply) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *ReadManifestsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *ReadPayloadHeadersReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -914,18 +914,18 @@ func (z *ReadManifestsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Manifests")
+		err = msgp.WrapError(err, "Headers")
 		return
 	}
-	if cap(z.Manifests) >= int(zb0002) {
-		z.Manifests = (z.Manifests)[:zb0002]
+	if cap(z.Headers) >= int(zb0002) {
+		z.Headers = (z.Headers)[:zb0002]
 	} else {
-		z.Manifests = make([][]byte, zb0002)
+		z.Headers = make([][]byte, zb0002)
 	}
-	for za0001 := range z.Manifests {
-		z.Manifests[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Manifests[za0001])
+	for za0001 := range z.Headers {
+		z.Headers[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Headers[za0001])
 		if err != nil {
-			err = msgp.WrapError(err, "Manifests", za0001)
+			err = msgp.WrapError(err, "Headers", za0001)
 			return
 		}
 	}
@@ -952,10 +952,10 @@ func (z *ReadManifestsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ReadManifestsReply) Msgsize() (s int) {
+func (z *ReadPayloadHeadersReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Manifests {
-		s += msgp.BytesPrefixSize + len(z.Manifests[za0001])
+	for za0001 := range z.Headers {
+		s += msgp.BytesPrefixSize + len(z.Headers[za0001])
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Shards {
@@ -965,7 +965,7 @@ func (z *ReadManifestsReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ReadManifestsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ReadPayloadHeadersRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
@@ -987,7 +987,7 @@ func (z *ReadManifestsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *ReadManifestsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *ReadPayloadHeadersRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -1031,7 +1031,7 @@ func (z *ReadManifestsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ReadManifestsRequest) Msgsize() (s int) {
+func (z *ReadPayloadHeadersRequest) Msgsize() (s int) {
 	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.WriteIDs {
 		s += (*wireWriteID)(&z.WriteIDs[za0001]).Msgsize()
@@ -1114,7 +1114,7 @@ func (z *ReadReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsSynced)
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, z.Payload.Manifest)
+	o = msgp.AppendBytes(o, z.Payload.Header)
 	o = msgp.AppendBytes(o, z.Payload.Shard)
 	return
 }
@@ -1156,9 +1156,9 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
 		return
 	}
-	z.Payload.Manifest, bts, err = msgp.ReadBytesBytes(bts, z.Payload.Manifest)
+	z.Payload.Header, bts, err = msgp.ReadBytesBytes(bts, z.Payload.Header)
 	if err != nil {
-		err = msgp.WrapError(err, "Payload", "Manifest")
+		err = msgp.WrapError(err, "Payload", "Header")
 		return
 	}
 	z.Payload.Shard, bts, err = msgp.ReadBytesBytes(bts, z.Payload.Shard)
@@ -1172,7 +1172,7 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadReply) Msgsize() (s int) {
-	s = 1 + z.State.Msgsize() + z.Record.Msgsize() + msgp.BoolSize + 1 + msgp.BytesPrefixSize + len(z.Payload.Manifest) + msgp.BytesPrefixSize + len(z.Payload.Shard)
+	s = 1 + z.State.Msgsize() + z.Record.Msgsize() + msgp.BoolSize + 1 + msgp.BytesPrefixSize + len(z.Payload.Header) + msgp.BytesPrefixSize + len(z.Payload.Shard)
 	return
 }
 

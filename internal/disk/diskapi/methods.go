@@ -27,8 +27,8 @@ var (
 	Read = rpc.Method[ReadRequest, ReadReply]{ID: 4, Timeout: callTimeout}
 	// ReadPayload returns a payload by write id, committed or only prepared, whether or not the disk votes.
 	ReadPayload = rpc.Method[ReadPayloadRequest, Payload]{ID: 5, Timeout: callTimeout}
-	// ReadManifests is ReadPayload for the manifests of many writes.
-	ReadManifests = rpc.Method[ReadManifestsRequest, ReadManifestsReply]{ID: 31, Lane: rpc.LaneBulk, Timeout: callTimeout}
+	// ReadPayloadHeaders is ReadPayload for the headers of many writes.
+	ReadPayloadHeaders = rpc.Method[ReadPayloadHeadersRequest, ReadPayloadHeadersReply]{ID: 31, Lane: rpc.LaneBulk, Timeout: callTimeout}
 	// WriteBack stores records that other disks hold.
 	WriteBack = rpc.Method[WriteBackRequest, WriteBackReply]{ID: 6, Timeout: callTimeout}
 	// StorePayload stores the rebuilt payload of a record that the disk holds, replacing a damaged one.

@@ -88,7 +88,7 @@ type ExportPayloadsRequest struct {
 	WriteIDs []record.WriteID
 }
 
-// ExportedPayload is what a disk holds of one write. Its Manifest is empty if that is nothing.
+// ExportedPayload is what a disk holds of one write. Its Header is empty if that is nothing.
 type ExportedPayload struct {
 	Payload  Payload
 	Segments []Segment

@@ -15,9 +15,9 @@ const (
 	readSlack = 2 * time.Millisecond
 	// maxReadAttempts bounds the restarts after a write-back that raced with a purge, an abort or a reboot.
 	maxReadAttempts = 4
-	// manifestCopyCount is the number of a quorum's disks that are asked for a manifest, which is the same on all.
+	// headerCopyCount is the number of a quorum's disks that are asked for a header, which is the same on all.
 	// If neither has the winner, the caller fetches it by write id.
-	manifestCopyCount = 2
+	headerCopyCount = 2
 )
 
 // ErrWriteBackRefused means that disks refused a write-back because their state moved on. The caller reads again.
@@ -75,9 +75,9 @@ func (c *Client) collectReads(ctx context.Context, set layout.SetIndex, key reco
 	}
 	selected, trials := c.ReadHealth.SelectDisks(set, offset)
 	var recordOnly layout.DiskMask
-	if detail == diskapi.DetailManifest {
+	if detail == diskapi.DetailPayloadHeader {
 		recordOnly = selected
-		for index := offset; recordOnly.Count() > max(selected.Count()-manifestCopyCount, 0); index++ {
+		for index := offset; recordOnly.Count() > max(selected.Count()-headerCopyCount, 0); index++ {
 			recordOnly = recordOnly.Without(layout.DiskIndex(index % c.Layout.SetSize()))
 		}
 	}
@@ -118,7 +118,7 @@ func (c *Client) resolveReads(ctx context.Context, set layout.SetIndex, key reco
 	}
 	result.Record, result.Payloads = *winner, make([]*diskapi.Payload, c.Layout.SetSize())
 	for index := range holders.All() {
-		if payload := &replies.ByDisk[index].Payload; len(payload.Manifest) != 0 {
+		if payload := &replies.ByDisk[index].Payload; len(payload.Header) != 0 {
 			result.Payloads[index] = payload
 		}
 	}

@@ -129,7 +129,7 @@ func TestRetireDiskOnCommand(t *testing.T) {
 func (c *testCluster) prepareOnDisks(key record.Key, id record.WriteID) {
 	c.t.Helper()
 	for index := range c.services {
-		request := &diskapi.PrepareRequest{Disk: getDiskID(index), Key: key, WriteID: id, Payload: diskapi.Payload{Manifest: []byte("m")}}
+		request := &diskapi.PrepareRequest{Disk: getDiskID(index), Key: key, WriteID: id, Payload: diskapi.Payload{Header: []byte("m")}}
 		_, err := diskapi.Prepare.Call(c.t.Context(), c.Client, index, request)
 		c.check(err)
 	}

@@ -111,9 +111,9 @@ func (s *Store) beginMultipartRewrite(ctx context.Context, target quorum.Target,
 	if target.Rewrite, err = s.client.BeginRewrite(ctx, target); err != nil {
 		return nil, err
 	}
-	err = s.readPayload(ctx, target, diskapi.DetailManifest, func(current *payload) error {
+	err = s.readPayload(ctx, target, diskapi.DetailPayloadHeader, func(current *payload) error {
 		// An earlier completion of the same upload changes the ETag, but not the content.
-		if current.manifest.uploadID != uploadID && slices.ContainsFunc(parts, func(part Part) bool { return part.origin.etag != current.stored.ETag }) {
+		if current.header.uploadID != uploadID && slices.ContainsFunc(parts, func(part Part) bool { return part.origin.etag != current.stored.ETag }) {
 			return ErrCopyConflict
 		}
 		target.Rewrite.Source = current.stored.Version

@@ -27,7 +27,7 @@ func appendMetadata(buffer []byte, metadata Metadata) []byte {
 	return buffer
 }
 
-// decoder reads the fields of a manifest or an upload record. Past the end, it returns zero values.
+// decoder reads the fields of a payload header or an upload record. Past the end, it returns zero values.
 type decoder struct {
 	remaining   []byte
 	isTruncated bool

@@ -10,8 +10,8 @@ import (
 
 // Head returns an object's description.
 func (s *Store) Head(ctx context.Context, bucketName, key string) (info *Info, err error) {
-	err = s.readObject(ctx, bucketName, key, diskapi.DetailManifest, func(current *payload) error {
-		info = newInfo(current.stored.Summary, &current.manifest)
+	err = s.readObject(ctx, bucketName, key, diskapi.DetailPayloadHeader, func(current *payload) error {
+		info = newInfo(current.stored.Summary, &current.header)
 		return nil
 	})
 	return info, err
@@ -29,7 +29,7 @@ func (s *Store) Get(ctx context.Context, bucketName, key string, selectRange fun
 }
 
 func (s *Store) openObject(ctx context.Context, current *payload, selectRange func(*Info) (Range, error)) (reader *Reader, err error) {
-	info := newInfo(current.stored.Summary, &current.manifest)
+	info := newInfo(current.stored.Summary, &current.header)
 	span := Range{Length: info.Size}
 	if selectRange != nil {
 		if span, err = selectRange(info); err != nil {

@@ -30,7 +30,7 @@ func (f *fixture) corruptShard(index layout.DiskIndex) {
 		f.check(err)
 		return
 	}
-	decoded, err := decodeManifest(copied.Manifest, stored, f.Layout.SetSize())
+	decoded, err := decodeHeader(copied.Header, stored, f.Layout.SetSize())
 	f.check(err)
 	file := diskapi.SegmentID{WriteID: writeID}
 	offset := f.store.getCode(decoded.segments[0]).GetShardSize(stored.Size) - 20
@@ -148,26 +148,26 @@ func TestReadsDuringOverwritesReturnWholeVersions(t *testing.T) {
 	})
 }
 
-func TestManifestFormat(t *testing.T) {
-	inline := manifest{inlineDataShards: 8, metadata: Metadata{{"content-type", "binary/octet-stream"}}, checksum: Checksum{"CRC32", "AAAAAA=="}}
+func TestPayloadHeaderFormat(t *testing.T) {
+	inline := payloadHeader{inlineDataShards: 8, metadata: Metadata{{"content-type", "binary/octet-stream"}}, checksum: Checksum{"CRC32", "AAAAAA=="}}
 	if actual, expected := fmt.Sprintf("%x", inline.encode(record.WriteID{1})), "01080101080c1b4141414141413d3d48fbcb12"; actual != expected {
-		t.Errorf("expected manifest %s, actual %s", expected, actual)
+		t.Errorf("expected payload header %s, actual %s", expected, actual)
 	}
-	if _, err := decodeManifest(inline.encode(record.WriteID{1}), &record.Record{}, 16); err == nil {
-		t.Error("the manifest of another write was accepted")
+	if _, err := decodeHeader(inline.encode(record.WriteID{1}), &record.Record{}, 16); err == nil {
+		t.Error("the payload header of another write was accepted")
 	}
 }
 
-func FuzzDecodeManifest(f *testing.F) {
-	encoded := (&manifest{metadata: Metadata{{"a", "b"}}, uploadID: "id", segments: []segment{{size: 5, dataShards: 3}}}).encode(record.WriteID{})
-	f.Add(encoded[:len(encoded)-manifestChecksumSize])
+func FuzzDecodePayloadHeader(f *testing.F) {
+	encoded := (&payloadHeader{metadata: Metadata{{"a", "b"}}, uploadID: "id", segments: []segment{{size: 5, dataShards: 3}}}).encode(record.WriteID{})
+	f.Add(encoded[:len(encoded)-headerChecksumSize])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		stored := &record.Record{Summary: record.Summary{Size: 5}}
-		decoded, err := decodeManifest(appendManifestChecksum(bytes.Clone(body), record.WriteID{}), stored, 4)
+		decoded, err := decodeHeader(appendHeaderChecksum(bytes.Clone(body), record.WriteID{}), stored, 4)
 		if err != nil {
 			return
 		}
-		again, err := decodeManifest(decoded.encode(record.WriteID{}), stored, 4)
+		again, err := decodeHeader(decoded.encode(record.WriteID{}), stored, 4)
 		if err != nil || fmt.Sprint(again) != fmt.Sprint(decoded) {
 			t.Fatalf("expected %+v after a round trip, actual %+v, error=%v", decoded, again, err)
 		}

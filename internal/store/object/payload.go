@@ -19,15 +19,15 @@ const (
 	firstFetchTimeout = 200 * time.Millisecond
 )
 
-// payload collects the manifest of one committed version and, on request, its inline shards.
+// payload collects the header of one committed version and, on request, its inline shards.
 type payload struct {
 	shardSource
 	needsShards bool
 	// allowsOverwritten is set for the read of a client, which stays valid after its version is overwritten.
 	allowsOverwritten bool
 
-	manifest    manifest
-	hasManifest bool
+	header    payloadHeader
+	hasHeader bool
 	// stripe and blocks hold the data of an inline object that is not empty.
 	stripe erasure.Stripe
 	blocks erasure.Blocks
@@ -41,20 +41,20 @@ func (s *Store) newPayload(set layout.SetIndex, key record.Key, stored *record.R
 	}
 }
 
-func (s *Store) getInlineStripe(writeID record.WriteID, inline *manifest, size int64) erasure.Stripe {
+func (s *Store) getInlineStripe(writeID record.WriteID, inline *payloadHeader, size int64) erasure.Stripe {
 	code := s.codec.NewCode(inline.inlineDataShards, computeSeed(diskapi.SegmentID{WriteID: writeID}))
 	return erasure.Stripe{Code: code, Size: int(size)}
 }
 
 // add verifies one disk's copy and keeps what is intact.
 func (p *payload) add(disk layout.DiskIndex, copied *diskapi.Payload) (err error) {
-	if !p.hasManifest {
-		if err := p.adoptManifest(copied); err != nil {
+	if !p.hasHeader {
+		if err := p.adoptHeader(copied); err != nil {
 			return err
 		}
-		p.hasManifest = true
-		if p.needsShards && p.manifest.inlineDataShards != 0 && p.stored.Size != 0 {
-			p.stripe = p.store.getInlineStripe(p.stored.Version.WriteID, &p.manifest, p.stored.Size)
+		p.hasHeader = true
+		if p.needsShards && p.header.inlineDataShards != 0 && p.stored.Size != 0 {
+			p.stripe = p.store.getInlineStripe(p.stored.Version.WriteID, &p.header, p.stored.Size)
 			p.blocks = make(erasure.Blocks, p.store.layout.SetSize())
 		}
 	}
@@ -67,14 +67,14 @@ func (p *payload) add(disk layout.DiskIndex, copied *diskapi.Payload) (err error
 	return nil
 }
 
-func (p *payload) adoptManifest(copied *diskapi.Payload) (err error) {
+func (p *payload) adoptHeader(copied *diskapi.Payload) (err error) {
 	if !p.isUncommitted {
-		p.manifest, err = decodeManifest(copied.Manifest, &p.stored, p.store.layout.SetSize())
+		p.header, err = decodeHeader(copied.Header, &p.stored, p.store.layout.SetSize())
 		return err
 	}
 	// Without a record the size of inline data is unknown. The size with its padding gives the same blocks.
-	p.manifest, err = parseManifest(copied.Manifest, p.stored.Version.WriteID, p.store.layout.SetSize())
-	p.stored.Size = int64(p.manifest.inlineDataShards * max(len(copied.Shard)-erasure.ChecksumSize, 0))
+	p.header, err = parseHeader(copied.Header, p.stored.Version.WriteID, p.store.layout.SetSize())
+	p.stored.Size = int64(p.header.inlineDataShards * max(len(copied.Shard)-erasure.ChecksumSize, 0))
 	return err
 }
 
@@ -83,7 +83,7 @@ func (p *payload) getRequiredCount() int { return max(p.stripe.DataShards, 1) }
 func (p *payload) isComplete() bool { return p.intact.Count() >= p.getRequiredCount() }
 
 func (p *payload) getSegments() []storedSegment {
-	return locateSegments(p.set, p.stored.Version.WriteID, p.manifest.segments)
+	return locateSegments(p.set, p.stored.Version.WriteID, p.header.segments)
 }
 
 // addReplies takes the payloads of a quorum read, data shards first, until they suffice.

@@ -62,7 +62,7 @@ func (s *Store) putBody(ctx context.Context, metadata Metadata, body Body, withT
 		return s.putStream(ctx, withTarget, metadata, io.MultiReader(buffer, source), &body)
 	}
 	summary := record.Summary{ETag: md5.Sum(buffer.Bytes()), Size: int64(buffer.Len()), ModifiedMillis: s.client.Now().UnixMilli()}
-	inline := manifest{metadata: metadata}
+	inline := payloadHeader{metadata: metadata}
 	if inline.checksum, err = body.finish(summary.ETag); err != nil {
 		return nil, err
 	}
@@ -74,17 +74,17 @@ func (s *Store) putBody(ctx context.Context, metadata Metadata, body Body, withT
 }
 
 func (s *Store) putStream(ctx context.Context, withTarget targetResolver, metadata Metadata, source io.Reader, body *Body) (*Info, error) {
-	object := segmentedWrite{store: s, manifest: manifest{metadata: metadata}}
+	object := segmentedWrite{store: s, header: payloadHeader{metadata: metadata}}
 	err := withTarget(func(target quorum.Target) error { return object.commitBody(ctx, target, source, body) })
 	if err != nil {
 		return nil, err
 	}
-	return newInfo(object.summary, &object.manifest), nil
+	return newInfo(object.summary, &object.header), nil
 }
 
 // commitInline stores the content of data, whose spare capacity it uses. If too few disks prepare it for its k,
 // or after a transient failure, it starts over with k = N - 2P, for which any quorum suffices.
-func (s *Store) commitInline(ctx context.Context, target quorum.Target, summary record.Summary, inline *manifest, data *bytes.Buffer) error {
+func (s *Store) commitInline(ctx context.Context, target quorum.Target, summary record.Summary, inline *payloadHeader, data *bytes.Buffer) error {
 	inline.inlineDataShards = s.getMinDataShards()
 	if summary.Size > s.options.SmallObjectBytes {
 		inline.inlineDataShards = s.chooseDataShards(target.Set, s.layout.SetSize())
@@ -109,11 +109,11 @@ func (s *Store) commitInline(ctx context.Context, target quorum.Target, summary 
 }
 
 // encodeInline returns the function that builds each disk's payload. A shard is valid until its next call.
-func (s *Store) encodeInline(writeID record.WriteID, inline *manifest, data *bytes.Buffer) func(layout.DiskIndex) (diskapi.Payload, []diskapi.Segment) {
+func (s *Store) encodeInline(writeID record.WriteID, inline *payloadHeader, data *bytes.Buffer) func(layout.DiskIndex) (diskapi.Payload, []diskapi.Segment) {
 	encoded := inline.encode(writeID)
 	if data.Len() == 0 {
 		return func(layout.DiskIndex) (diskapi.Payload, []diskapi.Segment) {
-			return diskapi.Payload{Manifest: encoded}, nil
+			return diskapi.Payload{Header: encoded}, nil
 		}
 	}
 	stripe := s.getInlineStripe(writeID, inline, int64(data.Len()))
@@ -124,6 +124,6 @@ func (s *Store) encodeInline(writeID record.WriteID, inline *manifest, data *byt
 	blocks := stripe.Encode(data.Bytes()[:stripe.GetBufferSize()])
 	scratch := data.Bytes()[stripe.GetBufferSize():stripe.GetBufferSize()]
 	return func(disk layout.DiskIndex) (diskapi.Payload, []diskapi.Segment) {
-		return diskapi.Payload{Manifest: encoded, Shard: stripe.AppendStored(scratch, disk, blocks[disk])}, nil
+		return diskapi.Payload{Header: encoded, Shard: stripe.AppendStored(scratch, disk, blocks[disk])}, nil
 	}
 }

@@ -80,10 +80,10 @@ func (p *payload) storeOnDisks(ctx context.Context, targets layout.DiskMask, fil
 	if p.isUncommitted {
 		method = diskapi.Prepare
 	}
-	encoded, results := p.manifest.encode(writeID), make(chan blockResult, targets.Count())
+	encoded, results := p.header.encode(writeID), make(chan blockResult, targets.Count())
 	for index := range targets.All() {
 		request := &diskapi.PrepareRequest{
-			Disk: p.getDisk(index), Key: p.key, WriteID: writeID, Payload: diskapi.Payload{Manifest: encoded}, Segments: files, IsRebuild: true,
+			Disk: p.getDisk(index), Key: p.key, WriteID: writeID, Payload: diskapi.Payload{Header: encoded}, Segments: files, IsRebuild: true,
 		}
 		if p.blocks != nil {
 			request.Payload.Shard = p.stripe.AppendStored(nil, index, p.blocks[index])
@@ -148,7 +148,7 @@ func (p *payload) verifyDisk(ctx context.Context, index layout.DiskIndex, thrott
 	if err != nil {
 		return err
 	}
-	if err := throttle(ctx, len(copied.Manifest)+len(copied.Shard)); err != nil {
+	if err := throttle(ctx, len(copied.Header)+len(copied.Shard)); err != nil {
 		return err
 	}
 	return p.store.VerifyCopy(disk, &p.stored, copied, func(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error) {

@@ -17,14 +17,14 @@ type PayloadCopies = []*diskapi.Payload
 func (s *Store) FetchPayloads(ctx context.Context, target layout.DiskID, writeIDs []record.WriteID) []PayloadCopies {
 	type result struct {
 		disk  layout.DiskIndex
-		reply *diskapi.ReadManifestsReply
+		reply *diskapi.ReadPayloadHeadersReply
 		err   error
 	}
 	sources := s.layout.AllDisks().Without(target.Index)
 	results := make(chan result, sources.Count())
 	for index := range sources.All() {
-		request := &diskapi.ReadManifestsRequest{Disk: layout.DiskID{Set: target.Set, Index: index}, WriteIDs: writeIDs, IncludesShards: true}
-		diskapi.ReadManifests.Start(s.client.Transport, s.layout.GetNode(request.Disk), request, func(reply *diskapi.ReadManifestsReply, err error) {
+		request := &diskapi.ReadPayloadHeadersRequest{Disk: layout.DiskID{Set: target.Set, Index: index}, WriteIDs: writeIDs, IncludesShards: true}
+		diskapi.ReadPayloadHeaders.Start(s.client.Transport, s.layout.GetNode(request.Disk), request, func(reply *diskapi.ReadPayloadHeadersReply, err error) {
 			results <- result{index, reply, err}
 		})
 	}
@@ -47,10 +47,10 @@ func (s *Store) FetchPayloads(ctx context.Context, target layout.DiskID, writeID
 	return copies
 }
 
-func addCopies(copies []PayloadCopies, disk layout.DiskIndex, reply *diskapi.ReadManifestsReply) (addedCount int) {
-	for position := range min(len(copies), len(reply.Manifests), len(reply.Shards)) {
-		if manifest := reply.Manifests[position]; len(manifest) > 0 {
-			copies[position][disk] = &diskapi.Payload{Manifest: manifest, Shard: reply.Shards[position]}
+func addCopies(copies []PayloadCopies, disk layout.DiskIndex, reply *diskapi.ReadPayloadHeadersReply) (addedCount int) {
+	for position := range min(len(copies), len(reply.Headers), len(reply.Shards)) {
+		if header := reply.Headers[position]; len(header) > 0 {
+			copies[position][disk] = &diskapi.Payload{Header: header, Shard: reply.Shards[position]}
 			addedCount++
 		}
 	}

@@ -17,7 +17,7 @@ func TestRebuildFromFetchedPayloads(t *testing.T) {
 			time.Sleep(time.Second)
 			target, stored := f.readStored()
 			disk, start := layout.DiskID{Set: target.Set, Index: 1}, time.Now()
-			f.dropRequests(diskapi.ReadManifests.ID, 1<<2)
+			f.dropRequests(diskapi.ReadPayloadHeaders.ID, 1<<2)
 			fetched := f.store.FetchPayloads(f.Context(), disk, []record.WriteID{{}, stored.Version.WriteID})
 			if elapsed := time.Since(start); elapsed > 100*time.Millisecond {
 				f.Errorf("size=%d: the fetch took %v with one stalled disk", size, elapsed)
@@ -35,7 +35,7 @@ func TestRebuildFromFetchedPayloads(t *testing.T) {
 			corrupt := make(PayloadCopies, len(fetched[1]))
 			for index, copied := range fetched[1] {
 				if copied != nil {
-					corrupt[index] = &diskapi.Payload{Manifest: copied.Manifest, Shard: make([]byte, len(copied.Shard))}
+					corrupt[index] = &diskapi.Payload{Header: copied.Header, Shard: make([]byte, len(copied.Shard))}
 				}
 			}
 			rebuild(corrupt)

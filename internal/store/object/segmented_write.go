@@ -58,7 +58,7 @@ func (s *Store) listFiles(writeID record.WriteID, segments []storedSegment) []di
 type segmentedWrite struct {
 	store    *Store
 	summary  record.Summary
-	manifest manifest
+	header   payloadHeader
 	segments []storedSegment
 	// unprepared are the disks that did not confirm the last Prepare.
 	unprepared layout.DiskMask
@@ -78,7 +78,7 @@ func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, s
 		if err != nil {
 			return err
 		}
-		if w.manifest.checksum, err = body.finish(md5Sum); err != nil {
+		if w.header.checksum, err = body.finish(md5Sum); err != nil {
 			return err
 		}
 		w.segments = []storedSegment{stored}
@@ -155,16 +155,16 @@ func (w *segmentedWrite) getSurplus(index, holderCount int) int {
 
 // prepare returns the number of disks that prepared the payload, and for each segment how many of them hold it.
 func (w *segmentedWrite) prepare(ctx context.Context, write *quorum.Write) (preparedCount int, holderCounts []int, err error) {
-	w.manifest.segments = make([]segment, len(w.segments))
+	w.header.segments = make([]segment, len(w.segments))
 	maxDataShards := 0
 	for index := range w.segments {
 		if w.segments[index].size == 0 {
 			w.segments[index].dataShards = w.store.getMinDataShards()
 		}
-		w.manifest.segments[index] = w.segments[index].segment
+		w.header.segments[index] = w.segments[index].segment
 		maxDataShards = max(maxDataShards, w.segments[index].dataShards)
 	}
-	payload, files := diskapi.Payload{Manifest: w.manifest.encode(write.ID)}, w.store.listFiles(write.ID, w.segments)
+	payload, files := diskapi.Payload{Header: w.header.encode(write.ID)}, w.store.listFiles(write.ID, w.segments)
 	replies, err := write.Prepare(ctx, maxDataShards+w.store.layout.Parity(), func(layout.DiskIndex) (diskapi.Payload, []diskapi.Segment) {
 		return payload, files
 	})

@@ -54,7 +54,7 @@ type Store struct {
 	codec   *erasure.Codec
 
 	uploadBudget, downloadBudget budget
-	manifestPolicy               *hedge.Policy
+	headerPolicy                 *hedge.Policy
 
 	reencodeCount, droppedDiskCount, hedgeCount, damageCount prometheus.Counter
 }
@@ -74,7 +74,7 @@ func New(options Options) *Store {
 		client:           options.Quorum,
 		layout:           options.Quorum.Layout,
 		codec:            erasure.NewCodec(options.Quorum.Layout.SetSize()),
-		manifestPolicy:   &hedge.Policy{Transport: options.Quorum.Transport, MinDelay: manifestHedgeDelay},
+		headerPolicy:     &hedge.Policy{Transport: options.Quorum.Transport, MinDelay: headerHedgeDelay},
 		uploadBudget:     budget{capacity: stripeCount},
 		downloadBudget:   budget{capacity: stripeCount},
 		reencodeCount:    newCounter("reencodes_total", "Inline objects and segments encoded again because too few disks stored a shard."),

@@ -55,7 +55,7 @@ func (s *Store) PutPart(ctx context.Context, bucketName, key, uploadID string, n
 	err = s.withUpload(ctx, bucketName, key, uploadID, func(current bucket.Bucket, upload quorum.Target) error {
 		if !isCommitted {
 			if body.CopyOf != nil && body.CopyOf.key == s.locateObject(current, key).Key {
-				part.manifest.origin = newPartOrigin(body.CopyOf)
+				part.header.origin = newPartOrigin(body.CopyOf)
 			}
 			if _, err := s.readUpload(ctx, upload); err != nil {
 				return err
@@ -75,7 +75,7 @@ func (s *Store) PutPart(ctx context.Context, bucketName, key, uploadID string, n
 	if err != nil {
 		return nil, err
 	}
-	return &Part{Number: number, Summary: part.summary, Checksum: part.manifest.checksum}, nil
+	return &Part{Number: number, Summary: part.summary, Checksum: part.header.checksum}, nil
 }
 
 // AbortUpload deletes an upload and its parts. A completion that is already under way may still succeed.

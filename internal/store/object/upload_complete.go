@@ -76,7 +76,7 @@ func (s *Store) assemble(ctx context.Context, target, upload quorum.Target, comp
 	if err != nil {
 		return nil, err
 	}
-	object := segmentedWrite{store: s, segments: segments, manifest: manifest{metadata: started.Metadata, uploadID: started.ID}}
+	object := segmentedWrite{store: s, segments: segments, header: payloadHeader{metadata: started.Metadata, uploadID: started.ID}}
 	for index, part := range parts {
 		if expected := completion.Parts[index].ETag; part.ETag != expected {
 			return nil, fmt.Errorf("%w: part %d has ETag %x, not %x", ErrInvalidPart, part.Number, part.ETag, expected)
@@ -87,7 +87,7 @@ func (s *Store) assemble(ctx context.Context, target, upload quorum.Target, comp
 		object.summary.Size += part.Size
 	}
 	if completion.Finish != nil {
-		if object.manifest.checksum, err = completion.Finish(&started.Upload, parts); err != nil {
+		if object.header.checksum, err = completion.Finish(&started.Upload, parts); err != nil {
 			return nil, err
 		}
 	}
@@ -100,16 +100,16 @@ func (s *Store) assemble(ctx context.Context, target, upload quorum.Target, comp
 	if err := object.commit(ctx, write); err != nil {
 		return nil, err
 	}
-	return newInfo(object.summary, &object.manifest), nil
+	return newInfo(object.summary, &object.header), nil
 }
 
 // findCompleted returns the current object if the same upload made it from the same parts, or else ErrNoSuchUpload.
 func (s *Store) findCompleted(ctx context.Context, target quorum.Target, uploadID string, etag [md5.Size]byte) (info *Info, err error) {
-	err = s.readPayload(ctx, target, diskapi.DetailManifest, func(current *payload) error {
-		if current.manifest.uploadID != uploadID || current.stored.ETag != etag {
+	err = s.readPayload(ctx, target, diskapi.DetailPayloadHeader, func(current *payload) error {
+		if current.header.uploadID != uploadID || current.stored.ETag != etag {
 			return ErrNoSuchUpload
 		}
-		info = newInfo(current.stored.Summary, &current.manifest)
+		info = newInfo(current.stored.Summary, &current.header)
 		return nil
 	})
 	if errors.Is(err, ErrNotFound) {

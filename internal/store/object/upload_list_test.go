@@ -26,11 +26,11 @@ func TestListPartsMakesNoCallForEachPart(t *testing.T) {
 	})
 }
 
-func TestPartsAreReadByQuorumIfNoDiskSuppliesTheirManifests(t *testing.T) {
+func TestPartsAreReadByQuorumIfNoDiskSuppliesTheirHeaders(t *testing.T) {
 	runDefaultFixture(t, func(f *fixture) {
 		uploadID, data := f.createUpload("key"), newData(10)
 		completion := f.putParts("key", uploadID, data)
-		f.dropRequests(diskapi.ReadManifests.ID, f.Layout.AllDisks())
+		f.dropRequests(diskapi.ReadPayloadHeaders.ID, f.Layout.AllDisks())
 		_, err := f.store.CompleteUpload(f.Context(), testBucket, "key", uploadID, completion)
 		f.check(err)
 		f.expectContent("key", data)

@@ -16,8 +16,8 @@ import (
 	"shardwalk/internal/replication/walk"
 )
 
-// manifestHedgeDelay is the least wait for one disk's batch of manifests before the next disk is asked.
-const manifestHedgeDelay = 100 * time.Millisecond
+// headerHedgeDelay is the least wait for one disk's batch of headers before the next disk is asked.
+const headerHedgeDelay = 100 * time.Millisecond
 
 // scanParts returns the records of the first limit parts whose numbers exceed marker.
 func (s *Store) scanParts(ctx context.Context, upload quorum.Target, marker, limit int) ([]walk.Entry, error) {
@@ -49,35 +49,35 @@ func newMissingPartError(number int) error {
 	return fmt.Errorf("%w: part %d has not been uploaded", ErrInvalidPart, number)
 }
 
-// readParts returns the parts that a scan has found, and their segments. A manifest is the same on every disk and its
-// checksum covers its write id, so one disk supplies them all. A part whose manifest that disk lacks is read by quorum.
+// readParts returns the parts that a scan has found, and their segments. A header is the same on every disk and its
+// checksum covers its write id, so one disk supplies them all. A part whose header that disk lacks is read by quorum.
 func (s *Store) readParts(ctx context.Context, upload quorum.Target, entries []walk.Entry) ([]Part, []storedSegment, error) {
 	parts, segments := make([]Part, len(entries)), make([]storedSegment, len(entries))
 	adoptPart := func(index int, part *payload) error {
-		if len(part.manifest.segments) != 1 {
-			return fmt.Errorf("%w: part %v has %d segments", record.ErrMalformed, part.key, len(part.manifest.segments))
+		if len(part.header.segments) != 1 {
+			return fmt.Errorf("%w: part %v has %d segments", record.ErrMalformed, part.key, len(part.header.segments))
 		}
 		_, number := splitPartKey(part.key)
-		parts[index] = Part{Number: number, Summary: part.stored.Summary, Checksum: part.manifest.checksum, origin: part.manifest.origin}
+		parts[index] = Part{Number: number, Summary: part.stored.Summary, Checksum: part.header.checksum, origin: part.header.origin}
 		segments[index] = part.getSegments()[0]
 		return nil
 	}
 	var unreadIndexes []int
-	var manifests [][]byte
+	var headers [][]byte
 	for index, entry := range entries {
-		position := index % diskapi.MaxManifestCount
+		position := index % diskapi.MaxPayloadHeaderCount
 		if position == 0 {
-			manifests = s.fetchManifests(ctx, upload.Set, entries[index:min(index+diskapi.MaxManifestCount, len(entries))])
+			headers = s.fetchHeaders(ctx, upload.Set, entries[index:min(index+diskapi.MaxPayloadHeaderCount, len(entries))])
 		}
 		part := s.newPayload(upload.Set, entry.Key, &entry.Record, false)
-		if position >= len(manifests) || part.adoptManifest(&diskapi.Payload{Manifest: manifests[position]}) != nil || adoptPart(index, part) != nil {
+		if position >= len(headers) || part.adoptHeader(&diskapi.Payload{Header: headers[position]}) != nil || adoptPart(index, part) != nil {
 			unreadIndexes = append(unreadIndexes, index)
 		}
 	}
 	return parts, segments, runForParts(ctx, len(unreadIndexes), func(ctx context.Context, position int) error {
 		index := unreadIndexes[position]
 		_, number := splitPartKey(entries[index].Key)
-		err := s.readPayload(ctx, locatePart(upload, number), diskapi.DetailManifest, func(part *payload) error { return adoptPart(index, part) })
+		err := s.readPayload(ctx, locatePart(upload, number), diskapi.DetailPayloadHeader, func(part *payload) error { return adoptPart(index, part) })
 		if errors.Is(err, ErrNotFound) {
 			return newMissingPartError(number)
 		}
@@ -85,8 +85,8 @@ func (s *Store) readParts(ctx context.Context, upload quorum.Target, entries []w
 	})
 }
 
-// fetchManifests returns one disk's unverified manifests of entries, or nil if no disk answers.
-func (s *Store) fetchManifests(ctx context.Context, set layout.SetIndex, entries []walk.Entry) [][]byte {
+// fetchHeaders returns one disk's unverified headers of entries, or nil if no disk answers.
+func (s *Store) fetchHeaders(ctx context.Context, set layout.SetIndex, entries []walk.Entry) [][]byte {
 	writeIDs := make([]record.WriteID, len(entries))
 	for index, entry := range entries {
 		writeIDs[index] = entry.Record.Version.WriteID
@@ -98,11 +98,11 @@ func (s *Store) fetchManifests(ctx context.Context, set layout.SetIndex, entries
 		disk := layout.DiskID{Set: set, Index: index}
 		disks, nodes = append(disks, disk), append(nodes, s.layout.GetNode(disk))
 	}
-	reply, err := hedge.CallEach(ctx, s.manifestPolicy, diskapi.ReadManifests, nodes, func(position int) *diskapi.ReadManifestsRequest {
-		return &diskapi.ReadManifestsRequest{Disk: disks[position], WriteIDs: writeIDs}
+	reply, err := hedge.CallEach(ctx, s.headerPolicy, diskapi.ReadPayloadHeaders, nodes, func(position int) *diskapi.ReadPayloadHeadersRequest {
+		return &diskapi.ReadPayloadHeadersRequest{Disk: disks[position], WriteIDs: writeIDs}
 	})
 	if err != nil {
 		return nil // The quorum reads report the cause.
 	}
-	return reply.Manifests
+	return reply.Headers
 }

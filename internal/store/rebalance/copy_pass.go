@@ -175,7 +175,7 @@ func (p *copyPass) copyRebuiltPayloads(ctx context.Context) error {
 			writes[index].Change, p.lastMissingWrite = change, change.Record.Version.WriteID
 		}
 		err = p.fetchPayloads(ctx, writes, func(fetched []disk.CopiedWrite) error {
-			whole := slices.DeleteFunc(slices.Clone(fetched), func(write disk.CopiedWrite) bool { return write.IsIncomplete || len(write.Payload.Manifest) == 0 })
+			whole := slices.DeleteFunc(slices.Clone(fetched), func(write disk.CopiedWrite) bool { return write.IsIncomplete || len(write.Payload.Header) == 0 })
 			return p.storeWrites(ctx, whole, nil)
 		})
 		if err != nil {

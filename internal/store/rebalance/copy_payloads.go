@@ -67,9 +67,9 @@ func (p *copyPass) storeWrites(ctx context.Context, writes []disk.CopiedWrite, t
 	byteCount, cost := 0, 0
 	for index := range writes {
 		write := &writes[index]
-		size := len(write.Key) + write.Record.Msgsize() + len(write.Payload.Manifest) + len(write.Payload.Shard)
+		size := len(write.Key) + write.Record.Msgsize() + len(write.Payload.Header) + len(write.Payload.Shard)
 		byteCount, cost = byteCount+size, cost+max(size, minRecordCost)
-		if len(write.Payload.Manifest) == 0 {
+		if len(write.Payload.Header) == 0 {
 			continue
 		}
 		needsVerification, err := p.copySegments(ctx, write, throttle)

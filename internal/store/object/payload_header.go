@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	manifestFormat       = 1
-	manifestChecksumSize = 4
+	headerFormat       = 1
+	headerChecksumSize = 4
 )
 
-// manifest is the part of a payload that is the same on every disk. A write id has exactly one manifest.
-type manifest struct {
+// payloadHeader is the part of a payload that is the same on every disk. A write id has exactly one header.
+type payloadHeader struct {
 	metadata Metadata
 	checksum Checksum
 	// inlineDataShards is k of an inline object, or zero if the data is in segments.
@@ -37,17 +37,17 @@ type segment struct {
 	seed uint64
 }
 
-// computeSeed returns the checksum seed of a new file. Index zero also serves the manifest and an inline shard.
+// computeSeed returns the checksum seed of a new file. Index zero also serves the header and an inline shard.
 func computeSeed(file diskapi.SegmentID) uint64 {
 	return xxh3.HashSeed(file.WriteID[:], uint64(file.Index))
 }
 
-func computeManifestChecksum(encoded []byte, writeID record.WriteID) uint32 {
+func computeHeaderChecksum(encoded []byte, writeID record.WriteID) uint32 {
 	return uint32(xxh3.Hash(encoded) ^ computeSeed(diskapi.SegmentID{WriteID: writeID}))
 }
 
-func (m *manifest) encode(writeID record.WriteID) []byte {
-	buffer := append(make([]byte, 0, 64), manifestFormat, byte(m.inlineDataShards))
+func (m *payloadHeader) encode(writeID record.WriteID) []byte {
+	buffer := append(make([]byte, 0, 64), headerFormat, byte(m.inlineDataShards))
 	buffer = appendMetadata(buffer, m.metadata)
 	buffer = appendString(appendString(buffer, m.checksum.Algorithm), m.checksum.Value)
 	if m.inlineDataShards == 0 {
@@ -60,18 +60,18 @@ func (m *manifest) encode(writeID record.WriteID) []byte {
 	if m.origin != nil {
 		buffer = m.origin.append(buffer)
 	}
-	return appendManifestChecksum(buffer, writeID)
+	return appendHeaderChecksum(buffer, writeID)
 }
 
-func appendManifestChecksum(encoded []byte, writeID record.WriteID) []byte {
-	return binary.LittleEndian.AppendUint32(encoded, computeManifestChecksum(encoded, writeID))
+func appendHeaderChecksum(encoded []byte, writeID record.WriteID) []byte {
+	return binary.LittleEndian.AppendUint32(encoded, computeHeaderChecksum(encoded, writeID))
 }
 
-// decodeManifest decodes the manifest of stored and checks it against the record and the set size.
-func decodeManifest(encoded []byte, stored *record.Record, setSize int) (manifest, error) {
-	m, err := parseManifest(encoded, stored.Version.WriteID, setSize)
+// decodeHeader decodes the header of stored and checks it against the record and the set size.
+func decodeHeader(encoded []byte, stored *record.Record, setSize int) (payloadHeader, error) {
+	m, err := parseHeader(encoded, stored.Version.WriteID, setSize)
 	if err != nil {
-		return manifest{}, err
+		return payloadHeader{}, err
 	}
 	isConsistent := stored.Size >= 0 && stored.Size <= MaxInlineSize
 	if m.inlineDataShards == 0 {
@@ -82,22 +82,22 @@ func decodeManifest(encoded []byte, stored *record.Record, setSize int) (manifes
 		isConsistent = totalSize == stored.Size && len(m.segments) == max(int(stored.PartCount), 1)
 	}
 	if !isConsistent {
-		return manifest{}, fmt.Errorf("%w: manifest of write %v does not match its record", record.ErrMalformed, stored.Version.WriteID)
+		return payloadHeader{}, fmt.Errorf("%w: payload header of write %v does not match its record", record.ErrMalformed, stored.Version.WriteID)
 	}
 	return m, nil
 }
 
-// parseManifest is decodeManifest without the check against a record.
-func parseManifest(encoded []byte, writeID record.WriteID, setSize int) (manifest, error) {
-	bodySize := len(encoded) - manifestChecksumSize
-	if bodySize < 0 || binary.LittleEndian.Uint32(encoded[bodySize:]) != computeManifestChecksum(encoded[:bodySize], writeID) {
-		return manifest{}, fmt.Errorf("%w: manifest of write %v has a wrong checksum", record.ErrMalformed, writeID)
+// parseHeader is decodeHeader without the check against a record.
+func parseHeader(encoded []byte, writeID record.WriteID, setSize int) (payloadHeader, error) {
+	bodySize := len(encoded) - headerChecksumSize
+	if bodySize < 0 || binary.LittleEndian.Uint32(encoded[bodySize:]) != computeHeaderChecksum(encoded[:bodySize], writeID) {
+		return payloadHeader{}, fmt.Errorf("%w: payload header of write %v has a wrong checksum", record.ErrMalformed, writeID)
 	}
 	fields := decoder{remaining: encoded[:bodySize]}
-	if format := fields.readByte(); format != manifestFormat {
-		return manifest{}, fmt.Errorf("%w: manifest format %d, expected %d", record.ErrMalformed, format, manifestFormat)
+	if format := fields.readByte(); format != headerFormat {
+		return payloadHeader{}, fmt.Errorf("%w: payload header format %d, expected %d", record.ErrMalformed, format, headerFormat)
 	}
-	m := manifest{inlineDataShards: int(fields.readByte()), metadata: fields.readMetadata()}
+	m := payloadHeader{inlineDataShards: int(fields.readByte()), metadata: fields.readMetadata()}
 	m.checksum = Checksum{Algorithm: fields.readString(), Value: fields.readString()}
 	isValid := m.inlineDataShards <= setSize
 	if m.inlineDataShards == 0 {
@@ -112,12 +112,12 @@ func parseManifest(encoded []byte, writeID record.WriteID, setSize int) (manifes
 		m.origin = fields.readPartOrigin()
 	}
 	if !fields.isComplete() || !isValid {
-		return manifest{}, fmt.Errorf("%w: manifest of write %v is invalid for set size %d", record.ErrMalformed, writeID, setSize)
+		return payloadHeader{}, fmt.Errorf("%w: payload header of write %v is invalid for set size %d", record.ErrMalformed, writeID, setSize)
 	}
 	return m, nil
 }
 
-func newInfo(summary record.Summary, m *manifest) *Info {
+func newInfo(summary record.Summary, m *payloadHeader) *Info {
 	return &Info{Summary: summary, Metadata: m.metadata, Checksum: m.checksum, segments: m.segments}
 }
 
