@@ -16,6 +16,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [shared-walks](shared-walks.md) | Concurrent listings of one directory share the next walk. |
 | [slow-shapes](slow-shapes.md) | Excerpts for queues and large directories; long keys and small pages; owner refusals deleted. |
 | [walk-hedging](walk-hedging.md) | Scan `Q` disks with hedging, of which one sends records and the others digests. |
+| [range-digests](range-digests.md) | Disks keep digests of key ranges in memory, so that one disk of a set scans. |
 | [page-rendering](page-rendering.md) | Gateways render each page instead of caching XML. |
 | [gzip-pages](gzip-pages.md) | Compress pages in pieces that listers share. |
 | [staggered-starts](staggered-starts.md) | Why staggered listers, and a single one, are further from the ceiling. |
@@ -45,6 +46,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | entry | subject |
 | --- | --- |
 | [disk-engine](disk-engine.md) | Pebble's options, and reads that never wait for a sync. |
+| [density](density.md) | What broke at 16.7 million records on a disk, and how healing got faster. |
 | [compaction](compaction.md) | Compaction settings that do not stall the wave's writes. |
 | [write-journal](write-journal.md) | A journal and a payload log outside the index, with paced syncs. |
 | [shared-device](shared-device.md) | The cost of syncs when 384 disks share one device. |
