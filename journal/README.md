@@ -16,7 +16,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [shared-walks](shared-walks.md) | Concurrent listings of one directory share the next walk. |
 | [slow-shapes](slow-shapes.md) | Excerpts for queues and large directories; long keys and small pages; owner refusals deleted. |
 | [walk-hedging](walk-hedging.md) | Scan `Q` disks with hedging, of which one sends records and the others digests. |
-| [range-digests](range-digests.md) | Disks keep digests of key ranges in memory, so that one disk of a set scans. |
+| [range-digests](range-digests.md) | Disks keep digests of key ranges, so that a cold walk scans one disk of each set. |
 | [page-rendering](page-rendering.md) | Gateways render each page instead of caching XML. |
 | [gzip-pages](gzip-pages.md) | Compress pages in pieces that listers share. |
 | [staggered-starts](staggered-starts.md) | Why staggered listers, and a single one, are further from the ceiling. |
@@ -46,9 +46,9 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | entry | subject |
 | --- | --- |
 | [disk-engine](disk-engine.md) | Pebble's options, and reads that never wait for a sync. |
-| [density](density.md) | What broke at 16.7 million records on a disk, and how healing got faster. |
 | [compaction](compaction.md) | Compaction settings that do not stall the wave's writes. |
 | [write-journal](write-journal.md) | A journal and a payload log outside the index, with paced syncs. |
+| [density](density.md) | What changes when a disk holds many millions of records. |
 | [shared-device](shared-device.md) | The cost of syncs when 384 disks share one device. |
 | [disk-failure-containment](disk-failure-containment.md) | A guarded file system keeps Pebble from ending the process. |
 | [real-drives](real-drives.md) | Lost logs, and unmounted, full and hung drives. |
@@ -71,7 +71,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [transport](transport.md) | A transport with adaptive batching instead of gRPC or `net/http`. |
 | [wide-cluster](wide-cluster.md) | Delegates for first use, and closing idle connections, at 1,000 nodes. |
 | [scheduler-threads](scheduler-threads.md) | Two scheduler threads for each node that shares a machine. |
-| [deleted-socket-and-malloc-modes](deleted-socket-and-malloc-modes.md) | Raw S3 writes, timed and deleted; the single malloc arena, deleted and restored. |
+| [deleted-socket-and-malloc-modes](deleted-socket-and-malloc-modes.md) | Raw S3 writes are deleted; the single malloc arena stays. |
 | [node-lifecycle](node-lifecycle.md) | Stopping a node, its memory limit, and the detection of slow disks. |
 | [cluster-file](cluster-file.md) | Errors with line numbers, and guards against edits and formatting that hide data. |
 | [s3-admission](s3-admission.md) | Pools of request slots, and eviction of stalled clients on demand. |
@@ -92,6 +92,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [final-check](final-check.md) | Two checks of the promises of 0.1.0. |
 | [listing-review](listing-review.md) | Review of the listing packages of 0.1.0. |
 | [reference-review](reference-review.md) | Review against S3's reference and Pebble's source. |
+| [promises-0.2](promises-0.2.md) | An independent check of the promises of 0.2.0, and of the upgrade. |
 | [review-writes](review-writes.md) | Review of the write path, the disk, healing and changed fault tests. |
 | [review-listing-and-moves](review-listing-and-moves.md) | Review of moves, barriers, the proxy and key permissions. |
 

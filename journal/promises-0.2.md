@@ -1,6 +1,6 @@
 # Independent check of the promises of 0.2.0
 
-The reviewer had written none of the code, and used only the CLI, the manual and S3. The recorder and the checker were written for this
+A model that had written none of the code made this check, with only the CLI, the manual and S3. The recorder and the checker were written for this
 check and share no code with `shardwalk verify`. They are not in the repository.
 
 ## Promises and their checks
@@ -65,7 +65,7 @@ Of 28 variants of the cluster file, 22 were accepted, and 6 invalid ones were re
 | A full disk that restarts soon after a refused PUT is unready for about a minute, since it cannot rebuild its shard of that write. | Left. It votes, and reads and deletes work. |
 | Three large writes got 503 when their set switched during other faults. Two slow 40 MB PUTs and a GET across a move without faults succeeded. | Left. |
 
-The known faults of 0.1.0 were also tried by hand, and none remained: paused nodes behind HAProxy's defaults, contended and slow GETs, partial links,
+The known faults of 0.1.0 were also tried on running clusters, and none remained: paused nodes behind HAProxy's defaults, contended and slow GETs, partial links,
 `recover` with a lost revocation, deleted journals, unmounted, full and frozen drives, exhausted inodes and descriptors, host addressing, presigned URLs,
 escaping, the request log, `top`, and the status page when stale and at phone width. Not tried: damage below the page cache, a restore from a
 day-old copy, the alert rules, the package, nginx, and clients other than boto3, the AWS CLI and curl.

@@ -83,7 +83,7 @@ the clock jump and that of the "corrupt shard" warning now each have a broken va
 
 ## A second reading
 
-Another reader went through the range digests, the journal, checkpoints, the payload log, the migration, batched rebuilds and the fixes above.
+Another model went through the range digests, the journal, checkpoints, the payload log, the migration, batched rebuilds and the fixes above.
 It found no schedule that loses an acknowledged write or gives a wrong listing. A race-detector run of the digest, collector and journal tests passed.
 
 | schedule | fix | test |
@@ -130,7 +130,7 @@ Server CPU in ms for each request, on 16 nodes with 2 disks in tmpfs and a busy 
 - **A replay undoes a checkpoint's unjournaled writes.** They are in the same Pebble batch as the checkpoint's position.
 - **Hidden records without payloads keep a split disk unready.** Readiness follows the list, not the count.
 
-### The first reader's tests
+### The first reading's tests
 
 No earlier fault test became weaker. `TestInspectionDecidesOnlyWithEveryDisk` panicked, because its replies had no boot numbers; it now covers retired disks too.
 Two broken variants got a second edit, since each rule now has a redundant one. So no variant shows that the count of more than P holders of an aborted write,
