@@ -28,7 +28,9 @@ func (c *testCluster) countScannedRecords(action func()) int {
 func TestRepeatedPollScansNoTombstone(t *testing.T) {
 	runWithObjects(t, 0, func(t *testing.T, cluster *testCluster, reference *referenceBucket) {
 		formatKey := func(index int) string { return fmt.Sprintf("queue/%04d", index) }
-		head := 400
+		// Disks widen a scan to whole digest ranges, which have random sizes of 64 records on average. The
+		// tombstones must span many of them, or a small walk passes them all and the page is not classified.
+		head := 1400
 		for index := range head + 100 {
 			if reference.put(formatKey(index)); index < head {
 				reference.remove(formatKey(index))
@@ -46,7 +48,7 @@ func TestRepeatedPollScansNoTombstone(t *testing.T) {
 			for range 40 {
 				warmCount += cluster.countScannedRecords(poll)
 			}
-			if warmCount >= coldCount {
+			if coldCount == 0 || warmCount > 0 {
 				t.Fatalf("delimiter=%q: 40 polls scanned %d records, and the first one %d", delimiter, warmCount, coldCount)
 			}
 		}
