@@ -86,6 +86,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | entry | subject |
 | --- | --- |
 | [simulation](simulation.md) | The real code in simulated time, and what it found. |
+| [simulation-runs](simulation-runs.md) | The long runs of the simulation and of `verify` for 0.2.0, and every failure. |
 | [fault-tests](fault-tests.md) | Fault scenarios from outside, on one machine and on 16. |
 | [history-check](history-check.md) | Check a history in one sweep, the order of failed writes included. |
 | [flaky-tests](flaky-tests.md) | Finding rare failures by repeating single tests. |

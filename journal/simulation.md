@@ -128,3 +128,37 @@ ready ([final-check.md](final-check.md)): it assumed that only a blank disk can 
 A copy that is newer than the peers' last checkpoint cannot be recognized: the reachable disks are in the same state as if the prepare had never arrived.
 That remains a limit in `docs/healing.md`. It needs P disks down and two restored or lost in turn, and the read fails with an error. The fault budget is
 unchanged, so a schedule can still find it.
+
+## Through the S3 handler
+
+The losses found in 0.1.0 were outside what the simulation did: it called the object store directly, with one small part for each upload, no copy and no operator.
+[history-check.md](history-check.md) has the change of the checker, and [simulation-runs.md](simulation-runs.md) the runs and their findings.
+
+| need | options | choice |
+| --- | --- | --- |
+| HTTP | `net/http` on in-memory connections; direct calls of the handler | Direct calls. The harness must decide when the server sees a close, which is the subject of I10. The other was not tried. |
+| Parts of 5 MiB, stripes of 2 MiB, a feed of 100,000 entries | Options in the product; real sizes; a build with other constants | The build. Options would exist only for tests, and one object of real size costs more than a schedule. A quarter of the seeds keep the real constants. |
+| Blind spots | Reading the code; statement coverage | Coverage of 800 schedules, 69% of the storage, listing and proxy packages. It showed that no schedule used the block client, a wide cluster, a full reservation table or a multipart copy onto itself. The wide cluster, once added, gave a wrong answer. |
+
+A crash used to make durable whatever it kept, so no restart met unsynced data. A journal bug of that kind appeared only through an injected I/O error, and schedules now also kill a process and leave its files.
+
+### Cost
+
+The goal was 0.14 s of a core for a schedule, which the old harness met with 0.13 s, and the S3 handler alone did not change (0.13 s). **It is missed.** The journal, the small files of the
+scaled build, proxies and more listings raised it to 0.33 s. All later figures are from a machine with 3 to 15 runnable threads for each core, so they overstate the cost by an unknown factor.
+
+| change | CPU time for each schedule |
+| --- | --- |
+| three of four schedules shortened to a third, and 64 KiB memtables, made together | 0.33 to 0.22 s |
+| `GOGC` 100, 200, 400 and 800 | 0.27, 0.28, 0.23 and 0.23 s |
+| profile-guided optimization; 16 KiB initial stacks; no stack shrinking; huge pages for the heap | 0.19 to 0.22 s each, against 0.18 and 0.23 s for two runs of the unchanged build; none kept |
+
+The guess that stack growth, 11% of the profile, could simply be removed was wrong. The rest is flat: allocation 18%, the network 15%, no function above 3%.
+A schedule that moves data costs about five times a plain one. They stay at one in nine, because they found both wrong answers.
+
+The profile of data loss went from a third of the seeds to 22%, to make room for those of write order, barriers, proxies and commands. Whether short schedules find more faults for the same CPU time than long ones was not measured.
+
+### A schedule whose time stopped
+
+Pebble repeats a compaction as soon as it fails. If a disk's tables had vanished, that loop ran until the index was closed, the close waited for a sync that takes simulated time, and simulated time
+waits for every goroutine. Pebble reports the error under its own mutex, so no delay fits there. Each table read of a failed index now waits 10 ms, which also covers the scan of table statistics.
