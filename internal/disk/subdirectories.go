@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
 )
 
 const (
@@ -121,6 +122,10 @@ func (h *Host) OpenStoredDisk(id layout.DiskID) (*Disk, error) {
 	path := h.options.FS.PathJoin(root.path, fmt.Sprintf(subdirectoryFormat, directoryID.Set, directoryID.Index))
 	entry := h.subdirectories.acquire(directoryID)
 	defer entry.release()
+	// A task of an earlier table may call after DropReplacedDisks, which would not delete the directory again.
+	if _, isUsed := listUsedDirectories(h.options.Layout.GetPlacement().Table)[directoryID]; !isUsed {
+		return nil, fmt.Errorf("%w: the placement table no longer names %s", diskapi.ErrMoving, id)
+	}
 	// The check keeps a drive that was unmounted or removed from being created again as a plain directory.
 	if err := errors.Join(h.ctx.Err(), root.verifyDirectory()); err != nil {
 		return nil, err

@@ -369,6 +369,9 @@ func TestPausedAndCancelledMovesLeaveTheSetInPlace(t *testing.T) {
 		copiedFileCount := len(listFiles(s.machines[5].storage, "/disk0/shardwalk-set-1-0"))
 		s.requireNoError(moves.CancelMoves(context.Background()))
 		s.waitUntilMoved()
+		// The copier can make this call after the cancellation, depending on the order of goroutines.
+		_, err := s.machines[5].process.Load().Disks.OpenStoredDisk(layout.DiskID{Set: 1})
+		s.expectError(err, diskapi.ErrMoving)
 		remainingFileCount := len(listFiles(s.machines[5].storage, "/disk0/shardwalk-set-1-0"))
 		if placement := s.observeTable(); !placement.IsServing(0) || placement.Nodes[0].State != layout.NodeActive || copiedFileCount == 0 || remainingFileCount != 0 {
 			t.Errorf("copiedFileCount=%d, remainingFileCount=%d, table=%+v", copiedFileCount, remainingFileCount, placement.Table)
