@@ -41,6 +41,9 @@ requests go through two proxies, which are killed and paused. Each run first wri
 | 5a4b192 | 9 one-core VMs; power losses of all (6) and of one (5), after a partition, while two emptied nodes heal, and with capped disks | 29 | 67,977 | 0 |
 | 5a4b192 | the same VMs; power losses of all (9, of which 3 during `cluster add` and `cluster remove`) and of one (5) | 37 | 64,544 | 0 |
 | a38a513 | local, 7 minutes | 179 | 175,668 | 0 |
+| 95ed620 | local, 6 move commands (2 lost their node in mid-request), a third fault and kills of all nodes | 229 | 95,123 | 0 |
+| 9d17fcb | local, after the reviews' fixes | 79 | 98,106 | 0 |
+| 9d17fcb | local, 4 moves, a third fault and kills of all nodes | 88 | 85,955 | 0 |
 
 In the 7-minute run, 4 of 26,433 writes failed on nodes without a fault, and 55 of 19,719 on proxies without one; no read did. Client timeouts below 10 s
 are not counted. A proxy never repeats a write that a failed node may have received.
@@ -49,7 +52,7 @@ are not counted. A proxy never repeats a write that a failed node may have recei
 
 A running 728e839 cluster of 8 nodes had 42,000 objects of up to 20 MiB, a multipart object, an open upload, three access keys (one revoked), a presigned URL, two tokens and an interrupted `ls` in each format.
 After the changelog's stop and start, with three nodes killed instead of stopped, it was ready in 3 s. All of those worked, and the 2,400 bodies that were compared also did after
-two nodes were healed and two others killed. The nodes ran as plain processes, without the package or systemd.
+two nodes were healed and two others killed. The nodes ran as plain processes, without the package or systemd. A repeat on 9d17fcb gave the same result.
 Of 28 variants of the cluster file, 22 were accepted, and 6 invalid ones were refused with their cause.
 
 ## Findings
