@@ -165,7 +165,15 @@ func TestFullDiskCompactsItsIndex(t *testing.T) {
 				name.WriteString(rand.Text())
 			}
 			counter, names = counter+1, append(names, name.String())
-			f.write(name.String(), record.KindObject, counter)
+			// During a compaction, the ballast is sized for its input and its output, so the disk may be full for a moment.
+			written := newWrite(name.String(), record.KindObject, counter)
+			f.waitUntil("the disk takes a write", func() bool {
+				err := f.tryWrite(written)
+				if err != nil {
+					f.requireError(err, diskapi.ErrFull)
+				}
+				return err == nil
+			})
 		}
 		d := f.getDisk()
 		f.waitUntil("the ballast covers a compaction", func() bool { return d.space.largeBallast.countFiles() >= 9 })
