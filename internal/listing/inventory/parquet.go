@@ -11,9 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// rowGroupTextBytes of buffers for keys and ETags end a row group: up to 250,000 rows with keys of 100 bytes. Tests lower it.
+var rowGroupTextBytes = 32 << 20
+
 const (
-	// rowGroupTextBytes of keys and ETags end a row group: about 250,000 rows with keys of 100 bytes.
-	rowGroupTextBytes = 32 << 20
 	// maxConcurrentRowGroups bounds the memory of the encoders.
 	maxConcurrentRowGroups = 8
 	parquetReadBatchSize   = 1024

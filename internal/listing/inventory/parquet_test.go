@@ -1,11 +1,29 @@
 package inventory
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/parquet-go/parquet-go"
 )
+
+func TestRowGroupsAreCommittedInKeyOrder(t *testing.T) {
+	defer func(original int) { rowGroupTextBytes = original }(rowGroupTextBytes)
+	rowGroupTextBytes = 1
+	fixture := newFixture(t)
+	fixture.store.SetHooks(limitSplitPoints(40, nil))
+	content := fixture.requireExactManifest(t, Parquet)
+	file, err := parquet.OpenFile(bytes.NewReader(content), int64(len(content)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := len(file.RowGroups()); count <= 2*maxConcurrentRowGroups {
+		t.Fatalf("%d row groups are too few to reuse every encoder", count)
+	}
+}
 
 // BenchmarkEncode measures 10,000 entries like those of the listing wave.
 func BenchmarkEncode(b *testing.B) {
