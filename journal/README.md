@@ -107,5 +107,5 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [targets](targets.md) | The targets of 0.1.0, and every run behind them. |
 | targets-0.2.md | The targets of 0.2.0, met and missed. |
 | [full-rig](full-rig.md) | 40 million objects on 48 machines, listed directly. |
-| full-rig-proxied.md | The same size, listed through proxies. |
+| [full-rig-proxied](full-rig-proxied.md) | The same size, listed through proxies. |
 | [wide-rig](wide-rig.md) | 2 million objects on hundreds of machines. |

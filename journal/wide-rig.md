@@ -60,3 +60,28 @@ None of this is measured.
 - **An owner's fan-out.** With 1,000 listers on as many gateways, an owner sends 500 MB for each block, which is seconds. Gateways would have to fetch from each other in a tree.
 - **Calls for each group.** A first page, a block walk and a report of quorum each call every group, so their cost and their tail latency grow with the cluster.
 - **`init --format`** probes every node from every node. I avoided those 230,000 probes by formatting from a copy of the cluster file with loopback hosts.
+
+## 992 nodes, with 0.2.0
+
+Since the run above, a bucket's first use goes through one node of each group, idle connections close, blocks and barriers pass through intermediaries, and `init --format` asks 31 nodes.
+The rig was 16 nodes on each of 62 VMs with 3 vCPUs, with `max_procs` 2, 192 MiB of listing cache and a 640 MiB limit for each node. Formatting and starting took about 30 s.
+
+| commit, clients | run | result |
+| --- | --- | --- |
+| 6a4f93f, 16 | 400,000 PUTs into a new bucket | 7,460 a second, no error, slowest 11 s. A load of 2 million was stopped unfinished. |
+| | 200 listers, 3,000 writes a second, after a restart | exact; median 48 s, slowest 61 s, first page p99 3.6 s, write p99 5.3 s; 779 pages from walks, of which 200 are first pages; 59 errors, SlowDown for delayed writes where shown |
+| | the same again for 14 s | 1,778 pages a second; first page p99 910 ms; slowest page 8.3 s |
+| | without writes | median 6.9 s, slowest 15.5 s, first page p99 219 ms |
+| | the ceilings, and 1,000 listers | lost to wrong start times in the commands |
+| 4c428ef, 12 | 200,000 PUTs into a new bucket | 6,863 a second, no error, slowest 3.2 s |
+| | 200 listers, 1,000 writes a second | exact; median 25.3 s against the ceiling's 2.5 s; 501 pages from walks; write p99 6.2 s |
+| | 1,000 listers, 1,000 writes a second, a 10 s timeout; 10 nodes killed and 10 paused after 13 s | **collapse:** 183 pages a second, 998 passes failed, 42% of the writes acknowledged, no violation. The ceiling's median was 11.5 s. |
+
+So the 503s at a bucket's first use are gone, but the wave misses every target: 1.25 times the ceiling, 500 ms for a first page, and finishing with faults.
+
+In the 14 s run, the one server examined was 8% idle, with 50 runnable threads and half of its time in the kernel; the tunnel had used more CPU time than its 16 nodes. The cluster made 2.9 million calls for 52,000 writes
+and 26,000 pages, with 1.04 frames in a socket write. Nodes suspected a peer 9,355 times, walked 148 blocks where about 45 cover the bucket, and 49 pages fell back to a walk after 5 s.
+
+Wrong guess: that the writes alone saturate this rig. A third of the rate was no better. The overload more probably feeds itself: a late block is walked again by a second owner, a page that waits 5 s
+starts a walk of 744 scans from a gateway that must first open connections to 62 groups, and the handshakes make more pings late. The bound on such walks is for each gateway, so the cluster's grows with its size.
+None of that was tested by a change, and 0.1.0 was not run on this rig. The next try should bound fallback walks and hedges across the cluster.
