@@ -48,6 +48,9 @@ requests go through two proxies, which are killed and paused. Each run first wri
 In the 7-minute run, 4 of 26,433 writes failed on nodes without a fault, and 55 of 19,719 on proxies without one; no read did. Client timeouts below 10 s
 are not counted. A proxy never repeats a write that a failed node may have received.
 
+On 95ed620, a node's token and a proxy's were kept through a kill of all processes and the loss of every cache. By the real clock, both worked on a node and
+on a proxy after 14 min 55 s, and got the explicit error after 15 min 33 s.
+
 ## Upgrade
 
 A running 728e839 cluster of 8 nodes had 42,000 objects of up to 20 MiB, a multipart object, an open upload, three access keys (one revoked), a presigned URL, two tokens and an interrupted `ls` in each format.
