@@ -105,7 +105,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [client-workflows](client-workflows.md) | Real clients beside MinIO, and the faults that they showed. |
 | [baseline](baseline.md) | The first version that ran the wave. |
 | [targets](targets.md) | The targets of 0.1.0, and every run behind them. |
-| targets-0.2.md | The targets of 0.2.0, met and missed. |
+| [targets-0.2](targets-0.2.md) | The targets of 0.2.0, met and missed. |
 | [full-rig](full-rig.md) | 40 million objects on 48 machines, listed directly. |
 | [full-rig-proxied](full-rig-proxied.md) | The same size, listed through proxies. |
 | [wide-rig](wide-rig.md) | 2 million objects on hundreds of machines. |
