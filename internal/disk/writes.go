@@ -152,8 +152,9 @@ func (d *Disk) prepare(request *diskapi.PrepareRequest, respond func(*diskapi.Pr
 }
 
 func (d *Disk) storePayload(request *diskapi.PrepareRequest, respond func(*diskapi.PrepareReply, error)) {
-	// The healer verifies checksums, so files from an earlier boot count.
-	d.acceptPayload(request, false, (*batch).applyStorePayload, respond)
+	// A rebuild writes every byte of its files, but can outlast a boot. If the directory was emptied or restored in
+	// between, the bytes of the earlier boot are holes in a file of the right size, so only this boot's count.
+	d.acceptPayload(request, request.IsRebuild, (*batch).applyStorePayload, respond)
 }
 
 // acceptPayload syncs the shard files of request off the committer, and then runs apply.
