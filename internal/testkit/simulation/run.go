@@ -183,6 +183,8 @@ func (w *workload) checkTolerance(faults *injector) {
 		time.Sleep(reportLifetime)
 		gateway = c.proxies[0]
 	}
+	// The pass must still have a token after two pages, even if the clients have deleted every other key.
+	runConcurrently(w.keys[2:4], survivor, func(c *client, key string) { c.putObject(key) })
 	request := newListing(1)
 	pass := newPass(&request)
 	for range 2 {

@@ -151,6 +151,9 @@ func (r *recording) finish(ctx context.Context, name string) (*Result, error) {
 		r.beginPhase("read every key", history.Readable)
 		runErr = r.load.ReadBack(ctx, r.skewedClocks)
 	}
+	if ctx.Err() != nil && r.phase != nil {
+		r.phase.Expectation = "" // The reads were interrupted.
+	}
 	r.endPhase()
 	result := &Result{Name: name, Seed: r.options.Load.Seed, History: r.load.GetHistory()}
 	switch {
