@@ -15,32 +15,19 @@ import (
 // suspicionInterval is how often a waiting call asks whether its node has become suspect.
 const suspicionInterval = 40 * time.Millisecond
 
-// wideDelayFactor multiplies MinDelay in a wide cluster. There a request of the listing path causes calls to every
-// group, and each node sends too few to learn their latency, so early hedges overload the cluster (journal/wide-rig.md).
-const wideDelayFactor = 10
-
 // Policy decides when a request of one kind is sent to the next node. It is safe for concurrent use.
 type Policy struct {
 	Transport rpc.Transport
 	// MinDelay is the least wait for a node that is not suspect. The wait grows with the observed latency,
 	// so that an overloaded cluster does not multiply its own load.
 	MinDelay time.Duration
-	// Layout, if set, applies wideDelayFactor. A suspect node is still passed over at once.
-	Layout *layout.Layout
 	// meanLatency is an exponential moving average, in nanoseconds.
 	meanLatency atomic.Int64
 }
 
 // GetDelay returns how long a request waits for one node.
 func (p *Policy) GetDelay() time.Duration {
-	return max(p.getMinDelay(), 3*time.Duration(p.meanLatency.Load()))
-}
-
-func (p *Policy) getMinDelay() time.Duration {
-	if p.Layout != nil && p.Layout.IsWide() {
-		return wideDelayFactor * p.MinDelay
-	}
-	return p.MinDelay
+	return max(p.MinDelay, 3*time.Duration(p.meanLatency.Load()))
 }
 
 // RecordLatency notes a successful call. One paused node must not raise the delay for long, so a sample is capped.

@@ -104,15 +104,3 @@ func TestSelectNodesOrdersSuspectsLast(t *testing.T) {
 		}
 	})
 }
-
-func TestOnlyAWideClusterLengthensTheDelay(t *testing.T) {
-	for nodeCount, expected := range map[int]time.Duration{32: minDelay, 36: 10 * minDelay} {
-		cluster, err := layout.New(layout.Shape{DiskCounts: slices.Repeat([]int{1}, nodeCount), SetSize: 4, Parity: 1})
-		if err != nil {
-			t.Fatal(err)
-		}
-		if actual := (&hedge.Policy{Layout: cluster, MinDelay: minDelay}).GetDelay(); actual != expected {
-			t.Errorf("%d nodes: expected a delay of %v, actual %v", nodeCount, expected, actual)
-		}
-	}
-}

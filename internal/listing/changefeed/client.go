@@ -41,8 +41,8 @@ type Client struct {
 func NewClient(lifetime context.Context, cluster *layout.Layout, transport rpc.Transport, self layout.NodeIndex) *Client {
 	return &Client{
 		lifetime: lifetime, layout: cluster, transport: transport, self: self,
-		holderPolicy:  &hedge.Policy{Layout: cluster, Transport: transport, MinDelay: minHolderDelay},
-		forwardPolicy: &hedge.Policy{Layout: cluster, Transport: transport, MinDelay: 2 * minHolderDelay},
+		holderPolicy:  &hedge.Policy{Transport: transport, MinDelay: minHolderDelay},
+		forwardPolicy: &hedge.Policy{Transport: transport, MinDelay: 2 * minHolderDelay},
 	}
 }
 

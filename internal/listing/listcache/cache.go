@@ -102,8 +102,8 @@ func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
 	cache := &Cache{
 		lifetime: lifetime, client: client, self: options.Self, walker: options.Walker, boundaries: options.Boundaries, rewalks: options.Rewalks,
 		feed:         changefeed.NewClient(lifetime, client.Layout, client.Transport, options.Self),
-		fetchPolicy:  &hedge.Policy{Layout: client.Layout, Transport: client.Transport, MinDelay: 500 * time.Millisecond},
-		walkPolicy:   &hedge.Policy{Layout: client.Layout, Transport: client.Transport, MinDelay: 500 * time.Millisecond},
+		fetchPolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 500 * time.Millisecond},
+		walkPolicy:   &hedge.Policy{Transport: client.Transport, MinDelay: 500 * time.Millisecond},
 		blockRecords: boundary.SamplesPerBlock * client.Layout.SampleSpacing(), readaheadBlocks: options.ReadaheadBlocks,
 		memory: newMemoryTier(options.MemoryBytes), walks: semaphore.NewWeighted(maxConcurrentWalks),
 		bucketRequests: newRequestCounter[record.BucketID](bucketRequestPeriod), blockRequests: newRequestCounter[blockKey](blockRequestPeriod),
