@@ -84,4 +84,19 @@ and 26,000 pages, with 1.04 frames in a socket write. Nodes suspected a peer 9,3
 
 Wrong guess: that the writes alone saturate this rig. A third of the rate was no better. The overload more probably feeds itself: a late block is walked again by a second owner, a page that waits 5 s
 starts a walk of 744 scans from a gateway that must first open connections to 62 groups, and the handshakes make more pings late. The bound on such walks is for each gateway, so the cluster's grows with its size.
-None of that was tested by a change, and 0.1.0 was not run on this rig. The next try should bound fallback walks and hedges across the cluster.
+
+### The collapse on one machine
+
+`dev --nodes 480 --disks-per-node 1 --set-size 16 --parity 4` on 20 cores of a shared machine reproduces it in a minute: load 60,000 objects, then
+`bench wave --cold --writes-per-second 1000 --duration 6s`. Single runs:
+
+| build | pages a second | slowest page | block walks | then 500 listers |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 35 | 14.9 s | 34 | did not finish in the time allowed |
+| 4c428ef, with 100,000 objects and 10 s | 366 | 12.2 s | 94 | 434 passes failed |
+| fallback after 30 s instead of 5 | 206 | 8.2 s | 36 | did not finish |
+| that, every hedge delay times 10, and the times to ping, suspect and close times 5 | 1,775 | 1.6 s | 7 | 675 pages a second, no error |
+| only the listing path's hedge delays times 10 (d3defee, reverted) | 59 | 7.7 s | 19 | did not finish |
+
+So 0.1.0 collapses too, and the fallback walks are not the cause by themselves. The last run shared its cores with tests, and its load was half as fast, so it is weak evidence.
+The remaining suspect is the suspicion after 300 ms of silence, which sends a hedge at once. Longer times would delay the reaction to a paused node, so they need the fault tests before they are kept.
