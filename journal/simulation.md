@@ -145,7 +145,7 @@ A crash used to make durable whatever it kept, so no restart met unsynced data. 
 ### Cost
 
 The goal was 0.14 s of a core for a schedule, which the old harness met with 0.13 s, and the S3 handler alone did not change (0.13 s). **It is missed.** The journal, the small files of the
-scaled build, proxies and more listings raised it to 0.33 s. All later figures are from a machine with 3 to 15 runnable threads for each core, so they overstate the cost by an unknown factor.
+scaled build, proxies and more listings raised it to 0.33 s. All later figures are from a machine with 1 to 16 runnable threads for each core, so they overstate the cost by an unknown factor.
 
 | change | CPU time for each schedule |
 | --- | --- |
