@@ -17,8 +17,8 @@ import (
 )
 
 // FormatVersion is the version of a disk directory's layout and of its index's keys and values.
-// A disk of version 1 is migrated when it opens. Its identity is rewritten first, so that older programs refuse it.
-const FormatVersion = 2
+// A disk of an earlier version is migrated when it opens. Its identity is rewritten first, so that older programs refuse it.
+const FormatVersion = 3
 
 // The entries of a disk directory. All start with entryPrefix.
 const (
@@ -71,7 +71,7 @@ func (i identity) getDiskID() layout.DiskID { return layout.DiskID{Set: i.Set, I
 type inspection struct {
 	// identity is nil for a blank directory: one without an identity file or foreign entries.
 	identity *identity
-	// hasBothCopies is set if the identity file and its backup are intact.
+	// hasBothCopies is set if the identity file and its backup are intact and equal.
 	hasBothCopies bool
 }
 
@@ -95,7 +95,7 @@ func inspectDirectory(fileSystem vfs.FS, path string, clusterID [16]byte) (inspe
 	if expected := hex.EncodeToString(clusterID[:]); found.ClusterID != expected {
 		return inspection{}, fmt.Errorf("%w: %s is a disk of cluster %s, not of this cluster %s", ErrRefused, path, found.ClusterID, expected)
 	}
-	return inspection{identity: &found, hasBothCopies: primaryErr == nil && backupErr == nil}, nil
+	return inspection{identity: &found, hasBothCopies: primaryErr == nil && backupErr == nil && found == backup}, nil
 }
 
 func checkBlank(path string, names []string) error {

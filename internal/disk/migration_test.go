@@ -23,9 +23,12 @@ import (
 )
 
 // loadVersion1Disk returns the first disk of the fixture that release 0.1.0 wrote.
-func loadVersion1Disk(t *testing.T) (HostOptions, *vfs.MemFS) {
+func loadVersion1Disk(t *testing.T) (HostOptions, *vfs.MemFS) { return loadReleaseDisk(t, "0.1.0", 1) }
+
+// loadReleaseDisk returns the first disk of the fixture that release wrote.
+func loadReleaseDisk(t *testing.T, release string, formatVersion int) (HostOptions, *vfs.MemFS) {
 	f, memory, directory := newHostFixture(t, vfs.NewMem(), "/disk"), vfs.NewCrashableMem(), t.TempDir()
-	archive, err := zip.OpenReader("../testkit/e2e/operations/testdata/release-0.1.0.zip")
+	archive, err := zip.OpenReader("../testkit/e2e/operations/testdata/release-" + release + ".zip")
 	f.requireSuccess(err)
 	defer archive.Close()
 	files, err := fs.Sub(archive, "node0/disk0")
@@ -34,7 +37,7 @@ func loadVersion1Disk(t *testing.T) (HostOptions, *vfs.MemFS) {
 	f.requireSuccess(errors.Join(err, drive.SyncDirectory(memory, "/")))
 	found, err := readIdentity(memory, "/disk/"+identityFile)
 	f.requireSuccess(err)
-	requireEqual(t, "format version", found.FormatVersion, 1)
+	requireEqual(t, "format version", found.FormatVersion, formatVersion)
 	_, err = hex.Decode(f.options.ClusterID[:], []byte(found.ClusterID))
 	f.requireSuccess(err)
 	return f.options, memory
@@ -61,7 +64,15 @@ func (f *hostFixture) describeContent() string {
 
 func TestMigrationSurvivesACrashAtEveryOperation(t *testing.T) {
 	t.Parallel()
-	options, original := loadVersion1Disk(t)
+	for index, release := range []string{"0.1.0", "0.2.0"} {
+		t.Run(release, func(t *testing.T) {
+			options, original := loadReleaseDisk(t, release, index+1)
+			checkMigrationCrashes(t, options, original)
+		})
+	}
+}
+
+func checkMigrationCrashes(t *testing.T, options HostOptions, original *vfs.MemFS) {
 	migrate := func(fileSystem vfs.FS) (content string) {
 		synctest.Test(t, func(t *testing.T) {
 			f := &hostFixture{TB: t, options: options}
@@ -70,6 +81,12 @@ func TestMigrationSurvivesACrashAtEveryOperation(t *testing.T) {
 			f.openHost()
 			defer f.closeHost()
 			content = f.describeContent()
+			requireEqual(t, "format version of the index", f.getDisk().view.Load().state.FormatVersion, FormatVersion)
+			for _, name := range []string{identityFile, identityBackupFile} {
+				found, err := readIdentity(fileSystem, "/disk/"+name)
+				f.requireSuccess(err)
+				requireEqual(t, "format version of "+name, found.FormatVersion, FormatVersion)
+			}
 		})
 		return content
 	}
