@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
@@ -65,6 +66,13 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 		}
 		return nil
 	})
+	// crypto/tls sends errNoApplicationProtocol afterwards, but returns an error without a type.
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if offered := hello.SupportedProtos; len(offered) == 1 && strings.HasPrefix(offered[0], "shardwalk/") && !slices.Contains(laneProtocols[:], offered[0]) {
+			e.recordRefusal(conn, errIncompatibleRelease)
+		}
+		return config, nil
+	}
 	opened, err := e.performHandshake(e.ctx, conn, tls.Server, config)
 	if err != nil {
 		return
@@ -115,14 +123,18 @@ func (e *Endpoint) performHandshake(ctx context.Context, conn net.Conn, wrap fun
 			err = errIncompatibleRelease
 		}
 		if alert != nil || errors.Is(err, errPeerRefused) {
-			e.metrics.refusedHandshakes.Inc()
-			e.refusalLog.Do(func() { e.logger.Error("RPC handshake refused", "address", conn.RemoteAddr().String(), "error", err) })
+			e.recordRefusal(conn, err)
 		}
 		_ = conn.Close() // err is the failure to report.
 		return nil, err
 	}
 	opened.socket.isHandshakeDone = true
 	return opened, nil
+}
+
+func (e *Endpoint) recordRefusal(conn net.Conn, cause error) {
+	e.metrics.refusedHandshakes.Inc()
+	e.refusalLog.Do(func() { e.logger.Error("RPC handshake refused", "address", conn.RemoteAddr().String(), "error", cause) })
 }
 
 // getPeerAlert returns the TLS alert with which the peer refused a handshake, or nil if err is another failure.

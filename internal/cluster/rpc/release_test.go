@@ -10,7 +10,7 @@ import (
 func TestPeerOfAnotherProtocolVersionIsNamedAsIncompatible(t *testing.T) {
 	listeners, addresses := openListeners(t, 2)
 	caller := startNode(t, Config{Addresses: addresses}, listeners[0])
-	config := caller.identity.newTLSConfig([]string{"shardwalk/1/control", "shardwalk/1/bulk"}, func(layout.NodeIndex) error { return nil })
+	config := caller.identity.newTLSConfig([]string{"shardwalk/1/control", "shardwalk/1/bulk", "shardwalk/2/control", "shardwalk/2/bulk"}, func(layout.NodeIndex) error { return nil })
 	t.Cleanup(func() { _ = listeners[1].Close() })
 	go func() {
 		for {
@@ -25,5 +25,18 @@ func TestPeerOfAnotherProtocolVersionIsNamedAsIncompatible(t *testing.T) {
 	expectResult(t, startEcho(echoMethod, caller, 1, 1), ErrUnreachable)
 	if !caller.log.containsText("incompatible release") {
 		t.Error("the caller's log does not name the cause")
+	}
+}
+
+func TestCallerOfAnotherProtocolVersionIsNamedAsIncompatible(t *testing.T) {
+	listeners, addresses := openListeners(t, 1)
+	callee := startNode(t, Config{Addresses: addresses}, listeners[0])
+	dialer := tls.Dialer{Config: callee.identity.newTLSConfig([]string{"shardwalk/2/control"}, func(layout.NodeIndex) error { return nil })}
+	_, err := dialer.DialContext(t.Context(), "tcp", addresses[0])
+	if alert := getPeerAlert(err); alert == nil || alert.Error() != errNoApplicationProtocol.Error() {
+		t.Errorf("expected the alert that release 0.2.0 recognizes, actual %v", err)
+	}
+	if !callee.log.containsText("incompatible release") {
+		t.Error("the callee's log does not name the cause")
 	}
 }
