@@ -108,6 +108,8 @@ type DiskStatus struct {
 	SyncLatencySeconds float64 `json:"sync_latency_seconds"`
 	RecordCount        uint64  `json:"records"`
 	TombstoneCount     uint64  `json:"tombstones"`
+	// ReadErrors counts the failed reads of the disk's files since its node started.
+	ReadErrors uint64 `json:"read_errors"`
 	// MissingObjects await a rebuilt shard, and RebuiltObjects have received one since the disk was opened.
 	MissingObjects       int64    `json:"missing_objects"`
 	RebuiltObjects       int64    `json:"rebuilt_objects"`
@@ -155,6 +157,7 @@ func (d *DiskStatus) addDetails() {
 	addDetail(d.IsRetired, "retired")
 	addDetail(d.IsFull, "full: refuses new objects")
 	addDetail(d.IsSlow, "slow: a read takes %.1f ms and a sync %.1f ms", 1000*d.ReadLatencySeconds, 1000*d.SyncLatencySeconds)
+	addDetail(d.ReadErrors > 0, "%d read errors since the node started", d.ReadErrors)
 	addDetail(d.UnrecoverableObjects > 0, "%d objects cannot be rebuilt", d.UnrecoverableObjects)
 	addDetail(d.Scrub.IsRunning, "scrub has verified %s", humanize.IBytes(uint64(d.Scrub.VerifiedBytes)))
 	addDetail(d.Scrub.DamagedCount > 0, "the latest scrub found %d damaged shards", d.Scrub.DamagedCount)

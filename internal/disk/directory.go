@@ -31,6 +31,7 @@ type directory struct {
 	fileSystem *drive.FS
 	// stalledCheckCount counts the watchdog's checks since the file system last made progress.
 	stalledCheckCount atomic.Int32
+	readErrorCount    atomic.Uint64
 	// attempted is closed after the first attempt to open the disk, and stopped when the supervisor has ended.
 	attempted, stopped chan struct{}
 	// corruptIndex is the boot whose index must be discarded, and lastFailure ended the last boot or attempt. Both belong to the supervisor.

@@ -19,6 +19,8 @@ type Status struct {
 	Err error
 	// Slowdown is the injected factor, or 1.
 	Slowdown float64
+	// ReadErrors counts the failed reads in all boots since the Host opened.
+	ReadErrors uint64
 
 	// The fields below are zero while the disk is offline.
 	IsVoting, WasComplete bool
@@ -43,6 +45,7 @@ func (h *Host) GetStatus() []Status {
 	for index, described := range h.directories {
 		status := &statuses[index]
 		*status = Status{Path: described.path, ID: described.id, Err: described.failure, Slowdown: max(1, described.getSlowdown())}
+		status.ReadErrors = described.readErrorCount.Load()
 		d := described.disk
 		if d == nil {
 			continue
@@ -61,7 +64,7 @@ func (h *Host) GetStatus() []Status {
 }
 
 type metrics struct {
-	scannedRecords, purgedTombstones, batches, mutations, relocatedBytes, failures prometheus.Counter
+	scannedRecords, purgedTombstones, batches, mutations, relocatedBytes, failures, readErrors prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -75,5 +78,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		mutations:        newCounter("batched_writes_total", "Prepares, commits and other writes in those batches."),
 		relocatedBytes:   newCounter("relocated_bytes_total", "Bytes of small objects' shards that were copied to free the space around them."),
 		failures:         newCounter("failures_total", "Times that a disk went offline or failed to open for a new reason."),
+		readErrors:       newCounter("read_errors_total", "Failed reads of files on this node's disks."),
 	}
 }

@@ -45,7 +45,7 @@ func describeDisk(directory *disk.Status, healing *heal.DiskStatus) admin.DiskSt
 		Set: healing.Disk.Set, Index: healing.Disk.Index, Path: directory.Path, State: admin.DiskState(healing.Phase), Detail: healing.Detail,
 		FileSystem: directory.FileSystem, IsFull: directory.IsFull, Capacity: admin.Capacity{TotalBytes: directory.TotalBytes, FreeBytes: directory.AvailableBytes},
 		ReadLatencySeconds: directory.ReadLatency.Seconds(), SyncLatencySeconds: directory.SyncLatency.Seconds(),
-		RecordCount: directory.LiveRecords, TombstoneCount: directory.Tombstones,
+		RecordCount: directory.LiveRecords, TombstoneCount: directory.Tombstones, ReadErrors: directory.ReadErrors,
 		MissingObjects: healing.MissingPayloads, RebuiltObjects: healing.RebuiltPayloads,
 		UnrecoverableObjects: healing.UnrecoverableCount, UnrecoverableKeys: healing.UnrecoverableKeys,
 		RetiredPeers: healing.RetiredPeers, Scrub: healing.Scrub,

@@ -54,4 +54,6 @@ var (
 	ErrCommitTooLate = &rpc.Error{Code: 24, Message: "commit arrived after a purge or an orphan clean-up that covers it"}
 	ErrBucketFenced  = &rpc.Error{Code: 25, Message: "bucket generation is fenced"}
 	ErrCursorInvalid = &rpc.Error{Code: 26, Message: "change cursor is rejected"}
+	// ErrReadFailed is an I/O error in a payload or shard file. Unlike after ErrNoPayload, the bytes may be intact.
+	ErrReadFailed = &rpc.Error{Code: 29, Message: "disk failed to read the payload"}
 )
