@@ -17,13 +17,18 @@ import (
 // Format creates the directory path if necessary, and formats it as the empty, complete disk id of a new
 // set. It refuses a directory that has foreign entries or is formatted already. An interrupted Format may be repeated.
 func Format(fileSystem vfs.FS, path string, clusterID [16]byte, id layout.DiskID) error {
+	return FormatWithTable(fileSystem, path, clusterID, id, nil)
+}
+
+// FormatWithTable is Format, and atomically stores an encoded placement table. A disk without one belongs to the default incarnation.
+func FormatWithTable(fileSystem vfs.FS, path string, clusterID [16]byte, id layout.DiskID, table []byte) error {
 	if err := createDirectory(fileSystem, path); err != nil {
 		return fmt.Errorf("create disk directory %s: %w", path, err)
 	}
 	if err := CheckFormattable(fileSystem, path, clusterID); err != nil {
 		return err
 	}
-	if err := createIndex(fileSystem, path, protocolState{ClusterID: clusterID, Disk: id, WasComplete: true}); err != nil {
+	if err := createIndexWithTable(fileSystem, path, protocolState{ClusterID: clusterID, Disk: id, WasComplete: true}, table); err != nil {
 		return fmt.Errorf("format %s: %w", path, err)
 	}
 	if err := writeIdentity(fileSystem, path, newIdentity(clusterID, id)); err != nil {
@@ -64,6 +69,11 @@ const directoryMode = 0o700
 
 // createIndex creates an index that holds only state. An existing index is quarantined.
 func createIndex(fileSystem vfs.FS, path string, state protocolState) error {
+	state.StartedBlank = true
+	return createIndexWithTable(fileSystem, path, state, nil)
+}
+
+func createIndexWithTable(fileSystem vfs.FS, path string, state protocolState, table []byte) error {
 	if err := quarantineIndex(fileSystem, path); err != nil {
 		return err
 	}
@@ -79,6 +89,9 @@ func createIndex(fileSystem vfs.FS, path string, state protocolState) error {
 		return err
 	}
 	writes := database.NewBatch()
+	if table != nil {
+		_ = writes.Set(keyspaceMetadata.encodeKey(tableMetadataName), table, nil) // Only an indexed batch returns errors.
+	}
 	err = errors.Join(writes.Set(stateKey(), state.encode(), nil), createJournal(journal.Directory{FS: fileSystem, Path: temporaryPath}, writes))
 	if err := errors.Join(err, database.Apply(writes, pebble.NoSync), flushIndex(database, guard), database.Close(), guard.getFailure()); err != nil {
 		return err

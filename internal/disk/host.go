@@ -60,6 +60,8 @@ type HostOptions struct {
 	// subdirectoryID and sharedMetrics are set for the Host of a subdirectory.
 	subdirectoryID *layout.DiskID
 	sharedMetrics  *metrics
+	// openCheck is shared with the Hosts of subdirectories.
+	openCheck *atomic.Pointer[func(*Disk) error]
 }
 
 // Host keeps a node's disks open and serves them. It is safe for concurrent use.
@@ -94,6 +96,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 		options.FS = vfs.Default
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.openCheck = cmp.Or(options.openCheck, new(atomic.Pointer[func(*Disk) error]))
 	options.ChangeLogBytes = cmp.Or(options.ChangeLogBytes, defaultChangeLogBytes)
 	options.OpenFilesPerDisk = cmp.Or(options.OpenFilesPerDisk, MaxOpenFilesPerDisk)
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)

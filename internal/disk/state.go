@@ -19,6 +19,8 @@ type protocolState struct {
 	// KnownBoots has N elements. The one at Disk.Index is this disk's last registered boot number.
 	KnownBoots  []uint32
 	WasComplete bool
+	// StartedBlank is set if the index was not created by Format. Releases up to 0.2.0 did not set it.
+	StartedBlank bool `json:",omitempty"`
 	// HasLostState and FloorTarget are those of diskapi.Status.
 	HasLostState bool `json:"MayLackPrepares"`
 	FloorTarget  uint64

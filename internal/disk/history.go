@@ -1,0 +1,23 @@
+package disk
+
+// This file keeps the directories of another history of placement tables out of service (I17).
+
+// SetOpenCheck makes check run whenever a directory is opened from now on, before it serves. After an error the
+// directory stays offline, with its data, until it is emptied or reopened.
+func (h *Host) SetOpenCheck(check func(*Disk) error) { h.options.openCheck.Store(&check) }
+
+// publishDisk is setDirectoryState for the result of openDirectory.
+func (h *Host) publishDisk(opened *directory, d *Disk, err error) {
+	if check := h.options.openCheck.Load(); check != nil && err == nil {
+		if err = (*check)(d); err != nil {
+			d = nil
+		}
+	}
+	h.setDirectoryState(opened, d, err)
+}
+
+// WasFormatted reports whether the disk is complete and its index stems from Format, or from a release up to 0.2.0.
+func (d *Disk) WasFormatted() bool {
+	state := d.view.Load().state
+	return state.WasComplete && !state.StartedBlank
+}
