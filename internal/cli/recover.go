@@ -52,7 +52,12 @@ func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletes
 			kind = "upload part"
 		}
 		bucketName := cmp.Or(report.BucketNames[lost.BucketID], fmt.Sprintf("(bucket id %d)", lost.BucketID))
-		fmt.Fprintf(buffered, "lost %s: %s %q, %d bytes\n", kind, bucketName, lost.Name, lost.Size)
+		fmt.Fprintf(buffered, "lost %s: %s %q, %d bytes", kind, bucketName, lost.Name, lost.Size)
+		if lost.HasReadErrors {
+			fmt.Fprint(buffered, "; some of its shards fail to read and may be intact, so --delete-lost keeps it")
+			deletesLost = false
+		}
+		fmt.Fprintln(buffered)
 	}
 	for _, name := range report.RestoredBuckets {
 		fmt.Fprintf(buffered, "bucket %s: its latest creation or deletion is restored from another set\n", name)

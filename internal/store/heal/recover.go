@@ -58,6 +58,8 @@ type LostObject struct {
 	Size     int64           `json:"size"`
 	// IsObject is false for a record of a multipart upload in progress.
 	IsObject bool `json:"is_object"`
+	// HasReadErrors is set if the object lacks only shards that failed to read. They may be intact, so DeleteLost keeps it.
+	HasReadErrors bool `json:"has_read_errors"`
 
 	key     record.Key
 	version record.Version
