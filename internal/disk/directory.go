@@ -57,7 +57,7 @@ func (h *Host) superviseDirectory(supervised *directory) {
 	finishAttempt := sync.OnceFunc(func() { close(supervised.attempted) })
 	for delay := minReopenDelay; ; delay = min(2*delay, maxReopenDelay) {
 		d, err := h.openDirectory(supervised)
-		h.setDirectoryState(supervised, d, err)
+		h.publishDisk(supervised, d, err)
 		finishAttempt()
 		if err == nil {
 			h.recordMountPoint(supervised)
