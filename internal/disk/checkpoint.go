@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -36,13 +37,16 @@ type checkpoint struct {
 func checkpointKey() []byte { return []byte{byte(keyspaceCheckpoint)} }
 
 func (c *checkpoint) encode() []byte {
-	return c.appendTotals(appendNumbers(nil, c.position.SegmentNumber, uint64(c.position.Offset), c.sequence))
+	value := c.appendTotals(appendNumbers(nil, c.position.SegmentNumber, uint64(c.position.Offset), c.sequence))
+	return appendNumbers(value, uint64(c.position.BlockIndex))
 }
 
 func decodeCheckpoint(value []byte) (checkpoint, error) {
 	fields := valueReader{remaining: value}
 	decoded := checkpoint{position: journal.Position{SegmentNumber: fields.readNumber(), Offset: int(fields.readNumber())}, sequence: fields.readNumber()}
-	decoded.readTotals(&fields)
+	if decoded.readTotals(&fields); fields.hasMore() { // Format version 2 ends here.
+		decoded.position.BlockIndex = int(fields.readNumber())
+	}
 	return decoded, fields.err
 }
 
@@ -121,7 +125,7 @@ func (b *batch) startCheckpoint() error {
 		b.prepares[id] = prepared
 		b.indexPrepare(id)
 	}
-	started := checkpoint{b.journal.GetEnd(), b.sequence, b.totals}
+	started := checkpoint{b.journal.CloseFrame(), b.sequence, b.totals}
 	_ = b.writes.Set(checkpointKey(), started.encode(), nil)
 	if err := b.applyToIndex(); err != nil {
 		return err
@@ -146,6 +150,18 @@ func (b *batch) finishCheckpoint() error {
 		}
 	}
 	return nil
+}
+
+// writeCheckpoint returns once no open needs the journal's entries so far, or ctx has ended.
+func (d *Disk) writeCheckpoint(ctx context.Context) (err error) {
+	_, err = d.waitForMutation(ctx, 0, (*batch).requestCheckpoint)
+	for isPending := true; err == nil && isPending; time.Sleep(time.Millisecond) {
+		_, err = d.waitForMutation(ctx, 0, func(b *batch) error {
+			isPending = b.checkpoints.isRequested || b.checkpoints.flushed != nil
+			return nil
+		})
+	}
+	return err
 }
 
 // makeRoom prepares the journal for an entry of about entrySize bytes. It runs between batches. It sets
@@ -257,7 +273,8 @@ func (b *batch) replayJournal(start checkpoint) (err error) {
 		}
 		return nil
 	}
-	b.journal, err = journal.Open(b.disk.getJournalDirectory(), start.position, func(entry journal.Entry) error {
+	var damagedBlockCount int
+	b.journal, damagedBlockCount, err = journal.Open(b.disk.getJournalDirectory(), start.position, func(entry journal.Entry) error {
 		b.sequence = decodeSequence(entry)
 		b.checkpoints.journalBytes += int64(len(entry.Body))
 		if err := visitOperations(entry, replayOperation); err != nil {
@@ -269,6 +286,9 @@ func (b *batch) replayJournal(start checkpoint) (err error) {
 		return fmt.Errorf("%w: %v", errCorrupt, err)
 	} else if err != nil {
 		return err
+	}
+	if damagedBlockCount > 0 {
+		b.disk.logger.Warn("journal has damaged blocks, which held at most the last write before a crash", "block_count", damagedBlockCount)
 	}
 	b.segments, b.checkpoints.isRequested = b.journal.GetSegments(), b.sequence != start.sequence && !b.disk.space.isFull()
 	return b.disk.openPayloadLog(appends)

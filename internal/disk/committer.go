@@ -2,6 +2,7 @@ package disk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"syscall"
@@ -133,6 +134,9 @@ func (d *Disk) runCommitter(b *batch) {
 		clear(mutations)
 		d.host.finishCommit(tick)
 	}
+	if errors.Is(d.guard.getFailure(), errClosed) {
+		_ = b.journal.MarkEnd() // Without the mark, a stop is like a kill.
+	}
 }
 
 // countBatchedMutations returns how many of mutations the next batch takes.
@@ -174,10 +178,12 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 	}
 	start := time.Now()
 	hasWrites, err := b.seal(previous)
-	if err == nil && (hasWrites || b.isHeartbeat) {
+	if err == nil && hasWrites {
 		var size int
 		b.pacer.runSync(func() { size, err = b.journal.Append(b.finishEntry()) })
 		b.checkpoints.journalBytes += int64(size)
+	} else if err == nil && b.isHeartbeat {
+		err = b.journal.MarkEnd()
 	}
 	if err != nil {
 		return d.containError(err)

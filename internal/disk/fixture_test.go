@@ -80,8 +80,14 @@ func (f *hostFixture) openHost() {
 	}
 }
 
+// closeHost omits the checkpoint of a clean stop, so that the next open replays the journal.
 func (f *hostFixture) closeHost() {
 	if f.host != nil {
+		for index := range f.host.disks {
+			if d := f.host.disks[index].Load(); d != nil {
+				d.guard.fail(errClosed)
+			}
+		}
 		f.host.Close()
 	}
 }

@@ -92,12 +92,14 @@ func (h *Host) monitorDisk(d *Disk) {
 	}
 	closeContext, cancelClose := context.WithTimeout(d.guard.ctx, time.Second)
 	defer cancelClose()
-	_, _ = d.waitForMutation(closeContext, 0, (*batch).requestHeartbeat) // Without it, a stop is like a kill.
+	// After a checkpoint, damage in the journal's entries costs nothing. That is not worth any ballast.
+	if _, err := d.waitForMutation(closeContext, 0, (*batch).requestHeartbeat); err == nil && !d.space.hasLostReserve() {
+		_ = d.writeCheckpoint(closeContext) // The journal has every change.
+	}
 }
 
-// requestHeartbeat makes the batch write a journal entry even if it is empty. The entry shows that the drive still
-// takes writes, and that the entry before it was synced, so that damage there is not taken for a torn write.
+// requestHeartbeat makes an empty batch mark the end of the journal. That write also shows that the drive still works.
 func (b *batch) requestHeartbeat() error {
-	b.isHeartbeat = !b.isIndexFull
+	b.isHeartbeat = true
 	return nil
 }

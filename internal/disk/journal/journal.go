@@ -1,20 +1,20 @@
 // Package journal is a disk's write-ahead log: a chain of segment files, to which one goroutine appends and syncs
 // one entry at a time.
 //
-// Open returns every synced entry or ErrLost; it never takes a deleted, truncated or damaged file for the end of the
-// log (I12). The one exception is damage inside the very last entry, which cannot be told from a torn write, so a
-// caller appends a further entry soon after its last one.
+// Open returns every synced entry or an error; it never takes a deleted, truncated or damaged file for the end of the
+// log (I12, I18). The one exception is damage inside the very last write, which cannot be told from a torn write, so a
+// caller calls MarkEnd soon after its last entry. No write touches a block that holds the only copy of a synced entry.
 //
 // Files are written in full when they are created, and are then recycled. A sync therefore allocates nothing in the
-// file system, and costs the entry's own sectors (journal/write-journal.md in the repository's root).
+// file system, and costs one write (journal/write-journal.md and journal-damage.md in the repository's root).
 package journal
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,8 +25,14 @@ import (
 // WriteCategory marks the files that a journal creates.
 const WriteCategory vfs.DiskWriteCategory = "journal"
 
-// bufferSize is the size of the largest entry that needs no allocation.
-const bufferSize = 32 << 10
+const (
+	// bufferSize is the size of the largest frame that needs no allocation.
+	bufferSize = 32 << 10
+	// maxPackedSize ends the packing of entries into one block. More would save space, and write more sectors.
+	maxPackedSize = 2 << 10
+	// minSegmentSize holds the header, an entry and the link.
+	minSegmentSize = 3 * blockSize
+)
 
 // ErrLost means that an entry which was synced is missing or damaged.
 var ErrLost = errors.New("the journal has lost synced entries")
@@ -34,11 +40,12 @@ var ErrLost = errors.New("the journal has lost synced entries")
 // Position is the start of an entry.
 type Position struct {
 	SegmentNumber uint64
-	Offset        int
+	// Offset is in the segment's stream. The frames of the earlier entries end before the block BlockIndex.
+	Offset, BlockIndex int
 }
 
 // GetStartPosition returns the position of a segment's first entry.
-func GetStartPosition(segmentNumber uint64) Position { return Position{segmentNumber, sectorSize} }
+func GetStartPosition(segmentNumber uint64) Position { return Position{segmentNumber, streamStart, 1} }
 
 // GetBodyOffset returns the offset of the entry's body in Entry.Segment.
 func (p Position) GetBodyOffset() int { return p.Offset + entryHeaderSize }
@@ -49,16 +56,22 @@ type Journal struct {
 	// segments have consecutive numbers. The last is that of file. No element is ever overwritten.
 	segments []Segment
 	file     vfs.File
-	offset   int
-	buffer   []byte
+	end      Position
+	// frame has the entries of the last frame, unless that is closed. hasSpareBlock says that the block before it
+	// has only an older copy of it.
+	frame         []byte
+	hasSpareBlock bool
+	buffer        []byte
+	// writeErr is the error of a write, after which the end of the synced entries is unknown.
+	writeErr error
 }
 
 // Create replaces any journal in directory with an empty one, whose segment has the number 1.
 func Create(directory Directory, baseSequence uint64, segmentSize int64) (*Journal, error) {
 	j := &Journal{directory: directory, buffer: newAlignedBuffer(bufferSize)}
-	_, fileIndexes, err := directory.listSegments()
+	list, err := directory.listSegments()
 	if err == nil {
-		err = j.removeUnusedFiles(fileIndexes)
+		err = j.removeUnusedFiles(list.fileIndexes)
 	}
 	if err != nil {
 		return nil, err
@@ -68,82 +81,72 @@ func Create(directory Directory, baseSequence uint64, segmentSize int64) (*Journ
 
 // HasEntriesAfter reports whether directory has an entry in a segment after the one with the given number.
 func HasEntriesAfter(directory Directory, segmentNumber uint64) (bool, error) {
-	segments, _, err := directory.listSegments()
-	for _, segment := range segments {
-		if segment.Number <= segmentNumber {
-			continue
-		}
-		content, err := directory.readFile(segment.FileIndex, math.MaxInt64)
-		if err != nil || hasIntactEntry(content, sectorSize, segment.Seed) {
-			return err == nil, err
-		}
+	list, err := directory.listSegments()
+	if err = cmp.Or(err, list.readErr); err != nil {
+		return false, err
 	}
-	return false, err
+	return directory.hasEntriesAfter(list, segmentNumber)
 }
 
-// Open calls replay for each entry from start on, and returns the journal, ready to append after them.
-func Open(directory Directory, start Position, replay func(Entry) error) (*Journal, error) {
-	found, fileIndexes, err := directory.listSegments()
+// Open calls replay for each entry from start on, which comes from GetStartPosition or CloseFrame. It returns the
+// journal, ready to append after them, and the number of damaged or torn blocks that it could do without. If entries
+// may be lost, the error is that of an unreadable block, or else wraps ErrLost.
+func Open(directory Directory, start Position, replay func(Entry) error) (_ *Journal, damagedBlockCount int, _ error) {
+	list, err := directory.listSegments()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	end, err := replaySegments(directory, found, start, replay)
-	if err != nil {
-		return nil, err
+	last := scanResult{isLinked: true}
+	for ; last.isLinked; start = GetStartPosition(start.SegmentNumber + 1) {
+		if last, err = replaySegment(directory, list, start, replay); err != nil {
+			return nil, 0, err
+		}
+		damagedBlockCount += len(last.damagedBlocks)
 	}
 	// A crash can leave a segment without its link, but only an empty one.
-	if hasLaterEntries, err := HasEntriesAfter(directory, end.SegmentNumber); err != nil {
-		return nil, err
-	} else if hasLaterEntries {
-		return nil, fmt.Errorf("%w: the end of segment %d is damaged", ErrLost, end.SegmentNumber)
+	if hasLaterEntries, err := directory.hasEntriesAfter(list, last.end.SegmentNumber); err != nil || hasLaterEntries {
+		return nil, 0, cmp.Or(err, last.readErr, fmt.Errorf("%w: the end of segment %d is damaged", ErrLost, last.end.SegmentNumber))
 	}
-	j := &Journal{directory: directory, offset: end.Offset, buffer: newAlignedBuffer(bufferSize)}
-	for number := end.SegmentNumber; found[number].Number != 0; number-- {
-		j.segments = append(j.segments, found[number])
+	j := &Journal{directory: directory, end: last.end, buffer: newAlignedBuffer(bufferSize)}
+	for number := j.end.SegmentNumber; list.byNumber[number].Number != 0; number-- {
+		j.segments = append(j.segments, list.byNumber[number])
 	}
 	slices.Reverse(j.segments)
-	if err := j.removeUnusedFiles(fileIndexes); err != nil {
-		return nil, err
+	if err := j.removeUnusedFiles(list.fileIndexes); err != nil {
+		return nil, 0, err
 	}
 	if j.file, err = directory.FS.OpenReadWrite(directory.getPath(j.getLastSegment().FileIndex), WriteCategory); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	drive.EnableDirectIO(j.file, sectorSize)
-	return j, nil
+	// Beside the next torn write, these blocks would look like lost entries. The write also makes a drive remap a bad sector.
+	for _, blockIndex := range last.damagedBlocks {
+		if err := j.writeAndSync(newUnusedBlocks(blockIndex, 1), blockIndex); err != nil {
+			return nil, 0, errors.Join(err, j.Close())
+		}
+	}
+	return j, damagedBlockCount, nil
 }
 
-// replaySegments follows the links from start, and returns the position after the last intact entry.
-func replaySegments(directory Directory, found map[uint64]Segment, start Position, replay func(Entry) error) (Position, error) {
-	for position := start; ; position = GetStartPosition(position.SegmentNumber + 1) {
-		segment, isFound := found[position.SegmentNumber]
-		if !isFound {
-			return position, fmt.Errorf("%w: the file of segment %d is missing or has a damaged header", ErrLost, position.SegmentNumber)
-		}
-		path := directory.getPath(segment.FileIndex)
-		// A killed process may have written its last entry or link without syncing it.
-		if err := directory.syncFile(segment.FileIndex); err != nil {
-			return position, err
-		}
-		content, err := directory.readFile(segment.FileIndex, math.MaxInt64)
-		if err != nil {
-			return position, err
-		}
-		if minSize := max(int(segment.Size), position.Offset); len(content) < minSize {
-			return position, fmt.Errorf("%w: %s has %d bytes, expected at least %d", ErrLost, path, len(content), minSize)
-		}
-		var isLinked bool
-		if position.Offset, isLinked, err = visitEntries(content, position.Offset, segment.Seed, replay); err != nil {
-			return position, err
-		}
-		if isLinked {
-			continue
-		}
-		// An entry is written only after the previous one is synced, so a torn entry has no intact successor.
-		if hasIntactEntry(content, position.Offset, segment.Seed) {
-			return position, fmt.Errorf("%w: %s is damaged at offset %d", ErrLost, path, position.Offset)
-		}
-		return position, nil
+// replaySegment calls replay for the entries from start to the end of its segment.
+func replaySegment(directory Directory, list segmentList, start Position, replay func(Entry) error) (scanResult, error) {
+	segment, isFound := list.byNumber[start.SegmentNumber]
+	if !isFound {
+		return scanResult{}, cmp.Or(list.readErr, fmt.Errorf("%w: the file of segment %d is missing or has a damaged header", ErrLost, start.SegmentNumber))
 	}
+	// A killed process may have written its last entry or link without syncing it. This sync can miss the error of
+	// that write, but the scan reads from the device.
+	if err := directory.syncFile(segment.FileIndex); err != nil {
+		return scanResult{}, err
+	}
+	scanned, err := directory.scanSegment(segment, start)
+	if err == nil && scanned.hasLostEntries {
+		err = cmp.Or(scanned.readErr, fmt.Errorf("%w: %s is damaged or truncated after block %d", ErrLost, directory.getPath(segment.FileIndex), scanned.end.BlockIndex-1))
+	}
+	for index := 0; index < len(scanned.entries) && err == nil; index++ {
+		err = replay(scanned.entries[index])
+	}
+	return scanned, err
 }
 
 // removeUnusedFiles durably removes the files that hold none of the segments. The next segment would otherwise
@@ -167,49 +170,88 @@ func (j *Journal) getLastSegment() *Segment { return &j.segments[len(j.segments)
 func (j *Journal) GetSegments() []Segment { return j.segments }
 
 // GetEnd returns the position of the next entry.
-func (j *Journal) GetEnd() Position { return Position{j.getLastSegment().Number, j.offset} }
+func (j *Journal) GetEnd() Position { return j.end }
 
-// NeedsSegment reports whether a body of bodySize bytes would extend a file that has entries already.
-func (j *Journal) NeedsSegment(bodySize int) bool {
-	return j.offset > sectorSize && int64(j.offset+entryHeaderSize+bodySize+sectorSize) > j.getLastSegment().Size
+// CloseFrame makes the next entry start a block, and returns its position, at which Open can therefore start.
+func (j *Journal) CloseFrame() Position {
+	if j.frame, j.hasSpareBlock = j.frame[:0], false; cap(j.frame) > 2*bufferSize {
+		j.frame = nil
+	}
+	return j.end
 }
 
-// Append writes and syncs an entry for each body, and returns the bytes that they occupy. Open takes a torn
-// append of several entries for damage, so only a segment that is not yet replayed may get one.
-func (j *Journal) Append(bodies ...[]byte) (size int, _ error) {
+// NeedsSegment reports whether a body of bodySize bytes would extend a file that has entries already, or the last
+// segment is one of release 0.2.0.
+func (j *Journal) NeedsSegment(bodySize int) bool {
+	last, blockCount := j.getLastSegment(), j.end.BlockIndex+countBlocks(entryHeaderSize+bodySize)+1
+	return !last.HasFrames || j.end.Offset > streamStart && int64(blockCount*blockSize) > last.Size
+}
+
+// Append writes and syncs an entry for each body, and returns the change in the bytes that the journal occupies.
+//
+// Small entries share a block, which is never rewritten in place: the frame is written again with the new entry,
+// in turn to the next block and back to its first. Whichever write is torn, the other block has all synced entries.
+func (j *Journal) Append(bodies ...[]byte) (growth int, _ error) {
+	size, firstBlock := 0, j.end.BlockIndex
 	for _, body := range bodies {
-		size += alignToSector(entryHeaderSize + len(body))
+		size += entryHeaderSize + len(body)
 	}
-	buffer := j.buffer
-	if size > len(buffer) {
-		buffer = newAlignedBuffer(size)
+	switch {
+	case j.hasSpareBlock && len(j.frame)+size <= blockDataSize:
+		firstBlock, j.hasSpareBlock = firstBlock-2, false
+	case !j.hasSpareBlock && len(j.frame) > 0 && len(j.frame)+size <= maxPackedSize:
+		j.hasSpareBlock = true
+	default:
+		j.CloseFrame()
 	}
-	start := 0
 	for _, body := range bodies {
-		end := start + alignToSector(entryHeaderSize+len(body))
-		encodeEntry(buffer[start:end], uint32(len(body)), body, j.getLastSegment().Seed+uint64(j.offset+start))
-		start = end
+		j.frame = append(binary.LittleEndian.AppendUint32(j.frame, uint32(len(body))), body...)
 	}
-	err := j.writeAndSync(buffer[:size])
-	j.offset += size
-	return size, err
+	err := j.writeFrame(firstBlock, j.frame, size)
+	growth = (firstBlock + countBlocks(len(j.frame)) - j.end.BlockIndex) * blockSize
+	j.end.Offset, j.end.BlockIndex = j.end.Offset+size, firstBlock+countBlocks(len(j.frame))
+	return growth, err
+}
+
+// MarkEnd records that the last entry is synced, so that Open does not take damage in it for a torn write. It takes
+// no space: a later entry overwrites the mark.
+func (j *Journal) MarkEnd() error { return j.writeFrame(j.end.BlockIndex, nil, 0) }
+
+// writeFrame writes data, whose last addedSize bytes continue the stream.
+func (j *Journal) writeFrame(firstBlock int, data []byte, addedSize int) error {
+	last, end := j.getLastSegment(), j.end.Offset+addedSize
+	if !last.HasFrames {
+		return fmt.Errorf("append to the journal in %s: segment %d has the format of release 0.2.0", j.directory.Path, last.Number)
+	}
+	header := blockHeader{seed: last.Seed, firstBlock: firstBlock, start: end - len(data), syncedEnd: j.end.Offset, end: end}
+	return j.writeAndSync(encodeFrame(j.buffer, header, data), firstBlock)
+}
+
+func (j *Journal) writeLink() error {
+	if !j.getLastSegment().HasFrames {
+		return j.linkLegacySegment()
+	}
+	return j.writeFrame(j.end.BlockIndex, binary.LittleEndian.AppendUint32(nil, linkMarker), entryHeaderSize)
 }
 
 // writeAndSync does not wrap its error: the data may be durable or not, so no cause leaves the journal usable.
-func (j *Journal) writeAndSync(data []byte) error {
-	_, err := j.file.WriteAt(data, int64(j.offset))
+func (j *Journal) writeAndSync(data []byte, blockIndex int) error {
+	if j.writeErr != nil {
+		return j.writeErr
+	}
+	_, err := j.file.WriteAt(data, int64(blockIndex)*blockSize)
 	if err == nil {
 		err = j.file.SyncData()
 	}
 	if err != nil {
-		return fmt.Errorf("append to the journal in %s: %v", j.directory.Path, err)
+		j.writeErr = fmt.Errorf("append to the journal in %s: %v", j.directory.Path, err)
 	}
-	return nil
+	return j.writeErr
 }
 
 // AddSegment continues the journal in a new file of about size bytes. If the file system is full, the journal stays usable.
 func (j *Journal) AddSegment(baseSequence uint64, size int64) error {
-	added := Segment{BaseSequence: baseSequence, Size: int64(alignToSector(int(max(size, 4*sectorSize))))}
+	added := Segment{BaseSequence: baseSequence, Size: int64(alignUp(int(size), blockSize))}
 	for j.isFileUsed(added.FileIndex) {
 		added.FileIndex++
 	}
@@ -220,12 +262,12 @@ func (j *Journal) AddSegment(baseSequence uint64, size int64) error {
 	if err := drive.SyncDirectory(j.directory.FS, j.directory.Path); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	return j.startSegment(added, file, newAlignedBuffer(int(added.Size)))
+	return j.startSegment(added, file)
 }
 
 // RecycleOldestSegment continues the journal in the file of the oldest segment, which must not be the last.
 func (j *Journal) RecycleOldestSegment(baseSequence uint64) error {
-	recycled := Segment{BaseSequence: baseSequence, Size: j.segments[0].Size, FileIndex: j.segments[0].FileIndex}
+	recycled := Segment{BaseSequence: baseSequence, Size: j.segments[0].Size, FileIndex: j.segments[0].FileIndex, HasFrames: j.segments[0].HasFrames}
 	path := j.directory.getPath(recycled.FileIndex)
 	j.segments = j.segments[1:]
 	// Open verifies only the segments that it replays.
@@ -238,19 +280,25 @@ func (j *Journal) RecycleOldestSegment(baseSequence uint64) error {
 	if err != nil {
 		return err
 	}
-	return j.startSegment(recycled, file, j.buffer[:sectorSize])
+	return j.startSegment(recycled, file)
 }
 
-// startSegment writes initialContent with the header of next to file, and links the last segment to it. The link
-// is synced after the header and before any entry, so a segment with entries is never missed, and a link always leads to one.
-func (j *Journal) startSegment(next Segment, file vfs.File, initialContent []byte) error {
+// startSegment writes the header of next to file, and all other blocks unless next.HasFrames is set. It then links the
+// last segment to it. The link is synced after the header and before any entry, so a segment with entries is never
+// missed, and a link always leads to one.
+func (j *Journal) startSegment(next Segment, file vfs.File) error {
+	initialContent := j.buffer[:blockSize]
+	if clear(initialContent); !next.HasFrames {
+		initialContent = newUnusedBlocks(0, alignUp(int(max(next.Size, minSegmentSize)), blockSize)/blockSize)
+		next.Size, next.HasFrames = int64(len(initialContent)), true
+	}
 	var seed [8]byte
 	_, _ = rand.Read(seed[:]) // crypto/rand.Read never returns an error.
 	if next.Number, next.Seed = 1, binary.LittleEndian.Uint64(seed[:]); j.file != nil {
 		next.Number = j.getLastSegment().Number + 1
 	}
 	header, _ := binary.Append(nil, binary.LittleEndian, next) // A Segment has a fixed size.
-	encodeEntry(initialContent[:sectorSize], uint32(len(header)), header, 0)
+	encodeLegacyEntry(initialContent[:sectorSize], uint32(len(header)), header, 0)
 	drive.EnableDirectIO(file, sectorSize)
 	_, err := file.WriteAt(initialContent, 0)
 	if err == nil {
@@ -265,13 +313,13 @@ func (j *Journal) startSegment(next Segment, file vfs.File, initialContent []byt
 		return fmt.Errorf("start a journal segment: %w", err)
 	}
 	if j.file != nil {
-		encodeEntry(j.buffer[:sectorSize], linkMarker, nil, j.getLastSegment().Seed+uint64(j.offset))
-		if err := j.writeAndSync(j.buffer[:sectorSize]); err != nil {
+		if err := j.writeLink(); err != nil {
 			return errors.Join(err, file.Close())
 		}
 	}
 	err = j.Close()
-	j.segments, j.file, j.offset = append(j.segments, next), file, sectorSize
+	j.segments, j.file, j.end = append(j.segments, next), file, GetStartPosition(next.Number)
+	j.CloseFrame()
 	return err
 }
 

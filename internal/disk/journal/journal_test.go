@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-const testSegmentSize = 8 << 10
+const testSegmentSize = 24 << 10
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
@@ -21,7 +21,10 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func newBody(index int) []byte { return bytes.Repeat([]byte{byte(index)}, 1+index*977%5000) }
+// newBody returns runs of bodies that share a block, and of bodies of up to three blocks.
+func newBody(index int) []byte {
+	return bytes.Repeat([]byte{byte(1 + index)}, 1+index*977%[]int{450, 9000}[index/9%2])
+}
 
 // writer appends numbered entries, and recycles a segment once it has three.
 type writer struct {
@@ -55,7 +58,7 @@ func (w *writer) appendEntries(count int) (err error) {
 func (w *writer) reopen(t *testing.T, directory Directory) (err error) {
 	t.Helper()
 	index := w.firstIndex
-	w.Journal, err = Open(directory, w.start, func(entry Entry) error {
+	w.Journal, _, err = Open(directory, w.start, func(entry Entry) error {
 		if !bytes.Equal(entry.Body, newBody(index)) {
 			t.Fatalf("entry %d has a wrong body", index)
 		}
