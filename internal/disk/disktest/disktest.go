@@ -28,6 +28,8 @@ type Options struct {
 	ChangeLogBytes int64
 	// OnStart, if set, runs at each start of a node before it serves, and may register more handlers.
 	OnStart func(*Node)
+	// WrapFS, if set, runs at each start of a node, and returns the file system through which it uses Node.FS.
+	WrapFS func(*Node) vfs.FS
 }
 
 // Cluster is a set of formatted storage nodes. It stops when the test ends.
@@ -93,8 +95,12 @@ func NewCluster(test testing.TB, options Options) *Cluster {
 func (c *Cluster) StartNode(index layout.NodeIndex) {
 	c.test.Helper()
 	node := c.Nodes[index]
+	var fileSystem vfs.FS = node.FS
+	if c.options.WrapFS != nil {
+		fileSystem = c.options.WrapFS(node)
+	}
 	host, err := disk.OpenHost(disk.HostOptions{
-		FS: node.FS, ClusterID: ClusterID(), Layout: c.Layout, Node: index, Paths: node.Paths,
+		FS: fileSystem, ClusterID: ClusterID(), Layout: c.Layout, Node: index, Paths: node.Paths,
 		CacheBytes: 1 << 20, ChangeLogBytes: c.options.ChangeLogBytes,
 	})
 	if err != nil {
