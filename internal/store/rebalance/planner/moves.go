@@ -24,6 +24,7 @@ func (b *balancer) buildPlan() (*Plan, error) {
 	table.Moves, table.IsPaused = nil, false
 	piecesBySet := map[layout.SetIndex][]*piece{}
 	for _, p := range b.pieces {
+		b.alignWithParent(p)
 		piecesBySet[p.parent.ID] = append(piecesBySet[p.parent.ID], p)
 	}
 	if int(table.NextSet)+len(b.pieces) >= math.MaxUint16 {
@@ -45,6 +46,30 @@ func (b *balancer) buildPlan() (*Plan, error) {
 	}
 	b.describeDrives(plan)
 	return plan, b.measureCopies(plan)
+}
+
+// alignWithParent reorders the drives of p, which changes no load. A drive of the parent keeps its disk index, and
+// any other drive takes an index that its own node gives up, if there is one.
+//
+// In a handoff, a disk needs both its source and its target. After this step no node or drive hands one index to
+// another node while it receives a second, so each holds up no more disks than it has before or after the move (I16).
+func (b *balancer) alignWithParent(p *piece) {
+	const unassigned = -1
+	remaining := p.drives
+	p.drives = slices.Repeat([]int{unassigned}, len(remaining))
+	for _, isMatch := range []func(source, target layout.Drive) bool{
+		func(source, target layout.Drive) bool { return source == target },
+		func(source, target layout.Drive) bool { return source.Node == target.Node },
+		func(_, _ layout.Drive) bool { return true },
+	} {
+		for index, source := range p.parent.Disks {
+			position := slices.IndexFunc(remaining, func(drive int) bool { return isMatch(source.Drive, b.drives[drive].Drive) })
+			if p.drives[index] == unassigned && position >= 0 {
+				p.drives[index] = remaining[position]
+				remaining = slices.Delete(remaining, position, position+1)
+			}
+		}
+	}
 }
 
 // buildChildren gives each piece of parent a range and an id from firstID on. For each disk index, the largest

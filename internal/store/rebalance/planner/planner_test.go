@@ -65,6 +65,7 @@ func (c *testCluster) applyPlan(table *layout.Table) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.checkHandoffTolerance(plan)
 	final := plan.Table.NewSuccessor()
 	for _, move := range plan.Table.Moves {
 		final.SwitchMove(move)

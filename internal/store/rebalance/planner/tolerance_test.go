@@ -1,0 +1,44 @@
+package planner
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"shardwalk/internal/cluster/layout"
+)
+
+// checkHandoffTolerance requires that the reported number of nodes, or one drive for each unit of parity, hold up at most P disks of a child (I16).
+func (c *testCluster) checkHandoffTolerance(plan *Plan) {
+	for _, move := range plan.Table.Moves {
+		for _, child := range move.Children {
+			nodeDisks, driveDisks := map[layout.NodeIndex]layout.DiskMask{}, map[layout.Drive]layout.DiskMask{}
+			for index := range c.layout.AllDisks().All() {
+				for _, drive := range []layout.Drive{move.Parent.Disks[index].Drive, child.Disks[index].Drive} {
+					nodeDisks[drive.Node], driveDisks[drive] = nodeDisks[drive.Node].With(index), driveDisks[drive].With(index)
+					if nodeDisks[drive.Node].Count()*slices.Min(plan.NodeTolerances[:]) > c.layout.Parity() || driveDisks[drive].Count() > 1 {
+						c.t.Fatalf("drive %v or its node holds up too many disks: tolerances=%v, sources=%v, targets=%v", drive, plan.NodeTolerances, move.Parent.Disks, child.Disks)
+					}
+				}
+			}
+		}
+	}
+}
+
+// applyPlan checks each plan. Some removals are refused, because too few nodes would be left.
+func TestHandoffsKeepTheReportedTolerance(t *testing.T) {
+	for _, shape := range []struct{ nodeCount, driveCount, setSize int }{{4, 1, 4}, {7, 4, 4}, {6, 1, 6}, {4, 2, 8}, {8, 1, 8}, {6, 4, 12}, {4, 8, 16}, {8, 4, 16}, {16, 1, 16}} {
+		for seed := range uint64(10) {
+			random, c, removedCount := rand.New(rand.NewPCG(seed, 0)), newTestCluster(t, shape.nodeCount, shape.driveCount, shape.setSize, 0.1), 0
+			for range 4 {
+				if random.IntN(3) == 0 {
+					if _, err := c.removeNodes(removedCount, 1); err == nil {
+						removedCount++
+					}
+				} else if _, err := c.addNodes(1+random.IntN(4), shape.driveCount, terabyte); err != nil {
+					t.Errorf("%+v, seed=%d: %v", shape, seed, err)
+				}
+			}
+		}
+	}
+}
