@@ -17,6 +17,12 @@ const (
 	minHandoffDelay, maxHandoffDelay = 40 * time.Millisecond, 300 * time.Millisecond
 )
 
+// GetMovingQuorumTimeout returns how much longer a round waits, once its replies and the disks that have answered
+// diskapi.ErrMoving add up to a quorum. The other disks may be paused, and a new attempt would not need them (I7).
+func GetMovingQuorumTimeout(elapsed time.Duration) time.Duration {
+	return 2*elapsed + 500*time.Millisecond
+}
+
 // moveWaiter paces the attempts of one operation while sets are handed over. The zero value is ready.
 type moveWaiter struct{ firstFailure time.Time }
 

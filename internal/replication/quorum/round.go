@@ -53,6 +53,9 @@ type Round[Reply any] struct {
 	penalized          layout.DiskMask
 	isLate, isFinished bool
 	cause              error
+	// moving are the disks that answered diskapi.ErrMoving. hasMovingTimer is set once only those are lacking.
+	moving         layout.DiskMask
+	hasMovingTimer bool
 }
 
 // newRound returns a round that needs a quorum of current replies to method.
@@ -158,9 +161,12 @@ func (r *Round[Reply]) receiveLocked(index layout.DiskIndex, reply *Reply, err e
 	if err == nil && r.Check != nil {
 		err = r.Check(index, reply)
 	}
+	if errors.Is(err, diskapi.ErrMoving) {
+		r.moving = r.moving.With(index)
+	}
 	if err == nil {
 		r.replies.add(index, reply, r.GetState)
-	} else if r.cause == nil || errors.Is(err, diskapi.ErrFull) || errors.Is(err, diskapi.ErrMoving) {
+	} else if r.cause == nil || errors.Is(err, diskapi.ErrFull) || r.moving.Has(index) {
 		r.cause = fmt.Errorf("disk %d: %w", index, err)
 	}
 }
@@ -181,6 +187,10 @@ func (r *Round[Reply]) advanceLocked() (hedges layout.DiskMask) {
 		r.finishLocked()
 		return hedges
 	}
+	if !r.hasMovingTimer && replyCount < r.Required && replyCount+r.moving.Count() >= r.Required {
+		r.hasMovingTimer = true
+		time.AfterFunc(GetMovingQuorumTimeout(time.Since(r.startTime)), func() { r.update(r.failUnlessAnsweredLocked) })
+	}
 	// At most P disks are faulty, so Q - P of any Q reply, and their latency is the reference for the others.
 	referenceCount := r.Required - r.Layout.Parity()
 	if r.AwaitsAll {
@@ -194,6 +204,12 @@ func (r *Round[Reply]) advanceLocked() (hedges layout.DiskMask) {
 		}
 	}
 	return hedges
+}
+
+func (r *Round[Reply]) failUnlessAnsweredLocked() {
+	if !r.hasRequiredReplies() {
+		r.finishLocked()
+	}
 }
 
 func (r *Round[Reply]) markLateLocked() {

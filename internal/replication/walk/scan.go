@@ -10,6 +10,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/replication/quorum"
 )
 
 const (
@@ -133,7 +134,9 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 		case err != nil:
 			r.walker.health.RecordLate(disk)
 			scan.failed = scan.failed.With(disk.Index)
-			if !errors.Is(scan.cause, diskapi.ErrMoving) {
+			if errors.Is(err, diskapi.ErrMoving) {
+				scan.moving, scan.cause = scan.moving.With(disk.Index), err
+			} else if scan.moving == 0 {
 				scan.cause = err
 			}
 		case isNodeLate && scan.hasQuorum:
@@ -148,6 +151,7 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 			r.walker.metrics.unmatchedDigests.Add(float64(unmatched.Count()))
 			replacements.addBatched(scan, unmatched, 0)
 			r.replaceFailedLocked(scan, &replacements)
+			r.startMovingTimerLocked(scan)
 		}
 	}
 	if !r.isFinished && !slices.ContainsFunc(r.scans, func(scan *setScan) bool { return !scan.hasQuorum }) {
@@ -216,8 +220,27 @@ func (r *scanRound) replaceFailedLocked(scan *setScan, replacements *callPlan) {
 	}
 	replacements.addBatched(scan, cluster.AllDisks()&^scan.asked, 0)
 	if (current | scan.getPending()).Count() < cluster.Quorum() {
-		r.finishLocked(r.walker.client.NewNoQuorumError("scan", scan.set, current.Count(), scan.cause))
+		r.failLocked(scan)
 	}
+}
+
+// startMovingTimerLocked bounds the wait of a set that would have a quorum with its moving disks.
+func (r *scanRound) startMovingTimerLocked(scan *setScan) {
+	if scan.moving == 0 || scan.hasMovingTimer || (scan.boots.GetCurrent()|scan.digested|scan.moving).Count() < r.walker.layout.Quorum() {
+		return
+	}
+	scan.hasMovingTimer = true
+	r.timers = append(r.timers, time.AfterFunc(quorum.GetMovingQuorumTimeout(time.Since(r.startTime)), func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if !scan.hasQuorum {
+			r.failLocked(scan)
+		}
+	}))
+}
+
+func (r *scanRound) failLocked(scan *setScan) {
+	r.finishLocked(r.walker.client.NewNoQuorumError("scan", scan.set, scan.boots.GetCurrent().Count(), scan.cause))
 }
 
 // hedge asks one more disk for each that a set still lacks. Asking all the others would add a third to
