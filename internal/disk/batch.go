@@ -188,9 +188,8 @@ func (b *batch) storeIfNewer(key record.Key, incoming record.Record) error {
 // the old payload, adopts a held prepare or else marks the payload as missing, and maintains the
 // tombstone index, the sample index, the bucket fences, the totals and the change log.
 func (b *batch) replaceRecord(key record.Key, incoming record.Record) error {
-	// A call for the parent may arrive after a child has taken over. Its reply is an error.
-	if incoming.Kind != record.KindAbsent && b.disk.isForeign(b.state, key) {
-		return b.dropPrepare(incoming.Version.WriteID)
+	if err := b.disk.checkInRange(b.state, key); err != nil && (incoming.Kind != record.KindAbsent || b.retainsSiblings()) {
+		return err
 	}
 	current, err := b.getRecord(key)
 	if err != nil || current.Kind == incoming.Kind && current.Version == incoming.Version {

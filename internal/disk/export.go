@@ -133,12 +133,19 @@ func (d *Disk) exportState(request *diskapi.ExportStateRequest) (*diskapi.Export
 	isInRange := d.newRangeFilter(header.Hashes)
 	// Only the committer may read the prepares.
 	synced, err := d.waitForMutation(context.Background(), 0, func(b *batch) error {
-		if !b.state.WasComplete || b.isReleased(header) {
+		state := b.getExportedState(header.Disk.Set)
+		if state == nil || !state.WasComplete {
+			return nil
+		}
+		isSealed := state.isSealedAs(header.Disk.Set)
+		wasVoting := isSealed && b.votedUntilSeal
+		// The child has no peer with a cursor in this log, so only its own can show that the disk is an older copy (I12).
+		if hasCaughtUp := wasVoting || !isSealed && b.isVoting; !hasCaughtUp && b.isBeyondLog(request.Cursor) {
 			return nil
 		}
 		*reply = diskapi.ExportStateReply{
-			IsUsable: true, IsSealed: b.isSealedAs(header.Disk.Set), WasVoting: b.resumesVoting,
-			ProtocolState: b.state.encode(), Highest: b.highest, OrphanMarkDigest: b.state.OrphanMarkDigest,
+			IsUsable: true, IsSealed: isSealed, WasVoting: wasVoting, IsReleased: b.isReleasedBy(header.Child),
+			ProtocolState: state.encode(), Highest: b.highest, OrphanMarkDigest: state.OrphanMarkDigest,
 		}
 		if reply.WasVoting {
 			reply.Activity = d.reservations.exportActivity()

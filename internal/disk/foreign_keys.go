@@ -3,8 +3,10 @@ package disk
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 )
@@ -15,10 +17,36 @@ const (
 	reclaimedGarbageDivisor = 20
 )
 
-// DropForeignKeys deletes the hidden records and their payloads, without logging that, and returns once their
-// space is free. It calls throttle before each step with the number of keys that it deletes and that it rewrites.
+// EndHandoff ends the exports to the siblings of child, and drops their prepares. The placement table must no longer
+// list the handoff. It does nothing once a later set has taken over.
+func (d *Disk) EndHandoff(ctx context.Context, child layout.SetIndex) error {
+	_, err := d.mutate(ctx, func(b *batch) error {
+		if b.state.Handoff.Set != child {
+			return nil
+		}
+		handoff := &b.editState().Handoff
+		if !handoff.IsSealed {
+			handoff.Released, handoff.SealedState = nil, nil
+		}
+		for id, prepared := range b.prepares {
+			if d.isForeign(b.state, prepared.key) {
+				if err := b.dropPrepare(id); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// DropForeignKeys deletes the hidden records and their payloads, without logging that, and returns once their space
+// is free. It fails before EndHandoff. It calls throttle before each step with the number of keys that it deletes and that it rewrites.
 func (d *Disk) DropForeignKeys(ctx context.Context, throttle func(deletedCount, rewrittenCount int) error) error {
 	state, hadShardFiles := d.view.Load().state, false
+	if state.Handoff.SealedState != nil {
+		return fmt.Errorf("%w: the siblings of set %d may still copy their keys", diskapi.ErrMoving, state.Handoff.Set)
+	}
 	for start := record.Key(""); start != diskapi.KeyspaceEnd; {
 		foreign, next, err := d.listRecords(start, diskapi.KeyspaceEnd, foreignKeysPerBatch, func(key record.Key) bool { return d.isForeign(state, key) })
 		if err = errors.Join(err, throttle(len(foreign), 0)); err != nil {

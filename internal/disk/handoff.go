@@ -32,8 +32,11 @@ type handoffState struct {
 	// IsSealed ends the service of the disk, as a disk of SealedSet. Only StartServing clears it.
 	IsSealed  bool
 	SealedSet layout.SetIndex
-	// Released has the children that no longer need the sealed disk.
+	// Released has the children that have finished their copy of the sealed disk.
 	Released []layout.SetIndex
+	// SealedState is the state of the sealed parent, from the takeover by a child until the end of the handoff. While
+	// it is set, the directory keeps every foreign record and prepare and every orphan mark, for the siblings' copies.
+	SealedState *protocolState `json:",omitempty"`
 }
 
 // HandoffStatus describes the progress of a handoff on one directory.
@@ -41,7 +44,6 @@ type HandoffStatus struct {
 	// Set is the last child that has begun to serve from the directory, or zero.
 	Set                      layout.SetIndex
 	IsCopied, HasForeignKeys bool
-	Released                 []layout.SetIndex
 	RecordCount              uint64
 	// IsFull is set while the disk refuses payloads.
 	IsFull bool
@@ -52,7 +54,7 @@ func (d *Disk) GetHandoffStatus() HandoffStatus {
 	current := d.view.Load()
 	handoff := &current.state.Handoff
 	return HandoffStatus{
-		Set: handoff.Set, IsCopied: handoff.IsCopied, HasForeignKeys: handoff.HasForeignKeys, Released: handoff.Released,
+		Set: handoff.Set, IsCopied: handoff.IsCopied, HasForeignKeys: handoff.HasForeignKeys,
 		RecordCount: current.liveRecords + current.tombstones, IsFull: d.space.isFull(),
 	}
 }
@@ -64,8 +66,10 @@ func (d *Disk) Seal(ctx context.Context, parent layout.SetIndex) error {
 			return nil
 		}
 		handoff := &b.editState().Handoff
-		handoff.IsSealed, handoff.SealedSet = true, parent
-		b.isVoting, b.resumesVoting = false, b.isVoting
+		// A set switches only after its own handoff has ended, so no sibling needs what that handoff left.
+		handoff.IsSealed, handoff.SealedSet, handoff.Released, handoff.SealedState = true, parent, nil, nil
+		b.isVoting, b.resumesVoting, b.votedUntilSeal = false, b.isVoting, b.isVoting
+		d.switchAnnouncedAt.Store(nil)
 		return nil
 	})
 	return err
@@ -74,10 +78,11 @@ func (d *Disk) Seal(ctx context.Context, parent layout.SetIndex) error {
 func (d *Disk) recordRelease(request *diskapi.ReleaseRequest) (*diskapi.EmptyReply, error) {
 	header := &request.Header
 	_, err := d.mutateState(func(b *batch) error {
-		if b.isReleased(header) {
+		exported := b.getExportedState(header.Disk.Set)
+		if exported == nil || b.isReleasedBy(header.Child) {
 			return nil
 		}
-		if !b.isSealedAs(header.Disk.Set) {
+		if !exported.isSealedAs(header.Disk.Set) {
 			return fmt.Errorf("%w: %s is not sealed yet", diskapi.ErrMoving, header.Disk)
 		}
 		handoff := &b.editState().Handoff
@@ -87,40 +92,55 @@ func (d *Disk) recordRelease(request *diskapi.ReleaseRequest) (*diskapi.EmptyRep
 	return &diskapi.EmptyReply{}, err
 }
 
-func (v *view) isSealedAs(parent layout.SetIndex) bool {
-	return v.state.Handoff.IsSealed && v.state.Handoff.SealedSet == parent
+func (s *protocolState) isSealedAs(parent layout.SetIndex) bool {
+	return s.Handoff.IsSealed && s.Handoff.SealedSet == parent
 }
 
-func (v *view) isReleased(header *diskapi.ExportHeader) bool {
-	return v.state.Handoff.Set > header.Disk.Set || slices.Contains(v.state.Handoff.Released, header.Child)
+func (v *view) isReleasedBy(child layout.SetIndex) bool {
+	return slices.Contains(v.state.Handoff.Released, child)
 }
+
+// getExportedState returns the state that a child of parent copies, or nil if the directory no longer has it.
+// A sibling never gets the state of a child that has taken over: that floor would delete the sibling's new keys.
+func (v *view) getExportedState(parent layout.SetIndex) *protocolState {
+	switch handoff := &v.state.Handoff; {
+	case handoff.Set <= parent:
+		return v.state
+	case handoff.SealedState != nil && handoff.SealedState.isSealedAs(parent):
+		return handoff.SealedState
+	}
+	return nil
+}
+
+// retainsSiblings reports whether a child has taken over the directory, and its siblings may still copy from it.
+func (v *view) retainsSiblings() bool { return v.state.Handoff.SealedState != nil }
 
 // StartServing makes the directory a disk of child, unless it is one already or has moved on to a later set.
 //
 // A directory that holds exactly what a voting disk held at its seal, with no start of either in between, is that
 // disk after a pause. It therefore votes at once, under the same boot number. Any other catches up first (I5), and
 // an unfinished copy does so as a blank disk, because only Copy.Finish marks a copy as complete.
+//
+// A child takes over its parent's directory without waiting for its siblings, whose nodes may be down (I16).
 func (d *Disk) StartServing(ctx context.Context, child *layout.Set) error {
 	_, err := d.mutate(ctx, func(b *batch) error {
 		if handoff := b.state.Handoff; handoff.Set >= child.ID || handoff.IsSealed && handoff.SealedSet >= child.ID {
 			return nil
 		}
-		previousSet, state := d.getServedSet(b.state), b.editState()
+		previous := b.state.clone()
+		previousSet, state := d.getServedSet(previous), b.editState()
 		isNarrowed := d.id.Set != child.ID && state.Handoff.Hashes != child.Range
 		state.Handoff = handoffState{Set: child.ID, Hashes: child.Range, HasForeignKeys: state.Handoff.HasForeignKeys || isNarrowed}
+		if isNarrowed && previous.Handoff.IsSealed {
+			previous.PastBoots, previous.SyncCursors = nil, nil // No copy inherits them.
+			state.Handoff.SealedState, state.Handoff.Released = previous, previous.Handoff.Released
+		}
 		b.isVoting, b.resumesVoting = b.isVoting || b.resumesVoting, false
 		// A peer in a newer directory has a new change log, in which the old cursors mean nothing.
 		state.SyncCursors = slices.Clone(state.SyncCursors)
 		for index := range state.SyncCursors {
 			if child.Disks[index].Origin > previousSet {
 				state.SyncCursors[index] = diskapi.Cursor{}
-			}
-		}
-		for id, prepared := range b.prepares {
-			if d.isForeign(state, prepared.key) {
-				if err := b.dropPrepare(id); err != nil {
-					return err
-				}
 			}
 		}
 		return nil
@@ -131,6 +151,14 @@ func (d *Disk) StartServing(ctx context.Context, child *layout.Set) error {
 // isForeign reports whether key is outside the range of the child that the disk serves.
 func (d *Disk) isForeign(state *protocolState, key record.Key) bool {
 	return state.Handoff.Set != 0 && !record.IsInRange(d.options.Layout, state.Handoff.Hashes, key)
+}
+
+// checkInRange returns diskapi.ErrMoving for a foreign key. A call for the parent may arrive after a child has taken over.
+func (d *Disk) checkInRange(state *protocolState, key record.Key) error {
+	if d.isForeign(state, key) {
+		return fmt.Errorf("%w: key %s is outside the hash range of set %d", diskapi.ErrMoving, key, state.Handoff.Set)
+	}
+	return nil
 }
 
 // isHidden reports whether a stored key belongs to a sibling of the child that took over the directory. The

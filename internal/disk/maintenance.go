@@ -55,7 +55,7 @@ func (c *indexCompactor) compactIfDue() error {
 		c.dropCount, c.droppedAt = dropCount, time.Now()
 	}
 	// DropForeignKeys compacts once, at its end.
-	if current.state.Handoff.HasForeignKeys && !d.space.isFull() {
+	if current.state.Handoff.HasForeignKeys && !current.retainsSiblings() && !d.space.isFull() {
 		return nil
 	}
 	recordCount := current.liveRecords + current.tombstones

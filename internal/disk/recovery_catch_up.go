@@ -91,6 +91,10 @@ func (h *Host) MarkRetired(ctx context.Context, id layout.DiskID, bootID uint64)
 func (h *Host) StoreCatchUpRecords(ctx context.Context, id layout.DiskID, bootID uint64, changes []diskapi.Change, overwrites bool) error {
 	return h.mutateBeforeVoting(ctx, id, bootID, func(b *batch) error {
 		for _, change := range changes {
+			// A source's change log may reach back to before it took over its parent's directory.
+			if b.disk.isForeign(b.state, change.Key) {
+				continue
+			}
 			hasVersion, err := b.hasVersion(change.Key, change.Record.Version)
 			if err == nil && (overwrites || !hasVersion) {
 				err = b.replaceRecord(change.Key, change.Record)

@@ -175,7 +175,7 @@ func (b *batch) expireOrphanMarks(through record.WriteID) {
 		b.editState().ExpiredWriteID = through
 	}
 	// Until the floor has passed an aborted write, only its mark keeps a restored copy of its record from winning (I11).
-	if b.state.Floor < b.state.FloorTarget {
+	if b.state.Floor < b.state.FloorTarget || b.retainsSiblings() {
 		return
 	}
 	for id := range b.orphanMarks {
@@ -228,7 +228,7 @@ func (d *Disk) listOrphans(request *diskapi.OrphansRequest) (*diskapi.OrphanMark
 			if reply.HasMore = len(reply.Marks) >= request.Limit; reply.HasMore {
 				break
 			}
-			if !prepared.preparedAt.After(deadline) {
+			if !prepared.preparedAt.After(deadline) && !isHidden(d, &b.view, prepared.key) {
 				reply.Marks = append(reply.Marks, diskapi.OrphanMark{WriteID: id, Key: prepared.key, IsIncomplete: prepared.lacksSegments})
 			}
 		}

@@ -27,8 +27,9 @@ func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, e
 			if binary.BigEndian.Uint64(key) > floor {
 				return false
 			}
-			keys, start = append(keys, record.Key(key[8:])), append(append(start[:0], key...), 0)
-			size += len(key)
+			if start = append(append(start[:0], key...), 0); !isHidden(d, d.view.Load(), key[8:]) {
+				keys, size = append(keys, record.Key(key[8:])), size+len(key)
+			}
 			return len(keys) < tombstonesPerBatch && (size < smallBatchSize || !d.space.hasLostReserve())
 		})
 		if err != nil || len(keys) == 0 {
@@ -52,7 +53,7 @@ func (b *batch) dropTombstones(keys []record.Key) error {
 	}
 	for _, key := range keys {
 		current, err := b.getRecord(key)
-		if err == nil && current.Kind == record.KindTombstone && current.Version.Counter <= b.state.Floor {
+		if err == nil && current.Kind == record.KindTombstone && current.Version.Counter <= b.state.Floor && !isHidden(b.disk, &b.view, key) {
 			err = b.replaceRecord(key, record.Record{})
 		}
 		if err != nil {

@@ -15,6 +15,8 @@ type view struct {
 	isVoting bool
 	// resumesVoting is set on a sealed disk that voted until its seal, and on a finished copy of one.
 	resumesVoting bool
+	// votedUntilSeal is set if this boot voted until its last seal. Unlike resumesVoting, it outlasts a takeover.
+	votedUntilSeal bool
 	// hasChosenBoot and hasRebuiltPrepares are false at every start, and are set by SetBoot and MarkPreparesRebuilt.
 	hasChosenBoot, hasRebuiltPrepares bool
 	// sequence is the number of the last log entry, and prepareSequence that of this boot's last one with a prepare.

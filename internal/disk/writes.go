@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"syscall"
@@ -32,7 +33,7 @@ func holdsWrite(current *record.Record, id record.WriteID) bool {
 
 // applyPrepare stores the payload of a client's write.
 func (b *batch) applyPrepare(request *diskapi.PrepareRequest, lacksSegments bool) error {
-	if err := b.checkVoting(); err != nil {
+	if err := cmp.Or(b.checkVoting(), b.disk.checkInRange(b.state, request.Key)); err != nil {
 		return err
 	}
 	current, err := b.getRecord(request.Key)
@@ -77,7 +78,7 @@ func (b *batch) applyStorePayload(request *diskapi.PrepareRequest, lacksSegments
 
 // applyCommit stores a client's record.
 func (b *batch) applyCommit(request *diskapi.CommitRequest) error {
-	if err := b.checkVoting(); err != nil {
+	if err := cmp.Or(b.checkVoting(), b.disk.checkInRange(b.state, request.Key)); err != nil {
 		return err
 	}
 	version := request.Record.Version

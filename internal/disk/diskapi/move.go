@@ -35,7 +35,7 @@ var (
 	ExportOrphanMarks = rpc.Method[OrphanMarksRequest, OrphanMarksReply]{ID: 124, Lane: rpc.LaneBulk, Timeout: callTimeout, IsUrgent: true}
 	// ExportSegment is ReadSegment for a copy.
 	ExportSegment = rpc.Method[ReadSegmentRequest, ReadSegmentReply]{ID: 126, Lane: rpc.LaneBulk, Timeout: bulkTimeout}
-	// Release records on a sealed disk that a child has finished its copy, and may never copy from it again.
+	// Release records on a sealed disk that a child has finished its copy, and may serve.
 	Release = rpc.Method[ReleaseRequest, EmptyReply]{ID: 125, Timeout: callTimeout, IsUrgent: true}
 )
 
@@ -102,6 +102,8 @@ type ExportPayloadsReply struct{ Payloads []ExportedPayload }
 // ExportStateRequest reads a disk's state.
 type ExportStateRequest struct {
 	Header ExportHeader
+	// Cursor is how far the child has read the disk's change log, or zero.
+	Cursor Cursor
 	// DelaysLargeWrites announces a switch. For a short time the disk then holds back prepares with large shard
 	// files, since the set would be unavailable while the child copied them.
 	DelaysLargeWrites bool
@@ -116,10 +118,12 @@ type ExportedPrepare struct {
 
 // ExportStateReply describes a disk at one instant.
 type ExportStateReply struct {
-	// IsUsable is false if the child can copy nothing: the disk is blank, was dropped, or has been released by
-	// that child. The other fields are then zero.
+	// IsUsable is false if the child can copy nothing: the disk is blank, was dropped, or has lost changes before the
+	// child's cursor and has not caught up since. The other fields are then zero.
 	IsUsable bool
-	Head     Cursor
+	// IsReleased is set once the child may have served. A new copy lacks the writes since then, and is never complete.
+	IsReleased bool
+	Head       Cursor
 	// IsSealed is set once the disk has stopped serving the parent for good. WasVoting says that it voted until then, in this start.
 	IsSealed, WasVoting bool
 	// ProtocolState is encoded as on the disk.

@@ -464,9 +464,10 @@ func (z *ExportRecordsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportStateReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBool(o, z.IsUsable)
+	o = msgp.AppendBool(o, z.IsReleased)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -505,13 +506,18 @@ func (z *ExportStateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.IsUsable, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsUsable")
+		return
+	}
+	z.IsReleased, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsReleased")
 		return
 	}
 	bts, err = z.Head.UnmarshalMsg(bts)
@@ -597,7 +603,7 @@ func (z *ExportStateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportStateReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + z.Head.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.ProtocolState) + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.BoolSize + msgp.BoolSize + z.Head.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.ProtocolState) + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Prepares {
 		s += 1 + (*wireWriteID)(&z.Prepares[za0001].WriteID).Msgsize() + msgp.StringPrefixSize + len(string(z.Prepares[za0001].Key)) + msgp.BoolSize
 	}
@@ -608,11 +614,16 @@ func (z *ExportStateReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportStateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Header.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Header")
+		return
+	}
+	o, err = z.Cursor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cursor")
 		return
 	}
 	o = msgp.AppendBool(o, z.DelaysLargeWrites)
@@ -627,13 +638,18 @@ func (z *ExportStateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Header.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Header")
+		return
+	}
+	bts, err = z.Cursor.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cursor")
 		return
 	}
 	z.DelaysLargeWrites, bts, err = msgp.ReadBoolBytes(bts)
@@ -647,7 +663,7 @@ func (z *ExportStateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportStateRequest) Msgsize() (s int) {
-	s = 1 + z.Header.Msgsize() + msgp.BoolSize
+	s = 1 + z.Header.Msgsize() + z.Cursor.Msgsize() + msgp.BoolSize
 	return
 }
 

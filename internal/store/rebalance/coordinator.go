@@ -155,19 +155,18 @@ func (c *coordinator) retireLostDisks(ctx context.Context, placement *layout.Pla
 			c.lastSeen[node] = time.Now()
 		}
 	}
+	isLost := func(location layout.Location) bool {
+		lastSeen, isMarked := c.lastSeen[location.Node]
+		return isMarked && time.Since(lastSeen) > lostNodeTimeout
+	}
 	for _, move := range slices.Concat(placement.Moves, placement.Handoffs) {
-		// A move waits for the parent's disks. In a handoff, the children's disks of an index also wait for each other.
-		waiting, awaited := []layout.Set{move.Parent}, []layout.Set{move.Parent}
+		waiting := []layout.Set{move.Parent}
 		if !placement.IsServing(move.Parent.ID) {
-			waiting, awaited = move.Children, append(awaited, move.Children...)
+			waiting = move.Children
 		}
-		for index := range move.Parent.Disks {
-			isLost := slices.ContainsFunc(awaited, func(set layout.Set) bool {
-				lastSeen, isMarked := c.lastSeen[set.Disks[index].Node]
-				return isMarked && time.Since(lastSeen) > lostNodeTimeout
-			})
+		for index, source := range move.Parent.Disks {
 			for _, set := range waiting {
-				if isLost && reports.getPhase(&set, index) == heal.PhaseOffline && !reports.isRetired(&set, index) {
+				if (isLost(source) || isLost(set.Disks[index])) && reports.getPhase(&set, index) == heal.PhaseOffline && !reports.isRetired(&set, index) {
 					err = errors.Join(err, c.options.Heal.RetireDisk(ctx, layout.DiskID{Set: set.ID, Index: layout.DiskIndex(index)}))
 				}
 			}
@@ -199,8 +198,8 @@ func (r Reports) findSwitchObstacle(move *layout.Move) (found *obstacle) {
 		if r.isRetired(&move.Parent, index) {
 			continue
 		}
-		if phase := r.getPhase(&move.Parent, index); phase != heal.PhaseHealthy && !r.lacksSpaceToHeal(&move.Parent, index) {
-			return r.newObstacle(&move.Parent, index, "it is "+string(phase))
+		if !r.isHealed(&move.Parent, index) {
+			return r.newObstacle(&move.Parent, index, "it is "+string(r.getPhase(&move.Parent, index)))
 		}
 		for _, child := range move.Children {
 			copied := r.findCopy(&child, index)
@@ -215,18 +214,18 @@ func (r Reports) findSwitchObstacle(move *layout.Move) (found *obstacle) {
 	return found
 }
 
-// lacksSpaceToHeal reports whether a voting disk cannot rebuild its shards, so that only its children will.
-func (r Reports) lacksSpaceToHeal(set *layout.Set, index int) bool {
+// isHealed reports whether a disk is healthy, or votes and cannot rebuild its shards until the move has freed space.
+func (r Reports) isHealed(set *layout.Set, index int) bool {
 	found := r.findDisk(set, index)
-	return found != nil && found.Phase == heal.PhaseHealing && found.IsFull
+	return found != nil && (found.Phase == heal.PhaseHealthy || found.Phase == heal.PhaseHealing && found.IsFull)
 }
 
-// findHandoffObstacle returns nil if every disk of the children serves or is retired. Only then may the parent's
-// data be deleted: a disk that has yet to finish its copy would lose it.
+// findHandoffObstacle returns nil if every disk of the children is healed or retired. Only then may the parent's
+// data be deleted: until then a disk may have to copy it, for the first time or again.
 func (r Reports) findHandoffObstacle(move *layout.Move) (found *obstacle) {
 	for _, child := range move.Children {
 		for index := range child.Disks {
-			if r.getPhase(&child, index) != heal.PhaseOffline || r.isRetired(&child, index) {
+			if r.isHealed(&child, index) || r.isRetired(&child, index) {
 				continue
 			}
 			if found = r.newObstacle(&child, index, r.findCopy(&child, index).getError()); found.problem != "" {

@@ -17,7 +17,7 @@ import (
 const followInterval = 500 * time.Millisecond
 
 var (
-	errParentBlank = errors.New("its source is blank and has yet to catch up")
+	errParentBlank = errors.New("its source is blank or restored, and has yet to catch up")
 	errNotSealed   = errors.New("its source is not sealed yet")
 )
 
@@ -121,6 +121,9 @@ func (c *copier) advance(ctx context.Context, placement *layout.Placement, annou
 		copier: c, target: disk.NewCopy(d), targetDisk: d, source: c.parent.Disks[c.id.Index].Node,
 		header: diskapi.ExportHeader{Disk: layout.DiskID{Set: c.parent.ID, Index: c.id.Index}, Child: c.child.ID, Hashes: c.child.Range},
 	}
+	if pass.progress, err = pass.target.LoadProgress(); err != nil {
+		return status, err
+	}
 	switch {
 	case placement.IsServing(c.child.ID):
 		err = pass.handOff(ctx)
@@ -150,9 +153,9 @@ func (p *copyPass) follow(ctx context.Context, announcesSwitch bool) (isCurrent 
 
 // handOff finishes the copy after the switch, and lets the disk serve.
 //
-// The release comes before the service. A child that is emptied later therefore finds its parent's disk unusable
-// and starts blank, instead of passing for complete without the writes that it has acknowledged since. The release
-// is repeated while the handoff lasts, because a parent's disk that is restored from an old copy waits for it again.
+// The release comes before the service. A child that is emptied later therefore copies its payloads again but starts
+// blank, instead of counting as complete without the writes that it has acknowledged since. The release is repeated
+// while the handoff lasts, because a parent's disk that is restored from an old copy has lost it.
 func (p *copyPass) handOff(ctx context.Context) error {
 	if status := p.targetDisk.GetHandoffStatus(); status.Set == 0 && !status.IsCopied {
 		if err := p.finishCopy(ctx); err != nil {
@@ -166,7 +169,7 @@ func (p *copyPass) handOff(ctx context.Context) error {
 	return p.targetDisk.StartServing(ctx, p.child)
 }
 
-// finishCopy copies the rest from the sealed parent. If that is unusable, the copy stays incomplete.
+// finishCopy copies the rest from the sealed parent. If that is unusable or released, the copy stays incomplete.
 func (p *copyPass) finishCopy(ctx context.Context) error {
 	if !p.isSwitchSpread {
 		if err := p.spreadSwitch(ctx, p.parent); err != nil {
@@ -175,13 +178,9 @@ func (p *copyPass) finishCopy(ctx context.Context) error {
 		p.isSwitchSpread = true
 	}
 	// The rest of a current copy is small, and the set serves nothing until it is stored.
-	progress, err := p.target.LoadProgress()
-	if err != nil {
-		return err
-	}
-	p.wasCurrent = p.wasCurrent || record.Key(progress.NextKey) == diskapi.KeyspaceEnd
+	p.wasCurrent = p.wasCurrent || p.getNextKey() == diskapi.KeyspaceEnd
 	p.target.UsesReserve = p.wasCurrent
-	// The state is fetched again after the last pass, to confirm that no child had taken over the directory meanwhile.
+	// The state is fetched again after the last pass, to confirm that the source had deleted nothing meanwhile.
 	for isCurrent := false; ; {
 		state, err := p.fetchState(ctx, false)
 		switch {
@@ -189,6 +188,8 @@ func (p *copyPass) finishCopy(ctx context.Context) error {
 			return err
 		case !state.IsSealed:
 			return errNotSealed
+		case isCurrent && state.IsReleased:
+			return nil
 		case isCurrent:
 			return p.target.Finish(ctx, state)
 		}

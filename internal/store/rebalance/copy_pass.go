@@ -39,7 +39,8 @@ type copyPass struct {
 }
 
 func (p *copyPass) fetchState(ctx context.Context, announcesSwitch bool) (*diskapi.ExportStateReply, error) {
-	state, err := diskapi.ExportState.Call(ctx, p.transport, p.source, &diskapi.ExportStateRequest{Header: p.header, DelaysLargeWrites: announcesSwitch})
+	request := &diskapi.ExportStateRequest{Header: p.header, Cursor: p.progress.Cursor, DelaysLargeWrites: announcesSwitch}
+	state, err := diskapi.ExportState.Call(ctx, p.transport, p.source, request)
 	if err != nil {
 		return nil, fmt.Errorf("read its source: %w", err)
 	}
@@ -52,9 +53,6 @@ func (p *copyPass) getNextKey() record.Key { return record.Key(p.progress.NextKe
 // copyContent applies the source's changes and continues the scan. It reports whether the copy now has
 // everything that the source had when state was read.
 func (p *copyPass) copyContent(ctx context.Context, state *diskapi.ExportStateReply) (isCurrent bool, err error) {
-	if p.progress, err = p.target.LoadProgress(); err != nil {
-		return false, err
-	}
 	storedCursor, storedKey := p.progress.Cursor, p.getNextKey()
 	// A source that has restarted may have lost records that the scan saw, or may be an older copy of itself, and
 	// its log shows neither. The scan then compares all keys again, which copies only the differences.

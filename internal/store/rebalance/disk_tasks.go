@@ -22,8 +22,6 @@ const (
 	idleDelay = time.Hour
 )
 
-var errNotReleased = errors.New("a sibling has not finished its copy")
-
 func computeRetryDelay(failingSince time.Time) time.Duration {
 	return min(max(time.Since(failingSince)/10, minRetryDelay), maxRetryDelay)
 }
@@ -111,29 +109,18 @@ func (s *Service) runForEachBoot(ctx context.Context, id layout.DiskID, step fun
 	}
 }
 
-// sealParent seals a disk of a replaced set. If a child stays in its directory, that child takes over once
-// the others have their copies, because it goes on to change and delete what they read.
+// sealParent seals a disk of a replaced set. If a child stays in its directory, that child takes over at once.
 func (s *Service) sealParent(ctx context.Context, move *layout.Move, index layout.DiskIndex) {
-	var sealed *disk.Disk
 	s.runForEachBoot(ctx, layout.DiskID{Set: move.Parent.ID, Index: index}, func(d *disk.Disk) error {
-		if d != sealed {
-			if err := d.Seal(ctx, move.Parent.ID); err != nil {
-				return err
-			}
-			sealed = d
+		if err := d.Seal(ctx, move.Parent.ID); err != nil {
+			return err
 		}
-		var successor *layout.Set
 		for _, child := range move.Children {
-			if status := d.GetHandoffStatus(); !move.IsCopied(&child, index) {
-				successor = &child
-			} else if status.Set <= move.Parent.ID && !slices.Contains(status.Released, child.ID) {
-				return errNotReleased
+			if !move.IsCopied(&child, index) {
+				return d.StartServing(ctx, &child)
 			}
 		}
-		if successor == nil {
-			return nil
-		}
-		return d.StartServing(ctx, successor)
+		return nil
 	})
 }
 
@@ -148,6 +135,9 @@ func (s *Service) keepServing(ctx context.Context, child *layout.Set, id layout.
 		}
 		if !d.GetHandoffStatus().HasForeignKeys {
 			return nil
+		}
+		if err := d.EndHandoff(ctx, child.ID); err != nil {
+			return err
 		}
 		return s.dropForeignKeys(ctx, d)
 	})

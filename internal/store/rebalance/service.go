@@ -6,10 +6,10 @@
 //  1. Plan. A table lists the move. Each new disk of a child copies the parent's disk of the same index,
 //     restricted to the child's range, and follows its change log. It serves nothing.
 //  2. Switch. Once all copies are current, a table replaces the parent by its children. That is never undone.
-//  3. Hand off, for each disk index by itself. The parent's disk seals itself. Each copy fetches the rest, syncs
-//     it, has the sealed disk record its release, and serves. After all releases, a child that stays on the
-//     drive takes over the directory, and hides the keys of its siblings.
-//  4. Finish. Once every disk of the children serves or is retired, a table drops the parent, and nodes delete
+//  3. Hand off, for each disk by itself. The parent's disk seals itself. A child that stays on the drive takes
+//     over the directory at once, and keeps the keys of its siblings hidden and unchanged. Each copy fetches the
+//     rest, syncs it, has its source record a release, and serves.
+//  4. Finish. Once every disk of the children is healed or retired, a table drops the parent, and nodes delete
 //     what is left of it.
 //
 // For each key, a handoff looks like a pause of one disk of its set: that disk stops with some state and goes on

@@ -14,6 +14,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/walk"
+	"shardwalk/internal/store/rebalance/planner"
 )
 
 // The methods of package rebalance.
@@ -50,9 +51,10 @@ func runMoveScript(t *testing.T, s scenario, body func(*moveScript)) {
 	})
 }
 
-func (s *moveScript) changeNodes(added, removed []*machine) {
-	_, err := s.machines[4].process.Load().Moves.ApplyChange(context.Background(), newChange(added, removed))
+func (s *moveScript) changeNodes(added, removed []*machine) *planner.Plan {
+	plan, err := s.getProcess(s.scenario.nodeCount).Moves.ApplyChange(context.Background(), newChange(added, removed))
 	s.requireNoError(err)
+	return plan
 }
 
 // startSplit moves half of the keys to the spare nodes, and startFullMove all of them.
@@ -93,15 +95,18 @@ func (s *moveScript) readAndList(reader *client) {
 	reader.listObjects(newListing(5))
 }
 
-// describeContent lists the records, prepares and orphan marks that the disks of one index hold together.
-func (s *moveScript) describeContent(index layout.DiskIndex) (lines []string) {
+// describeRange lists the records, prepares and orphan marks of hashes that the disks of one index hold together.
+func (s *moveScript) describeRange(index layout.DiskIndex, hashes layout.HashRange) (lines []string) {
 	ctx, transport := context.Background(), s.machines[4].process.Load().Client.Transport
 	for _, set := range s.observeTable().Sets {
+		if set.Range.End <= hashes.Start || set.Range.Start >= hashes.End {
+			continue
+		}
 		id := layout.DiskID{Set: set.ID, Index: index}
 		scan, err := diskapi.Scan.Call(ctx, transport, s.layout.GetNode(id), &diskapi.ScanRequest{Disks: []layout.DiskID{id}, End: diskapi.KeyspaceEnd, Limit: 1000})
 		s.requireNoError(err)
 		for reader := record.NewRunReader(scan.Results[0].Run); reader.Next(); {
-			if key := record.Key(reader.Key); key.Space() != record.SpaceTable && key.Space() != record.SpaceBucketCopy {
+			if key := record.Key(reader.Key); key.Space() != record.SpaceTable && key.Space() != record.SpaceBucketCopy && record.IsInRange(s.layout, hashes, key) {
 				lines = append(lines, fmt.Sprint("record ", key, reader.Record))
 			}
 		}
@@ -110,42 +115,53 @@ func (s *moveScript) describeContent(index layout.DiskIndex) (lines []string) {
 		marks, err := diskapi.ListOrphanMarks.Call(ctx, transport, s.layout.GetNode(id), &diskapi.OrphanMarksRequest{Disk: id, Limit: 1000})
 		s.requireNoError(err)
 		for position, mark := range slices.Concat(prepares.Marks, marks.Marks) {
-			lines = append(lines, fmt.Sprint("write ", position < len(prepares.Marks), mark))
+			if record.IsInRange(s.layout, hashes, mark.Key) {
+				lines = append(lines, fmt.Sprint("write ", position < len(prepares.Marks), mark))
+			}
 		}
 	}
 	slices.Sort(lines)
 	return slices.Compact(lines)
 }
 
+func newAbortingScenario() scenario {
+	s := newPurgingScenario()
+	s.settings.Maintenance.OrphanInterval = 200 * time.Millisecond
+	return s
+}
+
+// leaveEveryKindOfState leaves a floor, orphan marks, tombstones, uploads, a fence and prepares. Under the returned
+// rules, which it has set, nothing is purged, cleaned up or repaired.
+func (s *moveScript) leaveEveryKindOfState() (stopHealing []rule) {
+	leavePrepares := func(rules ...rule) {
+		s.setRules(append(rules, matchAll(rpctest.Drop, diskapi.Commit.ID))...)
+		runConcurrently(s.keys[:12], s.tolerant, func(c *client, key string) { c.putObject(key) })
+		s.setRules(rules...)
+	}
+	leavePrepares()
+	s.waitUntil("the orphans are aborted", func() bool { return !s.hasOrphans() })
+	s.purgeTombstones()
+	stopHealing = []rule{matchAll(rpctest.Drop, diskapi.Advance.ID), dropWriteBacks()}
+	s.setRules(stopHealing...)
+	for _, key := range s.keys[:8] {
+		s.strict.deleteObject(key)
+		s.strict.startUpload(key)
+	}
+	s.requireNoError(s.getProcess(4).Buckets.Delete(context.Background(), copyBucket))
+	leavePrepares(stopHealing...)
+	return stopHealing
+}
+
 func TestChildrenInheritTheStateOfTheirParent(t *testing.T) {
-	scenario := newPurgingScenario()
-	scenario.settings.Maintenance.OrphanInterval = 200 * time.Millisecond
-	runMoveScript(t, scenario, func(s *moveScript) {
-		leavePrepares := func(rules ...rule) {
-			s.setRules(append(rules, matchAll(rpctest.Drop, diskapi.Commit.ID))...)
-			runConcurrently(s.keys[:12], s.tolerant, func(c *client, key string) { c.putObject(key) })
-			s.setRules(rules...)
-		}
-		leavePrepares()
-		s.waitUntil("the orphans are aborted", func() bool { return !s.hasOrphans() })
-		s.purgeTombstones()
-		// From here on, nothing is purged, cleaned up or repaired, before the switch or after it.
-		stopHealing := matchAll(rpctest.Drop, diskapi.Advance.ID)
-		s.setRules(stopHealing, dropWriteBacks())
-		for _, key := range s.keys[:8] {
-			s.strict.deleteObject(key)
-			s.strict.startUpload(key)
-		}
-		gateway := s.machines[4].process.Load()
-		s.requireNoError(gateway.Buckets.Delete(context.Background(), copyBucket))
-		leavePrepares(stopHealing, dropWriteBacks())
-		expected, parent := s.describeContent(1), s.inspectDisk(1)
+	runMoveScript(t, newAbortingScenario(), func(s *moveScript) {
+		stopHealing, gateway, allHashes := s.leaveEveryKindOfState(), s.getProcess(4), layout.HashRange{End: layout.HashCount}
+		expected, parent := s.describeRange(1, allHashes), s.inspectDisk(1)
 
 		s.startSplit()
-		s.runUntilSwitch(stopHealing, dropWriteBacks())
-		s.setRules(stopHealing, dropWriteBacks())
+		s.runUntilSwitch(stopHealing...)
+		s.setRules(stopHealing...)
 		s.waitUntilChildrenVote()
-		if actual := s.describeContent(1); !slices.Equal(actual, expected) {
+		if actual := s.describeRange(1, allHashes); !slices.Equal(actual, expected) {
 			t.Errorf("the children hold %d items, expected the parent's %d:\n%q\n%q", len(actual), len(expected), actual, expected)
 		}
 		for _, set := range s.observeTable().Sets {

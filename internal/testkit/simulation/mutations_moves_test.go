@@ -26,8 +26,8 @@ var _ = registerMutations([]mutation{
 	{"child shows the keys of its sibling", "TestKeysOfASiblingStayHidden", []sourceEdit{
 		{"disk/handoff.go", "return current.state.Handoff.HasForeignKeys &&", "return false &&"},
 	}},
-	{"child takes over before the release", "TestLastWritesOfTheParentReachItsChildren", []sourceEdit{
-		{"store/rebalance/disk_tasks.go", "return errNotReleased", "continue"},
+	{"child takes over without keeping the state of its parent", "TestLastWritesOfTheParentReachItsChildren", []sourceEdit{
+		{"disk/handoff.go", "isNarrowed && previous.Handoff.IsSealed", "false"},
 	}},
 	{"copy relies on a pass from before the seal", "TestLastWritesOfTheParentReachItsChildren", []sourceEdit{
 		{"store/rebalance/copier.go", "for isCurrent := false; ; {", "for isCurrent := true; ; {"},
