@@ -180,8 +180,9 @@ func (b *batch) makeRoom(entrySize int) (err error) {
 	if b.isIndexFull = b.isMemTableFull() || b.isJournalNearlyFull(entrySize); b.isIndexFull {
 		entrySize = 0
 	}
-	const minEntrySize = 16 << 10 // The size of some mutations is not known in advance.
-	if b.journal.NeedsSegment(max(entrySize, min(minEntrySize, int(b.disk.getSegmentSize()/4)))) {
+	// The size of some mutations is not known in advance. A segment's header and link take a block each.
+	const minEntrySize, segmentOverhead = 15 << 10, 8 << 10
+	if b.journal.NeedsSegment(max(entrySize, min(minEntrySize, int(b.disk.getSegmentSize()-segmentOverhead)/4))) {
 		err = b.rotateJournal()
 	}
 	b.segments = b.journal.GetSegments()

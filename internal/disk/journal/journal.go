@@ -183,25 +183,30 @@ func (j *Journal) CloseFrame() Position {
 // NeedsSegment reports whether a body of bodySize bytes would extend a file that has entries already, or the last
 // segment is one of release 0.2.0.
 func (j *Journal) NeedsSegment(bodySize int) bool {
-	last, blockCount := j.getLastSegment(), j.end.BlockIndex+countBlocks(entryHeaderSize+bodySize)+1
+	firstBlock, _ := j.selectBlock(entryHeaderSize + bodySize)
+	last, blockCount := j.getLastSegment(), firstBlock+countBlocks(entryHeaderSize+bodySize)+1
 	return !last.HasFrames || j.end.Offset > streamStart && int64(blockCount*blockSize) > last.Size
 }
 
-// Append writes and syncs an entry for each body, and returns the change in the bytes that the journal occupies.
+// selectBlock returns the first block of the write that adds size bytes, and whether that repeats the last frame.
 //
 // Small entries share a block, which is never rewritten in place: the frame is written again with the new entry,
 // in turn to the next block and back to its first. Whichever write is torn, the other block has all synced entries.
+func (j *Journal) selectBlock(size int) (firstBlock int, isRepeated bool) {
+	if j.hasSpareBlock && len(j.frame)+size <= blockDataSize {
+		return j.end.BlockIndex - 2, true
+	}
+	return j.end.BlockIndex, len(j.frame) > 0 && len(j.frame)+size <= maxPackedSize
+}
+
+// Append writes and syncs an entry for each body, and returns the change in the bytes that the journal occupies.
 func (j *Journal) Append(bodies ...[]byte) (growth int, _ error) {
-	size, firstBlock := 0, j.end.BlockIndex
+	size := 0
 	for _, body := range bodies {
 		size += entryHeaderSize + len(body)
 	}
-	switch {
-	case j.hasSpareBlock && len(j.frame)+size <= blockDataSize:
-		firstBlock, j.hasSpareBlock = firstBlock-2, false
-	case !j.hasSpareBlock && len(j.frame) > 0 && len(j.frame)+size <= maxPackedSize:
-		j.hasSpareBlock = true
-	default:
+	firstBlock, isRepeated := j.selectBlock(size)
+	if j.hasSpareBlock = !j.hasSpareBlock; !isRepeated {
 		j.CloseFrame()
 	}
 	for _, body := range bodies {
