@@ -136,7 +136,7 @@ func (f *testFeed) requireChanges(positions []Position, expected map[string]uint
 		version, exists := expected[change.Name]
 		return !exists || version != change.Record.Version.Counter
 	}) {
-		f.t.Fatalf("expected versions %v, actual %+v, error %v", expected, result.Changes, err)
+		f.t.Fatalf("expected versions %v, actual %+v, error %v", expected, result, err)
 	}
 	return result
 }
