@@ -9,6 +9,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/store/rebalance/planner"
 )
 
 const (
@@ -88,7 +89,7 @@ func (c *coordinator) advanceTable(ctx context.Context, placement *layout.Placem
 	request := reportRequest{Coordinator: &c.options.Node}
 	reports, next := c.gatherReports(ctx, nodes, request), placement.NewSuccessor()
 	next.Handoffs = slices.DeleteFunc(next.Handoffs, func(move layout.Move) bool { return reports.findHandoffObstacle(&move) == nil })
-	isChanged := len(next.Handoffs) != len(placement.Handoffs)
+	isChanged := planner.AlignMoves(next) || len(next.Handoffs) != len(placement.Handoffs)
 	for _, node := range listDrainedNodes(placement.Table, reports) {
 		next.Nodes[node].State, next.Nodes[node].IsLost, isChanged = layout.NodeRemoved, false, true
 	}

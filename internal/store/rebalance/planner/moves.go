@@ -48,27 +48,13 @@ func (b *balancer) buildPlan() (*Plan, error) {
 	return plan, b.measureCopies(plan)
 }
 
-// alignWithParent reorders the drives of p, which changes no load. A drive of the parent keeps its disk index, and
-// any other drive takes an index that its own node gives up, if there is one.
-//
-// In a handoff, a disk needs both its source and its target. After this step no node or drive hands one index to
-// another node while it receives a second, so each holds up no more disks than it has before or after the move (I16).
 func (b *balancer) alignWithParent(p *piece) {
-	const unassigned = -1
-	remaining := p.drives
-	p.drives = slices.Repeat([]int{unassigned}, len(remaining))
-	for _, isMatch := range []func(source, target layout.Drive) bool{
-		func(source, target layout.Drive) bool { return source == target },
-		func(source, target layout.Drive) bool { return source.Node == target.Node },
-		func(_, _ layout.Drive) bool { return true },
-	} {
-		for index, source := range p.parent.Disks {
-			position := slices.IndexFunc(remaining, func(drive int) bool { return isMatch(source.Drive, b.drives[drive].Drive) })
-			if p.drives[index] == unassigned && position >= 0 {
-				p.drives[index] = remaining[position]
-				remaining = slices.Delete(remaining, position, position+1)
-			}
-		}
+	var drives []layout.Drive
+	for _, index := range p.drives {
+		drives = append(drives, b.drives[index].Drive)
+	}
+	for index, drive := range alignDrives(p.parent, drives) {
+		p.drives[index] = b.driveIndexes[drive]
 	}
 }
 

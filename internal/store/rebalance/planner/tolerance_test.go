@@ -42,3 +42,21 @@ func TestHandoffsKeepTheReportedTolerance(t *testing.T) {
 		}
 	}
 }
+
+// Node 1 hands disk 1 to node 4, and receives disk 0. Disks 2 and 3 take over their directories.
+func TestUnalignedChildOfAnEarlierReleaseIsReplaced(t *testing.T) {
+	c := newTestCluster(t, 4, 1, 4, 0.1)
+	table := c.layout.GetPlacement().NewSuccessor()
+	newLocation := func(node layout.NodeIndex, origin layout.SetIndex) layout.Location {
+		return layout.Location{Drive: layout.Drive{Node: node}, Origin: origin}
+	}
+	children := []layout.Set{{ID: 1, Range: table.Sets[0].Range, Disks: []layout.Location{newLocation(1, 1), newLocation(4, 1), newLocation(2, 0), newLocation(3, 0)}}}
+	table.Moves, table.NextSet = []layout.Move{{Parent: table.Sets[0], Children: children}}, 2
+	if !AlignMoves(table) || AlignMoves(table) || children[0].ID != 1 {
+		t.Fatalf("expected exactly one change, and none of the earlier table's children %+v", children)
+	}
+	expected := []layout.Location{newLocation(4, 2), newLocation(1, 2), newLocation(2, 0), newLocation(3, 0)}
+	if actual := table.Moves[0].Children[0]; actual.ID != 2 || table.NextSet != 3 || !slices.Equal(actual.Disks, expected) {
+		t.Errorf("expected set 2 on %v, actual %+v with nextSet=%d", expected, actual, table.NextSet)
+	}
+}

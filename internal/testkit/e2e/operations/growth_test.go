@@ -50,6 +50,22 @@ func TestFirstReleaseMovesToNewNodes(t *testing.T) {
 	assertFixtureContent(t, newClient(t, clusterInfo.Nodes[7].Endpoint, index.ReadOnlyKey.ID, index.ReadOnlyKey.Secret), &index)
 }
 
+// Release 0.2.0 wrote the fixtures while it added a fifth node to its release fixture. In "copy", node3 was down, so
+// no set could switch. In "handoff", the new node was killed at the switch, which left two sets without a quorum.
+func TestMoveOfAnEarlierReleaseFinishes(t *testing.T) {
+	t.Parallel()
+	for _, step := range []string{"copy", "handoff"} {
+		t.Run(step, func(t *testing.T) {
+			directory, index := extractFixture(t, "testdata/move-0.2.0-"+step+".zip")
+			cluster := devtest.StartCluster(t, devcluster.Options{DataDir: directory, SpareNodeCount: 1})
+			runShardwalk(t, "cluster", "wait", "--cluster", cluster.ClusterFilePath)
+			assertContains(t, runShardwalk(t, "status", "--cluster", cluster.ClusterFilePath), "5 x (3 data + 1 parity)", "no data remains to move")
+			cluster.StopNode(0, syscall.SIGKILL)
+			assertFixtureContent(t, newClient(t, cluster.Info.Nodes[4].Endpoint, index.ReadOnlyKey.ID, index.ReadOnlyKey.Secret), &index)
+		})
+	}
+}
+
 func TestRequestsInProgressOutlastAMove(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.StartCluster(t, devcluster.Options{DisksPerNode: 1, SpareNodeCount: 4})
