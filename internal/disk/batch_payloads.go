@@ -17,25 +17,32 @@ const (
 )
 
 // writePayload stores the payload of request and the list of its shard files.
-func (b *batch) writePayload(request *diskapi.PrepareRequest, mayExist bool) error {
-	if mayExist {
-		if err := errors.Join(b.countGarbage(request.WriteID), b.releaseSegments(request.WriteID)); err != nil {
-			return err
-		}
+func (b *batch) writePayload(request *diskapi.PrepareRequest, mayExist bool) (err error) {
+	var isReused bool
+	if mayExist || b.disk.salvageStage.Load() != salvageFinished {
+		isReused, err = b.reuseSalvagedPayload(request.WriteID, request.Payload)
 	}
-	b.setPayload(request.WriteID, request.Payload)
+	if mayExist && !isReused {
+		err = errors.Join(err, b.countGarbage(request.WriteID))
+	}
+	if mayExist {
+		err = errors.Join(err, b.releaseSegments(request.WriteID))
+	}
+	if !isReused {
+		b.setPayload(request.WriteID, request.Payload)
+	}
 	if len(request.Segments) > 0 {
 		// The shard collector looks for the prepare in the index.
 		b.indexPrepare(request.WriteID)
 		b.hasSegments = true
 		b.setTracked(b.encodeWriteID(keyspaceSegments, request.WriteID), encodeSegments(request.Segments))
 	}
-	return nil
+	return err
 }
 
 // setPayload appends a payload to the payload log, and stores its location.
 func (b *batch) setPayload(id record.WriteID, payload diskapi.Payload) {
-	location := b.disk.payloads.appendPayload(payload)
+	location := b.disk.payloads.appendPayload(id, payload)
 	b.appendedBytes, b.maxPayloadBytes = b.appendedBytes+location.getSize(), max(b.maxPayloadBytes, location.getSize())
 	b.valueBuffer, b.changedPayloads = location.appendTo(b.valueBuffer[:0]), append(b.changedPayloads, id)
 	b.set(b.encodeWriteID(keyspacePayload, id), b.valueBuffer)
@@ -83,25 +90,31 @@ func (b *batch) syncPayloadLog() error {
 	}
 	b.appendedBytes, b.maxPayloadBytes = 0, 0
 	if active := b.disk.payloads.getActiveFile(); active.number != 0 {
-		b.set(active.encodeKey(), active.encodeValue())
+		// Until the next checkpoint an open gets the tail from the journal, so it need not fill the memtable.
+		b.addOperation(operationSet, active.encodeKey(), b.disk.payloads.encodeActiveValue())
+		_ = b.writes.Set(active.encodeKey(), active.encodeValue(), nil)
 	}
 	return nil
 }
 
 // rotatePayloadLog seals the active file, and lists the next one. reusedNumber is that of payloadLog.rotate.
 func (b *batch) rotatePayloadLog(reusedNumber uint64) error {
+	return b.rotatePayloadLogTo(b.disk.payloads.getActiveFile().number+1, reusedNumber)
+}
+
+func (b *batch) rotatePayloadLogTo(number, reusedNumber uint64) error {
 	if err := b.syncPayloadLog(); err != nil {
 		return err
 	}
-	if err := b.disk.payloads.rotate(reusedNumber); err != nil {
+	if err := b.disk.payloads.rotate(number, reusedNumber); err != nil {
 		return err
 	}
 	return b.syncPayloadLog()
 }
 
-// estimatePayloadSize saves a lookup for each overwrite and delete. The collector corrects the sum.
+// estimatePayloadSize saves a lookup for each overwrite and delete. It omits metadata, which no record tells. The collector corrects the sum.
 func (b *batch) estimatePayloadSize(object *record.Record) uint64 {
-	const headerSize, maxInlineSize = 32, 256 << 10
+	const headerSize, maxInlineSize = maxFramePrefixSize + 32, 256 << 10
 	cluster := b.disk.options.Layout
 	if object.Size > maxInlineSize {
 		return headerSize

@@ -117,7 +117,7 @@ func (b *batch) startCheckpoint() error {
 		return err
 	}
 	if active := payloads.getActiveFile(); active.number != 0 {
-		_ = b.writes.Set(active.encodeKey(), active.encodeValue(), nil)
+		_ = b.writes.Set(active.encodeKey(), payloads.encodeActiveValue(), nil)
 	}
 	for id, prepared := range b.prepares {
 		// A replay does not verify the entries before its checkpoint, so no later entry may refer to their bytes.

@@ -98,6 +98,9 @@ func (h *Host) recordFailureLocked(failed *directory, failure error) {
 	if h.ctx.Err() == nil && !errors.Is(failure, errDropped) && (failed.failure == nil || failed.failure.Error() != failure.Error()) {
 		h.options.Logger.Error("disk is offline", "disk", failed.path, "error", failure)
 		h.metrics.failures.Inc()
+		if findFailedRead(failure) != nil {
+			h.countReadError(failed, failure)
+		}
 	}
 	failed.failure = failure
 }
@@ -125,6 +128,11 @@ func (h *Host) openDirectory(opened *directory) (*Disk, error) {
 		}
 	}
 	opened.corruptIndex = nil
+	if errors.Is(opened.lastFailure, errDropped) {
+		if err := fileSystem.RemoveAll(fileSystem.PathJoin(path, quarantineDirectory)); err != nil {
+			return nil, err
+		}
+	}
 	if !found.hasBothCopies || found.identity.FormatVersion != FormatVersion {
 		if err := writeIdentity(fileSystem, path, newIdentity(h.options.ClusterID, id)); err != nil {
 			return nil, err

@@ -50,6 +50,10 @@ type Disk struct {
 	space    *spaceMonitor
 	queue    mutationQueue
 
+	// salvageStage is the synced value of salvageStageName.
+	salvageStage atomic.Uint32
+	readFailures readFailures
+
 	// lastSegmentUse is the time of the last call for a shard file, and switchAnnouncedAt that of the last announcement of a switch.
 	lastSegmentUse, switchAnnouncedAt atomic.Pointer[time.Time]
 	// lastSpaceRefusal is the time of the last reservation that was refused for lack of space.
@@ -123,7 +127,7 @@ func (d *Disk) containError(err error) error {
 // Reopen ends this boot for the given reason. The Host starts a new one, which does not vote.
 func (d *Disk) Reopen(reason error) { d.guard.fail(reason) }
 
-// ReopenBlank is Reopen with a blank index: the next boot is not complete, and keeps only the shard files.
+// ReopenBlank is Reopen with a blank index: the next boot is not complete, and keeps only the payloads and shard files.
 func (d *Disk) ReopenBlank(reason error) { d.guard.fail(fmt.Errorf("%w: %w", errDiscarded, reason)) }
 
 // close takes the disk offline, waits for its goroutines and closes the index. It writes nothing: every

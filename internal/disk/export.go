@@ -112,7 +112,7 @@ func (d *Disk) exportPayloads(request *diskapi.ExportPayloadsRequest) (*diskapi.
 
 func (d *Disk) exportPayload(id record.WriteID) (diskapi.ExportedPayload, error) {
 	payload, err := d.readPayload(&diskapi.ReadPayloadRequest{WriteID: id})
-	if errors.Is(err, diskapi.ErrNoPayload) {
+	if errors.Is(err, diskapi.ErrNoPayload) || errors.Is(err, diskapi.ErrReadFailed) {
 		return diskapi.ExportedPayload{}, nil
 	} else if err != nil {
 		return diskapi.ExportedPayload{}, err

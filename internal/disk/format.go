@@ -102,20 +102,6 @@ func createIndexWithTable(fileSystem vfs.FS, path string, state protocolState, t
 	return drive.SyncDirectory(fileSystem, path)
 }
 
-// quarantineIndex renames the index, if there is one. It is kept until the disk is complete again, because
-// it may hold the last copy of some data.
-func quarantineIndex(fileSystem vfs.FS, path string) error {
-	indexPath, quarantinePath := fileSystem.PathJoin(path, indexDirectory), fileSystem.PathJoin(path, quarantineDirectory)
-	if _, err := fileSystem.Stat(indexPath); err != nil {
-		return ignoreNotExist(err)
-	}
-	// An existing quarantined index precedes this one, which was therefore never complete.
-	if _, err := fileSystem.Stat(quarantinePath); err == nil {
-		return fileSystem.RemoveAll(indexPath)
-	}
-	return fileSystem.Rename(indexPath, quarantinePath)
-}
-
 func ignoreNotExist(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

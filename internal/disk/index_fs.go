@@ -189,6 +189,15 @@ func (x *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	})
 }
 
+// Open presents Pebble's OPTIONS file as empty. Pebble reads it only to compare it with its options, which never
+// change incompatibly, and then writes a new one. Damage there must not cost the index (I18).
+func (x *indexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(x.PathBase(name), "OPTIONS-") {
+		return vfs.NewMemFile(nil), nil
+	}
+	return x.FS.Open(name, options...)
+}
+
 func (x *indexFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return x.openForWrite(name, category, func(*indexFile) (vfs.File, error) { return x.FS.OpenReadWrite(name, category, options...) })
 }

@@ -37,6 +37,10 @@ func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 	if err := d.space.refresh(minPayloadFileSize, 0); err != nil && !isOutOfSpace(err) {
 		return nil, err
 	}
+	quarantinedFiles, err := d.trimQuarantine(d.path)
+	if err != nil {
+		return nil, err
+	}
 	if err := d.openIndex(limits.tables); err != nil {
 		return nil, err
 	}
@@ -44,7 +48,7 @@ func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 		disk: d, writes: d.database.NewBatch(), overlay: map[string][]byte{}, records: map[record.Key]record.Record{},
 		prepares: map[record.WriteID]preparedWrite{}, orphanMarks: map[record.WriteID]orphanMark{},
 	}
-	err := d.loadBatch(b)
+	err = d.loadBatch(b)
 	if err == nil {
 		err = d.startDigestBuild()
 	}
@@ -56,6 +60,12 @@ func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 		_, err = d.mutate(h.ctx, (*batch).startBoot)
 	} else if b.journal != nil {
 		_ = b.journal.Close() // It writes nothing.
+	}
+	if err == nil {
+		err = d.adoptPayloadFiles(quarantinedFiles)
+	}
+	if err == nil {
+		err = d.resumeSalvage()
 	}
 	if err != nil {
 		d.guard.fail(classifyIndexError(err))

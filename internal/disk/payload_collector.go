@@ -15,6 +15,8 @@ const (
 	minGarbageBytes = 256 << 10
 	// idleCollectionDelay is the time without new garbage after which less of it is tolerated.
 	idleCollectionDelay = time.Minute
+	// Any new garbage is measured after minMeasureInterval, plus about 1,000 times the scan's time for each record.
+	minMeasureInterval, measureIntervalPerRecord = 10 * time.Second, 100 * time.Microsecond
 	// A batch relocates at most this much, which bounds the delay that it adds to client writes.
 	maxRelocatedBytes, maxRelocatedCount = 512 << 10, 256
 )
@@ -32,14 +34,19 @@ type payloadCollector struct {
 	seenAt      time.Time
 	// nextRound keeps the scans of a large index from taking much of the drive's time.
 	nextRound time.Time
+	// lastRound is the start of this boot's last round, or zero.
+	lastRound time.Time
 	// reused is the last file that took the blocks of an emptied one, with their size.
 	reused payloadFile
+	// hasMigrated is set once this boot has found no payload in the index.
+	hasMigrated bool
 }
 
 // fileUsage is the result of a scan for one file.
 type fileUsage struct {
 	payloadFile
-	liveBytes uint64
+	// relocatedBytes is liveBytes with the frames that a relocation adds.
+	liveBytes, relocatedBytes uint64
 }
 
 // computeGarbageLimit returns the garbage that the log may hold. At half of the log, uniform overwrites
@@ -54,6 +61,14 @@ func (c *payloadCollector) computeGarbageLimit(logBytes uint64) uint64 {
 
 // collectIfDue runs rounds while there is too much garbage, or enough new garbage that whole files may be free.
 func (c *payloadCollector) collectIfDue() error {
+	if c.disk.space.isFull() {
+		if err := c.disk.removeQuarantinedIndex(); err != nil {
+			return err
+		}
+	}
+	if err := c.migrateIndexedPayloads(); err != nil && !isRefusal(err) {
+		return err
+	}
 	for c.disk.guard.ctx.Err() == nil && !time.Now().Before(c.nextRound) {
 		garbage, logBytes := c.disk.view.Load().garbageBytes, c.disk.payloads.getSize()
 		if garbage != c.seenGarbage {
@@ -61,7 +76,7 @@ func (c *payloadCollector) collectIfDue() error {
 		}
 		limit := c.computeGarbageLimit(logBytes)
 		isOverLimit := garbage > limit && (!c.isExhausted || garbage != c.roundGarbage)
-		if !isOverLimit && garbage < c.roundGarbage+max(logBytes/16, minGarbageBytes) {
+		if !isOverLimit && !c.isEstimateStale(garbage, logBytes) && garbage < c.roundGarbage+max(logBytes/16, minGarbageBytes) {
 			return nil
 		}
 		if err := c.runRound(garbage, limit); err != nil || c.isExhausted {
@@ -71,14 +86,26 @@ func (c *payloadCollector) collectIfDue() error {
 	return nil
 }
 
+// isEstimateStale reports whether garbage, which can be far too low, has gone unmeasured for too long. Earlier boots may have left such an estimate.
+func (c *payloadCollector) isEstimateStale(garbage, logBytes uint64) bool {
+	interval := minMeasureInterval + time.Duration(c.disk.view.Load().liveRecords)*measureIntervalPerRecord
+	return logBytes > minGarbageBytes && (garbage != c.roundGarbage || c.lastRound.IsZero() && garbage > 0) &&
+		time.Since(cmp.Or(c.lastRound, c.disk.host.openedAt)) >= interval
+}
+
 // runRound frees files, and replaces estimatedGarbage in the totals with the garbage that is really left.
 func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 	d, start := c.disk, time.Now()
+	// The index does not know yet which bytes are live.
+	if d.salvageStage.Load() != salvageFinished {
+		c.nextRound = start.Add(healthCheckInterval)
+		return nil
+	}
 	files, garbage, err := d.measurePayloadFiles()
 	if err != nil {
 		return err
 	}
-	c.nextRound = start.Add(8 * time.Since(start))
+	c.lastRound, c.nextRound = start, start.Add(8*time.Since(start))
 	active, relocationBytes := files[len(files)-1].payloadFile, d.space.getRelocationBytes()
 	// While freed blocks go to the superuser, a round writes to a file from the ballast, or to one that the previous round emptied.
 	hasDeficit := d.space.hasSuperuserDeficit()
@@ -147,6 +174,7 @@ func (d *Disk) measurePayloadFiles() (files []fileUsage, garbage uint64, err err
 		index, isFound := slices.BinarySearchFunc(files, location.fileNumber, func(file fileUsage, number uint64) int { return cmp.Compare(file.number, number) })
 		if isFound && location.offset < files[index].size {
 			files[index].liveBytes, garbage = files[index].liveBytes+location.getSize(), garbage-location.getSize()
+			files[index].relocatedBytes += cmp.Or(location.prefixSize, maxFramePrefixSize) + location.headerSize + location.shardSize
 		}
 		return true
 	})
@@ -180,8 +208,8 @@ func selectVictims(files []fileUsage, garbage, limit, relocationBytes uint64) ma
 		if garbage <= limit && file.liveBytes > file.size/16 {
 			break
 		}
-		if file.liveBytes <= relocationBytes {
-			victims[file.number], garbage, relocationBytes = file, garbage-(file.size-file.liveBytes), relocationBytes-file.liveBytes
+		if file.relocatedBytes <= relocationBytes {
+			victims[file.number], garbage, relocationBytes = file, garbage-(file.size-file.liveBytes), relocationBytes-file.relocatedBytes
 		}
 	}
 	return victims
@@ -206,7 +234,7 @@ type relocation struct {
 }
 
 // relocatePayloads moves every payload out of victims, which are sealed. A file with an unreadable payload
-// leaves victims: the error may pass, and otherwise a read or the scrub has the payload rebuilt.
+// leaves victims until that payload is rebuilt.
 func (d *Disk) relocatePayloads(victims map[uint64]fileUsage) error {
 	var start []byte
 	for len(victims) > 0 {
@@ -218,6 +246,7 @@ func (d *Disk) relocatePayloads(victims map[uint64]fileUsage) error {
 			}
 			payload, err := d.payloads.read(location)
 			if err != nil {
+				d.noteFailedRead(id, location.fileNumber, err)
 				delete(victims, location.fileNumber)
 				return true
 			}
@@ -242,11 +271,13 @@ func (b *batch) applyRelocations(relocations []relocation) error {
 	}
 	changedEarlier := b.changedPayloads
 	for _, moved := range relocations {
-		current, err := b.get(b.encodeWriteID(keyspacePayload, moved.id))
+		value, err := b.get(b.encodeWriteID(keyspacePayload, moved.id))
 		if err != nil {
 			return err
 		}
-		if slices.Equal(current, moved.location.appendTo(nil)) && !slices.Contains(changedEarlier, moved.id) {
+		// The reuse of a salvaged payload changes its location's value, and leaves its bytes in the file.
+		current, _ := decodeLocation(value)
+		if current.isSalvaged = moved.location.isSalvaged; current == moved.location && !slices.Contains(changedEarlier, moved.id) {
 			b.setPayload(moved.id, moved.payload)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/record"
 )
 
 const (
@@ -24,19 +25,31 @@ const (
 	payloadFileDivisor = 32
 	// payloadWriteSize is the size from which the buffer is written.
 	payloadWriteSize = 64 << 10
+	// payloadSectorSize is the unit in which a drive loses data.
+	payloadSectorSize = 4 << 10
 	// maxIdleBufferSize is the capacity that a buffer may keep between batches.
 	maxIdleBufferSize = 512 << 10
 )
 
-// payloadLocation is a payload's header and shard in the payload log.
-type payloadLocation struct{ fileNumber, offset, headerSize, shardSize uint64 }
+// payloadLocation is a payload in the payload log: the prefix of its frame, its header and its shard.
+type payloadLocation struct {
+	fileNumber, offset, headerSize, shardSize uint64
+	// prefixSize is zero for a payload from format version 2.
+	prefixSize uint64
+	// isSalvaged is set if a scan found the payload, and no write has confirmed it.
+	isSalvaged bool
+}
 
-func (l payloadLocation) getSize() uint64 { return l.headerSize + l.shardSize }
+func (l payloadLocation) getSize() uint64 { return l.prefixSize + l.headerSize + l.shardSize }
 
 // appendTo appends a value of keyspacePayload. Its zero byte tells it from the values of format version 1,
 // which are the payload itself and start with the size of its header.
 func (l payloadLocation) appendTo(buffer []byte) []byte {
-	return appendNumbers(buffer, 0, l.fileNumber, l.offset, l.headerSize, l.shardSize)
+	buffer = appendNumbers(buffer, 0, l.fileNumber, l.offset, l.headerSize, l.shardSize, l.prefixSize)
+	if l.isSalvaged {
+		buffer = append(buffer, 1)
+	}
+	return buffer
 }
 
 func isLocation(value []byte) bool { return len(value) > 0 && value[0] == 0 }
@@ -44,8 +57,20 @@ func isLocation(value []byte) bool { return len(value) > 0 && value[0] == 0 }
 func decodeLocation(value []byte) (payloadLocation, error) {
 	fields := valueReader{remaining: value}
 	fields.readNumber()
-	location := payloadLocation{fields.readNumber(), fields.readNumber(), fields.readNumber(), fields.readNumber()}
+	location := payloadLocation{fileNumber: fields.readNumber(), offset: fields.readNumber(), headerSize: fields.readNumber(), shardSize: fields.readNumber()}
+	if fields.hasMore() {
+		location.prefixSize = fields.readNumber()
+	}
+	location.isSalvaged = fields.hasMore()
 	return location, fields.err
+}
+
+func isSalvaged(value []byte) bool {
+	if !isLocation(value) {
+		return false
+	}
+	location, _ := decodeLocation(value) // The next use of the payload reports a malformed location.
+	return location.isSalvaged
 }
 
 // payloadFile is an entry of keyspacePayloadFile: a file of the log, and the bytes of it that are synced.
@@ -60,8 +85,8 @@ type payloadAppend struct {
 	content  []byte
 }
 
-// payloadLog holds the payloads in append-only files, so that no compaction of the index rewrites them. The files
-// have no structure: the index locates each payload, whose header and shard carry their own checksums.
+// payloadLog holds the payloads in append-only files, so that no compaction of the index rewrites them. A file
+// is a series of frames, which only a salvage parses: the index locates each payload, and its reader verifies it.
 // Only the committer changes the log. Until a payload's file is synced, the journal has a copy of it.
 type payloadLog struct {
 	fileSystem vfs.FS
@@ -70,6 +95,8 @@ type payloadLog struct {
 	// file is the active file, of which syncedSize bytes are synced.
 	file       vfs.File
 	syncedSize uint64
+	// tail is the written part of the active file's last sector.
+	tail []byte
 
 	mutex sync.Mutex // Guards the changes of the fields below, and reads by others than the committer.
 	// sealedSizes has the size of each file but the active one, and sealedBytes their sum.
@@ -111,11 +138,12 @@ func (l *payloadLog) listFiles() (files []payloadFile) {
 }
 
 // appendPayload adds a payload to the buffer.
-func (l *payloadLog) appendPayload(payload diskapi.Payload) payloadLocation {
-	location := payloadLocation{l.activeNumber, l.getActiveFile().size, uint64(len(payload.Header)), uint64(len(payload.Shard))}
+func (l *payloadLog) appendPayload(id record.WriteID, payload diskapi.Payload) payloadLocation {
+	location := payloadLocation{fileNumber: l.activeNumber, offset: l.getActiveFile().size, headerSize: uint64(len(payload.Header)), shardSize: uint64(len(payload.Shard))}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.buffer = append(append(l.buffer, payload.Header...), payload.Shard...)
+	l.buffer = appendFrame(l.buffer, id, payload)
+	location.prefixSize = l.getActiveFile().size - location.offset - location.getSize()
 	return location
 }
 
@@ -132,6 +160,11 @@ func (l *payloadLog) flush() error {
 	}
 	if _, err := l.file.WriteAt(l.buffer, int64(l.writtenSize)); err != nil {
 		return err
+	}
+	if tailSize := int(l.getActiveFile().size % payloadSectorSize); tailSize < len(l.buffer) {
+		l.tail = append(l.tail[:0], l.buffer[len(l.buffer)-tailSize:]...)
+	} else {
+		l.tail = append(l.tail, l.buffer...)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -154,11 +187,30 @@ func (l *payloadLog) sync() error {
 	return nil
 }
 
-// rotate seals the active file, which must be synced, and starts the next.
+// encodeActiveValue returns the synced active file's value of keyspacePayloadFile, with a copy of its tail. The next
+// write continues in that sector, all of which a power loss can then destroy.
+func (l *payloadLog) encodeActiveValue() []byte {
+	return append(l.getActiveFile().encodeValue(), l.tail...)
+}
+
+// restoreTail writes the copy of the tail back if the file has other bytes. Format version 2 has no copy.
+func (l *payloadLog) restoreTail() error {
+	sector, tailSize := make([]byte, payloadSectorSize), int(l.writtenSize%payloadSectorSize)
+	offset := int64(l.writtenSize) - int64(tailSize)
+	if tailSize == 0 || tailSize != len(l.tail) || l.readers.readAt(l.activeNumber, sector[:tailSize], offset) == nil && slices.Equal(sector[:tailSize], l.tail) {
+		return nil
+	}
+	// A write of less than a sector would have to read it first.
+	copy(sector, l.tail)
+	_, err := l.file.WriteAt(sector, offset)
+	return errors.Join(err, l.file.SyncData())
+}
+
+// rotate seals the active file, which must be synced, and starts the file number.
 // Unless reusedNumber is zero, the next file takes the blocks of that file, which the index no longer lists.
-func (l *payloadLog) rotate(reusedNumber uint64) (err error) {
+func (l *payloadLog) rotate(number, reusedNumber uint64) (err error) {
 	var next vfs.File
-	if path := l.getPath(l.activeNumber + 1); reusedNumber != 0 {
+	if path := l.getPath(number); reusedNumber != 0 {
 		next, err = l.fileSystem.ReuseForWrite(l.getPath(reusedNumber), path, payloadWriteCategory)
 	} else {
 		next, err = l.fileSystem.Create(path, payloadWriteCategory)
@@ -175,7 +227,7 @@ func (l *payloadLog) rotate(reusedNumber uint64) (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.sealActiveFile()
-	l.file, l.activeNumber, l.writtenSize, l.syncedSize = next, l.activeNumber+1, 0, 0
+	l.file, l.activeNumber, l.writtenSize, l.syncedSize = next, number, 0, 0
 	return err
 }
 
@@ -183,6 +235,18 @@ func (l *payloadLog) sealActiveFile() {
 	if l.activeNumber != 0 {
 		l.sealedSizes[l.activeNumber], l.sealedBytes = l.writtenSize, l.sealedBytes+l.writtenSize
 	}
+}
+
+func (l *payloadLog) addSealedFile(added payloadFile) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sealedSizes[added.number], l.sealedBytes = added.size, l.sealedBytes+added.size
+}
+
+func (l *payloadLog) getSealedSize(number uint64) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.sealedSizes[number]
 }
 
 // forgetFile precedes the deletion or reuse of a sealed file that the index no longer lists.
@@ -196,7 +260,8 @@ func (l *payloadLog) forgetFile(number uint64) {
 
 // read returns a copy of the payload at location.
 func (l *payloadLog) read(location payloadLocation) (diskapi.Payload, error) {
-	content := make([]byte, location.getSize())
+	location.offset += location.prefixSize
+	content := make([]byte, location.headerSize+location.shardSize)
 	payload := diskapi.Payload{Header: content[:location.headerSize:location.headerSize], Shard: content[location.headerSize:]}
 	l.mutex.Lock()
 	isBuffered := location.fileNumber == l.activeNumber && location.offset >= l.writtenSize && location.offset <= l.getActiveFile().size
@@ -212,9 +277,11 @@ func (l *payloadLog) read(location payloadLocation) (diskapi.Payload, error) {
 	_, isSealed := l.sealedSizes[location.fileNumber]
 	isCollected := !isSealed && location.fileNumber != l.activeNumber
 	l.mutex.Unlock()
-	if isCollected {
-		// The file may have been reused during the read, which may also have opened it again after forgetFile.
+	// The read may have opened the file again after forgetFile, or its descriptor may be stale.
+	if isCollected || err != nil {
 		l.readers.evict(location.fileNumber)
+	}
+	if isCollected { // The file may have been reused during the read.
 		return diskapi.Payload{}, fs.ErrNotExist
 	}
 	return payload, err
@@ -227,23 +294,32 @@ func (l *payloadLog) close() {
 	}
 }
 
-// openPayloadLog checks that the files have the sizes that the index lists, removes the files that it does not
+// openPayloadLog checks that the active file has the size that the index lists, removes the files that it does not
 // list, and restores the buffer from the journal's appends.
 func (d *Disk) openPayloadLog(appends []payloadAppend) error {
 	l := &d.payloads
 	err := d.scanKeyspace(keyspacePayloadFile, nil, func(key, value []byte) bool {
 		l.sealActiveFile()
-		l.activeNumber, l.writtenSize = decodeNumber(key), (&valueReader{remaining: value}).readNumber()
+		fields := valueReader{remaining: value}
+		l.activeNumber, l.writtenSize = decodeNumber(key), fields.readNumber()
+		l.tail = append(l.tail[:0], fields.remaining...)
 		return true
 	})
 	if err != nil || l.activeNumber == 0 {
 		return err
 	}
 	for _, listed := range l.listFiles() {
-		info, err := l.fileSystem.Stat(l.getPath(listed.number))
-		if errors.Is(err, fs.ErrNotExist) || err == nil && uint64(info.Size()) < listed.size {
-			return fmt.Errorf("%w: %s is missing or has less than its %d synced bytes", errCorrupt, l.getPath(listed.number), listed.size)
-		} else if err != nil {
+		path := l.getPath(listed.number)
+		info, err := l.fileSystem.Stat(path)
+		switch isShort := errors.Is(err, fs.ErrNotExist) || err == nil && uint64(info.Size()) < listed.size; {
+		case listed.number != l.activeNumber && (isShort || err != nil):
+			// This costs only the file's payloads (I18), and no later health check takes the disk offline for it.
+			d.readFailures.add([]uint64{listed.number}, nil)
+			_ = d.indexFS.beginChange(path)
+		case isShort:
+			// The replay would extend the file over the hole.
+			return fmt.Errorf("%w: %s is missing or has less than its %d synced bytes", errCorrupt, path, listed.size)
+		case err != nil:
 			return err
 		}
 	}
@@ -256,8 +332,10 @@ func (d *Disk) openPayloadLog(appends []payloadAppend) error {
 		return err
 	}
 	l.syncedSize = l.writtenSize
-	l.file, err = l.fileSystem.OpenReadWrite(l.getPath(l.activeNumber), payloadWriteCategory)
-	return err
+	if l.file, err = l.fileSystem.OpenReadWrite(l.getPath(l.activeNumber), payloadWriteCategory); err != nil {
+		return err
+	}
+	return l.restoreTail()
 }
 
 func (l *payloadLog) removeUnlistedFiles() error {

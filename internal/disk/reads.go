@@ -2,9 +2,9 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -41,24 +41,34 @@ func (d *Disk) read(request *diskapi.ReadRequest) (*diskapi.ReadReply, error) {
 	})
 }
 
-// lookUpPayload returns a copy of a payload. An unreadable payload is a missing one: a bad sector in the payload
-// log does not take the disk offline.
-func (d *Disk) lookUpPayload(iterator *pebble.Iterator, id record.WriteID, detail diskapi.Detail) (payload diskapi.Payload, found bool, err error) {
+// lookUpPayload returns a copy of a payload, or else the refusal that says why not. A bad sector in the payload log
+// does not take the disk offline.
+func (d *Disk) lookUpPayload(iterator *pebble.Iterator, id record.WriteID, detail diskapi.Detail) (_ diskapi.Payload, refusal, err error) {
 	indexKey := keyspacePayload.encodeWriteID(id)
 	value, err := lookUp(iterator, indexKey)
-	for value != nil && err == nil {
-		if payload, err = d.loadPayload(value, detail); err == nil {
-			return payload, true, nil
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return diskapi.Payload{}, false, nil
+	if value == nil && err == nil {
+		value, err = d.findUnframedPayload(id)
+	}
+	for err == nil {
+		var readErr error
+		if value != nil {
+			var payload diskapi.Payload
+			if payload, readErr = d.loadPayload(value, detail); readErr == nil {
+				return payload, nil, nil
+			}
 		}
-		// The collector has moved the payload since the iterator was created.
+		// The collector or a salvage may have changed the location since the iterator was created.
 		previous := value
-		if value, err = d.getLatestValue(nil, indexKey); bytes.Equal(value, previous) {
+		if value, err = d.getLatestValue(nil, indexKey); !bytes.Equal(value, previous) {
+			continue
+		} else if value == nil {
 			break
 		}
+		location, _ := decodeLocation(value) // A malformed value names no file.
+		d.noteFailedRead(id, location.fileNumber, readErr)
+		return diskapi.Payload{}, classifyReadError(readErr), nil
 	}
-	return diskapi.Payload{}, false, err
+	return diskapi.Payload{}, diskapi.ErrNoPayload, err
 }
 
 // loadPayload returns a copy of the payload that a value of keyspacePayload locates or holds.
@@ -95,11 +105,11 @@ func (d *Disk) getLatestValue(buffer, key []byte) ([]byte, error) {
 
 func (d *Disk) readPayload(request *diskapi.ReadPayloadRequest) (*diskapi.Payload, error) {
 	defer d.finishRead(time.Now())
-	reply := new(diskapi.Payload)
+	reply, scanRefusal := new(diskapi.Payload), d.checkScanFinished()
 	return reply, d.readIndex(newLookupOptions(), func(index reader) (err error) {
-		var found bool
-		if *reply, found, err = d.lookUpPayload(index.Iterator, request.WriteID, diskapi.DetailShard); !found && err == nil {
-			return fmt.Errorf("%w: write %s", diskapi.ErrNoPayload, request.WriteID)
+		var refusal error
+		if *reply, refusal, err = d.lookUpPayload(index.Iterator, request.WriteID, diskapi.DetailShard); refusal != nil && err == nil {
+			return fmt.Errorf("%w: write %s", cmp.Or(scanRefusal, refusal), request.WriteID)
 		}
 		return err
 	})

@@ -25,6 +25,9 @@ func (h *Host) DropTombstones(ctx context.Context, id layout.DiskID, spread time
 // ListMissingPayloads returns up to limit records that lack their payload, in the order of their write ids above after.
 func (h *Host) ListMissingPayloads(id layout.DiskID, after record.WriteID, limit int) ([]diskapi.Change, error) {
 	d, err := h.GetDisk(id)
+	if err == nil {
+		err = d.checkScanFinished() // A rebuild would store a second copy of what the scan is about to find.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +70,7 @@ func (h *Host) IsPayloadMissing(ctx context.Context, id layout.DiskID, writeID r
 }
 
 // FindLostShardFiles looks for about limit shard files, in the order of their write ids above after. It returns
-// the payloads that count as whole although a file is deleted or truncated. next is zero after the last payload.
+// the payloads that count as whole although a file is deleted, truncated or unreadable. next is zero after the last payload.
 func (h *Host) FindLostShardFiles(id layout.DiskID, after record.WriteID, limit int) (lost []record.WriteID, next record.WriteID, err error) {
 	d, err := h.GetDisk(id)
 	if err != nil {

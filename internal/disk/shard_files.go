@@ -27,10 +27,11 @@ func (s *shardStore) getPath(id record.WriteID, index uint32) string {
 	return s.fileSystem.PathJoin(s.getDirectory(id), fmt.Sprintf("%s-%d", id, index))
 }
 
-// hasFiles reports whether none of a write's files is known to be deleted or truncated.
+// hasFiles reports whether the end of each of a write's files is readable.
 func (s *shardStore) hasFiles(id record.WriteID, segments []diskapi.Segment) bool {
 	for _, segment := range segments {
-		if info, err := s.fileSystem.Stat(s.getPath(id, segment.Index)); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() < segment.Size {
+		if err := probeFile(s.fileSystem, s.getPath(id, segment.Index), segment.Size); err != nil {
+			s.disk.noteFailedSegmentRead(diskapi.SegmentID{WriteID: id, Index: segment.Index}, err)
 			return false
 		}
 	}
@@ -132,9 +133,9 @@ func (d *Disk) readSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSe
 			return &diskapi.ReadSegmentReply{Data: data}, nil
 		}
 	}
-	// An unreadable shard is a missing shard. One bad sector does not take the disk offline.
-	return nil, fmt.Errorf("%w: read %d bytes at %d of write %s segment %d: %v",
-		diskapi.ErrNoPayload, request.Size, request.Offset, request.Segment.WriteID, request.Segment.Index, err)
+	// One bad sector does not take the disk offline.
+	d.noteFailedSegmentRead(request.Segment, err)
+	return nil, fmt.Errorf("read %d bytes at %d of write %s segment %d: %w", request.Size, request.Offset, request.Segment.WriteID, request.Segment.Index, classifyReadError(err))
 }
 
 // syncSegments links and syncs a pinned write's files, and returns those that the disk does not hold in full.

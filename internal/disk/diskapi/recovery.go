@@ -91,8 +91,6 @@ type Status struct {
 	WasSuperseded bool
 	// RefusesDeletes is set in a heartbeat's reply if the disk has refused a reservation for lack of space in the last second.
 	RefusesDeletes bool
-	// HasUncheckedReadErrors is set in a heartbeat's reply from a failed read until the damaged payloads are listed as missing (I18).
-	HasUncheckedReadErrors bool
 }
 
 // Integrity says what a disk is worth as the source of a catch-up.

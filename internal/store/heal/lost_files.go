@@ -2,7 +2,10 @@ package heal
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
@@ -16,6 +19,8 @@ const (
 	// The next periodicFileCount files are checked at each fileCheckInterval.
 	periodicFileCount = 8
 	fileCheckInterval = 2 * time.Second
+	// maxConcurrentChecks lets the marks of damaged payloads share syncs.
+	maxConcurrentChecks = 32
 )
 
 // checkShardFiles looks for fileCount shard files above the write id after, and returns where the next call continues.
@@ -32,21 +37,33 @@ func (d *diskSupervisor) checkShardFiles(ctx context.Context, after record.Write
 }
 
 func (d *diskSupervisor) markLostPayloads(ctx context.Context) error {
-	isLost := map[record.WriteID]bool{}
+	var ids []record.WriteID
 	for after, hasMore := (record.WriteID{}), true; hasMore && ctx.Err() == nil; {
 		lost, next, err := d.service.options.Disks.FindLostShardFiles(d.id, after, pageSize)
 		if err != nil {
 			return err
 		}
-		for _, id := range lost {
-			isLost[id] = true
-		}
-		after, hasMore = next, next != record.WriteID{}
+		ids, after, hasMore = append(ids, lost...), next, next != record.WriteID{}
 	}
-	return d.visitPayloads(ctx, "", func(held *diskapi.Change) (err error) {
-		if isLost[held.Record.Version.WriteID] {
-			_, err = d.checkPayload(ctx, held.Key, &held.Record, nil)
+	return d.checkPayloads(ctx, ids)
+}
+
+// checkPayloads runs checkPayload for the writes ids. It scans the disk's records, because nothing maps a write id to its key.
+func (d *diskSupervisor) checkPayloads(ctx context.Context, ids []record.WriteID) error {
+	isSelected := make(map[record.WriteID]bool, len(ids))
+	for _, id := range ids {
+		isSelected[id] = true
+	}
+	var checks errgroup.Group
+	checks.SetLimit(maxConcurrentChecks)
+	err := d.visitPayloads(ctx, "", func(held *diskapi.Change) error {
+		if isSelected[held.Record.Version.WriteID] {
+			checks.Go(func() error {
+				_, err := d.checkPayload(ctx, held.Key, &held.Record, nil)
+				return err
+			})
 		}
-		return err
+		return nil
 	})
+	return errors.Join(err, checks.Wait())
 }

@@ -73,6 +73,8 @@ func (d *diskSupervisor) rebuildPayloads(ctx context.Context) {
 			continue
 		case <-d.rebuildSignal:
 		}
+		// After an error the disk stays unhealthy, which repeats the signal.
+		_ = d.service.options.Disks.CheckFailedReads(d.id, func(ids []record.WriteID) error { return d.checkPayloads(ctx, ids) })
 		status := d.getStatus()
 		d.mutex.Lock()
 		isSynced, isHealed, absenceCount := d.syncToken == 0, d.isHealed, d.absenceCount

@@ -27,7 +27,7 @@ func (s *Service) findLostObjects(ctx context.Context, client setClient, statuse
 		if err != nil {
 			return err
 		}
-		unreadable, err := s.selectUnreadable(ctx, client.set, objects)
+		unreadable, hasReadErrors, err := s.selectUnreadable(ctx, client.set, objects)
 		if err != nil {
 			return err
 		}
@@ -37,6 +37,7 @@ func (s *Service) findLostObjects(ctx context.Context, client setClient, statuse
 			key := item.Key
 			report.Lost = append(report.Lost, LostObject{
 				BucketID: key.Bucket(), Name: key.Name(), Size: item.Record.Size, IsObject: key.Space() == record.SpaceObject, key: key, version: item.Record.Version,
+				HasReadErrors: hasReadErrors[item.Record.Version],
 			})
 		}
 		return err
@@ -48,28 +49,27 @@ func (s *Service) findLostObjects(ctx context.Context, client setClient, statuse
 	return client.confirmStarts(ctx, statuses, statuses.disks)
 }
 
-// selectUnreadable returns the objects whose shards are lost. A read that fails for another reason is an error.
-func (s *Service) selectUnreadable(ctx context.Context, set layout.SetIndex, objects []diskapi.Change) ([]diskapi.Change, error) {
-	isLost := make([]bool, len(objects))
+// selectUnreadable returns the objects whose shards are lost, and marks those for which I/O errors decide that. A read
+// that fails for another reason is an error.
+func (s *Service) selectUnreadable(ctx context.Context, set layout.SetIndex, objects []diskapi.Change) (lost []diskapi.Change, hasReadErrors map[record.Version]bool, err error) {
+	results := make([]error, len(objects))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(recoveryConcurrency)
 	for index := range objects {
 		group.Go(func() error {
-			err := s.options.Payloads.CheckReadable(groupContext, set, &objects[index].Record)
-			if isLost[index] = errors.Is(err, object.ErrShardsLost); isLost[index] {
+			if results[index] = s.options.Payloads.CheckReadable(groupContext, set, &objects[index].Record); errors.Is(results[index], object.ErrShardsLost) {
 				return nil
 			}
-			return err
+			return results[index]
 		})
 	}
-	err := group.Wait()
-	var lost []diskapi.Change
+	hasReadErrors, err = map[record.Version]bool{}, group.Wait()
 	for index, item := range objects {
-		if isLost[index] {
-			lost = append(lost, item)
+		if errors.Is(results[index], object.ErrShardsLost) {
+			lost, hasReadErrors[item.Record.Version] = append(lost, item), errors.Is(results[index], object.ErrShardReadsFailed)
 		}
 	}
-	return lost, err
+	return lost, hasReadErrors, err
 }
 
 // selectCurrent returns those of objects that have not been overwritten or deleted.
@@ -86,7 +86,7 @@ func selectCurrent(ctx context.Context, reader *pageReader, objects []diskapi.Ch
 	return current, err
 }
 
-// deleteObjects deletes those of lost that have not been overwritten.
+// deleteObjects deletes those of lost that have not been overwritten, unless their shards may be intact.
 func deleteObjects(ctx context.Context, client setClient, lost []LostObject) error {
 	statuses, err := client.inspectDisks(ctx, client.layout.AllDisks(), client.layout.SetSize(), nil)
 	if err != nil {
@@ -99,7 +99,7 @@ func deleteObjects(ctx context.Context, client setClient, lost []LostObject) err
 	for chunk := range slices.Chunk(lost, pageSize) {
 		keys, isLost := keySet{}, map[record.Version]bool{}
 		for _, item := range chunk {
-			keys[item.key], isLost[item.version] = struct{}{}, true
+			keys[item.key], isLost[item.version] = struct{}{}, !item.HasReadErrors
 		}
 		for attempt, isFinished := 0, false; !isFinished; attempt++ {
 			if attempt > maxDeleteAttempts {

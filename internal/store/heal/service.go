@@ -50,6 +50,10 @@ type LocalDisks interface {
 	IsPayloadMissing(ctx context.Context, id layout.DiskID, writeID record.WriteID) (bool, error)
 	// FindLostShardFiles looks for about limit shard files above the write id after, and returns the payloads that have lost one.
 	FindLostShardFiles(id layout.DiskID, after record.WriteID, limit int) (lost []record.WriteID, next record.WriteID, err error)
+	// CheckFailedReads calls mark with the payloads that failed reads have shown to be unreadable.
+	CheckFailedReads(id layout.DiskID, mark func([]record.WriteID) error) error
+	// HasUncheckedReads is true from each start and each failed read until CheckFailedReads has succeeded.
+	HasUncheckedReads(id layout.DiskID) bool
 	// VerifyIndex reads the index files past any cache. It returns a description of the first damage, or "".
 	VerifyIndex(ctx context.Context, id layout.DiskID, throttle Throttle) (damage string, err error)
 	// DiscardIndex makes the disk rejoin as if blank.

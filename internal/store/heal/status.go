@@ -75,6 +75,8 @@ func (d *diskSupervisor) describeDisk(own *diskapi.Status) DiskStatus {
 		status.Phase, status.Detail = PhaseNoQuorum, "intact, and waiting for more disks of its set to answer"
 	case d.syncToken != 0 || time.Since(d.lastCheck) > absenceThreshold:
 		status.Phase, status.Detail = PhaseHealing, "waiting for the set's coordinator to copy missed records"
+	case d.service.options.Disks.HasUncheckedReads(d.id):
+		status.Phase, status.Detail = PhaseHealing, "looking for unreadable payloads"
 	case !d.isHealed || !d.backlogSince.IsZero() && time.Since(d.backlogSince) > backlogThreshold:
 		status.Phase = PhaseHealing
 		if status.Detail == "" {

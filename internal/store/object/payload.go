@@ -32,6 +32,13 @@ type payload struct {
 	stripe erasure.Stripe
 	blocks erasure.Blocks
 	intact layout.DiskMask
+	// earlyCopies have a damaged header and arrived before an intact one. Their shards may still be intact (I18).
+	earlyCopies []diskCopy
+}
+
+type diskCopy struct {
+	disk   layout.DiskIndex
+	copied *diskapi.Payload
 }
 
 func (s *Store) newPayload(set layout.SetIndex, key record.Key, stored *record.Record, needsShards bool) *payload {
@@ -50,12 +57,16 @@ func (s *Store) getInlineStripe(writeID record.WriteID, inline *payloadHeader, s
 func (p *payload) add(disk layout.DiskIndex, copied *diskapi.Payload) (err error) {
 	if !p.hasHeader {
 		if err := p.adoptHeader(copied); err != nil {
+			p.earlyCopies = append(p.earlyCopies, diskCopy{disk, copied})
 			return err
 		}
 		p.hasHeader = true
 		if p.needsShards && p.header.inlineDataShards != 0 && p.stored.Size != 0 {
 			p.stripe = p.store.getInlineStripe(p.stored.Version.WriteID, &p.header, p.stored.Size)
 			p.blocks = make(erasure.Blocks, p.store.layout.SetSize())
+		}
+		for _, early := range p.earlyCopies {
+			_ = p.add(early.disk, early.copied) // The disk is reported as damaged already.
 		}
 	}
 	if p.blocks != nil {
@@ -129,6 +140,7 @@ func (p *payload) fetch(ctx context.Context) error {
 				p.reportDamage(received.disk)
 			}
 			failures.add(received.disk, received.err)
+			failures.damaged &^= p.intact
 		case <-ctx.Done():
 		}
 	}

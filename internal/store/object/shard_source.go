@@ -54,8 +54,8 @@ func (s *shardSource) reportDamage(disk layout.DiskIndex) {
 
 // shardFailures are the disks that answered a read without a usable shard.
 type shardFailures struct {
-	// damaged disks have a missing or corrupt copy, and missing ones have none.
-	damaged, missing layout.DiskMask
+	// damaged disks have a missing, corrupt or unreadable copy. missing and unreadable are subsets of them.
+	damaged, missing, unreadable layout.DiskMask
 }
 
 func (f *shardFailures) add(disk layout.DiskIndex, err error) {
@@ -64,6 +64,9 @@ func (f *shardFailures) add(disk layout.DiskIndex, err error) {
 	}
 	if errors.Is(err, diskapi.ErrNoPayload) {
 		f.missing = f.missing.With(disk)
+	}
+	if errors.Is(err, diskapi.ErrReadFailed) {
+		f.unreadable = f.unreadable.With(disk)
 	}
 }
 
@@ -78,7 +81,7 @@ func (s *shardSource) isLost(failures shardFailures, dataShards int) bool {
 // needsMoreAnswers reports whether a read that cannot succeed must go on, because the answers of the outstanding
 // disks may yet show an uncommitted write to be lost.
 func (s *shardSource) needsMoreAnswers(failures shardFailures, dataShards int, outstanding layout.DiskMask) bool {
-	worstCase := shardFailures{failures.damaged | outstanding, failures.missing | outstanding}
+	worstCase := shardFailures{damaged: failures.damaged | outstanding, missing: failures.missing | outstanding}
 	return s.isUncommitted && !s.isLost(failures, dataShards) && s.isLost(worstCase, dataShards)
 }
 
@@ -86,7 +89,9 @@ func (s *shardSource) needsMoreAnswers(failures shardFailures, dataShards int, o
 func (s *shardSource) newUnreadableError(writeID record.WriteID, shardCount, dataShards int, failures shardFailures, cause error) error {
 	class := ErrUnreadable
 	if s.isLost(failures, dataShards) {
-		class = ErrShardsLost
+		if class = ErrShardsLost; !s.isLost(shardFailures{damaged: failures.damaged &^ failures.unreadable, missing: failures.missing}, dataShards) {
+			class = ErrShardReadsFailed
+		}
 	}
 	// The cause is text only: the error of one disk must not classify the read.
 	return fmt.Errorf("%w: set=%d, writeID=%v, shardCount=%d, dataShards=%d: %v", class, s.set, writeID, shardCount, dataShards, cause)
@@ -202,7 +207,7 @@ func (s *shardSource) checkBlock(stripe erasure.Stripe, result blockResult) (blo
 
 // isDamage reports whether err shows a disk's copy to be bad, as opposed to unreachable.
 func isDamage(err error) bool {
-	return errors.Is(err, erasure.ErrCorrupt) || errors.Is(err, record.ErrMalformed) || errors.Is(err, diskapi.ErrNoPayload)
+	return errors.Is(err, erasure.ErrCorrupt) || errors.Is(err, record.ErrMalformed) || errors.Is(err, diskapi.ErrNoPayload) || errors.Is(err, diskapi.ErrReadFailed)
 }
 
 func newBlockRequest(disk layout.DiskID, file diskapi.SegmentID, stripe erasure.Stripe) *diskapi.ReadSegmentRequest {

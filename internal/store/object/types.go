@@ -33,6 +33,8 @@ var (
 	ErrDamaged          = errors.New("payload is missing or corrupt")
 	// ErrShardsLost is an ErrUnreadable that would remain if every disk were reachable.
 	ErrShardsLost = fmt.Errorf("%w, counting those of unreachable disks", ErrUnreadable)
+	// ErrShardReadsFailed is an ErrShardsLost that I/O errors decide, so that enough shards may be intact.
+	ErrShardReadsFailed = fmt.Errorf("%w, but not those that failed to read", ErrShardsLost)
 )
 
 // Header is a stored HTTP header. Name is in lower case.

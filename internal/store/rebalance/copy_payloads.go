@@ -105,7 +105,7 @@ func (p *copyPass) copySegments(ctx context.Context, write *disk.CopiedWrite, th
 			continue
 		}
 		needsVerification = true
-		if err := p.transferSegment(ctx, file, segment.Size, throttle); errors.Is(err, diskapi.ErrNoPayload) {
+		if err := p.transferSegment(ctx, file, segment.Size, throttle); errors.Is(err, diskapi.ErrNoPayload) || errors.Is(err, diskapi.ErrReadFailed) {
 			write.IsIncomplete = true
 		} else if err != nil {
 			return false, err

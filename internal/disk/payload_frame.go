@@ -1,0 +1,46 @@
+package disk
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// A frame is a payload with a prefix that identifies it without the index (I18): a marker, a checksum of the rest
+// of the frame, the write id, and the sizes of the header and the shard.
+const (
+	frameMarker        = "\xf3\x9d"
+	frameChecksumEnd   = len(frameMarker) + 4
+	frameWriteIDEnd    = frameChecksumEnd + len(record.WriteID{})
+	maxFramePrefixSize = uint64(frameWriteIDEnd + 6)
+	// maxFrameSize is far above the largest header and inline shard.
+	maxFrameSize = 1 << 20
+)
+
+func appendFrame(buffer []byte, id record.WriteID, payload diskapi.Payload) []byte {
+	start := len(buffer)
+	buffer = append(append(buffer, frameMarker+"\x00\x00\x00\x00"...), id[:]...)
+	buffer = appendNumbers(buffer, uint64(len(payload.Header)), uint64(len(payload.Shard)))
+	buffer = append(append(buffer, payload.Header...), payload.Shard...)
+	binary.LittleEndian.PutUint32(buffer[start+len(frameMarker):], uint32(xxh3.Hash(buffer[start+frameChecksumEnd:])))
+	return buffer
+}
+
+// parseFrame returns the write id and the sizes of the intact frame at the start of content.
+func parseFrame(content []byte) (found locatedPayload, isIntact bool) {
+	if len(content) < frameWriteIDEnd || string(content[:len(frameMarker)]) != frameMarker {
+		return found, false
+	}
+	content = content[:min(len(content), maxFrameSize)]
+	fields := valueReader{remaining: content[frameWriteIDEnd:]}
+	sizes := payloadLocation{headerSize: fields.readNumber(), shardSize: fields.readNumber()}
+	sizes.prefixSize = uint64(len(content) - len(fields.remaining))
+	if _, _ = fields.readBytes(sizes.headerSize), fields.readBytes(sizes.shardSize); fields.err != nil {
+		return found, false
+	}
+	checksum := uint32(xxh3.Hash(content[frameChecksumEnd:sizes.getSize()]))
+	return locatedPayload{record.WriteID(content[frameChecksumEnd:]), sizes}, checksum == binary.LittleEndian.Uint32(content[len(frameMarker):])
+}

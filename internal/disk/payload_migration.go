@@ -1,0 +1,59 @@
+package disk
+
+import (
+	"context"
+	"slices"
+	"syscall"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// migrationStepBytes of payloads are stored twice before a compaction removes them from the index.
+const migrationStepBytes = 8 << 20
+
+// migrateIndexedPayloads moves the payloads of format version 1 to the log, where they outlive the index (I18).
+// It pauses while the disk is short of space.
+func (c *payloadCollector) migrateIndexedPayloads() error {
+	d, start, movedBytes := c.disk, []byte{byte(keyspacePayload)}, 0
+	hasSpace := func() bool { return d.space.getUsableBytes() > 4*migrationStepBytes }
+	if c.hasMigrated || !hasSpace() {
+		return nil
+	}
+	err := d.visitWriteIDs(keyspacePayload, func(value []byte) bool { return !isLocation(value) }, func(ids []record.WriteID) (err error) {
+		for len(ids) > 0 && err == nil {
+			if !hasSpace() {
+				return convertSpaceError(syscall.ENOSPC)
+			}
+			end := append(keyspacePayload.encodeWriteID(ids[len(ids)-1]), 0)
+			// The wait cannot be cancelled: the committer answers every mutation, if only with ErrOffline.
+			_, err = d.waitForMutation(context.Background(), maxRelocatedBytes, func(b *batch) (err error) {
+				initialSize := d.payloads.getSize()
+				ids, err = b.movePayloadsToLog(ids)
+				movedBytes += int(d.payloads.getSize() - initialSize)
+				return err
+			})
+			if err == nil && movedBytes >= migrationStepBytes {
+				err, movedBytes = d.database.Compact(d.guard.ctx, start, end, false), 0
+			}
+		}
+		return err
+	})
+	c.hasMigrated = err == nil
+	return err
+}
+
+// movePayloadsToLog moves about maxRelocatedBytes of the payloads of ids, and returns the remaining ids.
+func (b *batch) movePayloadsToLog(ids []record.WriteID) ([]record.WriteID, error) {
+	changedEarlier, err := b.changedPayloads, b.checkPayloadSpace()
+	for size := 0; len(ids) > 0 && size < maxRelocatedBytes && err == nil; ids = ids[1:] {
+		var value []byte
+		if value, err = b.get(b.encodeWriteID(keyspacePayload, ids[0])); value != nil && !isLocation(value) && !slices.Contains(changedEarlier, ids[0]) {
+			var payload diskapi.Payload
+			payload, err = decodePayload(value)
+			b.setPayload(ids[0], payload)
+			size += len(value)
+		}
+	}
+	return ids, err
+}

@@ -1,0 +1,199 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// The disk itself notes each failed read of a payload or a shard file, whoever asked for it, and has the payload
+// rebuilt (I18). No caller has to report it.
+
+const (
+	// initialProbeCount files of the payload log are probed at each start.
+	initialProbeCount = 128
+	// maxUnreadableCount bounds the payloads of one check. The next check continues.
+	maxUnreadableCount = 1 << 20
+)
+
+// readFailures is the queue of CheckFailedReads.
+type readFailures struct {
+	mutex sync.Mutex // Guards the fields below.
+	// fileNumbers are files of the payload log, and writeIDs the writes of shard files.
+	fileNumbers map[uint64]bool
+	writeIDs    map[record.WriteID]bool
+	// isChecked is false from the start of the boot, and from each failure, to the end of the check that covers it.
+	isChecked bool
+}
+
+func (f *readFailures) add(fileNumbers []uint64, writeIDs []record.WriteID) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isChecked = false; f.fileNumbers == nil {
+		f.fileNumbers, f.writeIDs = map[uint64]bool{}, map[record.WriteID]bool{}
+	}
+	for _, number := range fileNumbers {
+		f.fileNumbers[number] = true
+	}
+	for _, id := range writeIDs {
+		f.writeIDs[id] = true
+	}
+}
+
+func (f *readFailures) isCheckDue() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return !f.isChecked
+}
+
+func (f *readFailures) beginCheck() (fileNumbers []uint64, writeIDs []record.WriteID) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	fileNumbers, writeIDs = slices.Collect(maps.Keys(f.fileNumbers)), slices.Collect(maps.Keys(f.writeIDs))
+	f.fileNumbers, f.writeIDs = nil, nil
+	return fileNumbers, writeIDs
+}
+
+func (f *readFailures) finishCheck() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isChecked = f.fileNumbers == nil
+}
+
+func (d *Disk) countReadError(err error) { d.host.countReadError(d.directory, err) }
+
+// countReadError logs the errors whose count is a power of two, because one bad file can cause millions.
+func (h *Host) countReadError(failed *directory, err error) {
+	h.metrics.readErrors.Inc()
+	if count := failed.readErrorCount.Add(1); count&(count-1) == 0 {
+		h.options.Logger.Warn("read failed", "disk", failed.path, "error", err, "read_error_count", count)
+	}
+}
+
+// classifyReadError returns the refusal for a failed read of a payload or shard file.
+func classifyReadError(err error) error {
+	if isAbsence(err) {
+		return fmt.Errorf("%w: %v", diskapi.ErrNoPayload, err)
+	}
+	return fmt.Errorf("%w: %v", diskapi.ErrReadFailed, err)
+}
+
+// isAbsence reports whether a read failed because its bytes do not exist.
+func isAbsence(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) }
+
+// noteFailedRead counts a failed read in the payload log, and queues a check of its file unless write id awaits a rebuild already.
+func (d *Disk) noteFailedRead(id record.WriteID, fileNumber uint64, readErr error) {
+	d.countReadError(readErr)
+	if found, err := d.lookUpReferences(id); err == nil && !found.isMissing {
+		d.readFailures.add([]uint64{fileNumber}, nil)
+	}
+}
+
+// noteFailedSegmentRead is noteFailedRead for a shard file. The absence of one that the disk does not claim to have is no failure.
+func (d *Disk) noteFailedSegmentRead(segment diskapi.SegmentID, readErr error) {
+	found, err := d.lookUpReferences(segment.WriteID)
+	isExpected := err == nil && !found.isMissing && len(found.listUnreferenced([]uint32{segment.Index})) == 0
+	if isExpected {
+		d.readFailures.add(nil, []record.WriteID{segment.WriteID})
+	}
+	if isExpected || !isAbsence(readErr) {
+		d.countReadError(readErr)
+	}
+}
+
+// probeFile reads the last byte of a file that must have size bytes.
+func probeFile(fileSystem vfs.FS, path string, size int64) error {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if readSize, err := file.ReadAt(make([]byte, 1), max(size-1, 0)); readSize == 0 && size > 0 {
+		return fmt.Errorf("read byte %d of %s: %w", size-1, path, err)
+	}
+	return nil
+}
+
+// HasUncheckedReads reports whether an online disk may have unreadable payloads that CheckFailedReads has yet to find.
+func (h *Host) HasUncheckedReads(id layout.DiskID) bool {
+	d, err := h.GetDisk(id)
+	return err == nil && d.readFailures.isCheckDue()
+}
+
+// CheckFailedReads calls mark with the payloads that count as whole although they failed to read, or are unreadable
+// too and share a file with one that did.
+func (h *Host) CheckFailedReads(id layout.DiskID, mark func([]record.WriteID) error) error {
+	d, err := h.GetDisk(id)
+	if err != nil || !d.readFailures.isCheckDue() {
+		return err
+	}
+	fileNumbers, writeIDs := d.readFailures.beginCheck()
+	defer d.readFailures.finishCheck()
+	// Whatever makes one file unreadable often affects others.
+	files := d.payloads.listFiles()
+	files = files[:len(files)-1]
+	if len(fileNumbers) > 0 || len(d.probePayloadFiles(files, 1+len(files)/initialProbeCount)) > 0 {
+		fileNumbers = append(fileNumbers, d.probePayloadFiles(files, 1)...)
+	}
+	unreadable, err := d.findUnreadablePayloads(fileNumbers)
+	if err == nil && len(unreadable)+len(writeIDs) > 0 {
+		// The files of an unmounted drive are not lost.
+		if err = d.containError(d.verifyDirectory()); err == nil {
+			err = mark(append(unreadable, writeIDs...))
+		}
+	}
+	if err != nil || len(unreadable) == maxUnreadableCount {
+		d.readFailures.add(fileNumbers, writeIDs)
+	}
+	return err
+}
+
+// probePayloadFiles probes every stride-th of files, and returns the numbers of those that fail.
+func (d *Disk) probePayloadFiles(files []payloadFile, stride int) (failed []uint64) {
+	for chunk := range slices.Chunk(files, stride) {
+		file := chunk[0]
+		// The collector may have deleted the file meanwhile.
+		if err := probeFile(d.fileSystem, d.payloads.getPath(file.number), int64(file.size)); err != nil && d.payloads.getSealedSize(file.number) > 0 {
+			d.countReadError(err)
+			d.payloads.readers.evict(file.number)
+			failed = append(failed, file.number)
+		}
+	}
+	return failed
+}
+
+// findUnreadablePayloads reads the payloads in the files fileNumbers that await no rebuild, and returns those that fail.
+func (d *Disk) findUnreadablePayloads(fileNumbers []uint64) (unreadable []record.WriteID, _ error) {
+	if len(fileNumbers) == 0 {
+		return nil, nil
+	}
+	// The rebuilt payloads go to another file, if there is room for one.
+	slices.Sort(fileNumbers)
+	if err := d.sealPayloadFile(slices.Max(fileNumbers)); err != nil && !errors.Is(err, diskapi.ErrFull) {
+		return nil, err
+	}
+	err := d.scanLocations(nil, func(id record.WriteID, location payloadLocation) bool {
+		if _, isSuspect := slices.BinarySearch(fileNumbers, location.fileNumber); !isSuspect || location.isSalvaged {
+			return true
+		}
+		if found, err := d.lookUpReferences(id); err != nil || found.isMissing {
+			return err == nil // An error has taken the disk offline, which the scan reports.
+		}
+		if _, err := d.payloads.read(location); err != nil {
+			d.countReadError(err)
+			unreadable = append(unreadable, id)
+		}
+		return len(unreadable) < maxUnreadableCount
+	})
+	return unreadable, err
+}

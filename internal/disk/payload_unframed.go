@@ -1,0 +1,101 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"shardwalk/internal/disk/record"
+)
+
+// This file finds the payloads of format version 2, which have no frame, without their index. It relies on how
+// release 0.2.0 encoded an inline object, so it must not follow later changes in the packages object and erasure.
+//
+// A header's checksum is XORed with 32 bits of a hash of its write id: its fingerprint. A salvage lists everything
+// that parses as a header under that fingerprint. A lookup accepts such a candidate only if a shard follows whose
+// 64-bit checksum matches the write id. A payload without a shard is not found; any other disk has its header.
+
+const (
+	unframedHeaderFormat = 1
+	// candidateTag starts the key of a candidate in keyspacePayload. No write id has such a time.
+	candidateTag = "\xff\xff"
+)
+
+func encodeCandidatePrefix(fingerprint uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte(candidateTag), fingerprint)
+}
+
+// parseUnframedHeader returns the candidate that content starts with, which is at the file and offset of location.
+func (d *Disk) parseUnframedHeader(content []byte, location payloadLocation) (found locatedPayload, isHeader bool) {
+	const dictionarySize, firstAlgorithm, lastAlgorithm, maxHeaderSize, checksumSize = 19, 12, 16, 32 << 10, 4
+	if len(content) < 2 || content[0] != unframedHeaderFormat {
+		return found, false
+	}
+	if cluster, dataShards := d.options.Layout, int(content[1]); dataShards > cluster.Quorum() || dataShards < cluster.Quorum()-cluster.Parity() {
+		return found, false
+	}
+	content = content[:min(len(content), maxHeaderSize)]
+	fields := valueReader{remaining: content[2:]}
+	skipString := func() (code uint64) {
+		code = fields.readNumber()
+		fields.readBytes(max(code, dictionarySize) - dictionarySize)
+		return code
+	}
+	for range fields.readNumber() {
+		if name, _ := skipString(), skipString(); name == 0 {
+			return found, false
+		}
+	}
+	algorithm, value := skipString(), skipString()
+	body, checksum := content[:len(content)-len(fields.remaining)], []byte(nil)
+	if checksum = fields.readBytes(checksumSize); fields.err != nil || algorithm+value != 0 && (algorithm < firstAlgorithm || algorithm > lastAlgorithm) {
+		return found, false
+	}
+	key := encodeCandidatePrefix(binary.LittleEndian.Uint32(checksum) ^ uint32(xxh3.Hash(body)))
+	copy(found.id[:], appendNumbers(key, location.offset, location.fileNumber))
+	found.location, found.location.headerSize = location, uint64(len(body)+checksumSize)
+	return found, true
+}
+
+// findUnframedPayload returns the value of keyspacePayload for the candidate that is the payload of write id, or nil.
+func (d *Disk) findUnframedPayload(id record.WriteID) (value []byte, _ error) {
+	if d.salvageStage.Load() == salvageFinished {
+		return nil, nil
+	}
+	seed := xxh3.HashSeed(id[:], 0)
+	prefix := encodeCandidatePrefix(uint32(seed))
+	err := d.scanLocations(prefix, func(key record.WriteID, location payloadLocation) bool {
+		if !bytes.HasPrefix(key[:], prefix) {
+			return false
+		}
+		// The shard ends at the next candidate, unless that one is spurious or the next header is damaged.
+		const maxShardSize = 256<<10 + 8
+		maxSize := min(maxShardSize, d.payloads.getSealedSize(location.fileNumber)-location.offset-location.headerSize)
+		for _, sizes := range [][2]uint64{{location.shardSize, min(location.shardSize, maxSize)}, {0, maxSize}} {
+			if location.shardSize = d.findShardSize(location, seed, sizes[0], sizes[1]); location.shardSize != 0 {
+				value = location.appendTo(nil)
+				break
+			}
+		}
+		return value == nil
+	})
+	return value, err
+}
+
+// findShardSize returns the size from minSize to maxSize at which the candidate's shard has a valid checksum, or zero.
+func (d *Disk) findShardSize(location payloadLocation, seed, minSize, maxSize uint64) uint64 {
+	const checksumSize = 8
+	content := make([]byte, location.headerSize+maxSize)
+	d.readIntactSectors(d.payloads.readers, location.fileNumber, content, location.offset)
+	address := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, seed), 0)
+	addressHash := xxh3.Hash(append(address, byte(d.id.Index), content[1], byte(d.options.Layout.SetSize())))
+	shard, hasher, hashedSize := content[location.headerSize:], xxh3.New(), uint64(0)
+	for blockSize := max(minSize, checksumSize+1) - checksumSize; blockSize+checksumSize <= maxSize; blockSize++ {
+		_, _ = hasher.Write(shard[hashedSize:blockSize]) // It never fails.
+		if hashedSize = blockSize; hasher.Sum64()^addressHash == binary.LittleEndian.Uint64(shard[blockSize:]) {
+			return blockSize + checksumSize
+		}
+	}
+	return 0
+}

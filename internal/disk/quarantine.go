@@ -1,0 +1,130 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/journal"
+)
+
+// quarantineIndex renames the index, if there is one. The next open takes over its payloads.
+func quarantineIndex(fileSystem vfs.FS, path string) error {
+	indexPath := fileSystem.PathJoin(path, indexDirectory)
+	_, err := fileSystem.Stat(indexPath)
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	// An earlier quarantined index may still have payloads too, so this one moves into it.
+	for err == nil {
+		path = fileSystem.PathJoin(path, quarantineDirectory)
+		_, err = fileSystem.Stat(path)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fileSystem.Rename(indexPath, path)
+}
+
+// quarantinedFile is a file of a quarantined index.
+type quarantinedFile struct {
+	path string
+	size uint64
+}
+
+// trimQuarantine returns the files with payloads of the indexes that are quarantined in parent. That includes the
+// journal, which has the only copy of the last ones. It deletes the other files if healing may need their space.
+func (d *Disk) trimQuarantine(parent string) (payloadFiles []quarantinedFile, _ error) {
+	directory := d.fileSystem.PathJoin(parent, quarantineDirectory)
+	names, err := d.fileSystem.List(directory)
+	if err != nil {
+		return nil, ignoreNotExist(err)
+	}
+	var otherPaths []string
+	var otherBytes uint64
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		path := d.fileSystem.PathJoin(directory, name)
+		info, err := d.fileSystem.Stat(path)
+		if err != nil {
+			info, err = d.fileSystem.Stat(path) // Only a persistent error gives a file up.
+		}
+		switch {
+		case err != nil:
+			d.countReadError(err)
+		case strings.HasPrefix(name, "journal-"):
+			// Without space, only the payloads that span two blocks are lost.
+			if err := d.removeBlockHeaders(path, info.Size()); err != nil && !isOutOfSpace(err) {
+				return nil, err
+			}
+			fallthrough
+		case strings.HasPrefix(name, "payloads-"):
+			payloadFiles = append(payloadFiles, quarantinedFile{path, uint64(info.Size())})
+		case !info.IsDir():
+			otherPaths, otherBytes = append(otherPaths, path), otherBytes+uint64(info.Size())
+		}
+	}
+	if d.space.getUsableBytes() < 4*otherBytes {
+		for _, path := range otherPaths {
+			err = errors.Join(err, d.fileSystem.Remove(path))
+		}
+	}
+	laterFiles, laterErr := d.trimQuarantine(directory)
+	return append(payloadFiles, laterFiles...), errors.Join(err, laterErr)
+}
+
+// removeBlockHeaders atomically rewrites a journal file so that each payload is contiguous. The file keeps its size.
+func (d *Disk) removeBlockHeaders(path string, size int64) error {
+	content, source := make([]byte, size), newFileCache(1, func(uint64) (vfs.File, error) { return d.fileSystem.Open(path) })
+	d.readIntactSectors(source, 0, content, 0)
+	source.close()
+	entries := journal.RemoveBlockHeaders(content)
+	if len(entries) == len(content) {
+		return nil
+	}
+	clear(content[copy(content, entries):])
+	temporaryPath := d.fileSystem.PathJoin(d.path, entryPrefix+"journal.tmp")
+	file, err := d.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, d.fileSystem.Remove(temporaryPath))
+	}
+	return d.fileSystem.Rename(temporaryPath, path)
+}
+
+// adoptPayloadFiles moves files into the payload log, and schedules their scan. It lists them first, because an
+// open deletes unlisted files. A crash in between leaves only the numbers of missing files without a payload.
+func (d *Disk) adoptPayloadFiles(files []quarantinedFile) error {
+	if len(files) == 0 {
+		return nil
+	}
+	var firstNumber uint64
+	_, err := d.waitForMutation(d.guard.ctx, 0, func(b *batch) error {
+		firstNumber = d.payloads.getActiveFile().number + 1
+		if err := b.rotatePayloadLogTo(firstNumber+uint64(len(files)), 0); err != nil {
+			return err
+		}
+		for index, file := range files {
+			added := payloadFile{firstNumber + uint64(index), file.size}
+			d.payloads.addSealedFile(added)
+			b.set(added.encodeKey(), added.encodeValue())
+		}
+		b.setMetadata(salvageStageName, []byte{salvageScanning})
+		return nil
+	})
+	for index := 0; index < len(files) && err == nil; index++ {
+		err = d.indexFS.Rename(files[index].path, d.payloads.getPath(firstNumber+uint64(index)))
+	}
+	if err = errors.Join(err, drive.SyncDirectory(d.fileSystem, d.getIndexPath())); err != nil {
+		return err
+	}
+	// Only the first quarantined index was ever complete.
+	directory := d.fileSystem.PathJoin(d.path, quarantineDirectory)
+	return errors.Join(d.fileSystem.RemoveAll(d.fileSystem.PathJoin(directory, quarantineDirectory)), drive.SyncDirectory(d.fileSystem, directory))
+}
