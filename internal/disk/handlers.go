@@ -39,12 +39,38 @@ func handleAsync[Request, Reply any](h *Host, mux *rpc.Mux, method rpc.Method[Re
 ) {
 	method.HandleInline(mux, func(request *Request, respond func(*Reply, error)) {
 		d, respond, err := routeCall(h, method.ID, getID(request), respond)
+		if err == nil {
+			err = d.checkKeys(request)
+		}
 		if err != nil {
 			respond(nil, err)
 			return
 		}
 		handler(d, request, respond)
 	})
+}
+
+// checkKeys refuses a request for a foreign key, whose answer would come from a sibling's old record or from none.
+// Prepares and commits are checked when they are applied.
+func (d *Disk) checkKeys(request any) (err error) {
+	checkKey := func(key record.Key) {
+		if err == nil && len(key) >= record.KeyPrefixSize {
+			err = d.checkInRange(d.view.Load().state, key)
+		}
+	}
+	switch request := request.(type) {
+	case *diskapi.ReserveRequest:
+		checkKey(request.Key)
+	case *diskapi.InspectKeyRequest:
+		checkKey(request.Key)
+	case *diskapi.ReadRequest:
+		checkKey(request.Key)
+	case *diskapi.WriteBackRequest:
+		for index := range request.Items {
+			checkKey(request.Items[index].Key)
+		}
+	}
+	return err
 }
 
 // handleBlocking routes a method to its disk's handler, which runs as a task.
