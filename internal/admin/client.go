@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"shardwalk/internal/s3/s3client"
@@ -120,9 +121,9 @@ func (c *Client) RunDiskOperation(ctx context.Context, operation DiskOperation, 
 }
 
 // RecoverSet reports what a set beyond parity has lost and, unless options say DryRun, accepts the loss.
-func (c *Client) RecoverSet(ctx context.Context, set int, options heal.RecoverOptions) (*RecoveryReport, error) {
+func (c *Client) RecoverSet(ctx context.Context, set int, options heal.RecoverOptions, absentNodes ...string) (*RecoveryReport, error) {
 	return sendRequest[*RecoveryReport](ctx, c, http.MethodPost, recoverPath, url.Values{
 		"set": {strconv.Itoa(set)}, "confirm": {strconv.FormatBool(!options.DryRun)}, "delete-lost": {strconv.FormatBool(options.DeleteLost)},
-		"keep-access-keys": {strconv.FormatBool(options.KeepAccessKeys)},
+		"keep-access-keys": {strconv.FormatBool(options.KeepAccessKeys)}, "without": {strings.Join(absentNodes, ",")},
 	})
 }

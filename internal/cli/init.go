@@ -142,7 +142,7 @@ func createCluster(output io.Writer, options *initOptions, hasParity bool) error
 		if !isLocal {
 			return nil
 		}
-		return formatNodeOnce(cluster, 0, options.clusterPath)
+		return formatNodeOnce(cluster, 0, options.clusterPath, func() error { return node.FormatCluster(cluster) })
 	})
 	if err != nil {
 		return err
@@ -187,7 +187,7 @@ func formatExistingNode(ctx context.Context, output io.Writer, options *initOpti
 	if err := checkNoNodeRunning(ctx, cluster, index); err != nil {
 		return err
 	}
-	if err := formatNodeOnce(cluster, index, options.clusterPath); err != nil {
+	if err := formatNodeOnce(cluster, index, options.clusterPath, func() error { return node.FormatNode(cluster, index) }); err != nil {
 		return err
 	}
 	fmt.Fprintf(output, "Formatted %d disks of %s as empty disks of a new cluster. Start the servers once every node is formatted.\n",
@@ -196,7 +196,7 @@ func formatExistingNode(ctx context.Context, output io.Writer, options *initOpti
 }
 
 // formatNodeOnce records the formatting beside the cluster file, where it outlasts the loss of the disks.
-func formatNodeOnce(cluster *config.Cluster, index layout.NodeIndex, clusterPath string) error {
+func formatNodeOnce(cluster *config.Cluster, index layout.NodeIndex, clusterPath string, formatDisks func() error) error {
 	name := cluster.Nodes[index].Name
 	markerPath := filepath.Join(filepath.Dir(clusterPath), fmt.Sprintf("formatted-%x-%s", cluster.ClusterID[:4], name))
 	err := atomicfile.Create(markerPath, []byte(time.Now().UTC().Format(time.RFC3339)+"\n"), 0o644)
@@ -206,7 +206,7 @@ func formatNodeOnce(cluster *config.Cluster, index layout.NodeIndex, clusterPath
 	if err != nil {
 		return err
 	}
-	if err := node.FormatDisks(cluster, []layout.NodeIndex{index}); err != nil {
+	if err := formatDisks(); err != nil {
 		return errors.Join(err, os.Remove(markerPath))
 	}
 	return nil

@@ -11,11 +11,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"shardwalk/internal/admin"
+	"shardwalk/internal/config"
 	"shardwalk/internal/store/heal"
 )
 
 func newRecoverCommand() *cobra.Command {
 	var set int
+	var absentPatterns []string
 	var isConfirmed, deletesLost, keepsAccessKeys bool
 	command := &cobra.Command{
 		Use:   "recover --set INDEX",
@@ -24,19 +26,28 @@ func newRecoverCommand() *cobra.Command {
 must be online, so first provide an empty directory for each destroyed one.
 
 Without --confirm nothing changes. With it, the set returns to service with what its surviving disks
-hold. That cannot be undone: bring back any disk that may still work before you confirm.`,
+hold. That cannot be undone: bring back any disk that may still work before you confirm.
+
+Every node of the cluster must answer, removed ones included, because any may have the newest placement
+table. Name those that cannot with --without. If one of them returns with a later table, it stays out
+of service until its directories are emptied.`,
 		Args: cobra.NoArgs,
 	}
 	command.Flags().IntVar(&set, "set", 0, "index of the set, from \"shardwalk status\"")
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept the loss and return the set to service")
 	command.Flags().BoolVar(&deletesLost, "delete-lost", false, "also delete the lost objects, so that a sync uploads them again; otherwise they stay listed and fail to read")
 	command.Flags().BoolVar(&keepsAccessKeys, "keep-access-keys", false, "do not disable the access keys whose revocation or rotation may have been lost; repeat those yourself")
+	command.Flags().StringSliceVar(&absentPatterns, "without", nil, "nodes that may be absent, with ranges; gives up a placement table that only they have, and the data that it moved")
 	command.MarkFlagsOneRequired("set")
 	return bindAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) (any, func(io.Writer) error, error) {
 		if deletesLost && !isConfirmed {
 			return nil, nil, errors.New("--delete-lost needs --confirm")
 		}
-		report, err := client.RecoverSet(ctx, set, heal.RecoverOptions{DryRun: !isConfirmed, DeleteLost: deletesLost, KeepAccessKeys: keepsAccessKeys})
+		absentNodes, err := config.ExpandAllRanges(absentPatterns)
+		if err != nil {
+			return nil, nil, err
+		}
+		report, err := client.RecoverSet(ctx, set, heal.RecoverOptions{DryRun: !isConfirmed, DeleteLost: deletesLost, KeepAccessKeys: keepsAccessKeys}, absentNodes...)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -64,6 +75,9 @@ func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletes
 	}
 	for _, id := range report.DisabledAccessKeys {
 		fmt.Fprintf(buffered, "access key %s: disabled by the recovery, which may have lost its revocation or rotation; rotate it to enable it, or revoke it\n", id)
+	}
+	for _, name := range report.AbsentNodes {
+		fmt.Fprintf(buffered, "node %s: did not confirm the placement table, so a recovery needs --without\n", name)
 	}
 	fmt.Fprintf(buffered, "Set %d: surviving disks %v, blank disks %v; %d objects intact, %d lost.\n%s\n",
 		report.Set, report.Survivors, report.BlankDisks, report.IntactCount, len(report.Lost), report.Unknown)

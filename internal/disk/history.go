@@ -16,8 +16,8 @@ func (h *Host) publishDisk(opened *directory, d *Disk, err error) {
 	h.setDirectoryState(opened, d, err)
 }
 
-// WasFormatted reports whether the disk is complete and its index stems from Format, or from a release up to 0.2.0.
+// WasFormatted reports whether a root directory is complete and its index stems from Format, or from a release up to 0.2.0.
 func (d *Disk) WasFormatted() bool {
 	state := d.view.Load().state
-	return state.WasComplete && !state.StartedBlank
+	return d.options.subdirectoryID == nil && state.WasComplete && !state.StartedBlank
 }

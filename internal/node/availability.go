@@ -28,6 +28,9 @@ type availabilityCache struct {
 
 // CheckAvailable implements admin.Node. Its error is shown without credentials, so it names no node or path.
 func (s *server) CheckAvailable() error {
+	if err := s.core.Fence.CheckOpen(); err != nil {
+		return err
+	}
 	cache := &s.availability
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()

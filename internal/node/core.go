@@ -63,6 +63,7 @@ type CoreOptions struct {
 
 // Core is a node's storage and protocol code, without sockets.
 type Core struct {
+	Fence   *rebalance.Fence
 	Disks   *disk.Host
 	Client  *quorum.Client
 	Walker  *walk.Walker
@@ -74,8 +75,9 @@ type Core struct {
 	Listing *listing.Service
 	Blocks  *blockserver.Server
 
-	node     layout.NodeIndex
-	logger   *slog.Logger
+	node   layout.NodeIndex
+	logger *slog.Logger
+	// lifetime ends with Close, or when the node's history is superseded.
 	lifetime context.Context
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
@@ -95,13 +97,14 @@ func NewCore(options CoreOptions) (*Core, error) {
 		return nil, err
 	}
 	disks.Register(options.Mux)
-	core := &Core{Disks: disks, Client: quorum.NewClient(options.Layout, options.Transport, options.Now), node: options.Node}
+	fence := rebalance.NewFence(options.Layout, options.Transport, options.Mux)
+	core := &Core{Fence: fence, Disks: disks, Client: quorum.NewClient(options.Layout, fence, options.Now), node: options.Node}
 	core.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	core.lifetime, core.cancel = context.WithCancel(context.Background())
+	core.lifetime, core.cancel = context.WithCancel(fence.Context())
 	core.Client.Node = options.Node
-	relay.Register(options.Mux, options.Layout, options.Node, options.Transport)
+	relay.Register(options.Mux, options.Layout, options.Node, fence)
 	if !settings.Storage.DirectWrites {
-		core.Client.Relay = relay.NewClient(options.Layout, options.Node, options.Transport)
+		core.Client.Relay = relay.NewClient(options.Layout, options.Node, fence)
 	}
 	core.Walker = walk.NewWalker(walk.Options{Client: core.Client, Self: options.Node, ScansAllDisks: settings.Listing.ScanAllDisks, Registerer: options.Registerer})
 	core.Walker.Register(options.Mux)
@@ -118,7 +121,7 @@ func NewCore(options CoreOptions) (*Core, error) {
 	})
 	core.addHealing(&options)
 	core.Moves = rebalance.New(rebalance.Options{
-		ClusterID: options.ClusterID, Node: options.Node, Host: options.Host, Client: core.Client, Walker: core.Walker,
+		ClusterID: options.ClusterID, Node: options.Node, Host: options.Host, Fence: fence, Client: core.Client, Walker: core.Walker,
 		Disks: disks, Heal: core.Heal, Objects: core.Objects, FileSystem: options.FileSystem, CacheDirectory: options.CacheDirectory,
 		BytesPerSecond: int64(settings.Maintenance.MoveBytesPerSecond), Logger: options.Logger, Registerer: options.Registerer,
 	})
@@ -130,7 +133,7 @@ func NewCore(options CoreOptions) (*Core, error) {
 func (c *Core) addHealing(options *CoreOptions) {
 	settings := options.Settings.Maintenance
 	c.Heal = heal.New(heal.Options{
-		Layout: options.Layout, Node: options.Node, Transport: options.Transport, Disks: c.Disks, Payloads: c.Objects,
+		Layout: options.Layout, Node: options.Node, Transport: c.Fence.GetMaintenanceTransport(), Disks: c.Disks, Payloads: c.Objects,
 		Now: options.Now, Logger: options.Logger, Registerer: options.Registerer,
 		Settings: heal.Settings{
 			PurgeInterval: settings.PurgeInterval, OrphanInterval: settings.OrphanInterval, ScrubInterval: settings.ScrubInterval, RetireAfter: settings.RetireAfter,
@@ -164,6 +167,7 @@ func (c *Core) Start() {
 	c.tasks.Go(func() { c.Heal.Run(c.lifetime) })
 	c.tasks.Go(func() { c.Moves.Run(c.lifetime) })
 	c.tasks.Go(func() { c.runSetTasks(c.lifetime) })
+	context.AfterFunc(c.Fence.Context(), c.Disks.Close)
 }
 
 // Close ends the background work and closes the disks.

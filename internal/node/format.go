@@ -11,13 +11,32 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk"
+	"shardwalk/internal/store/rebalance"
 )
 
 // formatConcurrency is high because formatting mostly waits for syncs.
 const formatConcurrency = 32
 
-// FormatDisks formats the disks of nodes as complete and empty. It changes nothing unless all are blank.
-func FormatDisks(cluster *config.Cluster, nodes []layout.NodeIndex) error {
+// FormatCluster formats all disks of a cluster whose file does not exist yet, under a new incarnation.
+func FormatCluster(cluster *config.Cluster) error {
+	table, err := rebalance.EncodeNewClusterTable(cluster.Layout)
+	if err != nil {
+		return err
+	}
+	return formatDisks(cluster, cluster.Layout.GetPlacement().StorageNodes(), table)
+}
+
+// FormatNode formats the disks of one node, which gets its incarnation when it first runs.
+func FormatNode(cluster *config.Cluster, node layout.NodeIndex) error {
+	table, err := rebalance.EncodeFormattedNodeTable(cluster.Layout, node)
+	if err != nil {
+		return err
+	}
+	return formatDisks(cluster, []layout.NodeIndex{node}, table)
+}
+
+// formatDisks formats the disks of nodes as complete and empty. It changes nothing unless all are blank.
+func formatDisks(cluster *config.Cluster, nodes []layout.NodeIndex, table []byte) error {
 	for _, node := range nodes {
 		for _, path := range cluster.Nodes[node].Disks {
 			if err := disk.CheckFormattable(vfs.Default, path, cluster.ClusterID); err != nil {
@@ -30,7 +49,7 @@ func FormatDisks(cluster *config.Cluster, nodes []layout.NodeIndex) error {
 	for _, node := range nodes {
 		for position, id := range cluster.Layout.GetDisks(node) {
 			group.Go(func() error {
-				return disk.Format(vfs.Default, cluster.Nodes[node].Disks[position], cluster.ClusterID, id)
+				return disk.FormatWithTable(vfs.Default, cluster.Nodes[node].Disks[position], cluster.ClusterID, id, table)
 			})
 		}
 	}

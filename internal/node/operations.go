@@ -13,6 +13,9 @@ import (
 
 // CheckReady implements admin.Node. Its error is shown without credentials, so it names no path or key.
 func (s *server) CheckReady() error {
+	if err := s.core.Fence.CheckOpen(); err != nil {
+		return err
+	}
 	// A caller that has just emptied a directory must not take the old boot's state for the end of healing.
 	s.core.Disks.VerifyDirectories()
 	var reasons []string

@@ -149,12 +149,12 @@ func (l *Layout) ValidateTable(table *Table) error {
 	return nil
 }
 
-// AdoptTable makes a decided table the current one, unless the node has that version or a later one.
+// AdoptTable makes a decided table the current one, if the node has none or its own precedes it.
 func (l *Layout) AdoptTable(table *Table) error {
 	if err := l.ValidateTable(table); err != nil {
 		return err
 	}
-	for previous := l.current.Load(); previous.Version < table.Version; previous = l.current.Load() {
+	for previous := l.current.Load(); previous == l.initial || previous.Precedes(table.Lineage); previous = l.current.Load() {
 		if l.current.CompareAndSwap(previous, newPlacement(table, previous.knownSets)) {
 			close(previous.superseded)
 		}

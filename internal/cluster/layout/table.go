@@ -80,9 +80,12 @@ type Member struct {
 }
 
 // Table is one version of the placement table. Version 0 follows from the cluster file, and each later one is
-// decided by consensus. A table is immutable once it has been passed to Layout.AdoptTable.
+// decided by consensus or begins a Branch. A table is immutable once it has been passed to Layout.AdoptTable.
 type Table struct {
-	Version uint64 `json:"version"`
+	Lineage
+	// FormatIDs identifies the formatting of each node that took part in creating the incarnation. The disks of any
+	// other formatting count as blank. It is nil unless the nodes were formatted one by one.
+	FormatIDs map[NodeIndex]uint64 `json:"format_ids,omitempty"`
 	// Nodes is indexed by NodeIndex.
 	Nodes []Member `json:"nodes"`
 	// Sets serve the keys. Their ranges ascend, and partition the hashes.

@@ -28,6 +28,8 @@ type RecoverOptions struct {
 	DeleteLost bool
 	// KeepAccessKeys leaves the access keys enabled even if the survivors cannot prove that they are current.
 	KeepAccessKeys bool
+	// BeforeRecovery, if set, runs before the first change that accepts a loss, and may refuse it. workingSets need no recovery.
+	BeforeRecovery func(workingSets []layout.SetIndex) error
 }
 
 // RecoveryReport says what a set has lost.
@@ -45,6 +47,8 @@ type RecoveryReport struct {
 	RestoredBuckets []string `json:"restored_buckets"`
 	// DisabledAccessKeys are refused until they are rotated, because their revocation or rotation may have been lost.
 	DisabledAccessKeys []string `json:"disabled_access_keys"`
+	// AbsentNodes did not confirm the placement table.
+	AbsentNodes []string `json:"absent_nodes"`
 	// Unknown says what the survivors cannot show.
 	Unknown string `json:"unknown"`
 	// IsApplied is false after a dry run.
@@ -94,6 +98,11 @@ func (s *Service) RecoverSet(ctx context.Context, set layout.SetIndex, options R
 		return report, err
 	}
 	if damage.needsRecovery {
+		if options.BeforeRecovery != nil {
+			if err := options.BeforeRecovery(plan.fencedSets); err != nil {
+				return report, err
+			}
+		}
 		s.options.Logger.Warn("recovering a set beyond parity", "set", set, "survivors", report.Survivors, "lost_count", len(report.Lost),
 			"restored_buckets", report.RestoredBuckets, "disabled_access_keys", report.DisabledAccessKeys)
 		if err := s.writeRecoveryFence(ctx, plan); err != nil {

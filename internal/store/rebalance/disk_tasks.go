@@ -136,6 +136,9 @@ func (s *Service) keepServing(ctx context.Context, child *layout.Set, id layout.
 		if !d.GetHandoffStatus().HasForeignKeys {
 			return nil
 		}
+		if !s.IsTableKnown() {
+			return errors.New("the placement table is not confirmed yet")
+		}
 		if err := d.EndHandoff(ctx, child.ID); err != nil {
 			return err
 		}
@@ -178,7 +181,8 @@ func (s *Service) maintainDrive(ctx context.Context, drive int) {
 			err = s.syncDriveTable(ctx, root)
 		}
 		isDone := placement.Version == 0
-		if err == nil && !isDone {
+		// A recovery may have superseded the table while the node was down (I17).
+		if err == nil && !isDone && s.IsTableKnown() {
 			isDone, err = s.options.Disks.DropReplacedDisks(root, placement.Table)
 		}
 		if err != nil || !isDone {
@@ -194,17 +198,4 @@ func (s *Service) maintainDrive(ctx context.Context, drive int) {
 		case <-root.Context().Done():
 		}
 	}
-}
-
-// syncDriveTable gives the later of the drive's table and the node's to both.
-func (s *Service) syncDriveTable(ctx context.Context, root *disk.Disk) error {
-	saved, err := root.LoadTable()
-	if _, encoded := s.getEncodedTable(); err != nil || slices.Equal(saved, encoded) {
-		return err
-	}
-	if table, err := s.decodeTable(saved); err == nil && table.Version > s.layout.GetPlacement().Version {
-		return s.adoptTable(ctx, table, saved)
-	}
-	_, encoded := s.getEncodedTable()
-	return root.StoreTable(ctx, encoded)
 }

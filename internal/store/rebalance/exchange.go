@@ -10,10 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/store/heal"
 )
 
 // This file spreads decided tables. A proposer tells every node, and a node that missed that finds out by asking.
@@ -26,47 +29,135 @@ const (
 	randomPeerCount = 3
 	// One random node is asked in every exchange, or in a wide cluster in one of wideRandomPeerOdds.
 	wideRandomPeerOdds = 30
+	// conflictLifetime is how long a node doubts its history after it has met another one that did not supersede it.
+	conflictLifetime = 30 * time.Second
 )
 
-// tableOffer is both messages of an exchange. Table is empty unless the receiver is known or expected to lack it.
+// tableOffer is both messages of an exchange.
 type tableOffer struct {
-	Version uint64
-	Table   []byte `json:",omitempty"`
+	layout.Lineage
+	Node layout.NodeIndex
+	// Table is empty unless the receiver is known or expected to lack it.
+	Table []byte `json:",omitempty"`
+	// HasQuorum is set if the sender has a working disk of the set that decides its tables.
+	HasQuorum bool `json:",omitempty"`
+	// FormatID is set by a newly formatted node that has no incarnation yet.
+	FormatID uint64 `json:",omitempty"`
+	// Superseded is the sender's own branch, if it has stopped because of the offered table. For the nodes of that
+	// branch, it replaces HasQuorum.
+	Superseded *layout.Branch `json:",omitempty"`
 }
 
 type offerMessage = rpc.JSONMessage[tableOffer]
 
 var exchangeMethod = rpc.Method[offerMessage, offerMessage]{ID: 130, Timeout: 2 * time.Second, IsUrgent: true}
 
+// newOffer includes the node's table if peer, which may be nil, lacks it.
+func (s *Service) newOffer(peer *layout.Lineage) *offerMessage {
+	table, encoded := s.getEncodedTable()
+	placement, offer, hasWorkingDisk := s.layout.GetPlacement(), tableOffer{Lineage: table.Lineage, Node: s.options.Node}, false
+	switch {
+	case s.isSuperseded():
+		offer.Superseded = new(placement.GetBranch())
+	case awaitsIncarnation(table):
+		offer.FormatID = table.FormatIDs[s.options.Node]
+	case peer != nil:
+		for _, status := range s.options.Heal.GetStatus() {
+			if status.Phase == heal.PhaseHealthy || status.Phase == heal.PhaseHealing {
+				hasWorkingDisk, offer.HasQuorum = true, offer.HasQuorum || status.Disk.Set == placement.LocateHash(0)
+			}
+		}
+	}
+	if peer != nil && (peer.Precedes(table.Lineage) || peer.ConflictsWith(table.Lineage)) {
+		// A node with emptied drives adopts the first table that it gets. That must not be one of a defunct incarnation.
+		conflictTime := s.lastConflictTime.Load()
+		if len(peer.History) > 0 || hasWorkingDisk || conflictTime == nil || time.Since(*conflictTime) > conflictLifetime {
+			offer.Table = encoded
+		}
+	}
+	return &offerMessage{Value: offer}
+}
+
 func (s *Service) serveExchange(ctx context.Context, request *offerMessage) (*offerMessage, error) {
 	if err := s.acceptOffer(ctx, request.Value); err != nil {
 		return nil, err
 	}
-	version, encoded := s.getEncodedTable()
-	if version <= request.Value.Version {
-		encoded = nil
-	}
-	return &offerMessage{Value: tableOffer{version, encoded}}, nil
+	return s.newOffer(&request.Value.Lineage), nil
 }
 
 func (s *Service) acceptOffer(ctx context.Context, offer tableOffer) error {
-	if len(offer.Table) == 0 || offer.Version <= s.layout.GetPlacement().Version {
+	own, _ := s.getEncodedTable()
+	isConflict := own.ConflictsWith(offer.Lineage)
+	if len(offer.Table) == 0 || !isConflict && !own.Precedes(offer.Lineage) {
 		return nil
 	}
-	return s.adoptEncodedTable(ctx, offer.Table)
+	table, err := s.decodeTable(offer.Table)
+	switch {
+	case err != nil:
+		return err
+	case !isConflict:
+		return s.adoptTable(ctx, table, offer.Table)
+	case own.IsSupersededBy(table, offer.HasQuorum || offer.Superseded != nil && *offer.Superseded == own.GetBranch(), s.layout.Parity()):
+		s.abandonHistory(table, offer.Table)
+		s.announceOffer(s.newOffer(&own.Lineage))
+	default:
+		s.lastConflictTime.Store(new(time.Now()))
+		s.conflictLog.Do(func() {
+			s.logger.Error("this node and a peer refuse each other, because they belong to different incarnations or placement histories of the cluster",
+				"version", own.Version, "history", own.History, "peer", offer.Node, "peer_version", table.Version, "peer_history", table.History)
+		})
+	}
+	return nil
 }
 
 // exchangeTables returns nil once this node and peer both have the later of their tables.
 func (s *Service) exchangeTables(ctx context.Context, peer layout.NodeIndex) error {
-	version, encoded := s.getEncodedTable()
-	reply, err := exchangeMethod.Call(ctx, s.transport, peer, &offerMessage{Value: tableOffer{Version: version}})
-	if err == nil && reply.Value.Version < version {
-		reply, err = exchangeMethod.Call(ctx, s.transport, peer, &offerMessage{Value: tableOffer{version, encoded}})
+	_, err := s.exchangeOffers(ctx, peer)
+	return err
+}
+
+// exchangeOffers is exchangeTables, and returns the last offer of peer.
+func (s *Service) exchangeOffers(ctx context.Context, peer layout.NodeIndex) (tableOffer, error) {
+	for request := s.newOffer(nil); ; {
+		reply, err := exchangeMethod.Call(ctx, s.transport, peer, request)
+		if err == nil {
+			err = s.acceptOffer(ctx, reply.Value)
+		}
+		if err != nil {
+			return tableOffer{}, err
+		}
+		sent := request.Value
+		if !reply.Value.Precedes(sent.Lineage) && !reply.Value.ConflictsWith(sent.Lineage) {
+			return reply.Value, nil
+		}
+		if request = s.newOffer(&reply.Value.Lineage); len(sent.Table) > 0 || len(request.Value.Table) == 0 {
+			return tableOffer{}, errOtherHistory
+		}
 	}
-	if err != nil {
-		return err
+}
+
+// exchangeWithAll returns the offers of the known nodes whose table this node has afterwards, and the other nodes.
+func (s *Service) exchangeWithAll(ctx context.Context) (offers []tableOffer, absent []layout.NodeIndex) {
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(reportConcurrency)
+	for node := range layout.NodeIndex(s.countKnownNodes()) {
+		calls.Go(func() error {
+			offer, err := s.exchangeOffers(ctx, node)
+			own, _ := s.getEncodedTable()
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil || own.Precedes(offer.Lineage) {
+				absent = append(absent, node)
+			} else {
+				offers = append(offers, offer)
+			}
+			return nil
+		})
 	}
-	return s.acceptOffer(ctx, reply.Value)
+	_ = calls.Wait() // No call returns an error.
+	slices.Sort(absent)
+	return offers, absent
 }
 
 // countKnownNodes includes the nodes of the cluster file that the table does not have yet.
@@ -77,16 +168,19 @@ func (s *Service) countKnownNodes() int {
 // adoptAndAnnounce adopts a decided table. If that is news to this node, it also sends the table to all others.
 func (s *Service) adoptAndAnnounce(ctx context.Context, encoded []byte) error {
 	table, err := s.decodeTable(encoded)
-	if err != nil || table.Version <= s.layout.GetPlacement().Version {
+	if own, _ := s.getEncodedTable(); err != nil || !own.Precedes(table.Lineage) {
 		return err
 	}
-	offer := &offerMessage{Value: tableOffer{table.Version, encoded}}
+	s.announceOffer(&offerMessage{Value: tableOffer{Lineage: table.Lineage, Node: s.options.Node, Table: encoded}})
+	return s.adoptTable(ctx, table, encoded)
+}
+
+func (s *Service) announceOffer(offer *offerMessage) {
 	for node := range layout.NodeIndex(s.countKnownNodes()) {
 		if node != s.options.Node {
 			exchangeMethod.Start(s.transport, node, offer, func(*offerMessage, error) {})
 		}
 	}
-	return s.adoptTable(ctx, table, encoded)
 }
 
 // listTableNodes returns the nodes of the set that holds the tables.
@@ -99,6 +193,16 @@ func listTableNodes(placement *layout.Placement) []layout.NodeIndex {
 	return slices.Compact(nodes)
 }
 
+// listFormerTableNodes returns, on a node of the set that holds the tables, the nodes that held them in version 0 and
+// no longer do. If those are formatted again, their cluster file may name no node that could tell them the table.
+func (s *Service) listFormerTableNodes(placement *layout.Placement) []layout.NodeIndex {
+	current := listTableNodes(placement)
+	if !slices.Contains(current, s.options.Node) {
+		return nil
+	}
+	return slices.DeleteFunc(listTableNodes(s.layout.GetInitialPlacement()), func(node layout.NodeIndex) bool { return slices.Contains(current, node) })
+}
+
 // runExchanges compares tables with one node of the set that holds them, at intervals and on request. Each node
 // keeps to one such peer, so that a large cluster needs few connections. It also asks random nodes, because nodes
 // that are each other's usual peers may all have missed a table.
@@ -106,6 +210,10 @@ func (s *Service) runExchanges(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var hasUsualPeerAnswered atomic.Bool
+	if !s.layout.IsWide() {
+		// Nodes that missed a recovery together may have quorums of their own, and be each other's usual peers.
+		calls.Go(func() { s.exchangeWithAll(ctx) })
+	}
 	for {
 		placement := s.layout.GetPlacement()
 		candidates := slices.DeleteFunc(listTableNodes(placement), func(node layout.NodeIndex) bool { return node == s.options.Node })
@@ -119,7 +227,7 @@ func (s *Service) runExchanges(ctx context.Context) {
 		for range randomCount {
 			peers = append(peers, layout.NodeIndex(rand.IntN(s.countKnownNodes())))
 		}
-		for rank, peer := range peers {
+		for rank, peer := range append(peers, s.listFormerTableNodes(placement)...) {
 			calls.Go(func() {
 				if peer != s.options.Node && s.exchangeTables(ctx, peer) == nil {
 					hasUsualPeerAnswered.CompareAndSwap(false, rank < usualCount)

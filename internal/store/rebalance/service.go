@@ -29,6 +29,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
@@ -46,7 +47,9 @@ type Options struct {
 	ClusterID [16]byte
 	Node      layout.NodeIndex
 	// Host tells the planner which nodes may share a file system.
-	Host    string
+	Host string
+	// Fence is the transport of Client.
+	Fence   *Fence
 	Client  *quorum.Client
 	Walker  *walk.Walker
 	Disks   *disk.Host
@@ -72,6 +75,9 @@ type Service struct {
 	copiedBytes, droppedKeys prometheus.Counter
 
 	isTableKnown atomic.Bool
+	// lastConflictTime is when the node last met a history that neither precedes, follows nor supersedes its own.
+	lastConflictTime atomic.Pointer[time.Time]
+	conflictLog      rate.Sometimes
 	// adoptionSlot holds a token while a table is saved and adopted.
 	adoptionSlot chan struct{}
 	// cleanUpSlot holds a token while a disk deletes the keys of its siblings. deletedKeyCount counts those since the last copy.
@@ -79,10 +85,11 @@ type Service struct {
 	deletedKeyCount atomic.Uint64
 
 	mutex sync.Mutex // guards the fields below
-	// encodedTable is the encoding of the table with encodedVersion, the newest that the node has.
-	encodedTable   []byte
-	encodedVersion uint64
-	copiers        map[layout.DiskID]*copier
+	// newestTable is the node's placement or, on a superseded node, the table that it passes on.
+	// encodedTable is its encoding, and nil until the node has loaded or received a table.
+	newestTable  *layout.Table
+	encodedTable []byte
+	copiers      map[layout.DiskID]*copier
 	// cleanVersions has, for each drive, the last table version whose replaced disks are deleted.
 	cleanVersions []uint64
 	// preferredReportTime is when a coordinator that ranks before this node last asked for a report.
@@ -93,7 +100,8 @@ type Service struct {
 func New(options Options) *Service {
 	factory := promauto.With(options.Registerer)
 	s := &Service{
-		options: options, layout: options.Client.Layout, transport: options.Client.Transport,
+		options: options, layout: options.Client.Layout, transport: options.Fence.GetMaintenanceTransport(),
+		newestTable: options.Client.Layout.GetPlacement().Table, conflictLog: rate.Sometimes{Interval: time.Minute},
 		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), throttle: heal.NewThrottle(cmp.Or(options.BytesPerSecond, defaultBytesPerSecond)),
 		copiedBytes:  factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_move_copied_bytes_total", Help: "Bytes of records and shards that moves copied to this node."}),
 		droppedKeys:  factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_move_deleted_keys_total", Help: "Keys that this node deleted because they have moved to another disk."}),
@@ -121,6 +129,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 // Run works until ctx ends, and returns when all its goroutines have.
 func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
+	group.Go(func() { s.createIncarnation(ctx) })
 	group.Go(func() { s.confirmTable(ctx) })
 	group.Go(func() { s.runExchanges(ctx) })
 	group.Go(func() { s.runCoordinator(ctx) })
@@ -133,11 +142,13 @@ func (s *Service) Run(ctx context.Context) {
 
 // IsTableKnown is false from the start of a node that has taken part in moves, or may have, until it has read the
 // newest table from a quorum. Its drives may have been emptied or restored, and it then cannot know which disks it lacks.
-func (s *Service) IsTableKnown() bool { return s.isTableKnown.Load() }
+func (s *Service) IsTableKnown() bool {
+	return s.isTableKnown.Load() && s.options.Fence.CheckOpen() == nil
+}
 
 // confirmTable reads the newest table once, if IsTableKnown needs that.
 func (s *Service) confirmTable(ctx context.Context) {
-	for startTime := time.Now(); !s.IsTableKnown(); {
+	for startTime := time.Now(); !s.isTableKnown.Load(); {
 		if _, err := s.fetchDecidedTable(ctx); err == nil {
 			s.isTableKnown.Store(true)
 		} else if s.layout.RequestRefresh(); !waitForChange(ctx, s.layout.GetPlacement(), computeRetryDelay(startTime)) {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 
-	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
 	"shardwalk/internal/node"
 	"shardwalk/internal/testkit/ports"
@@ -90,11 +89,7 @@ func formatDirectory(path string, options *Options) (*config.Cluster, error) {
 				return err
 			}
 		}
-		indexes := make([]layout.NodeIndex, nodeCount)
-		for index := range indexes {
-			indexes[index] = layout.NodeIndex(index)
-		}
-		return node.FormatDisks(cluster, indexes)
+		return node.FormatCluster(cluster)
 	})
 }
 

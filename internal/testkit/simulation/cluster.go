@@ -23,6 +23,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/node"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/store/rebalance"
 )
 
 const (
@@ -58,6 +59,8 @@ type machine struct {
 	index   layout.NodeIndex
 	paths   []string
 	storage *vfs.MemFS
+	// hasFirstClusterFile hides the gateway and the spare nodes from the node.
+	hasFirstClusterFile bool
 	// process is nil while the node is down.
 	process     atomic.Pointer[process]
 	clockOffset atomic.Int64
@@ -73,6 +76,8 @@ type cluster struct {
 	network  *rpctest.Network
 	trace    *trace
 	random   *rand.Rand
+	// initialTable is what the disks were formatted with.
+	initialTable []byte
 	// machines has the storage nodes, then the gateway that has no disks, then any spare nodes.
 	machines []*machine
 	proxies  []*machine
@@ -91,14 +96,19 @@ func newCluster(test testing.TB, s *scenario, recorded *trace) *cluster {
 	var err error
 	c.layout, err = s.newLayout()
 	c.requireNoError(err)
+	// Odd seeds have the default incarnation of an upgraded cluster.
+	if s.seed%2 == 0 {
+		c.initialTable, err = rebalance.EncodeNewClusterTable(c.layout)
+		c.requireNoError(err)
+	}
 	c.setFilter(nil)
 	c.network.SetConditions(newQuietScenario(s.topology).conditions)
 	for index := range layout.NodeIndex(c.layout.NodeCount()) {
 		added := &machine{index: index, storage: vfs.NewCrashableMem()}
-		for position, id := range c.layout.GetDisks(index) {
+		for position := range c.layout.GetDisks(index) {
 			added.paths = append(added.paths, fmt.Sprintf("/disk%d", position))
-			c.requireNoError(disk.Format(added.storage, added.paths[position], [16]byte{1}, id))
 		}
+		c.formatDisks(added, c.initialTable)
 		for position := 0; int(index) > s.nodeCount && position < s.disksPerNode; position++ {
 			added.paths = append(added.paths, fmt.Sprintf("/disk%d", position))
 			c.requireNoError(emptyDirectory(added.storage, added.paths[position]))
@@ -108,6 +118,23 @@ func newCluster(test testing.TB, s *scenario, recorded *trace) *cluster {
 	test.Cleanup(c.shutDown)
 	c.startAll()
 	return c
+}
+
+func (c *cluster) formatDisks(m *machine, table []byte) {
+	for position, id := range c.layout.GetInitialPlacement().GetDisks(m.index) {
+		c.requireNoError(disk.FormatWithTable(m.storage, m.paths[position], [16]byte{1}, id, table))
+	}
+}
+
+// readClusterFile returns a new view of the placement table.
+func (c *cluster) readClusterFile(m *machine) *layout.Layout {
+	shape := c.scenario.getShape()
+	if m.hasFirstClusterFile {
+		shape.DiskCounts = shape.DiskCounts[:c.scenario.nodeCount]
+	}
+	view, err := layout.New(shape)
+	c.requireNoError(err)
+	return view
 }
 
 func (c *cluster) requireNoError(err error) {
@@ -151,11 +178,9 @@ func (c *cluster) start(m *machine) {
 func (c *cluster) startNode(m *machine, started *process) {
 	started.fileSystem = &slowFileSystem{FS: m.storage, seed: c.random.Uint64()}
 	transport, mux, logger := c.network.NewEndpoint(m.index), new(rpc.Mux), c.trace.newLogger(m.index)
-	// Each process has its own view of the placement table.
-	ownLayout, err := c.scenario.newLayout()
-	c.requireNoError(err)
+	var err error
 	started.Core, err = node.NewCore(node.CoreOptions{
-		ClusterID: [16]byte{1}, Layout: ownLayout, Node: m.index, Settings: c.scenario.settings, TokenKey: []byte("token key"),
+		ClusterID: [16]byte{1}, Layout: c.readClusterFile(m), Node: m.index, Settings: c.scenario.settings, TokenKey: []byte("token key"),
 		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, Transport: transport, Mux: mux,
 		Now: func() time.Time { return c.readClock(m) }, Logger: logger,
 	})

@@ -54,7 +54,8 @@ func TestRecoveryRestoresThePlacementTable(t *testing.T) {
 		}
 		s.recoverSet(tableSet, heal.RecoverOptions{})
 		s.waitUntil("the set stores the table again", func() bool {
-			start, end := record.NewKey(record.SpaceTable, 0, "d"), record.NewKey(record.SpaceTable, 0, "e")
+			scope := record.BucketID(s.observeTable().GetBranch().ID)
+			start, end := record.NewKey(record.SpaceTable, scope, "d"), record.NewKey(record.SpaceTable, scope, "e")
 			stored, err := s.getProcess(4).Walker.ScanSet(context.Background(), tableSet, start, end, 1)
 			return err == nil && len(stored.Entries) == 1
 		})

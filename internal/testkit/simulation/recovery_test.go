@@ -19,6 +19,7 @@ import (
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/object"
+	"shardwalk/internal/store/rebalance"
 )
 
 // The tests in this file check that bucket records and access keys never contradict what clients were told.
@@ -62,11 +63,11 @@ func (c *cluster) findBucketName(prefix string) string {
 	}
 }
 
-func (c *cluster) recoverSet(set layout.SetIndex, options heal.RecoverOptions) *heal.RecoveryReport {
+func (c *cluster) recoverSet(set layout.SetIndex, options heal.RecoverOptions, absent ...layout.NodeIndex) *heal.RecoveryReport {
 	c.test.Helper()
 	c.startAll()
 	time.Sleep(3 * time.Second)
-	report, err := c.getHealer(0).RecoverSet(context.Background(), set, options)
+	report, err := c.getProcess(0).Moves.RecoverSet(context.Background(), set, rebalance.RecoverOptions{RecoverOptions: options, AbsentNodes: absent, GetName: getNodeName})
 	c.requireNoError(err)
 	return report
 }
@@ -116,7 +117,7 @@ func TestRecoveryInvalidatesCachedBuckets(t *testing.T) {
 
 				c.setFilter(isolateNodes(layout.NodeIndex(hardware.nodeCount)))
 				c.destroyDisks(c.getMachinesOfSet(0)...)
-				c.recoverSet(0, heal.RecoverOptions{})
+				c.recoverSet(0, heal.RecoverOptions{}, layout.NodeIndex(hardware.nodeCount))
 				c.setFilter(nil)
 				c.expectError(putText(ctx, gateway, name, key), bucket.ErrNotFound)
 				c.requireNoError(gateway.Buckets.Create(ctx, name))

@@ -141,10 +141,12 @@ func selectByName[Kind fmt.Stringer](kinds []Kind, names ...string) (selected []
 	return selected
 }
 
-func (s *scenario) newLayout() (*layout.Layout, error) {
+func (s *scenario) newLayout() (*layout.Layout, error) { return layout.New(s.getShape()) }
+
+func (s *scenario) getShape() layout.Shape {
 	// The storage nodes are followed by a gateway without disks, and by the spare nodes.
 	diskCounts := append(slices.Repeat([]int{s.disksPerNode}, s.nodeCount), make([]int, 1+s.spareNodeCount)...)
-	return layout.New(layout.Shape{DiskCounts: diskCounts, SetSize: s.setSize, Parity: s.parity, PlacementSeed: s.seed, SampleSpacing: s.sampleSpacing})
+	return layout.Shape{DiskCounts: diskCounts, SetSize: s.setSize, Parity: s.parity, PlacementSeed: s.seed, SampleSpacing: s.sampleSpacing}
 }
 
 func (s *scenario) String() string {

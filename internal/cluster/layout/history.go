@@ -1,0 +1,91 @@
+package layout
+
+import (
+	"cmp"
+	"slices"
+)
+
+// This file compares the histories of placement tables (I17).
+
+// Branch is the start of a history of tables: the formatting of a cluster, or a recovery of the set that decides them.
+// Within one history, consensus gives each version one table.
+type Branch struct {
+	// Generation is the time of the start in Unix milliseconds, and exceeds that of the previous branch.
+	Generation uint64 `json:"generation"`
+	// ID is random. It is zero for the default incarnation, which clusters of the releases up to 0.2.0 have.
+	ID           uint64 `json:"id"`
+	FirstVersion uint64 `json:"first_version"`
+	// NodeCount is the number of nodes that a recovery asked for their tables. The operator gave up the absent ones.
+	NodeCount int `json:"node_count,omitempty"`
+}
+
+// Lineage identifies a table.
+type Lineage struct {
+	Version uint64 `json:"version"`
+	// History has the cluster's incarnation, followed by its recoveries. It is empty until a node knows the incarnation.
+	History []Branch `json:"history,omitempty"`
+}
+
+// GetBranch returns the last element of History, or the zero Branch.
+func (l Lineage) GetBranch() Branch {
+	if len(l.History) == 0 {
+		return Branch{}
+	}
+	return l.History[len(l.History)-1]
+}
+
+// Precedes reports whether a node with the table l may adopt the table other.
+func (l Lineage) Precedes(other Lineage) bool {
+	index := 0
+	for index < min(len(l.History), len(other.History)) && l.History[index] == other.History[index] {
+		index++
+	}
+	own, others := l.History[index:], other.History[index:]
+	switch {
+	case len(others) == 0:
+		return len(own) == 0 && l.Version < other.Version
+	case len(own) == 0:
+		return index == 0 || l.Version < others[0].FirstVersion
+	case l.Version == 0:
+		// A recovery that found no table has drawn a new incarnation. It has the sets of version 0 until it decides a table.
+		return others[0].FirstVersion == 1 && other.Version == uint64(len(others)) && l.isOlder(other)
+	}
+	// Concurrent recoveries branch from the same table. One that has decided nothing since still has that table's sets.
+	first := own[0].FirstVersion
+	return first > 0 && first == others[0].FirstVersion && l.Version < first+uint64(len(own)) && l.isOlder(other)
+}
+
+// ConflictsWith reports whether the tables differ and neither precedes the other.
+func (l Lineage) ConflictsWith(other Lineage) bool {
+	return !slices.Equal(l.History, other.History) && !l.Precedes(other) && !other.Precedes(l)
+}
+
+func (l Lineage) isOlder(other Lineage) bool {
+	own, others := l.GetBranch(), other.GetBranch()
+	return cmp.Or(cmp.Compare(own.Generation, others.Generation), cmp.Compare(own.ID, others.ID)) < 0
+}
+
+// IsSupersededBy reports whether the nodes with t must stop because of the conflicting table other. hasQuorum says
+// that the set that decides the tables of other works now.
+//
+// Within one incarnation the later recovery wins, since its operator gave up the nodes of the other history. Another
+// incarnation wins only if it works and has taken over the set that decides t, so a forgotten node stops no cluster.
+func (t *Table) IsSupersededBy(other *Table, hasQuorum bool, parity int) bool {
+	if t.History[0] == other.History[0] {
+		return t.isOlder(other.Lineage)
+	}
+	return hasQuorum && other.countOwnedDisks(&t.Sets[0]) > parity && (t.countOwnedDisks(&other.Sets[0]) <= parity || t.isOlder(other.Lineage))
+}
+
+// countOwnedDisks counts the disks of another incarnation's set whose nodes have ever stored data of this one, or were given up by it.
+func (t *Table) countOwnedDisks(set *Set) (count int) {
+	for _, location := range set.Disks {
+		node := int(location.Node)
+		isStorageNode := node < len(t.Nodes) && len(t.Nodes[node].Drives) > 0
+		wasAbsentAtCreation := t.Version == 0 && t.FormatIDs != nil && t.FormatIDs[location.Node] == 0
+		if isStorageNode && !wasAbsentAtCreation || node < t.History[0].NodeCount {
+			count++
+		}
+	}
+	return count
+}

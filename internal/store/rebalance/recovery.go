@@ -1,0 +1,105 @@
+package rebalance
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/store/heal"
+)
+
+// This file keeps a recovery beyond parity from running under a table that is not the newest (I17).
+
+var errTableChanged = fmt.Errorf("%w: the placement table has changed; check \"shardwalk status\" and run the command again", heal.ErrRefused)
+
+// RecoverOptions configure RecoverSet.
+type RecoverOptions struct {
+	heal.RecoverOptions
+	// AbsentNodes may fail to answer. If one has a later table than those that do answer, the recovery supersedes it.
+	AbsentNodes []layout.NodeIndex
+	// GetName returns a node's name, for messages.
+	GetName func(layout.NodeIndex) string
+}
+
+// RecoverSet is heal.Service.RecoverSet under the newest table of all known nodes.
+func (s *Service) RecoverSet(ctx context.Context, set layout.SetIndex, options RecoverOptions) (*heal.RecoveryReport, error) {
+	placement, absent := s.agreeOnTable(ctx)
+	options.BeforeRecovery = func(workingSets []layout.SetIndex) error {
+		current, err := s.requireAgreement(ctx, &options)
+		switch {
+		case err != nil:
+			return err
+		case slices.Contains(workingSets, current.LocateHash(0)):
+			current, err = s.fetchDecidedTable(ctx)
+		case current.LocateHash(0) != placement.LocateHash(0):
+			return errTableChanged
+		default:
+			current, err = s.startBranch(ctx, current, set, &options)
+		}
+		if err == nil && !current.IsServing(set) {
+			return errTableChanged
+		}
+		return err
+	}
+	report, err := s.options.Heal.RecoverSet(ctx, set, options.RecoverOptions)
+	if report != nil {
+		report.AbsentNodes = options.listNames(absent)
+	}
+	return report, err
+}
+
+// startBranch begins a new history after base. The set that decides the tables has lost its quorum, so nothing proves
+// that base is the last table of its history: a node that is absent or unknown may have a later one.
+func (s *Service) startBranch(ctx context.Context, base *layout.Placement, set layout.SetIndex, options *RecoverOptions) (*layout.Placement, error) {
+	now, err := s.options.Heal.ReadSetClock(ctx, set)
+	if err != nil {
+		return nil, err
+	}
+	next := base.NewSuccessor()
+	next.History = append(slices.Clip(next.History), layout.Branch{
+		Generation: max(base.GetBranch().Generation+1, uint64(max(now.UnixMilli(), 0))), ID: drawID(), FirstVersion: next.Version, NodeCount: s.countKnownNodes(),
+	})
+	encoded, err := encodeTable(next)
+	if err == nil {
+		err = s.adoptTable(ctx, next, encoded)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The branch of a concurrent recovery serves as well as this one.
+	current, err := s.requireAgreement(ctx, options)
+	if err == nil && current.GetBranch() == base.GetBranch() {
+		err = errTableChanged
+	}
+	return current, err
+}
+
+// agreeOnTable gives every known node the newest of their tables. It returns that, and the nodes that did not confirm it.
+func (s *Service) agreeOnTable(ctx context.Context) (placement *layout.Placement, absent []layout.NodeIndex) {
+	for placement != s.layout.GetPlacement() {
+		placement = s.layout.GetPlacement()
+		_, absent = s.exchangeWithAll(ctx)
+	}
+	return placement, absent
+}
+
+func (s *Service) requireAgreement(ctx context.Context, options *RecoverOptions) (*layout.Placement, error) {
+	placement, absent := s.agreeOnTable(ctx)
+	if err := s.options.Fence.CheckOpen(); err != nil {
+		return nil, fmt.Errorf("%w: %v", heal.ErrRefused, err)
+	}
+	if slices.ContainsFunc(absent, func(node layout.NodeIndex) bool { return !slices.Contains(options.AbsentNodes, node) }) {
+		return nil, fmt.Errorf("%w: %[2]s did not confirm the placement table, and may have a later one with the data that it moved; start these nodes, or give them up with --without %[2]s",
+			heal.ErrRefused, strings.Join(options.listNames(absent), ","))
+	}
+	return placement, nil
+}
+
+func (o *RecoverOptions) listNames(nodes []layout.NodeIndex) (names []string) {
+	for _, node := range nodes {
+		names = append(names, o.GetName(node))
+	}
+	return names
+}

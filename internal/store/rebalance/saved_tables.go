@@ -1,0 +1,214 @@
+package rebalance
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk"
+	"shardwalk/internal/disk/drive"
+)
+
+// This file keeps the node's table on its drives and in its cache directory.
+
+// saveTimeout is how long an adoption waits for the first of the node's drives.
+const saveTimeout = 5 * time.Second
+
+var (
+	errOtherDirectory = fmt.Errorf("%w: it belongs to another incarnation or placement history of the cluster; move its content elsewhere, and it is healed", disk.ErrRefused)
+	errLateFormat     = errors.New("it was formatted for a new cluster, but joins one that exists")
+)
+
+// saveTable writes the table to every drive, and returns once one has synced it. maintainDrive repeats the writes that fail.
+func (s *Service) saveTable(table *layout.Table, encoded []byte) (err error) {
+	driveCount := s.options.Disks.DriveCount()
+	if s.isSuperseded() {
+		return s.writeCacheFile(s.getSuccessorPath(), encoded)
+	} else if driveCount == 0 {
+		return s.writeCacheFile(s.getCachePath(""), encoded)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), saveTimeout)
+	defer cancel()
+	results := make(chan error, driveCount)
+	for drive := range driveCount {
+		root, err := s.options.Disks.GetRootDisk(drive)
+		if err == nil && awaitsIncarnation(s.layout.GetPlacement().Table) {
+			_, err = s.checkDirectory(root, table) // No drive may vote under table before this check.
+		}
+		go func() {
+			if err == nil {
+				err = s.storeTable(ctx, root, table, encoded)
+			}
+			results <- err
+		}()
+	}
+	for range driveCount {
+		if err = <-results; err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// isLateFormat reports whether saved stems from a formatting that took no part in creating the incarnation of table.
+// Such a disk may stand in for one that had data, so it must not count as complete (I12).
+func (s *Service) isLateFormat(saved, table *layout.Table) bool {
+	return awaitsIncarnation(saved) && len(table.History) > 0 && saved.FormatIDs[s.options.Node] != table.FormatIDs[s.options.Node]
+}
+
+// loadTable returns nil if the directory has no table that decodes.
+func (s *Service) loadTable(d *disk.Disk) (*layout.Table, []byte, error) {
+	encoded, err := d.LoadTable()
+	if err == nil && len(encoded) == 0 && d.WasFormatted() {
+		encoded, err = encodeTable(s.layout.GetInitialPlacement().Table) // It decodes with the default incarnation.
+	}
+	if err != nil || len(encoded) == 0 {
+		return nil, nil, err
+	}
+	table, err := s.decodeTable(encoded)
+	if err != nil {
+		s.logger.Warn("ignoring a saved placement table", "error", err)
+		return nil, nil, nil
+	}
+	return table, encoded, nil
+}
+
+// checkDirectory returns the directory's table, and fails unless the directory may serve under table.
+func (s *Service) checkDirectory(d *disk.Disk, table *layout.Table) (*layout.Table, error) {
+	saved, encoded, err := s.loadTable(d)
+	switch {
+	case saved == nil:
+	case saved.ConflictsWith(table.Lineage):
+		err = errOtherDirectory
+	case s.isLateFormat(saved, table):
+		err = errLateFormat
+		d.ReopenBlank(err)
+	case awaitsIncarnation(saved):
+		s.publishTable(saved, encoded) // The drive may have been offline when the node started.
+	}
+	return saved, err
+}
+
+// checkOpenedDirectory also gives a new directory the node's table, so that it is recognized under any other history.
+func (s *Service) checkOpenedDirectory(d *disk.Disk) error {
+	table, encoded := s.getEncodedTable()
+	saved, err := s.checkDirectory(d, table)
+	if err == nil && saved == nil && len(table.History) > 0 {
+		_ = d.StoreTable(d.Context(), encoded) // A full drive must open all the same.
+	}
+	return err
+}
+
+// storeTable replaces an earlier table of a drive. It takes a drive of another history offline.
+func (s *Service) storeTable(ctx context.Context, root *disk.Disk, table *layout.Table, encoded []byte) error {
+	saved, err := s.checkDirectory(root, table)
+	if err != nil {
+		root.Reopen(err)
+	} else if len(table.History) > 0 && (saved == nil || saved.Precedes(table.Lineage)) {
+		err = root.StoreTable(ctx, encoded)
+	}
+	return err
+}
+
+// syncDriveTable gives the later of the drive's table and the node's to both.
+func (s *Service) syncDriveTable(ctx context.Context, root *disk.Disk) error {
+	stored, err := root.LoadTable()
+	if _, encoded := s.getEncodedTable(); err != nil || stored != nil && bytes.Equal(stored, encoded) {
+		return err
+	}
+	saved, encoded, err := s.loadTable(root)
+	if saved != nil {
+		err = s.adoptTable(ctx, saved, encoded)
+	}
+	if err != nil {
+		return err
+	}
+	table, encoded := s.getEncodedTable()
+	return s.storeTable(ctx, root, table, encoded)
+}
+
+// loadSavedTables adopts the newest table on the drives that are online, or in the cache directory of a node without drives.
+func (s *Service) loadSavedTables() {
+	var newest *layout.Table
+	var newestEncoded []byte
+	var roots []*disk.Disk
+	if s.options.Disks.DriveCount() == 0 {
+		newest, newestEncoded = s.readCacheFile(s.getCachePath(""))
+	}
+	for drive := range s.options.Disks.DriveCount() {
+		if root, err := s.options.Disks.GetRootDisk(drive); err == nil {
+			roots = append(roots, root)
+			table, encoded, _ := s.loadTable(root) // After an error the drive reopens, and maintainDrive reads it again.
+			if table != nil && (newest == nil || newest.Precedes(table.Lineage) || newest.GetBranch().Generation < table.GetBranch().Generation) {
+				newest, newestEncoded = table, encoded
+			}
+		}
+	}
+	if newest != nil {
+		s.publishTable(newest, newestEncoded)
+		if successor, encoded := s.readCacheFile(s.getSuccessorPath()); successor != nil && newest.ConflictsWith(successor.Lineage) {
+			s.abandonHistory(successor, encoded)
+			return
+		}
+	}
+	s.options.Disks.SetOpenCheck(s.checkOpenedDirectory)
+	for _, root := range roots {
+		if _, err := s.checkDirectory(root, s.layout.GetPlacement().Table); err != nil {
+			root.Reopen(err)
+		}
+	}
+}
+
+func (s *Service) getCachePath(suffix string) string {
+	return s.options.FileSystem.PathJoin(s.options.CacheDirectory, fmt.Sprintf("placement-%x%s.json.gz", s.options.ClusterID, suffix))
+}
+
+// getSuccessorPath names the file with the table that has superseded the node's history.
+func (s *Service) getSuccessorPath() string {
+	return s.getCachePath(fmt.Sprint("-supersedes-", s.layout.GetPlacement().GetBranch().ID))
+}
+
+// readCacheFile returns nil if the file cannot be read. The node then fetches the table from its peers.
+func (s *Service) readCacheFile(path string) (*layout.Table, []byte) {
+	if s.options.CacheDirectory == "" {
+		return nil, nil
+	}
+	file, err := s.options.FileSystem.Open(path)
+	if err != nil {
+		return nil, nil
+	}
+	defer file.Close()
+	encoded, _ := io.ReadAll(file) // A partial file does not decode.
+	table, err := s.decodeTable(encoded)
+	if err != nil {
+		s.logger.Warn("ignoring a saved placement table", "error", err)
+		return nil, nil
+	}
+	return table, encoded
+}
+
+func (s *Service) writeCacheFile(path string, encoded []byte) error {
+	fileSystem, temporaryPath := s.options.FileSystem, path+".tmp"
+	if s.options.CacheDirectory == "" {
+		return nil
+	}
+	if err := fileSystem.MkdirAll(s.options.CacheDirectory, 0o700); err != nil {
+		return err
+	}
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(encoded)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(fileSystem.Rename(temporaryPath, path),
+		drive.SyncDirectory(fileSystem, s.options.CacheDirectory), drive.SyncDirectory(fileSystem, fileSystem.PathDir(s.options.CacheDirectory)))
+}
