@@ -9,8 +9,13 @@ import (
 	"shardwalk/internal/cluster/presence"
 )
 
-// kernelClockResolution is the longest tick of the kernel's socket timestamps.
-const kernelClockResolution = 10 * time.Millisecond
+const (
+	// kernelClockResolution is the longest tick of the kernel's socket timestamps.
+	kernelClockResolution = 10 * time.Millisecond
+	// minRequestBytes is less than any signed request, and more than the byte that a proxy withholds, even in a
+	// TLS record of its own and followed by a close notification.
+	minRequestBytes = 128
+)
 
 // receiveHistory is the timing of the reads of a connection's current request. A time is zero until its event.
 type receiveHistory struct {
@@ -23,6 +28,8 @@ type receiveHistory struct {
 	backlogStart time.Time
 	proxySilence time.Duration
 	isProxied    bool
+	// wasEmpty is set if the last read found no data.
+	wasEmpty bool
 }
 
 // silenceTracker guards a receiveHistory.
@@ -44,12 +51,21 @@ func (t *silenceTracker) readSocket(descriptor uintptr, buffer []byte) (int, err
 	defer t.mutex.Unlock()
 	start := time.Now()
 	arrival := start
-	if start.Sub(t.lastRead) >= presence.SilenceLimit {
+	// Without unread data, the timestamp is that of an earlier read, perhaps of the previous request.
+	if start.Sub(t.lastRead) >= presence.SilenceLimit && getTimeSinceData(descriptor) > kernelClockResolution && hasEvent(descriptor, unix.POLLIN) {
 		// The read opens the receive window, and the data that follows would replace the timestamp.
 		arrival = start.Add(-getTimeSinceData(descriptor))
 	}
 	size, err := Read(descriptor, buffer)
-	if size > 0 {
+	if size >= minRequestBytes && t.handlerStart.IsZero() {
+		// A request may begin with this read. Earlier reads, such as those of the TLS handshake, count only
+		// if it follows them directly, because it may then have waited for them in a load balancer.
+		if t.wasEmpty && arrival.Sub(t.lastRead) >= presence.SilenceLimit {
+			t.backlogStart = time.Time{}
+		}
+		t.lastRead = start
+	}
+	if t.wasEmpty = size <= 0; size > 0 {
 		t.lastRead, t.previousRead = start, t.lastRead
 		if t.backlogStart.IsZero() && time.Since(arrival) >= presence.SilenceLimit-kernelClockResolution {
 			t.backlogStart = arrival
@@ -97,9 +113,11 @@ func getTimeSince(event time.Time) time.Duration {
 
 // IsClosedByPeer reports whether the end of a socket's stream has arrived, even behind unread data.
 // A read or a peek would take a TLS close notification for data.
-func IsClosedByPeer(descriptor uintptr) bool {
+func IsClosedByPeer(descriptor uintptr) bool { return hasEvent(descriptor, pollPeerClosed) }
+
+func hasEvent(descriptor uintptr, events int16) bool {
 	for {
-		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: pollPeerClosed}}, 0)
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: events}}, 0)
 		if err != unix.EINTR {
 			return err == nil && readyCount > 0
 		}

@@ -80,3 +80,24 @@ func TestSilenceCountsOnlyDelaysThatHideTheClient(t *testing.T) {
 		})
 	}
 }
+
+// The single byte stands for a TLS handshake that the server answered late.
+func TestLateHandshakeCountsOnlyForARequestThatWaitedForIt(t *testing.T) {
+	t.Parallel()
+	const delay = presence.SilenceLimit + 200*time.Millisecond
+	for _, idleTime := range []time.Duration{0, delay} {
+		client, server := openLoopbackPair(t)
+		startTime := time.Now()
+		transferByte(t, client, server, delay)
+		sendTime := time.Now().Add(idleTime)
+		time.AfterFunc(idleTime, func() { _, _ = client.Write(make([]byte, 400)) })
+		if _, err := io.ReadFull(server, make([]byte, 400)); err != nil {
+			t.Fatal(err)
+		}
+		server.BeginRequest(0, true)
+		silence, hasWaited := server.Observe().Silence, time.Since(startTime) < delay+presence.SilenceLimit
+		if hasWaited && silence < presence.SilenceLimit || idleTime > 0 && silence > time.Since(sendTime)+delay/2 {
+			t.Errorf("idleTime=%v: unexpected silence=%v", idleTime, silence)
+		}
+	}
+}

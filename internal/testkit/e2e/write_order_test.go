@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/testkit/devcluster"
 	"shardwalk/internal/testkit/devcluster/devtest"
 )
@@ -77,6 +79,48 @@ func testAbandonedWrites(f *s3Fixture, waitForTimeout func(requestCount int)) {
 	})
 	for key := range requests {
 		f.expectEqual("number of metadata headers of "+key, 0, len(f.expectContent(key, []byte("new")).Metadata))
+	}
+}
+
+// Each connection is opened, and perhaps receives all but the last byte of a proxied DELETE, long before a PUT of its key on another node.
+func TestIdleTLSConnectionIsNotTakenForAPausedProxy(t *testing.T) {
+	t.Parallel()
+	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{TLS: new(true)}).Info)
+	f.client = f.newClient(1, f.clusterInfo.AccessKey, f.clusterInfo.SecretKey)
+	exchangeBytes := func(connection net.Conn, data []byte) (statusCode int) {
+		_, err := connection.Write(data)
+		f.expectSuccess(err)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		f.expectSuccess(err)
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	tests := map[string]*struct {
+		isReused, isPaused bool
+		connection         net.Conn
+		unsent             bytes.Buffer
+	}{"new": {}, "reused": {isReused: true}, "new-paused": {isPaused: true}, "reused-paused": {isReused: true, isPaused: true}}
+	for key, test := range tests {
+		request := f.newRequest(http.MethodDelete, "/"+key, "", presence.SilenceHeader, "0")
+		f.expectSuccess(request.Write(&test.unsent))
+		test.connection = f.openConnection(request.URL.Host)
+		defer test.connection.Close()
+		if test.isReused {
+			exchangeBytes(test.connection, test.unsent.Bytes())
+		}
+		if test.isPaused {
+			_, err := test.connection.Write(test.unsent.Next(test.unsent.Len() - 1))
+			f.expectSuccess(err)
+		}
+	}
+	time.Sleep(6 * presence.SilenceLimit)
+	for key, test := range tests {
+		f.putObject(key, []byte("new"))
+		if statusCode := exchangeBytes(test.connection, test.unsent.Bytes()); test.isPaused {
+			f.expectContent(key, []byte("new"))
+		} else {
+			f.expectEqual("status of the DELETE of "+key, http.StatusNoContent, statusCode)
+		}
 	}
 }
 
