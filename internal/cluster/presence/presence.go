@@ -4,8 +4,6 @@ package presence
 
 import (
 	"context"
-	"crypto/tls"
-	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -53,18 +51,7 @@ func Observe(ctx context.Context) Status {
 	return Status{}
 }
 
-// AddConnection is an http.Server.ConnContext. It has an effect if connection, or the one below its TLS, is an Observer.
-func AddConnection(ctx context.Context, connection net.Conn) context.Context {
-	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		connection = secured.NetConn()
-	}
-	if observer, isObserver := connection.(Observer); isObserver {
-		return NewContext(ctx, observer)
-	}
-	return ctx
-}
-
-// TrackRequests wraps the handler of an HTTP/1 server that uses AddConnection.
+// TrackRequests wraps the handler of an HTTP/1 server whose ConnContext calls NewContext with each connection.
 func TrackRequests(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if tracker, isTracker := request.Context().Value(observerKey{}).(requestTracker); isTracker {

@@ -5,8 +5,12 @@ package rawsocket
 
 import (
 	"errors"
+	"math"
 	"net"
+	"os"
+	"sync"
 	"syscall"
+	"time"
 )
 
 // Listener returns each TCP connection as a *Connection.
@@ -33,6 +37,9 @@ type Connection struct {
 	raw     syscall.RawConn
 	silence silenceTracker
 	gather  gatherState
+	// deadlineMutex guards writeTimeout and the write deadline of TCPConn.
+	deadlineMutex sync.Mutex
+	writeTimeout  time.Duration
 }
 
 func (c *Connection) Read(buffer []byte) (int, error) {
@@ -57,5 +64,38 @@ func (c *Connection) Write(data []byte) (int, error) {
 		c.gather.add(data)
 		return len(data), nil
 	}
-	return c.TCPConn.Write(data)
+	size, err := c.TCPConn.Write(data)
+	for c.extendDeadline(err) {
+		var addedSize int
+		addedSize, err = c.TCPConn.Write(data[size:])
+		size += addedSize
+	}
+	return size, err
+}
+
+// SetWriteDeadline sets a timeout that starts anew whenever the peer accepts data. The kernel wakes a blocked writer
+// only when a third of its buffer, of up to 4 MiB, is free, so a fixed deadline would fail a slow but steady peer.
+func (c *Connection) SetWriteDeadline(deadline time.Time) error {
+	c.deadlineMutex.Lock()
+	defer c.deadlineMutex.Unlock()
+	c.writeTimeout = max(0, time.Until(deadline))
+	return c.TCPConn.SetWriteDeadline(deadline)
+}
+
+// extendDeadline reports whether a write that returned err may continue.
+func (c *Connection) extendDeadline(err error) bool {
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		return false
+	}
+	c.deadlineMutex.Lock()
+	defer c.deadlineMutex.Unlock()
+	remainingTime := c.writeTimeout - c.GetSendIdleTime()
+	return remainingTime > 0 && c.TCPConn.SetWriteDeadline(time.Now().Add(remainingTime)) == nil
+}
+
+// GetSendIdleTime returns the time since the peer last accepted data, or the longest duration if that is unknown.
+func (c *Connection) GetSendIdleTime() time.Duration {
+	idleTime := time.Duration(math.MaxInt64)
+	_ = c.raw.Control(func(descriptor uintptr) { idleTime = getSendIdleTime(descriptor) }) // It fails only after Close.
+	return idleTime
 }

@@ -1,6 +1,7 @@
 package rawsocket
 
 import (
+	"math"
 	"syscall"
 	"time"
 	"unsafe"
@@ -30,9 +31,19 @@ func transferBytes(systemCall, descriptor uintptr, data []byte, flags uintptr) (
 
 // getTimeSinceData returns the time since the kernel last received data on a TCP socket, or zero if that is unknown.
 func getTimeSinceData(descriptor uintptr) time.Duration {
-	var info unix.TCPInfo
+	return time.Duration(getTCPInfo(descriptor).Last_data_recv) * time.Millisecond
+}
+
+// getSendIdleTime needs both times: a peer with a closed window acknowledges probes, and an unreachable one is sent retransmissions.
+func getSendIdleTime(descriptor uintptr) time.Duration {
+	info := getTCPInfo(descriptor)
+	return time.Duration(max(info.Last_data_sent, info.Last_ack_recv)) * time.Millisecond
+}
+
+func getTCPInfo(descriptor uintptr) unix.TCPInfo {
+	info := unix.TCPInfo{Last_data_sent: math.MaxUint32}
 	size := uint32(unix.SizeofTCPInfo)
 	_, _, _ = syscall.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
-		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0) // A failure leaves info zero.
-	return time.Duration(info.Last_data_recv) * time.Millisecond
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0) // A failure leaves info unchanged.
+	return info
 }

@@ -3,6 +3,7 @@
 package rawsocket
 
 import (
+	"math"
 	"syscall"
 	"time"
 
@@ -23,3 +24,5 @@ func Write(descriptor uintptr, data []byte) (int, error) {
 
 // getTimeSinceData returns zero: only Linux reports when a socket last received data.
 func getTimeSinceData(uintptr) time.Duration { return 0 }
+
+func getSendIdleTime(uintptr) time.Duration { return math.MaxInt64 }

@@ -41,8 +41,11 @@ func (c *Connection) sendBuffers(buffers [][]byte) error {
 	}
 	buffers[0] = buffers[0][size:]
 	remainder := net.Buffers(buffers)
-	_, err := remainder.WriteTo(c.TCPConn)
-	return err
+	for {
+		if _, err := remainder.WriteTo(c.TCPConn); !c.extendDeadline(err) {
+			return err
+		}
+	}
 }
 
 func (s *gatherState) add(data []byte) {

@@ -15,10 +15,8 @@ import (
 const (
 	// queueTimeout bounds the wait for a slot. It exceeds evictionStallTime, so that a
 	// request that arrives behind stalled clients outlasts them.
-	queueTimeout = 5 * time.Second
-	// evictionStallTime is how long a client may stall while other requests wait for its slot.
-	evictionStallTime = time.Second
-	evictionInterval  = 100 * time.Millisecond
+	queueTimeout     = 5 * time.Second
+	evictionInterval = 100 * time.Millisecond
 )
 
 // admission bounds the number of requests in progress, and the number that wait. It is fair between access keys:
@@ -160,10 +158,9 @@ func (a *admission) evictStalledClients() {
 func (s *slot) evictIfStalled() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.holder == nil || s.holder.getStallTime() < evictionStallTime {
+	if s.holder == nil || !s.holder.interruptIfStalled() {
 		return false
 	}
-	s.holder.interrupt()
 	s.holder = nil
 	return true
 }

@@ -147,7 +147,9 @@ func (h *Handler) serve(r *request) error {
 func (h *Handler) admitRequest(r *request, byteCount int64) error {
 	pool := h.requests
 	if byteCount < 0 || byteCount > object.MaxInlineSize {
-		pool = h.streams
+		if pool, r.stream.stallAllowance = h.streams, uploadStallTime; r.operation.isRead() {
+			r.stream.stallAllowance = maxEvictionStallTime
+		}
 	} else if r.http.ContentLength > 0 {
 		if pool = h.smallBodies; byteCount > object.MaxSmallBodySize {
 			pool = h.mediumBodies

@@ -201,6 +201,23 @@ func TestProgressingStreamExcludesOnlyOtherStreams(t *testing.T) {
 	})
 }
 
+// A client with a bandwidth limit sends in bursts, and any client may pause once.
+func TestUploadWithPausesIsNotEvicted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startPipeServer(t, NewServer(newTestHandler(1, serveTransfer)))
+		upload := server.sendHeader(http.MethodPut, "/bucket/key", 4*object.MaxInlineSize)
+		go func() {
+			sendPeriodically(upload, object.MaxInlineSize, 2, 1500*time.Millisecond)
+			sendPeriodically(upload, object.MaxInlineSize, 2, 4*time.Second)
+		}()
+		synctest.Wait()
+		server.sendHeader(http.MethodPut, "/bucket/key", object.MaxInlineSize+1)
+		time.Sleep(queueTimeout)
+		server.sendHeader(http.MethodPut, "/bucket/key", object.MaxInlineSize+1)
+		expectResponse(t, upload, http.StatusOK, "")
+	})
+}
+
 func TestWithheldBodiesDoNotDelayListings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := startPipeServer(t, NewServer(newTestHandler(2, serveTransfer)))

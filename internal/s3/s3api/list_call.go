@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"shardwalk/internal/cluster/rawsocket"
 	"shardwalk/internal/listing"
 	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/listxml"
@@ -83,11 +82,10 @@ func (c *ListingCall) Respond(document *listxml.Page, page *listing.Page) (bodyS
 		}
 		return nil
 	}
-	connection, isPlain := r.ctx.Value(connectionKey{}).(*rawsocket.Connection)
-	if !isPlain {
+	if r.stream.socket == nil {
 		return bodySize, writePieces()
 	}
-	return bodySize, connection.Gather(pieces, func() error {
+	return bodySize, r.stream.socket.Gather(pieces, func() error {
 		if err := writePieces(); err != nil {
 			return err
 		}

@@ -73,7 +73,7 @@ func (h *Handler) getObject(r *request) error {
 		return err
 	}
 	defer reader.Close()
-	return reader.CopyTo(&r.stream, r.stream.interrupt)
+	return reader.CopyTo(&r.stream)
 }
 
 // writeObjectHeader starts a successful response, or else sets the headers that belong to readErr and returns it.

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"time"
@@ -30,8 +31,13 @@ func NewServer(handler http.Handler) *http.Server {
 	}
 }
 
-type connectionKey struct{}
+// socketKey is the context key of a request's connection, or of the one below its TLS.
+type socketKey struct{}
 
 func addConnection(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(presence.AddConnection(ctx, connection), connectionKey{}, connection)
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	observer, _ := connection.(presence.Observer)
+	return context.WithValue(presence.NewContext(ctx, observer), socketKey{}, connection)
 }

@@ -6,9 +6,11 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"shardwalk/internal/cluster/rawsocket"
 	"shardwalk/internal/s3/sigv4"
 )
 
@@ -17,6 +19,12 @@ const (
 	// transferred minProgressBytes. Counting bytes, not calls, catches a client that sends a byte at a time.
 	minProgressBytes = 32 << 10
 	stallTimeout     = 60 * time.Second
+	// While other requests wait for its slot or buffer, a client may stall for evictionStallTime, or for uploadStallTime
+	// in a large upload, plus the time for which it has made progress, up to maxEvictionStallTime. A large download
+	// gets that maximum at once, because a receiver opens its TCP window only after it has read hundreds of KiB.
+	evictionStallTime    = time.Second
+	uploadStallTime      = 2 * time.Second
+	maxEvictionStallTime = 10 * time.Second
 	// maxWriteBytes divides large writes, so that each gets its own deadline. A listing page is one write.
 	maxWriteBytes = 512 << 10
 	// drainTimeout bounds the time that net/http spends discarding an unread request body.
@@ -30,28 +38,35 @@ const (
 )
 
 // clientStream reads the request body and writes the response body under deadlines.
-// interrupt and getStallTime may be called concurrently with Read or Write.
+// interruptIfStalled may be called concurrently with Read or Write.
 type clientStream struct {
 	body       io.ReadCloser
 	writer     http.ResponseWriter
 	controller *http.ResponseController
 	createdAt  time.Time
+	// socket is nil for a connection that is not TCP.
+	socket *rawsocket.Connection
 
 	// readErr is permanent. After io.EOF the read deadline must stay unset, since net/http
 	// then reads in the background and cancels the request's context if that read fails.
-	readErr                  error
-	receivedBytes, sentBytes int64
-	progressBytes            int
-	stallTime                time.Duration
+	readErr                   error
+	receivedBytes, sentBytes  int64
+	progressBytes             int
+	stallTime, stallAllowance time.Duration
 
-	// stallStart is the start of the stall in nanoseconds after createdAt, plus 1, or 0 outside a transfer.
-	stallStart    atomic.Int64
+	// stallStart is zero outside a transfer. Its mutex is held during interruptIfStalled, which therefore
+	// reads stallAllowance only while that cannot change.
+	stallMutex sync.Mutex
+	stallStart time.Time
+
 	isInterrupted atomic.Bool
 	isResponding  atomic.Bool
 }
 
 func (s *clientStream) initialize(writer http.ResponseWriter, httpRequest *http.Request) {
 	s.body, s.writer, s.controller, s.createdAt = httpRequest.Body, writer, http.NewResponseController(writer), time.Now()
+	s.socket, _ = httpRequest.Context().Value(socketKey{}).(*rawsocket.Connection)
+	s.stallAllowance = evictionStallTime
 	if httpRequest.ContentLength == 0 {
 		s.readErr = io.EOF
 	}
@@ -65,11 +80,12 @@ func (s *clientStream) transfer(setDeadline func(time.Time) error, run func([]by
 		_ = setDeadline(stallStart)
 		return 0, os.ErrDeadlineExceeded
 	}
-	s.stallStart.Store(int64(stallStart.Sub(s.createdAt)) + 1)
+	s.setStallStart(stallStart)
 	count, err := run(buffer)
-	s.stallStart.Store(0)
+	s.setStallStart(time.Time{})
 	if s.progressBytes += count; s.progressBytes >= minProgressBytes || err != nil {
 		s.progressBytes, s.stallTime = 0, 0
+		s.stallAllowance = min(s.stallAllowance+time.Since(stallStart), maxEvictionStallTime)
 	} else {
 		s.stallTime = time.Since(stallStart)
 	}
@@ -133,13 +149,22 @@ func (s *clientStream) startResponse(statusCode int) {
 	s.writer.WriteHeader(statusCode)
 }
 
-// getStallTime returns the length of the client's stall, or zero if the server is not blocked on it.
-func (s *clientStream) getStallTime() time.Duration {
-	stallStart := s.stallStart.Load()
-	if stallStart == 0 {
-		return 0
+func (s *clientStream) setStallStart(stallStart time.Time) {
+	s.stallMutex.Lock()
+	defer s.stallMutex.Unlock()
+	s.stallStart = stallStart
+}
+
+// interruptIfStalled interrupts a transfer whose client has used up its allowance, and reports whether it did.
+func (s *clientStream) interruptIfStalled() bool {
+	s.stallMutex.Lock()
+	defer s.stallMutex.Unlock()
+	if s.stallStart.IsZero() || time.Since(s.stallStart) < s.stallAllowance ||
+		s.isResponding.Load() && s.socket != nil && s.socket.GetSendIdleTime() < s.stallAllowance {
+		return false
 	}
-	return time.Since(s.createdAt) - time.Duration(stallStart-1)
+	s.interrupt()
+	return true
 }
 
 // clearInterrupt lets an interrupted request be answered, and reports whether it was interrupted.

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// clientStallTimeout is how long one transfer of clientTransferSize bytes may block while requests wait for buffers.
-	clientStallTimeout = time.Second
-	clientTransferSize = 128 << 10
-	budgetWaitTimeout  = 20 * time.Second
+	// reclaimInterval is how often each waiter asks the holders for a unit, and how long a Reader may refuse.
+	reclaimInterval = 50 * time.Millisecond
+	// budgetWaitTimeout bounds the wait of a stream that has not begun. One that has begun is never refused.
+	budgetWaitTimeout = 20 * time.Second
 )
 
 // budget bounds the stripes that a node's streams hold in one direction. Streams take one unit for each stripe,
@@ -21,20 +21,22 @@ const (
 type budget struct {
 	capacity int
 
-	mutex     sync.Mutex // guards the following fields
+	mutex     sync.Mutex // guards usedCount and waiters
 	usedCount int
 	waiters   []chan struct{}
-	transfers []*clientTransfer // oldest first
+
+	holdersMutex sync.Mutex // guards holders, and is held during each call of reclaim
+	holders      []holder   // oldest first
 }
 
-// clientTransfer is a read from or a write to a client, by a stream that holds units.
-type clientTransfer struct {
-	start     time.Time
-	interrupt func()
+// holder is a stream that holds units while it depends on its client.
+type holder interface {
+	// reclaim is called while another stream waits, and must not block. It reports whether the stream gives up its units.
+	reclaim() bool
 }
 
 // acquire waits for a unit. The caller must hold none that it cannot release without this one.
-func (b *budget) acquire(ctx context.Context) error {
+func (b *budget) acquire(ctx context.Context, hasBegun bool) error {
 	b.mutex.Lock()
 	if b.usedCount < b.capacity {
 		b.usedCount++
@@ -45,16 +47,19 @@ func (b *budget) acquire(ctx context.Context) error {
 	b.waiters = append(b.waiters, granted)
 	b.mutex.Unlock()
 
-	ctx, cancel := context.WithTimeoutCause(ctx, budgetWaitTimeout, fmt.Errorf("%w for %v", ErrBusy, budgetWaitTimeout))
-	defer cancel()
-	ticker := time.NewTicker(clientStallTimeout / 4)
+	if !hasBegun {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, budgetWaitTimeout, fmt.Errorf("%w for %v", ErrBusy, budgetWaitTimeout))
+		defer cancel()
+	}
+	ticker := time.NewTicker(reclaimInterval)
 	defer ticker.Stop()
 	for {
-		b.interruptStalledClient()
 		select {
 		case <-granted:
 			return nil
 		case <-ticker.C:
+			b.reclaimUnit()
 		case <-ctx.Done():
 			if !b.removeWaiter(granted) {
 				b.release()
@@ -74,28 +79,22 @@ func (b *budget) removeWaiter(waiter chan struct{}) bool {
 	return index >= 0
 }
 
-// tryAcquireSpare takes a unit for readahead. Half of the budget is reserved for streams that hold nothing.
-func (b *budget) tryAcquireSpare() bool {
+// tryAcquireSpare takes unitCount units, which may be zero, if the total stays within half of the budget.
+// The other half is reserved for streams that hold nothing.
+func (b *budget) tryAcquireSpare(unitCount int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.usedCount >= b.capacity/2 {
+	if b.usedCount+unitCount > b.capacity/2 {
 		return false
 	}
-	b.usedCount++
+	b.usedCount += unitCount
 	return true
-}
-
-// acquireImmediately takes a unit even beyond the capacity, for a stream that the other budget has admitted.
-func (b *budget) acquireImmediately() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.usedCount++
 }
 
 func (b *budget) release() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.waiters) == 0 || b.usedCount > b.capacity {
+	if len(b.waiters) == 0 {
 		b.usedCount--
 		return
 	}
@@ -103,32 +102,23 @@ func (b *budget) release() {
 	b.waiters = b.waiters[1:]
 }
 
-// runTransfer runs transfer, and calls interrupt if it stalls while another stream waits for a unit.
-func (b *budget) runTransfer(interrupt func(), transfer func()) {
-	if interrupt == nil {
-		transfer()
-		return
-	}
-	entry := &clientTransfer{start: time.Now(), interrupt: interrupt}
-	b.mutex.Lock()
-	b.transfers = append(b.transfers, entry)
-	b.mutex.Unlock()
-	defer func() {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		if index := slices.Index(b.transfers, entry); index >= 0 {
-			b.transfers = slices.Delete(b.transfers, index, index+1)
-		}
-	}()
-	transfer()
+func (b *budget) addHolder(added holder) {
+	b.holdersMutex.Lock()
+	defer b.holdersMutex.Unlock()
+	b.holders = append(b.holders, added)
 }
 
-// interruptStalledClient interrupts under the mutex, so that no interrupt follows the end of its transfer.
-func (b *budget) interruptStalledClient() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if len(b.transfers) > 0 && time.Since(b.transfers[0].start) >= clientStallTimeout {
-		b.transfers[0].interrupt()
-		b.transfers = slices.Delete(b.transfers, 0, 1)
+// removeHolder returns once no call of removed.reclaim is in progress or will follow.
+func (b *budget) removeHolder(removed holder) {
+	b.holdersMutex.Lock()
+	defer b.holdersMutex.Unlock()
+	b.holders = slices.DeleteFunc(b.holders, func(other holder) bool { return other == removed })
+}
+
+func (b *budget) reclaimUnit() {
+	b.holdersMutex.Lock()
+	defer b.holdersMutex.Unlock()
+	if index := slices.IndexFunc(b.holders, holder.reclaim); index >= 0 {
+		b.holders = slices.Delete(b.holders, index, index+1)
 	}
 }

@@ -40,8 +40,8 @@ func runFixture(t *testing.T, shape disktest.Options, options Options, test func
 		time.Sleep(time.Minute)
 		for _, b := range []*budget{&f.store.uploadBudget, &f.store.downloadBudget} {
 			b.mutex.Lock()
-			if b.usedCount != 0 || len(b.transfers) != 0 {
-				t.Errorf("idle budget has usedCount=%d and %d transfers, expected none", b.usedCount, len(b.transfers))
+			if b.usedCount != 0 || len(b.holders) != 0 {
+				t.Errorf("idle budget has usedCount=%d and %d holders, expected none", b.usedCount, len(b.holders))
 			}
 			b.mutex.Unlock()
 		}
@@ -96,7 +96,7 @@ func (f *fixture) readRange(key string, selectRange func(*Info) (Range, error)) 
 	}
 	defer reader.Close()
 	var content bytes.Buffer
-	err = reader.CopyTo(&content, nil)
+	err = reader.CopyTo(&content)
 	return content.Bytes(), err
 }
 

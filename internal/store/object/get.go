@@ -65,7 +65,7 @@ func (s *Store) openPayload(ctx context.Context, current *payload, span Range) (
 	}
 	reader := s.newSegmentReader(ctx, &current.shardSource, current.getSegments(), span)
 	reader.startLeaseRenewal()
-	if err := reader.advance(true); err != nil {
+	if _, err := reader.Read(nil); err != nil {
 		reader.Close()
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"bytes"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -237,7 +238,7 @@ func TestStalledClientsDoNotStarveOthers(t *testing.T) {
 			interrupts = append(interrupts, closePipes...)
 			clients.Go(func() {
 				body := Body{Reader: io.MultiReader(newBody(data[:1000]).Reader, uploadEnd), Size: int64(len(data))}
-				body.Interrupt = func() { interruptCount.Add(1); closePipes[0]() }
+				body.InterruptIfStalled = func() bool { interruptCount.Add(1); closePipes[0](); return true }
 				if _, err := f.store.Put(f.Context(), testBucket, "stalled", nil, body); err == nil {
 					f.Error("an interrupted upload succeeded")
 				}
@@ -245,7 +246,7 @@ func TestStalledClientsDoNotStarveOthers(t *testing.T) {
 			clients.Go(func() {
 				if reader, err := f.store.Get(f.Context(), testBucket, "source", nil); err == nil {
 					defer reader.Close()
-					if reader.CopyTo(downloadEnd, func() { interruptCount.Add(1); closePipes[1]() }) == nil {
+					if reader.CopyTo(downloadEnd) == nil {
 						f.Error("an interrupted download succeeded")
 					}
 				}
@@ -254,13 +255,68 @@ func TestStalledClientsDoNotStarveOthers(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.put("key", data)
 		f.expectContent("key", data)
-		if actual := interruptCount.Load(); actual < 6 {
-			f.Errorf("expected an interrupt for each of the 6 requests beyond the budget, actual %d", actual)
+		if actual := interruptCount.Load(); actual < 3 {
+			f.Errorf("expected an interrupt for each of the 3 uploads beyond the budget, actual %d", actual)
 		}
 		for _, interrupt := range interrupts {
 			interrupt()
 		}
 		clients.Wait()
+	})
+}
+
+// slowBuffer transfers 16 KiB a second.
+type slowBuffer struct{ content *bytes.Buffer }
+
+func (b slowBuffer) Read(buffer []byte) (int, error) {
+	time.Sleep(time.Second)
+	return b.content.Read(buffer[:min(len(buffer), 16<<10)])
+}
+
+func (b slowBuffer) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(len(data)) * time.Second / (16 << 10))
+	return b.content.Write(data)
+}
+
+func TestSlowDownloadsShareOneBuffer(t *testing.T) {
+	for _, bufferBytes := range []int{4 << 20, 16 << 20} {
+		runFixture(t, disktest.Options{SetSize: 8, Parity: 2}, Options{BufferBytes: bufferBytes}, func(f *fixture) {
+			data, uploadID := newData(7<<20), f.createUpload("key")
+			_, err := f.store.CompleteUpload(f.Context(), testBucket, "key", uploadID, f.putParts("key", uploadID, data[:5<<20+1], data[5<<20+1:]))
+			f.check(err)
+			var downloads sync.WaitGroup
+			for index := range int64(6) {
+				offset := 3<<20 + index*200_001
+				reader, err := f.store.Get(f.Context(), testBucket, "key", func(info *Info) (Range, error) { return Range{offset, info.Size - offset}, nil })
+				f.check(err)
+				downloads.Go(func() {
+					defer reader.Close()
+					var actual bytes.Buffer
+					if err := reader.CopyTo(slowBuffer{&actual}); err != nil || !bytes.Equal(actual.Bytes(), data[offset:]) {
+						f.Errorf("offset=%d: read %d bytes that differ, error=%v", offset, actual.Len(), err)
+					}
+				})
+			}
+			downloads.Wait()
+		})
+	}
+}
+
+func TestUploadThatHasBegunOutlastsASlowOne(t *testing.T) {
+	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{BufferBytes: 4 << 20}, func(f *fixture) {
+		slow, fast := newData(1<<20), newData(2<<20)
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		_, err := f.store.Put(f.Context(), testBucket, "fast", nil, newHookedBody(fast, func() error {
+			uploads.Go(func() {
+				if _, err := f.store.Put(f.Context(), testBucket, "slow", nil, Body{Reader: slowBuffer{bytes.NewBuffer(slow)}, Size: int64(len(slow))}); err != nil {
+					f.Error(err)
+				}
+			})
+			time.Sleep(2 * time.Second) // The slow upload gets the only buffer between the two stripes of this one.
+			return nil
+		}))
+		f.check(err)
 	})
 }
 

@@ -2,24 +2,34 @@ package object
 
 import (
 	"context"
-	"errors"
 	"io"
+	"sync"
 	"time"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/store/erasure"
 )
 
-// readaheadStripes is the number of stripes that a reader fetches at once while the budget has spare units.
-const readaheadStripes = 8
+const (
+	// readaheadStripes is the number of stripes that a reader fetches at once while the budget has spare units.
+	readaheadStripes = 8
+	// writeSize is the most that CopyTo writes at once, and all that a download holds after it has given up its stripes.
+	writeSize = 128 << 10
+)
+
+var writeBuffers = sync.Pool{New: func() any { return new([writeSize]byte) }}
 
 // Reader reads a range of one version of an object. It must be closed, and is not safe for concurrent use.
 // While it is open, the disks keep that version's shard files, even after an overwrite.
+// If its consumer is slow while other readers wait for the budget, it drops its stripes and reads them again later.
 type Reader struct {
 	Info  *Info
 	Range Range
 
-	key     record.Key
+	key record.Key
+	// mutex excludes reclaim, and guards the fields below that change.
+	mutex   sync.Mutex
 	current extent
 	err     error
 
@@ -35,6 +45,10 @@ type Reader struct {
 	// Each fetch holds a unit of the budget, and so does current if holdsUnit is set.
 	fetches   []chan extent
 	holdsUnit bool
+	// advanceTime is when current arrived, and zero before the first stripe.
+	advanceTime time.Time
+	// maxFetchBlocks is 1 after a reclaim and doubles with each fetch, so that a slow consumer wastes few reads.
+	maxFetchBlocks int
 }
 
 // extent is the bytes [start, end) of a stripe, or the error of reading them.
@@ -43,69 +57,104 @@ type extent struct {
 	blocks     erasure.Blocks
 	start, end int
 	err        error
+	// segments and following are the reader's segments and unrequested range directly after end.
+	segments  []storedSegment
+	following Range
 }
 
 func (s *Store) newSegmentReader(ctx context.Context, source *shardSource, segments []storedSegment, span Range) *Reader {
-	reader := &Reader{Range: span, source: source, budget: &s.downloadBudget, segments: segments, unrequested: span}
+	reader := &Reader{Range: span, source: source, budget: &s.downloadBudget, segments: segments, unrequested: span, maxFetchBlocks: layout.MaxSetSize}
 	reader.ctx, reader.cancel = context.WithCancel(ctx)
 	return reader
 }
 
-// Read implements io.Reader, for copies. It never waits for the download budget, because its caller holds a
-// unit of the upload budget, for which other copies wait while they hold theirs.
+// Read implements io.Reader, for copies.
 func (r *Reader) Read(buffer []byte) (int, error) {
-	data, err := r.peek(false)
-	count := copy(buffer, data)
-	r.current.start += count
-	return count, err
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	data, err := r.consume(len(buffer))
+	return copy(buffer, data), err
 }
 
-// CopyTo writes the rest of the range without an intermediate copy. interrupt, which may be nil, is like
-// Body.Interrupt, for writer.Write.
-func (r *Reader) CopyTo(writer io.Writer, interrupt func()) error {
+// CopyTo writes the rest of the range.
+func (r *Reader) CopyTo(writer io.Writer) error {
 	for {
-		data, err := r.peek(true)
-		if errors.Is(err, io.EOF) {
+		if err := r.writeNext(writer); err == io.EOF { // A wrapped io.EOF is a failure of writer.
 			return nil
 		} else if err != nil {
 			return err
 		}
-		var count int
-		if r.holdsUnit {
-			r.budget.runTransfer(interrupt, func() { count, err = writer.Write(data[:min(len(data), clientTransferSize)]) })
-		} else {
-			count, err = writer.Write(data)
-		}
-		if r.current.start += count; err != nil {
-			return err
-		}
 	}
+}
+
+// writeNext writes straight from the stripe only while half of the budget is free, because the stripe cannot be
+// reclaimed during that write. Blocked writers therefore never hold more than the other half.
+func (r *Reader) writeNext(writer io.Writer) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	data, err := r.consume(writeSize)
+	if err != nil {
+		return err
+	}
+	if r.holdsUnit && !r.budget.tryAcquireSpare(0) {
+		buffer := writeBuffers.Get().(*[writeSize]byte)
+		defer writeBuffers.Put(buffer)
+		data = append(buffer[:0], data...)
+		r.mutex.Unlock()
+		defer r.mutex.Lock()
+	}
+	_, err = writer.Write(data)
+	return err
 }
 
 // Close releases the reader's buffers.
 func (r *Reader) Close() {
-	if r.cancel != nil {
-		r.cancel()
-	}
 	if r.leaseTimer != nil {
 		r.leaseTimer.Stop()
 	}
-	r.releaseCurrent()
-	for range r.fetches {
-		r.budget.release()
+	if r.cancel != nil {
+		r.cancel()
+		r.budget.removeHolder(r)
 	}
-	r.fetches, r.err = nil, io.ErrClosedPipe
+	r.releaseAll()
+	r.err = io.ErrClosedPipe
 }
 
-// peek returns the next bytes without consuming them.
-func (r *Reader) peek(waitsForBudget bool) ([]byte, error) {
+// consume returns the next bytes, at most maxSize. They are valid while the caller holds the mutex.
+func (r *Reader) consume(maxSize int) ([]byte, error) {
 	if r.err == nil && r.current.start == r.current.end {
-		r.err = r.advance(waitsForBudget)
+		r.err = r.advance()
 	}
 	if r.err != nil {
 		return nil, r.err
 	}
-	return r.current.stripe.SliceData(r.current.blocks, r.current.start, r.current.end), nil
+	data := r.current.stripe.SliceData(r.current.blocks, r.current.start, min(r.current.end, r.current.start+maxSize))
+	r.current.start += len(data)
+	return data, nil
+}
+
+// reclaim implements holder.
+func (r *Reader) reclaim() bool {
+	if !r.mutex.TryLock() {
+		return false
+	}
+	defer r.mutex.Unlock()
+	if time.Since(r.advanceTime) < reclaimInterval {
+		return false
+	}
+	unreadSize, following := int64(r.current.end-r.current.start), r.current.following
+	r.segments, r.unrequested = r.current.segments, Range{Offset: following.Offset - unreadSize, Length: following.Length + unreadSize}
+	r.maxFetchBlocks = 1
+	r.releaseAll()
+	return true
+}
+
+func (r *Reader) releaseAll() {
+	r.releaseCurrent()
+	for range r.fetches {
+		r.budget.release()
+	}
+	r.fetches = nil
 }
 
 func (r *Reader) releaseCurrent() {
@@ -117,23 +166,26 @@ func (r *Reader) releaseCurrent() {
 }
 
 // advance makes the next stripe current.
-func (r *Reader) advance(waitsForBudget bool) error {
+func (r *Reader) advance() error {
+	if r.holdsUnit {
+		r.budget.removeHolder(r)
+	}
 	r.releaseCurrent()
 	if len(r.fetches) == 0 {
 		if r.unrequested.Length == 0 {
 			return io.EOF
 		}
-		if !waitsForBudget {
-			r.budget.acquireImmediately()
-		} else if err := r.budget.acquire(r.ctx); err != nil {
+		if err := r.budget.acquire(r.ctx, !r.advanceTime.IsZero()); err != nil {
 			return err
 		}
 		r.startFetch()
 	}
-	for len(r.fetches) < readaheadStripes && r.unrequested.Length > 0 && r.budget.tryAcquireSpare() {
+	for len(r.fetches) < readaheadStripes && r.unrequested.Length > 0 && r.budget.tryAcquireSpare(1) {
 		r.startFetch()
 	}
 	r.current, r.fetches, r.holdsUnit = <-r.fetches[0], r.fetches[1:], true
+	r.advanceTime = time.Now()
+	r.budget.addHolder(r)
 	return r.current.err
 }
 
@@ -145,9 +197,12 @@ func (r *Reader) startFetch() {
 	stored := &r.segments[0]
 	next := extent{stripe: r.source.store.getCode(stored.segment).FindStripe(stored.size, r.unrequested.Offset)}
 	next.start = int(r.unrequested.Offset - next.stripe.Offset)
-	length := min(int64(next.stripe.Size-next.start), r.unrequested.Length)
+	blockSize := next.stripe.GetBlockSize()
+	maxEnd := min(next.stripe.Size, (next.start/blockSize+r.maxFetchBlocks)*blockSize)
+	length := min(int64(maxEnd-next.start), r.unrequested.Length)
 	next.end = next.start + int(length)
 	r.unrequested = Range{Offset: r.unrequested.Offset + length, Length: r.unrequested.Length - length}
+	next.segments, next.following, r.maxFetchBlocks = r.segments, r.unrequested, min(2*r.maxFetchBlocks, layout.MaxSetSize)
 
 	fetched := make(chan extent, 1)
 	r.fetches = append(r.fetches, fetched)

@@ -2,7 +2,6 @@ package object
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
@@ -74,7 +73,8 @@ func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, s
 			return err
 		}
 		stream := store.newShardStream(write.GetTarget(), diskapi.SegmentID{WriteID: write.ID}, store.layout.SetSize())
-		stored, md5Sum, err := stream.writeFrom(ctx, source, body.Interrupt)
+		stream.interruptIfStalled = body.InterruptIfStalled
+		stored, md5Sum, err := stream.writeFrom(ctx, source)
 		if err != nil {
 			return err
 		}
@@ -193,13 +193,9 @@ func (w *segmentedWrite) reencode(ctx context.Context, write *quorum.Write, inde
 	store.reencodeCount.Inc()
 	reader := store.newSegmentReader(ctx, &shardSource{store: store, set: old.set}, []storedSegment{old}, Range{Length: old.size})
 	defer reader.Close()
-	// Only the first stripe waits for the download budget, as in a copy. Otherwise every upload could hold one beyond it.
-	if err := reader.advance(true); err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf("read segment %d of %v for a re-encode: %w", index, target.Key, err)
-	}
 	stream := store.newShardStream(target, diskapi.SegmentID{WriteID: write.ID, Index: uint32(index)}, diskCount)
-	stream.skipsMD5, stream.writer.excluded = true, w.unprepared
-	stored, _, err := stream.writeFrom(ctx, reader, nil)
+	stream.isReencode, stream.writer.excluded = true, w.unprepared
+	stored, _, err := stream.writeFrom(ctx, reader)
 	if err != nil {
 		return fmt.Errorf("re-encode segment %d of %v: %w", index, target.Key, err)
 	}

@@ -20,10 +20,13 @@ var stripeBuffers = sync.Pool{New: func() any { return new([erasure.StripeBuffer
 
 // shardStream writes one new segment in three concurrent stages: reading, MD5, and encoding with sending.
 type shardStream struct {
-	store    *Store
-	writer   *shardWriter
-	code     erasure.Code
-	skipsMD5 bool
+	store  *Store
+	writer *shardWriter
+	code   erasure.Code
+	// isReencode is set for the second pass over an upload, which needs no MD5 and must not be refused.
+	isReencode bool
+	// interruptIfStalled is that of the Body.
+	interruptIfStalled func() bool
 }
 
 // bufferedStripe holds one unit of the upload budget until it is hashed and the disks have it.
@@ -45,7 +48,7 @@ func (s *Store) newShardStream(target quorum.Target, file diskapi.SegmentID, dis
 }
 
 // writeFrom writes source to its end. The files are not synced, and may be too few for I1.
-func (s *shardStream) writeFrom(ctx context.Context, source io.Reader, interrupt func()) (storedSegment, [md5.Size]byte, error) {
+func (s *shardStream) writeFrom(ctx context.Context, source io.Reader) (storedSegment, [md5.Size]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	toHash, toSend := make(chan *bufferedStripe, pipelineDepth), make(chan *bufferedStripe, pipelineDepth)
@@ -53,7 +56,7 @@ func (s *shardStream) writeFrom(ctx context.Context, source io.Reader, interrupt
 	var stages sync.WaitGroup
 	stages.Go(func() {
 		for stripe := range toHash {
-			if !s.skipsMD5 {
+			if !s.isReencode {
 				digest.Write(stripe.buffer[:stripe.Size])
 			}
 			s.release(stripe)
@@ -72,7 +75,7 @@ func (s *shardStream) writeFrom(ctx context.Context, source io.Reader, interrupt
 
 	var size int64
 	for isEnd := false; !isEnd && ctx.Err() == nil; {
-		stripe, err := s.readStripe(ctx, source, size, interrupt)
+		stripe, err := s.readStripe(ctx, source, size)
 		if isEnd = errors.Is(err, io.EOF); err != nil && !isEnd {
 			cancel(err)
 		}
@@ -95,14 +98,14 @@ func (s *shardStream) writeFrom(ctx context.Context, source io.Reader, interrupt
 }
 
 // readStripe returns the stripe at offset, if source has any byte of it, and the error that ended source.
-func (s *shardStream) readStripe(ctx context.Context, source io.Reader, offset int64, interrupt func()) (*bufferedStripe, error) {
+func (s *shardStream) readStripe(ctx context.Context, source io.Reader, offset int64) (*bufferedStripe, error) {
 	// The first byte is read without a buffer, so a client that sends nothing holds no unit of the budget.
 	var first [1]byte
 	count, readErr := fillBuffer(source, first[:])
 	if count == 0 {
 		return nil, readErr
 	}
-	if err := s.store.uploadBudget.acquire(ctx); err != nil {
+	if err := s.store.uploadBudget.acquire(ctx, offset > 0 || s.isReencode); err != nil {
 		return nil, err
 	}
 	stripe := &bufferedStripe{
@@ -110,13 +113,17 @@ func (s *shardStream) readStripe(ctx context.Context, source io.Reader, offset i
 		buffer: stripeBuffers.Get().(*[erasure.StripeBufferSize]byte),
 	}
 	stripe.buffer[0] = first[0]
-	for stripeSize := s.code.GetStripeSize(); stripe.Size < stripeSize && readErr == nil; stripe.Size += count {
-		s.store.uploadBudget.runTransfer(interrupt, func() {
-			count, readErr = fillBuffer(source, stripe.buffer[stripe.Size:min(stripe.Size+clientTransferSize, stripeSize)])
-		})
+	if readErr == nil {
+		s.store.uploadBudget.addHolder(s)
+		defer s.store.uploadBudget.removeHolder(s)
+		count, readErr = fillBuffer(source, stripe.buffer[1:s.code.GetStripeSize()])
+		stripe.Size += count
 	}
 	return stripe, readErr
 }
+
+// reclaim implements holder. The client's bytes cannot be read again, so only a stalled upload gives up its stripe.
+func (s *shardStream) reclaim() bool { return s.interruptIfStalled != nil && s.interruptIfStalled() }
 
 // fillBuffer differs from io.ReadFull in that it keeps every error of source, and io.EOF, as it is.
 func fillBuffer(source io.Reader, buffer []byte) (size int, err error) {

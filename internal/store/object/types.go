@@ -55,9 +55,9 @@ type Body struct {
 	// Finish, if set, is called once, after io.EOF and before any commit, with the MD5 of the content.
 	// It returns the checksum to store. An error aborts the write.
 	Finish func(md5Sum [16]byte) (Checksum, error)
-	// Interrupt, if set, makes a blocked Reader.Read fail. It is called from another goroutine, never after
-	// the write has returned, when the client has stalled and other requests wait for its buffer.
-	Interrupt func()
+	// InterruptIfStalled, if set, makes a blocked Reader.Read fail if the client has stalled, and reports whether it did.
+	// It is called from another goroutine while other requests wait for the write's buffer, never after the write has returned.
+	InterruptIfStalled func() bool
 	// CopyOf, if set, is the source whose range Reader yields.
 	CopyOf *Reader
 }
