@@ -138,6 +138,7 @@ func (d *Disk) close() {
 	d.usersMutex.Unlock()
 	d.users.Wait()
 	d.payloads.close()
+	d.shards.close()
 	if d.snapshot != nil {
 		_ = d.snapshot.Close() // It always returns nil.
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/system/timing"
 )
 
@@ -157,6 +158,10 @@ func (g *guardedFS) openForRead(name string, options ...vfs.OpenOption) (vfs.Fil
 	file, err := g.FS.Open(name, options...)
 	if err != nil {
 		return nil, g.recordReadError(err)
+	}
+	if !strings.HasSuffix(name, tableSuffix) {
+		// After a failed sync of the MANIFEST, Linux keeps pages in its cache that the device never stored.
+		drive.EvictCachedPages(file)
 	}
 	return &guardedFile{File: file, guard: g}, nil
 }

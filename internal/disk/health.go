@@ -77,6 +77,7 @@ func (h *Host) monitorDisk(d *Disk) {
 	ctx, cancel := context.WithCancel(h.ctx)
 	defer cancel()
 	defer context.AfterFunc(d.guard.ctx, cancel)()
+	d.users.Go(d.trackRepairBacklog)
 	var batchCount uint64
 	identity := identityMonitor{disk: d}
 	for idleCheckCount := 0; h.waitForTick(ctx.Done(), healthCheckInterval) && d.verifyFiles() == nil && identity.verifyIdentity() == nil; idleCheckCount++ {

@@ -31,6 +31,8 @@ type shardStore struct {
 	fileSystem         vfs.FS
 	root               string
 	isDirectoryCreated [256]atomic.Bool
+	// writerCount counts the files that are open for writing.
+	writerCount atomic.Int64
 
 	mutex      sync.Mutex // Guards candidates and their fields.
 	candidates map[record.WriteID]*candidate
@@ -44,8 +46,7 @@ type candidate struct {
 	pinCount int
 	// deletionDone is set while files are being deleted, and is closed afterwards.
 	deletionDone chan struct{}
-	// openSlot holds a token during each openForWrite.
-	openSlot chan struct{}
+	writers      *shardWriters
 }
 
 type byteRange struct{ start, end int64 }
@@ -56,7 +57,7 @@ func (s *shardStore) pin(id record.WriteID, segments []diskapi.Segment) <-chan s
 	defer s.mutex.Unlock()
 	pinned := s.candidates[id]
 	if pinned == nil {
-		pinned = &candidate{files: map[uint32][]byteRange{}, openSlot: make(chan struct{}, 1)}
+		pinned = &candidate{files: map[uint32][]byteRange{}, writers: newShardWriters()}
 		s.candidates[id] = pinned
 	}
 	pinned.pinCount++
@@ -111,6 +112,12 @@ func (s *shardStore) addCoverage(segment diskapi.SegmentID, written byteRange) {
 	files[segment.Index] = merged
 }
 
+func (s *shardStore) clearCoverage(segment diskapi.SegmentID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.candidates[segment.WriteID].files[segment.Index] = nil
+}
+
 // isCovered reports whether this boot has written each byte of a pinned file.
 func (s *shardStore) isCovered(id record.WriteID, segment diskapi.Segment) bool {
 	s.mutex.Lock()
@@ -145,17 +152,26 @@ func (d *Disk) lookUpReferences(id record.WriteID) (found references, err error)
 	return found, err
 }
 
-// collectExpired deletes the unreferenced files of the candidates whose deadline has passed.
+// collectExpired closes idle files, and deletes the unreferenced files of the candidates whose deadline has passed.
 func (s *shardStore) collectExpired() error {
-	var expired []record.WriteID
+	var idle, expired []record.WriteID
 	now := time.Now()
 	s.mutex.Lock()
 	for id, listed := range s.candidates {
-		if listed.pinCount == 0 && listed.deadline.Before(now) {
+		isExpired := listed.pinCount == 0 && listed.deadline.Before(now)
+		if isExpired {
 			expired = append(expired, id)
+		}
+		if lastWrite := listed.writers.lastWrite.Load(); lastWrite != nil && (now.Sub(*lastWrite) > idleWriterTimeout || isExpired) {
+			idle = append(idle, id)
 		}
 	}
 	s.mutex.Unlock()
+	for _, id := range idle {
+		if err := s.syncWrite(id); err != nil {
+			return err
+		}
+	}
 	for _, id := range expired {
 		found, err := s.disk.lookUpReferences(id)
 		if err == nil {

@@ -7,8 +7,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
@@ -76,9 +74,7 @@ func (d *Disk) writeSegment(request *diskapi.WriteSegmentRequest, usesReserve bo
 	if request.Offset < 0 || request.Offset > maxSegmentOffset {
 		return nil, fmt.Errorf("%w: segment offset %d is outside 0 to %d", rpc.ErrBadRequest, request.Offset, int64(maxSegmentOffset))
 	}
-	// Large uploads to disks that share a file system could use up its reserve between two health checks.
-	d.space.refreshUsage()
-	if err := d.space.reserve(len(request.Data)); err != nil && !usesReserve {
+	if err := d.reserveSegmentSpace(request); err != nil && !usesReserve {
 		return nil, err
 	}
 	defer d.applySlowdown(time.Now())
@@ -88,35 +84,11 @@ func (d *Disk) writeSegment(request *diskapi.WriteSegmentRequest, usesReserve bo
 	if err := d.shards.containWriteError(d.shards.writeFile(request)); err != nil {
 		return nil, err
 	}
-	d.shards.addCoverage(request.Segment, byteRange{request.Offset, request.Offset + int64(len(request.Data))})
 	return &diskapi.EmptyReply{}, nil
 }
 
 // maxSegmentOffset is far above the largest shard, and below any file system's limit.
 const maxSegmentOffset = 1 << 40
-
-func (s *shardStore) writeFile(request *diskapi.WriteSegmentRequest) error {
-	if err := errors.Join(s.disk.verifyDirectory(), s.createDirectory(request.Segment.WriteID)); err != nil {
-		return err
-	}
-	file, err := s.openForWrite(request.Segment)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(request.Data, request.Offset)
-	return errors.Join(err, file.Close())
-}
-
-// openForWrite opens or creates a file of a pinned write. The write's opens are serialized, because
-// vfs.FS does not promise an atomic creation: in vfs.MemFS, a concurrent one replaces the file.
-func (s *shardStore) openForWrite(segment diskapi.SegmentID) (vfs.File, error) {
-	s.mutex.Lock()
-	openSlot := s.candidates[segment.WriteID].openSlot
-	s.mutex.Unlock()
-	openSlot <- struct{}{}
-	defer func() { <-openSlot }()
-	return s.fileSystem.OpenReadWrite(s.getPath(segment.WriteID, segment.Index), vfs.WriteCategoryUnspecified)
-}
 
 func (d *Disk) readSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error) {
 	if request.Offset < 0 || request.Size < 0 || request.Size > maxSegmentReadSize {
@@ -153,7 +125,7 @@ func (s *shardStore) syncSegments(id record.WriteID, segments []diskapi.Segment,
 		if segment.LinkFrom != nil {
 			isHeld, err = s.linkSegment(id, segment)
 		} else if !requiresCoverage || s.isCovered(id, segment) {
-			isHeld, err = s.syncSegment(id, segment)
+			isHeld, err = s.hasExactSize(id, segment)
 		}
 		if err != nil {
 			return nil, s.containWriteError(err)
@@ -162,20 +134,16 @@ func (s *shardStore) syncSegments(id record.WriteID, segments []diskapi.Segment,
 			missing = append(missing, segment.Index)
 		}
 	}
+	// The sync follows the checks, so it includes every write that they counted.
+	if err := s.syncWrite(id); err != nil {
+		return nil, err
+	}
 	return missing, s.containWriteError(drive.SyncDirectory(s.fileSystem, s.getDirectory(id)))
 }
 
-func (s *shardStore) syncSegment(id record.WriteID, segment diskapi.Segment) (isHeld bool, err error) {
-	file, err := s.fileSystem.Open(s.getPath(id, segment.Index))
-	if err != nil {
-		return false, ignoreNotExist(err)
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || info.Size() != segment.Size {
-		return false, err
-	}
-	return true, file.Sync()
+func (s *shardStore) hasExactSize(id record.WriteID, segment diskapi.Segment) (bool, error) {
+	info, err := s.fileSystem.Stat(s.getPath(id, segment.Index))
+	return err == nil && info.Size() == segment.Size, ignoreNotExist(err)
 }
 
 func (s *shardStore) linkSegment(id record.WriteID, segment diskapi.Segment) (isHeld bool, err error) {
@@ -192,6 +160,5 @@ func (s *shardStore) linkSegment(id record.WriteID, segment diskapi.Segment) (is
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return false, err
 	}
-	info, err := s.fileSystem.Stat(path)
-	return err == nil && info.Size() == segment.Size, ignoreNotExist(err)
+	return s.hasExactSize(id, segment)
 }

@@ -37,7 +37,7 @@ func convertSpaceError(err error) error {
 	return err
 }
 
-// computeReserve returns the free space below which payloads are refused. It is left for records,
+// computeReserve returns the free space below which clients' payloads are refused. It is left for repairs, records,
 // tombstones and compactions: 2% of the capacity, within 128 MiB to 4 GiB, and at most a quarter.
 func computeReserve(totalBytes uint64) uint64 {
 	return min(max(totalBytes/50, 128<<20), 4<<30, totalBytes/4)
@@ -53,7 +53,9 @@ type spaceMonitor struct {
 	usage      atomic.Pointer[drive.Usage]
 	// budget is the space above the reserve at the last refresh, less the payloads accepted since. It is negative
 	// while only reserved inodes are left.
-	budget                     atomic.Int64
+	budget atomic.Int64
+	// repairBacklog is the space that the missing payloads are expected to take.
+	repairBacklog              atomic.Int64
 	smallBallast, largeBallast ballast
 	// collectorBallastCount is the number of large files that only the payload log may use.
 	collectorBallastCount atomic.Int32
@@ -72,9 +74,20 @@ func newSpaceMonitor(fileSystem *drive.FS, path string) *spaceMonitor {
 	}
 }
 
-// reserve accounts for a payload, or returns ErrFull.
-func (m *spaceMonitor) reserve(size int) error {
-	if m.budget.Add(-int64(size)) >= 0 {
+// reserve accounts for a client's payload, or returns ErrFull.
+func (m *spaceMonitor) reserve(size int) error { return m.reserveAbove(m.repairBacklog.Load(), size) }
+
+// reserveForRepair is reserve for a rebuilt payload, which may take three quarters of the reserve.
+func (m *spaceMonitor) reserveForRepair(size int) error {
+	usage := m.usage.Load()
+	if usage.AvailableInodes < computeInodeReserve(usage.TotalInodes)/4 {
+		return m.reserveAbove(0, size)
+	}
+	return m.reserveAbove(-int64(computeReserve(usage.TotalBytes)/4*3), size)
+}
+
+func (m *spaceMonitor) reserveAbove(minBudget int64, size int) error {
+	if m.budget.Add(-int64(size)) >= minBudget {
 		return nil
 	}
 	m.budget.Add(int64(size))
@@ -82,7 +95,7 @@ func (m *spaceMonitor) reserve(size int) error {
 	if reserve := computeInodeReserve(usage.TotalInodes); usage.AvailableInodes < reserve {
 		return fmt.Errorf("%w: its file system has %d free inodes, and %d are reserved", diskapi.ErrFull, usage.AvailableInodes, reserve)
 	}
-	return fmt.Errorf("%w: its file system has %d free bytes, and %d are reserved", diskapi.ErrFull, usage.AvailableBytes, computeReserve(usage.TotalBytes))
+	return fmt.Errorf("%w: its file system has %d free bytes, and %d are reserved", diskapi.ErrFull, usage.AvailableBytes, int64(computeReserve(usage.TotalBytes))+minBudget)
 }
 
 // isFull reports whether the disk refuses a payload of the largest usual size.
@@ -122,7 +135,7 @@ func (m *spaceMonitor) refreshUsage() drive.Usage {
 	if err != nil || usage.TotalBytes == 0 {
 		usage, budget = drive.Usage{}, math.MaxInt64
 	} else if usage.AvailableInodes < computeInodeReserve(usage.TotalInodes) {
-		budget = -1
+		budget = min(budget, -1)
 	}
 	if !usage.HasOnlyReservedBlocks {
 		m.isDeficitKnown.Store(false)

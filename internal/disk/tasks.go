@@ -19,15 +19,15 @@ const (
 // openFileLimits divides HostOptions.OpenFilesPerDisk.
 type openFileLimits struct {
 	// tasks is the number of running tasks of either kind. Each has one file open, and on a hung drive blocks one thread.
-	tasks                int
-	payloadFiles, tables int
+	tasks                              int
+	shardWriters, payloadFiles, tables int
 }
 
 func divideOpenFiles(total int) openFileLimits {
 	// The lock, the directories, and the files that the committer, a flush, a compaction and the maintenance use.
 	const fixedCount = 16
-	limits := openFileLimits{tasks: min(total/8, 32), payloadFiles: total / 8}
-	limits.tables = total - fixedCount - 2*limits.tasks - limits.payloadFiles
+	limits := openFileLimits{tasks: min(total/8, 32), shardWriters: total/4 - 8, payloadFiles: total / 8}
+	limits.tables = total - fixedCount - 2*limits.tasks - limits.shardWriters - limits.payloadFiles
 	return limits
 }
 

@@ -165,7 +165,7 @@ func (d *Disk) acceptPayload(request *diskapi.PrepareRequest, requiresCoverage b
 	size := len(request.Key) + len(request.Payload.Header) + len(request.Payload.Shard)
 	err := validateKey(request.Key)
 	// The parts of a completed multipart upload and the files of a copy are links, which take no space.
-	if err == nil && (len(request.Segments) == 0 || request.Segments[0].LinkFrom == nil) {
+	if err == nil && !request.IsRebuild && (len(request.Segments) == 0 || request.Segments[0].LinkFrom == nil) {
 		err = d.space.reserve(size)
 	}
 	if err != nil {
@@ -178,7 +178,7 @@ func (d *Disk) acceptPayload(request *diskapi.PrepareRequest, requiresCoverage b
 		d.enqueue(mutation{
 			size: size,
 			apply: func(b *batch) error {
-				if err := b.checkPayloadSpace(); err != nil {
+				if err := b.checkPrepareSpace(request); err != nil {
 					return err
 				}
 				err := apply(b, request, len(missingSegments) > 0)

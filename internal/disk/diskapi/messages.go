@@ -209,6 +209,8 @@ type WriteSegmentRequest struct {
 	Segment SegmentID
 	Offset  int64
 	Data    Block
+	// IsRebuild marks a block that healing has decoded. It gets space before those of clients.
+	IsRebuild bool
 }
 
 // ReadSegmentRequest reads Size bytes at Offset. The error is ErrNoPayload if the file is missing or too short.

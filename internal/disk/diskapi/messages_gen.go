@@ -2358,8 +2358,8 @@ func (z *WriteBackRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteSegmentRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -2380,6 +2380,7 @@ func (z *WriteSegmentRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Data")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsRebuild)
 	return
 }
 
@@ -2391,8 +2392,8 @@ func (z *WriteSegmentRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
@@ -2439,13 +2440,18 @@ func (z *WriteSegmentRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Data")
 		return
 	}
+	z.IsRebuild, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsRebuild")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteSegmentRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + 1 + (*wireWriteID)(&z.Segment.WriteID).Msgsize() + msgp.Uint32Size + msgp.Int64Size + z.Data.Msgsize()
+	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + 1 + (*wireWriteID)(&z.Segment.WriteID).Msgsize() + msgp.Uint32Size + msgp.Int64Size + z.Data.Msgsize() + msgp.BoolSize
 	return
 }
 

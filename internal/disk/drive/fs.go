@@ -16,6 +16,10 @@ import (
 
 const descriptorRetryDelay = 20 * time.Millisecond
 
+// BulkWriteCategory is for OpenReadWrite. A Sync of such a file is not counted as an operation: it may write gigabytes,
+// so its duration has no bound on a healthy drive.
+const BulkWriteCategory vfs.DiskWriteCategory = "bulk"
+
 // FS is the file system of one disk directory. It counts the operations in progress in two generations, which
 // costs an operation two atomic additions and no reading of the clock.
 type FS struct {
@@ -63,12 +67,12 @@ func runWithDescriptor[Result any](f *FS, run func() (Result, error)) (Result, e
 	}
 }
 
-func (f *FS) openFile(isReadOnly bool, open func() (vfs.File, error)) (vfs.File, error) {
+func (f *FS) openFile(isBulk bool, open func() (vfs.File, error)) (vfs.File, error) {
 	opened, err := runWithDescriptor(f, open)
 	if err != nil {
 		return nil, err
 	}
-	return &file{File: opened, owner: f, isReadOnly: isReadOnly}, nil
+	return &file{File: opened, owner: f, isBulk: isBulk}, nil
 }
 
 // Create implements vfs.FS.
@@ -76,15 +80,14 @@ func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, erro
 	return f.openFile(false, func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
 
-// Open implements vfs.FS. A Sync of the returned file is not counted as an operation: it writes all that other
-// handles have left in the page cache, so its duration has no bound on a healthy drive.
+// Open implements vfs.FS.
 func (f *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.openFile(true, func() (vfs.File, error) { return f.FS.Open(name, options...) })
+	return f.openFile(false, func() (vfs.File, error) { return f.FS.Open(name, options...) })
 }
 
 // OpenReadWrite implements vfs.FS.
 func (f *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.openFile(false, func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
+	return f.openFile(category == BulkWriteCategory, func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
 }
 
 // OpenDir implements vfs.FS.
@@ -184,8 +187,8 @@ func (f *FS) GetUsage(path string) (Usage, error) {
 // file is a file of an FS.
 type file struct {
 	vfs.File
-	owner      *FS
-	isReadOnly bool
+	owner  *FS
+	isBulk bool
 }
 
 func (f *file) Read(buffer []byte) (int, error) {
@@ -219,7 +222,7 @@ func (f *file) Stat() (vfs.FileInfo, error) {
 }
 
 func (f *file) Sync() error {
-	if !f.isReadOnly {
+	if !f.isBulk {
 		defer f.owner.beginOperation().end()
 	}
 	return f.File.Sync()

@@ -43,7 +43,7 @@ func (p *payload) rebuild(ctx context.Context, targets layout.DiskMask, fetched 
 	segments, live := p.getSegments(), targets
 	var cause error
 	for index := range segments {
-		writer := &shardWriter{store: p.store, set: p.set, key: p.key, file: segments[index].file, live: live, minCount: 1, sufficientCount: live.Count()}
+		writer := &shardWriter{store: p.store, set: p.set, key: p.key, file: segments[index].file, isRebuild: true, live: live, minCount: 1, sufficientCount: live.Count()}
 		if err := p.rebuildSegment(ctx, &segments[index], writer); err != nil {
 			return 0, err
 		}

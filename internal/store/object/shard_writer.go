@@ -24,10 +24,11 @@ const (
 
 // shardWriter sends the blocks of one segment to disks, and drops those that fail or stall. One goroutine uses it.
 type shardWriter struct {
-	store *Store
-	set   layout.SetIndex
-	key   record.Key
-	file  diskapi.SegmentID
+	store     *Store
+	set       layout.SetIndex
+	key       record.Key
+	file      diskapi.SegmentID
+	isRebuild bool
 	// live are the disks that have not been dropped. The writer fails below minCount of them, and the
 	// segment needs a re-encode below sufficientCount.
 	live                      layout.DiskMask
@@ -74,7 +75,9 @@ func (w *shardWriter) write(ctx context.Context, stripe erasure.Stripe, blocks e
 	for index := range w.live.All() {
 		disk := layout.DiskID{Set: w.set, Index: index}
 		w.inFlight[index]++
-		request := &diskapi.WriteSegmentRequest{Disk: disk, Key: w.key, Segment: w.file, Offset: stripe.GetShardOffset(), Data: stripe.AppendStored(scratch[:0], index, blocks[index])}
+		request := &diskapi.WriteSegmentRequest{
+			Disk: disk, Key: w.key, Segment: w.file, Offset: stripe.GetShardOffset(), Data: stripe.AppendStored(scratch[:0], index, blocks[index]), IsRebuild: w.isRebuild,
+		}
 		diskapi.WriteSegment.Start(w.store.client.Transport, w.store.layout.GetNode(disk), request, func(_ *diskapi.EmptyReply, err error) {
 			w.results <- blockResult{disk: index, err: err}
 			if int(replyCount.Add(1)) <= w.minCount {

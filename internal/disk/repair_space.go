@@ -1,0 +1,84 @@
+package disk
+
+import (
+	"time"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// This file gives repairs space before clients (I18). Clients leave the reserve and the space that pending repairs
+// need. A repair may take most of the reserve, and one that replaces a damaged copy is never refused in advance.
+
+// reserveSegmentSpace accounts for a write to a shard file, or returns diskapi.ErrFull.
+func (d *Disk) reserveSegmentSpace(request *diskapi.WriteSegmentRequest) error {
+	// Large uploads to disks that share a file system could use up its reserve between two health checks.
+	if d.space.refreshUsage(); !request.IsRebuild {
+		return d.space.reserve(len(request.Data))
+	}
+	refusal, id := d.space.reserveForRepair(len(request.Data)), request.Segment.WriteID
+	if refusal == nil || d.shards.measureFile(id, request.Segment.Index) >= request.Offset+int64(len(request.Data)) {
+		return nil
+	}
+	if held, err := d.lookUpReferences(id); err != nil || len(held.segments) > 0 {
+		return err
+	}
+	return refusal
+}
+
+// checkPrepareSpace returns diskapi.ErrFull if the payload of request does not fit. It accounts for that of a rebuild.
+func (b *batch) checkPrepareSpace(request *diskapi.PrepareRequest) error {
+	if err := b.checkPayloadSpace(); err != nil || !request.IsRebuild || len(request.Segments) > 0 {
+		return err
+	}
+	refusal := b.disk.space.reserveForRepair(len(request.Payload.Header) + len(request.Payload.Shard))
+	if refusal == nil {
+		return nil
+	}
+	if held, err := b.get(b.encodeWriteID(keyspacePayload, request.WriteID)); err != nil || held != nil {
+		return err
+	}
+	return refusal
+}
+
+// measureFile returns the size of a shard file, or zero if that is unknown.
+func (s *shardStore) measureFile(id record.WriteID, index uint32) int64 {
+	info, err := s.fileSystem.Stat(s.getPath(id, index))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+// trackRepairBacklog estimates the space that the missing payloads need, until the disk is offline.
+func (d *Disk) trackRepairBacklog() {
+	const pauseFactor = 32 // It keeps the scans of a long list from taking much of the drive's time.
+	var nextScan time.Time
+	var meanSize float64
+	for d.host.waitForTick(d.guard.ctx.Done(), healthCheckInterval) {
+		current := d.view.Load()
+		if start := time.Now(); current.missingPayloadCount > 0 && current.isVoting && !start.Before(nextScan) {
+			var size, count int64
+			_ = d.containError(d.scanKeyspace(keyspaceMissing, nil, func(_, value []byte) bool {
+				missing, _ := decodeMissingPayload(value) // The rebuild reports a malformed entry.
+				size, count = size+d.estimateRepairSize(&missing.Record), count+1
+				return d.guard.ctx.Err() == nil
+			}))
+			meanSize, nextScan = float64(size)/float64(max(count, 1)), start.Add(pauseFactor*time.Since(start))
+		}
+		d.space.repairBacklog.Store(int64(meanSize * float64(current.missingPayloadCount)))
+	}
+}
+
+func (d *Disk) estimateRepairSize(object *record.Record) int64 {
+	const maxInlineSize = 256 << 10
+	cluster := d.options.Layout
+	if object.Size <= maxInlineSize {
+		return object.Size / int64(max(cluster.SetSize()-2*cluster.Parity(), 1))
+	}
+	// A disk that has lost its index rewrites its shard files in place.
+	if d.shards.measureFile(object.Version.WriteID, 0) > 0 {
+		return 0
+	}
+	return object.Size / int64(cluster.Quorum())
+}

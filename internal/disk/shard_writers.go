@@ -1,0 +1,114 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/record"
+)
+
+// Invariant: a shard file is synced through the descriptor that wrote it, before that is closed. Linux may forget
+// a failed writeback while a file is closed, and does not report it to a descriptor opened after its first report.
+
+// idleWriterTimeout ends the claim of a stalled or abandoned upload on its descriptors.
+const idleWriterTimeout = 5 * time.Second
+
+// shardWriters is the open shard files of one write.
+type shardWriters struct {
+	// lock holds a token during each write and sync, and guards files.
+	lock  chan struct{}
+	files map[uint32]vfs.File
+	// lastWrite is nil while files is empty.
+	lastWrite atomic.Pointer[time.Time]
+}
+
+func newShardWriters() *shardWriters {
+	return &shardWriters{lock: make(chan struct{}, 1), files: map[uint32]vfs.File{}}
+}
+
+// lockWriters returns the writers of a candidate, which the caller must unlock.
+func (s *shardStore) lockWriters(id record.WriteID) *shardWriters {
+	s.mutex.Lock()
+	writers := s.candidates[id].writers
+	s.mutex.Unlock()
+	writers.lock <- struct{}{}
+	return writers
+}
+
+func (w *shardWriters) unlock() { <-w.lock }
+
+// writeFile writes to a file of a pinned write. While the disk has no descriptor to spare, it also syncs the file.
+func (s *shardStore) writeFile(request *diskapi.WriteSegmentRequest) (err error) {
+	id, index := request.Segment.WriteID, request.Segment.Index
+	if err := errors.Join(s.disk.verifyDirectory(), s.createDirectory(id)); err != nil {
+		return err
+	}
+	writers := s.lockWriters(id)
+	defer writers.unlock()
+	file, isOverLimit := writers.files[index], false
+	if file == nil {
+		if file, err = s.fileSystem.OpenReadWrite(s.getPath(id, index), drive.BulkWriteCategory); err == nil {
+			writers.files[index], isOverLimit = file, s.writerCount.Add(1) > int64(divideOpenFiles(s.disk.options.OpenFilesPerDisk).shardWriters)
+		}
+	}
+	if writers.lastWrite.Store(new(time.Now())); err == nil {
+		_, err = file.WriteAt(request.Data, request.Offset)
+	}
+	switch {
+	case err == nil:
+		s.addCoverage(request.Segment, byteRange{request.Offset, request.Offset + int64(len(request.Data))})
+	case request.IsRebuild && !isOutOfSpace(err) && s.fileSystem.Remove(s.getPath(id, index)) == nil:
+		// The damage that made the file unreadable can also make it unwritable. The next attempt creates another.
+		s.clearCoverage(request.Segment)
+		_ = s.closeWriter(writers, index)
+		return fmt.Errorf("%w: removed the unwritable file of write %s segment %d: %v", diskapi.ErrNoPayload, id, index, err)
+	}
+	if isOverLimit {
+		return errors.Join(err, s.syncWriters(writers))
+	}
+	return err
+}
+
+// syncWrite makes all that was written to the files of a candidate durable.
+func (s *shardStore) syncWrite(id record.WriteID) error {
+	writers := s.lockWriters(id)
+	defer writers.unlock()
+	return s.syncWriters(writers)
+}
+
+// syncWriters syncs and closes locked writers. A failed sync cannot be repeated, because Linux drops the pages that
+// it failed to write. So even a lack of space ends the boot, and with it the coverage of the files.
+func (s *shardStore) syncWriters(writers *shardWriters) error {
+	for index, file := range writers.files {
+		if err := errors.Join(file.Sync(), s.closeWriter(writers, index)); err != nil {
+			s.disk.guard.fail(fmt.Errorf("sync a shard file: %w", err))
+		}
+	}
+	writers.lastWrite.Store(nil)
+	return s.disk.containError(nil)
+}
+
+func (s *shardStore) closeWriter(writers *shardWriters, index uint32) error {
+	file := writers.files[index]
+	if file == nil {
+		return nil
+	}
+	delete(writers.files, index)
+	s.writerCount.Add(-1)
+	return file.Close()
+}
+
+// close closes the files that no prepare has synced. No other method may be running.
+func (s *shardStore) close() {
+	for _, open := range s.candidates {
+		for index := range open.writers.files {
+			_ = s.closeWriter(open.writers, index) // The next boot does not trust the file.
+		}
+	}
+}
