@@ -134,7 +134,7 @@ func (h *Host) openDirectory(opened *directory) (*Disk, error) {
 		}
 	}
 	if !found.hasBothCopies || found.identity.FormatVersion != FormatVersion {
-		if err := writeIdentity(fileSystem, path, newIdentity(h.options.ClusterID, id)); err != nil {
+		if err := replaceIdentity(fileSystem, path, found.identity, newIdentity(h.options.ClusterID, id)); err != nil {
 			return nil, err
 		}
 	}

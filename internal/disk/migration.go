@@ -60,6 +60,9 @@ func (b *batch) migrateChangeLog() (checkpoint, error) {
 	if b.state.FormatVersion != 0 || b.state.BootID != 0 && len(entries) == 0 {
 		return first, fmt.Errorf("%w: it has neither a checkpoint nor a change log", errCorrupt)
 	}
+	if d.space.isExhausted(maxVersion1FlushBytes) {
+		entries = entries[max(len(entries)-maxMigratedEntries/32, 0):]
+	}
 	// If the journal is in use already, the MANIFEST has lost the flush below.
 	isInUse, err := journal.HasEntriesAfter(d.getJournalDirectory(), migratedSegment-1)
 	if err == nil && !isInUse {

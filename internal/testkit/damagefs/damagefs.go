@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -35,22 +36,25 @@ type sector struct {
 	index int64
 }
 
-// FS is a file system with unreadable sectors.
+// FS is a file system with unreadable sectors and, after SetCapacity, limited space.
 type FS struct {
 	vfs.FS
 
-	mutex      sync.Mutex // Guards badSectors.
+	mutex      sync.Mutex // Guards the fields below.
 	badSectors []sector
+	// allocations has the bytes that each file occupies.
+	allocations                map[string]int64
+	totalBytes, availableBytes int64
 }
 
 // New wraps fileSystem.
-func New(fileSystem vfs.FS) *FS { return &FS{FS: fileSystem} }
+func New(fileSystem vfs.FS) *FS { return &FS{FS: fileSystem, allocations: map[string]int64{}} }
 
 // Apply durably damages up to size bytes from offset on. FlipBit changes only the first, and Truncate removes all
 // that follow too. vfs.FS cannot truncate, so Truncate replaces the file, and open handles keep the old content.
 func (f *FS) Apply(kind Kind, path string, offset, size int64) error {
 	if kind == Delete {
-		return f.FS.Remove(path)
+		return f.Remove(path)
 	}
 	damaged, err := f.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -77,7 +81,7 @@ func (f *FS) Apply(kind Kind, path string, offset, size int64) error {
 		}
 		return nil
 	default:
-		if damaged, err = f.FS.Create(path, vfs.WriteCategoryUnspecified); err != nil {
+		if damaged, err = f.Create(path, vfs.WriteCategoryUnspecified); err != nil {
 			return err
 		}
 		defer damaged.Close()
@@ -102,7 +106,7 @@ func (f *FS) wrapFile(path string, opened vfs.File, err error) (vfs.File, error)
 
 // Create implements vfs.FS.
 func (f *FS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f.clearSectors(func(bad sector) bool { return bad.path == path })
+	f.release(path)
 	opened, err := f.FS.Create(path, category)
 	return f.wrapFile(path, opened, err)
 }
@@ -124,9 +128,15 @@ func (f *FS) Rename(oldPath, newPath string) error {
 	if err := f.FS.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	f.clearSectors(func(bad sector) bool { return bad.path == newPath })
+	f.release(newPath)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	for path, size := range maps.Clone(f.allocations) {
+		if strings.HasPrefix(path+"/", oldPath+"/") {
+			delete(f.allocations, path)
+			f.allocations[newPath+path[len(oldPath):]] = size
+		}
+	}
 	for index, bad := range f.badSectors {
 		if strings.HasPrefix(bad.path+"/", oldPath+"/") {
 			f.badSectors[index].path = newPath + bad.path[len(oldPath):]
@@ -140,9 +150,9 @@ func (f *FS) Unwrap() vfs.FS { return f.FS }
 
 type file struct {
 	vfs.File
-	owner      *FS
-	path       string
-	readOffset int64
+	owner  *FS
+	path   string
+	offset int64
 }
 
 func (f *file) matchSectors(offset int64, size int) func(sector) bool {
@@ -161,10 +171,10 @@ func (f *file) checkReadable(offset int64, size int) error {
 }
 
 func (f *file) Read(buffer []byte) (size int, err error) {
-	if err = f.checkReadable(f.readOffset, len(buffer)); err == nil {
+	if err = f.checkReadable(f.offset, len(buffer)); err == nil {
 		size, err = f.File.Read(buffer)
 	}
-	f.readOffset += int64(size)
+	f.offset += int64(size)
 	return size, err
 }
 
@@ -176,6 +186,9 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
+	if err := f.owner.allocate(f.path, offset+int64(len(data))); err != nil {
+		return 0, err
+	}
 	f.owner.clearSectors(f.matchSectors(offset, len(data)))
 	return f.File.WriteAt(data, offset)
 }
