@@ -58,6 +58,9 @@ func (s *shardStore) writeFile(request *diskapi.WriteSegmentRequest) (err error)
 		}
 	}
 	if writers.lastWrite.Store(new(time.Now())); err == nil {
+		if request.IsRebuild { // It shares the ballast with compactions.
+			file = &indexFile{File: file, owner: s.disk.indexFS, category: compactionWriteCategory}
+		}
 		_, err = file.WriteAt(request.Data, request.Offset)
 	}
 	switch {
