@@ -15,7 +15,7 @@ import (
 // The change log is the changes in the journal's entries, so it costs no write of its own.
 
 const (
-	defaultChangeLogBytes = 64 << 20
+	defaultChangeLogBytes = 192 << 20
 	// maxTailChanges bounds the in-memory copy of the log's end, in changes plus entries.
 	maxTailChanges = 4096
 	// defaultChangeLimit applies to a request without a limit, and bounds the empty entries that one request reads.

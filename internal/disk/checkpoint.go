@@ -21,7 +21,7 @@ import (
 const (
 	minSegmentSize = 64 << 10
 	maxSegmentSize = 1 << 20
-	// segmentsPerCheckpoint bounds the replay at an open, and is the number of segments that a journal recycles.
+	// segmentsPerCheckpoint bounds the replay at an open, and is the least number of segments that a journal recycles.
 	segmentsPerCheckpoint = 8
 	// memTableEntryOverhead is what an entry takes in Pebble's skiplist beyond its size in a pebble.Batch.
 	memTableEntryOverhead = 44
@@ -63,9 +63,9 @@ type checkpointState struct {
 	startedSegment, durableSegment uint64
 	// flushed is closed when the started checkpoint is in a table, and is nil once that was noticed.
 	flushed <-chan struct{}
-	// journalBytes and memTableBytes were written since the last checkpoint.
-	journalBytes, memTableBytes int64
-	isRequested                 bool
+	// The entries since the last checkpoint have entryBytes, occupy journalBytes, and have added memTableBytes.
+	entryBytes, journalBytes, memTableBytes int64
+	isRequested                             bool
 }
 
 func (d *Disk) getJournalDirectory() journal.Directory {
@@ -85,6 +85,13 @@ func (d *Disk) getChangeLogLimit() int64 {
 	return d.options.ChangeLogBytes
 }
 
+// getCheckpointDistance returns the most journal space between two checkpoints. Small batches leave up to three
+// quarters of their blocks empty, and more checkpoints would cost more compactions (journal/journal-damage.md).
+func (d *Disk) getCheckpointDistance() int64 {
+	const bytesPerFactor, maxFactor = 1 << 30, 4 // A small file system has no space to spare.
+	return (segmentsPerCheckpoint - 2) * d.getSegmentSize() * min(1+int64(d.space.usage.Load().TotalBytes/bytesPerFactor), maxFactor)
+}
+
 // applyToIndex makes b.writes visible.
 func (b *batch) applyToIndex() error {
 	if b.writes.Empty() {
@@ -101,7 +108,8 @@ func (b *batch) isMemTableFull() bool {
 }
 
 func (b *batch) isCheckpointDue() bool {
-	return b.checkpoints.journalBytes >= (segmentsPerCheckpoint-2)*b.disk.getSegmentSize() || b.isMemTableFull()
+	state := &b.checkpoints
+	return state.entryBytes >= (segmentsPerCheckpoint-2)*b.disk.getSegmentSize() || state.journalBytes >= b.disk.getCheckpointDistance() || b.isMemTableFull()
 }
 
 // requestCheckpoint has a checkpoint start before the next batch.
@@ -203,7 +211,7 @@ func (b *batch) isJournalNearlyFull(entrySize int) bool {
 func (b *batch) rotateJournal() error {
 	segmentSize, isFull := b.disk.getSegmentSize(), b.disk.space.isFull()
 	for b.isOldestSegmentObsolete() {
-		isSurplus := b.getJournalSize() > (segmentsPerCheckpoint+4)*segmentSize
+		isSurplus := b.getJournalSize() > 2*b.disk.getCheckpointDistance()
 		if isSmall := b.journal.GetSegments()[0].Size < segmentSize; !isSurplus && (isFull || !isSmall) {
 			return b.journal.RecycleOldestSegment(b.sequence)
 		}
@@ -277,7 +285,7 @@ func (b *batch) replayJournal(start checkpoint) (err error) {
 	var damagedBlockCount int
 	b.journal, damagedBlockCount, err = journal.Open(b.disk.getJournalDirectory(), start.position, func(entry journal.Entry) error {
 		b.sequence = decodeSequence(entry)
-		b.checkpoints.journalBytes += int64(len(entry.Body))
+		b.checkpoints.entryBytes += int64(len(entry.Body))
 		if err := visitOperations(entry, replayOperation); err != nil {
 			return err
 		}

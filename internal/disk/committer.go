@@ -182,6 +182,7 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 		var size int
 		b.pacer.runSync(func() { size, err = b.journal.Append(b.finishEntry()) })
 		b.checkpoints.journalBytes += int64(size)
+		b.checkpoints.entryBytes += int64(len(b.entry))
 	} else if err == nil && b.isHeartbeat {
 		err = b.journal.MarkEnd()
 	}

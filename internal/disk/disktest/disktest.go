@@ -4,6 +4,7 @@ package disktest
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
 
@@ -24,8 +25,9 @@ type Options struct {
 	Seed uint64
 	// LeavesNonVoting is for tests that run the catch-up themselves.
 	LeavesNonVoting bool
-	// ChangeLogBytes is passed to disk.HostOptions.
+	// ChangeLogBytes and Logger are passed to disk.HostOptions.
 	ChangeLogBytes int64
+	Logger         *slog.Logger
 	// OnStart, if set, runs at each start of a node before it serves, and may register more handlers.
 	OnStart func(*Node)
 	// WrapFS, if set, runs at each start of a node, and returns the file system through which it uses Node.FS.
@@ -101,7 +103,7 @@ func (c *Cluster) StartNode(index layout.NodeIndex) {
 	}
 	host, err := disk.OpenHost(disk.HostOptions{
 		FS: fileSystem, ClusterID: ClusterID(), Layout: c.Layout, Node: index, Paths: node.Paths,
-		CacheBytes: 1 << 20, ChangeLogBytes: c.options.ChangeLogBytes,
+		CacheBytes: 1 << 20, ChangeLogBytes: c.options.ChangeLogBytes, Logger: c.options.Logger,
 	})
 	if err != nil {
 		c.test.Fatal(err)

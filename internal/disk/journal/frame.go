@@ -116,7 +116,7 @@ func newUnusedBlocks(firstBlock, blockCount int) []byte {
 // scanFrames finds the entries from start on in the content of a segment's file.
 func scanFrames(content []byte, seed uint64, start Position) scanResult {
 	result := scanResult{end: start}
-	stream := make([]byte, start.Offset, max(start.Offset, len(content)))
+	stream := make([]byte, start.Offset)
 	var data []byte
 	// incomplete is the frame after the end, if one of its headers is intact.
 	var incomplete blockHeader

@@ -29,7 +29,7 @@ const (
 	// bufferSize is the size of the largest frame that needs no allocation.
 	bufferSize = 32 << 10
 	// maxPackedSize ends the packing of entries into one block. More would save space, and write more sectors.
-	maxPackedSize = 2 << 10
+	maxPackedSize = 2*sectorSize - blockHeaderSize
 	// minSegmentSize holds the header, an entry and the link.
 	minSegmentSize = 3 * blockSize
 )
