@@ -25,8 +25,7 @@ func replaceIdentity(fileSystem *drive.FS, path string, previous *identity, writ
 		if err := errors.Join(space.createBallastDirectory(), flushVersion1Logs(fileSystem, fileSystem.PathJoin(path, indexDirectory))); isOutOfSpace(err) {
 			return err
 		}
-	}
-	if err := writeIdentity(fileSystem, path, written); !isOutOfSpace(err) {
+	} else if err := writeIdentity(fileSystem, path, written); !isOutOfSpace(err) {
 		return err
 	}
 	if err := space.refresh(minPayloadFileSize, 0); err != nil && !isOutOfSpace(err) {

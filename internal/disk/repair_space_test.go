@@ -35,11 +35,13 @@ func TestRepairsGetSpaceBeforeClients(t *testing.T) {
 				memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: size})
 				time.Sleep(2 * healthCheckInterval)
 			}
+			setAvailable(1 << 30)
+			f.restart()
 			damaged, missing, added := newWrite("damaged", record.KindObject, 1), newWrite("missing", record.KindObject, 2), newWrite("added", record.KindObject, 3)
 			f.requireSuccess(errors.Join(f.tryWriteLargeObject(damaged), memory.Remove(f.getDisk().shards.getPath(damaged.getID(), 0))))
 			large := missing
 			large.record.Size = 300 << 20
-			f.writeBack(large, 1)
+			f.writeBack(large, 2)
 
 			setAvailable(computeReserve(totalBytes) + 150<<20)
 			f.requireSuccess(f.tryWriteSegment(added, 0, 0, "data"))

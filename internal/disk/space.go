@@ -61,29 +61,35 @@ type spaceMonitor struct {
 	collectorBallastCount atomic.Int32
 	// isDeficitKnown caches hasSuperuserDeficit.
 	isDeficitKnown atomic.Bool
+	// openingBytes was the free space at the open.
+	openingBytes uint64
 	// hasBallastDirectory belongs to the caller of refresh.
 	hasBallastDirectory bool
 }
 
 func newSpaceMonitor(fileSystem *drive.FS, path string) *spaceMonitor {
 	directory := fileSystem.PathJoin(path, ballastDirectory)
-	return &spaceMonitor{
+	m := &spaceMonitor{
 		fileSystem: fileSystem, path: path,
 		smallBallast: ballast{fileSystem: fileSystem, directory: directory, fileSize: smallBallastSize},
 		largeBallast: ballast{fileSystem: fileSystem, directory: directory, fileSize: largeBallastSize},
 	}
+	m.openingBytes = m.refreshUsage().AvailableBytes
+	return m
 }
 
 // reserve accounts for a client's payload, or returns ErrFull.
 func (m *spaceMonitor) reserve(size int) error { return m.reserveAbove(m.repairBacklog.Load(), size) }
 
-// reserveForRepair is reserve for a rebuilt payload, which may take three quarters of the reserve.
+// reserveForRepair is reserve for a rebuilt payload, which may take three quarters of the reserve. If another
+// program had taken that before the open, repairs get half of what it left.
 func (m *spaceMonitor) reserveForRepair(size int) error {
 	usage := m.usage.Load()
 	if usage.AvailableInodes < computeInodeReserve(usage.TotalInodes)/4 {
 		return m.reserveAbove(0, size)
 	}
-	return m.reserveAbove(-int64(computeReserve(usage.TotalBytes)/4*3), size)
+	reserve := computeReserve(usage.TotalBytes)
+	return m.reserveAbove(-int64(reserve-min(reserve/4, m.openingBytes/2)), size)
 }
 
 func (m *spaceMonitor) reserveAbove(minBudget int64, size int) error {
