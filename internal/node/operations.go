@@ -21,6 +21,9 @@ func (s *server) CheckReady() error {
 	var reasons []string
 	if !s.core.Moves.IsTableKnown() {
 		reasons = append(reasons, "the node has not read the placement table yet")
+		if s.core.Moves.HasHistoryConflict() {
+			reasons = append(reasons, "its peers belong to another incarnation or placement history")
+		}
 	}
 	for _, status := range s.core.Heal.GetStatus() {
 		if status.Phase != heal.PhaseHealthy {

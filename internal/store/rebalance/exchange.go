@@ -29,7 +29,7 @@ const (
 	randomPeerCount = 3
 	// One random node is asked in every exchange, or in a wide cluster in one of wideRandomPeerOdds.
 	wideRandomPeerOdds = 30
-	// conflictLifetime is how long a node doubts its history after it has met another one that did not supersede it.
+	// conflictLifetime is how long HasHistoryConflict remembers a peer.
 	conflictLifetime = 30 * time.Second
 )
 
@@ -41,6 +41,8 @@ type tableOffer struct {
 	Table []byte `json:",omitempty"`
 	// HasQuorum is set if the sender has a working disk of the set that decides its tables.
 	HasQuorum bool `json:",omitempty"`
+	// HasOfflineDrives is set if the sender has drives and can read none. They may have a later table.
+	HasOfflineDrives bool `json:",omitempty"`
 	// FormatID is set by a newly formatted node that has no incarnation yet.
 	FormatID uint64 `json:",omitempty"`
 	// Superseded is the sender's own branch, if it has stopped because of the offered table. For the nodes of that
@@ -56,9 +58,15 @@ var exchangeMethod = rpc.Method[offerMessage, offerMessage]{ID: 130, Timeout: 2 
 func (s *Service) newOffer(peer *layout.Lineage) *offerMessage {
 	table, encoded := s.getEncodedTable()
 	placement, offer, hasWorkingDisk := s.layout.GetPlacement(), tableOffer{Lineage: table.Lineage, Node: s.options.Node}, false
+	for drive := range s.options.Disks.DriveCount() {
+		_, err := s.options.Disks.GetRootDisk(drive)
+		if offer.HasOfflineDrives = err != nil; err == nil {
+			break
+		}
+	}
 	switch {
 	case s.isSuperseded():
-		offer.Superseded = new(placement.GetBranch())
+		offer.Superseded, offer.HasOfflineDrives = new(placement.GetBranch()), false
 	case awaitsIncarnation(table):
 		offer.FormatID = table.FormatIDs[s.options.Node]
 	case peer != nil:
@@ -70,12 +78,17 @@ func (s *Service) newOffer(peer *layout.Lineage) *offerMessage {
 	}
 	if peer != nil && (peer.Precedes(table.Lineage) || peer.ConflictsWith(table.Lineage)) {
 		// A node with emptied drives adopts the first table that it gets. That must not be one of a defunct incarnation.
-		conflictTime := s.lastConflictTime.Load()
-		if len(peer.History) > 0 || hasWorkingDisk || conflictTime == nil || time.Since(*conflictTime) > conflictLifetime {
+		if len(peer.History) > 0 || hasWorkingDisk || !s.HasHistoryConflict() {
 			offer.Table = encoded
 		}
 	}
 	return &offerMessage{Value: offer}
+}
+
+// HasHistoryConflict reports whether the node has recently met a peer of another history that does not supersede its own.
+func (s *Service) HasHistoryConflict() bool {
+	conflictTime := s.lastConflictTime.Load()
+	return conflictTime != nil && time.Since(*conflictTime) < conflictLifetime
 }
 
 func (s *Service) serveExchange(ctx context.Context, request *offerMessage) (*offerMessage, error) {
@@ -147,7 +160,7 @@ func (s *Service) exchangeWithAll(ctx context.Context) (offers []tableOffer, abs
 			own, _ := s.getEncodedTable()
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err != nil || own.Precedes(offer.Lineage) {
+			if err != nil || offer.HasOfflineDrives || own.Precedes(offer.Lineage) {
 				absent = append(absent, node)
 			} else {
 				offers = append(offers, offer)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,6 +50,27 @@ func TestReinstallationOfTheFirstNodesAtEachStep(t *testing.T) {
 		s.expectSuperseded(false, s.machines...)
 		if len(keys) > 0 || s.getPlacement(5).Nodes[0].State == layout.NodeRemoved {
 			s.expectProbes(5, keys)
+		}
+	})
+}
+
+// Random exchanges would miss a node in some rounds, and in a wide cluster in most.
+func TestFormerTableNodesAreCalledInEveryRound(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		s.startFullMove()
+		s.waitUntilMoved()
+		var calledNodes atomic.Uint32
+		s.setRules(matchRequests(rpctest.Deliver, tableExchangeMethod, func(envelope rpctest.Envelope) bool {
+			if envelope.From >= 4 && envelope.To < 4 {
+				calledNodes.Or(1 << envelope.To)
+			}
+			return true
+		}))
+		for round := range 5 {
+			time.Sleep(2500 * time.Millisecond)
+			if actual := calledNodes.Swap(0); actual != 0b1111 {
+				t.Errorf("round %d: expected calls to all removed nodes, actual mask %04b", round, actual)
+			}
 		}
 	})
 }

@@ -26,6 +26,18 @@ import (
 // The tests in this file check that a recovery beyond parity never mixes two histories of placement tables (I17).
 // Such a recovery gives up G1, so their later writes go to probeBucket, which the history checker does not see.
 
+var _ = registerMutations([]mutation{
+	{"a recovery continues the history", "TestSupersededNodesStayOutOfServiceUntilTheyAreEmptied", []sourceEdit{
+		{"store/rebalance/recovery.go", "current, err = s.startBranch(ctx, current, set, &options)", ""},
+	}},
+	{"nodes serve calls of any history", "TestFenceNeedsNoExchangeOfTables", []sourceEdit{
+		{"store/rebalance/fence.go", " || binary.LittleEndian.Uint64(payload[size:]) != f.historyID.Load()", ""},
+	}},
+	{"a late formatting counts as complete", "TestFormattedNodesStartInAnyOrderAndOnlyOnce", []sourceEdit{
+		{"store/rebalance/saved_tables.go", "case s.isLateFormat(saved, table):", "case false:"},
+	}},
+})
+
 const probeBucket = "probes"
 
 // tableStep stops a move that has just been planned.
@@ -214,7 +226,7 @@ func TestRecoveryWithAllNodesLetsTheMoveFinish(t *testing.T) {
 		s.eraseMachines(s.machines[:3]...)
 		s.dropHeldMessages()
 		s.startMachines(s.machines...)
-		time.Sleep(15 * time.Second)
+		time.Sleep(15 * time.Second) // The calls that the step has dropped time out.
 		s.recoverAllSets(0)
 		keys := s.putProbes(s.machines...)
 		s.waitUntilMoved()
@@ -260,6 +272,32 @@ func TestSupersededNodesStayOutOfServiceUntilTheyAreEmptied(t *testing.T) {
 		s.waitUntilReady(s.machines...)
 		s.crash(s.machines[6])
 		s.expectProbes(5, keys)
+	})
+}
+
+// The gateway has a superseded table in which set 0 still serves.
+func TestFenceNeedsNoExchangeOfTables(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		s.crash(s.machines[3])
+		s.requireNoError(s.getProcess(4).Moves.SetPaused(context.Background(), true))
+		s.setRules(isolateNodes(4))
+		s.eraseMachines(s.machines[:3]...)
+		s.startMachines(s.machines...)
+		s.recoverAllSets(0, s.machines[4])
+		s.setRules(matchAll(rpctest.Drop, tableExchangeMethod))
+		if keys := s.putProbes(s.machines[4]); len(keys) > 0 {
+			t.Errorf("the disks accepted the keys %v from a superseded history", keys)
+		}
+	})
+}
+
+func TestRecoveryNeedsConsentForANodeWhoseDrivesAreOffline(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		s.requireNoError(s.machines[5].storage.Rename("/disk0", "/unmounted"))
+		s.eraseMachines(s.machines[:2]...)
+		s.startMachines(s.machines...)
+		s.expectError(s.recoverWithout(0, 0), heal.ErrRefused)
+		s.recoverAllSets(0, s.machines[5])
 	})
 }
 
