@@ -133,6 +133,9 @@ func (h *Host) openDirectory(opened *directory) (*Disk, error) {
 			return nil, err
 		}
 	}
+	if found.identity != nil && !found.hasBothCopies {
+		h.options.Logger.Warn("one copy of the identity is missing or damaged, and is written again", "disk", path)
+	}
 	if !found.hasBothCopies || found.identity.FormatVersion != FormatVersion {
 		if err := replaceIdentity(fileSystem, path, found.identity, newIdentity(h.options.ClusterID, id)); err != nil {
 			return nil, err

@@ -78,6 +78,7 @@ func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 func (d *Disk) openIndex(maxOpenTables int) (err error) {
 	path := d.getIndexPath()
 	if _, err = d.fileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		d.space.makeRoomForIndex()
 		err = createIndex(d.fileSystem, d.path, protocolState{ClusterID: d.options.ClusterID, Disk: d.id})
 	}
 	if err != nil {

@@ -23,18 +23,18 @@ func findFailedRead(failure error) *fs.PathError {
 // hasBadSector reports whether failure was a read error in an index file that persists, while the drive takes
 // writes just before and after. Reopening cannot cure that, and healing can. A drive that fails as a whole keeps
 // its index, because it may come back intact.
-func hasBadSector(fileSystem vfs.FS, diskPath string, own identity, failure error) bool {
+func hasBadSector(fileSystem *drive.FS, diskPath string, own identity, failure error) bool {
 	failed := findFailedRead(failure)
 	if failed == nil || fileSystem.PathDir(failed.Path) != fileSystem.PathJoin(diskPath, indexDirectory) || !isUnreadable(fileSystem, failed.Path) {
 		return false
 	}
 	const attemptCount = 2
 	for range attemptCount {
-		if writeIdentity(fileSystem, diskPath, own) != nil || !isUnreadable(fileSystem, failed.Path) {
+		if replaceIdentity(fileSystem, diskPath, nil, own) != nil || !isUnreadable(fileSystem, failed.Path) {
 			return false
 		}
 	}
-	return writeIdentity(fileSystem, diskPath, own) == nil
+	return replaceIdentity(fileSystem, diskPath, nil, own) == nil
 }
 
 // isUnreadable reports whether the drive fails to read a file. A wrong owner or mode is no damage: it often affects

@@ -220,6 +220,16 @@ func (m *spaceMonitor) hasSpareBallast() bool {
 	return m.largeBallast.countFiles() > int(m.collectorBallastCount.Load())
 }
 
+// makeRoomForIndex frees a ballast file if a new index and its first repairs may not fit.
+func (m *spaceMonitor) makeRoomForIndex() {
+	if !m.isExhausted(largeBallastSize/2) || m.hasSuperuserDeficit() {
+		return
+	}
+	if path, isTaken := m.largeBallast.takeFile(0); isTaken {
+		_ = m.fileSystem.Remove(path) // The file is adopted again at the next boot.
+	}
+}
+
 func (m *spaceMonitor) createBallastDirectory() error {
 	if m.hasBallastDirectory {
 		return nil
