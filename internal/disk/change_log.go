@@ -15,7 +15,7 @@ import (
 // The change log is the changes in the journal's entries, so it costs no write of its own.
 
 const (
-	defaultChangeLogBytes = 192 << 20
+	defaultChangeLogBytes = 128 << 20
 	// maxTailChanges bounds the in-memory copy of the log's end, in changes plus entries.
 	maxTailChanges = 4096
 	// defaultChangeLimit applies to a request without a limit, and bounds the empty entries that one request reads.
@@ -143,7 +143,7 @@ func (d *Disk) readChanges(cursor diskapi.Cursor, limit int) (diskapi.ChangesRes
 		segments = segments[1:]
 	}
 	for isWhole := true; isWhole && len(segments) > 0 && !isDone(); segments = segments[1:] {
-		if isWhole, err = d.getJournalDirectory().ReadSegment(segments[0], addEntry); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if isWhole, err = d.getJournalDirectory().ReadSegment(segments[0], addEntry, d.countReadError); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			d.logger.Warn("cannot read the change log", "error", err)
 		}
 	}

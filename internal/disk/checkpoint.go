@@ -282,8 +282,8 @@ func (b *batch) replayJournal(start checkpoint) (err error) {
 		}
 		return nil
 	}
-	var damagedBlockCount int
-	b.journal, damagedBlockCount, err = journal.Open(b.disk.getJournalDirectory(), start.position, func(entry journal.Entry) error {
+	var damage journal.Damage
+	b.journal, damage, err = journal.Open(b.disk.getJournalDirectory(), start.position, func(entry journal.Entry) error {
 		b.sequence = decodeSequence(entry)
 		b.checkpoints.entryBytes += int64(len(entry.Body))
 		if err := visitOperations(entry, replayOperation); err != nil {
@@ -296,8 +296,11 @@ func (b *batch) replayJournal(start checkpoint) (err error) {
 	} else if err != nil {
 		return err
 	}
-	if damagedBlockCount > 0 {
-		b.disk.logger.Warn("journal has damaged blocks, which held at most the last write before a crash", "block_count", damagedBlockCount)
+	if damage.ReadErr != nil {
+		b.disk.countReadError(damage.ReadErr)
+	}
+	if damage.BlockCount > 0 {
+		b.disk.logger.Warn("journal has damaged blocks, which held at most the last write before a crash", "block_count", damage.BlockCount)
 	}
 	b.segments, b.checkpoints.isRequested = b.journal.GetSegments(), b.sequence != start.sequence && !b.disk.space.isFull()
 	return b.disk.openPayloadLog(appends)

@@ -40,7 +40,7 @@ type HostOptions struct {
 	Paths []string
 	// CacheBytes is the size of the block cache that the disks share. The default is 64 MiB.
 	CacheBytes int64
-	// ChangeLogBytes bounds the journal that a disk keeps for the catch-up of an absent peer. The default is 192 MiB.
+	// ChangeLogBytes bounds the journal that a disk keeps for the catch-up of an absent peer. The default is 128 MiB.
 	ChangeLogBytes int64
 	// OpenFilesPerDisk is the number of file descriptors that a disk may use, from MinOpenFilesPerDisk to the default MaxOpenFilesPerDisk.
 	OpenFilesPerDisk int

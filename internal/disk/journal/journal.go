@@ -88,24 +88,32 @@ func HasEntriesAfter(directory Directory, segmentNumber uint64) (bool, error) {
 	return directory.hasEntriesAfter(list, segmentNumber)
 }
 
+// Damage is what Open could do without.
+type Damage struct {
+	// BlockCount counts the damaged or torn blocks after the start.
+	BlockCount int
+	// ReadErr is the error of an unreadable block.
+	ReadErr error
+}
+
 // Open calls replay for each entry from start on, which comes from GetStartPosition or CloseFrame. It returns the
-// journal, ready to append after them, and the number of damaged or torn blocks that it could do without. If entries
-// may be lost, the error is that of an unreadable block, or else wraps ErrLost.
-func Open(directory Directory, start Position, replay func(Entry) error) (_ *Journal, damagedBlockCount int, _ error) {
+// journal, ready to append after them, with any harmless damage. If entries may be lost,
+// the error is that of an unreadable block, or else wraps ErrLost.
+func Open(directory Directory, start Position, replay func(Entry) error) (_ *Journal, damage Damage, _ error) {
 	list, err := directory.listSegments()
 	if err != nil {
-		return nil, 0, err
+		return nil, damage, err
 	}
 	last := scanResult{isLinked: true}
 	for ; last.isLinked; start = GetStartPosition(start.SegmentNumber + 1) {
 		if last, err = replaySegment(directory, list, start, replay); err != nil {
-			return nil, 0, err
+			return nil, damage, err
 		}
-		damagedBlockCount += len(last.damagedBlocks)
+		damage = Damage{damage.BlockCount + len(last.damagedBlocks), cmp.Or(damage.ReadErr, last.readErr, list.readErr)}
 	}
 	// A crash can leave a segment without its link, but only an empty one.
 	if hasLaterEntries, err := directory.hasEntriesAfter(list, last.end.SegmentNumber); err != nil || hasLaterEntries {
-		return nil, 0, cmp.Or(err, last.readErr, fmt.Errorf("%w: the end of segment %d is damaged", ErrLost, last.end.SegmentNumber))
+		return nil, damage, cmp.Or(err, last.readErr, fmt.Errorf("%w: the end of segment %d is damaged", ErrLost, last.end.SegmentNumber))
 	}
 	j := &Journal{directory: directory, end: last.end, buffer: newAlignedBuffer(bufferSize)}
 	for number := j.end.SegmentNumber; list.byNumber[number].Number != 0; number-- {
@@ -113,19 +121,19 @@ func Open(directory Directory, start Position, replay func(Entry) error) (_ *Jou
 	}
 	slices.Reverse(j.segments)
 	if err := j.removeUnusedFiles(list.fileIndexes); err != nil {
-		return nil, 0, err
+		return nil, damage, err
 	}
 	if j.file, err = directory.FS.OpenReadWrite(directory.getPath(j.getLastSegment().FileIndex), WriteCategory); err != nil {
-		return nil, 0, err
+		return nil, damage, err
 	}
 	drive.EnableDirectIO(j.file, sectorSize)
 	// Beside the next torn write, these blocks would look like lost entries. The write also makes a drive remap a bad sector.
 	for _, blockIndex := range last.damagedBlocks {
 		if err := j.writeAndSync(newUnusedBlocks(blockIndex, 1), blockIndex); err != nil {
-			return nil, 0, errors.Join(err, j.Close())
+			return nil, damage, errors.Join(err, j.Close())
 		}
 	}
-	return j, damagedBlockCount, nil
+	return j, damage, nil
 }
 
 // replaySegment calls replay for the entries from start to the end of its segment.

@@ -171,12 +171,15 @@ func (d Directory) hasEntriesAfter(list segmentList, segmentNumber uint64) (bool
 }
 
 // ReadSegment calls visit for the entries of segment, up to the first one that is damaged, recycled or not
-// yet written. isWhole says that it reached the link to the next segment.
-func (d Directory) ReadSegment(segment Segment, visit func(Entry) error) (isWhole bool, err error) {
+// yet written. isWhole says that it reached the link to the next segment. reportReadError gets the error of an unreadable block.
+func (d Directory) ReadSegment(segment Segment, visit func(Entry) error, reportReadError func(error)) (isWhole bool, err error) {
 	scanned, err := d.scanSegment(segment, GetStartPosition(segment.Number))
 	if scanned.hasLostEntries {
 		// Concurrent appends may have moved the last entries to a block that the read had passed.
 		scanned, err = d.scanSegment(segment, GetStartPosition(segment.Number))
+	}
+	if scanned.readErr != nil {
+		reportReadError(scanned.readErr)
 	}
 	for index := 0; index < len(scanned.entries) && err == nil; index++ {
 		err = visit(scanned.entries[index])
