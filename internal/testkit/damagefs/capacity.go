@@ -19,11 +19,12 @@ func (f *FS) SetCapacity(totalBytes, availableBytes int64) error {
 // measureTreeLocked adds the files that were written without this wrapper to allocations.
 func (f *FS) measureTreeLocked(path string) error {
 	info, err := f.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	} else if err != nil {
+	case err != nil:
 		return err
-	} else if !info.IsDir() {
+	case !info.IsDir():
 		f.allocations[path] = max(f.allocations[path], alignToSector(info.Size()))
 		return nil
 	}
