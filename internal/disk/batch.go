@@ -200,6 +200,9 @@ func (b *batch) replaceRecord(key record.Key, incoming record.Record) error {
 	}
 	b.records[key] = incoming
 	b.filters.add(key)
+	if err := b.updateContestedKeys(key, incoming.Version.Counter); err != nil {
+		return err
+	}
 	b.disk.digests.noteReplacement(key, &current, &incoming)
 	isSampled := b.disk.sampler.IsSampled(key)
 	if incoming.Kind == record.KindAbsent {

@@ -165,6 +165,7 @@ func (d *Disk) loadBatch(b *batch) error {
 			}
 			return bytes.HasPrefix(name, []byte{byte(record.SpaceFence)})
 		}),
+		b.loadPromises(),
 	)
 }
 

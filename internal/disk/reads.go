@@ -26,6 +26,7 @@ func (d *Disk) read(request *diskapi.ReadRequest) (*diskapi.ReadReply, error) {
 			return err
 		}
 		reply.State = index.view.getState(request.Key)
+		reply.Promise = index.view.getContestingPromise(request.Key)
 		reply.IsSynced = !slices.ContainsFunc(index.view.unsyncedChanges, func(change diskapi.Change) bool { return change.Key == request.Key })
 		value, err := lookUp(index.Iterator, keyspaceRecord.encodeKey(request.Key))
 		if err != nil {

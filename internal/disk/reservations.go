@@ -77,7 +77,7 @@ func (d *Disk) reserve(request *diskapi.ReserveRequest, respond func(*diskapi.Re
 	}
 	// Only the committer knows whether a full disk has room for the commit.
 	checksSpace := counter != 0 && d.space.isFull()
-	// The view is loaded after the reservation, so either it has the cutoff of an inspectKey, or that call sees the reservation.
+	// The view is loaded after the reservation, so a disk that was sealed before it does not confirm it.
 	if current = d.view.Load(); counter <= current.state.ReservationCeiling && !checksSpace {
 		finish(current, current.checkVoting())
 		if !current.isNearCeiling(counter) || d.isRaisingCeiling.Swap(true) {
@@ -103,6 +103,8 @@ func (d *Disk) inspectKey(request *diskapi.InspectKeyRequest) (*diskapi.InspectK
 		return nil, err
 	}
 	reply := new(diskapi.InspectKeyReply)
+	var prior priorActivity
+	var priorPromise record.Promise
 	// The wait cannot be cancelled: the committer answers every mutation, if only with ErrOffline.
 	synced, err := d.waitForMutation(context.Background(), len(request.Key), func(b *batch) (err error) {
 		if err := b.checkVoting(); err != nil {
@@ -111,22 +113,26 @@ func (d *Disk) inspectKey(request *diskapi.InspectKeyRequest) (*diskapi.InspectK
 		if reply.Record, err = b.getRecord(request.Key); err != nil {
 			return err
 		}
-		if request.CommitCutoff > b.getCommitCutoff() {
-			b.isIsolated, b.editState().CommitCutoff = true, request.CommitCutoff
+		if priorPromise, err = b.getPromise(request.Key); err != nil {
+			return err
 		}
-		d.reservations.reserve(request.Key, request.Proposal, b.state.Floor)
+		prior = d.reservations.reserve(request.Key, request.Proposal, b.state.Floor)
 		reply.HighestWriteID = reply.Record.Version.WriteID
 		for id, prepared := range b.prepares {
 			if prepared.key == request.Key && bytes.Compare(id[:], reply.HighestWriteID[:]) > 0 {
 				reply.HighestWriteID = id
 			}
 		}
-		return nil
+		if request.Promise.Counter <= max(b.getCommitCutoff(), priorPromise.GetCutoff()) || reply.Record.Version.Compare(request.MaxVersion) > 0 {
+			return nil
+		}
+		return b.storeIfNewer(record.GetPromiseKey(request.Key), record.Record{Kind: record.KindTombstone, Version: record.Version(request.Promise)})
 	})
 	if err != nil {
 		return nil, err
 	}
-	reply.State, reply.CommitCutoff = synced.getState(request.Key), synced.getCommitCutoff()
+	reply.State, reply.Reservation = synced.getState(request.Key), d.describeReservation(prior, synced)
+	reply.Reservation.CommitCutoff = max(reply.Reservation.CommitCutoff, priorPromise.GetCutoff())
 	reply.Reserved, reply.Remembered = d.reservations.getReserved(request.Key)
 	return reply, nil
 }

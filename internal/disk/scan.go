@@ -63,6 +63,7 @@ func (d *Disk) readRangeDigest(request *diskapi.ScanRequest) (diskapi.ScanResult
 	// The digests have no unsynced change.
 	return diskapi.ScanResult{
 		State: current.getState(request.Start), Cursor: current.getCursor(), Next: min(span.end, request.End), Digest: span.encode(), IsFromMemory: true,
+		ContestedKeys: d.getContestedKeys(current, request.Start, min(span.end, request.End)),
 	}, true
 }
 
@@ -82,6 +83,7 @@ func (d *Disk) scan(request *diskapi.ScanRequest, buffer []byte) (diskapi.ScanRe
 		}
 		result.State, result.Cursor = index.view.getState(request.Start), index.cursor
 		d.metrics.scannedRecords.Add(float64(readRun(index, request, &result)))
+		result.ContestedKeys = d.getContestedKeys(index.view, request.Start, result.Next)
 		for _, change := range index.view.unsyncedChanges {
 			if request.Start <= change.Key && change.Key < result.Next {
 				result.UnsyncedKeys = append(result.UnsyncedKeys, change.Key)

@@ -29,6 +29,9 @@ type view struct {
 	logTail [][]diskapi.Change
 	// bucketFences has the highest fenced generation of each bucket that has one.
 	bucketFences map[record.BucketID]uint64
+	// highestPromise is at least the counter of every promise. contestedKeys has those that exclude their key's record.
+	highestPromise uint64
+	contestedKeys  map[record.Key]record.Promise
 	// unsyncedChanges belong to the batch in flight. Readers see them in the index before the change log has them.
 	unsyncedChanges []diskapi.Change
 }

@@ -95,6 +95,11 @@ func (b *batch) applyCommit(request *diskapi.CommitRequest) error {
 	if b.isWriteMarked(version.WriteID) {
 		return fmt.Errorf("%w: write %s", diskapi.ErrCommitTooLate, version.WriteID)
 	}
+	if isExcluded, err := b.isExcluded(request.Key, version); err != nil {
+		return err
+	} else if isExcluded {
+		return fmt.Errorf("%w: the promise to a rewrite excludes version %d", diskapi.ErrCommitTooLate, version.Counter)
+	}
 	if err := diskapi.CheckFence(request.BucketGeneration, b.getFence(request.Key.Bucket())); err != nil {
 		return err
 	}
@@ -121,9 +126,16 @@ func (b *batch) hasVersion(key record.Key, version record.Version) (bool, error)
 // applyWriteBack applies the rules of diskapi.WriteBackRequest to one item, and reports whether it is accepted.
 func (b *batch) applyWriteBack(item *diskapi.WriteBackItem) (bool, error) {
 	version := item.Record.Version
+	isExcluded, err := b.isExcluded(item.Key, version)
+	if err != nil {
+		return false, err
+	}
 	// A superseded write's prepare is left to its commit or to the orphan clean-up.
-	if hasVersion, err := b.hasVersion(item.Key, version); hasVersion || err != nil {
-		return hasVersion, err
+	if current, err := b.getRecord(item.Key); err != nil {
+		return false, err
+	} else if current.Kind != record.KindAbsent && current.Version.Compare(version) >= 0 {
+		// At or below the floor, the promise of a rewrite that skipped the version may have been purged.
+		return !isExcluded && (version.Counter > b.state.Floor || version == current.Version), nil
 	}
 	// An aborted write needs no rule here. Every disk that held it before the abort has a newer boot or version. One
 	// that holds it since was restored while the abort had reached only other disks, and the write may have been read.
@@ -131,7 +143,7 @@ func (b *batch) applyWriteBack(item *diskapi.WriteBackItem) (bool, error) {
 	if version.Counter <= b.state.Floor || b.countCurrentBoots(item.HolderBoots) == 0 {
 		return false, nil
 	}
-	return true, b.replaceRecord(item.Key, item.Record)
+	return !isExcluded, b.replaceRecord(item.Key, item.Record)
 }
 
 // countCurrentBoots counts the elements of boots, by disk index, that are neither zero nor known to be superseded.

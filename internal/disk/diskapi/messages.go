@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple wireDiskID State StateReply EmptyReply Payload Segment SegmentID PrepareRequest PrepareReply CommitRequest
+//msgp:tuple wireDiskID wireVersion ContestedKey State StateReply EmptyReply Payload Segment SegmentID PrepareRequest PrepareReply CommitRequest
 //msgp:tuple ReadRequest ReadReply ReadPayloadRequest WriteBackItem WriteBackRequest WriteBackReply WriteSegmentRequest
 //msgp:tuple ReadSegmentRequest ReadSegmentReply ScanRequest ScanResult ScanReply Cursor DiskCursor ChangesRequest Change
 //msgp:tuple ReadPayloadHeadersRequest ReadPayloadHeadersReply ChangesResult ChangesReply SamplesRequest Sample SamplesReply Failure
@@ -19,6 +19,7 @@ import (
 //msgp:replace layout.DiskIndex with:uint8
 //msgp:replace record.Key with:string
 //msgp:replace record.WriteID with:wireWriteID
+//msgp:replace record.Promise with:wireVersion
 //msgp:replace rpc.Code with:uint16
 
 type wireDiskID struct {
@@ -27,6 +28,11 @@ type wireDiskID struct {
 }
 
 type wireWriteID [16]byte
+
+type wireVersion struct {
+	Counter uint64
+	WriteID record.WriteID
+}
 
 // State accompanies every answer that may count toward a quorum. It was true when the answer was read.
 type State struct {
@@ -150,8 +156,16 @@ type ReadReply struct {
 	State    State
 	Record   record.Record
 	IsSynced bool
+	// Promise is zero unless the key is contested.
+	Promise record.Promise
 	// Payload has an empty Header if it was not requested or the disk lacks it.
 	Payload Payload
+}
+
+// ContestedKey is a key whose record on the disk, or whose absence, its Promise excludes.
+type ContestedKey struct {
+	Key     record.Key
+	Promise record.Promise
 }
 
 // ReadPayloadRequest reads a payload. The error is ErrNoPayload if the disk lacks it.
@@ -191,6 +205,7 @@ type WriteBackItem struct {
 // WriteBackRequest copies records to a disk. An item is accepted if the disk has that version or a higher
 // one. Otherwise it is refused if it is at or below the floor, or if the disk
 // knows every holder's boot to be superseded; else it is stored, with or without a payload.
+// An item that a promise excludes, or may have excluded before a purge, is never reported as accepted.
 type WriteBackRequest struct {
 	Disk  layout.DiskID
 	Items []WriteBackItem
@@ -256,6 +271,8 @@ type ScanResult struct {
 	RangeDigest string
 	// UnsyncedKeys includes every key of Run whose record may not be synced yet.
 	UnsyncedKeys []record.Key
+	// ContestedKeys are those in [Start, Next).
+	ContestedKeys []ContestedKey
 	// Cursor precedes every change that Run does not reflect, and every unsynced change.
 	Cursor Cursor
 	// Elapsed is the disk's service time.
@@ -298,6 +315,8 @@ type ChangesResult struct {
 	Changes []Change
 	Next    Cursor
 	HasMore bool
+	// ExcludedBound is above the counter of each change that a promise has excluded.
+	ExcludedBound uint64
 }
 
 // ChangesReply has one result for each requested disk, in order.

@@ -188,8 +188,8 @@ func (z *ChangesRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangesResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint16(o, uint16(z.Failure.Code))
@@ -215,6 +215,7 @@ func (z *ChangesResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Next.BootID)
 	o = msgp.AppendUint64(o, z.Next.Sequence)
 	o = msgp.AppendBool(o, z.HasMore)
+	o = msgp.AppendUint64(o, z.ExcludedBound)
 	return
 }
 
@@ -226,8 +227,8 @@ func (z *ChangesResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -321,6 +322,11 @@ func (z *ChangesResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasMore")
 		return
 	}
+	z.ExcludedBound, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ExcludedBound")
+		return
+	}
 	o = bts
 	return
 }
@@ -331,7 +337,7 @@ func (z *ChangesResult) Msgsize() (s int) {
 	for za0001 := range z.Changes {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Changes[za0001].Key)) + z.Changes[za0001].Record.Msgsize()
 	}
-	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -426,6 +432,56 @@ func (z *CommitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CommitRequest) Msgsize() (s int) {
 	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + z.Record.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PrepareBoots) * (msgp.Uint32Size)) + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ContestedKey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, string(z.Key))
+	o, err = (*wireVersion)(&z.Promise).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Promise")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ContestedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = record.Key(zb0002)
+	}
+	bts, err = (*wireVersion)(&z.Promise).UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Promise")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ContestedKey) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + (*wireVersion)(&z.Promise).Msgsize()
 	return
 }
 
@@ -1099,8 +1155,8 @@ func (z *ReadPayloadRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.State.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "State")
@@ -1112,6 +1168,11 @@ func (z *ReadReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsSynced)
+	o, err = (*wireVersion)(&z.Promise).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Promise")
+		return
+	}
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, z.Payload.Header)
@@ -1127,8 +1188,8 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.State.UnmarshalMsg(bts)
@@ -1144,6 +1205,11 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.IsSynced, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsSynced")
+		return
+	}
+	bts, err = (*wireVersion)(&z.Promise).UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Promise")
 		return
 	}
 	var zb0002 uint32
@@ -1172,7 +1238,7 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadReply) Msgsize() (s int) {
-	s = 1 + z.State.Msgsize() + z.Record.Msgsize() + msgp.BoolSize + 1 + msgp.BytesPrefixSize + len(z.Payload.Header) + msgp.BytesPrefixSize + len(z.Payload.Shard)
+	s = 1 + z.State.Msgsize() + z.Record.Msgsize() + msgp.BoolSize + (*wireVersion)(&z.Promise).Msgsize() + 1 + msgp.BytesPrefixSize + len(z.Payload.Header) + msgp.BytesPrefixSize + len(z.Payload.Shard)
 	return
 }
 
@@ -1735,8 +1801,8 @@ func (z *ScanRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint16(o, uint16(z.Failure.Code))
@@ -1755,6 +1821,17 @@ func (z *ScanResult) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.UnsyncedKeys {
 		o = msgp.AppendString(o, string(z.UnsyncedKeys[za0001]))
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ContestedKeys)))
+	for za0002 := range z.ContestedKeys {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, string(z.ContestedKeys[za0002].Key))
+		o, err = (*wireVersion)(&z.ContestedKeys[za0002].Promise).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ContestedKeys", za0002, "Promise")
+			return
+		}
+	}
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Cursor.BootID)
@@ -1771,8 +1848,8 @@ func (z *ScanResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -1858,11 +1935,48 @@ func (z *ScanResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0007 uint32
 	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
+		err = msgp.WrapError(err, "ContestedKeys")
+		return
+	}
+	if cap(z.ContestedKeys) >= int(zb0007) {
+		z.ContestedKeys = (z.ContestedKeys)[:zb0007]
+	} else {
+		z.ContestedKeys = make([]ContestedKey, zb0007)
+	}
+	for za0002 := range z.ContestedKeys {
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ContestedKeys", za0002)
+			return
+		}
+		if zb0008 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+			return
+		}
+		{
+			var zb0009 string
+			zb0009, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ContestedKeys", za0002, "Key")
+				return
+			}
+			z.ContestedKeys[za0002].Key = record.Key(zb0009)
+		}
+		bts, err = (*wireVersion)(&z.ContestedKeys[za0002].Promise).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ContestedKeys", za0002, "Promise")
+			return
+		}
+	}
+	var zb0010 uint32
+	zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
 		err = msgp.WrapError(err, "Cursor")
 		return
 	}
-	if zb0007 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+	if zb0010 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0010}
 		return
 	}
 	z.Cursor.BootID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1889,6 +2003,10 @@ func (z *ScanResult) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Failure.Message) + z.State.Msgsize() + msgp.BytesPrefixSize + len(z.Run) + msgp.StringPrefixSize + len(string(z.Next)) + msgp.StringPrefixSize + len(z.Digest) + msgp.BoolSize + msgp.StringPrefixSize + len(z.RangeDigest) + msgp.ArrayHeaderSize
 	for za0001 := range z.UnsyncedKeys {
 		s += msgp.StringPrefixSize + len(string(z.UnsyncedKeys[za0001]))
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.ContestedKeys {
+		s += 1 + msgp.StringPrefixSize + len(string(z.ContestedKeys[za0002].Key)) + (*wireVersion)(&z.ContestedKeys[za0002].Promise).Msgsize()
 	}
 	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize
 	return
@@ -2502,6 +2620,52 @@ func (z *wireDiskID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z wireDiskID) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *wireVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Counter)
+	o, err = (*wireWriteID)(&z.WriteID).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "WriteID")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *wireVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Counter, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Counter")
+		return
+	}
+	bts, err = (*wireWriteID)(&z.WriteID).UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WriteID")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *wireVersion) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + (*wireWriteID)(&z.WriteID).Msgsize()
 	return
 }
 

@@ -11,6 +11,8 @@ import (
 //msgp:replace layout.DiskID with:wireDiskID
 //msgp:replace record.Key with:string
 //msgp:replace record.WriteID with:wireWriteID
+//msgp:replace record.Promise with:wireVersion
+//msgp:replace record.Version with:wireVersion
 
 // Proposal is the counter under which a request intends to commit. The zero value proposes nothing.
 type Proposal struct {
@@ -45,18 +47,21 @@ type ReserveReply struct {
 	Reservation Reservation
 }
 
-// InspectKeyRequest applies a Proposal without a counter, and raises the disk's commit cutoff to CommitCutoff.
+// InspectKeyRequest applies a Proposal without a counter.
 type InspectKeyRequest struct {
-	Disk         layout.DiskID
-	Key          record.Key
-	Proposal     Proposal
-	CommitCutoff uint64
+	Disk     layout.DiskID
+	Key      record.Key
+	Proposal Proposal
+	// Promise is synced if its counter is above the reply's commit cutoff, unless the key has a version above MaxVersion.
+	Promise    record.Promise
+	MaxVersion record.Version
 }
 
-// InspectKeyReply describes the writes of a key that a disk knows of, committed or not.
+// InspectKeyReply describes the writes of a key that a disk knew of just before the request, committed or not.
 type InspectKeyReply struct {
-	State        State
-	CommitCutoff uint64
+	State State
+	// Reservation.CommitCutoff includes the cutoff of the key's promise.
+	Reservation Reservation
 	// Record is the key's record, which may be absent.
 	Record record.Record
 	// Reserved is at least every counter that is reserved for the key and exceeds both Record and State.Floor.

@@ -18,7 +18,11 @@ func (z *InspectKeyReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "State")
 		return
 	}
-	o = msgp.AppendUint64(o, z.CommitCutoff)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Reservation.Highest)
+	o = msgp.AppendUint64(o, z.Reservation.CommitCutoff)
+	o = msgp.AppendUint32(o, z.Reservation.IdleMillis)
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Record")
@@ -51,9 +55,29 @@ func (z *InspectKeyReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "State")
 		return
 	}
-	z.CommitCutoff, bts, err = msgp.ReadUint64Bytes(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "CommitCutoff")
+		err = msgp.WrapError(err, "Reservation")
+		return
+	}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	z.Reservation.Highest, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reservation", "Highest")
+		return
+	}
+	z.Reservation.CommitCutoff, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reservation", "CommitCutoff")
+		return
+	}
+	z.Reservation.IdleMillis, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reservation", "IdleMillis")
 		return
 	}
 	bts, err = z.Record.UnmarshalMsg(bts)
@@ -82,15 +106,15 @@ func (z *InspectKeyReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InspectKeyReply) Msgsize() (s int) {
-	s = 1 + z.State.Msgsize() + msgp.Uint64Size + z.Record.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + (*wireWriteID)(&z.HighestWriteID).Msgsize()
+	s = 1 + z.State.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + z.Record.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + (*wireWriteID)(&z.HighestWriteID).Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *InspectKeyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -102,7 +126,16 @@ func (z *InspectKeyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Proposal.Counter)
 	o = msgp.AppendUint64(o, z.Proposal.RequestID)
 	o = msgp.AppendUint32(o, z.Proposal.AgeMillis)
-	o = msgp.AppendUint64(o, z.CommitCutoff)
+	o, err = (*wireVersion)(&z.Promise).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Promise")
+		return
+	}
+	o, err = (*wireVersion)(&z.MaxVersion).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MaxVersion")
+		return
+	}
 	return
 }
 
@@ -114,8 +147,8 @@ func (z *InspectKeyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
@@ -157,9 +190,14 @@ func (z *InspectKeyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Proposal", "AgeMillis")
 		return
 	}
-	z.CommitCutoff, bts, err = msgp.ReadUint64Bytes(bts)
+	bts, err = (*wireVersion)(&z.Promise).UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "CommitCutoff")
+		err = msgp.WrapError(err, "Promise")
+		return
+	}
+	bts, err = (*wireVersion)(&z.MaxVersion).UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "MaxVersion")
 		return
 	}
 	o = bts
@@ -168,7 +206,7 @@ func (z *InspectKeyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InspectKeyRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + (*wireVersion)(&z.Promise).Msgsize() + (*wireVersion)(&z.MaxVersion).Msgsize()
 	return
 }
 

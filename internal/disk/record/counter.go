@@ -42,3 +42,9 @@ func GetRewriteCounter(counter uint64) uint64 { return counter | 1 }
 
 // IsRewriteCounter reports whether a counter is odd.
 func IsRewriteCounter(counter uint64) bool { return counter&1 == 1 }
+
+// GetReproposalCounter returns the lowest counter of a reproposal that is at least counter. It is the last one of its tick.
+func GetReproposalCounter(counter uint64) uint64 { return counter | (1<<tickShift - 1) }
+
+// IsReproposalCounter reports whether a counter is the last one of its tick.
+func IsReproposalCounter(counter uint64) bool { return counter == GetReproposalCounter(counter) }

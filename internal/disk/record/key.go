@@ -27,6 +27,8 @@ const (
 	SpaceObject Space = 'o'
 	// SpacePart holds the parts of multipart uploads.
 	SpacePart Space = 'p'
+	// SpacePromise holds the Promise of each object key that has one.
+	SpacePromise Space = 'r'
 	// SpaceTable holds the versions of the placement table. The bucket id is zero.
 	SpaceTable Space = 't'
 	// SpaceUpload holds multipart uploads in progress.

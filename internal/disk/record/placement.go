@@ -18,7 +18,7 @@ const (
 func HashKey(cluster *layout.Layout, key Key) (hash uint32, isEverywhere bool) {
 	name := key.Name()
 	switch key.Space() {
-	case SpaceObject, SpaceMarker:
+	case SpaceObject, SpacePromise, SpaceMarker:
 	case SpaceUpload, SpacePart:
 		name, _, _ = strings.Cut(name, NameTerminator)
 		name = strings.ReplaceAll(name, EscapedZero, "\x00")

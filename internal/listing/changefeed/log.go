@@ -73,7 +73,8 @@ func (l *changeLog) covers(since *Position, followedClock uint64) bool {
 	return since.FeedID == l.id && since.Clock >= l.evictedClock && since.WalkClock >= followedClock
 }
 
-func (l *changeLog) addReport(disk layout.DiskID, key record.Key, reported *record.Record, now time.Time) {
+// addReport counts the disk as a holder only at or above excludedBound, which is that of diskapi.ChangesResult.
+func (l *changeLog) addReport(disk layout.DiskID, key record.Key, reported *record.Record, excludedBound uint64, now time.Time) {
 	if key.Space() == record.SpaceFence {
 		l.fences[key.Bucket()] = max(l.fences[key.Bucket()], key.FenceGeneration())
 	}
@@ -92,6 +93,9 @@ func (l *changeLog) addReport(disk layout.DiskID, key record.Key, reported *reco
 		current.record, current.holders, current.stableClock, current.reportTime = *reported, 0, 0, now
 		l.unstable[current] = struct{}{}
 	case order < 0 || current.stableClock != 0:
+		return
+	}
+	if reported.Version.Counter < excludedBound {
 		return
 	}
 	if current.holders = current.holders.With(disk.Index); current.holders.Count() >= l.quorum {

@@ -149,7 +149,7 @@ func (h *Holder) applyResultLocked(id layout.DiskID, sent *diskFeed, result *dis
 	if result.Next.Sequence > disk.cursor.Sequence {
 		now := time.Now()
 		for index := disk.changeCount - sent.changeCount; index < len(result.Changes); index++ {
-			h.log.addReport(id, result.Changes[index].Key, &result.Changes[index].Record, now)
+			h.log.addReport(id, result.Changes[index].Key, &result.Changes[index].Record, result.ExcludedBound, now)
 		}
 		disk.cursor, disk.changeCount = result.Next, sent.changeCount+len(result.Changes)
 	}

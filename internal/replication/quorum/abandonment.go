@@ -111,8 +111,8 @@ func (w *Write) waitForSuccessor(ctx context.Context, refusal error) error {
 }
 
 func (w *Write) isSuccessor(current *record.Record) bool {
-	if rewrite := w.target.Rewrite; rewrite != nil {
-		return rewrite.isSuccessor(current, w.ID)
+	if w.target.Rewrite != nil {
+		return w.isRewriteSuccessor(current)
 	}
 	// A rewrite is no successor of an ordinary write, whose content it would have had to copy.
 	return current.Version.Counter > w.request.getPriorCounter() && !record.IsRewriteCounter(current.Version.Counter)

@@ -3,6 +3,7 @@
 package quorum
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/relay"
 )
 
@@ -29,6 +31,8 @@ type Client struct {
 	Relay *relay.Client
 	// Node makes the counters of this client differ from those of every other node's.
 	Node layout.NodeIndex
+	// ReproposeObject writes the summary and the content of source to target. The object store sets it.
+	ReproposeObject func(ctx context.Context, target Target, source *record.Record) error
 
 	reserveHealth *Health
 	clock         counterClock

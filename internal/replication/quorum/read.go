@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,8 @@ const (
 	headerCopyCount = 2
 )
 
-// ErrWriteBackRefused means that disks refused a write-back because their state moved on. The caller reads again.
+// ErrWriteBackRefused means that disks refused a write-back because their state moved on, or that a key was contested.
+// The caller reads again.
 var ErrWriteBackRefused = fmt.Errorf("%w: write-back was refused", ErrNoQuorum)
 
 // ReadResult is the linearizable state of a key.
@@ -93,19 +95,38 @@ func (c *Client) collectReads(ctx context.Context, set layout.SetIndex, key reco
 	return reads.Run(ctx, selected|trials)
 }
 
-func (c *Client) resolveReads(ctx context.Context, set layout.SetIndex, key record.Key, replies *Replies[diskapi.ReadReply]) (*ReadResult, error) {
+func getReadAnswer(reply *diskapi.ReadReply) record.Answer {
+	return record.Answer{Record: &reply.Record, Floor: reply.State.Floor}
+}
+
+// resolveReplies is record.Resolve, except that the winner of an absent key is the zero Record.
+func resolveReplies[Reply any](replies *Replies[Reply], getAnswer func(*Reply) record.Answer) (winner *record.Record, holders layout.DiskMask) {
 	answers := make([]record.Answer, 0, layout.MaxSetSize)
+	for index := range replies.Disks.All() {
+		answer := getAnswer(replies.ByDisk[index])
+		answer.Disks = answer.Disks.With(index)
+		answers = append(answers, answer)
+	}
+	if winner, holders = record.Resolve(answers); winner == nil {
+		winner = new(record.Record)
+	}
+	return winner, holders
+}
+
+func (c *Client) resolveReads(ctx context.Context, set layout.SetIndex, key record.Key, replies *Replies[diskapi.ReadReply]) (*ReadResult, error) {
+	winner, holders := resolveReplies(replies, getReadAnswer)
 	var synced layout.DiskMask
 	for index := range replies.Disks.All() {
 		reply := replies.ByDisk[index]
-		answers = append(answers, record.Answer{Disks: layout.DiskMask(0).With(index), Record: &reply.Record, Floor: reply.State.Floor})
+		if reply.Promise.Excludes(winner.Version) {
+			return nil, cmp.Or(c.ResolveContestedKey(ctx, set, key, reply.Promise), fmt.Errorf("%w: set=%d, contestedKey=%v", ErrWriteBackRefused, set, key))
+		}
 		if reply.IsSynced {
 			synced = synced.With(index)
 		}
 	}
 	result := &ReadResult{Set: set, BucketFence: replies.BucketFence}
-	winner, holders := record.Resolve(answers)
-	if winner == nil {
+	if winner.Kind == record.KindAbsent {
 		return result, nil
 	}
 	if !c.IsStable(holders & synced) {

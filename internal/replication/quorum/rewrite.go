@@ -2,12 +2,10 @@ package quorum
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -16,46 +14,53 @@ import (
 	"shardwalk/internal/disk/record"
 )
 
-var (
-	// ErrUndecidedWrite marks a rewrite that was refused, because an earlier write of its key may still take effect.
-	ErrUndecidedWrite = errors.New("an earlier write of the key is undecided")
-	// ErrSourceChanged marks a rewrite that committed nothing, because its source has been replaced. The caller reads again.
-	ErrSourceChanged = errors.New("the source of the rewrite has been replaced")
-)
+// ErrSourceChanged marks a rewrite that committed nothing, because its source has been replaced. The caller reads again.
+var ErrSourceChanged = errors.New("the source of the rewrite has been replaced")
 
-const (
-	// pendingWriteTimeout is how long a rewrite waits for an earlier write of its key before it cuts that write off.
-	pendingWriteTimeout = 2 * time.Second
-	// decisionTimeout is how long a rewrite tries to decide such a write.
-	decisionTimeout = 3 * time.Second
-	// inspectionSlack is long, because a decision needs even the slowest disk.
-	inspectionSlack = time.Second
-)
+// pendingWriteTimeout is how long a rewrite waits for an earlier write of its key before it excludes that write.
+const pendingWriteTimeout = 2 * time.Second
 
 // Rewrite is a write that stores the content of its key's current version again, such as a copy onto itself.
 //
-// It commits under the lowest odd counter that is possible. Ordinary writes have even counters, so each one that
-// is above the source is above the rewrite too, whenever it commits. A rewrite therefore never undoes a write, and
-// neither of them blocks the other. Rewrites of the same content are ordered by their write ids.
+// It commits under the lowest odd counter that is possible. Ordinary writes have even counters, so if that counter is
+// directly above the source, each of them is below both or above both, whenever it commits. A rewrite that has to
+// skip counters first gets a record.Promise from a quorum, which proves that no skipped version is ever confirmed.
+// Either way it never undoes a write. Rewrites under one counter have the same content, and are ordered by their write ids.
 type Rewrite struct {
 	// Source is the version that the caller has read, after BeginRewrite returned.
 	Source record.Version
 
 	requestID uint64
-	// highestWriteID is at least the id of every rewrite of the key that had sent a commit before BeginRewrite.
+	// minCounter and highestWriteID put the rewrite above every write that was abandoned before BeginRewrite (I10).
+	minCounter     uint64
 	highestWriteID record.WriteID
+	// isReproposal is set if Source is not confirmed (ResolveContestedKey). promiseCutoff is then the highest cutoff that was reported.
+	isReproposal  bool
+	promiseCutoff uint64
 }
 
-// BeginRewrite returns the value for Target.Rewrite. It first waits until the key's earlier writes are decided:
-// an abandoned one would otherwise replace the rewrite (I10). A request that starts over passes its previous Rewrite in target.
+// BeginRewrite returns the value for Target.Rewrite. A request that starts over passes its previous Rewrite in target.
 func (c *Client) BeginRewrite(ctx context.Context, target Target) (*Rewrite, error) {
 	for write := c.BeginWrite(target); ; {
-		inspected, _, err := write.decidePendingWrites(ctx, 0)
+		inspected, err := write.inspectKey(ctx, record.Promise{}, record.Version{})
+		if err == nil && inspected.remembered > inspected.commitCutoff {
+			err = write.waitForPendingWrite(ctx, inspected.remembered)
+		}
 		if err == nil {
-			return &Rewrite{requestID: write.request.id, highestWriteID: inspected.highestWriteID}, nil
+			return &Rewrite{requestID: write.request.id, minCounter: max(inspected.pending, inspected.commitCutoff+1), highestWriteID: inspected.highestWriteID}, nil
 		}
 		if write, err = write.Retry(ctx, err); err != nil {
 			return nil, err
+		}
+	}
+}
+
+// waitForPendingWrite lets the write that has reserved counter commit. Safety does not need that, but a promise would make the write fail.
+func (w *Write) waitForPendingWrite(ctx context.Context, counter uint64) error {
+	for start := time.Now(); ; {
+		current, err := w.client.Read(ctx, w.target.Set, w.target.Key, diskapi.DetailRecord)
+		if err != nil || current.Record.Version.Counter >= counter || time.Since(start) >= pendingWriteTimeout || !waitBeforePoll(ctx, start) {
+			return err
 		}
 	}
 }
@@ -76,52 +81,57 @@ func getHigherWriteID(first, second record.WriteID) record.WriteID {
 	return second
 }
 
-// isSuccessor reports whether current would have replaced this rewrite, had that committed under id.
-func (r *Rewrite) isSuccessor(current *record.Record, id record.WriteID) bool {
-	version := current.Version
-	return current.Kind == record.KindAbsent ||
-		version.Compare(r.Source) > 0 && (!record.IsRewriteCounter(version.Counter) && version.Counter != r.Source.Counter || getHigherWriteID(version.WriteID, id) != id)
+// getMinRewriteCounter returns the counter of the rewrite, unless a commit cutoff or a promise has passed it since.
+func (w *Write) getMinRewriteCounter() uint64 {
+	return record.GetRewriteCounter(max(w.target.Rewrite.Source.Counter, w.target.Rewrite.minCounter, w.request.counter))
+}
+
+// isRewriteSuccessor reports whether current would have replaced the rewrite, had that committed, or is its reproposal.
+// A rewrite of a skipped write does not count, because that write may have been abandoned before this one began (I10).
+func (w *Write) isRewriteSuccessor(current *record.Record) bool {
+	counter := w.getMinRewriteCounter()
+	switch {
+	case current.Version.Compare(record.Version{Counter: counter, WriteID: w.ID}) <= 0:
+		return false
+	case record.IsReproposalCounter(current.Version.Counter):
+		return current.Summary == w.summary
+	case record.IsRewriteCounter(current.Version.Counter):
+		return current.ETag == w.summary.ETag || counter == record.GetRewriteCounter(w.target.Rewrite.Source.Counter)
+	}
+	return true
 }
 
 // inspection sums up the replies of a quorum to diskapi.InspectKey.
 type inspection struct {
+	reservation
 	// pending is at least the counter of every write that had sent a commit. Such a write is reserved on a quorum,
-	// so it is on one of any P + 1 disks. It also covers each reservation that a single disk remembers, because
-	// isOrderSafe lets a write commit that has preceded this request on only P + 1 disks.
-	pending uint64
-	// decided is a counter through which no write can appear that a later read does not see.
-	decided        uint64
-	highestWriteID record.WriteID
+	// so it is on one of any P + 1 disks. It also covers remembered, the highest reservation that a single disk remembers,
+	// because isOrderSafe lets a write commit that has preceded this request on only P + 1 disks.
+	pending, remembered uint64
+	highestWriteID      record.WriteID
+	// winner is the highest version, confirmed or not, or zero if the key is absent.
+	winner record.Version
 }
 
-func summarizeInspection(cluster *layout.Layout, replies *Replies[diskapi.InspectKeyReply]) inspection {
-	summary := inspection{decided: replies.floor}
+func summarizeInspection(c *Client, replies *Replies[diskapi.InspectKeyReply]) inspection {
+	winner, _ := resolveReplies(replies, func(reply *diskapi.InspectKeyReply) record.Answer {
+		return record.Answer{Record: &reply.Record, Floor: reply.State.Floor}
+	})
+	getReservation := func(reply *diskapi.InspectKeyReply) *diskapi.Reservation { return &reply.Reservation }
+	summary := inspection{reservation: summarizeReservation(c, 0, replies, getReservation), winner: winner.Version}
 	var bounds []uint64
-	var first *diskapi.InspectKeyReply
-	lowestCutoff, isUnanimous := uint64(math.MaxUint64), true
 	for index := range replies.Disks.All() {
 		reply := replies.ByDisk[index]
 		bounds = append(bounds, max(reply.Reserved, reply.Record.Version.Counter))
-		summary.pending = max(summary.pending, reply.Remembered)
+		summary.remembered = max(summary.remembered, reply.Remembered)
 		summary.highestWriteID = getHigherWriteID(summary.highestWriteID, reply.HighestWriteID)
-		lowestCutoff = min(lowestCutoff, reply.CommitCutoff)
-		first = cmp.Or(first, reply)
-		isUnanimous = isUnanimous && reply.Record.Version == first.Record.Version
-		// No record of a retired disk ever counts again.
-		for absent := range (cluster.AllDisks() &^ replies.Disks).All() {
-			isUnanimous = isUnanimous && diskapi.IsRetiredBoot(reply.State.KnownBoots[absent])
-		}
-	}
-	// If every disk refuses the commits below a cutoff and none holds a partial write, the key is as settled as by a purge.
-	if isUnanimous {
-		summary.decided = max(summary.decided, lowestCutoff)
 	}
 	slices.Sort(bounds)
-	summary.pending = max(summary.pending, bounds[cluster.Parity()])
+	summary.pending = max(summary.remembered, bounds[c.Layout.Parity()])
 	return summary
 }
 
-func (w *Write) inspectKey(ctx context.Context, commitCutoff uint64, awaitsAll bool) (inspection, error) {
+func (w *Write) inspectKey(ctx context.Context, promise record.Promise, maxVersion record.Version) (inspection, error) {
 	client := w.client
 	proposal, err := w.newProposal(ctx, 0)
 	if err != nil {
@@ -129,60 +139,80 @@ func (w *Write) inspectKey(ctx context.Context, commitCutoff uint64, awaitsAll b
 	}
 	inspections := newRound(client, w.target.Set, "inspect key", diskapi.InspectKey,
 		func(disk layout.DiskID) *diskapi.InspectKeyRequest {
-			return &diskapi.InspectKeyRequest{Disk: disk, Key: w.target.Key, Proposal: proposal, CommitCutoff: commitCutoff}
+			return &diskapi.InspectKeyRequest{Disk: disk, Key: w.target.Key, Proposal: proposal, Promise: promise, MaxVersion: maxVersion}
 		},
 		func(reply *diskapi.InspectKeyReply) *diskapi.State { return &reply.State })
-	inspections.Health, inspections.Slack, inspections.AwaitsAll = nil, inspectionSlack, awaitsAll
+	inspections.Health = nil
 	replies, err := inspections.Run(ctx, client.Layout.AllDisks())
 	if err != nil {
 		return inspection{}, err
 	}
-	return summarizeInspection(client.Layout, replies), w.target.checkFence(replies.BucketFence)
+	return summarizeInspection(client, replies), w.target.checkFence(replies.BucketFence)
 }
 
-// decidePendingWrites returns the key's record once no earlier write can replace it. If commitCutoff is not zero, a
-// quorum refuses the commits through it, and only the writes through it count.
-func (w *Write) decidePendingWrites(ctx context.Context, commitCutoff uint64) (inspection, *record.Record, error) {
-	first, err := w.inspectKey(ctx, commitCutoff, false)
-	if commitCutoff != 0 {
-		first.pending = min(first.pending, commitCutoff)
+// chooseRewriteCounter returns the counter of a rewrite, after its first phase.
+func (w *Write) chooseRewriteCounter(ctx context.Context) (uint64, error) {
+	rewrite, cutoff := w.target.Rewrite, w.reserved.commitCutoff
+	if rewrite.isReproposal {
+		if w.request.counter != 0 {
+			return w.request.counter, nil
+		}
+		// The readers of one promise compete for one counter. A loser takes the next only after its backoff, or they would exclude each other.
+		counter, err := w.acquirePromise(ctx, record.Promise{Counter: record.GetReproposalCounter(rewrite.minCounter), WriteID: w.ID})
+		rewrite.promiseCutoff = max(rewrite.promiseCutoff, w.reserved.commitCutoff)
+		return counter, err
 	}
-	for start, latest := time.Now(), first; err == nil; {
-		var current *ReadResult
-		if current, err = w.client.Read(ctx, w.target.Set, w.target.Key, diskapi.DetailRecord); err != nil {
-			break
+	// The first phase does not report promises, and one may have refused the previous attempt.
+	if w.request.counter != 0 {
+		inspected, err := w.inspectKey(ctx, record.Promise{}, record.Version{})
+		if err != nil {
+			return 0, err
 		}
-		if first.pending = min(first.pending, latest.pending); first.pending <= max(latest.decided, current.Record.Version.Counter) {
-			return first, &current.Record, nil
-		}
-		if time.Since(start) >= decisionTimeout && commitCutoff >= first.pending || !waitBeforePoll(ctx, start) {
-			return first, nil, fmt.Errorf("%w: pendingCounter=%d, decidedCounter=%d", ErrUndecidedWrite, first.pending, latest.decided)
-		}
-		if time.Since(start) >= pendingWriteTimeout {
-			commitCutoff = max(commitCutoff, record.RoundUpCounter(first.pending))
-		}
-		latest, err = w.inspectKey(ctx, commitCutoff, true)
+		cutoff = max(cutoff, inspected.commitCutoff)
 	}
-	return first, nil, err
-}
-
-// chooseRewriteCounter returns the counter of a rewrite, given the reservation of its first phase.
-//
-// If a purge has passed the source, the counter must skip the range up to the commit cutoff. That is safe if no
-// write in the range can still appear, and a read that begins after that is known still returns the source.
-func (w *Write) chooseRewriteCounter(ctx context.Context, reserved reservation) (uint64, error) {
-	source := w.target.Rewrite.Source
-	if counter := max(record.GetRewriteCounter(source.Counter), w.request.counter); counter > reserved.commitCutoff {
+	counter := max(w.getMinRewriteCounter(), record.GetRewriteCounter(cutoff+1))
+	if counter == record.GetRewriteCounter(rewrite.Source.Counter) || counter == w.request.counter {
 		return counter, nil
 	}
-	_, current, err := w.decidePendingWrites(ctx, reserved.commitCutoff)
+	for roundCount := 1; ; roundCount++ {
+		if record.IsReproposalCounter(counter) {
+			counter += 2
+		}
+		promised, err := w.acquirePromise(ctx, record.Promise{Counter: counter, WriteID: rewrite.Source.WriteID})
+		if !errors.Is(err, diskapi.ErrCommitTooLate) || roundCount == maxReserveRounds {
+			return promised, err
+		}
+		counter = record.GetRewriteCounter(w.reserved.commitCutoff + 1)
+	}
+}
+
+// acquirePromise returns the counter of promise once a quorum has synced it and holds nothing that the rewrite would undo.
+//
+// A confirmation needs more than 2P disks, so more than P of them are in this quorum. One that confirmed a skipped
+// version before its promise reports that version or a higher one, and none confirms it afterwards.
+func (w *Write) acquirePromise(ctx context.Context, promise record.Promise) (uint64, error) {
+	source := w.target.Rewrite.Source
+	maxVersion := source
+	if w.request.counter != 0 {
+		// The previous attempt was allowed to replace every version below its own.
+		maxVersion = record.Version{Counter: w.request.counter, WriteID: w.ID}
+	}
+	// Disks that have a higher version make no promise, which would only contest it. But those of an absent key may still have its tombstone.
+	diskMaxVersion := maxVersion
+	if source == (record.Version{}) {
+		diskMaxVersion = record.Version(promise)
+	}
+	inspected, err := w.inspectKey(ctx, promise, diskMaxVersion)
 	if err != nil {
 		return 0, err
 	}
-	// The attempts of a request differ only in the second half of their ids.
-	isOwnAttempt := bytes.Equal(current.Version.WriteID[:8], w.ID[:8]) && current.Version.Counter == w.request.counter
-	if current.Version != source && !isOwnAttempt {
+	// The promise is the reservation of the counter, so confirmClient needs the idle times of this round.
+	w.reserved = inspected.reservation
+	if inspected.winner.Compare(source) < 0 || inspected.winner.Compare(maxVersion) > 0 {
 		return 0, ErrSourceChanged
 	}
-	return record.GetRewriteCounter(reserved.commitCutoff + 1), nil
+	if promise.Counter <= inspected.commitCutoff {
+		return 0, fmt.Errorf("%w: promise in set %d: %w", ErrNoQuorum, w.target.Set, diskapi.ErrCommitTooLate)
+	}
+	return promise.Counter, nil
 }

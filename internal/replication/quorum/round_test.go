@@ -92,33 +92,26 @@ func TestRoundEnds(t *testing.T) {
 	}
 }
 
-func TestInspectionDecidesOnlyWithEveryDisk(t *testing.T) {
-	newReply := func(counter, reserved, cutoff uint64) *diskapi.InspectKeyReply {
-		return &diskapi.InspectKeyReply{
-			State:  diskapi.State{KnownBoots: []uint32{2, 2, 2, 2}},
-			Record: record.Record{Version: record.Version{Counter: counter}}, Reserved: reserved, CommitCutoff: cutoff,
-		}
+func TestInspectionBoundsPendingWrites(t *testing.T) {
+	newReply := func(counter, reserved, remembered uint64) *diskapi.InspectKeyReply {
+		return &diskapi.InspectKeyReply{Record: record.Record{Version: record.Version{Counter: counter}}, Reserved: reserved, Remembered: remembered}
 	}
-	idle, cutOff, afterRetirement := newReply(10, 0, 0), newReply(10, 20, 20), newReply(10, 20, 20)
-	afterRetirement.State.KnownBoots[3] = 3
+	idle, restarted := newReply(10, 0, 0), newReply(10, 20, 0)
 	for name, test := range map[string]struct {
-		replies                          []*diskapi.InspectKeyReply
-		expectedPending, expectedDecided uint64
+		replies         []*diskapi.InspectKeyReply
+		expectedPending uint64
 	}{
-		"reservation without a quorum": {[]*diskapi.InspectKeyReply{idle, idle, newReply(10, 20, 0)}, 10, 0},
-		"absent disk":                  {[]*diskapi.InspectKeyReply{cutOff, cutOff, cutOff}, 20, 0},
-		"retired disk":                 {[]*diskapi.InspectKeyReply{afterRetirement, afterRetirement, afterRetirement}, 20, 20},
-		"partial retirement":           {[]*diskapi.InspectKeyReply{afterRetirement, afterRetirement, cutOff}, 20, 0},
-		"partial commit":               {[]*diskapi.InspectKeyReply{cutOff, cutOff, cutOff, newReply(20, 20, 20)}, 20, 0},
-		"disk without the cutoff":      {[]*diskapi.InspectKeyReply{cutOff, cutOff, cutOff, idle}, 20, 0},
-		"cutoff on every disk":         {[]*diskapi.InspectKeyReply{cutOff, cutOff, cutOff, cutOff}, 20, 20},
+		"one restarted disk":        {[]*diskapi.InspectKeyReply{idle, idle, restarted}, 10},
+		"two restarted disks":       {[]*diskapi.InspectKeyReply{idle, restarted, restarted}, 20},
+		"reservation on one disk":   {[]*diskapi.InspectKeyReply{idle, idle, newReply(10, 20, 20)}, 20},
+		"commit and restarted disk": {[]*diskapi.InspectKeyReply{idle, restarted, newReply(16, 0, 0)}, 16},
 	} {
 		var replies Replies[diskapi.InspectKeyReply]
 		for index, reply := range test.replies {
 			replies.add(layout.DiskIndex(index), reply, nil)
 		}
-		if actual := summarizeInspection(newTestLayout(t), &replies); actual.pending != test.expectedPending || actual.decided != test.expectedDecided {
-			t.Errorf("%s: expected pending=%d and decided=%d, actual %+v", name, test.expectedPending, test.expectedDecided, actual)
+		if actual := summarizeInspection(&Client{Layout: newTestLayout(t)}, &replies).pending; actual != test.expectedPending {
+			t.Errorf("%s: expected pending=%d, actual %d", name, test.expectedPending, actual)
 		}
 	}
 }

@@ -99,6 +99,8 @@ type Write struct {
 	reserved     reservation
 	prepared     *Replies[diskapi.PrepareReply]
 	buildPrepare func(layout.DiskID) *diskapi.PrepareRequest
+	// summary is that of the record to commit.
+	summary record.Summary
 	// route is nil if the attempt sends its requests directly.
 	route *relay.Route
 	// failure is the error after which the request was retried.
@@ -258,13 +260,14 @@ func (w *Write) fixCounter(ctx context.Context) (err error) {
 	w.request.notePriorCounter(w.reserved)
 	counter, isFirstCommit := w.request.counter, w.request.counter == 0
 	if w.target.Rewrite != nil {
-		if counter, err = w.chooseRewriteCounter(ctx, w.reserved); err == nil && counter != w.request.counter {
+		if counter, err = w.chooseRewriteCounter(ctx); err == nil && counter != w.request.counter {
 			err = w.confirmClient(ctx, w.reserved)
 		}
 	} else if isFirstCommit {
 		counter, err = w.chooseCounter(ctx, w.reserved)
 	}
-	if errors.Is(err, ErrOvertaken) && isFirstCommit {
+	// A rewrite that has sent a commit cannot start over, because it may have taken effect.
+	if errors.Is(err, ErrOvertaken) && isFirstCommit || errors.Is(err, ErrSourceChanged) && !isFirstCommit {
 		return w.waitForSuccessor(ctx, err)
 	}
 	if err == nil {
@@ -279,7 +282,7 @@ func (w *Write) commitRecord(ctx context.Context, template diskapi.CommitRequest
 		return record.Version{}, err
 	}
 	client := w.client
-	template.Key, template.BucketGeneration = w.target.Key, w.target.BucketGeneration
+	template.Key, template.BucketGeneration, w.summary = w.target.Key, w.target.BucketGeneration, template.Record.Summary
 	if err := w.fixCounter(ctx); errors.Is(err, errSuperseded) {
 		return record.Version{}, nil
 	} else if err != nil {

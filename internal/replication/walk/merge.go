@@ -1,13 +1,21 @@
 package walk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
 )
+
+// maxConcurrentResolutions bounds the contested keys that one merge resolves at a time.
+const maxConcurrentResolutions = 16
 
 // coverage describes the outcome of merging one set's answers.
 type coverage struct {
@@ -24,10 +32,12 @@ func (w *Walker) mergeSet(ctx context.Context, scan *setScan, request *diskapi.S
 	var merger record.Merger
 	covered := coverage{next: request.End}
 	unsynced := map[record.Key]layout.DiskMask{}
+	var contestedKeys []diskapi.ContestedKey
 	for disk := range scan.boots.GetCurrent().All() {
 		result := scan.results[disk]
 		merger.AddRun(disk, result.State.Floor, result.Run)
 		covered.next, covered.bucketFence = min(covered.next, result.Next), max(covered.bucketFence, result.State.BucketFence)
+		contestedKeys = append(contestedKeys, result.ContestedKeys...)
 		for _, key := range result.UnsyncedKeys {
 			unsynced[key] = unsynced[key].With(disk)
 		}
@@ -45,12 +55,18 @@ func (w *Walker) mergeSet(ctx context.Context, scan *setScan, request *diskapi.S
 				Key: record.Key(merger.Key), Record: *winner, HolderBoots: scan.boots.GetHolderBoots(holders, w.layout.SetSize()),
 			})
 		}
+		contestedKeys = slices.DeleteFunc(contestedKeys, func(contested diskapi.ContestedKey) bool {
+			return winner != nil && string(contested.Key) == string(merger.Key) && !contested.Promise.Excludes(winner.Version)
+		})
 		commonPrefix := rollup.FindCommonPrefix(merger.Key)
 		// Tombstones are dropped only here: dropping them on each disk would let a lagging disk revive a key.
 		if winner != nil && winner.Kind.IsLive() {
 			visit(merger.Key, winner)
 			if commonPrefix != nil {
 				skipUntil = record.PrefixEnd(record.Key(commonPrefix))
+				contestedKeys = slices.DeleteFunc(contestedKeys, func(contested diskapi.ContestedKey) bool {
+					return string(contested.Key) > string(merger.Key) && contested.Key < skipUntil
+				})
 			}
 		} else if commonPrefix != nil && hasLiveAnswer(merger.Answers) {
 			covered.next, covered.endsInSkippedPrefix = record.Successor(record.Key(merger.Key)), true
@@ -60,6 +76,9 @@ func (w *Walker) mergeSet(ctx context.Context, scan *setScan, request *diskapi.S
 		return covered, fmt.Errorf("merge set %d: %w", scan.set, err)
 	}
 	covered.next = min(max(covered.next, skipUntil), request.End)
+	if err := w.resolveContestedKeys(ctx, scan.set, contestedKeys, covered.next); err != nil {
+		return covered, err
+	}
 	if len(writeBacks) == 0 {
 		return covered, nil
 	}
@@ -67,6 +86,21 @@ func (w *Walker) mergeSet(ctx context.Context, scan *setScan, request *diskapi.S
 	fence, err := w.client.WriteBack(ctx, scan.set, writeBacks)
 	covered.bucketFence = max(covered.bucketFence, fence)
 	return covered, err
+}
+
+// resolveContestedKeys resolves those of keys that are below end. If there is one, it returns quorum.ErrWriteBackRefused.
+func (w *Walker) resolveContestedKeys(ctx context.Context, set layout.SetIndex, keys []diskapi.ContestedKey, end record.Key) error {
+	if keys = slices.DeleteFunc(keys, func(contested diskapi.ContestedKey) bool { return contested.Key >= end }); len(keys) == 0 {
+		return nil
+	}
+	var tasks errgroup.Group
+	tasks.SetLimit(maxConcurrentResolutions)
+	for index, contested := range keys {
+		if !slices.Contains(keys[:index], contested) {
+			tasks.Go(func() error { return w.client.ResolveContestedKey(ctx, set, contested.Key, contested.Promise) })
+		}
+	}
+	return cmp.Or(tasks.Wait(), fmt.Errorf("%w: set=%d, contestedKey=%v", quorum.ErrWriteBackRefused, set, keys[0].Key))
 }
 
 func hasLiveAnswer(answers []record.Answer) bool {

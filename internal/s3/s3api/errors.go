@@ -65,7 +65,6 @@ var storeErrors = []struct {
 	{rpc.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown", "The storage nodes are overloaded; reduce the request rate."},
 	{quorum.ErrOvertaken, http.StatusServiceUnavailable, "SlowDown", "The request was delayed, and a newer write of the same name may exist. It was not applied; retry it if it still applies."},
 	{quorum.ErrSourceChanged, http.StatusServiceUnavailable, "SlowDown", "The object kept changing while it was copied onto itself; retry the request."},
-	{quorum.ErrUndecidedWrite, http.StatusServiceUnavailable, "ServiceUnavailable", "An unreachable disk may hold an unfinished write of this object, so it cannot be copied onto itself. Retry later, or upload the object again."},
 	{diskapi.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage", "The disks that store this object are full; delete objects or add capacity."},
 	{object.ErrShardsLost, http.StatusServiceUnavailable, "ServiceUnavailable", "Too few intact shards of this object remain. Ask the operator to run `shardwalk status`."},
 }

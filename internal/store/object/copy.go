@@ -1,6 +1,7 @@
 package object
 
 import (
+	"bytes"
 	"context"
 	"crypto/md5"
 	"encoding/binary"
@@ -8,6 +9,7 @@ import (
 	"slices"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/store/bucket"
 )
@@ -69,6 +71,28 @@ func (s *Store) rewriteObject(ctx context.Context, target quorum.Target, request
 		return err
 	})
 	return info, err
+}
+
+// reproposeObject implements quorum.Client.ReproposeObject. Shard files are linked, and inline data is encoded again.
+func (s *Store) reproposeObject(ctx context.Context, target quorum.Target, source *record.Record) error {
+	current := s.newPayload(target.Set, target.Key, source, true)
+	if err := current.fetch(ctx); err != nil {
+		return err
+	}
+	if current.header.inlineDataShards == 0 {
+		object := segmentedWrite{store: s, summary: source.Summary, header: current.header, segments: current.getSegments()}
+		return object.commit(ctx, s.client.BeginWrite(target))
+	}
+	reader, err := s.openPayload(ctx, current, Range{Length: source.Size})
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	var data bytes.Buffer
+	if _, err := data.ReadFrom(reader); err != nil {
+		return err
+	}
+	return s.commitInline(ctx, target, source.Summary, &current.header, &data)
 }
 
 // partOrigin identifies the content that a part was copied from, and the part's position in it.

@@ -69,7 +69,7 @@ func New(options Options) *Store {
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: "shardwalk_object_" + name, Help: help})
 	}
-	return &Store{
+	store := &Store{
 		options:          options,
 		client:           options.Quorum,
 		layout:           options.Quorum.Layout,
@@ -82,6 +82,8 @@ func New(options Options) *Store {
 		hedgeCount:       newCounter("hedged_stripes_total", "Stripe reads that asked more disks because one was late."),
 		damageCount:      newCounter("damaged_shards_total", "Missing or corrupt shards that reads found."),
 	}
+	store.client.ReproposeObject = store.reproposeObject
+	return store
 }
 
 // Delete deletes an object. It succeeds for an absent key.

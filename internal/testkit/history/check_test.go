@@ -49,7 +49,7 @@ func parseHistory(t *testing.T, script string) *History {
 		default:
 			key, etag, _ := strings.Cut(subject, "=")
 			operation := Operation{Request: request, Kind: Kind(verb), Key: key, Value: Value{ETag: etag},
-				Unsent: hasOption("unsent"), Corruption: options["corruption"]}
+				Unsent: hasOption("unsent"), IsRewrite: hasOption("rewrite"), Corruption: options["corruption"]}
 			if hasOption("delayed") {
 				operation.CloseDelay = 2 * time.Second
 			}
@@ -95,6 +95,11 @@ func TestCheckClassifiesHistories(t *testing.T) {
 		{"failed delete takes effect late", "put a=1 0 1; delete a 2 3 failed; read a=1 4 5; read a 6 7", ""},
 		{"failed delete replaces a later put", "delete a 0 1 failed; put a=1 2 3; read a 4 5", G1},
 		{"failed delete takes effect twice", "delete a 0 9 failed; put a=1 2 3; read a 4 5; put a=2 6 7; read a 8 9", G1},
+		{"failed put replaces a later rewrite", "put a=1 0 1; put a=2 2 3 failed; read a=1 4 5 rewrite; read a=2 6 7", G1},
+		{"failed delete replaces a later rewrite", "put a=1 0 1; delete a 2 3 failed; read a=1 4 5 rewrite; read a 6 7", G1},
+		{"rewrite skips a failed delete", "put a=1 0 1; delete a 2 3 failed; read a=1 4 5 rewrite; read a=1 6 7", ""},
+		{"rewrite copies a failed put", "put a=1 0 1 failed; read a=1 4 5 rewrite; read a=1 6 7", ""},
+		{"failed put replaces a concurrent rewrite", "put a=1 0 1; put a=2 2 4 failed; read a=1 3 5 rewrite; read a=2 6 7", ""},
 		{"exact pass", threeKeys + "list a=1 2 3; next - 4 5 failed; next b=1,c=1 6 7 complete", ""},
 		{"skipped key", threeKeys + "list a=1 2 3; next c=1 4 5 complete", G2},
 		{"silent truncation", threeKeys + "list a=1,b=1 2 3 complete", G2},

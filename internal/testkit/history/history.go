@@ -85,6 +85,8 @@ type Operation struct {
 	Unsent bool `json:"unsent,omitempty"`
 	// CloseDelay bounds the time that the store needs to learn that the client has abandoned a write.
 	CloseDelay time.Duration `json:"close_delay,omitempty"`
+	// IsRewrite marks a Read that also wrote its Value again, as a copy onto itself does. I10 protects it like a Put.
+	IsRewrite bool `json:"is_rewrite,omitempty"`
 	// Corruption describes how a successful response differed from the bytes
 	// that were written.
 	Corruption string `json:"corruption,omitempty"`

@@ -38,7 +38,7 @@ func (r *register) buildSteps(observations *observationSet) (steps []step, isVal
 		case extremes != nil:
 			observedCount++
 			firstReturn, lastCall := min(window.end, extremes.firstToEnd.end), max(window.start, extremes.lastToStart.start)
-			if firstReturn < window.start {
+			if firstReturn < window.start || extremes.lastToStart.start > current.visibleUntil {
 				return nil, false
 			}
 			steps = append(steps, newPutStep(firstReturn, lastCall))

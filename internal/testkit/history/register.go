@@ -24,6 +24,8 @@ type write struct {
 	orderedAt time.Duration
 	// supersededAt is when a later write has certainly replaced this one.
 	supersededAt time.Duration
+	// visibleUntil is supersededAt, or the end of a later rewrite of another value if that is earlier.
+	visibleUntil time.Duration
 }
 
 // observation states that a key held value at some instant of the interval.
@@ -112,6 +114,17 @@ func (r *register) computeSupersededTimes() {
 	}
 	for index := range r.writes {
 		r.writes[index].supersededAt = earliestEnds[r.countWritesStartedBy(r.writes[index].orderedAt)]
+		r.writes[index].visibleUntil = r.writes[index].supersededAt
+	}
+	for _, operation := range r.operations {
+		if !operation.IsRewrite || !operation.Succeeded() || operation.Value.IsAbsent() {
+			continue
+		}
+		for index := range r.writes {
+			if earlier := &r.writes[index]; earlier.orderedAt < operation.Call && earlier.value != operation.Value {
+				earlier.visibleUntil = min(earlier.visibleUntil, operation.Return)
+			}
+		}
 	}
 }
 
@@ -129,7 +142,7 @@ func (r *register) countWritesStartedBy(limit time.Duration) int {
 // instant of window.
 func (r *register) canHold(window interval, matches func(Value) bool) bool {
 	for _, candidate := range slices.Backward(r.writes[:r.countWritesStartedBy(window.end)]) {
-		if candidate.supersededAt >= window.start && matches(candidate.value) {
+		if candidate.visibleUntil >= window.start && matches(candidate.value) {
 			return true
 		}
 	}

@@ -162,6 +162,7 @@ func (s *moveScript) requireService() {
 		func(c *client) { runConcurrently(s.keys[12:16], c, func(c *client, key string) { c.putObject(key) }) },
 		func(c *client) { c.deleteObjects(s.keys[:2]...) },
 		func(c *client) { c.uploadObject(s.keys[16]) },
+		func(c *client) { c.copyOntoItself(scriptKey) },
 		func(c *client) { c.sendLifecycleAction(createBucket); c.sendLifecycleAction(deleteBucket) },
 		func(c *client) {
 			_, _ = c.send(c.drawGateway(), "cluster resume", func(ctx context.Context, gateway *process) error { return gateway.Moves.SetPaused(ctx, false) })

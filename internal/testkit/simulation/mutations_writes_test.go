@@ -26,10 +26,10 @@ var _ = registerMutations([]mutation{
 		{"store/heal/catchup.go", "status.ReservationCeiling", "0"},
 	}},
 	{"a self-copy takes a new counter", "TestSelfCopyDoesNotUndoAConcurrentWrite", []sourceEdit{
-		{"replication/quorum/rewrite.go", "record.GetRewriteCounter(source.Counter)", "w.takeCounter()"},
+		{"replication/quorum/rewrite.go", "\t\treturn counter, nil", "return w.takeCounter(), nil"},
 	}},
 	{"a self-copy skips purged writes", "TestSelfCopyDoesNotUndoAConcurrentWrite", []sourceEdit{
-		{"replication/quorum/rewrite.go", "current.Version != source && !isOwnAttempt", "false && !isOwnAttempt"},
+		{"replication/quorum/rewrite.go", "return 0, ErrSourceChanged", "return promise.Counter, nil"},
 	}},
 	{"access keys ignore a close", "TestAbandonedRotationKeepsTheLaterSecret", []sourceEdit{
 		{"replication/quorum/abandonment.go", " || space == record.SpaceAccessKey", ""},

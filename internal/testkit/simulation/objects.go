@@ -31,7 +31,7 @@ func (c *client) sendWrite(kind history.Kind, method, key string, value history.
 
 // sendRead sends and records a request that returns the value of key.
 func (c *client) sendRead(method, key string, execute func(context.Context, *process) (history.Value, error)) history.Operation {
-	operation := history.Operation{Kind: history.Read, Method: method, Bucket: mainBucket, Key: key}
+	operation := history.Operation{Kind: history.Read, Method: method, Bucket: mainBucket, Key: key, IsRewrite: method == getCopyMethod(mainBucket, key)}
 	operation.Request, _ = c.send(c.drawGateway(), fmt.Sprintf("%s %q", method, key), func(ctx context.Context, gateway *process) (err error) {
 		operation.Value, err = execute(ctx, gateway)
 		return err
@@ -161,11 +161,14 @@ func (c *client) copyToNewKey(key string) {
 	})
 }
 
-// copyFrom copies key with new metadata, and records that as a read of key. A copy onto itself is no more than
-// that: it must leave the value as it is, also if it fails.
+func getCopyMethod(destinationBucket, destinationKey string) string {
+	return fmt.Sprintf("CopyObject to %s/%s from", destinationBucket, destinationKey)
+}
+
+// copyFrom copies key with new metadata, and records that as a read of key. A copy onto itself must leave the value
+// as it is, also if it fails.
 func (c *client) copyFrom(key, destinationBucket, destinationKey string) history.Operation {
-	method := fmt.Sprintf("CopyObject to %s/%s from", destinationBucket, destinationKey)
-	return c.sendRead(method, key, func(ctx context.Context, gateway *process) (history.Value, error) {
+	return c.sendRead(getCopyMethod(destinationBucket, destinationKey), key, func(ctx context.Context, gateway *process) (history.Value, error) {
 		etag, err := gateway.s3.CopyObjectWithoutMetadata(ctx, destinationBucket, destinationKey, mainBucket, key)
 		if err != nil {
 			return history.Value{}, ignoreNoSuchKey(err)

@@ -56,9 +56,8 @@ func runWorkload(t *testing.T, s *scenario, script func(*workload)) (report *his
 	return report
 }
 
-// runSeed runs one random schedule, and returns counts of what it covered.
-func runSeed(t *testing.T, seed uint64) (counts map[string]int) {
-	s := drawScenario(seed)
+// runSchedule runs one random schedule, and returns counts of what it covered.
+func runSchedule(t *testing.T, s scenario) (counts map[string]int) {
 	report := runWorkload(t, &s, func(w *workload) {
 		faults := newInjector(w.cluster)
 		counts = faults.counts
@@ -173,6 +172,7 @@ func (w *workload) checkTolerance(faults *injector) {
 			survivor.requireUploadEnded(idle)
 		}
 	}
+	runConcurrently(w.keys[:4], survivor, func(c *client, key string) { c.copyFrom(key, mainBucket, key) })
 	survivor.putObject(w.keys[0])
 	survivor.deleteObject(w.keys[1])
 	survivor.listObjects(newListing(10))

@@ -11,11 +11,13 @@ var (
 	seedCount = flag.Uint64("seeds", defaultSeedCount, "number of consecutive seeds that TestSeeds runs")
 )
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, *seedCount, drawScenario) }
+
+func runSeeds(t *testing.T, seedCount uint64, newScenario func(seed uint64) scenario) {
 	totals := map[string]int{}
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			for name, count := range runSeed(t, seed) {
+			for name, count := range runSchedule(t, newScenario(seed)) {
 				totals[name] += count
 			}
 		})

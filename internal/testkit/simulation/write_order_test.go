@@ -133,30 +133,14 @@ func TestSelfCopyDoesNotUndoAConcurrentWrite(t *testing.T) {
 	}
 }
 
-// A failed write on an absent disk would replace a copy onto itself, even if the other disks have restarted since.
-func TestSelfCopyIsRefusedWhileAFailedWriteIsUndecided(t *testing.T) {
-	for _, restartsDisks := range []bool{false, true} {
-		t.Run(fmt.Sprint("restartsDisks=", restartsDisks), func(t *testing.T) {
-			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
-				s.failOnLastDisk(func(c *client) bool { return c.deleteObject(scriptKey) })
-				s.crash(s.machines[3])
-				s.setRules()
-				if restartsDisks {
-					s.restartTogether(0, 1, 2)
-				}
-				s.tolerant.timeout = retryTimeout
-				if s.tolerant.copyFrom(scriptKey, mainBucket, scriptKey).Error == "" {
-					s.test.Error("the copy was acknowledged, although the failed delete can still replace it")
-				}
-			})
-		})
-	}
-}
-
 func TestSelfCopySucceedsAfterFaults(t *testing.T) {
 	for name, injectFault := range map[string]func(*script){
 		"restart of all nodes": func(s *script) { s.restartTogether(0, 1, 2, 3) },
 		"absent disk":          func(s *script) { s.crash(s.machines[3]) },
+		"absent disk and restart of the others": func(s *script) {
+			s.crash(s.machines[3])
+			s.restartTogether(0, 1, 2)
+		},
 		"failed write on a retired disk": func(s *script) {
 			s.failOnLastDisk(func(c *client) bool { return c.deleteObject(scriptKey) })
 			s.crash(s.machines[3])

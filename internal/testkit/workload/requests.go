@@ -152,10 +152,10 @@ func (w *Workload) copyObject(ctx context.Context, key string, size int) error {
 }
 
 // copyOntoItself replaces the metadata of key, which was not uploaded in parts. That must leave the value as it is,
-// also if it fails, so it is recorded as a read. It may be refused while a failed write of key is undecided.
+// also if it fails, so it is recorded as a read.
 func (w *Workload) copyOntoItself(ctx context.Context, key string) error {
-	operation := &history.Operation{Kind: history.Read, Method: "CopyObject onto itself", Bucket: w.bucket, Key: key}
-	return w.sendOperation(ExemptRequests(ctx), operation, func(ctx context.Context, client *s3client.Client) error {
+	operation := &history.Operation{Kind: history.Read, Method: "CopyObject onto itself", Bucket: w.bucket, Key: key, IsRewrite: true}
+	return w.sendOperation(ctx, operation, func(ctx context.Context, client *s3client.Client) error {
 		etag, err := client.CopyObjectWithoutMetadata(ctx, w.bucket, key, w.bucket, key)
 		if err == nil {
 			operation.Value = w.contents.findValue(etag)

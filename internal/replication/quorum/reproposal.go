@@ -1,0 +1,63 @@
+package quorum
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	// reproposalBackoff is the least time for which a reader waits for the rewrite that holds a promise. It doubles with each attempt.
+	reproposalBackoff     = 100 * time.Millisecond
+	maxReproposalAttempts = 4
+)
+
+// ResolveContestedKey returns once key has a version that promise does not exclude.
+//
+// The reader cannot return an excluded version, because an unreachable disk may hold the rewrite that skips it.
+// Unless that rewrite appears, the reader therefore writes the same content again above it: a reproposal, as in Paxos.
+func (c *Client) ResolveContestedKey(ctx context.Context, set layout.SetIndex, key record.Key, promise record.Promise) error {
+	// The polls go on during an attempt, which may wait for an unreachable disk if another reproposal has replaced its source.
+	ctx, cancel := context.WithCancel(ctx)
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	defer cancel()
+	results := make(chan error, 1)
+	results <- nil
+	// rewrite belongs to the attempt while results is empty.
+	rewrite := &Rewrite{isReproposal: true, promiseCutoff: promise.GetCutoff()}
+	start, backoff := time.Now(), reproposalBackoff+rand.N(reproposalBackoff)
+	for attemptCount := 0; ; waitBeforePoll(ctx, start) {
+		replies, err := c.collectReads(ctx, set, key, diskapi.DetailRecord)
+		if err != nil {
+			return err
+		}
+		winner, _ := resolveReplies(replies, getReadAnswer)
+		if !promise.Excludes(winner.Version) {
+			return nil
+		}
+		if time.Since(start) < backoff || len(results) == 0 {
+			continue
+		}
+		if cause := <-results; attemptCount == maxReproposalAttempts {
+			return fmt.Errorf("%w: reproposal of %v in set %d: %v", ErrNoQuorum, key, set, cause)
+		}
+		rewrite.Source, rewrite.minCounter = winner.Version, rewrite.promiseCutoff+1
+		attempts.Go(func() { results <- c.reproposeRecord(ctx, Target{Set: set, Key: key, Rewrite: rewrite}, winner) })
+		start, backoff, attemptCount = time.Now(), 2*backoff, attemptCount+1
+	}
+}
+
+func (c *Client) reproposeRecord(ctx context.Context, target Target, source *record.Record) error {
+	if source.Kind == record.KindObject {
+		return c.ReproposeObject(ctx, target, source)
+	}
+	_, err := c.WriteRecord(ctx, target, record.KindTombstone, nil)
+	return err
+}
