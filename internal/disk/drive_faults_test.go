@@ -21,7 +21,7 @@ import (
 func skipThrottle(context.Context, int) error { return nil }
 
 func TestFileDeletedUnderARunningDiskCountsAsLost(t *testing.T) {
-	for _, name := range []string{"journal", "payloads", "MANIFEST", tableSuffix} {
+	for _, name := range []string{"journal", "MANIFEST", tableSuffix} {
 		synctest.Test(t, func(t *testing.T) {
 			f, memory := startVotingFixture(t)
 			damaged := f.getDisk()

@@ -27,7 +27,10 @@ func TestTruncatedPayloadFileIsNotExtendedOverTheHole(t *testing.T) {
 		t.Fatal("the disk acknowledged a write after it had lost a payload")
 	}
 	f.waitForNextBoot(damaged)
-	requireEqual(t, "WasComplete", f.getDisk().GetState().WasComplete, false)
+	f.startVoting()
+	f.requireSuccess(f.tryWrite(newSizedWrite("c", 3, 4*minSyncedPayloadSize)))
+	f.restart()
+	f.requireQueuedForRepair(newWrite("a", record.KindObject, 1))
 }
 
 // A start would discard an index without its identity, perhaps on all disks of a set at once.

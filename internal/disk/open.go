@@ -134,6 +134,10 @@ func (d *Disk) recoverIndex(b *batch) error {
 	if err := b.replayJournal(start); err != nil {
 		return err
 	}
+	// No checkpoint may pass the journal's only copies of these payloads before startBoot has relocated them.
+	if state := &b.checkpoints; d.payloads.displaced != nil {
+		state.isRequested, state.journalBytes, state.memTableBytes = false, 0, 0
+	}
 	return d.loadState(b)
 }
 
@@ -203,8 +207,14 @@ func (b *batch) startBoot() error {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
 	state.BootID = binary.BigEndian.Uint64(random[:]) | 1
-	if b.disk.payloads.getActiveFile().number == 0 {
-		return b.rotatePayloadLog(0)
+	log := &b.disk.payloads
+	if log.file != nil {
+		return nil
 	}
-	return nil
+	displaced := log.displaced
+	if err := b.rotatePayloadLog(0); err != nil || displaced == nil {
+		return err
+	}
+	log.displaced = nil
+	return errors.Join(b.applyRelocations(displaced), b.requestCheckpoint())
 }

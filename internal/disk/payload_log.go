@@ -92,11 +92,13 @@ type payloadLog struct {
 	fileSystem vfs.FS
 	directory  string
 	readers    *fileCache
-	// file is the active file, of which syncedSize bytes are synced.
+	// file is the active file, of which syncedSize bytes are synced. It is nil until startBoot if there is no usable one.
 	file       vfs.File
 	syncedSize uint64
 	// tail is the written part of the active file's last sector.
 	tail []byte
+	// displaced has the journal's payloads of an active file that is unusable, until startBoot has relocated them.
+	displaced []relocation
 
 	mutex sync.Mutex // Guards the changes of the fields below, and reads by others than the committer.
 	// sealedSizes has the size of each file but the active one, and sealedBytes their sum.
@@ -193,19 +195,6 @@ func (l *payloadLog) encodeActiveValue() []byte {
 	return append(l.getActiveFile().encodeValue(), l.tail...)
 }
 
-// restoreTail writes the copy of the tail back if the file has other bytes. Format version 2 has no copy.
-func (l *payloadLog) restoreTail() error {
-	sector, tailSize := make([]byte, payloadSectorSize), int(l.writtenSize%payloadSectorSize)
-	offset := int64(l.writtenSize) - int64(tailSize)
-	if tailSize == 0 || tailSize != len(l.tail) || l.readers.readAt(l.activeNumber, sector[:tailSize], offset) == nil && slices.Equal(sector[:tailSize], l.tail) {
-		return nil
-	}
-	// A write of less than a sector would have to read it first.
-	copy(sector, l.tail)
-	_, err := l.file.WriteAt(sector, offset)
-	return errors.Join(err, l.file.SyncData())
-}
-
 // rotate seals the active file, which must be synced, and starts the file number.
 // Unless reusedNumber is zero, the next file takes the blocks of that file, which the index no longer lists.
 func (l *payloadLog) rotate(number, reusedNumber uint64) (err error) {
@@ -292,63 +281,4 @@ func (l *payloadLog) close() {
 	if l.file != nil {
 		_ = l.file.Close() // The journal has what is not synced.
 	}
-}
-
-// openPayloadLog checks that the active file has the size that the index lists, removes the files that it does not
-// list, and restores the buffer from the journal's appends.
-func (d *Disk) openPayloadLog(appends []payloadAppend) error {
-	l := &d.payloads
-	err := d.scanKeyspace(keyspacePayloadFile, nil, func(key, value []byte) bool {
-		l.sealActiveFile()
-		fields := valueReader{remaining: value}
-		l.activeNumber, l.writtenSize = decodeNumber(key), fields.readNumber()
-		l.tail = append(l.tail[:0], fields.remaining...)
-		return true
-	})
-	if err != nil || l.activeNumber == 0 {
-		return err
-	}
-	for _, listed := range l.listFiles() {
-		path := l.getPath(listed.number)
-		info, err := l.fileSystem.Stat(path)
-		switch isShort := errors.Is(err, fs.ErrNotExist) || err == nil && uint64(info.Size()) < listed.size; {
-		case listed.number != l.activeNumber && (isShort || err != nil):
-			// This costs only the file's payloads (I18), and no later health check takes the disk offline for it.
-			d.readFailures.add([]uint64{listed.number}, nil)
-			_ = d.indexFS.beginChange(path)
-		case isShort:
-			// The replay would extend the file over the hole.
-			return fmt.Errorf("%w: %s is missing or has less than its %d synced bytes", errCorrupt, path, listed.size)
-		case err != nil:
-			return err
-		}
-	}
-	for _, appended := range appends {
-		if (payloadFile{appended.location.fileNumber, appended.location.offset}) == l.getActiveFile() {
-			l.buffer = append(l.buffer, appended.content...)
-		}
-	}
-	if err := l.removeUnlistedFiles(); err != nil {
-		return err
-	}
-	l.syncedSize = l.writtenSize
-	if l.file, err = l.fileSystem.OpenReadWrite(l.getPath(l.activeNumber), payloadWriteCategory); err != nil {
-		return err
-	}
-	return l.restoreTail()
-}
-
-func (l *payloadLog) removeUnlistedFiles() error {
-	names, err := l.fileSystem.List(l.directory)
-	for _, name := range names {
-		var number uint64
-		// Sscanf would take the width in payloadFileFormat for a maximum.
-		if _, scanErr := fmt.Sscanf(name, "payloads-%d.dat", &number); scanErr != nil || number == l.activeNumber {
-			continue
-		}
-		if _, isListed := l.sealedSizes[number]; !isListed {
-			err = errors.Join(err, l.fileSystem.Remove(l.getPath(number)))
-		}
-	}
-	return err
 }

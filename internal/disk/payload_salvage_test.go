@@ -228,15 +228,34 @@ func TestCollectorQueuesAnUnreadablePayload(t *testing.T) {
 		})), "/disk")
 		f.openHost()
 		f.startVoting()
-		var queued []record.WriteID
-		mark := func(ids []record.WriteID) error { queued = ids; return nil }
 		writes := f.writeObjects(2, 2*minGarbageBytes)
-		f.requireSuccess(f.host.CheckFailedReads(f.getDisk().id, mark))
+		f.requireSuccess(f.host.CheckFailedReads(f.getDisk().id, nil))
 		failsReads.Store(true)
 		f.write("1", record.KindTombstone, 3)
 		time.Sleep(2 * time.Minute)
-		f.requireSuccess(f.host.CheckFailedReads(f.getDisk().id, mark))
-		requireEqual(t, "queued writes", fmt.Sprint(queued), fmt.Sprint([]record.WriteID{writes[0].getID()}))
+		f.requireQueuedForRepair(writes[0])
+	})
+}
+
+// requireQueuedForRepair checks that the disk is unhealthy until healing has received exactly the write expected.
+func (f *hostFixture) requireQueuedForRepair(expected testWrite) {
+	f.Helper()
+	var queued []record.WriteID
+	requireEqual(f, "HasUncheckedReads", f.host.HasUncheckedReads(f.getDisk().id), true)
+	f.requireSuccess(f.host.CheckFailedReads(f.getDisk().id, func(ids []record.WriteID) error { queued = ids; return nil }))
+	requireEqual(f, "queued writes", fmt.Sprint(queued), fmt.Sprint([]record.WriteID{expected.getID()}))
+}
+
+func TestDeletedActivePayloadFileCostsOnlyWhatTheJournalLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, memory := startVotingFixture(t)
+		damaged, synced := f.getDisk(), f.writeObjects(1, minSyncedPayloadSize)[0]
+		journaled := []testWrite{f.write("a", record.KindObject, 2), f.write("b", record.KindObject, 3)}
+		f.requireSuccess(memory.Remove(f.listIndexFiles("payloads")[0]))
+		f.waitForNextBoot(damaged)
+		f.restartAfterPowerLoss(memory)
+		requireEqual(t, "readable payloads", f.countReadablePayloads(journaled), len(journaled))
+		f.requireQueuedForRepair(synced)
 	})
 }
 

@@ -113,6 +113,7 @@ func (d *Disk) adoptPayloadFiles(files []quarantinedFile) error {
 		for index, file := range files {
 			added := payloadFile{firstNumber + uint64(index), file.size}
 			d.payloads.addSealedFile(added)
+			b.garbageBytes += added.size // The collector corrects this estimate.
 			b.set(added.encodeKey(), added.encodeValue())
 		}
 		b.setMetadata(salvageStageName, []byte{salvageScanning})

@@ -38,7 +38,11 @@ func (h *Host) VerifyIndex(ctx context.Context, id layout.DiskID, throttle func(
 			return "", err
 		}
 		path := d.fileSystem.PathJoin(d.getIndexPath(), table.BackingSSTNum.String()+tableSuffix)
-		if damage, err := d.verifyTable(ctx, path); damage != nil {
+		damage, err := d.verifyTable(ctx, path)
+		if failure := findFailedRead(errors.Join(damage, err)); failure != nil {
+			d.countReadError(failure)
+		}
+		if damage != nil {
 			return fmt.Sprintf("%s: %v", path, damage), nil
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) { // A compaction may have removed the table.
 			return "", err

@@ -91,7 +91,7 @@ func TestFailedReadIsCountedAndRepaired(t *testing.T) {
 }
 
 func TestUnreadableShardFileIsCountedAndRepaired(t *testing.T) {
-	for _, errno := range []syscall.Errno{syscall.EIO} {
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EACCES} {
 		t.Run(errno.Error(), func(t *testing.T) {
 			var faults readFaults
 			runCluster(t, faults.newOptions(), func(c *testCluster) {

@@ -3,6 +3,7 @@ package heal
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -57,10 +58,10 @@ func (s *Service) selectUnreadable(ctx context.Context, set layout.SetIndex, obj
 	group.SetLimit(recoveryConcurrency)
 	for index := range objects {
 		group.Go(func() error {
-			if results[index] = s.options.Payloads.CheckReadable(groupContext, set, &objects[index].Record); errors.Is(results[index], object.ErrShardsLost) {
+			if results[index] = s.options.Payloads.CheckReadable(groupContext, set, &objects[index].Record); results[index] == nil || errors.Is(results[index], object.ErrShardsLost) {
 				return nil
 			}
-			return results[index]
+			return fmt.Errorf("check %v: %w; a disk is unreachable or still scans its payload log, so run the recovery again later", objects[index].Key, results[index])
 		})
 	}
 	hasReadErrors, err = map[record.Version]bool{}, group.Wait()

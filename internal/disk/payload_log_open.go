@@ -1,0 +1,107 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"shardwalk/internal/disk/diskapi"
+)
+
+// openPayloadLog removes the files that the index does not list, and restores the buffer from the journal's appends.
+// A file that is missing, truncated or inaccessible costs only its payloads, which are then rebuilt (I18).
+func (d *Disk) openPayloadLog(appends []payloadAppend) error {
+	l := &d.payloads
+	err := d.scanKeyspace(keyspacePayloadFile, nil, func(key, value []byte) bool {
+		l.sealActiveFile()
+		fields := valueReader{remaining: value}
+		l.activeNumber, l.writtenSize = decodeNumber(key), fields.readNumber()
+		l.tail = append(l.tail[:0], fields.remaining...)
+		return true
+	})
+	if err != nil || l.activeNumber == 0 {
+		return err
+	}
+	for _, appended := range appends {
+		if (payloadFile{appended.location.fileNumber, appended.location.offset}) == l.getActiveFile() {
+			l.buffer = append(l.buffer, appended.content...)
+		}
+	}
+	l.syncedSize = l.writtenSize
+	for _, listed := range l.listFiles() {
+		if err := l.checkListedFile(listed); err != nil {
+			d.countReadError(err)
+			d.readFailures.add([]uint64{listed.number}, nil)
+			_ = d.indexFS.beginChange(l.getPath(listed.number)) // No health check takes the disk offline for it.
+		}
+	}
+	if l.file == nil {
+		l.displaceBuffer()
+	} else if err := d.restorePayloadTail(); err != nil {
+		return err
+	}
+	return l.removeUnlistedFiles()
+}
+
+// checkListedFile checks the size of a file. It then opens it if it is the active one, so no write extends a file over a hole.
+func (l *payloadLog) checkListedFile(listed payloadFile) error {
+	path := l.getPath(listed.number)
+	info, err := l.fileSystem.Stat(path)
+	switch {
+	case err != nil:
+	case uint64(info.Size()) < listed.size:
+		return fmt.Errorf("%s has %d of its %d synced bytes", path, info.Size(), listed.size)
+	case listed.number == l.activeNumber:
+		l.file, err = l.fileSystem.OpenReadWrite(path, payloadWriteCategory)
+	}
+	return err
+}
+
+// displaceBuffer moves the frames of the buffer to displaced.
+func (l *payloadLog) displaceBuffer() {
+	content, offset := l.buffer, l.writtenSize
+	l.buffer = nil
+	for frame, isIntact := parseFrame(content); isIntact; frame, isIntact = parseFrame(content) {
+		location, size := frame.location, frame.location.getSize()
+		location.fileNumber, location.offset = l.activeNumber, offset
+		payload := diskapi.Payload{Header: content[location.prefixSize:][:location.headerSize], Shard: content[size-location.shardSize : size]}
+		l.displaced = append(l.displaced, relocation{frame.id, location, payload})
+		content, offset = content[size:], offset+size
+	}
+}
+
+// restorePayloadTail writes the copy of the tail back if the active file has other bytes. Format version 2 has no copy.
+func (d *Disk) restorePayloadTail() error {
+	l := &d.payloads
+	sector, tailSize := make([]byte, payloadSectorSize), int(l.writtenSize%payloadSectorSize)
+	if tailSize == 0 || tailSize != len(l.tail) {
+		return nil
+	}
+	offset := int64(l.writtenSize) - int64(tailSize)
+	if err := l.readers.readAt(l.activeNumber, sector[:tailSize], offset); err != nil {
+		d.countReadError(err)
+		d.readFailures.add([]uint64{l.activeNumber}, nil)
+	} else if slices.Equal(sector[:tailSize], l.tail) {
+		return nil
+	}
+	d.logger.Warn("the last sector of the payload log is damaged, and is written again", "file", l.getPath(l.activeNumber))
+	// A write of less than a sector would have to read it first.
+	copy(sector, l.tail)
+	_, err := l.file.WriteAt(sector, offset)
+	return errors.Join(err, l.file.SyncData())
+}
+
+func (l *payloadLog) removeUnlistedFiles() error {
+	names, err := l.fileSystem.List(l.directory)
+	for _, name := range names {
+		var number uint64
+		// Sscanf would take the width in payloadFileFormat for a maximum.
+		if _, scanErr := fmt.Sscanf(name, "payloads-%d.dat", &number); scanErr != nil || number == l.activeNumber {
+			continue
+		}
+		if _, isListed := l.sealedSizes[number]; !isListed {
+			err = errors.Join(err, l.fileSystem.Remove(l.getPath(number)))
+		}
+	}
+	return err
+}
