@@ -232,7 +232,7 @@ func TestSplitDiskReportsNoForeignKeyInADigest(t *testing.T) {
 	_, isAnswered := d.readRangeDigest(&request)
 	requireEqual(t, "isAnswered with foreign keys", isAnswered, false)
 	hidden, err := d.scan(&request, nil)
-	f.requireSuccess(errors.Join(err, d.DropForeignKeys(t.Context(), func(int, int) error { return nil })))
+	f.requireSuccess(errors.Join(err, d.EndHandoff(t.Context(), 1), d.DropForeignKeys(t.Context(), func(int, int) error { return nil })))
 	dropped, err := d.scan(&request, nil)
 	f.requireSuccess(err)
 	requireEqual(t, "run after the drop", string(dropped.Run), string(hidden.Run))
