@@ -103,7 +103,8 @@ func (d *Disk) getServedSet(state *protocolState) layout.SetIndex {
 // routeCall returns the disk for a call, and the function that sends its reply.
 //
 // Shard files stay accessible under the id of a replaced set. Reading or writing one acknowledges nothing, and it
-// lets downloads and uploads that began before a switch finish.
+// lets downloads and uploads that began before a switch finish. A disk that awaits its handoff accepts them too:
+// an upload cannot resend its bytes, and without that disk it would tolerate one failure less until its end.
 func routeCall[Reply any](h *Host, method rpc.MethodID, id layout.DiskID, respond func(*Reply, error)) (*Disk, func(*Reply, error), error) {
 	d, err := h.GetDisk(id)
 	if method != diskapi.ReadSegment.ID && method != diskapi.WriteSegment.ID {
@@ -121,12 +122,14 @@ func routeCall[Reply any](h *Host, method rpc.MethodID, id layout.DiskID, respon
 		d.lastSegmentUse.Store(new(time.Now()))
 		return d, respond, nil
 	}
-	// Set ids grow along a directory's history, so this directory has served the set.
 	stored, storedErr := h.getStoredDisk(id)
 	if storedErr != nil {
 		return nil, respond, err
 	}
-	if state := stored.view.Load().state; !state.Handoff.IsSealed && (stored.getServedSet(state) == noSet || stored.getServedSet(state) < id.Set) {
+	// Set ids grow along a directory's history.
+	state := stored.view.Load().state
+	hasServed := state.Handoff.IsSealed || stored.getServedSet(state) != noSet && stored.getServedSet(state) >= id.Set
+	if !hasServed && method == diskapi.ReadSegment.ID {
 		return nil, respond, err
 	}
 	stored.lastSegmentUse.Store(new(time.Now()))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 )
@@ -17,10 +18,30 @@ const (
 	minHandoffDelay, maxHandoffDelay = 40 * time.Millisecond, 300 * time.Millisecond
 )
 
-// GetMovingQuorumTimeout returns how much longer a round waits, once its replies and the disks that have answered
-// diskapi.ErrMoving add up to a quorum. The other disks may be paused, and a new attempt would not need them (I7).
-func GetMovingQuorumTimeout(elapsed time.Duration) time.Duration {
-	return 2*elapsed + 500*time.Millisecond
+// WatchHandoff serves a round on set whose replies would suffice with those of the disks that answered diskapi.ErrMoving.
+// It calls abort once one of those serves or set is replaced: the pending disks may be paused, and a new attempt would
+// not need them (I7). Until then the round must wait for them, because a handoff lasts as long as its source is down.
+// getMoving returns zero once the round needs no more replies.
+func WatchHandoff(cluster *layout.Layout, transport rpc.Transport, set layout.SetIndex, getMoving func() layout.DiskMask, abort func()) {
+	time.AfterFunc(maxHandoffDelay, func() {
+		moving := getMoving()
+		if moving == 0 {
+			return
+		} else if !cluster.GetPlacement().IsServing(set) {
+			abort()
+			return
+		}
+		cluster.RequestRefresh()
+		for index := range moving.All() {
+			disk := layout.DiskID{Set: set, Index: index}
+			diskapi.Inspect.Start(transport, cluster.GetNode(disk), &diskapi.DiskRequest{Disk: disk}, func(_ *diskapi.Status, err error) {
+				if err == nil {
+					abort()
+				}
+			})
+		}
+		WatchHandoff(cluster, transport, set, getMoving, abort)
+	})
 }
 
 // moveWaiter paces the attempts of one operation while sets are handed over. The zero value is ready.
@@ -73,16 +94,6 @@ func (c *Client) relocateKey(placement *layout.Placement, set layout.SetIndex, k
 		return set
 	}
 	return placement.LocateHash(hash)
-}
-
-// WaitForHandoff returns once the write's set has a quorum, if it has just been switched. A write that streams its
-// body calls it first, because it cannot send those bytes again.
-func (w *Write) WaitForHandoff(ctx context.Context) error {
-	if !w.placement.IsInHandoff(w.target.Set) {
-		return nil
-	}
-	_, err := w.client.Read(ctx, w.target.Set, w.target.Key, diskapi.DetailRecord)
-	return err
 }
 
 // retryAfterMove returns the next attempt of a write that failed because its set is moving, or else nil. The

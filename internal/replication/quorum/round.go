@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,9 +54,9 @@ type Round[Reply any] struct {
 	penalized          layout.DiskMask
 	isLate, isFinished bool
 	cause              error
-	// moving are the disks that answered diskapi.ErrMoving. hasMovingTimer is set once only those are lacking.
-	moving         layout.DiskMask
-	hasMovingTimer bool
+	// moving are the disks that answered diskapi.ErrMoving. isWatchingHandoff is set once only those are lacking.
+	moving            layout.DiskMask
+	isWatchingHandoff bool
 }
 
 // newRound returns a round that needs a quorum of current replies to method.
@@ -110,7 +111,7 @@ func (r *Round[Reply]) Run(ctx context.Context, first layout.DiskMask) (*Replies
 		select {
 		case <-r.finished:
 			if !r.hasRequiredReplies() {
-				return nil, newNoQuorumError(r.Operation, r.Set, r.replies.Disks.Count(), r.Required, r.cause)
+				return nil, newNoQuorumError(r.Operation, r.Set, r.replies.Disks.Count(), r.Required, r.getCause())
 			}
 			return &r.replies, nil
 		case <-suspicionChecks:
@@ -161,14 +162,31 @@ func (r *Round[Reply]) receiveLocked(index layout.DiskIndex, reply *Reply, err e
 	if err == nil && r.Check != nil {
 		err = r.Check(index, reply)
 	}
-	if errors.Is(err, diskapi.ErrMoving) {
-		r.moving = r.moving.With(index)
-	}
 	if err == nil {
 		r.replies.add(index, reply, r.GetState)
-	} else if r.cause == nil || errors.Is(err, diskapi.ErrFull) || r.moving.Has(index) {
+	} else if errors.Is(err, diskapi.ErrMoving) {
+		r.moving = r.moving.With(index)
+	} else if r.cause == nil || errors.Is(err, diskapi.ErrFull) {
 		r.cause = fmt.Errorf("disk %d: %w", index, err)
 	}
+}
+
+// isInfeasible reports whether too few disks are left. After a diskapi.ErrFull the moving disks count as left, so
+// that the round finds out whether the lack of space alone decides it. It needs the mutex until the round has finished.
+func (r *Round[Reply]) isInfeasible() bool {
+	left := r.replies.Disks | r.pending
+	if r.moving != 0 && errors.Is(r.cause, diskapi.ErrFull) {
+		left |= r.moving
+	}
+	return left.Count() < r.Required
+}
+
+// getCause returns why a finished round has failed. After diskapi.ErrMoving the caller repeats it.
+func (r *Round[Reply]) getCause() error {
+	if r.moving == 0 || errors.Is(r.cause, diskapi.ErrFull) && r.isInfeasible() {
+		return r.cause
+	}
+	return fmt.Errorf("%w: disks %v", diskapi.ErrMoving, slices.Collect(r.moving.All()))
 }
 
 // advanceLocked finishes the round or returns the disks to ask next.
@@ -181,15 +199,14 @@ func (r *Round[Reply]) advanceLocked() (hedges layout.DiskMask) {
 		hedges = r.Disks &^ r.asked
 		r.asked, r.pending = r.asked|hedges, r.pending|hedges
 	}
-	hasFailed := replyCount+r.pending.Count() < r.Required
-	if r.pending == 0 || hasFailed && !r.AwaitsAll ||
+	if r.pending == 0 || r.isInfeasible() && !r.AwaitsAll ||
 		r.hasRequiredReplies() && (r.isLate || !r.AwaitsAll && (r.IsSufficient == nil || r.IsSufficient(&r.replies))) {
 		r.finishLocked()
 		return hedges
 	}
-	if !r.hasMovingTimer && replyCount < r.Required && replyCount+r.moving.Count() >= r.Required {
-		r.hasMovingTimer = true
-		time.AfterFunc(GetMovingQuorumTimeout(time.Since(r.startTime)), func() { r.update(r.failUnlessAnsweredLocked) })
+	if !r.isWatchingHandoff && replyCount < r.Required && replyCount+r.moving.Count() >= r.Required {
+		r.isWatchingHandoff = true
+		WatchHandoff(r.Layout, r.Transport, r.Set, r.getMovingDisks, func() { r.update(r.failUnlessAnsweredLocked) })
 	}
 	// At most P disks are faulty, so Q - P of any Q reply, and their latency is the reference for the others.
 	referenceCount := r.Required - r.Layout.Parity()
@@ -204,6 +221,15 @@ func (r *Round[Reply]) advanceLocked() (hedges layout.DiskMask) {
 		}
 	}
 	return hedges
+}
+
+func (r *Round[Reply]) getMovingDisks() layout.DiskMask {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isFinished {
+		return 0
+	}
+	return r.moving
 }
 
 func (r *Round[Reply]) failUnlessAnsweredLocked() {

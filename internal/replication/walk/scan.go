@@ -151,7 +151,7 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 			r.walker.metrics.unmatchedDigests.Add(float64(unmatched.Count()))
 			replacements.addBatched(scan, unmatched, 0)
 			r.replaceFailedLocked(scan, &replacements)
-			r.startMovingTimerLocked(scan)
+			r.watchHandoffLocked(scan)
 		}
 	}
 	if !r.isFinished && !slices.ContainsFunc(r.scans, func(scan *setScan) bool { return !scan.hasQuorum }) {
@@ -224,19 +224,27 @@ func (r *scanRound) replaceFailedLocked(scan *setScan, replacements *callPlan) {
 	}
 }
 
-// startMovingTimerLocked bounds the wait of a set that would have a quorum with its moving disks.
-func (r *scanRound) startMovingTimerLocked(scan *setScan) {
-	if scan.moving == 0 || scan.hasMovingTimer || (scan.boots.GetCurrent()|scan.digested|scan.moving).Count() < r.walker.layout.Quorum() {
+// watchHandoffLocked starts quorum.WatchHandoff for a set that would have a quorum with its moving disks.
+func (r *scanRound) watchHandoffLocked(scan *setScan) {
+	if scan.moving == 0 || scan.isWatchingHandoff || (scan.boots.GetCurrent()|scan.digested|scan.moving).Count() < r.walker.layout.Quorum() {
 		return
 	}
-	scan.hasMovingTimer = true
-	r.timers = append(r.timers, time.AfterFunc(quorum.GetMovingQuorumTimeout(time.Since(r.startTime)), func() {
+	scan.isWatchingHandoff = true
+	getMoving := func() layout.DiskMask {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.isFinished || scan.hasQuorum {
+			return 0
+		}
+		return scan.moving
+	}
+	quorum.WatchHandoff(r.walker.layout, r.walker.client.Transport, scan.set, getMoving, func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if !scan.hasQuorum {
 			r.failLocked(scan)
 		}
-	}))
+	})
 }
 
 func (r *scanRound) failLocked(scan *setScan) {

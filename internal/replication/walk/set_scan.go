@@ -27,9 +27,9 @@ type setScan struct {
 	asked, failed, batched layout.DiskMask
 	// cause is the error of one of the failed disks.
 	cause error
-	// moving are the disks that answered diskapi.ErrMoving. hasMovingTimer is set once only those are lacking.
-	moving         layout.DiskMask
-	hasMovingTimer bool
+	// moving are the disks that answered diskapi.ErrMoving. isWatchingHandoff is set once only those are lacking.
+	moving            layout.DiskMask
+	isWatchingHandoff bool
 	// digested are the disks whose answers, in digestResults, wait for a run.
 	digested      layout.DiskMask
 	digestResults [layout.MaxSetSize]*diskapi.ScanResult

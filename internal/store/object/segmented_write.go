@@ -69,9 +69,6 @@ func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, s
 	write := store.client.BeginWrite(target)
 	defer write.WatchKey(ctx)()
 	if w.segments == nil {
-		if err := write.WaitForHandoff(ctx); err != nil {
-			return err
-		}
 		stream := store.newShardStream(write.GetTarget(), diskapi.SegmentID{WriteID: write.ID}, store.layout.SetSize())
 		stream.interruptIfStalled = body.InterruptIfStalled
 		stored, md5Sum, err := stream.writeFrom(ctx, source)

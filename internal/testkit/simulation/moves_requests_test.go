@@ -12,8 +12,8 @@ import (
 )
 
 var _ = registerMutations([]mutation{
-	{"an upload streams to disks that await their handoff", "TestRequestsInProgressOutlastASwitch", []sourceEdit{
-		{"replication/quorum/moves.go", "!w.placement.IsInHandoff(w.target.Set)", "true"},
+	{"disks that await their handoff refuse shard files", "TestRequestsInProgressOutlastASwitch", []sourceEdit{
+		{"disk/placement.go", "!hasServed && method == diskapi.ReadSegment.ID", "!hasServed"},
 	}},
 })
 
