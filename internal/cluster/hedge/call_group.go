@@ -67,6 +67,8 @@ type hedgedCall struct {
 	hedgeCount int
 	// hedgeTime is when the next node is asked. It is zero at first and after a failure.
 	hedgeTime time.Time
+	// retryTime is when the last node that was asked counts as slow.
+	retryTime time.Time
 	firstErr  error
 }
 
@@ -76,16 +78,27 @@ func (g *callGroup[Reply]) takeNextRank(index int) (rank int, isDue bool) {
 	call := &g.calls[index]
 	rank, hedgeTime, isAnswered := call.sentCount, call.hedgeTime, g.replies[index] != nil
 	g.mutex.Unlock()
-	if isAnswered || rank == len(call.nodes) || time.Now().Before(hedgeTime) && !g.policy.Transport.IsSuspect(call.nodes[rank-1]) {
+	if isAnswered || time.Now().Before(hedgeTime) && !g.policy.Transport.IsSuspect(call.nodes[rank-1]) {
 		return 0, false
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if rank == len(call.nodes) {
+		if g.err == nil && g.replies[index] == nil && g.isRetried(call.firstErr) && time.Now().After(call.retryTime) {
+			g.err = call.firstErr
+		}
+		return 0, false
+	}
 	if !hedgeTime.IsZero() {
 		call.hedgeCount++
 	}
 	call.sentCount, call.hedgeTime = rank+1, time.Now().Add(g.policy.GetDelay()<<call.hedgeCount)
+	call.retryTime = call.hedgeTime
 	return rank, true
+}
+
+func (g *callGroup[Reply]) isRetried(err error) bool {
+	return err != nil && errors.Is(err, g.policy.RetryError)
 }
 
 func (g *callGroup[Reply]) recordOutcome(index int, reply *Reply, err error, latency time.Duration) {
@@ -103,7 +116,7 @@ func (g *callGroup[Reply]) recordOutcome(index int, reply *Reply, err error, lat
 			return
 		}
 	default:
-		if call.firstErr == nil || errors.Is(call.firstErr, rpc.ErrUnreachable) {
+		if call.firstErr == nil || errors.Is(call.firstErr, rpc.ErrUnreachable) || g.isRetried(err) {
 			call.firstErr = err
 		}
 		call.failedCount, call.hedgeTime = call.failedCount+1, time.Time{}

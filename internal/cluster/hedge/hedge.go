@@ -21,6 +21,9 @@ type Policy struct {
 	// MinDelay is the least wait for a node that is not suspect. The wait grows with the observed latency,
 	// so that an overloaded cluster does not multiply its own load.
 	MinDelay time.Duration
+	// RetryError, if set, is the class of errors after which the caller repeats the call. Such an error takes precedence,
+	// and ends the call once the other nodes have failed or are slow: one of them may be paused.
+	RetryError error
 	// meanLatency is an exponential moving average, in nanoseconds.
 	meanLatency atomic.Int64
 }

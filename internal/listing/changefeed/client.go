@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/listing/block"
 	"shardwalk/internal/replication/quorum"
 )
@@ -41,7 +42,7 @@ type Client struct {
 func NewClient(lifetime context.Context, cluster *layout.Layout, transport rpc.Transport, self layout.NodeIndex) *Client {
 	return &Client{
 		lifetime: lifetime, layout: cluster, transport: transport, self: self,
-		holderPolicy:  &hedge.Policy{Transport: transport, MinDelay: minHolderDelay},
+		holderPolicy:  &hedge.Policy{Transport: transport, MinDelay: minHolderDelay, RetryError: diskapi.ErrMoving},
 		forwardPolicy: &hedge.Policy{Transport: transport, MinDelay: 2 * minHolderDelay},
 	}
 }

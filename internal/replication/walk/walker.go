@@ -63,8 +63,8 @@ func NewWalker(options Options) *Walker {
 		client: client, layout: client.Layout, self: options.Self, scansAllDisks: options.ScansAllDisks,
 		health:      quorum.NewHealth(client.Layout, client.Transport),
 		scanPolicy:  &hedge.Policy{MinDelay: isolationDelay},
-		pagePolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 250 * time.Millisecond},
-		blockPolicy: &hedge.Policy{Transport: client.Transport, MinDelay: 400 * time.Millisecond},
+		pagePolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 250 * time.Millisecond, RetryError: diskapi.ErrMoving},
+		blockPolicy: &hedge.Policy{Transport: client.Transport, MinDelay: 400 * time.Millisecond, RetryError: diskapi.ErrMoving},
 	}
 	walker.shared = newSharedScans(walker)
 	factory := promauto.With(options.Registerer)
