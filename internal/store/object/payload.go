@@ -10,13 +10,16 @@ import (
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/store/erasure"
+	"shardwalk/internal/system/timing"
 )
 
 const (
-	// maxReadRestarts bounds how often a read starts over because its version was overwritten.
+	// maxReadRestarts bounds how often a read starts over because its version was overwritten or a disk awaits its handoff.
 	maxReadRestarts = 32
 	// firstFetchTimeout ends the first wait for payloads, because a stalled disk hides that the version is gone.
 	firstFetchTimeout = 200 * time.Millisecond
+	// handoffPollInterval precedes each restart after errShardsMoving.
+	handoffPollInterval = 300 * time.Millisecond
 )
 
 // payload collects the header of one committed version and, on request, its inline shards.
@@ -174,7 +177,9 @@ func (s *Store) readPayload(ctx context.Context, target quorum.Target, detail di
 		if !errors.Is(lastErr, ErrUnreadable) {
 			break
 		}
-		failureCount++
+		if !errors.Is(lastErr, errShardsMoving) || !timing.Sleep(ctx, handoffPollInterval) {
+			failureCount++
+		}
 	}
 	return lastErr
 }

@@ -21,6 +21,9 @@ const (
 	unreferencedHedgeDelay = 50 * time.Millisecond
 )
 
+// errShardsMoving is an ErrUnreadable that the handoff of a disk may end. A quorum need not have k shards.
+var errShardsMoving = fmt.Errorf("%w while the %w", ErrUnreadable, diskapi.ErrMoving)
+
 // shardSource reads the shards of one write from the disks of its set. It is safe for concurrent use.
 type shardSource struct {
 	store *Store
@@ -56,9 +59,11 @@ func (s *shardSource) reportDamage(disk layout.DiskIndex) {
 type shardFailures struct {
 	// damaged disks have a missing, corrupt or unreadable copy. missing and unreadable are subsets of them.
 	damaged, missing, unreadable layout.DiskMask
+	hasMovingDisk                bool
 }
 
 func (f *shardFailures) add(disk layout.DiskIndex, err error) {
+	f.hasMovingDisk = f.hasMovingDisk || errors.Is(err, diskapi.ErrMoving)
 	if isDamage(err) {
 		f.damaged = f.damaged.With(disk)
 	}
@@ -92,6 +97,8 @@ func (s *shardSource) newUnreadableError(writeID record.WriteID, shardCount, dat
 		if class = ErrShardsLost; !s.isLost(shardFailures{damaged: failures.damaged &^ failures.unreadable, missing: failures.missing}, dataShards) {
 			class = ErrShardReadsFailed
 		}
+	} else if failures.hasMovingDisk && s.store.layout.GetPlacement().IsServing(s.set) {
+		class = errShardsMoving
 	}
 	// The cause is text only: the error of one disk must not classify the read.
 	return fmt.Errorf("%w: set=%d, writeID=%v, shardCount=%d, dataShards=%d: %v", class, s.set, writeID, shardCount, dataShards, cause)
