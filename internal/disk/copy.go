@@ -16,7 +16,7 @@ import (
 const copyProgressName = "copy"
 
 // Copy fills one boot of a new directory with a part of a parent's disk. Its changes fail once the copy is
-// finished or the directory serves. One goroutine uses it.
+// finished or the directory serves. One goroutine uses it. Like a task, it keeps the disk open while it uses shard files.
 type Copy struct {
 	disk *Disk
 	// UsesReserve stores payloads even while the disk counts as full.
@@ -64,6 +64,10 @@ func (c Copy) LoadProgress() (progress CopyProgress, err error) {
 // StoreProgress syncs progress. It also deletes the shard files that the copy no longer needs, which the
 // maintenance does only for a voting disk.
 func (c Copy) StoreProgress(ctx context.Context, progress CopyProgress) error {
+	if err := c.disk.acquire(); err != nil {
+		return err
+	}
+	defer c.disk.release()
 	encoded, err := json.Marshal(progress)
 	if err != nil {
 		return err
@@ -95,18 +99,30 @@ func (c Copy) HasShardFiles(id record.WriteID) (bool, error) {
 
 // WriteSegment writes a part of a shard file, and releases data. StoreWrites syncs the file.
 func (c Copy) WriteSegment(segment diskapi.SegmentID, offset int64, data diskapi.Block) error {
+	if err := c.disk.acquire(); err != nil {
+		return err
+	}
+	defer c.disk.release()
 	_, err := c.disk.writeSegment(&diskapi.WriteSegmentRequest{Segment: segment, Offset: offset, Data: data}, c.UsesReserve)
 	return err
 }
 
 // ReadSegment reads a part of a shard file.
 func (c Copy) ReadSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error) {
+	if err := c.disk.acquire(); err != nil {
+		return nil, err
+	}
+	defer c.disk.release()
 	return c.disk.readSegment(request)
 }
 
 // LinkSegment makes a shard file a hard link to that of the disk parent of the node h, and reports whether that
 // worked. It does if both are on one file system. StoreWrites syncs the link.
 func (c Copy) LinkSegment(h *Host, parent layout.DiskID, segment diskapi.SegmentID) bool {
+	if err := c.disk.acquire(); err != nil {
+		return false
+	}
+	defer c.disk.release()
 	source, err := h.getStoredDisk(parent)
 	if err != nil {
 		return false
@@ -121,6 +137,10 @@ func (c Copy) LinkSegment(h *Host, parent layout.DiskID, segment diskapi.Segment
 
 // StoreWrites syncs writes, whatever versions the disk has. Their shard files must have been written or linked.
 func (c Copy) StoreWrites(ctx context.Context, writes []CopiedWrite) error {
+	if err := c.disk.acquire(); err != nil {
+		return err
+	}
+	defer c.disk.release()
 	d, size := c.disk, 0
 	for index := range writes {
 		write := &writes[index]
