@@ -89,7 +89,11 @@ func (s *Service) runCopier(ctx context.Context, parent, child *layout.Set, inde
 	}
 }
 
+// getStatus returns the result of the last pass, unless the target is offline: a pass never ends on a hung drive.
 func (c *copier) getStatus() CopyReport {
+	if err := c.options.Disks.DescribeDisk(c.id).Err; err != nil {
+		return CopyReport{Disk: c.id, Error: err.Error()}
+	}
 	c.statusMutex.Lock()
 	defer c.statusMutex.Unlock()
 	return c.status

@@ -155,6 +155,7 @@ func (s *Service) dropForeignKeys(ctx context.Context, d *disk.Disk) error {
 	}
 	releaseSlot := sync.OnceFunc(func() { <-s.cleanUpSlot })
 	defer releaseSlot()
+	defer context.AfterFunc(d.Context(), releaseSlot)() // A read from a hung drive never returns.
 	stepStart := time.Now()
 	return d.DropForeignKeys(ctx, func(deletedCount, rewrittenCount int) error {
 		defer func() { stepStart = time.Now() }()

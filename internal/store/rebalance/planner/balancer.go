@@ -96,7 +96,7 @@ func (b *balancer) selectOverloaded(isStuck []bool) int {
 
 // selectDestination returns the best drive for disk index of a piece on drives, or -1. Of the drives that are at
 // least minDeficit below their target it prefers those whose node has the fewest of the piece's disks. Otherwise,
-// and among equals, it prefers the highest deficit.
+// and among equals, it prefers the highest deficit. An offline drive is the last choice, and only for a draining one's disk.
 func (b *balancer) selectDestination(drives []int, index int, minDeficit float64) int {
 	nodeCounts := make([]uint8, len(b.Table.Nodes))
 	for position, drive := range drives {
@@ -108,10 +108,13 @@ func (b *balancer) selectDestination(drives []int, index int, minDeficit float64
 	for candidate := range b.drives {
 		d := &b.drives[candidate]
 		count, deficit := int(nodeCounts[d.Node]), -b.getExcess(candidate)
-		if !d.isUsable() || count >= b.maxDisksPerNode || candidate == drives[index] || count > 0 && slices.Contains(drives, candidate) {
+		if !d.isUsable() || !d.isOnline() && !b.drives[drives[index]].isDraining ||
+			count >= b.maxDisksPerNode || candidate == drives[index] || count > 0 && slices.Contains(drives, candidate) {
 			continue
 		}
-		if b.diskCounts[d.Node] >= b.diskLimits[d.Node] {
+		if !d.isOnline() {
+			count = b.setSize + 2
+		} else if b.diskCounts[d.Node] >= b.diskLimits[d.Node] {
 			count = b.setSize + 1
 		} else if deficit+b.getSlack(candidate) < minDeficit {
 			count = b.setSize
@@ -207,7 +210,7 @@ func (b *balancer) moveWholeDisk() bool {
 	}
 	destination := -1
 	for index, d := range b.drives {
-		if d.isUsable() && b.loads[index] == 0 && (destination < 0 || excesses[d.Node] < excesses[b.drives[destination].Node]-loadEpsilon) {
+		if d.isUsable() && d.isOnline() && b.loads[index] == 0 && (destination < 0 || excesses[d.Node] < excesses[b.drives[destination].Node]-loadEpsilon) {
 			destination = index
 		}
 	}

@@ -130,6 +130,9 @@ func (c *cluster) measureDrives() {
 
 func (d *drive) isUsable() bool { return !d.isDraining && d.capacity > 0 }
 
+// isOnline is false for a drive that has failed or whose node does not answer. A copy to it would block its move.
+func (d *drive) isOnline() bool { return d.fileSystem != nil }
+
 // countMaxDisksPerNode returns the most disks that one of sets has on one node.
 func countMaxDisksPerNode(sets []layout.Set) (maxCount int) {
 	for _, set := range sets {
@@ -183,6 +186,9 @@ func (c *cluster) assignTargets() {
 			if d := &c.drives[index]; d.isUsable() {
 				nodeLimit := float64(c.maxDisksPerNode) * layout.HashCount / nodeCapacities[d.Node]
 				d.target = min(d.capacity*min(loadPerByte, nodeLimit), layout.HashCount)
+				if !d.isOnline() {
+					d.target = min(d.target, d.initialLoad)
+				}
 				total += d.target
 			}
 		}
