@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -26,7 +28,12 @@ type slowFileSystem struct {
 	// failsNextSync injects one I/O error.
 	failsNextSync atomic.Bool
 	isFull        atomic.Bool
+	// On the node's first drive, commits and shard writes block while firstDriveGate is closed, and commits fail while isFirstDriveFailing is set.
+	firstDriveGate      gate
+	isFirstDriveFailing atomic.Bool
 }
+
+func isOnFirstDrive(path string) bool { return strings.HasPrefix(path, "/disk0/") }
 
 // GetDiskUsage reports too little space for new payloads while isFull is set. Writes still succeed.
 func (s *slowFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
@@ -38,31 +45,38 @@ func (s *slowFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 func (s *slowFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := s.FS.Create(name, category)
-	return s.wrapLog(category, file), err
+	return s.wrapLog(name, category, file), err
 }
 
 func (s *slowFileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	if isOnFirstDrive(name) {
+		s.firstDriveGate.waitUntilOpen(context.Background())
+	}
 	file, err := s.FS.OpenReadWrite(name, category, options...)
-	return s.wrapLog(category, file), err
+	return s.wrapLog(name, category, file), err
 }
 
-func (s *slowFileSystem) wrapLog(category vfs.DiskWriteCategory, file vfs.File) vfs.File {
+func (s *slowFileSystem) wrapLog(name string, category vfs.DiskWriteCategory, file vfs.File) vfs.File {
 	if file == nil || category != journal.WriteCategory {
 		return file
 	}
-	return &slowLog{file, s}
+	return &slowLog{file, s, isOnFirstDrive(name)}
 }
 
 type slowLog struct {
 	vfs.File
-	owner *slowFileSystem
+	owner          *slowFileSystem
+	isOnFirstDrive bool
 }
 
 func (l *slowLog) SyncData() error {
 	if limit := uint64(l.owner.maxSyncDelay.Load()); limit > 0 {
 		time.Sleep(time.Duration(xxh3.HashStringSeed("", l.owner.seed+l.owner.syncCount.Add(1)) % limit))
 	}
-	if l.owner.failsNextSync.Swap(false) {
+	if l.isOnFirstDrive {
+		l.owner.firstDriveGate.waitUntilOpen(context.Background())
+	}
+	if l.owner.failsNextSync.Swap(false) || l.isOnFirstDrive && l.owner.isFirstDriveFailing.Load() {
 		return syscall.EIO
 	}
 	return l.File.SyncData()

@@ -109,7 +109,7 @@ func (s *moveScript) failDuringMove(shape moveShape, step moveStep, failure node
 		failure.begin(s.cluster, m)
 	}
 	s.setRules()
-	s.requireService()
+	s.requireService(s.strict.gateways)
 	time.Sleep(3 * time.Second) // Children that lack no disk purge, and clean up orphans.
 	if failure.end == nil {
 		holdsNoDisks := func(m *machine) bool { return s.observeTable().Nodes[m.index].State != layout.NodeActive }
@@ -119,6 +119,12 @@ func (s *moveScript) failDuringMove(shape moveShape, step moveStep, failure node
 			failure.end(s.cluster, m)
 		}
 	}
+	s.requireMovedData(failed)
+}
+
+// requireMovedData requires the moves to finish, and the data to survive the loss of as many other nodes as had failed.
+func (s *moveScript) requireMovedData(failed []*machine) {
+	tolerance := len(failed)
 	s.waitUntilMoved()
 	s.waitUntilReady(slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.process.Load() == nil })...)
 	for _, node := range s.observeTable().StorageNodes() {
@@ -128,6 +134,7 @@ func (s *moveScript) failDuringMove(shape moveShape, step moveStep, failure node
 		}
 	}
 	s.readAndList(s.strict)
+	runConcurrently(s.keys[12:], s.strict, func(c *client, key string) { c.getObject(key) })
 }
 
 func (s *moveScript) overwriteKeys() {
@@ -153,9 +160,9 @@ func (s *moveScript) runUntilStep(step moveStep) {
 }
 
 // requireService sends requests of each kind at once, with an operator's command that decides a table. All must succeed.
-func (s *moveScript) requireService() {
+func (s *moveScript) requireService(gateways []*machine, moreRequests ...func(*client)) {
 	var requests sync.WaitGroup
-	for _, send := range []func(*client){
+	for _, send := range append([]func(*client){
 		s.readAndList,
 		func(c *client) { c.listObjects(newListing(5)) },
 		func(c *client) { c.scanBlocks() },
@@ -165,10 +172,10 @@ func (s *moveScript) requireService() {
 		func(c *client) { c.copyOntoItself(scriptKey) },
 		func(c *client) { c.sendLifecycleAction(createBucket); c.sendLifecycleAction(deleteBucket) },
 		func(c *client) {
-			_, _ = c.send(c.drawGateway(), "cluster resume", func(ctx context.Context, gateway *process) error { return gateway.Moves.SetPaused(ctx, false) })
+			_, _ = c.send(s.machines[s.scenario.nodeCount], "cluster resume", func(ctx context.Context, gateway *process) error { return gateway.Moves.SetPaused(ctx, false) })
 		},
-	} {
-		sender := s.newStrictClient(s.machines[s.scenario.nodeCount])
+	}, moreRequests...) {
+		sender := s.newStrictClient(gateways...)
 		requests.Go(func() { send(sender) })
 	}
 	requests.Wait()
