@@ -139,7 +139,7 @@ func (s *moveScript) requireMovedData(failed []*machine) {
 
 func (s *moveScript) overwriteKeys() {
 	runConcurrently(s.keys[:12], s.strict, func(c *client, key string) { c.putObject(key) })
-	runConcurrently(s.keys[s.cluster.random.IntN(9):][:3], s.strict, func(c *client, key string) { c.deleteObject(key) })
+	runConcurrently(s.keys[s.random.IntN(9):][:3], s.strict, func(c *client, key string) { c.deleteObject(key) })
 }
 
 // runUntilStep lets a move that is held in its copy go on to step. The parents take writes that no copy has at the switch.

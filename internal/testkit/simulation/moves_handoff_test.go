@@ -49,7 +49,7 @@ func TestSiblingGetsItsRangeAsItWasAtTheSeal(t *testing.T) {
 				stopHealing := s.leaveEveryKindOfState()
 				s.startSplit()
 				sibling := s.observeTable().Moves[0].Children[1]
-				expected, parent := s.describeRange(1, sibling.Range), s.inspectDisk(1)
+				expected, parent := s.describeRange(sibling.Range), s.inspectDisk(1)
 				s.runUntilSwitch(stopHealing...)
 				for _, m := range s.machines[5:] {
 					s.crash(m)
@@ -70,7 +70,7 @@ func TestSiblingGetsItsRangeAsItWasAtTheSeal(t *testing.T) {
 				}
 				s.startAll()
 				s.waitUntilChildrenVote()
-				if actual := s.describeRange(1, sibling.Range); !slices.Equal(actual, expected) {
+				if actual := s.describeRange(sibling.Range); !slices.Equal(actual, expected) {
 					t.Errorf("the sibling holds %d items, expected the parent's %d:\n%q\n%q", len(actual), len(expected), actual, expected)
 				}
 				if copied := s.inspect(layout.DiskID{Set: sibling.ID, Index: 1}); copied.State.Floor != parent.State.Floor || copied.CommitCutoff != parent.CommitCutoff {

@@ -95,14 +95,14 @@ func (s *moveScript) readAndList(reader *client) {
 	reader.listObjects(newListing(5))
 }
 
-// describeRange lists the records, prepares and orphan marks of hashes that the disks of one index hold together.
-func (s *moveScript) describeRange(index layout.DiskIndex, hashes layout.HashRange) (lines []string) {
+// describeRange lists the records, prepares and orphan marks of hashes that the disks with index 1 hold together.
+func (s *moveScript) describeRange(hashes layout.HashRange) (lines []string) {
 	ctx, transport := context.Background(), s.machines[4].process.Load().Client.Transport
 	for _, set := range s.observeTable().Sets {
 		if set.Range.End <= hashes.Start || set.Range.Start >= hashes.End {
 			continue
 		}
-		id := layout.DiskID{Set: set.ID, Index: index}
+		id := layout.DiskID{Set: set.ID, Index: 1}
 		scan, err := diskapi.Scan.Call(ctx, transport, s.layout.GetNode(id), &diskapi.ScanRequest{Disks: []layout.DiskID{id}, End: diskapi.KeyspaceEnd, Limit: 1000})
 		s.requireNoError(err)
 		for reader := record.NewRunReader(scan.Results[0].Run); reader.Next(); {
@@ -155,13 +155,13 @@ func (s *moveScript) leaveEveryKindOfState() (stopHealing []rule) {
 func TestChildrenInheritTheStateOfTheirParent(t *testing.T) {
 	runMoveScript(t, newAbortingScenario(), func(s *moveScript) {
 		stopHealing, gateway, allHashes := s.leaveEveryKindOfState(), s.getProcess(4), layout.HashRange{End: layout.HashCount}
-		expected, parent := s.describeRange(1, allHashes), s.inspectDisk(1)
+		expected, parent := s.describeRange(allHashes), s.inspectDisk(1)
 
 		s.startSplit()
 		s.runUntilSwitch(stopHealing...)
 		s.setRules(stopHealing...)
 		s.waitUntilChildrenVote()
-		if actual := s.describeRange(1, allHashes); !slices.Equal(actual, expected) {
+		if actual := s.describeRange(allHashes); !slices.Equal(actual, expected) {
 			t.Errorf("the children hold %d items, expected the parent's %d:\n%q\n%q", len(actual), len(expected), actual, expected)
 		}
 		for _, set := range s.observeTable().Sets {
