@@ -1,10 +1,12 @@
 package changefeed
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/replication/quorum"
 )
@@ -83,6 +85,10 @@ func (h *Holder) endRound(current *round, startTime time.Time) error {
 		for _, set := range h.sets {
 			clear(set.latestBoots[:])
 		}
+	}
+	// The round has waited for a paused disk in place of one that awaits its handoff, so the caller repeats it.
+	if errors.Is(current.err, errRoundIncomplete) && slices.ContainsFunc(h.group.Sets, func(set layout.SetIndex) bool { return h.sets[set].movingRound >= current.number }) {
+		return fmt.Errorf("%w: %w", diskapi.ErrMoving, current.err)
 	}
 	return current.err
 }

@@ -9,6 +9,7 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/listing/changefeed"
 )
 
 // This file combines a move with one slow, full, hung or absent disk (I16).
@@ -86,7 +87,7 @@ func TestListingsWaitForAHandoffAndNotForAPausedNode(t *testing.T) {
 					s.pause(s.machines[paused])
 					var waits []func() bool
 					for _, gateway := range s.machines[:5] {
-						for _, send := range []func(*client){func(c *client) { c.listObjects(newListing(2)) }, (*client).scanBlocks} {
+						for _, send := range []func(*client){func(c *client) { c.listObjects(newListing(2)) }, (*client).scanBlocks, (*client).checkQuorum} {
 							sender := s.newStrictClient(gateway)
 							waits = append(waits, startTask(func() bool { send(sender); return true }))
 						}
@@ -100,6 +101,15 @@ func TestListingsWaitForAHandoffAndNotForAPausedNode(t *testing.T) {
 			})
 		}
 	}
+}
+
+// checkQuorum runs the check that precedes each walk of a block and each cached page.
+func (c *client) checkQuorum() {
+	m := c.drawGateway()
+	_, _ = c.send(m, "check of the quorum", func(ctx context.Context, gateway *process) error {
+		_, err := changefeed.NewClient(ctx, gateway.Client.Layout, gateway.Client.Transport, m.index).CheckQuorum(ctx)
+		return err
+	})
 }
 
 // The copy was current before it blocked in the write of a shard file.
