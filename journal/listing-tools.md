@@ -32,3 +32,5 @@ rclone writes control characters as their Unicode symbols, which also covers a k
 
 A comparison by size and ETag has a hole in a sync job: an object that changes while the job copies it, and changes back before the next manifest,
 is never copied again. `--times` closes it, unless both changes fall into the second of the original write. It is not the default, because two buckets never have equal times.
+
+The sync script that used these lists was withdrawn: see [manifest-scope](manifest-scope.md).

@@ -14,6 +14,7 @@ func newDiffCommand() *cobra.Command {
 	var store sourceFlags
 	var olderConnection s3ConnectionFlags
 	var output diffOutput
+	var options inventory.DiffOptions
 	command := &cobra.Command{
 		Use:   "diff OLD NEW",
 		Short: "Print the keys that were added, changed or deleted",
@@ -23,23 +24,38 @@ OLD and NEW are each s3://BUCKET[/PREFIX] or a manifest that "ls" wrote. A key h
 size or ETag has. Keys are printed relative to the last slash of PREFIX.
 
 --added, --changed and --deleted write lists for "rclone --files-from". They may name the same
-file. The files appear only after a complete comparison.`,
+file.
+
+Nothing is printed or written before the comparison is complete. It fails if a key that NEW lacks
+may still exist, because NEW is truncated, filtered, of a narrower prefix, or has no scope record.`,
 		Args: cobra.ExactArgs(2),
 	}
 	flags := command.Flags()
 	store.register(flags)
 	store.registerScanFlags(flags)
 	flags.StringSliceVar(&olderConnection.endpoints, "old-endpoints", nil, "endpoints of OLD, if it is on another store")
-	flags.StringVar(&olderConnection.profile, "old-profile", "", "AWS profile of OLD, if it is on another store")
-	comparesTimes := flags.Bool("times", false, "a key has also changed if its modification time has; for two listings of one bucket")
+	flags.StringVar(&olderConnection.profile, "old-profile", "", "AWS profile of OLD, with its endpoint, if it is on another store")
+	flags.BoolVar(&options.ComparesTimes, "times", false, "a key has also changed if its modification time has; for two listings of one bucket")
+	flags.BoolVar(&options.AssumesComplete, "assume-complete", false, "report deletions although NEW is a manifest without a scope record, such as one of 0.2.0")
+	flags.BoolVar(&options.AllowsOtherLocation, "allow-other-location", false, "report deletions although a manifest is of another bucket, or NEW is another location and has no keys")
 	output.register(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		stores := [2]sourceFlags{store, store}
-		if len(olderConnection.endpoints) > 0 || olderConnection.profile != "" {
+		if flags.Changed("old-endpoints") || flags.Changed("old-profile") {
+			if len(olderConnection.endpoints) == 0 && olderConnection.profile == "" {
+				return errors.New("--old-endpoints or --old-profile is empty")
+			}
 			if !isLocation(arguments[0]) {
 				return errors.New("--old-endpoints and --old-profile need an s3:// location as OLD")
 			}
 			stores[0].connection = olderConnection
+			// AWS_ENDPOINT_URL would override both profiles, and compare one store with itself.
+			if err := errors.Join(stores[0].connection.preferProfileEndpoint(command.Context()), stores[1].connection.preferProfileEndpoint(command.Context())); err != nil {
+				return err
+			}
+			if len(stores[0].connection.endpoints) == 0 {
+				return fmt.Errorf("--old-profile %q has no endpoint_url, and AWS_ENDPOINT_URL does not apply to it; pass --old-endpoints", olderConnection.profile)
+			}
 		}
 		manifests := [2]inventory.ManifestFile{{Path: arguments[0]}, {Path: arguments[1]}}
 		listings := [2]inventory.Listing{&manifests[0], &manifests[1]}
@@ -54,14 +70,19 @@ file. The files appear only after a complete comparison.`,
 			}
 		}
 		defer output.discardLists()
-		if err := output.openLists(command.OutOrStdout()); err != nil {
+		if err := output.openLists(); err != nil {
 			return err
 		}
-		if err := inventory.Diff(command.Context(), listings[0], listings[1], *comparesTimes, output.writeChange); err != nil {
+		options.OmitsDeletions = !output.reportsChange(inventory.Deleted)
+		if err := inventory.Diff(command.Context(), listings[0], listings[1], options, output.writeChange); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.ErrOrStderr(), "%d added, %d changed, %d deleted\n", output.counts[inventory.Added], output.counts[inventory.Changed], output.counts[inventory.Deleted])
-		return output.publishLists()
+		// OLD's record is stale after "mv current.csv previous.csv", and a key that OLD lacks is never reported as deleted.
+		if err := listings[0].GetScopeError(); err != nil {
+			fmt.Fprintln(command.ErrOrStderr(), "warning:", err)
+		}
+		fmt.Fprintln(command.ErrOrStderr(), output.formatCounts())
+		return output.publishLists(command.OutOrStdout())
 	}
 	return command
 }

@@ -14,12 +14,14 @@ import (
 	"shardwalk/internal/listing/inventory"
 )
 
-// diffOutput writes the changes to standard output, or to lists for rclone.
+// diffOutput writes the changes to standard output, or to lists for rclone. Nothing is visible before publishLists.
 type diffOutput struct {
 	useJSON bool
 	paths   map[inventory.Change]*string
 
+	// standardOutput writes to spool.
 	standardOutput *bufio.Writer
+	spool          outputSpool
 	// lists is empty if no flag names a list. files holds each list once, by its absolute path.
 	lists  map[inventory.Change]*bufio.Writer
 	files  map[string]listFile
@@ -43,8 +45,8 @@ func (o *diffOutput) register(command *cobra.Command) {
 	}
 }
 
-func (o *diffOutput) openLists(standardOutput io.Writer) error {
-	o.standardOutput, o.lists, o.files, o.counts = bufio.NewWriter(standardOutput), map[inventory.Change]*bufio.Writer{}, map[string]listFile{}, map[inventory.Change]int{}
+func (o *diffOutput) openLists() error {
+	o.standardOutput, o.lists, o.files, o.counts = bufio.NewWriterSize(&o.spool, spoolBufferBytes), map[inventory.Change]*bufio.Writer{}, map[string]listFile{}, map[inventory.Change]int{}
 	for change, flagValue := range o.paths {
 		switch *flagValue {
 		case "":
@@ -91,8 +93,23 @@ func (o *diffOutput) writeChange(change inventory.Change, name []byte) (err erro
 	return err
 }
 
-func (o *diffOutput) publishLists() error {
-	err := o.standardOutput.Flush()
+func (o *diffOutput) reportsChange(change inventory.Change) bool {
+	return len(o.lists) == 0 || o.lists[change] != nil
+}
+
+func (o *diffOutput) formatCounts() string {
+	counts := fmt.Sprintf("%d added, %d changed", o.counts[inventory.Added], o.counts[inventory.Changed])
+	if o.reportsChange(inventory.Deleted) {
+		counts += fmt.Sprintf(", %d deleted", o.counts[inventory.Deleted])
+	}
+	return counts
+}
+
+func (o *diffOutput) publishLists(standardOutput io.Writer) error {
+	err := o.spool.releaseOutput(standardOutput)
+	if err == nil {
+		err = o.standardOutput.Flush()
+	}
 	for _, file := range o.files {
 		err = errors.Join(err, file.buffer.Flush())
 	}
@@ -109,6 +126,7 @@ func (o *diffOutput) publishLists() error {
 
 // discardLists removes the lists that were not published.
 func (o *diffOutput) discardLists() {
+	_ = o.spool.file.Close() // Close accepts nil.
 	for _, file := range o.files {
 		_, _ = os.Remove(file.partial.Name()), file.partial.Close()
 	}

@@ -137,8 +137,11 @@ func newLsCommand() *cobra.Command {
 	var resume bool
 	command := newSourceCommand(&store, "ls", "List a bucket in parallel and write one ordered manifest",
 		`The columns are key, size, etag and last_modified. With --output, the file appears only when it
-is complete, and --resume continues an interrupted run. On standard output, only the exit status
-tells a complete manifest from a partial one.`,
+is complete, and --resume continues an interrupted run. In a pipe, only the exit status tells a
+complete manifest from a partial one.
+
+"diff" needs a manifest's scope record to report deletions. Parquet has it in its footer. For a
+file NAME in another format, it is written to .NAME.scope in the same directory.`,
 		func(command *cobra.Command, source *inventory.Source) error {
 			format, err := inventory.ParseFormat(formatName)
 			if err := errors.Join(err, filter.Validate()); err != nil {

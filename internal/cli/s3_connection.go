@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -60,7 +62,16 @@ func (f *s3ConnectionFlags) loadConfig(ctx context.Context) (clientConfig s3clie
 // loadAWSConfig reads the AWS environment variables and shared files. It never
 // asks the instance metadata service, and has no default endpoint.
 func (f *s3ConnectionFlags) loadAWSConfig(ctx context.Context) (result s3client.Config, endpoints []string, err error) {
-	loaded, err := awsconfig.LoadDefaultConfig(ctx, awsconfig.WithSharedConfigProfile(f.profile), awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled))
+	options := []func(*awsconfig.LoadOptions) error{awsconfig.WithSharedConfigProfile(f.profile), awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled)}
+	profile, _ := f.loadProfile(ctx) // LoadDefaultConfig reports the error, if the profile is required.
+	if path, isInHome := strings.CutPrefix(cmp.Or(os.Getenv("AWS_CA_BUNDLE"), profile.CustomCABundle), "~/"); isInHome {
+		bundle, err := os.ReadFile(filepath.Join(os.Getenv("HOME"), path))
+		if err != nil {
+			return result, nil, fmt.Errorf("read the CA bundle: %w", err)
+		}
+		options = append(options, awsconfig.WithCustomCABundle(bytes.NewReader(bundle)))
+	}
+	loaded, err := awsconfig.LoadDefaultConfig(ctx, options...)
 	if err != nil {
 		return result, nil, fmt.Errorf("load the AWS configuration: %w", err)
 	}
@@ -86,6 +97,35 @@ func (f *s3ConnectionFlags) loadAWSConfig(ctx context.Context) (result s3client.
 		}
 	}
 	return result, endpoints, nil
+}
+
+// loadProfile reads the selected profile from the shared files, without the overrides of the environment.
+func (f *s3ConnectionFlags) loadProfile(ctx context.Context) (awsconfig.SharedConfig, error) {
+	environment, err := awsconfig.NewEnvConfig()
+	if err != nil {
+		return awsconfig.SharedConfig{}, err
+	}
+	name := cmp.Or(f.profile, environment.SharedConfigProfile, awsconfig.DefaultSharedConfigProfile)
+	return awsconfig.LoadSharedConfigProfile(ctx, name, func(options *awsconfig.LoadSharedConfigOptions) {
+		options.ConfigFiles = []string{cmp.Or(environment.SharedConfigFile, awsconfig.DefaultSharedConfigFilename())}
+		options.CredentialsFiles = []string{cmp.Or(environment.SharedCredentialsFile, awsconfig.DefaultSharedCredentialsFilename())}
+	})
+}
+
+// preferProfileEndpoint gives the endpoint of a profile that a flag names precedence over the environment's.
+func (f *s3ConnectionFlags) preferProfileEndpoint(ctx context.Context) error {
+	if f.profile == "" || len(f.endpoints) > 0 {
+		return nil
+	}
+	profile, err := f.loadProfile(ctx)
+	if err != nil {
+		return fmt.Errorf("load the AWS configuration: %w", err)
+	}
+	serviceEndpoint, _, err := profile.GetServiceBaseEndpoint(ctx, "S3")
+	if endpoint := cmp.Or(serviceEndpoint, profile.BaseEndpoint); endpoint != "" {
+		f.endpoints = []string{endpoint}
+	}
+	return err
 }
 
 // findConfiguredEndpoint follows the SDKs' precedence: AWS_ENDPOINT_URL_S3,

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"iter"
 	"strings"
 )
 
@@ -25,9 +23,18 @@ type Listing interface {
 	getPrefix() string
 	// visitEntries calls visit in key order, and stops at its first error.
 	visitEntries(ctx context.Context, visit func(*Entry) error) error
+	// getScope returns nil if the scope is unknown. It is available from the first visit on, and verified once visitEntries returns nil.
+	getScope() *scopeRecord
+	// GetScopeError reports, after visitEntries, a scope record that is invalid or describes other keys.
+	GetScopeError() error
 }
 
 func (s *Source) getPrefix() string { return s.Prefix }
+
+func (s *Source) getScope() *scopeRecord { return &scopeRecord{Location: s.Location, Filter: s.Filter} }
+
+// GetScopeError returns nil, because a scan that succeeds is complete.
+func (s *Source) GetScopeError() error { return nil }
 
 func (s *Source) visitEntries(ctx context.Context, visit func(*Entry) error) error {
 	return scan(ctx, s, "", copyEntries, func(run convertedRun[*entryBatch]) error {
@@ -41,61 +48,106 @@ func (s *Source) visitEntries(ctx context.Context, visit func(*Entry) error) err
 	})
 }
 
-// hasChanged compares times in whole seconds, which is all that some listings have.
-func hasChanged(older, newer *Entry, comparesTimes bool) bool {
-	return older.Size != newer.Size || (!bytes.Equal(older.ETag, newer.ETag) && !bytes.EqualFold(older.ETag, newer.ETag)) ||
-		(comparesTimes && older.ModifiedMillis/1000 != newer.ModifiedMillis/1000)
+// DiffOptions adjust a comparison. The zero value is the safe default.
+type DiffOptions struct {
+	// ComparesTimes makes another modification time a change.
+	ComparesTimes bool
+	// OmitsDeletions reports no deleted keys, so the newer listing may have any scope.
+	OmitsDeletions bool
+	// AssumesComplete lets a newer manifest without a scope record stand for all keys.
+	AssumesComplete bool
+	// AllowsOtherLocation reports deletions even if the locations suggest a wrong argument.
+	AllowsOtherLocation bool
 }
 
-var errComparisonStopped = errors.New("the comparison has stopped")
+// hasChanged ignores an unknown size, because the ETag alone identifies the content. It compares
+// times in whole seconds, which is all that some listings have.
+func hasChanged(older, newer *Entry, comparesTimes bool) (bool, error) {
+	const md5HexLength = 32
+	if older.Size != newer.Size && older.Size != unknownValue && newer.Size != unknownValue {
+		return true, nil
+	}
+	if !bytes.Equal(older.ETag, newer.ETag) && !bytes.EqualFold(older.ETag, newer.ETag) {
+		minLength, maxLength := min(len(older.ETag), len(newer.ETag)), max(len(older.ETag), len(newer.ETag))
+		if minLength == 0 || (minLength < md5HexLength && maxLength >= md5HexLength && bytes.EqualFold(older.ETag[:minLength], newer.ETag[:minLength])) {
+			return false, fmt.Errorf("key %q cannot be compared, because an ETag is missing or truncated: %.80q in OLD and %.80q in NEW", newer.Key, older.ETag, newer.ETag)
+		}
+		return true, nil
+	}
+	if comparesTimes && (older.ModifiedMillis == unknownValue || newer.ModifiedMillis == unknownValue) {
+		return false, fmt.Errorf("the modification time of key %q is null, or lacks its time zone or unit; compare without --times", newer.Key)
+	}
+	return comparesTimes && older.ModifiedMillis/1000 != newer.ModifiedMillis/1000, nil
+}
 
-// Diff merges two listings and reports each difference, in key order. Keys are compared and
-// reported by their names: the part after the last slash of their listing's prefix. After an error,
-// the reports so far are correct but incomplete.
-func Diff(ctx context.Context, older, newer Listing, comparesTimes bool, report func(change Change, name []byte) error) error {
+// Diff compares two listings and reports each difference, in key order. Keys are compared and
+// reported by their names: the part after the last slash of their listing's prefix.
+//
+// The reports are valid only if Diff returns nil, because a manifest is known to be sorted and
+// complete only at its end. The caller must not act on them, or pass them on, before then.
+func Diff(ctx context.Context, older, newer Listing, options DiffOptions, report func(change Change, name []byte) error) error {
+	checker := scopeChecker{older: older, newer: newer, options: options}
+	err := joinListings(ctx, older, newer, func(name []byte, olderEntry, newerEntry *Entry) error {
+		checker.hasNewerKeys = checker.hasNewerKeys || newerEntry != nil
+		switch {
+		case olderEntry == nil:
+			return report(Added, name)
+		case newerEntry != nil:
+			if isChanged, err := hasChanged(olderEntry, newerEntry, options.ComparesTimes); !isChanged {
+				return err
+			}
+			return report(Changed, name)
+		case !options.OmitsDeletions && checker.admitDeletion(name):
+			return report(Deleted, name)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return checker.checkResult()
+}
+
+// getNameOffset returns the index in a listing's keys at which their names start.
+func getNameOffset(listing Listing) int {
+	return strings.LastIndexByte(listing.getPrefix(), '/') + 1
+}
+
+// joinListings visits each name of either listing, in order. The entry of a listing that lacks the name is nil.
+func joinListings(ctx context.Context, older, newer Listing, visit func(name []byte, olderEntry, newerEntry *Entry) error) error {
 	olderPrefix, newerPrefix := older.getPrefix(), newer.getPrefix()
-	olderOffset, newerOffset := strings.LastIndexByte(olderPrefix, '/')+1, strings.LastIndexByte(newerPrefix, '/')+1
+	olderOffset, newerOffset := getNameOffset(older), getNameOffset(newer)
 	if olderPrefix[olderOffset:] != newerPrefix[newerOffset:] {
 		return fmt.Errorf("prefixes %q and %q differ after their last slash, so no names could match; end both with a slash", olderPrefix, newerPrefix)
 	}
-	var olderErr error
-	pullOlder, stop := iter.Pull(func(yield func(*Entry) bool) {
-		olderErr = older.visitEntries(ctx, func(entry *Entry) error {
-			if !yield(entry) {
-				return errComparisonStopped
-			}
-			return nil
-		})
-	})
-	defer stop()
-	olderEntry, hasOlder := pullOlder()
-	// reportDeleted consumes the older entries before name, or all if name is nil. It returns the
+	olderCursor := startCursor(ctx, older)
+	defer olderCursor.stopReading()
+	olderEntry, olderErr := olderCursor.readEntry()
+	// visitOlder consumes the older entries before name, or all if name is nil. It returns the
 	// older listing's error, which must not be mistaken for its end.
-	reportDeleted := func(name []byte) error {
-		for ; hasOlder && (name == nil || bytes.Compare(olderEntry.Key[olderOffset:], name) < 0); olderEntry, hasOlder = pullOlder() {
-			if err := report(Deleted, olderEntry.Key[olderOffset:]); err != nil {
+	visitOlder := func(name []byte) error {
+		for ; olderEntry != nil && (name == nil || bytes.Compare(olderEntry.Key[olderOffset:], name) < 0); olderEntry, olderErr = olderCursor.readEntry() {
+			if err := visit(olderEntry.Key[olderOffset:], olderEntry, nil); err != nil {
 				return err
 			}
 		}
 		return olderErr
 	}
-	var mergeErr error
+	var joinErr error
 	err := newer.visitEntries(ctx, func(entry *Entry) error {
 		name := entry.Key[newerOffset:]
-		switch mergeErr = reportDeleted(name); {
-		case mergeErr != nil:
-		case !hasOlder || !bytes.Equal(olderEntry.Key[olderOffset:], name):
-			mergeErr = report(Added, name)
+		switch joinErr = visitOlder(name); {
+		case joinErr != nil:
+		case olderEntry == nil || !bytes.Equal(olderEntry.Key[olderOffset:], name):
+			joinErr = visit(name, nil, entry)
 		default:
-			if hasChanged(olderEntry, entry, comparesTimes) {
-				mergeErr = report(Changed, name)
-			}
-			olderEntry, hasOlder = pullOlder()
+			joinErr = visit(name, olderEntry, entry)
+			olderEntry, olderErr = olderCursor.readEntry()
 		}
-		return mergeErr
+		return joinErr
 	})
 	if err != nil {
-		return cmp.Or(mergeErr, err)
+		return cmp.Or(joinErr, err)
 	}
-	return reportDeleted(nil)
+	return visitOlder(nil)
 }

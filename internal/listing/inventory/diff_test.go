@@ -13,7 +13,7 @@ import (
 )
 
 func collectChanges(t *testing.T, older, newer Listing) (changes []string, err error) {
-	err = Diff(t.Context(), older, newer, false, func(change Change, name []byte) error {
+	err = Diff(t.Context(), older, newer, DiffOptions{}, func(change Change, name []byte) error {
 		changes = append(changes, fmt.Sprintf("%s %s", change, name))
 		return nil
 	})
@@ -105,7 +105,7 @@ func TestDamagedManifestIsAnErrorAndNoChange(t *testing.T) {
 func TestRcloneLines(t *testing.T) {
 	for name, expected := range map[string]string{
 		"a/b c": "a/b c\n", "#a": "/#a\n", ";a": "/;a\n", " a ": "/ a /\n", "a\nb\x7f": "a␊b␡\n", "a␊": "a‛␊\n",
-		"a/": "", "/a": "", "a//b": "", "a/../b": "", "": "",
+		"a␀": "a␀\n", "a\x00": "", "a/": "", "/a": "", "a//b": "", "a/../b": "", "": "",
 	} {
 		if actual, ok := AppendRcloneLine(nil, []byte(name)); string(actual) != expected || ok != (expected != "") {
 			t.Errorf("name %q: expected %q, actual %q and %t", name, expected, actual, ok)
@@ -115,7 +115,14 @@ func TestRcloneLines(t *testing.T) {
 
 func TestTimesAreComparedOnRequestInWholeSeconds(t *testing.T) {
 	first, sameSecond, later := &Entry{ModifiedMillis: 1000}, &Entry{ModifiedMillis: 1999}, &Entry{ModifiedMillis: 2000}
-	if hasChanged(first, later, false) || hasChanged(first, sameSecond, true) || !hasChanged(first, later, true) {
+	isChanged := func(newer *Entry, comparesTimes bool) bool {
+		result, err := hasChanged(first, newer, comparesTimes)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return result
+	}
+	if isChanged(later, false) || isChanged(sameSecond, true) || !isChanged(later, true) {
 		t.Error("expected a change only for another second, and only if times are compared")
 	}
 }

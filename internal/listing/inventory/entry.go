@@ -32,25 +32,38 @@ type batchRow struct {
 
 var entryBatchPool = sync.Pool{New: func() any { return new(entryBatch) }}
 
-func copyEntries(entries entrySequence) *entryBatch {
+func newEntryBatch() *entryBatch {
 	batch := entryBatchPool.Get().(*entryBatch)
-	text, rows := batch.text[:0], batch.rows[:0]
-	for entry := range entries {
-		text = append(append(text, entry.Key...), entry.ETag...)
-		rows = append(rows, batchRow{int32(len(entry.Key)), int32(len(entry.ETag)), entry.Size, entry.ModifiedMillis})
-	}
-	batch.text, batch.rows = text, rows
+	batch.text, batch.rows = batch.text[:0], batch.rows[:0]
 	return batch
+}
+
+func copyEntries(entries entrySequence) *entryBatch {
+	batch := newEntryBatch()
+	for entry := range entries {
+		batch.appendEntry(entry)
+	}
+	return batch
+}
+
+func (b *entryBatch) appendEntry(entry *Entry) {
+	b.text = append(append(b.text, entry.Key...), entry.ETag...)
+	b.rows = append(b.rows, batchRow{int32(len(entry.Key)), int32(len(entry.ETag)), entry.Size, entry.ModifiedMillis})
+}
+
+// popEntry moves the first row to entry, which refers to the batch's text.
+func (b *entryBatch) popEntry(entry *Entry) {
+	row := b.rows[0]
+	end := row.keyLength + row.etagLength
+	*entry = Entry{b.text[:row.keyLength], b.text[row.keyLength:end], row.size, row.modifiedMillis}
+	b.text, b.rows = b.text[end:], b.rows[1:]
 }
 
 // visitEntries is an entrySequence whose keys and ETags stay valid until release.
 func (b *entryBatch) visitEntries(yield func(*Entry) bool) {
 	var entry Entry
-	text := b.text
-	for _, row := range b.rows {
-		end := row.keyLength + row.etagLength
-		entry, text = Entry{text[:row.keyLength], text[row.keyLength:end], row.size, row.modifiedMillis}, text[end:]
-		if !yield(&entry) {
+	for remainder := *b; len(remainder.rows) > 0; {
+		if remainder.popEntry(&entry); !yield(&entry) {
 			return
 		}
 	}

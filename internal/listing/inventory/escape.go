@@ -53,11 +53,24 @@ func AppendText(line, value []byte) []byte {
 }
 
 func decodeText(field string) (string, error) {
-	if strings.HasPrefix(field, `"`) {
-		return strconv.Unquote(field)
+	if !strings.HasPrefix(field, `"`) {
+		return field, nil
 	}
-	return field, nil
+	value, err := strconv.Unquote(field)
+	return value, checkQuotedKey(field, err)
 }
+
+// checkQuotedKey also refuses invalid UTF-8, for which the decoders substitute U+FFFD.
+func checkQuotedKey(field string, decodeErr error) error {
+	if !utf8.ValidString(field) {
+		return newEncodingError([]byte(field))
+	} else if decodeErr != nil {
+		return fmt.Errorf("key %.120q has an invalid quote or escape: %w", field, decodeErr)
+	}
+	return nil
+}
+
+const csvEscapedInitials = "=+-@\t\n'"
 
 // appendCSV puts an apostrophe before a value that a spreadsheet would run as a formula, and before
 // one that starts with an apostrophe. A value with a character that needs an escape, other than a
@@ -66,7 +79,7 @@ func appendCSV(line, value []byte) []byte {
 	classes := classifyBytes(value)
 	if classes&unusualByte != 0 && bytes.ContainsFunc(value, func(character rune) bool { return character != '\t' && character != '\n' && needsEscape(character) }) {
 		value, classes = AppendJSON([]byte("'"), value), quoteByte
-	} else if len(value) > 0 && strings.IndexByte("=+-@\t\n'", value[0]) >= 0 {
+	} else if len(value) > 0 && strings.IndexByte(csvEscapedInitials, value[0]) >= 0 {
 		value = append([]byte("'"), value...)
 	}
 	if classes == 0 || !bytes.ContainsAny(value, "\",\t\n") {
@@ -75,12 +88,28 @@ func appendCSV(line, value []byte) []byte {
 	return append(append(append(line, '"'), bytes.ReplaceAll(value, []byte(`"`), []byte(`""`))...), '"')
 }
 
-func decodeCSV(field string) (value string, err error) {
-	if strings.HasPrefix(field, `'"`) {
-		err = json.Unmarshal([]byte(field[1:]), &value)
-		return value, err
+// hasCSVEscape reports whether appendCSV can have added the first character of field. 0.1.0 also added it before a CR.
+func hasCSVEscape(field string) bool {
+	return len(field) > 1 && field[0] == '\'' && strings.IndexByte(csvEscapedInitials+"\"\r", field[1]) >= 0
+}
+
+func decodeCSV(field string) (string, error) {
+	if !hasCSVEscape(field) {
+		return field, nil
+	} else if field[1] != '"' {
+		return field[1:], nil
 	}
-	return strings.TrimPrefix(field, "'"), nil
+	var value string
+	err := json.Unmarshal([]byte(field[1:]), &value)
+	return value, checkQuotedKey(field, err)
+}
+
+// decodeCSVFromParquet decodes a key of a Parquet manifest that another tool saved as CSV, without escapes.
+func decodeCSVFromParquet(field string) (string, error) {
+	if strings.Contains(field, "\n") { // csv.Reader turns CRLF into LF.
+		return "", fmt.Errorf("key %.120q has a line end, which may be LF or CRLF; compare the Parquet manifest that this file was converted from", field)
+	}
+	return field, nil
 }
 
 // AppendJSON appends value as a JSON string. encoding/json would leave DEL, the C1 controls and the

@@ -42,8 +42,15 @@ func (f *Filter) selectsEntry(entry *Entry) bool {
 	return entry.Size >= f.MinSize && (f.MaxSize == nil || entry.Size <= *f.MaxSize) &&
 		(f.ModifiedSince.IsZero() || !time.UnixMilli(entry.ModifiedMillis).Before(f.ModifiedSince)) &&
 		(f.ModifiedBefore.IsZero() || time.UnixMilli(entry.ModifiedMillis).Before(f.ModifiedBefore)) &&
-		(len(f.Include) == 0 || matchesAnyPattern(f.Include, string(entry.Key))) &&
-		(len(f.Exclude) == 0 || !matchesAnyPattern(f.Exclude, string(entry.Key)))
+		f.selectsKey(entry.Key)
+}
+
+func (f *Filter) selectsKey(key []byte) bool {
+	return (len(f.Include) == 0 || matchesAnyPattern(f.Include, string(key))) && (len(f.Exclude) == 0 || !matchesAnyPattern(f.Exclude, string(key)))
+}
+
+func (f *Filter) hasSizeOrTimeBound() bool {
+	return f.MinSize > 0 || f.MaxSize != nil || !f.ModifiedSince.IsZero() || !f.ModifiedBefore.IsZero()
 }
 
 // matchesAnyPattern compares a pattern that has a slash with the whole key, and any other with the key's last segment.

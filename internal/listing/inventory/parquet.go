@@ -2,8 +2,6 @@ package inventory
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"runtime"
 
@@ -74,8 +72,8 @@ func newParquetWriter(output io.Writer) *parquet.GenericWriter[parquetRow] {
 		parquet.SortingWriterConfig(parquet.SortingColumns(parquet.Ascending("key"))))
 }
 
-// writeParquet writes the source's manifest and returns the number of its rows.
-func writeParquet(ctx context.Context, source *Source, output io.Writer) (objectCount int, err error) {
+// writeParquet writes the source's manifest and returns the summary of its keys.
+func writeParquet(ctx context.Context, source *Source, output io.Writer) (keys keySummary, err error) {
 	file := newParquetWriter(output)
 	// The encoders take turns, so the first always has the oldest row group.
 	encoders := make([]*rowGroupEncoder, min(runtime.GOMAXPROCS(0), maxConcurrentRowGroups))
@@ -94,11 +92,12 @@ func writeParquet(ctx context.Context, source *Source, output io.Writer) (object
 		return nil
 	}
 	err = scan(ctx, source, "", copyEntries, func(run convertedRun[*entryBatch]) error {
-		if run.objectCount == 0 {
+		if run.selected.ObjectCount == 0 {
 			run.value.release()
 			return nil
 		}
-		pending, pendingBytes, objectCount = append(pending, run.value), pendingBytes+cap(run.value.text), objectCount+run.objectCount
+		keys.addSummary(run.selected)
+		pending, pendingBytes = append(pending, run.value), pendingBytes+cap(run.value.text)
 		if pendingBytes < rowGroupTextBytes {
 			return nil
 		}
@@ -113,47 +112,12 @@ func writeParquet(ctx context.Context, source *Source, output io.Writer) (object
 		}
 	}
 	if err != nil { // Without its footer, no reader takes the output for a whole manifest.
-		return 0, err
+		return keys, err
 	}
-	return objectCount, file.Close()
-}
-
-func readParquet(input io.ReaderAt, size int64, visit func(*Entry) error) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil { // The library panics on some damaged footers, which have no checksum.
-			err = fmt.Errorf("the Parquet file is damaged: %v", cause)
-		}
-	}()
-	file, err := parquet.OpenFile(input, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	record, err := source.encodeScopeRecord(keys)
 	if err != nil {
-		return err
+		return keys, err
 	}
-	type comparedColumns struct {
-		Key            []byte `parquet:"key"`
-		Size           int64  `parquet:"size"`
-		ETag           []byte `parquet:"e_tag"`
-		ModifiedMillis int64  `parquet:"last_modified_date,timestamp(millisecond)"`
-	}
-	for name, kind := range map[string]parquet.Kind{"key": parquet.ByteArray, "size": parquet.Int64, "e_tag": parquet.ByteArray, "last_modified_date": parquet.Int64} {
-		if column, found := file.Schema().Lookup(name); !found || column.Node.Type().Kind() != kind {
-			return errors.New("a Parquet manifest needs the string columns key and e_tag, the 64-bit integer size and the timestamp last_modified_date")
-		}
-	}
-	reader, rows := parquet.NewGenericReader[comparedColumns](file), make([]comparedColumns, parquetReadBatchSize)
-	defer reader.Close()
-	var entry Entry
-	for {
-		count, err := reader.Read(rows)
-		for _, row := range rows[:count] {
-			entry = Entry{Key: row.Key, Size: row.Size, ETag: row.ETag, ModifiedMillis: row.ModifiedMillis}
-			if err := visit(&entry); err != nil {
-				return err
-			}
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
+	file.SetKeyValueMetadata(scopeMetadataKey, string(record))
+	return keys, file.Close()
 }

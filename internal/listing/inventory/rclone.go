@@ -7,6 +7,7 @@ import (
 )
 
 // rclone writes a control character in a path as its Unicode symbol, and a literal symbol after a quote.
+// Its backends never decode the symbol for NUL, which therefore names the key that has that symbol.
 const (
 	symbolForNUL = '␀'
 	symbolForDEL = '␡'
@@ -14,7 +15,7 @@ const (
 )
 
 // AppendRcloneLine appends name as a line for "rclone --files-from". It returns false for a name that
-// rclone cannot address: one with an empty, "." or ".." segment, or with rclone's quote character.
+// rclone cannot address: one with an empty, "." or ".." segment, a NUL, or rclone's quote character.
 func AppendRcloneLine(line, name []byte) ([]byte, bool) {
 	for segment := range bytes.SplitSeq(name, []byte("/")) {
 		switch string(segment) {
@@ -22,7 +23,7 @@ func AppendRcloneLine(line, name []byte) ([]byte, bool) {
 			return line, false
 		}
 	}
-	if bytes.ContainsRune(name, rcloneQuote) || !utf8.Valid(name) {
+	if bytes.ContainsRune(name, rcloneQuote) || bytes.ContainsRune(name, 0) || !utf8.Valid(name) {
 		return line, false
 	}
 	// rclone removes the spaces around a line and skips comments, and only then removes the slashes around it.
@@ -35,7 +36,7 @@ func AppendRcloneLine(line, name []byte) ([]byte, bool) {
 			character += symbolForNUL
 		case character == 0x7f:
 			character = symbolForDEL
-		case (character >= symbolForNUL && character < symbolForNUL+' ') || character == symbolForDEL:
+		case (character > symbolForNUL && character < symbolForNUL+' ') || character == symbolForDEL:
 			line = utf8.AppendRune(line, rcloneQuote)
 		}
 		line = utf8.AppendRune(line, character)

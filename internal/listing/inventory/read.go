@@ -3,35 +3,52 @@ package inventory
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
-	"encoding/csv"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
-	"slices"
-	"strconv"
+	"path/filepath"
 	"strings"
-	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/klauspost/compress/gzip"
+
+	"shardwalk/internal/listing/inventory/parquetread"
 )
 
 const (
-	parquetMagic    = "PAR1"
-	readBufferBytes = 64 << 10
+	gzipMagic    = "\x1f\x8b"
+	maxKeyBytes  = 1024
+	maxETagBytes = 1024
+	// unknownValue is the Size or ModifiedMillis of an entry whose manifest does not state it.
+	unknownValue = math.MinInt64
 )
 
 // ManifestFile is the keys under Prefix of a saved manifest in any Format.
 type ManifestFile struct {
 	Path, Prefix string
+
+	// scope is set before the first entry is visited. It is nil without a valid scope record.
+	scope *scopeRecord
+	// scopeOrigin names the file or the metadata that holds the record.
+	scopeOrigin string
+	scopeErr    error
 }
 
 func (m *ManifestFile) getPrefix() string { return m.Prefix }
 
-// visitEntries refuses keys that do not ascend.
+func (m *ManifestFile) getScope() *scopeRecord { return m.scope }
+
+// GetScopeError reports, once the manifest has been read, a scope record that is invalid or describes other keys.
+func (m *ManifestFile) GetScopeError() error {
+	if m.scopeErr == nil {
+		return nil
+	}
+	return fmt.Errorf("manifest %s does not match its scope record: %w; list again, or remove %s if the manifest was replaced or edited on purpose", m.Path, m.scopeErr, m.scopeOrigin)
+}
+
 func (m *ManifestFile) visitEntries(ctx context.Context, visit func(*Entry) error) error {
 	file, err := os.Open(m.Path)
 	if err != nil {
@@ -39,12 +56,17 @@ func (m *ManifestFile) visitEntries(ctx context.Context, visit func(*Entry) erro
 	}
 	defer file.Close()
 	var previousKey []byte
+	var keys keySummary
 	prefix := []byte(m.Prefix)
-	err = readManifest(file, func(entry *Entry) error {
+	err = m.readEntries(file, func(entry *Entry) error {
+		if err := entry.normalizeFields(); err != nil {
+			return err
+		}
 		if bytes.Compare(entry.Key, previousKey) <= 0 {
-			return fmt.Errorf("key %q follows %q, but the keys must ascend by their bytes, as \"ls\" writes them", entry.Key, previousKey)
+			return fmt.Errorf(`key %q follows %q, but the keys must be unique and sorted by their bytes, as "ls" writes them; S3 Inventory's files are unsorted`, entry.Key, previousKey)
 		}
 		previousKey = append(previousKey[:0], entry.Key...)
+		keys.addKey(entry.Key)
 		if err := ctx.Err(); err != nil || !bytes.HasPrefix(entry.Key, prefix) {
 			return err
 		}
@@ -53,120 +75,93 @@ func (m *ManifestFile) visitEntries(ctx context.Context, visit func(*Entry) erro
 	if err != nil {
 		return fmt.Errorf("read manifest %s: %w", m.Path, err)
 	}
+	if m.scope != nil && m.scope.keySummary != keys {
+		m.scope, m.scopeErr = nil, fmt.Errorf("expected %d keys with digest %d, actual %d with digest %d", m.scope.ObjectCount, m.scope.KeyDigest, keys.ObjectCount, keys.KeyDigest)
+	}
 	return nil
 }
 
-// readManifest tells the formats apart by the first line: only a text manifest has a tab there.
-func readManifest(file *os.File, visit func(*Entry) error) error {
-	input := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(file, readBufferBytes), unicode.BOMOverride(transform.Nop)), readBufferBytes)
-	start, err := input.Peek(readBufferBytes)
+// readEntries loads the scope record, and visits the rows that are neither delete markers nor noncurrent versions.
+func (m *ManifestFile) readEntries(file *os.File, visit func(*Entry) error) error {
+	input := bufio.NewReaderSize(file, maxRowBytes)
+	start, err := input.Peek(len(parquetread.Magic) + 1)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	firstLine, _, _ := bytes.Cut(bytes.TrimLeft(start, "\r\n"), []byte("\n"))
-	switch {
 	// A Thrift field header follows the magic number. In a text manifest, that byte would be escaped.
-	case bytes.HasPrefix(start, []byte(parquetMagic+"\x15")):
-		size, err := file.Seek(0, io.SeekEnd)
-		if err != nil {
-			return fmt.Errorf("a Parquet manifest must be a regular file: %w", err)
-		}
-		return readParquet(file, size, visit)
-	case len(firstLine) == 0 || bytes.Contains(firstLine, []byte("\t")):
-		return readLines(input, parseTextLine, visit)
-	case firstLine[0] == '{':
-		return readLines(input, parseJSONLine, visit)
-	default:
-		return readCSV(input, visit)
+	if string(start) == parquetread.Magic+"\x15" {
+		return m.readParquet(file, visit)
 	}
+	target, _ := filepath.EvalSymlinks(m.Path) // A pipe has no target.
+	m.scopeOrigin = getScopePath(cmp.Or(target, m.Path))
+	m.scope, m.scopeErr = readScopeFile(m.scopeOrigin, file)
+	if !bytes.HasPrefix(start, []byte(gzipMagic)) {
+		return readLineFormat(input, visit)
+	}
+	decompressed, err := gzip.NewReader(input)
+	if err == nil {
+		err = readLineFormat(decompressed, visit)
+	}
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("the gzip stream is truncated")
+	}
+	return err
 }
 
-func readLines(input io.Reader, parseLine func([]byte, *Entry) error, visit func(*Entry) error) error {
-	var entry Entry
-	scanner := bufio.NewScanner(input)
-	for lineNumber := 1; scanner.Scan(); lineNumber++ {
-		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
-			continue
-		}
-		err := parseLine(scanner.Bytes(), &entry)
-		if err == nil {
-			err = visit(&entry)
-		}
-		if err != nil {
-			return fmt.Errorf("line %d: %w", lineNumber, err)
-		}
+// normalizeFields removes the quotes around the ETag, with their escapes, and refuses values that no object has.
+func (e *Entry) normalizeFields() error {
+	e.ETag = bytes.TrimFunc(e.ETag, func(character rune) bool {
+		return character <= ' ' || character == '"' || character == '\'' || character == '\\'
+	})
+	switch {
+	case len(e.Key) == 0 || len(e.Key) > maxKeyBytes:
+		return fmt.Errorf("key %.80q has %d bytes, expected 1 to %d", e.Key, len(e.Key), maxKeyBytes)
+	case len(e.ETag) > maxETagBytes:
+		return fmt.Errorf("the ETag of key %q has %d bytes, expected at most %d", e.Key, len(e.ETag), maxETagBytes)
+	case e.Size == unknownValue && len(e.ETag) == 0:
+		return fmt.Errorf("key %q has neither a size nor an ETag; a delete marker needs the column is_delete_marker", e.Key)
+	case e.Size < 0 && e.Size != unknownValue:
+		return fmt.Errorf("key %q has the negative size %d", e.Key, e.Size)
+	case len(e.ETag) > 1 && e.ETag[1] == '.' && bytes.Contains(e.ETag, []byte("+")):
+		return fmt.Errorf("the ETag of key %q was converted to the number %.80q; save that column as text", e.Key, e.ETag)
 	}
-	return scanner.Err()
-}
-
-func (e *Entry) parseFields(decodeKey func(string) (string, error), keyField, sizeField, etagField, timeField string) error {
-	key, err := decodeKey(keyField)
-	if err != nil {
-		return fmt.Errorf("key %q has an invalid escape: %w", keyField, err)
-	}
-	if e.Size, err = strconv.ParseInt(strings.TrimSpace(sizeField), 10, 64); err != nil {
-		return fmt.Errorf("size %q is not an integer", sizeField)
-	}
-	modified, err := time.Parse(time.RFC3339, strings.TrimSpace(timeField))
-	if err != nil {
-		return fmt.Errorf("last_modified %q is not an RFC 3339 time", timeField)
-	}
-	e.ModifiedMillis = modified.UnixMilli()
-	e.Key, e.ETag = append(e.Key[:0], key...), append(e.ETag[:0], strings.TrimSpace(etagField)...)
 	return nil
 }
 
-func parseTextLine(line []byte, entry *Entry) error {
-	fields := strings.Split(string(bytes.TrimRight(line, " \t")), "\t")
-	if len(fields) != 4 {
-		return fmt.Errorf("expected 4 tab-separated columns, actual %d", len(fields))
-	}
-	return entry.parseFields(decodeText, fields[0], fields[1], fields[2], fields[3])
+// The columns that a comparison reads. Those from isLatestColumn on are optional.
+const (
+	keyColumn = iota
+	sizeColumn
+	etagColumn
+	timeColumn
+	isLatestColumn
+	isDeleteMarkerColumn
+	columnCount
+)
+
+// columnsByName lacks LastModifiedDate, the name in S3 Inventory's CSV schema, whose keys are percent-encoded.
+var columnsByName = map[string]int{
+	"key": keyColumn, "size": sizeColumn, "etag": etagColumn, "e_tag": etagColumn, "last_modified": timeColumn, "last_modified_date": timeColumn,
+	"is_latest": isLatestColumn, "islatest": isLatestColumn, "is_delete_marker": isDeleteMarkerColumn, "isdeletemarker": isDeleteMarkerColumn,
 }
 
-func parseJSONLine(line []byte, entry *Entry) error {
-	var fields struct {
-		Key, ETag *string
-		Size      *int64
-		Modified  time.Time `json:"last_modified"`
+// findColumns returns each column's index in names, or -1 for an absent optional column.
+func findColumns(names []string) ([columnCount]int, error) {
+	indexes := [columnCount]int{-1, -1, -1, -1, -1, -1}
+	for index, name := range names {
+		if column, found := columnsByName[strings.ToLower(strings.TrimSpace(name))]; found {
+			if indexes[column] >= 0 {
+				return indexes, fmt.Errorf("column %q duplicates column %q", name, names[indexes[column]])
+			}
+			indexes[column] = index
+		}
 	}
-	if err := json.Unmarshal(line, &fields); err != nil {
-		return err
+	if min(indexes[keyColumn], indexes[sizeColumn], indexes[etagColumn], indexes[timeColumn]) < 0 {
+		return indexes, fmt.Errorf("expected the columns key, size, etag or e_tag, and last_modified or last_modified_date, actual %.120q", strings.Join(names, ","))
 	}
-	if fields.Key == nil || fields.Size == nil || fields.ETag == nil || fields.Modified.IsZero() {
-		return errors.New("expected the fields key, size, etag and last_modified")
-	}
-	*entry = Entry{Key: []byte(*fields.Key), Size: *fields.Size, ETag: []byte(*fields.ETag), ModifiedMillis: fields.Modified.UnixMilli()}
-	return nil
+	return indexes, nil
 }
 
-func readCSV(input io.Reader, visit func(*Entry) error) error {
-	reader := csv.NewReader(input)
-	reader.ReuseRecord = true
-	header, _ := reader.Read() // A malformed header lacks the columns.
-	findColumn := func(name string) int {
-		return slices.IndexFunc(header, func(field string) bool { return strings.EqualFold(strings.TrimSpace(field), name) })
-	}
-	keyIndex, sizeIndex, etagIndex, timeIndex := findColumn("key"), findColumn("size"), findColumn("etag"), findColumn("last_modified")
-	if firstLine := strings.Join(header, ","); strings.Contains(firstLine, "\r") {
-		return errors.New("its lines end in CR; save it with LF or CRLF line ends")
-	} else if min(keyIndex, sizeIndex, etagIndex, timeIndex) < 0 {
-		return fmt.Errorf("expected output of \"ls\", or a comma-separated header with key, size, etag and last_modified, actual %.80q", firstLine)
-	}
-	var entry Entry
-	for {
-		fields, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if err = entry.parseFields(decodeCSV, fields[keyIndex], fields[sizeIndex], fields[etagIndex], fields[timeIndex]); err == nil {
-			err = visit(&entry)
-		}
-		if err != nil {
-			lineNumber, _ := reader.FieldPos(0)
-			return fmt.Errorf("line %d: %w", lineNumber, err)
-		}
-	}
+func newEncodingError(text []byte) error {
+	return fmt.Errorf("%.120q is not valid UTF-8; save the manifest as UTF-8", text)
 }

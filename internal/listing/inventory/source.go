@@ -58,9 +58,10 @@ type Progress struct {
 // convertedRun is a non-empty run of consecutive keys, in the form that the scan's consumer needs.
 type convertedRun[Value any] struct {
 	value Value
-	// lastKey and listedCount include the keys that the filter rejects, and objectCount does not.
-	lastKey                  string
-	listedCount, objectCount int
+	// lastKey and listedCount include the keys that the filter rejects, and selected does not.
+	lastKey     string
+	listedCount int
+	selected    keySummary
 }
 
 // runConverter converts a run. It is called concurrently.
@@ -83,7 +84,7 @@ func newRunConverter[Value any](filter *Filter, convert func(entrySequence) Valu
 		run.value = convert(func(yield func(*Entry) bool) {
 			for lastEntry = range entries {
 				if run.listedCount++; filter.selectsEntry(lastEntry) {
-					run.objectCount++
+					run.selected.addKey(lastEntry.Key)
 					yield(lastEntry)
 				}
 			}

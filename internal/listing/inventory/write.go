@@ -25,7 +25,7 @@ const (
 	// CheckpointSuffix names the file that says how much of the partial file is valid.
 	CheckpointSuffix = ".checkpoint"
 
-	checkpointVersion  = 1
+	checkpointVersion  = 2
 	checkpointInterval = time.Second
 	fileMode           = 0o644
 )
@@ -33,10 +33,10 @@ const (
 // Position is the end of the part of a manifest that has been written.
 type Position struct {
 	// StartedAt is when the first part began. The manifest reflects every write acknowledged before then.
-	StartedAt   time.Time `json:"started_at"`
-	LastKey     string    `json:"last_key"`
-	ObjectCount int       `json:"objects"`
-	Offset      int64     `json:"offset"`
+	StartedAt time.Time `json:"started_at"`
+	LastKey   string    `json:"last_key"`
+	Offset    int64     `json:"offset"`
+	keySummary
 }
 
 // checkpoint is saved only after the partial file has been synced up to Offset.
@@ -50,14 +50,25 @@ type checkpoint struct {
 }
 
 // Write writes the source's manifest to output. After an error the output is incomplete.
+//
+// An output that is redirected to a file gets a scope file if its directory is writable, which a
+// redirection does not require. Diff reports the absence of that file if it matters.
 func Write(ctx context.Context, source *Source, format Format, output io.Writer) (Position, error) {
-	return writeFrom(ctx, source, format, output, Position{StartedAt: time.Now()}, func(Position) {})
+	path, isRedirected := findRedirectionTarget(output)
+	if isRedirected {
+		_ = removeScopeFile(path)
+	}
+	position, err := writeFrom(ctx, source, format, output, Position{StartedAt: time.Now()}, func(Position) {})
+	if err == nil && isRedirected && format != Parquet {
+		_ = source.writeScopeFile(path, position.keySummary)
+	}
+	return position, err
 }
 
 func writeFrom(ctx context.Context, source *Source, format Format, output io.Writer, position Position, onWritten func(Position)) (Position, error) {
 	if format == Parquet { // Its index is at its end, so it has no position to resume from.
 		var err error
-		position.ObjectCount, err = writeParquet(ctx, source, output)
+		position.keySummary, err = writeParquet(ctx, source, output)
 		return position, err
 	}
 	syntax := lineSyntaxes[format]
@@ -72,7 +83,8 @@ func writeFrom(ctx context.Context, source *Source, format Format, output io.Wri
 		if _, err := output.Write(*run.value); err != nil {
 			return err
 		}
-		position = Position{position.StartedAt, run.lastKey, position.ObjectCount + run.objectCount, position.Offset + int64(len(*run.value))}
+		position.LastKey, position.Offset = run.lastKey, position.Offset+int64(len(*run.value))
+		position.addSummary(run.selected)
 		onWritten(position)
 		return nil
 	})
@@ -114,7 +126,17 @@ func WriteFile(ctx context.Context, source *Source, format Format, path string, 
 	if err != nil {
 		return position, fmt.Errorf("%w; %s holds the first %d objects, and --resume continues from there", err, file.Name(), position.ObjectCount)
 	}
-	return position, file.Publish()
+	if format == Parquet {
+		return position, file.Publish()
+	}
+	// A crash between these steps leaves no scope file, rather than that of another listing.
+	if err := removeScopeFile(path); err != nil {
+		return position, err
+	}
+	if err := file.Publish(); err != nil {
+		return position, err
+	}
+	return position, source.writeScopeFile(path, position.keySummary)
 }
 
 // PartialFile is an output file in progress, locked against other processes.

@@ -1,0 +1,131 @@
+package inventory
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"shardwalk/internal/system/atomicfile"
+)
+
+const (
+	// scopeMetadataKey names the scope record in the footer of a Parquet manifest.
+	scopeMetadataKey    = "shardwalk.scope"
+	scopeRecordVersion  = 1
+	maxScopeRecordBytes = 4 << 20
+)
+
+// keySummary identifies a set of keys, in any format, text encoding and compression.
+type keySummary struct {
+	ObjectCount int `json:"objects"`
+	// KeyDigest is the sum of the keys' XXH3 hashes, so that runs of keys can be hashed concurrently.
+	KeyDigest uint64 `json:"key_digest,string"`
+}
+
+func (s *keySummary) addKey(key []byte) {
+	s.addSummary(keySummary{1, xxh3.Hash(key)})
+}
+
+func (s *keySummary) addSummary(other keySummary) {
+	s.ObjectCount += other.ObjectCount
+	s.KeyDigest += other.KeyDigest
+}
+
+// scopeRecord states what a complete listing covered. It applies to a manifest only if the
+// manifest's keys match its summary: tools copy a Parquet footer's metadata to a subset of the rows,
+// and a scope file outlives the replacement of its manifest.
+type scopeRecord struct {
+	Version int `json:"version"`
+	Location
+	Filter Filter `json:"filter,omitzero"`
+	keySummary
+}
+
+func (s *Source) encodeScopeRecord(keys keySummary) ([]byte, error) {
+	return json.Marshal(scopeRecord{scopeRecordVersion, s.Location, s.Filter, keys})
+}
+
+// decodeScopeRecord refuses an unknown field, which could narrow the scope.
+func decodeScopeRecord(input io.Reader) (*scopeRecord, error) {
+	var record scopeRecord
+	decoder := json.NewDecoder(io.LimitReader(input, maxScopeRecordBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&record); err != nil {
+		return nil, err
+	}
+	if record.Version != scopeRecordVersion {
+		return nil, fmt.Errorf("expected version %d, actual %d", scopeRecordVersion, record.Version)
+	}
+	return &record, nil
+}
+
+// getScopePath returns the path of the file with the scope record of a manifest in a line format.
+// Any line or column in the manifest itself would break its other readers (journal/manifest-scope.md).
+// The leading dot keeps the file out of their globs.
+func getScopePath(manifestPath string) string {
+	directory, name := filepath.Split(manifestPath)
+	return directory + "." + strings.TrimSuffix(name, ".gz") + ".scope"
+}
+
+func (s *Source) writeScopeFile(manifestPath string, keys keySummary) error {
+	content, err := s.encodeScopeRecord(keys)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(manifestPath)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Replace(getScopePath(manifestPath), append(content, '\n'), info.Mode().Perm())
+}
+
+// readScopeFile returns nil if the manifest has no scope file.
+func readScopeFile(path string, manifest *os.File) (*scopeRecord, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	record, decodeErr := decodeScopeRecord(file)
+	info, statErr := file.Stat()
+	manifestInfo, manifestStatErr := manifest.Stat()
+	if err := cmp.Or(decodeErr, statErr, manifestStatErr); err != nil {
+		return nil, err
+	}
+	// The redirected output of a failed command would match the record of an earlier listing without keys.
+	if record.ObjectCount == 0 && manifestInfo.ModTime().After(info.ModTime()) {
+		return nil, errors.New("the record describes an earlier listing without keys")
+	}
+	return record, nil
+}
+
+func removeScopeFile(manifestPath string) error {
+	if err := os.Remove(getScopePath(manifestPath)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// findRedirectionTarget returns the path of output if it is an empty regular file, as after "> FILE".
+func findRedirectionTarget(output io.Writer) (path string, found bool) {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return "", false
+	}
+	path, err := filepath.EvalSymlinks(file.Name())
+	if err != nil {
+		return "", false
+	}
+	info, err := os.Stat(path)
+	return path, err == nil && info.Mode().IsRegular() && info.Size() == 0
+}
