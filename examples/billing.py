@@ -38,6 +38,8 @@ def main() -> None:
 
     subprocess.run(["shardwalk", "ls", arguments.location, "--format=parquet", "--output", arguments.manifest], check=True)
     object_counts, byte_counts = sum_projects(arguments.manifest)
+    if not object_counts:
+        sys.exit(f"location {arguments.location!r} has no objects, so it may be mistyped")
     writer = csv.writer(sys.stdout, lineterminator="\n")
     writer.writerow(["project", "objects", "bytes", "charge"])
     for project in sorted(object_counts):

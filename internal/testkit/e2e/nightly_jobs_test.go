@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -31,7 +32,7 @@ func (f *s3Fixture) runJob(program string, arguments ...string) string {
 
 func TestClientNightlyJobs(t *testing.T) {
 	clusterInfo := devtest.StartCluster(t, devcluster.Options{}).Info
-	t.Run("sync", func(t *testing.T) {
+	t.Run("lists for rclone", func(t *testing.T) {
 		f, destination, stateDirectory := newS3Fixture(t, clusterInfo), filepath.Join(t.TempDir(), "mirror"), t.TempDir()
 		expected := map[string]string{}
 		putObjects := func(content string, keys ...string) {
@@ -40,8 +41,15 @@ func TestClientNightlyJobs(t *testing.T) {
 				expected[key] = content
 			}
 		}
+		previous, runCount := os.DevNull, 0
 		requireMirror := func() {
-			f.runJob("../../../examples/nightly_sync.sh", "s3://"+*f.bucket, "store:"+*f.bucket, destination, stateDirectory)
+			runCount++
+			current, copyList, deleteList := filepath.Join(stateDirectory, strconv.Itoa(runCount)), filepath.Join(stateDirectory, "copy"), filepath.Join(stateDirectory, "delete")
+			f.runJob(devtest.BuildExecutable(t), "ls", "s3://"+*f.bucket, "--format=parquet", "--output", current)
+			f.runJob(devtest.BuildExecutable(t), "diff", previous, current, "--times", "--added", copyList, "--changed", copyList, "--deleted", deleteList)
+			f.runJob("rclone", "copy", "store:"+*f.bucket, destination, "--files-from", copyList, "--no-traverse", "--ignore-times")
+			f.runJob("rclone", "delete", destination, "--files-from", deleteList, "--no-traverse")
+			previous = current
 			actual := map[string]string{}
 			f.expectSuccess(fs.WalkDir(os.DirFS(destination), ".", func(path string, entry fs.DirEntry, err error) error {
 				if err != nil || entry.IsDir() {
@@ -53,7 +61,7 @@ func TestClientNightlyJobs(t *testing.T) {
 			}))
 			f.expectEqual("mirror", expected, actual)
 		}
-		unusualKeys := []string{"#comment", ";comment", " padded ", "line\nbreak", "escape\x1b", "symbol␊", "glob[1]*", "日本/語"}
+		unusualKeys := []string{"#comment", ";comment", " padded ", "line\nbreak", "escape\x1b", "symbol␊", "symbol␀", "glob[1]*", "日本/語"}
 		putObjects("first", append(unusualKeys, "a/kept", "a/deleted")...)
 		f.putObject("directory-marker/", nil)
 		requireMirror()
@@ -74,5 +82,22 @@ func TestClientNightlyJobs(t *testing.T) {
 		}
 		actual := f.runJob("pyarrow-python", "../../../examples/billing.py", "s3://"+*f.bucket, filepath.Join(t.TempDir(), "manifest"), "--price-per-gib=1048576")
 		f.expectEqual("bill", "project,objects,bytes,charge\n/,1,0,0.00\n/%3Dp2/,1,2048,2.00\n/p1/,2,1024,1.00\n", actual)
+		actual = f.runJob("sh", "-c", `pyarrow-python ../../../examples/billing.py "$0" "$1" --price-per-gib=1; echo $?`, "s3://"+*f.bucket+"/mistyped/", filepath.Join(t.TempDir(), "manifest"))
+		f.expectEqual("exit status for a mistyped prefix", "1\n", actual)
+	})
+	t.Run("manifests saved by other tools", func(t *testing.T) {
+		f, path := newS3Fixture(t, clusterInfo), filepath.Join(t.TempDir(), "manifest")
+		for index, key := range []string{"'=a", "a b+c%20", `a,"b"`, "日本/語"} {
+			f.putObject(key, generateContent(index))
+		}
+		f.runJob(devtest.BuildExecutable(t), "ls", "s3://"+*f.bucket, "--output", path+".parquet")
+		f.runJob("pyarrow-python", "-c", "import sys, pyarrow.parquet as pq; pq.write_table(pq.read_table(sys.argv[1]), sys.argv[2])", path+".parquet", path+"-pyarrow.parquet")
+		suffixes := []string{"-duckdb.parquet", "-duckdb.csv.gz", "-duckdb.json"}
+		for _, suffix := range suffixes {
+			f.runJob("duckdb", "-c", "SET autoinstall_known_extensions = false; COPY (FROM '"+path+".parquet') TO '"+path+suffix+"'")
+		}
+		for _, suffix := range append(suffixes, "-pyarrow.parquet") {
+			f.expectEqual(suffix, "", f.runJob(devtest.BuildExecutable(t), "diff", "--times", path+suffix, "s3://"+*f.bucket))
+		}
 	})
 }
