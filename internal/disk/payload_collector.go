@@ -15,7 +15,7 @@ const (
 	minGarbageBytes = 256 << 10
 	// idleCollectionDelay is the time without new garbage after which less of it is tolerated.
 	idleCollectionDelay = time.Minute
-	// Any new garbage is measured after minMeasureInterval, plus about 1,000 times the scan's time for each record.
+	// Any new garbage is measured after minMeasureInterval, plus about 300 times the scan's time for each record.
 	minMeasureInterval, measureIntervalPerRecord = 10 * time.Second, 100 * time.Microsecond
 	// A batch relocates at most this much, which bounds the delay that it adds to client writes.
 	maxRelocatedBytes, maxRelocatedCount = 512 << 10, 256

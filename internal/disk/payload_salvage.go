@@ -236,7 +236,7 @@ func (d *Disk) visitWriteIDs(space keyspace, isSelected func(value []byte) bool,
 		if err := visit(ids); err != nil {
 			return err
 		}
-		start = append(ids[len(ids)-1][:], 0)
+		start = slices.Concat(ids[len(ids)-1][:], []byte{0})
 	}
 }
 

@@ -48,8 +48,9 @@ func (d *Disk) parseUnframedHeader(content []byte, location payloadLocation) (fo
 		}
 	}
 	algorithm, value := skipString(), skipString()
-	body, checksum := content[:len(content)-len(fields.remaining)], []byte(nil)
-	if checksum = fields.readBytes(checksumSize); fields.err != nil || algorithm+value != 0 && (algorithm < firstAlgorithm || algorithm > lastAlgorithm) {
+	body := content[:len(content)-len(fields.remaining)]
+	checksum := fields.readBytes(checksumSize)
+	if fields.err != nil || algorithm+value != 0 && (algorithm < firstAlgorithm || algorithm > lastAlgorithm) {
 		return found, false
 	}
 	key := encodeCandidatePrefix(binary.LittleEndian.Uint32(checksum) ^ uint32(xxh3.Hash(body)))
