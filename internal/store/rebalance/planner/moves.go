@@ -22,6 +22,7 @@ const localCopyCost = 0.2
 func (b *balancer) buildPlan() (*Plan, error) {
 	table := *b.Table
 	table.Moves, table.IsPaused = nil, false
+	storedSets := table.ListStoredSets() // A disk in a handoff still depends on its source.
 	piecesBySet := map[layout.SetIndex][]*piece{}
 	for _, p := range b.pieces {
 		b.alignWithParent(p)
@@ -42,7 +43,7 @@ func (b *balancer) buildPlan() (*Plan, error) {
 	}
 	plan := &Plan{
 		Table: &table, MovedSetCount: len(table.Moves), SetCounts: [2]int{len(table.Sets), len(finalSets)},
-		NodeTolerances: [2]int{b.Parity / countMaxDisksPerNode(table.Sets), b.Parity / countMaxDisksPerNode(finalSets)},
+		NodeTolerances: [2]int{b.Parity / countMaxDisksPerNode(storedSets), b.Parity / countMaxDisksPerNode(finalSets)},
 	}
 	b.describeDrives(plan)
 	return plan, b.measureCopies(plan)

@@ -60,3 +60,15 @@ func TestUnalignedChildOfAnEarlierReleaseIsReplaced(t *testing.T) {
 		t.Errorf("expected set 2 on %v, actual %+v with nextSet=%d", expected, actual, table.NextSet)
 	}
 }
+
+// Each node holds one disk of the set that serves, and node 0 is still the source of two.
+func TestReportedToleranceIncludesUnfinishedHandoffs(t *testing.T) {
+	c := newTestCluster(t, 8, 1, 8, 0.1)
+	table := c.layout.GetPlacement().NewSuccessor()
+	parent := layout.Set{Disks: slices.Clone(table.Sets[0].Disks)}
+	parent.Disks[1].Node = 0
+	table.Handoffs = []layout.Move{{Parent: parent, Children: table.Sets}}
+	if plan, err := c.applyPlan(table); err != nil || plan.NodeTolerances != [2]int{1, 2} {
+		t.Errorf("expected the tolerances 1 and 2, actual plan %+v, error %v", plan, err)
+	}
+}
