@@ -161,15 +161,21 @@ func (b *batch) finishCheckpoint() error {
 }
 
 // writeCheckpoint returns once no open needs the journal's entries so far, or ctx has ended.
-func (d *Disk) writeCheckpoint(ctx context.Context) (err error) {
-	_, err = d.waitForMutation(ctx, 0, (*batch).requestCheckpoint)
-	for isPending := true; err == nil && isPending; time.Sleep(time.Millisecond) {
-		_, err = d.waitForMutation(ctx, 0, func(b *batch) error {
-			isPending = b.checkpoints.isRequested || b.checkpoints.flushed != nil
-			return nil
-		})
+func (d *Disk) writeCheckpoint(ctx context.Context) error {
+	if _, err := d.waitForMutation(ctx, 0, (*batch).requestCheckpoint); err != nil {
+		return err
 	}
-	return err
+	for range 2 { // The first flush may be that of an earlier checkpoint.
+		var flushed <-chan struct{}
+		if _, err := d.waitForMutation(ctx, 0, func(b *batch) error { flushed = b.checkpoints.flushed; return nil }); err != nil || flushed == nil {
+			return err
+		}
+		select {
+		case <-flushed:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
 }
 
 // makeRoom prepares the journal for an entry of about entrySize bytes. It runs between batches. It sets

@@ -70,11 +70,13 @@ type spaceMonitor struct {
 func newSpaceMonitor(fileSystem *drive.FS, path string) *spaceMonitor {
 	directory := fileSystem.PathJoin(path, ballastDirectory)
 	m := &spaceMonitor{
-		fileSystem: fileSystem, path: path,
+		fileSystem: fileSystem, path: path, openingBytes: math.MaxUint64,
 		smallBallast: ballast{fileSystem: fileSystem, directory: directory, fileSize: smallBallastSize},
 		largeBallast: ballast{fileSystem: fileSystem, directory: directory, fileSize: largeBallastSize},
 	}
-	m.openingBytes = m.refreshUsage().AvailableBytes
+	if usage := m.refreshUsage(); usage.TotalBytes > 0 {
+		m.openingBytes = usage.AvailableBytes
+	}
 	return m
 }
 
