@@ -79,6 +79,8 @@ type Host struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 	closeOnce    sync.Once
+	// closeLock holds a token during Close. A wait for the mutex of closeOnce would stop a simulated clock.
+	closeLock chan struct{}
 
 	subdirectories subdirectoryTable
 
@@ -104,7 +106,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 	h := &Host{
 		options: options, ids: ids, disks: make([]atomic.Pointer[Disk], len(ids)),
 		cache: pebble.NewCache(options.CacheBytes + int64(len(ids))*memTableCount*memTableSize), memTableSize: uint64(memTableSize),
-		metrics: cmp.Or(options.sharedMetrics, newMetrics(options.Registerer)), openedAt: time.Now(),
+		metrics: cmp.Or(options.sharedMetrics, newMetrics(options.Registerer)), openedAt: time.Now(), closeLock: make(chan struct{}, 1),
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	for index, path := range options.Paths {
@@ -132,6 +134,8 @@ func (h *Host) startSupervisor(supervised *directory) {
 
 // Close closes the disks and ends every goroutine that is not blocked on a hung drive. It may be repeated.
 func (h *Host) Close() {
+	h.closeLock <- struct{}{}
+	defer func() { <-h.closeLock }()
 	h.closeOnce.Do(func() {
 		h.cancel()
 		h.subdirectories.closeHosts()
