@@ -21,3 +21,6 @@ func (d *Disk) WasFormatted() bool {
 	state := d.view.Load().state
 	return d.options.subdirectoryID == nil && state.WasComplete && !state.StartedBlank
 }
+
+// IsFirstBoot reports whether the directory's index was never opened before.
+func (d *Disk) IsFirstBoot() bool { return len(d.view.Load().state.PastBoots) == 0 }

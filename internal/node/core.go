@@ -134,7 +134,7 @@ func (c *Core) addHealing(options *CoreOptions) {
 	settings := options.Settings.Maintenance
 	c.Heal = heal.New(heal.Options{
 		Layout: options.Layout, Node: options.Node, Transport: c.Fence.GetMaintenanceTransport(), Disks: c.Disks, Payloads: c.Objects,
-		Now: options.Now, Logger: options.Logger, Registerer: options.Registerer,
+		VotingAllowed: c.Fence.VotingAllowed, Now: options.Now, Logger: options.Logger, Registerer: options.Registerer,
 		Settings: heal.Settings{
 			PurgeInterval: settings.PurgeInterval, OrphanInterval: settings.OrphanInterval, ScrubInterval: settings.ScrubInterval, RetireAfter: settings.RetireAfter,
 			RebuildBytesPerSecond: int64(settings.RebuildBytesPerSecond), ScrubBytesPerSecond: int64(settings.ScrubBytesPerSecond),
@@ -167,7 +167,11 @@ func (c *Core) Start() {
 	c.tasks.Go(func() { c.Heal.Run(c.lifetime) })
 	c.tasks.Go(func() { c.Moves.Run(c.lifetime) })
 	c.tasks.Go(func() { c.runSetTasks(c.lifetime) })
-	context.AfterFunc(c.Fence.Context(), c.Disks.Close)
+	c.tasks.Go(func() {
+		if <-c.lifetime.Done(); c.Fence.Context().Err() != nil {
+			c.Disks.Close()
+		}
+	})
 }
 
 // Close ends the background work and closes the disks.

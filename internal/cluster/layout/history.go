@@ -77,13 +77,17 @@ func (t *Table) IsSupersededBy(other *Table, hasQuorum bool, parity int) bool {
 	return hasQuorum && other.countOwnedDisks(&t.Sets[0]) > parity && (t.countOwnedDisks(&other.Sets[0]) <= parity || t.isOlder(other.Lineage))
 }
 
+// WasAbsentAtCreation reports whether t is version 0, and was decided without node. That holds for at most P disks of a set.
+func (t *Table) WasAbsentAtCreation(node NodeIndex) bool {
+	return t.Version == 0 && t.FormatIDs != nil && t.FormatIDs[node] == 0
+}
+
 // countOwnedDisks counts the disks of another incarnation's set whose nodes have ever stored data of this one, or were given up by it.
 func (t *Table) countOwnedDisks(set *Set) (count int) {
 	for _, location := range set.Disks {
 		node := int(location.Node)
 		isStorageNode := node < len(t.Nodes) && len(t.Nodes[node].Drives) > 0
-		wasAbsentAtCreation := t.Version == 0 && t.FormatIDs != nil && t.FormatIDs[location.Node] == 0
-		if isStorageNode && !wasAbsentAtCreation || node < t.History[0].NodeCount {
+		if isStorageNode && !t.WasAbsentAtCreation(location.Node) || node < t.History[0].NodeCount {
 			count++
 		}
 	}

@@ -83,8 +83,8 @@ type Member struct {
 // decided by consensus or begins a Branch. A table is immutable once it has been passed to Layout.AdoptTable.
 type Table struct {
 	Lineage
-	// FormatIDs identifies the formatting of each node that took part in creating the incarnation. The disks of any
-	// other formatting count as blank. It is nil unless the nodes were formatted one by one.
+	// FormatIDs identifies the formatting of each node that took part in creating the incarnation. The disks of its
+	// later formattings count as blank. It is nil unless the nodes were formatted one by one.
 	FormatIDs map[NodeIndex]uint64 `json:"format_ids,omitempty"`
 	// Nodes is indexed by NodeIndex.
 	Nodes []Member `json:"nodes"`

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/coalesce"
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
@@ -29,9 +30,16 @@ const (
 type Store struct {
 	client *quorum.Client
 	walker *walk.Walker
-	// cache maps a name to a Bucket that was once active. Missing buckets are never cached.
+	// cache maps a name to a cachedBucket that was once active. Missing buckets are never cached.
 	cache    sync.Map
 	renewals coalesce.Flights[string, struct{}]
+}
+
+// cachedBucket is valid while the set that it was read from serves. If that set had been replaced already, and only
+// restored nodes were serving it, the cluster has never seen the bucket (I17).
+type cachedBucket struct {
+	Bucket
+	set layout.SetIndex
 }
 
 // New returns a store. It starts no goroutines.
@@ -63,7 +71,7 @@ func (s *Store) WithBucket(ctx context.Context, name string, operation func(Buck
 		if err != nil {
 			return err
 		}
-		if err = operation(current); !errors.Is(err, diskapi.ErrBucketFenced) {
+		if err = operation(current.Bucket); !errors.Is(err, diskapi.ErrBucketFenced) {
 			return err
 		}
 		s.cache.CompareAndDelete(name, current)
@@ -79,20 +87,23 @@ func (s *Store) WithBucket(ctx context.Context, name string, operation func(Buck
 
 // getActive returns a generation that was active at some time. It waits for a deletion in progress, or aborts it.
 // fenced, if not zero, has a bucket id and the highest generation of it that the caller knows to be fenced.
-func (s *Store) getActive(ctx context.Context, name string, fenced Bucket) (Bucket, error) {
+func (s *Store) getActive(ctx context.Context, name string, fenced Bucket) (cachedBucket, error) {
 	isFenced := func(active Bucket) bool { return active.ID == fenced.ID && active.Generation <= fenced.Generation }
-	if cached, isCached := s.cache.Load(name); isCached && !isFenced(cached.(Bucket)) {
-		return cached.(Bucket), nil
+	value, _ := s.cache.Load(name)
+	if cached, isCached := value.(cachedBucket); isCached && !isFenced(cached.Bucket) && s.client.Layout.GetPlacement().IsServing(cached.set) {
+		return cached, nil
 	}
 	for start, interval := time.Now(), firstPollInterval; ; interval = min(2*interval, deletionTimeout/8) {
+		set := s.locateName(name)
 		latest, err := s.readExisting(ctx, name)
 		switch {
 		case err != nil:
 		case latest.bucket.state == stateActive && isFenced(latest.bucket):
 			err = s.renewGeneration(ctx, latest, fenced.Generation)
 		case latest.bucket.state == stateActive:
-			s.cache.Store(name, latest.bucket)
-			return latest.bucket, nil
+			current := cachedBucket{latest.bucket, set}
+			s.cache.Store(name, current)
+			return current, nil
 		case time.Since(start) < deletionTimeout:
 			timing.Sleep(ctx, interval)
 			err = ctx.Err()
@@ -100,7 +111,7 @@ func (s *Store) getActive(ctx context.Context, name string, fenced Bucket) (Buck
 			err = s.abortDeletion(ctx, latest)
 		}
 		if err != nil {
-			return Bucket{}, err
+			return cachedBucket{}, err
 		}
 	}
 }

@@ -38,6 +38,13 @@ func (s *Service) Run(ctx context.Context) {
 			tasks[supervisor] = started
 			go func() {
 				defer close(started.ended)
+				if s.options.VotingAllowed != nil {
+					select {
+					case <-s.options.VotingAllowed:
+					case <-taskContext.Done():
+						return
+					}
+				}
 				supervisor.run(taskContext)
 			}()
 		}

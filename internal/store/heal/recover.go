@@ -28,7 +28,9 @@ type RecoverOptions struct {
 	DeleteLost bool
 	// KeepAccessKeys leaves the access keys enabled even if the survivors cannot prove that they are current.
 	KeepAccessKeys bool
-	// BeforeRecovery, if set, runs before the first change that accepts a loss, and may refuse it. workingSets need no recovery.
+	// Refusal, if set, is returned before any change to a set that needs a recovery.
+	Refusal error
+	// BeforeRecovery, if set, is the last step that may refuse the recovery. workingSets need none.
 	BeforeRecovery func(workingSets []layout.SetIndex) error
 }
 
@@ -98,6 +100,12 @@ func (s *Service) RecoverSet(ctx context.Context, set layout.SetIndex, options R
 		return report, err
 	}
 	if damage.needsRecovery {
+		if options.Refusal != nil {
+			return report, options.Refusal
+		}
+		if err := s.writeRecoveryFence(ctx, plan); err != nil {
+			return report, err
+		}
 		if options.BeforeRecovery != nil {
 			if err := options.BeforeRecovery(plan.fencedSets); err != nil {
 				return report, err
@@ -105,9 +113,6 @@ func (s *Service) RecoverSet(ctx context.Context, set layout.SetIndex, options R
 		}
 		s.options.Logger.Warn("recovering a set beyond parity", "set", set, "survivors", report.Survivors, "lost_count", len(report.Lost),
 			"restored_buckets", report.RestoredBuckets, "disabled_access_keys", report.DisabledAccessKeys)
-		if err := s.writeRecoveryFence(ctx, plan); err != nil {
-			return report, err
-		}
 	}
 	if damage.needsRecovery || options.DeleteLost {
 		err = damage.waitUntilVoting(ctx, plan.request)

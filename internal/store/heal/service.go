@@ -97,6 +97,9 @@ func (s Settings) withDefaults() Settings {
 
 // Options configure a Service. Logger and Registerer may be nil.
 type Options struct {
+	// VotingAllowed, if not nil, delays all work on the disks until it is closed.
+	VotingAllowed <-chan struct{}
+
 	Layout    *layout.Layout
 	Node      layout.NodeIndex
 	Transport rpc.Transport

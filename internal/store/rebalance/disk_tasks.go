@@ -136,7 +136,7 @@ func (s *Service) keepServing(ctx context.Context, child *layout.Set, id layout.
 		if !d.GetHandoffStatus().HasForeignKeys {
 			return nil
 		}
-		if !s.IsTableKnown() {
+		if !s.mayDeleteMovedData() {
 			return errors.New("the placement table is not confirmed yet")
 		}
 		if err := d.EndHandoff(ctx, child.ID); err != nil {
@@ -182,8 +182,7 @@ func (s *Service) maintainDrive(ctx context.Context, drive int) {
 			err = s.syncDriveTable(ctx, root)
 		}
 		isDone := placement.Version == 0
-		// A recovery may have superseded the table while the node was down (I17).
-		if err == nil && !isDone && s.IsTableKnown() {
+		if err == nil && !isDone && s.mayDeleteMovedData() {
 			isDone, err = s.options.Disks.DropReplacedDisks(root, placement.Table)
 		}
 		if err != nil || !isDone {

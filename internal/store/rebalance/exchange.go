@@ -41,6 +41,8 @@ type tableOffer struct {
 	Table []byte `json:",omitempty"`
 	// HasQuorum is set if the sender has a working disk of the set that decides its tables.
 	HasQuorum bool `json:",omitempty"`
+	// HasVotingDisk implies that the sender has finished waitForNewerTable.
+	HasVotingDisk bool `json:",omitempty"`
 	// HasOfflineDrives is set if the sender has drives and can read none. They may have a later table.
 	HasOfflineDrives bool `json:",omitempty"`
 	// FormatID is set by a newly formatted node that has no incarnation yet.
@@ -74,6 +76,7 @@ func (s *Service) newOffer(peer *layout.Lineage) *offerMessage {
 			if status.Phase == heal.PhaseHealthy || status.Phase == heal.PhaseHealing {
 				hasWorkingDisk, offer.HasQuorum = true, offer.HasQuorum || status.Disk.Set == placement.LocateHash(0)
 			}
+			offer.HasVotingDisk = offer.HasVotingDisk || hasWorkingDisk || status.Phase == heal.PhaseNoQuorum
 		}
 	}
 	if peer != nil && (peer.Precedes(table.Lineage) || peer.ConflictsWith(table.Lineage)) {
@@ -141,6 +144,9 @@ func (s *Service) exchangeOffers(ctx context.Context, peer layout.NodeIndex) (ta
 		}
 		sent := request.Value
 		if !reply.Value.Precedes(sent.Lineage) && !reply.Value.ConflictsWith(sent.Lineage) {
+			if own, _ := s.getEncodedTable(); reply.Value.HasVotingDisk && !own.Precedes(reply.Value.Lineage) {
+				s.options.Fence.allowVoting()
+			}
 			return reply.Value, nil
 		}
 		if request = s.newOffer(&reply.Value.Lineage); len(sent.Table) > 0 || len(request.Value.Table) == 0 {
@@ -184,8 +190,12 @@ func (s *Service) adoptAndAnnounce(ctx context.Context, encoded []byte) error {
 	if own, _ := s.getEncodedTable(); err != nil || !own.Precedes(table.Lineage) {
 		return err
 	}
-	s.announceOffer(&offerMessage{Value: tableOffer{Lineage: table.Lineage, Node: s.options.Node, Table: encoded}})
+	s.announceOffer(s.newAnnouncement(table, encoded))
 	return s.adoptTable(ctx, table, encoded)
+}
+
+func (s *Service) newAnnouncement(table *layout.Table, encoded []byte) *offerMessage {
+	return &offerMessage{Value: tableOffer{Lineage: table.Lineage, Node: s.options.Node, Table: encoded}}
 }
 
 func (s *Service) announceOffer(offer *offerMessage) {
@@ -204,16 +214,6 @@ func listTableNodes(placement *layout.Placement) []layout.NodeIndex {
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
-}
-
-// listFormerTableNodes returns, on a node of the set that holds the tables, the nodes that held them in version 0 and
-// no longer do. If those are formatted again, their cluster file may name no node that could tell them the table.
-func (s *Service) listFormerTableNodes(placement *layout.Placement) []layout.NodeIndex {
-	current := listTableNodes(placement)
-	if !slices.Contains(current, s.options.Node) {
-		return nil
-	}
-	return slices.DeleteFunc(listTableNodes(s.layout.GetInitialPlacement()), func(node layout.NodeIndex) bool { return slices.Contains(current, node) })
 }
 
 // runExchanges compares tables with one node of the set that holds them, at intervals and on request. Each node
@@ -240,7 +240,7 @@ func (s *Service) runExchanges(ctx context.Context) {
 		for range randomCount {
 			peers = append(peers, layout.NodeIndex(rand.IntN(s.countKnownNodes())))
 		}
-		for rank, peer := range append(peers, s.listFormerTableNodes(placement)...) {
+		for rank, peer := range peers {
 			calls.Go(func() {
 				if peer != s.options.Node && s.exchangeTables(ctx, peer) == nil {
 					hasUsualPeerAnswered.CompareAndSwap(false, rank < usualCount)

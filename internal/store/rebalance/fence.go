@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"shardwalk/internal/cluster/layout"
@@ -32,11 +33,15 @@ type Fence struct {
 	// ctx ends when the node learns that its history is superseded. No call passes afterwards, not even a local one.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// VotingAllowed is closed by allowVoting, once a later table would have reached the node since its start.
+	VotingAllowed <-chan struct{}
+	allowVoting   func()
 }
 
 // NewFence wraps transport, and guards the handlers of mux.
 func NewFence(cluster *layout.Layout, transport rpc.Transport, mux *rpc.Mux) *Fence {
-	f := &Fence{Transport: transport, layout: cluster}
+	votingAllowed := make(chan struct{})
+	f := &Fence{Transport: transport, layout: cluster, VotingAllowed: votingAllowed, allowVoting: sync.OnceFunc(func() { close(votingAllowed) })}
 	f.ctx, f.cancel = context.WithCancelCause(context.Background())
 	mux.Admit = f.admitRequest
 	return f

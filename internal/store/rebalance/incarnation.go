@@ -14,9 +14,9 @@ import (
 // This file gives a newly formatted cluster its incarnation (I17). Machines that are formatted one by one cannot
 // know whether their cluster file is that of a new cluster or an old copy, so they decide when they first run.
 
-// incarnationDelay is how long formatted nodes wait for a call from a cluster that exists already. Its nodes may be
-// missing from their cluster file, and call once in every exchangeInterval.
-const incarnationDelay = 2*exchangeInterval + time.Second
+// incarnationDelay is how long formatted nodes wait for a call from a cluster that exists already. It exceeds
+// votingDelay, because it is paid only once.
+const incarnationDelay = 5 * time.Second
 
 // drawID returns a random number above formattedHistoryID that a JSON reader with floating-point numbers keeps exact.
 func drawID() uint64 { return 1<<52 | rand.Uint64N(1<<52) }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/store/heal"
 )
@@ -26,6 +28,7 @@ type RecoverOptions struct {
 // RecoverSet is heal.Service.RecoverSet under the newest table of all known nodes.
 func (s *Service) RecoverSet(ctx context.Context, set layout.SetIndex, options RecoverOptions) (*heal.RecoveryReport, error) {
 	placement, absent := s.agreeOnTable(ctx)
+	options.Refusal = s.checkConsent(absent, &options)
 	options.BeforeRecovery = func(workingSets []layout.SetIndex) error {
 		current, err := s.requireAgreement(ctx, &options)
 		switch {
@@ -62,10 +65,23 @@ func (s *Service) startBranch(ctx context.Context, base *layout.Placement, set l
 		Generation: max(base.GetBranch().Generation+1, uint64(max(now.UnixMilli(), 0))), ID: drawID(), FirstVersion: next.Version, NodeCount: s.countKnownNodes(),
 	})
 	encoded, err := encodeTable(next)
-	if err == nil {
-		err = s.adoptTable(ctx, next, encoded)
-	}
 	if err != nil {
+		return nil, err
+	}
+	// This node adopts the branch last. If it alone had one and were cut off, its return would supersede a cluster that was never recovered.
+	var calls errgroup.Group
+	for _, location := range base.GetSet(set).Disks {
+		if location.Node != s.options.Node {
+			calls.Go(func() error {
+				_, err := exchangeMethod.Call(ctx, s.transport, location.Node, s.newAnnouncement(next, encoded))
+				return err
+			})
+		}
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, fmt.Errorf("a node of set %d did not receive the placement table; run the command again: %w", set, err)
+	}
+	if err := s.adoptTable(ctx, next, encoded); err != nil {
 		return nil, err
 	}
 	// The branch of a concurrent recovery serves as well as this one.
@@ -87,14 +103,18 @@ func (s *Service) agreeOnTable(ctx context.Context) (placement *layout.Placement
 
 func (s *Service) requireAgreement(ctx context.Context, options *RecoverOptions) (*layout.Placement, error) {
 	placement, absent := s.agreeOnTable(ctx)
+	return placement, s.checkConsent(absent, options)
+}
+
+func (s *Service) checkConsent(absent []layout.NodeIndex, options *RecoverOptions) error {
 	if err := s.options.Fence.CheckOpen(); err != nil {
-		return nil, fmt.Errorf("%w: %v", heal.ErrRefused, err)
+		return fmt.Errorf("%w: %v", heal.ErrRefused, err)
 	}
 	if slices.ContainsFunc(absent, func(node layout.NodeIndex) bool { return !slices.Contains(options.AbsentNodes, node) }) {
-		return nil, fmt.Errorf("%w: %[2]s did not confirm the placement table, and may have a later one with the data that it moved; start these nodes, or give them up with --without %[2]s",
+		return fmt.Errorf("%w: %[2]s did not confirm the placement table, and may have a later one with the data that it moved; start these nodes, or give them up with --without %[2]s",
 			heal.ErrRefused, strings.Join(options.listNames(absent), ","))
 	}
-	return placement, nil
+	return nil
 }
 
 func (o *RecoverOptions) listNames(nodes []layout.NodeIndex) (names []string) {

@@ -57,9 +57,11 @@ func (s *Service) saveTable(table *layout.Table, encoded []byte) (err error) {
 }
 
 // isLateFormat reports whether saved stems from a formatting that took no part in creating the incarnation of table.
-// Such a disk may stand in for one that had data, so it must not count as complete (I12).
+// Such a disk may stand in for one that had data, so it must not count as complete (I12). The disks of the nodes that
+// missed the first start stay complete: at worst they are P restored disks, which a set tolerates.
 func (s *Service) isLateFormat(saved, table *layout.Table) bool {
-	return awaitsIncarnation(saved) && len(table.History) > 0 && saved.FormatIDs[s.options.Node] != table.FormatIDs[s.options.Node]
+	node := s.options.Node
+	return awaitsIncarnation(saved) && len(table.History) > 0 && saved.FormatIDs[node] != table.FormatIDs[node] && !table.WasAbsentAtCreation(node)
 }
 
 // loadTable returns nil if the directory has no table that decodes.

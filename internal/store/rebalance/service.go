@@ -75,6 +75,8 @@ type Service struct {
 	copiedBytes, droppedKeys prometheus.Counter
 
 	isTableKnown atomic.Bool
+	// unconfirmedVersion is zero unless mayDeleteMovedData awaits a quorum.
+	unconfirmedVersion atomic.Uint64
 	// lastConflictTime is when the node last met a history that neither precedes, follows nor supersedes its own.
 	lastConflictTime atomic.Pointer[time.Time]
 	conflictLog      rate.Sometimes
@@ -130,6 +132,8 @@ func (s *Service) Register(mux *rpc.Mux) {
 func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { s.createIncarnation(ctx) })
+	group.Go(func() { s.waitForNewerTable(ctx) })
+	group.Go(func() { s.callFormerNodes(ctx) })
 	group.Go(func() { s.confirmTable(ctx) })
 	group.Go(func() { s.runExchanges(ctx) })
 	group.Go(func() { s.runCoordinator(ctx) })
@@ -146,13 +150,24 @@ func (s *Service) IsTableKnown() bool {
 	return s.isTableKnown.Load() && s.options.Fence.CheckOpen() == nil
 }
 
-// confirmTable reads the newest table once, if IsTableKnown needs that.
+// mayDeleteMovedData is false until a quorum has confirmed a table that the node has loaded or has skipped versions to reach.
+// A recovery may have superseded that table, or the node may have been restored because that table's sets are lost (I17).
+func (s *Service) mayDeleteMovedData() bool {
+	return s.IsTableKnown() && s.unconfirmedVersion.Load() == 0
+}
+
+// confirmTable reads the newest table whenever IsTableKnown or mayDeleteMovedData needs that.
 func (s *Service) confirmTable(ctx context.Context) {
-	for startTime := time.Now(); !s.isTableKnown.Load(); {
-		if _, err := s.fetchDecidedTable(ctx); err == nil {
+	for startTime := time.Now(); ctx.Err() == nil; {
+		placement, version := s.layout.GetPlacement(), s.unconfirmedVersion.Load()
+		if version == 0 && s.isTableKnown.Load() {
+			waitForChange(ctx, placement, idleDelay)
+		} else if _, err := s.fetchDecidedTable(ctx); err == nil {
 			s.isTableKnown.Store(true)
-		} else if s.layout.RequestRefresh(); !waitForChange(ctx, s.layout.GetPlacement(), computeRetryDelay(startTime)) {
-			return
+			s.unconfirmedVersion.CompareAndSwap(version, 0)
+		} else {
+			s.layout.RequestRefresh()
+			waitForChange(ctx, placement, computeRetryDelay(startTime))
 		}
 	}
 }

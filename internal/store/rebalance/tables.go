@@ -48,6 +48,9 @@ func (s *Service) decodeTable(encoded []byte) (*layout.Table, error) {
 	if len(saved.History) == 0 && !awaitsIncarnation(&saved.Table) {
 		saved.History = []layout.Branch{{}} // the default incarnation
 	}
+	if saved.Version == 0 {
+		saved.Nodes = s.layout.GetInitialPlacement().Nodes // The gateways in the cluster file may have changed.
+	}
 	return &saved.Table, s.layout.ValidateTable(&saved.Table)
 }
 
@@ -132,6 +135,9 @@ func (s *Service) publishTable(table *layout.Table, encoded []byte) {
 	defer s.mutex.Unlock()
 	if s.encodedTable != nil && !s.newestTable.Precedes(table.Lineage) && !s.isSuperseded() {
 		return
+	}
+	if table.Version > s.newestTable.Version+1 {
+		s.unconfirmedVersion.Store(table.Version)
 	}
 	s.newestTable, s.encodedTable = table, encoded
 	if !s.isSuperseded() {

@@ -162,3 +162,60 @@ func TestFormattedDrivesThatAppearAfterTheStart(t *testing.T) {
 		s.expectProbes(1, keys)
 	})
 }
+
+// G1: a write survives the loss of P disks, even if P others had never started when it was acknowledged.
+func TestNodeThatMissedTheFirstStartIsNoLostDisk(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		s.eraseMachines(s.machines[4])
+		s.reinstallMachines(s.machines[:4]...)
+		s.dropHeldMessages()
+		s.startMachines(s.machines[:3]...)
+		s.waitUntilReady(s.machines[:3]...)
+		keys := s.putProbes(s.machines[0])
+		s.eraseMachines(s.machines[0])
+		s.startAll()
+		s.waitUntilReady(s.machines...)
+		s.expectProbes(3, keys)
+	})
+}
+
+// The proposer, node 0, loses power and stays down. Nodes 1 and 2 restart, and node 3 starts for the first time.
+func TestPowerLossAroundTheDecisionOfTheIncarnation(t *testing.T) {
+	for messageCount, isDecided := int32(0), false; !isDecided && !t.Failed(); messageCount += 6 {
+		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+			s.eraseMachines(s.machines[4])
+			s.reinstallMachines(s.machines[:4]...)
+			s.dropHeldMessages()
+			s.startMachines(s.machines[:3]...)
+			time.Sleep(3900 * time.Millisecond)
+			s.setRules(isolateNodeAfter(0, messageCount))
+			time.Sleep(190 * time.Millisecond)
+			isDecided = len(s.getPlacement(2).History) > 0
+			s.crashMachines(s.machines...)
+			s.dropHeldMessages()
+			s.startMachines(s.machines[1:]...)
+			keys := s.putProbes(s.machines[1:]...)
+			s.waitUntilReady(s.machines[1:]...)
+			keys = append(keys, s.putProbes(s.machines[1:]...)...)
+			s.startAll()
+			s.waitUntilReady(s.machines...)
+			s.expectProbes(0, keys)
+			if messageCount > 1000 {
+				t.Error("node 0 decided no incarnation")
+			}
+		})
+	}
+}
+
+// Until the first move, the cluster file alone says which gateways exist.
+func TestGatewayIsRemovedFromTheClusterFile(t *testing.T) {
+	scenario := newQuietScenario(topology3Plus1)
+	scenario.seed = 0
+	runScript(t, scenario, func(s *script) {
+		s.backUpMachines(s.machines[:4]...)()
+		s.startMachines(s.machines[:4]...)
+		if actual := len(s.getPlacement(0).Nodes); actual != 4 {
+			t.Errorf("expected 4 nodes, actual %d", actual)
+		}
+	})
+}

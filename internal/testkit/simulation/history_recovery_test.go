@@ -10,10 +10,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk"
 	"shardwalk/internal/disk/diskapi"
@@ -382,5 +384,64 @@ func TestBallotOfRelease020BindsItsVersion(t *testing.T) {
 		if actual := s.getPlacement(4).Version; actual != 2 {
 			t.Errorf("expected version 2 after the ballot's version 1, actual %d", actual)
 		}
+	})
+}
+
+// isolateNodeAfter drops the messages between node and the others, once node has sent them requestCount requests
+// of the given methods, or of any if there are none.
+func isolateNodeAfter(node layout.NodeIndex, requestCount int32, methods ...rpc.MethodID) rule {
+	var sentCount atomic.Int32
+	return func(envelope rpctest.Envelope) rpctest.Action {
+		if (envelope.From == node) == (envelope.To == node) {
+			return rpctest.Deliver
+		}
+		if envelope.From == node && !envelope.IsReply && (methods == nil || slices.Contains(methods, envelope.Method)) {
+			sentCount.Add(1)
+		}
+		if sentCount.Load() > requestCount {
+			return rpctest.Drop
+		}
+		return rpctest.Deliver
+	}
+}
+
+// The gateway that runs the recovery is cut off. The operator finds the lost drives, and the cluster goes on without it.
+func TestAbandonedRecoverySupersedesNoNode(t *testing.T) {
+	for requestCount, isRecovered := int32(0), false; !isRecovered && !t.Failed(); requestCount += 2 {
+		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+			s.crashMachines(s.machines[:2]...)
+			restoreMachines := s.backUpMachines(s.machines[:2]...)
+			s.eraseMachines(s.machines[:2]...)
+			s.startMachines(s.machines...)
+			s.setRules(isolateNodeAfter(4, requestCount, tableExchangeMethod))
+			if isRecovered = s.recoverWithout(4, 0) == nil; isRecovered {
+				return
+			}
+			s.crash(s.machines[4])
+			restoreMachines()
+			s.startMachines(s.machines[:4]...)
+			s.waitUntilReady(s.machines[:4]...)
+			s.requireNoError(s.getProcess(2).Moves.SetPaused(context.Background(), false))
+			s.startMachines(s.machines[4])
+			s.expectSuperseded(false, s.machines...)
+			s.strict.getObject(scriptKey)
+		})
+	}
+}
+
+// Only node 7 has version 1, and set 1 has no quorum without it. The refusal tells the operator to start that node.
+func TestRefusedRecoverySupersedesNoNode(t *testing.T) {
+	runScript(t, newQuietScenario(topologyTwoGroups), func(s *script) {
+		s.setRules(matchAll(rpctest.Drop, tableExchangeMethod))
+		s.requireNoError(s.getProcess(7).Moves.SetPaused(context.Background(), false))
+		s.crash(s.machines[7])
+		s.eraseMachines(s.machines[0], s.machines[1], s.machines[6])
+		s.dropHeldMessages()
+		s.startMachines(s.machines[:7]...)
+		s.expectError(s.recoverWithout(0, 0, s.machines[7]), heal.ErrRefused)
+		s.startMachines(s.machines...)
+		s.expectSuperseded(false, s.machines...)
+		s.recoverAllSets(0)
+		s.waitUntilReady(s.machines...)
 	})
 }

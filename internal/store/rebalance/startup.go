@@ -1,0 +1,62 @@
+package rebalance
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/system/timing"
+)
+
+// This file keeps removed nodes from serving a copy of the cluster after they are restored or formatted again (I17).
+// They may know no node that has the newest table, so those nodes call them, and they wait for such a call.
+
+const (
+	// formerNodeInterval is the period in which each former node is called by one of the nodes that hold the tables.
+	formerNodeInterval = 150 * time.Millisecond
+	votingDelay        = 5 * formerNodeInterval
+)
+
+// waitForNewerTable lets the node's disks vote after votingDelay. An exchange with a node that votes already does so
+// earlier, so only the start of a whole cluster is delayed.
+func (s *Service) waitForNewerTable(ctx context.Context) {
+	root, err := s.options.Disks.GetRootDisk(0)
+	// A directory that has its incarnation before its first boot was formatted together with the cluster file.
+	isNewCluster := err == nil && root.WasFormatted() && root.IsFirstBoot() && s.layout.GetPlacement().GetBranch().ID != 0
+	if isNewCluster || timing.Sleep(ctx, votingDelay) {
+		s.options.Fence.allowVoting()
+	}
+}
+
+// listFormerNodes returns the removed nodes, and those that held the tables in version 0 and no longer do.
+func (s *Service) listFormerNodes(placement *layout.Placement) (nodes []layout.NodeIndex) {
+	initial, current := listTableNodes(s.layout.GetInitialPlacement()), listTableNodes(placement)
+	for index, member := range placement.Nodes {
+		if node := layout.NodeIndex(index); member.State == layout.NodeRemoved || slices.Contains(initial, node) && !slices.Contains(current, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// callFormerNodes rotates through the former nodes. Each node that holds the tables has its own offset, so that
+// together they call all in every interval, and one alone calls all in turn.
+func (s *Service) callFormerNodes(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for ctx.Err() == nil {
+		placement, delay := s.layout.GetPlacement(), idleDelay
+		callers := listTableNodes(placement)
+		if rank := slices.Index(callers, s.options.Node); rank >= 0 {
+			offset := rank + int(s.options.Client.Now().UnixNano()/int64(formerNodeInterval)%int64(len(callers)))
+			for index, node := range s.listFormerNodes(placement) {
+				if delay = formerNodeInterval; (index+offset)%len(callers) == 0 {
+					calls.Go(func() { _ = s.exchangeTables(ctx, node) }) // Most former nodes are switched off.
+				}
+			}
+		}
+		waitForChange(ctx, placement, delay)
+	}
+}
