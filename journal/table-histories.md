@@ -53,6 +53,4 @@ Without a branch, all 36 recoveries under a stale table failed their test. With 
 
 ## Limits
 
-- Nodes that reach no node of the other history cannot know of it. They serve their own until the first contact, and the losing side's writes then stay only on its drives.
-- More than `P` removed nodes that are restored from backups, with their old cluster file, have the right incarnation and an old table. They serve it until the next call, about 2 s.
-- A member that is emptied while only a superseded, still unaware node can reach it adopts that node's table, and must be emptied again.
+[The review](review-table-histories.md) changed the calls to former nodes and the rule for late formattings, and lists the limits that remain.
