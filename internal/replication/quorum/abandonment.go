@@ -80,8 +80,9 @@ func (w *Write) confirmClient(ctx context.Context, reserved reservation) error {
 		if refreshCount == maxIdleRefreshes {
 			return fmt.Errorf("%w: silence=%v, idleTime=%v", ErrOvertaken, status.Silence, idleTime)
 		}
-		// A delay of the replies adds to the silence and not to the idle time, so new replies may pass.
-		refreshed, err := w.client.reserve(ctx, w.route, w.target, diskapi.Proposal{RequestID: w.request.id, AgeMillis: math.MaxUint32})
+		// A delay of the replies adds to the silence and not to the idle time, so new replies may pass. Only
+		// the disks with the reservation count, and another quorum may share too few that have not restarted.
+		refreshed, err := w.client.reserve(ctx, nil, reserved.disks, w.target, diskapi.Proposal{RequestID: w.request.id, AgeMillis: math.MaxUint32})
 		if err != nil {
 			return err
 		}
@@ -131,7 +132,7 @@ func (w *Write) WatchKey(ctx context.Context) (stop func()) {
 	timer := time.AfterFunc(firstWatchDelay, func() {
 		for target := w.target; ctx.Err() == nil; {
 			target.Set = w.client.relocateKey(w.client.Layout.GetPlacement(), target.Set, target.Key)
-			if seen, err := w.client.reserve(ctx, nil, target, diskapi.Proposal{}); err == nil {
+			if seen, err := w.client.reserve(ctx, nil, 0, target, diskapi.Proposal{}); err == nil {
 				w.request.notePriorCounter(seen)
 			}
 			timing.Sleep(ctx, watchInterval)
@@ -160,7 +161,7 @@ func (c ClientCheck) Confirm(ctx context.Context) error {
 		var seen reservation
 		proposal, err := write.newProposal(ctx, 0)
 		if err == nil {
-			seen, err = write.client.reserve(ctx, nil, write.target, proposal)
+			seen, err = write.client.reserve(ctx, nil, 0, write.target, proposal)
 		}
 		if err == nil {
 			return write.confirmClient(ctx, seen)

@@ -35,7 +35,7 @@ func (c *Client) waitUntilServing(ctx context.Context, target Target, deadline t
 		return
 	}
 	for start := time.Now(); probe.finishedCount.Load() == finishedCount && ctx.Err() == nil; {
-		_, err := c.reserve(ctx, nil, target, diskapi.Proposal{})
+		_, err := c.reserve(ctx, nil, 0, target, diskapi.Proposal{})
 		if errors.Is(err, diskapi.ErrMoving) && c.Layout.GetPlacement().IsInHandoff(target.Set) {
 			waitBeforePoll(ctx, start.Add(-2*minHandoffDelay))
 		} else if ctx.Err() == nil {

@@ -60,19 +60,22 @@ func TestCloseDuringTheFirstPhasePreventsTheCommit(t *testing.T) {
 }
 
 func TestSilentWriteOfAnIdleKeyCommits(t *testing.T) {
-	runOnSet(t, func(t *testing.T, cluster *disktest.Cluster, client *quorum.Client) {
-		writeValue(t, client, "old")
-		ctx := newRequestContext(t)
-		time.Sleep(3 * time.Second)
-		// Restarted disks cannot vouch for the key, but more than P others can.
-		for node := range layout.NodeIndex(3) {
-			cluster.StopNode(node)
-			cluster.StartNode(node)
-		}
-		delayReplies(cluster, 3*time.Second)
-		requireWriteError(ctx, t, client, "slow", nil)
-		requireValue(t, client, "slow")
-	})
+	// The tick of the counter selects the quorum of the reservation.
+	for tickOffset := range time.Duration(8) {
+		runOnSet(t, func(t *testing.T, cluster *disktest.Cluster, client *quorum.Client) {
+			writeValue(t, client, "old")
+			ctx := newRequestContext(t)
+			time.Sleep(3*time.Second + tickOffset*record.CounterTick)
+			// Restarted disks cannot vouch for the key, but more than P others can.
+			for node := range layout.NodeIndex(3) {
+				cluster.StopNode(node)
+				cluster.StartNode(node)
+			}
+			delayReplies(cluster, 3*time.Second)
+			requireWriteError(ctx, t, client, "slow", nil)
+			requireValue(t, client, "slow")
+		})
+	}
 }
 
 func TestSilentWriteIsRefusedAfterALaterWrite(t *testing.T) {

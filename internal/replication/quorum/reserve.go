@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -49,8 +50,8 @@ func (r reservation) hasConflict() bool {
 	return r.counter <= max(r.keyHighest, r.commitCutoff)
 }
 
-// reserve applies proposal on a quorum, through route unless that is nil or fails.
-func (c *Client) reserve(ctx context.Context, route *relay.Route, target Target, proposal diskapi.Proposal) (reservation, error) {
+// reserve applies proposal on a quorum, through route unless that is nil or fails. Unless preferred is zero, it is asked first.
+func (c *Client) reserve(ctx context.Context, route *relay.Route, preferred layout.DiskMask, target Target, proposal diskapi.Proposal) (reservation, error) {
 	build := func(disk layout.DiskID) *diskapi.ReserveRequest {
 		return &diskapi.ReserveRequest{Disk: disk, Key: target.Key, Proposal: proposal}
 	}
@@ -65,7 +66,7 @@ func (c *Client) reserve(ctx context.Context, route *relay.Route, target Target,
 		}
 		selected, trials := reservations.Health.SelectDisks(target.Set, int(record.GetCounterTick(proposal.Counter)%layout.MaxSetSize))
 		var err error
-		if replies, err = reservations.Run(ctx, selected|trials); err != nil {
+		if replies, err = reservations.Run(ctx, cmp.Or(preferred, selected|trials)); err != nil {
 			return reservation{}, err
 		}
 	}
@@ -91,7 +92,7 @@ func (w *Write) chooseCounter(ctx context.Context, reserved reservation) (uint64
 		if err != nil {
 			return 0, err
 		}
-		if reserved, err = w.client.reserve(ctx, w.route, w.target, proposal); err != nil {
+		if reserved, err = w.client.reserve(ctx, w.route, 0, w.target, proposal); err != nil {
 			return 0, err
 		}
 		hasConflict = reserved.counter <= reserved.commitCutoff

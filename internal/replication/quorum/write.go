@@ -60,7 +60,7 @@ func (w *Write) writeRecord(ctx context.Context, kind record.Kind, value []byte)
 		return record.Version{}, err
 	}
 	w.route = w.client.Relay.SelectRoute(w.target.Set)
-	if w.reserved, err = w.client.reserve(ctx, w.route, w.target, proposal); err != nil {
+	if w.reserved, err = w.client.reserve(ctx, w.route, 0, w.target, proposal); err != nil {
 		return record.Version{}, err
 	}
 	if kind != record.KindValue {
