@@ -162,11 +162,12 @@ func (r *Round[Reply]) receiveLocked(index layout.DiskIndex, reply *Reply, err e
 	if err == nil && r.Check != nil {
 		err = r.Check(index, reply)
 	}
-	if err == nil {
+	switch {
+	case err == nil:
 		r.replies.add(index, reply, r.GetState)
-	} else if errors.Is(err, diskapi.ErrMoving) {
+	case errors.Is(err, diskapi.ErrMoving):
 		r.moving = r.moving.With(index)
-	} else if r.cause == nil || errors.Is(err, diskapi.ErrFull) {
+	case r.cause == nil || errors.Is(err, diskapi.ErrFull):
 		r.cause = fmt.Errorf("disk %d: %w", index, err)
 	}
 }

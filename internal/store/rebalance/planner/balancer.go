@@ -112,11 +112,12 @@ func (b *balancer) selectDestination(drives []int, index int, minDeficit float64
 			count >= b.maxDisksPerNode || candidate == drives[index] || count > 0 && slices.Contains(drives, candidate) {
 			continue
 		}
-		if !d.isOnline() {
+		switch {
+		case !d.isOnline():
 			count = b.setSize + 2
-		} else if b.diskCounts[d.Node] >= b.diskLimits[d.Node] {
+		case b.diskCounts[d.Node] >= b.diskLimits[d.Node]:
 			count = b.setSize + 1
-		} else if deficit+b.getSlack(candidate) < minDeficit {
+		case deficit+b.getSlack(candidate) < minDeficit:
 			count = b.setSize
 		}
 		if count < lowestCount || count == lowestCount && deficit > highestDeficit+loadEpsilon {
