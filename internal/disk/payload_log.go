@@ -216,7 +216,7 @@ func (l *payloadLog) rotate(number, reusedNumber uint64) (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.sealActiveFile()
-	l.file, l.activeNumber, l.writtenSize, l.syncedSize = next, number, 0, 0
+	l.file, l.activeNumber, l.writtenSize, l.syncedSize, l.tail = next, number, 0, 0, l.tail[:0]
 	return err
 }
 

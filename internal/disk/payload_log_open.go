@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // openPayloadLog removes the files that the index does not list, and restores the buffer from the journal's appends.
@@ -22,11 +22,6 @@ func (d *Disk) openPayloadLog(appends []payloadAppend) error {
 	if err != nil || l.activeNumber == 0 {
 		return err
 	}
-	for _, appended := range appends {
-		if (payloadFile{appended.location.fileNumber, appended.location.offset}) == l.getActiveFile() {
-			l.buffer = append(l.buffer, appended.content...)
-		}
-	}
 	l.syncedSize = l.writtenSize
 	for _, listed := range l.listFiles() {
 		if err := l.checkListedFile(listed); err != nil {
@@ -35,9 +30,18 @@ func (d *Disk) openPayloadLog(appends []payloadAppend) error {
 			_ = d.indexFS.beginChange(l.getPath(listed.number)) // No health check takes the disk offline for it.
 		}
 	}
+	// This follows the checks, because the active file need not have the buffer's bytes.
+	for _, appended := range appends {
+		if (payloadFile{appended.location.fileNumber, appended.location.offset}) == l.getActiveFile() {
+			l.buffer = append(l.buffer, appended.content...)
+		}
+	}
 	if l.file == nil {
-		l.displaceBuffer()
-	} else if err := d.restorePayloadTail(); err != nil {
+		err = d.displaceBuffer()
+	} else {
+		err = d.restorePayloadTail()
+	}
+	if err != nil {
 		return err
 	}
 	return l.removeUnlistedFiles()
@@ -57,17 +61,19 @@ func (l *payloadLog) checkListedFile(listed payloadFile) error {
 	return err
 }
 
-// displaceBuffer moves the frames of the buffer to displaced.
-func (l *payloadLog) displaceBuffer() {
-	content, offset := l.buffer, l.writtenSize
+// displaceBuffer moves the live payloads of the buffer to displaced. Only the index locates those of format version 2.
+func (d *Disk) displaceBuffer() error {
+	l := &d.payloads
+	err := d.scanLocations(nil, func(id record.WriteID, location payloadLocation) bool {
+		if location.fileNumber == l.activeNumber && location.offset >= l.writtenSize {
+			if payload, err := l.read(location); err == nil {
+				l.displaced = append(l.displaced, relocation{id, location, payload})
+			}
+		}
+		return len(l.buffer) > 0
+	})
 	l.buffer = nil
-	for frame, isIntact := parseFrame(content); isIntact; frame, isIntact = parseFrame(content) {
-		location, size := frame.location, frame.location.getSize()
-		location.fileNumber, location.offset = l.activeNumber, offset
-		payload := diskapi.Payload{Header: content[location.prefixSize:][:location.headerSize], Shard: content[size-location.shardSize : size]}
-		l.displaced = append(l.displaced, relocation{frame.id, location, payload})
-		content, offset = content[size:], offset+size
-	}
+	return err
 }
 
 // restorePayloadTail writes the copy of the tail back if the active file has other bytes. Format version 2 has no copy.

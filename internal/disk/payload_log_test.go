@@ -1,0 +1,48 @@
+package disk
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"shardwalk/internal/disk/record"
+)
+
+func TestPayloadsThatOnlyTheJournalHasAreNoReadError(t *testing.T) {
+	f, memory := startVotingFixture(t)
+	written := f.write("a", record.KindObject, 1)
+	f.restartAfterPowerLoss(memory)
+	f.requireStored(written)
+	requireEqual(t, "read errors", f.host.GetStatus()[0].ReadErrors, 0)
+}
+
+// After a kill of 0.2.0, only the journal has the last payloads, without frames.
+func TestUnframedPayloadsOfTheJournalSurviveTheActiveFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, memory := startVotingFixture(t)
+		written := f.write("a", record.KindObject, 1)
+		f.mutate(func(b *batch) {
+			log, content := &b.disk.payloads, "h"+written.getShard()
+			location := payloadLocation{fileNumber: 1, offset: log.getActiveFile().size, headerSize: 1, shardSize: uint64(len(content) - 1)}
+			log.mutex.Lock()
+			defer log.mutex.Unlock()
+			log.buffer, b.appendedBytes = append(log.buffer, content...), location.getSize()
+			b.set(keyspacePayload.encodeWriteID(written.getID()), location.appendTo(nil))
+		})
+		f.closeHost()
+		f.requireSuccess(memory.Remove(f.listIndexFiles("payloads")[0]))
+		f.restart()
+		f.requireStored(written)
+	})
+}
+
+func TestTornFirstSectorOfALaterPayloadFileIsRestored(t *testing.T) {
+	f, _ := startVotingFixture(t)
+	f.write("a", record.KindObject, 1)
+	f.requireSuccess(f.getDisk().sealPayloadFile(1))
+	written, path := f.write("b", record.KindObject, 2), f.getDisk().payloads.getPath(2)
+	f.countKeys(keyspacePayload)
+	f.closeHost()
+	f.writeFile(path, make([]byte, payloadSectorSize))
+	f.restart()
+	f.requireStored(written)
+}
