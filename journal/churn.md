@@ -31,3 +31,28 @@ The old one allowed 6.6 MB of growth for each round, a tenth of what a round wri
 | the same (0699935) | 316 to 322 | 1,363, 1,343, 1,354 | +11 MB |
 
 Not measured: the default purge interval of a minute, with which logs and tombstones level off higher.
+
+## A constant live set
+
+`churn` later failed once with a light load, at +34 MB ([simulation-runs.md](simulation-runs.md)). It deleted the hot and the large keys before each measurement, but kept the load's fresh keys.
+At a quarter of the default rate those were still multiplying, and the payload log may hold as much garbage as live data.
+
+It now lists the bucket, and deletes every key but the stable ones. The limit, the 35 s, the rounds and the load are the same, and more deleted data must be reclaimed.
+It also prints the disk use by file extension.
+
+Release 0.2.0 on tmpfs, three runs each of `verify --scenario churn --nodes 4 --disks-per-node 1 --keys 2000 --rate 100 --page-rate 20`, in MB:
+
+| live set | live fresh keys | payload log | growth of all files |
+| --- | --- | --- | --- |
+| with the fresh keys | 14.3 to 19.9, 12.2 to 16.9, 12.5 to 17.4 | 42.6 to 59.2, 38.9 to 47.9, 39.3 to 52.1 | +16.7, +9.0, +12.9 |
+| constant | none | 4.2 both times, within 700 bytes | +0.5, -0.6, 0.0 |
+
+So the growth was live data, times 2 for its encoding and up to 2 for tolerated garbage, and no leak. Those bounds allow +34 MB, but no run here reached it.
+
+With disk format 3 and the constant live set, the payload log had the same size to the byte at both measurements of all six runs:
+
+| cluster and load | growth of all files, MB |
+| --- | --- |
+| 3+1, the light load | +0.3, -0.7, +0.7 |
+| 6+2, default load | +6.5, of which 5.5 in the journal; +0.4 |
+| 12+4, default load | +0.3 |

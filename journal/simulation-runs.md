@@ -106,5 +106,5 @@ Each passed on 88c4eeb or a later commit, but most on a smaller cluster than the
 
 **`churn` failed once**, with the light load: disk use grew by 34 MB against a limit of 26 MB. Two thirds of the disks' content was the payload log, and the rest the journal, which is bounded. The probable cause has two parts.
 At a quarter of the default rate, the load's own live keys are still multiplying between the two measurements. And the payload log may be half garbage until a minute after the last delete, while the scenario
-measures after 35 s. Neither is a leak, but that was not proved. The same command then grew by 13 MB, and with the default load by 7 MB at 3+1 and, on an earlier commit, 2 MB at 6+2. The scenario and its limit are unchanged, and
+measures after 35 s. Neither is a leak, as [churn.md](churn.md#a-constant-live-set) later showed. The same command then grew by 13 MB, and with the default load by 7 MB at 3+1 and, on an earlier commit, 2 MB at 6+2. The scenario and its limit stayed unchanged for 0.2.0, and
 `churn-long` passed.

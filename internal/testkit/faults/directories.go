@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -138,6 +139,21 @@ func (i *Injector) MeasureDiskUsage(nodes []int) int64 {
 		})
 	})
 	return total.Load()
+}
+
+// MeasureDiskUsageByExtension is MeasureDiskUsage for each file name extension.
+func (i *Injector) MeasureDiskUsageByExtension(nodes []int) map[string]int64 {
+	var mutex sync.Mutex // Guards usedBytes.
+	usedBytes := map[string]int64{}
+	i.applyToDisks("measure", nodes, func(_ int, root string) error {
+		return visitFiles(root, func(path string, size int64) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			usedBytes[filepath.Ext(path)] += size
+			return nil
+		})
+	})
+	return usedBytes
 }
 
 // FlipDiskBits inverts one random bit in each matching file on the disks of

@@ -32,13 +32,15 @@ func (r *scenarioRun) churnKeys(roundCount int) (usedBytes []int64) {
 	return usedBytes
 }
 
-// measureSettledUsage returns the disk use without what varies under load: the live size of the keys that are
-// overwritten, deleted shard files that readers may still need, and index tables that await a compaction.
+// measureSettledUsage returns the disk use with a constant live set, the stable keys, and without the rest of what
+// varies under load: deleted shard files that readers may still need, and index tables that await a compaction.
 func (r *scenarioRun) measureSettledUsage() int64 {
 	r.beginPhase("stop writing until space is reclaimed", "")
 	defer r.load.SuspendWrites()()
-	r.Abort(r.load.DeleteOverwrittenKeys(r.ctx))
+	keyCount, totalBytes, err := r.load.DeleteTransientKeys(r.ctx)
+	r.Abort(err)
 	r.sleep(reclaimTime)
+	r.addMeasurement("after deleting the load's %d keys of %d bytes, disk use by file extension: %v", keyCount, totalBytes, r.MeasureDiskUsageByExtension(r.allNodes))
 	return r.MeasureDiskUsage(r.allNodes)
 }
 

@@ -209,14 +209,28 @@ func (w *Workload) DeleteStableKeys(ctx context.Context, stride int) error {
 	})
 }
 
-// DeleteOverwrittenKeys deletes the hot and the large keys.
-func (w *Workload) DeleteOverwrittenKeys(ctx context.Context) error {
-	return w.retryEach(ctx, hotKeyCount+largeKeyCount, func(ctx context.Context, index int) error {
-		if index < hotKeyCount {
-			return w.deleteObject(ctx, w.bucket, w.getHotKey(index))
-		}
-		return w.deleteObject(ctx, w.bucket, w.getLargeKey(index-hotKeyCount))
+// DeleteTransientKeys leaves exactly the stable keys, and returns the number and the total size of the others. Writes must be suspended.
+func (w *Workload) DeleteTransientKeys(ctx context.Context) (keyCount int, totalBytes int64, err error) {
+	isStable := map[string]bool{}
+	for index := range w.config.StableKeyCount {
+		isStable[getStableKey(index)] = true
+	}
+	var keys []string
+	err = w.retryEach(ctx, 1, func(ctx context.Context, _ int) error {
+		keys, totalBytes = nil, 0
+		return w.endpoints.clients[0].VisitPages(ctx, s3client.ListRequest{Bucket: w.bucket, EncodeURL: true}, func(page *s3client.ListPage) error {
+			for _, object := range page.Objects {
+				if !isStable[string(object.Key)] {
+					keys, totalBytes = append(keys, string(object.Key)), totalBytes+object.Size
+				}
+			}
+			return nil
+		})
 	})
+	if err != nil {
+		return 0, 0, err
+	}
+	return len(keys), totalBytes, w.retryEach(ctx, len(keys), func(ctx context.Context, index int) error { return w.deleteObject(ctx, w.bucket, keys[index]) })
 }
 
 // ChurnKeys writes and then deletes count keys of size bytes that were never used before.
