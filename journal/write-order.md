@@ -71,6 +71,8 @@ One disk down and 32 copies at once, on a `dev` cluster, one run each:
 | all nodes restart, and then the disk fails | all 503, in 6.3 s | all 200, in 0.2 s |
 | a client closes a PUT of each key | 17 times 503, in 6.3 s | all 200, in 2.3 s |
 
+3,600 schedules of `scripts/simulate.sh` passed, and 600 of `TestRewriteSeeds`, with 53 attempted reproposals. So did 1,500 denser ones, with 181, in a build whose copies do not wait for pending writes.
+
 A copy whose commit a reproposal has refused answers 503: it may have taken effect, so it cannot start over. A reproposal links shard files, but must encode
 a large object again if it has fewer than `k + P` reachable shards, and the reader waits for that.
 
