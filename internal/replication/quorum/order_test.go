@@ -61,11 +61,11 @@ func TestCloseDuringTheFirstPhasePreventsTheCommit(t *testing.T) {
 
 func TestSilentWriteOfAnIdleKeyCommits(t *testing.T) {
 	// The tick of the counter selects the quorum of the reservation.
-	for tickOffset := range time.Duration(8) {
+	for tickOffset := range 8 {
 		runOnSet(t, func(t *testing.T, cluster *disktest.Cluster, client *quorum.Client) {
 			writeValue(t, client, "old")
 			ctx := newRequestContext(t)
-			time.Sleep(3*time.Second + tickOffset*record.CounterTick)
+			time.Sleep(3*time.Second + time.Duration(tickOffset)*record.CounterTick)
 			// Restarted disks cannot vouch for the key, but more than P others can.
 			for node := range layout.NodeIndex(3) {
 				cluster.StopNode(node)
