@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,7 +28,6 @@ const (
 // Run serves on address until ctx ends, and then finishes the active requests. It sets the memory limit of
 // the process's Go runtime. options needs MemoryBytes and Logger.
 func Run(ctx context.Context, address string, options Options) error {
-	debug.SetMemoryLimit(options.MemoryBytes - programBytes)
 	options.MemoryBytes -= programBytes
 	options.Registry = prometheus.NewRegistry()
 	options.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -38,6 +36,7 @@ func Run(ctx context.Context, address string, options Options) error {
 		return err
 	}
 	defer p.Close()
+	p.limitRuntime(options.MemoryBytes)
 	// The check precedes the bind, so that an endpoint which is the proxy's own address fails it.
 	if err := p.CheckCluster(ctx); err != nil {
 		return err

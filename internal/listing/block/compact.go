@@ -41,10 +41,10 @@ func (h *compactHeader) getPackedSize() int {
 	return int(h.Count)*int(h.TimeBits+h.SizeBits)/8 + packedPadding
 }
 
-// The constructors fail only for invalid options.
+// The constructors fail only for invalid options. Each concurrent decoder retains its last input and output.
 var (
 	compressor      = newCompressor()
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(4), zstd.WithDecodeAllCapLimit(true))
 )
 
 // newCompressor omits the checksums of frames, because the reply that carries a block has its own.
@@ -128,21 +128,27 @@ type Decoder struct {
 	chunks []chunk
 }
 
+// MeasureCompact returns the size of the decoded entries of compact. Decode needs up to twice as much while it runs.
+func MeasureCompact(compact []byte) (dataSize int, err error) {
+	scratch := columnsPool.Get().(*columns)
+	defer columnsPool.Put(scratch)
+	parts, err := scratch.splitCompact(compact)
+	return parts.dataSize, err
+}
+
 // Decode returns the block [start, end) whose entries are in compact. It is valid until the next call. Decode
 // checks that the names ascend and are in that range. Any error matches ErrMalformed.
 func (d *Decoder) Decode(start, end string, compact []byte) (*Block, error) {
-	var header compactHeader
-	headerSize, err := binary.Decode(compact, binary.LittleEndian, &header)
-	fixedSize := int(header.Count)*etagSize + header.getPackedSize()
-	if err != nil || max(header.TimeBits, header.SizeBits) > maxFieldBits || headerSize+fixedSize+int(header.ShapesSize) > len(compact) {
-		return nil, fmt.Errorf("%w: %d bytes do not fit the header %+v", ErrMalformed, len(compact), header)
-	}
 	scratch := columnsPool.Get().(*columns)
 	defer columnsPool.Put(scratch)
-	dataSize, err := scratch.decompress(&header, compact[headerSize+fixedSize:])
+	parts, err := scratch.splitCompact(compact)
 	if err != nil {
+		return nil, err
+	}
+	if scratch.text, err = decompressFrame(scratch.text, parts.textFrame, parts.textSize); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
+	header, dataSize := parts.header, parts.dataSize
 	if cap(d.data) < dataSize+2*wordSize {
 		d.data = make([]byte, dataSize+2*wordSize)
 	}
@@ -150,7 +156,7 @@ func (d *Decoder) Decode(start, end string, compact []byte) (*Block, error) {
 	if err := d.decodeNames(scratch); err != nil {
 		return nil, err
 	}
-	decodeFields(d.data, &header, compact[headerSize:])
+	decodeFields(d.data, &header, parts.fixed)
 	decoded := &Block{Start: start, End: end, chunks: d.chunks, count: int(header.Count), size: dataSize, retainedSize: cap(d.data)}
 	if decoded.FindIndex(start) != 0 || decoded.FindIndex(end) != decoded.count {
 		return nil, fmt.Errorf("%w: a name is outside the range [%q, %q)", ErrMalformed, start, end)
@@ -158,25 +164,38 @@ func (d *Decoder) Decode(start, end string, compact []byte) (*Block, error) {
 	return decoded, nil
 }
 
-// decompress fills the columns from their frames, and returns the size of the decoded entries.
-func (c *columns) decompress(header *compactHeader, frames []byte) (dataSize int, err error) {
+// compactParts are the parts of a compact form other than its shapes, and the sizes of its text and of its decoded entries.
+type compactParts struct {
+	header             compactHeader
+	fixed, textFrame   []byte
+	textSize, dataSize int
+}
+
+// splitCompact fills c.shapes.
+func (c *columns) splitCompact(compact []byte) (parts compactParts, err error) {
+	header := &parts.header
+	headerSize, err := binary.Decode(compact, binary.LittleEndian, header)
 	count := int(header.Count)
-	if c.shapes, err = decompressFrame(c.shapes, frames[:header.ShapesSize], count*shapeSize); err != nil {
-		return 0, err
+	shapesOffset := headerSize + count*etagSize + header.getPackedSize()
+	textOffset := shapesOffset + int(header.ShapesSize)
+	if err != nil || max(header.TimeBits, header.SizeBits) > maxFieldBits || textOffset > len(compact) {
+		return parts, fmt.Errorf("%w: %d bytes do not fit the header %+v", ErrMalformed, len(compact), *header)
 	}
-	textSize := 0
+	parts.fixed, parts.textFrame = compact[headerSize:], compact[textOffset:]
+	if c.shapes, err = decompressFrame(c.shapes, compact[shapesOffset:textOffset], count*shapeSize); err != nil {
+		return parts, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
 	for index := range count {
 		headSize, middleSize, tailSize := splitShape(binary.LittleEndian.Uint64(c.shapes[index*shapeSize:]))
 		if headSize+middleSize+tailSize > maxNameSize {
-			return 0, fmt.Errorf("name %d has more than %d bytes", index, maxNameSize)
+			return parts, fmt.Errorf("%w: name %d has more than %d bytes", ErrMalformed, index, maxNameSize)
 		}
 		if index%restartInterval == 0 {
-			dataSize += headSize
+			parts.dataSize += headSize
 		}
-		textSize, dataSize = textSize+middleSize, dataSize+entryHeaderSize+middleSize+tailSize
+		parts.textSize, parts.dataSize = parts.textSize+middleSize, parts.dataSize+entryHeaderSize+middleSize+tailSize
 	}
-	c.text, err = decompressFrame(c.text, frames[header.ShapesSize:], textSize)
-	return dataSize, err
+	return parts, nil
 }
 
 func decompressFrame(buffer, frame []byte, expectedSize int) ([]byte, error) {

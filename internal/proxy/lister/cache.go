@@ -3,6 +3,7 @@ package lister
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/btree"
@@ -11,9 +12,10 @@ import (
 )
 
 const (
-	// typicalBlockBytes is the first estimate of the size of a compact block.
-	typicalBlockBytes = 256 << 10
+	// initialBlockBytes is the first estimate of the size of a compact block, that of long keys. Most have a quarter of it.
+	initialBlockBytes = 1 << 20
 	// One lister reads ahead by at most 1/listerShare of the capacity, and all loads in flight take at most 1/loadShare.
+	// Pages that wait for their block may start as many loads again.
 	listerShare, loadShare = 8, 6
 	maxLoads               = 192
 	// Readahead without an epoch refreshes a block from maxBasisAge on, so that no page finds that its changes are unknown.
@@ -31,11 +33,13 @@ const (
 // last. Evicting the least recently used would discard each block just before the next lister reaches it,
 // whenever the listers are further apart than the cache is large (journal/proxy-speed.md).
 type blockCache struct {
-	capacity int64
+	// excessBytes is by how much pinned blocks keep the cache above its capacity.
+	excessBytes atomic.Int64
 
-	mutex sync.Mutex // guards the fields below, and the slots
-	slots *btree.BTreeG[*slot]
-	pivot slot
+	mutex    sync.Mutex // guards the fields below, and the slots
+	capacity int64
+	slots    *btree.BTreeG[*slot]
+	pivot    slot
 	// resident are the slots that hold a block, and hand is the index of the next one that eviction examines.
 	resident                             []*slot
 	hand, loadCount                      int
@@ -43,7 +47,14 @@ type blockCache struct {
 }
 
 func newBlockCache(capacity int64) *blockCache {
-	return &blockCache{capacity: capacity, slots: btree.NewG(16, isSlotLess), meanBlockBytes: typicalBlockBytes}
+	return &blockCache{capacity: capacity, slots: btree.NewG(16, isSlotLess), meanBlockBytes: initialBlockBytes}
+}
+
+func (c *blockCache) setCapacity(capacity int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.capacity = capacity
+	c.evictExcessLocked(nil)
 }
 
 func (c *blockCache) getSize() int64 {
@@ -71,30 +82,47 @@ func (l *load) wait(ctx context.Context) (*heldBlock, error) {
 	}
 }
 
-// countRequest returns the block of target, or nil, and its recent requests, this one included.
+// countRequest pins target. It returns its block, or nil, and its recent requests, this one included.
 func (c *blockCache) countRequest(target *slot, now time.Time) (held *heldBlock, requestCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	target.useTime = now
+	target.useTime, target.pinCount = now, target.pinCount+1
 	return target.held, target.requests.add(now)
 }
 
-// findHeld returns the held block that contains name, or nil.
+// findHeld returns the held block that contains name, and pins its slot, or returns nil.
 func (c *blockCache) findHeld(key viewKey, name string) *heldBlock {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if found := c.findSlotLocked(key, name); found != nil {
+	if found := c.findSlotLocked(key, name); found != nil && found.held != nil {
+		found.pinCount++
 		return found.held
 	}
 	return nil
 }
 
-// getOrLoad returns the block of target if its stamp is at least epoch, and otherwise the slot's load.
+func (c *blockCache) unpinSlots(pinned []*slot) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, target := range pinned {
+		target.pinCount--
+	}
+	c.evictExcessLocked(nil)
+}
+
+func (c *blockCache) getLoadLimitLocked() int {
+	return min(maxLoads, 1+int(c.capacity/c.meanBlockBytes)/loadShare)
+}
+
+// getOrLoad returns the block of target if its stamp is at least epoch, and otherwise the slot's load, or neither if loads or pinned blocks take too much memory.
 func (c *blockCache) getOrLoad(target *slot, epoch uint64, loader blockLoader) (*heldBlock, *load) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if target.held != nil && target.held.stamp >= epoch {
 		return target.held, nil
+	}
+	if target.load == nil && (c.loadCount >= 2*c.getLoadLimitLocked() || c.excessBytes.Load() > c.capacity/loadShare && len(c.resident) > 1) {
+		return nil, nil
 	}
 	return nil, c.startLoadLocked(target, loader)
 }
@@ -133,7 +161,7 @@ func (c *blockCache) loadAhead(key viewKey, plan *readahead, loader blockLoader)
 	capacityBlocks, expectedTime := int(c.capacity/c.meanBlockBytes), time.Now()
 	plan.blockCount = min(plan.blockCount, 1+capacityBlocks/listerShare)
 	plan.start = c.visitSlotsLocked(key, plan.start, plan.end, func(next *slot) bool {
-		if c.loadCount >= min(maxLoads, 1+capacityBlocks/loadShare) {
+		if c.loadCount >= c.getLoadLimitLocked() {
 			plan.blockCount = 0
 		}
 		if plan.blockCount == 0 {
@@ -184,9 +212,18 @@ func (c *blockCache) storeLocked(stored *heldBlock) {
 	}
 	target.held, c.heldBytes = stored, c.heldBytes+stored.getMemorySize()
 	// The new block stays even if it alone is too large, because otherwise each of its pages would fetch it again.
+	c.evictExcessLocked(target)
+}
+
+func (c *blockCache) evictExcessLocked(exempt *slot) {
 	for c.heldBytes+c.slotBytes > c.capacity && len(c.resident) > 1 {
-		c.evictLocked(c.selectVictimLocked(target))
+		victim := c.selectVictimLocked(exempt)
+		if victim == nil {
+			break
+		}
+		c.evictLocked(victim)
 	}
+	c.excessBytes.Store(max(0, c.heldBytes+c.slotBytes-c.capacity))
 }
 
 func (c *blockCache) evictLocked(target *slot) {
@@ -196,13 +233,14 @@ func (c *blockCache) evictLocked(target *slot) {
 	target.held, c.heldBytes = nil, c.heldBytes-target.held.getMemorySize()
 }
 
+// selectVictimLocked returns nil if all blocks but that of exempt are pinned.
 func (c *blockCache) selectVictimLocked(exempt *slot) (victim *slot) {
 	now := time.Now()
 	var victimDistance time.Duration
-	for range min(evictionSampleSize, len(c.resident)) {
+	for count := 0; count < len(c.resident) && (count < evictionSampleSize || victim == nil); count++ {
 		c.hand = (c.hand + 1) % len(c.resident)
 		candidate := c.resident[c.hand]
-		if distance := candidate.estimateNextUse(now); candidate != exempt && (victim == nil || distance > victimDistance) {
+		if distance := candidate.estimateNextUse(now); candidate != exempt && candidate.pinCount == 0 && (victim == nil || distance > victimDistance) {
 			victim, victimDistance = candidate, distance
 		}
 	}

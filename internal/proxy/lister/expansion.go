@@ -3,6 +3,7 @@ package lister
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 
 	"shardwalk/internal/listing/block"
 	"shardwalk/internal/s3/listxml"
@@ -33,7 +34,7 @@ type expansion struct {
 
 // expansionCache keeps expansions up to a size, and evicts the least recently used of those without a reference.
 type expansionCache struct {
-	capacity int64
+	capacity atomic.Int64
 
 	mutex      sync.Mutex // guards the fields below
 	expansions map[*content]*expansion
@@ -47,41 +48,50 @@ func (c *expansionCache) getSize() int64 {
 	return c.size
 }
 
-// acquire returns the expansion of source, with either its block or its err set. The caller must release it.
+// acquire returns the expansion of source, and counts the memory that its decoding will need. The caller must release it.
 func (c *expansionCache) acquire(source *content) *expansion {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	found := c.expansions[source]
 	if found == nil {
 		if found = (&expansion{source: source}); c.expansions == nil {
 			c.expansions = map[*content]*expansion{}
 		}
 		c.expansions[source] = found
+		c.addSizeLocked(found, source.getDecodingBytes()+int64(len(source.compact)))
 	} else if found.idleElement != nil {
 		c.idle.Remove(found.idleElement)
 	}
 	found.referenceCount, found.idleElement, found.isSpent = found.referenceCount+1, nil, false
-	c.mutex.Unlock()
-	found.decodeOnce.Do(func() {
-		found.decoder = decoderPool.Get().(*block.Decoder)
-		found.block, found.err = source.decode(found.decoder)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.updateSizeLocked(found)
-		c.evictLocked()
-	})
 	return found
+}
+
+// decodeBlock returns the block of an acquired expansion.
+func (c *expansionCache) decodeBlock(held *expansion) (*block.Block, error) {
+	held.decodeOnce.Do(func() {
+		held.decoder = decoderPool.Get().(*block.Decoder)
+		if held.block, held.err = held.source.decode(held.decoder); held.err == nil {
+			c.addSize(held, held.block.GetMemorySize()-held.source.getDecodingBytes())
+		}
+	})
+	return held.block, held.err
 }
 
 // getRendering returns the shared XML of an acquired expansion. If there is none, it returns nil unless creates is set.
 func (c *expansionCache) getRendering(held *expansion, format listxml.Format, creates bool) *listxml.Rendering {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	// Pages that stalled clients have not received keep their expansions, which must then not grow.
-	if held.renderings[format] == nil && creates && c.size <= c.capacity {
+	if held.renderings[format] == nil && creates {
 		if held.renderings == nil {
 			held.renderings = map[listxml.Format]*listxml.Rendering{}
 		}
-		held.renderings[format] = listxml.NewRendering(held.block, format)
+		held.renderings[format] = listxml.NewRendering(held.block, format, func(byteCount int64) bool {
+			fits := c.addSize(held, byteCount)
+			if !fits {
+				c.addSize(held, -byteCount)
+			}
+			return fits
+		})
 	}
 	return held.renderings[format]
 }
@@ -90,9 +100,8 @@ func (c *expansionCache) getRendering(held *expansion, format listxml.Format, cr
 func (c *expansionCache) release(held *expansion, isSpent bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.updateSizeLocked(held)
-	held.isSpent = held.isSpent || isSpent || held.err != nil
-	if held.referenceCount--; held.referenceCount == 0 && held.isSpent {
+	held.isSpent = held.isSpent || isSpent
+	if held.referenceCount--; held.referenceCount == 0 && (held.isSpent || held.block == nil) {
 		c.freeLocked(held)
 	} else if held.referenceCount == 0 {
 		held.idleElement = c.idle.PushFront(held)
@@ -100,19 +109,21 @@ func (c *expansionCache) release(held *expansion, isSpent bool) {
 	c.evictLocked()
 }
 
-func (c *expansionCache) updateSizeLocked(held *expansion) {
-	var size int64
-	if held.err == nil {
-		size = held.block.GetMemorySize() + int64(len(held.source.compact))
-	}
-	for _, rendering := range held.renderings {
-		size += rendering.GetMemorySize()
-	}
-	c.size, held.countedSize = c.size+size-held.countedSize, size
+// addSize reports whether the cache is within its capacity afterwards.
+func (c *expansionCache) addSize(held *expansion, byteCount int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addSizeLocked(held, byteCount)
+	return c.size <= c.capacity.Load()
+}
+
+func (c *expansionCache) addSizeLocked(held *expansion, byteCount int64) {
+	c.size, held.countedSize = c.size+byteCount, held.countedSize+byteCount
+	c.evictLocked()
 }
 
 func (c *expansionCache) evictLocked() {
-	for c.size > c.capacity && c.idle.Len() > 0 {
+	for c.size > c.capacity.Load() && c.idle.Len() > 0 {
 		c.freeLocked(c.idle.Remove(c.idle.Back()).(*expansion))
 	}
 }
@@ -123,5 +134,7 @@ func (c *expansionCache) freeLocked(unused *expansion) {
 	for _, rendering := range unused.renderings {
 		rendering.Release()
 	}
-	decoderPool.Put(unused.decoder)
+	if unused.decoder != nil {
+		decoderPool.Put(unused.decoder)
+	}
 }

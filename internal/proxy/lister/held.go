@@ -45,13 +45,13 @@ type content struct {
 	compact     []byte
 	changes     []block.Change
 	changeBytes int
+	// entryBytes is the size of the entries of compact once they are decoded.
+	entryBytes int
 	// changeCount counts the changes since the block was fetched.
 	changeCount int
 
-	// decoded and decodeErr are valid after decodeOnce.
-	decodeOnce sync.Once
-	decoded    *content
-	decodeErr  error
+	decodeMutex sync.Mutex // guards decoded
+	decoded     *content
 }
 
 // applyChanges takes ascending and distinct changes.
@@ -63,7 +63,7 @@ func (c *content) applyChanges(encoded []blockapi.Change) *content {
 	for index := range encoded {
 		changes[index] = encoded[index].Decode()
 	}
-	patched := &content{block: c.block, isCompact: c.isCompact, compact: c.compact, changeCount: c.changeCount + len(changes)}
+	patched := &content{block: c.block, isCompact: c.isCompact, compact: c.compact, entryBytes: c.entryBytes, changeCount: c.changeCount + len(changes)}
 	if !c.isCompact {
 		patched.block = block.Patch(c.block, changes)
 		return patched
@@ -78,6 +78,9 @@ func (c *content) applyChanges(encoded []blockapi.Change) *content {
 	return patched
 }
 
+// getDecodingBytes returns the memory that decode needs while it runs.
+func (c *content) getDecodingBytes() int64 { return int64(2 * (c.entryBytes + c.changeBytes)) }
+
 // decode returns the objects of compact content, in the memory of decoder.
 func (c *content) decode(decoder *block.Decoder) (*block.Block, error) {
 	decoded, err := decoder.Decode(c.block.Start, c.block.End, c.compact)
@@ -88,10 +91,20 @@ func (c *content) decode(decoder *block.Decoder) (*block.Block, error) {
 }
 
 // decodePermanently returns compact content in the decoded form. All the pages that waited for a block share the result.
-func (c *content) decodePermanently() (*content, error) {
-	c.decodeOnce.Do(func() {
-		c.decoded = &content{changeCount: c.changeCount}
-		c.decoded.block, c.decodeErr = c.decode(new(block.Decoder))
-	})
-	return c.decoded, c.decodeErr
+func (c *content) decodePermanently(service *Service) (*content, error) {
+	c.decodeMutex.Lock()
+	defer c.decodeMutex.Unlock()
+	if c.decoded == nil {
+		service.freePageBytes.Add(-c.getDecodingBytes())
+		defer service.freePageBytes.Add(c.getDecodingBytes())
+		if service.lacksMemory() {
+			return nil, errOverload
+		}
+		decoded, err := c.decode(new(block.Decoder))
+		if err != nil {
+			return nil, err
+		}
+		c.decoded = &content{block: decoded, changeCount: c.changeCount}
+	}
+	return c.decoded, nil
 }

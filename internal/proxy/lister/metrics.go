@@ -20,7 +20,7 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 		func() float64 { return float64(s.expansions.getSize()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "shardwalk_proxy_upstream_received_bytes_total", Help: "Bytes of the bodies of block API replies."},
 		func() (byteCount float64) {
-			for _, client := range s.clients {
+			for _, client := range s.options.Clients {
 				byteCount += float64(client.GetReceivedBytes())
 			}
 			return byteCount

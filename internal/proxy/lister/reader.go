@@ -2,6 +2,7 @@ package lister
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"shardwalk/internal/listing/block"
@@ -25,6 +26,8 @@ const (
 	// the objects between them take at most 1/sharedGapShare of the capacity for expansions.
 	expandedEntryBytes = 400
 	sharedGapShare     = 2
+	// checkedObjectCount is the number of objects that a page renders between two checks of its memory.
+	checkedObjectCount = 128
 )
 
 // pageReader supplies the blocks of one page and receives its entries. It implements page.Source and page.Sink.
@@ -43,6 +46,8 @@ type pageReader struct {
 	document *listxml.Page
 	// documentBytes is the part of Options.PageBytes that the page has taken.
 	documentBytes int64
+	memoryErr     error
+	pinned        []*slot
 	// used are the blocks so far, in order. The first elements are in usedBuffer.
 	used       []usedBlock
 	usedBuffer [2]usedBlock
@@ -63,33 +68,41 @@ func (r *pageReader) checkRoute() error {
 	return nil
 }
 
-// checkMemory is called after each wait, just before the page grows. Expansions exceed their capacity only while pages hold them.
+// checkMemory counts the document's size. Once it has failed, it always does, and the page takes no more entries.
 func (r *pageReader) checkMemory() error {
-	expansions := r.service.expansions
-	r.route.lacksMemory = r.service.freePageBytes.Load() < max(0, expansions.getSize()-expansions.capacity)
-	return r.checkRoute()
+	if size := r.document.GetMemorySize(); size > r.documentBytes && r.memoryErr == nil {
+		r.service.freePageBytes.Add(r.documentBytes - size)
+		if r.documentBytes = size; r.service.lacksMemory() {
+			r.memoryErr = errOverload
+		}
+	}
+	return r.memoryErr
 }
 
 // ReadBlock implements page.Source.
 func (r *pageReader) ReadBlock(ctx context.Context, demand page.Demand) (*block.Block, error) {
+	if r.memoryErr != nil {
+		return nil, r.memoryErr
+	}
 	held, err := r.getBlock(ctx, demand)
 	if err != nil {
 		return nil, err
 	}
-	used := r.useBlock(held)
 	if r.grant.Epoch == 0 {
 		return r.readAfterBarrier(ctx, held, demand)
 	}
-	if err := r.checkMemory(); err != nil {
-		return nil, err
-	}
+	used := r.useBlock(held)
 	if !held.content.isCompact {
 		return held.content.block, nil
 	}
-	if used.expansion = r.service.expansions.acquire(held.content); used.expansion.err != nil {
+	if used.expansion = r.service.expansions.acquire(held.content); r.service.lacksMemory() {
+		return nil, errOverload
+	}
+	decoded, err := r.service.expansions.decodeBlock(used.expansion)
+	if err != nil {
 		r.service.blocks.discard(held)
 	}
-	return used.expansion.block, used.expansion.err
+	return decoded, err
 }
 
 // getBlock returns the block that contains demand.Start, with a stamp of at least the pass's epoch, if the route allows it.
@@ -100,6 +113,7 @@ func (r *pageReader) getBlock(ctx context.Context, demand page.Demand) (*heldBlo
 		return nil, err
 	}
 	held, requestCount := blocks.countRequest(target, r.arrivalTime)
+	r.pinned = append(r.pinned, target)
 	r.route.lacksRareBlock = held == nil && demand.BlockCount == 0 && requestCount < minBlockRequests
 	if r.route.blockCount = demand.BlockCount + 1; r.route.hasDelimiter && !r.route.isLongPass() {
 		r.route.blockCount = demand.BlockCount + blocks.countSlots(r.view.key, demand.Start, demand.End, maxPageBlocks+1)
@@ -156,7 +170,7 @@ func (r *pageReader) planReadahead(state *passState) readahead {
 }
 
 func (r *pageReader) isNear(next follower) bool {
-	return next.exists && int64(next.entryGap) <= r.service.expansions.capacity/(sharedGapShare*expandedEntryBytes)
+	return next.exists && int64(next.entryGap) <= r.service.expansions.capacity.Load()/(sharedGapShare*expandedEntryBytes)
 }
 
 func (r *pageReader) getProgress() progress {
@@ -188,7 +202,7 @@ func (r *pageReader) recordProgress() {
 
 // readAfterBarrier returns the objects from demand.Start on as of a time after the request arrived (G4).
 func (r *pageReader) readAfterBarrier(ctx context.Context, first *heldBlock, demand page.Demand) (*block.Block, error) {
-	first, err := r.decodeHeld(first)
+	first, err := r.useDecoded(first)
 	if err != nil {
 		return nil, err
 	}
@@ -196,31 +210,29 @@ func (r *pageReader) readAfterBarrier(ctx context.Context, first *heldBlock, dem
 	exact, _, err := r.view.barrier.Read(ctx, first, window, func(name string) *heldBlock {
 		next := r.service.blocks.findHeld(r.view.key, name)
 		if next != nil {
-			r.useBlock(next)
-			next, _ = r.decodeHeld(next) // The page meets the failure again if it needs the block.
+			r.pinned = append(r.pinned, next.slot)
+			next, _ = r.useDecoded(next) // The page meets the failure again if it needs the block.
 		}
 		return next
 	})
-	if err != nil {
-		return nil, err
-	}
-	return exact, r.checkMemory()
+	return exact, err
 }
 
-// decodeHeld returns held with decoded content, and stores that in its place.
-func (r *pageReader) decodeHeld(held *heldBlock) (*heldBlock, error) {
-	if !held.content.isCompact {
-		return held, nil
+// useDecoded calls useBlock for held with decoded content, stores that in its slot and returns it.
+func (r *pageReader) useDecoded(held *heldBlock) (*heldBlock, error) {
+	if held.content.isCompact {
+		whole, err := held.content.decodePermanently(r.service)
+		if errors.Is(err, block.ErrMalformed) {
+			r.service.blocks.discard(held)
+		}
+		if err != nil {
+			return nil, err
+		}
+		held = new(*held)
+		held.content = whole
+		r.service.blocks.update(held)
 	}
-	whole, err := held.content.decodePermanently()
-	if err != nil {
-		r.service.blocks.discard(held)
-		return nil, err
-	}
-	decoded := *held
-	decoded.content = whole
-	r.service.blocks.update(&decoded)
-	return &decoded, nil
+	return r.useBlock(held).held, nil
 }
 
 // AddObjects implements page.Sink. source is the result of the last ReadBlock.
@@ -232,26 +244,37 @@ func (r *pageReader) AddObjects(source *block.Block, firstIndex, count int) {
 			return
 		}
 	}
-	r.document.AddObjects(source, firstIndex, count)
+	for offset := 0; offset < count && r.checkMemory() == nil; offset += checkedObjectCount {
+		r.document.AddObjects(source, firstIndex+offset, min(checkedObjectCount, count-offset))
+	}
 	r.service.metrics.ownObjects.Add(float64(count))
-	r.countDocumentBytes(r.document.GetMemorySize())
-}
-
-func (r *pageReader) countDocumentBytes(size int64) {
-	r.service.freePageBytes.Add(r.documentBytes - size)
-	r.documentBytes = size
 }
 
 // AddCommonPrefix implements page.Sink.
-func (r *pageReader) AddCommonPrefix(prefix []byte) { r.document.AddCommonPrefix(prefix) }
+func (r *pageReader) AddCommonPrefix(prefix []byte) {
+	if r.checkMemory() == nil {
+		r.document.AddCommonPrefix(prefix)
+	}
+}
 
 // Reset implements page.Sink.
 func (r *pageReader) Reset() { r.document.Reset() }
 
+func (r *pageReader) releaseBlocks() {
+	if r.pinned != nil {
+		r.service.blocks.unpinSlots(r.pinned)
+	}
+	r.pinned = nil
+	for index := range r.used {
+		r.used[index].held = nil
+	}
+}
+
 func (r *pageReader) release() {
+	r.releaseBlocks()
 	if r.document != nil {
 		r.document.Release()
-		r.countDocumentBytes(0)
+		r.service.freePageBytes.Add(r.documentBytes)
 	}
 	for _, used := range r.used {
 		if used.expansion != nil {

@@ -28,6 +28,8 @@ const (
 // declinedError carries a Reason out of page.Assemble.
 type declinedError Reason
 
+const errOverload = declinedError(ReasonOverload)
+
 func (e declinedError) Error() string { return "the listing is left to a node: " + string(e) }
 
 const (
@@ -61,7 +63,6 @@ type routeInputs struct {
 	blockCount int
 	// lacksRareBlock is set if the next block is not held, and has had fewer than minBlockRequests.
 	lacksRareBlock bool
-	lacksMemory    bool
 }
 
 func newRouteInputs(request *page.Request, bucketRequests int) routeInputs {
@@ -83,8 +84,6 @@ func selectRoute(in *routeInputs) Reason {
 	switch {
 	case in.forcesWalk:
 		return ReasonForced
-	case in.lacksMemory:
-		return ReasonOverload
 	case in.pageSize == 0, in.isEmptyRange:
 		return ReasonSinglePage
 	case in.wasSparse, in.blockCount > maxPageBlocks && (in.hasDelimiter || !in.isLongPass()):

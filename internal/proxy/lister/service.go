@@ -5,6 +5,7 @@
 package lister
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,7 @@ type Options struct {
 // Service is safe for concurrent use.
 type Service struct {
 	lifetime context.Context
-	clients  map[string]*blockclient.Client
+	options  Options
 	sessions *lru.Cache[sessionKey, *session]
 	// grants are shared among the access keys, because a grant confers no permission.
 	grants *lru.Cache[token.GrantID, token.Grant]
@@ -61,12 +62,13 @@ type Service struct {
 // New returns a service whose background work ends with lifetime.
 func New(lifetime context.Context, options Options) *Service {
 	s := &Service{
-		lifetime: lifetime, clients: options.Clients, passes: newPassTable(),
-		blocks: newBlockCache(options.BlockBytes), expansions: &expansionCache{capacity: options.ExpansionBytes},
+		lifetime: lifetime, options: options, passes: newPassTable(),
+		blocks: newBlockCache(options.BlockBytes), expansions: new(expansionCache),
 	}
 	s.sessions, _ = lru.New[sessionKey, *session](maxSessions) // It fails only for a size below 1.
 	s.grants, _ = lru.New[token.GrantID, token.Grant](maxGrants)
 	s.sparseListings, _ = lru.New[token.Listing, time.Time](maxSparseListings)
+	s.ScaleCaches(1)
 	s.freePageBytes.Store(options.PageBytes)
 	s.metrics = newMetrics(options.Registerer, s)
 	return s
@@ -95,9 +97,21 @@ func (s *Service) List(ctx context.Context, call *Call) (Reason, error) {
 	} else if err != nil {
 		return ReasonError, err
 	}
-	r.countDocumentBytes(r.document.GetMemorySize())
+	r.releaseBlocks() // The client may be slow.
 	r.session.addUsage(call.Respond(r.document, &listed))
 	return ReasonNone, nil
+}
+
+// ScaleCaches sets the capacities of both caches to scale times those of Options.
+func (s *Service) ScaleCaches(scale float64) {
+	s.blocks.setCapacity(int64(scale * float64(s.options.BlockBytes)))
+	s.expansions.capacity.Store(int64(scale * float64(s.options.ExpansionBytes)))
+}
+
+// lacksMemory reports whether the pages in progress exceed Options.PageBytes, with what they keep in both caches
+// beyond their capacities. Memory is counted first, then checked, and only then allocated.
+func (s *Service) lacksMemory() bool {
+	return s.freePageBytes.Load() < s.blocks.excessBytes.Load()+max(0, s.expansions.getSize()-s.expansions.capacity.Load())
 }
 
 // FlushUsage reports to the nodes the pages that they have not been told about.
@@ -136,7 +150,7 @@ func (r *pageReader) readPage(ctx context.Context) (listing.Page, error) {
 	}
 	r.document = listxml.NewPage(r.call.Format)
 	result, err := page.Assemble(ctx, request, r.pass.Position, r, r)
-	if err != nil {
+	if err := cmp.Or(err, r.checkMemory()); err != nil {
 		return listing.Page{}, err
 	}
 	return r.endPage(result, current), nil

@@ -77,7 +77,7 @@ func (s *Service) getSession(key sessionKey) *session {
 	if known, exists := s.sessions.Get(key); exists {
 		return known
 	}
-	added := &session{service: s, client: s.clients[key.accessKeyID], bucketName: key.bucketName}
+	added := &session{service: s, client: s.options.Clients[key.accessKeyID], bucketName: key.bucketName}
 	previous, _, _ := s.sessions.PeekOrAdd(key, added)
 	return cmp.Or(previous, added)
 }

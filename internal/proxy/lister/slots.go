@@ -25,6 +25,8 @@ type slot struct {
 	// isRemoved is set once the cache no longer has the slot.
 	isRemoved bool
 
+	// pinCount is the number of pages that use the slot. Evicting its block would free nothing.
+	pinCount int
 	requests requestCount
 	// useTime is that of the last request, and expectedTime when a lister is expected to need the block next.
 	useTime, expectedTime time.Time

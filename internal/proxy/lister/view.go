@@ -76,7 +76,9 @@ func (v *view) getFreshBlock(ctx context.Context, name string, epoch uint64) (*h
 			return nil, err
 		}
 		held, pending := v.service.blocks.getOrLoad(target, epoch, v.loadBlock)
-		if held == nil {
+		if held == nil && pending == nil {
+			return nil, errOverload
+		} else if held == nil {
 			startTime := time.Now()
 			held, err = pending.wait(ctx)
 			if v.service.metrics.waitSeconds.Add(time.Since(startTime).Seconds()); err != nil {
@@ -112,7 +114,11 @@ func (v *view) loadBlock(target *slot, blockRange blockclient.Range, stale *held
 		return nil, err
 	}
 	v.service.metrics.fetches.Inc()
-	fetched := &content{block: &block.Block{Start: blockRange.Start, End: reply.End}, isCompact: true, compact: reply.Entries}
+	entryBytes, err := block.MeasureCompact(reply.Entries)
+	if err != nil {
+		return nil, err
+	}
+	fetched := &content{block: &block.Block{Start: blockRange.Start, End: reply.End}, isCompact: true, compact: reply.Entries, entryBytes: entryBytes}
 	return &heldBlock{slot: target, content: fetched, stamp: reply.Stamp, proof: reply.Proof, refreshTime: startTime}, nil
 }
 

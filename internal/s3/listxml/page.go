@@ -114,6 +114,7 @@ func (p *Page) AddObjects(source *block.Block, firstIndex, count int) {
 		p.AddObject(&p.iterator)
 		p.iterator.Next()
 	}
+	p.iterator = block.Iterator{Name: p.iterator.Name} // The page must not keep source in memory.
 }
 
 // AddObject appends the current entry of source.

@@ -3,22 +3,21 @@ package listxml
 import (
 	"sort"
 	"sync"
-	"sync/atomic"
 
 	"shardwalk/internal/listing/block"
 )
 
 const (
 	// maxObjectBytes exceeds the XML of an object whose key has 1,024 control characters.
-	maxObjectBytes    = 7 << 10
-	maxRenderingBytes = 16 << 20
+	maxObjectBytes = 7 << 10
+	maxSlabs       = 16 << 20 / bodyCapacity
 )
 
 // Rendering is the XML of the objects of one block, for all the pages that contain them. It renders only as
 // far as a page has needed, so that the first of several listers delays the others by one page and not by a
 // block. It is safe for concurrent use.
 type Rendering struct {
-	memorySize atomic.Int64
+	reserveBytes func(byteCount int64) bool
 
 	mutex    sync.Mutex // guards the fields below
 	renderer objectRenderer
@@ -35,16 +34,12 @@ type slab struct {
 	firstIndex int
 }
 
-// NewRendering returns a rendering of source. The caller must Release it.
-func NewRendering(source *block.Block, format Format) *Rendering {
-	rendering := &Rendering{renderer: objectRenderer{format: format}, ends: make([]uint32, 0, source.Count())}
+// NewRendering returns a rendering of source, which grows only if reserveBytes agrees. The caller must Release it.
+func NewRendering(source *block.Block, format Format, reserveBytes func(byteCount int64) bool) *Rendering {
+	rendering := &Rendering{reserveBytes: reserveBytes, renderer: objectRenderer{format: format}, ends: make([]uint32, 0, source.Count())}
 	rendering.iterator.Seek(source, "")
-	rendering.memorySize.Store(4 * int64(source.Count()))
 	return rendering
 }
-
-// GetMemorySize returns the bytes that the rendering retains so far.
-func (r *Rendering) GetMemorySize() int64 { return r.memorySize.Load() }
 
 // Release makes the rendering, and every page that it was added to, invalid.
 func (r *Rendering) Release() {
@@ -60,12 +55,12 @@ func (r *Rendering) renderLocked(endIndex int) bool {
 	hasRoom := func(text []byte) bool { return cap(text)-len(text) >= maxObjectBytes }
 	for len(r.ends) < endIndex {
 		if len(r.slabs) == 0 || !hasRoom(*r.slabs[len(r.slabs)-1].buffer) {
-			if r.memorySize.Load() >= maxRenderingBytes {
+			buffer := bodyPool.Get().(*[]byte)
+			if len(r.slabs) == maxSlabs || !r.reserveBytes(int64(cap(*buffer))) {
+				bodyPool.Put(buffer)
 				return false
 			}
-			buffer := bodyPool.Get().(*[]byte)
 			*buffer, r.slabs = (*buffer)[:0], append(r.slabs, slab{buffer, len(r.ends)})
-			r.memorySize.Add(int64(cap(*buffer)))
 		}
 		buffer := r.slabs[len(r.slabs)-1].buffer
 		text := *buffer

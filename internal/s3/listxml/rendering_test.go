@@ -25,7 +25,7 @@ func TestPageOfRenderedObjectsEqualsPageThatRendersThem(t *testing.T) {
 	const count = 3000
 	random, source := rand.New(rand.NewPCG(1, 2)), buildNumberedBlock(count, strings.Repeat("a&é", 40))
 	for _, format := range []Format{{}, {IsURLEncoded: true, HasOwner: true}, {IsVersions: true}} {
-		rendering := NewRendering(source, format)
+		rendering := NewRendering(source, format, func(int64) bool { return true })
 		for range 30 {
 			expected, actual, element := NewPage(format), NewPage(format), strings.Repeat("x", random.IntN(2*headroom))
 			for range random.IntN(4) {
@@ -53,10 +53,11 @@ func TestPageOfRenderedObjectsEqualsPageThatRendersThem(t *testing.T) {
 
 func TestRenderingIsBounded(t *testing.T) {
 	const count = 4000
-	rendering, page := NewRendering(buildNumberedBlock(count, strings.Repeat("\x01", 1018)), Format{}), NewPage(Format{})
+	var reservedBytes int64
+	rendering, page := NewRendering(buildNumberedBlock(count, strings.Repeat("\x01", 1018)), Format{}, func(byteCount int64) bool { reservedBytes += byteCount; return true }), NewPage(Format{})
 	defer rendering.Release()
 	defer page.Release()
 	if page.AddRendered(rendering, count-1, 1) || !page.AddRendered(rendering, 0, 1) {
-		t.Fatalf("expected only the start of the block to be kept; the rendering has %d bytes", rendering.GetMemorySize())
+		t.Fatalf("expected only the start of the block to be kept; the rendering has %d bytes", reservedBytes)
 	}
 }
