@@ -54,7 +54,8 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 	gateway.Handler = s3api.NewHandler(s3api.Options{
 		Verifier: gateway.Verifier, Hosts: gateway.Hosts, Objects: c.Objects, Buckets: c.Buckets, Listing: c.Listing, Blocks: c.Blocks,
 		IsOverloaded: options.IsOverloaded, Usage: gateway.Usage, RequestLog: requestLog, LogsAllRequests: options.Settings.S3.RequestLog == config.LogAll,
-		MaxConcurrentRequests: options.Settings.S3.MaxRequests, Logger: options.Logger, Registerer: options.Registerer,
+		MaxConcurrentRequests: options.Settings.S3.MaxRequests, MemoryLimitBytes: int64(options.Settings.Runtime.MemoryLimitBytes),
+		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	return gateway, nil
 }

@@ -24,6 +24,12 @@ const (
 
 	magic        = "SWB" + Version
 	checksumSize = 4
+
+	// A request has at most maxRequestDepth levels, and freeValueCount values plus one for every minValueBytes.
+	// A value of one byte takes 16 or more when it is decoded, and each level a stack frame.
+	maxRequestDepth = 32
+	freeValueCount  = 4096
+	minValueBytes   = 4
 )
 
 // Operation names a request.
@@ -72,4 +78,41 @@ func DecodeFrame(frame []byte, message msgp.Unmarshaler) error {
 		return fmt.Errorf("%w: %d bytes follow its end", ErrInvalidMessage, len(rest))
 	}
 	return nil
+}
+
+// DecodeRequest is DecodeFrame for the frame of a client. It allocates at most a few times the size of frame.
+func DecodeRequest(frame []byte, message msgp.Unmarshaler) error {
+	return DecodeFrame(frame, &boundedRequest{message, freeValueCount + len(frame)/minValueBytes})
+}
+
+// boundedRequest checks the shape of a value before it decodes it into message.
+type boundedRequest struct {
+	message        msgp.Unmarshaler
+	remainingCount int
+}
+
+func (b *boundedRequest) UnmarshalMsg(content []byte) ([]byte, error) {
+	if _, err := b.skipValue(content, 1); err != nil {
+		return nil, err
+	}
+	return b.message.UnmarshalMsg(content)
+}
+
+func (b *boundedRequest) skipValue(content []byte, depth int) (rest []byte, err error) {
+	if b.remainingCount--; b.remainingCount < 0 || depth > maxRequestDepth {
+		return nil, fmt.Errorf("it has more than %d levels, or more than %d values plus one for every %d bytes", maxRequestDepth, freeValueCount, minValueBytes)
+	}
+	var elementCount, pairCount uint32
+	switch msgp.NextType(content) {
+	case msgp.ArrayType:
+		elementCount, rest, err = msgp.ReadArrayHeaderBytes(content)
+	case msgp.MapType:
+		pairCount, rest, err = msgp.ReadMapHeaderBytes(content)
+	default:
+		return msgp.Skip(content)
+	}
+	for count := uint64(elementCount) + 2*uint64(pairCount); count > 0 && err == nil; count-- {
+		rest, err = b.skipValue(rest, depth+1)
+	}
+	return rest, err
 }

@@ -57,6 +57,14 @@ func TestEntriesMayExceedTheLimitOnArrays(t *testing.T) {
 	}
 }
 
+func TestLargestRequestOfAProxyIsDecoded(t *testing.T) {
+	query := ChangesQuery{Start: "a", End: "b", Proof: make([]byte, 40), Resolve: slices.Repeat([]string{"a/1"}, 128)}
+	frame, err := AppendFrame(nil, &ChangesRequest{Queries: slices.Repeat([]ChangesQuery{query}, 256)})
+	if err := errors.Join(err, DecodeRequest(frame, new(ChangesRequest))); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // The input gets a valid checksum, so that it reaches the parsers of the messages.
 func FuzzDecodeFrame(f *testing.F) {
 	for index, example := range exampleMessages {
@@ -66,9 +74,11 @@ func FuzzDecodeFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, typeIndex uint8, content []byte) {
 		frame := append([]byte(magic), content...)
 		frame = binary.LittleEndian.AppendUint32(frame, crc32.Checksum(frame, checksumTable))
-		err := DecodeFrame(frame, newMessageLike(exampleMessages[int(typeIndex)%len(exampleMessages)]))
-		if err != nil && !errors.Is(err, ErrInvalidMessage) {
-			t.Fatalf("unclassified error %v", err)
+		for _, decode := range []func([]byte, msgp.Unmarshaler) error{DecodeFrame, DecodeRequest} {
+			err := decode(frame, newMessageLike(exampleMessages[int(typeIndex)%len(exampleMessages)]))
+			if err != nil && !errors.Is(err, ErrInvalidMessage) {
+				t.Fatalf("unclassified error %v", err)
+			}
 		}
 	})
 }

@@ -103,7 +103,7 @@ type Usage struct {
 // ChangesRequest asks what changed in some held blocks, as of a time after the request was sent.
 type ChangesRequest struct {
 	Bucket  uint64         `msg:"bucket"`
-	Queries []ChangesQuery `msg:"queries"`
+	Queries []ChangesQuery `msg:"queries,limit=1024"`
 }
 
 // ChangesQuery names a held block by the range and the proof with which it arrived.

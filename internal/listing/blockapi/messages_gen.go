@@ -474,7 +474,7 @@ func (z *ChangesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Queries")
 				return
 			}
-			if zb0002 > z2c18a699limitArrays {
+			if zb0002 > 1024 {
 				err = msgp.ErrLimitExceeded
 				return
 			}

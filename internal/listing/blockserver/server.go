@@ -91,7 +91,7 @@ func decodeAndServe[Request any, Pointer unmarshaler[Request], Reply msgp.Marsha
 ) (msgp.Marshaler, error) {
 	request := Pointer(new(Request))
 	if len(call.Body) > 0 {
-		if err := blockapi.DecodeFrame(call.Body, request); err != nil {
+		if err := blockapi.DecodeRequest(call.Body, request); err != nil {
 			return nil, err
 		}
 	}

@@ -11,6 +11,8 @@ const (
 	maxRangeCount = 100_000
 	// maxKeptSamples bounds the memory of FindSplitPoints. Beyond it, it keeps every second sample, then every fourth, and so on.
 	maxKeptSamples = 2 * maxRangeCount
+	// These keep the memory of a request in proportion to its response.
+	keptSamplesPerRange, minKeptRanges = 64, 128
 )
 
 // FindSplitPoints returns at most rangeCount-1 ascending names that cut the objects under prefix into
@@ -36,7 +38,7 @@ func (i *Index) FindSplitPoints(ctx context.Context, bucket record.BucketID, pre
 			if liveCount++; liveCount%stride == 0 {
 				kept = append(kept, name)
 			}
-			if len(kept) == maxKeptSamples {
+			if len(kept) == min(maxKeptSamples, keptSamplesPerRange*max(rangeCount, minKeptRanges)) {
 				kept, stride = selectEvenly(kept, len(kept)/2), 2*stride
 			}
 		}

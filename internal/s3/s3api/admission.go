@@ -19,19 +19,19 @@ const (
 	evictionInterval = 100 * time.Millisecond
 )
 
-// admission bounds the number of requests in progress, and the number that wait. It is fair between access keys:
-// a free slot goes to the waiting key that holds the fewest, and a full queue refuses the key with the most waiters.
+// admission bounds the requests in progress, the memory that they declare, and the number that wait. It is fair between
+// access keys: a free slot goes to the waiting key that holds the fewest, and a full queue refuses the key with the most waiters.
 type admission struct {
 	slots          []slot
 	maxQueueLength int
 	evictionLimit  *rate.Limiter
 	metrics        *metrics
 
-	mutex sync.Mutex // guards the fields below, and slot.accessKeyID
-	// free is empty whenever a request waits.
-	free []*slot
-	// heldCounts and queues are indexed by access key id, and have no empty entries. A queue holds a chan *slot
-	// for each waiter, oldest first, which receives nil if the waiter is refused.
+	mutex sync.Mutex // guards the fields below, and the accessKeyID and byteCount of each slot
+	free  []*slot
+	// freeBytes is negative only while a request that exceeds the whole capacity runs alone.
+	freeBytes int64
+	// heldCounts and queues are indexed by access key id, and have no empty entries. A queue holds waiter values, oldest first.
 	heldCounts  map[string]int
 	queues      map[string]*list.List
 	queueLength int
@@ -39,19 +39,26 @@ type admission struct {
 	queueOrder []string
 }
 
+type waiter struct {
+	byteCount int64
+	// granted receives nil if the waiter is refused.
+	granted chan *slot
+}
+
 // slot is the right to run one request.
 type slot struct {
 	admission   *admission
 	accessKeyID string
+	byteCount   int64
 	// mutex guards holder, so that a connection is never interrupted after its request has ended.
 	mutex  sync.Mutex
 	holder *clientStream
 }
 
-func newAdmission(slotCount, maxQueueLength int, metrics *metrics) *admission {
+func newAdmission(slotCount, maxQueueLength int, capacityBytes int64, metrics *metrics) *admission {
 	a := &admission{
 		slots: make([]slot, slotCount), maxQueueLength: maxQueueLength, evictionLimit: rate.NewLimiter(rate.Every(evictionInterval), 1), metrics: metrics,
-		heldCounts: map[string]int{}, queues: map[string]*list.List{},
+		freeBytes: capacityBytes, heldCounts: map[string]int{}, queues: map[string]*list.List{},
 	}
 	for index := range a.slots {
 		a.slots[index].admission = a
@@ -60,31 +67,38 @@ func newAdmission(slotCount, maxQueueLength int, metrics *metrics) *admission {
 	return a
 }
 
-// acquire returns a slot that the caller must release, errSlowDown, or the error of ctx.
-func (a *admission) acquire(ctx context.Context, accessKeyID string, holder *clientStream) (acquired *slot, err error) {
+// acquire returns a slot that the caller must release, errSlowDown, or the error of ctx. Unless mayWait is set, it fails instead of waiting.
+func (a *admission) acquire(ctx context.Context, accessKeyID string, byteCount int64, mayWait bool) (*slot, error) {
 	a.mutex.Lock()
-	if last := len(a.free) - 1; last >= 0 {
-		acquired, a.free = a.assignLocked(a.free[last], accessKeyID), a.free[:last]
-		a.mutex.Unlock()
-	} else if acquired, err = a.unlockAndWait(ctx, accessKeyID); err != nil {
-		return nil, err
+	isAdmitted := a.queueLength == 0 && a.hasRoomLocked(byteCount)
+	if !isAdmitted && mayWait {
+		return a.unlockAndWait(ctx, accessKeyID, byteCount)
 	}
-	acquired.setHolder(holder)
-	return acquired, nil
+	defer a.mutex.Unlock()
+	if !isAdmitted {
+		return nil, errSlowDown
+	}
+	return a.assignLocked(accessKeyID, byteCount), nil
 }
 
-func (a *admission) assignLocked(assigned *slot, accessKeyID string) *slot {
-	assigned.accessKeyID = accessKeyID
+func (a *admission) hasRoomLocked(byteCount int64) bool {
+	return len(a.free) == len(a.slots) || len(a.free) > 0 && byteCount <= a.freeBytes
+}
+
+func (a *admission) assignLocked(accessKeyID string, byteCount int64) *slot {
+	assigned := a.free[len(a.free)-1]
+	assigned.accessKeyID, assigned.byteCount = accessKeyID, byteCount
+	a.free, a.freeBytes = a.free[:len(a.free)-1], a.freeBytes-byteCount
 	a.heldCounts[accessKeyID]++
 	return assigned
 }
 
-func (a *admission) unlockAndWait(ctx context.Context, accessKeyID string) (*slot, error) {
+func (a *admission) unlockAndWait(ctx context.Context, accessKeyID string, byteCount int64) (*slot, error) {
 	if a.queues[accessKeyID] == nil {
 		a.queues[accessKeyID], a.queueOrder = list.New(), append(a.queueOrder, accessKeyID)
 	}
 	granted := make(chan *slot, 1)
-	element := a.queues[accessKeyID].PushBack(granted)
+	element := a.queues[accessKeyID].PushBack(waiter{byteCount, granted})
 	if a.queueLength++; a.queueLength > a.maxQueueLength {
 		refusedKeyID := accessKeyID
 		for _, candidate := range a.queueOrder {
@@ -94,11 +108,15 @@ func (a *admission) unlockAndWait(ctx context.Context, accessKeyID string) (*slo
 		}
 		a.dequeueLocked(refusedKeyID, a.queues[refusedKeyID].Back()) <- nil
 	}
+	a.grantSlotsLocked()
 	a.mutex.Unlock()
 
 	stopEviction := timing.RunPeriodically(evictionInterval, a.evictStalledClients)
 	defer stopEviction()
-	acquired, err := waitInQueue(ctx, granted, a.metrics, &a.mutex, func() { a.dequeueLocked(accessKeyID, element) })
+	acquired, err := waitInQueue(ctx, granted, a.metrics, &a.mutex, func() {
+		a.dequeueLocked(accessKeyID, element)
+		a.grantSlotsLocked()
+	})
 	if err == nil && acquired == nil {
 		a.metrics.rejections.Inc()
 		return nil, errSlowDown
@@ -112,7 +130,7 @@ func (a *admission) dequeueLocked(accessKeyID string, element *list.Element) cha
 		delete(a.queues, accessKeyID)
 		a.queueOrder = slices.DeleteFunc(a.queueOrder, func(id string) bool { return id == accessKeyID })
 	}
-	return queue.Remove(element).(chan *slot)
+	return queue.Remove(element).(waiter).granted
 }
 
 // waitInQueue receives from granted, to which values are sent only under mutex. If ctx ends or queueTimeout
@@ -179,11 +197,20 @@ func (s *slot) release() {
 	if a.heldCounts[s.accessKeyID]--; a.heldCounts[s.accessKeyID] == 0 {
 		delete(a.heldCounts, s.accessKeyID)
 	}
-	if a.queueLength == 0 {
-		a.free = append(a.free, s)
-		return
+	a.free, a.freeBytes = append(a.free, s), a.freeBytes+s.byteCount
+	a.grantSlotsLocked()
+}
+
+// grantSlotsLocked stops at the first waiter that does not fit, so that small requests cannot starve a large one.
+func (a *admission) grantSlotsLocked() {
+	for a.queueLength > 0 {
+		nextKeyID := slices.MinFunc(a.queueOrder, func(left, right string) int { return a.heldCounts[left] - a.heldCounts[right] })
+		next := a.queues[nextKeyID].Front()
+		byteCount := next.Value.(waiter).byteCount
+		if !a.hasRoomLocked(byteCount) {
+			return
+		}
+		a.queueOrder = append(slices.DeleteFunc(a.queueOrder, func(id string) bool { return id == nextKeyID }), nextKeyID)
+		a.dequeueLocked(nextKeyID, next) <- a.assignLocked(nextKeyID, byteCount)
 	}
-	nextKeyID := slices.MinFunc(a.queueOrder, func(left, right string) int { return a.heldCounts[left] - a.heldCounts[right] })
-	a.queueOrder = append(slices.DeleteFunc(a.queueOrder, func(id string) bool { return id == nextKeyID }), nextKeyID)
-	a.dequeueLocked(nextKeyID, a.queues[nextKeyID].Front()) <- a.assignLocked(s, nextKeyID)
 }

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"strconv"
@@ -54,10 +55,14 @@ func (h *Handler) serveBlockAPI(r *request) error {
 		return err
 	}
 	if r.http.ContentLength != 0 {
-		if call.Body, err = h.readDocument(r, checksumClaim{}); err != nil {
+		if call.Body, err = h.readDocument(r, checksumClaim{}, 0); err != nil {
 			return err
 		}
 	}
+	return h.limitResponse(func(r *request) error { return h.serveBlockCall(r, call) })(r)
+}
+
+func (h *Handler) serveBlockCall(r *request, call *blockserver.Call) error {
 	switch reply, err := h.options.Blocks.Serve(r.ctx, call); {
 	case errors.Is(err, blockapi.ErrInvalidMessage) || errors.Is(err, token.ErrInvalid):
 		return newInvalidArgument("%v.", err)
@@ -74,7 +79,7 @@ func (r *request) writeFrame(message msgp.Marshaler) error {
 	buffer := framePool.Get().(*[]byte)
 	defer framePool.Put(buffer)
 	frame, err := blockapi.AppendFrame((*buffer)[:0], message)
-	if err != nil {
+	if err := cmp.Or(err, r.countResponse(len(frame))); err != nil {
 		return err
 	}
 	if cap(frame) <= maxPooledFrameBytes {

@@ -22,7 +22,7 @@ const (
 
 // createBucket accepts any location constraint, as authentication accepts any region.
 func (h *Handler) createBucket(r *request) error {
-	content, err := h.readDocument(r, checksumClaim{})
+	content, err := h.readDocument(r, checksumClaim{}, 0)
 	if err != nil {
 		return err
 	}

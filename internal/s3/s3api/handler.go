@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
@@ -39,6 +40,8 @@ type Options struct {
 	// MaxConcurrentRequests bounds the requests in progress in each of three classes: large transfers,
 	// small bodies and the rest. The default is 512. Four times as many may wait for admission.
 	MaxConcurrentRequests int
+	// MemoryLimitBytes is the limit of the whole node, of which large documents and responses get a share. The default is 1536 MiB.
+	MemoryLimitBytes int64
 	// IsOverloaded reports whether work has queued inside the node since its previous call. It is never called
 	// concurrently. If it is nil, no access key is throttled.
 	IsOverloaded func() bool
@@ -68,8 +71,10 @@ type Handler struct {
 	requests, smallBodies, streams *admission
 	// mediumBodies replaces smallBodies above object.MaxSmallBodySize. It has fewer slots, because such a body is held in memory with its parity.
 	mediumBodies *admission
-	// largeDocuments additionally admits large XML bodies.
-	largeDocuments *admission
+	// documents and responses admit by their memory the request bodies that are parsed, and the listings, that exceed slotBytes.
+	documents, responses *admission
+	// responseSizes maps the hash of a responseClass to its expected size, or to zero if that is at most slotBytes.
+	responseSizes *lru.Cache[uint64, int]
 }
 
 // NewHandler returns a Handler.
@@ -78,19 +83,22 @@ func NewHandler(options Options) *Handler {
 	options.Hosts = cmp.Or(options.Hosts, addressing.NewResolver())
 	options.Usage = cmp.Or(options.Usage, usage.NewMeter())
 	slotCount := cmp.Or(options.MaxConcurrentRequests, 512)
+	poolBytes := cmp.Or(options.MemoryLimitBytes, 1536<<20) / memoryShare
 	metrics := newMetrics(options.Registerer)
 	handler := &Handler{
-		options:        options,
-		metrics:        metrics,
-		logLimiter:     rate.NewLimiter(10, 100),
-		compressor:     listxml.NewCompressor(),
-		throttle:       &throttle{isOverloaded: options.IsOverloaded, maxQueueLength: 4 * slotCount, metrics: metrics, flows: map[flowID]*flow{}},
-		requests:       newAdmission(slotCount, 4*slotCount, metrics),
-		smallBodies:    newAdmission(slotCount, 4*slotCount, metrics),
-		mediumBodies:   newAdmission(max(slotCount/8, 1), 4*slotCount, metrics),
-		streams:        newAdmission(slotCount, 4*slotCount, metrics),
-		largeDocuments: newAdmission(maxLargeDocumentCount, slotCount/4, metrics),
+		options:      options,
+		metrics:      metrics,
+		logLimiter:   rate.NewLimiter(10, 100),
+		compressor:   listxml.NewCompressor(),
+		throttle:     &throttle{isOverloaded: options.IsOverloaded, maxQueueLength: 4 * slotCount, metrics: metrics, flows: map[flowID]*flow{}},
+		requests:     newAdmission(slotCount, 4*slotCount, 0, metrics),
+		smallBodies:  newAdmission(slotCount, 4*slotCount, 0, metrics),
+		mediumBodies: newAdmission(max(slotCount/8, 1), 4*slotCount, 0, metrics),
+		streams:      newAdmission(slotCount, 4*slotCount, 0, metrics),
+		documents:    newAdmission(slotCount, slotCount, poolBytes, metrics),
+		responses:    newAdmission(slotCount, 4*slotCount, poolBytes, metrics),
 	}
+	handler.responseSizes, _ = lru.New[uint64, int](maxResponseClasses) // It fails only for a size below 1.
 	handler.operations = handler.listOperations()
 	return handler
 }
@@ -159,7 +167,7 @@ func (h *Handler) admitRequest(r *request, byteCount int64) error {
 		return nil
 	}
 	r.releaseSlots()
-	return r.acquireSlot(pool)
+	return r.acquireSlot(pool, 0, true)
 }
 
 // reportError logs err and sends it to the client. It reports whether the connection must

@@ -120,6 +120,9 @@ func (h *Handler) listObjects(r *request) error {
 	}
 	r.describePage(document, &variant, query, &page)
 	body := document.Finish(variant.root)
+	if err := r.countResponse(len(body)); err != nil {
+		return err
+	}
 	if variant.format.IsCompressed && len(body) >= minCompressedBytes {
 		r.header["Content-Encoding"], r.header["Vary"] = []string{"gzip"}, []string{"Accept-Encoding"}
 		body = h.compressor.Compress(document, body)

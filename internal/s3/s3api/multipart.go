@@ -216,7 +216,7 @@ func (h *Handler) completeListedParts(r *request) error {
 	if err != nil {
 		return err
 	}
-	content, err := h.readDocument(r, checksumClaim{})
+	content, err := h.readDocument(r, checksumClaim{}, 0)
 	if err != nil {
 		return err
 	}

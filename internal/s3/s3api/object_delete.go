@@ -18,6 +18,9 @@ const (
 	maxDeleteKeyCount = 1000
 	// deleteConcurrency is high enough that the deletes of one request share group commits.
 	deleteConcurrency = 64
+	// deleteBytes is the memory of one delete in progress, and minDeleteTargetBytes the least XML that names one.
+	deleteBytes          = 32 << 10
+	minDeleteTargetBytes = int64(len("<Object><Key>k</Key></Object>"))
 	// deleteObjectsTimeout lets the client see the result for each key before its own timeout of 60 s.
 	deleteObjectsTimeout = 45 * time.Second
 )
@@ -84,7 +87,7 @@ func (h *Handler) deleteObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	content, err := h.readDocument(r, claim)
+	content, err := h.readDocument(r, claim, min(max(r.http.ContentLength, 0)/minDeleteTargetBytes, deleteConcurrency)*deleteBytes)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ type request struct {
 	// operation is unknownOperation until the request has been routed.
 	operation *operation
 	slots     []*slot
+	// admitResponse is set by Handler.limitResponse.
+	admitResponse func(bodySize int) error
 
 	// header is the response's header.
 	header http.Header
@@ -62,20 +64,28 @@ func (r *request) parseTarget(hosts *addressing.Resolver) error {
 	return err
 }
 
-// acquireSlot admits the request. The slot is held until releaseSlots.
-func (r *request) acquireSlot(pool *admission) error {
-	acquired, err := pool.acquire(r.ctx, r.identity.AccessKeyID, &r.stream)
+// acquireSlot admits the request with byteCount of the pool's memory. The slot is held until releaseSlots.
+func (r *request) acquireSlot(pool *admission, byteCount int64, mayWait bool) error {
+	acquired, err := pool.acquire(r.ctx, r.identity.AccessKeyID, byteCount, mayWait)
 	if err == nil {
+		acquired.setHolder(&r.stream)
 		r.slots = append(r.slots, acquired)
 	}
 	return err
 }
 
-func (r *request) releaseSlots() {
+func (r *request) releaseSlots() { r.releaseSlotsExcept(nil) }
+
+func (r *request) releaseSlotsExcept(pool *admission) {
+	kept := r.slots[:0]
 	for _, held := range r.slots {
-		held.release()
+		if held.admission == pool {
+			kept = append(kept, held)
+		} else {
+			held.release()
+		}
 	}
-	r.slots = r.slots[:0]
+	r.slots = kept
 }
 
 // parseCount returns the non-negative integer parameter name, or defaultValue if it is absent.
@@ -117,6 +127,9 @@ func (r *request) writeStatus(statusCode int) {
 
 // writeBody sends a complete response whose body is XML. It does not retain body.
 func (r *request) writeBody(statusCode int, body []byte) error {
+	if err := r.countResponse(len(body)); err != nil {
+		return err
+	}
 	r.header["Content-Type"] = []string{xmlContentType}
 	r.header["Content-Length"] = []string{strconv.Itoa(len(body))}
 	r.writeStatus(statusCode)

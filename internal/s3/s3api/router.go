@@ -46,18 +46,18 @@ func (h *Handler) listOperations() []operation {
 		{"BlockAPI", http.MethodPost, bucketResource, blockapi.VersionParameter, false, blocks, anyReadPermission, h.serveBlockAPI},
 		{"BlockAPI", http.MethodGet, serviceResource, blockapi.VersionParameter, false, blocks, anyReadPermission, h.describeCluster},
 
-		{"ListObjectsV2", http.MethodGet, bucketResource, "list-type", false, list("max-keys", "continuation-token", "start-after", "fetch-owner"), listPermission, h.listObjects},
-		{"ListObjectVersions", http.MethodGet, bucketResource, "versions", false, list("max-keys", "key-marker", "version-id-marker"), listPermission, h.listObjects},
-		{"ListSplitPoints", http.MethodGet, bucketResource, "shardwalk-splits", false, list("count"), listPermission, h.listSplitPoints},
-		{"ListMultipartUploads", http.MethodGet, bucketResource, "uploads", false, list("max-uploads", "key-marker", "upload-id-marker"), listPermission, h.listMultipartUploads},
+		{"ListObjectsV2", http.MethodGet, bucketResource, "list-type", false, list("max-keys", "continuation-token", "start-after", "fetch-owner"), listPermission, h.limitResponse(h.listObjects)},
+		{"ListObjectVersions", http.MethodGet, bucketResource, "versions", false, list("max-keys", "key-marker", "version-id-marker"), listPermission, h.limitResponse(h.listObjects)},
+		{"ListSplitPoints", http.MethodGet, bucketResource, "shardwalk-splits", false, list("count"), listPermission, h.limitResponse(h.listSplitPoints)},
+		{"ListMultipartUploads", http.MethodGet, bucketResource, "uploads", false, list("max-uploads", "key-marker", "upload-id-marker"), listPermission, h.limitResponse(h.listMultipartUploads)},
 		{"GetBucketLocation", http.MethodGet, bucketResource, "location", false, nil, anyReadPermission, h.getBucketLocation},
-		{"ListObjects", http.MethodGet, bucketResource, "", false, list("max-keys", "marker"), listPermission, h.listObjects},
+		{"ListObjects", http.MethodGet, bucketResource, "", false, list("max-keys", "marker"), listPermission, h.limitResponse(h.listObjects)},
 		{"HeadBucket", http.MethodHead, bucketResource, "", false, nil, anyReadPermission, h.headBucket},
 		{"CreateBucket", http.MethodPut, bucketResource, "", false, nil, anyWritePermission, h.createBucket},
 		{"DeleteBucket", http.MethodDelete, bucketResource, "", false, nil, deletePermission, h.deleteBucket},
 		{"DeleteObjects", http.MethodPost, bucketResource, "delete", false, nil, anyDeletePermission, h.deleteObjects},
 
-		{"ListParts", http.MethodGet, objectResource, "uploadId", false, []string{"max-parts", "part-number-marker"}, readPermission, h.listParts},
+		{"ListParts", http.MethodGet, objectResource, "uploadId", false, []string{"max-parts", "part-number-marker"}, readPermission, h.limitResponse(h.listParts)},
 		{"GetObjectTagging", http.MethodGet, objectResource, "tagging", false, []string{"versionId"}, readPermission, h.getObjectTagging},
 		{"GetObject", http.MethodGet, objectResource, "", false, read, readPermission, h.getObject},
 		{"HeadObject", http.MethodHead, objectResource, "", false, read, readPermission, h.headObject},
@@ -70,7 +70,7 @@ func (h *Handler) listOperations() []operation {
 		{"AbortMultipartUpload", http.MethodDelete, objectResource, "uploadId", false, nil, writePermission, h.abortMultipartUpload},
 		{"DeleteObject", http.MethodDelete, objectResource, "", false, []string{"versionId"}, deletePermission, h.deleteObject},
 
-		{"ListBuckets", http.MethodGet, serviceResource, "", false, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, anyReadPermission, h.listBuckets},
+		{"ListBuckets", http.MethodGet, serviceResource, "", false, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, anyReadPermission, h.limitResponse(h.listBuckets)},
 	}
 }
 

@@ -13,14 +13,15 @@ const (
 	maxDocumentBytes = 8 << 20
 	// maxDocumentTagCount bounds the parser's memory, which grows with nesting and repetition.
 	maxDocumentTagCount = 200_000
-	// A document above smallDocumentBytes needs one of maxLargeDocumentCount slots.
-	smallDocumentBytes    = 64 << 10
-	maxLargeDocumentCount = 16
+	// maxAttributeCount exceeds the equals signs of any key. It bounds the attributes of one tag.
+	maxAttributeCount = 4 * maxKeyBytes
+	// A document takes documentFactor times its size while it is read and parsed.
+	documentFactor = 8
 )
 
-// readDocument returns the verified body of a request whose body is XML.
-func (h *Handler) readDocument(r *request, claim checksumClaim) ([]byte, error) {
-	errTooLarge := newBadRequest("MaxMessageLengthExceeded", "The XML body is larger than %d bytes.", maxDocumentBytes)
+// readDocument returns the verified body of a request, which is XML or a frame. workBytes is the memory that the request needs besides.
+func (h *Handler) readDocument(r *request, claim checksumClaim, workBytes int64) ([]byte, error) {
+	errTooLarge := newBadRequest("MaxMessageLengthExceeded", "The body is larger than %d bytes.", maxDocumentBytes)
 	body, err := r.openBody(claim)
 	if err != nil {
 		return nil, err
@@ -28,8 +29,11 @@ func (h *Handler) readDocument(r *request, claim checksumClaim) ([]byte, error) 
 	if body.Size > maxDocumentBytes {
 		return nil, errTooLarge
 	}
-	if body.Size < 0 || body.Size > smallDocumentBytes {
-		if err := r.acquireSlot(h.largeDocuments); err != nil {
+	if body.Size < 0 {
+		body.Size = maxDocumentBytes
+	}
+	if byteCount := documentFactor*body.Size + workBytes; byteCount > slotBytes {
+		if err := r.acquireSlot(h.documents, byteCount, true); err != nil {
 			return nil, err
 		}
 	}
@@ -52,6 +56,11 @@ func newMalformedXML(format string, args ...any) *apiError {
 func parseDocument(content []byte, document any) error {
 	if bytes.Count(content, []byte("<")) > maxDocumentTagCount {
 		return newMalformedXML("it has more than %d tags", maxDocumentTagCount)
+	}
+	for tag := range bytes.SplitSeq(content, []byte("<")) {
+		if bytes.Count(tag, []byte("=")) > maxAttributeCount {
+			return newMalformedXML("an element has more than %d attributes or equals signs", maxAttributeCount)
+		}
 	}
 	decoder := xml.NewDecoder(bytes.NewReader(content))
 	if err := decoder.Decode(document); err != nil {

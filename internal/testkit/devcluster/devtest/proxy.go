@@ -35,7 +35,7 @@ func NewProxyCommand(t testing.TB, clusterInfo *devcluster.Info, arguments ...st
 }
 
 // StartProxy starts a proxy for all nodes of a cluster, and kills it when the test ends. If the test fails, its log is printed.
-func StartProxy(t testing.TB, clusterInfo *devcluster.Info) *Proxy {
+func StartProxy(t testing.TB, clusterInfo *devcluster.Info, arguments ...string) *Proxy {
 	t.Helper()
 	reservation, err := ports.Reserve(1)
 	if err != nil {
@@ -44,6 +44,7 @@ func StartProxy(t testing.TB, clusterInfo *devcluster.Info) *Proxy {
 	defer reservation.Close()
 	address := fmt.Sprint("127.0.0.1:", reservation.FirstPort)
 	command := NewProxyCommand(t, clusterInfo, "--listen", address, "--endpoints", strings.Join(clusterInfo.GetEndpoints(), ","))
+	command.Args = append(command.Args, arguments...)
 	var log bytes.Buffer
 	command.Stderr = &log
 	if err := command.Start(); err != nil {

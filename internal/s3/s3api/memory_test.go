@@ -1,0 +1,86 @@
+package s3api
+
+import (
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// newMemoryTestHandler has 512 slots, and poolBytes each for documents and responses.
+func newMemoryTestHandler(poolBytes int64, serve func(*Handler, *request) error) (handler *Handler) {
+	handler = newTestHandler(512, func(r *request) error { return serve(handler, r) })
+	handler.documents.freeBytes, handler.responses.freeBytes = poolBytes, poolBytes
+	return handler
+}
+
+// The responses grow after small ones, so that the first large ones are not expected.
+func TestUnreadResponsesStayWithinTheirMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxHeldCount = 4
+		body := make([]byte, 2<<20)
+		var heldCount atomic.Int32
+		server := startPipeServer(t, NewServer(newMemoryTestHandler(maxHeldCount*responseFactor*2<<20, func(handler *Handler, r *request) error {
+			return handler.limitResponse(func(r *request) error {
+				if time.Sleep(time.Millisecond); r.query.Get("prefix") == "small" {
+					return r.writeBody(http.StatusOK, nil)
+				}
+				heldCount.Add(1)
+				defer heldCount.Add(-1)
+				return r.writeBody(http.StatusOK, body)
+			})(r)
+		})))
+		for range 10 {
+			expectResponse(t, server.sendHeader(http.MethodGet, "/bucket?prefix=small", 0), http.StatusOK, "")
+		}
+		var connections []net.Conn
+		for range 20 {
+			connections = append(connections, server.sendHeader(http.MethodGet, "/bucket", 0))
+		}
+		time.Sleep(evictionStallTime / 2)
+		if actual := heldCount.Load(); actual != maxHeldCount {
+			t.Errorf("expected %d responses in memory, actual %d", maxHeldCount, actual)
+		}
+		for _, connection := range connections {
+			go func() {
+				if statusCode, actual, err := readResponse(connection); statusCode != http.StatusOK || len(actual) != len(body) {
+					t.Errorf("status %d with %d bytes, error %v", statusCode, len(actual), err)
+				}
+			}()
+		}
+		time.Sleep(queueTimeout)
+	})
+}
+
+func TestDocumentsStayWithinTheirMemory(t *testing.T) {
+	for documentSize, expectedCount := range map[int]int32{1000: 8, 1 << 20: 3, 4 << 20: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var heldCount atomic.Int32
+			server := startPipeServer(t, NewServer(newMemoryTestHandler(3*documentFactor<<20, func(handler *Handler, r *request) error {
+				_, err := handler.readDocument(r, checksumClaim{}, 0)
+				heldCount.Add(1)
+				time.Sleep(2 * time.Second)
+				return err
+			})))
+			for range 8 {
+				go sendPeriodically(server.sendHeader(http.MethodPost, "/bucket?delete", documentSize), documentSize, 1, 0)
+			}
+			if time.Sleep(time.Second); heldCount.Load() != expectedCount {
+				t.Errorf("documentSize=%d: expected %d documents in memory, actual %d", documentSize, expectedCount, heldCount.Load())
+			}
+		})
+	}
+}
+
+func TestAttributesOfOneTagAreBounded(t *testing.T) {
+	object := "<Object><Key>" + strings.Repeat("=", maxKeyBytes) + "</Key></Object>"
+	for attributeCount, isValid := range map[int]bool{1: true, 100_000: false} {
+		document := "<Delete" + strings.Repeat(` a=""`, attributeCount) + ">" + strings.Repeat(object, 10) + "</Delete>"
+		if _, err := parseDeleteRequest([]byte(document)); (err == nil) != isValid {
+			t.Errorf("attributeCount=%d: expected isValid=%t, actual error %v", attributeCount, isValid, err)
+		}
+	}
+}
