@@ -4,34 +4,50 @@ import (
 	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
+	"time"
 )
 
 const (
 	// The proxy uses one core for every coreBytes of memory, because each core keeps pooled buffers of its own.
-	coreBytes = 20 << 20
-	// The caches shrink, down to minCacheScale, while more than maxLiveShare of the memory survives a collection.
-	maxLiveShare  = 0.85
+	coreBytes = 14 << 20
+	// The runtime's limit leaves room for what is allocated in collectionTime, up to 1/maxMarginShare of the memory.
+	collectionTime = 60 * time.Millisecond
+	maxMarginShare = 5
+	// The caches shrink, down to minCacheScale, while more than maxLiveShare of that limit survives a collection.
+	maxLiveShare  = 0.8
 	minCacheScale = 0.125
-	// maxScaleIncrease is the growth of the caches from one collection to the next.
-	maxScaleIncrease = 0.02
+	// From one collection to the next, the caches grow and the margin shrinks by at most recoveryStep.
+	recoveryStep = 0.02
 )
 
-// limitRuntime keeps the Go runtime of the process within limitBytes. What connections, TLS and pools take cannot
-// be counted in advance, so it is measured after each garbage collection, and the caches give way to it.
-func (p *Proxy) limitRuntime(limitBytes int64) {
-	debug.SetMemoryLimit(limitBytes)
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), int(limitBytes/coreBytes)))
-	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/metadata/other:bytes"}}
-	var scaleCaches func(scale float64)
-	scaleCaches = func(scale float64) {
-		runtimemetrics.Read(samples)
-		liveShare := 0.0
-		for _, sample := range samples {
-			liveShare += float64(sample.Value.Uint64()) / float64(limitBytes)
-		}
-		scale = max(minCacheScale, min(1, scale+min(maxLiveShare-liveShare, maxScaleIncrease)))
+// limitRuntime keeps the Go runtime of the process within memoryBytes. What connections, TLS, pools and garbage take
+// cannot be counted in advance, so it is measured after each garbage collection, and subtracted from the caches.
+func (p *Proxy) limitRuntime(memoryBytes int64) {
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), int(memoryBytes/coreBytes)))
+	var marginBytes, previousAllocatedBytes float64
+	var previousTime time.Time
+	var adjustLimits func(scale float64)
+	adjustLimits = func(scale float64) {
+		allocatedBytes := sumRuntimeMetrics("/gc/heap/allocs:bytes")
+		bytesPerSecond := (allocatedBytes - previousAllocatedBytes) / time.Since(previousTime).Seconds()
+		previousAllocatedBytes, previousTime = allocatedBytes, time.Now()
+		marginBytes = min(max(bytesPerSecond*collectionTime.Seconds(), marginBytes*(1-recoveryStep)), float64(memoryBytes/maxMarginShare))
+		limitBytes := memoryBytes - int64(marginBytes)
+		debug.SetMemoryLimit(limitBytes)
+
+		liveBytes := sumRuntimeMetrics("/gc/heap/live:bytes", "/memory/classes/heap/stacks:bytes", "/memory/classes/metadata/other:bytes")
+		scale = max(minCacheScale, min(1, scale+min(maxLiveShare-liveBytes/float64(limitBytes), recoveryStep)))
 		p.listings.ScaleCaches(scale)
-		runtime.AddCleanup(new(*byte), scaleCaches, scale) // The next collection frees the object.
+		runtime.AddCleanup(new(*byte), adjustLimits, scale) // The next collection frees the object.
 	}
-	scaleCaches(1)
+	adjustLimits(1)
+}
+
+func sumRuntimeMetrics(names ...string) (sum float64) {
+	for _, name := range names {
+		samples := []runtimemetrics.Sample{{Name: name}}
+		runtimemetrics.Read(samples)
+		sum += float64(samples[0].Value.Uint64())
+	}
+	return sum
 }

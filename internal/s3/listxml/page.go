@@ -4,6 +4,7 @@ package listxml
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"sync"
 
@@ -31,8 +32,10 @@ const (
 	headroom = 2048
 	// bodyCapacity holds a full page of typical keys.
 	bodyCapacity = 320 << 10
+	// A full page has fullPageCount objects, each with about objectMarkupBytes besides its key.
+	fullPageCount, objectMarkupBytes = 1000, 220
 	// maxPooledSize keeps rare pages of long, escaped keys out of the pool.
-	maxPooledSize = 1 << 20
+	maxPooledSize = 1400 << 10
 
 	// template follows each key. The time and the ETag are written into a copy of it.
 	template   = `</Key><LastModified>0000-00-00T00:00:00.000Z</LastModified><ETag>"00000000000000000000000000000000`
@@ -124,6 +127,10 @@ func (p *Page) AddObject(source *block.Iterator) {
 	}
 	if p.format.IsCompressed && xxh3.Hash(source.Name)%cutSpacing == 0 {
 		p.cuts = append(p.cuts, len(p.body))
+	}
+	if cap(p.body)-len(p.body) < maxObjectBytes {
+		// append alone would allocate five times the size of a page of long keys.
+		p.body = slices.Grow(p.body, max(maxObjectBytes, fullPageCount*(len(source.Name)+objectMarkupBytes)-len(p.body)))
 	}
 	p.body = p.appendObject(p.body, source)
 }
