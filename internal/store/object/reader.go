@@ -79,7 +79,7 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 // CopyTo writes the rest of the range.
 func (r *Reader) CopyTo(writer io.Writer) error {
 	for {
-		if err := r.writeNext(writer); err == io.EOF { // A wrapped io.EOF is a failure of writer.
+		if err := r.writeNext(writer); err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure of writer.
 			return nil
 		} else if err != nil {
 			return err
