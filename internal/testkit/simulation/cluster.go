@@ -256,7 +256,7 @@ func (c *cluster) crash(m *machine) {
 }
 
 // kill ends the process of a node, unless it is down. What it has not synced stays visible, and can still be lost in a
-// later crash. Closing a disk writes nothing, and the commit in progress fails its sync.
+// later crash. The commits in progress fail their syncs, and no disk gets an end mark or a checkpoint.
 func (c *cluster) kill(m *machine) {
 	killed := m.process.Swap(nil)
 	if killed == nil {
@@ -264,7 +264,7 @@ func (c *cluster) kill(m *machine) {
 	}
 	c.trace.addEvent("kill node %d", m.index)
 	c.network.Detach(m.index)
-	killed.fileSystem.failsNextSync.Store(true)
+	killed.fileSystem.isKilled.Store(true)
 	killed.cancel()
 	killed.close()
 }

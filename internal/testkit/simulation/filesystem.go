@@ -28,6 +28,8 @@ type slowFileSystem struct {
 	// failsNextSync injects one I/O error.
 	failsNextSync atomic.Bool
 	isFull        atomic.Bool
+	// isKilled fails every write and sync of a journal, and with it the checkpoint of a clean stop.
+	isKilled atomic.Bool
 	// On the node's first drive, commits and shard writes block while firstDriveGate is closed, and commits fail while isFirstDriveFailing is set.
 	firstDriveGate      gate
 	isFirstDriveFailing atomic.Bool
@@ -69,6 +71,13 @@ type slowLog struct {
 	isOnFirstDrive bool
 }
 
+func (l *slowLog) WriteAt(data []byte, offset int64) (int, error) {
+	if l.owner.isKilled.Load() {
+		return 0, syscall.EIO
+	}
+	return l.File.WriteAt(data, offset)
+}
+
 func (l *slowLog) SyncData() error {
 	if limit := uint64(l.owner.maxSyncDelay.Load()); limit > 0 {
 		time.Sleep(time.Duration(xxh3.HashStringSeed("", l.owner.seed+l.owner.syncCount.Add(1)) % limit))
@@ -76,7 +85,7 @@ func (l *slowLog) SyncData() error {
 	if l.isOnFirstDrive {
 		l.owner.firstDriveGate.waitUntilOpen(context.Background())
 	}
-	if l.owner.failsNextSync.Swap(false) || l.isOnFirstDrive && l.owner.isFirstDriveFailing.Load() {
+	if l.owner.failsNextSync.Swap(false) || l.owner.isKilled.Load() || l.isOnFirstDrive && l.owner.isFirstDriveFailing.Load() {
 		return syscall.EIO
 	}
 	return l.File.SyncData()
