@@ -96,18 +96,25 @@ func (d *Disk) readRecentChanges(cursor diskapi.Cursor, limit int) (result diska
 	if result, err = current.newChangesResult(cursor); err != nil || !result.HasMore {
 		return result, true, err
 	}
-	entryCount := current.sequence - cursor.Sequence
-	if entryCount > uint64(len(current.logTail)) {
+	if cursor.Sequence < current.getTailSequence() {
 		return result, false, nil
 	}
-	for _, changes := range current.logTail[len(current.logTail)-int(entryCount):] {
+	current.appendTailChanges(&result, limit)
+	return result, true, nil
+}
+
+// getTailSequence returns the sequence number after which logTail has every entry.
+func (v *view) getTailSequence() uint64 { return v.sequence - uint64(len(v.logTail)) }
+
+// appendTailChanges continues result from logTail, which must have its next entry, until it holds limit changes.
+func (v *view) appendTailChanges(result *diskapi.ChangesResult, limit int) {
+	for _, changes := range v.logTail[result.Next.Sequence-v.getTailSequence():] {
 		result.Changes = append(result.Changes, changes...)
 		if result.Next.Sequence++; len(result.Changes) >= limit {
 			break
 		}
 	}
-	result.HasMore = result.Next.Sequence < current.sequence
-	return result, true, nil
+	result.HasMore = result.Next.Sequence < v.sequence
 }
 
 // readChanges returns whole log entries after cursor, until they hold limit changes.
@@ -120,7 +127,8 @@ func (d *Disk) readChanges(cursor diskapi.Cursor, limit int) (diskapi.ChangesRes
 	if result, err = current.newChangesResult(cursor); err != nil {
 		return result, err
 	}
-	lastSequence := min(current.sequence, cursor.Sequence+uint64(limit)+defaultChangeLimit)
+	// The last entries come from memory, because the journal may be rewriting both of their blocks.
+	lastSequence := min(current.getTailSequence(), cursor.Sequence+uint64(limit)+defaultChangeLimit)
 	isDone := func() bool { return result.Next.Sequence == lastSequence || len(result.Changes) >= limit }
 	addChange := func(kind operationKind, key, value []byte) error {
 		if kind != operationStoreRecord && kind != operationLogChange {
@@ -153,6 +161,8 @@ func (d *Disk) readChanges(cursor diskapi.Cursor, limit int) (diskapi.ChangesRes
 		}
 		return result, d.rejectUnreadableLog(current.sequence)
 	}
-	result.HasMore = result.Next.Sequence < current.sequence
+	if result.Next.Sequence == current.getTailSequence() && len(result.Changes) < limit {
+		current.appendTailChanges(&result, limit)
+	}
 	return result, d.containError(nil)
 }

@@ -49,3 +49,29 @@ func TestZeroedJournalEnd(t *testing.T) {
 		})
 	}
 }
+
+// zeroJournalEnd zeroes the stopped disk's only segment from the block after the one that has name.
+func (f *hostFixture) zeroJournalEnd(name string) {
+	path := f.listIndexFiles("journal")[0]
+	blockIndex := bytes.LastIndex(f.readFile(path), []byte(name))/damagefs.SectorSize + 1
+	f.requireSuccess(damagefs.New(f.options.FS).Apply(damagefs.Zero, path, int64(blockIndex)*damagefs.SectorSize, maxSegmentSize))
+}
+
+func TestDamageOfUnusedBlocksIsHarmlessAfterAStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, memory := startVotingFixture(t)
+		stored := f.write("before the stop", record.KindObject, 1)
+		f.host.Close()
+		f.zeroJournalEnd("before the stop")
+		f.restart()
+		f.requireStored(stored)
+
+		// The stop proves nothing about a later crash.
+		f.write("after the stop", record.KindObject, 2)
+		f.options.FS = memory.CrashClone(vfs.CrashCloneCfg{})
+		f.closeHost()
+		f.zeroJournalEnd("before the stop")
+		f.openHost()
+		requireEqual(t, "WasComplete", f.getDisk().GetState().WasComplete, false)
+	})
+}

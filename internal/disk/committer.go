@@ -134,8 +134,9 @@ func (d *Disk) runCommitter(b *batch) {
 		clear(mutations)
 		d.host.finishCommit(tick)
 	}
-	if errors.Is(d.guard.getFailure(), errClosed) {
-		_ = b.journal.MarkEnd() // Without the mark, a stop is like a kill.
+	// Without these marks, a stop is like a kill. The second is not worth any ballast.
+	if errors.Is(d.guard.getFailure(), errClosed) && b.journal.MarkEnd() == nil && !d.space.isExhausted(1) {
+		_ = b.journal.MarkStop()
 	}
 }
 

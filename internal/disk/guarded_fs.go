@@ -32,6 +32,8 @@ type guardedFS struct {
 	waiterCount   atomic.Int32
 	// nextCompaction is the time before which no compaction may start. Pebble retries a failed one at once.
 	nextCompaction atomic.Pointer[time.Time]
+	// manifestDamage is set during pebble.Open if that got a restored MANIFEST.
+	manifestDamage error
 }
 
 func newGuardedFS(fileSystem vfs.FS) *guardedFS {
@@ -123,7 +125,11 @@ func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if next := g.nextCompaction.Load(); next != nil && category == compactionWriteCategory {
 		g.sleepFor(time.Until(*next))
 	}
-	return g.openForWrite(category, func() (vfs.File, error) { return g.FS.Create(name, category) })
+	file, err := g.openForWrite(category, func() (vfs.File, error) { return g.FS.Create(name, category) })
+	if err == nil && strings.HasPrefix(g.PathBase(name), manifestPrefix) {
+		file = &manifestFile{File: file, guard: g, path: name}
+	}
+	return file, err
 }
 
 func (g *guardedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
@@ -139,6 +145,11 @@ func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(g.PathBase(name), manifestPrefix) {
+		if content := g.restoreManifest(name); content != nil {
+			return vfs.NewMemFile(content), nil
+		}
+	}
 	if !strings.HasSuffix(name, tableSuffix) {
 		return g.openForRead(name, options...)
 	}

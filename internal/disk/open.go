@@ -103,6 +103,9 @@ func (d *Disk) openIndex(maxOpenTables int) (err error) {
 		d.guard.fail(fmt.Errorf("%w: %v", errCorrupt, err))
 		return d.guard.getFailure()
 	}
+	if d.guard.manifestDamage != nil {
+		d.countReadError(d.guard.manifestDamage)
+	}
 	if d.lockInfo, err = d.statLockFile(); err != nil {
 		d.guard.fail(err)
 		d.close()

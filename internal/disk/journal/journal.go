@@ -120,18 +120,22 @@ func Open(directory Directory, start Position, replay func(Entry) error) (_ *Jou
 		j.segments = append(j.segments, list.byNumber[number])
 	}
 	slices.Reverse(j.segments)
-	if err := j.removeUnusedFiles(list.fileIndexes); err != nil {
-		return nil, damage, err
-	}
 	if j.file, err = directory.FS.OpenReadWrite(directory.getPath(j.getLastSegment().FileIndex), WriteCategory); err != nil {
 		return nil, damage, err
 	}
 	drive.EnableDirectIO(j.file, sectorSize)
 	// Beside the next torn write, these blocks would look like lost entries. The write also makes a drive remap a bad sector.
 	for _, blockIndex := range last.damagedBlocks {
-		if err := j.writeAndSync(newUnusedBlocks(blockIndex, 1), blockIndex); err != nil {
-			return nil, damage, errors.Join(err, j.Close())
-		}
+		err = j.writeAndSync(newUnusedBlocks(blockIndex, 1), blockIndex) // It repeats its first error.
+	}
+	for index := 0; index < len(list.stopMarkers) && err == nil; index++ {
+		err = directory.FS.Remove(directory.FS.PathJoin(directory.Path, list.stopMarkers[index]))
+	}
+	if err == nil {
+		err = j.removeUnusedFiles(list.fileIndexes)
+	}
+	if err != nil {
+		return nil, damage, errors.Join(err, j.Close())
 	}
 	return j, damage, nil
 }
@@ -148,7 +152,8 @@ func replaySegment(directory Directory, list segmentList, start Position, replay
 		return scanResult{}, err
 	}
 	scanned, err := directory.scanSegment(segment, start)
-	if err == nil && scanned.hasLostEntries {
+	isStopped := slices.Contains(list.stopMarkers, getStopMarkerName(segment, scanned.end))
+	if err == nil && !scanned.isLinked && (scanned.isTruncated || scanned.hasLostEntries && !isStopped) {
 		err = cmp.Or(scanned.readErr, fmt.Errorf("%w: %s is damaged or truncated after block %d", ErrLost, directory.getPath(segment.FileIndex), scanned.end.BlockIndex-1))
 	}
 	for index := 0; index < len(scanned.entries) && err == nil; index++ {
@@ -229,6 +234,16 @@ func (j *Journal) Append(bodies ...[]byte) (growth int, _ error) {
 // MarkEnd records that the last entry is synced, so that Open does not take damage in it for a torn write. It takes
 // no space: a later entry overwrites the mark.
 func (j *Journal) MarkEnd() error { return j.writeFrame(j.end.BlockIndex, nil, 0) }
+
+// MarkStop records outside the segment that nothing follows the last entry, so that no damage after it looks like
+// lost entries. Only Close may follow. The next Open durably removes the marker.
+func (j *Journal) MarkStop() error {
+	marker, err := j.directory.FS.Create(j.directory.FS.PathJoin(j.directory.Path, getStopMarkerName(*j.getLastSegment(), j.end)), WriteCategory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Close(), drive.SyncDirectory(j.directory.FS, j.directory.Path))
+}
 
 // writeFrame writes data, whose last addedSize bytes continue the stream.
 func (j *Journal) writeFrame(firstBlock int, data []byte, addedSize int) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,7 +15,12 @@ import (
 	"shardwalk/internal/disk/drive"
 )
 
-const fileNameFormat = "journal-%06d.log"
+const fileNameFormat, stopMarkerPrefix = "journal-%06d.log", "stopped-"
+
+// getStopMarkerName names the empty file which says that nothing was appended to segment after end.
+func getStopMarkerName(segment Segment, end Position) string {
+	return fmt.Sprintf("%s%016x-%d", stopMarkerPrefix, segment.Seed, end.Offset)
+}
 
 // Segment describes one file of a journal. It is the content of the file's first block.
 type Segment struct {
@@ -49,6 +55,7 @@ type scanResult struct {
 	isUsed bool
 	// hasLostEntries is set unless all that follows end can be one torn write.
 	hasLostEntries bool
+	isTruncated    bool
 	// damagedBlocks have no intact header, or belong to an incomplete frame.
 	damagedBlocks []int
 	// readErr is the error of a block that is unreadable.
@@ -119,6 +126,7 @@ type segmentList struct {
 	// byNumber has the segments with an intact header, and fileIndexes all files.
 	byNumber    map[uint64]Segment
 	fileIndexes []uint64
+	stopMarkers []string
 	// readErr is the error of a header that is unreadable.
 	readErr error
 }
@@ -127,6 +135,9 @@ func (d Directory) listSegments() (segmentList, error) {
 	list := segmentList{byNumber: map[uint64]Segment{}}
 	names, err := d.FS.List(d.Path)
 	for _, name := range names {
+		if strings.HasPrefix(name, stopMarkerPrefix) {
+			list.stopMarkers = append(list.stopMarkers, name)
+		}
 		var fileIndex uint64
 		if _, err := fmt.Sscanf(name, fileNameFormat, &fileIndex); err != nil || name != fmt.Sprintf(fileNameFormat, fileIndex) {
 			continue
@@ -152,8 +163,7 @@ func (d Directory) scanSegment(segment Segment, start Position) (result scanResu
 	} else {
 		result = scanLegacyEntries(content.bytes, segment.Seed, start, content.unreadableBlocks)
 	}
-	isTruncated := len(content.bytes) < max(int(segment.Size), start.Offset)
-	result.hasLostEntries, result.readErr = !result.isLinked && (result.hasLostEntries || isTruncated), content.readErr
+	result.isTruncated, result.readErr = len(content.bytes) < max(int(segment.Size), start.Offset), content.readErr
 	return result, err
 }
 
@@ -172,12 +182,9 @@ func (d Directory) hasEntriesAfter(list segmentList, segmentNumber uint64) (bool
 
 // ReadSegment calls visit for the entries of segment, up to the first one that is damaged, recycled or not
 // yet written. isWhole says that it reached the link to the next segment. reportReadError gets the error of an unreadable block.
+// During appends it can miss the entries of the last 4 KiB, which move between two blocks.
 func (d Directory) ReadSegment(segment Segment, visit func(Entry) error, reportReadError func(error)) (isWhole bool, err error) {
 	scanned, err := d.scanSegment(segment, GetStartPosition(segment.Number))
-	if scanned.hasLostEntries {
-		// Concurrent appends may have moved the last entries to a block that the read had passed.
-		scanned, err = d.scanSegment(segment, GetStartPosition(segment.Number))
-	}
 	if scanned.readErr != nil {
 		reportReadError(scanned.readErr)
 	}

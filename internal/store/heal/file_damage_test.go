@@ -47,9 +47,11 @@ var fileKinds = []fileKind{
 	{name: "shard", pattern: "shardwalk-shards/*/*", isNeeded: true},
 	{name: "table", pattern: "shardwalk-index/*.sst", isNeeded: true},
 	{name: "manifest", pattern: "shardwalk-index/MANIFEST-*"},
+	{name: "manifest_tail", pattern: "shardwalk-index/manifest-tail"},
 	{name: "options", pattern: "shardwalk-index/OPTIONS-*"},
 	{name: "manifest_marker", pattern: "shardwalk-index/marker.manifest.*", isEmpty: true},
 	{name: "format_marker", pattern: "shardwalk-index/marker.format-version.*", isEmpty: true},
+	{name: "stop_marker", pattern: "shardwalk-index/stopped-*", isEmpty: true},
 	{name: "pebble_log", pattern: "shardwalk-index/[0-9]*.log", isEmpty: true},
 	{name: "lock", pattern: "shardwalk-index/LOCK", isEmpty: true},
 	{name: "ballast", pattern: "shardwalk-ballast/*", isEmpty: true},
@@ -262,6 +264,9 @@ func (r *damageRun) damageFile(index layout.NodeIndex, file fileKind, damage dam
 		if file.matchesPath(listed) && (damagedPath == "" || !file.isOldest) {
 			damagedPath = listed
 		}
+	}
+	if damagedPath == "" && file.name == "stop_marker" { // A running disk has none, nor has one without a free byte.
+		return
 	}
 	content, err := r.drives[index].FS.(*vfs.MemFS).UnsafeGetFileDataBuffer(damagedPath)
 	r.check(err)

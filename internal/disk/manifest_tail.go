@@ -1,0 +1,94 @@
+package disk
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"shardwalk/internal/disk/drive"
+)
+
+// Pebble appends to its MANIFEST inside the sector of earlier edits, whose obsolete tables and journal segments are
+// gone by then. A power loss can destroy that whole sector, so each sync also stores a copy of it (I18). Whichever
+// of the two writes is torn, the other file has every edit on which Pebble has acted.
+
+const (
+	manifestPrefix   = "MANIFEST-"
+	manifestTailName = "manifest-tail"
+	// manifestTailSize is constant, so that rewriting the copy allocates nothing.
+	manifestTailSize = 2 * payloadSectorSize
+)
+
+// manifestFile is a MANIFEST that is open for writing.
+type manifestFile struct {
+	vfs.File
+	guard *guardedFS
+	path  string
+	// tail has the bytes from tailOffset on, which is the start of a sector.
+	tail       []byte
+	tailOffset int
+}
+
+func (g *guardedFS) getManifestTailPath(manifestPath string) string {
+	return g.PathJoin(g.PathDir(manifestPath), manifestTailName)
+}
+
+func (m *manifestFile) Write(data []byte) (int, error) {
+	m.tail = append(m.tail, data...)
+	finishedSize := len(m.tail) - len(m.tail)%payloadSectorSize
+	m.tail, m.tailOffset = m.tail[finishedSize:], m.tailOffset+finishedSize
+	return m.File.Write(data)
+}
+
+func (m *manifestFile) Sync() error {
+	if err := m.File.Sync(); err != nil {
+		return err
+	}
+	content := make([]byte, manifestTailSize)
+	copy(content[8:], appendField(appendField(appendNumbers(nil, uint64(m.tailOffset)), []byte(m.guard.PathBase(m.path))), m.tail))
+	binary.LittleEndian.PutUint64(content, xxh3.Hash(content[8:]))
+	file, err := m.guard.OpenReadWrite(m.guard.getManifestTailPath(m.path), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.SyncData(), file.Close())
+}
+
+// restoreManifest returns the synced content of the MANIFEST at path if its tail is damaged and has an intact copy, and otherwise nil.
+func (g *guardedFS) restoreManifest(path string) []byte {
+	stored, _ := g.readUnguarded(g.getManifestTailPath(path), manifestTailSize) // The next sync replaces a damaged copy.
+	if len(stored) != manifestTailSize || binary.LittleEndian.Uint64(stored) != xxh3.Hash(stored[8:]) {
+		return nil
+	}
+	fields := valueReader{remaining: stored[8:]}
+	tailOffset, name, tail := int(fields.readNumber()), string(fields.readField()), fields.readField()
+	content, readErr := g.readUnguarded(path, math.MaxInt)
+	if name != g.PathBase(path) || readErr == nil && bytes.HasPrefix(content[min(tailOffset, len(content)):], tail) {
+		return nil
+	}
+	content, err := g.readUnguarded(path, tailOffset)
+	if err != nil || len(content) < tailOffset {
+		return nil
+	}
+	g.manifestDamage = cmp.Or(readErr, fmt.Errorf("%s is damaged after offset %d", path, tailOffset))
+	return append(content, tail...)
+}
+
+// readUnguarded returns at most limit bytes of a file, from the device. An error does not fail the guard.
+func (g *guardedFS) readUnguarded(path string, limit int) ([]byte, error) {
+	file, err := g.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	drive.EvictCachedPages(file)
+	return io.ReadAll(io.LimitReader(file, int64(limit)))
+}
