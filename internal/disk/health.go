@@ -81,7 +81,7 @@ func (h *Host) monitorDisk(d *Disk) {
 	var batchCount uint64
 	identity := identityMonitor{disk: d}
 	for idleCheckCount := 0; h.waitForTick(ctx.Done(), healthCheckInterval) && d.verifyFiles() == nil && identity.verifyIdentity() == nil; idleCheckCount++ {
-		if err := d.space.refresh(d.payloads.getTargetFileSize(), d.indexFS.getTableBytes()); !isOutOfSpace(err) {
+		if err := d.space.refresh(d.payloads.getTargetFileSize(), d.estimateCompactionBytes()); !isOutOfSpace(err) {
 			_ = d.containError(err) // The directory's supervisor reports the failure.
 		}
 		if count := d.batchCount.Load(); count != batchCount {
@@ -94,7 +94,10 @@ func (h *Host) monitorDisk(d *Disk) {
 	closeContext, cancelClose := context.WithTimeout(d.guard.ctx, time.Second)
 	defer cancelClose()
 	// After a checkpoint, damage in the journal's entries costs nothing. That is not worth any ballast.
-	if _, err := d.waitForMutation(closeContext, 0, (*batch).requestHeartbeat); err == nil && !d.space.hasLostReserve() {
+	if _, err := d.waitForMutation(closeContext, 0, (*batch).requestHeartbeat); err != nil {
+		return
+	}
+	if d.space.refreshUsage(); !d.space.hasLostReserve() {
 		_ = d.writeCheckpoint(closeContext) // The journal has every change.
 	}
 }

@@ -77,7 +77,7 @@ func (c *indexCompactor) compactIfDue() error {
 // awaitsCompaction reports whether removalCount tombstones or purged ones are enough to be worth a compaction, and
 // more of them could take the room that it needs. Nothing would free space after that.
 func (b *batch) awaitsCompaction(removalCount uint64) bool {
-	return b.disk.space.isFull() && removalCount > 1+(b.liveRecords+b.tombstones)/8 && b.disk.space.hasJustRoomForCompaction(b.disk.indexFS.getTableBytes())
+	return b.disk.space.isFull() && removalCount > 1+(b.liveRecords+b.tombstones)/8 && b.disk.space.hasJustRoomForCompaction()
 }
 
 // awaitsPurge reports whether the disk reserves no more writes until its tombstones are purged and compacted.

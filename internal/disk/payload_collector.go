@@ -29,6 +29,8 @@ type payloadCollector struct {
 	// roundGarbage is totals.garbageBytes after the last round, and isExhausted says that this round freed nothing.
 	roundGarbage uint64
 	isExhausted  bool
+	// takesSparseGarbage was the result of needsSparseGarbage in the last round.
+	takesSparseGarbage bool
 	// seenGarbage has been the value of totals.garbageBytes since seenAt.
 	seenGarbage uint64
 	seenAt      time.Time
@@ -56,7 +58,14 @@ func (c *payloadCollector) computeGarbageLimit(logBytes uint64) uint64 {
 	if time.Since(c.seenAt) >= idleCollectionDelay {
 		limit = logBytes / 4
 	}
-	return min(max(limit, minGarbageBytes), c.disk.space.getUsableBytes())
+	return min(max(limit, minGarbageBytes), uint64(max(c.disk.space.getClientBudget()-minUsableBytes, 0)))
+}
+
+// needsSparseGarbage reports whether clients are about to be refused or are, and garbage would make room for them.
+// That justifies rewriting files for a small gain.
+func (c *payloadCollector) needsSparseGarbage(garbage uint64) bool {
+	budget := c.disk.space.getClientBudget()
+	return -int64(garbage) < budget && budget < maxPayloadFileSize
 }
 
 // collectIfDue runs rounds while there is too much garbage, or enough new garbage that whole files may be free.
@@ -75,7 +84,7 @@ func (c *payloadCollector) collectIfDue() error {
 			c.seenGarbage, c.seenAt = garbage, time.Now()
 		}
 		limit := c.computeGarbageLimit(logBytes)
-		isOverLimit := garbage > limit && (!c.isExhausted || garbage != c.roundGarbage)
+		isOverLimit := garbage > limit && (!c.isExhausted || garbage != c.roundGarbage || !c.takesSparseGarbage && c.needsSparseGarbage(garbage))
 		if !isOverLimit && !c.isEstimateStale(garbage, logBytes) && garbage < c.roundGarbage+max(logBytes/16, minGarbageBytes) {
 			return nil
 		}
@@ -113,7 +122,8 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 	if hasDeficit && !needsBallast {
 		relocationBytes = min(c.reused.size, d.payloads.getTargetFileSize()-1)
 	}
-	victims := selectVictims(files, garbage, limit, relocationBytes)
+	c.takesSparseGarbage = c.needsSparseGarbage(garbage)
+	victims := selectVictims(files, garbage, limit, relocationBytes, c.takesSparseGarbage)
 	if hasDeficit && len(victims) < 2 {
 		clear(victims)
 	}
@@ -197,8 +207,10 @@ func (d *Disk) scanLocations(start []byte, visit func(record.WriteID, payloadLoc
 
 // selectVictims returns, by number, the emptiest files: those that are nearly all garbage, and then as many as bring
 // the garbage well below limit. Their live bytes add up to at most relocationBytes. It reorders files.
-func selectVictims(files []fileUsage, garbage, limit, relocationBytes uint64) map[uint64]fileUsage {
-	files = slices.DeleteFunc(files, func(file fileUsage) bool { return file.size-file.liveBytes <= file.size/32 })
+func selectVictims(files []fileUsage, garbage, limit, relocationBytes uint64, takesSparseGarbage bool) map[uint64]fileUsage {
+	files = slices.DeleteFunc(files, func(file fileUsage) bool {
+		return file.size-file.liveBytes <= file.size/32 && (!takesSparseGarbage || file.relocatedBytes+file.size/256 >= file.size)
+	})
 	slices.SortFunc(files, func(a, b fileUsage) int { return cmp.Compare(a.liveBytes*b.size, b.liveBytes*a.size) })
 	if garbage > limit {
 		limit -= limit / 8

@@ -8,7 +8,7 @@ import (
 )
 
 // This file gives repairs space before clients (I18). Clients leave the reserve and the space that pending repairs
-// need. A repair may take most of the reserve, and one that replaces a damaged copy is never refused in advance.
+// need. A repair may take most of the reserve, and one that replaces a damaged copy all of it and the spare ballast.
 
 // reserveSegmentSpace accounts for a write to a shard file, or returns diskapi.ErrFull.
 func (d *Disk) reserveSegmentSpace(request *diskapi.WriteSegmentRequest) error {
@@ -31,12 +31,17 @@ func (b *batch) checkPrepareSpace(request *diskapi.PrepareRequest) error {
 	if err := b.checkPayloadSpace(); err != nil || !request.IsRebuild || len(request.Segments) > 0 {
 		return err
 	}
-	refusal := b.disk.space.reserveForRepair(len(request.Payload.Header) + len(request.Payload.Shard))
+	space, size := b.disk.space, len(request.Payload.Header)+len(request.Payload.Shard)
+	refusal := space.reserveForRepair(size)
 	if refusal == nil {
 		return nil
 	}
-	if held, err := b.get(b.encodeWriteID(keyspacePayload, request.WriteID)); err != nil || held != nil {
+	held, err := b.get(b.encodeWriteID(keyspacePayload, request.WriteID))
+	switch {
+	case err != nil || isSalvaged(held): // A salvaged payload is reused in place.
 		return err
+	case held != nil:
+		return space.reserveAbove(space.getLowestBudget(), size)
 	}
 	return refusal
 }

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,6 +58,55 @@ func TestRepairsGetSpaceBeforeClients(t *testing.T) {
 
 			setAvailable(computeReserve(totalBytes) + 50<<20)
 			f.requireSuccess(f.tryWrite(added))
+		})
+	}
+}
+
+// Each boot lets repairs take half of the free space, so restarts would leave none.
+func TestRepairsLeaveRoomForACompaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const totalBytes, tableBytes = 8 << 30, 12 << 20
+		f, memory := startVotingFixture(t)
+		f.fillKeyspace(keyspaceMetadata, tableBytes)
+		missing := newWrite("missing", record.KindObject, 1)
+		f.writeBack(missing, 2)
+		for _, step := range []struct {
+			availableBytes uint64
+			expected       error
+		}{{tableBytes / 2, diskapi.ErrFull}, {tableBytes, nil}} {
+			memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: step.availableBytes})
+			f.restart()
+			time.Sleep(2 * healthCheckInterval)
+			f.requireError(f.tryRebuild(missing, ""), step.expected)
+		}
+	})
+}
+
+// Repairs draw on the ballast, but not on the part with which deletes free space.
+func TestRepairsWithoutAFreeByte(t *testing.T) {
+	for _, isHeld := range []bool{false, true} {
+		t.Run(fmt.Sprint("isHeld=", isHeld), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, limited := startSmallDriveFixture(t)
+				writes := f.writeObjects(200, 32<<10)
+				f.requireSuccess(limited.SetCapacity(smallDriveBytes, 0))
+				f.restart()
+				for index, written := range writes {
+					if !isHeld {
+						written = newSizedWrite(fmt.Sprint("missing ", index), uint64(1000+index), 32<<10)
+						f.writeBack(written, 2)
+					}
+					if err := f.tryRebuild(written, ""); index < 16 || !errors.Is(err, diskapi.ErrFull) {
+						f.requireSuccess(err)
+					}
+				}
+				requireEqual(t, "the collector has its ballast", f.getDisk().space.largeBallast.countFiles() > 0, true)
+				for index := 0; index < len(writes); index += 2 {
+					f.write(fmt.Sprint(index), record.KindTombstone, uint64(2000+index))
+				}
+				initialSize := f.getDisk().payloads.getSize()
+				f.waitUntil("the deletes have freed space", func() bool { return f.getDisk().payloads.getSize() < initialSize-2<<20 })
+			})
 		})
 	}
 }

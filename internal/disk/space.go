@@ -57,6 +57,8 @@ type spaceMonitor struct {
 	// repairBacklog is the space that the missing payloads are expected to take.
 	repairBacklog              atomic.Int64
 	smallBallast, largeBallast ballast
+	// compactionBytes is the last health check's result of estimateCompactionBytes.
+	compactionBytes atomic.Uint64
 	// collectorBallastCount is the number of large files that only the payload log may use.
 	collectorBallastCount atomic.Int32
 	// isDeficitKnown caches hasSuperuserDeficit.
@@ -83,15 +85,27 @@ func newSpaceMonitor(fileSystem *drive.FS, path string) *spaceMonitor {
 // reserve accounts for a client's payload, or returns ErrFull.
 func (m *spaceMonitor) reserve(size int) error { return m.reserveAbove(m.repairBacklog.Load(), size) }
 
-// reserveForRepair is reserve for a rebuilt payload, which may take three quarters of the reserve. If another
-// program had taken that before the open, repairs get half of what it left.
+// reserveForRepair is reserve for a rebuilt payload, which may take three quarters of the reserve. If another program
+// had taken that before the open, repairs get half of what it left, and two ballast files. They always leave room
+// for a compaction or a flush.
 func (m *spaceMonitor) reserveForRepair(size int) error {
 	usage := m.usage.Load()
 	if usage.AvailableInodes < computeInodeReserve(usage.TotalInodes)/4 {
 		return m.reserveAbove(0, size)
 	}
 	reserve := computeReserve(usage.TotalBytes)
-	return m.reserveAbove(-int64(reserve-min(reserve/4, m.openingBytes/2)), size)
+	keptBytes := min(int64(reserve/4), int64(m.openingBytes/2)-2*largeBallastSize)
+	indexBytes := max(min(m.compactionBytes.Load(), reserve), largeBallastSize)
+	return m.reserveAbove(max(keptBytes-int64(reserve), m.getLowestBudget()+int64(indexBytes)), size)
+}
+
+// getLowestBudget returns the budget at which only the payload collector's ballast is left.
+func (m *spaceMonitor) getLowestBudget() int64 {
+	usage := m.usage.Load()
+	if usage.HasOnlyReservedBlocks && m.hasSuperuserDeficit() { // The blocks of a ballast file would go to the superuser.
+		return -int64(computeReserve(usage.TotalBytes))
+	}
+	return -int64(computeReserve(usage.TotalBytes) + m.getSpareBallastBytes())
 }
 
 func (m *spaceMonitor) reserveAbove(minBudget int64, size int) error {
@@ -103,7 +117,7 @@ func (m *spaceMonitor) reserveAbove(minBudget int64, size int) error {
 	if reserve := computeInodeReserve(usage.TotalInodes); usage.AvailableInodes < reserve {
 		return fmt.Errorf("%w: its file system has %d free inodes, and %d are reserved", diskapi.ErrFull, usage.AvailableInodes, reserve)
 	}
-	return fmt.Errorf("%w: its file system has %d free bytes, and %d are reserved", diskapi.ErrFull, usage.AvailableBytes, int64(computeReserve(usage.TotalBytes))+minBudget)
+	return fmt.Errorf("%w: its file system has %d free bytes, and %d are reserved", diskapi.ErrFull, usage.AvailableBytes, max(int64(computeReserve(usage.TotalBytes))+minBudget, 0))
 }
 
 // isFull reports whether the disk refuses a payload of the largest usual size.
@@ -122,6 +136,9 @@ func (m *spaceMonitor) getUsableBytes() uint64 {
 	}
 	return 0
 }
+
+// getClientBudget returns the space that clients' payloads may still take, or as a negative number the space that they lack.
+func (m *spaceMonitor) getClientBudget() int64 { return m.budget.Load() - m.repairBacklog.Load() }
 
 // getRelocationBytes returns how much the payload collector may write before it frees anything. Other disks may share the free space.
 func (m *spaceMonitor) getRelocationBytes() uint64 {
@@ -173,7 +190,8 @@ func (m *spaceMonitor) hasSuperuserDeficit() bool {
 
 // refresh reads the free space, and refills the ballast for a payload log with files of payloadFileSize bytes.
 // A disk that is nearly full also keeps room for a compaction, which writes its output before it frees its input.
-func (m *spaceMonitor) refresh(payloadFileSize, tableBytes uint64) error {
+func (m *spaceMonitor) refresh(payloadFileSize, compactionBytes uint64) error {
+	m.compactionBytes.Store(compactionBytes)
 	usage := m.refreshUsage()
 	if usage.TotalBytes == 0 {
 		return nil
@@ -194,7 +212,7 @@ func (m *spaceMonitor) refresh(payloadFileSize, tableBytes uint64) error {
 	}
 	reserve := computeReserve(usage.TotalBytes)
 	if usage.AvailableBytes < max(3*reserve, lowSpaceBytes) {
-		count += int(2 * min(tableBytes, maxCompactionBytes) / largeBallastSize)
+		count += int(2 * compactionBytes / largeBallastSize)
 	}
 	if usage.AvailableBytes >= reserve/2 {
 		if path, isSurplus := m.largeBallast.takeFile(count + 1); isSurplus {
@@ -205,22 +223,34 @@ func (m *spaceMonitor) refresh(payloadFileSize, tableBytes uint64) error {
 	return err
 }
 
-// hasJustRoomForCompaction reports whether the free space and the ballast probably suffice to compact tables of
-// tableBytes, but for little else.
-func (m *spaceMonitor) hasJustRoomForCompaction(tableBytes uint64) bool {
-	neededBytes := min(tableBytes, maxCompactionBytes)
+// estimateCompactionBytes returns the room that the disk keeps for one compaction. It counts the payloads of format
+// version 1 only up to 1/64 of the drive: they can fill a small one, whose ballast would then take all that deletes free.
+func (d *Disk) estimateCompactionBytes() uint64 {
+	const maxLocationBytes = 64
+	tableBytes, countedBytes := d.indexFS.getTableBytes(), d.space.usage.Load().TotalBytes/64+d.view.Load().liveRecords*maxLocationBytes
+	if bounds := keyspacePayload.getBounds(); countedBytes < min(tableBytes, maxCompactionBytes) && tableBytes > largeBallastSize {
+		payloadBytes, _ := d.database.EstimateDiskUsage(bounds.LowerBound, bounds.UpperBound) // The guard has seen any read error.
+		tableBytes += min(payloadBytes, countedBytes) - min(payloadBytes, tableBytes)
+	}
+	return min(tableBytes, maxCompactionBytes)
+}
+
+// hasJustRoomForCompaction reports whether the free space and the ballast probably suffice for a compaction, but for little else.
+func (m *spaceMonitor) hasJustRoomForCompaction() bool {
+	neededBytes := m.compactionBytes.Load()
 	if neededBytes < largeBallastSize || m.hasSuperuserDeficit() {
 		return false
 	}
-	spareCount := max(m.largeBallast.countFiles()-int(m.collectorBallastCount.Load()), 0)
-	roomBytes := m.usage.Load().AvailableBytes + uint64(spareCount)*largeBallastSize
+	roomBytes := m.usage.Load().AvailableBytes + m.getSpareBallastBytes()
 	return neededBytes/2 <= roomBytes && roomBytes < neededBytes+2*largeBallastSize
 }
 
-// hasSpareBallast reports whether a large file is left besides those of the payload log.
-func (m *spaceMonitor) hasSpareBallast() bool {
-	return m.largeBallast.countFiles() > int(m.collectorBallastCount.Load())
+// getSpareBallastBytes returns the size of the large files besides those of the payload log.
+func (m *spaceMonitor) getSpareBallastBytes() uint64 {
+	return uint64(max(m.largeBallast.countFiles()-int(m.collectorBallastCount.Load()), 0)) * largeBallastSize
 }
+
+func (m *spaceMonitor) hasSpareBallast() bool { return m.getSpareBallastBytes() > 0 }
 
 // makeRoomForIndex frees a ballast file if a new index and its first repairs may not fit.
 func (m *spaceMonitor) makeRoomForIndex() {
