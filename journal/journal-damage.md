@@ -11,7 +11,7 @@ acknowledged objects answered 404 after a clean stop, and nothing was logged. En
 | that mark with every append | A second device write for each sync. Not built. |
 | **a checksummed header in every block, from the file's creation on** | No further write. A block without a header is damage, and two of them after the end may hide two writes. |
 
-Two damaged blocks after the end count as a loss even if they were unused. A clean stop also writes a checkpoint, so that damage in its entries costs nothing.
+After a crash, two damaged blocks after the end count as a loss even if they were unused ([review](review-journal.md)). A clean stop also writes a checkpoint, so that damage in its entries costs nothing.
 
 Four disks at 3+1, all damaged from the second last PUT on. The results are those of GETs of the last two objects:
 

@@ -11,7 +11,7 @@ A drive of 0.1.0 without a free byte failed at the first write of its migration,
 | repairs leave a quarter of the reserve | Both cases healed. After a migration without a free byte, 3 to 7 MB were free, and a few missing shards were still refused. |
 | **that, or half of the space that was free at the open** | Those healed too. |
 
-The replacement of a damaged shard frees what it takes, so it has no limit. Clients also leave the estimated size of the missing shards, or uploads that fail on the full peers could fill a replaced disk.
+The replacement of a damaged shard frees what it takes, so it had no limit until the [review](review-journal.md). Clients also leave the estimated size of the missing shards, or uploads that fail on the full peers could fill a replaced disk.
 
 ## Migration
 
