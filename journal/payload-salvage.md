@@ -65,4 +65,4 @@ and the interval grows by 100 s for each million. The 8.7 MiB that 0.2.0 had lea
 ## What is left
 
 - Damage in a table still costs all records of the disk, which catch-up restores.
-- A payload of 0.1.0 is lost with its index until it has moved to the log.
+- [The review](review-payload-repair.md) has the later corrections.

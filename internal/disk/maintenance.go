@@ -37,7 +37,8 @@ func (d *Disk) removeQuarantinedIndex() error {
 	if err := d.verifyDirectory(); err != nil {
 		return err
 	}
-	return d.fileSystem.RemoveAll(d.fileSystem.PathJoin(d.path, quarantineDirectory))
+	d.logFailedRemoval(d.fileSystem.RemoveAll(d.fileSystem.PathJoin(d.path, quarantineDirectory)))
+	return nil
 }
 
 // indexCompactor rewrites a keyspace that has lost many of its keys, which an idle database would not do.

@@ -31,7 +31,7 @@ func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 	d.guard, d.openingStamp = newGuardedFS(d.indexFS), d.readDirectoryStamp()
 	d.shards = shardStore{disk: d, fileSystem: fileSystem, root: fileSystem.PathJoin(d.path, shardDirectory), candidates: map[record.WriteID]*candidate{}}
 	d.payloads = payloadLog{
-		fileSystem: d.indexFS, directory: d.getIndexPath(), sealedSizes: map[uint64]uint64{},
+		fileSystem: d.indexFS, directory: d.getIndexPath(), frameSeed: computeFrameSeed(h.options.ClusterID, id.Index), sealedSizes: map[uint64]uint64{},
 		readers: newFileCache(limits.payloadFiles, func(number uint64) (vfs.File, error) { return fileSystem.Open(d.payloads.getPath(number)) }),
 	}
 	if err := d.space.refresh(minPayloadFileSize, 0); err != nil && !isOutOfSpace(err) {

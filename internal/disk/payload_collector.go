@@ -122,6 +122,8 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 	if hasDeficit && !needsBallast {
 		relocationBytes = min(c.reused.size, d.payloads.getTargetFileSize()-1)
 	}
+	// An empty file has no blocks to reuse.
+	files = slices.DeleteFunc(files, func(file fileUsage) bool { return file.size == 0 && (hasDeficit || file.number == active.number) })
 	c.takesSparseGarbage = c.needsSparseGarbage(garbage)
 	victims := selectVictims(files, garbage, limit, relocationBytes, c.takesSparseGarbage)
 	if hasDeficit && len(victims) < 2 {
@@ -164,7 +166,7 @@ func (c *payloadCollector) removeFiles(victims map[uint64]fileUsage, reusesOne b
 				return convertSpaceError(b.rotatePayloadLog(number))
 			})
 		}
-		err = cmp.Or(d.indexFS.Remove(d.payloads.getPath(number)), err)
+		d.logFailedRemoval(d.indexFS.Remove(d.payloads.getPath(number)))
 	}
 	return err
 }
@@ -209,9 +211,9 @@ func (d *Disk) scanLocations(start []byte, visit func(record.WriteID, payloadLoc
 // the garbage well below limit. Their live bytes add up to at most relocationBytes. It reorders files.
 func selectVictims(files []fileUsage, garbage, limit, relocationBytes uint64, takesSparseGarbage bool) map[uint64]fileUsage {
 	files = slices.DeleteFunc(files, func(file fileUsage) bool {
-		return file.size-file.liveBytes <= file.size/32 && (!takesSparseGarbage || file.relocatedBytes+file.size/256 >= file.size)
+		return file.size > 0 && file.size-file.liveBytes <= file.size/32 && (!takesSparseGarbage || file.relocatedBytes+file.size/256 >= file.size)
 	})
-	slices.SortFunc(files, func(a, b fileUsage) int { return cmp.Compare(a.liveBytes*b.size, b.liveBytes*a.size) })
+	slices.SortFunc(files, func(a, b fileUsage) int { return cmp.Compare(a.liveBytes*max(b.size, 1), b.liveBytes*max(a.size, 1)) })
 	if garbage > limit {
 		limit -= limit / 8
 	}

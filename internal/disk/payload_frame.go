@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 )
@@ -20,17 +21,22 @@ const (
 	maxFrameSize = 1 << 20
 )
 
-func appendFrame(buffer []byte, id record.WriteID, payload diskapi.Payload) []byte {
+// computeFrameSeed binds frames to a disk index of a cluster, so that an object with a copy of other frames cannot imitate one.
+func computeFrameSeed(clusterID [16]byte, index layout.DiskIndex) uint32 {
+	return uint32(xxh3.HashSeed(clusterID[:], uint64(index)))
+}
+
+func appendFrame(buffer []byte, seed uint32, id record.WriteID, payload diskapi.Payload) []byte {
 	start := len(buffer)
 	buffer = append(append(buffer, frameMarker+"\x00\x00\x00\x00"...), id[:]...)
 	buffer = appendNumbers(buffer, uint64(len(payload.Header)), uint64(len(payload.Shard)))
 	buffer = append(append(buffer, payload.Header...), payload.Shard...)
-	binary.LittleEndian.PutUint32(buffer[start+len(frameMarker):], uint32(xxh3.Hash(buffer[start+frameChecksumEnd:])))
+	binary.LittleEndian.PutUint32(buffer[start+len(frameMarker):], seed^uint32(xxh3.Hash(buffer[start+frameChecksumEnd:])))
 	return buffer
 }
 
 // parseFrame returns the write id and the sizes of the intact frame at the start of content.
-func parseFrame(content []byte) (found locatedPayload, isIntact bool) {
+func parseFrame(content []byte, seed uint32) (found locatedPayload, isIntact bool) {
 	if len(content) < frameWriteIDEnd || string(content[:len(frameMarker)]) != frameMarker {
 		return found, false
 	}
@@ -41,6 +47,6 @@ func parseFrame(content []byte) (found locatedPayload, isIntact bool) {
 	if _, _ = fields.readBytes(sizes.headerSize), fields.readBytes(sizes.shardSize); fields.err != nil {
 		return found, false
 	}
-	checksum := uint32(xxh3.Hash(content[frameChecksumEnd:sizes.getSize()]))
+	checksum := seed ^ uint32(xxh3.Hash(content[frameChecksumEnd:sizes.getSize()]))
 	return locatedPayload{record.WriteID(content[frameChecksumEnd:]), sizes}, checksum == binary.LittleEndian.Uint32(content[len(frameMarker):])
 }

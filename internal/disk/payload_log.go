@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	payloadFileFormat                          = "payloads-%06d.dat"
+	payloadFilePrefix                          = "payloads-"
+	payloadFileFormat                          = payloadFilePrefix + "%06d.dat"
 	payloadWriteCategory vfs.DiskWriteCategory = "payload-log"
 	// A file holds about 1/payloadFileDivisor of the log, within these bounds. The collector then has a choice
 	// of files, and a large disk has few.
@@ -91,6 +92,7 @@ type payloadAppend struct {
 type payloadLog struct {
 	fileSystem vfs.FS
 	directory  string
+	frameSeed  uint32
 	readers    *fileCache
 	// file is the active file, of which syncedSize bytes are synced. It is nil until startBoot if there is no usable one.
 	file       vfs.File
@@ -144,7 +146,7 @@ func (l *payloadLog) appendPayload(id record.WriteID, payload diskapi.Payload) p
 	location := payloadLocation{fileNumber: l.activeNumber, offset: l.getActiveFile().size, headerSize: uint64(len(payload.Header)), shardSize: uint64(len(payload.Shard))}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.buffer = appendFrame(l.buffer, id, payload)
+	l.buffer = appendFrame(l.buffer, l.frameSeed, id, payload)
 	location.prefixSize = l.getActiveFile().size - location.offset - location.getSize()
 	return location
 }

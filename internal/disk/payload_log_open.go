@@ -44,7 +44,7 @@ func (d *Disk) openPayloadLog(appends []payloadAppend) error {
 	if err != nil {
 		return err
 	}
-	return l.removeUnlistedFiles()
+	return d.removeUnlistedPayloadFiles()
 }
 
 // checkListedFile checks the size of a file. It then opens it if it is the active one, so no write extends a file over a hole.
@@ -97,17 +97,25 @@ func (d *Disk) restorePayloadTail() error {
 	return errors.Join(err, l.file.SyncData())
 }
 
-func (l *payloadLog) removeUnlistedFiles() error {
+func (d *Disk) removeUnlistedPayloadFiles() error {
+	l := &d.payloads
 	names, err := l.fileSystem.List(l.directory)
 	for _, name := range names {
 		var number uint64
 		// Sscanf would take the width in payloadFileFormat for a maximum.
-		if _, scanErr := fmt.Sscanf(name, "payloads-%d.dat", &number); scanErr != nil || number == l.activeNumber {
+		if _, scanErr := fmt.Sscanf(name, payloadFilePrefix+"%d.dat", &number); scanErr != nil || number == l.activeNumber {
 			continue
 		}
 		if _, isListed := l.sealedSizes[number]; !isListed {
-			err = errors.Join(err, l.fileSystem.Remove(l.getPath(number)))
+			d.logFailedRemoval(l.fileSystem.Remove(l.getPath(number)))
 		}
 	}
 	return err
+}
+
+// logFailedRemoval accepts nil. An obsolete file with a damaged inode stays until fsck has run, and costs only its space (I18).
+func (d *Disk) logFailedRemoval(err error) {
+	if err != nil {
+		d.logger.Warn("an obsolete file cannot be removed; check the file system", "error", err)
+	}
 }

@@ -3,11 +3,11 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/record"
 )
 
@@ -22,6 +22,8 @@ const (
 	salvageScanning
 	// salvageAwaitingRecords means that the disk does not know yet which of the payloads are garbage.
 	salvageAwaitingRecords
+	// salvageRetryingReads means that the scan has failed to read some bytes. The index stores it as salvageScanning.
+	salvageRetryingReads
 )
 
 const (
@@ -29,7 +31,8 @@ const (
 	// salvageBatchCount locations, of about salvagedEntrySize bytes each, change in one batch.
 	salvageBatchCount, salvagedEntrySize = 256, 40
 	// salvageOpenTimeout is how long an open waits for the scan, which then continues in the background.
-	salvageOpenTimeout = 2 * time.Second
+	salvageOpenTimeout   = 2 * time.Second
+	salvageRetryInterval = time.Minute
 )
 
 // locatedPayload is an entry of keyspacePayload.
@@ -46,6 +49,16 @@ func (d *Disk) checkScanFinished() error {
 	return nil
 }
 
+// getAbsenceRefusal returns nil if a payload that the index lacks is absent.
+func (d *Disk) getAbsenceRefusal() error {
+	if err := d.checkScanFinished(); err != nil {
+		return err
+	} else if d.salvageStage.Load() == salvageRetryingReads {
+		return diskapi.ErrReadFailed
+	}
+	return nil
+}
+
 // resumeSalvage continues the salvage that the index records, if any.
 func (d *Disk) resumeSalvage() error {
 	stage, err := d.getMetadata(salvageStageName)
@@ -54,24 +67,38 @@ func (d *Disk) resumeSalvage() error {
 	}
 	d.salvageStage.Store(uint32(stage[0]))
 	scanned := make(chan struct{})
-	d.users.Go(func() {
-		if stage[0] == salvageScanning {
-			_ = d.containError(d.scanPayloadLog()) // Every error ends the boot, and the next one starts over.
-		}
-		close(scanned)
-		for d.host.waitForTick(d.guard.ctx.Done(), healthCheckInterval) {
-			// By then the disk has every record and every prepare that can still win (I4).
-			if current := d.view.Load(); current.isVoting && !current.state.HasLostState {
-				_ = d.containError(d.dropUnreferencedPayloads())
-				return
-			}
-		}
-	})
+	d.users.Go(func() { _ = d.containError(d.runSalvage(scanned)) }) // Every error ends the boot, and the next one resumes.
 	select {
 	case <-scanned:
 	case <-time.After(salvageOpenTimeout):
 	}
 	return nil
+}
+
+// runSalvage runs the remaining stages, and closes scanned after the first scan.
+func (d *Disk) runSalvage(scanned chan<- struct{}) (err error) {
+	scan := payloadScan{disk: d, minAvailableBytes: d.space.refreshUsage().AvailableBytes / 2}
+	if files := d.payloads.listFiles(); d.salvageStage.Load() == salvageScanning {
+		scan.files = files[:len(files)-1]
+		err = scan.scanFiles()
+	}
+	if close(scanned); scan.readErr != nil {
+		d.logger.Warn("the payload log has unreadable files, and frees no space until its missing payloads are rebuilt or their objects deleted", "error", scan.readErr)
+	}
+	for scannedAt := time.Now(); err == nil && d.host.waitForTick(d.guard.ctx.Done(), healthCheckInterval); {
+		current := d.view.Load()
+		// An unreadable file may have the last shards of an object. One with a wrong owner or mode is intact, so only repairs may take its space.
+		needsSpace := d.space.hasLostReserve() || d.space.isFull() && !errors.Is(scan.readErr, fs.ErrPermission)
+		keepsFiles := scan.readErr != nil && current.missingPayloadCount > 0 && !needsSpace
+		// By then the disk has every record and every prepare that can still win (I4).
+		if current.isVoting && !current.state.HasLostState && !keepsFiles {
+			return d.dropUnreferencedPayloads()
+		}
+		if scan.readErr != nil && time.Since(scannedAt) >= salvageRetryInterval {
+			err, scannedAt = scan.scanFiles(), time.Now()
+		}
+	}
+	return err
 }
 
 // mutateSalvage runs apply, which changes up to count locations, as soon as the index has room.
@@ -90,67 +117,6 @@ func (d *Disk) setSalvageStage(stage byte) error {
 		d.salvageStage.Store(uint32(stage))
 	}
 	return err
-}
-
-func (d *Disk) scanPayloadLog() error {
-	const windowSize = 7 * maxFrameSize
-	files := d.payloads.listFiles()
-	for _, file := range files[:len(files)-1] {
-		// The end of the file may be only in the page cache. The reads below count any error.
-		if opened, err := d.fileSystem.Open(d.payloads.getPath(file.number)); err == nil {
-			_ = opened.Sync()
-			drive.EvictCachedPages(opened)
-			_ = opened.Close()
-		}
-		for offset := uint64(0); offset < file.size; {
-			content := make([]byte, min(windowSize+maxFrameSize, file.size-offset))
-			d.readIntactSectors(d.payloads.readers, file.number, content, offset)
-			found, scannedSize := d.findPayloads(content, min(windowSize, uint64(len(content))), file.number, offset)
-			if err := d.containError(d.storeSalvagedLocations(found)); err != nil {
-				return err
-			}
-			offset += scannedSize
-		}
-	}
-	return d.setSalvageStage(salvageAwaitingRecords)
-}
-
-// readIntactSectors fills content from one of files, except where a sector is unreadable.
-func (d *Disk) readIntactSectors(files *fileCache, fileNumber uint64, content []byte, offset uint64) {
-	err := files.readAt(fileNumber, content, int64(offset))
-	if err == nil {
-		return
-	}
-	for d.countReadError(err); len(content) > 0 && d.guard.ctx.Err() == nil; {
-		size := min(uint64(len(content)), payloadSectorSize-offset%payloadSectorSize)
-		_ = files.readAt(fileNumber, content[:size], int64(offset)) // Checksums reject the bytes that stay unread.
-		content, offset = content[size:], offset+size
-	}
-}
-
-// findPayloads returns the frames and the unframed candidates that start in content[:windowSize], which is at
-// fileOffset, and the position at which the search continues.
-func (d *Disk) findPayloads(content []byte, windowSize, fileNumber, fileOffset uint64) (found []locatedPayload, position uint64) {
-	for position < windowSize {
-		start := payloadLocation{fileNumber: fileNumber, offset: fileOffset + position}
-		next, isFound := parseFrame(content[position:])
-		if isFound {
-			next.location.fileNumber, next.location.offset = start.fileNumber, start.offset
-			position += next.location.getSize()
-		} else {
-			next, isFound = d.parseUnframedHeader(content[position:], start)
-			position++
-		}
-		if !isFound {
-			continue
-		}
-		if len(found) > 0 && found[len(found)-1].location.prefixSize == 0 {
-			previous := &found[len(found)-1].location
-			previous.shardSize = start.offset - min(previous.offset+previous.headerSize, start.offset)
-		}
-		found = append(found, next)
-	}
-	return found, position
 }
 
 // storeSalvagedLocations stores each location unless the index has one that is not salvaged. The later of two copies

@@ -144,11 +144,13 @@ func TestUnfinishedScanReportsNoPayloadAsAbsent(t *testing.T) {
 
 func TestPayloadsOfEarlierReleasesSurviveTheirIndex(t *testing.T) {
 	for index, release := range []string{"0.1.0", "0.2.0"} {
-		t.Run(release, func(t *testing.T) { checkReleasePayloadsAreSalvaged(t, release, index+1) })
+		for _, isUpgraded := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s isUpgraded=%t", release, isUpgraded), func(t *testing.T) { checkReleasePayloadsAreSalvaged(t, release, index+1, isUpgraded) })
+		}
 	}
 }
 
-func checkReleasePayloadsAreSalvaged(t *testing.T, release string, formatVersion int) {
+func checkReleasePayloadsAreSalvaged(t *testing.T, release string, formatVersion int, isUpgraded bool) {
 	options, original := loadReleaseDisk(t, release, formatVersion)
 	synctest.Test(t, func(t *testing.T) {
 		f := &hostFixture{TB: t, options: options}
@@ -170,9 +172,8 @@ func checkReleasePayloadsAreSalvaged(t *testing.T, release string, formatVersion
 				requireEqual(t, "payload of "+stored.Key.String(), bytes.Equal(actual.Header, payload.Header) && bytes.Equal(actual.Shard, payload.Shard), true)
 			}
 		}
-		// Version 1 has its payloads in the index until the disk has run. Version 2 loses its index before the upgrade.
 		f.startVoting()
-		if time.Sleep(time.Minute); formatVersion == 2 {
+		if time.Sleep(time.Minute); !isUpgraded {
 			f.options.FS = original
 		}
 		f.removeManifest()

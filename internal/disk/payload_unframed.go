@@ -19,7 +19,8 @@ import (
 const (
 	unframedHeaderFormat = 1
 	// candidateTag starts the key of a candidate in keyspacePayload. No write id has such a time.
-	candidateTag = "\xff\xff"
+	candidateTag        = "\xff\xff"
+	candidatePrefixSize = len(candidateTag) + 4
 )
 
 func encodeCandidatePrefix(fingerprint uint32) []byte {
@@ -59,7 +60,8 @@ func (d *Disk) parseUnframedHeader(content []byte, location payloadLocation) (fo
 	return found, true
 }
 
-// findUnframedPayload returns the value of keyspacePayload for the candidate that is the payload of write id, or nil.
+// findUnframedPayload returns the value of keyspacePayload for the candidate that is the payload of write id, or else
+// for one that is unreadable, or else nil.
 func (d *Disk) findUnframedPayload(id record.WriteID) (value []byte, _ error) {
 	if d.salvageStage.Load() == salvageFinished {
 		return nil, nil
@@ -74,29 +76,33 @@ func (d *Disk) findUnframedPayload(id record.WriteID) (value []byte, _ error) {
 		const maxShardSize = 256<<10 + 8
 		maxSize := min(maxShardSize, d.payloads.getSealedSize(location.fileNumber)-location.offset-location.headerSize)
 		for _, sizes := range [][2]uint64{{location.shardSize, min(location.shardSize, maxSize)}, {0, maxSize}} {
-			if location.shardSize = d.findShardSize(location, seed, sizes[0], sizes[1]); location.shardSize != 0 {
+			shardSize, readErr := d.findShardSize(location, seed, sizes[0], sizes[1])
+			if shardSize != 0 {
+				location.shardSize = shardSize
 				value = location.appendTo(nil)
-				break
+				return false
+			} else if readErr != nil {
+				value = location.appendTo(nil)
 			}
 		}
-		return value == nil
+		return true
 	})
 	return value, err
 }
 
 // findShardSize returns the size from minSize to maxSize at which the candidate's shard has a valid checksum, or zero.
-func (d *Disk) findShardSize(location payloadLocation, seed, minSize, maxSize uint64) uint64 {
+func (d *Disk) findShardSize(location payloadLocation, seed, minSize, maxSize uint64) (_ uint64, readErr error) {
 	const checksumSize = 8
 	content := make([]byte, location.headerSize+maxSize)
-	d.readIntactSectors(d.payloads.readers, location.fileNumber, content, location.offset)
+	readErr = d.readIntactSectors(d.payloads.readers, location.fileNumber, content, location.offset)
 	address := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, seed), 0)
 	addressHash := xxh3.Hash(append(address, byte(d.id.Index), content[1], byte(d.options.Layout.SetSize())))
 	shard, hasher, hashedSize := content[location.headerSize:], xxh3.New(), uint64(0)
 	for blockSize := max(minSize, checksumSize+1) - checksumSize; blockSize+checksumSize <= maxSize; blockSize++ {
 		_, _ = hasher.Write(shard[hashedSize:blockSize]) // It never fails.
 		if hashedSize = blockSize; hasher.Sum64()^addressHash == binary.LittleEndian.Uint64(shard[blockSize:]) {
-			return blockSize + checksumSize
+			return blockSize + checksumSize, nil
 		}
 	}
-	return 0
+	return 0, readErr
 }

@@ -4,12 +4,10 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/drive"
-	"shardwalk/internal/disk/journal"
 )
 
 // quarantineIndex renames the index, if there is one. The next open takes over its payloads.
@@ -36,8 +34,8 @@ type quarantinedFile struct {
 	size uint64
 }
 
-// trimQuarantine returns the files with payloads of the indexes that are quarantined in parent. That includes the
-// journal, which has the only copy of the last ones. It deletes the other files if healing may need their space.
+// trimQuarantine returns the files with payloads of the indexes that are quarantined in parent.
+// It deletes the other files if healing may need their space.
 func (d *Disk) trimQuarantine(parent string) (payloadFiles []quarantinedFile, _ error) {
 	directory := d.fileSystem.PathJoin(parent, quarantineDirectory)
 	names, err := d.fileSystem.List(directory)
@@ -52,19 +50,19 @@ func (d *Disk) trimQuarantine(parent string) (payloadFiles []quarantinedFile, _ 
 		if err != nil {
 			info, err = d.fileSystem.Stat(path) // Only a persistent error gives a file up.
 		}
-		switch {
-		case err != nil:
+		if err != nil {
 			d.countReadError(err)
-		case strings.HasPrefix(name, "journal-"):
-			// Without space, only the payloads that span two blocks are lost.
-			if err := d.removeBlockHeaders(path, info.Size()); err != nil && !isOutOfSpace(err) {
-				return nil, err
-			}
-			fallthrough
-		case strings.HasPrefix(name, "payloads-"):
-			payloadFiles = append(payloadFiles, quarantinedFile{path, uint64(info.Size())})
-		case !info.IsDir():
-			otherPaths, otherBytes = append(otherPaths, path), otherBytes+uint64(info.Size())
+			continue
+		} else if info.IsDir() {
+			continue
+		}
+		file := quarantinedFile{path, uint64(info.Size())}
+		if hasPayloads, err := d.convertQuarantinedFile(&file); err != nil {
+			return nil, err
+		} else if hasPayloads {
+			payloadFiles = append(payloadFiles, file)
+		} else {
+			otherPaths, otherBytes = append(otherPaths, path), otherBytes+file.size
 		}
 	}
 	if d.space.getUsableBytes() < 4*otherBytes {
@@ -74,28 +72,6 @@ func (d *Disk) trimQuarantine(parent string) (payloadFiles []quarantinedFile, _ 
 	}
 	laterFiles, laterErr := d.trimQuarantine(directory)
 	return append(payloadFiles, laterFiles...), errors.Join(err, laterErr)
-}
-
-// removeBlockHeaders atomically rewrites a journal file so that each payload is contiguous. The file keeps its size.
-func (d *Disk) removeBlockHeaders(path string, size int64) error {
-	content, source := make([]byte, size), newFileCache(1, func(uint64) (vfs.File, error) { return d.fileSystem.Open(path) })
-	d.readIntactSectors(source, 0, content, 0)
-	source.close()
-	entries := journal.RemoveBlockHeaders(content)
-	if len(entries) == len(content) {
-		return nil
-	}
-	clear(content[copy(content, entries):])
-	temporaryPath := d.fileSystem.PathJoin(d.path, entryPrefix+"journal.tmp")
-	file, err := d.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, d.fileSystem.Remove(temporaryPath))
-	}
-	return d.fileSystem.Rename(temporaryPath, path)
 }
 
 // adoptPayloadFiles moves files into the payload log, and schedules their scan. It lists them first, because an
@@ -127,5 +103,6 @@ func (d *Disk) adoptPayloadFiles(files []quarantinedFile) error {
 	}
 	// Only the first quarantined index was ever complete.
 	directory := d.fileSystem.PathJoin(d.path, quarantineDirectory)
-	return errors.Join(d.fileSystem.RemoveAll(d.fileSystem.PathJoin(directory, quarantineDirectory)), drive.SyncDirectory(d.fileSystem, directory))
+	d.logFailedRemoval(d.fileSystem.RemoveAll(d.fileSystem.PathJoin(directory, quarantineDirectory)))
+	return drive.SyncDirectory(d.fileSystem, directory)
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,7 +26,8 @@ func findFailedRead(failure error) *fs.PathError {
 // its index, because it may come back intact.
 func hasBadSector(fileSystem *drive.FS, diskPath string, own identity, failure error) bool {
 	failed := findFailedRead(failure)
-	if failed == nil || fileSystem.PathDir(failed.Path) != fileSystem.PathJoin(diskPath, indexDirectory) || !isUnreadable(fileSystem, failed.Path) {
+	if failed == nil || fileSystem.PathDir(failed.Path) != fileSystem.PathJoin(diskPath, indexDirectory) ||
+		strings.HasPrefix(fileSystem.PathBase(failed.Path), payloadFilePrefix) || !isUnreadable(fileSystem, failed.Path) {
 		return false
 	}
 	const attemptCount = 2

@@ -106,7 +106,7 @@ func (d *Disk) getLatestValue(buffer, key []byte) ([]byte, error) {
 
 func (d *Disk) readPayload(request *diskapi.ReadPayloadRequest) (*diskapi.Payload, error) {
 	defer d.finishRead(time.Now())
-	reply, scanRefusal := new(diskapi.Payload), d.checkScanFinished()
+	reply, scanRefusal := new(diskapi.Payload), d.getAbsenceRefusal()
 	return reply, d.readIndex(newLookupOptions(), func(index reader) (err error) {
 		var refusal error
 		if *reply, refusal, err = d.lookUpPayload(index.Iterator, request.WriteID, diskapi.DetailShard); refusal != nil && err == nil {

@@ -1,0 +1,120 @@
+package disk
+
+import (
+	"cmp"
+	"slices"
+
+	"shardwalk/internal/disk/drive"
+)
+
+const (
+	scanWindowSize = 7 * maxFrameSize
+	// Object content can imitate an unframed header every five bytes. A window lists maxEqualCandidates for each
+	// fingerprint. While space is short, it lists none that another follows within minCandidateDistance.
+	maxEqualCandidates, minCandidateDistance = 4, 1 << 10
+)
+
+// payloadScan lists the payloads of sealed files in the index, for a salvage.
+type payloadScan struct {
+	disk *Disk
+	// files are not read in full yet, and readErr is the first reason.
+	files   []payloadFile
+	readErr error
+	// With less than minAvailableBytes, space is short.
+	minAvailableBytes uint64
+}
+
+// scanFiles scans s.files once, and sets the next stage of the salvage.
+func (s *payloadScan) scanFiles() error {
+	files := s.files
+	s.files, s.readErr = nil, nil
+	for _, file := range files {
+		if readErr, err := s.scanFile(file); err != nil {
+			return err
+		} else if readErr != nil {
+			s.files, s.readErr = append(s.files, file), cmp.Or(s.readErr, readErr)
+		}
+	}
+	if s.readErr != nil {
+		s.disk.salvageStage.Store(salvageRetryingReads)
+		return nil
+	}
+	return s.disk.setSalvageStage(salvageAwaitingRecords)
+}
+
+func (s *payloadScan) scanFile(file payloadFile) (readErr, err error) {
+	d := s.disk
+	// The end of the file may be only in the page cache. The reads below count any error.
+	if opened, err := d.fileSystem.Open(d.payloads.getPath(file.number)); err == nil {
+		_ = opened.Sync()
+		drive.EvictCachedPages(opened)
+		_ = opened.Close()
+	}
+	for offset := uint64(0); offset < file.size && err == nil; {
+		content := make([]byte, min(scanWindowSize+maxFrameSize, file.size-offset))
+		readErr = cmp.Or(readErr, d.readIntactSectors(d.payloads.readers, file.number, content, offset))
+		found, scannedSize := d.findPayloads(content, min(scanWindowSize, uint64(len(content))), file.number, offset)
+		if last := len(found) - 1; last > 0 && d.space.refreshUsage().AvailableBytes < s.minAvailableBytes {
+			lastFound := found[last] // Its distance is unknown.
+			found = append(slices.DeleteFunc(found[:last], func(candidate locatedPayload) bool {
+				return candidate.location.prefixSize == 0 && candidate.location.getSize() < minCandidateDistance
+			}), lastFound)
+		}
+		err, offset = d.containError(d.storeSalvagedLocations(found)), offset+scannedSize
+	}
+	return readErr, err
+}
+
+// readIntactSectors fills content from one of files, except where a sector is unreadable. Checksums reject the bytes
+// that stay unread. The error is nil unless such bytes may exist.
+func (d *Disk) readIntactSectors(files *fileCache, fileNumber uint64, content []byte, offset uint64) (unreadErr error) {
+	err := files.readAt(fileNumber, content, int64(offset))
+	if err == nil {
+		return nil
+	}
+	d.countReadError(err)
+	files.evict(fileNumber)
+	file, err := files.acquire(fileNumber)
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	defer file.release()
+	for len(content) > 0 && d.guard.ctx.Err() == nil {
+		size := min(len(content), int(payloadSectorSize-offset%payloadSectorSize))
+		if readSize, err := file.ReadAt(content[:size], int64(offset)); readSize < size && !isAbsence(err) {
+			unreadErr = err
+		}
+		content, offset = content[size:], offset+uint64(size)
+	}
+	return unreadErr
+}
+
+// findPayloads returns the frames and the unframed candidates that start in content[:windowSize], which is at
+// fileOffset, and the position at which the search continues.
+func (d *Disk) findPayloads(content []byte, windowSize, fileNumber, fileOffset uint64) (found []locatedPayload, position uint64) {
+	candidateCounts := map[[candidatePrefixSize]byte]int{}
+	for position < windowSize {
+		start := payloadLocation{fileNumber: fileNumber, offset: fileOffset + position}
+		next, isFound := parseFrame(content[position:], d.payloads.frameSeed)
+		if isFound {
+			next.location.fileNumber, next.location.offset = start.fileNumber, start.offset
+			position += next.location.getSize()
+		} else {
+			if next, isFound = d.parseUnframedHeader(content[position:], start); isFound {
+				prefix := [candidatePrefixSize]byte(next.id[:])
+				candidateCounts[prefix]++
+				isFound = candidateCounts[prefix] <= maxEqualCandidates
+			}
+			position++
+		}
+		if !isFound {
+			continue
+		}
+		if len(found) > 0 && found[len(found)-1].location.prefixSize == 0 {
+			previous := &found[len(found)-1].location
+			previous.shardSize = start.offset - min(previous.offset+previous.headerSize, start.offset)
+		}
+		found = append(found, next)
+	}
+	return found, position
+}

@@ -1,0 +1,136 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+	pebblerecord "github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/journal"
+	"shardwalk/internal/disk/record"
+)
+
+// This file prepares the files of a quarantined index for a payloadScan. The journal has the only copy of the last
+// payloads. Pebble's tables and logs have those of format version 1.
+
+// convertQuarantinedFile reports whether file may have payloads, and rewrites it so that each is contiguous.
+// A second call does not change it again.
+func (d *Disk) convertQuarantinedFile(file *quarantinedFile) (hasPayloads bool, _ error) {
+	var converted []byte
+	switch name := d.fileSystem.PathBase(file.path); {
+	case strings.HasPrefix(name, "journal-"):
+		if converted = journal.RemoveBlockHeaders(d.readQuarantinedFile(file)); uint64(len(converted)) == file.size {
+			return true, nil
+		}
+		converted = append(converted, make([]byte, int(file.size)-len(converted))...) // A second call needs whole blocks.
+	case strings.HasSuffix(name, ".log"):
+		converted, hasPayloads = d.extractFromVersion1Log(name, d.readQuarantinedFile(file)), file.size > 0
+	case strings.HasSuffix(name, tableSuffix):
+		converted, hasPayloads = d.extractFromTable(file.path)
+	default:
+		hasPayloads = strings.HasPrefix(name, payloadFilePrefix)
+	}
+	if len(converted) == 0 {
+		return hasPayloads, nil
+	}
+	// Without space, the scan still finds the payloads that are not compressed and do not span two blocks.
+	if err := d.replaceQuarantinedFile(file, converted); !isOutOfSpace(err) {
+		return true, err
+	}
+	return true, nil
+}
+
+// readQuarantinedFile returns zeros for unreadable sectors.
+func (d *Disk) readQuarantinedFile(file *quarantinedFile) []byte {
+	content, source := make([]byte, file.size), newFileCache(1, func(uint64) (vfs.File, error) { return d.fileSystem.Open(file.path) })
+	defer source.close()
+	_ = d.readIntactSectors(source, 0, content, 0) // A file that is unreadable as a whole is not rewritten.
+	return content
+}
+
+func (d *Disk) replaceQuarantinedFile(replaced *quarantinedFile, content []byte) error {
+	temporaryPath := d.fileSystem.PathJoin(d.path, entryPrefix+"journal.tmp")
+	file, err := d.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = d.fileSystem.Rename(temporaryPath, replaced.path)
+	}
+	if err != nil {
+		return errors.Join(err, d.fileSystem.Remove(temporaryPath))
+	}
+	replaced.size = uint64(len(content))
+	return nil
+}
+
+// appendVersion1Frame appends a frame if key and value are an index entry with a payload.
+func (d *Disk) appendVersion1Frame(frames, key, value []byte) []byte {
+	if len(key) != 1+len(record.WriteID{}) || keyspace(key[0]) != keyspacePayload || len(value) == 0 || isLocation(value) {
+		return frames
+	}
+	payload, err := decodePayload(value)
+	if err != nil {
+		return frames
+	}
+	return appendFrame(frames, d.payloads.frameSeed, record.WriteID(key[1:]), payload)
+}
+
+// extractFromTable returns the payloads before the first damaged block of a table, and after the last.
+func (d *Disk) extractFromTable(path string) (frames []byte, isDamaged bool) {
+	file, err := d.fileSystem.Open(path)
+	if err != nil {
+		return nil, true
+	}
+	damage, err := d.guard.verifyTable(d.guard.ctx, file, func(table *sstable.Reader) error {
+		bounds := keyspacePayload.getBounds()
+		iterator, err := table.NewIter(sstable.NoTransforms, bounds.LowerBound, bounds.UpperBound, sstable.AssertNoBlobHandles)
+		if err != nil {
+			return err
+		}
+		entry, advance := iterator.SeekGE(bounds.LowerBound, 0), iterator.Next
+		for range 2 {
+			for ; entry != nil; entry = advance() {
+				if value, _, err := entry.Value(nil); err == nil {
+					frames = d.appendVersion1Frame(frames, entry.K.UserKey, value)
+				}
+			}
+			if iterator.Error() != nil {
+				entry, advance = iterator.SeekLT(bounds.UpperBound, 0), iterator.Prev
+			}
+		}
+		return iterator.Close()
+	})
+	return frames, errors.Join(damage, err) != nil
+}
+
+// extractFromVersion1Log returns the payloads of a write-ahead log. After an error it resumes at the next block.
+func (d *Disk) extractFromVersion1Log(name string, content []byte) (frames []byte) {
+	const blockSize = 32 << 10
+	number := pebble.SSTableInfo{}.BackingSSTNum // Its type is internal to Pebble.
+	_, _ = fmt.Sscanf(name, "%d", &number)       // No record matches a wrong number.
+	for len(content) > 0 {
+		reader, readSize := pebblerecord.NewReader(bytes.NewReader(content), number), 0
+		for next, err := reader.Next(); err == nil; next, err = reader.Next() {
+			encoded, err := io.ReadAll(next)
+			if err != nil {
+				break
+			}
+			operations := batchrepr.Read(encoded)
+			for _, key, value, isFound, _ := operations.Next(); isFound; _, key, value, isFound, _ = operations.Next() {
+				frames = d.appendVersion1Frame(frames, key, value)
+			}
+			readSize = int(reader.Offset())
+		}
+		content = content[min(len(content), (readSize/blockSize+1)*blockSize):]
+	}
+	return frames
+}
