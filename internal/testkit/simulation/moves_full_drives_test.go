@@ -28,9 +28,6 @@ func (s *moveScript) fillDrives(nodes ...int) {
 func TestFullDiskThatCannotHealIsMoved(t *testing.T) {
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.fillDrives(1)
-		// These few repairs would fit in the reserve.
-		isRepair := func(envelope rpctest.Envelope) bool { return envelope.From == 1 }
-		s.setRules(matchRequests(rpctest.Drop, diskapi.ReadPayload.ID, isRepair), matchRequests(rpctest.Drop, diskapi.ReadPayloadHeaders.ID, isRepair))
 		runConcurrently(s.keys[:12], s.strict, func(c *client, key string) { c.putObject(key) })
 		s.fillDrives(0, 2, 3)
 		s.waitUntil("the disk counts as healing", func() bool { return !s.machines[1].isReady() })
