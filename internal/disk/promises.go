@@ -1,7 +1,9 @@
 package disk
 
 import (
-	"maps"
+	"errors"
+
+	"github.com/google/btree"
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
@@ -37,7 +39,7 @@ func (b *batch) updateContestedKeys(key record.Key, counter uint64) error {
 	if key.Space() == record.SpacePromise {
 		key, b.highestPromise = record.GetPromisedKey(key), max(b.highestPromise, counter)
 		b.disk.reservations.noteCommit(key, counter, b.state.Floor) // Later writes choose a higher counter.
-	} else if len(b.contestedKeys) == 0 && (counter > b.highestPromise || b.highestPromise <= b.state.Floor) {
+	} else if b.contestedKeys.Len() == 0 && (counter > b.highestPromise || b.highestPromise <= b.state.Floor) {
 		return nil
 	}
 	promise, err := b.getPromise(key)
@@ -48,52 +50,52 @@ func (b *batch) updateContestedKeys(key record.Key, counter uint64) error {
 	if !promise.Excludes(current.Version) {
 		promise = record.Promise{}
 	}
-	if err != nil || promise == b.contestedKeys[key] {
+	contested := diskapi.ContestedKey{Key: key, Promise: promise}
+	if previous, _ := b.contestedKeys.Get(contested); err != nil || promise == previous.Promise {
 		return err
 	}
 	// Without isolation, a reader could combine the record before this batch with the view after it.
-	b.contestedKeys, b.isIsolated = maps.Clone(b.contestedKeys), true
-	if b.contestedKeys[key] = promise; promise.Counter == 0 {
-		delete(b.contestedKeys, key)
+	b.contestedKeys, b.isIsolated = b.contestedKeys.Clone(), true
+	if promise.Counter == 0 {
+		b.contestedKeys.Delete(contested)
+	} else {
+		b.contestedKeys.ReplaceOrInsert(contested)
 	}
 	return nil
 }
 
 // loadPromises sets highestPromise and contestedKeys from the index.
-func (b *batch) loadPromises() error {
-	b.contestedKeys = map[record.Key]record.Promise{}
-	var keys []record.Key
-	err := b.disk.scanKeyspace(keyspaceRecord, []byte{byte(record.SpacePromise)}, func(name, _ []byte) bool {
-		isPromise := record.Space(name[0]) == record.SpacePromise
-		if isPromise {
-			keys = append(keys, record.Key(name))
+func (b *batch) loadPromises() (err error) {
+	b.contestedKeys = btree.NewG(8, func(first, second diskapi.ContestedKey) bool { return first.Key < second.Key })
+	scanErr := b.disk.scanKeyspace(keyspaceRecord, []byte{byte(record.SpacePromise)}, func(name, value []byte) bool {
+		if record.Space(name[0]) != record.SpacePromise {
+			return false
 		}
-		return isPromise
-	})
-	for index := 0; index < len(keys) && err == nil; index++ {
-		var stored record.Record
-		if stored, err = b.getRecord(keys[index]); err == nil {
-			err = b.updateContestedKeys(keys[index], stored.Version.Counter)
+		key := record.Key(name)
+		if b.records[key], err = decodeRecord(value); err == nil {
+			err = b.updateContestedKeys(key, b.records[key].Version.Counter)
 		}
 		clear(b.records)
-	}
-	return err
+		return err == nil
+	})
+	return errors.Join(scanErr, err)
 }
 
 // getContestedKeys returns the contested keys in [start, end).
-func (d *Disk) getContestedKeys(current *view, start, end record.Key) (contested []diskapi.ContestedKey) {
-	for key, promise := range current.contestedKeys {
-		if start <= key && key < end && promise.Counter > current.state.Floor && !isHidden(d, current, key) {
-			contested = append(contested, diskapi.ContestedKey{Key: key, Promise: promise})
+func (d *Disk) getContestedKeys(current *view, start, end record.Key) (keys []diskapi.ContestedKey) {
+	current.contestedKeys.AscendRange(diskapi.ContestedKey{Key: start}, diskapi.ContestedKey{Key: end}, func(contested diskapi.ContestedKey) bool {
+		if contested.Promise.Counter > current.state.Floor && !isHidden(d, current, contested.Key) {
+			keys = append(keys, contested)
 		}
-	}
-	return contested
+		return true
+	})
+	return keys
 }
 
 // getContestingPromise returns the promise that excludes the record of key, or the zero value.
 func (v *view) getContestingPromise(key record.Key) record.Promise {
-	if promise := v.contestedKeys[key]; promise.Counter > v.state.Floor {
-		return promise
+	if contested, _ := v.contestedKeys.Get(diskapi.ContestedKey{Key: key}); contested.Promise.Counter > v.state.Floor {
+		return contested.Promise
 	}
 	return record.Promise{}
 }

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/google/btree"
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/journal"
@@ -31,7 +32,7 @@ type view struct {
 	bucketFences map[record.BucketID]uint64
 	// highestPromise is at least the counter of every promise. contestedKeys has those that exclude their key's record.
 	highestPromise uint64
-	contestedKeys  map[record.Key]record.Promise
+	contestedKeys  *btree.BTreeG[diskapi.ContestedKey]
 	// unsyncedChanges belong to the batch in flight. Readers see them in the index before the change log has them.
 	unsyncedChanges []diskapi.Change
 }

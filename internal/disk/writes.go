@@ -82,9 +82,9 @@ func (b *batch) applyCommit(request *diskapi.CommitRequest) error {
 		return err
 	}
 	version := request.Record.Version
-	// Write-backs go on, because listings need them, and so does the purge that precedes the compaction. So do
+	// Write-backs and reproposals go on, because listings need them, and so does the purge that precedes the compaction. So do
 	// reserved writes: a gateway can wait for space only before its first commit.
-	if b.awaitsPurge() {
+	if b.awaitsPurge() && !record.IsReproposalCounter(version.Counter) {
 		if _, reserved := b.disk.reservations.getReserved(request.Key); reserved < version.Counter {
 			return convertSpaceError(syscall.ENOSPC)
 		}

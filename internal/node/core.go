@@ -101,7 +101,7 @@ func NewCore(options CoreOptions) (*Core, error) {
 	core := &Core{Fence: fence, Disks: disks, Client: quorum.NewClient(options.Layout, fence, options.Now), node: options.Node}
 	core.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	core.lifetime, core.cancel = context.WithCancel(fence.Context())
-	core.Client.Node = options.Node
+	core.Client.Node, core.Client.Lifetime = options.Node, core.lifetime
 	relay.Register(options.Mux, options.Layout, options.Node, fence)
 	if !settings.Storage.DirectWrites {
 		core.Client.Relay = relay.NewClient(options.Layout, options.Node, fence)

@@ -106,7 +106,7 @@ type PrepareRequest struct {
 	Segments []Segment
 	// Proposal is applied as by Reserve, unless it is zero.
 	Proposal Proposal
-	// IsRebuild marks a prepare that healing has decoded from other disks' shards. No orphan mark refuses it.
+	// IsRebuild marks a prepare that healing or a reproposal has decoded from other disks' shards. No orphan mark refuses it.
 	IsRebuild bool
 }
 
@@ -224,7 +224,7 @@ type WriteSegmentRequest struct {
 	Segment SegmentID
 	Offset  int64
 	Data    Block
-	// IsRebuild marks a block that healing has decoded. It gets space before those of clients.
+	// IsRebuild marks a block that healing or a reproposal has decoded. It gets space before those of clients.
 	IsRebuild bool
 }
 

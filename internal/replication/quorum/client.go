@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
@@ -19,7 +20,7 @@ import (
 // ErrNoQuorum marks an operation that too few disks answered. A write that fails with it may still take effect.
 var ErrNoQuorum = &rpc.Error{Code: 50, Message: "no quorum"}
 
-// Client runs register operations from one node. It is safe for concurrent use and owns no goroutines.
+// Client runs register operations from one node. It is safe for concurrent use.
 type Client struct {
 	Layout    *layout.Layout
 	Transport rpc.Transport
@@ -31,11 +32,15 @@ type Client struct {
 	Relay *relay.Client
 	// Node makes the counters of this client differ from those of every other node's.
 	Node layout.NodeIndex
-	// ReproposeObject writes the summary and the content of source to target. The object store sets it.
+	// ReproposeObject writes the summary and the content of source to target. The object store sets it, and only
+	// its client may read the keys of objects.
 	ReproposeObject func(ctx context.Context, target Target, source *record.Record) error
+	// Lifetime ends the reproposals, which outlast their readers.
+	Lifetime context.Context
 
 	reserveHealth *Health
 	clock         counterClock
+	reproposals   coalesce.Flights[string, uint64]
 	// handoffProbes maps a layout.SetIndex to its *handoffProbe.
 	handoffProbes sync.Map
 }
@@ -43,7 +48,7 @@ type Client struct {
 // NewClient returns a client for the cluster.
 func NewClient(cluster *layout.Layout, transport rpc.Transport, now func() time.Time) *Client {
 	return &Client{
-		Layout: cluster, Transport: transport, Now: now,
+		Layout: cluster, Transport: transport, Now: now, Lifetime: context.Background(),
 		ReadHealth: NewHealth(cluster, transport), WriteHealth: NewHealth(cluster, transport), reserveHealth: NewHealth(cluster, transport),
 	}
 }

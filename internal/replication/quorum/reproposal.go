@@ -18,6 +18,9 @@ const (
 	maxReproposalAttempts = 4
 )
 
+// IsReproposal reports whether reads and listings wait for the write. It may then use the space that is reserved for repairs.
+func (t Target) IsReproposal() bool { return t.Rewrite != nil && t.Rewrite.isReproposal }
+
 // ResolveContestedKey returns once key has a version that promise does not exclude.
 //
 // The reader cannot return an excluded version, because an unreachable disk may hold the rewrite that skips it.
@@ -54,10 +57,19 @@ func (c *Client) ResolveContestedKey(ctx context.Context, set layout.SetIndex, k
 	}
 }
 
+// reproposeRecord makes one attempt, and raises target.Rewrite.promiseCutoff. Encoding a large object can take longer
+// than any reader waits, so a node's readers share the attempt, and ctx ends only the wait for it.
 func (c *Client) reproposeRecord(ctx context.Context, target Target, source *record.Record) error {
-	if source.Kind == record.KindObject {
-		return c.ReproposeObject(ctx, target, source)
-	}
-	_, err := c.WriteRecord(ctx, target, record.KindTombstone, nil)
+	shared := target
+	shared.Rewrite = new(*target.Rewrite)
+	cutoff, err := c.reproposals.Do(ctx, fmt.Sprintf("%d/%v/%s", target.Set, source.Version, string(target.Key)), func() (_ uint64, err error) {
+		if source.Kind == record.KindObject {
+			err = c.ReproposeObject(c.Lifetime, shared, source)
+		} else {
+			_, err = c.WriteRecord(c.Lifetime, shared, record.KindTombstone, nil)
+		}
+		return shared.Rewrite.promiseCutoff, err
+	})
+	target.Rewrite.promiseCutoff = max(target.Rewrite.promiseCutoff, cutoff)
 	return err
 }

@@ -158,7 +158,7 @@ func (w *Write) Prepare(ctx context.Context, shardCount int, build func(layout.D
 	if err != nil {
 		return nil, err
 	}
-	request := &diskapi.PrepareRequest{Key: w.target.Key, WriteID: w.ID, Proposal: proposal}
+	request := &diskapi.PrepareRequest{Key: w.target.Key, WriteID: w.ID, Proposal: proposal, IsRebuild: w.target.IsReproposal()}
 	buildRequest := func(disk layout.DiskID) *diskapi.PrepareRequest {
 		request.Disk = disk
 		request.Payload, request.Segments = build(disk.Index)

@@ -32,7 +32,7 @@ func (w *Walker) mergeSet(ctx context.Context, scan *setScan, request *diskapi.S
 	var merger record.Merger
 	covered := coverage{next: request.End}
 	unsynced := map[record.Key]layout.DiskMask{}
-	var contestedKeys []diskapi.ContestedKey
+	var contestedKeys, excludedKeys []diskapi.ContestedKey
 	for disk := range scan.boots.GetCurrent().All() {
 		result := scan.results[disk]
 		merger.AddRun(disk, result.State.Floor, result.Run)
@@ -42,6 +42,7 @@ func (w *Walker) mergeSet(ctx context.Context, scan *setScan, request *diskapi.S
 			unsynced[key] = unsynced[key].With(disk)
 		}
 	}
+	slices.SortFunc(contestedKeys, func(first, second diskapi.ContestedKey) int { return cmp.Compare(first.Key, second.Key) })
 	rollup := record.Rollup{Offset: request.DelimiterOffset, Delimiter: request.Delimiter}
 	var writeBacks []diskapi.WriteBackItem
 	var skipUntil record.Key
@@ -55,18 +56,19 @@ func (w *Walker) mergeSet(ctx context.Context, scan *setScan, request *diskapi.S
 				Key: record.Key(merger.Key), Record: *winner, HolderBoots: scan.boots.GetHolderBoots(holders, w.layout.SetSize()),
 			})
 		}
-		contestedKeys = slices.DeleteFunc(contestedKeys, func(contested diskapi.ContestedKey) bool {
-			return winner != nil && string(contested.Key) == string(merger.Key) && !contested.Promise.Excludes(winner.Version)
-		})
+		for ; len(contestedKeys) > 0 && string(contestedKeys[0].Key) <= string(merger.Key); contestedKeys = contestedKeys[1:] {
+			contested := contestedKeys[0]
+			isAbsent := winner == nil || string(contested.Key) != string(merger.Key)
+			if contested.Key >= skipUntil && (isAbsent || contested.Promise.Excludes(winner.Version)) {
+				excludedKeys = append(excludedKeys, contested)
+			}
+		}
 		commonPrefix := rollup.FindCommonPrefix(merger.Key)
 		// Tombstones are dropped only here: dropping them on each disk would let a lagging disk revive a key.
 		if winner != nil && winner.Kind.IsLive() {
 			visit(merger.Key, winner)
 			if commonPrefix != nil {
 				skipUntil = record.PrefixEnd(record.Key(commonPrefix))
-				contestedKeys = slices.DeleteFunc(contestedKeys, func(contested diskapi.ContestedKey) bool {
-					return string(contested.Key) > string(merger.Key) && contested.Key < skipUntil
-				})
 			}
 		} else if commonPrefix != nil && hasLiveAnswer(merger.Answers) {
 			covered.next, covered.endsInSkippedPrefix = record.Successor(record.Key(merger.Key)), true
@@ -76,7 +78,12 @@ func (w *Walker) mergeSet(ctx context.Context, scan *setScan, request *diskapi.S
 		return covered, fmt.Errorf("merge set %d: %w", scan.set, err)
 	}
 	covered.next = min(max(covered.next, skipUntil), request.End)
-	if err := w.resolveContestedKeys(ctx, scan.set, contestedKeys, covered.next); err != nil {
+	for _, contested := range contestedKeys {
+		if skipUntil <= contested.Key && contested.Key < covered.next {
+			excludedKeys = append(excludedKeys, contested)
+		}
+	}
+	if err := w.resolveContestedKeys(ctx, scan.set, excludedKeys); err != nil {
 		return covered, err
 	}
 	if len(writeBacks) == 0 {
@@ -88,17 +95,15 @@ func (w *Walker) mergeSet(ctx context.Context, scan *setScan, request *diskapi.S
 	return covered, err
 }
 
-// resolveContestedKeys resolves those of keys that are below end. If there is one, it returns quorum.ErrWriteBackRefused.
-func (w *Walker) resolveContestedKeys(ctx context.Context, set layout.SetIndex, keys []diskapi.ContestedKey, end record.Key) error {
-	if keys = slices.DeleteFunc(keys, func(contested diskapi.ContestedKey) bool { return contested.Key >= end }); len(keys) == 0 {
+// resolveContestedKeys resolves keys. Unless there are none, it returns quorum.ErrWriteBackRefused.
+func (w *Walker) resolveContestedKeys(ctx context.Context, set layout.SetIndex, keys []diskapi.ContestedKey) error {
+	if len(keys) == 0 {
 		return nil
 	}
 	var tasks errgroup.Group
 	tasks.SetLimit(maxConcurrentResolutions)
-	for index, contested := range keys {
-		if !slices.Contains(keys[:index], contested) {
-			tasks.Go(func() error { return w.client.ResolveContestedKey(ctx, set, contested.Key, contested.Promise) })
-		}
+	for _, contested := range slices.Compact(keys) {
+		tasks.Go(func() error { return w.client.ResolveContestedKey(ctx, set, contested.Key, contested.Promise) })
 	}
 	return cmp.Or(tasks.Wait(), fmt.Errorf("%w: set=%d, contestedKey=%v", quorum.ErrWriteBackRefused, set, keys[0].Key))
 }

@@ -200,7 +200,7 @@ func (d *diskSupervisor) rebuildPayload(ctx context.Context, item *diskapi.Chang
 		return nil
 	}
 	// Only a quorum can tell whether the record still wins: this disk may not have the newer version yet.
-	current, readErr := d.service.register.Read(ctx, d.id.Set, item.Key, diskapi.DetailRecord)
+	current, readErr := d.service.options.Payloads.ReadRecord(ctx, d.id.Set, item.Key)
 	if readErr != nil || current.Record.Version != item.Record.Version {
 		return readErr
 	}

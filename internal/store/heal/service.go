@@ -68,6 +68,7 @@ type Payloads interface {
 	RebuildPayload(ctx context.Context, set layout.SetIndex, key record.Key, held *record.Record, targets layout.DiskMask, fetched []*diskapi.Payload) (layout.DiskMask, error)
 	FetchPayloads(ctx context.Context, target layout.DiskID, writeIDs []record.WriteID) [][]*diskapi.Payload
 	CheckReadable(ctx context.Context, set layout.SetIndex, held *record.Record) error
+	ReadRecord(ctx context.Context, set layout.SetIndex, key record.Key) (*quorum.ReadResult, error)
 	RebuildPrepare(ctx context.Context, target layout.DiskID, key record.Key, writeID record.WriteID, witnesses layout.DiskMask) error
 	VerifyPayload(ctx context.Context, disk layout.DiskID, held *record.Record, throttle Throttle) error
 }

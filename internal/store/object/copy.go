@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
@@ -71,6 +72,11 @@ func (s *Store) rewriteObject(ctx context.Context, target quorum.Target, request
 		return err
 	})
 	return info, err
+}
+
+// ReadRecord is a quorum read for healing, whose own client cannot repropose an object.
+func (s *Store) ReadRecord(ctx context.Context, set layout.SetIndex, key record.Key) (*quorum.ReadResult, error) {
+	return s.client.Read(ctx, set, key, diskapi.DetailRecord)
 }
 
 // reproposeObject implements quorum.Client.ReproposeObject. Shard files are linked, and inline data is encoded again.

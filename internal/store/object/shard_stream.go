@@ -41,7 +41,7 @@ type bufferedStripe struct {
 func (s *Store) newShardStream(target quorum.Target, file diskapi.SegmentID, diskCount int) *shardStream {
 	code := s.codec.NewCode(s.chooseDataShards(target.Set, diskCount), computeSeed(file))
 	writer := &shardWriter{
-		store: s, set: target.Set, key: target.Key, file: file, live: s.layout.AllDisks(),
+		store: s, set: target.Set, key: target.Key, file: file, isRebuild: target.IsReproposal(), live: s.layout.AllDisks(),
 		minCount: s.layout.Quorum(), sufficientCount: code.DataShards + s.layout.Parity(),
 	}
 	return &shardStream{store: s, writer: writer, code: code}

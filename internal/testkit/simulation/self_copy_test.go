@@ -40,10 +40,10 @@ var _ = registerMutations([]mutation{
 		{"disk/writes.go", "return !isExcluded, b.replaceRecord", "return true, b.replaceRecord"},
 	}},
 	{"a restart forgets contested keys", "TestPartialSelfCopyDoesNotUndoAnObservedWrite", []sourceEdit{
-		{"disk/promises.go", "if isPromise {", "if false {"},
+		{"disk/promises.go", "record.Space(name[0]) != record.SpacePromise", "true"},
 	}},
 	{"a walk ignores contested keys", "TestPartialSelfCopyDoesNotUndoAnObservedWrite", []sourceEdit{
-		{"replication/walk/merge.go", "return contested.Key >= end", "return true"},
+		{"replication/walk/merge.go", "len(keys) == 0", "true"},
 	}},
 	{"a feed counts excluded changes", "TestPartialSelfCopyDoesNotUndoAnObservedWrite", []sourceEdit{
 		{"listing/changefeed/log.go", "reported.Version.Counter < excludedBound", "false"},
@@ -253,8 +253,7 @@ func TestPartialSelfCopyDoesNotUndoAnObservedWrite(t *testing.T) {
 					if strings.HasPrefix(observerName, "cached") {
 						defer s.keepBlockCached()()
 					}
-					s.failSelfCopy(s.delayWrite(write), matchRequests(rpctest.Drop, diskapi.Commit.ID, func(e rpctest.Envelope) bool { return e.From == 4 && e.To != 1 }))
-					s.setRules(isolateNodes(1))
+					s.contestKey(write)
 					observeKey(s)
 					s.setRules()
 					time.Sleep(3 * time.Second)

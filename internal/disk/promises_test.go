@@ -1,0 +1,68 @@
+package disk
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// A move drops the records of foreign keys before their promises, and a catch-up may copy promises before records.
+// Either makes every recently copied key contested at once.
+func TestContestedKeysAllocateLinearMemory(t *testing.T) {
+	const keyCount, maxBytesPerKey = 4000, 32 << 10
+	f, _ := startVotingFixture(t)
+	storeRecords := func(space record.Space, kind record.Kind) {
+		f.mutate(func(b *batch) {
+			for index := range keyCount {
+				stored := record.Record{Kind: kind, Version: record.Version{Counter: 11, WriteID: record.WriteID{1}}}
+				f.requireSuccess(b.replaceRecord(record.NewKey(space, 1, fmt.Sprint(index)), stored))
+			}
+		})
+	}
+	for _, step := range []struct {
+		name          string
+		run           func()
+		expectedCount int
+	}{
+		{"promises", func() { storeRecords(record.SpacePromise, record.KindTombstone) }, keyCount},
+		{"restart", func() { f.restart(); f.startVoting() }, keyCount},
+		{"records", func() { storeRecords(record.SpaceObject, record.KindValue) }, 0},
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		step.run()
+		runtime.ReadMemStats(&after)
+		bytesPerKey := (after.TotalAlloc - before.TotalAlloc) / keyCount
+		if bytesPerKey > maxBytesPerKey {
+			t.Errorf("%s: expected at most %d allocated bytes per key, actual %d", step.name, maxBytesPerKey, bytesPerKey)
+		}
+		_, result := f.scanNames(diskapi.ScanRequest{Start: objectsStart, End: objectsEnd, Limit: 2 * keyCount})
+		requireEqual(t, step.name+": contested keys", len(result.ContestedKeys), step.expectedCount)
+	}
+}
+
+// Listings wait for a reproposal, and no purge comes while a disk of the set is down.
+func TestDiskThatAwaitsAPurgeAcceptsAReproposal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, memory := startVotingFixture(t)
+		name := make([]byte, largeBallastSize)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(name) // It never fails.
+		f.write(string(name), record.KindValue, 2)
+		f.write("a", record.KindTombstone, 4)
+		f.write("b", record.KindTombstone, 6)
+		f.countKeys(keyspaceRecord)
+		time.Sleep(time.Second)
+		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: f.getDisk().indexFS.getTableBytes()})
+		time.Sleep(time.Second)
+		f.requireError(f.tryWrite(newWrite("c", record.KindTombstone, 8)), diskapi.ErrFull)
+		f.requireSuccess(f.tryWrite(newWrite("c", record.KindTombstone, record.GetReproposalCounter(8))))
+	})
+}
