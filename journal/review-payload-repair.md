@@ -45,3 +45,4 @@ its blocks. Each file is therefore decoded by Pebble's readers and replaced with
 - The header of an empty or large object of 0.2.0 is not salvaged. Any other disk has a copy.
 - The first append after the upgrade continues a sector of which the journal has no copy.
 - A rebuild reads the salvaged copy on the committer, which delays other writes on a slow drive.
+- A disk of 0.1.0 that has lost its MANIFEST and has no free byte stayed offline, for lack of room for its new identity.
