@@ -1,6 +1,7 @@
 package rawsocket
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -28,8 +29,8 @@ type receiveHistory struct {
 	backlogStart time.Time
 	proxySilence time.Duration
 	isProxied    bool
-	// wasEmpty is set if the last read found no data.
-	wasEmpty bool
+	// waitStart is the start of the first read since lastRead, if that found no data.
+	waitStart time.Time
 }
 
 // silenceTracker guards a receiveHistory.
@@ -56,20 +57,26 @@ func (t *silenceTracker) readSocket(descriptor uintptr, buffer []byte) (int, err
 		// The read opens the receive window, and the data that follows would replace the timestamp.
 		arrival = start.Add(-getTimeSinceData(descriptor))
 	}
+	if t.handlerStart.IsZero() && t.waitStart.IsZero() && getTimeSince(t.lastRead) >= presence.SilenceLimit {
+		// The server was paused after a read, so a load balancer may have waited for its part of the TLS handshake.
+		t.backlogStart = cmp.Or(t.backlogStart, t.lastRead)
+	}
 	size, err := Read(descriptor, buffer)
+	if size <= 0 {
+		t.waitStart = cmp.Or(t.waitStart, start)
+		return size, err
+	}
 	if size >= minRequestBytes && t.handlerStart.IsZero() {
 		// A request may begin with this read. Earlier reads, such as those of the TLS handshake, count only
 		// if it follows them directly, because it may then have waited for them in a load balancer.
-		if t.wasEmpty && arrival.Sub(t.lastRead) >= presence.SilenceLimit {
+		if !t.waitStart.IsZero() && arrival.Sub(t.waitStart) >= presence.SilenceLimit {
 			t.backlogStart = time.Time{}
 		}
 		t.lastRead = start
 	}
-	if t.wasEmpty = size <= 0; size > 0 {
-		t.lastRead, t.previousRead = start, t.lastRead
-		if t.backlogStart.IsZero() && time.Since(arrival) >= presence.SilenceLimit-kernelClockResolution {
-			t.backlogStart = arrival
-		}
+	t.lastRead, t.previousRead, t.waitStart = start, t.lastRead, time.Time{}
+	if t.backlogStart.IsZero() && time.Since(arrival) >= presence.SilenceLimit-kernelClockResolution {
+		t.backlogStart = arrival
 	}
 	return size, err
 }

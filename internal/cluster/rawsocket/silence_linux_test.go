@@ -101,3 +101,25 @@ func TestLateHandshakeCountsOnlyForARequestThatWaitedForIt(t *testing.T) {
 		}
 	}
 }
+
+// The server reads the first message of a TLS handshake after readDelay, and is then paused before its reply.
+// A load balancer has held the request all that time.
+func TestPauseWithinAHandshakeCountsForTheRequestThatWaited(t *testing.T) {
+	t.Parallel()
+	const delay = presence.SilenceLimit + 200*time.Millisecond
+	for _, readDelay := range []time.Duration{0, delay} {
+		client, server := openLoopbackPair(t)
+		transferByte(t, client, server, readDelay)
+		time.Sleep(delay)
+		replyTime := time.Now()
+		time.AfterFunc(20*time.Millisecond, func() { _, _ = client.Write(make([]byte, 400)) })
+		if _, err := io.ReadFull(server, make([]byte, 400)); err != nil {
+			t.Fatal(err)
+		}
+		server.BeginRequest(0, false)
+		silence := server.Observe().Silence
+		if time.Since(replyTime) < presence.SilenceLimit && silence < readDelay+presence.SilenceLimit {
+			t.Errorf("readDelay=%v: silence=%v omits the handshake", readDelay, silence)
+		}
+	}
+}
