@@ -30,6 +30,14 @@ func (l Listener) Accept() (net.Conn, error) {
 	return &Connection{TCPConn: tcpConnection, raw: raw}, nil
 }
 
+// UnwrapConnection returns the connection below a wrapper such as a *tls.Conn, or else connection itself.
+func UnwrapConnection(connection net.Conn) net.Conn {
+	if wrapper, isWrapper := connection.(interface{ NetConn() net.Conn }); isWrapper {
+		return wrapper.NetConn()
+	}
+	return connection
+}
+
 // Connection is a TCP connection with one writer at a time. It repeats a failed read on TCPConn, which
 // reports the error in the form that callers know.
 type Connection struct {

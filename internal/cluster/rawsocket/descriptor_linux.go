@@ -29,6 +29,15 @@ func transferBytes(systemCall, descriptor uintptr, data []byte, flags uintptr) (
 	return int(size), nil
 }
 
+// SetCorked makes the kernel hold back a partial segment until the socket is uncorked, for at most 200 ms on a local network.
+func SetCorked(descriptor uintptr, isCorked bool) error {
+	value := 0
+	if isCorked {
+		value = 1
+	}
+	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, value)
+}
+
 // getTimeSinceData returns the time since the kernel last received data on a TCP socket, or zero if that is unknown.
 func getTimeSinceData(descriptor uintptr) time.Duration {
 	return time.Duration(getTCPInfo(descriptor).Last_data_recv) * time.Millisecond

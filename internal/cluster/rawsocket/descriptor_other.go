@@ -22,6 +22,9 @@ func Write(descriptor uintptr, data []byte) (int, error) {
 	return syscall.Write(int(descriptor), data)
 }
 
+// SetCorked does nothing: only Linux sends a corked segment after a timeout.
+func SetCorked(uintptr, bool) error { return nil }
+
 // getTimeSinceData returns zero: only Linux reports when a socket last received data.
 func getTimeSinceData(uintptr) time.Duration { return 0 }
 

@@ -1,13 +1,17 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"shardwalk/internal/cluster/rawsocket"
 )
 
 const (
@@ -35,7 +39,8 @@ func NewTransport(tlsConfig *tls.Config) http.RoundTripper {
 		if err != nil {
 			return nil, err
 		}
-		return &guardedConnection{Conn: connection}, nil
+		socket, err := connection.(*net.TCPConn).SyscallConn()
+		return &guardedConnection{Conn: connection, socket: socket}, err
 	}
 	return &transport{plain, guarded}
 }
@@ -63,15 +68,13 @@ type guardedKey struct{}
 // record, without which the node cannot read any of it.
 type guardedConnection struct {
 	net.Conn
+	socket syscall.RawConn
 	// guard is nil during the TLS handshake.
 	guard atomic.Pointer[writeAttempt]
 }
 
 func setGuard(connection net.Conn, guard *writeAttempt) (isGuarded bool) {
-	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		connection = secured.NetConn()
-	}
-	guarded, isGuarded := connection.(*guardedConnection)
+	guarded, isGuarded := rawsocket.UnwrapConnection(connection).(*guardedConnection)
 	if isGuarded {
 		guarded.guard.Store(guard)
 	}
@@ -87,13 +90,32 @@ func (c *guardedConnection) Write(data []byte) (int, error) {
 	if err != nil {
 		return size, err
 	}
-	if err := guard.admitLastByte(); err != nil {
-		// TLS would otherwise send an alert, whose first byte could take the position of the withheld one.
-		_ = c.Close()
+	if err := c.writeLastByte(guard, data[size:]); err != nil {
+		// The reset discards a corked byte. TLS would otherwise send an alert, whose first byte could take its position.
+		_, _ = c.Conn.(*net.TCPConn).SetLinger(0), c.Close()
 		return size, err
 	}
-	lastSize, err := c.Conn.Write(data[size:])
-	return size + lastSize, err
+	return len(data), nil
+}
+
+// writeLastByte passes lastByte to the kernel corked, between two checks. The second check detects a pause of the process
+// before that write. During a later pause the kernel sends the byte by itself, so no single pause makes it late.
+func (c *guardedConnection) writeLastByte(guard *writeAttempt, lastByte []byte) error {
+	if err := cmp.Or(c.setCorked(true), guard.admitLastByte()); err != nil {
+		return err
+	}
+	if _, err := c.Conn.Write(lastByte); err != nil {
+		return err
+	}
+	if err := guard.admitLastByte(); err != nil {
+		return err
+	}
+	return c.setCorked(false)
+}
+
+func (c *guardedConnection) setCorked(isCorked bool) (err error) {
+	controlErr := c.socket.Control(func(descriptor uintptr) { err = rawsocket.SetCorked(descriptor, isCorked) })
+	return cmp.Or(controlErr, err)
 }
 
 // ReadFrom lets net/http send a large body with a large buffer.

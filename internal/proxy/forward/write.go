@@ -75,8 +75,7 @@ func (f *Forwarder) sendWrite(ctx context.Context, request *http.Request, body *
 
 // writeAttempt decides whether the bytes of one attempt to send a write may leave. Its connection withholds
 // the last byte of each write to the socket until admitLastByte agrees. The client therefore still waited
-// after the node had received all other bytes, and a pause of the proxy after that check shows at the node as
-// silence before the last byte.
+// after all other bytes were sent. A node that reads them at once also sees any delay of the last byte as silence.
 type writeAttempt struct {
 	// ctx has the presence.Observer of the client.
 	ctx             context.Context
