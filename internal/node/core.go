@@ -111,7 +111,7 @@ func NewCore(options CoreOptions) (*Core, error) {
 	core.Buckets = bucket.New(core.Client, core.Walker)
 	core.Objects = object.New(object.Options{
 		Quorum: core.Client, Walker: core.Walker, Buckets: core.Buckets, SmallObjectBytes: int64(settings.Storage.SmallObjectBytes),
-		UploadLifetime: settings.Maintenance.UploadLifetime,
+		UploadLifetime: settings.Maintenance.UploadLifetime, FileSystem: options.FileSystem, SpillDirectory: options.CacheDirectory,
 		ReadSetClock: func(ctx context.Context, set layout.SetIndex) (time.Time, error) {
 			return core.Heal.ReadSetClock(ctx, set)
 		},

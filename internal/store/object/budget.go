@@ -69,6 +69,12 @@ func (b *budget) acquire(ctx context.Context, hasBegun bool) error {
 	}
 }
 
+func (b *budget) hasWaiters() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.waiters) > 0
+}
+
 func (b *budget) removeWaiter(waiter chan struct{}) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -228,7 +228,7 @@ func TestStalledClientsDoNotStarveOthers(t *testing.T) {
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{BufferBytes: 8 << 20}, func(f *fixture) {
 		data := newData(1_000_000)
 		f.put("source", data)
-		var interruptCount atomic.Int32
+		var interruptCount, startedDownloadCount atomic.Int32
 		var clients sync.WaitGroup
 		var interrupts []func()
 		for range 4 {
@@ -244,17 +244,26 @@ func TestStalledClientsDoNotStarveOthers(t *testing.T) {
 				}
 			})
 			clients.Go(func() {
-				if reader, err := f.store.Get(f.Context(), testBucket, "source", nil); err == nil {
+				reader, err := f.store.Get(f.Context(), testBucket, "source", nil)
+				if err == nil {
 					defer reader.Close()
-					if reader.CopyTo(downloadEnd) == nil {
-						f.Error("an interrupted download succeeded")
-					}
+					startedDownloadCount.Add(1)
+					err = reader.CopyTo(downloadEnd)
+				}
+				if !errors.Is(err, io.ErrClosedPipe) {
+					f.Errorf("expected a stalled download to last until its client closes, actual error: %v", err)
 				}
 			})
 		}
 		time.Sleep(time.Minute)
 		f.put("key", data)
 		f.expectContent("key", data)
+		downloads := &f.store.downloadBudget
+		downloads.holdersMutex.Lock()
+		if actual := int(startedDownloadCount.Load()) - len(downloads.holders); actual < 3 {
+			f.Errorf("expected a reclaim for each of the 3 downloads beyond the budget, actual %d", actual)
+		}
+		downloads.holdersMutex.Unlock()
 		if actual := interruptCount.Load(); actual < 3 {
 			f.Errorf("expected an interrupt for each of the 3 uploads beyond the budget, actual %d", actual)
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/replication/quorum"
@@ -113,16 +114,21 @@ func (s *shardStream) readStripe(ctx context.Context, source io.Reader, offset i
 		buffer: stripeBuffers.Get().(*[erasure.StripeBufferSize]byte),
 	}
 	stripe.buffer[0] = first[0]
-	if readErr == nil {
-		s.store.uploadBudget.addHolder(s)
-		defer s.store.uploadBudget.removeHolder(s)
-		count, readErr = fillBuffer(source, stripe.buffer[1:s.code.GetStripeSize()])
+	s.store.uploadBudget.addHolder(s)
+	defer s.store.uploadBudget.removeHolder(s)
+	maySpill, startTime := s.interruptIfStalled != nil && s.store.options.SpillDirectory != "", time.Now()
+	for stripeSize := s.code.GetStripeSize(); stripe.Size < stripeSize && readErr == nil; {
+		if maySpill && time.Since(startTime) >= spillDelay && s.store.uploadBudget.hasWaiters() {
+			maySpill, readErr = false, s.spillStripe(ctx, source, stripe)
+			continue
+		}
+		count, readErr = source.Read(stripe.buffer[stripe.Size:stripeSize])
 		stripe.Size += count
 	}
 	return stripe, readErr
 }
 
-// reclaim implements holder. The client's bytes cannot be read again, so only a stalled upload gives up its stripe.
+// reclaim implements holder. An upload that makes progress spills its stripe by itself, so only a stalled one is interrupted.
 func (s *shardStream) reclaim() bool { return s.interruptIfStalled != nil && s.interruptIfStalled() }
 
 // fillBuffer differs from io.ReadFull in that it keeps every error of source, and io.EOF, as it is.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -36,6 +37,9 @@ type Options struct {
 	SmallObjectBytes int64
 	// BufferBytes bounds the stripes that uploads and downloads hold. The default is 128 MiB.
 	BufferBytes int
+	// SpillDirectory, if set, holds the incomplete stripes of slow uploads while other uploads wait for a buffer.
+	FileSystem     vfs.FS
+	SpillDirectory string
 	// UploadLifetime is the age at which a multipart upload counts as abandoned. The default is 7 days.
 	UploadLifetime time.Duration
 	// ReadSetClock returns the time that the nodes of a set agree on. The default is the local clock.
