@@ -2,12 +2,13 @@ package httpserver
 
 import (
 	"container/list"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"shardwalk/internal/cluster/rawsocket"
 )
 
 // minEvictionAge protects a connection whose client is about to send a request.
@@ -112,8 +113,5 @@ func (l *connectionLimiter) evictOldest(minAge time.Duration) bool {
 
 // closeSocket skips the TLS close notification, whose write could block.
 func closeSocket(connection net.Conn) {
-	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		connection = secured.NetConn()
-	}
-	_ = connection.Close() // The server sees the closure as a read error and releases the connection.
+	_ = rawsocket.UnwrapConnection(connection).Close() // The server sees the closure as a read error and releases the connection.
 }

@@ -9,7 +9,10 @@ import (
 	"golang.org/x/time/rate"
 )
 
-const handshakeLogInterval = time.Minute
+const (
+	handshakeLogInterval = time.Minute
+	handshakeErrorPrefix = "http: TLS handshake error from "
+)
 
 // httpErrorLog receives the log of an http.Server. A health check that only connects, or one client that lacks the
 // authority's certificate, fails a handshake on every attempt, so those get one line in each handshakeLogInterval.
@@ -23,10 +26,10 @@ func newHTTPErrorLog(logger *slog.Logger) *httpErrorLog {
 	return &httpErrorLog{logger: logger, handshakeLimit: rate.Sometimes{Interval: handshakeLogInterval}}
 }
 
-// Write takes one message. net/http reports a failed handshake only as this text.
+// Write takes one message.
 func (l *httpErrorLog) Write(line []byte) (int, error) {
 	message := strings.TrimSpace(string(line))
-	if failure, isHandshake := strings.CutPrefix(message, "http: TLS handshake error from "); isHandshake {
+	if failure, isHandshake := strings.CutPrefix(message, handshakeErrorPrefix); isHandshake {
 		l.handshakeFailureCount.Add(1)
 		l.handshakeLimit.Do(func() {
 			l.logger.Warn("TLS handshakes failed", "count", l.handshakeFailureCount.Swap(0), "latest", failure)

@@ -24,17 +24,18 @@ const (
 // Serve serves until ctx ends, then finishes the active requests. It uses TLS if server.TLSConfig is set.
 func Serve(ctx context.Context, server *http.Server, listener net.Listener, connectionLimit int, logger *slog.Logger) error {
 	limiter := newConnectionLimiter(connectionLimit)
-	server.ConnState, server.Handler = limiter.trackState, limiter.wrapHandler(server.Handler)
+	server.Handler = limiter.wrapHandler(server.Handler)
+	server.ConnState = func(connection net.Conn, state http.ConnState) {
+		connection.(interface{ trackState(http.ConnState) }).trackState(state)
+		limiter.trackState(connection, state)
+	}
 	server.ErrorLog = log.New(newHTTPErrorLog(logger), "", 0)
-	listener = rawsocket.Listener{Listener: listener}
+	if server.TLSConfig = server.TLSConfig.Clone(); server.TLSConfig != nil {
+		server.TLSConfig.NextProtos = []string{"http/1.1"}
+	}
+	listener = &lineLimitListener{Listener: rawsocket.Listener{Listener: listener}, tlsConfig: server.TLSConfig, errorLog: server.ErrorLog}
 	failure := make(chan error, 1)
-	go func() {
-		if server.TLSConfig != nil {
-			failure <- server.ServeTLS(listener, "", "")
-		} else {
-			failure <- server.Serve(listener)
-		}
-	}()
+	go func() { failure <- server.Serve(listener) }()
 	select {
 	case err := <-failure:
 		return errors.Join(err, server.Close())

@@ -2,12 +2,12 @@ package s3api
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"time"
 
 	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/rawsocket"
 )
 
 const (
@@ -35,9 +35,7 @@ func NewServer(handler http.Handler) *http.Server {
 type socketKey struct{}
 
 func addConnection(ctx context.Context, connection net.Conn) context.Context {
-	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		connection = secured.NetConn()
-	}
+	connection = rawsocket.UnwrapConnection(connection)
 	observer, _ := connection.(presence.Observer)
 	return context.WithValue(presence.NewContext(ctx, observer), socketKey{}, connection)
 }
