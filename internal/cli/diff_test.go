@@ -155,6 +155,7 @@ func TestDiffRefusesAMistypedLocation(t *testing.T) {
 	f := newDiffFixture(t)
 	f.expectRefusal("s3://data/2026/ s3://data/2207/", "may be mistyped")
 	f.expectOutput("diff s3://data/2026/ s3://data/2207/ --allow-other-location --deleted -", "a\nb\n")
+	f.expectRefusal("s3://data s3://data/2027/", "is only a part of")
 	f.expectOutput("ls s3://data/2027/ -o old", "")
 	f.expectRefusal("old s3://data/2207/", "no keys could match")
 }

@@ -69,6 +69,8 @@ func (c *scopeChecker) checkResult() error {
 		return fmt.Errorf("OLD lists the bucket %q and NEW the bucket %q; %s", older.Bucket, newer.Bucket, overrideHint)
 	case !hasManifest && !c.hasNewerKeys && older.Location != newer.Location:
 		return fmt.Errorf("%q has no keys, so it may be mistyped; %s", newer.Location, overrideHint)
+	case !hasManifest && older.Bucket == newer.Bucket && older.Prefix != newer.Prefix && strings.HasPrefix(newer.Prefix, older.Prefix):
+		return fmt.Errorf("%q is only a part of %q; %s", newer.Location, older.Location, overrideHint)
 	}
 	return nil
 }
