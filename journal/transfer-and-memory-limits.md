@@ -17,7 +17,7 @@ When the first request on one arrived in a single read, the read before it was t
 Ten rounds of s5cmd had 3 errors before, and twenty had none afterwards. Reading found a second cause: the kernel's timestamp was taken before the read,
 so a request that arrived between the two calls got the time of the previous one.
 
-Not solved: if the node is paused while the proxy is paused between its check and the last byte, the kernel reports only the last byte's time.
+Left for [the review](review-limits.md): if the node is paused while the proxy is paused between its check and the last byte, the kernel reports only the last byte's time.
 Only the proxy's close then protects the later write, as it always did on a reused connection.
 
 ## Steady transfers were aborted
@@ -52,7 +52,7 @@ after it is built, so a listing declares what its class recently needed, and is 
 | 600 listers of 1,024-byte keys, with markers | 1,005 | 501 |
 | 600 such listers that stop reading | 2,389 | 493 |
 
-Not solved: 4,000 connections that each send 5,500 tiny header lines and stop take a node to 2,129 MiB for up to 20 s. net/http bounds only the bytes of a header,
+Left for [the review](review-limits.md): 4,000 connections that each send 5,500 tiny header lines and stop take a node to 2,129 MiB for up to 20 s. net/http bounds only the bytes of a header,
 and under TLS nothing else sees its lines. Closing connections by their bytes before the handler would also hit uploads whose first record is incomplete.
 
 ## Memory of a proxy
