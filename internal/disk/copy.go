@@ -130,9 +130,9 @@ func (c Copy) LinkSegment(h *Host, parent layout.DiskID, segment diskapi.Segment
 	shards, id := &c.disk.shards, segment.WriteID
 	shards.pinAndWait(id, []diskapi.Segment{{Index: segment.Index}})
 	defer shards.unpin(id, unpreparedTimeout)
-	path := shards.getPath(id, segment.Index)
+	path := shards.getPath(shards.generation, id, segment.Index)
 	return errors.Join(c.disk.verifyDirectory(), shards.createDirectory(id)) == nil && ignoreNotExist(shards.fileSystem.Remove(path)) == nil &&
-		shards.fileSystem.Link(source.shards.getPath(id, segment.Index), path) == nil
+		shards.fileSystem.Link(source.shards.findPath(id, segment.Index), path) == nil
 }
 
 // StoreWrites syncs writes, whatever versions the disk has. Their shard files must have been written or linked.

@@ -37,6 +37,9 @@ func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 	if err := d.space.refresh(minPayloadFileSize, 0); err != nil && !isOutOfSpace(err) {
 		return nil, err
 	}
+	if err := d.shards.loadGeneration(); err != nil {
+		return nil, err
+	}
 	quarantinedFiles, err := d.trimQuarantine(d.path)
 	if err != nil {
 		return nil, err

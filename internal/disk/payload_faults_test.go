@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 )
@@ -228,4 +229,25 @@ func TestDamageInAFileOfVersion1CostsOnlyItsBlock(t *testing.T) {
 		count := f.countReadablePayloads(writes)
 		requireEqual(t, fmt.Sprintf("%s: %d readable payloads are at least %d", suffix, count, minCount), count >= minCount, true)
 	}
+}
+
+func TestInaccessibleShardFilesDoNotBlockTheEndOfAMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, memory := startVotingFixture(t)
+		f.closeHost()
+		for _, directory := range []string{"", fmt.Sprintf(subdirectoryFormat, 1, 0)} {
+			f.requireSuccess(memory.MkdirAll(memory.PathJoin("/disk", directory, shardDirectory, "ab", "inaccessible"), directoryMode))
+		}
+		f.injectErrors(syscall.EACCES, func(operation errorfs.Op) bool { return strings.HasSuffix(operation.Path, "inaccessible") })
+		f.openHost()
+		isDone := false
+		for range 2 { // The first call blanks the root directory's index.
+			root, err := f.host.GetRootDisk(0)
+			f.requireSuccess(err)
+			isDone, err = f.host.DropReplacedDisks(root, &layout.Table{NextSet: 2})
+			f.requireSuccess(err)
+			time.Sleep(time.Minute)
+		}
+		requireEqual(t, "isDone", isDone, true)
+	})
 }

@@ -48,7 +48,7 @@ func (b *batch) checkPrepareSpace(request *diskapi.PrepareRequest) error {
 
 // measureFile returns the size of a shard file, or zero if that is unknown.
 func (s *shardStore) measureFile(id record.WriteID, index uint32) int64 {
-	info, err := s.fileSystem.Stat(s.getPath(id, index))
+	info, err := s.fileSystem.Stat(s.findPath(id, index))
 	if err != nil {
 		return 0
 	}

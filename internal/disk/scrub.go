@@ -74,12 +74,10 @@ func (d *Disk) evictPayloads(ctx context.Context) error {
 	for _, file := range d.payloads.listFiles() {
 		evictFile(d.payloads.getPath(file.number))
 	}
-	directories, _ := d.fileSystem.List(d.shards.root)
-	for _, directory := range directories {
-		names, _ := d.fileSystem.List(d.fileSystem.PathJoin(d.shards.root, directory))
+	return errors.Join(d.shards.visitDirectories(func(directory string, names []string) error {
 		for _, name := range names {
-			evictFile(d.fileSystem.PathJoin(d.shards.root, directory, name))
+			evictFile(d.fileSystem.PathJoin(directory, name))
 		}
-	}
-	return ctx.Err()
+		return nil
+	}), ctx.Err())
 }

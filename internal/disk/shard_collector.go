@@ -27,9 +27,11 @@ const (
 // shardStore holds a disk's shard files. The index alone says which files are needed: every file that is
 // written, released or found at boot becomes a candidate, and is deleted at its deadline unless the index lists it.
 type shardStore struct {
-	disk               *Disk
-	fileSystem         vfs.FS
-	root               string
+	disk       *Disk
+	fileSystem vfs.FS
+	root       string
+	// generation receives the files that this boot writes.
+	generation         int
 	isDirectoryCreated [256]atomic.Bool
 	// writerCount counts the files that are open for writing.
 	writerCount atomic.Int64
@@ -208,8 +210,8 @@ func (s *shardStore) collectWrite(id record.WriteID, found references, expiredAt
 
 	err := s.disk.verifyDirectory()
 	for _, index := range found.listUnreferenced(indexes) {
-		if err == nil {
-			err = ignoreNotExist(s.fileSystem.Remove(s.getPath(id, index)))
+		for generation := 0; generation <= s.generation && err == nil; generation++ {
+			s.disk.logFailedRemoval(ignoreNotExist(s.fileSystem.Remove(s.getPath(generation, id, index))))
 		}
 	}
 
@@ -224,18 +226,7 @@ func (s *shardStore) collectWrite(id record.WriteID, found references, expiredAt
 
 // findLeftovers makes candidates of the files that earlier boots left unreferenced.
 func (s *shardStore) findLeftovers() error {
-	directories, err := s.fileSystem.List(s.root)
-	if err != nil {
-		return ignoreNotExist(err)
-	}
-	for _, directory := range directories {
-		if _, err := hex.DecodeString(directory); err != nil {
-			continue
-		}
-		names, err := s.fileSystem.List(s.fileSystem.PathJoin(s.root, directory))
-		if err != nil {
-			return err
-		}
+	return s.visitDirectories(func(_ string, names []string) error {
 		for id, indexes := range groupShardFiles(names) {
 			found, err := s.disk.lookUpReferences(id)
 			if err != nil {
@@ -243,8 +234,8 @@ func (s *shardStore) findLeftovers() error {
 			}
 			s.addLeftovers(id, found.listUnreferenced(indexes))
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (s *shardStore) addLeftovers(id record.WriteID, indexes []uint32) {

@@ -16,47 +16,15 @@ import (
 // maxSegmentReadSize bounds the memory of one ReadSegment.
 const maxSegmentReadSize = 64 << 20
 
-// getDirectory returns the directory of a write's shard files. The last byte of a write id is random.
-func (s *shardStore) getDirectory(id record.WriteID) string {
-	return s.fileSystem.PathJoin(s.root, fmt.Sprintf("%02x", id[len(id)-1]))
-}
-
-func (s *shardStore) getPath(id record.WriteID, index uint32) string {
-	return s.fileSystem.PathJoin(s.getDirectory(id), fmt.Sprintf("%s-%d", id, index))
-}
-
 // hasFiles reports whether the end of each of a write's files is readable.
 func (s *shardStore) hasFiles(id record.WriteID, segments []diskapi.Segment) bool {
 	for _, segment := range segments {
-		if err := probeFile(s.fileSystem, s.getPath(id, segment.Index), segment.Size); err != nil {
+		if err := probeFile(s.fileSystem, s.findPath(id, segment.Index), segment.Size); err != nil {
 			s.disk.noteFailedSegmentRead(diskapi.SegmentID{WriteID: id, Index: segment.Index}, err)
 			return false
 		}
 	}
 	return true
-}
-
-// containWriteError returns ErrFull for a lack of space, and takes the disk offline for any other error.
-func (s *shardStore) containWriteError(err error) error {
-	return s.disk.containError(convertSpaceError(err))
-}
-
-// createDirectory creates and syncs the directory of a write's shard files, once in each boot.
-func (s *shardStore) createDirectory(id record.WriteID) error {
-	isCreated := &s.isDirectoryCreated[id[len(id)-1]]
-	if isCreated.Load() {
-		return nil
-	}
-	// MkdirAll would recreate a removed disk directory.
-	if err := s.disk.verifyDirectory(); err != nil {
-		return err
-	}
-	if err := s.fileSystem.MkdirAll(s.getDirectory(id), directoryMode); err != nil {
-		return err
-	}
-	err := errors.Join(drive.SyncDirectory(s.fileSystem, s.root), drive.SyncDirectory(s.fileSystem, s.disk.path))
-	isCreated.Store(err == nil)
-	return err
 }
 
 func (d *Disk) startSegmentWrite(request *diskapi.WriteSegmentRequest, respond func(*diskapi.EmptyReply, error)) {
@@ -81,7 +49,7 @@ func (d *Disk) writeSegment(request *diskapi.WriteSegmentRequest, usesReserve bo
 	id, index := request.Segment.WriteID, request.Segment.Index
 	d.shards.pinAndWait(id, []diskapi.Segment{{Index: index}})
 	defer d.shards.unpin(id, unpreparedTimeout)
-	if err := d.shards.containWriteError(d.shards.writeFile(request)); err != nil {
+	if err := d.shards.containWriteError(id, d.shards.writeFile(request)); err != nil {
 		return nil, err
 	}
 	return &diskapi.EmptyReply{}, nil
@@ -96,7 +64,7 @@ func (d *Disk) readSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSe
 	}
 	defer d.applySlowdown(time.Now())
 	d.shards.extendGracePeriod(request.Segment.WriteID)
-	file, err := d.shards.fileSystem.Open(d.shards.getPath(request.Segment.WriteID, request.Segment.Index))
+	file, err := d.shards.fileSystem.Open(d.shards.findPath(request.Segment.WriteID, request.Segment.Index))
 	if err == nil {
 		defer file.Close()
 		data := diskapi.NewBlock(request.Size)
@@ -116,7 +84,7 @@ func (d *Disk) readSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSe
 func (s *shardStore) syncSegments(id record.WriteID, segments []diskapi.Segment, requiresCoverage bool) ([]uint32, error) {
 	defer s.disk.applySlowdown(time.Now())
 	if err := errors.Join(s.disk.verifyDirectory(), s.createDirectory(id)); err != nil {
-		return nil, s.containWriteError(err)
+		return nil, s.containWriteError(id, err)
 	}
 	var missing []uint32
 	for _, segment := range segments {
@@ -128,7 +96,7 @@ func (s *shardStore) syncSegments(id record.WriteID, segments []diskapi.Segment,
 			isHeld, err = s.hasExactSize(id, segment)
 		}
 		if err != nil {
-			return nil, s.containWriteError(err)
+			return nil, s.containWriteError(id, err)
 		}
 		if !isHeld {
 			missing = append(missing, segment.Index)
@@ -138,11 +106,15 @@ func (s *shardStore) syncSegments(id record.WriteID, segments []diskapi.Segment,
 	if err := s.syncWrite(id); err != nil {
 		return nil, err
 	}
-	return missing, s.containWriteError(drive.SyncDirectory(s.fileSystem, s.getDirectory(id)))
+	return missing, s.containWriteError(id, drive.SyncDirectory(s.fileSystem, s.getDirectory(s.generation, id)))
 }
 
 func (s *shardStore) hasExactSize(id record.WriteID, segment diskapi.Segment) (bool, error) {
-	info, err := s.fileSystem.Stat(s.getPath(id, segment.Index))
+	path := s.findPath(id, segment.Index)
+	info, err := s.fileSystem.Stat(path)
+	if err != nil && path != s.getPath(s.generation, id, segment.Index) {
+		return false, nil
+	}
 	return err == nil && info.Size() == segment.Size, ignoreNotExist(err)
 }
 
@@ -152,12 +124,15 @@ func (s *shardStore) linkSegment(id record.WriteID, segment diskapi.Segment) (is
 	if err != nil || source.isMissing || len(source.listUnreferenced([]uint32{segment.LinkFrom.Index})) > 0 {
 		return false, err
 	}
-	path := s.getPath(id, segment.Index)
-	err = s.fileSystem.Link(s.getPath(segment.LinkFrom.WriteID, segment.LinkFrom.Index), path)
+	path := s.getPath(s.generation, id, segment.Index)
+	err = s.fileSystem.Link(s.findPath(segment.LinkFrom.WriteID, segment.LinkFrom.Index), path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EMLINK) {
 		return false, nil
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
+		if !s.hasFiles(segment.LinkFrom.WriteID, []diskapi.Segment{{Index: segment.LinkFrom.Index, Size: segment.Size}}) {
+			return false, nil
+		}
 		return false, err
 	}
 	return s.hasExactSize(id, segment)

@@ -53,7 +53,7 @@ func (s *shardStore) writeFile(request *diskapi.WriteSegmentRequest) (err error)
 	defer writers.unlock()
 	file, isOverLimit := writers.files[index], false
 	if file == nil {
-		if file, err = s.fileSystem.OpenReadWrite(s.getPath(id, index), drive.BulkWriteCategory); err == nil {
+		if file, err = s.fileSystem.OpenReadWrite(s.getPath(s.generation, id, index), drive.BulkWriteCategory); err == nil {
 			writers.files[index], isOverLimit = file, s.writerCount.Add(1) > int64(divideOpenFiles(s.disk.options.OpenFilesPerDisk).shardWriters)
 		}
 	}
@@ -66,7 +66,7 @@ func (s *shardStore) writeFile(request *diskapi.WriteSegmentRequest) (err error)
 	switch {
 	case err == nil:
 		s.addCoverage(request.Segment, byteRange{request.Offset, request.Offset + int64(len(request.Data))})
-	case request.IsRebuild && !isOutOfSpace(err) && s.fileSystem.Remove(s.getPath(id, index)) == nil:
+	case request.IsRebuild && !isOutOfSpace(err) && s.fileSystem.Remove(s.getPath(s.generation, id, index)) == nil:
 		// The damage that made the file unreadable can also make it unwritable. The next attempt creates another.
 		s.clearCoverage(request.Segment)
 		_ = s.closeWriter(writers, index)

@@ -197,7 +197,7 @@ func (h *Host) DropReplacedDisks(root *Disk, table *layout.Table) (isDone bool, 
 		}
 		entry := h.subdirectories.acquire(id)
 		entry.closeHost()
-		err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(root.path, name)))
+		err = errors.Join(err, root.removeReplacedTree(name))
 		entry.release()
 	}
 	if err != nil || !isReplaced(root.id) {
@@ -212,10 +212,21 @@ func (h *Host) DropReplacedDisks(root *Disk, table *layout.Table) (isDone bool, 
 	}
 	for _, name := range []string{quarantineDirectory, shardDirectory} {
 		if slices.Contains(names, name) {
-			err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(root.path, name)))
+			err = errors.Join(err, root.removeReplacedTree(name))
 		}
 	}
 	return isDone && err == nil, err
+}
+
+// removeReplacedTree removes an entry of a root directory. Inaccessible shard files stay, so that the move can end (I18).
+func (d *Disk) removeReplacedTree(name string) error {
+	path := d.fileSystem.PathJoin(d.path, name)
+	err := d.fileSystem.RemoveAll(path)
+	if remaining, _ := d.fileSystem.List(path); name == shardDirectory || slices.Equal(remaining, []string{shardDirectory}) {
+		d.logFailedRemoval(err)
+		return nil
+	}
+	return err
 }
 
 func (d *Disk) isStreaming() bool {
