@@ -2,6 +2,7 @@ package disk
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -165,6 +166,9 @@ func (h *Host) serveChanges(request *diskapi.ChangesRequest, respond func(*diska
 	countDown := newCountdown(len(results)+1, func() { respond(&diskapi.ChangesReply{Results: results}, nil) })
 	defer countDown()
 	setResult := func(index int, result diskapi.ChangesResult, err error) {
+		for _, omitted := range request.Omitted {
+			result.Changes = slices.DeleteFunc(result.Changes, func(change diskapi.Change) bool { return omitted.Contains(change.Key) })
+		}
 		if results[index] = result; err != nil {
 			results[index] = diskapi.ChangesResult{Failure: diskapi.NewFailure(err), State: result.State}
 		}

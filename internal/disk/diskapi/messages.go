@@ -12,7 +12,7 @@ import (
 
 //msgp:tuple wireDiskID wireVersion ContestedKey State StateReply EmptyReply Payload Segment SegmentID PrepareRequest PrepareReply CommitRequest
 //msgp:tuple ReadRequest ReadReply ReadPayloadRequest WriteBackItem WriteBackRequest WriteBackReply WriteSegmentRequest
-//msgp:tuple ReadSegmentRequest ReadSegmentReply ScanRequest ScanResult ScanReply Cursor DiskCursor ChangesRequest Change
+//msgp:tuple ReadSegmentRequest ReadSegmentReply ScanRequest ScanResult ScanReply Cursor DiskCursor ChangesRequest KeyRange Change
 //msgp:tuple ReadPayloadHeadersRequest ReadPayloadHeadersReply ChangesResult ChangesReply SamplesRequest Sample SamplesReply Failure
 //msgp:replace layout.DiskID with:wireDiskID
 //msgp:replace layout.SetIndex with:uint16
@@ -299,7 +299,15 @@ type DiskCursor struct {
 type ChangesRequest struct {
 	Cursors []DiskCursor
 	Limit   int
+	// Omitted are the ranges whose changes are left out. They still count toward Limit.
+	Omitted []KeyRange
 }
+
+// KeyRange holds the keys in [Start, End).
+type KeyRange struct{ Start, End record.Key }
+
+// Contains reports whether key is in the range.
+func (r *KeyRange) Contains(key record.Key) bool { return r.Start <= key && key < r.End }
 
 // Change is a record that a disk stored, by commit, write-back or catch-up.
 type Change struct {

@@ -122,8 +122,8 @@ func (z *ChangesReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Cursors)))
 	for za0001 := range z.Cursors {
 		o, err = z.Cursors[za0001].MarshalMsg(o)
@@ -133,6 +133,13 @@ func (z *ChangesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt(o, z.Limit)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Omitted)))
+	for za0002 := range z.Omitted {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, string(z.Omitted[za0002].Start))
+		o = msgp.AppendString(o, string(z.Omitted[za0002].End))
+	}
 	return
 }
 
@@ -144,8 +151,8 @@ func (z *ChangesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -171,6 +178,47 @@ func (z *ChangesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Limit")
 		return
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Omitted")
+		return
+	}
+	if cap(z.Omitted) >= int(zb0003) {
+		z.Omitted = (z.Omitted)[:zb0003]
+	} else {
+		z.Omitted = make([]KeyRange, zb0003)
+	}
+	for za0002 := range z.Omitted {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Omitted", za0002)
+			return
+		}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+			return
+		}
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Omitted", za0002, "Start")
+				return
+			}
+			z.Omitted[za0002].Start = record.Key(zb0005)
+		}
+		{
+			var zb0006 string
+			zb0006, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Omitted", za0002, "End")
+				return
+			}
+			z.Omitted[za0002].End = record.Key(zb0006)
+		}
+	}
 	o = bts
 	return
 }
@@ -181,7 +229,10 @@ func (z *ChangesRequest) Msgsize() (s int) {
 	for za0001 := range z.Cursors {
 		s += z.Cursors[za0001].Msgsize()
 	}
-	s += msgp.IntSize
+	s += msgp.IntSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Omitted {
+		s += 1 + msgp.StringPrefixSize + len(string(z.Omitted[za0002].Start)) + msgp.StringPrefixSize + len(string(z.Omitted[za0002].End))
+	}
 	return
 }
 
@@ -692,6 +743,56 @@ func (z *Failure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Failure) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Message)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z KeyRange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, string(z.Start))
+	o = msgp.AppendString(o, string(z.End))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		z.Start = record.Key(zb0002)
+	}
+	{
+		var zb0003 string
+		zb0003, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		z.End = record.Key(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z KeyRange) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.Start)) + msgp.StringPrefixSize + len(string(z.End))
 	return
 }
 

@@ -192,12 +192,12 @@ func TestEvictionEndsCoverageAndBoundsTheLog(t *testing.T) {
 	holder := &Holder{log: newChangeLog(1)}
 	first, reported := holder.getPositionLocked(), newRecord(1)
 	for index := range maxStableEntries + 1 {
-		if !holder.log.covers(&first, 0) {
+		if !holder.log.covers(diskapi.KeyRange{}, &first, 0) {
 			t.Fatalf("the first position is not covered after %d entries", index)
 		}
 		holder.log.addReport(layout.DiskID{}, newObjectKey(strconv.Itoa(index)), &reported, 0, time.Time{})
 	}
-	if isCovered := holder.log.covers(&first, 0); isCovered || len(holder.log.byKey) != maxStableEntries || holder.log.ordered.Len() != maxStableEntries {
+	if isCovered := holder.log.covers(diskapi.KeyRange{}, &first, 0); isCovered || len(holder.log.byKey) != maxStableEntries || holder.log.ordered.Len() != maxStableEntries {
 		t.Fatalf("isCovered=%v, keyCount=%d, orderedCount=%d", isCovered, len(holder.log.byKey), holder.log.ordered.Len())
 	}
 }

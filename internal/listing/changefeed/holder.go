@@ -44,10 +44,11 @@ type Holder struct {
 	polls     *coalesce.Batcher[roundWaiter]
 	reads     coalesce.Flights[string, *quorum.ReadResult]
 
-	mutex sync.Mutex // guards the fields below
-	log   *changeLog
-	sets  map[layout.SetIndex]*setFeed
-	nodes []nodeFeed
+	mutex  sync.Mutex // guards the fields below
+	log    *changeLog
+	sets   map[layout.SetIndex]*setFeed
+	nodes  []nodeFeed
+	policy suspensionPolicy
 	// rounds are in flight, in ascending order. lastRound is the number of the last one that began.
 	rounds     []*round
 	lastRound  uint64
@@ -62,6 +63,7 @@ func newHolder(lifetime context.Context, client *quorum.Client, self layout.Node
 	for _, node := range holder.group.Nodes {
 		holder.nodes = append(holder.nodes, nodeFeed{index: node})
 	}
+	holder.policy = suspensionPolicy{windowStart: time.Now(), queryTimes: map[record.BucketID]time.Time{}}
 	holder.resetLocked()
 	holder.standby, holder.polls = newStandby(holder), coalesce.NewBatcher(pollOverlap, math.MaxInt, holder.runRound)
 	return holder
@@ -132,13 +134,14 @@ func (h *Holder) serveChanges(request *changesRequest, respond func(*changesRepl
 func (h *Holder) adoptPositions(queries []Query) (walkClock uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	followedClock := h.getFollowedClockLocked(0)
+	followedClock, now := h.getFollowedClockLocked(0), time.Now()
 	for _, query := range queries {
+		h.policy.queryTimes[query.Bucket] = now
 		since := &query.Positions[0]
 		if since.FeedID != h.log.id {
 			*since = since.swapFeeds()
 		}
-		if h.log.covers(since, followedClock) {
+		if h.log.covers(query.getKeyRange(), since, followedClock) {
 			walkClock = getEarlierClock(walkClock, since.WalkClock)
 		}
 	}
@@ -158,7 +161,7 @@ func (h *Holder) collectChanges(queries []Query, round uint64) (reply *changesRe
 	defer h.mutex.Unlock()
 	followedClock := h.getFollowedClockLocked(round)
 	for index := range queries {
-		if query := &queries[index]; h.log.covers(&query.Positions[0], followedClock) {
+		if query := &queries[index]; h.log.covers(query.getKeyRange(), &query.Positions[0], followedClock) {
 			reads = append(reads, h.collectRangeLocked(query, &reply.Results[index], &remainingBytes)...)
 		}
 	}
@@ -168,9 +171,8 @@ func (h *Holder) collectChanges(queries []Query, round uint64) (reply *changesRe
 // collectRangeLocked fills in result and subtracts its size from remainingBytes, unless the range has too many changes.
 func (h *Holder) collectRangeLocked(query *Query, result *Result, remainingBytes *int) (reads []*unstableRead) {
 	*result = Result{IsCovered: true, Positions: query.Positions, BucketFence: max(h.log.fences[query.Bucket], h.log.fences[record.AllBuckets])}
-	size := 0
-	start, end := record.NewKey(record.SpaceObject, query.Bucket, query.Start), record.NewKey(record.SpaceObject, query.Bucket, query.End)
-	h.log.visitChanges(start, end, query.Positions[0].Clock, func(changed *entry) bool {
+	size, keys := 0, query.getKeyRange()
+	h.log.visitChanges(keys.Start, keys.End, query.Positions[0].Clock, func(changed *entry) bool {
 		name := changed.key.Name()
 		if changed.stableClock != 0 {
 			result.Changes = append(result.Changes, block.Change{Name: name, Record: changed.record})

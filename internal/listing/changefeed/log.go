@@ -8,6 +8,7 @@ import (
 	"github.com/google/btree"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 )
 
@@ -54,11 +55,15 @@ type changeLog struct {
 	unstable     map[*entry]struct{}
 	stableQueue  []stableMark
 	fences       map[record.BucketID]uint64
+	// suspensions are the latest ones, and minWalkClock is the highest resumeClock of the others.
+	suspensions  []*suspension
+	minWalkClock uint64
+	filter       *changeFilter
 }
 
 func newChangeLog(quorum int) *changeLog {
 	return &changeLog{
-		id: rand.Uint64(), quorum: quorum, clock: 1,
+		id: rand.Uint64(), quorum: quorum, clock: 1, filter: new(changeFilter),
 		byKey: map[record.Key]*entry{}, unstable: map[*entry]struct{}{}, fences: map[record.BucketID]uint64{},
 		ordered: btree.NewG(16, func(a, b *entry) bool { return a.key < b.key }),
 	}
@@ -68,9 +73,9 @@ func (l *changeLog) isOverflowing() bool {
 	return len(l.unstable) > maxUnstableEntries || len(l.fences) > maxFences
 }
 
-// covers reports whether the log has every change after since, given that a quorum of each set has been followed from followedClock on.
-func (l *changeLog) covers(since *Position, followedClock uint64) bool {
-	return since.FeedID == l.id && since.Clock >= l.evictedClock && since.WalkClock >= followedClock
+// covers reports whether the log has every change of keys after since, given that a quorum of each set has been followed from followedClock on.
+func (l *changeLog) covers(keys diskapi.KeyRange, since *Position, followedClock uint64) bool {
+	return since.FeedID == l.id && since.Clock >= l.evictedClock && since.WalkClock >= followedClock && l.wasFollowed(keys, since.WalkClock)
 }
 
 // addReport counts the disk as a holder only at or above excludedBound, which is that of diskapi.ChangesResult.
@@ -113,10 +118,14 @@ func (l *changeLog) markStable(stable *entry) {
 		l.stableQueue[0], l.stableQueue = stableMark{}, l.stableQueue[1:]
 		if oldest.entry.stableClock == oldest.clock {
 			l.evictedClock = oldest.clock
-			delete(l.byKey, oldest.entry.key)
-			l.ordered.Delete(oldest.entry)
+			l.removeEntry(oldest.entry)
 		}
 	}
+}
+
+func (l *changeLog) removeEntry(removed *entry) {
+	delete(l.byKey, removed.key)
+	l.ordered.Delete(removed)
 }
 
 // forgetHolder withdraws the reports of a disk whose polling has a gap.

@@ -18,6 +18,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/block"
 )
@@ -84,6 +85,10 @@ type Query struct {
 	Positions  []Position
 	// Resolve are ascending names that are read by quorum if they are unstable.
 	Resolve []string
+}
+
+func (q *Query) getKeyRange() diskapi.KeyRange {
+	return diskapi.KeyRange{Start: record.NewKey(record.SpaceObject, q.Bucket, q.Start), End: record.NewKey(record.SpaceObject, q.Bucket, q.End)}
 }
 
 // Result is what changed in the range of a Query, as of a time after the query was sent.

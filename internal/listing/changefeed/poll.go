@@ -14,6 +14,8 @@ const (
 	// minDiskPollLimit. A longer backlog is skipped, and the blocks that needed it are walked again.
 	pollLimit        = 8192
 	minDiskPollLimit = 1024
+	// filteredLimitFactor raises both while a range is suspended, because its changes count toward them.
+	filteredLimitFactor = 4
 	// pollTimeout ends a round in which more than P disks of a set neither answer nor fail.
 	pollTimeout = 2 * time.Second
 	// lingerTime is how long a round waits, beyond its quorum, for a quorum of the disks that have been
@@ -58,7 +60,7 @@ type nodeFeed struct {
 type pollCall struct {
 	node    *nodeFeed
 	round   uint64
-	log     *changeLog
+	filter  *changeFilter
 	request diskapi.ChangesRequest
 	// sentFeeds has the state of each disk when the call was prepared.
 	sentFeeds []diskFeed
@@ -73,8 +75,11 @@ func (h *Holder) prepareCallLocked(node *nodeFeed) *pollCall {
 	node.callCount++
 	disks := h.placement.GetDisks(node.index)
 	call := &pollCall{
-		node: node, round: h.lastRound, log: h.log, sentFeeds: make([]diskFeed, len(disks)),
-		request: diskapi.ChangesRequest{Limit: max(minDiskPollLimit, pollLimit/len(disks)), Cursors: make([]diskapi.DiskCursor, len(disks))},
+		node: node, round: h.lastRound, filter: h.log.filter, sentFeeds: make([]diskFeed, len(disks)),
+		request: diskapi.ChangesRequest{Limit: max(minDiskPollLimit, pollLimit/len(disks)), Cursors: make([]diskapi.DiskCursor, len(disks)), Omitted: h.log.filter.omitted},
+	}
+	if len(call.request.Omitted) > 0 {
+		call.request.Limit *= filteredLimitFactor
 	}
 	for index, disk := range disks {
 		call.sentFeeds[index] = h.sets[disk.Set].disks[disk.Index]
@@ -91,7 +96,7 @@ func (h *Holder) sendCall(call *pollCall) {
 	diskapi.Changes.Start(h.client.Transport, call.node.index, &call.request, func(reply *diskapi.ChangesReply, err error) {
 		h.mutex.Lock()
 		call.node.callCount--
-		if call.log != h.log || !h.applyReplyLocked(call, reply, err) {
+		if call.filter != h.log.filter || !h.applyReplyLocked(call, reply, err) {
 			call.node.sentRound = 0
 		}
 		h.finishRoundsLocked()
@@ -123,6 +128,7 @@ func (h *Holder) applyResultLocked(id layout.DiskID, sent *diskFeed, result *dis
 		// The disk started or stopped being followed while the call was in flight, so the result does not continue its cursor.
 		return false
 	}
+	h.policy.sampleChanges(result.Changes[min(disk.changeCount-sent.changeCount, len(result.Changes)):])
 	err := result.Failure.Err()
 	if sent.coveredClock != 0 && (errors.Is(err, diskapi.ErrCursorInvalid) || err == nil && (result.HasMore || result.Next.BootID != sent.cursor.BootID)) {
 		h.stopFollowingLocked(id)

@@ -78,6 +78,7 @@ func (h *Holder) endRound(current *round, startTime time.Time) error {
 	switch {
 	case current.err == nil && startTime.After(h.reportTime):
 		h.reportTime = startTime
+		h.updateSuspensionsLocked(startTime)
 		h.startSweepLocked()
 	case current.err != nil && len(h.rounds) == 0:
 		// The recovery of a lost set may lower its boot numbers. The replies of each later round name the

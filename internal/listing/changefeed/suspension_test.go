@@ -1,0 +1,103 @@
+package changefeed
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// importKeys stores count keys under prefix on every disk.
+func (f *testFeed) importKeys(prefix record.Key, count int) {
+	f.t.Helper()
+	for _, node := range f.ranked {
+		request := &diskapi.WriteBackRequest{Disk: f.cluster.Layout.GetDisks(node)[0]}
+		for index := range count {
+			request.Items = append(request.Items, diskapi.WriteBackItem{Key: prefix + record.Key(fmt.Sprint(index)), Record: newRecord(1), HolderBoots: []uint32{1, 1, 1, 1}})
+		}
+		if _, err := diskapi.WriteBack.Call(f.t.Context(), f.cluster.Client, node, request); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+}
+
+// suspendPrefix writes under prefix at more than maxWriteRate, between two rounds.
+func (f *testFeed) suspendPrefix(prefix record.Key) {
+	f.getPositions()
+	f.importKeys(prefix, maxWriteRate/2)
+	f.getPositions()
+}
+
+// Without the suspension, the second import would overflow the polls, and no range would be covered.
+func TestImportLeavesOtherRangesCovered(t *testing.T) {
+	for name, prefix := range map[string]record.Key{"other bucket": record.NewKey(record.SpaceObject, testBucket+1, ""), "other prefix": newObjectKey("z/")} {
+		t.Run(name, func(t *testing.T) {
+			runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+				positions := feed.requireChanges(feed.getPositions(), nil).Positions
+				feed.suspendPrefix(prefix)
+				feed.importKeys(prefix+"more/", pollLimit)
+				feed.commit(newObjectKey("key"), 1, 0, 1, 2, 3)
+				feed.requireChanges(positions, map[string]uint64{"key": 1})
+			})
+		})
+	}
+}
+
+// Version 1 reaches its quorum across the suspension, in which the feed misses version 2.
+func TestSuspendedRangeIsCoveredOnlyForLaterWalks(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		before := feed.requireChanges(feed.getPositions(), nil).Positions
+		feed.commit(newObjectKey("key"), 1, 0, 1)
+		feed.suspendPrefix(newObjectKey("k"))
+		during := feed.getPositions()
+		feed.commit(newObjectKey("key"), 2, 0, 1, 2)
+		feed.requireNotCovered(during)
+		time.Sleep(suspensionDuration)
+		feed.setHolds(isReadReply) // No sweep resolves version 1.
+		after := feed.getPositions()
+		feed.requireNotCovered(before)
+		feed.requireNotCovered(during)
+		feed.commit(newObjectKey("key"), 1, 3)
+		feed.setHolds(isReadReply, feed.matchRequests(diskapi.Changes.ID, 2))
+		if result, err := feed.query(after); err != nil || len(result.Changes) != 0 {
+			t.Fatalf("expected no change below the walk's version 2, actual %+v, error %v", result.Changes, err)
+		}
+		feed.setHolds()
+		feed.requireChanges(after, map[string]uint64{"key": 2})
+	})
+}
+
+func TestQueryResumesAnUnusedBucket(t *testing.T) {
+	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
+		feed.suspendPrefix(newObjectKey("z/"))
+		feed.requireNotCovered(feed.getPositions())
+		positions := feed.getPositions()
+		feed.commit(newObjectKey("key"), 1, 0, 1, 2, 3)
+		feed.requireChanges(positions, map[string]uint64{"key": 1})
+	})
+}
+
+func TestForgottenSuspensionStillEndsCoverage(t *testing.T) {
+	log, first := newChangeLog(1), newPrefixRange(newObjectKey("first"))
+	log.suspendRange(&suspension{keys: first})
+	walkClock := log.clock
+	for index := range maxSuspensions {
+		log.suspendRange(&suspension{keys: newPrefixRange(newObjectKey(fmt.Sprint("other", index)))})
+	}
+	if log.wasFollowed(first, walkClock) || !log.wasFollowed(first, log.clock) || len(log.filter.omitted) != maxSuspensions {
+		t.Errorf("walkClock=%d, minWalkClock=%d, omittedCount=%d", walkClock, log.minWalkClock, len(log.filter.omitted))
+	}
+}
+
+func TestPipelineRateSuspendsNothing(t *testing.T) {
+	const setSize, writeRate = 16, 3000
+	policy := suspensionPolicy{windowStart: time.Now()}
+	for index := range setSize * writeRate {
+		policy.sampleChanges([]diskapi.Change{{Key: newObjectKey(fmt.Sprint(index))}})
+	}
+	if selected := policy.selectSuspension(policy.windowStart.Add(time.Second), setSize); selected != nil {
+		t.Errorf("expected no suspension, actual %+v", selected)
+	}
+}
