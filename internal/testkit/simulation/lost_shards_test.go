@@ -17,7 +17,7 @@ import (
 
 var _ = registerMutations([]mutation{
 	{"deleted shard files await the scrub", "TestDeletedShardFilesAreRebuilt", []sourceEdit{
-		{"store/heal/lost_files.go", "len(lost) > 0", "len(lost) < 0"},
+		{"disk/recovery_repair.go", "if !d.shards.hasFiles(", "if false && !d.shards.hasFiles("},
 	}},
 	{"a disk without its file is a witness", "TestDeletedShardFileIsNoEvidenceAgainstAFailedWrite", []sourceEdit{
 		{"store/heal/rebuild_prepares.go", "witnesses&write.unprepared", "witnesses"},

@@ -248,19 +248,26 @@ func TestPartialSelfCopyDoesNotUndoAnObservedWrite(t *testing.T) {
 				runConcurrently(slices.Repeat([]string{scriptKey}, 16), s.newStrictClient(s.machines[2:]...), func(c *client, key string) { c.getObject(key) })
 			},
 		} {
-			t.Run(writeName+","+observerName, func(t *testing.T) {
-				runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
-					if strings.HasPrefix(observerName, "cached") {
-						defer s.keepBlockCached()()
-					}
-					s.contestKey(write)
-					observeKey(s)
-					s.setRules()
-					time.Sleep(3 * time.Second)
-					s.waitUntilReady(s.machines...)
-					s.readFromEveryQuorum()
+			// Depending on the order of goroutines, only a quarter of the runs expose a faulty change feed.
+			isCached, runCount := strings.HasPrefix(observerName, "cached"), 1
+			if isCached {
+				runCount = 4
+			}
+			for range runCount {
+				t.Run(writeName+","+observerName, func(t *testing.T) {
+					runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+						if isCached {
+							defer s.keepBlockCached()()
+						}
+						s.contestKey(write)
+						observeKey(s)
+						s.setRules()
+						time.Sleep(3 * time.Second)
+						s.waitUntilReady(s.machines...)
+						s.readFromEveryQuorum()
+					})
 				})
-			})
+			}
 		}
 	}
 }
