@@ -13,6 +13,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [revalidation](revalidation.md) | Refresh a block from a change feed instead of walking it again. |
 | [feed-standby](feed-standby.md) | A standby feed, so that a paused holder causes no burst of walks. |
 | [barrier](barrier.md) | Requests without a token share one batched revalidation. |
+| [import-beside-wave](import-beside-wave.md) | The feed suspends the range of a bulk import; first trials of a limit on writes. |
 | [shared-walks](shared-walks.md) | Concurrent listings of one directory share the next walk. |
 | [slow-shapes](slow-shapes.md) | Excerpts for queues and large directories; long keys and small pages; owner refusals deleted. |
 | [walk-hedging](walk-hedging.md) | Scan `Q` disks with hedging, of which one sends records and the others digests. |
@@ -30,6 +31,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [proxy-speed](proxy-speed.md) | Shared XML and eviction by next use, on a client machine's four cores. |
 | [parallel-manifest](parallel-manifest.md) | `ls` lists many small ranges in a sliding window. |
 | [listing-tools](listing-tools.md) | Parquet encoding, escapes in CSV, and lists for rclone. |
+| [manifest-scope](manifest-scope.md) | A manifest records its scope, and `diff` reads it in bounded memory. |
 
 ## Writes and objects
 
@@ -53,6 +55,9 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [disk-failure-containment](disk-failure-containment.md) | A guarded file system keeps Pebble from ending the process. |
 | [real-drives](real-drives.md) | Lost logs, and unmounted, full and hung drives. |
 | [churn](churn.md) | Flat disk use under endless writes and deletes. |
+| [journal-damage](journal-damage.md) | A journal that proves its end, and never rewrites the only copy of an entry. |
+| [payload-salvage](payload-salvage.md) | Payloads outlive their index; failed reads; the space of deleted metadata. |
+| [repair-space](repair-space.md) | Space for repairs and migrations, and what damaging each kind of file found. |
 
 ## Healing and growth
 
@@ -63,6 +68,8 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [failed-writes-and-lost-disks](failed-writes-and-lost-disks.md) | A missing shard is no evidence, an old copy counts for less, and lasting decisions need a quorum. |
 | [recovery-and-metadata](recovery-and-metadata.md) | A recovery fences all buckets, restores their records and disables doubtful keys. |
 | [growth](growth.md) | Decide a move's switch first, and let each disk hand off by itself. |
+| [handoff-tolerance](handoff-tolerance.md) | A disk in a handoff depends only on its source and its target; why the simulation missed that. |
+| [table-histories](table-histories.md) | Recoveries and reformatted nodes start a new history of placement tables. |
 
 ## Cluster and S3
 
@@ -76,6 +83,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [cluster-file](cluster-file.md) | Errors with line numbers, and guards against edits and formatting that hide data. |
 | [s3-admission](s3-admission.md) | Pools of request slots, and eviction of stalled clients on demand. |
 | [fair-admission](fair-admission.md) | Under overload, throttle the access key that floods. |
+| [transfer-and-memory-limits](transfer-and-memory-limits.md) | Slow transfers, a 503 after a TLS handshake, and the memory of nodes and proxies. |
 | [access-keys](access-keys.md) | All keys in one set, cached as one table. |
 | [request-log](request-log.md) | Log deletes synchronously, and count usage in memory. |
 | [host-addressing](host-addressing.md) | Refuse a host name that can be read both ways. |
@@ -96,6 +104,12 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [promises-0.2](promises-0.2.md) | An independent check of the promises of 0.2.0, and of the upgrade. |
 | [review-writes](review-writes.md) | Review of the write path, the disk, healing and changed fault tests. |
 | [review-listing-and-moves](review-listing-and-moves.md) | Review of moves, barriers, the proxy and key permissions. |
+| [review-handoffs](review-handoffs.md) | Slow, full and hung drives during a move. |
+| [review-table-histories](review-table-histories.md) | Restored nodes, late first starts and abandoned recoveries. |
+| [review-payload-repair](review-payload-repair.md) | Review of the salvage of payloads and of failed reads. |
+| [review-journal](review-journal.md) | Review of the journal, the space for repairs and the migration. |
+| [review-self-copy](review-self-copy.md) | Review of promises and reproposals, and of changed fault tests. |
+| [review-limits](review-limits.md) | Review of a request's silence, transfers, memory limits and `diff`. |
 
 ## Measurements
 

@@ -51,6 +51,7 @@ timeout of 10 s. The moving disk served a millisecond later. Scans did the same,
 - Failing the round at the first such answer is wrong: a disk whose source is down gives that answer for hours.
 - Failing once the other nodes are suspect misses a hung drive.
 - Chosen: once the replies and the moving disks add up to a quorum, the round waits for twice its time so far plus 500 ms, and is then repeated.
+  That was wrong for a slow disk, and [the review](review-handoffs.md) replaced it by a probe of the moving disks.
 
 All 1,540 cases pass, in 18 minutes of CPU time.
 
