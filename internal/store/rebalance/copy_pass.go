@@ -73,7 +73,11 @@ func (p *copyPass) copyContent(ctx context.Context, state *diskapi.ExportStateRe
 	if err != nil || p.getNextKey() != diskapi.KeyspaceEnd {
 		return false, err
 	}
-	if err := errors.Join(p.copyRebuiltPayloads(ctx), p.copyOrphanMarks(ctx, state.OrphanMarkDigest)); err != nil {
+	// Without the state of the seal, the source's marks may be a sibling's. The copy stays blank, and gets its peers' marks.
+	if err = p.copyRebuiltPayloads(ctx); len(state.ProtocolState) > 0 {
+		err = errors.Join(err, p.copyOrphanMarks(ctx, state.OrphanMarkDigest))
+	}
+	if err != nil {
 		return false, err
 	}
 	prepares, err := p.target.RetainPrepares(ctx, state.Prepares)
