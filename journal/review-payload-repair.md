@@ -41,7 +41,7 @@ its blocks. Each file is therefore decoded by Pebble's readers and replaced with
 
 ## What is left
 
-- An inaccessible subdirectory of the shard files takes the disk offline at each write there, until an operator corrects it.
+- An inaccessible subdirectory of the shard files takes the disk offline at each write there, until an operator corrects it. [Fixed later](promises-moves-and-repair.md).
 - The header of an empty or large object of 0.2.0 is not salvaged. Any other disk has a copy.
 - The first append after the upgrade continues a sector of which the journal has no copy.
 - A rebuild reads the salvaged copy on the committer, which delays other writes on a slow drive.
