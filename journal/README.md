@@ -109,6 +109,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [review-payload-repair](review-payload-repair.md) | Review of the salvage of payloads and of failed reads. |
 | [review-journal](review-journal.md) | Review of the journal, the space for repairs and the migration. |
 | [review-self-copy](review-self-copy.md) | Review of promises and reproposals, and of changed fault tests. |
+| [promises-moves-and-repair](promises-moves-and-repair.md) | The promises about moves and repair, checked from outside under combined faults. |
 | [review-limits](review-limits.md) | Review of a request's silence, transfers, memory limits and `diff`. |
 
 ## Measurements
