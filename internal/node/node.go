@@ -125,6 +125,8 @@ func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsCo
 		return err
 	}
 	s.registry.MustRegister(gateway.Usage)
+	registerPressure(mux, gateway.Handler)
+	s.core.tasks.Go(func() { s.core.limitWrites(gateway.Handler, s.registry) })
 	registerLoad(mux, gateway.Handler)
 	s.core.tasks.Go(func() { s.core.pollPeerLoad(gateway.Handler) })
 	s.core.tasks.Go(func() { gateway.Credentials.SaveLastUses(s.core.lifetime, gateway.Usage.GetLastUses) })

@@ -71,6 +71,8 @@ type Handler struct {
 	requests, smallBodies, streams *admission
 	// mediumBodies replaces smallBodies above object.MaxSmallBodySize. It has fewer slots, because such a body is held in memory with its parity.
 	mediumBodies *admission
+	// writes admits small and medium bodies to the disks. Each counts as one byte of its capacity.
+	writes *admission
 	// documents and responses admit by their memory the request bodies that are parsed, and the listings, that exceed slotBytes.
 	documents, responses *admission
 	// responseSizes maps the hash of a responseClass to its expected size, or to zero if that is at most slotBytes.
@@ -94,6 +96,7 @@ func NewHandler(options Options) *Handler {
 		requests:     newAdmission(slotCount, 4*slotCount, 0, metrics),
 		smallBodies:  newAdmission(slotCount, 4*slotCount, 0, metrics),
 		mediumBodies: newAdmission(max(slotCount/8, 1), 4*slotCount, 0, metrics),
+		writes:       newAdmission(2*slotCount, 2*slotCount, 2*int64(slotCount), metrics),
 		streams:      newAdmission(slotCount, 4*slotCount, 0, metrics),
 		documents:    newAdmission(slotCount, slotCount, poolBytes, metrics),
 		responses:    newAdmission(slotCount, 4*slotCount, poolBytes, metrics),
