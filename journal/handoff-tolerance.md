@@ -55,6 +55,11 @@ timeout of 10 s. The moving disk served a millisecond later. Scans did the same,
 
 All 1,540 cases pass, in 18 minutes of CPU time.
 
+## Power loss on real machines
+
+8 VMs at 6+2 gained and lost 2 more, 18 changes in all, while `verify` ran for 330 s on 936690c. Power was cut 13 times on all machines, 9 times on both added ones and 9 times on one, and single nodes were paused 8 times.
+The faults came at random times. 98,541 operations had no violation, and every key was readable at the end.
+
 ## Sources that outlive their release
 
 The parent used to be deleted once every disk of its children served, even a blank one. It now waits until they are healed. I first planned a second path by which a healing disk reads payloads from its source,

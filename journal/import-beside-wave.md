@@ -57,3 +57,46 @@ On separate machines, a low limit halves the import and gains the wave a quarter
 
 The import's rate before each wave is not comparable between these runs: it was measured 16 s after a restart, on growing data. On newly formatted clusters,
 400,000 objects loaded at 37,301, 35,435 and 35,239 PUTs a second on 0.2.0, and at 36,324, 35,607 and 35,717 on 1544e51.
+
+## A limit that follows the cores' queues
+
+| signal | result |
+| --- | --- |
+| The gateway's own wait for a core | Not built. A slow node would get the lowest limit, and hold up every client that uses the nodes in turn. |
+| The latency of writes | Not built. It cannot tell a queue from a slow drive. |
+| The throttle between access keys, with listings as another key | Not built. It keeps 800 requests a second for each node, about all that the local nodes can do, and a third of what a VM can. |
+| The median wait for a core in the gateway's group | Chosen. It applies only while one of those nodes serves listings, so an import alone is not limited. |
+
+The local nodes waited about 10 ms under the import alone. Single runs, beside the import:
+
+| target | pages a second | PUTs a second |
+| --- | --- | --- |
+| 1 ms | 4,618 | 8,462 |
+| 2 ms (chosen) | 6,469, 6,287 | 7,696, 10,944 |
+| 4 ms | 4,355, 5,270 | 10,257, 11,500 |
+| 8 ms | 3,487 | 11,256 |
+
+Then three alternating runs of each, without a violation. The VMs were a new cluster of the same shape, with 2 million objects and 63,305 pages a second alone.
+
+| rig | beside the import | suspension only | with the limit |
+| --- | --- | --- | --- |
+| local | pages a second | 1,521, 1,093, 1,506 | 5,873, 5,370, 6,063 |
+| | relative to the wave alone | 0.20, 0.12, 0.23 | 0.60, 0.69, 0.74 |
+| | slowest page, s | 2.9, 3.3, 3.1 | 0.8, 1.3, 1.0 |
+| | the import, relative to its rate alone | 0.63, 0.75, 0.78 | 0.67, 0.68, 0.68 |
+| VMs | pages a second | 29,898, 30,875, 36,981 | 33,866, 37,762, 39,579 |
+| | slowest page, s | 0.7, 2.1, 1.3 | 1.7, 1.2, 1.4 |
+| | PUTs a second | 33,770, 27,395, 24,356 | 22,250, 19,427, 20,505 |
+| | p99 of the wave's writes, under the import's key, s | 0.3, 1.1, 0.8 | 1.1, 1.4, 1.0 |
+| VMs, importing to the nodes in turn | pages a second | 22,045, 27,696, 26,163 | 25,603, 27,356, 27,641 |
+| | PUTs a second | 18,447, 17,349, 18,287 | 17,840, 16,617, 15,697 |
+| | refused PUTs | 4,947, 4,397, 3,072 | 0, 1,526, 0 |
+
+So the limit quadruples the wave on saturated nodes. On the VMs it gains the wave 7% to 22%, and costs the import 16% to 34%. A load alone, and a direct wave under 3,000 writes a second on 16 local nodes, were unchanged.
+
+## Not done
+
+- The full rig, an import into the listed bucket or under another key, and bursts were not measured.
+- The limit covers PUTs of up to 256 KiB, and no deletes, copies, parts or maintenance. Listings through a node without disks do not start it.
+- It is one more limiter. It should replace the throttle between access keys and that one's polling of peers.
+- A walk still waits for a report of quorum.
