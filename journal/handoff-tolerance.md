@@ -57,7 +57,7 @@ All 1,540 cases pass, in 18 minutes of CPU time.
 
 ## Power loss on real machines
 
-8 VMs at 6+2 gained and lost 2 more, 18 changes in all, while `verify` ran for 330 s on 936690c. Power was cut 13 times on all machines, 9 times on both added ones and 9 times on one, and single nodes were paused 8 times.
+8 VMs at 6+2 gained and lost 2 more, 18 changes in all, while `verify` ran for 330 s on 936690c. Power was cut 14 times on all machines, 9 times on both added ones and 9 times on one, and single nodes were paused 8 times.
 The faults came at random times. 98,541 operations had no violation, and every key was readable at the end.
 
 ## Sources that outlive their release
