@@ -142,7 +142,7 @@ func (e *unavailableError) Unwrap() error {
 
 // sendRead returns a response that lasts as long as ctx, which the caller must cancel.
 func (f *Forwarder) sendRead(ctx context.Context, request *http.Request, watch *watch) (*http.Response, error) {
-	winner, err := s3client.Hedge(ctx, f.endpoints, &f.readPolicy, nil, func(ctx context.Context, index int) (*http.Response, error) {
+	winner, err := s3client.Hedge(ctx, f.endpoints, &f.readPolicy, []int{f.monitor.selectEndpoint()}, func(ctx context.Context, index int) (*http.Response, error) {
 		watch.addEndpoint(index)
 		defer watch.removeEndpoint(index)
 		response, err := f.transport.RoundTrip(f.newUpstreamRequest(ctx, request, index))

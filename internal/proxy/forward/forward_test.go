@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -255,6 +256,57 @@ func TestSilentNodeCostsOneRequestAndIsUsedAgainWhenItReturns(t *testing.T) {
 			transport.isSilent.Store(false)
 			if failureCount := sendRequests(); failureCount > 0 || transport.requestCount.Load() == 1 {
 				t.Errorf("%s: %d failures, and %d requests to the node after it returned", method, failureCount, transport.requestCount.Load()-1)
+			}
+		})
+	}
+}
+
+// queueTransport has nodes that serve one request at a time. The node "slow" takes three times as long.
+type queueTransport struct {
+	cores       map[string]chan struct{}
+	servedCount atomic.Int32
+}
+
+func (q *queueTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path != availablePath {
+		q.cores[request.URL.Host] <- struct{}{}
+		if time.Sleep(time.Millisecond); request.URL.Host == "slow" {
+			time.Sleep(2 * time.Millisecond)
+		}
+		<-q.cores[request.URL.Host]
+		q.servedCount.Add(1)
+	}
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: http.NoBody}, nil
+}
+
+func TestSlowNodeGetsFewerRequests(t *testing.T) {
+	for _, method := range []string{http.MethodGet, http.MethodDelete} {
+		synctest.Test(t, func(t *testing.T) {
+			transport := &queueTransport{cores: map[string]chan struct{}{}}
+			var endpoints []string
+			for _, host := range []string{"slow", "b", "c", "d", "e", "f", "g", "h"} {
+				transport.cores[host], endpoints = make(chan struct{}, 1), append(endpoints, "http://"+host)
+			}
+			forwarder, start := newTestForwarder(t, transport, endpoints...), time.Now()
+			var clients sync.WaitGroup
+			for range 64 {
+				clients.Go(func() {
+					for time.Since(start) < time.Second {
+						if err := forwarder.Forward(httptest.NewRecorder(), httptest.NewRequest(method, "/bucket/key", nil)); err != nil {
+							t.Error(err)
+						}
+					}
+				})
+			}
+			clients.Wait()
+			// The nodes can serve 7,333 requests a second, and with equal shares 2,667.
+			if count := transport.servedCount.Load(); count < 6500 {
+				t.Errorf("%s: the nodes served %d requests in a second of simulated time", method, count)
+			}
+			for index := range endpoints {
+				if count := forwarder.monitor.states[index].requestCount.Load(); count != 0 {
+					t.Errorf("%s: endpoint %d has %d requests after all have ended", method, index, count)
+				}
 			}
 		})
 	}

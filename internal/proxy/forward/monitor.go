@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -40,6 +41,8 @@ type monitor struct {
 
 type endpointState struct {
 	isChecking atomic.Bool
+	// requestCount counts the forwarded requests in progress.
+	requestCount atomic.Int32
 	// silentCount is the number of consecutive checks that timed out or found no route. A node that refuses connections is not
 	// silent: either it is finishing its requests before it stops, or its connections fail by themselves.
 	silentCount atomic.Int32
@@ -47,6 +50,15 @@ type endpointState struct {
 
 func newMonitor(lifetime context.Context, endpoints *s3client.EndpointGroup, transport http.RoundTripper, onHealthChange func(string, error)) *monitor {
 	return &monitor{lifetime, endpoints, transport, onHealthChange, make([]endpointState, len(endpoints.Clients))}
+}
+
+// selectEndpoint returns the less busy of two random endpoints. Requests accumulate at a slow node, which therefore gets fewer.
+func (m *monitor) selectEndpoint() int {
+	first, second := m.endpoints.SelectEndpoint(rand.IntN(len(m.states))), m.endpoints.SelectEndpoint(rand.IntN(len(m.states)))
+	if m.states[second].requestCount.Load() < m.states[first].requestCount.Load() {
+		return second
+	}
+	return first
 }
 
 // startChecks checks an endpoint, in the background, until it is available.
@@ -132,15 +144,20 @@ func (m *monitor) newWatch(cancel context.CancelCauseFunc) *watch {
 func (w *watch) addEndpoint(index int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.endpointIndexes = append(w.endpointIndexes, index)
+	if w.timer != nil {
+		w.endpointIndexes = append(w.endpointIndexes, index)
+		w.monitor.states[index].requestCount.Add(1)
+	}
 }
 
-// removeEndpoint undoes one addEndpoint.
+// removeEndpoint undoes one addEndpoint. A cancelled attempt may call either after stop, which has undone all.
 func (w *watch) removeEndpoint(index int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	rank := slices.Index(w.endpointIndexes, index)
-	w.endpointIndexes = slices.Delete(w.endpointIndexes, rank, rank+1)
+	if rank := slices.Index(w.endpointIndexes, index); rank >= 0 {
+		w.endpointIndexes = slices.Delete(w.endpointIndexes, rank, rank+1)
+		w.monitor.states[index].requestCount.Add(-1)
+	}
 }
 
 func (w *watch) checkEndpoints() {
@@ -165,5 +182,8 @@ func (w *watch) stop() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.timer.Stop()
-	w.timer = nil
+	for _, index := range w.endpointIndexes {
+		w.monitor.states[index].requestCount.Add(-1)
+	}
+	w.timer, w.endpointIndexes = nil, nil
 }

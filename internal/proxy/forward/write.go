@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
@@ -30,9 +29,7 @@ func (f *Forwarder) sendWrite(ctx context.Context, request *http.Request, body *
 	if err := body.bufferIfSmall(request.ContentLength); err != nil {
 		return nil, err
 	}
-	index := rand.IntN(len(f.urls))
-	for attemptCount := 1; ; attemptCount++ {
-		index = f.endpoints.SelectEndpoint(index + 1)
+	for attemptCount, index := 1, f.monitor.selectEndpoint(); ; attemptCount, index = attemptCount+1, f.endpoints.SelectEndpoint(index+1) {
 		status := presence.Observe(ctx)
 		if status.IsClosed {
 			return nil, errClientClosed
