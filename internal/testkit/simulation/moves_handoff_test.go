@@ -49,7 +49,7 @@ func TestSiblingGetsItsRangeAsItWasAtTheSeal(t *testing.T) {
 				stopHealing := s.leaveEveryKindOfState()
 				s.startSplit()
 				sibling := s.observeTable().Moves[0].Children[1]
-				expected, parent := s.describeRange(sibling.Range), s.inspectDisk(1)
+				expected, parent, parentMarks := s.describeRange(sibling.Range), s.inspectDisk(1), s.listOrphanMarks(layout.DiskID{Index: 1})
 				s.runUntilSwitch(stopHealing...)
 				for _, m := range s.machines[5:] {
 					s.crash(m)
@@ -63,6 +63,11 @@ func TestSiblingGetsItsRangeAsItWasAtTheSeal(t *testing.T) {
 				}
 				if stayed := s.inspect(layout.DiskID{Set: 1, Index: 1}); stayed == nil || stayed.State.Floor <= parent.State.Floor || stayed.ExpiredWriteID == parent.ExpiredWriteID {
 					t.Errorf("the child that stayed has not purged or has expired no marks: %+v", stayed)
+				}
+				// A sibling that catches up also gets the marks from its peers, so its own content may not show their loss.
+				retainedMarks := s.listOrphanMarks(layout.DiskID{Set: 1, Index: 1})
+				if len(parentMarks) == 0 || slices.ContainsFunc(parentMarks, func(mark diskapi.OrphanMark) bool { return !slices.Contains(retainedMarks, mark) }) {
+					t.Errorf("the child that stayed has the orphan marks %v, expected all of the parent's: %v", retainedMarks, parentMarks)
 				}
 				s.setRules(stopHealing...)
 				for index := 0; restartsSources && index < 4; index++ {

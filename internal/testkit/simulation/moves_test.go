@@ -44,11 +44,25 @@ func runMoveScript(t *testing.T, s scenario, body func(*moveScript)) {
 	t.Helper()
 	s.spareNodeCount = max(s.spareNodeCount, 4)
 	runScript(t, s, func(s *script) {
+		s.spreadKeys()
 		for _, key := range s.keys[:12] {
 			s.strict.putObject(key)
 		}
 		body(&moveScript{s})
 	})
+}
+
+// spreadKeys extends the keys until they alternate between the halves of the hash range. The hash depends on the
+// bucket's random id, so one child of a split would otherwise get none of n keys in 1 of 2^n runs.
+func (s *script) spreadKeys() {
+	bucket, err := s.getProcess(0).Buckets.Get(context.Background(), mainBucket)
+	s.requireNoError(err)
+	lowerHalf := layout.HashRange{End: layout.HashCount / 2}
+	for index := range s.keys {
+		for record.IsInRange(s.layout, lowerHalf, record.NewKey(record.SpaceObject, bucket.ID, s.keys[index])) != (index%2 == 0) {
+			s.keys[index] += "~"
+		}
+	}
 }
 
 func (s *moveScript) changeNodes(added, removed []*machine) *planner.Plan {
@@ -95,6 +109,12 @@ func (s *moveScript) readAndList(reader *client) {
 	reader.listObjects(newListing(5))
 }
 
+func (s *moveScript) listOrphanMarks(id layout.DiskID) []diskapi.OrphanMark {
+	reply, err := diskapi.ListOrphanMarks.Call(context.Background(), s.getProcess(4).Client.Transport, s.layout.GetNode(id), &diskapi.OrphanMarksRequest{Disk: id, Limit: 1000})
+	s.requireNoError(err)
+	return reply.Marks
+}
+
 // describeRange lists the records, prepares and orphan marks of hashes that the disks with index 1 hold together.
 func (s *moveScript) describeRange(hashes layout.HashRange) (lines []string) {
 	ctx, transport := context.Background(), s.machines[4].process.Load().Client.Transport
@@ -112,9 +132,7 @@ func (s *moveScript) describeRange(hashes layout.HashRange) (lines []string) {
 		}
 		prepares, err := diskapi.ListOrphans.Call(ctx, transport, s.layout.GetNode(id), &diskapi.OrphansRequest{Disk: id, Limit: 1000})
 		s.requireNoError(err)
-		marks, err := diskapi.ListOrphanMarks.Call(ctx, transport, s.layout.GetNode(id), &diskapi.OrphanMarksRequest{Disk: id, Limit: 1000})
-		s.requireNoError(err)
-		for position, mark := range slices.Concat(prepares.Marks, marks.Marks) {
+		for position, mark := range slices.Concat(prepares.Marks, s.listOrphanMarks(id)) {
 			if record.IsInRange(s.layout, hashes, mark.Key) {
 				lines = append(lines, fmt.Sprint("write ", position < len(prepares.Marks), mark))
 			}
