@@ -19,11 +19,26 @@ type Branch struct {
 	NodeCount int `json:"node_count,omitempty"`
 }
 
+// ColdStart is a start of all nodes of the set that decides the tables. They may have been restored from a backup, which
+// they cannot detect, so they decide a random ID. No table that was decided after the backup has that ID.
+type ColdStart struct {
+	// Number counts from 1.
+	Number uint64 `json:"number"`
+	ID     uint64 `json:"id"`
+	// Version is that of the table, and is not incremented.
+	Version uint64 `json:"version"`
+}
+
+// maxColdStartCount bounds the size of a Lineage.
+const maxColdStartCount = 64
+
 // Lineage identifies a table.
 type Lineage struct {
 	Version uint64 `json:"version"`
 	// History has the cluster's incarnation, followed by its recoveries. It is empty until a node knows the incarnation.
 	History []Branch `json:"history,omitempty"`
+	// ColdStarts has the last maxColdStartCount ones. Any earlier one is assumed to be an ancestor.
+	ColdStarts []ColdStart `json:"cold_starts,omitempty"`
 }
 
 // GetBranch returns the last element of History, or the zero Branch.
@@ -32,6 +47,36 @@ func (l Lineage) GetBranch() Branch {
 		return Branch{}
 	}
 	return l.History[len(l.History)-1]
+}
+
+// GetColdStart returns the last element of ColdStarts, or the zero ColdStart.
+func (l Lineage) GetColdStart() ColdStart {
+	if len(l.ColdStarts) == 0 {
+		return ColdStart{}
+	}
+	return l.ColdStarts[len(l.ColdStarts)-1]
+}
+
+// AddColdStart makes l the successor that records a cold start. It does not modify the elements of ColdStarts.
+func (l *Lineage) AddColdStart(id uint64) {
+	kept := l.ColdStarts[max(len(l.ColdStarts)+1-maxColdStartCount, 0):]
+	l.ColdStarts = append(slices.Clip(kept), ColdStart{l.GetColdStart().Number + 1, id, l.Version})
+}
+
+// GetSlot returns the table's index in the sequence of decisions.
+func (l Lineage) GetSlot() uint64 { return l.Version + l.GetColdStart().Number }
+
+// Equals reports whether both identify the same table.
+func (l Lineage) Equals(other Lineage) bool {
+	return l.Version == other.Version && l.GetColdStart() == other.GetColdStart() && slices.Equal(l.History, other.History)
+}
+
+// hasAncestralColdStarts reports whether other has the cold starts of l, and no further one before the version of l.
+func (l Lineage) hasAncestralColdStarts(other Lineage) bool {
+	last := l.GetColdStart()
+	return last.Number <= other.GetColdStart().Number && !slices.ContainsFunc(other.ColdStarts, func(start ColdStart) bool {
+		return start.Number == last.Number && start != last || start.Number > last.Number && start.Version < l.Version
+	})
 }
 
 // Precedes reports whether a node with the table l may adopt the table other.
@@ -43,9 +88,9 @@ func (l Lineage) Precedes(other Lineage) bool {
 	own, others := l.History[index:], other.History[index:]
 	switch {
 	case len(others) == 0:
-		return len(own) == 0 && l.Version < other.Version
+		return len(own) == 0 && l.GetSlot() < other.GetSlot() && l.hasAncestralColdStarts(other)
 	case len(own) == 0:
-		return index == 0 || l.Version < others[0].FirstVersion
+		return index == 0 || l.Version < others[0].FirstVersion && l.hasAncestralColdStarts(other)
 	case l.Version == 0:
 		// A recovery that found no table has drawn a new incarnation. It has the sets of version 0 until it decides a table.
 		return others[0].FirstVersion == 1 && other.Version == uint64(len(others)) && l.isOlder(other)
@@ -57,7 +102,7 @@ func (l Lineage) Precedes(other Lineage) bool {
 
 // ConflictsWith reports whether the tables differ and neither precedes the other.
 func (l Lineage) ConflictsWith(other Lineage) bool {
-	return !slices.Equal(l.History, other.History) && !l.Precedes(other) && !other.Precedes(l)
+	return !l.Equals(other) && !l.Precedes(other) && !other.Precedes(l)
 }
 
 func (l Lineage) isOlder(other Lineage) bool {
@@ -68,13 +113,30 @@ func (l Lineage) isOlder(other Lineage) bool {
 // IsSupersededBy reports whether the nodes with t must stop because of the conflicting table other. hasQuorum says
 // that the set that decides the tables of other works now.
 //
-// Within one incarnation the later recovery wins, since its operator gave up the nodes of the other history. Another
-// incarnation wins only if it works and has taken over the set that decides t, so a forgotten node stops no cluster.
+// A forgotten node stops no cluster, whatever its clock was: other must work, unless it provably gave up the nodes of t.
 func (t *Table) IsSupersededBy(other *Table, hasQuorum bool, parity int) bool {
-	if t.History[0] == other.History[0] {
-		return t.isOlder(other.Lineage)
+	switch {
+	case t.History[0] != other.History[0]:
+		// Another incarnation wins if it has taken over the set that decides t.
+		return hasQuorum && other.countOwnedDisks(&t.Sets[0]) > parity && (t.countOwnedDisks(&other.Sets[0]) <= parity || t.isOlder(other.Lineage))
+	case slices.Equal(t.History, other.History):
+		// One side was restored. It is a stray copy only if the other has removed its nodes, and otherwise it is the cluster.
+		return hasQuorum && other.countRemovedDisks(&t.Sets[0]) > parity && (t.countRemovedDisks(&other.Sets[0]) <= parity || t.Version < other.Version)
 	}
-	return hasQuorum && other.countOwnedDisks(&t.Sets[0]) > parity && (t.countOwnedDisks(&other.Sets[0]) <= parity || t.isOlder(other.Lineage))
+	// The later recovery wins, since its operator gave up the nodes of the other history. Without a recovery or a
+	// cold start that other lacks, t is certainly the earlier one.
+	isGivenUp := slices.Contains(other.History, t.GetBranch()) && (len(t.ColdStarts) == 0 || slices.Contains(other.ColdStarts, t.GetColdStart()))
+	return isGivenUp || hasQuorum && t.isOlder(other.Lineage)
+}
+
+// countRemovedDisks counts the disks of another history's set whose nodes t has removed, or is removing.
+func (t *Table) countRemovedDisks(set *Set) (count int) {
+	for _, location := range set.Disks {
+		if int(location.Node) < len(t.Nodes) && t.Nodes[location.Node].State != NodeActive {
+			count++
+		}
+	}
+	return count
 }
 
 // WasAbsentAtCreation reports whether t is version 0, and was decided without node. That holds for at most P disks of a set.

@@ -176,7 +176,9 @@ func (p *copyPass) handOff(ctx context.Context) error {
 // finishCopy copies the rest from the sealed parent. If that is unusable or released, the copy stays incomplete.
 func (p *copyPass) finishCopy(ctx context.Context) error {
 	if !p.isSwitchSpread {
-		if err := p.spreadSwitch(ctx, p.parent); err != nil {
+		// Q disks then no longer answer for the parent, so it can never have a quorum again. Without this step, a disk that
+		// was restored from an old copy after its seal could catch up and vote for the parent, behind its finished child.
+		if err := p.exchangeWithQuorum(ctx, p.parent); err != nil {
 			return err
 		}
 		p.isSwitchSpread = true

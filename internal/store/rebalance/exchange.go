@@ -43,6 +43,8 @@ type tableOffer struct {
 	HasQuorum bool `json:",omitempty"`
 	// HasVotingDisk implies that the sender has finished waitForNewerTable.
 	HasVotingDisk bool `json:",omitempty"`
+	// IsColdStartRecorded is the sender's Service.isColdStartRecorded.
+	IsColdStartRecorded bool `json:",omitempty"`
 	// HasOfflineDrives is set if the sender has drives and can read none. They may have a later table.
 	HasOfflineDrives bool `json:",omitempty"`
 	// FormatID is set by a newly formatted node that has no incarnation yet.
@@ -58,8 +60,10 @@ var exchangeMethod = rpc.Method[offerMessage, offerMessage]{ID: 130, Timeout: 2 
 
 // newOffer includes the node's table if peer, which may be nil, lacks it.
 func (s *Service) newOffer(peer *layout.Lineage) *offerMessage {
+	offer := tableOffer{Node: s.options.Node, IsColdStartRecorded: s.isColdStartRecorded.Load()} // The flag must not be newer than the table.
 	table, encoded := s.getEncodedTable()
-	placement, offer, hasWorkingDisk := s.layout.GetPlacement(), tableOffer{Lineage: table.Lineage, Node: s.options.Node}, false
+	offer.Lineage = table.Lineage
+	placement, hasWorkingDisk := s.layout.GetPlacement(), false
 	for drive := range s.options.Disks.DriveCount() {
 		_, err := s.options.Disks.GetRootDisk(drive)
 		if offer.HasOfflineDrives = err != nil; err == nil {
@@ -102,6 +106,7 @@ func (s *Service) serveExchange(ctx context.Context, request *offerMessage) (*of
 }
 
 func (s *Service) acceptOffer(ctx context.Context, offer tableOffer) error {
+	defer s.inheritColdStart(&offer)
 	own, _ := s.getEncodedTable()
 	isConflict := own.ConflictsWith(offer.Lineage)
 	if len(offer.Table) == 0 || !isConflict && !own.Precedes(offer.Lineage) {
@@ -259,25 +264,22 @@ func (s *Service) runExchanges(ctx context.Context) {
 	}
 }
 
-// spreadSwitch returns once the nodes of Q of the parent's disks have this node's table, in which parent is replaced.
-//
-// Those disks no longer answer for the parent, so it can never have a quorum again. Without this step, a disk that
-// was restored from an old copy after its seal could catch up and vote for the parent, behind its finished child.
-func (s *Service) spreadSwitch(ctx context.Context, parent *layout.Set) error {
+// exchangeWithQuorum returns nil once exchangeTables has succeeded with the nodes of Q disks of set.
+func (s *Service) exchangeWithQuorum(ctx context.Context, set *layout.Set) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan error, len(parent.Disks))
-	for _, location := range parent.Disks {
+	results := make(chan error, len(set.Disks))
+	for _, location := range set.Disks {
 		go func() { results <- s.exchangeTables(ctx, location.Node) }()
 	}
 	var cause error
 	informedCount := 0
-	for range parent.Disks {
+	for range set.Disks {
 		if err := <-results; err != nil {
 			cause = cmp.Or(cause, err)
 		} else if informedCount++; informedCount == s.layout.Quorum() {
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: only %d disks of set %d know that it is replaced: %w", quorum.ErrNoQuorum, informedCount, parent.ID, cause)
+	return fmt.Errorf("%w: only %d disks of set %d have the placement table: %w", quorum.ErrNoQuorum, informedCount, set.ID, cause)
 }

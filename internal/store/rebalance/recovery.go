@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,6 +14,9 @@ import (
 )
 
 // This file keeps a recovery beyond parity from running under a table that is not the newest (I17).
+
+// maxClockDifference is what a signature allows between the clocks of the operator and of this node.
+const maxClockDifference = 15 * time.Minute
 
 var errTableChanged = fmt.Errorf("%w: the placement table has changed; check \"shardwalk status\" and run the command again", heal.ErrRefused)
 
@@ -59,6 +63,11 @@ func (s *Service) startBranch(ctx context.Context, base *layout.Placement, set l
 	now, err := s.options.Heal.ReadSetClock(ctx, set)
 	if err != nil {
 		return nil, err
+	}
+	// Only their times order two recoveries that do not know of each other.
+	if difference := now.Sub(s.options.Client.Now()).Abs(); difference > maxClockDifference {
+		return nil, fmt.Errorf("%w: the median clock of set %d differs by %v from that of node %s, expected at most %v; correct the clocks",
+			heal.ErrRefused, set, difference.Round(time.Second), options.GetName(s.options.Node), maxClockDifference)
 	}
 	next := base.NewSuccessor()
 	next.History = append(slices.Clip(next.History), layout.Branch{

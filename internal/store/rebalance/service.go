@@ -75,6 +75,8 @@ type Service struct {
 	copiedBytes, droppedKeys prometheus.Counter
 
 	isTableKnown atomic.Bool
+	// isColdStartRecorded is set once the table is known to have the last cold start of the set that decides it.
+	isColdStartRecorded atomic.Bool
 	// unconfirmedVersion is zero unless mayDeleteMovedData awaits a quorum.
 	unconfirmedVersion atomic.Uint64
 	// lastConflictTime is when the node last met a history that neither precedes, follows nor supersedes its own.
@@ -117,6 +119,7 @@ func New(options Options) *Service {
 		return float64(len(placement.Moves) + len(placement.Handoffs))
 	})
 	s.loadSavedTables()
+	s.isColdStartRecorded.Store(s.isNewCluster())
 	placement := s.layout.GetPlacement()
 	s.isTableKnown.Store(options.Disks.DriveCount() == 0 || placement.Version == 0 && len(placement.GetDisks(options.Node)) > 0)
 	return s
@@ -133,6 +136,7 @@ func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { s.createIncarnation(ctx) })
 	group.Go(func() { s.waitForNewerTable(ctx) })
+	group.Go(func() { s.recordColdStart(ctx) })
 	group.Go(func() { s.callFormerNodes(ctx) })
 	group.Go(func() { s.confirmTable(ctx) })
 	group.Go(func() { s.runExchanges(ctx) })
@@ -146,8 +150,9 @@ func (s *Service) Run(ctx context.Context) {
 
 // IsTableKnown is false from the start of a node that has taken part in moves, or may have, until it has read the
 // newest table from a quorum. Its drives may have been emptied or restored, and it then cannot know which disks it lacks.
+// After a cold start it also awaits the table that records it.
 func (s *Service) IsTableKnown() bool {
-	return s.isTableKnown.Load() && s.options.Fence.CheckOpen() == nil
+	return s.isTableKnown.Load() && (s.isColdStartRecorded.Load() || s.options.Disks.DriveCount() == 0) && s.options.Fence.CheckOpen() == nil
 }
 
 // mayDeleteMovedData is false until a quorum has confirmed a table that the node has loaded or has skipped versions to reach.

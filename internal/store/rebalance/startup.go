@@ -22,12 +22,15 @@ const (
 // waitForNewerTable lets the node's disks vote after votingDelay. An exchange with a node that votes already does so
 // earlier, so only the start of a whole cluster is delayed.
 func (s *Service) waitForNewerTable(ctx context.Context) {
-	root, err := s.options.Disks.GetRootDisk(0)
-	// A directory that has its incarnation before its first boot was formatted together with the cluster file.
-	isNewCluster := err == nil && root.WasFormatted() && root.IsFirstBoot() && s.layout.GetPlacement().GetBranch().ID != 0
-	if isNewCluster || timing.Sleep(ctx, votingDelay) {
+	if s.isNewCluster() || timing.Sleep(ctx, votingDelay) {
 		s.options.Fence.allowVoting()
 	}
+}
+
+// isNewCluster reports whether the node has its incarnation before its first boot, and so was formatted together with the cluster file.
+func (s *Service) isNewCluster() bool {
+	root, err := s.options.Disks.GetRootDisk(0)
+	return err == nil && root.WasFormatted() && root.IsFirstBoot() && s.layout.GetPlacement().GetBranch().ID != 0
 }
 
 // listFormerNodes returns the removed nodes, and those that held the tables in version 0 and no longer do.

@@ -58,7 +58,7 @@ func getHistoryID(table *layout.Table) uint64 {
 	if awaitsIncarnation(table) {
 		return formattedHistoryID
 	}
-	return table.GetBranch().ID
+	return table.GetBranch().ID + table.GetColdStart().ID
 }
 
 // getSequence returns the decided tables of the history of table. They are in the set with hash 0, and move with it
@@ -81,11 +81,11 @@ func (s *Service) fetchDecidedTable(ctx context.Context) (*layout.Placement, err
 	table, encoded := s.getEncodedTable()
 	sequence := s.getSequence(table)
 	latest, err := sequence.ReadLatest(ctx)
-	if len(latest.Entries) > 0 && latest.Entries[0].Key <= consensus.NewDecisionKey(sequence.Decisions, table.Version) {
+	if len(latest.Entries) > 0 && latest.Entries[0].Key <= consensus.NewDecisionKey(sequence.Decisions, table.GetSlot()) {
 		err = s.adoptAndAnnounce(ctx, latest.Entries[0].Record.Value)
-	} else if err == nil && table.Version > 0 {
+	} else if err == nil && table.GetSlot() > 0 {
 		// The set was recovered beyond its parity. A node with emptied drives must find the table there again.
-		_, err = sequence.Decide(ctx, table.Version, rand.Uint64(), encoded)
+		_, err = sequence.Decide(ctx, table.GetSlot(), rand.Uint64(), encoded)
 	}
 	return s.layout.GetPlacement(), err
 }
@@ -96,7 +96,7 @@ func (s *Service) proposeTable(ctx context.Context, next *layout.Table) (isAppli
 	if err = errors.Join(err, s.layout.ValidateTable(next)); err != nil {
 		return false, err
 	}
-	decided, err := s.getSequence(next).Decide(ctx, next.Version, rand.Uint64(), encoded)
+	decided, err := s.getSequence(next).Decide(ctx, next.GetSlot(), rand.Uint64(), encoded)
 	if err != nil {
 		return false, fmt.Errorf("decide version %d of the placement table: %w", next.Version, err)
 	}
@@ -123,7 +123,7 @@ func (s *Service) adoptTable(ctx context.Context, table *layout.Table, encoded [
 		// The node has no working drive, so it seals nothing, and it must go on as a gateway.
 		s.logger.Warn("cannot save the placement table", "version", table.Version, "error", err)
 	}
-	s.logger.Info("adopted a placement table", "version", table.Version, "history", table.GetBranch().ID,
+	s.logger.Info("adopted a placement table", "version", table.Version, "history", getHistoryID(table),
 		"sets", len(table.Sets), "moves", len(table.Moves), "handoffs", len(table.Handoffs))
 	s.publishTable(table, encoded)
 	return nil
@@ -161,6 +161,8 @@ func (s *Service) abandonHistory(successor *layout.Table, encoded []byte) {
 	own, reason := s.layout.GetPlacement(), "a recovery has superseded its placement history"
 	if own.History[0] != successor.History[0] {
 		reason = "it belongs to another incarnation of the cluster"
+	} else if own.GetBranch() == successor.GetBranch() {
+		reason = "it has run from a backup, and the cluster has removed the nodes of that backup"
 	}
 	s.options.Fence.markSuperseded(reason)
 	s.publishTable(successor, encoded)

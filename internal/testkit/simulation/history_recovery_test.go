@@ -71,15 +71,21 @@ func listTableSteps() []tableStep {
 
 // runAtEachTableStep runs a move up to a step, then body.
 func runAtEachTableStep(t *testing.T, body func(*moveScript)) {
+	runAtEachTableStepAfter(t, func(s *moveScript) func() { return func() { body(s) } })
+}
+
+// runAtEachTableStepAfter calls prepare before the move, and its result at the step.
+func runAtEachTableStepAfter(t *testing.T, prepare func(*moveScript) (body func())) {
 	for name, startMove := range map[string]func(*moveScript){
 		"split": (*moveScript).startSplit, "full": (*moveScript).startFullMove, "one-node": func(s *moveScript) { s.changeNodes(s.machines[5:6], nil) },
 	} {
 		for _, step := range listTableSteps() {
 			t.Run(name+"/"+step.name, func(t *testing.T) {
 				runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+					body := prepare(s)
 					startMove(s)
 					step.reach(s)
-					body(s)
+					body()
 				})
 			})
 		}
@@ -378,8 +384,10 @@ func TestBallotOfRelease020BindsItsVersion(t *testing.T) {
 		for _, m := range s.machines {
 			s.formatDisks(m, nil)
 		}
+		s.setRules(matchAll(rpctest.Drop, tableExchangeMethod)) // The ballot precedes the record of the cold start.
 		s.startMachines(s.machines...)
 		s.writeOldBallot()
+		s.setRules()
 		s.requireNoError(s.getProcess(4).Moves.SetPaused(context.Background(), false))
 		if actual := s.getPlacement(4).Version; actual != 2 {
 			t.Errorf("expected version 2 after the ballot's version 1, actual %d", actual)

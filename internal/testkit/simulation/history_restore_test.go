@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/s3/s3client"
 )
 
@@ -78,7 +79,8 @@ func TestRemovedNodesWithAnOldTableAcknowledgeNothingOfTheirOwn(t *testing.T) {
 	}
 }
 
-// The restored nodes cannot know of the cluster during the partition. What they cached then must not outlast it.
+// The restored nodes cannot know of the cluster during the partition, and fail to record their cold start, so they rejoin.
+// What they cached during the partition must not outlast it.
 func TestRestoredNodesForgetTheirOwnWritesAfterAPartition(t *testing.T) {
 	for _, hasBucket := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasBucket=", hasBucket), func(t *testing.T) {
@@ -91,9 +93,11 @@ func TestRestoredNodesForgetTheirOwnWritesAfterAPartition(t *testing.T) {
 				s.startFullMove()
 				s.waitUntilMoved()
 				restoreMachines()
-				s.setRules(separateNodesBelow(4))
+				s.setRules(separateNodesBelow(4), matchAll(rpctest.Drop, tableExchangeMethod))
 				s.startAll()
-				s.waitUntilReady(removed...)
+				for _, m := range removed {
+					s.waitUntil("the restored disk is healthy", m.process.Load().Heal.IsReady)
+				}
 				s.expectProbes(0, s.putProbes(removed...))
 				for range 3 {
 					s.listProbes(0)

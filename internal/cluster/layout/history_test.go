@@ -1,0 +1,49 @@
+package layout
+
+import "testing"
+
+// deriveLineage applies steps to base: 0 increments the version, and any other value is the id of a cold start.
+func deriveLineage(base Lineage, steps ...uint64) Lineage {
+	for _, id := range steps {
+		if id == 0 {
+			base.Version++
+		} else {
+			base.AddColdStart(id)
+		}
+	}
+	return base
+}
+
+// Two tables are ordered exactly if the steps of one are a prefix of those of the other.
+func TestLineagesConflictUnlessOneDescendsFromTheOther(t *testing.T) {
+	const maxStepCount = 4
+	lineages := map[string]Lineage{"": {History: []Branch{{ID: 7}}}}
+	for paths, nextID := []string{""}, uint64(1); len(paths[0]) < maxStepCount; paths = paths[1:] {
+		for _, step := range "vab" {
+			path, id := paths[0]+string(step), uint64(0)
+			if step != 'v' {
+				id, nextID = nextID, nextID+1
+			}
+			lineages[path], paths = deriveLineage(lineages[paths[0]], id), append(paths, path)
+		}
+	}
+	isAncestor := func(a, b string) bool { return len(a) < len(b) && b[:len(a)] == a }
+	for ownPath, own := range lineages {
+		for otherPath, other := range lineages {
+			isConflict := ownPath != otherPath && !isAncestor(ownPath, otherPath) && !isAncestor(otherPath, ownPath)
+			if own.Precedes(other) != isAncestor(ownPath, otherPath) || own.ConflictsWith(other) != isConflict {
+				t.Fatalf("steps %q and %q: actual precedes=%t and conflicts=%t", ownPath, otherPath, own.Precedes(other), own.ConflictsWith(other))
+			}
+		}
+	}
+}
+
+func TestLineageKeepsOnlyTheLastColdStarts(t *testing.T) {
+	first := deriveLineage(Lineage{History: []Branch{{ID: 7}}}, 0, 1, 0)
+	last := first
+	for id := range uint64(2 * maxColdStartCount) {
+		if last = deriveLineage(last, id+2, 0); !first.Precedes(last) || len(last.ColdStarts) > maxColdStartCount {
+			t.Fatalf("expected a descendant with at most %d cold starts, actual %+v", maxColdStartCount, last)
+		}
+	}
+}

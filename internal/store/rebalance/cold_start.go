@@ -1,0 +1,56 @@
+package rebalance
+
+import (
+	"context"
+	"slices"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/system/timing"
+)
+
+// This file keeps a restored cluster from adopting the tables that were decided after its backup (I17). A restore looks like
+// any other start of the whole cluster, so each such start is recorded in the table, as a layout.ColdStart.
+
+// recordColdStart returns once the table has the last cold start. The nodes of the set that decides the tables propose
+// one, unless one of them has run since the last. An unnecessary one is harmless, because consensus orders it like any table.
+func (s *Service) recordColdStart(ctx context.Context) {
+	for turnCount := 0; ctx.Err() == nil && !s.isColdStartRecorded.Load(); {
+		placement := s.layout.GetPlacement()
+		rank := slices.Index(listTableNodes(placement), s.options.Node)
+		if rank < 0 || len(placement.History) == 0 {
+			waitForChange(ctx, placement, idleDelay)
+			continue
+		}
+		if s.newOffer(&placement.Lineage).Value.HasQuorum && s.exchangeWithQuorum(ctx, &placement.Sets[0]) == nil {
+			// A node leaves one turn to each node that ranks before it.
+			if turnCount++; turnCount > rank && !s.isColdStartRecorded.Load() {
+				if err := s.proposeColdStart(ctx, *placement.Table); err != nil && ctx.Err() == nil {
+					s.logger.Debug("cannot record the cold start", "error", err)
+				}
+			}
+		}
+		timing.Sleep(ctx, minExchangeInterval)
+	}
+}
+
+func (s *Service) proposeColdStart(ctx context.Context, next layout.Table) error {
+	next.AddColdStart(drawID())
+	isApplied, err := s.proposeTable(ctx, &next)
+	if isApplied && err == nil {
+		s.isColdStartRecorded.Store(true)
+		offer := s.newAnnouncement(s.getEncodedTable())
+		offer.Value.IsColdStartRecorded = true
+		s.announceOffer(offer)
+	}
+	return err
+}
+
+// inheritColdStart trusts only the nodes of the set that decides the tables. Any other may have run throughout a restore.
+func (s *Service) inheritColdStart(offer *tableOffer) {
+	if !offer.IsColdStartRecorded || s.isColdStartRecorded.Load() {
+		return
+	}
+	if placement := s.layout.GetPlacement(); placement.Equals(offer.Lineage) && slices.Contains(listTableNodes(placement), offer.Node) {
+		s.isColdStartRecorded.Store(true)
+	}
+}
