@@ -27,7 +27,8 @@ size or ETag has. Keys are printed relative to the last slash of PREFIX.
 file.
 
 Nothing is printed or written before the comparison is complete. It fails if a key that NEW lacks
-may still exist, because NEW is truncated, filtered, of a narrower prefix, or has no scope record.`,
+may still exist, because NEW is truncated, filtered, of a narrower prefix, or has no scope record.
+If OLD has no scope record, deletions need one object that is unchanged in NEW.`,
 		Args: cobra.ExactArgs(2),
 	}
 	flags := command.Flags()
@@ -37,7 +38,7 @@ may still exist, because NEW is truncated, filtered, of a narrower prefix, or ha
 	flags.StringVar(&olderConnection.profile, "old-profile", "", "AWS profile of OLD, with its endpoint, if it is on another store")
 	flags.BoolVar(&options.ComparesTimes, "times", false, "a key has also changed if its modification time has; for two listings of one bucket")
 	flags.BoolVar(&options.AssumesComplete, "assume-complete", false, "report deletions although NEW is a manifest without a scope record, such as one of 0.2.0")
-	flags.BoolVar(&options.AllowsOtherLocation, "allow-other-location", false, "report deletions although a manifest is of another bucket, or NEW is another location and has no keys")
+	flags.BoolVar(&options.AllowsOtherLocation, "allow-other-location", false, "report deletions although a manifest is or may be of another bucket, or NEW is another location and has no keys")
 	output.register(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		stores := [2]sourceFlags{store, store}

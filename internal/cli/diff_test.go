@@ -207,7 +207,36 @@ func TestManifestWithoutAScopeRecordNeedsAFlagAsNew(t *testing.T) {
 	f.expectRefusal("two one", "--assume-complete")
 	f.expectOutput("diff two one --assume-complete", "deleted\tb\n")
 	f.expectOutput("diff one two", "added\tb\n")
-	f.expectOutput("diff two s3://data --deleted -", "a\nb\n")
+}
+
+func TestManifestWithoutAScopeRecordNeedsACommonObjectAsOld(t *testing.T) {
+	f := newDiffFixture(t)
+	f.expectOutput("ls s3://data -o new", "")
+	rows, deletedRow := f.readFile("new"), "z"+textRowSuffix
+	f.writeFile("old", rows+deletedRow)
+	f.expectOutput("diff old s3://data", "deleted\tz\n")
+	f.expectOutput("diff old new", "deleted\tz\n")
+
+	_, emptyEndpoint := startStore(t, "empty")
+	f.expectRefusal("old s3://empty --endpoints "+emptyEndpoint, "--allow-other-location")
+	for name, content := range map[string]string{
+		"other keys":    "",
+		"other content": "2026/a\t6\t" + testETag + "\t" + s3test.LastModified + "\n",
+		"copies":        strings.ReplaceAll(rows, s3test.LastModified, "2026-01-01T00:00:00.000Z"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := diffFixture{t, f.client, f.endpoint}
+			// The second file has the stale scope record of the bucket "data".
+			f.expectOutput("ls s3://data -o replaced", "")
+			for _, path := range []string{"old", "replaced"} {
+				f.writeFile(path, content+deletedRow)
+				for _, newer := range []string{"s3://data", "new", "new --assume-complete"} {
+					f.expectRefusal(path+" "+newer, "--allow-other-location")
+					f.expectOutput("diff "+path+" "+newer+" --allow-other-location --deleted -", "z\n")
+				}
+			}
+		})
+	}
 }
 
 func TestDiffPrintsNothingBeforeTheLastRowIsChecked(t *testing.T) {

@@ -93,6 +93,7 @@ func Diff(ctx context.Context, older, newer Listing, options DiffOptions, report
 		case olderEntry == nil:
 			return report(Added, name)
 		case newerEntry != nil:
+			checker.hasCommonObject = checker.hasCommonObject || isSameObject(olderEntry, newerEntry)
 			if isChanged, err := hasChanged(olderEntry, newerEntry, options.ComparesTimes); !isChanged {
 				return err
 			}

@@ -126,3 +126,11 @@ func TestTimesAreComparedOnRequestInWholeSeconds(t *testing.T) {
 		t.Error("expected a change only for another second, and only if times are compared")
 	}
 }
+
+func TestSameObjectNeedsEqualMillisecondsIfOldHasThem(t *testing.T) {
+	for olderMillis, expected := range map[int64]bool{1500: true, 1000: true, 1499: false, 2000: false, unknownValue: false} {
+		if actual := isSameObject(&Entry{ModifiedMillis: olderMillis}, &Entry{ModifiedMillis: 1500}); actual != expected {
+			t.Errorf("olderMillis=%d: expected %t, actual %t", olderMillis, expected, actual)
+		}
+	}
+}

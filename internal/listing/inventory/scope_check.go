@@ -14,9 +14,17 @@ type scopeChecker struct {
 	options      DiffOptions
 
 	hasNewerKeys, hasDeletions bool
-	keyBuffer                  []byte
+	// hasCommonObject is the only evidence that a manifest without a scope record lists the other side's bucket.
+	hasCommonObject bool
+	keyBuffer       []byte
 	// deletionErr does not stop the comparison, because a later error, such as an unsorted key, would be its cause.
 	deletionErr error
+}
+
+// isSameObject reports whether two entries of one name stem from one write. A copy in another bucket has another time.
+func isSameObject(older, newer *Entry) bool {
+	isChanged, err := hasChanged(older, newer, true)
+	return !isChanged && err == nil && (older.ModifiedMillis == newer.ModifiedMillis || older.ModifiedMillis%1000 == 0)
 }
 
 // admitDeletion reports whether a name that the newer listing lacks may be reported as deleted.
@@ -54,13 +62,19 @@ func (c *scopeChecker) checkCoverage(key []byte) error {
 // checkResult returns nil if the reports of a comparison that has read both listings are valid.
 func (c *scopeChecker) checkResult() error {
 	older, newer := c.older.getScope(), c.newer.getScope()
-	if err := cmp.Or(c.newer.GetScopeError(), c.deletionErr); err != nil || older == nil || newer == nil {
+	if err := cmp.Or(c.newer.GetScopeError(), c.deletionErr); err != nil || newer == nil {
 		return err
+	}
+	const overrideHint = "pass --allow-other-location to report the keys that NEW lacks"
+	if older == nil {
+		if c.hasDeletions && !c.hasCommonObject && !c.options.AllowsOtherLocation {
+			return fmt.Errorf("OLD has no valid scope record, and none of its objects is in %q with the same ETag and time, so it may list another bucket; %s", newer.Location, overrideHint)
+		}
+		return nil
 	}
 	_, isOlderManifest := c.older.(*ManifestFile)
 	_, isNewerManifest := c.newer.(*ManifestFile)
 	// A copy has another location on purpose. But a manifest's bucket is not visible in the command, and a mistyped prefix has no keys.
-	const overrideHint = "pass --allow-other-location to report the keys that NEW lacks"
 	switch hasManifest := isOlderManifest || isNewerManifest; {
 	case hasManifest && !strings.HasPrefix(older.Prefix, newer.Prefix) && !strings.HasPrefix(newer.Prefix, older.Prefix):
 		return fmt.Errorf("OLD lists the prefix %q and NEW the prefix %q, so no keys could match", older.Prefix, newer.Prefix)
