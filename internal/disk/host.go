@@ -78,8 +78,7 @@ type Host struct {
 	openedAt     time.Time
 	ctx          context.Context
 	cancel       context.CancelFunc
-	closeOnce    sync.Once
-	// closeLock holds a token during Close. A wait for the mutex of closeOnce would stop a simulated clock.
+	// closeLock holds a token during Close. A wait for a mutex or a sync.Once would stop a simulated clock.
 	closeLock chan struct{}
 
 	subdirectories subdirectoryTable
@@ -136,16 +135,17 @@ func (h *Host) startSupervisor(supervised *directory) {
 func (h *Host) Close() {
 	h.closeLock <- struct{}{}
 	defer func() { <-h.closeLock }()
-	h.closeOnce.Do(func() {
-		h.cancel()
-		h.subdirectories.closeHosts()
-		for _, supervised := range h.directories {
-			if !supervised.waitUnlessStalled(supervised.stopped, abandonThreshold) {
-				h.options.Logger.Warn("stopping without closing a disk whose drive does not respond", "disk", supervised.path)
-			}
+	if h.ctx.Err() != nil {
+		return
+	}
+	h.cancel()
+	h.subdirectories.closeHosts()
+	for _, supervised := range h.directories {
+		if !supervised.waitUnlessStalled(supervised.stopped, abandonThreshold) {
+			h.options.Logger.Warn("stopping without closing a disk whose drive does not respond", "disk", supervised.path)
 		}
-		h.cache.Unref()
-	})
+	}
+	h.cache.Unref()
 }
 
 // waitForTick returns true at the next multiple of interval, or false as soon as done is closed.
