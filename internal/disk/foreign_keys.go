@@ -43,8 +43,9 @@ func (d *Disk) EndHandoff(ctx context.Context, child layout.SetIndex) error {
 // DropForeignKeys deletes the hidden records and their payloads, without logging that, and returns once their space
 // is free. It fails before EndHandoff. It calls throttle before each step with the number of keys that it deletes and that it rewrites.
 func (d *Disk) DropForeignKeys(ctx context.Context, throttle func(deletedCount, rewrittenCount int) error) error {
-	state, hadShardFiles := d.view.Load().state, false
-	if state.Handoff.SealedState != nil {
+	current := d.view.Load()
+	state, hadShardFiles := current.state, false
+	if current.retainsSiblings() {
 		return fmt.Errorf("%w: the siblings of set %d may still copy their keys", diskapi.ErrMoving, state.Handoff.Set)
 	}
 	for start := record.Key(""); start != diskapi.KeyspaceEnd; {
