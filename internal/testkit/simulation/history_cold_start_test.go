@@ -238,6 +238,18 @@ func TestPowerLossAroundTheRecordOfAColdStart(t *testing.T) {
 	}
 }
 
+func TestColdStartIsRecordedOnFullDrives(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		s.crashMachines(s.machines...)
+		s.setRules(matchAll(rpctest.Drop, tableExchangeMethod))
+		s.startMachines(s.machines...)
+		s.fillDrives(0, 1, 2, 3)
+		s.setRules()
+		s.waitUntilReady(s.machines...)
+		s.readAndList(s.strict)
+	})
+}
+
 // The first recovery has the later time. Its cluster is gone, except for one node.
 func TestLeftoverOfARecoveryWithFastClocksStopsNoCluster(t *testing.T) {
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
