@@ -70,6 +70,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [growth](growth.md) | Decide a move's switch first, and let each disk hand off by itself. |
 | [handoff-tolerance](handoff-tolerance.md) | A disk in a handoff depends only on its source and its target; why the simulation missed that. |
 | [table-histories](table-histories.md) | Recoveries and reformatted nodes start a new history of placement tables. |
+| [cold-starts](cold-starts.md) | Each start of the whole cluster is recorded in the table, so that a restored cluster refuses later tables. |
 
 ## Cluster and S3
 

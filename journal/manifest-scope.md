@@ -30,6 +30,19 @@ A stale record of OLD is only a warning. `mv current.csv previous.csv` causes on
 
 Output is buffered until both sides are read. Checking NEW in a first pass would have parsed it twice, and cannot read a pipe.
 
+### OLD without a record
+
+Such a manifest names no bucket, so `diff old s3://another-bucket` reported its keys as deleted, with exit status 0.
+
+| option, by reasoning | verdict |
+| --- | --- |
+| Always require a flag | Stops every script that has a manifest of 0.2.0, or that runs `mv current.csv previous.csv`. |
+| Limit the share of deleted keys | Any threshold refuses a real mass delete, and accepts a mirror that lags. |
+| Require a common key, or a common ETag | Two buckets share a `README`, and a mirror shares most ETags. |
+| **Require one key with the same ETag and modification time** | Kept. A copy has another time. A bucket whose objects were all replaced needs `--allow-other-location`. |
+
+A store that replicates modification times defeats the rule.
+
 ## Parquet in bounded memory
 
 parquet-go 0.32 allocates what a file declares: Thrift list lengths, page sizes, value counts, Snappy lengths and run lengths. By its source, its LZ4 codec

@@ -22,6 +22,11 @@ Idle time now starts at the first read that finds no data, and the node's own de
 A late byte now takes two pauses of the proxy, one on each side of that write, or a proxy that does not run on Linux. The node's measurement of the last two reads remains for those.
 Proxy CPU time to TLS nodes, three alternating runs: 230 to 290 ms before and 260 to 360 after for a PUT of 128 MiB; 570 to 580 and 500 to 570 for 400 small ones.
 
+A later look found no fix for the two pauses inside the proxy. They matter only if the node is paused too, or is behind a load balancer that waits for the whole header.
+The last system call that makes the byte leave follows the last check, so a pause can separate them. If the kernel holds the byte until a release, one pause before the release suffices.
+If it sends on a timer, a later check can retract the byte, and a second pause delays that check. More checks add nothing, since the second pause precedes them all.
+Only the receiver can enforce a deadline. That needs a time from the node's own clock in the request, which a proxy behind a load balancer cannot get, or synchronized clocks, which I10 does not assume.
+
 480 pairs of a PUT and a DELETE through a proxy to TLS nodes, in bursts 1.1 s apart, got no 503.
 
 ## Slow uploads excluded all others
@@ -63,7 +68,7 @@ The CPU time has no regression. The wall times vary too much with the machine's 
 
 `diff s3://b s3://b/2027/` reported every key as deleted with exit status 0, because names are relative to each prefix. It now needs `--allow-other-location`.
 
-Left as it is: if OLD has no valid scope record, `diff` cannot know its bucket, and reports the keys that another existing bucket lacks. Refusing that would refuse the manifests of 0.2.0.
+Left as it is: if OLD has no valid scope record, `diff` cannot know its bucket, and reports the keys that another existing bucket lacks. Refusing that would refuse the manifests of 0.2.0. [A later rule](manifest-scope.md#old-without-a-record) closed that.
 
 ## What did not break
 

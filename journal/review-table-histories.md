@@ -38,6 +38,8 @@ Delaying clients instead of disks misses a gateway that was restored earlier. A 
 
 ## Limits
 
+[Cold starts](cold-starts.md) later changed the first, second and fourth of these.
+
 - Reinstalled or restored nodes that no node of the cluster can reach are indistinguishable from a new or restored cluster, and serve until the first contact.
   Reinstalled nodes then stop and keep their writes. Restored nodes rejoin and delete theirs.
 - By reading: a restore starts no branch. If a restored cluster decides tables while a node keeps a table from before the restore, the higher version wins.
