@@ -23,7 +23,7 @@ pass, or fewer than 99% of the offered writes acknowledged.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newBenchLoadCommand(), newBenchWaveCommand(), newBenchCeilingCommand(), newBenchMergeCommand(), newBenchScenarioCommand(), newBenchDemoCommand())
+	command.AddCommand(newBenchLoadCommand(), newBenchWaveCommand(), newBenchImportCommand(), newBenchCeilingCommand(), newBenchMergeCommand(), newBenchScenarioCommand(), newBenchDemoCommand())
 	return command
 }
 
@@ -38,6 +38,7 @@ func newBenchLoadCommand() *cobra.Command {
 	seed := flags.Uint64("seed", 0, "seed of the dataset (default random; required with several clients)")
 	isTiny := flags.Bool("tiny", false, "write objects of about 64 bytes instead of 256 bytes to 4 KiB, so that a small drive holds many")
 	flags.IntVar(&options.Concurrency, "concurrency", defaultBenchConcurrency, "PUTs in flight on this machine")
+	flags.Float64Var(&options.WritesPerSecond, "writes-per-second", 0, "limit of the PUTs a second, over all client machines (default no limit)")
 	targetFlags.register(flags)
 	shareFlags.register(flags)
 	outputFlags.register(flags)
@@ -86,6 +87,7 @@ func newBenchWaveCommand() *cobra.Command {
 	route.register(flags)
 	flags.StringVar(&shareFlags.share.RunName, "run", "", "a new name, the same on all client machines, which then start together and write until the last has finished")
 	flags.BoolVar(&options.Cold, "cold", false, "drop every node's listing cache first (Shardwalk only)")
+	writerProfile := registerWriterProfileFlag(flags)
 	withCeiling := flags.Bool("with-ceiling", false, "then run the same listers against a ceiling server on this machine, and print the ratios")
 	targetFlags.register(flags)
 	shareFlags.register(flags)
@@ -97,7 +99,8 @@ func newBenchWaveCommand() *cobra.Command {
 		if *withCeiling && (options.Share.Count > 1 || options.API == bench.APIDirectories) {
 			return errors.New("--with-ceiling excludes --client-count above 1 and --api directories")
 		}
-		if err := errors.Join(route.configureWave(&options, targetFlags.connection), options.Validate()); err != nil {
+		options.StartProxy, err = route.getProxyStarter(targetFlags.connection)
+		if err := errors.Join(err, options.Validate()); err != nil {
 			return err
 		}
 		target, err := targetFlags.buildTarget(command)
@@ -105,6 +108,9 @@ func newBenchWaveCommand() *cobra.Command {
 			return err
 		}
 		defer target.Close()
+		if options.WriterClients, err = targetFlags.connectWithProfile(command.Context(), *writerProfile); err != nil {
+			return err
+		}
 		dataset, err := bench.DiscoverDataset(command.Context(), target)
 		if err != nil {
 			return err
@@ -133,10 +139,50 @@ func runWave(command *cobra.Command, target *bench.Target, dataset *bench.Datase
 	return report, nil
 }
 
+func newBenchImportCommand() *cobra.Command {
+	targetFlags := benchTargetFlags{bucket: "bench-import"}
+	var shareFlags benchShareFlags
+	var outputFlags benchOutputFlags
+	var route benchRoute
+	options := bench.ImportOptions{Name: "import"}
+	command := &cobra.Command{Use: "import", Short: "PUT new small objects in a closed loop, or in an open loop at a fixed rate", Args: cobra.NoArgs}
+	flags := command.Flags()
+	registerImportFlags(flags, &options)
+	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "time for which PUTs are sent")
+	flags.StringVar(&options.Prefix, "prefix", "", "prefix of the new keys below "+bench.ImportPrefix+", where a wave on the same bucket accepts them")
+	flags.BoolVar(&options.Rotate, "rotate", false, "each worker of the closed loop sends to the endpoints in turn")
+	flags.Float64Var(&options.WritesPerSecond, "writes-per-second", 0, "rate of an open loop, over all client machines (default a closed loop)")
+	route.register(flags)
+	targetFlags.register(flags)
+	shareFlags.register(flags)
+	outputFlags.register(flags)
+	command.MarkFlagsMutuallyExclusive("writes-per-second", "puts-per-node")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.Share, err = shareFlags.parse(); err != nil {
+			return err
+		}
+		options.StartProxy, err = route.getProxyStarter(targetFlags.connection)
+		if err := errors.Join(err, options.Validate()); err != nil {
+			return err
+		}
+		target, err := targetFlags.buildTarget(command)
+		if err != nil {
+			return err
+		}
+		defer target.Close()
+		result, err := bench.RunImport(command.Context(), target, options)
+		if err != nil {
+			return err
+		}
+		return outputFlags.writeReport(command, bench.NewReport(options.Share, result))
+	}
+	return command
+}
+
 func newBenchMergeCommand() *cobra.Command {
 	var outputFlags benchOutputFlags
 	command := &cobra.Command{Use: "merge FILE...", Short: "Combine the JSON reports of several client machines", Args: cobra.MinimumNArgs(1)}
-	command.Flags().BoolVar(&outputFlags.useJSON, "json", false, "print JSON instead of a table")
+	outputFlags.register(command.Flags())
 	command.RunE = func(command *cobra.Command, paths []string) (err error) {
 		documents := make([][]byte, len(paths))
 		for index, path := range paths {

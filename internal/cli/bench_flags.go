@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/bench"
 )
 
@@ -19,6 +22,7 @@ const (
 	defaultBenchListerCount     = 200
 	defaultBenchWritesPerSecond = 3000
 	defaultBenchConcurrency     = 512
+	defaultBenchPutsPerNode     = 350
 )
 
 // benchTargetFlags describe the store under test.
@@ -31,7 +35,7 @@ type benchTargetFlags struct {
 
 func (f *benchTargetFlags) register(flags *pflag.FlagSet) {
 	f.connection.register(flags)
-	flags.StringVar(&f.bucket, "bucket", "bench", "bucket that holds the dataset")
+	flags.StringVar(&f.bucket, "bucket", cmp.Or(f.bucket, "bench"), "bucket to write and list")
 	flags.StringSliceVar(&f.metricsURLs, "metrics-urls", nil, "the servers' Prometheus URLs, with ranges, for CPU, disk reads and memory (default those of --dev-dir)")
 	flags.DurationVar(&f.requestTimeout, "request-timeout", time.Minute, "timeout of one attempt, after which a page is asked of the next endpoint")
 }
@@ -54,6 +58,34 @@ func (f *benchTargetFlags) buildTarget(command *cobra.Command) (*bench.Target, e
 	}
 	target.MetricsURLs, err = expandURLs(f.metricsURLs)
 	return target, err
+}
+
+// connectWithProfile returns clients for the target's endpoints with the access key of profile, or nil if profile is empty.
+func (f *benchTargetFlags) connectWithProfile(ctx context.Context, profile string) ([]*s3client.Client, error) {
+	if profile == "" {
+		return nil, nil
+	}
+	targetConfig, endpoints, _, err := f.connection.loadConfig(ctx)
+	if err != nil {
+		return nil, err
+	}
+	profileConfig, _, err := (&s3ConnectionFlags{endpoints: endpoints, profile: profile}).loadAWSConfig(ctx)
+	if err != nil {
+		return nil, err
+	}
+	profileConfig.Region, profileConfig.TLS = targetConfig.Region, targetConfig.TLS
+	return s3client.NewClients(profileConfig, endpoints)
+}
+
+func registerWriterProfileFlag(flags *pflag.FlagSet) *string {
+	return flags.String("writer-profile", "", "AWS profile whose access key the wave's writers use (default the listers' key)")
+}
+
+// registerImportFlags adds the flags that "bench import" and the scenarios share.
+func registerImportFlags(flags *pflag.FlagSet, options *bench.ImportOptions) {
+	flags.IntVar(&options.PutsPerNode, "puts-per-node", defaultBenchPutsPerNode, "PUTs in flight for each endpoint in an import's closed loop, over all client machines")
+	flags.IntVar(&options.MaxPutsPerNode, "max-puts-per-node", 4096, "the same bound for an open loop; a PUT beyond it counts as not sent")
+	flags.BoolVar(&options.IsTiny, "tiny", false, "import objects of about 64 bytes instead of 256 bytes to 4 KiB")
 }
 
 // registerListerFlags adds the flags that waves and the ceiling share.
@@ -101,23 +133,45 @@ func (f *benchShareFlags) parse() (share bench.ClientShare, err error) {
 
 // benchOutputFlags choose the form of a report.
 type benchOutputFlags struct {
-	useJSON    bool
-	seriesPath string
+	useJSON     bool
+	seriesPath  string
+	isPerSecond bool
+	window      windowFlag
 }
 
 func (f *benchOutputFlags) register(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.useJSON, "json", false, "print JSON instead of a table")
 	flags.StringVar(&f.seriesPath, "series", "", "write latency over time to this CSV file")
+	flags.BoolVar(&f.isPerSecond, "per-second", false, "also print a table with a row for each second, to standard error with --json")
+	flags.Var(&f.window, "window", "add a result for the answers within a time range after the start, such as 5s-10s; repeatable")
+}
+
+// windowFlag is a repeatable flag of time ranges.
+type windowFlag []bench.Window
+
+func (f *windowFlag) Type() string   { return "range" }
+func (f *windowFlag) String() string { return "" }
+
+func (f *windowFlag) Set(text string) error {
+	window, err := bench.ParseWindow(text)
+	*f = append(*f, window)
+	return err
 }
 
 // writeReport prints the report and returns an error if its figures do not count.
 func (f *benchOutputFlags) writeReport(command *cobra.Command, report *bench.Report) error {
-	write := report.WriteTable
+	report.AddWindows(f.window)
+	write, tableOutput := report.WriteTable, command.OutOrStdout()
 	if f.useJSON {
-		write = report.WriteJSON
+		write, tableOutput = report.WriteJSON, command.ErrOrStderr()
 	}
 	if err := write(command.OutOrStdout()); err != nil {
 		return err
+	}
+	if f.isPerSecond {
+		if err := report.WritePerSecondTable(tableOutput); err != nil {
+			return err
+		}
 	}
 	if f.seriesPath != "" {
 		file, err := os.Create(f.seriesPath)

@@ -24,7 +24,7 @@ const (
 	proxyStartPollInterval = 10 * time.Millisecond
 )
 
-// benchRoute is the path from the listers to the nodes.
+// benchRoute is the path from the listers or an import to the nodes.
 type benchRoute string
 
 const (
@@ -33,19 +33,19 @@ const (
 )
 
 func (r *benchRoute) register(flags *pflag.FlagSet) {
-	flags.StringVar((*string)(r), "route", string(directRoute), `direct, or proxied: the listers call a new "shardwalk proxy" on this machine`)
+	flags.StringVar((*string)(r), "route", string(directRoute), `direct, or proxied: the listers, or the PUTs of "import", call a new "shardwalk proxy" on this machine`)
 }
 
-// configureWave makes options use the route to the store that connection describes.
-func (r *benchRoute) configureWave(options *bench.WaveOptions, connection s3ConnectionFlags) error {
+// getProxyStarter returns the function that starts a proxy for the store of connection, or nil on the direct route.
+func (r *benchRoute) getProxyStarter(connection s3ConnectionFlags) (func(context.Context) (*bench.Proxy, error), error) {
 	switch *r {
 	case directRoute:
+		return nil, nil
 	case proxiedRoute:
-		options.StartProxy = func(ctx context.Context) (*bench.Proxy, error) { return startChildProxy(ctx, connection) }
+		return func(ctx context.Context) (*bench.Proxy, error) { return startChildProxy(ctx, connection) }, nil
 	default:
-		return fmt.Errorf("--route %q must be direct or proxied", *r)
+		return nil, fmt.Errorf("--route %q must be direct or proxied", *r)
 	}
-	return nil
 }
 
 // startChildProxy runs a proxy with default settings as a child process, and waits until it is available.

@@ -32,8 +32,8 @@ func newBenchScenarioCommand() *cobra.Command {
 	targetFlags.register(flags)
 	outputFlags.register(flags)
 	for _, scenario := range bench.ListScenarios() {
-		command.AddCommand(&cobra.Command{Use: scenario.Name, Short: scenario.Summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
-			if err := route.configureWave(&options.Wave, targetFlags.connection); err != nil {
+		command.AddCommand(&cobra.Command{Use: scenario.Name, Short: scenario.Summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Wave.StartProxy, err = route.getProxyStarter(targetFlags.connection); err != nil {
 				return err
 			}
 			target, err := targetFlags.buildTarget(command)

@@ -83,7 +83,7 @@ func (c *passChecker) checkPage(entries []s3client.ListEntry) bool {
 	for index := range entries {
 		entry := &entries[index]
 		if !bytes.Equal(entry.Key, c.expected.key) {
-			if bytes.Compare(entry.Key, c.expected.key) > 0 {
+			if len(c.expected.key) > 0 && bytes.Compare(entry.Key, c.expected.key) > 0 {
 				c.skipTo(c.ledger.dataset.findIndex(string(entry.Key)))
 			}
 			if !bytes.Equal(entry.Key, c.expected.key) {
@@ -116,16 +116,22 @@ func (c *passChecker) skipTo(index int) {
 	}
 }
 
-// checkOtherEntry checks an entry that sorts before the expected dataset key.
+// checkOtherEntry checks an entry that sorts before the expected dataset key, or after the last one.
+// An imported key is checked only for its order.
 func (c *passChecker) checkOtherEntry(entry *s3client.ListEntry) bool {
 	if c.expected.index > 0 {
-		c.anchor.seek(c.expected.index - 1)
+		if c.anchor.index != c.expected.index-1 {
+			c.anchor.seek(c.expected.index - 1)
+		}
 		if bytes.Compare(entry.Key, c.anchor.key) <= 0 || bytes.Compare(entry.Key, c.lastTransientKey) <= 0 {
 			c.report(newViolation(RepeatedKey, "key %q follows %q", entry.Key, max(string(c.anchor.key), string(c.lastTransientKey))))
 			return false
 		}
 	}
 	c.lastTransientKey = append(c.lastTransientKey[:0], entry.Key...)
+	if bytes.HasPrefix(entry.Key, []byte(ImportPrefix)) {
+		return true
+	}
 	anchorKey, suffix, _ := bytes.Cut(entry.Key, []byte{transientSeparator})
 	if c.expected.index == 0 || !bytes.Equal(anchorKey, c.anchor.key) {
 		c.report(newViolation(UnknownKey, "key %q is not in the dataset", entry.Key))

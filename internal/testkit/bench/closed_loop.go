@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"shardwalk/internal/s3/s3client"
 )
@@ -42,6 +44,8 @@ type closedLoop struct {
 	// The loop ends after requestCount requests or after duration, whichever is set.
 	requestCount int
 	duration     time.Duration
+	// maxRequestsPerSecond, if set, limits the rate.
+	maxRequestsPerSecond float64
 	// writesPerSecond adds the wave's background writes.
 	writesPerSecond float64
 	share           ClientShare
@@ -66,10 +70,15 @@ func (l closedLoop) run(ctx context.Context, target *Target, dataset *Dataset) (
 	if l.duration > 0 {
 		requestCount = MaxObjectCount
 	}
+	// The burst allows for timers that fire up to 10 ms late.
+	limiter := rate.NewLimiter(cmp.Or(rate.Limit(l.maxRequestsPerSecond), rate.Inf), 1+int(l.maxRequestsPerSecond/100))
 	var loopErr error
 	err := recorder.measure(ctx, l.share, l.requestCount, func(start time.Time) {
 		defer writer.start(ctx, start)()
 		loopErr = runConcurrently(ctx, l.concurrency, requestCount, func(ctx context.Context, index int) error {
+			if err := limiter.Wait(ctx); err != nil {
+				return err
+			}
 			if l.duration > 0 && time.Since(start) > l.duration {
 				return errDurationOver
 			}
@@ -87,11 +96,7 @@ func (l closedLoop) sendRequest(ctx context.Context, recorder *recorder, index i
 	start, byteCount := time.Now(), 0
 	last := recorder.target.Send(ctx, index, func(ctx context.Context, client *s3client.Client) (err error) {
 		byteCount, err = l.send(ctx, client, index)
-		if violation, ok := errors.AsType[*ViolationError](err); ok {
-			recorder.recordViolation(violation)
-			return nil
-		}
-		return err
+		return recorder.filterViolation(err)
 	}, s3client.IsTransient, recorder.recordFailure)
 	if end := time.Now(); last.Err == nil {
 		recorder.update(func(result *Result) { result.addRequest(start, last, end, byteCount) })

@@ -150,7 +150,7 @@ func DiscoverDataset(ctx context.Context, target *Target) (*Dataset, error) {
 	var body []byte
 	err := target.Retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error {
 		page, err := client.ListObjects(ctx, s3client.ListRequest{Bucket: target.Bucket, MaxKeys: 1})
-		if err != nil || len(page.Objects) == 0 {
+		if err != nil || len(page.Objects) == 0 || bytes.HasPrefix(page.Objects[0].Key, []byte(ImportPrefix)) {
 			return err
 		}
 		key = string(page.Objects[0].Key)

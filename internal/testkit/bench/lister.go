@@ -191,19 +191,19 @@ func (l *lister) fetchPage(ctx context.Context, request s3client.ListRequest) (p
 	if !l.deadline.IsZero() && start.After(l.deadline) {
 		return nil, errPassCut
 	}
-	last := l.listEndpoints.Send(ctx, int(l.endpointIndex.Load()), func(ctx context.Context, client *s3client.Client) (err error) {
+	last := l.route.Send(ctx, int(l.endpointIndex.Load()), func(ctx context.Context, client *s3client.Client) (err error) {
 		page, err = client.ListObjects(ctx, request)
 		return err
-	}, s3client.IsTransient, func(failed s3client.Attempt) { l.recorder.recordFailure(l.toResultAttempt(failed)) })
+	}, s3client.IsTransient, func(failed s3client.Attempt) { l.recorder.recordFailure(l.route.toResultAttempt(failed)) })
 	end := time.Now()
 	if last.Err != nil {
 		if request.ContinuationToken != "" && s3client.GetStatusCode(last.Err) == http.StatusBadRequest {
-			l.recorder.recordViolation(newViolation(RejectedToken, "%s refused the token of the previous page: %v", l.listEndpoints.Clients[last.EndpointIndex].Endpoint(), last.Err))
+			l.recorder.recordViolation(newViolation(RejectedToken, "%s refused the token of the previous page: %v", l.route.Clients[last.EndpointIndex].Endpoint(), last.Err))
 		}
 		return nil, last.Err
 	}
 	l.recorder.update(func(result *Result) {
-		result.addRequest(start, l.toResultAttempt(last), end, page.WireBytes)
+		result.addRequest(start, l.route.toResultAttempt(last), end, page.WireBytes)
 		if l.isFirstPage.Swap(false) {
 			result.FirstPageLatency.Record(end.Sub(start))
 		}

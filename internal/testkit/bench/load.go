@@ -19,18 +19,24 @@ const (
 type LoadOptions struct {
 	// Concurrency is the number of PUTs in flight on this client machine.
 	Concurrency int
-	Share       ClientShare
+	// WritesPerSecond, if set, limits the total rate of all client machines.
+	WritesPerSecond float64
+	Share           ClientShare
 }
 
 // Load creates the target's bucket and writes this client's share of dataset.
 // It refuses a bucket that holds anything else, and can be repeated.
 func Load(ctx context.Context, target *Target, dataset *Dataset, options LoadOptions) (*Result, error) {
+	if err := validateWriteRate(options.WritesPerSecond); err != nil {
+		return nil, err
+	}
 	if err := prepareBucket(ctx, target, dataset); err != nil {
 		return nil, err
 	}
 	order := newLoadOrder(dataset, options.Share)
 	return closedLoop{
 		name: "load", concurrency: options.Concurrency, requestCount: order.count, share: options.Share,
+		maxRequestsPerSecond: options.WritesPerSecond / float64(options.Share.getCount()),
 		send: func(ctx context.Context, client *s3client.Client, index int) (int, error) {
 			return putDatasetObject(ctx, client, target.Bucket, dataset.newCursor(order.getKeyIndex(index)))
 		},

@@ -22,6 +22,12 @@ var (
 	serverCPUMeasure = newServerMeasure("server_cpu_ms_per_request", "server CPU (ms/request)", func(r *Result) float64 {
 		return divide(1000*r.Server.CPUSeconds, float64(r.Latency.Count))
 	})
+	maxLatencyMeasure     = newQuantileMeasure("max_ms", "latency max (ms)", 1, getLatency)
+	offeredRateMeasure    = newImportRateMeasure("offered_per_second", "PUTs offered/s", func(o *ImportOutcomes) int { return o.OfferedCount })
+	refusedRateMeasure    = newImportRateMeasure("refused_per_second", "PUTs refused/s", func(o *ImportOutcomes) int { return o.RefusedCount })
+	failedRateMeasure     = newImportRateMeasure("failed_per_second", "PUTs failed/s", func(o *ImportOutcomes) int { return o.FailedCount })
+	unsentRateMeasure     = newImportRateMeasure("unsent_per_second", "PUTs not sent/s", func(o *ImportOutcomes) int { return o.UnsentCount })
+	answerP99Measure      = newQuantileMeasure("answer_p99_ms", "all answers p99 (ms)", 0.99, getAnswerLatency)
 	scannedRecordsMeasure = newServerMeasure("scanned_records_per_request", "scanned records/request", func(r *Result) float64 {
 		return divide(r.Server.ScannedRecords, float64(r.Latency.Count))
 	})
@@ -29,8 +35,8 @@ var (
 
 // tableMeasures are the rows of a report, in order.
 var tableMeasures = []measure{
-	newCountMeasure("objects", "objects", func(r *Result) int { return r.ObjectCount }),
-	newCountMeasure("concurrency", "listers or workers", func(r *Result) int { return r.Concurrency }),
+	newOptionalCountMeasure("objects", "objects", func(r *Result) int { return r.ObjectCount }),
+	newOptionalCountMeasure("concurrency", "listers or workers", func(r *Result) int { return r.Concurrency }),
 	{"seconds", "wall time (s)", func(r *Result) (float64, bool) { return r.GetSeconds(), true }},
 	slowestPassMeasure,
 	{"median_pass_seconds", "median pass (s)", func(r *Result) (float64, bool) { return r.Passes.GetQuantile(0.5).Seconds(), r.Passes.Count > 0 }},
@@ -42,7 +48,19 @@ var tableMeasures = []measure{
 	{"megabytes_per_second", "MB/s", func(r *Result) (float64, bool) { return divide(float64(r.Bytes)/1e6, r.GetSeconds()), r.Bytes > 0 }},
 	p50Measure,
 	p99Measure,
-	newQuantileMeasure("max_ms", "latency max (ms)", 1, getLatency),
+	maxLatencyMeasure,
+	offeredRateMeasure,
+	refusedRateMeasure,
+	failedRateMeasure,
+	unsentRateMeasure,
+	newImportCountMeasure("offered_puts", "PUTs offered", func(r *Result) int { return r.Import.OfferedCount }),
+	newImportCountMeasure("acknowledged_puts", "PUTs acknowledged", func(r *Result) int { return r.Latency.Count }),
+	newImportCountMeasure("refused_puts", "PUTs refused", func(r *Result) int { return r.Import.RefusedCount }),
+	newImportCountMeasure("failed_puts", "PUTs failed", func(r *Result) int { return r.Import.FailedCount }),
+	newImportCountMeasure("unsent_puts", "PUTs not sent", func(r *Result) int { return r.Import.UnsentCount }),
+	newQuantileMeasure("answer_p50_ms", "all answers p50 (ms)", 0.5, getAnswerLatency),
+	answerP99Measure,
+	newQuantileMeasure("answer_max_ms", "all answers max (ms)", 1, getAnswerLatency),
 	newQuantileMeasure("first_page_p99_ms", "first page p99 (ms)", 0.99, func(r *Result) *Histogram { return &r.FirstPageLatency }),
 	newOptionalCountMeasure("cache_pages", "pages from cache", func(r *Result) int { return r.Sources["cache"] }),
 	newOptionalCountMeasure("walk_pages", "pages from a fresh walk", func(r *Result) int { return r.Sources["walk"] }),
@@ -50,19 +68,20 @@ var tableMeasures = []measure{
 	{"acknowledged_percent", "writes acknowledged (%)", func(r *Result) (float64, bool) {
 		return divide(100*float64(r.WriteLatency.Count), float64(r.OfferedWriteCount)), r.OfferedWriteCount > 0
 	}},
+	newOptionalCountMeasure("unacknowledged_writes", "writes not acknowledged", func(r *Result) int { return max(r.OfferedWriteCount-r.WriteLatency.Count, 0) }),
 	writeP99Measure,
 	newOptionalCountMeasure("freshness_checks", "freshness checks", func(r *Result) int { return r.FreshnessCheckCount }),
 	newCountMeasure("errors", "errors", func(r *Result) int { return r.ErrorCount }),
 	newOptionalCountMeasure("failed_requests", "failed passes", func(r *Result) int { return r.FailedCount }),
 	newCountMeasure("violations", "violations", (*Result).CountViolations),
 	{"client_cpu_ms_per_request", "client CPU (ms/request)", func(r *Result) (float64, bool) {
-		return divide(1000*r.ClientCPUSeconds, float64(r.Latency.Count)), true
+		return divide(1000*r.ClientCPUSeconds, float64(max(r.Latency.Count, r.Import.AnswerLatency.Count))), r.ClientCPUSeconds > 0
 	}},
 	newProxyMeasure("proxy_cpu_ms_per_request", "proxy CPU (ms/request)", func(r *Result, total ProxyUsage) float64 {
 		return divide(1000*total.CPUSeconds, float64(r.Latency.Count))
 	}),
 	newProxyMeasure("proxy_bytes_per_key", "bytes to a proxy for each object", func(r *Result, total ProxyUsage) float64 {
-		return total.ReceivedBytes / float64(len(r.Proxies)*r.ObjectCount)
+		return divide(total.ReceivedBytes, float64(len(r.Proxies)*r.ObjectCount))
 	}),
 	newProxyMeasure("proxy_peak_resident_mib", "peak proxy memory (MiB)", func(_ *Result, total ProxyUsage) float64 { return total.PeakResidentMiB }),
 	serverCPUMeasure,
@@ -77,6 +96,19 @@ var tableMeasures = []measure{
 }
 
 func getLatency(r *Result) *Histogram { return &r.Latency }
+
+func getAnswerLatency(r *Result) *Histogram { return &r.Import.AnswerLatency }
+
+// newImportCountMeasure is omitted for a run that is not an import.
+func newImportCountMeasure(key, label string, getCount func(*Result) int) measure {
+	return measure{key, label, func(r *Result) (float64, bool) { return float64(getCount(r)), r.Import.isPresent() }}
+}
+
+func newImportRateMeasure(key, label string, getCount func(*ImportOutcomes) int) measure {
+	return measure{key, label, func(r *Result) (float64, bool) {
+		return r.getRateBeforeEnd(func(point *SeriesPoint) int { return getCount(&point.Import) }), r.Import.isPresent()
+	}}
+}
 
 func newCountMeasure(key, label string, getCount func(*Result) int) measure {
 	return measure{key, label, func(r *Result) (float64, bool) { return float64(getCount(r)), true }}

@@ -34,17 +34,27 @@ func combineProxyUsage(proxies []ProxyUsage) (total ProxyUsage) {
 	return total
 }
 
-// routeThroughProxy points the listers at a new proxy. The returned function stops it and records its usage.
-func (w *wave) routeThroughProxy(ctx context.Context) (stop func(), err error) {
-	proxy, err := w.options.StartProxy(ctx)
-	if err != nil {
-		return nil, err
+// route is the endpoints that a run's measured requests go to: the target's, or a proxy.
+type route struct {
+	*s3client.EndpointGroup
+	// firstResultIndex is the index of the route's first endpoint in Result.Endpoints, where a proxy follows the target's.
+	firstResultIndex int
+}
+
+// openRoute returns the direct route if startProxy is nil. closeRoute stops the proxy and records its usage.
+func (r *recorder) openRoute(ctx context.Context, startProxy func(context.Context) (*Proxy, error)) (opened route, closeRoute func(), err error) {
+	if startProxy == nil {
+		return route{EndpointGroup: r.target.EndpointGroup}, func() {}, nil
 	}
-	w.listEndpoints = s3client.NewEndpointGroup([]*s3client.Client{proxy.Client})
-	w.listEndpoints.AttemptTimeout = w.target.AttemptTimeout
-	result := w.recorder.result
+	proxy, err := startProxy(ctx)
+	if err != nil {
+		return route{}, nil, err
+	}
+	opened = route{s3client.NewEndpointGroup([]*s3client.Client{proxy.Client}), len(r.target.Clients)}
+	opened.AttemptTimeout = r.target.AttemptTimeout
+	result := r.result
 	result.Endpoints = append(result.Endpoints, &EndpointResult{Endpoint: "proxy"})
-	return func() {
+	return opened, func() {
 		if proxy.Stop == nil {
 			return
 		}
@@ -58,10 +68,8 @@ func (w *wave) routeThroughProxy(ctx context.Context) (stop func(), err error) {
 	}, nil
 }
 
-// toResultAttempt converts an index of listEndpoints to one of Result.Endpoints, where the proxy follows the target's.
-func (w *wave) toResultAttempt(attempt s3client.Attempt) s3client.Attempt {
-	if w.options.StartProxy != nil {
-		attempt.EndpointIndex = len(w.target.Clients)
-	}
+// toResultAttempt converts an index of the route's endpoints to one of Result.Endpoints.
+func (r route) toResultAttempt(attempt s3client.Attempt) s3client.Attempt {
+	attempt.EndpointIndex += r.firstResultIndex
 	return attempt
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"syscall"
@@ -11,16 +12,7 @@ import (
 	"shardwalk/internal/system/timing"
 )
 
-const (
-	progressInterval = 2 * time.Second
-	seriesInterval   = 250 * time.Millisecond
-)
-
-// seriesPoint holds the requests that ended in one seriesInterval.
-type seriesPoint struct {
-	latency, writeLatency Histogram
-	errorCount            int
-}
+const progressInterval = 2 * time.Second
 
 // recorder builds a Result from concurrent requests.
 type recorder struct {
@@ -91,19 +83,10 @@ func (r *recorder) update(change func(*Result)) {
 	change(r.result)
 }
 
-// getCurrentPoint returns the series point for the present time.
-func (r *Result) getCurrentPoint() *seriesPoint {
-	index := int(time.Since(r.Start) / seriesInterval)
-	for len(r.series) <= index {
-		r.series = append(r.series, seriesPoint{})
-	}
-	return &r.series[index]
-}
-
 // addRequest records a successful request whose first attempt began at start.
 func (r *Result) addRequest(start time.Time, last s3client.Attempt, end time.Time, byteCount int) {
 	r.Latency.Record(end.Sub(start))
-	r.getCurrentPoint().latency.Record(end.Sub(start))
+	r.getCurrentPoint().Latency.Record(end.Sub(start))
 	r.Endpoints[last.EndpointIndex].Latency.Record(last.Latency)
 	r.Bytes += int64(byteCount)
 }
@@ -112,7 +95,7 @@ func (r *recorder) recordWrite(scheduled time.Time, last s3client.Attempt) {
 	latency := time.Since(scheduled)
 	r.update(func(result *Result) {
 		result.WriteLatency.Record(latency)
-		result.getCurrentPoint().writeLatency.Record(latency)
+		result.getCurrentPoint().WriteLatency.Record(latency)
 		result.Endpoints[last.EndpointIndex].WriteLatency.Record(latency)
 	})
 }
@@ -120,7 +103,7 @@ func (r *recorder) recordWrite(scheduled time.Time, last s3client.Attempt) {
 func (r *recorder) recordFailure(failed s3client.Attempt) {
 	r.update(func(result *Result) {
 		result.ErrorCount++
-		result.getCurrentPoint().errorCount++
+		result.getCurrentPoint().ErrorCount++
 		result.Endpoints[failed.EndpointIndex].merge(&EndpointResult{ErrorCount: 1, FirstError: failed.Err.Error()})
 	})
 }
@@ -132,6 +115,15 @@ func (r *recorder) recordViolation(violation *ViolationError) {
 			result.ViolationExamples = append(result.ViolationExamples, violation)
 		}
 	})
+}
+
+// filterViolation records err and returns nil if it is a violation, and otherwise returns it.
+func (r *recorder) filterViolation(err error) error {
+	if violation, ok := errors.AsType[*ViolationError](err); ok {
+		r.recordViolation(violation)
+		return nil
+	}
+	return err
 }
 
 // recordEnd ends the run's wall time; background writes may still finish.

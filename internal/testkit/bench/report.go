@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,11 +9,10 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
-	"time"
 )
 
 // reportVersion changes when the JSON form of a Report does.
-const reportVersion = 1
+const reportVersion = 2
 
 // maxErrorExamples bounds the endpoints whose first error a table shows.
 const maxErrorExamples = 5
@@ -183,23 +181,4 @@ func formatNumber(value float64) string {
 		return strconv.FormatFloat(value, 'f', 0, 64)
 	}
 	return strconv.FormatFloat(value, 'g', 3, 64)
-}
-
-// WriteSeries writes the latency over time of every result as CSV.
-func (r *Report) WriteSeries(output io.Writer) error {
-	rows := [][]string{{"run", "seconds", "requests", "p50_ms", "p99_ms", "max_ms", "writes", "write_p99_ms", "errors"}}
-	for _, result := range r.Results {
-		for index, point := range result.series {
-			row := []string{result.Name}
-			for _, value := range []any{
-				(time.Duration(index+1) * seriesInterval).Seconds(),
-				point.latency.Count, point.latency.getMilliseconds(0.5), point.latency.getMilliseconds(0.99), toMilliseconds(point.latency.Max),
-				point.writeLatency.Count, point.writeLatency.getMilliseconds(0.99), point.errorCount,
-			} {
-				row = append(row, fmt.Sprint(value))
-			}
-			rows = append(rows, row)
-		}
-	}
-	return csv.NewWriter(output).WriteAll(rows)
 }

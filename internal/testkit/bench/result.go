@@ -12,7 +12,7 @@ const (
 	maxViolationExamples = 10
 )
 
-// Result is one measured run: a wave, whose requests are pages, or a closed
+// Result is one measured run: a wave, whose requests are pages, an import, or a closed
 // loop of other requests. Results of several client machines can be merged.
 type Result struct {
 	Name string `json:"name"`
@@ -44,6 +44,8 @@ type Result struct {
 	WriteLatency      Histogram `json:"write_latency,omitzero"`
 	OfferedWriteCount int       `json:"offered_writes,omitzero"`
 
+	Import ImportOutcomes `json:"import,omitzero"`
+
 	FreshnessCheckCount int                   `json:"freshness_checks,omitzero"`
 	Violations          map[ViolationKind]int `json:"violations"`
 	ViolationExamples   []*ViolationError     `json:"violation_examples,omitempty"`
@@ -53,7 +55,10 @@ type Result struct {
 	Proxies          []ProxyUsage      `json:"proxies,omitempty"`
 	Endpoints        []*EndpointResult `json:"endpoints"`
 
-	series []seriesPoint
+	// Series has one point for each seriesInterval from Start on.
+	Series []SeriesPoint `json:"series,omitempty"`
+	// isWindow is set for a part of another result.
+	isWindow bool
 }
 
 // EndpointResult is the part of a run that one endpoint served. Its latencies
@@ -81,7 +86,11 @@ func (r *Result) GetSeconds() float64 {
 }
 
 // GetRate returns the successful requests, or pages, in a second.
+// For an import it excludes the answers that came after End.
 func (r *Result) GetRate() float64 {
+	if r.Import.isPresent() {
+		return r.getRateBeforeEnd(func(point *SeriesPoint) int { return point.Latency.Count })
+	}
 	return divide(float64(r.Latency.Count), r.GetSeconds())
 }
 
@@ -107,6 +116,9 @@ func (r *Result) Validate() error {
 		reasons = append(reasons, fmt.Errorf("%s: %d of %d offered writes were acknowledged, below %g%%",
 			r.Name, r.WriteLatency.Count, r.OfferedWriteCount, 100*minAcknowledgedShare))
 	}
+	if !r.isWindow && r.Import.FailedCount > 0 && r.Import.RefusedCount+r.Latency.Count == 0 {
+		reasons = append(reasons, fmt.Errorf("%s: all %d PUTs that were sent failed", r.Name, r.Import.FailedCount))
+	}
 	return errors.Join(reasons...)
 }
 
@@ -116,9 +128,7 @@ func (r *Result) merge(other *Result) error {
 		return fmt.Errorf("result %q (seed %d, %d objects) is not from the same run as %q (seed %d, %d objects)",
 			other.Name, other.Seed, other.ObjectCount, r.Name, r.Seed, r.ObjectCount)
 	}
-	if other.Start.Before(r.Start) {
-		r.Start = other.Start
-	}
+	r.mergeSeries(other)
 	if other.End.After(r.End) {
 		r.End = other.End
 	}
@@ -135,6 +145,7 @@ func (r *Result) merge(other *Result) error {
 	r.Proxies = append(r.Proxies, other.Proxies...)
 	r.WriteLatency.Merge(&other.WriteLatency)
 	r.OfferedWriteCount += other.OfferedWriteCount
+	r.Import.merge(&other.Import)
 	r.FreshnessCheckCount += other.FreshnessCheckCount
 	r.Violations = addCounts(r.Violations, other.Violations)
 	r.ViolationExamples = append(r.ViolationExamples, other.ViolationExamples...)

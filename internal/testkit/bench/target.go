@@ -37,6 +37,16 @@ func NewTarget(clients []*s3client.Client, bucket string) *Target {
 	return &Target{EndpointGroup: s3client.NewEndpointGroup(clients), Bucket: bucket, Progress: io.Discard}
 }
 
+// withClients returns the target with other clients for the same endpoints, or t if clients is nil.
+func (t *Target) withClients(clients []*s3client.Client) *Target {
+	if clients == nil {
+		return t
+	}
+	other := *t
+	other.EndpointGroup = t.WithClients(clients)
+	return &other
+}
+
 // DropCaches empties the listing cache of every node. It needs a Shardwalk target.
 func (t *Target) DropCaches(ctx context.Context) error {
 	var group errgroup.Group

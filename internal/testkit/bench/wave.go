@@ -52,6 +52,8 @@ type WaveOptions struct {
 	MinPause, MaxPause time.Duration
 	// StartProxy, if set, selects the proxied route. Writes always go to the target.
 	StartProxy func(context.Context) (*Proxy, error)
+	// WriterClients, if set, replace the target's for writes: the same endpoints with another access key.
+	WriterClients []*s3client.Client
 	// Cold drops every node's listing cache before the wave.
 	Cold  bool
 	Share ClientShare
@@ -69,8 +71,6 @@ func (o *WaveOptions) Validate() error {
 	switch {
 	case o.ListerCount < o.Share.getCount():
 		return fmt.Errorf("lister count %d must be at least the client count %d", o.ListerCount, o.Share.getCount())
-	case !(o.WritesPerSecond >= 0 && o.WritesPerSecond <= 1e6):
-		return fmt.Errorf("writes per second %g must be between 0 and 1000000", o.WritesPerSecond)
 	case o.Stagger < 0 || o.Duration < 0:
 		return fmt.Errorf("stagger %s and duration %s must not be negative", o.Stagger, o.Duration)
 	case o.MinPause < 0 || o.MaxPause < o.MinPause || (o.MaxPause > 0 && o.API == APIDirectories):
@@ -78,7 +78,7 @@ func (o *WaveOptions) Validate() error {
 	case !slices.Contains([]ListAPI{APIV2, APIV1, APIStartAfter, APIDirectories}, o.API):
 		return fmt.Errorf("list API %q must be v2, v1, start-after or directories", o.API)
 	}
-	return nil
+	return validateWriteRate(o.WritesPerSecond)
 }
 
 // estimateDuration sizes the writers' supply of keys. A wave that takes longer
@@ -100,14 +100,13 @@ func (o *WaveOptions) pickStartDelay(listerIndex int) time.Duration {
 
 // wave is the state that the listers of one run share.
 type wave struct {
-	options WaveOptions
-	target  *Target
-	// listEndpoints are the target's, or the proxy.
-	listEndpoints *s3client.EndpointGroup
-	ledger        *ledger
-	recorder      *recorder
-	writer        *writer
-	canaryGroup   sync.WaitGroup
+	options     WaveOptions
+	target      *Target
+	route       route
+	ledger      *ledger
+	recorder    *recorder
+	writer      *writer
+	canaryGroup sync.WaitGroup
 	// deadline is zero when each lister makes one pass.
 	deadline time.Time
 }
@@ -118,20 +117,18 @@ func RunWave(ctx context.Context, target *Target, dataset *Dataset, options Wave
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	run := &wave{options: options, target: target, listEndpoints: target.EndpointGroup, ledger: newLedger(dataset), recorder: newRecorder(target, options.Name, dataset)}
-	run.writer = newWriter(target, run.ledger, run.recorder, options.WritesPerSecond/float64(options.Share.getCount()))
+	run := &wave{options: options, target: target, ledger: newLedger(dataset), recorder: newRecorder(target, options.Name, dataset)}
+	run.writer = newWriter(target.withClients(options.WriterClients), run.ledger, run.recorder, options.WritesPerSecond/float64(options.Share.getCount()))
 	defer run.writer.removeKeys(ctx)
 	listers, err := run.prepare(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if options.StartProxy != nil {
-		stopProxy, err := run.routeThroughProxy(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer stopProxy()
+	var closeRoute func()
+	if run.route, closeRoute, err = run.recorder.openRoute(ctx, options.StartProxy); err != nil {
+		return nil, err
 	}
+	defer closeRoute()
 	expectedPageCount := 0
 	if options.Duration == 0 && options.API != APIDirectories {
 		expectedPageCount = len(listers) * max(options.repeatCount, 1) * (1 + dataset.ObjectCount/keysPerPage)

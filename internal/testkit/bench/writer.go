@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -20,7 +21,8 @@ const (
 	overwriteShare = 0.1
 	// maxWritesInFlight bounds the client's memory and sockets when the store
 	// stalls. A write beyond it counts as offered and not acknowledged.
-	maxWritesInFlight = 8192
+	maxWritesInFlight  = 8192
+	maxWritesPerSecond = 10_000_000
 	// setupConcurrency is used for unmeasured writes.
 	setupConcurrency = 128
 )
@@ -91,6 +93,25 @@ func (w *writer) createKeys(ctx context.Context, keys []*transientKey) error {
 	})
 }
 
+func validateWriteRate(writesPerSecond float64) error {
+	if !(writesPerSecond >= 0 && writesPerSecond <= maxWritesPerSecond) {
+		return fmt.Errorf("writes per second %g must be between 0 and %d", writesPerSecond, maxWritesPerSecond)
+	}
+	return nil
+}
+
+// iterateSchedule yields the index and scheduled time of each request of an open loop, no earlier than that time, until ctx ends.
+func iterateSchedule(ctx context.Context, startTime time.Time, requestsPerSecond float64) iter.Seq2[int, time.Time] {
+	return func(yield func(int, time.Time) bool) {
+		for index := 0; requestsPerSecond > 0; index++ {
+			scheduled := startTime.Add(time.Duration(float64(index) / requestsPerSecond * float64(time.Second)))
+			if !timing.Sleep(ctx, time.Until(scheduled)) || !yield(index, scheduled) {
+				return
+			}
+		}
+	}
+}
+
 // start runs the schedule from startTime on. The returned function ends it and
 // waits for the writes in flight.
 func (w *writer) start(ctx context.Context, startTime time.Time) (stop func()) {
@@ -98,12 +119,8 @@ func (w *writer) start(ctx context.Context, startTime time.Time) (stop func()) {
 	var group sync.WaitGroup
 	group.Go(func() {
 		slots := make(chan struct{}, maxWritesInFlight)
-		for index := 0; w.rate > 0; index++ {
-			scheduled := startTime.Add(time.Duration(float64(index) / w.rate * float64(time.Second)))
-			if !timing.Sleep(scheduleContext, time.Until(scheduled)) {
-				w.recorder.update(func(result *Result) { result.OfferedWriteCount = index })
-				return
-			}
+		for index, scheduled := range iterateSchedule(scheduleContext, startTime, w.rate) {
+			w.recorder.update(func(result *Result) { result.OfferedWriteCount++ })
 			select {
 			case slots <- struct{}{}:
 				group.Go(func() {
