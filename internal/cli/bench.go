@@ -19,7 +19,7 @@ func newBenchCommand() *cobra.Command {
 
 "load" fills a bucket and "wave" lists it with many listers under writes. Every pass is checked
 for missing, repeated and stale keys. The exit status is nonzero after a violation, a failed
-pass, or fewer than 99% of the offered writes acknowledged.`,
+pass, or fewer than 99% of the wave's writes acknowledged. "import" adds a bulk import or a burst.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
@@ -108,7 +108,7 @@ func newBenchWaveCommand() *cobra.Command {
 			return err
 		}
 		defer target.Close()
-		if options.WriterClients, err = targetFlags.connectWithProfile(command.Context(), *writerProfile); err != nil {
+		if options.WriterClients, err = targetFlags.connectWithProfile(command.Context(), target, *writerProfile); err != nil {
 			return err
 		}
 		dataset, err := bench.DiscoverDataset(command.Context(), target)

@@ -60,21 +60,26 @@ func (f *benchTargetFlags) buildTarget(command *cobra.Command) (*bench.Target, e
 	return target, err
 }
 
-// connectWithProfile returns clients for the target's endpoints with the access key of profile, or nil if profile is empty.
-func (f *benchTargetFlags) connectWithProfile(ctx context.Context, profile string) ([]*s3client.Client, error) {
+// connectWithKey returns clients for the target's endpoints with the credentials of key.
+func (f *benchTargetFlags) connectWithKey(ctx context.Context, key s3client.Config) ([]*s3client.Client, error) {
+	clientConfig, endpoints, _, err := f.connection.loadConfig(ctx)
+	if err != nil {
+		return nil, err
+	}
+	clientConfig.AccessKey, clientConfig.SecretKey, clientConfig.SessionToken = key.AccessKey, key.SecretKey, key.SessionToken
+	return s3client.NewClients(clientConfig, endpoints)
+}
+
+// connectWithProfile returns clients for the endpoints of target with the access key of profile, or nil if profile is empty.
+func (f *benchTargetFlags) connectWithProfile(ctx context.Context, target *bench.Target, profile string) ([]*s3client.Client, error) {
 	if profile == "" {
 		return nil, nil
 	}
-	targetConfig, endpoints, _, err := f.connection.loadConfig(ctx)
+	key, _, err := (&s3ConnectionFlags{endpoints: []string{target.Clients[0].Endpoint()}, profile: profile}).loadAWSConfig(ctx)
 	if err != nil {
 		return nil, err
 	}
-	profileConfig, _, err := (&s3ConnectionFlags{endpoints: endpoints, profile: profile}).loadAWSConfig(ctx)
-	if err != nil {
-		return nil, err
-	}
-	profileConfig.Region, profileConfig.TLS = targetConfig.Region, targetConfig.TLS
-	return s3client.NewClients(profileConfig, endpoints)
+	return f.connectWithKey(ctx, key)
 }
 
 func registerWriterProfileFlag(flags *pflag.FlagSet) *string {

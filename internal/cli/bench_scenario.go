@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/bench"
 )
 
@@ -29,6 +30,10 @@ func newBenchScenarioCommand() *cobra.Command {
 	flags.Int64Var(&options.LargeObjectBytes, "large-object-bytes", 1<<30, "size of the object of large-object")
 	flags.DurationVar(&options.PurgeWait, "purge-wait", 3*time.Minute, "time that after-delete gives the store to purge tombstones")
 	flags.StringVar(&options.FailingNode, "failing-node", "", "name of the node that node-failure slows, pauses and kills (default: a random one)")
+	registerImportFlags(flags, &options.Import)
+	writerProfile := registerWriterProfileFlag(flags)
+	importProfile := flags.String("import-profile", "", "AWS profile with the other access key of the import scenario (default a temporary key with --dev-dir)")
+	flags.StringVar(&options.CurvePath, "curve", "load-curve.csv", "CSV file that load-curve writes")
 	targetFlags.register(flags)
 	outputFlags.register(flags)
 	for _, scenario := range bench.ListScenarios() {
@@ -43,6 +48,15 @@ func newBenchScenarioCommand() *cobra.Command {
 			defer target.Close()
 			if options.DevDirectory = targetFlags.connection.devDirectory; !flags.Changed("cold") {
 				options.Wave.Cold = options.DevDirectory != ""
+			}
+			if options.Wave.WriterClients, err = targetFlags.connectWithProfile(command.Context(), target, *writerProfile); err != nil {
+				return err
+			}
+			if options.ImporterClients, err = targetFlags.connectWithProfile(command.Context(), target, *importProfile); err != nil {
+				return err
+			}
+			options.ConnectWithKey = func(accessKey, secretKey string) ([]*s3client.Client, error) {
+				return targetFlags.connectWithKey(command.Context(), s3client.Config{AccessKey: accessKey, SecretKey: secretKey})
 			}
 			options.RunCeiling = func(spec bench.CeilingSpec, options bench.WaveOptions) (*bench.Result, error) {
 				return runLocalCeiling(command, spec, options)

@@ -41,6 +41,9 @@ type ImportOptions struct {
 	// StartProxy, if set, selects the proxied route.
 	StartProxy func(context.Context) (*Proxy, error)
 	Share      ClientShare
+
+	// warmUp precedes Duration, and is left out of the result.
+	warmUp time.Duration
 }
 
 // Validate returns an error that names the first invalid option.
@@ -90,6 +93,15 @@ type importer struct {
 	group        sync.WaitGroup
 }
 
+func newImporter(target *Target, options ImportOptions) (*importer, error) {
+	dataset, err := newDataset(NewSeed(), importDatasetSize, options.IsTiny)
+	if err != nil {
+		return nil, err
+	}
+	// The result names no dataset, because the results of client machines with different seeds must merge.
+	return &importer{options: options, recorder: newRecorder(target, options.Name, &Dataset{}), dataset: dataset, order: newLoadOrder(dataset, ClientShare{})}, nil
+}
+
 // RunImport creates the target's bucket and runs an import. It sends for options.Duration, and then waits for the
 // remaining answers. An error means that no measurement was made; refused and failed PUTs are in the result.
 func RunImport(ctx context.Context, target *Target, options ImportOptions) (*Result, error) {
@@ -100,19 +112,17 @@ func RunImport(ctx context.Context, target *Target, options ImportOptions) (*Res
 	if err := ensureBucket(ctx, target, target.Bucket); err != nil && s3client.GetStatusCode(err) != http.StatusForbidden {
 		return nil, err
 	}
-	dataset, err := newDataset(NewSeed(), importDatasetSize, options.IsTiny)
+	run, err := newImporter(target, options)
 	if err != nil {
 		return nil, err
 	}
-	// The result names no dataset, because the results of client machines with different seeds must merge.
-	run := &importer{options: options, recorder: newRecorder(target, options.Name, &Dataset{}), dataset: dataset, order: newLoadOrder(dataset, ClientShare{})}
 	var closeRoute func()
 	if run.route, closeRoute, err = run.recorder.openRoute(ctx, options.StartProxy); err != nil {
 		return nil, err
 	}
 	defer closeRoute()
 	err = run.recorder.measure(ctx, options.Share, 0, func(start time.Time) {
-		end := start.Add(options.Duration)
+		end := start.Add(options.warmUp + options.Duration)
 		run.recorder.update(func(result *Result) { result.End = end })
 		if options.WritesPerSecond > 0 {
 			run.runOpenLoop(ctx, start, end)
@@ -121,6 +131,9 @@ func RunImport(ctx context.Context, target *Target, options ImportOptions) (*Res
 		}
 		run.group.Wait()
 	})
+	if err == nil && options.warmUp > 0 {
+		return run.recorder.result.skipWarmUp(options.warmUp), nil
+	}
 	return run.recorder.result, err
 }
 

@@ -17,6 +17,8 @@ const progressInterval = 2 * time.Second
 // recorder builds a Result from concurrent requests.
 type recorder struct {
 	target *Target
+	// beforeStart, if set, runs directly before the measured phase.
+	beforeStart func()
 
 	mutex  sync.Mutex // Guards result.
 	result *Result
@@ -39,6 +41,9 @@ func (r *recorder) measure(ctx context.Context, share ClientShare, expectedCount
 	}
 	if err := share.waitForStart(ctx); err != nil {
 		return err
+	}
+	if r.beforeStart != nil {
+		r.beforeStart()
 	}
 	stopMonitor := timing.RunPeriodically(monitor.getInterval(), func() {
 		_ = monitor.sample(ctx) // A node may be down; its counters resume with its next sample.

@@ -10,6 +10,8 @@ const (
 	// minAcknowledgedShare is the share of offered writes that a valid run needs.
 	minAcknowledgedShare = 0.99
 	maxViolationExamples = 10
+	// maxStartDifference bounds the length of a merged series.
+	maxStartDifference = 24 * time.Hour
 )
 
 // Result is one measured run: a wave, whose requests are pages, an import, or a closed
@@ -127,6 +129,9 @@ func (r *Result) merge(other *Result) error {
 	if other.Name != r.Name || other.Seed != r.Seed || other.ObjectCount != r.ObjectCount {
 		return fmt.Errorf("result %q (seed %d, %d objects) is not from the same run as %q (seed %d, %d objects)",
 			other.Name, other.Seed, other.ObjectCount, r.Name, r.Seed, r.ObjectCount)
+	}
+	if other.Start.Sub(r.Start).Abs() > maxStartDifference {
+		return fmt.Errorf("results that start at %s and %s are not from the same run", r.Start.Format(time.RFC3339), other.Start.Format(time.RFC3339))
 	}
 	r.mergeSeries(other)
 	if other.End.After(r.End) {

@@ -17,6 +17,13 @@ const defaultScenarioDuration = 20 * time.Second
 type ScenarioOptions struct {
 	// Wave is the scenario's reference wave, which it varies.
 	Wave WaveOptions
+	// Import is the scenario's reference import. ImporterClients, if set, have another access key than the listers.
+	Import          ImportOptions
+	ImporterClients []*s3client.Client
+	// ConnectWithKey returns clients for the target's endpoints. It is needed with DevDirectory.
+	ConnectWithKey func(accessKey, secretKey string) ([]*s3client.Client, error)
+	// CurvePath is the CSV file that load-curve writes.
+	CurvePath string
 	// DevDirectory is the data directory of a local cluster, which fault scenarios need.
 	DevDirectory string
 	// Concurrency is the number of requests in flight in closed loops.
@@ -52,6 +59,9 @@ func ListScenarios() []Scenario {
 		{"small-cache", "the looped wave with the caches capped at a quarter of the listing (restarts the nodes of --dev-dir)", true, runSmallCache},
 		{"slow-disk", "one disk 10 times slower in one set, then in every set (needs --dev-dir)", true, runSlowDisk},
 		{"node-failure", "a node slowed, paused and killed in mid-wave (needs --dev-dir)", true, runNodeFailure},
+		{"import", "the wave beside an import into another bucket and into the listed one, under the same access key and another", true, withOverloadReferences(runImportScenario)},
+		{"burst", "the wave during and after open loops of 1.3 and 3 times the write capacity", true, withOverloadReferences(runBurstScenario)},
+		{"load-curve", "writes and pages against the load offered, from 0.25 to 4 times the write capacity, as CSV", true, withOverloadReferences(runLoadCurve)},
 		{"amplification", "the cost of a page beside a bucket a tenth the size, and of the last page beside the first", true, runAmplification},
 		{"directories", "a directory-by-directory walk and max-keys=1 listings, under writes", true, runDirectories},
 		{"root-listing", "listings of the top level beside a bucket a tenth the size", true, runRootListing},
@@ -145,18 +155,31 @@ func (r *scenarioRun) load(ctx context.Context) error {
 	return result.Validate()
 }
 
-func removeBucket(ctx context.Context, target *Target) error {
+// deletePrefix deletes every key under prefix, and holds at most about maxKeyCount of them in memory.
+func deletePrefix(ctx context.Context, target *Target, prefix string) error {
+	const maxKeyCount = 100_000
 	var keys []string
-	err := target.Clients[0].VisitPages(ctx, s3client.ListRequest{Bucket: target.Bucket}, func(page *s3client.ListPage) error {
+	deleteListedKeys := func() error {
+		defer func() { keys = keys[:0] }()
+		return deleteKeys(ctx, target, len(keys), func(index int) string { return keys[index] })
+	}
+	err := target.Clients[0].VisitPages(ctx, s3client.ListRequest{Bucket: target.Bucket, Prefix: prefix}, func(page *s3client.ListPage) error {
 		for _, entry := range page.Objects {
 			keys = append(keys, string(entry.Key))
 		}
-		return nil
+		if len(keys) < maxKeyCount {
+			return nil
+		}
+		return deleteListedKeys()
 	})
 	if err != nil {
 		return err
 	}
-	if err := deleteKeys(ctx, target, len(keys), func(index int) string { return keys[index] }); err != nil {
+	return deleteListedKeys()
+}
+
+func removeBucket(ctx context.Context, target *Target) error {
+	if err := deletePrefix(ctx, target, ""); err != nil {
 		return err
 	}
 	return target.Retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error {

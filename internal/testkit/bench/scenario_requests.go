@@ -100,8 +100,9 @@ func runRootListing(ctx context.Context, run *scenarioRun) error {
 		projects := run.dataset.listProjects()
 		return run.runLoop(ctx, closedLoop{name: name, concurrency: 1, send: func(ctx context.Context, client *s3client.Client, _ int) (int, error) {
 			return run.checkPage(ctx, client, s3client.ListRequest{Delimiter: "/"}, func(page *s3client.ListPage) error {
-				if !slices.EqualFunc(page.CommonPrefixes, projects, func(actual []byte, expected string) bool { return string(actual) == expected }) {
-					return newViolation(MissingKey, "the root listing has prefixes %q, expected %q", page.CommonPrefixes, projects)
+				directories := slices.DeleteFunc(page.CommonPrefixes, func(directory []byte) bool { return string(directory) == ImportPrefix })
+				if !slices.EqualFunc(directories, projects, func(actual []byte, expected string) bool { return string(actual) == expected }) {
+					return newViolation(MissingKey, "the root listing has prefixes %q, expected %q", directories, projects)
 				}
 				return nil
 			})

@@ -2,9 +2,13 @@ package bench
 
 import (
 	"bytes"
+	"encoding/csv"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +20,7 @@ import (
 func getTestScenarioOptions() ScenarioOptions {
 	options := ScenarioOptions{Wave: getTestWaveOptions(), Concurrency: 8, ObjectCount: 5000, LargeObjectBytes: patternBytes + 1000}
 	options.Wave.Duration = 50 * time.Millisecond
+	options.Import = ImportOptions{PutsPerNode: 1, MaxPutsPerNode: 2, IsTiny: true}
 	return options
 }
 
@@ -27,9 +32,16 @@ func findScenario(name string) Scenario {
 // The scenarios that need processes are tested through the command, in package e2e/benchmarks.
 func TestScenariosReportTheirRunsAndRemoveTemporaryBuckets(t *testing.T) {
 	for name, expectedRuns := range map[string][]string{
-		"own-prefixes":     {"own prefixes"},
-		"rotate":           {"same node", "rotating"},
-		"markers":          {"v2", "v1", "start-after"},
+		"own-prefixes": {"own prefixes"},
+		"rotate":       {"same node", "rotating"},
+		"markers":      {"v2", "v1", "start-after"},
+		"import": {
+			"quiet wave", "import alone", "quiet V1 wave", "wave beside other bucket, V1", "other bucket, V1",
+			"wave beside other bucket", "other bucket", "wave beside listed bucket", "listed bucket",
+		},
+		"burst": {
+			"quiet wave", "import alone", "wave beside 1.3x", "1.3x", "wave during 1.3x", "wave after 1.3x", "wave beside 3x", "3x", "wave during 3x", "wave after 3x",
+		},
 		"amplification":    {"first page", "last page", "tenth", "full"},
 		"directories":      {"directory walk", "max-keys=1"},
 		"root-listing":     {"tenth", "full"},
@@ -58,6 +70,30 @@ func TestScenariosReportTheirRunsAndRemoveTemporaryBuckets(t *testing.T) {
 				t.Errorf("expected runs %q and %d objects, actual %q and %d", expectedRuns, fixture.dataset.ObjectCount, actualRuns, count)
 			}
 		})
+	}
+}
+
+func TestLoadCurveWritesARowForEachLoad(t *testing.T) {
+	t.Parallel()
+	options := getTestScenarioOptions()
+	options.CurvePath = filepath.Join(t.TempDir(), "curve.csv")
+	report, runErr := findScenario("load-curve").Run(t.Context(), newFixture(t).target, options)
+	content, readErr := os.ReadFile(options.CurvePath)
+	rows, parseErr := csv.NewReader(bytes.NewReader(content)).ReadAll()
+	if err := errors.Join(runErr, report.Validate(), readErr, parseErr); err != nil || len(rows) != 1+len(curveLoadFactors) {
+		t.Fatalf("expected a header and %d rows, actual %q, error %v", len(curveLoadFactors), rows, err)
+	}
+	capacity := max(report.Results[1].GetRate(), 1)
+	for index, loadFactor := range curveLoadFactors {
+		row, wave, burst := rows[1+index], report.Results[2+2*index], report.Results[3+2*index]
+		expected := []string{fmt.Sprint(loadFactor), formatNumber(burst.GetRate()), formatNumber(wave.GetRate())}
+		actual := []string{row[0], row[slices.Index(rows[0], "acknowledged_per_second")], row[slices.Index(rows[0], "pages_per_second")]}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("expected the cells %q, actual %q", expected, actual)
+		}
+		if expectedCount := loadFactor * capacity * burst.GetSeconds(); math.Abs(float64(burst.Import.OfferedCount)-expectedCount) > 1.001 {
+			t.Errorf("load_factor=%g: expected %g offered PUTs, actual %d", loadFactor, expectedCount, burst.Import.OfferedCount)
+		}
 	}
 }
 

@@ -96,6 +96,13 @@ func (r *Result) selectWindow(name string, window Window) *Result {
 	}
 }
 
+// skipWarmUp returns the result without the requests that ended within warmUp of the start. It keeps every violation.
+func (r *Result) skipWarmUp(warmUp time.Duration) *Result {
+	rest := r.selectWindow(r.Name, Window{warmUp, time.Duration(len(r.Series)) * seriesInterval})
+	rest.End, rest.Concurrency, rest.Violations, rest.ViolationExamples, rest.isWindow = r.End, r.Concurrency, r.Violations, r.ViolationExamples, false
+	return rest
+}
+
 // AddWindows adds a result for each run and window.
 func (r *Report) AddWindows(windows []Window) {
 	for _, result := range r.listRuns() {

@@ -62,6 +62,8 @@ type WaveOptions struct {
 	hasRandomStarts bool
 	// repeatCount makes a pass list the bucket that many times.
 	repeatCount int
+	// beforeStart runs when the wave is prepared, and delays its start.
+	beforeStart func()
 	// onStart runs concurrently with the wave; its context ends with the last lister.
 	onStart func(context.Context)
 }
@@ -137,6 +139,7 @@ func RunWave(ctx context.Context, target *Target, dataset *Dataset, options Wave
 	if err := waitForOtherClients(ctx, target, options.Share, phasePrepared, 0); err != nil {
 		return nil, err
 	}
+	run.recorder.beforeStart = options.beforeStart
 	var waitErr error
 	err = run.recorder.measure(ctx, options.Share, expectedPageCount, func(start time.Time) { waitErr = run.runListers(ctx, start, listers) })
 	return run.recorder.result, cmp.Or(err, waitErr)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -69,7 +70,7 @@ func TestCommandsOnALoadedCluster(t *testing.T) {
 	devFlag := " --dev-dir " + filepath.Dir(cluster.InfoPath)
 	// Without writers, no write that a killed node had in flight can fall below the acknowledged share.
 	waveFlags := devFlag + " --listers 4 --writes-per-second 0 --duration 400ms"
-	requireRuns(t, "bench load --objects 1500"+devFlag, "load")
+	requireRuns(t, "bench load --objects 1500 --writes-per-second 5000"+devFlag, "load")
 	requireRuns(t, "bench wave --cold --with-ceiling --gzip --listers 4 --writes-per-second 50"+devFlag, "wave", "ceiling")
 
 	t.Run("profile", func(t *testing.T) {
@@ -78,6 +79,15 @@ func TestCommandsOnALoadedCluster(t *testing.T) {
 			clusterInfo.AccessKey, clusterInfo.SecretKey, clusterInfo.Nodes[1].Endpoint, clusterInfo.CACertificate)
 		if err := os.WriteFile(path, []byte(profile), 0o600); err != nil {
 			t.Fatal(err)
+		}
+		// The writers' key is wrong, and the listers' is right.
+		wrongPath := filepath.Join(t.TempDir(), "config")
+		if err := os.WriteFile(wrongPath, []byte(strings.Replace(profile, clusterInfo.SecretKey, "wrong", 1)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		_, err := runCommand(t, []string{"AWS_CONFIG_FILE=" + wrongPath}, "bench wave --writer-profile store"+devFlag)
+		if err == nil || !strings.Contains(err.Error(), "create keys for the writers: HTTP 403 SignatureDoesNotMatch") {
+			t.Errorf("expected the writers to be refused, actual %v", err)
 		}
 		lines := strings.Split(strings.TrimSpace(requireOutput(t, "ls s3://bench --profile store", "AWS_CONFIG_FILE="+path)), "\n")
 		if len(lines) != 1500 || !slices.IsSorted(lines) {
@@ -101,6 +111,35 @@ func TestCommandsOnALoadedCluster(t *testing.T) {
 	requireRuns(t, "bench scenario small-cache"+waveFlags, "uncapped", "capped")
 }
 
+func TestImportCommandAndScenario(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Options{TLS: new(true)})
+	devFlag := " --dev-dir " + filepath.Dir(cluster.InfoPath)
+	requireOutput(t, "bench load --objects 200 --concurrency 8"+devFlag)
+	var paths []string
+	for index, route := range []string{"direct", "proxied"} {
+		paths = append(paths, filepath.Join(t.TempDir(), "import.json"))
+		output := requireOutput(t, fmt.Sprintf("bench import --tiny --writes-per-second 80 --duration 250ms --json --client-count 2 --client-index %d --route %s%s", index, route, devFlag))
+		if err := os.WriteFile(paths[index], []byte(output), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	merged := requireOutput(t, "bench merge --per-second --window 0s-1s "+strings.Join(paths, " "))
+	if !regexp.MustCompile(`(?s)import 0s-1s.*PUTs offered +20 .*answer_p99_ms\nimport +1 `).MatchString(merged) {
+		t.Errorf("expected a window, 20 offered PUTs and a row for each second, actual:\n%s", merged)
+	}
+
+	output := requireOutput(t, "bench scenario import --tiny --puts-per-node 1 --listers 2 --writes-per-second 0 --duration 250ms"+devFlag)
+	if !strings.Contains(output, "wave beside listed bucket, other key") {
+		t.Errorf("expected an import under a temporary access key, actual:\n%s", output)
+	}
+	if keys := requireOutput(t, "key list"+devFlag); strings.Contains(keys, "bench scenario") {
+		t.Errorf("expected the temporary access keys to be revoked, actual:\n%s", keys)
+	}
+	if total := requireOutput(t, "du s3://bench --depth 0 --json"+devFlag); !strings.Contains(total, `"objects":200,`) {
+		t.Errorf("expected the imported keys to be deleted, actual %s", total)
+	}
+}
+
 func TestBadInputNamesItsCause(t *testing.T) {
 	for commandLine, expected := range map[string]string{
 		"bench wave":             "no endpoint",
@@ -109,6 +148,10 @@ func TestBadInputNamesItsCause(t *testing.T) {
 		"bench wave --client-index 2 --client-count 2": "--client-index 2",
 		"bench wave --start-at tomorrow":               `--start-at "tomorrow"`,
 		"bench load --client-count 2":                  "--seed",
+		"bench import --duration 0s":                   "duration 0s",
+		"bench import --puts-per-node 0":               "PUTs per node 0",
+		"bench import --writes-per-second -1":          "writes per second -1",
+		"bench merge --window 5s-1s a.json":            `window "5s-1s"`,
 		"bench scenario unknown":                       "unknown command",
 		"ls bucket/prefix":                             "s3://bucket/prefix",
 		"ls s3://data --dev-dir absent":                "dev.json",
