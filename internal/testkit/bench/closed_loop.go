@@ -36,6 +36,11 @@ func runConcurrently(ctx context.Context, concurrency, count int, work func(ctx 
 	return group.Wait()
 }
 
+// newRateLimiter returns no limit for a rate of 0. Its burst allows for timers that fire up to 10 ms late.
+func newRateLimiter(eventsPerSecond float64) *rate.Limiter {
+	return rate.NewLimiter(cmp.Or(rate.Limit(eventsPerSecond), rate.Inf), 1+int(eventsPerSecond/100))
+}
+
 // closedLoop is a workload in which each worker sends its next request when
 // the previous one ends. Requests must be safe to repeat.
 type closedLoop struct {
@@ -70,8 +75,7 @@ func (l closedLoop) run(ctx context.Context, target *Target, dataset *Dataset) (
 	if l.duration > 0 {
 		requestCount = MaxObjectCount
 	}
-	// The burst allows for timers that fire up to 10 ms late.
-	limiter := rate.NewLimiter(cmp.Or(rate.Limit(l.maxRequestsPerSecond), rate.Inf), 1+int(l.maxRequestsPerSecond/100))
+	limiter := newRateLimiter(l.maxRequestsPerSecond)
 	var loopErr error
 	err := recorder.measure(ctx, l.share, l.requestCount, func(start time.Time) {
 		defer writer.start(ctx, start)()

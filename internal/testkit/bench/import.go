@@ -122,6 +122,8 @@ func RunImport(ctx context.Context, target *Target, options ImportOptions) (*Res
 	}
 	defer closeRoute()
 	err = run.recorder.measure(ctx, options.Share, 0, func(start time.Time) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
 		end := start.Add(options.warmUp + options.Duration)
 		run.recorder.update(func(result *Result) { result.End = end })
 		if options.WritesPerSecond > 0 {
@@ -164,23 +166,26 @@ func (i *importer) runWorker(ctx context.Context, endpointIndex int, end time.Ti
 	}
 }
 
-// runOpenLoop sends to the endpoints in turn, on a fixed schedule.
+// runOpenLoop sends to the endpoints in turn, on a fixed schedule. The caller cancels ctx after the last answer.
 func (i *importer) runOpenLoop(ctx context.Context, start, end time.Time) {
 	share, inFlightCounts := i.options.Share, make([]atomic.Int64, len(i.route.Clients))
-	maxInFlight := int64(divideRoundingUp(i.options.MaxPutsPerNode*len(i.recorder.target.Clients), share.getCount()*len(inFlightCounts)))
+	maxInFlight := divideRoundingUp(i.options.MaxPutsPerNode*len(i.recorder.target.Clients), share.getCount()*len(inFlightCounts))
+	pacer := startConnectionPacer(ctx, i.route.Clients, maxInFlight)
 	for index, scheduled := range iterateSchedule(ctx, start, i.options.WritesPerSecond/float64(share.getCount())) {
 		if !scheduled.Before(end) {
 			return
 		}
 		i.recordOutcome(func(outcomes *ImportOutcomes) { outcomes.OfferedCount++ })
 		endpointIndex := (index + share.Index) % len(inFlightCounts)
-		if inFlightCounts[endpointIndex].Load() >= maxInFlight {
+		if inFlightCounts[endpointIndex].Load() >= int64(maxInFlight) {
 			i.recordOutcome(func(outcomes *ImportOutcomes) { outcomes.UnsentCount++ })
 			continue
 		}
 		inFlightCounts[endpointIndex].Add(1)
 		i.group.Go(func() {
 			defer inFlightCounts[endpointIndex].Add(-1)
+			pacer.acquire(endpointIndex)
+			defer pacer.release(endpointIndex)
 			i.sendPut(ctx, endpointIndex, scheduled)
 		})
 	}
