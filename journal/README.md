@@ -118,6 +118,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | entry | subject |
 | --- | --- |
 | [benchmark-client](benchmark-client.md) | A client that checks every key at 55,000 pages a second. |
+| [import-benchmark](import-benchmark.md) | The import and the burst in `bench`, and a client that collapsed under its own TLS handshakes. |
 | [client-workflows](client-workflows.md) | Real clients beside MinIO, and the faults that they showed. |
 | [baseline](baseline.md) | The first version that ran the wave. |
 | [targets](targets.md) | The targets of 0.1.0, and every run behind them. |
