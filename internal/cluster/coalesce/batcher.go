@@ -5,9 +5,15 @@ import (
 	"time"
 )
 
-// maxPacedDuration caps the duration that one batch contributes to the pacing, so that a batch that waits
-// for a failed node does not delay the following ones.
-const maxPacedDuration = 100 * time.Millisecond
+const (
+	// maxPacedDuration caps the duration that one batch contributes to the pacing, so that a batch that waits
+	// for a failed node does not delay the following ones.
+	maxPacedDuration = 100 * time.Millisecond
+	// Once twice the overlap have started since the latest one that has ended, everything is slow. The time between
+	// starts then doubles from minBackoff, at most maxBackoffDoublings times (I19).
+	minBackoff          = 4 * time.Millisecond
+	maxBackoffDoublings = 7
+)
 
 // Batcher passes each item to an execution that starts after the item was added. Unlike with a Gate,
 // executions overlap, so an item never waits for one in flight to end. Their starts are spread evenly over
@@ -19,11 +25,13 @@ type Batcher[Item any] struct {
 	mutex   sync.Mutex // guards the fields below
 	pending []Item
 	// isStarting is set from the creation of an execution's goroutine until it takes its items.
-	isStarting    bool
-	runningCount  int
-	lastStartTime time.Time
-	meanDuration  time.Duration
-	timer         *time.Timer
+	isStarting   bool
+	runningCount int
+	// Executions are numbered from 1 in the order of their starts.
+	lastStarted, lastEnded int
+	lastStartTime          time.Time
+	meanDuration           time.Duration
+	timer                  *time.Timer
 }
 
 // NewBatcher returns a batcher that calls run, each time on a new goroutine, with at most maxSize items.
@@ -45,8 +53,11 @@ func (b *Batcher[Item]) scheduleLocked() {
 		return
 	}
 	// Starts that are meanDuration*n/overlap² apart keep n executions in flight exactly if n equals overlap.
-	delay := b.meanDuration*time.Duration(min(b.runningCount, 2*b.overlap))/time.Duration(b.overlap*b.overlap) - time.Since(b.lastStartTime)
-	switch {
+	delay := b.meanDuration * time.Duration(min(b.runningCount, 2*b.overlap)) / time.Duration(b.overlap*b.overlap)
+	if excess := b.lastStarted - b.lastEnded - 2*b.overlap; excess >= 0 {
+		delay = max(delay, minBackoff<<min(excess, maxBackoffDoublings))
+	}
+	switch delay -= time.Since(b.lastStartTime); {
 	case delay <= 0 || len(b.pending) >= b.maxSize:
 		b.isStarting = true
 		if b.timer != nil {
@@ -67,6 +78,8 @@ func (b *Batcher[Item]) runBatch() {
 	b.pending = append([]Item(nil), b.pending[size:]...)
 	b.isStarting, b.lastStartTime = false, startTime
 	b.runningCount++
+	b.lastStarted++
+	number := b.lastStarted
 	b.scheduleLocked()
 	b.mutex.Unlock()
 
@@ -75,6 +88,7 @@ func (b *Batcher[Item]) runBatch() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.runningCount--
+	b.lastEnded = max(b.lastEnded, number)
 	b.meanDuration += (min(time.Since(startTime), maxPacedDuration) - b.meanDuration) / 8
 	b.scheduleLocked()
 }

@@ -57,6 +57,25 @@ func TestBlockedCallDelaysNoLaterQuery(t *testing.T) {
 	})
 }
 
+func TestSlowCallsBoundTheCallsInFlight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callDuration, overlap, maxInFlight = 4 * time.Second, 3, 21
+		var inFlight atomic.Int32
+		batcher := NewBatcher(overlap, 1<<20, func([]struct{}) {
+			if count := inFlight.Add(1); count > maxInFlight {
+				t.Errorf("%d calls are in flight, expected at most %d", count, maxInFlight)
+			}
+			time.Sleep(callDuration)
+			inFlight.Add(-1)
+		})
+		for range 5 * callDuration / time.Millisecond {
+			batcher.Add(struct{}{})
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(2 * callDuration)
+	})
+}
+
 func TestCallsSplitLargeBatchesAndKeepOrder(t *testing.T) {
 	calls := NewCalls(1, 3, func(queries []int) ([]int, error) { return queries[:min(len(queries), 3)], nil })
 	queries := []int{1, 2, 3, 4, 5, 6, 7}
