@@ -55,6 +55,7 @@ type Endpoint struct {
 	serveBudget memoryBudget
 	monitor     monitor
 	batcher     batcher
+	roundTrips  RoundTripMeter
 	refusalLog  rate.Sometimes
 
 	// mutex guards connections, and orders additions to goroutines before Close waits for it.
@@ -85,6 +86,7 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.SetAddresses(config.Addresses)
 	e.monitor.endpoint = e
+	e.roundTrips.Transport, e.roundTrips.ConnectedPeers = e, e.yieldConnectedPeers
 	e.metrics = newMetrics(config.Registerer, e)
 	e.localCalls = callTable{node: e.node, metrics: e.metrics}
 	return e, nil
@@ -172,6 +174,20 @@ func (e *Endpoint) dispatch(method MethodID, timeout time.Duration, payload []by
 // IsSuspect implements Transport. It takes no lock, and opens no connection to a node that was never contacted.
 func (e *Endpoint) IsSuspect(node layout.NodeIndex) bool {
 	return e.getPeer(node).checkSuspicion()
+}
+
+// GetRoundTrip implements Transport.
+func (e *Endpoint) GetRoundTrip() time.Duration { return e.roundTrips.GetRoundTrip() }
+
+// yieldConnectedPeers starts after the local node, so that the nodes ping different peers.
+func (e *Endpoint) yieldConnectedPeers(yield func(layout.NodeIndex) bool) {
+	peers := e.peers.list()
+	for offset := 1; offset < len(peers); offset++ {
+		listed := peers[(int(e.node)+offset)%len(peers)]
+		if route := listed.routes[LaneControl].Load(); route != nil && route.hasReceivedFrame.Load() && !yield(listed.node) {
+			return
+		}
+	}
 }
 
 // SetPartitioned injects a one-way partition: nothing that the given nodes send is received, until a

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"errors"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -11,7 +12,7 @@ import (
 type metrics struct {
 	calls, rejectedCalls, refusedHandshakes, suspicions prometheus.Counter
 	sentBytes, receivedBytes, sentFrames, socketWrites  prometheus.Counter
-	failedCalls                                         *prometheus.CounterVec
+	failedCalls, repeats                                *prometheus.CounterVec
 }
 
 func newMetrics(registerer prometheus.Registerer, endpoint *Endpoint) *metrics {
@@ -27,6 +28,7 @@ func newMetrics(registerer prometheus.Registerer, endpoint *Endpoint) *metrics {
 	registerGauge("send_queue_bytes", "Memory held by frames that await a socket write.", func() float64 { return float64(endpoint.sendBudget.usedBytes.Load()) })
 	registerGauge("serving_bytes", "Memory charged to incoming calls that have not been answered.", func() float64 { return float64(endpoint.serveBudget.usedBytes.Load()) })
 	registerGauge("batch_delay_seconds", "Time for which small frames currently wait to share a socket write.", func() float64 { return endpoint.batcher.getDelay().Seconds() })
+	registerGauge("round_trip_seconds", "Time in which half of the peers answered a ping. It is zero while no call is slow.", func() float64 { return endpoint.roundTrips.getMeasured().Seconds() })
 	return &metrics{
 		calls:             newCounter("calls_total", "Outgoing calls, local ones included."),
 		rejectedCalls:     newCounter("rejected_calls_total", "Incoming calls refused, or replies discarded, at a memory limit."),
@@ -39,7 +41,15 @@ func newMetrics(registerer prometheus.Registerer, endpoint *Endpoint) *metrics {
 		failedCalls: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "shardwalk_rpc_failed_calls_total", Help: "Outgoing calls that the transport failed.",
 		}, []string{"reason"}),
+		repeats: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "shardwalk_rpc_repeats_total", Help: "Hedges, retries, fallbacks and overload refusals, by the id of the method.",
+		}, []string{"method", "cause"}),
 	}
+}
+
+// CountRepeat implements Transport.
+func (e *Endpoint) CountRepeat(method MethodID, cause RepeatCause) {
+	e.metrics.repeats.WithLabelValues(strconv.Itoa(int(method)), string(cause)).Inc()
 }
 
 // failCall counts a failure of the transport and reports it to the caller.

@@ -17,6 +17,9 @@ const (
 	pingCheckCount    = 3
 	suspectCheckCount = 12
 	closeCheckCount   = 200
+	// While other peers answer slowly too, excusedRoundTrips of theirs, up to maxExcusedSilence, do not count towards suspicion.
+	excusedRoundTrips = 4
+	maxExcusedSilence = 4 * time.Second
 )
 
 var errSilent = fmt.Errorf("no answer to pings for at least %s", suspectCheckCount*checkInterval)
@@ -64,8 +67,9 @@ func (c *connection) checkHealth(now time.Duration) (isWaiting bool) {
 	case c.silentCheckCount >= closeCheckCount:
 		c.fail(fmt.Errorf("no answer to pings for %s", closeCheckCount*checkInterval))
 	case c.silentCheckCount >= suspectCheckCount:
+		excused := min(excusedRoundTrips*c.endpoint.roundTrips.getMeasured(), maxExcusedSilence)
 		// A connection that has been replaced says nothing about the peer's current process.
-		if c.peer.routes[c.lane].Load() == c {
+		if c.peer.routes[c.lane].Load() == c && c.silentCheckCount >= suspectCheckCount+int(excused/checkInterval) {
 			c.peer.markSuspect(now+silenceSuspicionLifetime, errSilent)
 		}
 	case c.silentCheckCount == pingCheckCount:

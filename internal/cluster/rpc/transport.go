@@ -62,7 +62,31 @@ type Transport interface {
 	// IsSuspect reports whether recent traffic shows the node as down, paused or unreachable. It is cheap,
 	// and a hint for speed only. A suspect node is pinged in the background while callers ask about it.
 	IsSuspect(node layout.NodeIndex) bool
+	// GetRoundTrip returns how long a typical peer currently takes to answer a ping. The result is zero at first, and
+	// follows the latency while it is called repeatedly. It may start calls, so the caller must hold no lock that a Done takes.
+	GetRoundTrip() time.Duration
+	// CountRepeat counts a decision about repeating a call of method.
+	CountRepeat(method MethodID, cause RepeatCause)
 }
+
+// RepeatCause is a label of shardwalk_rpc_repeats_total.
+type RepeatCause string
+
+// The causes.
+const (
+	// CauseSlow, CauseSuspect and CauseFailure describe the node or disk in whose place another one is asked.
+	CauseSlow    RepeatCause = "slow"
+	CauseSuspect RepeatCause = "suspect"
+	CauseFailure RepeatCause = "failure"
+	// CauseIsolation is a scan that is repeated with one call for each disk.
+	CauseIsolation RepeatCause = "isolation"
+	// CauseFallback is work that a node does itself after the nodes that should have done it have failed.
+	CauseFallback RepeatCause = "fallback"
+	// CauseRetry is a read or write that starts again.
+	CauseRetry RepeatCause = "retry"
+	// CauseRefusal is an ErrOverloaded, which by itself repeats nothing.
+	CauseRefusal RepeatCause = "refusal"
+)
 
 // Dispatcher executes incoming calls. Mux implements it.
 type Dispatcher interface {

@@ -14,6 +14,7 @@ import (
 
 // Endpoint is one incarnation of a node. It implements rpc.Transport.
 type Endpoint struct {
+	rpc.RoundTripMeter
 	network *Network
 	node    layout.NodeIndex
 	ctx     context.Context
@@ -31,7 +32,29 @@ type Endpoint struct {
 
 func newEndpoint(network *Network, node layout.NodeIndex) *Endpoint {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Endpoint{network: network, node: node, ctx: ctx, cancel: cancel, calls: map[*pendingCall]struct{}{}}
+	e := &Endpoint{network: network, node: node, ctx: ctx, cancel: cancel, calls: map[*pendingCall]struct{}{}}
+	e.Transport, e.ConnectedPeers = e, e.yieldConnectedPeers
+	return e
+}
+
+// yieldConnectedPeers yields the other nodes that are up, starting after this one.
+func (e *Endpoint) yieldConnectedPeers(yield func(layout.NodeIndex) bool) {
+	e.network.mutex.Lock()
+	nodes := slices.Sorted(maps.Keys(e.network.endpoints))
+	e.network.mutex.Unlock()
+	position, _ := slices.BinarySearch(nodes, e.node)
+	for _, node := range slices.Concat(nodes[position:], nodes[:position]) {
+		if node != e.node && !yield(node) {
+			return
+		}
+	}
+}
+
+// CountRepeat implements rpc.Transport.
+func (e *Endpoint) CountRepeat(_ rpc.MethodID, cause rpc.RepeatCause) {
+	e.network.mutex.Lock()
+	defer e.network.mutex.Unlock()
+	e.network.repeatCounts[cause]++
 }
 
 // Serve makes the endpoint reachable.

@@ -7,6 +7,7 @@
 package rpctest
 
 import (
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -73,6 +74,7 @@ type Network struct {
 	endpoints    map[layout.NodeIndex]*Endpoint
 	blockedSince map[link]time.Time
 	messageCount int
+	repeatCounts map[rpc.RepeatCause]int
 }
 
 // NewNetwork returns a perfect network whose delays and losses, once configured, are drawn from seed.
@@ -81,6 +83,7 @@ func NewNetwork(seed uint64) *Network {
 		random:       rand.New(rand.NewPCG(seed, 0)),
 		endpoints:    map[layout.NodeIndex]*Endpoint{},
 		blockedSince: map[link]time.Time{},
+		repeatCounts: map[rpc.RepeatCause]int{},
 	}
 	network.events.mutex = &network.mutex
 	return network
@@ -195,6 +198,13 @@ func (n *Network) CountMessages() int {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.messageCount
+}
+
+// GetRepeatCounts returns the calls of CountRepeat on all endpoints so far.
+func (n *Network) GetRepeatCounts() map[rpc.RepeatCause]int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return maps.Clone(n.repeatCounts)
 }
 
 // runStep runs a step at once, on the caller's goroutine.
