@@ -1,9 +1,10 @@
 // Package hedge sends a request that any of several nodes can answer, so that no single node is ever
-// waited for (I7).
+// waited for (I7). A request is repeated when its node is slow compared with the others, and not when all are slow (I19).
 package hedge
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,31 +13,71 @@ import (
 	"shardwalk/internal/cluster/rpc"
 )
 
-// suspicionInterval is how often a waiting call asks whether its node has become suspect.
-const suspicionInterval = 40 * time.Millisecond
+const (
+	// CheckInterval is how often a waiting request is compared with its policy.
+	CheckInterval = 40 * time.Millisecond
+	// lateFactor times the latency of comparable calls is the latency at which a call is late.
+	lateFactor = 3
+	// nominalRoundTrip is the highest round trip for which Policy.MinDelay suffices. Above it all delays grow in
+	// proportion, so a call that contains hedged calls still waits for longer than they do.
+	nominalRoundTrip = 25 * time.Millisecond
+)
+
+// ComputeLateTime returns the latency at which a call is late, if comparable calls take reference.
+func ComputeLateTime(reference, slack time.Duration) time.Duration {
+	return lateFactor*reference + slack
+}
 
 // Policy decides when a request of one kind is sent to the next node. It is safe for concurrent use.
 type Policy struct {
 	Transport rpc.Transport
-	// MinDelay is the least wait for a node that is not suspect. The wait grows with the observed latency,
-	// so that an overloaded cluster does not multiply its own load.
+	// MinDelay is the least wait for a node that is not suspect.
 	MinDelay time.Duration
 	// RetryError, if set, is the class of errors after which the caller repeats the call. Such an error takes precedence,
 	// and ends the call once the other nodes have failed or are slow: one of them may be paused.
 	RetryError error
 	// meanLatency is an exponential moving average, in nanoseconds.
 	meanLatency atomic.Int64
+	// answeredSendTime is when the most recent of the answered calls was sent. probeTime is that of the last hedge without such a call.
+	answeredSendTime, probeTime atomic.Pointer[time.Time]
 }
 
-// GetDelay returns how long a request waits for one node.
+// GetDelay returns the least time for which a request waits for one node.
 func (p *Policy) GetDelay() time.Duration {
-	return max(p.MinDelay, 3*time.Duration(p.meanLatency.Load()))
+	return max(p.MinDelay, ComputeLateTime(time.Duration(p.meanLatency.Load()), 0))
 }
 
 // RecordLatency notes a successful call. One paused node must not raise the delay for long, so a sample is capped.
 func (p *Policy) RecordLatency(latency time.Duration) {
 	mean := p.meanLatency.Load()
 	p.meanLatency.Store(mean + (min(int64(latency), 4*mean+int64(p.MinDelay))-mean)/8)
+}
+
+// RecordReply is RecordLatency for a call that was sent at sendTime, and has overtaken the earlier ones that still wait.
+func (p *Policy) RecordReply(sendTime time.Time) {
+	p.RecordLatency(time.Since(sendTime))
+	if latest := p.answeredSendTime.Load(); latest == nil || sendTime.After(*latest) {
+		p.answeredSendTime.Store(new(sendTime))
+	}
+}
+
+// AdmitHedge reports whether a request whose last call was sent at sendTime is to be repeated now. hedgeCount is the number
+// of its earlier hedges, each of which doubles the delay. roundTrip is a result of rpc.Transport.GetRoundTrip.
+//
+// Pings show slow networks and cores, but not slow disks. So a first hedge also needs a call that was sent no earlier and
+// has been answered. Without one, at most one request in each delay is hedged as a probe, whose reply releases the others.
+// TCP detects losses in the same way (RACK-TLP).
+func (p *Policy) AdmitHedge(sendTime time.Time, hedgeCount int, roundTrip time.Duration) bool {
+	now := time.Now()
+	delay := max(p.GetDelay(), time.Duration(float64(p.MinDelay)*float64(roundTrip)/float64(nominalRoundTrip)))
+	if now.Sub(sendTime) < delay<<hedgeCount {
+		return false
+	}
+	if answered := p.answeredSendTime.Load(); hedgeCount > 0 || answered != nil && !answered.Before(sendTime) {
+		return true
+	}
+	last := p.probeTime.Load()
+	return (last == nil || now.Sub(*last) >= max(delay, now.Sub(sendTime)/2)) && p.probeTime.CompareAndSwap(last, new(now))
 }
 
 // SelectNodes returns up to count of nodes in the rendezvous order of roleHash, suspect nodes last.
@@ -54,7 +95,8 @@ func SelectNodes(transport rpc.Transport, nodes []layout.NodeIndex, roleHash uin
 }
 
 // Call sends request to nodes[0], and to each next node when the last one fails, becomes suspect or is
-// slow. It returns the first reply, or if all fail, the first error of a node that was reached.
+// slow. It returns the first reply, or if all fail, the first error of a node that was reached. A node that refuses
+// with rpc.ErrOverloaded counts as slow, and after a second refusal no further node is asked.
 func Call[Request, Reply any](ctx context.Context, policy *Policy, method rpc.Method[Request, Reply], nodes []layout.NodeIndex, request *Request) (*Reply, error) {
 	return CallEach(ctx, policy, method, nodes, func(int) *Request { return request })
 }
@@ -66,4 +108,17 @@ func CallEach[Request, Reply any](ctx context.Context, policy *Policy, method rp
 		return nil, err
 	}
 	return replies[0], nil
+}
+
+// CallBeforeFallback is Call for a caller that does the work itself after any error but rpc.ErrOverloaded. That fallback
+// counts as one more node, so the call also fails when the last of nodes is slow.
+func CallBeforeFallback[Request, Reply any](ctx context.Context, policy *Policy, method rpc.Method[Request, Reply], nodes []layout.NodeIndex, request *Request) (*Reply, error) {
+	replies, err := runCalls(ctx, policy, method, [][]layout.NodeIndex{nodes}, func(int, int) *Request { return request }, true)
+	if err == nil {
+		return replies[0], nil
+	}
+	if !errors.Is(err, rpc.ErrOverloaded) && ctx.Err() == nil {
+		policy.Transport.CountRepeat(method.ID, rpc.CauseFallback)
+	}
+	return nil, err
 }

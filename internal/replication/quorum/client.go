@@ -66,12 +66,17 @@ func (c *Client) NewNoQuorumError(operation string, set layout.SetIndex, replyCo
 
 func newNoQuorumError(operation string, set layout.SetIndex, replyCount, requiredCount int, cause error) error {
 	err := fmt.Errorf("%w: %s in set %d: %d disks answered and %d are required", ErrNoQuorum, operation, set, replyCount, requiredCount)
-	if errors.Is(cause, diskapi.ErrMoving) {
-		// Only the first class crosses the wire, and a remote caller needs this one to try again.
+	return JoinCause(err, cause)
+}
+
+// JoinCause returns an error with the classes of err and of cause, which may be nil. Only the first class crosses the wire.
+// That is the cause's if it tells a remote caller to try again, or not to.
+func JoinCause(err, cause error) error {
+	switch {
+	case cause == nil:
+		return err
+	case errors.Is(cause, diskapi.ErrMoving) || errors.Is(cause, rpc.ErrOverloaded):
 		return fmt.Errorf("%w: %w", cause, err)
 	}
-	if cause != nil {
-		err = fmt.Errorf("%w: %w", err, cause)
-	}
-	return err
+	return fmt.Errorf("%w: %w", err, cause)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 )
@@ -58,6 +59,7 @@ func (c *Client) readFromSet(ctx context.Context, set layout.SetIndex, key recor
 		if !mayRetry {
 			return result, err
 		}
+		c.Transport.CountRepeat(diskapi.Read.ID, rpc.CauseRetry)
 	}
 }
 

@@ -56,7 +56,10 @@ func (c *Client) reserve(ctx context.Context, route *relay.Route, preferred layo
 		return &diskapi.ReserveRequest{Disk: disk, Key: target.Key, Proposal: proposal}
 	}
 	getState := func(reply *diskapi.ReserveReply) *diskapi.State { return &reply.State }
-	replies := tryRelay(ctx, c, route, diskapi.Reserve, build, getState)
+	replies, err := tryRelay(ctx, c, route, diskapi.Reserve, build, getState)
+	if err != nil {
+		return reservation{}, err
+	}
 	if replies == nil {
 		reservations := newRound(c, target.Set, "reserve", diskapi.Reserve, build, getState)
 		reservations.Health, reservations.Slack = c.ReadHealth, readSlack
@@ -65,7 +68,6 @@ func (c *Client) reserve(ctx context.Context, route *relay.Route, preferred layo
 			reservations.Health = c.reserveHealth
 		}
 		selected, trials := reservations.Health.SelectDisks(target.Set, int(record.GetCounterTick(proposal.Counter)%layout.MaxSetSize))
-		var err error
 		if replies, err = reservations.Run(ctx, cmp.Or(preferred, selected|trials)); err != nil {
 			return reservation{}, err
 		}

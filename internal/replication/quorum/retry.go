@@ -55,6 +55,7 @@ func (w *Write) Retry(ctx context.Context, cause error) (*Write, error) {
 	if !w.client.isTransient(ctx, w.target.Set, cause) {
 		return nil, cause
 	}
+	w.client.Transport.CountRepeat(diskapi.Commit.ID, rpc.CauseRetry)
 	next := w.Restart()
 	next.failure = cause
 	return next, nil

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
@@ -42,6 +43,8 @@ type Round[Reply any] struct {
 	// Health, if set, learns which disks are late.
 	Health *Health
 
+	// method labels the hedges of a round that does not ask all disks at first.
+	method    rpc.MethodID
 	startTime time.Time
 	finished  chan struct{}
 
@@ -65,7 +68,7 @@ func newRound[Request, Reply any](c *Client, set layout.SetIndex, operation stri
 ) *Round[Reply] {
 	return &Round[Reply]{
 		Layout: c.Layout, Transport: c.Transport, Set: set, Operation: operation, Disks: c.Layout.AllDisks(), Required: c.Layout.Quorum(),
-		GetState: getState, Health: c.WriteHealth, Slack: writeSlack,
+		GetState: getState, Health: c.WriteHealth, Slack: writeSlack, method: method.ID,
 		Send: func(disk layout.DiskID, done func(*Reply, error)) {
 			method.Start(c.Transport, c.Layout.GetNode(disk), build(disk), done)
 		},
@@ -196,7 +199,12 @@ func (r *Round[Reply]) advanceLocked() (hedges layout.DiskMask) {
 		return 0
 	}
 	replyCount := r.replies.Disks.Count()
-	if r.isLate || replyCount+r.pending.Count() < r.Required {
+	if r.Disks&^r.asked != 0 && (r.isLate || replyCount+r.pending.Count() < r.Required) {
+		cause := rpc.CauseFailure
+		if r.isLate {
+			cause = rpc.CauseSlow
+		}
+		r.Transport.CountRepeat(r.method, cause)
 		hedges = r.Disks &^ r.asked
 		r.asked, r.pending = r.asked|hedges, r.pending|hedges
 	}
@@ -216,7 +224,7 @@ func (r *Round[Reply]) advanceLocked() (hedges layout.DiskMask) {
 	}
 	if r.lateAfter == 0 && replyCount >= referenceCount && r.Slack != 0 {
 		elapsed := time.Since(r.startTime)
-		r.lateAfter = 3*elapsed + r.Slack
+		r.lateAfter = hedge.ComputeLateTime(elapsed, r.Slack)
 		if r.asked != r.Disks || r.IsSufficient != nil || r.AwaitsAll {
 			r.lateTimer = time.AfterFunc(r.lateAfter-elapsed, func() { r.update(r.markLateLocked) })
 		}

@@ -18,6 +18,10 @@ type scriptedSet string
 
 func (scriptedSet) Start(rpc.Call) { panic("a Round sends only through Send") }
 
+func (scriptedSet) GetRoundTrip() time.Duration { return 0 }
+
+func (scriptedSet) CountRepeat(rpc.MethodID, rpc.RepeatCause) {}
+
 func (s scriptedSet) IsSuspect(node layout.NodeIndex) bool { return s[node] == 'u' }
 
 func (s scriptedSet) sendRequest(disk layout.DiskID, done func(*diskapi.StateReply, error)) {

@@ -168,7 +168,9 @@ func (w *Write) Prepare(ctx context.Context, shardCount int, build func(layout.D
 	_, segments := build(0)
 	if len(segments) == 0 && shardCount <= w.client.Layout.Quorum() {
 		w.route = w.client.Relay.SelectRoute(w.target.Set)
-		replies = tryRelay(ctx, w.client, w.route, diskapi.Prepare, buildRequest, getPrepareState)
+		if replies, err = tryRelay(ctx, w.client, w.route, diskapi.Prepare, buildRequest, getPrepareState); err != nil {
+			return nil, err
+		}
 	}
 	if replies == nil {
 		w.route = nil
@@ -294,7 +296,8 @@ func (w *Write) commitRecord(ctx context.Context, template diskapi.CommitRequest
 		return &template
 	}
 	// The fallback below repeats the same version, so the request still commits under one version only (I2).
-	if tryRelay(ctx, client, w.route, diskapi.Commit, buildShared, getReplyState) != nil {
+	// It also follows a refusal, because the disks have already done most of the write's work.
+	if relayed, _ := tryRelay(ctx, client, w.route, diskapi.Commit, buildShared, getReplyState); relayed != nil {
 		return template.Record.Version, nil
 	}
 	if w.route != nil && w.buildPrepare != nil {
@@ -335,17 +338,21 @@ func (w *Write) sendCommit(request *diskapi.CommitRequest, done func(*diskapi.St
 	}
 }
 
-// tryRelay sends all N requests through route, which may be nil. It returns nil unless that yields a quorum.
+// tryRelay sends all N requests through route, which may be nil. It returns no replies unless that yields a quorum,
+// and an error if the relays are overloaded.
 func tryRelay[Request, Reply any](ctx context.Context, client *Client, route *relay.Route, method rpc.Method[Request, Reply],
 	build func(layout.DiskID) *Request, getState func(*Reply) *diskapi.State,
-) *Replies[Reply] {
+) (*Replies[Reply], error) {
 	if route == nil {
-		return nil
+		return nil, nil
 	}
 	replies := new(Replies[Reply])
-	relay.Send(ctx, route, method, build, func(disk layout.DiskIndex, reply *Reply) { replies.add(disk, reply, getState) })
-	if replies.Disks.Count() < client.Layout.Quorum() {
-		return nil
+	err := relay.Send(ctx, route, method, build, func(disk layout.DiskIndex, reply *Reply) { replies.add(disk, reply, getState) })
+	if errors.Is(err, rpc.ErrOverloaded) {
+		return nil, JoinCause(ErrNoQuorum, err)
 	}
-	return replies
+	if replies.Disks.Count() < client.Layout.Quorum() {
+		return nil, nil // The direct requests report the cause of any other failure.
+	}
+	return replies, nil
 }

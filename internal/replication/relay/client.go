@@ -25,9 +25,6 @@ const (
 	minHedgeDelay   = 100 * time.Millisecond
 	// avoidanceTime is how long a gateway avoids a relay that another one has overtaken.
 	avoidanceTime = time.Second
-	// timeoutFactor is the number of hedge delays for which a gateway tries relays before it sends directly. Direct
-	// requests come last, because in a wide cluster they open a connection to each disk.
-	timeoutFactor = 16
 )
 
 // Client is a gateway's access to the relays. A nil *Client relays nothing.
@@ -107,7 +104,8 @@ var requestPool = sync.Pool{New: func() any { return new(fanOutRequest) }}
 
 // Send sends each disk of the route's set the request that build returns, and calls receive for up to Q successful replies.
 // It does nothing if relaying would not pay. Whenever the replies do not suffice, the caller sends the requests directly.
-func Send[Request, Reply any](ctx context.Context, route *Route, method rpc.Method[Request, Reply], build func(layout.DiskID) *Request, receive func(layout.DiskIndex, *Reply)) {
+// Those come last, because in a wide cluster they open a connection to each disk.
+func Send[Request, Reply any](ctx context.Context, route *Route, method rpc.Method[Request, Reply], build func(layout.DiskID) *Request, receive func(layout.DiskIndex, *Reply)) error {
 	c := route.client
 	request := requestPool.Get().(*fanOutRequest)
 	defer requestPool.Put(request)
@@ -116,22 +114,24 @@ func Send[Request, Reply any](ctx context.Context, route *Route, method rpc.Meth
 		encoded, err := any(build(layout.DiskID{Set: route.set, Index: index})).(rpc.Message).MarshalMsg(request.Requests)
 		size := len(encoded) - len(request.Requests)
 		if err != nil || size*c.layout.SetSize() > maxRequestBytes {
-			return
+			return err
 		}
 		request.Requests, request.Sizes = encoded, append(request.Sizes, uint32(size))
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeoutFactor*c.policy.GetDelay())
-	defer cancel()
-	reply, err := hedge.Call(ctx, c.policy, fanOutMethod, route.nodes, request)
+	reply, err := hedge.CallBeforeFallback(ctx, c.policy, fanOutMethod, route.nodes, request)
 	if err != nil {
-		return // The direct requests report the cause of a failure.
+		return err
+	}
+	if len(reply.Disks) < c.layout.Quorum() {
+		c.transport.CountRepeat(fanOutMethod.ID, rpc.CauseFallback)
 	}
 	route.preferRelay(reply.Relay)
 	replies, remaining := make([]Reply, len(reply.Disks)), reply.Replies
 	for index, disk := range reply.Disks {
 		if remaining, err = any(&replies[index]).(rpc.Message).UnmarshalMsg(remaining); err != nil || int(disk) >= c.layout.SetSize() {
-			return
+			return err
 		}
 		receive(disk, &replies[index])
 	}
+	return nil
 }

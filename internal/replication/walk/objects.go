@@ -60,7 +60,7 @@ func (w *Walker) walkGroups(ctx context.Context, placement *layout.Placement, ob
 		tasks.Go(func() error {
 			reply, err := w.requestGroupWalk(ctx, policy, group, request)
 			if err != nil {
-				return fmt.Errorf("%w: walk group %d: %w", quorum.ErrNoQuorum, index, err)
+				return quorum.JoinCause(fmt.Errorf("%w: walk group %d", quorum.ErrNoQuorum, index), err)
 			}
 			parts[index] = *reply
 			return nil
@@ -74,9 +74,11 @@ func (w *Walker) walkGroups(ctx context.Context, placement *layout.Placement, ob
 
 func (w *Walker) requestGroupWalk(ctx context.Context, policy *hedge.Policy, group layout.Group, request *groupRequest) (*Objects, error) {
 	if slices.Contains(group.Nodes, w.self) {
-		if reply, err := w.walkGroup(ctx, request); err == nil || len(group.Nodes) == 1 || errors.Is(err, diskapi.ErrMoving) {
+		reply, err := w.walkGroup(ctx, request)
+		if err == nil || len(group.Nodes) == 1 || ctx.Err() != nil || errors.Is(err, diskapi.ErrMoving) || errors.Is(err, rpc.ErrOverloaded) {
 			return reply, err
 		}
+		w.client.Transport.CountRepeat(walkGroupMethod.ID, rpc.CauseFailure)
 	}
 	// Each node keeps to one walker in a large cluster, so that it needs one connection for each group.
 	roleHash := uint64(w.self)

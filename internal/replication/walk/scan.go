@@ -8,7 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/replication/quorum"
 )
@@ -16,8 +18,6 @@ import (
 const (
 	// hedgeSlack is added to the time after which the disks that were not selected are asked too.
 	hedgeSlack = 5 * time.Millisecond
-	// hedgeFactor times the latency of the median call is the latency at which a call is late.
-	hedgeFactor = 3
 	// isolationDelay is the least time after which every unanswered disk is asked, in a call of its own,
 	// in case it shares a call with a disk that hangs.
 	isolationDelay = 400 * time.Millisecond
@@ -38,9 +38,10 @@ type scanRound struct {
 	// untilHedgeTimer counts the replies after which half of the first calls are answered.
 	untilHedgeTimer int
 	lateAfter       time.Duration
-	timers          []*time.Timer
-	isFinished      bool
-	err             error
+	// hedgeTimer is nil until lateAfter is set.
+	hedgeTimer *time.Timer
+	isFinished bool
+	err        error
 }
 
 // scanSets returns a quorum of answers for each of sets, in order. request.Disks is ignored.
@@ -62,19 +63,35 @@ func (w *Walker) scanSets(ctx context.Context, sets []layout.SetIndex, request d
 		trials.addSingly(scan, tried)
 	}
 	round.untilHedgeTimer = (len(batches.calls) + 1) / 2
-	round.mutex.Lock()
-	round.timers = append(round.timers, time.AfterFunc(w.scanPolicy.GetDelay(), round.isolateDisks))
-	round.mutex.Unlock()
 	round.sendCalls(append(batches.calls, trials.calls...))
-	select {
-	case <-round.finished:
-		w.scanPolicy.RecordLatency(time.Since(round.startTime))
-		return round.scans, round.err
-	case <-ctx.Done():
-		round.mutex.Lock()
-		defer round.mutex.Unlock()
-		round.finishLocked(ctx.Err())
-		return nil, w.client.NewNoQuorumError("scan", sets[0], 0, ctx.Err())
+	if err := round.wait(ctx); err != nil {
+		return nil, w.client.NewNoQuorumError("scan", sets[0], 0, err)
+	}
+	return round.scans, round.err
+}
+
+// wait returns when the round has finished, or the error of ctx. It isolates the disks once if the round is slow.
+func (r *scanRound) wait(ctx context.Context) error {
+	policy, sendTime := r.walker.scanPolicy, r.startTime
+	ticker := time.NewTicker(hedge.CheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-r.finished:
+			policy.RecordReply(sendTime)
+			return nil
+		case <-ticker.C:
+			if policy.AdmitHedge(sendTime, 0, policy.Transport.GetRoundTrip()) {
+				ticker.Stop()
+				sendTime = time.Now()
+				r.isolateDisks()
+			}
+		case <-ctx.Done():
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.finishLocked(ctx.Err())
+			return ctx.Err()
+		}
 	}
 }
 
@@ -161,8 +178,8 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 	if callErr == nil {
 		if r.untilHedgeTimer--; r.untilHedgeTimer == 0 {
 			elapsed := time.Since(r.startTime)
-			if r.lateAfter = hedgeFactor*elapsed + hedgeSlack; !r.isFinished {
-				r.timers = append(r.timers, time.AfterFunc(r.lateAfter-elapsed, r.hedge))
+			if r.lateAfter = hedge.ComputeLateTime(elapsed, hedgeSlack); !r.isFinished {
+				r.hedgeTimer = time.AfterFunc(r.lateAfter-elapsed, r.askSpares)
 			}
 		}
 	}
@@ -251,10 +268,11 @@ func (r *scanRound) failLocked(scan *setScan) {
 	r.finishLocked(r.walker.client.NewNoQuorumError("scan", scan.set, scan.boots.GetCurrent().Count(), scan.cause))
 }
 
-// hedge asks one more disk for each that a set still lacks. Asking all the others would add a third to
+// askSpares asks one more disk for each that a set still lacks. Asking all the others would add a third to
 // the load just when a saturated machine makes every call late (journal/walk-hedging.md). For the same reason
 // the spares send digests, except for one that replaces a late source, or where digests have differed already.
-func (r *scanRound) hedge() {
+// A spare may be slow too, so this is repeated whenever the round's age has doubled.
+func (r *scanRound) askSpares() {
 	hedges := callPlan{layout: r.walker.layout}
 	r.mutex.Lock()
 	for _, scan := range r.scans {
@@ -273,8 +291,11 @@ func (r *scanRound) hedge() {
 				digestDisks = spares
 			}
 			hedges.addBatched(scan, spares, digestDisks)
-			r.walker.metrics.hedgedSets.Inc()
 		}
+	}
+	if len(hedges.calls) > 0 {
+		r.walker.client.Transport.CountRepeat(diskapi.Scan.ID, rpc.CauseSlow)
+		r.hedgeTimer.Reset(time.Since(r.startTime))
 	}
 	r.mutex.Unlock()
 	r.sendCalls(hedges.calls)
@@ -295,6 +316,7 @@ func (r *scanRound) selectSpares(scan *setScan) (spares layout.DiskMask) {
 }
 
 func (r *scanRound) isolateDisks() {
+	r.walker.client.Transport.CountRepeat(diskapi.Scan.ID, rpc.CauseIsolation)
 	isolated := callPlan{layout: r.walker.layout}
 	r.mutex.Lock()
 	for _, scan := range r.scans {
@@ -318,8 +340,8 @@ func (r *scanRound) finishLocked(err error) {
 		return
 	}
 	r.isFinished, r.err = true, err
-	for _, timer := range r.timers {
-		timer.Stop()
+	if r.hedgeTimer != nil {
+		r.hedgeTimer.Stop()
 	}
 	close(r.finished)
 }

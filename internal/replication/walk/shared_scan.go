@@ -2,6 +2,7 @@ package walk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -76,7 +78,11 @@ func (w *Walker) ScanShared(ctx context.Context, set layout.SetIndex, start, end
 		group = &groups[int(w.self)%len(groups)]
 	}
 	if delegates := hedge.SelectNodes(w.client.Transport, group.Nodes, uint64(set), delegateCount); !w.client.Transport.IsSuspect(delegates[0]) {
-		if reply, err := hedge.Call(ctx, w.shared.policy, sharedScanMethod, delegates, &sharedScanRequest{set, start, end, limit}); err == nil {
+		reply, err := hedge.CallBeforeFallback(ctx, w.shared.policy, sharedScanMethod, delegates, &sharedScanRequest{set, start, end, limit})
+		if errors.Is(err, rpc.ErrOverloaded) {
+			return Result{}, quorum.JoinCause(quorum.ErrNoQuorum, err)
+		}
+		if err == nil {
 			result := Result{Entries: make([]Entry, len(reply.Entries)), BucketFence: reply.BucketFence}
 			for index, entry := range reply.Entries {
 				result.Entries[index] = Entry(entry)

@@ -53,7 +53,7 @@ type Walker struct {
 	pagePolicy, blockPolicy *hedge.Policy
 	scanPolicy              *hedge.Policy
 	shared                  sharedScans
-	metrics                 struct{ hedgedSets, unmatchedDigests, writeBacks prometheus.Counter }
+	metrics                 struct{ unmatchedDigests, writeBacks prometheus.Counter }
 }
 
 // NewWalker returns a walker.
@@ -62,13 +62,12 @@ func NewWalker(options Options) *Walker {
 	walker := &Walker{
 		client: client, layout: client.Layout, self: options.Self, scansAllDisks: options.ScansAllDisks,
 		health:      quorum.NewHealth(client.Layout, client.Transport),
-		scanPolicy:  &hedge.Policy{MinDelay: isolationDelay},
+		scanPolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: isolationDelay},
 		pagePolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 250 * time.Millisecond, RetryError: diskapi.ErrMoving},
 		blockPolicy: &hedge.Policy{Transport: client.Transport, MinDelay: 400 * time.Millisecond, RetryError: diskapi.ErrMoving},
 	}
 	walker.shared = newSharedScans(walker)
 	factory := promauto.With(options.Registerer)
-	walker.metrics.hedgedSets = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_hedged_sets_total", Help: "Set scans in which a late disk made the walker ask the remaining disks."})
 	walker.metrics.unmatchedDigests = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_unmatched_digests_total", Help: "Disks that a walk scanned again because their digest matched no other disk's records."})
 	walker.metrics.writeBacks = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_write_backs_total", Help: "Records that a walk wrote back to a quorum."})
 	return walker
