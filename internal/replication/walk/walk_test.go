@@ -290,7 +290,7 @@ func TestWalkDoesNotWaitForTheSpareOfItsSource(t *testing.T) {
 		})
 		walker := walk.NewWalker(walk.Options{Client: quorum.NewClient(cluster.Layout, cluster.Client, time.Now), Self: source})
 		start, startTime := record.NewKey(record.SpaceObject, testBucket, ""), time.Now()
-		if _, err := walker.ScanSet(t.Context(), 0, start, record.PrefixEnd(start), 100); err != nil || time.Since(startTime) > time.Second {
+		if _, err := walker.ScanSet(t.Context(), 0, start, record.PrefixEnd(start), 100); err != nil || time.Since(startTime) > 100*time.Millisecond {
 			t.Fatalf("a scan without 2 of 8 disks took %v; error %v", time.Since(startTime), err)
 		}
 	})
