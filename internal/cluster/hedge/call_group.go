@@ -19,7 +19,7 @@ const (
 	maxRetryRoundTrip = 500 * time.Millisecond
 )
 
-var errAllSlow = errors.New("every node that was asked is slow")
+var errNoAnswer = errors.New("no node has answered")
 
 // CallAll makes one Call for each element of candidates, concurrently, and returns their replies or the first
 // failure. It needs no goroutine for each, and only the last reply wakes the caller.
@@ -108,9 +108,9 @@ func (g *callGroup[Reply]) takeNextRank(index int, now time.Time, roundTrip time
 	switch rank = call.sentCount; {
 	case rank == len(call.nodes):
 		if call.failedCount == rank || g.isRetried(call.firstErr) && now.Sub(call.sendTime) > g.policy.GetDelay()<<call.hedgeCount {
-			g.failLocked(call.firstErr)
+			g.failLocked(call)
 		} else if g.hasFallback && g.policy.AdmitHedge(call.sendTime, min(call.hedgeCount, 1), roundTrip) {
-			g.failLocked(cmp.Or(call.firstErr, errAllSlow))
+			g.failLocked(call)
 		}
 		return 0, false
 	case rank == 0:
@@ -173,8 +173,8 @@ func (g *callGroup[Reply]) recordOutcome(index int, node layout.NodeIndex, sendT
 	g.signal()
 }
 
-func (g *callGroup[Reply]) failLocked(err error) {
-	g.err = cmp.Or(g.err, err)
+func (g *callGroup[Reply]) failLocked(call *hedgedCall) {
+	g.err = cmp.Or(g.err, call.firstErr, errNoAnswer)
 	g.signal()
 }
 

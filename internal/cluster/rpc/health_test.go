@@ -53,6 +53,20 @@ func TestConnectionClosedByALivePeerFailsNoLaterCall(t *testing.T) {
 	}
 }
 
+func TestRoundTripIsMeasuredOnOpenConnections(t *testing.T) {
+	nodes := startCluster(t, minConnectedPeers+2)
+	for node := range layout.NodeIndex(minConnectedPeers) {
+		expectResult(t, startEcho(echoMethod, nodes[0], 1+node, 1), nil)
+	}
+	waitUntil(t, "pings are answered", func() bool {
+		nodes[0].GetRoundTrip()
+		return nodes[0].roundTrips.getMeasured() > 0
+	})
+	if count := len(nodes[0].listConnections()); count != minConnectedPeers {
+		t.Errorf("connectionCount=%d, expected the %d that calls have opened", count, minConnectedPeers)
+	}
+}
+
 func TestOneWayPartitionMakesThePeerSuspectUntilItEnds(t *testing.T) {
 	for deafIndex := range 2 {
 		nodes := startCluster(t, 2)

@@ -20,7 +20,7 @@ const (
 	roundTripLifetime = 2 * maxProbeInterval
 )
 
-// PingMethod has no handler in any release. Its refusal is the answer, for which only the network and the peer's reader run.
+// PingMethod has no handler. Its refusal is the answer, for which only the network and the peer's reader run.
 var PingMethod = Method[JSONMessage[struct{}], JSONMessage[struct{}]]{ID: 0, Timeout: 10 * time.Second, IsUrgent: true}
 
 // RoundTripMeter implements Transport.GetRoundTrip. It sends pings only while that is being called.
