@@ -48,7 +48,7 @@ func TestSendWithPausedRelays(t *testing.T) {
 					network.Pause(relays[rank])
 				}
 				startTime, replyCount := time.Now(), 0
-				Send(t.Context(), client.SelectRoute(0), diskapi.Reserve,
+				_ = Send(t.Context(), client.SelectRoute(0), diskapi.Reserve,
 					func(disk layout.DiskID) *diskapi.ReserveRequest { return &diskapi.ReserveRequest{Disk: disk} },
 					func(layout.DiskIndex, *diskapi.ReserveReply) { replyCount++ })
 				if elapsed := time.Since(startTime); replyCount != test.expectedReplyCount || elapsed > timeout {

@@ -41,7 +41,7 @@ func runOnGroup(t *testing.T, failedCount int, test func(*testing.T, *rpctest.Ne
 
 // sendReservations returns the disks that replied, and checks that each reply is that disk's own.
 func sendReservations(t *testing.T, client *Client) (replied layout.DiskMask) {
-	Send(t.Context(), client.SelectRoute(0), diskapi.Reserve,
+	_ = Send(t.Context(), client.SelectRoute(0), diskapi.Reserve,
 		func(disk layout.DiskID) *diskapi.ReserveRequest { return &diskapi.ReserveRequest{Disk: disk} },
 		func(disk layout.DiskIndex, reply *diskapi.ReserveReply) {
 			if reply.State.Highest != uint64(disk) || replied.Has(disk) {
