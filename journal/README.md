@@ -38,6 +38,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | entry | subject |
 | --- | --- |
 | [write-order](write-order.md) | Reserve a version while the client waits, and commit a copy onto itself directly above its source. |
+| [hedging-policy](hedging-policy.md) | Repeat a call only if its node is slow compared with pings and later calls. |
 | [write-relay](write-relay.md) | Small writes pass through relays, on one route. |
 | [small-object-k](small-object-k.md) | Objects up to 16 KiB get twice the parity, so that they wait for no slow disk. |
 | [large-objects](large-objects.md) | Stream in stripes, and encode again from the disks if too few keep up. |
