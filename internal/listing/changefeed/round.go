@@ -75,10 +75,11 @@ func (h *Holder) endRound(current *round, startTime time.Time) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.rounds = slices.DeleteFunc(h.rounds, func(pending *round) bool { return pending == current })
+	// A load that makes the rounds time out is the one that most needs a suspension.
+	h.updateSuspensionsLocked(time.Now())
 	switch {
 	case current.err == nil && startTime.After(h.reportTime):
 		h.reportTime = startTime
-		h.updateSuspensionsLocked(startTime)
 		h.startSweepLocked()
 	case current.err != nil && len(h.rounds) == 0:
 		// The recovery of a lost set may lower its boot numbers. The replies of each later round name the

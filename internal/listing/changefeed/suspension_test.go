@@ -7,6 +7,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
 )
 
 // importKeys stores count keys under prefix on every disk.
@@ -100,4 +101,24 @@ func TestPipelineRateSuspendsNothing(t *testing.T) {
 	if selected := policy.selectSuspension(policy.windowStart.Add(time.Second), setSize); selected != nil {
 		t.Errorf("expected no suspension, actual %+v", selected)
 	}
+}
+
+// Two disks report the import, and the round times out for lack of the others.
+func TestFailedRoundSuspends(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		cluster := feed.cluster.Layout
+		holder := newHolder(t.Context(), quorum.NewClient(cluster, feed.cluster.Client, time.Now), 0, cluster.GetPlacement())
+		holder.runRound(nil)
+		feed.importKeys(newObjectKey("import/"), pollLimit)
+		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 2), feed.matchRequests(diskapi.Changes.ID, 3))
+		holder.mutex.Lock()
+		holder.policy.windowStart = time.Now().Add(pollTimeout - rateWindow)
+		holder.mutex.Unlock()
+		holder.runRound(nil)
+		holder.mutex.Lock()
+		defer holder.mutex.Unlock()
+		if len(holder.log.filter.omitted) != 1 || len(holder.policy.samples) != 0 {
+			t.Fatalf("expected one suspension and no samples, actual omitted=%q, sampleCount=%d", holder.log.filter.omitted, len(holder.policy.samples))
+		}
+	})
 }
