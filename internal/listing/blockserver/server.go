@@ -101,6 +101,8 @@ func decodeAndServe[Request any, Pointer unmarshaler[Request], Reply msgp.Marsha
 // serveReport passes on only the remaining validity of what this node knows, so that a proxy stops serving
 // no later than a gateway would after the loss of a quorum (I3) or the revocation of a key.
 func (s *Server) serveReport(ctx context.Context, call *Call) (*blockapi.Report, error) {
+	// The proxy counts the validity from before its request, so the time that it spends here is already subtracted.
+	arrivalTime := time.Now()
 	current, err := s.options.Buckets.Get(ctx, call.BucketName)
 	if err != nil {
 		return nil, err
@@ -113,7 +115,7 @@ func (s *Server) serveReport(ctx context.Context, call *Call) (*blockapi.Report,
 		validUntil = call.KeyValidUntil
 	}
 	return &blockapi.Report{
-		ValidityMillis: time.Until(validUntil).Milliseconds(), TimeMillis: s.options.Now().UnixMilli(), Prefixes: call.ReadablePrefixes,
+		ValidityMillis: validUntil.Sub(arrivalTime).Milliseconds(), TimeMillis: s.options.Now().UnixMilli(), Prefixes: call.ReadablePrefixes,
 		Grant: blockapi.EncodeGrant(s.tokens.IssueGrant(token.GrantID{Bucket: current.ID})),
 	}, nil
 }

@@ -34,16 +34,20 @@ type Client struct {
 	transport                   rpc.Transport
 	self                        layout.NodeIndex
 	holderPolicy, forwardPolicy *hedge.Policy
-	refreshes                   coalesce.Flights[route, *Report]
-	latest                      atomic.Pointer[Report]
+	// Reports have their own policies, so that a slow feed does not raise their hedge delays.
+	reporterPolicy, forwardReportPolicy *hedge.Policy
+	refreshes                           coalesce.Flights[route, *Report]
+	latest                              atomic.Pointer[Report]
 }
 
 // NewClient returns the client of node self. Background work ends with lifetime.
 func NewClient(lifetime context.Context, cluster *layout.Layout, transport rpc.Transport, self layout.NodeIndex) *Client {
 	return &Client{
 		lifetime: lifetime, layout: cluster, transport: transport, self: self,
-		holderPolicy:  &hedge.Policy{Transport: transport, MinDelay: minHolderDelay, RetryError: diskapi.ErrMoving},
-		forwardPolicy: &hedge.Policy{Transport: transport, MinDelay: 2 * minHolderDelay},
+		holderPolicy:        &hedge.Policy{Transport: transport, MinDelay: minHolderDelay, RetryError: diskapi.ErrMoving},
+		forwardPolicy:       &hedge.Policy{Transport: transport, MinDelay: 2 * minHolderDelay},
+		reporterPolicy:      &hedge.Policy{Transport: transport, MinDelay: minHolderDelay, RetryError: diskapi.ErrMoving},
+		forwardReportPolicy: &hedge.Policy{Transport: transport, MinDelay: 2 * minHolderDelay},
 	}
 }
 

@@ -62,7 +62,7 @@ func TestRestartedHolderCoversNoEarlierPosition(t *testing.T) {
 		feed.restartNode(0)
 		feed.commit(newObjectKey("key"), 1, 0, 1, 2, 3)
 		feed.getPositions()
-		time.Sleep(maxReportReuse)
+		time.Sleep(maxReuseAge)
 		feed.requireNotCovered(positions)
 	})
 }
@@ -90,7 +90,7 @@ func TestMergedPositionsCoverTheOlderBlock(t *testing.T) {
 		time.Sleep(2 * maxReportAge)
 		newer := feed.getPositions()
 		for _, unresponsiveRank := range []int{1, 0} {
-			feed.setHolds(feed.matchRequests(ChangesMethod.ID, unresponsiveRank), feed.matchRequests(reportMethod.ID, unresponsiveRank))
+			feed.setHolds(feed.matchRequests(ChangesMethod.ID, unresponsiveRank), feed.matchRequests(PositionMethod.ID, unresponsiveRank))
 			feed.requireChanges(newer, nil)
 			feed.requireChanges(MergePositions(older, newer), map[string]uint64{"key": 1})
 			feed.requireChanges(MergePositions(newer, older), map[string]uint64{"key": 1})
@@ -232,7 +232,7 @@ func TestOnlyCurrentVotingDisksMakeQuorum(t *testing.T) {
 		"superseded": func(feed *testFeed, id layout.DiskID) {
 			// The superseded disk answers last, after the holder has learned of its later boot.
 			feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 2))
-			time.AfterFunc(maxReportReuse+time.Millisecond, func() {
+			time.AfterFunc(maxReuseAge+time.Millisecond, func() {
 				feed.cluster.Network.SetFilter(nil)
 				feed.cluster.Network.ReleaseHeld()
 			})
@@ -245,12 +245,19 @@ func TestOnlyCurrentVotingDisksMakeQuorum(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFeed(t, func(t *testing.T, feed *testFeed) {
 				feed.cluster.StopNode(feed.ranked[3])
-				feed.getPositions()
+				positions := feed.getPositions()
 				disqualify(feed, feed.cluster.Layout.GetDisks(feed.ranked[2])[0])
 				for range 2 {
-					time.Sleep(maxReportReuse)
+					time.Sleep(maxReuseAge)
+					// The revalidation is not covered, without a poll, once the holder has stopped following the disk.
+					if result, err := feed.revalidate(positions); err == nil {
+						t.Fatalf("revalidation: expected an error, actual %+v", result)
+					}
+					if _, err := PositionMethod.Call(t.Context(), feed.cluster.Client, feed.ranked[0], &positionRequest{GroupID: feed.cluster.Layout.GetPlacement().Groups()[0].ID}); !errors.Is(err, quorum.ErrNoQuorum) {
+						t.Fatalf("position: expected ErrNoQuorum, actual %v", err)
+					}
 					if _, err := feed.client.refreshReport(routeDefault); !errors.Is(err, quorum.ErrNoQuorum) {
-						t.Fatalf("expected ErrNoQuorum, actual %v", err)
+						t.Fatalf("report: expected ErrNoQuorum, actual %v", err)
 					}
 				}
 			})

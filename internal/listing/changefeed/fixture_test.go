@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
@@ -104,12 +105,14 @@ func (f *testFeed) restartNode(rank int) {
 // getPositions returns the positions of a new round.
 func (f *testFeed) getPositions() []Position {
 	f.t.Helper()
-	time.Sleep(maxReportReuse)
-	fetched, err := f.client.refreshReport(routeDefault)
+	time.Sleep(maxReuseAge)
+	group := &f.cluster.Layout.GetPlacement().Groups()[0]
+	holders := selectHolders(f.cluster.Layout, f.cluster.Client, group)
+	position, err := hedge.Call(f.t.Context(), f.client.holderPolicy, PositionMethod, holders, &positionRequest{GroupID: group.ID})
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	return fetched.Positions
+	return []Position{*position}
 }
 
 var errNotCovered = errors.New("the result is not covered")

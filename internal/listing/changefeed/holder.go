@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/coalesce"
+	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/record"
@@ -18,8 +19,10 @@ import (
 )
 
 const (
-	// maxReportReuse is the age up to which a holder answers a report of quorum from its last round.
-	maxReportReuse = 250 * time.Millisecond
+	// maxReuseAge is the age up to which a position or a report of quorum is answered without asking the disks again.
+	maxReuseAge = 250 * time.Millisecond
+	// standbyWait is how long after asking its standby a holder delays its positions for the answer.
+	standbyWait = 50 * time.Millisecond
 	// Beyond maxChanges in one range, or maxReads quorum reads, walking the range again is about as cheap.
 	maxChanges = 8192
 	maxReads   = 128
@@ -40,7 +43,7 @@ type Holder struct {
 	self      layout.NodeIndex
 	placement *layout.Placement
 	group     *layout.Group
-	standby   *standby
+	standby   *positionSource
 	polls     *coalesce.Batcher[roundWaiter]
 	reads     coalesce.Flights[string, *quorum.ReadResult]
 
@@ -53,8 +56,8 @@ type Holder struct {
 	rounds     []*round
 	lastRound  uint64
 	isSweeping bool
-	// reportTime is the start of the last round that found a quorum in every set.
-	reportTime, sweepTime time.Time
+	// quorumTime is the start of the last round that found a quorum in every set.
+	quorumTime, sweepTime time.Time
 }
 
 // newHolder returns the holder of self's group in placement. Background work ends with lifetime.
@@ -65,13 +68,20 @@ func newHolder(lifetime context.Context, client *quorum.Client, self layout.Node
 	}
 	holder.policy = suspensionPolicy{windowStart: time.Now(), queryTimes: map[record.BucketID]time.Time{}}
 	holder.resetLocked()
-	holder.standby, holder.polls = newStandby(holder), coalesce.NewBatcher(pollOverlap, math.MaxInt, holder.runRound)
+	holder.polls = coalesce.NewBatcher(pollOverlap, math.MaxInt, holder.runRound)
+	holder.standby = &positionSource{
+		lifetime: lifetime, request: positionRequest{GroupID: holder.group.ID, IsFromHolder: true}, timeout: standbyWait,
+		policy: &hedge.Policy{Transport: client.Transport, MinDelay: pollTimeout / 2},
+		selectNodes: func() []layout.NodeIndex {
+			return slices.DeleteFunc(selectHolders(client.Layout, client.Transport, holder.group), func(node layout.NodeIndex) bool { return node == self })
+		},
+	}
 	return holder
 }
 
 func (h *Holder) resetLocked() {
 	setSize := h.client.Layout.SetSize()
-	h.log, h.sets, h.reportTime = newChangeLog(h.client.Layout.Quorum()), map[layout.SetIndex]*setFeed{}, time.Time{}
+	h.log, h.sets, h.quorumTime = newChangeLog(h.client.Layout.Quorum()), map[layout.SetIndex]*setFeed{}, time.Time{}
 	for _, set := range h.group.Sets {
 		h.sets[set] = &setFeed{disks: make([]diskFeed, setSize)}
 	}
@@ -81,12 +91,13 @@ func (h *Holder) getPositionLocked() Position {
 	return Position{Node: h.self, FeedID: h.log.id, Clock: h.log.clock, WalkClock: h.log.clock}
 }
 
-func (h *Holder) serveReport(ctx context.Context, request *reportRequest) (*reportReply, error) {
+// servePosition returns a position from which a walk that begins afterwards can be revalidated.
+func (h *Holder) servePosition(request *positionRequest) (*Position, error) {
 	if !request.IsFromHolder {
 		h.standby.startRefresh()
 	}
 	h.mutex.Lock()
-	isRecent := time.Since(h.reportTime) < maxReportReuse
+	isRecent := time.Since(h.quorumTime) < maxReuseAge
 	h.mutex.Unlock()
 	if !isRecent {
 		outcome := make(chan error, 1)
@@ -96,12 +107,13 @@ func (h *Holder) serveReport(ctx context.Context, request *reportRequest) (*repo
 		}
 	}
 	h.mutex.Lock()
-	reply := &reportReply{Positions: []Position{h.getPositionLocked()}, Age: maxReportReuse}
+	position := h.getPositionLocked()
 	h.mutex.Unlock()
 	if !request.IsFromHolder {
-		h.standby.addPosition(ctx, &reply.Positions[0])
+		standby := h.standby.waitForPosition()
+		position.StandbyNode, position.StandbyFeedID, position.StandbyClock = standby.Node, standby.FeedID, standby.Clock
 	}
-	return reply, nil
+	return &position, nil
 }
 
 // serveChanges answers after a round that begins after the request arrived. A round in flight would not do:

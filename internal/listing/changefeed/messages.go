@@ -1,6 +1,7 @@
 // Package changefeed tells a gateway what changed in a key range since a block was walked, and whether
 // every set still has a quorum. One node of each group, the holder, polls the change logs of the group's
 // disks on behalf of all gateways, so a revalidation of any number of ranges costs one call for each group.
+// Another node, the reporter, checks the quorums, and passes on the holder's positions if it has any.
 //
 // Guarantee: if a walk began after a Position was issued, then the walk's result, patched with the changes
 // since that Position, reflects every write acknowledged before the revalidation began. A write that the
@@ -25,19 +26,20 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Position Query Result wireChange changesRequest changesReply reportRequest reportReply
+//msgp:tuple Position Query Result wireChange changesRequest changesReply positionRequest reportRequest reportReply
 //msgp:replace block.Change with:wireChange
 //msgp:replace record.BucketID with:uint64
 //msgp:replace layout.NodeIndex with:uint16
 
 // The methods and the polls are urgent because each page without a token waits for their messages in sequence.
 var (
-	// ChangesMethod and reportMethod ask a holder about its group. Their messages have one position for each range.
-	ChangesMethod = rpc.Method[changesRequest, changesReply]{ID: 71, Timeout: 5 * time.Second, IsUrgent: true}
-	reportMethod  = rpc.Method[reportRequest, reportReply]{ID: 76, Timeout: 5 * time.Second, IsUrgent: true}
+	// ChangesMethod and PositionMethod ask a holder about its group, and ReportMethod a reporter. Their messages have one position for each range.
+	ChangesMethod  = rpc.Method[changesRequest, changesReply]{ID: 71, Timeout: 5 * time.Second, IsUrgent: true}
+	PositionMethod = rpc.Method[positionRequest, Position]{ID: 79, Timeout: 5 * time.Second, IsUrgent: true}
+	ReportMethod   = rpc.Method[reportRequest, reportReply]{ID: 80, Timeout: 5 * time.Second, IsUrgent: true}
 	// forwardChangesMethod and forwardReportMethod ask an intermediary about all groups.
 	forwardChangesMethod = rpc.Method[changesRequest, changesReply]{ID: 77, Timeout: 5 * time.Second, IsUrgent: true}
-	forwardReportMethod  = rpc.Method[reportRequest, reportReply]{ID: 78, Timeout: 5 * time.Second, IsUrgent: true}
+	forwardReportMethod  = rpc.Method[reportRequest, reportReply]{ID: 81, Timeout: 5 * time.Second, IsUrgent: true}
 )
 
 // Position is a point in the feed of one holder.
@@ -119,14 +121,17 @@ type changesRequest struct {
 // changesReply has one result for each query. A holder does not sort their Changes and Unstable.
 type changesReply struct{ Results []Result }
 
-type reportRequest struct {
+type positionRequest struct {
 	GroupID uint64
 	// IsFromHolder marks a holder's request to its standby, which then needs no standby of its own.
 	IsFromHolder bool
 }
 
-// reportReply says that every set had a quorum at most Age before the reply.
+type reportRequest struct{ GroupID uint64 }
+
+// reportReply says that every set had a quorum at most Age before the request arrived.
 type reportReply struct {
+	// Positions has a zero element for each group whose feed did not answer in time.
 	Positions []Position
 	Age       time.Duration
 }

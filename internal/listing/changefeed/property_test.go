@@ -38,7 +38,7 @@ func (f *testFeed) runRandomHistory(random *rand.Rand) {
 		lateRank, cached := random.IntN(4), &blocks[random.IntN(len(blocks))]
 		unreadRank, unresponsiveRank := random.IntN(4), random.IntN(4)
 		f.setHolds(f.matchRequests(diskapi.Changes.ID, lateRank), f.matchRequests(diskapi.Read.ID, unreadRank),
-			f.matchRequests(ChangesMethod.ID, unresponsiveRank), f.matchRequests(reportMethod.ID, unresponsiveRank))
+			f.matchRequests(ChangesMethod.ID, unresponsiveRank), f.matchRequests(PositionMethod.ID, unresponsiveRank))
 		switch action := random.IntN(10); {
 		case action < 4:
 			if len(unwritten) == 0 || random.IntN(10) == 0 {

@@ -2,6 +2,8 @@ package changefeed
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"shardwalk/internal/cluster/hedge"
@@ -12,22 +14,26 @@ import (
 const (
 	// maxReportAge is the age of a report of quorum beyond which no cached page is served (I3).
 	maxReportAge = 2 * time.Second
-	// refreshAge is the age at which a report in use is renewed in the background.
-	refreshAge = 750 * time.Millisecond
+	// refreshAge is the age at which a report in use is renewed in the background. One that arrives older,
+	// or without positions, is renewed after minRefreshInterval.
+	refreshAge         = 750 * time.Millisecond
+	minRefreshInterval = 100 * time.Millisecond
+	// maxPositionAge is the age beyond which positions are not used, because the feed has probably stopped following the disks.
+	maxPositionAge = 2 * maxReportAge
 )
 
 // Report says that every set recently had a quorum. It is immutable.
 type Report struct {
-	// Positions has a position for each group, from which a walk that begins afterwards can be revalidated.
-	Positions []Position
-	// time is at or before the polls that found the quorums.
-	time time.Time
+	// positions has one element for each group, or is nil if some feed did not answer in time.
+	positions []Position
+	// time is at or before the probes that found the quorums, and dueTime is when the report is renewed.
+	time, dueTime time.Time
 }
 
 // GetExpiryTime returns the time from which the report no longer permits a cached page.
 func (r *Report) GetExpiryTime() time.Time { return r.time.Add(maxReportAge) }
 
-// route says whom a client asks for a report. An intermediary asks only the holders, so that two nodes
+// route says whom a client asks for a report. An intermediary asks only the reporters, so that two nodes
 // that take each other for their intermediary never wait for each other.
 type route string
 
@@ -36,34 +42,58 @@ const (
 	routeDefault route = "default"
 )
 
-// CheckQuorum fails unless every set had a quorum within the last maxReportAge.
+// CheckQuorum fails unless every set had a quorum at most maxReportAge before the call began.
 func (c *Client) CheckQuorum(ctx context.Context) (*Report, error) {
-	return c.getReport(ctx, routeDefault)
+	return c.getReport(ctx, routeDefault, time.Now())
+}
+
+// PrefetchReport starts the call that CheckQuorum or GetPositions would have to wait for.
+func (c *Client) PrefetchReport() { c.startDueRefresh(routeDefault) }
+
+// GetPositions returns positions from which a walk that begins afterwards can be revalidated, or nil.
+// It waits only if the node has no recent report, and at most for timeout (I20).
+func (c *Client) GetPositions(ctx context.Context, timeout time.Duration) []Position {
+	if current := c.startDueRefresh(routeDefault); current != nil && time.Since(current.time) < maxPositionAge {
+		return current.positions
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	current, err := c.CheckQuorum(ctx)
+	if err != nil {
+		return nil
+	}
+	return current.positions
 }
 
 func (c *Client) serveForwardedReport(ctx context.Context, _ *reportRequest) (*reportReply, error) {
-	current, err := c.getReport(ctx, routeDirect)
+	arrivalTime := time.Now()
+	current, err := c.getReport(ctx, routeDirect, arrivalTime)
 	if err != nil {
 		return nil, err
 	}
-	return &reportReply{Positions: current.Positions, Age: time.Since(current.time)}, nil
+	return &reportReply{Positions: current.positions, Age: max(0, arrivalTime.Sub(current.time))}, nil
 }
 
-func (c *Client) getReport(ctx context.Context, selected route) (*Report, error) {
-	for current := c.latest.Load(); ; {
-		if current != nil {
-			if age := time.Since(current.time); age < maxReportAge {
-				if age > refreshAge {
-					c.refreshes.Start(selected, func() (*Report, error) { return c.refreshReport(selected) })
-				}
-				return current, nil
-			}
-		}
-		var err error
-		if current, err = c.refreshes.Do(ctx, selected, func() (*Report, error) { return c.refreshReport(selected) }); err != nil {
-			return nil, err
-		}
+// startDueRefresh returns the latest report, or nil.
+func (c *Client) startDueRefresh(selected route) *Report {
+	current := c.latest.Load()
+	if current == nil || !time.Now().Before(current.dueTime) {
+		c.refreshes.Start(selected, func() (*Report, error) { return c.refreshReport(selected) })
 	}
+	return current
+}
+
+// getReport returns a report that had not expired at arrivalTime. The delay of its reply does not count, just as that
+// of a walk's does not. So it needs at most two refreshes: one in flight, and one that is sent after arrivalTime.
+func (c *Client) getReport(ctx context.Context, selected route, arrivalTime time.Time) (current *Report, err error) {
+	if current = c.latest.Load(); current != nil && arrivalTime.Before(current.GetExpiryTime()) {
+		c.startDueRefresh(selected)
+		return current, nil
+	}
+	for err == nil && (current == nil || !arrivalTime.Before(current.GetExpiryTime())) {
+		current, err = c.refreshes.Do(ctx, selected, func() (*Report, error) { return c.refreshReport(selected) })
+	}
+	return current, err
 }
 
 func (c *Client) refreshReport(selected route) (_ *Report, err error) {
@@ -71,8 +101,8 @@ func (c *Client) refreshReport(selected route) (_ *Report, err error) {
 	sendTime := time.Now()
 	var reply *reportReply
 	if intermediaries := hedge.SelectIntermediaries(c.transport, c.layout, c.self, 0); intermediaries != nil && selected != routeDirect {
-		if reply, err = hedge.Call(c.lifetime, c.forwardPolicy, forwardReportMethod, intermediaries, &reportRequest{}); err != nil {
-			err = newUnavailableError(err)
+		if reply, err = hedge.Call(c.lifetime, c.forwardReportPolicy, forwardReportMethod, intermediaries, &reportRequest{}); err != nil {
+			err = newNoReportError(err)
 		}
 	} else {
 		reply, err = quorum.FollowMoves(c.lifetime, c.layout, c.collectReports)
@@ -81,7 +111,11 @@ func (c *Client) refreshReport(selected route) (_ *Report, err error) {
 		c.latest.Store(nil)
 		return nil, err
 	}
-	fetched := &Report{Positions: reply.Positions, time: sendTime.Add(-reply.Age)}
+	fetched := &Report{time: sendTime.Add(-reply.Age), dueTime: time.Now().Add(minRefreshInterval)}
+	if len(reply.Positions) > 0 && !slices.Contains(reply.Positions, Position{}) {
+		fetched.positions = reply.Positions
+		fetched.dueTime = time.Now().Add(max(minRefreshInterval, refreshAge-time.Since(fetched.time)))
+	}
 	c.latest.Store(fetched)
 	return fetched, nil
 }
@@ -91,15 +125,19 @@ func (c *Client) collectReports(placement *layout.Placement) (*reportReply, erro
 	groups := placement.Groups()
 	candidates := make([][]layout.NodeIndex, len(groups))
 	for index := range groups {
-		candidates[index] = selectHolders(c.layout, c.transport, &groups[index])
+		candidates[index] = selectReporters(c.layout, c.transport, &groups[index])
 	}
-	replies, err := hedge.CallAll(c.lifetime, c.holderPolicy, reportMethod, candidates, func(index, _ int) *reportRequest { return &reportRequest{GroupID: groups[index].ID} })
+	replies, err := hedge.CallAll(c.lifetime, c.reporterPolicy, ReportMethod, candidates, func(index, _ int) *reportRequest { return &reportRequest{GroupID: groups[index].ID} })
 	if err != nil {
-		return nil, newUnavailableError(err)
+		return nil, newNoReportError(err)
 	}
 	combined := new(reportReply)
 	for _, reply := range replies {
 		combined.Positions, combined.Age = append(combined.Positions, reply.Positions...), max(combined.Age, reply.Age)
 	}
 	return combined, nil
+}
+
+func newNoReportError(cause error) error {
+	return fmt.Errorf("%w: a group did not report a quorum: %w", quorum.ErrNoQuorum, cause)
 }

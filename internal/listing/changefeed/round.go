@@ -78,8 +78,8 @@ func (h *Holder) endRound(current *round, startTime time.Time) error {
 	// A load that makes the rounds time out is the one that most needs a suspension.
 	h.updateSuspensionsLocked(time.Now())
 	switch {
-	case current.err == nil && startTime.After(h.reportTime):
-		h.reportTime = startTime
+	case current.err == nil && startTime.After(h.quorumTime):
+		h.quorumTime = startTime
 		h.startSweepLocked()
 	case current.err != nil && len(h.rounds) == 0:
 		// The recovery of a lost set may lower its boot numbers. The replies of each later round name the
@@ -159,7 +159,7 @@ func (h *Holder) checkRoundLocked(round uint64) (pendingCount int, err error) {
 			if h.sets[set].movingRound >= round {
 				cause = diskapi.ErrMoving
 			}
-			return -1, h.client.NewNoQuorumError("report of quorum", set, answeredCount, cause)
+			return -1, h.client.NewNoQuorumError("poll of the change logs", set, answeredCount, cause)
 		}
 		if pendingCount += cluster.SetSize() - answeredCount - failedCount; answeredCount < cluster.Quorum() {
 			err = errRoundIncomplete

@@ -9,7 +9,7 @@ import (
 )
 
 // A feed receives each write from every disk of its set, so a bulk import would saturate the holder, and delay the
-// reports of quorum that every listing needs (I20). The holder therefore suspends the range of such a load: the disks
+// revalidations of all other ranges. The holder therefore suspends the range of such a load: the disks
 // omit its changes, and the blocks that overlap it are walked again (journal/import-beside-wave.md).
 
 const (

@@ -65,11 +65,7 @@ func (c *Cache) readExcerpt(ctx context.Context, request walkRequest, timeout ti
 	}
 	kept := &entry{Bucket: request.Range.Bucket, refreshTime: time.Now(), excerpt: request.getExcerptKind()}
 	// The positions are taken before any disk is scanned. The walk itself reports a lost quorum.
-	reportCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if report, err := c.feed.CheckQuorum(reportCtx); err == nil {
-		kept.Positions = report.Positions
-	}
+	kept.Positions = c.feed.GetPositions(ctx, timeout)
 	c.metrics.sharedWalks.Inc()
 	reply, err := c.walkEntries(ctx, rest)
 	if err != nil {

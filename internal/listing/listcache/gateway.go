@@ -80,7 +80,9 @@ func (c *Cache) Get(ctx context.Context, query *Query) (objects walk.Objects, er
 	if selected == routeWalk {
 		return walk.Objects{}, nil
 	}
-	c.readAhead(query, span, inputs)
+	if c.readAhead(query, span, inputs); query.Epoch != 0 {
+		c.feed.PrefetchReport()
+	}
 	if objects, err = c.readSpan(ctx, query, span, selected); err == nil && query.Epoch != 0 {
 		_, err = c.feed.CheckQuorum(ctx) // Without an epoch, the barrier has found a quorum in every set (I3).
 	}

@@ -20,6 +20,9 @@ const (
 	maxBlockFactor = 4
 	// maxBlockBytes is the same limit for long keys.
 	maxBlockBytes = 4 << 20
+	// blockPositionTimeout is how long a walk waits for the first report after a time without listings. A block
+	// without its positions cannot be patched, and is walked again for a later pass.
+	blockPositionTimeout = 150 * time.Millisecond
 )
 
 func (r *fetchRequest) getSpan() boundary.Span {
@@ -80,12 +83,9 @@ func (c *Cache) walkBlock(span boundary.Span, epoch uint64) (*entry, error) {
 	}
 	defer c.walks.Release(1)
 	// The stamp and the positions are taken before any disk is scanned (I8).
+	c.feed.PrefetchReport()
 	stamp := c.readStamp(ctx, span.Bucket, epoch)
-	report, err := c.feed.CheckQuorum(ctx)
-	if err != nil {
-		return nil, err
-	}
-	walked := &entry{Bucket: span.Bucket, Stamp: stamp, Positions: report.Positions, refreshTime: time.Now()}
+	walked := &entry{Bucket: span.Bucket, Stamp: stamp, Positions: c.feed.GetPositions(ctx, blockPositionTimeout), refreshTime: time.Now()}
 	var parts []*block.Block
 	remaining := walk.Range{Bucket: span.Bucket, Start: span.Start, End: span.End}
 	// One call normally covers the range. More are needed where a cluster has few sets, each of which returns a bounded batch.

@@ -1,0 +1,73 @@
+package changefeed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"shardwalk/internal/cluster/hedge"
+	"shardwalk/internal/cluster/layout"
+)
+
+// positionSource keeps a recent position of another node's feed, and thereby makes that node follow the disks.
+// A reporter has one for the holder. The holder has one for its standby, without which the loss of the holder would
+// make all listers walk their blocks again at once (journal/feed-standby.md).
+type positionSource struct {
+	lifetime context.Context
+	policy   *hedge.Policy
+	request  positionRequest
+	// selectNodes returns the nodes to ask, which may be none.
+	selectNodes func() []layout.NodeIndex
+	// timeout is how long after its start a refresh is waited for.
+	timeout time.Duration
+
+	mutex sync.Mutex // guards the fields below
+	// position is the result of the refresh that ended at endTime. It is zero after a failure.
+	position Position
+	endTime  time.Time
+	// pending is nil unless a refresh is in flight. It ends with the refresh, or after timeout.
+	pending context.Context
+}
+
+// startRefresh asks for a position, unless that has just been done.
+func (s *positionSource) startRefresh() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.pending != nil || time.Since(s.endTime) < maxReuseAge {
+		return
+	}
+	pending, cancel := context.WithTimeout(s.lifetime, s.timeout)
+	s.pending = pending
+	go func() {
+		defer cancel()
+		position := s.fetchPosition()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.position, s.endTime, s.pending = position, time.Now(), nil
+	}()
+}
+
+func (s *positionSource) fetchPosition() Position {
+	if nodes := s.selectNodes(); len(nodes) > 0 {
+		if reply, err := hedge.Call(s.lifetime, s.policy, PositionMethod, nodes, &s.request); err == nil {
+			return *reply
+		}
+	}
+	return Position{}
+}
+
+// waitForPosition returns the latest position, or zero if that is old. An old one would be safe, but is rarely covered.
+func (s *positionSource) waitForPosition() Position {
+	s.mutex.Lock()
+	pending := s.pending
+	s.mutex.Unlock()
+	if pending != nil {
+		<-pending.Done()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.endTime) > maxPositionAge {
+		return Position{}
+	}
+	return s.position
+}
