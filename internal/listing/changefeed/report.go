@@ -17,7 +17,7 @@ const (
 	// refreshAge is the age at which a report in use is renewed in the background. One that arrives older,
 	// or without positions, is renewed after minRefreshInterval.
 	refreshAge         = 750 * time.Millisecond
-	minRefreshInterval = 100 * time.Millisecond
+	minRefreshInterval = 250 * time.Millisecond
 	// maxPositionAge is the age beyond which positions are not used, because the feed has probably stopped following the disks.
 	maxPositionAge = 2 * maxReportAge
 )

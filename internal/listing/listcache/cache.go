@@ -70,6 +70,8 @@ type Cache struct {
 	metrics    *metrics
 
 	fetchPolicy, walkPolicy *hedge.Policy
+	// barrierPolicy has the latency of doing without the feed: of fetching or walking a block, and of shared walks.
+	barrierPolicy *hedge.Policy
 	// blockRecords is the mean number of records in a block.
 	blockRecords int
 	// readaheadBlocks is the setting that bounds the blocks that are walked ahead of a lister.
@@ -101,16 +103,17 @@ func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
 	client := options.Client
 	cache := &Cache{
 		lifetime: lifetime, client: client, self: options.Self, walker: options.Walker, boundaries: options.Boundaries, rewalks: options.Rewalks,
-		feed:         changefeed.NewClient(lifetime, client.Layout, client.Transport, options.Self),
-		fetchPolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 500 * time.Millisecond},
-		walkPolicy:   &hedge.Policy{Transport: client.Transport, MinDelay: 500 * time.Millisecond},
-		blockRecords: boundary.SamplesPerBlock * client.Layout.SampleSpacing(), readaheadBlocks: options.ReadaheadBlocks,
+		feed:          changefeed.NewClient(lifetime, client.Layout, client.Transport, options.Self),
+		fetchPolicy:   &hedge.Policy{Transport: client.Transport, MinDelay: 500 * time.Millisecond},
+		walkPolicy:    &hedge.Policy{Transport: client.Transport, MinDelay: 500 * time.Millisecond},
+		barrierPolicy: &hedge.Policy{Transport: client.Transport, MinDelay: revalidation.MinTimeout},
+		blockRecords:  boundary.SamplesPerBlock * client.Layout.SampleSpacing(), readaheadBlocks: options.ReadaheadBlocks,
 		memory: newMemoryTier(options.MemoryBytes), walks: semaphore.NewWeighted(maxConcurrentWalks),
 		bucketRequests: newRequestCounter[record.BucketID](bucketRequestPeriod), blockRequests: newRequestCounter[blockKey](blockRequestPeriod),
 		optionalFetches: newRequestCounter[blockKey](optionalFetchPeriod),
 		readaheads:      newRequestCounter[readahead](time.Second), prefetches: newRequestCounter[prefetch](time.Second),
 	}
-	cache.barrier = revalidation.NewBarrier(cache.exchangeChanges)
+	cache.barrier = revalidation.NewBarrier(cache.exchangeChanges, cache.barrierPolicy.GetDelay)
 	cache.asGateway.refresh, cache.asIntermediary.refresh, cache.asOwner.refresh = cache.refreshCopy, cache.refreshFromOwner, cache.refreshOwned
 	cache.markers, _ = lru.New[record.BucketID, *marker](maxMarkers) // It fails only for a size below 1.
 	cache.walkQueues, _ = lru.New[walkRequest, *walkQueue](maxWalkQueues)
@@ -122,7 +125,7 @@ func New(lifetime context.Context, mux *rpc.Mux, options Options) *Cache {
 	FetchMethod.Handle(mux, cache.serveFetch)
 	prefetchMethod.HandleInline(mux, cache.servePrefetch)
 	cache.feed.RegisterIntermediary(mux)
-	walkMethod.Handle(mux, cache.serveWalk)
+	WalkMethod.Handle(mux, cache.serveWalk)
 	return cache
 }
 

@@ -95,6 +95,9 @@ func (c *Cache) refreshExcerpt(ctx context.Context, request *walkRequest) (*entr
 		return nil, nil
 	}
 	refreshed, err := c.barrier.Refresh(ctx, held)
+	if errors.Is(err, revalidation.ErrUnavailable) {
+		return nil, nil
+	}
 	if errors.Is(err, revalidation.ErrNotCovered) || err == nil && !refreshed.Block.Contains(start) {
 		c.memory.remove(held.getKey())
 		return nil, nil

@@ -8,6 +8,7 @@ import (
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/listing/boundary"
+	"shardwalk/internal/listing/revalidation"
 	"shardwalk/internal/replication/walk"
 )
 
@@ -46,14 +47,20 @@ func (c *Cache) fetchCopy(span boundary.Span, epoch uint64, intermediaries []lay
 	return reply.Entry, nil
 }
 
-// fetchSlice asks the owner of span for the part that query needs. The result has no Block if the owner declines.
+// fetchSlice asks the owner of span for the part that query needs. The result has no Block if the owner declines an optional fetch.
 func (c *Cache) fetchSlice(ctx context.Context, span boundary.Span, query *Query, isOptional bool) (walk.Objects, error) {
 	c.metrics.sliceFetches.Inc()
 	request := newFetchRequest(span, query.Epoch)
 	request.Slice, request.IsOptional = query.getWalkRequest(), isOptional
 	reply, err := hedge.Call(ctx, c.fetchPolicy, FetchMethod, c.selectOwners(getSpanKey(span)), request)
-	if err != nil || reply.Entry == nil {
+	switch {
+	case err != nil:
 		return walk.Objects{}, err
+	case reply.Entry != nil:
+		return reply.Entry.getObjects(), nil
+	case isOptional:
+		return walk.Objects{}, nil
+	default:
+		return walk.Objects{}, revalidation.ErrUnavailable
 	}
-	return reply.Entry.getObjects(), nil
 }

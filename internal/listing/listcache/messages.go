@@ -20,7 +20,8 @@ var (
 	FetchMethod = rpc.Method[fetchRequest, fetchReply]{ID: 72, Lane: rpc.LaneBulk, Timeout: 15 * time.Second}
 	// prefetchMethod makes an owner start on a block that a lister will soon need. The reply is empty.
 	prefetchMethod = rpc.Method[fetchRequest, fetchReply]{ID: 73, Timeout: 5 * time.Second}
-	walkMethod     = rpc.Method[walkRequest, walkReply]{ID: 75, Lane: rpc.LaneBulk, Timeout: 5 * time.Second}
+	// WalkMethod asks a node for a walk that concurrent pages share.
+	WalkMethod = rpc.Method[walkRequest, walkReply]{ID: 75, Lane: rpc.LaneBulk, Timeout: 5 * time.Second}
 )
 
 // entry is a block and the proof of its freshness. It is immutable. Its encoding is also the content of a saved file.
@@ -56,7 +57,7 @@ type fetchRequest struct {
 }
 
 type fetchReply struct {
-	// Entry is nil if the owner declined.
+	// Entry is nil if the owner declined an optional fetch, or a slice without an epoch while the feed is unavailable.
 	Entry *entry
 	// Age is the time since the entry was refreshed.
 	Age time.Duration

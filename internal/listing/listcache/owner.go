@@ -2,12 +2,14 @@ package listcache
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/listing/block"
 	"shardwalk/internal/listing/boundary"
+	"shardwalk/internal/listing/revalidation"
 	"shardwalk/internal/replication/walk"
 )
 
@@ -53,7 +55,10 @@ func (c *Cache) serveFetch(ctx context.Context, request *fetchRequest) (*fetchRe
 	}
 	window := request.Slice.getWindow()
 	objects, _, err := c.readWindow(ctx, &c.asOwner, span, window, request.Epoch)
-	if err != nil {
+	if errors.Is(err, revalidation.ErrUnavailable) {
+		// An error would make the gateway ask each next owner, which would first walk the block.
+		return &fetchReply{}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	return &fetchReply{Entry: &entry{Bucket: span.Bucket, Block: extractWindow(objects.Block, window), BucketFence: objects.BucketFence}}, nil

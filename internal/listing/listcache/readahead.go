@@ -65,9 +65,9 @@ func (c *Cache) startFollowingBlocks(plan readahead) {
 		switch {
 		case local.satisfies(plan.epoch):
 		case distance <= copyDepth || local != nil && hasBarrier && distance <= 2*copyDepth:
-			hasBarrier = hasBarrier || local != nil && !c.rewalks
+			hasBarrier = hasBarrier || c.canRevalidate(local)
 			c.asGateway.startRefresh(span, plan.epoch)
-		case local == nil || c.rewalks:
+		case !c.canRevalidate(local) || c.barrier.IsUnavailable():
 			c.requestPrefetch(span, plan.epoch)
 		}
 	}

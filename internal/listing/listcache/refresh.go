@@ -2,13 +2,11 @@ package listcache
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/boundary"
-	"shardwalk/internal/listing/revalidation"
 )
 
 // recentAge is the age beyond which a block is refreshed before it is handed on for pages without an epoch.
@@ -51,21 +49,24 @@ func (c *Cache) getFreshBlock(ctx context.Context, as *role, span boundary.Span,
 	}
 }
 
-// refreshStale brings stale, which may be nil, up to date: by revalidation if possible, or else by replace.
+// canRevalidate takes an entry that may be nil.
+func (c *Cache) canRevalidate(held *entry) bool {
+	return held != nil && len(held.Positions) > 0 && !c.rewalks
+}
+
+// refreshStale brings stale, which may be nil, up to date: by revalidation if the feed answers in time, or else by replace (I20).
 func (c *Cache) refreshStale(stale *entry, epoch uint64, replace func() (*entry, error)) (refreshed *entry, err error) {
-	switch {
-	case stale.satisfies(epoch):
+	if stale.satisfies(epoch) {
 		refreshed = stale
-	case stale != nil && !c.rewalks:
-		if refreshed, err = c.revalidate(stale, epoch); !errors.Is(err, revalidation.ErrNotCovered) {
-			break
-		}
-		fallthrough
-	default:
-		refreshed, err = replace()
+	} else if c.canRevalidate(stale) {
+		refreshed, _ = c.revalidate(stale, epoch) // replace reports a lasting failure.
 	}
-	if err != nil {
-		return nil, err
+	if refreshed == nil {
+		startTime := time.Now()
+		if refreshed, err = replace(); err != nil {
+			return nil, err
+		}
+		c.barrierPolicy.RecordLatency(time.Since(startTime))
 	}
 	c.memory.put(refreshed)
 	return refreshed, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/cluster/hedge"
@@ -56,10 +57,12 @@ func (r *walkRequest) getQueueKey() walkRequest {
 func (c *Cache) WalkShared(ctx context.Context, query *Query) (walk.Objects, error) {
 	request := query.getWalkRequest()
 	owners := c.selectOwners(blockKey{scope{bucket: query.Bucket}, request.getQueueKey().Range.Start + query.End})
-	reply, err := hedge.Call(ctx, c.walkPolicy, walkMethod, owners, request)
+	startTime := time.Now()
+	reply, err := hedge.Call(ctx, c.walkPolicy, WalkMethod, owners, request)
 	if err != nil {
 		return walk.Objects{}, err
 	}
+	c.barrierPolicy.RecordLatency(time.Since(startTime))
 	if reply.HasManyTombstones {
 		c.tombstonePages.Add(query.getPageRange(), struct{}{})
 	}
@@ -88,7 +91,7 @@ func (c *Cache) serveWalk(ctx context.Context, request *walkRequest) (*walkReply
 
 // runSharedWalk answers the requests of queue, of which request is one. Only a range that is requested again is kept.
 func (c *Cache) runSharedWalk(queue *walkQueue, request walkRequest) (reply walkReply, err error) {
-	ctx, cancel := context.WithTimeout(c.lifetime, walkMethod.Timeout)
+	ctx, cancel := context.WithTimeout(c.lifetime, WalkMethod.Timeout)
 	defer cancel()
 	request.Range.Start = min(request.Range.Start, queue.takeLowestStart())
 	if queue.isRepeated && !c.rewalks {

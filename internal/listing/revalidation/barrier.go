@@ -7,7 +7,10 @@ package revalidation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/listing/block"
@@ -18,10 +21,16 @@ const (
 	MaxQueries = 256
 	// barrierOverlap is the number of barriers in flight under load (journal/barrier.md).
 	barrierOverlap = 3
+	// MinTimeout is the least wait for a barrier. It leaves time to bypass a paused intermediary and a paused holder.
+	MinTimeout = 500 * time.Millisecond
 )
 
-// ErrNotCovered means that the changes of a copy are not known. The caller replaces the copy.
-var ErrNotCovered = errors.New("the change feed does not cover the block")
+var (
+	// ErrNotCovered means that the changes of a copy are not known. The caller replaces the copy.
+	ErrNotCovered = errors.New("the change feed does not cover the block")
+	// ErrUnavailable means that this barrier or a recent one failed or timed out. The caller does without the feed (I20).
+	ErrUnavailable = errors.New("the change feed did not answer in time")
+)
 
 // Copy is an immutable block with whatever an Exchange needs to learn its changes. The zero value is no copy.
 type Copy interface {
@@ -53,15 +62,24 @@ type Exchange[C Copy] func(queries []Query[C]) ([]Result[C], error)
 type Barrier[C Copy] struct {
 	// Queries that resolve names have their own calls, so that no other query waits for a quorum read.
 	barriers, resolutions *coalesce.Calls[Query[C], Result[C]]
+	getTimeout            func() time.Duration
+	// While isUnavailable is set, no request waits for the feed, and one probe at a time tests whether it has recovered.
+	isUnavailable atomic.Bool
+	probes        coalesce.Flights[string, struct{}]
 }
 
-// NewBarrier returns a barrier that calls exchange only while requests wait.
-func NewBarrier[C Copy](exchange Exchange[C]) *Barrier[C] {
+// NewBarrier returns a barrier that calls exchange only while requests arrive. getTimeout returns how long one waits.
+// It must grow with the time that replacing a copy takes, or else a busy cluster would walk more blocks than an idle one (I19).
+func NewBarrier[C Copy](exchange Exchange[C], getTimeout func() time.Duration) *Barrier[C] {
 	return &Barrier[C]{
+		getTimeout:  getTimeout,
 		barriers:    coalesce.NewCalls(barrierOverlap, MaxQueries, exchange.callDistinct),
 		resolutions: coalesce.NewCalls(barrierOverlap, MaxQueries, exchange),
 	}
 }
+
+// IsUnavailable reports whether requests currently fail at once with ErrUnavailable.
+func (b *Barrier[C]) IsUnavailable() bool { return b.isUnavailable.Load() }
 
 // callDistinct sends one query for all that hold the same copy. None of queries resolves a name.
 func (e Exchange[C]) callDistinct(queries []Query[C]) ([]Result[C], error) {
@@ -118,10 +136,7 @@ func (b *Barrier[C]) revalidate(ctx context.Context, held []C, start, end string
 	for index := range held {
 		queries[index].Held = held[index]
 	}
-	results, err := b.barriers.Do(ctx, queries)
-	if err == nil {
-		err = b.resolveUnstable(ctx, results, start, end)
-	}
+	results, err := b.exchangeInTime(ctx, queries, start, end)
 	if err != nil {
 		return nil, err
 	}
@@ -137,6 +152,32 @@ func (b *Barrier[C]) revalidate(ctx context.Context, held []C, start, end string
 		return nil, ErrNotCovered
 	}
 	return refreshed, nil
+}
+
+// exchangeInTime returns results without unstable names in [start, end). It fails with ErrUnavailable unless ctx has ended.
+func (b *Barrier[C]) exchangeInTime(ctx context.Context, queries []Query[C], start, end string) ([]Result[C], error) {
+	if b.isUnavailable.Load() {
+		b.probes.Start("", func() (struct{}, error) {
+			startTime := time.Now()
+			_, err := b.barriers.Do(context.Background(), queries) // The exchange has its own timeout.
+			b.isUnavailable.Store(err != nil || time.Since(startTime) > b.getTimeout())
+			return struct{}{}, nil
+		})
+		return nil, ErrUnavailable
+	}
+	exchangeCtx, cancel := context.WithTimeout(ctx, b.getTimeout())
+	defer cancel()
+	results, err := b.barriers.Do(exchangeCtx, queries)
+	if err == nil {
+		// A slow quorum read concerns only the pages that contain its key.
+		err = b.resolveUnstable(exchangeCtx, results, start, end)
+	} else if ctx.Err() == nil {
+		b.isUnavailable.Store(true)
+	}
+	if err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return results, err
 }
 
 // resolveUnstable replaces the results that have unstable names in [start, end). Such a write may have been

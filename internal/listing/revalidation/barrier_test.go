@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/block"
@@ -15,6 +18,8 @@ type testCopy struct{ block *block.Block }
 func (c *testCopy) GetBlock() *block.Block { return c.block }
 
 const namesPerCopy = 200
+
+func getLongTimeout() time.Duration { return time.Hour }
 
 func formatName(index int) string { return fmt.Sprintf("%02d/%d", index/10, index%10) }
 
@@ -69,7 +74,7 @@ func (c *testCluster) exchangeChanges(queries []Query[*testCopy]) ([]Result[*tes
 }
 
 func (c *testCluster) readWindow(t *testing.T, window Window) (*block.Block, error) {
-	exact, _, err := NewBarrier(c.exchangeChanges).Read(t.Context(), c.findCopy(window.Start), window, c.findCopy)
+	exact, _, err := NewBarrier(c.exchangeChanges, getLongTimeout).Read(t.Context(), c.findCopy(window.Start), window, c.findCopy)
 	return exact, err
 }
 
@@ -131,4 +136,37 @@ func TestQueriesForOneCopyAreSentOnce(t *testing.T) {
 		}) {
 		t.Fatalf("calls=%v, results=%v, error %v", cluster.calls, results, err)
 	}
+}
+
+func TestSlowFeedDelaysOneRequestAndReceivesOneProbeAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowLatency = 10 * MinTimeout
+		var callCount, latency atomic.Int64
+		held := newTestCluster(1).copies[0]
+		barrier := NewBarrier(func([]Query[*testCopy]) ([]Result[*testCopy], error) {
+			callCount.Add(1)
+			time.Sleep(time.Duration(latency.Load()))
+			return []Result[*testCopy]{{Refreshed: held}}, nil
+		}, func() time.Duration { return MinTimeout })
+		requireRefresh := func(expectedErr error, expectedDuration time.Duration) {
+			t.Helper()
+			startTime := time.Now()
+			if _, err := barrier.Refresh(t.Context(), held); !errors.Is(err, expectedErr) || time.Since(startTime) != expectedDuration {
+				t.Fatalf("expected error %v after %v, actual %v after %v", expectedErr, expectedDuration, err, time.Since(startTime))
+			}
+			time.Sleep(time.Millisecond)
+		}
+		latency.Store(int64(slowLatency))
+		requireRefresh(ErrUnavailable, MinTimeout)
+		for range 100 {
+			requireRefresh(ErrUnavailable, 0)
+		}
+		if callCount.Load() != 2 {
+			t.Fatalf("expected the first call and one probe, actual %d calls", callCount.Load())
+		}
+		time.Sleep(slowLatency)
+		latency.Store(0)
+		requireRefresh(ErrUnavailable, 0) // The first probe was slow too.
+		requireRefresh(nil, 0)
+	})
 }

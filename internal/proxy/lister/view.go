@@ -2,7 +2,6 @@ package lister
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -41,7 +40,7 @@ func (s *session) newView(key viewKey, zeroGrant token.Grant) *view {
 		scope: blockclient.Scope{BucketName: s.bucketName, Prefix: key.prefix}, end: page.GetPrefixEnd(key.prefix),
 	}
 	v.highestGrant.Store(&zeroGrant)
-	v.barrier = revalidation.NewBarrier(v.exchangeChanges)
+	v.barrier = revalidation.NewBarrier(v.exchangeChanges, func() time.Duration { return max(revalidation.MinTimeout, v.client.GetBlockHedgeDelay()) })
 	return v
 }
 
@@ -99,14 +98,11 @@ func (v *view) loadBlock(target *slot, blockRange blockclient.Range, stale *held
 	// The epoch of this grant was complete before either call begins, so it is a valid stamp for both (I8).
 	grant, startTime := *v.highestGrant.Load(), time.Now()
 	if stale != nil {
-		refreshed, err := v.barrier.Refresh(ctx, stale)
-		if err == nil {
+		// If the feed does not answer in time or does not cover the block, it is fetched again (I20).
+		if refreshed, err := v.barrier.Refresh(ctx, stale); err == nil {
 			stamped := *refreshed
 			stamped.stamp = max(stale.stamp, grant.Epoch)
 			return &stamped, nil
-		}
-		if !errors.Is(err, revalidation.ErrNotCovered) {
-			return nil, err
 		}
 	}
 	reply, err := v.client.FetchBlock(ctx, v.scope, grant, blockRange)
