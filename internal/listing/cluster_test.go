@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +46,21 @@ type testNode struct {
 	core       *node.Core
 	registry   *prometheus.Registry
 	client     *s3client.Client
+	// refusedMethod is an rpc.MethodID that the node answers with rpc.ErrOverloaded, or zero.
+	refusedMethod atomic.Int32
+}
+
+type refusingDispatcher struct {
+	*rpc.Mux
+	member *testNode
+}
+
+func (d refusingDispatcher) Dispatch(ctx context.Context, method rpc.MethodID, timeout time.Duration, payload []byte, respond func(rpc.Message, error)) {
+	if int32(method) == d.member.refusedMethod.Load() {
+		respond(nil, rpc.ErrOverloaded)
+		return
+	}
+	d.Mux.Dispatch(ctx, method, timeout, payload, respond)
 }
 
 type testKeys struct{}
@@ -103,7 +119,7 @@ func (c *testCluster) startNode(index int) {
 		Transport: endpoint, Mux: mux, Now: time.Now, Registerer: member.registry,
 	})
 	requireNoError(c.t, err)
-	endpoint.Serve(mux)
+	endpoint.Serve(refusingDispatcher{mux, member})
 	member.core.Start()
 	handler := s3api.NewHandler(s3api.Options{
 		Verifier: sigv4.NewVerifier(sigv4.Options{Keys: testKeys{}}), Objects: member.core.Objects, Buckets: member.core.Buckets, Listing: member.core.Listing,

@@ -2,6 +2,7 @@ package listing
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,14 +10,17 @@ import (
 	"shardwalk/internal/listing/block"
 	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/listing/page"
+	"shardwalk/internal/listing/revalidation"
 	"shardwalk/internal/listing/token"
 	"shardwalk/internal/replication/walk"
 	"shardwalk/internal/store/bucket"
 )
 
 const (
-	// cacheTimeout is how long a page waits for its epoch and its blocks, in all, before it falls back to a fresh walk.
+	// cacheTimeout is how long a page waits for its epoch and its blocks, in all, before it falls back to a shared walk.
 	cacheTimeout = 5 * time.Second
+	// sharedWalkTimeout is how long each shared walk may take before the gateway walks by itself.
+	sharedWalkTimeout = 5 * time.Second
 
 	maxConcurrentWalks = 16
 	// maxQueuedWalks is above the listing requests that the S3 server admits, so a burst waits instead of failing.
@@ -31,9 +35,13 @@ const (
 	reasonNoEpoch fallbackReason = "no_epoch"
 	reasonTimeout fallbackReason = "timeout"
 	reasonNoBlock fallbackReason = "block_unavailable"
+	reasonNoFeed  fallbackReason = "feed_unavailable"
+	// These two are fallbacks from a shared walk to one of the gateway's own.
+	reasonSharedWalkFailed fallbackReason = "shared_walk_failed"
+	reasonSharedWalkMissed fallbackReason = "shared_walk_missed"
 )
 
-var fallbackReasons = []fallbackReason{reasonForced, reasonNoEpoch, reasonTimeout, reasonNoBlock}
+var fallbackReasons = []fallbackReason{reasonForced, reasonNoEpoch, reasonTimeout, reasonNoBlock, reasonNoFeed, reasonSharedWalkFailed, reasonSharedWalkMissed}
 
 // pageReader supplies the blocks of one page: from the cache while it can, then from fresh walks.
 type pageReader struct {
@@ -44,12 +52,12 @@ type pageReader struct {
 	cacheDeadline time.Time
 	// queueTime is how long the page has waited for walk slots.
 	queueTime time.Duration
-	// hasFallenBack keeps the page's walks on this gateway.
-	hasFallenBack bool
+	// walksAlone keeps the page's walks on this gateway.
+	walksAlone bool
 }
 
 // newPageReader takes an epoch for a pass that has a token and needs one, and adds the page count of a pass without a token.
-func (s *Service) newPageReader(ctx context.Context, request *Request, current bucket.Bucket, pass *token.Token) *pageReader {
+func (s *Service) newPageReader(ctx context.Context, request *Request, current bucket.Bucket, pass *token.Token) (*pageReader, error) {
 	previous, isSticky := s.nextPages.Peek(pageStart{pass.Bucket, pass.Position})
 	if request.Token == nil {
 		pass.PageCount = previous.pageCount
@@ -60,24 +68,33 @@ func (s *Service) newPageReader(ctx context.Context, request *Request, current b
 		History: listcache.History{PageSize: request.GetSize(), PageCount: int(pass.PageCount), IsSticky: isSticky, PageStart: pass.Position, PreviousStart: previous.start},
 	}
 	if request.ForcesWalk || s.options.ForcesWalk {
+		reader.walksAlone = true
 		reader.fallBack(reasonForced)
-		return reader
+		return reader, nil
 	}
 	if request.Token != nil && pass.Epoch == 0 && s.options.Cache.IsLongPass(&reader.query.History) {
 		// The marker write may queue behind one that waits for lost messages.
 		epochCtx, cancel := context.WithDeadline(ctx, reader.cacheDeadline)
 		defer cancel()
 		var err error
-		if pass.Epoch, err = s.options.Cache.TakeEpoch(epochCtx, pass.Bucket); err != nil {
+		if pass.Epoch, err = s.options.Cache.TakeEpoch(epochCtx, pass.Bucket); isFinalError(ctx, err) {
+			return nil, err
+		} else if err != nil {
 			reader.fallBack(reasonNoEpoch)
 		}
 	}
 	reader.query.Epoch = pass.Epoch
-	return reader
+	return reader, nil
+}
+
+// isFinalError reports whether err ends the page: its client has left, or a node has refused it as overloaded,
+// which a fallback would answer with more work (I19).
+func isFinalError(ctx context.Context, err error) bool {
+	return err != nil && (ctx.Err() != nil || errors.Is(err, rpc.ErrOverloaded))
 }
 
 func (r *pageReader) fallBack(reason fallbackReason) {
-	r.source, r.hasFallenBack = SourceWalk, true
+	r.source = SourceWalk
 	r.service.fallbacks.WithLabelValues(string(reason)).Inc()
 }
 
@@ -93,29 +110,33 @@ func (r *pageReader) ReadBlock(ctx context.Context, demand page.Demand) (*block.
 func (r *pageReader) readObjects(ctx context.Context, demand page.Demand) (walk.Objects, error) {
 	r.query.Start, r.query.End, r.query.EntryCount = demand.Start, demand.End, demand.EntryCount
 	if r.source == SourceCache {
-		if objects := r.readCache(ctx); objects.Block != nil {
-			return objects, nil
+		if objects, err := r.readCache(ctx); objects.Block != nil || err != nil {
+			return objects, err
 		}
 	}
 	return r.walkFresh(ctx)
 }
 
 // readCache returns no Block, and switches the reader to fresh walks, if the cache does not serve the position.
-func (r *pageReader) readCache(ctx context.Context) walk.Objects {
+func (r *pageReader) readCache(ctx context.Context) (walk.Objects, error) {
 	cacheCtx, cancel := context.WithDeadline(ctx, r.cacheDeadline)
 	defer cancel()
 	objects, err := r.service.options.Cache.Get(cacheCtx, &r.query)
 	switch {
 	case err == nil && objects.Block != nil:
-		return objects
-	case err == nil || ctx.Err() != nil:
+		return objects, nil
+	case err == nil:
 		r.source = SourceWalk
+	case errors.Is(err, revalidation.ErrUnavailable):
+		r.fallBack(reasonNoFeed)
+	case isFinalError(ctx, err):
+		return walk.Objects{}, err
 	case cacheCtx.Err() != nil:
 		r.fallBack(reasonTimeout)
 	default:
 		r.fallBack(reasonNoBlock)
 	}
-	return walk.Objects{}
+	return walk.Objects{}, nil
 }
 
 // acquireWalkSlot admits a walk up to a limit, then queues it, then refuses it with rpc.ErrOverloaded. A page may need
@@ -142,13 +163,18 @@ func (r *pageReader) walkFresh(ctx context.Context) (walk.Objects, error) {
 		return walk.Objects{}, err
 	}
 	defer s.walkSlots.Release(1)
-	if !r.hasFallenBack && time.Now().Before(r.cacheDeadline) {
-		sharedCtx, cancel := context.WithDeadline(ctx, r.cacheDeadline)
+	if !r.walksAlone {
+		sharedCtx, cancel := context.WithTimeout(ctx, sharedWalkTimeout)
 		defer cancel()
-		// After a failure, the gateway's own walk either succeeds or reports the cause.
-		if objects, err := s.options.Cache.WalkShared(sharedCtx, &r.query); err == nil && objects.Block != nil {
-			return objects, nil
+		switch objects, err := s.options.Cache.WalkShared(sharedCtx, &r.query); {
+		case objects.Block != nil || isFinalError(ctx, err):
+			return objects, err
+		case err != nil:
+			r.fallBack(reasonSharedWalkFailed) // The gateway's own walk either succeeds or reports the cause.
+		default:
+			r.fallBack(reasonSharedWalkMissed)
 		}
+		r.walksAlone = true
 	}
 	return s.options.Cache.WalkEntries(ctx, &r.query)
 }

@@ -84,7 +84,7 @@ func New(options Options) *Service {
 	service := &Service{
 		options: options, tokens: token.NewCodec(options.TokenKey), walkSlots: semaphore.NewWeighted(maxConcurrentWalks),
 		pages:     map[Source]prometheus.Counter{SourceCache: pages.WithLabelValues(string(SourceCache)), SourceWalk: pages.WithLabelValues(string(SourceWalk))},
-		fallbacks: factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_list_fallbacks_total", Help: "Pages that used a fresh walk in place of the cache, by reason."}, []string{"reason"}),
+		fallbacks: factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_list_fallbacks_total", Help: "Fallbacks of pages from the cache to a fresh walk, and from a shared walk to their own, by reason."}, []string{"reason"}),
 		pageSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "shardwalk_list_page_seconds", Help: "Time to assemble a listing page.", Buckets: prometheus.ExponentialBuckets(0.0001, 2, 18),
 		}),
@@ -145,7 +145,10 @@ func (s *Service) listBucket(ctx context.Context, request *Request, current buck
 		_, err := s.options.Buckets.Get(ctx, request.BucketName)
 		return Page{Source: SourceWalk}, err
 	}
-	reader := s.newPageReader(ctx, request, current, &pass)
+	reader, err := s.newPageReader(ctx, request, current, &pass)
+	if err != nil {
+		return Page{}, err
+	}
 	result, err := page.Assemble(ctx, request, pass.Position, reader, sink)
 	if err != nil {
 		return Page{}, err
