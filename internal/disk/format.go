@@ -77,7 +77,7 @@ func createIndexWithTable(fileSystem vfs.FS, path string, state protocolState, t
 	if err := quarantineIndex(fileSystem, path); err != nil {
 		return err
 	}
-	state.FormatVersion = FormatVersion
+	state.FormatVersion, state.HasOnlyLoggedPayloads = FormatVersion, true
 	// The index gets its name only when it is whole, so that an interrupted creation does not look like corruption.
 	temporaryPath := fileSystem.PathJoin(path, indexDirectory+".tmp")
 	if err := errors.Join(fileSystem.RemoveAll(temporaryPath), fileSystem.MkdirAll(temporaryPath, directoryMode)); err != nil {

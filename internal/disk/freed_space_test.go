@@ -70,4 +70,5 @@ func (f *hostFixture) fillKeyspace(space keyspace, size int) {
 		f.requireSuccess(f.getDisk().database.Set(key, append(appendField(nil, []byte("metadata")), shard...), pebble.NoSync))
 	}
 	f.requireSuccess(f.getDisk().database.Flush())
+	f.mutate(func(b *batch) { b.editState().HasOnlyLoggedPayloads = false })
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -109,6 +110,33 @@ func checkMigrationCrashes(t *testing.T, options HostOptions, original *vfs.MemF
 			t.Fatalf("with %d crash points left, expected %.2000s, actual %.2000s", len(survivors), expected, actual)
 		}
 	}
+}
+
+func TestPayloadMigrationIsRecordedOnceItIsComplete(t *testing.T) {
+	options, memory := loadVersion1Disk(t)
+	synctest.Test(t, func(t *testing.T) {
+		f := &hostFixture{TB: t, options: options}
+		f.options.FS = memory
+		f.openHost()
+		defer f.closeHost()
+		requireMigration := func(isComplete bool) {
+			t.Helper()
+			indexedCount := 0
+			f.requireSuccess(f.getDisk().scanKeyspace(keyspacePayload, nil, func(_, value []byte) bool {
+				if !isLocation(value) {
+					indexedCount++
+				}
+				return true
+			}))
+			requireEqual(t, "indexedCount == 0", indexedCount == 0, isComplete)
+			requireEqual(t, "HasOnlyLoggedPayloads", f.getDisk().view.Load().state.HasOnlyLoggedPayloads, isComplete)
+		}
+		requireMigration(false)
+		f.startVoting()
+		time.Sleep(time.Minute)
+		f.restartAfterPowerLoss(memory)
+		requireMigration(true)
+	})
 }
 
 func TestVersion1DiskWithoutItsLogCountsAsLost(t *testing.T) {

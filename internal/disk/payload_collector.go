@@ -40,8 +40,6 @@ type payloadCollector struct {
 	lastRound time.Time
 	// reused is the last file that took the blocks of an emptied one, with their size.
 	reused payloadFile
-	// hasMigrated is set once this boot has found no payload in the index.
-	hasMigrated bool
 }
 
 // fileUsage is the result of a scan for one file.
@@ -75,7 +73,7 @@ func (c *payloadCollector) collectIfDue() error {
 			return err
 		}
 	}
-	if err := c.migrateIndexedPayloads(); err != nil && !isRefusal(err) {
+	if err := c.disk.migrateIndexedPayloads(); err != nil && !isRefusal(err) {
 		return err
 	}
 	for c.disk.guard.ctx.Err() == nil && !time.Now().Before(c.nextRound) {

@@ -14,10 +14,10 @@ const migrationStepBytes = 8 << 20
 
 // migrateIndexedPayloads moves the payloads of format version 1 to the log, where they outlive the index (I18).
 // It pauses while the disk is short of space.
-func (c *payloadCollector) migrateIndexedPayloads() error {
-	d, start, movedBytes := c.disk, []byte{byte(keyspacePayload)}, 0
+func (d *Disk) migrateIndexedPayloads() error {
+	start, movedBytes := []byte{byte(keyspacePayload)}, 0
 	hasSpace := func() bool { return d.space.getUsableBytes() > 4*migrationStepBytes }
-	if c.hasMigrated || !hasSpace() {
+	if d.view.Load().state.HasOnlyLoggedPayloads || !hasSpace() {
 		return nil
 	}
 	err := d.visitWriteIDs(keyspacePayload, func(value []byte) bool { return !isLocation(value) }, func(ids []record.WriteID) (err error) {
@@ -39,7 +39,14 @@ func (c *payloadCollector) migrateIndexedPayloads() error {
 		}
 		return err
 	})
-	c.hasMigrated = err == nil
+	if err != nil {
+		return err
+	}
+	// A scan that the disk's close has cut short ends without an error, but this mutation is then refused.
+	_, err = d.mutate(d.guard.ctx, func(b *batch) error {
+		b.editState().HasOnlyLoggedPayloads = true
+		return nil
+	})
 	return err
 }
 

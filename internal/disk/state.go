@@ -21,6 +21,8 @@ type protocolState struct {
 	WasComplete bool
 	// StartedBlank is set if the index was not created by Format. Releases up to 0.2.0 did not set it.
 	StartedBlank bool `json:",omitempty"`
+	// HasOnlyLoggedPayloads is set once the index has no payload of format version 1, so that no start scans for one.
+	HasOnlyLoggedPayloads bool `json:",omitempty"`
 	// HasLostState and FloorTarget are those of diskapi.Status.
 	HasLostState bool `json:"MayLackPrepares"`
 	FloorTarget  uint64
