@@ -39,8 +39,8 @@ func (f *keyFilter) add(hash uint64) {
 }
 
 // keyFilters lets the committer skip the index lookup for a new key, which costs a memtable search and a
-// filter block for each level. The filter is in memory only, and is built or rebuilt in the background
-// whenever fruitless lookups have cost as much as a build.
+// filter block for each level. The filter is in memory only, and is built in the background
+// at each start, and again whenever fruitless lookups have cost as much as a build.
 type keyFilters struct {
 	// Invariant: current, if not nil, has every key that has a record.
 	current, building *keyFilter
@@ -69,19 +69,34 @@ func (f *keyFilters) add(key record.Key) {
 // getCacheShare returns the disk's part of the size of the node's cache.
 func (d *Disk) getCacheShare() int64 { return d.options.CacheBytes / int64(len(d.options.Paths)) }
 
+func (d *Disk) getMaxFilterBits() uint64 {
+	return 8 * uint64(max(d.getCacheShare(), minFilterLimitBytes))
+}
+
+func (d *Disk) fitsKeyFilter(keyCount uint64) bool {
+	return keyCount*minFilterBitsPerKey <= d.getMaxFilterBits()
+}
+
+// newKeyFilter returns an empty filter, or nil if keyCount is too high for one.
+func (d *Disk) newKeyFilter(keyCount uint64) *keyFilter {
+	if !d.fitsKeyFilter(keyCount) {
+		return nil
+	}
+	return &keyFilter{words: make([]atomic.Uint64, min(max(keyCount, minFilterKeys)*filterBitsPerKey, d.getMaxFilterBits())/64)}
+}
+
 // refresh adopts a finished build or starts a new one. It runs between batches, so each key is either
 // visible to the build's scan or passed to add later.
 func (f *keyFilters) refresh(d *Disk, keyCount uint64) {
-	maxBits := 8 * uint64(max(d.getCacheShare(), minFilterLimitBytes))
 	switch {
 	case f.building != nil:
 		if f.building.isComplete.Load() {
 			*f = keyFilters{current: f.building}
 		}
-	case keyCount*minFilterBitsPerKey > maxBits:
+	case !d.fitsKeyFilter(keyCount):
 		f.current = nil
 	case f.missCount > max(keyCount/keysScannedPerLookup, 256):
-		built := &keyFilter{words: make([]atomic.Uint64, min(max(keyCount, minFilterKeys)*filterBitsPerKey, maxBits)/64)}
+		built := d.newKeyFilter(keyCount)
 		f.building = built
 		d.users.Go(func() {
 			err := d.scanKeyspace(keyspaceRecord, nil, func(key, _ []byte) bool {

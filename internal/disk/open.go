@@ -53,7 +53,7 @@ func (h *Host) openDisk(directory *directory, id layout.DiskID) (*Disk, error) {
 	}
 	err = d.loadBatch(b)
 	if err == nil {
-		err = d.startDigestBuild()
+		err = d.startRecordScan(b)
 	}
 	if err == nil {
 		d.guard.waitsForSpace.Store(true)

@@ -157,41 +157,37 @@ func newRecordBounds(start, end record.Key) *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: keyspaceRecord.encodeKey(start), UpperBound: keyspaceRecord.encodeKey(end)}
 }
 
-// startDigestBuild runs before the committer does, so each change is either visible to the build or an update, never both.
-func (d *Disk) startDigestBuild() error {
-	iterator, err := d.database.NewIter(newRecordBounds(objectsStart, objectsEnd))
-	if err != nil {
-		return err
-	}
-	built := make(chan *rangeTree, 1)
-	d.digests.seed, d.digests.built = d.options.Layout.HashName(0, "range digests"), built
-	d.users.Go(func() {
-		ranges := d.buildRanges(iterator)
-		if d.containError(iterator.Close()) == nil {
-			built <- ranges
-			d.queue.signal()
-		}
-	})
-	return nil
+// rangeBuilder computes the ranges of a disk from its object records.
+type rangeBuilder struct {
+	seed         uint64
+	maxByteCount int64
+	// ranges is nil once it has exceeded maxByteCount.
+	ranges *rangeTree
+	last   *digestRange
 }
 
-func (d *Disk) buildRanges(iterator *pebble.Iterator) *rangeTree {
-	ranges := &rangeTree{BTreeG: btree.NewG(16, func(a, b *digestRange) bool { return a.start < b.start })}
-	last := &digestRange{start: objectsStart}
-	ranges.insertRange(last)
-	for valid := iterator.First(); valid; valid = iterator.Next() {
-		key := iterator.Key()[1:]
-		keyHash := xxh3.HashSeed(key, d.digests.seed)
-		if startsRange(keyHash) {
-			if ranges.byteCount > d.getDigestLimit() || d.guard.ctx.Err() != nil {
-				return nil
-			}
-			last = &digestRange{start: record.Key(key)}
-			ranges.insertRange(last)
-		}
-		last.recordSum = last.add(sumRecord(keyHash, iterator.Value()))
+func (d *Disk) newRangeBuilder() *rangeBuilder {
+	builder := &rangeBuilder{seed: d.digests.seed, maxByteCount: d.getDigestLimit(), last: &digestRange{start: objectsStart}}
+	builder.ranges = &rangeTree{BTreeG: btree.NewG(16, func(a, b *digestRange) bool { return a.start < b.start })}
+	builder.ranges.insertRange(builder.last)
+	return builder
+}
+
+// addRecord takes the keys in ascending order.
+func (b *rangeBuilder) addRecord(key, encoded []byte) {
+	if b.ranges == nil {
+		return
 	}
-	return ranges
+	keyHash := xxh3.HashSeed(key, b.seed)
+	if startsRange(keyHash) {
+		if b.ranges.byteCount > b.maxByteCount {
+			b.ranges = nil
+			return
+		}
+		b.last = &digestRange{start: record.Key(key)}
+		b.ranges.insertRange(b.last)
+	}
+	b.last.recordSum = b.last.add(sumRecord(keyHash, encoded))
 }
 
 // noteReplacement records that the batch replaces the record of key. Either record may be absent.
