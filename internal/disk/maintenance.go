@@ -86,7 +86,7 @@ func (b *batch) awaitsPurge() bool {
 	return b.awaitsCompaction(b.tombstones + b.disk.droppedTombstones.Load())
 }
 
-// staggerThreshold returns between one and two times threshold, so that a set's disks do not all compact at once.
+// staggerThreshold returns between one and two times threshold, so that a set's disks do not all compact or scan at once.
 func (d *Disk) staggerThreshold(threshold uint64) uint64 {
 	return threshold + threshold*uint64(d.id.Index)/uint64(d.options.Layout.SetSize())
 }

@@ -15,8 +15,8 @@ const (
 	minGarbageBytes = 256 << 10
 	// idleCollectionDelay is the time without new garbage after which less of it is tolerated.
 	idleCollectionDelay = time.Minute
-	// Any new garbage is measured after minMeasureInterval, plus about 300 times the scan's time for each record.
-	minMeasureInterval, measureIntervalPerRecord = 10 * time.Second, 100 * time.Microsecond
+	// Any new garbage is measured after minMeasureInterval, plus over 1,000 times the scan's time for each record.
+	minMeasureInterval, measureIntervalPerRecord = 10 * time.Second, time.Millisecond
 	// A batch relocates at most this much, which bounds the delay that it adds to client writes.
 	maxRelocatedBytes, maxRelocatedCount = 512 << 10, 256
 )
@@ -95,7 +95,7 @@ func (c *payloadCollector) collectIfDue() error {
 
 // isEstimateStale reports whether garbage, which can be far too low, has gone unmeasured for too long. Earlier boots may have left such an estimate.
 func (c *payloadCollector) isEstimateStale(garbage, logBytes uint64) bool {
-	interval := minMeasureInterval + time.Duration(c.disk.view.Load().liveRecords)*measureIntervalPerRecord
+	interval := minMeasureInterval + time.Duration(c.disk.staggerThreshold(c.disk.view.Load().liveRecords))*measureIntervalPerRecord
 	return logBytes > minGarbageBytes && (garbage != c.roundGarbage || c.lastRound.IsZero() && garbage > 0) &&
 		time.Since(cmp.Or(c.lastRound, c.disk.host.openedAt)) >= interval
 }
