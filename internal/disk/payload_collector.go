@@ -59,6 +59,15 @@ func (c *payloadCollector) computeGarbageLimit(logBytes uint64) uint64 {
 	return min(max(limit, minGarbageBytes), uint64(max(c.disk.space.getClientBudget()-minUsableBytes, 0)))
 }
 
+// computeGarbageStep returns the new garbage after which whole files may be free. It is higher while deletes go on,
+// because each round scans all locations.
+func (c *payloadCollector) computeGarbageStep(logBytes uint64) uint64 {
+	if time.Since(c.seenAt) < healthCheckInterval {
+		return max(logBytes/4, minGarbageBytes)
+	}
+	return max(logBytes/16, minGarbageBytes)
+}
+
 // needsSparseGarbage reports whether clients are about to be refused or are, and garbage would make room for them.
 // That justifies rewriting files for a small gain.
 func (c *payloadCollector) needsSparseGarbage(garbage uint64) bool {
@@ -83,7 +92,7 @@ func (c *payloadCollector) collectIfDue() error {
 		}
 		limit := c.computeGarbageLimit(logBytes)
 		isOverLimit := garbage > limit && (!c.isExhausted || garbage != c.roundGarbage || !c.takesSparseGarbage && c.needsSparseGarbage(garbage))
-		if !isOverLimit && !c.isEstimateStale(garbage, logBytes) && garbage < c.roundGarbage+max(logBytes/16, minGarbageBytes) {
+		if !isOverLimit && !c.isEstimateStale(garbage, logBytes) && garbage < c.roundGarbage+c.computeGarbageStep(logBytes) {
 			return nil
 		}
 		if err := c.runRound(garbage, limit); err != nil || c.isExhausted {
