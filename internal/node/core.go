@@ -86,11 +86,10 @@ type Core struct {
 // NewCore opens the node's disks and registers its handlers. The disks do not vote until Start.
 func NewCore(options CoreOptions) (*Core, error) {
 	settings := options.Settings
-	forwarder := &relay.Forwarder{GetBatchDelay: options.GetBatchDelay, FlushBatch: options.FlushBatch}
 	disks, err := disk.OpenHost(disk.HostOptions{
 		FS: options.FileSystem, ClusterID: options.ClusterID, Layout: options.Layout, Node: options.Node, Paths: options.DiskPaths,
 		CacheBytes: int64(settings.Storage.DiskCacheBytes), PurgeInterval: settings.Maintenance.PurgeInterval,
-		GetCommitInterval: options.GetBatchDelay, OnCommitsFinished: forwarder.Flush,
+		GetCommitInterval: options.GetBatchDelay, OnCommitsFinished: options.FlushBatch,
 		StateDirectory: options.StateDirectory, OpenFilesPerDisk: options.OpenFilesPerDisk,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
@@ -103,8 +102,7 @@ func NewCore(options CoreOptions) (*Core, error) {
 	core.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	core.lifetime, core.cancel = context.WithCancel(fence.Context())
 	core.Client.Node, core.Client.Lifetime = options.Node, core.lifetime
-	forwarder.Transport = fence
-	forwarder.Register(options.Mux, options.Layout, options.Node)
+	relay.Register(options.Mux, options.Layout, options.Node, fence)
 	if !settings.Storage.DirectWrites {
 		core.Client.Relay = relay.NewClient(options.Layout, options.Node, fence)
 	}

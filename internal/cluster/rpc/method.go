@@ -96,15 +96,6 @@ type Mux struct {
 	handlers [140]func(ctx context.Context, timeout time.Duration, payload []byte, respond func(Message, error))
 }
 
-// DispatchAdmitted is Dispatch for a part of a request that has passed Admit.
-func (m *Mux) DispatchAdmitted(ctx context.Context, method MethodID, timeout time.Duration, payload []byte, respond func(Message, error)) {
-	if int(method) >= len(m.handlers) || m.handlers[method] == nil {
-		respond(nil, newBadRequestError(method, "unknown method"))
-		return
-	}
-	m.handlers[method](ctx, timeout, payload, respond)
-}
-
 // Dispatch implements Dispatcher.
 func (m *Mux) Dispatch(ctx context.Context, method MethodID, timeout time.Duration, payload []byte, respond func(Message, error)) {
 	if int(method) >= len(m.handlers) || m.handlers[method] == nil {

@@ -11,13 +11,6 @@ import (
 
 // Register makes the node self a relay.
 func Register(mux *rpc.Mux, cluster *layout.Layout, self layout.NodeIndex, transport rpc.Transport) {
-	(&Forwarder{Transport: transport}).Register(mux, cluster, self)
-}
-
-// Register makes the node self a relay that batches its calls.
-func (f *Forwarder) Register(mux *rpc.Mux, cluster *layout.Layout, self layout.NodeIndex) {
-	transport := f.Transport
-	registerBatches(mux)
 	fanOutMethod.HandleInline(mux, func(request *fanOutRequest, respond func(*fanOutReply, error)) {
 		totalSize := 0
 		for _, size := range request.Sizes {
@@ -39,9 +32,6 @@ func (f *Forwarder) Register(mux *rpc.Mux, cluster *layout.Layout, self layout.N
 			if transport.IsSuspect(node) {
 				done = func(error) { shared.finishCalls(0) }
 				shared.finishCalls(1)
-			} else if node != self && f.tryAdd(node, request.Method, call) {
-				call.request = nil
-				continue
 			}
 			transport.Start(rpc.Call{Node: node, Method: request.Method, Timeout: fanOutMethod.Timeout, Request: call, Reply: call, Done: done})
 			call.request = nil
