@@ -70,6 +70,8 @@ type Status struct {
 	Nodes []NodeStatus        `json:"nodes"`
 	// Accounts has the traffic of the access keys that were used recently.
 	Accounts []AccountUsage `json:"accounts"`
+	// Overload is absent unless requests have just been delayed or refused.
+	Overload *Overload `json:"overload,omitempty"`
 }
 
 // Capacity is raw space, parity included.

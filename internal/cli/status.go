@@ -105,6 +105,13 @@ func printStatusSummary(table io.Writer, status *admin.Status) {
 	fmt.Fprintf(table, "Nodes:\t%d of %d ready; version %s\n", readyCount, len(status.Nodes), strings.Join(slices.Sorted(maps.Keys(versions)), ", "))
 	fmt.Fprintf(table, "Capacity:\t%s free of %s, raw\n", humanize.IBytes(capacity.FreeBytes), humanize.IBytes(capacity.TotalBytes))
 	printMoveProgress(table, status.Move)
+	if overload := status.Overload; overload != nil {
+		fmt.Fprintf(table, "Overload:\t%d requests/s delayed, %d refused; mostly of the access key %s", overload.DelayedCount, overload.RefusedCount, overload.AccessKeyID)
+		if overload.Description != "" {
+			fmt.Fprintf(table, " (%q)", overload.Description)
+		}
+		fmt.Fprintln(table)
+	}
 	fmt.Fprintf(table, "Listing:\t%.0f pages/s", listing.PagesPerSecond)
 	if listing.PageP99Seconds > 0 {
 		fmt.Fprintf(table, "; p50 %.1f ms, p99 %.1f ms", 1000*listing.PageP50Seconds, 1000*listing.PageP99Seconds)

@@ -19,10 +19,8 @@ type GatewayOptions struct {
 	Settings config.Settings
 	// EndpointNames are the host names, besides localhost, at which clients reach the gateway.
 	EndpointNames []string
-	// IsOverloaded is s3api.Options.IsOverloaded.
-	IsOverloaded func() bool
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // Gateway is the S3 API of a Core, without sockets.
@@ -53,7 +51,7 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 	}
 	gateway.Handler = s3api.NewHandler(s3api.Options{
 		Verifier: gateway.Verifier, Hosts: gateway.Hosts, Objects: c.Objects, Buckets: c.Buckets, Listing: c.Listing, Blocks: c.Blocks,
-		IsOverloaded: options.IsOverloaded, Usage: gateway.Usage, RequestLog: requestLog, LogsAllRequests: options.Settings.S3.RequestLog == config.LogAll,
+		Usage: gateway.Usage, RequestLog: requestLog, LogsAllRequests: options.Settings.S3.RequestLog == config.LogAll,
 		MaxConcurrentRequests: options.Settings.S3.MaxRequests, MemoryLimitBytes: int64(options.Settings.Runtime.MemoryLimitBytes),
 		Logger: options.Logger, Registerer: options.Registerer,
 	})

@@ -116,19 +116,15 @@ func (s *server) openCore(mux *rpc.Mux) (err error) {
 }
 
 func (s *server) serve(ctx context.Context, bound listeners, mux *rpc.Mux, tlsConfig *tls.Config) error {
-	var scheduler schedulerMonitor
 	gateway, err := s.core.NewGateway(GatewayOptions{
-		IsOverloaded: func() bool { return scheduler.isOverloaded() || s.core.Listing.HasQueuedWalks() },
-		Secrets:      s.Secrets, Settings: s.Cluster.Settings, EndpointNames: s.Cluster.ListEndpointNames(), Logger: s.Logger, Registerer: s.registry,
+		Secrets: s.Secrets, Settings: s.Cluster.Settings, EndpointNames: s.Cluster.ListEndpointNames(), Logger: s.Logger, Registerer: s.registry,
 	})
 	if err != nil {
 		return err
 	}
 	s.registry.MustRegister(gateway.Usage)
-	registerPressure(mux, gateway.Handler)
-	s.core.tasks.Go(func() { s.core.limitWrites(gateway.Handler, s.registry) })
-	registerLoad(mux, gateway.Handler)
-	s.core.tasks.Go(func() { s.core.pollPeerLoad(gateway.Handler) })
+	registerLoad(mux, gateway.Handler.Limiter)
+	s.core.tasks.Go(func() { s.core.runLimiter(gateway.Handler.Limiter) })
 	s.core.tasks.Go(func() { gateway.Credentials.SaveLastUses(s.core.lifetime, gateway.Usage.GetLastUses) })
 	adminOptions := admin.Options{
 		Cluster: s.Cluster, Self: s.Index, Node: s, Heal: s.core.Heal, Moves: s.core.Moves, Buckets: s.core.Buckets, Transport: s.core.Fence.GetMaintenanceTransport(),

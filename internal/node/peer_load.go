@@ -2,46 +2,58 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/s3/s3api"
+	"shardwalk/internal/system/timing"
 )
 
-const (
-	loadPollInterval = 50 * time.Millisecond
-	// maxPolledPeers bounds the connections that polling opens in a large cluster.
-	maxPolledPeers = 64
-)
+// In each interval, a busy gateway polls polledNodeCount random nodes in each of up to maxPolledGroups groups.
+const polledNodeCount, maxPolledGroups = 3, 4
 
-var loadMethod = rpc.Method[rpc.JSONMessage[struct{}], rpc.JSONMessage[s3api.Load]]{ID: 108, Timeout: 250 * time.Millisecond}
+var loadMethod = rpc.Method[rpc.JSONMessage[struct{}], rpc.JSONMessage[s3api.Load]]{ID: 110, Timeout: time.Second, IsUrgent: true}
 
-func registerLoad(mux *rpc.Mux, handler *s3api.Handler) {
+// registerLoad answers the polls of runLimiter.
+func registerLoad(mux *rpc.Mux, limiter *s3api.Limiter) {
+	var meter coreWaitMeter
 	loadMethod.Handle(mux, func(context.Context, *rpc.JSONMessage[struct{}]) (*rpc.JSONMessage[s3api.Load], error) {
-		return &rpc.JSONMessage[s3api.Load]{Value: handler.GetLoad()}, nil
+		load := limiter.GetLoad()
+		load.CoreWait = meter.getMeanWait(s3api.LimitInterval)
+		return &rpc.JSONMessage[s3api.Load]{Value: load}, nil
 	})
 }
 
-// pollPeerLoad runs until Close. The walks and writes of one gateway load every node, so a gateway with a busy
-// access key asks its peers in turn whether they serve another key, and keeps asking the first that does.
-func (c *Core) pollPeerLoad(handler *s3api.Handler) {
-	ticker := time.NewTicker(loadPollInterval)
-	defer ticker.Stop()
-	for offset := 0; ; {
-		select {
-		case <-c.lifetime.Done():
-			return
-		case <-ticker.C:
-		}
-		nodeCount := len(c.Client.Layout.GetPlacement().Nodes)
-		if nodeCount == 1 || !handler.HasBusyKey() {
+// runLimiter runs until Close.
+func (c *Core) runLimiter(limiter *s3api.Limiter) {
+	for timing.Sleep(c.lifetime, s3api.LimitInterval) {
+		placement := c.Client.Layout.GetPlacement()
+		if !limiter.AdjustLimits(len(placement.StorageNodes())) {
 			continue
 		}
-		peer := layout.NodeIndex((int(c.node) + 1 + offset%min(nodeCount-1, maxPolledPeers)) % nodeCount)
-		reply, err := loadMethod.Call(c.lifetime, c.Client.Transport, peer, new(rpc.JSONMessage[struct{}]))
-		if err != nil || !handler.AddPeerLoad(reply.Value) {
-			offset++
+		for _, group := range selectPolledGroups(placement, c.node) {
+			nodes := placement.Groups()[group].Nodes
+			for range polledNodeCount {
+				start, node := time.Now(), nodes[rand.IntN(len(nodes))]
+				loadMethod.Start(c.Client.Transport, node, new(rpc.JSONMessage[struct{}]), func(reply *rpc.JSONMessage[s3api.Load], err error) {
+					if err == nil {
+						limiter.AddReport(s3api.LoadReport{Load: reply.Value, Node: node, Group: group, RoundTrip: time.Since(start)})
+					}
+				})
+			}
 		}
 	}
+}
+
+// selectPolledGroups returns all groups of a small cluster. Otherwise it returns one, if possible that of self, to whose nodes self is connected anyway.
+func selectPolledGroups(placement *layout.Placement, self layout.NodeIndex) (selected []layout.GroupIndex) {
+	groups, own := placement.Groups(), placement.FindGroup(self)
+	for index := range groups {
+		if len(groups) <= maxPolledGroups || own == &groups[index] || own == nil && index == int(self)%len(groups) {
+			selected = append(selected, layout.GroupIndex(index))
+		}
+	}
+	return selected
 }

@@ -190,11 +190,16 @@ function reportSilentNode() {
   setStaleReason(`${NODE_NAME} (${location.host}) does not answer. Run "shardwalk status --link" for a link to another node.`);
 }
 
+function describeOverload(overload) {
+  if (!overload) return "";
+  return `; overloaded by ${overload.description || overload.access_key}: ${formatCount(overload.delayed)} requests/s delayed, ${formatCount(overload.refused)} refused`;
+}
+
 function renderStatus(status) {
   setHealth(status.health, status.health);
   const readyCount = status.nodes.filter((node) => node.ready).length;
   setText("summary", `${readyCount} of ${status.nodes.length} nodes ready, ` +
-    `${status.sets.length} × (${status.set_size - status.parity} data + ${status.parity} parity) disks`);
+    `${status.sets.length} × (${status.set_size - status.parity} data + ${status.parity} parity) disks${describeOverload(status.overload)}`);
   setText("updated", `updated ${new Date(status.time).toLocaleTimeString()} by ${NODE_NAME}`);
   renderStorageCards(status);
   renderListingCards(status);

@@ -54,7 +54,8 @@ func newMonitor(lifetime context.Context, endpoints *s3client.EndpointGroup, tra
 
 // selectEndpoint returns the less busy of two random endpoints. Requests accumulate at a slow node, which therefore gets fewer.
 func (m *monitor) selectEndpoint() int {
-	first, second := m.endpoints.SelectEndpoint(rand.IntN(len(m.states))), m.endpoints.SelectEndpoint(rand.IntN(len(m.states)))
+	first := m.endpoints.SelectEndpoint(rand.IntN(len(m.states)))
+	second := m.endpoints.SelectEndpoint(first + 1 + rand.IntN(max(len(m.states)-1, 1)))
 	if m.states[second].requestCount.Load() < m.states[first].requestCount.Load() {
 		return second
 	}

@@ -8,11 +8,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"shardwalk/internal/cluster/rawsocket"
 )
 
-// minEvictionAge protects a connection whose client is about to send a request.
-const minEvictionAge = time.Second
+const (
+	// minEvictionAge protects a connection whose client is about to send a request.
+	minEvictionAge = time.Second
+	// maxClosesPerSecond bounds the busy connections that are closed for waiting ones. Their clients dial again, and
+	// a TLS handshake for every request would take the cores that could end the overload (journal/admission.md).
+	maxClosesPerSecond = 100
+)
 
 // connectionLimiter bounds an http.Server's connections. At the limit it closes the connection that has been
 // without a request for longest, so idle clients and clients that stall in their headers cannot lock others
@@ -23,7 +30,8 @@ type connectionLimiter struct {
 	// stopped is closed when the server stops accepting for good.
 	stopped chan struct{}
 	// isWaiting is set while an accepted connection waits for a slot.
-	isWaiting atomic.Bool
+	isWaiting  atomic.Bool
+	closeLimit *rate.Limiter
 
 	mutex sync.Mutex // guards the fields below
 	// connections has the admitted connections. The value is nil while a request is active.
@@ -38,7 +46,10 @@ type inactiveConnection struct {
 }
 
 func newConnectionLimiter(limit int) *connectionLimiter {
-	return &connectionLimiter{slots: make(chan struct{}, limit), stopped: make(chan struct{}), connections: map[net.Conn]*list.Element{}}
+	return &connectionLimiter{
+		slots: make(chan struct{}, limit), stopped: make(chan struct{}), closeLimit: rate.NewLimiter(maxClosesPerSecond, maxClosesPerSecond),
+		connections: map[net.Conn]*list.Element{},
+	}
 }
 
 // trackState is the server's ConnState hook. net/http reports StateNew from its accept loop, so blocking
@@ -90,7 +101,7 @@ func (l *connectionLimiter) acquireSlot() bool {
 // idle for minEvictionAge, so they would otherwise exclude all others for as long as they run.
 func (l *connectionLimiter) wrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if l.isWaiting.Load() {
+		if l.isWaiting.Load() && l.closeLimit.Allow() {
 			writer.Header().Set("Connection", "close")
 		}
 		next.ServeHTTP(writer, request)

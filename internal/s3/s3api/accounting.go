@@ -23,6 +23,11 @@ func (h *Handler) countUsage(r *request) {
 	case r.header[listSourceHeader] != nil:
 		counts.Pages = 1
 	}
+	if r.isRefused {
+		counts.Refused = 1
+	} else if r.isDelayed.Load() {
+		counts.Delayed = 1
+	}
 	if r.identity.Permissions.AllowsAnyPrefix(r.bucket, sigv4.ReadOnly) && addressing.IsValidBucketName(r.bucket) {
 		account.Bucket = r.bucket
 		// A proxy sends the same counts again after a failed request.

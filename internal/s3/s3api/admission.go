@@ -6,10 +6,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
-
-	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -17,48 +13,81 @@ const (
 	// request that arrives behind stalled clients outlasts them.
 	queueTimeout     = 5 * time.Second
 	evictionInterval = 100 * time.Millisecond
+	// A flow whose oldest request has waited for standingQueueAge has a standing queue, which is cut to 1/standingQueueDivisor of
+	// maxQueueLength. A longer one would serve no more requests, and each waiter costs a connection and its TLS handshake.
+	standingQueueAge, standingQueueDivisor = 250 * time.Millisecond, 4
 )
 
-// admission bounds the requests in progress, the memory that they declare, and the number that wait. It is fair between
-// access keys: a free slot goes to the waiting key that holds the fewest, and a full queue refuses the key with the most waiters.
-type admission struct {
-	slots          []slot
-	maxQueueLength int
-	evictionLimit  *rate.Limiter
-	metrics        *metrics
+// flowID identifies the requests that share one part of a pool. The keys of batch deletes are a flow of their own,
+// so that they do not delay the other writes of their access key.
+type flowID struct {
+	accessKeyID string
+	isBatch     bool
+}
 
-	mutex sync.Mutex // guards the fields below, and the accessKeyID and byteCount of each slot
+// poolOptions configure an admission.
+type poolOptions struct {
+	// name is the value of the metrics' label "class".
+	name                      string
+	slotCount, maxQueueLength int
+	capacityBytes             int64
+	// maxWait, unless it is zero, refuses a waiter whose turn comes later, and shortens standing queues.
+	// Unlike queueTimeout, it spares those that waited for a stalled client.
+	maxWait time.Duration
+	// A request counts toward the limit for at most activeTime. By then it is
+	// waiting for its client or a failed peer, and must not hold up the others.
+	activeTime time.Duration
+}
+
+// admission is a pool that bounds the requests in progress, the memory that they declare, and the number that wait. It is fair between
+// flows: a free slot goes to the waiting flow that holds the fewest, and a full queue refuses the flow with the most waiters.
+type admission struct {
+	poolOptions
+	slots   []slot
+	metrics *metrics
+
+	mutex sync.Mutex // guards the fields below, and those of each slot that precede its own mutex
 	free  []*slot
 	// freeBytes is negative only while a request that exceeds the whole capacity runs alone.
 	freeBytes int64
-	// heldCounts and queues are indexed by access key id, and have no empty entries. A queue holds waiter values, oldest first.
-	heldCounts  map[string]int
-	queues      map[string]*list.List
+	// heldCounts and queues have no empty entries. A queue holds waiter values, oldest first.
+	heldCounts  map[flowID]int
+	queues      map[flowID]*list.List
 	queueLength int
 	// queueOrder has the keys of queues, the least recently served first.
-	queueOrder []string
+	queueOrder []flowID
+	// limit bounds the length of active, which holds the slots that were assigned within activeTime, oldest first.
+	limit  int
+	active list.List
+	// isExpiryScheduled and isEvictionScheduled are set while the respective timer runs.
+	isExpiryScheduled, isEvictionScheduled bool
+	evictionTime                           time.Time
+	demand                                 demandMeter
 }
 
 type waiter struct {
-	byteCount int64
+	byteCount   int64
+	arrivalTime time.Time
 	// granted receives nil if the waiter is refused.
 	granted chan *slot
 }
 
 // slot is the right to run one request.
 type slot struct {
-	admission   *admission
-	accessKeyID string
-	byteCount   int64
+	admission     *admission
+	flow          flowID
+	byteCount     int64
+	assignTime    time.Time
+	activeElement *list.Element
 	// mutex guards holder, so that a connection is never interrupted after its request has ended.
 	mutex  sync.Mutex
 	holder *clientStream
 }
 
-func newAdmission(slotCount, maxQueueLength int, capacityBytes int64, metrics *metrics) *admission {
+func newAdmission(options poolOptions, metrics *metrics) *admission {
 	a := &admission{
-		slots: make([]slot, slotCount), maxQueueLength: maxQueueLength, evictionLimit: rate.NewLimiter(rate.Every(evictionInterval), 1), metrics: metrics,
-		freeBytes: capacityBytes, heldCounts: map[string]int{}, queues: map[string]*list.List{},
+		poolOptions: options, slots: make([]slot, options.slotCount), metrics: metrics,
+		freeBytes: options.capacityBytes, heldCounts: map[flowID]int{}, queues: map[flowID]*list.List{}, limit: options.slotCount,
 	}
 	for index := range a.slots {
 		a.slots[index].admission = a
@@ -68,106 +97,131 @@ func newAdmission(slotCount, maxQueueLength int, capacityBytes int64, metrics *m
 }
 
 // acquire returns a slot that the caller must release, errSlowDown, or the error of ctx. Unless mayWait is set, it fails instead of waiting.
-func (a *admission) acquire(ctx context.Context, accessKeyID string, byteCount int64, mayWait bool) (*slot, error) {
+func (a *admission) acquire(ctx context.Context, flow flowID, byteCount int64, mayWait bool) (*slot, error) {
 	a.mutex.Lock()
-	isAdmitted := a.queueLength == 0 && a.hasRoomLocked(byteCount)
+	now, flowCount := time.Now(), a.heldCounts[flow]+1
+	if queue := a.queues[flow]; queue != nil {
+		flowCount += queue.Len()
+		if a.maxWait > 0 && queue.Len() >= a.maxQueueLength/standingQueueDivisor && now.Sub(queue.Front().Value.(waiter).arrivalTime) > standingQueueAge {
+			mayWait, a.demand.peak.isShedding = false, true
+		}
+	}
+	a.demand.addRequest(flow.accessKeyID, now, a.countRequestsLocked()+1, flowCount)
+	isAdmitted := a.queueLength == 0 && a.hasRoomLocked(byteCount) && a.isBelowLimitLocked(now)
 	if !isAdmitted && mayWait {
-		return a.unlockAndWait(ctx, accessKeyID, byteCount)
+		return a.unlockAndWait(ctx, flow, waiter{byteCount, now, make(chan *slot, 1)})
 	}
 	defer a.mutex.Unlock()
 	if !isAdmitted {
 		return nil, errSlowDown
 	}
-	return a.assignLocked(accessKeyID, byteCount), nil
+	return a.assignLocked(flow, byteCount, now), nil
 }
+
+// countRequestsLocked counts the running and the waiting requests.
+func (a *admission) countRequestsLocked() int { return a.slotCount - len(a.free) + a.queueLength }
 
 func (a *admission) hasRoomLocked(byteCount int64) bool {
-	return len(a.free) == len(a.slots) || len(a.free) > 0 && byteCount <= a.freeBytes
+	return len(a.free) == a.slotCount || len(a.free) > 0 && byteCount <= a.freeBytes
 }
 
-func (a *admission) assignLocked(accessKeyID string, byteCount int64) *slot {
+func (a *admission) isBelowLimitLocked(now time.Time) bool {
+	for a.active.Len() >= a.limit && a.getExpiryDelayLocked(now) <= 0 {
+		a.active.Remove(a.active.Front())
+	}
+	return a.active.Len() < a.limit
+}
+
+// getExpiryDelayLocked returns the time for which the oldest active slot still counts toward the limit.
+func (a *admission) getExpiryDelayLocked(now time.Time) time.Duration {
+	return a.activeTime - now.Sub(a.active.Front().Value.(*slot).assignTime)
+}
+
+func (a *admission) assignLocked(flow flowID, byteCount int64, now time.Time) *slot {
 	assigned := a.free[len(a.free)-1]
-	assigned.accessKeyID, assigned.byteCount = accessKeyID, byteCount
+	assigned.flow, assigned.byteCount, assigned.assignTime, assigned.activeElement = flow, byteCount, now, a.active.PushBack(assigned)
 	a.free, a.freeBytes = a.free[:len(a.free)-1], a.freeBytes-byteCount
-	a.heldCounts[accessKeyID]++
+	a.heldCounts[flow]++
 	return assigned
 }
 
-func (a *admission) unlockAndWait(ctx context.Context, accessKeyID string, byteCount int64) (*slot, error) {
-	if a.queues[accessKeyID] == nil {
-		a.queues[accessKeyID], a.queueOrder = list.New(), append(a.queueOrder, accessKeyID)
+func (a *admission) unlockAndWait(ctx context.Context, flow flowID, added waiter) (*slot, error) {
+	if a.queues[flow] == nil {
+		a.queues[flow], a.queueOrder = list.New(), append(a.queueOrder, flow)
 	}
-	granted := make(chan *slot, 1)
-	element := a.queues[accessKeyID].PushBack(waiter{byteCount, granted})
+	element := a.queues[flow].PushBack(added)
 	if a.queueLength++; a.queueLength > a.maxQueueLength {
-		refusedKeyID := accessKeyID
+		refusedFlow := flow
 		for _, candidate := range a.queueOrder {
-			if a.queues[candidate].Len() > a.queues[refusedKeyID].Len() {
-				refusedKeyID = candidate
+			if a.queues[candidate].Len() > a.queues[refusedFlow].Len() {
+				refusedFlow = candidate
 			}
 		}
-		a.dequeueLocked(refusedKeyID, a.queues[refusedKeyID].Back()) <- nil
+		a.dequeueLocked(refusedFlow, a.queues[refusedFlow].Back()) <- nil
 	}
 	a.grantSlotsLocked()
+	a.scheduleEvictionLocked()
 	a.mutex.Unlock()
 
-	stopEviction := timing.RunPeriodically(evictionInterval, a.evictStalledClients)
-	defer stopEviction()
-	acquired, err := waitInQueue(ctx, granted, a.metrics, &a.mutex, func() {
-		a.dequeueLocked(accessKeyID, element)
-		a.grantSlotsLocked()
-	})
-	if err == nil && acquired == nil {
-		a.metrics.rejections.Inc()
-		return nil, errSlowDown
+	a.metrics.queuedRequests.Inc()
+	defer a.metrics.queuedRequests.Dec()
+	var acquired *slot
+	select {
+	case acquired = <-added.granted:
+	case <-ctx.Done():
+		acquired = a.leaveQueue(flow, element, added.granted)
+	case <-time.After(queueTimeout):
+		acquired = a.leaveQueue(flow, element, added.granted)
 	}
-	return acquired, err
+	if acquired != nil {
+		return acquired, nil
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return nil, errSlowDown
 }
 
-func (a *admission) dequeueLocked(accessKeyID string, element *list.Element) chan *slot {
-	queue := a.queues[accessKeyID]
+// leaveQueue returns the slot that was granted meanwhile, or nil.
+func (a *admission) leaveQueue(flow flowID, element *list.Element, granted chan *slot) *slot {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(granted) > 0 {
+		return <-granted
+	}
+	a.dequeueLocked(flow, element)
+	a.grantSlotsLocked()
+	return nil
+}
+
+func (a *admission) dequeueLocked(flow flowID, element *list.Element) chan *slot {
+	queue := a.queues[flow]
 	if a.queueLength--; queue.Len() == 1 {
-		delete(a.queues, accessKeyID)
-		a.queueOrder = slices.DeleteFunc(a.queueOrder, func(id string) bool { return id == accessKeyID })
+		delete(a.queues, flow)
+		a.queueOrder = slices.DeleteFunc(a.queueOrder, func(other flowID) bool { return other == flow })
 	}
 	return queue.Remove(element).(waiter).granted
 }
 
-// waitInQueue receives from granted, to which values are sent only under mutex. If ctx ends or queueTimeout
-// passes first, it calls leaveQueue under mutex and returns an error.
-func waitInQueue[Grant any](ctx context.Context, granted chan Grant, metrics *metrics, mutex *sync.Mutex, leaveQueue func()) (grant Grant, err error) {
-	metrics.queuedRequests.Inc()
-	defer metrics.queuedRequests.Dec()
-	select {
-	case grant = <-granted:
-		return grant, nil
-	case <-ctx.Done():
-	case <-time.After(queueTimeout):
+// scheduleEvictionLocked looks for stalled clients in every evictionInterval while requests wait.
+func (a *admission) scheduleEvictionLocked() {
+	if a.queueLength > 0 {
+		a.scheduleLocked(&a.isEvictionScheduled, evictionInterval, func() {
+			a.evictStalledClientsLocked()
+			a.scheduleEvictionLocked()
+		})
 	}
-	mutex.Lock()
-	defer mutex.Unlock()
-	if len(granted) > 0 {
-		return <-granted, nil
-	}
-	leaveQueue()
-	if ctx.Err() != nil {
-		return grant, ctx.Err()
-	}
-	metrics.rejections.Inc()
-	return grant, errSlowDown
 }
 
-// evictStalledClients interrupts at most one stalled client for each waiting request.
-func (a *admission) evictStalledClients() {
-	if !a.evictionLimit.Allow() {
-		return
+// evictStalledClientsLocked interrupts at most one stalled client for each waiting request.
+func (a *admission) evictStalledClientsLocked() {
+	if a.active.Len() >= a.limit && len(a.free) > 0 {
+		return // The requests wait for the limit, toward which a stalled client does not count.
 	}
-	a.mutex.Lock()
-	remainingCount := a.queueLength
-	a.mutex.Unlock()
-	for index := 0; index < len(a.slots) && remainingCount > 0; index++ {
+	for index, remainingCount := 0, a.queueLength; index < len(a.slots) && remainingCount > 0; index++ {
 		if a.slots[index].evictIfStalled() {
 			a.metrics.evictions.Inc()
+			a.evictionTime = time.Now()
 			remainingCount--
 		}
 	}
@@ -194,23 +248,54 @@ func (s *slot) release() {
 	a := s.admission
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.heldCounts[s.accessKeyID]--; a.heldCounts[s.accessKeyID] == 0 {
-		delete(a.heldCounts, s.accessKeyID)
+	if a.heldCounts[s.flow]--; a.heldCounts[s.flow] == 0 {
+		delete(a.heldCounts, s.flow)
 	}
+	a.active.Remove(s.activeElement) // It ignores an element that has expired.
 	a.free, a.freeBytes = append(a.free, s), a.freeBytes+s.byteCount
+	a.grantSlotsLocked()
+}
+
+// setLimit bounds the requests that started within activeTime. limit must be positive.
+func (a *admission) setLimit(limit int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.limit = limit
 	a.grantSlotsLocked()
 }
 
 // grantSlotsLocked stops at the first waiter that does not fit, so that small requests cannot starve a large one.
 func (a *admission) grantSlotsLocked() {
 	for a.queueLength > 0 {
-		nextKeyID := slices.MinFunc(a.queueOrder, func(left, right string) int { return a.heldCounts[left] - a.heldCounts[right] })
-		next := a.queues[nextKeyID].Front()
-		byteCount := next.Value.(waiter).byteCount
-		if !a.hasRoomLocked(byteCount) {
+		now := time.Now()
+		flow := slices.MinFunc(a.queueOrder, func(left, right flowID) int { return a.heldCounts[left] - a.heldCounts[right] })
+		element := a.queues[flow].Front()
+		next := element.Value.(waiter)
+		switch {
+		case !a.hasRoomLocked(next.byteCount):
 			return
+		case !a.isBelowLimitLocked(now):
+			a.scheduleLocked(&a.isExpiryScheduled, a.getExpiryDelayLocked(now), a.grantSlotsLocked)
+			return
+		case a.maxWait > 0 && now.Sub(next.arrivalTime) > a.maxWait && now.Sub(a.evictionTime) > evictionInterval:
+			a.dequeueLocked(flow, element) <- nil
+		default:
+			a.queueOrder = append(slices.DeleteFunc(a.queueOrder, func(other flowID) bool { return other == flow }), flow)
+			a.dequeueLocked(flow, element) <- a.assignLocked(flow, next.byteCount, now)
 		}
-		a.queueOrder = append(slices.DeleteFunc(a.queueOrder, func(id string) bool { return id == nextKeyID }), nextKeyID)
-		a.dequeueLocked(nextKeyID, next) <- a.assignLocked(nextKeyID, byteCount)
 	}
+}
+
+// scheduleLocked calls run under the mutex after delay, unless isScheduled shows that a call is pending.
+func (a *admission) scheduleLocked(isScheduled *bool, delay time.Duration, run func()) {
+	if *isScheduled {
+		return
+	}
+	*isScheduled = true
+	time.AfterFunc(delay, func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		*isScheduled = false
+		run()
+	})
 }

@@ -2,39 +2,65 @@ package s3api
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"shardwalk/internal/s3/usage"
+	"shardwalk/internal/system/timing"
 )
+
+// modelNodeCount is the size of the cluster, whose nodes all behave like the modelNode.
+const modelNodeCount = 48
 
 // modelNode is a Handler on simulated cores, for which requests queue in the order of their arrival.
 type modelNode struct {
 	*testing.T
 	handler     *Handler
 	servedCount atomic.Int64
+	// waitNanoseconds and waitCount describe the waits for a core since the last poll.
+	waitNanoseconds, waitCount atomic.Int64
 }
 
-func newModelNode(t *testing.T, slotCount, coreCount int, serviceTime time.Duration) *modelNode {
+// newModelNode returns a node on which a request waits for peers for peerTime, and then computes for serviceTime.
+func newModelNode(t *testing.T, slotCount, coreCount int, serviceTime, peerTime time.Duration) *modelNode {
 	cores := make(chan struct{}, coreCount)
-	var hasQueued atomic.Bool
 	node := &modelNode{T: t}
 	node.handler = newTestHandler(slotCount, func(r *request) error {
-		if len(cores) == coreCount {
-			hasQueued.Store(true)
-		}
+		time.Sleep(peerTime)
+		start := time.Now()
 		cores <- struct{}{}
+		node.waitNanoseconds.Add(int64(time.Since(start)))
+		node.waitCount.Add(1)
 		time.Sleep(serviceTime)
 		<-cores
 		node.servedCount.Add(1)
 		return r.writeBody(http.StatusOK, nil)
 	})
-	node.handler.throttle.isOverloaded = func() bool { return hasQueued.Swap(false) }
 	return node
 }
+
+// startLimiter polls the node as its own peer. editReport may change each answer.
+func (n *modelNode) startLimiter(editReport func(*LoadReport)) {
+	limiter := n.handler.Limiter
+	n.Cleanup(timing.RunPeriodically(LimitInterval, func() {
+		coreWait := time.Duration(n.waitNanoseconds.Swap(0) / max(n.waitCount.Swap(0), 1))
+		if limiter.AdjustLimits(modelNodeCount) {
+			report := LoadReport{Load: limiter.GetLoad()}
+			report.CoreWait = coreWait
+			editReport(&report)
+			limiter.AddReport(report)
+		}
+	}))
+}
+
+func keepReport(*LoadReport) {}
 
 func (n *modelNode) sendRequest(ctx context.Context, accessKeyID, method, target string) (statusCode int, latency time.Duration) {
 	start, response := time.Now(), httptest.NewRecorder()
@@ -57,10 +83,10 @@ func (n *modelNode) startFlood(clientCount int, method, target string) {
 	}
 }
 
-// measureSlowestPage sends pageCount listings of the key "reader", which must all succeed.
-func (n *modelNode) measureSlowestPage(pageCount int) (slowest time.Duration) {
-	for range pageCount {
-		statusCode, latency := n.sendRequest(n.Context(), "reader", http.MethodGet, "/bucket")
+// measureSlowest sends requestCount requests in sequence, which must all succeed.
+func (n *modelNode) measureSlowest(requestCount int, accessKeyID, method, target string) (slowest time.Duration) {
+	for range requestCount {
+		statusCode, latency := n.sendRequest(n.Context(), accessKeyID, method, target)
 		if statusCode != http.StatusOK {
 			n.Fatalf("expected status 200, actual %d", statusCode)
 		}
@@ -70,121 +96,183 @@ func (n *modelNode) measureSlowestPage(pageCount int) (slowest time.Duration) {
 	return slowest
 }
 
-func TestFloodLeavesCoresForAnotherKey(t *testing.T) {
-	const coreCount, serviceTime = 10, 10 * time.Millisecond
-	for method, target := range map[string]string{http.MethodGet: "/bucket", http.MethodPut: "/bucket/key"} {
+// measureRate returns the requests a second that were served during run.
+func (n *modelNode) measureRate(run func()) float64 {
+	start, initialCount := time.Now(), n.servedCount.Load()
+	run()
+	return float64(n.servedCount.Load()-initialCount) / time.Since(start).Seconds()
+}
+
+// sendAtRate sends requests of the key "writer" in an open loop, and returns the latencies by status.
+func (n *modelNode) sendAtRate(requestsPerSecond int, duration time.Duration, method, target string) map[int][]time.Duration {
+	var clients sync.WaitGroup
+	var mutex sync.Mutex
+	latencies := map[int][]time.Duration{}
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(time.Second / time.Duration(requestsPerSecond)) {
+		clients.Go(func() {
+			statusCode, latency := n.sendRequest(n.Context(), "writer", method, target)
+			mutex.Lock()
+			defer mutex.Unlock()
+			latencies[statusCode] = append(latencies[statusCode], latency)
+		})
+	}
+	clients.Wait()
+	return latencies
+}
+
+func TestFloodLeavesCoresForOtherRequests(t *testing.T) {
+	const coreCount, serviceTime, peerTime = 4, 4 * time.Millisecond, 40 * time.Millisecond
+	const capacity = float64(coreCount * time.Second / serviceTime)
+	for _, test := range []struct{ floodMethod, accessKeyID, method, target string }{
+		{http.MethodPut, "writer", http.MethodGet, "/bucket"},
+		{http.MethodDelete, "reader", http.MethodGet, "/bucket"},
+		{http.MethodHead, "reader", http.MethodGet, "/bucket"},
+		{http.MethodPut, "admin", http.MethodPut, "/bucket/key"},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			node := newModelNode(t, 512, coreCount, serviceTime)
-			node.startFlood(200, method, target)
-			measureUtilization := func(run func()) float64 {
-				start, initialCount := time.Now(), node.servedCount.Load()
-				run()
-				return float64(node.servedCount.Load()-initialCount) * serviceTime.Seconds() / time.Since(start).Seconds() / coreCount
-			}
-			node.measureSlowestPage(10)
-			utilization := measureUtilization(func() {
-				if slowest := node.measureSlowestPage(100); slowest > 2*serviceTime {
-					t.Errorf("%s flood: a page of %v took %v", method, serviceTime, slowest)
+			node := newModelNode(t, 512, coreCount, serviceTime, peerTime)
+			node.startLimiter(keepReport)
+			node.startFlood(350, test.floodMethod, "/bucket/key")
+			node.measureSlowest(30, test.accessKeyID, test.method, test.target)
+			rate := node.measureRate(func() {
+				// Without a limit, it would take 350 ms.
+				if slowest := node.measureSlowest(30, test.accessKeyID, test.method, test.target); slowest > 2*(peerTime+serviceTime) {
+					t.Errorf("%+v: the slowest request took %v", test, slowest)
 				}
 			})
-			if utilization < 0.4 {
-				t.Errorf("%s flood: the cores were busy for only %.2f of the time", method, utilization)
+			if rate < 0.7*capacity {
+				t.Errorf("%+v: the node served %.0f of %.0f requests a second", test, rate, capacity)
 			}
-			time.Sleep(activityTimeout + time.Second)
-			if utilization := measureUtilization(func() { time.Sleep(time.Second) }); utilization < 0.98 {
-				t.Errorf("%s flood: the only active key used only %.2f of the cores", method, utilization)
+			time.Sleep(2*activityTimeout + time.Second)
+			if rate := node.measureRate(func() { time.Sleep(time.Second) }); rate < 0.98*capacity {
+				t.Errorf("%+v: the flood alone has %.0f of %.0f requests a second", test, rate, capacity)
 			}
 		})
 	}
+}
+
+func TestListingFloodLeavesCoresForAnotherKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const coreCount, serviceTime = 2, 400 * time.Microsecond
+		const capacity = float64(coreCount * time.Second / serviceTime)
+		node := newModelNode(t, 512, coreCount, serviceTime, 0)
+		node.startLimiter(keepReport)
+		node.startFlood(64, http.MethodGet, "/bucket")
+		if rate := node.measureRate(func() { time.Sleep(time.Second) }); rate < 0.98*capacity {
+			t.Errorf("the flood alone has %.0f of %.0f pages a second", rate, capacity)
+		}
+		node.measureSlowest(50, "reader", http.MethodGet, "/bucket")
+		rate := node.measureRate(func() {
+			if slowest := node.measureSlowest(40, "reader", http.MethodGet, "/bucket"); slowest > 3*serviceTime {
+				t.Errorf("a page of %v took %v", serviceTime, slowest)
+			}
+		})
+		if rate < 0.4*capacity {
+			t.Errorf("the node served %.0f of %.0f pages a second", rate, capacity)
+		}
+	})
 }
 
 func TestFloodLeavesSlotsForAnotherKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const slotCount, serviceTime = 4, 10 * time.Millisecond
-		node := newModelNode(t, slotCount, 2*slotCount, serviceTime)
+		node := newModelNode(t, slotCount, 2*slotCount, serviceTime, 0)
 		node.startFlood(10*slotCount, http.MethodGet, "/bucket")
 		synctest.Wait()
-		if slowest := node.measureSlowestPage(20); slowest > 2*serviceTime {
+		if slowest := node.measureSlowest(20, "reader", http.MethodGet, "/bucket"); slowest > 2*serviceTime {
 			t.Errorf("a page of %v took %v", serviceTime, slowest)
 		}
 	})
 }
 
-func TestStalledRequestsDoNotBlockTheirThrottledKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limiter := newTestHandler(512, nil).throttle
-		limiter.isOverloaded = func() bool { return true }
-		start := time.Now()
-		for index := range 4 * freeConcurrency {
-			time.Sleep(adjustInterval / freeConcurrency)
-			id := flowID{"writer", true}
-			if index == 0 {
-				id.accessKeyID = "reader"
+func TestBurstIsServedAtCapacityAndAnsweredInTime(t *testing.T) {
+	const coreCount, serviceTime, peerTime, duration = 4, 10 * time.Millisecond, 40 * time.Millisecond, 6 * time.Second
+	const capacity = int(coreCount * time.Second / serviceTime)
+	for _, offeredRate := range []int{capacity * 13 / 10, 3 * capacity} {
+		synctest.Test(t, func(t *testing.T) {
+			node := newModelNode(t, 512, coreCount, serviceTime, peerTime)
+			node.startLimiter(keepReport)
+			latencies := node.sendAtRate(offeredRate, duration, http.MethodPut, "/bucket/key")
+			if count := len(latencies[http.StatusOK]); count < capacity*int(duration.Seconds()) || len(latencies[http.StatusServiceUnavailable]) == 0 {
+				t.Errorf("offeredRate=%d: %d writes were acknowledged, and %d refused", offeredRate, count, len(latencies[http.StatusServiceUnavailable]))
 			}
-			held, err := limiter.acquire(t.Context(), id)
-			if err != nil {
-				t.Fatalf("request %d after %v: %v", index, time.Since(start), err)
-			}
-			defer limiter.release(held)
-		}
-		limiter.mutex.Lock()
-		defer limiter.mutex.Unlock()
-		if limit := limiter.flows[flowID{"writer", true}].limit; limit != 1 {
-			t.Errorf("expected the limit 1, actual %d", limit)
-		}
-	})
-}
-
-func TestFloodYieldsToAnotherKeyOnOverloadedPeer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const clientCount, serviceTime = 50, 10 * time.Millisecond
-		const fullRate = int64(clientCount * time.Second / serviceTime)
-		node := newModelNode(t, 512, 2*clientCount, serviceTime)
-		node.startFlood(clientCount, http.MethodPut, "/bucket/key")
-		for _, test := range []struct {
-			peer        Load
-			isThrottled bool
-		}{
-			{Load{[]string{"writer"}, true}, false}, {Load{[]string{"reader"}, true}, true}, {Load{[]string{"reader"}, false}, false},
-		} {
-			for range 4 {
-				node.servedCount.Store(0)
-				for range time.Second / adjustInterval {
-					time.Sleep(adjustInterval)
-					if node.handler.HasBusyKey() {
-						node.handler.AddPeerLoad(test.peer)
-					}
+			for statusCode, values := range latencies {
+				if slowest := slices.Max(values); slowest > 2*time.Second {
+					t.Errorf("offeredRate=%d: a status %d took %v", offeredRate, statusCode, slowest)
 				}
 			}
-			if rate := node.servedCount.Load(); (rate < fullRate/2) != test.isThrottled {
-				t.Errorf("%+v: the flood has %d of %d requests a second", test, rate, fullRate)
-			}
-		}
-	})
-}
-
-func TestModerateKeyKeepsItsRateOnOverloadedNode(t *testing.T) {
-	for method, target := range map[string]string{http.MethodGet: "/bucket", http.MethodPut: "/bucket/key"} {
-		synctest.Test(t, func(t *testing.T) {
-			// The requests are slow enough for more than freeConcurrency of them to be in progress.
-			const requestsPerSecond, serviceTime = 750, 100 * time.Millisecond
-			node := newModelNode(t, 512, 512, serviceTime)
-			node.handler.throttle.isOverloaded = func() bool { return true }
-			var clients sync.WaitGroup
-			var delayedCount atomic.Int64
-			clients.Go(func() { node.measureSlowestPage(15) })
-			for range 2 * requestsPerSecond {
-				time.Sleep(time.Second / requestsPerSecond)
-				clients.Go(func() {
-					if statusCode, latency := node.sendRequest(t.Context(), "writer", method, target); statusCode != http.StatusOK || latency > serviceTime {
-						delayedCount.Add(1)
-					}
-				})
-			}
-			clients.Wait()
-			if count := delayedCount.Load(); count != 0 {
-				t.Errorf("%d %s requests were delayed or refused", count, method)
+			if counts := node.handler.options.Usage.GetCounts()[usage.Account{AccessKeyID: "writer", Bucket: "bucket"}]; counts.Delayed == 0 || int(counts.Refused) != len(latencies[http.StatusServiceUnavailable]) {
+				t.Errorf("offeredRate=%d: the usage is %+v", offeredRate, counts)
 			}
 		})
 	}
+}
+
+func TestFloodYieldsToListingsOnOverloadedPeers(t *testing.T) {
+	const clientCount, peerTime = 100, 100 * time.Millisecond
+	const fullRate = float64(clientCount * time.Second / peerTime)
+	for _, test := range []struct {
+		peer      Load
+		isLimited bool
+	}{
+		{Load{CoreWait: sharedTargetDelay, RequestCount: clientCount}, false},
+		{Load{CoreWait: sharedTargetDelay, RequestCount: clientCount, ListingKeyIDs: []string{"writer"}}, true},
+		{Load{CoreWait: sharedTargetDelay, RequestCount: clientCount, OtherKeyIDs: []string{"reader"}}, true},
+		{Load{CoreWait: exclusiveTargetDelay, RequestCount: clientCount}, true},
+		{Load{RequestCount: clientCount, ListingKeyIDs: []string{"reader"}}, false},
+		// The only busy gateway may use the lowest limit of the whole cluster.
+		{Load{CoreWait: sharedTargetDelay, ListingKeyIDs: []string{"reader"}}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node := newModelNode(t, 512, clientCount, 0, peerTime)
+			node.startLimiter(func(report *LoadReport) { report.Load = test.peer })
+			node.startFlood(clientCount, http.MethodPut, "/bucket/key")
+			time.Sleep(2 * time.Second)
+			if rate := node.measureRate(func() { time.Sleep(time.Second) }); (rate < fullRate/2) != test.isLimited {
+				t.Errorf("%+v: the flood has %.0f of %.0f requests a second", test, rate, fullRate)
+			}
+		})
+	}
+}
+
+// The listings wait for barriers, and the writes are fewer than the lowest limit.
+func TestModerateLoadKeepsItsRateOnOverloadedNodes(t *testing.T) {
+	for _, test := range []struct {
+		method, target    string
+		requestsPerSecond int
+	}{{http.MethodGet, "/bucket", 750}, {http.MethodPut, "/bucket/key", 200}} {
+		synctest.Test(t, func(t *testing.T) {
+			const peerTime = 100 * time.Millisecond
+			node := newModelNode(t, 512, 512, 0, peerTime)
+			node.startLimiter(func(report *LoadReport) {
+				report.CoreWait, report.ListingKeyIDs = time.Second, []string{"reader", "admin"}
+			})
+			latencies := node.sendAtRate(test.requestsPerSecond, 4*time.Second, test.method, test.target)
+			if slowest := slices.Max(latencies[http.StatusOK]); len(latencies) != 1 || slowest > peerTime {
+				t.Errorf("%+v: %d statuses, and the slowest request took %v", test, len(latencies), slowest)
+			}
+		})
+	}
+}
+
+func TestStalledRequestsDoNotCountTowardTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := newTestHandler(512, serveTransfer)
+		server := startPipeServer(t, NewServer(handler))
+		handler.smallWrites.setLimit(2)
+		var uploads []net.Conn
+		for range 4 {
+			uploads = append(uploads, server.sendHeader(http.MethodPut, "/bucket/key", 1))
+		}
+		synctest.Wait()
+		start := time.Now()
+		expectResponse(t, server.sendSmallUpload(), http.StatusOK, "")
+		if waited := time.Since(start); waited != 2*requestActiveTime {
+			t.Errorf("expected a wait of %v, actual %v", 2*requestActiveTime, waited)
+		}
+		for _, upload := range uploads {
+			go sendPeriodically(upload, 1, 1, 0)
+			expectResponse(t, upload, http.StatusOK, "")
+		}
+	})
 }

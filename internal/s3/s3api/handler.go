@@ -27,6 +27,14 @@ import (
 	"shardwalk/internal/store/object"
 )
 
+const (
+	// maxRequestWait leaves a small read or write the time to be answered within 2 s. It is longer than the wait in a closed loop of 1,000 clients.
+	maxRequestWait = 1200 * time.Millisecond
+	// A cached page computes for less than listingActiveTime. So even at a limit of 1, a node starts up to
+	// 1,000 listings a second that wait for peers, and those without a token still share their barriers.
+	listingActiveTime, requestActiveTime = time.Millisecond, 500 * time.Millisecond
+)
+
 // Options configures a Handler. Verifier, Objects, Buckets, Listing and Blocks are required.
 type Options struct {
 	Verifier *sigv4.Verifier
@@ -37,14 +45,11 @@ type Options struct {
 
 	// Hosts knows the names of the endpoint. It must be the Verifier's. The default knows only "localhost".
 	Hosts *addressing.Resolver
-	// MaxConcurrentRequests bounds the requests in progress in each of three classes: large transfers,
-	// small bodies and the rest. The default is 512. Four times as many may wait for admission.
+	// MaxConcurrentRequests bounds the requests in progress in each of four classes: listings, large transfers,
+	// small writes and the rest. The default is 512. Four times as many may wait for admission.
 	MaxConcurrentRequests int
 	// MemoryLimitBytes is the limit of the whole node, of which large documents and responses get a share. The default is 1536 MiB.
 	MemoryLimitBytes int64
-	// IsOverloaded reports whether work has queued inside the node since its previous call. It is never called
-	// concurrently. If it is nil, no access key is throttled.
-	IsOverloaded func() bool
 	// Usage counts requests by access key and bucket. The default is a meter of the Handler's own.
 	Usage *usage.Meter
 	// RequestLog, which may be nil, receives every authenticated delete and bucket change, whatever its level.
@@ -59,20 +64,20 @@ type Options struct {
 
 // Handler is the S3 API of one node. It must not be mounted under http.ServeMux, which cleans paths.
 type Handler struct {
+	// Limiter lowers the limits of the pools under overload. Without calls of its methods, only their slots bound them.
+	Limiter *Limiter
+
 	options    Options
 	operations []operation
 	metrics    *metrics
 	logLimiter *rate.Limiter
 	compressor *listxml.Compressor
-	throttle   *throttle
-	// A request holds a slot of streams if it transfers more than object.MaxInlineSize, of smallBodies if it
-	// has a smaller body, and otherwise of requests. Streams can wait long for buffers, and a client can
-	// withhold a body, so in one pool either would exclude listings and small reads.
-	requests, smallBodies, streams *admission
-	// mediumBodies replaces smallBodies above object.MaxSmallBodySize. It has fewer slots, because such a body is held in memory with its parity.
-	mediumBodies *admission
-	// writes admits small and medium bodies to the disks. Each counts as one byte of its capacity.
-	writes *admission
+	// A request holds a slot of streams if it transfers more than object.MaxInlineSize. Otherwise it holds one of listings, of smallWrites
+	// if it has a body or changes something, or of requests. Streams can wait long for buffers, a client can withhold a body, and writes
+	// come in floods, so in one pool each would exclude listings and small reads.
+	listings, requests, smallWrites, streams *admission
+	// mediumWrites replaces smallWrites above object.MaxSmallBodySize. It has fewer slots, because such a body is held in memory with its parity.
+	mediumWrites *admission
 	// documents and responses admit by their memory the request bodies that are parsed, and the listings, that exceed slotBytes.
 	documents, responses *admission
 	// responseSizes maps the hash of a responseClass to its expected size, or to zero if that is at most slotBytes.
@@ -87,20 +92,24 @@ func NewHandler(options Options) *Handler {
 	slotCount := cmp.Or(options.MaxConcurrentRequests, 512)
 	poolBytes := cmp.Or(options.MemoryLimitBytes, 1536<<20) / memoryShare
 	metrics := newMetrics(options.Registerer)
+	newPool := func(options poolOptions) *admission {
+		options.slotCount, options.maxQueueLength = cmp.Or(options.slotCount, slotCount), 4*slotCount
+		return newAdmission(options, metrics)
+	}
 	handler := &Handler{
 		options:      options,
 		metrics:      metrics,
 		logLimiter:   rate.NewLimiter(10, 100),
 		compressor:   listxml.NewCompressor(),
-		throttle:     &throttle{isOverloaded: options.IsOverloaded, maxQueueLength: 4 * slotCount, metrics: metrics, flows: map[flowID]*flow{}},
-		requests:     newAdmission(slotCount, 4*slotCount, 0, metrics),
-		smallBodies:  newAdmission(slotCount, 4*slotCount, 0, metrics),
-		mediumBodies: newAdmission(max(slotCount/8, 1), 4*slotCount, 0, metrics),
-		writes:       newAdmission(2*slotCount, 2*slotCount, 2*int64(slotCount), metrics),
-		streams:      newAdmission(slotCount, 4*slotCount, 0, metrics),
-		documents:    newAdmission(slotCount, slotCount, poolBytes, metrics),
-		responses:    newAdmission(slotCount, 4*slotCount, poolBytes, metrics),
+		listings:     newPool(poolOptions{name: "listings", activeTime: listingActiveTime}),
+		requests:     newPool(poolOptions{name: "other", activeTime: requestActiveTime, maxWait: maxRequestWait}),
+		smallWrites:  newPool(poolOptions{name: "small_writes", activeTime: requestActiveTime, maxWait: maxRequestWait}),
+		mediumWrites: newPool(poolOptions{name: "medium_writes", activeTime: requestActiveTime, maxWait: maxRequestWait, slotCount: max(slotCount/8, 1)}),
+		streams:      newPool(poolOptions{name: "large_transfers"}),
+		documents:    newPool(poolOptions{name: "large_documents", capacityBytes: poolBytes}),
+		responses:    newPool(poolOptions{name: "large_responses", capacityBytes: poolBytes}),
 	}
+	handler.Limiter = newLimiter(metrics, handler.listings, handler.requests, handler.smallWrites, handler.mediumWrites)
 	handler.responseSizes, _ = lru.New[uint64, int](maxResponseClasses) // It fails only for a size below 1.
 	handler.operations = handler.listOperations()
 	return handler
@@ -142,11 +151,6 @@ func (h *Handler) serve(r *request) error {
 	if err := selected.validate(r); err != nil {
 		return err
 	}
-	held, err := h.throttle.acquire(r.ctx, flowID{r.identity.AccessKeyID, selected.isListing()})
-	if err != nil {
-		return err
-	}
-	defer h.throttle.release(held)
 	if err := h.admitRequest(r, r.http.ContentLength); err != nil {
 		return err
 	}
@@ -157,14 +161,17 @@ func (h *Handler) serve(r *request) error {
 // A read calls it again once it knows the size of the object.
 func (h *Handler) admitRequest(r *request, byteCount int64) error {
 	pool := h.requests
-	if byteCount < 0 || byteCount > object.MaxInlineSize {
+	switch {
+	case byteCount < 0 || byteCount > object.MaxInlineSize:
 		if pool, r.stream.stallAllowance = h.streams, uploadStallTime; r.operation.isRead() {
 			r.stream.stallAllowance = maxEvictionStallTime
 		}
-	} else if r.http.ContentLength > 0 {
-		if pool = h.smallBodies; byteCount > object.MaxSmallBodySize {
-			pool = h.mediumBodies
-		}
+	case r.operation.isListing():
+		pool = h.listings
+	case r.http.ContentLength > object.MaxSmallBodySize:
+		pool = h.mediumWrites
+	case r.http.ContentLength > 0 || !r.operation.isRead():
+		pool = h.smallWrites
 	}
 	if len(r.slots) > 0 && (pool != h.streams || r.slots[0].admission == pool) {
 		return nil

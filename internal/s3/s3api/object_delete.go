@@ -12,9 +12,11 @@ import (
 
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/system/timing"
 )
 
 const (
+	deleteObjectsName = "DeleteObjects"
 	maxDeleteKeyCount = 1000
 	// deleteConcurrency is high enough that the deletes of one request share group commits.
 	deleteConcurrency = 64
@@ -23,6 +25,8 @@ const (
 	minDeleteTargetBytes = int64(len("<Object><Key>k</Key></Object>"))
 	// deleteObjectsTimeout lets the client see the result for each key before its own timeout of 60 s.
 	deleteObjectsTimeout = 45 * time.Second
+	// deleteRetryDelay is the wait of a batch's key that admission has refused.
+	deleteRetryDelay = 100 * time.Millisecond
 )
 
 func (h *Handler) deleteObject(r *request) error {
@@ -123,6 +127,7 @@ func (h *Handler) deleteObjects(r *request) error {
 func (h *Handler) deleteConcurrently(r *request, targets []deleteTarget) []error {
 	ctx, cancel := context.WithTimeout(r.ctx, deleteObjectsTimeout)
 	defer cancel()
+	r.releaseSlotsExcept(h.documents)
 	failures := make([]error, len(targets))
 	var group errgroup.Group
 	group.SetLimit(deleteConcurrency)
@@ -130,7 +135,7 @@ func (h *Handler) deleteConcurrently(r *request, targets []deleteTarget) []error
 		failures[index] = cmp.Or(validateObjectName(target.Key, target.VersionID), r.authorize(r.bucket, target.Key, sigv4.ReadWriteDelete))
 		if failures[index] == nil {
 			group.Go(func() error {
-				failures[index] = h.options.Objects.Delete(ctx, r.bucket, target.Key)
+				failures[index] = h.deleteBatchKey(ctx, r, target.Key)
 				h.logBatchDelete(r, target.Key, failures[index])
 				return nil
 			})
@@ -140,4 +145,18 @@ func (h *Handler) deleteConcurrently(r *request, targets []deleteTarget) []error
 	}
 	_ = group.Wait() // Errors are in failures.
 	return failures
+}
+
+// deleteBatchKey admits each key like a single delete. It outlasts a refusal, because clients do not retry an error inside a 200.
+func (h *Handler) deleteBatchKey(ctx context.Context, r *request, key string) error {
+	for {
+		held, err := r.waitForSlot(ctx, h.smallWrites, 0, true)
+		if err == nil {
+			defer held.release()
+			return h.options.Objects.Delete(ctx, r.bucket, key)
+		}
+		if !timing.Sleep(ctx, deleteRetryDelay) {
+			return errSlowDown
+		}
+	}
 }

@@ -16,7 +16,6 @@ func (h *Handler) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	h.limitWrite(r, &body)
 	info, err := h.options.Objects.Put(r.ctx, r.bucket, r.key, metadata, body)
 	if err != nil {
 		return err

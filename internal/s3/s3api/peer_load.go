@@ -1,45 +1,115 @@
 package s3api
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"shardwalk/internal/cluster/layout"
 )
 
-// Load is what a node tells its peers, so that they throttle an access key that overloads it from there.
+const (
+	// reportLifetime is how long a peer's report describes its group.
+	reportLifetime = 350 * time.Millisecond
+	// The shortest round trip to a peer within the last one or two baselineWindows counts as the network's own.
+	baselineWindow = 10 * time.Second
+	// coreWaitsPerCall is how often a call waits for a core: in the writer and the reader, at both ends.
+	coreWaitsPerCall = 4
+)
+
+// Load is what a node tells the gateways that poll it.
 type Load struct {
-	// ActiveKeyIDs has up to two of the active access keys, which suffice to find one that differs from any other.
-	ActiveKeyIDs []string
-	IsOverloaded bool
+	// CoreWait is the mean time for which its goroutines have recently waited for a core.
+	CoreWait time.Duration
+	// RequestCount counts its running and waiting requests, except listings and large transfers.
+	RequestCount int
+	// RequestLimit is its limit for those, or zero while it has too few to adjust one.
+	RequestLimit float64
+	// ListingKeyIDs and OtherKeyIDs have some of the access keys of its recent listings and other requests: at least two, if there are several.
+	ListingKeyIDs, OtherKeyIDs []string
 }
 
-// GetLoad returns the node's own load.
-func (h *Handler) GetLoad() Load {
-	h.throttle.mutex.Lock()
-	defer h.throttle.mutex.Unlock()
-	h.throttle.adjustLimitsLocked(time.Now())
-	return h.throttle.load
+// LoadReport is the answer of a storage node to a poll.
+type LoadReport struct {
+	Load
+	Node      layout.NodeIndex
+	Group     layout.GroupIndex
+	RoundTrip time.Duration
 }
 
-// HasBusyKey reports whether some access key has enough requests in progress to be throttled.
-func (h *Handler) HasBusyKey() bool {
-	h.throttle.mutex.Lock()
-	defer h.throttle.mutex.Unlock()
-	for _, f := range h.throttle.flows {
-		if f.peakCount > freeConcurrency {
-			return true
+// clusterLoad collects the reports of peers.
+type clusterLoad struct {
+	samples                []loadSample
+	baselines              map[layout.NodeIndex]roundTripBaseline
+	listingKeys, otherKeys activeKeys
+}
+
+type loadSample struct {
+	LoadReport
+	arrivalTime time.Time
+	// queueDelay is the part of the round trip that was spent in queues, those of the kernel and the network included.
+	queueDelay time.Duration
+}
+
+// roundTripBaseline has the shortest round trips of two windows.
+type roundTripBaseline struct {
+	current, previous time.Duration
+	windowStart       time.Time
+}
+
+// loadSummary describes the recent reports.
+type loadSummary struct {
+	// queueDelay and coreWait are the medians of the busiest group, so one slow node limits nobody.
+	queueDelay, coreWait time.Duration
+	meanRequestCount     float64
+	// requestLimit is the median of the peers that have one, or zero.
+	requestLimit float64
+}
+
+func (c *clusterLoad) addReport(report LoadReport) {
+	now, baseline := time.Now(), c.baselines[report.Node]
+	if now.Sub(baseline.windowStart) > baselineWindow {
+		baseline = roundTripBaseline{report.RoundTrip, cmp.Or(baseline.current, report.RoundTrip), now}
+	}
+	baseline.current = min(baseline.current, report.RoundTrip)
+	c.baselines[report.Node] = baseline
+	// CoreWait covers a node that polls itself, and a baseline that was measured only under load.
+	queueDelay := max(report.RoundTrip-min(baseline.current, baseline.previous), coreWaitsPerCall*report.CoreWait)
+	c.samples = append(c.samples, loadSample{report, now, queueDelay})
+	c.addKeys(report.Load, now)
+}
+
+func (c *clusterLoad) addKeys(load Load, now time.Time) {
+	for _, id := range load.ListingKeyIDs {
+		c.listingKeys.addKey(id, now)
+	}
+	for _, id := range load.OtherKeyIDs {
+		c.otherKeys.addKey(id, now)
+	}
+}
+
+func (c *clusterLoad) summarize() (summary loadSummary, isKnown bool) {
+	c.samples = slices.DeleteFunc(c.samples, func(sample loadSample) bool { return time.Since(sample.arrivalTime) > reportLifetime })
+	queueDelays, coreWaits := map[layout.GroupIndex][]time.Duration{}, map[layout.GroupIndex][]time.Duration{}
+	var limits []float64
+	for _, sample := range c.samples {
+		queueDelays[sample.Group], coreWaits[sample.Group] = append(queueDelays[sample.Group], sample.queueDelay), append(coreWaits[sample.Group], sample.CoreWait)
+		summary.meanRequestCount += float64(sample.RequestCount) / float64(len(c.samples))
+		if sample.RequestLimit > 0 {
+			limits = append(limits, sample.RequestLimit)
 		}
 	}
-	return false
+	for group := range queueDelays {
+		summary.queueDelay, summary.coreWait = max(summary.queueDelay, selectMedian(queueDelays[group])), max(summary.coreWait, selectMedian(coreWaits[group]))
+	}
+	if len(limits) > 0 {
+		summary.requestLimit = selectMedian(limits)
+	}
+	return summary, len(c.samples) > 0
 }
 
-// AddPeerLoad takes the load of another node into account. It reports whether that node serves another access key.
-func (h *Handler) AddPeerLoad(peer Load) (hasOtherKey bool) {
-	t := h.throttle
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(peer.ActiveKeyIDs) == 0 || len(peer.ActiveKeyIDs) == 1 && slices.Equal(peer.ActiveKeyIDs, t.load.ActiveKeyIDs) {
-		return false
-	}
-	t.peerActiveAt, t.isPeerOverloaded = time.Now(), peer.IsOverloaded
-	return true
+// selectMedian sorts values, which must not be empty, and returns the lower median.
+func selectMedian[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
 }

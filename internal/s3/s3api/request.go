@@ -4,14 +4,20 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync/atomic"
+	"time"
 
 	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/sigv4"
 )
+
+// minCountedDelay is the wait for admission beyond which a status reports an overload.
+const minCountedDelay = 50 * time.Millisecond
 
 // request is the state of one S3 request. An operation returns an error or writes a
 // response: headers into header, then writeStatus and stream, or writeBody, or writeXML.
@@ -26,6 +32,9 @@ type request struct {
 	// operation is unknownOperation until the request has been routed.
 	operation *operation
 	slots     []*slot
+	// isDelayed is set once the request, or a key of its batch, has waited for a slot for over minCountedDelay.
+	isDelayed atomic.Bool
+	isRefused bool
 	// admitResponse is set by Handler.limitResponse.
 	admitResponse func(bodySize int) error
 
@@ -66,12 +75,25 @@ func (r *request) parseTarget(hosts *addressing.Resolver) error {
 
 // acquireSlot admits the request with byteCount of the pool's memory. The slot is held until releaseSlots.
 func (r *request) acquireSlot(pool *admission, byteCount int64, mayWait bool) error {
-	acquired, err := pool.acquire(r.ctx, r.identity.AccessKeyID, byteCount, mayWait)
+	acquired, err := r.waitForSlot(r.ctx, pool, byteCount, mayWait)
 	if err == nil {
 		acquired.setHolder(&r.stream)
 		r.slots = append(r.slots, acquired)
+	} else if mayWait && errors.Is(err, errSlowDown) {
+		r.isRefused = true
+		pool.metrics.rejections.WithLabelValues(pool.name).Inc()
 	}
 	return err
+}
+
+// waitForSlot returns a slot that the caller must release. It is safe for concurrent use.
+func (r *request) waitForSlot(ctx context.Context, pool *admission, byteCount int64, mayWait bool) (*slot, error) {
+	start := time.Now()
+	acquired, err := pool.acquire(ctx, flowID{r.identity.AccessKeyID, r.operation.name == deleteObjectsName}, byteCount, mayWait)
+	if err == nil && acquired.assignTime.Sub(start) > minCountedDelay {
+		r.isDelayed.Store(true)
+	}
+	return acquired, err
 }
 
 func (r *request) releaseSlots() { r.releaseSlotsExcept(nil) }

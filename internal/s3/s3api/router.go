@@ -55,7 +55,7 @@ func (h *Handler) listOperations() []operation {
 		{"HeadBucket", http.MethodHead, bucketResource, "", false, nil, anyReadPermission, h.headBucket},
 		{"CreateBucket", http.MethodPut, bucketResource, "", false, nil, anyWritePermission, h.createBucket},
 		{"DeleteBucket", http.MethodDelete, bucketResource, "", false, nil, deletePermission, h.deleteBucket},
-		{"DeleteObjects", http.MethodPost, bucketResource, "delete", false, nil, anyDeletePermission, h.deleteObjects},
+		{deleteObjectsName, http.MethodPost, bucketResource, "delete", false, nil, anyDeletePermission, h.deleteObjects},
 
 		{"ListParts", http.MethodGet, objectResource, "uploadId", false, []string{"max-parts", "part-number-marker"}, readPermission, h.limitResponse(h.listParts)},
 		{"GetObjectTagging", http.MethodGet, objectResource, "tagging", false, []string{"versionId"}, readPermission, h.getObjectTagging},

@@ -33,6 +33,7 @@ func (h *Handler) readDocument(r *request, claim checksumClaim, workBytes int64)
 		body.Size = maxDocumentBytes
 	}
 	if byteCount := documentFactor*body.Size + workBytes; byteCount > slotBytes {
+		r.releaseSlots() // The batch deletes that hold the memory need slots to finish.
 		if err := r.acquireSlot(h.documents, byteCount, true); err != nil {
 			return nil, err
 		}

@@ -34,6 +34,9 @@ type Counts struct {
 	SentBytes     uint64 `json:"sent_bytes"`
 	Pages         uint64 `json:"pages"`
 	ProxiedPages  uint64 `json:"proxied_pages"`
+	// Delayed counts the requests that waited long for admission and then ran, and Refused those that were not admitted.
+	Delayed uint64 `json:"delayed"`
+	Refused uint64 `json:"refused"`
 }
 
 // counters has one row for each field of Counts.
@@ -48,6 +51,8 @@ var counters = []struct {
 	{describeCounter("sent_bytes", "Bytes of response bodies."), func(c *Counts) *uint64 { return &c.SentBytes }},
 	{describeCounter("pages", "Listing pages, from this node or a proxy."), func(c *Counts) *uint64 { return &c.Pages }},
 	{describeCounter("proxied_pages", "Listing pages that proxies answered."), func(c *Counts) *uint64 { return &c.ProxiedPages }},
+	{describeCounter("delayed", "Requests that ran after a wait of over 50 ms for admission."), func(c *Counts) *uint64 { return &c.Delayed }},
+	{describeCounter("refused", "Requests that admission control answered with SlowDown."), func(c *Counts) *uint64 { return &c.Refused }},
 }
 
 func describeCounter(name, help string) *prometheus.Desc {
@@ -63,6 +68,8 @@ func (c *Counts) Add(other Counts) {
 	c.SentBytes += other.SentBytes
 	c.Pages += other.Pages
 	c.ProxiedPages += other.ProxiedPages
+	c.Delayed += other.Delayed
+	c.Refused += other.Refused
 }
 
 // Subtract removes earlier, which are former counts of the same account, from c.

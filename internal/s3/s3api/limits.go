@@ -1,0 +1,151 @@
+package s3api
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+)
+
+// LimitInterval is the time between two calls of Limiter.AdjustLimits.
+const LimitInterval = 100 * time.Millisecond
+
+// The targets for the queue delay of a call between nodes. journal/admission.md has the measurements behind them.
+const (
+	// exclusiveTargetDelay applies while one access key has the cluster to itself and lists nothing.
+	exclusiveTargetDelay = 100 * time.Millisecond
+	sharedTargetDelay    = 10 * time.Millisecond
+	// sheddingTargetDelay replaces sharedTargetDelay while the gateway refuses requests. The refusals
+	// then cause much of the delay, and a lower limit would only add to them.
+	sheddingTargetDelay = 30 * time.Millisecond
+)
+
+const (
+	// In each interval, a limit is multiplied by (target / delay) ^ limitGain, within these bounds.
+	limitGain, minLimitFactor, maxLimitFactor = 0.2, 0.7, 1.1
+	// The gateways' lowest limits add up to minClusterLimit, which is 3,000 writes a second at a latency of 170 ms. None is below minNodeLimit.
+	minClusterLimit, minNodeLimit = 512, 24
+	// floodListingCount is the number of listings that an access key may have in progress on a node without being limited.
+	floodListingCount = 8
+	// listingTargetWait is the target for the wait for a core while one access key floods a node with listings, and another lists too.
+	listingTargetWait = 100 * time.Microsecond
+)
+
+// Limiter keeps the cluster's queues short (I19). Slots cannot do that: a few hundred requests saturate the nodes, and each step of a
+// page or a heartbeat then waits in schedulers and sockets that know neither keys nor classes. So a busy gateway polls the
+// storage nodes, and lowers the limits of its pools until the polls have the target delay. It is safe for concurrent use.
+type Limiter struct {
+	metrics  *metrics
+	listings *admission
+	others   []*admission
+
+	mutex sync.Mutex // guards the fields below
+	// listingLimit applies to listings, and requestLimit to each of others.
+	listingLimit, requestLimit float64
+	// requestCount is the demand of others in the last interval.
+	requestCount int
+	cluster      clusterLoad
+}
+
+func newLimiter(metrics *metrics, listings *admission, others ...*admission) *Limiter {
+	return &Limiter{
+		metrics: metrics, listings: listings, others: others, listingLimit: float64(listings.slotCount), requestLimit: float64(listings.slotCount),
+		cluster: clusterLoad{baselines: map[layout.NodeIndex]roundTripBaseline{}},
+	}
+}
+
+// GetLoad returns the node's own load, without its CoreWait.
+func (l *Limiter) GetLoad() Load {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getLoadLocked()
+}
+
+func (l *Limiter) getLoadLocked() Load {
+	load := Load{RequestCount: l.requestCount, ListingKeyIDs: l.listings.appendActiveKeys(nil)}
+	if l.requestCount > minNodeLimit {
+		load.RequestLimit = l.requestLimit
+	}
+	for _, pool := range l.others {
+		load.OtherKeyIDs = pool.appendActiveKeys(load.OtherKeyIDs)
+	}
+	return load
+}
+
+// AddReport records the answer of a storage node, which may be this node.
+func (l *Limiter) AddReport(report LoadReport) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.cluster.addReport(report)
+}
+
+// AdjustLimits reports whether the gateway is busy, in which case the caller polls some nodes before the next call.
+// nodeCount is the number of storage nodes.
+func (l *Limiter) AdjustLimits(nodeCount int) (isBusy bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	listingDemand, isShedding := l.listings.takeDemand(), false
+	l.requestCount = 0
+	for _, pool := range l.others {
+		taken := pool.takeDemand()
+		l.requestCount, isShedding = l.requestCount+taken.poolCount, isShedding || taken.isShedding
+	}
+	l.cluster.addKeys(l.getLoadLocked(), time.Now())
+	peers, isKnown := l.cluster.summarize()
+	l.metrics.queueDelay.Set(peers.queueDelay.Seconds())
+	isBusy = l.requestCount > minNodeLimit || listingDemand.flowCount > floodListingCount
+	// Late answers are no sign of idle nodes.
+	if isKnown || !isBusy {
+		l.adjustRequestLimitLocked(peers, l.selectTargetDelayLocked(isShedding), nodeCount)
+		l.adjustListingLimitLocked(peers, listingDemand)
+	}
+	return isBusy
+}
+
+func (l *Limiter) selectTargetDelayLocked(isShedding bool) time.Duration {
+	switch {
+	case l.cluster.listingKeys.countActive() == 0 && l.cluster.otherKeys.countActive() < 2:
+		return exclusiveTargetDelay
+	case isShedding:
+		return sheddingTargetDelay
+	default:
+		return sharedTargetDelay
+	}
+}
+
+// adjustRequestLimitLocked first moves the limit halfway to that of the peers. Otherwise the limits would drift apart,
+// and a slow gateway, which measures a high delay to every peer, would hold up each client that uses the nodes in turn.
+func (l *Limiter) adjustRequestLimitLocked(peers loadSummary, targetDelay time.Duration, nodeCount int) {
+	if peers.requestLimit > 0 {
+		l.requestLimit = math.Sqrt(l.requestLimit * peers.requestLimit)
+	}
+	ownCount := float64(max(l.requestCount, 1))
+	lowestLimit := max(minClusterLimit*ownCount/(ownCount+peers.meanRequestCount*float64(nodeCount-1)), minNodeLimit)
+	l.requestLimit = l.applyLimit(max(scaleLimit(l.requestLimit, peers.queueDelay, targetDelay), lowestLimit), l.others...)
+}
+
+func (l *Limiter) adjustListingLimitLocked(peers loadSummary, listingDemand demand) {
+	// Beside many other requests, listings are not the cause of the wait, and could not reach their target.
+	if listingDemand.flowCount <= floodListingCount || l.cluster.listingKeys.countActive() < 2 || max(float64(l.requestCount), peers.meanRequestCount) > minNodeLimit {
+		peers.coreWait = 0
+	} else if peers.coreWait > listingTargetWait {
+		l.listingLimit = min(l.listingLimit, float64(listingDemand.poolCount))
+	}
+	l.listingLimit = l.applyLimit(max(scaleLimit(l.listingLimit, peers.coreWait, listingTargetWait), 1), l.listings)
+}
+
+// applyLimit returns limit, or the number of slots if that is lower.
+func (l *Limiter) applyLimit(limit float64, pools ...*admission) float64 {
+	for _, pool := range pools {
+		poolLimit := min(int(limit), pool.slotCount)
+		pool.setLimit(poolLimit)
+		l.metrics.limits.WithLabelValues(pool.name).Set(float64(poolLimit))
+	}
+	return min(limit, float64(l.listings.slotCount))
+}
+
+// scaleLimit moves limit toward the value at which delay equals target.
+func scaleLimit(limit float64, delay, target time.Duration) float64 {
+	return limit * min(max(math.Pow(float64(target)/float64(max(delay, 1)), limitGain), minLimitFactor), maxLimitFactor)
+}
