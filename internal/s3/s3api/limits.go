@@ -11,9 +11,18 @@ import (
 // LimitInterval is the time between two calls of Limiter.AdjustLimits.
 const LimitInterval = 100 * time.Millisecond
 
+// loadMode selects one of two limits for small reads and writes, so that a change of the mode takes effect at once.
+type loadMode int
+
+const (
+	// In exclusiveMode, one access key has the cluster to itself and lists nothing.
+	exclusiveMode loadMode = iota
+	sharedMode
+	loadModeCount
+)
+
 // The targets for the queue delay of a call between nodes. journal/admission.md has the measurements behind them.
 const (
-	// exclusiveTargetDelay applies while one access key has the cluster to itself and lists nothing.
 	exclusiveTargetDelay = 100 * time.Millisecond
 	sharedTargetDelay    = 10 * time.Millisecond
 	// sheddingTargetDelay replaces sharedTargetDelay while the gateway refuses requests. The refusals
@@ -26,6 +35,8 @@ const (
 	limitGain, minLimitFactor, maxLimitFactor = 0.2, 0.7, 1.1
 	// The gateways' lowest limits add up to minClusterLimit, which is 3,000 writes a second at a latency of 170 ms. None is below minNodeLimit.
 	minClusterLimit, minNodeLimit = 512, 24
+	// initialSharedLimit leaves the cores to the first walks of a wave that starts beside an import.
+	initialSharedLimit = 64.0
 	// floodListingCount is the number of listings that an access key may have in progress on a node without being limited.
 	floodListingCount = 8
 	// listingTargetWait is the target for the wait for a core while one access key floods a node with listings, and another lists too.
@@ -41,8 +52,10 @@ type Limiter struct {
 	others   []*admission
 
 	mutex sync.Mutex // guards the fields below
-	// listingLimit applies to listings, and requestLimit to each of others.
-	listingLimit, requestLimit float64
+	// listingLimit applies to listings, and requestLimits[mode] to each of others.
+	listingLimit  float64
+	requestLimits [loadModeCount]float64
+	mode          loadMode
 	// requestCount is the demand of others in the last interval.
 	requestCount int
 	cluster      clusterLoad
@@ -50,8 +63,9 @@ type Limiter struct {
 
 func newLimiter(metrics *metrics, listings *admission, others ...*admission) *Limiter {
 	return &Limiter{
-		metrics: metrics, listings: listings, others: others, listingLimit: float64(listings.slotCount), requestLimit: float64(listings.slotCount),
-		cluster: clusterLoad{baselines: map[layout.NodeIndex]roundTripBaseline{}},
+		metrics: metrics, listings: listings, others: others, listingLimit: float64(listings.slotCount),
+		requestLimits: [...]float64{exclusiveMode: float64(listings.slotCount), sharedMode: initialSharedLimit},
+		cluster:       clusterLoad{baselines: map[layout.NodeIndex]roundTripBaseline{}},
 	}
 }
 
@@ -65,7 +79,7 @@ func (l *Limiter) GetLoad() Load {
 func (l *Limiter) getLoadLocked() Load {
 	load := Load{RequestCount: l.requestCount, ListingKeyIDs: l.listings.appendActiveKeys(nil)}
 	if l.requestCount > minNodeLimit {
-		load.RequestLimit = l.requestLimit
+		load.RequestLimits[l.mode] = l.requestLimits[l.mode]
 	}
 	for _, pool := range l.others {
 		load.OtherKeyIDs = pool.appendActiveKeys(load.OtherKeyIDs)
@@ -97,32 +111,35 @@ func (l *Limiter) AdjustLimits(nodeCount int) (isBusy bool) {
 	isBusy = l.requestCount > minNodeLimit || listingDemand.flowCount > floodListingCount
 	// Late answers are no sign of idle nodes.
 	if isKnown || !isBusy {
-		l.adjustRequestLimitLocked(peers, l.selectTargetDelayLocked(isShedding), nodeCount)
+		l.adjustRequestLimitLocked(peers, isShedding, nodeCount)
 		l.adjustListingLimitLocked(peers, listingDemand)
 	}
 	return isBusy
 }
 
-func (l *Limiter) selectTargetDelayLocked(isShedding bool) time.Duration {
-	switch {
-	case l.cluster.listingKeys.countActive() == 0 && l.cluster.otherKeys.countActive() < 2:
-		return exclusiveTargetDelay
-	case isShedding:
-		return sheddingTargetDelay
-	default:
-		return sharedTargetDelay
+// adjustRequestLimitLocked adjusts the limit of the current mode.
+func (l *Limiter) adjustRequestLimitLocked(peers loadSummary, isShedding bool, nodeCount int) {
+	targetDelay := exclusiveTargetDelay
+	l.mode = exclusiveMode
+	if l.cluster.listingKeys.countActive() > 0 || l.cluster.otherKeys.countActive() > 1 {
+		if l.mode, targetDelay = sharedMode, sharedTargetDelay; isShedding {
+			targetDelay = sheddingTargetDelay
+		}
 	}
-}
-
-// adjustRequestLimitLocked first moves the limit halfway to that of the peers. Otherwise the limits would drift apart,
-// and a slow gateway, which measures a high delay to every peer, would hold up each client that uses the nodes in turn.
-func (l *Limiter) adjustRequestLimitLocked(peers loadSummary, targetDelay time.Duration, nodeCount int) {
-	if peers.requestLimit > 0 {
-		l.requestLimit = math.Sqrt(l.requestLimit * peers.requestLimit)
+	limit := l.requestLimits[l.mode]
+	// The limit first moves halfway to that of the peers. Otherwise the limits would drift apart, and a slow
+	// gateway, which measures a high delay to every peer, would hold up each client that uses the nodes in turn.
+	if peerLimit := peers.requestLimits[l.mode]; peerLimit > 0 {
+		limit = math.Sqrt(limit * peerLimit)
 	}
+	limit = scaleLimit(limit, peers.queueDelay, targetDelay)
 	ownCount := float64(max(l.requestCount, 1))
-	lowestLimit := max(minClusterLimit*ownCount/(ownCount+peers.meanRequestCount*float64(nodeCount-1)), minNodeLimit)
-	l.requestLimit = l.applyLimit(max(scaleLimit(l.requestLimit, peers.queueDelay, targetDelay), lowestLimit), l.others...)
+	if l.mode == sharedMode {
+		// A low delay says nothing about a limit that is not reached.
+		limit = min(limit, max(2*ownCount, initialSharedLimit))
+	}
+	clusterShare := minClusterLimit * ownCount / (ownCount + peers.meanRequestCount*float64(nodeCount-1))
+	l.requestLimits[l.mode] = l.applyLimit(max(limit, min(clusterShare, 2*ownCount), minNodeLimit), l.others...)
 }
 
 func (l *Limiter) adjustListingLimitLocked(peers loadSummary, listingDemand demand) {

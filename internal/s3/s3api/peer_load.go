@@ -23,8 +23,8 @@ type Load struct {
 	CoreWait time.Duration
 	// RequestCount counts its running and waiting requests, except listings and large transfers.
 	RequestCount int
-	// RequestLimit is its limit for those, or zero while it has too few to adjust one.
-	RequestLimit float64
+	// RequestLimits has its limit for those in its current mode, unless it has too few to adjust one. The other elements are zero.
+	RequestLimits [loadModeCount]float64
 	// ListingKeyIDs and OtherKeyIDs have some of the access keys of its recent listings and other requests: at least two, if there are several.
 	ListingKeyIDs, OtherKeyIDs []string
 }
@@ -62,8 +62,8 @@ type loadSummary struct {
 	// queueDelay and coreWait are the medians of the busiest group, so one slow node limits nobody.
 	queueDelay, coreWait time.Duration
 	meanRequestCount     float64
-	// requestLimit is the median of the peers that have one, or zero.
-	requestLimit float64
+	// requestLimits has the median of the peers in each mode, or zero.
+	requestLimits [loadModeCount]float64
 }
 
 func (c *clusterLoad) addReport(report LoadReport) {
@@ -91,19 +91,21 @@ func (c *clusterLoad) addKeys(load Load, now time.Time) {
 func (c *clusterLoad) summarize() (summary loadSummary, isKnown bool) {
 	c.samples = slices.DeleteFunc(c.samples, func(sample loadSample) bool { return time.Since(sample.arrivalTime) > reportLifetime })
 	queueDelays, coreWaits := map[layout.GroupIndex][]time.Duration{}, map[layout.GroupIndex][]time.Duration{}
-	var limits []float64
+	limits := map[int][]float64{}
 	for _, sample := range c.samples {
 		queueDelays[sample.Group], coreWaits[sample.Group] = append(queueDelays[sample.Group], sample.queueDelay), append(coreWaits[sample.Group], sample.CoreWait)
 		summary.meanRequestCount += float64(sample.RequestCount) / float64(len(c.samples))
-		if sample.RequestLimit > 0 {
-			limits = append(limits, sample.RequestLimit)
+		for mode, limit := range sample.RequestLimits {
+			if limit > 0 {
+				limits[mode] = append(limits[mode], limit)
+			}
 		}
 	}
 	for group := range queueDelays {
 		summary.queueDelay, summary.coreWait = max(summary.queueDelay, selectMedian(queueDelays[group])), max(summary.coreWait, selectMedian(coreWaits[group]))
 	}
-	if len(limits) > 0 {
-		summary.requestLimit = selectMedian(limits)
+	for mode := range limits {
+		summary.requestLimits[mode] = selectMedian(limits[mode])
 	}
 	return summary, len(c.samples) > 0
 }
