@@ -46,9 +46,11 @@ type testNode struct {
 	core       *node.Core
 	registry   *prometheus.Registry
 	client     *s3client.Client
-	// refusedMethod is an rpc.MethodID that the node answers with rpc.ErrOverloaded, or zero.
+	// refusedMethod is an rpc.MethodID that the node answers with rpc.ErrOverloaded, allMethods, or zero.
 	refusedMethod atomic.Int32
 }
+
+const allMethods = -1
 
 type refusingDispatcher struct {
 	*rpc.Mux
@@ -56,7 +58,7 @@ type refusingDispatcher struct {
 }
 
 func (d refusingDispatcher) Dispatch(ctx context.Context, method rpc.MethodID, timeout time.Duration, payload []byte, respond func(rpc.Message, error)) {
-	if int32(method) == d.member.refusedMethod.Load() {
+	if refused := d.member.refusedMethod.Load(); refused == int32(method) || refused == allMethods {
 		respond(nil, rpc.ErrOverloaded)
 		return
 	}

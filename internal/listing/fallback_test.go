@@ -1,13 +1,17 @@
 package listing_test
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/s3/s3client"
 )
@@ -79,5 +83,60 @@ func TestOverloadRefusalStartsNoWalk(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The cluster has 9 groups, so its nodes use intermediaries. Those of node 0 are among the first 6 nodes.
+func TestOneOverloadedNodeFailsNoPage(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newClusterOfSize(t, 36, nil)
+		reference := cluster.newReference()
+		reference.putNumbered(2000)
+		for _, overloaded := range cluster.nodes[1:6] {
+			cluster.dropCaches()
+			overloaded.refusedMethod.Store(allMethods)
+			reference.requireExactPass(s3client.ListRequest{MaxKeys: 50}, selectFirstNode)
+			reference.requireExactPass(s3client.ListRequest{MaxKeys: 50, V1: true}, selectFirstNode)
+			overloaded.refusedMethod.Store(0)
+		}
+	})
+}
+
+func TestMarkerPassWalksNoBlockTwiceWhileTheFeedIsDown(t *testing.T) {
+	for name, dropped := range map[string][]rpc.MethodID{
+		"no changes":   {changefeed.ChangesMethod.ID},
+		"no positions": {changefeed.ChangesMethod.ID, changefeed.PositionMethod.ID},
+	} {
+		for _, isProxied := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", isProxied=", isProxied), func(t *testing.T) {
+				runWithObjects(t, 400, func(t *testing.T, cluster *testCluster, reference *referenceBucket) {
+					gateway := 0
+					if isProxied {
+						gateway = cluster.newFrontend().startProxy(1 << 30).index
+					}
+					selectAfterPause := func() int {
+						time.Sleep(300 * time.Millisecond)
+						return gateway
+					}
+					cluster.dropRequests(dropped...)
+					reference.requireExactPass(s3client.ListRequest{MaxKeys: 5}, selectFirstNode)
+					blockCount, request := cluster.sumMetric(walksMetric), s3client.ListRequest{MaxKeys: 2, V1: true}
+					reference.putNumbered(400)
+					reference.requireExactPass(request, selectAfterPause)
+					walkCount := cluster.sumMetric(walksMetric) - blockCount
+					if t.Logf("the pass caused %d walks of %d blocks", walkCount, blockCount); walkCount > blockCount {
+						t.Fatal("expected at most one walk for each block")
+					}
+
+					cluster.dropRequests()
+					earlierCount := cluster.sumMetric("shardwalk_list_shared_walks_total")
+					reference.requireExactPass(request, selectAfterPause)
+					if count := cluster.sumMetric("shardwalk_list_shared_walks_total") - earlierCount; count > 100 {
+						t.Fatalf("%d of 200 pages needed a walk after the outage", count)
+					}
+				})
+			})
+		}
 	}
 }

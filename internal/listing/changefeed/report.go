@@ -65,6 +65,12 @@ func (c *Client) GetPositions(ctx context.Context, timeout time.Duration) []Posi
 	return current.positions
 }
 
+// LacksPositions reports whether the latest report came without positions. It does not wait for the next.
+func (c *Client) LacksPositions() bool {
+	current := c.startDueRefresh(routeDefault)
+	return current != nil && current.positions == nil
+}
+
 func (c *Client) serveForwardedReport(ctx context.Context, _ *reportRequest) (*reportReply, error) {
 	arrivalTime := time.Now()
 	current, err := c.getReport(ctx, routeDirect, arrivalTime)

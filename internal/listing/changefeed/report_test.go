@@ -1,13 +1,16 @@
 package changefeed
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/replication/quorum"
 )
 
 // A report takes two round trips, so it is older than maxReportAge when it arrives from a round trip of 1 s on.
@@ -56,6 +59,31 @@ func TestWalkWaitsForPositionsOnlyUntilItsTimeout(t *testing.T) {
 		startTime := time.Now()
 		if positions := feed.client.GetPositions(t.Context(), time.Millisecond); positions != nil || time.Since(startTime) != time.Millisecond {
 			t.Fatalf("positions=%+v after %v", positions, time.Since(startTime))
+		}
+	})
+}
+
+// The reply of the report is delayed beyond the loss of the quorum, and beyond maxReportAge (I3).
+func TestLateReportServesNoRequestThatArrivedAfterItsExpiry(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		startCheck := func() <-chan error {
+			outcome := make(chan error, 1)
+			go func() {
+				_, err := feed.client.CheckQuorum(t.Context())
+				outcome <- err
+			}()
+			synctest.Wait()
+			return outcome
+		}
+		feed.setHolds(func(message rpctest.Envelope) bool { return message.Method == ReportMethod.ID && message.IsReply })
+		earlyOutcome := startCheck()
+		feed.cluster.StopNode(feed.ranked[0])
+		feed.cluster.StopNode(feed.ranked[1])
+		time.Sleep(maxReportAge)
+		lateOutcome := startCheck()
+		feed.setHolds()
+		if earlyErr, lateErr := <-earlyOutcome, <-lateOutcome; earlyErr != nil || !errors.Is(lateErr, quorum.ErrNoQuorum) {
+			t.Fatalf("expected success and then ErrNoQuorum, actual %v and %v", earlyErr, lateErr)
 		}
 	})
 }

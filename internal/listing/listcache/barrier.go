@@ -32,6 +32,10 @@ func (c *Cache) readWindow(ctx context.Context, as *role, span boundary.Span, wi
 	if epoch != 0 || !held.Block.Contains(window.Start) {
 		return held.getObjects(), 1, nil
 	}
+	if c.isFeedDown(held) {
+		// With an epoch, as below, each page would walk a whole block.
+		return walk.Objects{}, 0, revalidation.ErrUnavailable
+	}
 	exact, used, err := c.barrier.Read(ctx, held, window, func(name string) *entry { return c.memory.find(span.Bucket, name) })
 	if errors.Is(err, revalidation.ErrNotCovered) {
 		// An epoch taken now proves freshness too, and all listers then share one new walk of the block.

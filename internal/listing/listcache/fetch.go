@@ -35,8 +35,10 @@ func newFetchRequest(span boundary.Span, epoch uint64) *fetchRequest {
 func (c *Cache) fetchCopy(span boundary.Span, epoch uint64, intermediaries []layout.NodeIndex) (*entry, error) {
 	c.metrics.copyFetches.Inc()
 	intermediaries = intermediaries[:min(len(intermediaries), 1)]
+	// A node that refused in both roles would count as two overloaded nodes, which ends the call.
+	owners := slices.DeleteFunc(c.selectOwners(getSpanKey(span)), func(node layout.NodeIndex) bool { return slices.Contains(intermediaries, node) })
 	request := newFetchRequest(span, epoch)
-	reply, err := hedge.CallEach(c.lifetime, c.fetchPolicy, FetchMethod, slices.Concat(intermediaries, c.selectOwners(getSpanKey(span))), func(rank int) *fetchRequest {
+	reply, err := hedge.CallEach(c.lifetime, c.fetchPolicy, FetchMethod, slices.Concat(intermediaries, owners), func(rank int) *fetchRequest {
 		request.IsForIntermediary = rank < len(intermediaries)
 		return request
 	})

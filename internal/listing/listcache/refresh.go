@@ -2,11 +2,13 @@ package listcache
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/boundary"
+	"shardwalk/internal/listing/revalidation"
 )
 
 // recentAge is the age beyond which a block is refreshed before it is handed on for pages without an epoch.
@@ -54,12 +56,23 @@ func (c *Cache) canRevalidate(held *entry) bool {
 	return held != nil && len(held.Positions) > 0 && !c.rewalks
 }
 
+// isFeedDown reports whether held has no positions, and a new walk would get none either.
+func (c *Cache) isFeedDown(held *entry) bool {
+	return len(held.Positions) == 0 && c.feed.LacksPositions()
+}
+
 // refreshStale brings stale, which may be nil, up to date: by revalidation if the feed answers in time, or else by replace (I20).
 func (c *Cache) refreshStale(stale *entry, epoch uint64, replace func() (*entry, error)) (refreshed *entry, err error) {
-	if stale.satisfies(epoch) {
+	switch {
+	case stale.satisfies(epoch):
 		refreshed = stale
-	} else if c.canRevalidate(stale) {
-		refreshed, _ = c.revalidate(stale, epoch) // replace reports a lasting failure.
+	case c.canRevalidate(stale):
+		refreshed, err = c.revalidate(stale, epoch)
+	case stale != nil && c.isFeedDown(stale):
+		err = revalidation.ErrUnavailable
+	}
+	if epoch == 0 && errors.Is(err, revalidation.ErrUnavailable) {
+		refreshed = stale // No page could revalidate a newer basis either.
 	}
 	if refreshed == nil {
 		startTime := time.Now()
