@@ -31,8 +31,8 @@ type poolOptions struct {
 	name                      string
 	slotCount, maxQueueLength int
 	capacityBytes             int64
-	// maxWait, unless it is zero, refuses a waiter whose turn comes later, and shortens standing queues.
-	// Unlike queueTimeout, it spares those that waited for a stalled client.
+	// Unless maxWait is zero, standing queues are cut. While that refuses new requests, so does a wait beyond
+	// maxWait. A closed loop that fits into the queue may thus wait until queueTimeout.
 	maxWait time.Duration
 	// A request counts toward the limit for at most activeTime. By then it is
 	// waiting for its client or a failed peer, and must not hold up the others.
@@ -61,8 +61,9 @@ type admission struct {
 	active list.List
 	// isExpiryScheduled and isEvictionScheduled are set while the respective timer runs.
 	isExpiryScheduled, isEvictionScheduled bool
-	evictionTime                           time.Time
-	demand                                 demandMeter
+	// sheddingTime is when a standing queue last refused a request.
+	sheddingTime time.Time
+	demand       demandMeter
 }
 
 type waiter struct {
@@ -103,7 +104,7 @@ func (a *admission) acquire(ctx context.Context, flow flowID, byteCount int64, m
 	if queue := a.queues[flow]; queue != nil {
 		flowCount += queue.Len()
 		if a.maxWait > 0 && queue.Len() >= a.maxQueueLength/standingQueueDivisor && now.Sub(queue.Front().Value.(waiter).arrivalTime) > standingQueueAge {
-			mayWait, a.demand.peak.isShedding = false, true
+			mayWait, a.demand.peak.isShedding, a.sheddingTime = false, true, now
 		}
 	}
 	a.demand.addRequest(flow.accessKeyID, now, a.countRequestsLocked()+1, flowCount)
@@ -221,7 +222,6 @@ func (a *admission) evictStalledClientsLocked() {
 	for index, remainingCount := 0, a.queueLength; index < len(a.slots) && remainingCount > 0; index++ {
 		if a.slots[index].evictIfStalled() {
 			a.metrics.evictions.Inc()
-			a.evictionTime = time.Now()
 			remainingCount--
 		}
 	}
@@ -277,7 +277,7 @@ func (a *admission) grantSlotsLocked() {
 		case !a.isBelowLimitLocked(now):
 			a.scheduleLocked(&a.isExpiryScheduled, a.getExpiryDelayLocked(now), a.grantSlotsLocked)
 			return
-		case a.maxWait > 0 && now.Sub(next.arrivalTime) > a.maxWait && now.Sub(a.evictionTime) > evictionInterval:
+		case a.maxWait > 0 && now.Sub(next.arrivalTime) > a.maxWait && a.sheddingTime.After(next.arrivalTime):
 			a.dequeueLocked(flow, element) <- nil
 		default:
 			a.queueOrder = append(slices.DeleteFunc(a.queueOrder, func(other flowID) bool { return other == flow }), flow)

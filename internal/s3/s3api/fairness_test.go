@@ -276,3 +276,29 @@ func TestStalledRequestsDoNotCountTowardTheLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestClosedLoopOnASlowClusterIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newModelNode(t, 512, 512, 0, 200*time.Millisecond)
+		node.startLimiter(func(report *LoadReport) { report.CoreWait = time.Second })
+		node.startFlood(350, http.MethodPut, "/bucket/key")
+		if slowest := node.measureSlowest(6, "writer", http.MethodPut, "/bucket/key"); slowest < 2*maxRequestWait {
+			t.Errorf("expected a wait beyond %v, actual %v", 2*maxRequestWait, slowest)
+		}
+	})
+}
+
+func TestSlowGatewayKeepsALimitNearThatOfItsPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peerLimit = 300
+		node := newModelNode(t, 512, 512, 0, 100*time.Millisecond)
+		node.startLimiter(func(report *LoadReport) {
+			report.CoreWait, report.RequestLimits[exclusiveMode] = time.Second, peerLimit
+		})
+		node.startFlood(350, http.MethodPut, "/bucket/key")
+		time.Sleep(5 * time.Second)
+		if limit := node.handler.Limiter.GetLoad().RequestLimits[exclusiveMode]; limit < peerLimit/3 || limit >= peerLimit {
+			t.Errorf("the limit is %.0f, and that of the peers %d", limit, peerLimit)
+		}
+	})
+}

@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	// maxRequestWait leaves a small read or write the time to be answered within 2 s. It is longer than the wait in a closed loop of 1,000 clients.
+	// maxRequestWait leaves a small read or write the time to be answered within 2 s during a burst.
 	maxRequestWait = 1200 * time.Millisecond
 	// A cached page computes for less than listingActiveTime. So even at a limit of 1, a node starts up to
 	// 1,000 listings a second that wait for peers, and those without a token still share their barriers.

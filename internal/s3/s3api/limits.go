@@ -24,10 +24,10 @@ const (
 // The targets for the queue delay of a call between nodes. journal/admission.md has the measurements behind them.
 const (
 	exclusiveTargetDelay = 100 * time.Millisecond
-	sharedTargetDelay    = 10 * time.Millisecond
+	sharedTargetDelay    = 15 * time.Millisecond
 	// sheddingTargetDelay replaces sharedTargetDelay while the gateway refuses requests. The refusals
 	// then cause much of the delay, and a lower limit would only add to them.
-	sheddingTargetDelay = 30 * time.Millisecond
+	sheddingTargetDelay = 50 * time.Millisecond
 )
 
 const (
@@ -36,7 +36,7 @@ const (
 	// The gateways' lowest limits add up to minClusterLimit, which is 3,000 writes a second at a latency of 170 ms. None is below minNodeLimit.
 	minClusterLimit, minNodeLimit = 512, 24
 	// initialSharedLimit leaves the cores to the first walks of a wave that starts beside an import.
-	initialSharedLimit = 64.0
+	initialSharedLimit = 128.0
 	// floodListingCount is the number of listings that an access key may have in progress on a node without being limited.
 	floodListingCount = 8
 	// listingTargetWait is the target for the wait for a core while one access key floods a node with listings, and another lists too.
