@@ -13,7 +13,7 @@ import (
 	"shardwalk/internal/disk/record"
 )
 
-// This file converts an index of format version 1, which has no journal. Its payloads stay in the index until they are dropped.
+// This file converts an index of format version 1, which has no journal. payload_migration.go moves its payloads afterwards.
 
 const (
 	// keyspaceVersion1Log has a change log entry for each sequence number: six totals, and then the changes.

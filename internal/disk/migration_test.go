@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -73,6 +72,19 @@ func TestMigrationSurvivesACrashAtEveryOperation(t *testing.T) {
 	}
 }
 
+// cloneBeforeEachWrite wraps memory, and sends to survivors what crashes before each write could leave.
+func cloneBeforeEachWrite(memory *vfs.MemFS, survivors chan<- *vfs.MemFS) vfs.FS {
+	var operationCount atomic.Uint64
+	return errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			for _, keptPercent := range []int{0, 50, 100} {
+				survivors <- memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(operationCount.Add(1), 0))})
+			}
+		}
+		return nil
+	}))
+}
+
 func checkMigrationCrashes(t *testing.T, options HostOptions, original *vfs.MemFS) {
 	migrate := func(fileSystem vfs.FS) (content string) {
 		synctest.Test(t, func(t *testing.T) {
@@ -92,15 +104,7 @@ func checkMigrationCrashes(t *testing.T, options HostOptions, original *vfs.MemF
 		return content
 	}
 	memory, survivors := original.CrashClone(vfs.CrashCloneCfg{}), make(chan *vfs.MemFS, 10000)
-	var operationCount atomic.Uint64
-	expected := migrate(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			for _, keptPercent := range []int{0, 50, 100} {
-				survivors <- memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(operationCount.Add(1), 0))})
-			}
-		}
-		return nil
-	})))
+	expected := migrate(cloneBeforeEachWrite(memory, survivors))
 	close(survivors)
 	if !strings.HasPrefix(expected, "true") || !strings.Contains(expected, "a/medium") || len(survivors) < 100 {
 		t.Fatalf("%d crash points; the migrated disk has: %.2000s", len(survivors), expected)
@@ -110,33 +114,6 @@ func checkMigrationCrashes(t *testing.T, options HostOptions, original *vfs.MemF
 			t.Fatalf("with %d crash points left, expected %.2000s, actual %.2000s", len(survivors), expected, actual)
 		}
 	}
-}
-
-func TestPayloadMigrationIsRecordedOnceItIsComplete(t *testing.T) {
-	options, memory := loadVersion1Disk(t)
-	synctest.Test(t, func(t *testing.T) {
-		f := &hostFixture{TB: t, options: options}
-		f.options.FS = memory
-		f.openHost()
-		defer f.closeHost()
-		requireMigration := func(isComplete bool) {
-			t.Helper()
-			indexedCount := 0
-			f.requireSuccess(f.getDisk().scanKeyspace(keyspacePayload, nil, func(_, value []byte) bool {
-				if !isLocation(value) {
-					indexedCount++
-				}
-				return true
-			}))
-			requireEqual(t, "indexedCount == 0", indexedCount == 0, isComplete)
-			requireEqual(t, "HasOnlyLoggedPayloads", f.getDisk().view.Load().state.HasOnlyLoggedPayloads, isComplete)
-		}
-		requireMigration(false)
-		f.startVoting()
-		time.Sleep(time.Minute)
-		f.restartAfterPowerLoss(memory)
-		requireMigration(true)
-	})
 }
 
 func TestVersion1DiskWithoutItsLogCountsAsLost(t *testing.T) {

@@ -42,7 +42,6 @@ func (d *Disk) migrateIndexedPayloads() error {
 	if err != nil {
 		return err
 	}
-	// A scan that the disk's close has cut short ends without an error, but this mutation is then refused.
 	_, err = d.mutate(d.guard.ctx, func(b *batch) error {
 		b.editState().HasOnlyLoggedPayloads = true
 		return nil
