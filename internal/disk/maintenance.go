@@ -20,7 +20,8 @@ func (d *Disk) startMaintenance() {
 		}
 		return err
 	}
-	payloads, index := &payloadCollector{disk: d, roundGarbage: d.view.Load().garbageBytes}, &indexCompactor{disk: d}
+	payloads := &payloadCollector{disk: d, roundGarbage: d.view.Load().garbageBytes, roundLogBytes: d.payloads.getSize()}
+	index := &indexCompactor{disk: d}
 	collectPayloads := func() error { return errors.Join(payloads.reclaimIfDue(), payloads.collectIfDue()) }
 	for _, step := range []func() error{collectShardFiles, collectPayloads, index.compactIfDue} {
 		d.users.Go(func() {

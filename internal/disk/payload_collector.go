@@ -29,6 +29,8 @@ type payloadCollector struct {
 	// roundGarbage is totals.garbageBytes after the last round, and isExhausted says that this round freed nothing.
 	roundGarbage uint64
 	isExhausted  bool
+	// roundLogBytes is the size of the log after the last round, or at the open.
+	roundLogBytes uint64
 	// takesSparseGarbage was the result of needsSparseGarbage in the last round.
 	takesSparseGarbage bool
 	// seenGarbage has been the value of totals.garbageBytes since seenAt.
@@ -104,7 +106,11 @@ func (c *payloadCollector) collectIfDue() error {
 
 // isEstimateStale reports whether garbage, which can be far too low, has gone unmeasured for too long. Earlier boots may have left such an estimate.
 func (c *payloadCollector) isEstimateStale(garbage, logBytes uint64) bool {
-	interval := minMeasureInterval + time.Duration(c.disk.staggerThreshold(c.disk.view.Load().liveRecords))*measureIntervalPerRecord
+	interval := minMeasureInterval
+	// All of the log's growth may be garbage, so the record count delays the measurement only while that growth is small.
+	if logBytes <= c.roundLogBytes+c.disk.staggerThreshold(c.roundLogBytes/2) {
+		interval += time.Duration(c.disk.staggerThreshold(c.disk.view.Load().liveRecords)) * measureIntervalPerRecord
+	}
 	return logBytes > minGarbageBytes && (garbage != c.roundGarbage || c.lastRound.IsZero() && garbage > 0) &&
 		time.Since(cmp.Or(c.lastRound, c.disk.host.openedAt)) >= interval
 }
@@ -158,7 +164,9 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 		return err
 	}
 	c.roundGarbage, c.seenGarbage, c.isExhausted = garbage, garbage, len(victims) == 0 && garbage > limit
-	return c.removeFiles(victims, hasDeficit)
+	err = c.removeFiles(victims, hasDeficit)
+	c.roundLogBytes = d.payloads.getSize()
+	return err
 }
 
 // removeFiles deletes emptied files. With reusesOne, one of them becomes the active file instead.

@@ -267,11 +267,7 @@ func TestDeletedMetadataIsFreed(t *testing.T) {
 			f, _ := startVotingFixture(t)
 			time.Sleep(time.Minute)
 			for counter := range uint64(200) {
-				written := newWrite("a", record.KindObject, 1+counter)
-				prepare := written.newPrepare()
-				prepare.Payload.Header = make([]byte, 2000)
-				mustCall(f, diskapi.Prepare, prepare)
-				mustCall(f, diskapi.Commit, written.newCommit())
+				f.writeWithMetadata("a", 1+counter, 2000)
 			}
 			if f.write("a", record.KindTombstone, 1000); restarts {
 				f.restart()
