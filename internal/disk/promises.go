@@ -75,7 +75,7 @@ func (b *batch) loadPromises() (err error) {
 		if b.records[key], err = decodeRecord(value); err == nil {
 			err = b.updateContestedKeys(key, b.records[key].Version.Counter)
 		}
-		clear(b.records)
+		b.clearRecordCache()
 		return err == nil
 	})
 	return errors.Join(scanErr, err)
