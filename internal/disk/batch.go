@@ -30,10 +30,7 @@ type batch struct {
 	hasSegments bool
 	// records has the records that this batch changed, and recent lookups: a commit reuses its prepare's.
 	records map[record.Key]record.Record
-	// recordIterator, if not nil, has shown the index since recordIteratorOpenedAt. Invariant: records has every later change.
-	recordIterator         *pebble.Iterator
-	recordIteratorOpenedAt time.Time
-	filters                keyFilters
+	filters keyFilters
 	// tailChangeCount is the number of changes and entries in logTail.
 	tailChangeCount int
 	// No catch-up needs the log up to obsoleteSequence. purgeSequence and sharedSequence are its next values, from
@@ -102,31 +99,9 @@ func (b *batch) end() {
 	b.pinned = b.pinned[:0]
 	b.writes.Reset()
 	clear(b.overlay)
-	// An iterator keeps obsolete memtables and tables. A heartbeat follows the last batch of an idle disk.
-	if len(b.records) > maxCachedRecords || b.recordIterator != nil && (b.isHeartbeat || time.Since(b.recordIteratorOpenedAt) >= healthCheckInterval) {
-		b.clearRecordCache()
+	if len(b.records) > maxCachedRecords {
+		clear(b.records)
 	}
-}
-
-func (b *batch) clearRecordCache() {
-	clear(b.records)
-	if b.recordIterator != nil {
-		_ = b.recordIterator.Close() // lookUpRecord has returned its error.
-		b.recordIterator = nil
-	}
-}
-
-// lookUpRecord returns the encoded record of a key that is not in b.records. Consecutive lookups share their open tables.
-func (b *batch) lookUpRecord(key record.Key) (_ []byte, err error) {
-	if b.recordIterator == nil {
-		options := keyspaceRecord.getBounds()
-		options.UseL6Filters = true
-		if b.recordIterator, err = b.disk.database.NewIter(options); err != nil {
-			return nil, err
-		}
-		b.recordIteratorOpenedAt = time.Now()
-	}
-	return lookUp(b.recordIterator, b.encodeKey(keyspaceRecord, key))
 }
 
 // editState returns the protocol state for modification. The batch must come from Disk.mutate.
@@ -184,7 +159,7 @@ func (b *batch) getRecord(key record.Key) (record.Record, error) {
 	if cached, found := b.records[key]; found {
 		return cached, nil
 	}
-	value, err := b.lookUpRecord(key)
+	value, err := b.get(b.encodeKey(keyspaceRecord, key))
 	if err != nil {
 		return record.Record{}, err
 	}

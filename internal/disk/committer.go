@@ -110,7 +110,6 @@ func (d *Disk) waitForMutation(ctx context.Context, size int, apply func(*batch)
 // runCommitter turns the queue into synced batches until the disk is offline.
 func (d *Disk) runCommitter(b *batch) {
 	defer b.journal.Close()
-	defer b.clearRecordCache()
 	context.AfterFunc(d.guard.ctx, func() {
 		// The committer may be blocked on a hung drive.
 		for _, refused := range d.queue.takeAll(nil, true) {

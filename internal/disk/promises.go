@@ -75,7 +75,7 @@ func (b *batch) loadPromises() (err error) {
 		if b.records[key], err = decodeRecord(value); err == nil {
 			err = b.updateContestedKeys(key, b.records[key].Version.Counter)
 		}
-		b.clearRecordCache()
+		clear(b.records)
 		return err == nil
 	})
 	return errors.Join(scanErr, err)

@@ -113,14 +113,13 @@ func (t *rangeTree) findRange(key record.Key) (found *digestRange) {
 // addUpdates returns the new keys that start a range, and that the caller must still split off.
 func (t *rangeTree) addUpdates(updates []digestUpdate) (newStarts []record.Key) {
 	t.deferred = append(t.deferred, updates...)
-	if len(t.deferred) < maxDeferredUpdates && !slices.ContainsFunc(updates, func(update digestUpdate) bool { return update.startsRange && update.difference.count != 0 }) {
+	if len(t.deferred) < maxDeferredUpdates && !slices.ContainsFunc(updates, func(update digestUpdate) bool { return update.startsRange }) {
 		return nil
 	}
 	return t.applyDeferred()
 }
 
 func (t *rangeTree) applyDeferred() (newStarts []record.Key) {
-	slices.SortStableFunc(t.deferred, func(a, b digestUpdate) int { return strings.Compare(string(a.key), string(b.key)) })
 	for _, update := range t.deferred {
 		changed := t.findRange(update.key)
 		changed.recordSum = changed.add(update.difference)
