@@ -60,7 +60,7 @@ A copy of the partial sector in the journal and the checkpoint takes no lasting 
 
 A delete estimates its garbage from the record, which does not tell the size of the metadata, and only the estimate started a measurement. An exact count would add an index lookup to
 each delete and overwrite, and would not free what 0.2.0 had leaked. The collector now also measures after a start, and periodically while the estimate changes. A measurement took 0.29 s for a million objects,
-and the interval grows by 100 s for each million. The 8.7 MiB that 0.2.0 had leaked in a test were free 15 s after the upgrade.
+and the interval grew by 100 s for each million, until [small-writes.md](small-writes.md) raised that. The 8.7 MiB that 0.2.0 had leaked in a test were free 15 s after the upgrade.
 
 ## What is left
 

@@ -77,4 +77,17 @@ A reply waited twice, for the disks' commit tick and then for the transport's ba
 | and a delay of 6 ms | 13,278, 13,259, 14,269 | 13,951, 13,887, 15,904 |
 
 Wrong guess: that a longer delay would save CPU. It cost more for each PUT. The relay also stopped copying its request, which was not timed.
-The target of 1.7 times the rate of 0.1.0 is missed by far. No single cost is large, so it probably needs fewer calls, such as one for all the writes that a relay has for a node.
+The target of 1.7 times the rate of 0.1.0 is missed by far. No single cost is large.
+
+## One call for each node
+
+Wrong guess: that the target needs fewer calls. In commit 2176c1a, a relay collects its requests for a node during one batch delay, and sends them as one call with one reply.
+Its first measurements were not kept. These follow [small-writes.md](small-writes.md#method), but with an empty cluster for each run, and after one untimed run of each build:
+
+| | PUT/s | server CPU, ms | DELETE/s | server CPU, ms |
+| --- | --- | --- | --- | --- |
+| a call for each request (bcad941) | 19,781, 20,362, 20,597 | 1.26, 1.24, 1.22 | 20,136, 18,670, 20,232 | 1.29, 1.39, 1.32 |
+| a call for each node (2176c1a) | 19,372, 19,299, 20,109 | 1.28, 1.29, 1.26 | 19,329, 18,222, 19,845 | 1.37, 1.44, 1.35 |
+
+Both rates fell to 0.95x to 0.98x, and commit 94b0b56 reverts it. The likely reason is that the calls already share socket writes and TLS records. A batch saves only
+frame headers and entries of the call table, copies each request once more, and makes each reply wait for the node's slowest disk.
