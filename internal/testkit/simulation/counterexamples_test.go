@@ -301,7 +301,10 @@ func TestPartialWriteOnAnAbsentDiskKeepsItsShards(t *testing.T) {
 				s.crash(s.machines[6])
 				s.setRules()
 				for node := range 5 {
-					s.replaceAndHeal(node, nil)
+					// A later periodic retry could also rebuild the shard, and a few shards are enough for the read.
+					if s.replaceAndHeal(node, nil); s.inspectDisk(node).MayLackPrepares {
+						s.test.Errorf("node %d is ready before it has rebuilt its prepares", node)
+					}
 				}
 				s.start(s.machines[6])
 				s.waitUntilReady(s.machines...)

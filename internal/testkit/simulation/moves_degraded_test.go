@@ -103,9 +103,11 @@ func TestListingsWaitForAHandoffAndNotForAPausedNode(t *testing.T) {
 	}
 }
 
-// checkQuorum runs the check that precedes each walk of a block and each cached page.
+// checkQuorum runs the check that precedes each walk of a block and each cached page. Its reporters are the same in
+// every run, unlike the walkers. It must end before its first call to a paused reporter times out.
 func (c *client) checkQuorum() {
 	m := c.drawGateway()
+	c.timeout = changefeed.ReportMethod.Timeout - time.Millisecond
 	_, _ = c.send(m, "check of the quorum", func(ctx context.Context, gateway *process) error {
 		_, err := changefeed.NewClient(ctx, gateway.Client.Layout, gateway.Client.Transport, m.index).CheckQuorum(ctx)
 		return err

@@ -34,7 +34,7 @@ func TestRequestsInProgressOutlastASwitch(t *testing.T) {
 func (s *moveScript) sendRequestsAcrossSwitch(step rpc.MethodID, isSplit bool) {
 	const fileObjectSize = 300 << 10
 	time.Sleep(5 * time.Second)
-	for _, key := range s.keys[:3] {
+	for _, key := range []string{s.keys[0], s.keys[1], s.keys[2], s.keys[11]} {
 		s.strict.putContent(key, s.strict.newContentOfSize(fileObjectSize))
 	}
 	started := s.strict.startUpload(s.keys[3])
@@ -52,6 +52,7 @@ func (s *moveScript) sendRequestsAcrossSwitch(step rpc.MethodID, isSplit bool) {
 		func(c *client) { c.getObject(s.keys[0]) },
 		func(c *client) { c.copyToNewKey(s.keys[1]) },
 		func(c *client) { c.copyFrom(s.keys[2], mainBucket, s.keys[2]) },
+		func(c *client) { c.copyFrom(s.keys[11], mainBucket, s.keys[11]) }, // This key is in the other child of a split.
 		func(c *client) { c.completeUpload(started) },
 		func(c *client) { c.uploadObject(s.keys[4]) },
 		func(c *client) { c.putContent(s.keys[5], c.newContentOfSize(fileObjectSize)) },
