@@ -86,11 +86,17 @@ func newTestCluster(t *testing.T, configure func(*config.ListingSettings)) *test
 	return newClusterOfSize(t, nodeCount, configure)
 }
 
-func newClusterOfSize(t *testing.T, nodeCount int, configure func(*config.ListingSettings)) *testCluster {
+// newLayout returns one node's view of the placement table. A node adopts tables into it, so nodes cannot share one.
+func newLayout(t *testing.T, nodeCount int) *layout.Layout {
 	t.Helper()
 	clusterLayout, err := layout.New(layout.Shape{DiskCounts: slices.Repeat([]int{1}, nodeCount), SetSize: 4, Parity: 1, SampleSpacing: 2})
 	requireNoError(t, err)
-	cluster := &testCluster{t: t, layout: clusterLayout, network: rpctest.NewNetwork(1), settings: config.GetDefaultSettings()}
+	return clusterLayout
+}
+
+func newClusterOfSize(t *testing.T, nodeCount int, configure func(*config.ListingSettings)) *testCluster {
+	t.Helper()
+	cluster := &testCluster{t: t, layout: newLayout(t, nodeCount), network: rpctest.NewNetwork(1), settings: config.GetDefaultSettings()}
 	cluster.settings.Storage.DiskCacheBytes = config.MiB
 	if configure != nil {
 		configure(&cluster.settings.Listing)
@@ -103,7 +109,7 @@ func newClusterOfSize(t *testing.T, nodeCount int, configure func(*config.Listin
 	})
 	for index := range nodeCount {
 		cluster.nodes = append(cluster.nodes, &testNode{fileSystem: vfs.NewMem()})
-		requireNoError(t, disk.Format(cluster.nodes[index].fileSystem, "/disk", [16]byte{1}, clusterLayout.GetDisks(layout.NodeIndex(index))[0]))
+		requireNoError(t, disk.Format(cluster.nodes[index].fileSystem, "/disk", [16]byte{1}, cluster.layout.GetDisks(layout.NodeIndex(index))[0]))
 		cluster.startNode(index)
 	}
 	time.Sleep(10 * time.Second) // The disks catch up.
@@ -116,7 +122,7 @@ func (c *testCluster) startNode(index int) {
 	member.registry = prometheus.NewRegistry()
 	var err error
 	member.core, err = node.NewCore(node.CoreOptions{
-		ClusterID: [16]byte{1}, Layout: c.layout, Node: layout.NodeIndex(index), Settings: c.settings, TokenKey: []byte("token key"),
+		ClusterID: [16]byte{1}, Layout: newLayout(c.t, c.layout.NodeCount()), Node: layout.NodeIndex(index), Settings: c.settings, TokenKey: []byte("token key"),
 		FileSystem: member.fileSystem, DiskPaths: []string{"/disk"}, CacheDirectory: "/cache",
 		Transport: endpoint, Mux: mux, Now: time.Now, Registerer: member.registry,
 	})
