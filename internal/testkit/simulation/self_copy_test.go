@@ -81,7 +81,9 @@ func TestAbandonedWriteDoesNotReplaceALaterSelfCopy(t *testing.T) {
 func TestOldCopyDoesNotReviveAbortedSelfCopy(t *testing.T) {
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.strict.putContent(scriptKey, []byte("acknowledged"))
-		s.restartTogether(0, 1, 2, 3)
+		// A restart of all nodes at once would add the writes that record a cold start.
+		s.restartTogether(0, 1, 2)
+		s.restartTogether(3)
 		time.Sleep(2 * time.Minute)
 		s.setRules(dropWriteBacks(), deliverCommitsOnlyTo(0))
 		s.tolerant.copyFrom(scriptKey, mainBucket, scriptKey)
