@@ -41,7 +41,11 @@ func runCalls[Request, Reply any](ctx context.Context, policy *Policy, method rp
 		calls: make([]hedgedCall, len(candidates)), replies: make([]*Reply, len(candidates)), missingCount: len(candidates),
 	}
 	for index, nodes := range candidates {
-		group.calls[index].nodes = nodes
+		ranks := make([]int, len(nodes))
+		for rank := range ranks {
+			ranks[rank] = rank
+		}
+		group.calls[index] = hedgedCall{nodes: nodes, remainingRanks: ranks}
 	}
 	ticker := time.NewTicker(min(CheckInterval, policy.MinDelay))
 	defer ticker.Stop()
@@ -84,13 +88,16 @@ type callGroup[Reply any] struct {
 }
 
 type hedgedCall struct {
-	// nodes is cut after the last one asked if the cluster is overloaded.
-	nodes                                []layout.NodeIndex
+	nodes []layout.NodeIndex
+	// remainingRanks has the indexes in nodes that may still be asked. It is emptied if the cluster is overloaded.
+	remainingRanks                       []int
 	sentCount, failedCount, refusalCount int
 	// hedgeCount counts the nodes that were asked because the previous one was slow or suspect.
 	hedgeCount int
-	// sendTime is when the last node was asked. newErr is a failure since then, other than a refusal.
+	// lastNode was asked at sendTime. isRefused is set by a refusal since then, and newErr by any other failure.
+	lastNode         layout.NodeIndex
 	sendTime         time.Time
+	isRefused        bool
 	firstErr, newErr error
 }
 
@@ -102,39 +109,76 @@ func (g *callGroup[Reply]) takeNextRank(index int, now time.Time, roundTrip time
 	if g.replies[index] != nil {
 		return 0, false
 	}
-	if roundTrip > maxRetryRoundTrip && call.newErr != nil && !errors.Is(call.newErr, rpc.ErrUnreachable) && !g.isRetried(call.newErr) {
-		call.nodes = call.nodes[:call.sentCount]
+	if roundTrip > maxRetryRoundTrip && errors.Is(call.newErr, rpc.ErrTimeout) {
+		call.remainingRanks = nil
 	}
-	switch rank = call.sentCount; {
-	case rank == len(call.nodes):
-		if call.failedCount == rank || g.isRetried(call.firstErr) && now.Sub(call.sendTime) > g.policy.GetDelay()<<call.hedgeCount {
+	switch {
+	case len(call.remainingRanks) == 0:
+		if call.failedCount == call.sentCount || g.isRetried(call.firstErr) && now.Sub(call.sendTime) > g.policy.GetDelay()<<call.hedgeCount {
 			g.failLocked(call)
-		} else if g.hasFallback && g.policy.AdmitHedge(call.sendTime, min(call.hedgeCount, 1), roundTrip) {
+		} else if g.hasFallback && (g.isBypassed(call, now, roundTrip) || g.isSlow(call, min(call.hedgeCount, 1), roundTrip)) {
 			g.failLocked(call)
 		}
 		return 0, false
-	case rank == 0:
+	case call.sentCount == 0:
 	case call.newErr != nil:
 		transport.CountRepeat(g.method, rpc.CauseFailure)
 	case g.isBypassed(call, now, roundTrip):
 		transport.CountRepeat(g.method, rpc.CauseSuspect)
 		call.hedgeCount++
-	case g.policy.AdmitHedge(call.sendTime, call.hedgeCount, roundTrip):
+	case g.isSlow(call, call.hedgeCount, roundTrip) || g.findWinnerRank(call) >= 0 && g.isSlow(call, 0, roundTrip):
 		transport.CountRepeat(g.method, rpc.CauseSlow)
 		call.hedgeCount++
 	default:
 		return 0, false
 	}
-	call.sentCount, call.sendTime, call.newErr = rank+1, now, nil
+	position := g.selectRemainingRank(call)
+	rank = call.remainingRanks[position]
+	call.remainingRanks = slices.Delete(call.remainingRanks, position, position+1)
+	call.sentCount++
+	call.lastNode, call.sendTime, call.isRefused, call.newErr = call.nodes[rank], now, false, nil
 	return rank, true
 }
 
-// isBypassed reports whether the last node asked is suspect while others are not. A silence that is short compared
+// selectRemainingRank returns an index in call.remainingRanks.
+func (g *callGroup[Reply]) selectRemainingRank(call *hedgedCall) int {
+	if call.sentCount == 0 {
+		return 0
+	}
+	if position := g.findWinnerRank(call); position >= 0 {
+		return position
+	}
+	return max(g.findResponsiveRank(call), 0)
+}
+
+// findWinnerRank returns the index in call.remainingRanks of the node that has answered a later probe, or -1. A request
+// that has waited for that probe does not wait again for the slow nodes that it has passed.
+func (g *callGroup[Reply]) findWinnerRank(call *hedgedCall) int {
+	winner := g.policy.probeWinner.Load()
+	if winner == nil || winner.sendTime.Before(call.sendTime) {
+		return -1
+	}
+	return slices.IndexFunc(call.remainingRanks, func(rank int) bool { return call.nodes[rank] == winner.node })
+}
+
+// findResponsiveRank returns the first index in call.remainingRanks whose node is not suspect, or -1.
+func (g *callGroup[Reply]) findResponsiveRank(call *hedgedCall) int {
+	return slices.IndexFunc(call.remainingRanks, func(rank int) bool { return !g.policy.Transport.IsSuspect(call.nodes[rank]) })
+}
+
+// isBypassed reports whether the last node asked is suspect while an alternative is not. A silence that is short compared
 // with roundTrip says nothing about the node.
 func (g *callGroup[Reply]) isBypassed(call *hedgedCall, now time.Time, roundTrip time.Duration) bool {
-	isSuspect := g.policy.Transport.IsSuspect
-	return isSuspect(call.nodes[call.sentCount-1]) && now.Sub(call.sendTime) >= ComputeLateTime(roundTrip, 0) &&
-		slices.ContainsFunc(call.nodes[call.sentCount:], func(node layout.NodeIndex) bool { return !isSuspect(node) })
+	return g.policy.Transport.IsSuspect(call.lastNode) && now.Sub(call.sendTime) >= ComputeLateTime(roundTrip, 0) &&
+		(g.findResponsiveRank(call) >= 0 || g.hasFallback && len(call.remainingRanks) == 0)
+}
+
+// isSlow needs no probe after a refusal: no timeout would end the wait, and a probe that is refused too releases no other request.
+func (g *callGroup[Reply]) isSlow(call *hedgedCall, hedgeCount int, roundTrip time.Duration) bool {
+	if call.isRefused {
+		return time.Since(call.sendTime) >= g.policy.GetDelay()<<hedgeCount
+	}
+	return g.policy.AdmitHedge(call.sendTime, hedgeCount, roundTrip)
 }
 
 func (g *callGroup[Reply]) isRetried(err error) bool {
@@ -143,7 +187,7 @@ func (g *callGroup[Reply]) isRetried(err error) bool {
 
 func (g *callGroup[Reply]) recordOutcome(index int, node layout.NodeIndex, sendTime time.Time, reply *Reply, err error) {
 	if err == nil {
-		g.policy.RecordReply(sendTime)
+		defer g.policy.RecordReply(sendTime) // The requests that this releases must find probeWinner.
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -152,23 +196,34 @@ func (g *callGroup[Reply]) recordOutcome(index int, node layout.NodeIndex, sendT
 		return
 	}
 	if err == nil {
+		if call.hedgeCount > 1 {
+			g.policy.probeWinner.Store(&answer{node, sendTime})
+		}
 		g.replies[index] = reply
 		if g.missingCount--; g.missingCount == 0 {
 			g.signal()
 		}
 		return
 	}
-	if call.failedCount++; call.firstErr == nil || errors.Is(call.firstErr, rpc.ErrUnreachable) || g.isRetried(err) {
-		call.firstErr = err
-	}
+	call.failedCount++
+	isOverloaded := errors.Is(err, rpc.ErrOverloaded)
 	// The send queue to a paused node fills up too, which is no sign of load.
-	if !errors.Is(err, rpc.ErrOverloaded) || g.policy.Transport.IsSuspect(node) {
+	if !isOverloaded || g.policy.TargetsDisks || g.policy.Transport.IsSuspect(node) {
 		call.newErr = err
 	} else {
 		g.policy.Transport.CountRepeat(g.method, rpc.CauseRefusal)
+		call.isRefused = true
 		if call.refusalCount++; call.refusalCount == maxRefusals {
-			call.nodes = call.nodes[:call.sentCount]
+			call.remainingRanks = nil
 		}
+	}
+	switch {
+	case g.hasFallback && isOverloaded:
+		if call.refusalCount == maxRefusals {
+			call.firstErr = err
+		}
+	case call.firstErr == nil || errors.Is(call.firstErr, rpc.ErrUnreachable) || g.isRetried(err):
+		call.firstErr = err
 	}
 	g.signal()
 }

@@ -36,10 +36,20 @@ type Policy struct {
 	// RetryError, if set, is the class of errors after which the caller repeats the call. Such an error takes precedence,
 	// and ends the call once the other nodes have failed or are slow: one of them may be paused.
 	RetryError error
+	// TargetsDisks makes rpc.ErrOverloaded a failure like any other. Each of P hung drives refuses once its queue is full.
+	TargetsDisks bool
 	// meanLatency is an exponential moving average, in nanoseconds.
 	meanLatency atomic.Int64
 	// answeredSendTime is when the most recent of the answered calls was sent. probeTime is that of the last hedge without such a call.
 	answeredSendTime, probeTime atomic.Pointer[time.Time]
+	// probeWinner is the last node that answered after two or more others had been slow.
+	probeWinner atomic.Pointer[answer]
+}
+
+// answer identifies a successful call.
+type answer struct {
+	node     layout.NodeIndex
+	sendTime time.Time
 }
 
 // GetDelay returns the least time for which a request waits for one node.
@@ -95,8 +105,8 @@ func SelectNodes(transport rpc.Transport, nodes []layout.NodeIndex, roleHash uin
 }
 
 // Call sends request to nodes[0], and to each next node when the last one fails, becomes suspect or is
-// slow. It returns the first reply, or if all fail, the first error of a node that was reached. A node that refuses
-// with rpc.ErrOverloaded counts as slow, and after a second refusal no further node is asked.
+// slow. Suspect nodes are asked last. It returns the first reply, or if all fail, the first error of a node that was reached.
+// A node that refuses with rpc.ErrOverloaded counts as slow, and after a second refusal no further node is asked.
 func Call[Request, Reply any](ctx context.Context, policy *Policy, method rpc.Method[Request, Reply], nodes []layout.NodeIndex, request *Request) (*Reply, error) {
 	return CallEach(ctx, policy, method, nodes, func(int) *Request { return request })
 }
@@ -111,7 +121,7 @@ func CallEach[Request, Reply any](ctx context.Context, policy *Policy, method rp
 }
 
 // CallBeforeFallback is Call for a caller that does the work itself after any error but rpc.ErrOverloaded. That fallback
-// counts as one more node, so the call also fails when the last of nodes is slow.
+// counts as one more node, so the call also fails when the last of nodes is slow or suspect. rpc.ErrOverloaded needs two refusals.
 func CallBeforeFallback[Request, Reply any](ctx context.Context, policy *Policy, method rpc.Method[Request, Reply], nodes []layout.NodeIndex, request *Request) (*Reply, error) {
 	replies, err := runCalls(ctx, policy, method, [][]layout.NodeIndex{nodes}, func(int, int) *Request { return request }, true)
 	if err == nil {

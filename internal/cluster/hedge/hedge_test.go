@@ -26,10 +26,10 @@ type behavior struct {
 	isPaused bool
 }
 
-func startNodes(t *testing.T, behaviors [3]behavior) (*hedge.Policy, *rpctest.Network) {
+func startNodes(t *testing.T, behaviors []behavior) (*hedge.Policy, *rpctest.Network) {
 	network := rpctest.NewNetwork(1)
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // Calls in flight reach their timeouts.
-	for _, node := range nodes {
+	for node := range layout.NodeIndex(len(behaviors)) {
 		mux := new(rpc.Mux)
 		diskapi.Reserve.Handle(mux, func(context.Context, *diskapi.ReserveRequest) (*diskapi.ReserveReply, error) {
 			time.Sleep(behaviors[node].latency)
@@ -40,7 +40,7 @@ func startNodes(t *testing.T, behaviors [3]behavior) (*hedge.Policy, *rpctest.Ne
 			network.Pause(node)
 		}
 	}
-	return &hedge.Policy{Transport: network.Attach(3, nil), MinDelay: minDelay}, network
+	return &hedge.Policy{Transport: network.Attach(layout.NodeIndex(len(behaviors)), nil), MinDelay: minDelay}, network
 }
 
 // The clock is simulated, so the bounds are on the hedging delays and not on the machine's speed.
@@ -69,7 +69,7 @@ func TestCallSelectsTheNextNode(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 4*minDelay)
 				defer cancel()
 				startTime := time.Now()
-				policy, _ := startNodes(t, test.behaviors)
+				policy, _ := startNodes(t, test.behaviors[:])
 				reply, err := hedge.Call(ctx, policy, diskapi.Reserve, nodes, &diskapi.ReserveRequest{})
 				if !errors.Is(err, test.expectedErr) || err == nil && reply.State.Highest != test.expectedNode {
 					t.Fatalf("reply=%+v, err=%v, expected node %d and error %v", reply, err, test.expectedNode, test.expectedErr)
@@ -114,7 +114,7 @@ func TestOnlyComparativelySlowNodesAreHedged(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				policy, network := startNodes(t, test.behaviors)
+				policy, network := startNodes(t, test.behaviors[:])
 				network.SetConditions(rpctest.Conditions{MinDelay: test.roundTrip / 2})
 				successCount, elapsed := callConcurrently(t.Context(), policy, requestCount)
 				counts := network.GetRepeatCounts()
@@ -129,7 +129,7 @@ func TestOnlyComparativelySlowNodesAreHedged(t *testing.T) {
 func TestSuspicionOfAllNodesKeepsTheBackoff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		paused := behavior{isPaused: true}
-		policy, network := startNodes(t, [3]behavior{paused, paused, paused})
+		policy, network := startNodes(t, []behavior{paused, paused, paused})
 		time.Sleep(rpctest.SuspicionDelay)
 		ctx, cancel := context.WithTimeout(t.Context(), minDelay/2)
 		defer cancel()
@@ -157,7 +157,7 @@ func TestSelectNodesOrdersSuspectsLast(t *testing.T) {
 		ranked := layout.RankNodes(nodes, 1, len(nodes))
 		var behaviors [3]behavior
 		behaviors[ranked[0]].isPaused = true
-		policy, _ := startNodes(t, behaviors)
+		policy, _ := startNodes(t, behaviors[:])
 		time.Sleep(rpctest.SuspicionDelay)
 		if actual, expected := hedge.SelectNodes(policy.Transport, nodes, 1, len(nodes)), slices.Concat(ranked[1:], ranked[:1]); !slices.Equal(actual, expected) {
 			t.Fatalf("expected %v, actual %v", expected, actual)

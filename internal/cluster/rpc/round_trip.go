@@ -82,7 +82,8 @@ func (m *RoundTripMeter) startProbe(startTime time.Time) {
 			}
 		}
 	}
-	if connectedCount < minConnectedPeers {
+	// A few peers may all be paused, which says nothing about the others.
+	if connectedCount < minConnectedPeers || len(peers) == 0 && connectedCount <= maxProbedPeers/2 {
 		m.finishProbe(startTime)
 		return
 	}

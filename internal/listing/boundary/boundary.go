@@ -75,7 +75,7 @@ type Index struct {
 
 // NewIndex returns an index whose background work ends with lifetime.
 func NewIndex(lifetime context.Context, client *quorum.Client) *Index {
-	return &Index{lifetime: lifetime, client: client, policy: &hedge.Policy{Transport: client.Transport, MinDelay: 100 * time.Millisecond, RetryError: diskapi.ErrMoving}}
+	return &Index{lifetime: lifetime, client: client, policy: &hedge.Policy{Transport: client.Transport, MinDelay: 100 * time.Millisecond, RetryError: diskapi.ErrMoving, TargetsDisks: true}}
 }
 
 // Clear discards the cached boundaries.

@@ -78,7 +78,7 @@ func New(options Options) *Store {
 		client:           options.Quorum,
 		layout:           options.Quorum.Layout,
 		codec:            erasure.NewCodec(options.Quorum.Layout.SetSize()),
-		headerPolicy:     &hedge.Policy{Transport: options.Quorum.Transport, MinDelay: headerHedgeDelay, RetryError: diskapi.ErrMoving},
+		headerPolicy:     &hedge.Policy{Transport: options.Quorum.Transport, MinDelay: headerHedgeDelay, RetryError: diskapi.ErrMoving, TargetsDisks: true},
 		uploadBudget:     budget{capacity: stripeCount},
 		downloadBudget:   budget{capacity: stripeCount},
 		reencodeCount:    newCounter("reencodes_total", "Inline objects and segments encoded again because too few disks stored a shard."),

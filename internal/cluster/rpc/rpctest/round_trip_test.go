@@ -57,3 +57,23 @@ func TestRoundTripFollowsTheTypicalPeer(t *testing.T) {
 		})
 	}
 }
+
+// A gateway of a wide cluster may have few connections. If its round trip grew, it would never ask another node.
+func TestFewSuspectPeersDoNotRaiseTheRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // Pings in flight reach their timeouts.
+		network := rpctest.NewNetwork(1)
+		for node := range layout.NodeIndex(4) {
+			network.Attach(1+node, new(rpc.Mux))
+			network.Pause(1 + node)
+		}
+		caller := network.Attach(0, nil)
+		for range 60 {
+			caller.GetRoundTrip()
+			time.Sleep(10 * time.Millisecond)
+		}
+		if roundTrip := caller.GetRoundTrip(); roundTrip != 0 {
+			t.Errorf("roundTrip=%v, expected 0", roundTrip)
+		}
+	})
+}
