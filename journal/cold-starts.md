@@ -54,3 +54,14 @@ In the slow runs the table is adopted as early, and a disk stays in the phase he
 - Restored or reinstalled removed nodes that nothing can reach serve until the first contact. Their disks, files and messages equal those of a cluster that was
   restored or installed on purpose, and for a restore also those of an ordinary restart. Any rule that stops them stops these too, unless every start needs an operator or an outside witness.
 - If both of two recoveries work and meet, clocks that were wrong on the set and on the command's node together can still make the earlier win. The loser keeps its data.
+
+## Review
+
+Reading found no loss of data or service after a power loss, a rolling restart, full drives or an upgrade. Without cold starts a slot equals the version, so the keys of 0.2.0 stay valid.
+The record broke two tests:
+
+- The nodes of the listing tests shared one layout. An emptied node found the newest table there, adopted none, and kept the fence id 0.
+- The record's writes hid the mutation "the floor target omits rewrites" in 30 of 30 runs. Its test now restarts the nodes in two steps. The other 107 mutations were each caught 30 times of 30.
+
+One race remains, by reasoning. If the table set records a cold start while the recovery of another set branches from the table before, neither table precedes or supersedes the other.
+Two attempts to reproduce that failed, because a recovery is refused while the table set is absent or is merely catching up. It needs two `recover` commands at the same time, one of them for the table set.

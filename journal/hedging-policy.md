@@ -53,3 +53,29 @@ Wrong guess: that the fivefold write p99 beside a drive at 100 IOPS would reprod
 of block cache. Whether that node was the relay or not, and before and after this change, no page took over 420 ms and writes were as fast as without it. Those runs had 300 writes a second and 400,000 objects.
 The wrapper does not delay the log, to which each DELETE writes before it returns, nor page faults. Those are the remaining suspects.
 The slowest requests of every run, healthy ones too, came about every 16 s, when the payload collectors of all disks scan their indexes at the same moment.
+
+## Review
+
+The tests of faults had one request at a time, which is always its own probe, or one faulty node. The review ran 100 concurrent calls on 5 of 16 nodes with a delay of 120 ms, in simulated time:
+
+| first nodes | as reviewed | now | change |
+| --- | --- | --- | --- |
+| two refuse | never ended | refused after one delay | A refusal needs no probe. Nothing was in flight that could time out, a refused probe released nobody, and each next probe waited for half the request's age. |
+| two disks refuse, as hung drives do | the same, and a lone call failed | no wait | `Policy.TargetsDisks` |
+| the only relay refuses | the write failed | it goes directly | Only two refusals prevent the fallback. |
+| the only or last relay is paused | the method's timeout | at most 380 ms | The fallback counts as a node that is not suspect. Its success had released no other request. |
+| two, four handlers hang | 640 ms, 3.5 s | at most 440 ms, 1.9 s | Requests follow the probe to the node that answered it. |
+| four are paused | 440 ms | at most 380 ms | Suspect nodes are asked last. |
+| an offline disk, at a round trip of 600 ms | the call failed | two round trips | Only a timeout is not repeated. At a sudden 5 s this raised a cold page from 31 to 58 calls and a V1 page from 38 to 93, in one run. |
+
+A node with 3 or 4 connected peers, all suspect, never ended its probe, so its round trip grew and it bypassed none of them. That probe now ends at once.
+
+Rejected by reasoning: counting the wait for a probe towards the next delays. After a stall of all disks, every request would then run through all its nodes.
+
+Left as they are, by reading:
+
+- If 5 of a node's 8 probed peers pause together, it hedges only once they are suspect.
+- Two block owners that refuse end a page with `SlowDown`, although a third might serve it.
+- Pings do not grow with the cluster: at most 160 a second from each node, to the next connected ones.
+
+The edits to existing tests lost no strictness. That of the slow spare lowered its bound from 1 s to 100 ms.

@@ -41,7 +41,7 @@ Such a manifest names no bucket, so `diff old s3://another-bucket` reported its 
 | Require a common key, or a common ETag | Two buckets share a `README`, and a mirror shares most ETags. |
 | **Require one key with the same ETag and modification time** | Kept. A copy has another time. A bucket whose objects were all replaced needs `--allow-other-location`. |
 
-A store that replicates modification times defeats the rule.
+A store that replicates modification times defeats the rule. So does, as the review noted, a client that writes an object to both buckets within one second, since listings have whole seconds.
 
 ## Parquet in bounded memory
 
