@@ -39,9 +39,23 @@ Left:
 - A node learns that the feed has recovered only from a probe, so the first request after an outage does without the feed, however late it comes.
 - If the first two reporters of a group both refuse as overloaded, pages with a token get `SlowDown`, although the parity may be higher.
 
+## Beside an import
+
+16 nodes with 4 disks (4 sets of 12+4) on 8 cores of a busy 32-core machine, tmpfs, 600,000 objects, and 2 cores for all clients. `bench import --tiny` ran beside cold proxied waves
+of 8 listers for 5 s. The builds ran alternately, and differ only in the listing packages. No run had an error or a violation.
+
+| | the packages of 04823f3 | with the reporter and the timeout |
+| --- | --- | --- |
+| V2, pages a second | 1,890, 1,988, 2,055 | 2,175, 1,909, 2,306 |
+| V2, slowest page, ms | 523, 591, 749 | 821, 556, 560 |
+| V1, median page, ms | 53, 59, 66 | 43, 66, 67 |
+| PUTs a second | 13,338, 13,596, 11,555 | 12,517, 11,107, 11,467 |
+
+The ranges overlap, so this shows no gain. Both builds can suspend the import's bucket, and no node fell back. The import was slower in each of the three pairs, by 1% to 18%, which was not traced.
+
 ## A first page during a mass delete
 
-16 nodes with 4 disks (4 sets of 12+4) on 8 cores of a busy 32-core machine, tmpfs. 32 DeleteObjects requests at a time removed the first 550,000 of 600,000 keys in order,
+On the same rig, 32 DeleteObjects requests at a time removed the first 550,000 keys in order,
 while three clients each asked for one page after every pause of 1.5 s. One run each, half an hour apart, so the difference between the columns is only a hint.
 
 | slowest page, s | before the single limiter | with it |
