@@ -180,6 +180,3 @@ func (s *Service) FindSplitPoints(ctx context.Context, bucketName, prefix string
 
 // DropCache discards the node's listing blocks, in memory and on disk.
 func (s *Service) DropCache() { s.options.Cache.Drop() }
-
-// HasQueuedWalks reports whether pages are waiting for their turn to walk.
-func (s *Service) HasQueuedWalks() bool { return s.queuedWalkCount.Load() > 0 }

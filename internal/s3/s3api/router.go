@@ -98,7 +98,7 @@ func (h *Handler) route(r *request) (*operation, error) {
 func (o *operation) isRead() bool { return o.method == http.MethodGet || o.method == http.MethodHead }
 
 func (o *operation) isListing() bool {
-	return o.permission == listPermission || o.selector == blockapi.VersionParameter
+	return o.permission == listPermission || o.selector == blockapi.VersionParameter && o.resource == bucketResource
 }
 
 // isAudited reports whether the operation deletes something or changes a bucket.
