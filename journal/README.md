@@ -14,6 +14,8 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [feed-standby](feed-standby.md) | A standby feed, so that a paused holder causes no burst of walks. |
 | [barrier](barrier.md) | Requests without a token share one batched revalidation. |
 | [import-beside-wave](import-beside-wave.md) | The feed suspends the range of a bulk import; first trials of a limit on writes. |
+| [admission](admission.md) | One limiter follows the queue delay of calls between nodes. |
+| [feed-under-load](feed-under-load.md) | Reports of quorum and listings do without a slow change feed. |
 | [shared-walks](shared-walks.md) | Concurrent listings of one directory share the next walk. |
 | [slow-shapes](slow-shapes.md) | Excerpts for queues and large directories; long keys and small pages; owner refusals deleted. |
 | [walk-hedging](walk-hedging.md) | Scan `Q` disks with hedging, of which one sends records and the others digests. |
@@ -40,6 +42,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [write-order](write-order.md) | Reserve a version while the client waits, and commit a copy onto itself directly above its source. |
 | [hedging-policy](hedging-policy.md) | Repeat a call only if its node is slow compared with pings and later calls. |
 | [write-relay](write-relay.md) | Small writes pass through relays, on one route. |
+| [small-writes](small-writes.md) | Why DELETE is slower than in 0.1.0, and the scans after a start. |
 | [small-object-k](small-object-k.md) | Objects up to 16 KiB get twice the parity, so that they wait for no slow disk. |
 | [large-objects](large-objects.md) | Stream in stripes, and encode again from the disks if too few keep up. |
 | [bucket-compare-and-swap](bucket-compare-and-swap.md) | Paxos over ordinary records for buckets, cached under fences instead of timeouts. |

@@ -100,3 +100,5 @@ So the limit quadruples the wave on saturated nodes. On the VMs it gains the wav
 - The limit covers PUTs of up to 256 KiB, and no deletes, copies, parts or maintenance. Listings through a node without disks do not start it.
 - It is one more limiter. It should replace the throttle between access keys and that one's polling of peers.
 - A walk still waits for a report of quorum.
+
+[admission](admission.md) has since replaced this limit, and [feed-under-load](feed-under-load.md) the wait for the holder.
