@@ -104,7 +104,7 @@ func (s *Settings) GetFields() []Field {
 		{"s3.tls_key_file", "PEM private key of that certificate", &s.S3.TLSKeyFile},
 		{"s3.max_clock_skew", "largest accepted difference between a request's timestamp and the node's clock", &s.S3.MaxClockSkew},
 		{"s3.max_connections", "open client connections of a node; at the limit the longest idle one is closed", &s.S3.MaxConnections},
-		{"s3.max_requests", "requests in progress on a node in each of three classes (large transfers, bodies up to 32 KiB, the rest), and an eighth as many with a body of 32 to 256 KiB; in each class four times the setting may wait, and further ones get 503 SlowDown", &s.S3.MaxRequests},
+		{"s3.max_requests", "requests in progress on a node in each of four classes (listings, large transfers, writes up to 32 KiB, the rest), and an eighth as many with a body of 32 to 256 KiB; in each class four times the setting may wait, but a standing queue of small reads or writes is cut to the setting for each access key; further ones get 503 SlowDown", &s.S3.MaxRequests},
 		{"s3.request_log", "requests that get a log line, at any log level: deletes (bucket changes too), all or none", (*string)(&s.S3.RequestLog)},
 		{"listing.memory_cache_bytes", "memory for a node's listing cache", &s.Listing.MemoryCacheBytes},
 		{"listing.disk_cache_bytes", "space for listing blocks in a node's cache directory", &s.Listing.DiskCacheBytes},
