@@ -96,3 +96,10 @@ So the clients probably set that ratio: beside the bursts above, which came from
 - **The first three seconds of a wave** beside an import are slow, and have its slowest pages. Scans have no priority over writes.
 - **Maintenance has no share.** After a partition healed, the catch-up raised the median queue delay to 154 ms, and the import yielded to it.
 - Proxies logged that the feed did not cover a block, also with the import in another bucket or already ended. That slows V1 pages and was not traced.
+
+An independent reader found no deadlock and no leaked slot, but these faults. None was reproduced or fixed, and the floods between access keys were not measured again.
+
+- A closed loop of 1,000 PUTs of 32 to 256 KiB to one node overflows the standing queue, and gets `SlowDown` where it used to wait.
+- Dozens of concurrent batch deletes on a limited node advance together, so all may reach their timeout and report `SlowDown` for some keys. Their internal retries also count as refusals.
+- One flow's refusals put the other flows of its pool under the timeout of 1.2 s.
+- Pages above 384 KiB bypass the limit on listings. If all polls time out, the limit stays as it is. The simulation does not run the limiter.
