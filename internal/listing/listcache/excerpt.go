@@ -63,7 +63,7 @@ func (c *Cache) readExcerpt(ctx context.Context, request walkRequest, timeout ti
 		}
 		rest.Range.Start = held.Block.End
 	}
-	kept := &entry{Bucket: request.Range.Bucket, refreshTime: time.Now(), excerpt: request.getExcerptKind()}
+	kept := &entry{Bucket: request.Range.Bucket, HistoryID: c.GetHistoryID(), refreshTime: time.Now(), excerpt: request.getExcerptKind()}
 	// The positions are taken before any disk is scanned. The walk itself reports a lost quorum.
 	kept.Positions = c.feed.GetPositions(ctx, timeout)
 	c.metrics.sharedWalks.Inc()

@@ -21,7 +21,7 @@ import (
 
 const (
 	// A saved file is fileMagic, an encoded entry and a checksum of both that is keyed to the cluster.
-	fileMagic    = "SWBLOCK\x02" // The last byte is the format version.
+	fileMagic    = "SWBLOCK\x03" // The last byte is the format version.
 	checksumSize = 8
 	fileSuffix   = ".block"
 	maxFileSize  = 256 << 20

@@ -51,6 +51,8 @@ type memoryItem struct {
 // if that alone is too large, because otherwise each of its pages would walk it again.
 type memoryTier struct {
 	capacity int64
+	// isCurrent is false for the entries that no lookup may return.
+	isCurrent func(*entry) bool
 
 	mutex   sync.Mutex // guards the fields below
 	size    int64
@@ -59,7 +61,10 @@ type memoryTier struct {
 }
 
 func newMemoryTier(capacity int64) *memoryTier {
-	return &memoryTier{capacity: capacity, ordered: btree.NewG(16, func(a, b memoryItem) bool { return a.key.isLess(&b.key) })}
+	return &memoryTier{
+		capacity: capacity, isCurrent: func(*entry) bool { return true },
+		ordered: btree.NewG(16, func(a, b memoryItem) bool { return a.key.isLess(&b.key) }),
+	}
 }
 
 // find is findInScope for the shared blocks of bucket.
@@ -72,7 +77,7 @@ func (m *memoryTier) findInScope(searched scope, name string) (found *entry) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.ordered.DescendLessOrEqual(memoryItem{key: blockKey{searched, name}}, func(item memoryItem) bool {
-		if candidate := item.element.Value.(*entry); item.key.scope == searched && candidate.Block.Contains(name) {
+		if candidate := item.element.Value.(*entry); item.key.scope == searched && candidate.Block.Contains(name) && m.isCurrent(candidate) {
 			found = candidate
 			m.recency.MoveToFront(item.element)
 		}

@@ -13,8 +13,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	if z.Block == nil {
 		o = msgp.AppendNil(o)
@@ -26,6 +26,7 @@ func (z *entry) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Stamp)
+	o = msgp.AppendUint64(o, z.HistoryID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
 	for za0001 := range z.Positions {
 		o, err = z.Positions[za0001].MarshalMsg(o)
@@ -46,8 +47,8 @@ func (z *entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	{
@@ -78,6 +79,11 @@ func (z *entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	z.HistoryID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HistoryID")
 		return
 	}
 	var zb0003 uint32
@@ -115,7 +121,7 @@ func (z *entry) Msgsize() (s int) {
 	} else {
 		s += z.Block.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Positions {
 		s += z.Positions[za0001].Msgsize()
 	}
@@ -193,12 +199,14 @@ func (z *fetchReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *fetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendString(o, z.Start)
 	o = msgp.AppendString(o, z.End)
 	o = msgp.AppendUint64(o, z.Epoch)
+	o = msgp.AppendUint64(o, z.HighestEpoch)
+	o = msgp.AppendUint64(o, z.HistoryID)
 	if z.Slice == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -224,8 +232,8 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	{
@@ -250,6 +258,16 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	z.HighestEpoch, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HighestEpoch")
+		return
+	}
+	z.HistoryID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HistoryID")
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -299,7 +317,7 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *fetchRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	if z.Slice == nil {
 		s += msgp.NilSize
 	} else {

@@ -81,7 +81,7 @@ func (c *Cache) requestPrefetch(span boundary.Span, epoch uint64) {
 	if c.prefetches.add(key) > 1 {
 		return
 	}
-	request, nodes := newFetchRequest(span, epoch), c.selectIntermediaries(key.key)
+	request, nodes := c.newFetchRequest(span, epoch), c.selectIntermediaries(key.key)
 	if request.IsForIntermediary = nodes != nil; nodes == nil {
 		nodes = c.selectOwners(key.key)
 	}
