@@ -88,16 +88,20 @@ type ExportPayloadsRequest struct {
 	WriteIDs []record.WriteID
 }
 
-// ExportedPayload is what a disk holds of one write. Its Header is empty if that is nothing.
+// ExportedPayload is what a disk holds of one write. Its Header is empty if that is nothing, or is unreadable.
 type ExportedPayload struct {
 	Payload  Payload
 	Segments []Segment
-	// IsIncomplete is set if a part of it is missing or damaged, and awaits healing.
+	// IsIncomplete is set if a part of it is missing, damaged or unreadable.
 	IsIncomplete bool
 }
 
 // ExportPayloadsReply answers the first of the requested writes, at least one, in order.
-type ExportPayloadsReply struct{ Payloads []ExportedPayload }
+type ExportPayloadsReply struct {
+	Payloads []ExportedPayload
+	// IsBlank is set if the directory was never complete as a disk of the parent, so that it may stand in for one with more payloads.
+	IsBlank bool
+}
 
 // ExportStateRequest reads a disk's state.
 type ExportStateRequest struct {

@@ -210,8 +210,8 @@ func (z *ExportHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportPayloadsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Payloads)))
 	for za0001 := range z.Payloads {
 		o, err = z.Payloads[za0001].MarshalMsg(o)
@@ -220,6 +220,7 @@ func (z *ExportPayloadsReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsBlank)
 	return
 }
 
@@ -231,8 +232,8 @@ func (z *ExportPayloadsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -253,6 +254,11 @@ func (z *ExportPayloadsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.IsBlank, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsBlank")
+		return
+	}
 	o = bts
 	return
 }
@@ -263,6 +269,7 @@ func (z *ExportPayloadsReply) Msgsize() (s int) {
 	for za0001 := range z.Payloads {
 		s += z.Payloads[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
@@ -64,6 +65,8 @@ type machine struct {
 	// process is nil while the node is down.
 	process     atomic.Pointer[process]
 	clockOffset atomic.Int64
+	// fileFault, unless it is nil, decides the error of each file operation.
+	fileFault atomic.Pointer[errorfs.InjectorFunc]
 	// uplink and downlink pass the requests of a proxy and the replies to it.
 	uplink, downlink gate
 }
@@ -176,7 +179,7 @@ func (c *cluster) start(m *machine) {
 }
 
 func (c *cluster) startNode(m *machine, started *process) {
-	started.fileSystem = &slowFileSystem{FS: m.storage, seed: c.random.Uint64()}
+	started.fileSystem = &slowFileSystem{FS: errorfs.Wrap(m.storage, errorfs.InjectorFunc(m.injectFileFault)), seed: c.random.Uint64()}
 	transport, mux, logger := c.network.NewEndpoint(m.index), new(rpc.Mux), c.trace.newLogger(m.index)
 	var err error
 	started.Core, err = node.NewCore(node.CoreOptions{
@@ -202,6 +205,13 @@ func (c *cluster) newProcess(m *machine) *process {
 	})
 	c.requireNoError(err)
 	return created
+}
+
+func (m *machine) injectFileFault(operation errorfs.Op) error {
+	if fault := m.fileFault.Load(); fault != nil {
+		return fault.MaybeError(operation)
+	}
+	return nil
 }
 
 func (m *machine) getEndpoint() string { return fmt.Sprint("http://node", m.index) }
