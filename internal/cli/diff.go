@@ -24,11 +24,11 @@ OLD and NEW are each s3://BUCKET[/PREFIX] or a manifest that "ls" wrote. A key h
 size or ETag has. Keys are printed relative to the last slash of PREFIX.
 
 --added, --changed and --deleted write lists for "rclone --files-from". They may name the same
-file.
+file. Existing lists are removed first, so none remains after a failure.
 
 Nothing is printed or written before the comparison is complete. It fails if a key that NEW lacks
 may still exist, because NEW is truncated, filtered, of a narrower prefix, or has no scope record.
-If OLD has no scope record, deletions need one object that is unchanged in NEW.`,
+If OLD has no scope record, deletions need as many objects that are unchanged in NEW.`,
 		Args: cobra.ExactArgs(2),
 	}
 	flags := command.Flags()
@@ -41,6 +41,10 @@ If OLD has no scope record, deletions need one object that is unchanged in NEW.`
 	flags.BoolVar(&options.AllowsOtherLocation, "allow-other-location", false, "report deletions although a manifest is or may be of another bucket, or NEW is another location and has no keys")
 	output.register(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		defer output.discardLists()
+		if err := output.openLists(arguments); err != nil {
+			return err
+		}
 		stores := [2]sourceFlags{store, store}
 		if flags.Changed("old-endpoints") || flags.Changed("old-profile") {
 			if len(olderConnection.endpoints) == 0 && olderConnection.profile == "" {
@@ -69,10 +73,6 @@ If OLD has no scope record, deletions need one object that is unchanged in NEW.`
 				defer source.Endpoints.Close()
 				listings[index], manifests[1-index].Prefix = source, source.Prefix
 			}
-		}
-		defer output.discardLists()
-		if err := output.openLists(); err != nil {
-			return err
 		}
 		options.OmitsDeletions = !output.reportsChange(inventory.Deleted)
 		if err := inventory.Diff(command.Context(), listings[0], listings[1], options, output.writeChange); err != nil {

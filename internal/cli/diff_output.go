@@ -6,8 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
-	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -45,7 +46,8 @@ func (o *diffOutput) register(command *cobra.Command) {
 	}
 }
 
-func (o *diffOutput) openLists() error {
+// openLists removes the lists of an earlier run, which would look like the result of a failed comparison.
+func (o *diffOutput) openLists(inputPaths []string) error {
 	o.standardOutput, o.lists, o.files, o.counts = bufio.NewWriterSize(&o.spool, spoolBufferBytes), map[inventory.Change]*bufio.Writer{}, map[string]listFile{}, map[inventory.Change]int{}
 	for change, flagValue := range o.paths {
 		switch *flagValue {
@@ -53,9 +55,12 @@ func (o *diffOutput) openLists() error {
 		case "-":
 			o.lists[change] = o.standardOutput
 		default:
-			path, err := filepath.Abs(*flagValue)
+			path, err := inventory.ResolveOutputPath(*flagValue)
 			if err != nil {
 				return err
+			}
+			if slices.ContainsFunc(inputPaths, func(inputPath string) bool { return isSameFile(inputPath, path) }) {
+				return fmt.Errorf("--%s %s would replace a manifest that is being compared", change, *flagValue)
 			}
 			if _, isOpen := o.files[path]; !isOpen {
 				partial, err := inventory.OpenPartialFile(path)
@@ -66,11 +71,20 @@ func (o *diffOutput) openLists() error {
 				if err := partial.Truncate(0); err != nil {
 					return err
 				}
+				if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
 			}
 			o.lists[change] = o.files[path].buffer
 		}
 	}
 	return nil
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 func (o *diffOutput) writeChange(change inventory.Change, name []byte) (err error) {
@@ -128,6 +142,6 @@ func (o *diffOutput) publishLists(standardOutput io.Writer) error {
 func (o *diffOutput) discardLists() {
 	_ = o.spool.file.Close() // Close accepts nil.
 	for _, file := range o.files {
-		_, _ = os.Remove(file.partial.Name()), file.partial.Close()
+		_ = file.partial.Discard()
 	}
 }

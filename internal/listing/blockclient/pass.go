@@ -29,7 +29,15 @@ type Pass struct {
 	client *Client
 	scope  Scope
 	grant  token.Grant
+	// summedEnd is the exclusive end of the keys whose totals Sum has delivered.
+	summedEnd string
 }
+
+// GetBucketID returns the id of the bucket, which differs for each creation of its name.
+func (p *Pass) GetBucketID() record.BucketID { return p.grant.Bucket }
+
+// GetSummedEnd returns, after Sum has failed, the exclusive end of the keys whose totals it delivered.
+func (p *Pass) GetSummedEnd() string { return p.summedEnd }
 
 // OpenPass begins a pass. It fails with ErrUnsupported on a store without the block API.
 func (c *Client) OpenPass(ctx context.Context, bucketName, prefix string) (*Pass, error) {
@@ -96,7 +104,15 @@ func (p *Pass) fetchBlock(ctx context.Context, blockRange Range) (fetchedBlock, 
 
 // Sum passes the results of block.AddUsage for each block to consume, in order. The nodes that hold the blocks compute them.
 func (p *Pass) Sum(ctx context.Context, depth int, consume func([]block.Usage) error) error {
-	return readRanges(ctx, p, p.scope.Prefix, sumWindow, consume, func(ctx context.Context, blockRange Range) ([]block.Usage, string, error) {
+	consumeReply := func(reply *blockapi.SumReply) error {
+		sums := make([]block.Usage, len(reply.Sums))
+		for index, sum := range reply.Sums {
+			sums[index] = block.Usage(sum)
+		}
+		p.summedEnd = reply.End
+		return consume(sums)
+	}
+	return readRanges(ctx, p, p.scope.Prefix, sumWindow, consumeReply, func(ctx context.Context, blockRange Range) (*blockapi.SumReply, string, error) {
 		var reply *blockapi.SumReply
 		if err := p.client.endpoints.Repeat(ctx, func(ctx context.Context) (err error) {
 			reply, err = p.client.fetchSums(ctx, p.scope, p.grant, blockRange, uint32(min(depth, math.MaxInt32)))
@@ -104,11 +120,7 @@ func (p *Pass) Sum(ctx context.Context, depth int, consume func([]block.Usage) e
 		}); err != nil {
 			return nil, "", err
 		}
-		sums := make([]block.Usage, len(reply.Sums))
-		for index, sum := range reply.Sums {
-			sums[index] = block.Usage(sum)
-		}
-		return sums, reply.End, nil
+		return reply, reply.End, nil
 	})
 }
 

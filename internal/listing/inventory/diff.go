@@ -25,13 +25,19 @@ type Listing interface {
 	visitEntries(ctx context.Context, visit func(*Entry) error) error
 	// getScope returns nil if the scope is unknown. It is available from the first visit on, and verified once visitEntries returns nil.
 	getScope() *scopeRecord
+	// getKeySpelling is available after visitEntries.
+	getKeySpelling() keySpelling
 	// GetScopeError reports, after visitEntries, a scope record that is invalid or describes other keys.
 	GetScopeError() error
 }
 
 func (s *Source) getPrefix() string { return s.Prefix }
 
-func (s *Source) getScope() *scopeRecord { return &scopeRecord{Location: s.Location, Filter: s.Filter} }
+func (s *Source) getScope() *scopeRecord {
+	return &scopeRecord{Location: s.Location, bucketOrigin: s.origin, Filter: s.Filter}
+}
+
+func (s *Source) getKeySpelling() keySpelling { return exactSpelling }
 
 // GetScopeError returns nil, because a scan that succeeds is complete.
 func (s *Source) GetScopeError() error { return nil }
@@ -89,11 +95,14 @@ func Diff(ctx context.Context, older, newer Listing, options DiffOptions, report
 	checker := scopeChecker{older: older, newer: newer, options: options}
 	err := joinListings(ctx, older, newer, func(name []byte, olderEntry, newerEntry *Entry) error {
 		checker.hasNewerKeys = checker.hasNewerKeys || newerEntry != nil
+		checker.noteAmbiguousKey(olderEntry, newerEntry)
 		switch {
 		case olderEntry == nil:
 			return report(Added, name)
 		case newerEntry != nil:
-			checker.hasCommonObject = checker.hasCommonObject || isSameObject(olderEntry, newerEntry)
+			if isSameObject(olderEntry, newerEntry) {
+				checker.commonObjectCount++
+			}
 			if isChanged, err := hasChanged(olderEntry, newerEntry, options.ComparesTimes); !isChanged {
 				return err
 			}

@@ -93,6 +93,11 @@ func hasCSVEscape(field string) bool {
 	return len(field) > 1 && field[0] == '\'' && strings.IndexByte(csvEscapedInitials+"\"\r", field[1]) >= 0
 }
 
+// isAlteredByCSVDecoding reports whether reading key from a CSV file without escapes gives another key.
+func isAlteredByCSVDecoding(key []byte) bool {
+	return hasCSVEscape(string(key[:min(len(key), 2)])) || bytes.Contains(key, []byte("\r\n"))
+}
+
 func decodeCSV(field string) (string, error) {
 	if !hasCSVEscape(field) {
 		return field, nil

@@ -3,10 +3,7 @@ package inventory
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/bmatcuk/doublestar/v4"
 )
 
 // Filter selects the objects of a manifest. The zero value selects all.
@@ -20,13 +17,16 @@ type Filter struct {
 	// A key must match one of Include, if there are any, and none of Exclude.
 	Include []string `json:"include,omitempty"`
 	Exclude []string `json:"exclude,omitempty"`
+
+	// hasVersion1Patterns is set for the filter of a scope record of version 1.
+	hasVersion1Patterns bool
 }
 
 // Validate refuses a malformed pattern, and bounds that no object can meet.
 func (f *Filter) Validate() error {
 	for _, pattern := range slices.Concat(f.Include, f.Exclude) {
-		if pattern == "" || !doublestar.ValidatePattern(pattern) {
-			return fmt.Errorf(`pattern %q is empty or has an unfinished [, { or \`, pattern)
+		if _, err := compilePattern(pattern); err != nil {
+			return err
 		}
 	}
 	if f.MaxSize != nil && f.MinSize > *f.MaxSize {
@@ -46,19 +46,9 @@ func (f *Filter) selectsEntry(entry *Entry) bool {
 }
 
 func (f *Filter) selectsKey(key []byte) bool {
-	return (len(f.Include) == 0 || matchesAnyPattern(f.Include, string(key))) && (len(f.Exclude) == 0 || !matchesAnyPattern(f.Exclude, string(key)))
+	return (len(f.Include) == 0 || f.matchesAnyPattern(f.Include, string(key))) && (len(f.Exclude) == 0 || !f.matchesAnyPattern(f.Exclude, string(key)))
 }
 
 func (f *Filter) hasSizeOrTimeBound() bool {
 	return f.MinSize > 0 || f.MaxSize != nil || !f.ModifiedSince.IsZero() || !f.ModifiedBefore.IsZero()
-}
-
-// matchesAnyPattern compares a pattern that has a slash with the whole key, and any other with the key's last segment.
-func matchesAnyPattern(patterns []string, key string) bool {
-	return slices.ContainsFunc(patterns, func(pattern string) bool {
-		if strings.Contains(pattern, "/") {
-			return doublestar.MatchUnvalidated(pattern, key)
-		}
-		return doublestar.MatchUnvalidated(pattern, key[strings.LastIndexByte(key, '/')+1:])
-	})
 }

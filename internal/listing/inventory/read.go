@@ -26,6 +26,15 @@ const (
 	unknownValue = math.MinInt64
 )
 
+// keySpelling says how a tool that converted a manifest between CSV and another line format may have changed its keys.
+type keySpelling int
+
+const (
+	exactSpelling keySpelling = iota
+	mayKeepCSVEscapes
+	mayLackCSVEscapes
+)
+
 // ManifestFile is the keys under Prefix of a saved manifest in any Format.
 type ManifestFile struct {
 	Path, Prefix string
@@ -35,11 +44,20 @@ type ManifestFile struct {
 	// scopeOrigin names the file or the metadata that holds the record.
 	scopeOrigin string
 	scopeErr    error
+	// unverifiedSpelling applies without a valid scope record.
+	unverifiedSpelling keySpelling
 }
 
 func (m *ManifestFile) getPrefix() string { return m.Prefix }
 
 func (m *ManifestFile) getScope() *scopeRecord { return m.scope }
+
+func (m *ManifestFile) getKeySpelling() keySpelling {
+	if m.scope != nil {
+		return exactSpelling
+	}
+	return m.unverifiedSpelling
+}
 
 // GetScopeError reports, once the manifest has been read, a scope record that is invalid or describes other keys.
 func (m *ManifestFile) GetScopeError() error {
@@ -55,7 +73,7 @@ func (m *ManifestFile) visitEntries(ctx context.Context, visit func(*Entry) erro
 		return err
 	}
 	defer file.Close()
-	var previousKey []byte
+	var previousKey, ambiguousKey []byte
 	var keys keySummary
 	prefix := []byte(m.Prefix)
 	err = m.readEntries(file, func(entry *Entry) error {
@@ -67,6 +85,12 @@ func (m *ManifestFile) visitEntries(ctx context.Context, visit func(*Entry) erro
 		}
 		previousKey = append(previousKey[:0], entry.Key...)
 		keys.addKey(entry.Key)
+		// Diff checks the ambiguous keys that it sees, so only those that the prefix hides are left.
+		if m.unverifiedSpelling == mayKeepCSVEscapes && entry.Key[0] == '\'' && !bytes.HasPrefix(entry.Key, prefix) {
+			if decoded, _ := decodeCSV(string(entry.Key)); strings.HasPrefix(decoded, m.Prefix) {
+				ambiguousKey = append(ambiguousKey[:0], entry.Key...)
+			}
+		}
 		if err := ctx.Err(); err != nil || !bytes.HasPrefix(entry.Key, prefix) {
 			return err
 		}
@@ -77,6 +101,9 @@ func (m *ManifestFile) visitEntries(ctx context.Context, visit func(*Entry) erro
 	}
 	if m.scope != nil && m.scope.keySummary != keys {
 		m.scope, m.scopeErr = nil, fmt.Errorf("expected %d keys with digest %d, actual %d with digest %d", m.scope.ObjectCount, m.scope.KeyDigest, keys.ObjectCount, keys.KeyDigest)
+	}
+	if m.scope == nil && ambiguousKey != nil {
+		return fmt.Errorf("manifest %s has no valid scope record, and %w", m.Path, newCSVEscapeError(ambiguousKey))
 	}
 	return nil
 }
@@ -96,11 +123,11 @@ func (m *ManifestFile) readEntries(file *os.File, visit func(*Entry) error) erro
 	m.scopeOrigin = getScopePath(cmp.Or(target, m.Path))
 	m.scope, m.scopeErr = readScopeFile(m.scopeOrigin, file)
 	if !bytes.HasPrefix(start, []byte(gzipMagic)) {
-		return readLineFormat(input, visit)
+		return m.readLineFormat(input, visit)
 	}
 	decompressed, err := gzip.NewReader(input)
 	if err == nil {
-		err = readLineFormat(decompressed, visit)
+		err = m.readLineFormat(decompressed, visit)
 	}
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		return errors.New("the gzip stream is truncated")
@@ -164,4 +191,8 @@ func findColumns(names []string) ([columnCount]int, error) {
 
 func newEncodingError(text []byte) error {
 	return fmt.Errorf("%.120q is not valid UTF-8; save the manifest as UTF-8", text)
+}
+
+func newCSVEscapeError(key []byte) error {
+	return fmt.Errorf("key %.120q may have an escape of the CSV manifest that this file was converted from; compare the original manifest", key)
 }

@@ -25,7 +25,7 @@ const maxRowBytes = 64 << 10
 var errRowTooLong = fmt.Errorf("the row exceeds %d bytes, so a closing quote or a line end is missing", maxRowBytes)
 
 // readLineFormat tells the formats apart by the first line: only a text manifest has a tab there.
-func readLineFormat(encoded io.Reader, visit func(*Entry) error) error {
+func (m *ManifestFile) readLineFormat(encoded io.Reader, visit func(*Entry) error) error {
 	input := bufio.NewReaderSize(transform.NewReader(encoded, unicode.BOMOverride(transform.Nop)), maxRowBytes)
 	start, err := input.Peek(maxRowBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -38,10 +38,15 @@ func readLineFormat(encoded io.Reader, visit func(*Entry) error) error {
 	case bytes.Contains(bytes.TrimSpace(firstLine), []byte("\r")):
 		return errors.New("its lines end in CR; save it with LF or CRLF line ends")
 	case len(firstLine) == 0 || bytes.Contains(firstLine, []byte("\t")):
+		m.unverifiedSpelling = mayKeepCSVEscapes
 		return readLines(input, parseTextLine, visit)
 	case bytes.HasPrefix(bytes.TrimSpace(firstLine), []byte("{")):
+		if !bytes.Contains(firstLine, []byte(`"e_tag":`)) { // That column stems from Parquet.
+			m.unverifiedSpelling = mayKeepCSVEscapes
+		}
 		return readLines(input, parseJSONLine, visit)
 	default:
+		m.unverifiedSpelling = mayLackCSVEscapes
 		return readCSV(input, visit)
 	}
 }
@@ -125,6 +130,18 @@ func parseTextLine(line []byte, row *textRow) (err error) {
 	return err
 }
 
+// jsonTimestamp is text for parseTimestamp.
+type jsonTimestamp string
+
+// UnmarshalJSON takes a number, which pandas writes without its unit, for a time without a zone: both are unknown.
+func (t *jsonTimestamp) UnmarshalJSON(value []byte) error {
+	if '0' <= value[0] && value[0] <= '9' {
+		*t = jsonTimestamp(time.Time{}.Format(time.DateTime))
+		return nil
+	}
+	return json.Unmarshal(value, (*string)(t))
+}
+
 func parseJSONLine(line []byte, row *textRow) error {
 	if !utf8.Valid(line) { // Unmarshal would substitute U+FFFD.
 		return newEncodingError(line)
@@ -133,16 +150,16 @@ func parseJSONLine(line []byte, row *textRow) error {
 		Key, ETag                string
 		Size                     json.Number
 		IsLatest, IsDeleteMarker bool
-		Time                     string `json:"last_modified"`
-		ParquetETag              string `json:"e_tag"`
-		ParquetTime              string `json:"last_modified_date"`
-		ParquetIsLatest          bool   `json:"is_latest"`
-		ParquetIsDeleteMarker    bool   `json:"is_delete_marker"`
+		Time                     jsonTimestamp `json:"last_modified"`
+		ParquetETag              string        `json:"e_tag"`
+		ParquetTime              jsonTimestamp `json:"last_modified_date"`
+		ParquetIsLatest          bool          `json:"is_latest"`
+		ParquetIsDeleteMarker    bool          `json:"is_delete_marker"`
 	}{IsLatest: true, ParquetIsLatest: true}
 	if err := json.Unmarshal(line, &fields); err != nil {
 		return fmt.Errorf("expected one JSON object with the strings key, etag and last_modified and the number size: %w", err)
 	}
-	*row = textRow{fields.Key, fields.Size.String(), cmp.Or(fields.ETag, fields.ParquetETag), cmp.Or(fields.Time, fields.ParquetTime),
+	*row = textRow{fields.Key, fields.Size.String(), cmp.Or(fields.ETag, fields.ParquetETag), string(cmp.Or(fields.Time, fields.ParquetTime)),
 		strconv.FormatBool(fields.IsLatest && fields.ParquetIsLatest), strconv.FormatBool(fields.IsDeleteMarker || fields.ParquetIsDeleteMarker)}
 	if row[keyColumn] == "" || row[timeColumn] == "" {
 		return errors.New("expected the fields key, size, etag and last_modified")

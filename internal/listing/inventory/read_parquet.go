@@ -119,7 +119,7 @@ func (s *parquetSchema) parseRow(row []parquetread.Value, entry *Entry) (err err
 		return newEncodingError(entry.Key)
 	}
 	if s.columns[etagColumn].Name == "etag" && hasCSVEscape(string(entry.Key)) {
-		return fmt.Errorf("key %.120q may have an escape of the CSV manifest that this file was converted from; compare the original manifest", entry.Key)
+		return newCSVEscapeError(entry.Key)
 	}
 	if row[sizeColumn].IsNull {
 		entry.Size = unknownValue

@@ -10,17 +10,25 @@ import (
 	"shardwalk/internal/listing/blockclient"
 )
 
-// readPass calls readBlocks with a new pass, or readPages if the store has no block API.
+// readPass calls readBlocks with a new pass, or readPages if the store has no block API. If the
+// store withdraws that API during the pass, readPages must continue where readBlocks ended.
 func (s *Source) readPass(ctx context.Context, readBlocks func(*blockclient.Pass) error, readPages func() error) error {
 	if s.Concurrency < 1 {
 		return fmt.Errorf("concurrency %d must be at least 1", s.Concurrency)
 	}
 	pass, err := blockclient.New(s.Endpoints).OpenPass(ctx, s.Bucket, s.Prefix)
 	if errors.Is(err, blockclient.ErrUnsupported) {
-		return readPages()
-	}
-	if err == nil {
+		if err := s.setOrigin(s.getEndpointOrigin()); err != nil {
+			return err
+		}
+	} else if err == nil {
+		if err := s.setOrigin(bucketOrigin{BucketID: uint64(pass.GetBucketID())}); err != nil {
+			return err
+		}
 		err = readBlocks(pass)
+	}
+	if errors.Is(err, blockclient.ErrUnsupported) {
+		return readPages()
 	}
 	if err != nil {
 		return fmt.Errorf("list %s: %w", s.Location, err)

@@ -19,7 +19,7 @@ import (
 const (
 	// scopeMetadataKey names the scope record in the footer of a Parquet manifest.
 	scopeMetadataKey    = "shardwalk.scope"
-	scopeRecordVersion  = 1
+	scopeRecordVersion  = 2
 	maxScopeRecordBytes = 4 << 20
 )
 
@@ -45,12 +45,13 @@ func (s *keySummary) addSummary(other keySummary) {
 type scopeRecord struct {
 	Version int `json:"version"`
 	Location
+	bucketOrigin
 	Filter Filter `json:"filter,omitzero"`
 	keySummary
 }
 
 func (s *Source) encodeScopeRecord(keys keySummary) ([]byte, error) {
-	return json.Marshal(scopeRecord{scopeRecordVersion, s.Location, s.Filter, keys})
+	return json.Marshal(scopeRecord{scopeRecordVersion, s.Location, s.origin, s.Filter, keys})
 }
 
 // decodeScopeRecord refuses an unknown field, which could narrow the scope.
@@ -61,8 +62,14 @@ func decodeScopeRecord(input io.Reader) (*scopeRecord, error) {
 	if err := decoder.Decode(&record); err != nil {
 		return nil, err
 	}
-	if record.Version != scopeRecordVersion {
-		return nil, fmt.Errorf("expected version %d, actual %d", scopeRecordVersion, record.Version)
+	if record.Version < 1 || record.Version > scopeRecordVersion {
+		return nil, fmt.Errorf("expected version 1 to %d, actual %d", scopeRecordVersion, record.Version)
+	}
+	record.Filter.hasVersion1Patterns = record.Version == 1
+	if record.Version > 1 {
+		if err := record.Filter.Validate(); err != nil {
+			return nil, err
+		}
 	}
 	return &record, nil
 }

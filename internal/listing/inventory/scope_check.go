@@ -13,10 +13,13 @@ type scopeChecker struct {
 	older, newer Listing
 	options      DiffOptions
 
-	hasNewerKeys, hasDeletions bool
-	// hasCommonObject is the only evidence that a manifest without a scope record lists the other side's bucket.
-	hasCommonObject bool
-	keyBuffer       []byte
+	hasNewerKeys  bool
+	deletionCount int
+	// commonObjectCount is the only evidence that a manifest of unknown origin lists the other side's bucket.
+	commonObjectCount int
+	// ambiguousAddedKey and ambiguousDeletedKey are keys of one side that a conversion from or to CSV can misspell.
+	ambiguousAddedKey, ambiguousDeletedKey string
+	keyBuffer                              []byte
 	// deletionErr does not stop the comparison, because a later error, such as an unsorted key, would be its cause.
 	deletionErr error
 }
@@ -27,9 +30,30 @@ func isSameObject(older, newer *Entry) bool {
 	return !isChanged && err == nil && (older.ModifiedMillis == newer.ModifiedMillis || older.ModifiedMillis%1000 == 0)
 }
 
+// noteAmbiguousKey takes the entries of one name.
+func (c *scopeChecker) noteAmbiguousKey(older, newer *Entry) {
+	if older == nil && isAlteredByCSVDecoding(newer.Key) {
+		c.ambiguousAddedKey = string(newer.Key)
+	} else if newer == nil && isAlteredByCSVDecoding(older.Key) {
+		c.ambiguousDeletedKey = string(older.Key)
+	}
+}
+
+// checkAmbiguousKey fails if key, which only holder has, may be in both listings under two spellings.
+func checkAmbiguousKey(key string, holder, other Listing) error {
+	switch {
+	case key == "":
+	case holder.getKeySpelling() == mayKeepCSVEscapes:
+		return fmt.Errorf("a manifest has no valid scope record, and %w", newCSVEscapeError([]byte(key)))
+	case other.getKeySpelling() == mayLackCSVEscapes:
+		return fmt.Errorf(`a CSV manifest has no valid scope record, and may have key %.120q without the escape of "ls"; compare the original manifest`, key)
+	}
+	return nil
+}
+
 // admitDeletion reports whether a name that the newer listing lacks may be reported as deleted.
 func (c *scopeChecker) admitDeletion(name []byte) bool {
-	if c.hasDeletions = true; c.deletionErr == nil {
+	if c.deletionCount++; c.deletionErr == nil {
 		c.keyBuffer = append(append(c.keyBuffer[:0], c.newer.getPrefix()[:getNameOffset(c.newer)]...), name...)
 		if err := c.checkCoverage(c.keyBuffer); err != nil {
 			c.deletionErr = fmt.Errorf("key %q of OLD may still exist: %w", c.keyBuffer, err)
@@ -62,13 +86,16 @@ func (c *scopeChecker) checkCoverage(key []byte) error {
 // checkResult returns nil if the reports of a comparison that has read both listings are valid.
 func (c *scopeChecker) checkResult() error {
 	older, newer := c.older.getScope(), c.newer.getScope()
-	if err := cmp.Or(c.newer.GetScopeError(), c.deletionErr); err != nil || newer == nil {
+	spellingErr := cmp.Or(checkAmbiguousKey(c.ambiguousAddedKey, c.newer, c.older), checkAmbiguousKey(c.ambiguousDeletedKey, c.older, c.newer))
+	if err := cmp.Or(c.newer.GetScopeError(), spellingErr, c.deletionErr); err != nil || newer == nil {
 		return err
 	}
 	const overrideHint = "pass --allow-other-location to report the keys that NEW lacks"
 	if older == nil {
-		if c.hasDeletions && !c.hasCommonObject && !c.options.AllowsOtherLocation {
-			return fmt.Errorf("OLD has no valid scope record, and none of its objects is in %q with the same ETag and time, so it may list another bucket; %s", newer.Location, overrideHint)
+		// A few common objects prove nothing: one client may write a marker into two buckets within a second.
+		if c.deletionCount > c.commonObjectCount && !c.options.AllowsOtherLocation {
+			return fmt.Errorf("OLD has no valid scope record, and %q lacks %d of its objects and has only %d with the same ETag and time, so OLD may list another bucket; %s",
+				newer.Location, c.deletionCount, c.commonObjectCount, overrideHint)
 		}
 		return nil
 	}
@@ -78,9 +105,15 @@ func (c *scopeChecker) checkResult() error {
 	switch hasManifest := isOlderManifest || isNewerManifest; {
 	case hasManifest && !strings.HasPrefix(older.Prefix, newer.Prefix) && !strings.HasPrefix(newer.Prefix, older.Prefix):
 		return fmt.Errorf("OLD lists the prefix %q and NEW the prefix %q, so no keys could match", older.Prefix, newer.Prefix)
-	case !c.hasDeletions || c.options.AllowsOtherLocation:
+	case c.deletionCount == 0 || c.options.AllowsOtherLocation:
 	case hasManifest && older.Bucket != newer.Bucket:
 		return fmt.Errorf("OLD lists the bucket %q and NEW the bucket %q; %s", older.Bucket, newer.Bucket, overrideHint)
+	case hasManifest && older.isProvenDifferent(newer.bucketOrigin):
+		return fmt.Errorf("OLD lists %s and NEW %s, so they are on different stores or the bucket was created again; %s", older.formatDescription(), newer.formatDescription(), overrideHint)
+	case hasManifest && !older.isProvenEqual(newer.bucketOrigin) && c.commonObjectCount == 0:
+		return fmt.Errorf("OLD and NEW have no object with the same ETag and time, and their scope records do not show that they list the same store; %s", overrideHint)
+	case !hasManifest && !c.hasNewerKeys && older.Location == newer.Location && !older.isProvenEqual(newer.bucketOrigin):
+		return fmt.Errorf("%q has no keys on the store of NEW, which is not that of OLD; %s", newer.Location, overrideHint)
 	case !hasManifest && !c.hasNewerKeys && older.Location != newer.Location:
 		return fmt.Errorf("%q has no keys, so it may be mistyped; %s", newer.Location, overrideHint)
 	case !hasManifest && older.Bucket == newer.Bucket && older.Prefix != newer.Prefix && strings.HasPrefix(newer.Prefix, older.Prefix):

@@ -47,6 +47,10 @@ type Source struct {
 	Gzip bool
 	// OnProgress, if set, is called after each page or block, from one goroutine.
 	OnProgress func(Progress)
+
+	// origin is that of the latest scan. resumedOrigin, if set, is the only one that a scan accepts.
+	origin        bucketOrigin
+	resumedOrigin *bucketOrigin
 }
 
 // Progress says how much of a scan has been delivered.
@@ -73,7 +77,10 @@ func scan[Value any](ctx context.Context, source *Source, startAfter string, con
 	convertRun := newRunConverter(&source.Filter, convert)
 	return source.readPass(ctx,
 		func(pass *blockclient.Pass) error {
-			return scanBlocks(ctx, source, pass, startAfter, convertRun, consume)
+			return scanBlocks(ctx, source, pass, startAfter, convertRun, func(run convertedRun[Value]) error {
+				startAfter = run.lastKey
+				return consume(run)
+			})
 		},
 		func() error { return scanPages(ctx, source, startAfter, convertRun, consume) })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"shardwalk/internal/listing/block"
 	"shardwalk/internal/listing/blockclient"
@@ -20,24 +21,37 @@ func SumUsage(ctx context.Context, source *Source, depth int, report func(Usage)
 		return fmt.Errorf("depth %d must not be negative", depth)
 	}
 	totals := usageStack{open: []Usage{{Prefix: source.Prefix}}, report: report}
+	summedEnd := ""
 	sumPage := newRunConverter(new(Filter), func(entries entrySequence) (sums []Usage) {
 		for entry := range entries {
-			sums = block.AddUsage(sums, entry.Key, entry.Size, len(source.Prefix), depth)
+			if string(entry.Key) >= summedEnd {
+				sums = block.AddUsage(sums, entry.Key, entry.Size, len(source.Prefix), depth)
+			}
 		}
 		return sums
 	})
 	err := source.readPass(ctx, func(pass *blockclient.Pass) error {
+		defer func() { summedEnd = pass.GetSummedEnd() }()
 		return pass.Sum(ctx, depth, func(sums []Usage) error {
 			source.reportProgress(Progress{ObjectCount: int(totals.open[0].ObjectCount)})
 			return totals.addAll(sums)
 		})
 	}, func() error {
-		return scanPages(ctx, source, "", sumPage, func(page convertedRun[[]Usage]) error { return totals.addAll(page.value) })
+		return scanPages(ctx, source, getPrecedingKey(summedEnd), sumPage, func(page convertedRun[[]Usage]) error { return totals.addAll(page.value) })
 	})
 	for err == nil && len(totals.open) > 0 {
 		err = totals.closeInnermost()
 	}
 	return err
+}
+
+// getPrecedingKey returns the longest proper prefix of bound that is valid UTF-8.
+func getPrecedingKey(bound string) string {
+	key := bound[:max(len(bound)-1, 0)]
+	for !utf8.ValidString(key) {
+		key = key[:len(key)-1]
+	}
+	return key
 }
 
 // usageStack holds the running totals of nested directories, outermost first.

@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,10 +24,12 @@ const (
 	// CheckpointSuffix names the file that says how much of the partial file is valid.
 	CheckpointSuffix = ".checkpoint"
 
-	checkpointVersion  = 2
+	checkpointVersion  = 3
 	checkpointInterval = time.Second
 	fileMode           = 0o644
 )
+
+var errOtherOrigin = errors.New("the checkpoint may belong to another bucket of this name")
 
 // Position is the end of the part of a manifest that has been written.
 type Position struct {
@@ -43,6 +44,7 @@ type Position struct {
 type checkpoint struct {
 	Version int `json:"version"`
 	Location
+	bucketOrigin
 	Format Format `json:"format"`
 	// Filter is compared in its JSON form, and is absent if it selects all objects.
 	Filter json.RawMessage `json:"filter,omitempty"`
@@ -107,7 +109,7 @@ func WriteFile(ctx context.Context, source *Source, format Format, path string, 
 		return Position{}, err
 	}
 	defer file.Close()
-	saved := checkpoint{checkpointVersion, source.Location, format, bytes.TrimPrefix(filter, []byte("{}")), Position{StartedAt: time.Now()}}
+	saved := checkpoint{checkpointVersion, source.Location, bucketOrigin{}, format, bytes.TrimPrefix(filter, []byte("{}")), Position{StartedAt: time.Now()}}
 	if resume {
 		err = file.loadCheckpoint(&saved)
 	} else {
@@ -119,7 +121,14 @@ func WriteFile(ctx context.Context, source *Source, format Format, path string, 
 	if err != nil {
 		return Position{}, err
 	}
+	if saved.LastKey != "" {
+		source = new(*source)
+		source.resumedOrigin = &saved.bucketOrigin
+	}
 	position, err := file.appendManifest(ctx, source, saved)
+	if errors.Is(err, errOtherOrigin) {
+		return position, err
+	}
 	if err != nil && position.ObjectCount == 0 { // There is nothing to resume.
 		return position, errors.Join(err, file.removeCheckpoint(), os.Remove(file.Name()))
 	}
@@ -130,34 +139,19 @@ func WriteFile(ctx context.Context, source *Source, format Format, path string, 
 		return position, file.Publish()
 	}
 	// A crash between these steps leaves no scope file, rather than that of another listing.
-	if err := removeScopeFile(path); err != nil {
+	if err := removeScopeFile(file.finalPath); err != nil {
 		return position, err
 	}
 	if err := file.Publish(); err != nil {
 		return position, err
 	}
-	return position, source.writeScopeFile(path, position.keySummary)
+	return position, source.writeScopeFile(file.finalPath, position.keySummary)
 }
 
 // PartialFile is an output file in progress, locked against other processes.
 type PartialFile struct {
 	*os.File
 	finalPath string
-}
-
-// OpenPartialFile opens, for appending, the file that becomes path when it is published.
-func OpenPartialFile(path string) (PartialFile, error) {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return PartialFile{}, fmt.Errorf("output %s exists and is not a regular file", path)
-	}
-	file, err := os.OpenFile(path+PartialSuffix, os.O_CREATE|os.O_WRONLY|os.O_APPEND, fileMode)
-	if err != nil {
-		return PartialFile{}, err
-	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return PartialFile{}, errors.Join(fmt.Errorf("lock %s, which another process may be writing: %w", file.Name(), err), file.Close())
-	}
-	return PartialFile{file, path}, nil
 }
 
 // appendManifest saves checkpoints from another goroutine, so that syncing does not stall the listing.
@@ -183,7 +177,7 @@ func (f PartialFile) appendManifest(ctx context.Context, source *Source, saved c
 				return err
 			}
 			if latest != nil {
-				saved.Position = *latest
+				saved.Position, saved.bucketOrigin = *latest, source.origin
 				if err := f.saveCheckpoint(saved); err != nil {
 					return err
 				}
@@ -225,7 +219,7 @@ func (f PartialFile) loadCheckpoint(expected *checkpoint) error {
 	case info.Size() < saved.Offset:
 		return fmt.Errorf("%s has %d bytes, but its checkpoint covers %d; start again without --resume", f.Name(), info.Size(), saved.Offset)
 	}
-	expected.Position = saved.Position
+	expected.Position, expected.bucketOrigin = saved.Position, saved.bucketOrigin
 	return nil
 }
 
@@ -234,6 +228,10 @@ func (f PartialFile) removeCheckpoint() error {
 	if err := os.Remove(f.finalPath + CheckpointSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	return f.syncDirectory()
+}
+
+func (f PartialFile) syncDirectory() error {
 	directory, err := os.Open(filepath.Dir(f.finalPath))
 	if err != nil {
 		return err
@@ -247,8 +245,12 @@ func (f PartialFile) Publish() error {
 	if err := f.Sync(); err != nil {
 		return err
 	}
+	// After the rename, a checkpoint may be that of the next run.
+	if err := f.removeCheckpoint(); err != nil {
+		return err
+	}
 	if err := os.Rename(f.Name(), f.finalPath); err != nil {
 		return err
 	}
-	return f.removeCheckpoint()
+	return f.syncDirectory()
 }

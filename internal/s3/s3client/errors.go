@@ -81,6 +81,12 @@ func IsTransient(err error) bool {
 	}
 }
 
+// mayBeEndpointSpecific reports whether another endpoint of the store may accept a request that one
+// has refused for good, because their settings or clocks differ.
+func mayBeEndpointSpecific(err error) bool {
+	return GetStatusCode(err) == http.StatusNotImplemented || GetErrorCode(err) == "RequestTimeTooSkewed"
+}
+
 // readError consumes and closes the body of an error response.
 func readError(response *http.Response) *Error {
 	defer closeBody(response)

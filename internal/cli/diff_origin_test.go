@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"shardwalk/internal/s3/s3client/s3test"
+)
+
+func (f diffFixture) expectFailure(command, expectedMessage string) {
+	f.Helper()
+	if status, stdout, stderr := runCommand(command); status == 0 || stdout != "" || !strings.Contains(stderr, expectedMessage) {
+		f.Errorf("%s: expected only an error with %q, actual status %d, output %.100q and %q", command, expectedMessage, status, stdout, stderr)
+	}
+}
+
+// downgradeScopeRecord converts the record of a manifest to version 1, and gives it the JSON members in extraFields.
+func (f diffFixture) downgradeScopeRecord(name, extraFields string) {
+	record := strings.Replace(f.readFile("."+name+".scope"), `"version":2`, `"version":1`, 1)
+	f.writeFile("."+name+".scope", regexp.MustCompile(`"endpoints":\[.*?\],`).ReplaceAllLiteralString(record, extraFields))
+}
+
+func TestDiffRefusesABucketOfTheSameNameOnAnotherStore(t *testing.T) {
+	_, emptyEndpoint := startStore(t, "data")
+	_, otherEndpoint := startStore(t, "data", "other")
+	for _, format := range manifestFormats {
+		f := newDiffFixture(t)
+		f.expectOutput("ls s3://data -o old --format "+format, "")
+		f.expectOutput("ls s3://data -o other --endpoints "+otherEndpoint+" --format "+format, "")
+		for _, arguments := range []string{"old other", "s3://data other", "old s3://data --endpoints " + otherEndpoint, "old s3://data --endpoints " + emptyEndpoint,
+			"s3://data s3://data --old-endpoints " + f.endpoint + " --endpoints " + emptyEndpoint} {
+			f.expectRefusal(arguments, "--allow-other-location")
+			f.expectOutput("diff --allow-other-location --deleted - "+arguments, "2026/a\n2026/b\n2027/a\n2027/b.bam\n")
+		}
+	}
+}
+
+func TestScopeRecordOfVersion1KeepsItsMeaning(t *testing.T) {
+	f := newDiffFixture(t)
+	_, otherEndpoint := startStore(t, "data", "other")
+	f.expectOutput("ls s3://data -o old", "")
+	f.downgradeScopeRecord("old", "")
+	f.requireSuccess(f.client.DeleteObject(t.Context(), "data", "2026/a"))
+	f.expectOutput("diff old s3://data", "deleted\t2026/a\n")
+	f.expectRefusal("old s3://data --endpoints "+otherEndpoint, "--allow-other-location")
+
+	f.expectOutput("ls s3://data/2027/ -o new", "")
+	f.downgradeScopeRecord("new", `"filter":{"include":["2027/a**","2027/b**"]},`)
+	_, err := f.client.PutObject(t.Context(), "data", "2027/a/nested", nil)
+	f.requireSuccess(err)
+	f.expectRefusal("s3://data/2027/ new", "the filter")
+}
+
+func TestResumeRefusesACheckpointOfAnotherStore(t *testing.T) {
+	f, store := newDiffFixture(t), s3test.NewStore("data")
+	for index := range 1500 {
+		store.Put("data", fmt.Sprintf("1%04d", index), nil)
+	}
+	store.SetHooks(s3test.Hooks{Intercept: func(writer http.ResponseWriter, request *http.Request) bool {
+		isSecondPage := request.URL.Query().Has("continuation-token")
+		if isSecondPage {
+			s3test.WriteError(writer, http.StatusForbidden, "AccessDenied")
+		}
+		return isSecondPage
+	}})
+	_, servers := store.StartEndpoints(t, 1)
+	const command = "ls s3://data -o manifest --resume"
+	f.expectFailure(command+" --endpoints "+servers[0].URL, "holds the first")
+	f.expectFailure(command, "another bucket of this name")
+	store.SetHooks(s3test.Hooks{})
+	f.expectOutput(command+" --endpoints "+servers[0].URL, "")
+	if lineCount := strings.Count(f.readFile("manifest"), "\n"); lineCount != 1500 {
+		t.Errorf("expected 1500 lines, actual %d", lineCount)
+	}
+}
+
+func TestDiffRefusesKeysThatAConversionMisspelled(t *testing.T) {
+	f := newDiffFixture(t)
+	formatJSONLine := func(key string) string {
+		return fmt.Sprintf(`{"key":%q,"size":1,"etag":%q,"last_modified":1798761600000}`+"\n", key, testETag)
+	}
+	// Each file has the field of the other unchanged, as after a conversion in either direction.
+	for _, field := range []string{"'@eaDir/x", `'"Icon\u000d"`, "d\r\ne"} {
+		f.writeFile("csv", csvHeader+`"`+strings.ReplaceAll(field, `"`, `""`)+`",1,`+testETag+",2027-01-01T00:00:00Z\n")
+		f.writeFile("jsonl", formatJSONLine(field))
+		f.expectRefusal("csv jsonl --assume-complete", "compare the original manifest")
+		f.expectRefusal("jsonl csv --assume-complete", "compare the original manifest")
+		f.expectOutput("diff jsonl jsonl", "")
+	}
+	_, endpoint := startStore(t, "data", "@eaDir/x")
+	f.writeFile("jsonl", formatJSONLine("'@eaDir/x"))
+	f.expectRefusal("s3://data/@eaDir/ jsonl --assume-complete --endpoints "+endpoint, "compare the original manifest")
+}
+
+func TestOneCommonObjectDoesNotTieAManifestToABucket(t *testing.T) {
+	f := newDiffFixture(t)
+	f.expectOutput("ls s3://data/2026/a -o common", "")
+	f.writeFile("old", f.readFile("common")+"y"+textRowSuffix+"z"+textRowSuffix)
+	f.expectRefusal("old s3://data", "--allow-other-location")
+}
+
+func TestFailedDiffLeavesNoEarlierList(t *testing.T) {
+	f := newDiffFixture(t)
+	for _, arguments := range []string{"s3://data s3://absent", "s3://data s3://data --profile absent", "absent s3://data"} {
+		f.writeFile("deleted", "2026/a\n")
+		f.expectFailure("diff --deleted deleted "+arguments, "absent")
+		if _, err := os.Stat("deleted"); err == nil {
+			t.Errorf("diff %s left the earlier list", arguments)
+		}
+	}
+	f.expectOutput("ls s3://data -o old", "")
+	f.expectFailure("diff old s3://data --added ./old", "would replace a manifest")
+	f.expectOutput("diff old s3://data", "")
+}
+
+func TestOutputFollowsLinksAndRefusesDescriptors(t *testing.T) {
+	f := newDiffFixture(t)
+	f.requireSuccess(os.Mkdir("shared", 0o700))
+	f.requireSuccess(os.Symlink("shared/target", "link"))
+	f.writeFile("empty", "")
+	f.expectOutput("ls s3://data -o link", "")
+	f.expectOutput("diff s3://data shared/target", "")
+	f.readFile("shared/.target.scope")
+	f.expectOutput("diff empty s3://data/2026/ --added link", "")
+	if content := f.readFile("shared/target"); content != "a\nb\n" {
+		t.Errorf("the target of the link has %q", content)
+	}
+	file, err := os.Create("redirected")
+	f.requireSuccess(err)
+	defer file.Close()
+	f.requireSuccess(os.Symlink(fmt.Sprint("/dev/fd/", file.Fd()), "stdout"))
+	f.expectFailure("ls s3://data -o stdout", "file descriptor")
+	f.expectFailure("diff empty s3://data --added stdout", "file descriptor")
+}

@@ -1,0 +1,114 @@
+package inventory
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/bmatcuk/doublestar/v4"
+)
+
+// compiledPatterns maps each pattern to its *regexp.Regexp.
+var compiledPatterns sync.Map
+
+// matchesAnyPattern compares a pattern that has a slash with the whole key, and any other with the key's last segment.
+func (f *Filter) matchesAnyPattern(patterns []string, key string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		subject := key
+		if !strings.Contains(pattern, "/") {
+			subject = key[strings.LastIndexByte(key, '/')+1:]
+		}
+		if f.hasVersion1Patterns { // The manifest lacks the keys that this matcher left out.
+			return doublestar.MatchUnvalidated(pattern, subject)
+		}
+		expression, err := compilePattern(pattern)
+		return err == nil && expression.MatchString(subject)
+	})
+}
+
+func compilePattern(pattern string) (*regexp.Regexp, error) {
+	if expression, found := compiledPatterns.Load(pattern); found {
+		return expression.(*regexp.Regexp), nil
+	}
+	if pattern == "" || !utf8.ValidString(pattern) || !doublestar.ValidatePattern(pattern) {
+		return nil, fmt.Errorf(`pattern %q is empty, is not UTF-8, or has an unfinished [, { or \`, pattern)
+	}
+	expression, err := regexp.Compile(`(?s)\A` + translatePattern(pattern) + `\z`)
+	if err != nil {
+		return nil, fmt.Errorf("pattern %q is invalid: %w", pattern, err)
+	}
+	compiledPatterns.Store(pattern, expression)
+	return expression, nil
+}
+
+// translatePattern converts a valid pattern to a regular expression in which only "**" and "/" match a slash.
+func translatePattern(pattern string) string {
+	var expression strings.Builder
+	// groupStarts holds isSegmentStart as it was at each open brace.
+	var groupStarts []bool
+	for isSegmentStart := true; pattern != ""; {
+		term, rest, startsSegment := "", pattern[1:], false
+		switch first := pattern[0]; {
+		case strings.HasPrefix(pattern, "**"):
+			if term, rest = ".*", strings.TrimLeft(pattern, "*"); isSegmentStart && strings.HasPrefix(rest, "/") {
+				term, rest, startsSegment = "(?:.*/)?", rest[1:], true
+			}
+		case first == '*':
+			term = "[^/]*"
+		case first == '?':
+			term = "[^/]"
+		case first == '[':
+			term, rest = translateClass(rest)
+		case first == '{':
+			term, groupStarts, startsSegment = "(?:", append(groupStarts, isSegmentStart), isSegmentStart
+		case first == ',' && len(groupStarts) > 0:
+			term, startsSegment = "|", groupStarts[len(groupStarts)-1]
+		case first == '}' && len(groupStarts) > 0:
+			term, groupStarts = ")", groupStarts[:len(groupStarts)-1]
+		default:
+			var character rune
+			character, rest = cutLiteral(pattern)
+			term, startsSegment = regexp.QuoteMeta(string(character)), character == '/'
+		}
+		expression.WriteString(term)
+		pattern, isSegmentStart = rest, startsSegment
+	}
+	return expression.String()
+}
+
+// translateClass converts the character class whose "[" precedes pattern.
+func translateClass(pattern string) (class, rest string) {
+	var ranges strings.Builder
+	if pattern[0] == '!' || pattern[0] == '^' {
+		ranges.WriteString("^/")
+		pattern = pattern[1:]
+	}
+	for pattern != "" && pattern[0] != ']' {
+		low, rest := cutLiteral(pattern)
+		high := low
+		if len(rest) > 1 && rest[0] == '-' && rest[1] != ']' {
+			high, rest = cutLiteral(rest[1:])
+		}
+		if low < '/' {
+			fmt.Fprintf(&ranges, `\x{%x}-\x{%x}`, low, min(high, '/'-1))
+		}
+		if high > '/' {
+			fmt.Fprintf(&ranges, `\x{%x}-\x{%x}`, max(low, '/'+1), high)
+		}
+		pattern = rest
+	}
+	if ranges.Len() == 0 { // The class has only a slash, so it matches nothing.
+		ranges.WriteString(`^\s\S`)
+	}
+	return "[" + ranges.String() + "]", strings.TrimPrefix(pattern, "]")
+}
+
+// cutLiteral returns the first character of pattern, without its escape.
+func cutLiteral(pattern string) (character rune, rest string) {
+	pattern = strings.TrimPrefix(pattern, `\`)
+	character, size := utf8.DecodeRuneInString(pattern)
+	return character, pattern[size:]
+}
