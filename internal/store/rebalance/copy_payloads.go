@@ -31,6 +31,7 @@ func (p *copyPass) copyWrites(ctx context.Context, writes []disk.CopiedWrite, th
 // fetchPayloads calls store with consecutive parts of writes, in which it has filled in the payloads.
 func (p *copyPass) fetchPayloads(ctx context.Context, writes []disk.CopiedWrite, store func([]disk.CopiedWrite) error) error {
 	for len(writes) > 0 {
+		p.waitWhilePaused(ctx)
 		count := min(len(writes), recordsPerPage)
 		request := &diskapi.ExportPayloadsRequest{Header: p.header}
 		var objectIndexes []int
@@ -116,6 +117,7 @@ func (p *copyPass) copySegments(ctx context.Context, write *disk.CopiedWrite, th
 
 func (p *copyPass) transferSegment(ctx context.Context, file diskapi.SegmentID, size int64, throttle throttleFunc) error {
 	for offset := int64(0); offset < size; offset += segmentChunkSize {
+		p.waitWhilePaused(ctx)
 		request := &diskapi.ReadSegmentRequest{Disk: p.header.Disk, Segment: file, Offset: offset, Size: int(min(segmentChunkSize, size-offset))}
 		reply, err := diskapi.ExportSegment.Call(ctx, p.transport, p.source, request)
 		if err != nil {
@@ -127,4 +129,11 @@ func (p *copyPass) transferSegment(ctx context.Context, file diskapi.SegmentID, 
 		}
 	}
 	return nil
+}
+
+// waitWhilePaused suspends a pass, which lasts at least as long as its largest object. Requests wait for a handoff, so that goes on.
+func (p *copyPass) waitWhilePaused(ctx context.Context) {
+	for placement := p.layout.GetPlacement(); placement.IsPaused && !placement.IsServing(p.child.ID) && waitForChange(ctx, placement, idleDelay); {
+		placement = p.layout.GetPlacement()
+	}
 }
