@@ -2,7 +2,9 @@ package object
 
 import (
 	"context"
+	"crypto/md5"
 	"fmt"
+	"hash"
 	"io"
 
 	"shardwalk/internal/cluster/layout"
@@ -69,12 +71,13 @@ func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, s
 	write := store.client.BeginWrite(target)
 	defer write.WatchKey(ctx)()
 	if w.segments == nil {
-		stream := store.newShardStream(write.GetTarget(), diskapi.SegmentID{WriteID: write.ID}, store.layout.SetSize())
-		stream.interruptIfStalled = body.InterruptIfStalled
-		stored, md5Sum, err := stream.writeFrom(ctx, source)
-		if err != nil {
+		digest := md5.New()
+		var stored storedSegment
+		var err error
+		if write, stored, err = w.streamBody(ctx, write, source, body, digest); err != nil {
 			return err
 		}
+		md5Sum := [md5.Size]byte(digest.Sum(nil))
 		if w.header.checksum, err = body.finish(md5Sum); err != nil {
 			return err
 		}
@@ -82,6 +85,24 @@ func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, s
 		w.summary = record.Summary{ETag: md5Sum, Size: stored.size, ModifiedMillis: store.client.Now().UnixMilli()}
 	}
 	return w.commit(ctx, write)
+}
+
+// streamBody writes source as one segment, and returns the attempt that has its files. A dropped disk never rejoins a
+// segment, so failures at different times would add up. The bytes so far are therefore encoded again as soon as they
+// have fewer than k + P shards, and the disks that have returned take part in that.
+func (w *segmentedWrite) streamBody(ctx context.Context, write *quorum.Write, source io.Reader, body *Body, digest hash.Hash) (*quorum.Write, storedSegment, error) {
+	store := w.store
+	for written := (storedSegment{}); ; write = write.Restart() {
+		stream := store.newShardStream(write.GetTarget(), diskapi.SegmentID{WriteID: write.ID}, store.layout.SetSize()-written.dropped.Count())
+		stream.reencodedSize, stream.digest, stream.interruptIfStalled = written.size, digest, body.InterruptIfStalled
+		reader := store.newReencodeReader(ctx, written)
+		stored, isEnd, err := stream.writeFrom(ctx, io.MultiReader(reader, source))
+		if reader.Close(); isEnd || err != nil {
+			return write, stored, err
+		}
+		written = stored
+		store.reencodeCount.Inc()
+	}
 }
 
 // commit commits the segments, starting with write, and once more after a transient failure.
@@ -188,10 +209,10 @@ func (w *segmentedWrite) prepare(ctx context.Context, write *quorum.Write) (prep
 func (w *segmentedWrite) reencode(ctx context.Context, write *quorum.Write, index, diskCount int) error {
 	store, old, target := w.store, w.segments[index], write.GetTarget()
 	store.reencodeCount.Inc()
-	reader := store.newSegmentReader(ctx, &shardSource{store: store, set: old.set}, []storedSegment{old}, Range{Length: old.size})
+	reader := store.newReencodeReader(ctx, old)
 	defer reader.Close()
 	stream := store.newShardStream(target, diskapi.SegmentID{WriteID: write.ID, Index: uint32(index)}, diskCount)
-	stream.isReencode, stream.writer.excluded = true, w.unprepared
+	stream.reencodedSize, stream.writer.excluded = old.size, w.unprepared
 	stored, _, err := stream.writeFrom(ctx, reader)
 	if err != nil {
 		return fmt.Errorf("re-encode segment %d of %v: %w", index, target.Key, err)

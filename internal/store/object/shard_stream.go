@@ -2,8 +2,8 @@ package object
 
 import (
 	"context"
-	"crypto/md5"
 	"errors"
+	"hash"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -24,8 +24,10 @@ type shardStream struct {
 	store  *Store
 	writer *shardWriter
 	code   erasure.Code
-	// isReencode is set for the second pass over an upload, which needs no MD5 and must not be refused.
-	isReencode bool
+	// reencodedSize is the length of the source's start that an earlier stream has written. It needs no MD5, and must not be refused.
+	reencodedSize int64
+	// digest receives the other bytes.
+	digest hash.Hash
 	// interruptIfStalled is that of the Body.
 	interruptIfStalled func() bool
 }
@@ -43,22 +45,22 @@ func (s *Store) newShardStream(target quorum.Target, file diskapi.SegmentID, dis
 	code := s.codec.NewCode(s.chooseDataShards(target.Set, diskCount), computeSeed(file))
 	writer := &shardWriter{
 		store: s, set: target.Set, key: target.Key, file: file, isRebuild: target.IsReproposal(), live: s.layout.AllDisks(),
-		minCount: s.layout.Quorum(), sufficientCount: code.DataShards + s.layout.Parity(),
+		minCount: s.layout.Quorum(), sufficientCount: code.DataShards + s.layout.Parity(), dataShards: code.DataShards,
 	}
 	return &shardStream{store: s, writer: writer, code: code}
 }
 
-// writeFrom writes source to its end. The files are not synced, and may be too few for I1.
-func (s *shardStream) writeFrom(ctx context.Context, source io.Reader) (storedSegment, [md5.Size]byte, error) {
+// writeFrom writes source, and reports whether it has reached its end. It stops earlier, but only beyond reencodedSize, if
+// the segment could not survive P more failures. The files are not synced, and may be too few for I1.
+func (s *shardStream) writeFrom(ctx context.Context, source io.Reader) (_ storedSegment, isEnd bool, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	toHash, toSend := make(chan *bufferedStripe, pipelineDepth), make(chan *bufferedStripe, pipelineDepth)
-	digest := md5.New()
 	var stages sync.WaitGroup
 	stages.Go(func() {
 		for stripe := range toHash {
-			if !s.isReencode {
-				digest.Write(stripe.buffer[:stripe.Size])
+			if start := max(s.reencodedSize-stripe.Offset, 0); start < int64(stripe.Size) {
+				s.digest.Write(stripe.buffer[start:stripe.Size])
 			}
 			s.release(stripe)
 		}
@@ -75,7 +77,7 @@ func (s *shardStream) writeFrom(ctx context.Context, source io.Reader) (storedSe
 	})
 
 	var size int64
-	for isEnd := false; !isEnd && ctx.Err() == nil; {
+	for !isEnd && ctx.Err() == nil && (size <= s.reencodedSize || !s.writer.needsReencode()) {
 		stripe, err := s.readStripe(ctx, source, size)
 		if isEnd = errors.Is(err, io.EOF); err != nil && !isEnd {
 			cancel(err)
@@ -95,7 +97,7 @@ func (s *shardStream) writeFrom(ctx context.Context, source io.Reader) (storedSe
 		segment: segment{size: size, dataShards: s.code.DataShards, seed: s.code.Seed},
 		set:     s.writer.set, file: s.writer.file, dropped: s.store.layout.AllDisks() &^ s.writer.live,
 	}
-	return stored, [md5.Size]byte(digest.Sum(nil)), context.Cause(ctx)
+	return stored, isEnd, context.Cause(ctx)
 }
 
 // readStripe returns the stripe at offset, if source has any byte of it, and the error that ended source.
@@ -106,7 +108,7 @@ func (s *shardStream) readStripe(ctx context.Context, source io.Reader, offset i
 	if count == 0 {
 		return nil, readErr
 	}
-	if err := s.store.uploadBudget.acquire(ctx, offset > 0 || s.isReencode); err != nil {
+	if err := s.store.uploadBudget.acquire(ctx, offset > 0 || s.reencodedSize > 0); err != nil {
 		return nil, err
 	}
 	stripe := &bufferedStripe{

@@ -1,0 +1,82 @@
+package object
+
+import (
+	"bytes"
+	"crypto/md5"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/replication/quorum"
+)
+
+// pacedReader takes 100 ms for each read, so that the disks have answered one stripe before the next.
+type pacedReader struct{ io.Reader }
+
+func (r pacedReader) Read(buffer []byte) (int, error) {
+	time.Sleep(100 * time.Millisecond)
+	return r.Reader.Read(buffer)
+}
+
+// putWithEvents uploads data as "key", and runs events at equal distances in it.
+func (f *fixture) putWithEvents(data []byte, events ...func()) (*Info, error) {
+	var readers []io.Reader
+	distance := len(data) / (len(events) + 1)
+	for index, event := range events {
+		readers = append(readers, bytes.NewReader(data[index*distance:][:distance]), hookReader(func() error { event(); return nil }))
+	}
+	readers = append(readers, bytes.NewReader(data[len(events)*distance:]))
+	return f.store.Put(f.Context(), testBucket, "key", nil, Body{Reader: pacedReader{io.MultiReader(readers...)}, Size: int64(len(data))})
+}
+
+// Each node stops when the one before it has returned, and the last is still down at the end of the upload.
+func TestUploadOutlastsARollingRestart(t *testing.T) {
+	for _, shape := range []disktest.Options{{SetSize: 4, Parity: 1}, {SetSize: 8, Parity: 2, NodeCount: 4, DisksPerNode: 2}, {SetSize: 8, Parity: 2}} {
+		t.Run(fmt.Sprint(shape.SetSize, shape.NodeCount), func(t *testing.T) {
+			runFixture(t, shape, Options{}, func(f *fixture) {
+				events := []func(){func() { f.StopNode(0) }}
+				for index := range layout.NodeIndex(3) {
+					events = append(events, func() { f.StartNode(index); f.StopNode(index + 1) })
+				}
+				data := newData(25<<20 + 1)
+				info, err := f.putWithEvents(data, events...)
+				if f.check(err); info.ETag != md5.Sum(data) {
+					f.Errorf("expected ETag %x, actual %x", md5.Sum(data), info.ETag)
+				}
+				f.StartNode(3)
+				f.WipeNode(0)
+				f.expectContent("key", data)
+			})
+		})
+	}
+}
+
+// The bytes that disk 0 has missed need disk 1, which is unreachable for 5 s.
+func TestReencodeWaitsForADiskThatItNeeds(t *testing.T) {
+	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
+		data := newData(1 << 20)
+		body := newHookedBody(data, func() error { f.StopNode(0); return nil })
+		body.Finish = func([md5.Size]byte) (Checksum, error) {
+			f.StartNode(0)
+			f.Network.Partition([]layout.NodeIndex{1}, []layout.NodeIndex{4})
+			time.AfterFunc(5*time.Second, f.Network.Heal)
+			return Checksum{}, nil
+		}
+		_, err := f.store.Put(f.Context(), testBucket, "key", nil, body)
+		f.check(err)
+		f.expectContent("key", data)
+	})
+}
+
+func TestUploadFailsSoonBeyondParity(t *testing.T) {
+	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
+		var faultTime time.Time
+		_, err := f.putWithEvents(newData(18<<20), func() { f.StopNode(0) }, func() { f.StopNode(1); faultTime = time.Now() })
+		if f.expectError(err, quorum.ErrNoQuorum); time.Since(faultTime) > time.Second {
+			f.Errorf("the refusal took %v of simulated time", time.Since(faultTime))
+		}
+	})
+}
