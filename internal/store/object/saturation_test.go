@@ -2,6 +2,7 @@ package object
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -93,6 +94,40 @@ func TestUploadsSlowDownToTheRateOfTheDrives(t *testing.T) {
 		stripeSize := f.store.codec.NewCode(3, 0).GetStripeSize()
 		if blockCount := int64(uploadCount * ((size + stripeSize - 1) / stripeSize)); sendCount.Load() <= blockCount {
 			f.Errorf("expected a refused block, actual sendCount=%d for blockCount=%d", sendCount.Load(), blockCount)
+		}
+	})
+}
+
+// The readers keep a queue of about 100 ms at each data disk.
+func TestRangeReadsDoNotMultiplyOnSaturatedDrives(t *testing.T) {
+	const readerCount, readsPerReader = 72, 40
+	runFixture(t, disktest.Options{SetSize: 8, Parity: 2, WrapFS: newSerialDrives(8 * time.Millisecond)}, Options{BufferBytes: 1 << 30}, func(f *fixture) {
+		data := newData(3 << 20)
+		f.put("key", data)
+		var blockReadCount atomic.Int64
+		f.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
+			if envelope.Method == diskapi.ReadSegment.ID && !envelope.IsReply {
+				blockReadCount.Add(1)
+			}
+			return rpctest.Deliver
+		})
+		var readers sync.WaitGroup
+		for index := range uint64(readerCount) {
+			readers.Go(func() {
+				random := rand.New(rand.NewPCG(index, 0))
+				for range readsPerReader {
+					offset := random.IntN(len(data))
+					actual, err := f.readRange("key", func(*Info) (Range, error) { return Range{int64(offset), 1}, nil })
+					if err != nil || actual[0] != data[offset] {
+						f.Errorf("offset=%d: expected byte %d, actual %v, error=%v", offset, data[offset], actual, err)
+					}
+				}
+			})
+		}
+		readers.Wait()
+		f.Log("block reads for each range:", float64(blockReadCount.Load())/(readerCount*readsPerReader))
+		if actual := blockReadCount.Load(); actual > 2*readerCount*readsPerReader {
+			f.Errorf("expected at most 2 block reads for each of %d ranges, actual %d", readerCount*readsPerReader, actual)
 		}
 	})
 }
