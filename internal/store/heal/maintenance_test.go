@@ -217,25 +217,30 @@ func TestRestoredRecordOfAbortedWriteIsDropped(t *testing.T) {
 	})
 }
 
-// Another program has taken the reserves, and more tombstones would take the room for the compaction that frees their space.
+// fillWithTombstones lets another program take the reserves, so that more tombstones would take the room for the
+// compaction that frees their space.
+func (c *testCluster) fillWithTombstones() {
+	for index := range 40 {
+		c.deleteKey(string(generateBody(32<<10 + index)))
+	}
+	// Each start writes the replayed journal to a table.
+	for index := range layout.NodeIndex(len(c.Nodes)) {
+		c.stopNode(index)
+		c.StartNode(index)
+		c.waitUntilReady()
+	}
+	for _, availableBytes := range []uint64{4 << 30, 0} {
+		for _, node := range c.Nodes {
+			node.FS.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: availableBytes})
+		}
+		time.Sleep(5 * time.Second)
+	}
+}
+
 func TestDeleteOnAFullSetWaitsForAnEarlyPurge(t *testing.T) {
 	runCluster(t, testOptions{settings: Settings{PurgeInterval: time.Hour}}, func(c *testCluster) {
 		c.writeValue("a", "1")
-		for index := range 40 {
-			c.deleteKey(string(generateBody(32<<10 + index)))
-		}
-		// Each start writes the replayed journal to a table.
-		for index := range layout.NodeIndex(len(c.Nodes)) {
-			c.stopNode(index)
-			c.StartNode(index)
-			c.waitUntilReady()
-		}
-		for _, availableBytes := range []uint64{4 << 30, 0} {
-			for _, node := range c.Nodes {
-				node.FS.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: availableBytes})
-			}
-			time.Sleep(5 * time.Second)
-		}
+		c.fillWithTombstones()
 		c.deleteKey("a")
 		c.expectValue("a", "")
 		if c.inspectDisk(0).State.Floor == 0 {
