@@ -179,7 +179,7 @@ func TestDiskThatAwaitsACompactionTakesWriteBacks(t *testing.T) {
 			f.write(string(name), record.KindTombstone, 1+counter)
 		}
 		f.countKeys(keyspaceRecord)
-		for _, availableBytes := range []uint64{4 << 30, 0} {
+		for _, availableBytes := range []uint64{32 << 20, 0} {
 			memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: availableBytes})
 			time.Sleep(time.Minute)
 		}

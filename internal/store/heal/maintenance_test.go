@@ -229,7 +229,7 @@ func (c *testCluster) fillWithTombstones() {
 		c.StartNode(index)
 		c.waitUntilReady()
 	}
-	for _, availableBytes := range []uint64{4 << 30, 0} {
+	for _, availableBytes := range []uint64{32 << 20, 0} {
 		for _, node := range c.Nodes {
 			node.FS.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: availableBytes})
 		}

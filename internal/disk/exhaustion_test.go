@@ -1,0 +1,51 @@
+package disk
+
+import (
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+// newIncompressibleName returns size bytes that depend on seed.
+func newIncompressibleName(seed uint64, size int) string {
+	name := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(name) // It never fails.
+	return string(name)
+}
+
+func TestNearlyEmptyFileSystemKeepsRoomForACompaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, memory := startVotingFixture(t)
+		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39})
+		time.Sleep(time.Second)
+		ballast := &f.getDisk().space.largeBallast
+		initialCount := ballast.countFiles()
+		f.write(newIncompressibleName(0, largeBallastSize), record.KindValue, 1)
+		f.countKeys(keyspaceRecord)
+		time.Sleep(time.Second)
+		requireEqual(t, "the ballast has grown by twice the record", ballast.countFiles() >= initialCount+2, true)
+	})
+}
+
+func TestDiskRefusesReservationsBeforeCommitsWhileAFlushWaitsForSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, limited := startSmallDriveFixture(t)
+		time.Sleep(time.Second)
+		f.requireSuccess(limited.SetCapacity(smallDriveBytes, 0))
+		time.Sleep(time.Second)
+		d, deleted := f.getDisk(), newWrite("a", record.KindTombstone, 1)
+		mustCall(f, diskapi.Reserve, diskapi.ReserveRequest{Key: deleted.key, Proposal: diskapi.Proposal{Counter: 1}})
+		d.guard.waiterCount.Add(1)
+		f.mutate(func(b *batch) { b.checkpoints.memTableBytes = int64(d.getMemTableSize()) * 3 / 4 })
+		_, err := call(f, diskapi.Reserve, diskapi.ReserveRequest{Key: newObjectKey("b"), Proposal: diskapi.Proposal{Counter: 2}})
+		f.requireError(err, diskapi.ErrFull)
+		f.requireSuccess(f.tryWrite(deleted))
+		requireEqual(t, "the write-back is accepted", f.writeBack(newWrite("c", record.KindTombstone, 3), 0, 2), true)
+	})
+}
