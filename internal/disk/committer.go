@@ -26,6 +26,8 @@ type mutation struct {
 	// size is the approximate number of bytes that the mutation retains. It is zero for the disk's own upkeep,
 	// which goes on when the index is full.
 	size int
+	// runsAlone gives the mutation a batch of its own on a disk without its reserve, because it may fill one.
+	runsAlone bool
 	// apply adds the change to the batch. It returns an *rpc.Error, before changing anything, to refuse
 	// the mutation. Any other error takes the disk offline.
 	apply func(*batch) error
@@ -98,7 +100,7 @@ func (d *Disk) waitForMutation(ctx context.Context, size int, apply func(*batch)
 		err    error
 	}
 	results := make(chan result, 1)
-	d.enqueue(mutation{size: size, apply: apply, finish: func(synced *view, err error) { results <- result{synced, err} }})
+	d.enqueue(mutation{size: size, runsAlone: size == 0, apply: apply, finish: func(synced *view, err error) { results <- result{synced, err} }})
 	select {
 	case received := <-results:
 		return received.synced, received.err
@@ -145,8 +147,13 @@ func (d *Disk) countBatchedMutations(mutations []mutation) (count int) {
 	if !d.space.hasLostReserve() {
 		return len(mutations)
 	}
-	for size := 0; count < len(mutations) && size < smallBatchSize; count++ {
-		size += mutations[count].size + operationOverhead
+	for size := 0; count < len(mutations); count++ {
+		if size += mutations[count].size + operationOverhead; mutations[count].runsAlone {
+			size += smallBatchSize
+		}
+		if size > smallBatchSize && count > 0 {
+			break
+		}
 	}
 	return count
 }
