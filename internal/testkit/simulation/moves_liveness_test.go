@@ -13,6 +13,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/store/erasure"
 )
 
@@ -67,14 +68,7 @@ func TestThrottledCopyOutlastsTheChangeLog(t *testing.T) {
 func TestPauseSuspendsTheCopyOfALargeObject(t *testing.T) {
 	runMoveScript(t, newThrottledScenario(256*config.KiB), func(s *moveScript) {
 		s.strict.putContent(scriptKey, s.newContentOfSize(12<<20))
-		measureCopy := func() (byteCount int64) {
-			for _, path := range listFiles(s.machines[5].storage, "/disk0") {
-				if info, err := s.machines[5].storage.Stat(path); err == nil && strings.Contains(path, shardPathPart) {
-					byteCount += info.Size()
-				}
-			}
-			return byteCount
-		}
+		measureCopy := func() int64 { return s.measureFiles(5, shardPathPart) }
 		s.startFullMove()
 		s.waitUntil("the copy of the object has begun", func() bool { return measureCopy() > 0 })
 		s.requireNoError(s.getProcess(4).Moves.SetPaused(context.Background(), true))
@@ -128,7 +122,9 @@ func TestProgressNamesTheErrorOfACoordinator(t *testing.T) {
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.setRules(matchAll(rpctest.Drop, diskapi.Commit.ID))
-		s.waitUntil("the obstacle is named", func() bool { return strings.Contains(s.summarizeProgress().Obstacle, "the coordinator on node0: decide version") })
+		s.waitUntil("the obstacle is named", func() bool {
+			return strings.Contains(s.summarizeProgress().Obstacle, "the coordinator on node0: decide version")
+		})
 		s.setRules()
 		s.waitUntilMoved()
 		if obstacle := s.summarizeProgress().Obstacle; obstacle != "" {
@@ -185,4 +181,50 @@ func TestMoveKeepsTheParityOfADownload(t *testing.T) {
 			s.setRules(isolateNodes(0))
 		})
 	})
+}
+
+func TestCopyCollectsItsGarbage(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		const overwriteCount, objectSize = 60, 240 << 10
+		s.startFullMove()
+		s.setRules(matchAll(rpctest.Drop, moveReportMethod))
+		for range overwriteCount {
+			s.strict.putContent(scriptKey, s.newContentOfSize(objectSize))
+			time.Sleep(time.Second)
+		}
+		time.Sleep(15 * time.Second)
+		if actual, limit := s.measureFiles(5, "/payload"), int64(overwriteCount*objectSize/3/4); actual == 0 || actual > limit {
+			s.test.Errorf("the payload log of a copy has byteCount=%d, expected 1 to %d", actual, limit)
+		}
+		s.setRules()
+		s.waitUntilMoved()
+		s.readAndList(s.strict)
+	})
+}
+
+func TestAccessKeysNeedOnlyTheSetWithHashZero(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		gateway := s.getProcess(4)
+		records := accesskey.QuorumRecords{Client: gateway.Client, Walker: gateway.Walker}
+		s.requireNoError(records.WriteValue(context.Background(), "name", []byte("value")))
+		s.startSplit()
+		s.waitUntilMoved()
+		for _, location := range s.observeTable().Sets[1].Disks[:2] {
+			s.crash(s.machines[location.Node])
+		}
+		if values, err := records.ReadValues(context.Background()); err != nil || string(values["name"]) != "value" {
+			s.test.Errorf("expected the stored value, actual values=%q, error=%v", values, err)
+		}
+	})
+}
+
+// measureFiles returns the size of a node's files whose path contains pathPart.
+func (s *moveScript) measureFiles(node int, pathPart string) (byteCount int64) {
+	storage := s.machines[node].storage
+	for _, path := range listFiles(storage, "/disk0") {
+		if info, err := storage.Stat(path); err == nil && strings.Contains(path, pathPart) {
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
 }
