@@ -34,7 +34,7 @@ func (r QuorumRecords) ReadValues(ctx context.Context) (map[string][]byte, error
 	start := record.NewKey(record.SpaceAccessKey, 0, "")
 	end, values := record.PrefixEnd(start), map[string][]byte{}
 	for {
-		page, err := r.Walker.ScanShared(ctx, HomeSet, start, end, pageSize)
+		page, err := r.Walker.ScanShared(ctx, r.Client.Layout.GetPlacement().LocateHash(0), start, end, pageSize)
 		if err != nil {
 			return nil, err
 		}
