@@ -26,6 +26,9 @@ func printPlan(output io.Writer, plan *planner.Plan) error {
 	if plan.UnusedNodeCount > 0 {
 		fmt.Fprintf(table, "Unused nodes:\t%d get no data until more are added, because they would need too many small sets\n", plan.UnusedNodeCount)
 	}
+	if plan.ExcessDiskCount > 0 {
+		fmt.Fprintf(table, "Disks on a node:\tup to %d above the limit, because sets are never merged; add nodes to avoid that\n", plan.ExcessDiskCount)
+	}
 	if len(plan.UnreachableNodes) > 0 {
 		fmt.Fprintf(table, "Unreachable:\t%s; their sets move once they return or their disks are retired\n", strings.Join(plan.UnreachableNodes, ", "))
 	}

@@ -32,7 +32,8 @@ type balancer struct {
 	diskCounts, diskLimits []int
 }
 
-func newBalancer(c *cluster, tolerance float64) *balancer {
+// newBalancer lets each node exceed getDiskLimit by excessPercent, or keep its present number of disks.
+func newBalancer(c *cluster, tolerance float64, excessPercent int) *balancer {
 	b := &balancer{cluster: c, tolerance: tolerance, loads: make([]float64, len(c.drives)), diskCounts: make([]int, len(c.Table.Nodes))}
 	for _, set := range c.Table.Sets {
 		added := &piece{parent: &set, size: float64(set.Range.End - set.Range.Start)}
@@ -44,16 +45,8 @@ func newBalancer(c *cluster, tolerance float64) *balancer {
 		}
 		b.pieces = append(b.pieces, added)
 	}
-	// Sets never merge, so the disks of draining nodes need room beyond the usual limit.
-	usableCount := 0
-	for index := range c.drives {
-		if c.drives[index].isUsable() {
-			usableCount++
-		}
-	}
-	disksPerDrive := max(maxDisksPerDrive, 3*len(b.pieces)*c.setSize/(2*usableCount)+2)
 	for node, member := range c.Table.Nodes {
-		b.diskLimits = append(b.diskLimits, max(minDiskLimit, disksPerDrive*len(member.Drives), b.diskCounts[node]+2*len(member.Drives)))
+		b.diskLimits = append(b.diskLimits, max(getDiskLimit(member)*(100+excessPercent)/100, b.diskCounts[node]))
 	}
 	return b
 }

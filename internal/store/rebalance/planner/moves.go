@@ -45,6 +45,9 @@ func (b *balancer) buildPlan() (*Plan, error) {
 		Table: &table, MovedSetCount: len(table.Moves), SetCounts: [2]int{len(table.Sets), len(finalSets)},
 		NodeTolerances: [2]int{b.Parity / countMaxDisksPerNode(storedSets), b.Parity / countMaxDisksPerNode(finalSets)},
 	}
+	for node, count := range countDisks(finalSets) {
+		plan.ExcessDiskCount = max(plan.ExcessDiskCount, count-getDiskLimit(table.Nodes[node]))
+	}
 	b.describeDrives(plan)
 	return plan, b.measureCopies(plan)
 }
@@ -152,4 +155,15 @@ func (b *balancer) measureCopies(plan *Plan) error {
 		}
 	}
 	return nil
+}
+
+// countDisks returns the number of disks of sets on each node.
+func countDisks(sets []layout.Set) map[layout.NodeIndex]int {
+	counts := map[layout.NodeIndex]int{}
+	for _, set := range sets {
+		for _, location := range set.Disks {
+			counts[location.Node]++
+		}
+	}
+	return counts
 }

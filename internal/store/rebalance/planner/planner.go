@@ -21,6 +21,14 @@ var tolerances = []float64{0.05, 0.1, 0.2, 0.4, 0.8, 1.6, 0.01}
 // A node gets at most maxDisksPerDrive disks for each drive, or minDiskLimit in all. Each disk has its own memtables and log.
 const maxDisksPerDrive, minDiskLimit = 6, 24
 
+// excessPercents are the amounts by which a node may exceed that limit, in the order of preference. Sets never merge,
+// so the planner takes a later one if the disks of the draining nodes fit nowhere else.
+var excessPercents = []int{0, 10, 20, 35, 50, 75, 100, 200, 400, 1000, 10_000}
+
+func getDiskLimit(member layout.Member) int {
+	return max(minDiskLimit, maxDisksPerDrive*len(member.Drives))
+}
+
 // DriveUsage is a node's measurement of one drive.
 type DriveUsage struct {
 	// Error is set if the drive is offline. The other fields are then zero.
@@ -63,6 +71,8 @@ type Plan struct {
 	LostNodes        []string `json:"lost_nodes,omitempty"`
 	// UnusedNodeCount counts the nodes that get no data, because they are too small a part of the cluster.
 	UnusedNodeCount int `json:"unused_nodes"`
+	// ExcessDiskCount is the most disks that a node holds beyond its limit afterwards.
+	ExcessDiskCount int `json:"excess_disks,omitempty"`
 
 	// cost sums the shares of the copies. One within a drive counts as localCopyCost.
 	cost float64
@@ -86,14 +96,30 @@ func NewPlan(input Input) (*Plan, error) {
 	return plan, nil
 }
 
-func findBestPlan(input *Input) (best *Plan, firstErr error) {
+func findBestPlan(input *Input) (best *Plan, err error) {
 	cluster, err := newCluster(input)
 	if err != nil {
 		return nil, err
 	}
+	for _, excessPercent := range excessPercents {
+		var isLimitReached bool
+		if best, isLimitReached, err = findPlanWithinLimit(cluster, excessPercent); err == nil || !isLimitReached || !cluster.hasDrainingDrive() {
+			break
+		}
+	}
+	return best, err
+}
+
+func (c *cluster) hasDrainingDrive() bool {
+	return slices.ContainsFunc(c.drives, func(d drive) bool { return d.isDraining })
+}
+
+// findPlanWithinLimit also reports whether the limit on a node's disks has ruled out a candidate.
+func findPlanWithinLimit(cluster *cluster, excessPercent int) (best *Plan, isLimitReached bool, firstErr error) {
 	for _, tolerance := range tolerances {
 		for _, spreadsWholeDisks := range []bool{false, true} {
-			plan, err := newBalancer(cluster, tolerance).run(spreadsWholeDisks)
+			plan, err := newBalancer(cluster, tolerance, excessPercent).run(spreadsWholeDisks)
+			isLimitReached = isLimitReached || errors.Is(err, errTooManyDisks)
 			if err != nil && (firstErr == nil || errors.Is(firstErr, errTooManyDisks)) {
 				firstErr = err
 			}
@@ -106,9 +132,9 @@ func findBestPlan(input *Input) (best *Plan, firstErr error) {
 		}
 	}
 	if best == nil {
-		return nil, firstErr
+		return nil, isLimitReached, firstErr
 	}
-	return best, nil
+	return best, isLimitReached, nil
 }
 
 // comparePlans prefers the plan that uses more nodes, then one within tolerance, then the one that copies less.

@@ -174,3 +174,20 @@ func TestRandomChangesKeepThePlacementValid(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedRemovalsKeepTheLimitOnDisks(t *testing.T) {
+	c := newTestCluster(t, 16, 2, 16, 0.05)
+	for node := range 4 {
+		plan, err := c.removeNodes(node, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Log(plan.SetCounts, plan.Imbalance)
+		for remaining := range layout.NodeIndex(16) {
+			if diskCount := len(c.layout.GetDisks(remaining)); diskCount > minDiskLimit {
+				t.Errorf("after %d removals, node %d has diskCount=%d, expected at most %d", node+1, remaining, diskCount, minDiskLimit)
+				break
+			}
+		}
+	}
+}
