@@ -230,6 +230,7 @@ func (b *batch) applyMutations(mutations []mutation) error {
 	if roomErr != nil && !isRefusal(roomErr) {
 		return roomErr
 	}
+	b.disk.space.refusesRecords.Store(roomErr != nil || b.isIndexFull)
 	for index := range mutations {
 		applied := &mutations[index]
 		switch {

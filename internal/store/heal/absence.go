@@ -36,7 +36,10 @@ func (t *absenceTracker) addReport(client setClient, unreachable layout.DiskMask
 	}
 	t.mutex.Unlock()
 	for index := range unreachable.All() {
-		diskapi.Inspect.Start(client.transport, client.getNode(index), &diskapi.DiskRequest{Disk: client.getDiskID(index)}, func(_ *diskapi.Status, err error) {
+		diskapi.Inspect.Start(client.transport, client.getNode(index), &diskapi.DiskRequest{Disk: client.getDiskID(index)}, func(status *diskapi.Status, err error) {
+			if status != nil && isExhausted(status) {
+				return
+			}
 			if err == nil {
 				t.mutex.Lock()
 				defer t.mutex.Unlock()

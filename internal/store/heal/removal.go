@@ -28,6 +28,12 @@ func (c setClient) surveyDisks(ctx context.Context, disks layout.DiskMask) (*rep
 	heartbeats, err := setCall[diskapi.HeartbeatRequest, diskapi.HeartbeatReply]{
 		operation: "count healthy disks", method: diskapi.Heartbeat, disks: disks, required: c.layout.Quorum(),
 		build: func(id layout.DiskID) *diskapi.HeartbeatRequest { return &diskapi.HeartbeatRequest{Disk: id} },
+		check: func(_ layout.DiskIndex, reply *diskapi.HeartbeatReply) error {
+			if isExhausted(&reply.Status) {
+				return errExhausted
+			}
+			return nil
+		},
 	}.run(ctx, c)
 	if err != nil {
 		return nil, nil, err
