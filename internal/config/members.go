@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"shardwalk/internal/cluster/layout"
@@ -20,11 +21,19 @@ func (c *Cluster) GetNode(index layout.NodeIndex) Node {
 		listed = c.Nodes[index]
 	}
 	members := c.Layout.GetPlacement().Nodes
-	if int(index) >= len(members) || members[index].Name == "" || strings.EqualFold(members[index].Name, listed.Name) {
+	if int(index) >= len(members) || members[index].Name == "" || c.isRenamed(index, members[index].Name) || strings.EqualFold(members[index].Name, listed.Name) {
 		return listed
 	}
 	member := members[index]
 	return Node{Name: member.Name, Host: member.Host, S3Port: member.S3Port, RPCPort: member.RPCPort, Disks: member.Drives, IsAdded: true}
+}
+
+// isRenamed reports whether the entry at index is the node that was added as addedName, under a new name such as that of
+// a changed host. If either name belongs to another node, the entries are out of order instead.
+func (c *Cluster) isRenamed(index layout.NodeIndex, addedName string) bool {
+	return int(index) < len(c.Nodes) && len(c.Nodes[index].Disks) > 0 &&
+		!slices.ContainsFunc(c.Nodes, func(node Node) bool { return strings.EqualFold(node.Name, addedName) }) &&
+		!slices.ContainsFunc(c.Layout.GetPlacement().Nodes, func(member layout.Member) bool { return strings.EqualFold(member.Name, c.Nodes[index].Name) })
 }
 
 // GetNodeName returns the name of GetNode.
@@ -48,12 +57,13 @@ func (n *Node) GetMember() layout.Member {
 func (c *Cluster) CheckMembership(index layout.NodeIndex) error {
 	listed, members := c.Nodes[index], c.Layout.GetPlacement().Nodes
 	for position, member := range members {
-		isSameName := strings.EqualFold(member.Name, listed.Name)
+		isSameNode := strings.EqualFold(member.Name, listed.Name) || position == int(index) && c.isRenamed(index, member.Name)
 		switch {
-		case member.Name != "" && isSameName != (position == int(index)):
+		case member.Name == "":
+		case isSameNode != (position == int(index)):
 			return fmt.Errorf("%s is node %d in the cluster file, but the cluster added %s as node %d: restore the order of the [[nodes]] entries, and keep those of removed nodes",
 				listed.Name, index, member.Name, position)
-		case isSameName && len(member.Drives) != len(listed.Disks):
+		case isSameNode && len(member.Drives) != len(listed.Disks):
 			return fmt.Errorf("%s has %d disks in the cluster file, but was added with %d: restore its entry", listed.Name, len(listed.Disks), len(member.Drives))
 		}
 	}

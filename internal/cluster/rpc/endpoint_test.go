@@ -289,7 +289,7 @@ func TestForeignPeersAreRefused(t *testing.T) {
 }
 
 func TestServerVerifiesTheCallersCertificate(t *testing.T) {
-	foreignIdentity, err := newIdentity(make([]byte, SecretBytes), 0)
+	foreignIdentity, err := newIdentity(make([]byte, SecretBytes), 0, "")
 	if err != nil {
 		t.Fatal(err)
 	}

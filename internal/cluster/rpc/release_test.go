@@ -3,14 +3,12 @@ package rpc
 import (
 	"crypto/tls"
 	"testing"
-
-	"shardwalk/internal/cluster/layout"
 )
 
 func TestPeerOfAnotherProtocolVersionIsNamedAsIncompatible(t *testing.T) {
 	listeners, addresses := openListeners(t, 2)
 	caller := startNode(t, Config{Addresses: addresses}, listeners[0])
-	config := caller.identity.newTLSConfig([]string{"shardwalk/1/control", "shardwalk/1/bulk", "shardwalk/2/control", "shardwalk/2/bulk", "shardwalk/3/control", "shardwalk/3/bulk"}, func(layout.NodeIndex) error { return nil })
+	config := caller.identity.newTLSConfig([]string{"shardwalk/1/control", "shardwalk/1/bulk", "shardwalk/2/control", "shardwalk/2/bulk", "shardwalk/3/control", "shardwalk/3/bulk"}, func(peerIdentity) error { return nil })
 	t.Cleanup(func() { _ = listeners[1].Close() })
 	go func() {
 		for {
@@ -31,7 +29,7 @@ func TestPeerOfAnotherProtocolVersionIsNamedAsIncompatible(t *testing.T) {
 func TestCallerOfAnotherProtocolVersionIsNamedAsIncompatible(t *testing.T) {
 	listeners, addresses := openListeners(t, 1)
 	callee := startNode(t, Config{Addresses: addresses}, listeners[0])
-	dialer := tls.Dialer{Config: callee.identity.newTLSConfig([]string{"shardwalk/2/control", "shardwalk/3/control"}, func(layout.NodeIndex) error { return nil })}
+	dialer := tls.Dialer{Config: callee.identity.newTLSConfig([]string{"shardwalk/3/control"}, func(peerIdentity) error { return nil })}
 	_, err := dialer.DialContext(t.Context(), "tcp", addresses[0])
 	if alert := getPeerAlert(err); alert == nil || alert.Error() != errNoApplicationProtocol.Error() {
 		t.Errorf("expected the alert that release 0.2.0 recognizes, actual %v", err)
