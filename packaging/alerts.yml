@@ -61,7 +61,7 @@ groups:
         annotations:
           summary: "{{ $labels.path }} on {{ $labels.instance }} has less than 10% free."
       - alert: ShardwalkListingFallbacks
-        expr: sum(rate(shardwalk_list_fallbacks_total[10m])) / sum(rate(shardwalk_list_pages_total[10m])) > 0.05
+        expr: sum(rate(shardwalk_list_fallback_pages_total[10m])) / sum(rate(shardwalk_list_pages_total[10m])) > 0.05
         for: 10m
         labels: {severity: warning}
         annotations:

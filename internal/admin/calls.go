@@ -64,6 +64,10 @@ func (h *Handler) buildNodeReport(ctx context.Context, request reportRequest) (n
 	if !timing.Sleep(ctx, samplingWindow) {
 		return nodeReport{}, ctx.Err()
 	}
+	// The disks of a node that drains its requests still vote, but no decision may count on them.
+	if err := h.options.Node.CheckRunning(); err != nil {
+		return nodeReport{}, err
+	}
 	accounts := h.buildUsageReport(firstCounts, request.IncludesIdleAccounts)
 	last, window := sampleMetrics(h.options.Gatherer), time.Since(windowStart)
 	return nodeReport{

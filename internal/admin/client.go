@@ -24,13 +24,19 @@ const (
 )
 
 // Client sends admin requests to one node, which acts for the whole cluster.
-type Client struct{ S3 *s3client.Client }
+type Client struct {
+	S3 *s3client.Client
+	// StatusKey, if set, is used by GetStatus when the node refuses the key of S3.
+	StatusKey StatusKey
+}
 
-// Connect returns a client for the first of candidates that answers, ready or not.
+// Connect returns a client for the first of candidates that reaches every set, because a node that is cut off or
+// superseded cannot speak for the cluster. If none does within probeTimeout of the first answer, that one's node is used.
 func Connect(ctx context.Context, candidates []*s3client.Client) (*Client, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var firstErr error
+	var fallback *Client
 	for batch := range slices.Chunk(candidates, probeConcurrency) {
 		type outcome struct {
 			candidate *s3client.Client
@@ -41,17 +47,24 @@ func Connect(ctx context.Context, candidates []*s3client.Client) (*Client, error
 			go func() {
 				ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 				defer cancel()
-				_, err := candidate.Fetch(ctx, s3client.Request{Method: http.MethodGet, Path: ReadyPath})
+				_, err := candidate.Fetch(ctx, s3client.Request{Method: http.MethodGet, Path: AvailablePath})
 				outcomes <- outcome{candidate, err}
 			}()
 		}
 		for range batch {
 			result := <-outcomes
-			if result.err == nil || s3client.GetStatusCode(result.err) != 0 {
-				return &Client{result.candidate}, nil
+			if result.err == nil {
+				return &Client{S3: result.candidate}, nil
+			}
+			if fallback == nil && s3client.GetStatusCode(result.err) != 0 {
+				fallback = &Client{S3: result.candidate}
+				time.AfterFunc(probeTimeout, cancel)
 			}
 			firstErr = cmp.Or(firstErr, result.err)
 		}
+	}
+	if fallback != nil {
+		return fallback, nil
 	}
 	return nil, fmt.Errorf("none of %d nodes answers: %w", len(candidates), firstErr)
 }
@@ -69,7 +82,14 @@ func sendRequest[Result any](ctx context.Context, client *Client, method, path s
 
 // GetStatus gathers the status of all nodes. It takes at least a second, over which rates are measured.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return sendRequest[*Status](ctx, c, http.MethodGet, statusPath, nil)
+	status, err := sendRequest[*Status](ctx, c, http.MethodGet, statusPath, nil)
+	// An unknown key id gets 503 instead of 403 while the set of the stored keys has no quorum.
+	if c.StatusKey != "" && s3client.GetStatusCode(err) != 0 {
+		if status, err := (&Client{S3: c.S3.WithKey(StatusKeyID, string(c.StatusKey))}).GetStatus(ctx); err == nil {
+			return status, nil
+		}
+	}
+	return status, err
 }
 
 // GetUsage gathers the traffic of all access keys. It takes as long as GetStatus.

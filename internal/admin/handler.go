@@ -66,6 +66,8 @@ type Node interface {
 	CheckReady() error
 	// CheckAvailable returns nil if the node reaches a quorum of every set.
 	CheckAvailable() error
+	// CheckRunning returns an error once the node has begun to shut down.
+	CheckRunning() error
 	// GetDiskStatuses describes the local disks in the order of Layout.GetDisks.
 	GetDiskStatuses() []DiskStatus
 	DropListingCache()
@@ -81,6 +83,8 @@ type Options struct {
 	Buckets   *bucket.Store
 	Transport rpc.Transport
 	Verifier  *sigv4.Verifier
+	// StatusKey may only read the status.
+	StatusKey StatusKey
 	// Credentials is the key store of Verifier.
 	Credentials *accesskey.Cache
 	Usage       *usage.Meter
@@ -93,10 +97,11 @@ type Options struct {
 
 // Handler serves the paths under PathPrefix.
 type Handler struct {
-	options      Options
-	startTime    time.Time
-	routes       http.ServeMux
-	statusRounds singleflight.Group
+	options        Options
+	startTime      time.Time
+	routes         http.ServeMux
+	statusRounds   singleflight.Group
+	statusVerifier *sigv4.Verifier
 }
 
 // operation returns a value to send as JSON.
@@ -105,6 +110,7 @@ type operation func(ctx context.Context, query url.Values) (any, error)
 // NewHandler returns a handler. Register must precede its first request.
 func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, startTime: time.Now()}
+	h.statusVerifier = sigv4.NewVerifier(sigv4.Options{Keys: options.StatusKey, MaxSkew: options.Cluster.S3.MaxClockSkew})
 	h.addRoute("GET "+statusPath, func(ctx context.Context, _ url.Values) (any, error) {
 		// A shared round may have begun before the caller stopped a node, and would then call it safe to stop another.
 		return h.collectStatus(ctx, reportRequest{}), nil
@@ -171,6 +177,12 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case AvailablePath:
 		writeCheckResult(writer, "available", h.options.Node.CheckAvailable())
 		return
+	}
+	if request.Method == http.MethodGet && request.URL.Path == statusPath {
+		if _, err := h.statusVerifier.Authenticate(request); err == nil {
+			h.routes.ServeHTTP(writer, request)
+			return
+		}
 	}
 	identity, err := h.options.Verifier.Authenticate(request)
 	if err == nil && !identity.Permissions.Admin {

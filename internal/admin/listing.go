@@ -38,7 +38,7 @@ type ListingStatus struct {
 // listingReport is one node's share of ListingStatus.
 type listingReport struct {
 	PagesBySource, FallbacksByReason                       map[string]uint64
-	BlockWalks, BlockRevalidations                         uint64
+	BlockWalks, BlockRevalidations, FallbackPages          uint64
 	PagesPerSecond, CachePagesPerSecond, FailuresPerSecond float64
 	HasRecentFailures                                      bool
 	// Latencies is cumulative and covers the sampling window.
@@ -100,6 +100,7 @@ func buildListingReport(first, last metricSample, windowSeconds float64) listing
 	const failuresMetric = "shardwalk_s3_failed_listings_total"
 	failedAt := time.Unix(int64(last.sumValues("shardwalk_s3_last_failed_listing_timestamp_seconds")), 0)
 	report := listingReport{
+		FallbackPages:      uint64(last.sumValues("shardwalk_list_fallback_pages_total")),
 		PagesBySource:      last.sumByLabel(pagesMetric, "source"),
 		FallbacksByReason:  last.sumByLabel("shardwalk_list_fallbacks_total", "reason"),
 		BlockWalks:         last.sumValues("shardwalk_list_block_walks_total"),
@@ -125,6 +126,7 @@ func summarizeListing(reports []nodeReport) ListingStatus {
 		listing := report.Listing
 		status.CachePages += listing.PagesBySource["cache"]
 		status.WalkPages += listing.PagesBySource["walk"]
+		fallbackCount += listing.FallbackPages
 		status.BlockWalks += listing.BlockWalks
 		status.BlockRevalidations += listing.BlockRevalidations
 		status.PagesPerSecond += listing.PagesPerSecond
@@ -137,7 +139,6 @@ func summarizeListing(reports []nodeReport) ListingStatus {
 		for reason, count := range listing.FallbacksByReason {
 			if count > 0 {
 				status.FallbacksByReason[reason] += count
-				fallbackCount += count
 			}
 		}
 		for _, bucket := range listing.Latencies {

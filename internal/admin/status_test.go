@@ -63,6 +63,8 @@ func TestListingRatesCoverOnlyTheWindow(t *testing.T) {
 	}
 	recordPages("walk", 25, 5)
 	fallbacks.WithLabelValues("timeout").Add(5)
+	fallbacks.WithLabelValues("shared_walk_failed").Add(5) // The same pages fell back again.
+	factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_list_fallback_pages_total"}).Add(5)
 	first := sampleMetrics(registry)
 	recordPages("cache", 100, 0.015)
 	report := nodeReport{Listing: buildListingReport(first, sampleMetrics(registry), 2)}

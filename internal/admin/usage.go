@@ -19,8 +19,18 @@ type Usage struct {
 	Time time.Time `json:"time"`
 	// Accounts are in descending order of recent requests, then of all requests.
 	Accounts []AccountUsage `json:"accounts"`
+	// KeyTotals has the sum for each access key with several accounts, under the bucket AllBuckets.
+	KeyTotals []AccountUsage `json:"key_totals,omitempty"`
 	// UnreachableNodes did not answer, so their share is missing.
 	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
+}
+
+// AllBuckets stands for the bucket of an access key's total. It is no valid bucket name.
+const AllBuckets = "(all)"
+
+// ListRows returns the totals and the accounts, the busiest first.
+func (u *Usage) ListRows() []AccountUsage {
+	return slices.SortedFunc(slices.Values(slices.Concat(u.KeyTotals, u.Accounts)), compareTraffic)
 }
 
 // AccountUsage is the traffic of one access key in one bucket.
@@ -59,16 +69,28 @@ func summarizeUsage(reports []nodeReport) []AccountUsage {
 			sum.Total.Add(share.Total)
 		}
 	}
-	slices.SortFunc(accounts, func(a, b AccountUsage) int {
-		return cmp.Or(cmp.Compare(b.LastSecond.Requests, a.LastSecond.Requests), cmp.Compare(b.Total.Requests, a.Total.Requests),
-			strings.Compare(a.AccessKeyID, b.AccessKeyID), strings.Compare(a.Bucket, b.Bucket))
-	})
+	slices.SortFunc(accounts, compareTraffic)
 	return accounts
+}
+
+func compareTraffic(a, b AccountUsage) int {
+	return cmp.Or(cmp.Compare(b.LastSecond.Requests, a.LastSecond.Requests), cmp.Compare(b.Total.Requests, a.Total.Requests),
+		strings.Compare(a.AccessKeyID, b.AccessKeyID), strings.Compare(a.Bucket, b.Bucket))
+}
+
+// sumUsageByKey returns the totals of the keys that have several accounts.
+func sumUsageByKey(accounts []AccountUsage) []AccountUsage {
+	shares, accountCounts := slices.Clone(accounts), map[string]int{}
+	for index := range shares {
+		shares[index].Bucket = AllBuckets
+		accountCounts[shares[index].AccessKeyID]++
+	}
+	return slices.DeleteFunc(summarizeUsage([]nodeReport{{Accounts: shares}}), func(total AccountUsage) bool { return accountCounts[total.AccessKeyID] == 1 })
 }
 
 func (h *Handler) gatherUsage(ctx context.Context, _ url.Values) (any, error) {
 	status := h.collectStatus(ctx, reportRequest{IncludesIdleAccounts: true})
-	result := Usage{Time: status.Time, Accounts: status.Accounts}
+	result := Usage{Time: status.Time, Accounts: status.Accounts, KeyTotals: sumUsageByKey(status.Accounts)}
 	for _, node := range status.Nodes {
 		if node.Error != "" {
 			result.UnreachableNodes = append(result.UnreachableNodes, node.Name)

@@ -105,15 +105,28 @@ func (f *adminFlags) connectToAnyNode(ctx context.Context) (*admin.Client, error
 	if err != nil {
 		return nil, err
 	}
-	return admin.Connect(ctx, candidates)
+	client, err := admin.Connect(ctx, candidates)
+	if path := f.findClusterFile(); err == nil && path != "" {
+		_, secrets, err := loadClusterFiles(path)
+		if err != nil {
+			return nil, err
+		}
+		client.StatusKey = admin.DeriveStatusKey(secrets)
+	}
+	return client, err
+}
+
+func loadClusterFiles(clusterPath string) (*config.Cluster, *config.Secrets, error) {
+	cluster, err := config.Load(clusterPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	secrets, err := config.LoadSecrets(cluster.SecretsFile)
+	return cluster, secrets, err
 }
 
 func newRootClients(clusterPath string) ([]*s3client.Client, error) {
-	cluster, err := config.Load(clusterPath)
-	if err != nil {
-		return nil, err
-	}
-	secrets, err := config.LoadSecrets(cluster.SecretsFile)
+	cluster, secrets, err := loadClusterFiles(clusterPath)
 	if err != nil {
 		return nil, err
 	}

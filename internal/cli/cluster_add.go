@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"shardwalk/internal/admin"
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
 )
@@ -97,15 +97,16 @@ func (f *changeFlags) addNodes(command *cobra.Command, names []string) error {
 			return fmt.Errorf("%s has no new node: pass --hosts and --disks first, or name a removed node to add it again", path)
 		}
 	}
-	var added []*s3client.Client
-	for _, name := range slices.Backward(names) {
+	// A node knows the entries that its file had when it started, so only the last one is sure to know all.
+	var lastIndex layout.NodeIndex
+	for _, name := range names {
 		index, err := cluster.FindNode(name)
 		if err != nil {
 			return err
 		}
-		added = append(added, candidates[index])
+		lastIndex = max(lastIndex, index)
 	}
-	client, err := admin.Connect(ctx, added)
+	client, err := admin.Connect(ctx, candidates[lastIndex:lastIndex+1])
 	if err != nil {
 		return fmt.Errorf("start the new nodes with this cluster file first: %w", err)
 	}

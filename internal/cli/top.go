@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strings"
 
@@ -45,7 +46,7 @@ On a terminal the table is refreshed until Ctrl-C.`,
 			}
 			lineCount := getTerminalHeight(output)
 			if lineCount == 0 || printsOnce || command.Flags().Changed("json") {
-				return usage, func(output io.Writer) error { return printUsage(output, usage, len(usage.Accounts)) }, nil
+				return usage, func(output io.Writer) error { return printUsage(output, usage, math.MaxInt) }, nil
 			}
 			fmt.Fprint(output, clearScreen)
 			if err := printUsage(output, usage, max(lineCount-topMarginLines, 1)); err != nil {
@@ -66,13 +67,14 @@ func getTerminalHeight(output io.Writer) (lineCount int) {
 func printUsage(output io.Writer, usage *admin.Usage, maxRowCount int) error {
 	table := newTableWriter(output)
 	fmt.Fprintln(table, "ACCESS KEY\tBUCKET\tREQ/S\tPAGES/S\tERR/S\tIN/S\tOUT/S\tREQUESTS\tERRORS\tIN\tOUT\tDESCRIPTION")
-	for _, account := range usage.Accounts[:min(maxRowCount, len(usage.Accounts))] {
+	rows := usage.ListRows()
+	for _, account := range rows[:min(maxRowCount, len(rows))] {
 		rate, total := account.LastSecond, account.Total
 		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", cmp.Or(account.AccessKeyID, "(not authenticated)"), cmp.Or(account.Bucket, "-"),
 			rate.Requests, rate.Pages, rate.Errors, humanize.IBytes(rate.ReceivedBytes), humanize.IBytes(rate.SentBytes),
 			total.Requests, total.Errors, humanize.IBytes(total.ReceivedBytes), humanize.IBytes(total.SentBytes), account.Description)
 	}
-	if hiddenCount := len(usage.Accounts) - maxRowCount; hiddenCount > 0 {
+	if hiddenCount := len(rows) - maxRowCount; hiddenCount > 0 {
 		fmt.Fprintf(table, "%d more rows; --once prints all.\n", hiddenCount)
 	}
 	if len(usage.UnreachableNodes) > 0 {

@@ -50,6 +50,10 @@ func readDocument(path string) (*document, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parseDocument(path, content)
+}
+
+func parseDocument(path string, content []byte) (*document, error) {
 	parsed := &document{path: path, lines: map[string]int{}}
 	if err := toml.Unmarshal(content, &parsed.root); err != nil {
 		if syntaxErr, found := errors.AsType[*toml.DecodeError](err); found {

@@ -19,6 +19,7 @@ const (
 	PurposeRPC        KeyPurpose = "shardwalk rpc v1"
 	PurposeToken      KeyPurpose = "shardwalk token v1"
 	PurposeAccessKeys KeyPurpose = "shardwalk access keys v1"
+	PurposeStatus     KeyPurpose = "shardwalk status v1"
 	PurposeAuthority  KeyPurpose = "shardwalk certificate authority v1"
 )
 

@@ -61,9 +61,10 @@ type Service struct {
 	walkSlots       *semaphore.Weighted
 	queuedWalkCount atomic.Int32
 
-	pages       map[Source]prometheus.Counter
-	fallbacks   *prometheus.CounterVec
-	pageSeconds prometheus.Histogram
+	pages         map[Source]prometheus.Counter
+	fallbacks     *prometheus.CounterVec
+	fallbackPages prometheus.Counter
+	pageSeconds   prometheus.Histogram
 }
 
 type pageStart struct {
@@ -83,8 +84,9 @@ func New(options Options) *Service {
 	pages := factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_list_pages_total", Help: "Listing pages served, by source."}, []string{"source"})
 	service := &Service{
 		options: options, tokens: token.NewCodec(options.TokenKey), walkSlots: semaphore.NewWeighted(maxConcurrentWalks),
-		pages:     map[Source]prometheus.Counter{SourceCache: pages.WithLabelValues(string(SourceCache)), SourceWalk: pages.WithLabelValues(string(SourceWalk))},
-		fallbacks: factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_list_fallbacks_total", Help: "Fallbacks of pages from the cache to a fresh walk, and from a shared walk to their own, by reason."}, []string{"reason"}),
+		pages:         map[Source]prometheus.Counter{SourceCache: pages.WithLabelValues(string(SourceCache)), SourceWalk: pages.WithLabelValues(string(SourceWalk))},
+		fallbacks:     factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_list_fallbacks_total", Help: "Fallbacks of pages from the cache to a fresh walk, and from a shared walk to their own, by reason."}, []string{"reason"}),
+		fallbackPages: factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_list_fallback_pages_total", Help: "Listing pages served after at least one fallback."}),
 		pageSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "shardwalk_list_page_seconds", Help: "Time to assemble a listing page.", Buckets: prometheus.ExponentialBuckets(0.0001, 2, 18),
 		}),
@@ -104,6 +106,8 @@ type Page struct {
 	page.Result
 	NextToken string
 	Source    Source
+
+	hasFallenBack bool
 }
 
 // List writes one page to sink. An error from the token matches token.ErrInvalid.
@@ -132,7 +136,9 @@ func (s *Service) List(ctx context.Context, request *Request, sink page.Sink) (P
 		return err
 	})
 	if err == nil {
-		s.pages[listed.Source].Inc()
+		if s.pages[listed.Source].Inc(); listed.hasFallenBack {
+			s.fallbackPages.Inc()
+		}
 		s.pageSeconds.Observe(time.Since(startTime).Seconds())
 	}
 	return listed, err
@@ -153,7 +159,7 @@ func (s *Service) listBucket(ctx context.Context, request *Request, current buck
 	if err != nil {
 		return Page{}, err
 	}
-	listed := Page{Result: result, Source: reader.source}
+	listed := Page{Result: result, Source: reader.source, hasFallenBack: reader.hasFallenBack}
 	if result.IsTruncated {
 		served := servedPage{pass.Position, pass.PageCount + 1}
 		pass.Position, pass.PageCount = result.NextPosition, served.pageCount

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -34,6 +35,14 @@ func (s *server) CheckReady() error {
 		return nil
 	}
 	return fmt.Errorf("%s; \"shardwalk status\" has the details", strings.Join(reasons, ", "))
+}
+
+// CheckRunning implements admin.Node.
+func (s *server) CheckRunning() error {
+	if s.isStopping.Load() {
+		return errors.New("the node is shutting down")
+	}
+	return nil
 }
 
 // GetDiskStatuses implements admin.Node.

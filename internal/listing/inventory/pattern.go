@@ -50,7 +50,8 @@ func translatePattern(pattern string) string {
 	// groupStarts holds isSegmentStart as it was at each open brace.
 	var groupStarts []bool
 	for isSegmentStart := true; pattern != ""; {
-		term, rest, startsSegment := "", pattern[1:], false
+		var term string
+		rest, startsSegment := pattern[1:], false
 		switch first := pattern[0]; {
 		case strings.HasPrefix(pattern, "**"):
 			if term, rest = ".*", strings.TrimLeft(pattern, "*"); isSegmentStart && strings.HasPrefix(rest, "/") {

@@ -122,6 +122,13 @@ func (c *Client) WithEndpoint(endpoint string) (*Client, error) {
 	return other, err
 }
 
+// WithKey returns a client that signs with another access key, for the default region, and shares c's connections.
+func (c *Client) WithKey(accessKey, secretKey string) *Client {
+	other := *c
+	other.signer, other.sessionToken = sigv4.NewSigner(accessKey, secretKey, defaultRegion), ""
+	return &other
+}
+
 // Endpoint returns the URL that the client sends requests to.
 func (c *Client) Endpoint() string {
 	return c.baseURL.String()

@@ -4,14 +4,35 @@ package atomicfile
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Replace writes content to path, replacing any existing file.
 func Replace(path string, content []byte, mode fs.FileMode) error {
 	return writeAndPublish(path, content, mode, os.Rename)
+}
+
+// Update replaces the content of the existing file that path names or links to. It keeps the file's mode, owner and group.
+func Update(path string, content []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	return writeAndPublish(path, content, info.Mode().Perm(), func(temporaryPath, path string) error {
+		if err := os.Chown(temporaryPath, int(owner.Uid), int(owner.Gid)); err != nil {
+			return fmt.Errorf("keep the owner %d and the group %d of %s: %w", owner.Uid, owner.Gid, path, err)
+		}
+		return os.Rename(temporaryPath, path)
+	})
 }
 
 // Create writes content to path. It fails with fs.ErrExist if path exists.
