@@ -66,3 +66,17 @@ func TestDiskThatAwaitsAPurgeAcceptsAReproposal(t *testing.T) {
 		f.requireSuccess(f.tryWrite(newWrite("c", record.KindTombstone, record.GetReproposalCounter(8))))
 	})
 }
+
+// A promise has the write id of its source, of which the disk may hold only a prepare so far.
+func TestRepeatedPromiseKeepsThePrepareOfItsSource(t *testing.T) {
+	f, _ := startVotingFixture(t)
+	source := newWrite("a", record.KindObject, 2)
+	mustCall(f, diskapi.Prepare, source.newPrepare())
+	promise := record.Promise(record.Version{Counter: 10, WriteID: source.getID()})
+	for range 2 {
+		mustCall(f, diskapi.InspectKey, diskapi.InspectKeyRequest{Key: source.key, Promise: promise, MaxVersion: source.record.Version})
+	}
+	payload := mustCall(f, diskapi.ReadPayload, diskapi.ReadPayloadRequest{WriteID: source.getID()})
+	requireEqual(t, "shard of the source", string(payload.Shard), source.getShard())
+	requireEqual(t, "prepare count", f.countKeys(keyspacePrepare), 1)
+}
