@@ -23,7 +23,8 @@ func newRecoverCommand() *cobra.Command {
 		Use:   "recover --set INDEX",
 		Short: "Report what a set beyond parity has lost, and return it to service",
 		Long: `Report what a set has lost after more disks than its parity were destroyed. Every disk of the set
-must be online, so first provide an empty directory for each destroyed one.
+must be online, so first provide an empty directory for each destroyed one. Leave a disk that
+"shardwalk status" calls withheld as it is: the recovery gives up its damaged index and keeps its shards.
 
 Without --confirm nothing changes. With it, the set returns to service with what its surviving disks
 hold. That cannot be undone: bring back any disk that may still work before you confirm.
@@ -75,6 +76,13 @@ func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletes
 	}
 	for _, id := range report.DisabledAccessKeys {
 		fmt.Fprintf(buffered, "access key %s: disabled by the recovery, which may have lost its revocation or rotation; rotate it to enable it, or revoke it\n", id)
+	}
+	for _, withheld := range report.WithheldDisks {
+		loss := "its records, and keeps its shards"
+		if withheld.KeepsRecords {
+			loss = "at most its last write"
+		}
+		fmt.Fprintf(buffered, "disk %d: the recovery gives up %s; it may be intact, so first rule out a transient fault: %s\n", withheld.Index, loss, withheld.Cause)
 	}
 	for _, name := range report.AbsentNodes {
 		fmt.Fprintf(buffered, "node %s: did not confirm the placement table, so a recovery needs --without\n", name)

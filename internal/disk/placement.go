@@ -107,6 +107,11 @@ func (d *Disk) getServedSet(state *protocolState) layout.SetIndex {
 // an upload cannot resend its bytes, and without that disk it would tolerate one failure less until its end.
 func routeCall[Reply any](h *Host, method rpc.MethodID, id layout.DiskID, respond func(*Reply, error)) (*Disk, func(*Reply, error), error) {
 	d, err := h.GetDisk(id)
+	if err != nil && slices.Contains(previewMethods, method) {
+		if preview := h.getPreview(id); preview != nil {
+			return preview, respond, nil
+		}
+	}
 	if method != diskapi.ReadSegment.ID && method != diskapi.WriteSegment.ID {
 		if err != nil {
 			return nil, respond, err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -24,6 +25,8 @@ const BulkWriteCategory vfs.DiskWriteCategory = "bulk"
 // costs an operation two atomic additions and no reading of the clock.
 type FS struct {
 	vfs.FS
+	// Root, if set before the first use, is the disk directory.
+	Root string
 	// ctx ends the wait for a file descriptor.
 	ctx             context.Context
 	generation      atomic.Uint32
@@ -150,10 +153,32 @@ func (f *FS) Rename(oldName, newName string) error {
 	return f.FS.Rename(oldName, newName)
 }
 
-// MkdirAll implements vfs.FS.
+// MkdirAll implements vfs.FS for a directory in Root. It never creates Root, which is missing
+// while its drive is unmounted, and would then look like a new drive.
 func (f *FS) MkdirAll(directory string, mode os.FileMode) error {
-	defer f.beginOperation().end()
-	return f.FS.MkdirAll(directory, mode)
+	_, err := runWithDescriptor(f, func() (struct{}, error) { return struct{}{}, f.createInRoot(directory, mode) })
+	return err
+}
+
+func (f *FS) createInRoot(directory string, mode os.FileMode) error {
+	if f.FS != vfs.Default {
+		if _, err := f.FS.Stat(f.Root); err != nil {
+			return err
+		}
+		return f.FS.MkdirAll(directory, mode)
+	}
+	// os.Root would refuse a subdirectory that is a symbolic link to another file system.
+	parent := filepath.Dir(directory)
+	if _, err := os.Stat(directory); !errors.Is(err, os.ErrNotExist) || len(parent) < len(filepath.Clean(f.Root)) {
+		return err
+	}
+	if err := f.createInRoot(parent, mode); err != nil {
+		return err
+	}
+	if err := os.Mkdir(directory, mode); !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 // Stat implements vfs.FS.

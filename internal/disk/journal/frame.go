@@ -118,6 +118,8 @@ func scanFrames(content []byte, seed uint64, start Position) scanResult {
 	result := scanResult{end: start}
 	stream := make([]byte, start.Offset)
 	var data []byte
+	// isRepetition is set if the last intact frame repeats earlier entries.
+	var isRepetition bool
 	// incomplete is the frame after the end, if one of its headers is intact.
 	var incomplete blockHeader
 	var incompleteBlocks []int
@@ -128,6 +130,7 @@ func scanFrames(content []byte, seed uint64, start Position) scanResult {
 		} else if header.seed == seed && header.firstBlock == index && header.start <= len(stream) && len(stream) < header.end {
 			if data, isIntact = decodeFrame(data, content, header); isIntact {
 				stream, result.end.BlockIndex = append(stream[:header.start], data...), header.getNextBlock()
+				isRepetition = header.start < header.syncedEnd
 			}
 		}
 	}
@@ -143,6 +146,13 @@ func scanFrames(content []byte, seed uint64, start Position) scanResult {
 		result.hasLostEntries = result.hasLostEntries || slices.Contains(result.damagedBlocks, incomplete.getNextBlock())
 	} else {
 		result.hasLostEntries = slices.Contains(result.damagedBlocks, result.end.BlockIndex) && slices.Contains(result.damagedBlocks, result.end.BlockIndex+1)
+	}
+	// That write starts at the end, or repeats the last frame in the block before it.
+	for index := result.end.BlockIndex; index < max(result.end.BlockIndex+1, incomplete.getNextBlock()); index++ {
+		result.nextWriteBlocks = append(result.nextWriteBlocks, index)
+	}
+	if isRepetition {
+		result.nextWriteBlocks = append(result.nextWriteBlocks, result.end.BlockIndex-2)
 	}
 	result.end.Offset, result.damagedBlocks = len(stream), append(result.damagedBlocks, incompleteBlocks...)
 	for rest := stream[start.Offset:]; len(rest) > 0 && !result.isLinked; {

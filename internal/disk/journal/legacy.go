@@ -53,6 +53,10 @@ func scanLegacyEntries(content []byte, seed uint64, start Position, unreadableBl
 		result.isLinked, result.isUsed = true, true
 		return result
 	}
+	// An entry of any size may follow.
+	for index := offset / blockSize; index*blockSize < len(content); index++ {
+		result.nextWriteBlocks = append(result.nextWriteBlocks, index)
+	}
 	// An entry was written only after the previous one was synced, so a torn entry has no intact successor.
 	for result.hasLostEntries = slices.Contains(unreadableBlocks, offset/blockSize); offset < len(content) && !result.hasLostEntries; offset += sectorSize {
 		_, _, result.hasLostEntries = decodeLegacyEntry(content, offset, seed+uint64(offset))

@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -18,6 +19,8 @@ type setClient struct {
 	layout    *layout.Layout
 	transport rpc.Transport
 	set       layout.SetIndex
+	// inspectMethod replaces diskapi.Inspect unless it is nil.
+	inspectMethod *rpc.Method[diskapi.DiskRequest, diskapi.Status]
 }
 
 func (c setClient) getDiskID(index layout.DiskIndex) layout.DiskID {
@@ -90,7 +93,7 @@ func (call setCall[Request, Reply]) run(ctx context.Context, client setClient) (
 // inspectDisks returns the Status of at least required of disks.
 func (c setClient) inspectDisks(ctx context.Context, disks layout.DiskMask, required int, check func(layout.DiskIndex, *diskapi.Status) error) (*replies[diskapi.Status], error) {
 	return setCall[diskapi.DiskRequest, diskapi.Status]{
-		operation: "inspect", method: diskapi.Inspect, disks: disks, required: required, check: check,
+		operation: "inspect", method: *cmp.Or(c.inspectMethod, &diskapi.Inspect), disks: disks, required: required, check: check,
 		build: func(id layout.DiskID) *diskapi.DiskRequest { return &diskapi.DiskRequest{Disk: id} },
 	}.run(ctx, c)
 }

@@ -1,0 +1,71 @@
+package disk
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// This file identifies a directory that has lost both identity files. The protocol state in its index names the disk too.
+
+// readIndexIdentity returns the identity of the index in path, or nil if there is no index. It changes nothing.
+func readIndexIdentity(fileSystem vfs.FS, path string, clusterID [16]byte) (*identity, error) {
+	indexPath := fileSystem.PathJoin(path, indexDirectory)
+	if _, err := fileSystem.Stat(indexPath); err != nil {
+		return nil, ignoreNotExist(err)
+	}
+	state, err := readFlushedState(fileSystem, indexPath)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%s has no %s, and its index is of unknown origin: %w", path, identityFile, err)
+	case state.ClusterID != clusterID:
+		return nil, fmt.Errorf("%w: %s has the index of a disk of cluster %x, not of this cluster %x", ErrRefused, path, state.ClusterID, clusterID)
+	case state.FormatVersion > FormatVersion:
+		return nil, fmt.Errorf("%w: %s has disk format version %d, and this program supports versions up to %d", ErrRefused, indexPath, state.FormatVersion, FormatVersion)
+	}
+	found := newIdentity(clusterID, state.Disk)
+	found.FormatVersion = max(state.FormatVersion, 1)
+	return &found, nil
+}
+
+// readFlushedState returns the protocol state of an index without replaying its journal.
+func readFlushedState(fileSystem vfs.FS, indexPath string) (state protocolState, err error) {
+	guard := newGuardedFS(fileSystem)
+	defer func() {
+		if err != nil { // The guard has seen every I/O error, so any other error is in the data.
+			guard.fail(fmt.Errorf("%w: %v", errCorrupt, err))
+			err = guard.getFailure()
+		}
+	}()
+	options := newPebbleOptions(guard, slog.New(slog.DiscardHandler))
+	options.ReadOnly = true
+	database, err := pebble.Open(indexPath, options)
+	if err != nil {
+		return state, err
+	}
+	defer database.Close()
+	value, closer, err := database.Get(stateKey())
+	if err != nil {
+		return state, err
+	}
+	err = errors.Join(json.Unmarshal(value, &state), closer.Close())
+	return state, err
+}
+
+// wasIndexOpened is false only if path has no index, or the unused one of an interrupted Format.
+func wasIndexOpened(fileSystem vfs.FS, path string) bool {
+	indexPath := fileSystem.PathJoin(path, indexDirectory)
+	names, err := fileSystem.List(indexPath)
+	if err != nil {
+		return ignoreNotExist(err) != nil
+	}
+	// The first boot creates a payload file, and its id may be only in the journal.
+	state, err := readFlushedState(fileSystem, indexPath)
+	return err != nil || state.BootID != 0 || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, payloadFilePrefix) })
+}

@@ -1,0 +1,82 @@
+package heal
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/system/timing"
+)
+
+// This file has the two ways in which a withheld disk gets to discard its damaged index: a quorum, and a confirmed recovery.
+
+// discardTimeout is how long a recovery waits for withheld disks to come online.
+const discardTimeout = time.Minute
+
+// WithheldDisk is a disk that keeps a damaged index, which a recovery gives up.
+type WithheldDisk struct {
+	Index int    `json:"index"`
+	Cause string `json:"cause"`
+	// KeepsRecords is set if the disk gives up at most the last write of its journal.
+	KeepsRecords bool `json:"keeps_records"`
+}
+
+// checkVotingQuorum fails unless Q disks of set vote, so that a blank disk can catch up. They need not be healthy:
+// a rebuild of theirs may await a shard that only the salvage of the withheld disk can supply.
+func (s *Service) checkVotingQuorum(ctx context.Context, set layout.SetIndex) error {
+	client := s.newSetClient(set)
+	_, current, err := client.surveyDisks(ctx, client.layout.AllDisks())
+	if err == nil && current.members.Count() < client.layout.Quorum() {
+		return fmt.Errorf("%d disks of set %d vote, expected at least %d", current.members.Count(), set, client.layout.Quorum())
+	}
+	return err
+}
+
+// withInspectMethod returns a client whose inspectDisks calls method.
+func (c setClient) withInspectMethod(method rpc.Method[diskapi.DiskRequest, diskapi.Status]) setClient {
+	c.inspectMethod = &method
+	return c
+}
+
+func isWithheld(status *diskapi.Status) bool { return status.WithheldCause != "" }
+
+func (a *assessment) listWithheldDisks() (withheld []WithheldDisk) {
+	for index := range a.statuses.selectDisks(isWithheld).All() {
+		withheld = append(withheld, WithheldDisk{Index: int(index), Cause: a.statuses.byDisk[index].WithheldCause, KeepsRecords: a.survivors.Has(index)})
+	}
+	return withheld
+}
+
+// discardWithheld returns once the disks that the assessment has found withheld are online.
+func (a *assessment) discardWithheld(ctx context.Context) error {
+	client, withheld := a.client.withInspectMethod(diskapi.Inspect), a.statuses.selectDisks(isWithheld)
+	for deadline := time.Now().Add(discardTimeout); ; {
+		_, err := setCall[diskapi.DiskRequest, diskapi.EmptyReply]{
+			operation: "discard damaged indexes", method: diskapi.AllowDiscard, disks: withheld, required: withheld.Count(),
+			build: func(id layout.DiskID) *diskapi.DiskRequest { return &diskapi.DiskRequest{Disk: id} },
+		}.run(ctx, client)
+		if err != nil {
+			return err
+		}
+		if _, err = client.inspectDisks(ctx, withheld, withheld.Count(), nil); err == nil {
+			return nil
+		} else if time.Now().After(deadline) || !timing.Sleep(ctx, heartbeatInterval) {
+			return fmt.Errorf("%w: a withheld disk of set %d did not come online; check \"shardwalk status\" and run the recovery again: %v", ErrRefused, client.set, err)
+		}
+	}
+}
+
+// recoverAfterDiscards continues a recovery whose assessment has relied on previews. It repeats that on the real disks.
+func (s *Service) recoverAfterDiscards(ctx context.Context, damage *assessment, options RecoverOptions) (*RecoveryReport, error) {
+	if err := damage.discardWithheld(ctx); err != nil {
+		return nil, err
+	}
+	report, err := s.RecoverSet(ctx, damage.client.set, options)
+	if report != nil {
+		report.WithheldDisks = append(damage.listWithheldDisks(), report.WithheldDisks...)
+	}
+	return report, err
+}
