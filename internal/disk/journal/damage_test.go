@@ -97,3 +97,15 @@ func TestUnreadableSectorWithoutNeededEntriesIsHarmless(t *testing.T) {
 	}
 	requireNoError(t, errors.Join(w.appendEntries(30), w.reopen(t, w.directory)))
 }
+
+// A header is synced before the link to it is written, so no crash damages both.
+func TestDamagedLinkAndHeaderAreNoTornWrite(t *testing.T) {
+	damaged := damagefs.New(vfs.NewMem())
+	w := createWriter(t, Directory{damaged, "/"})
+	requireNoError(t, errors.Join(w.AddSegment(0, testSegmentSize), w.appendEntries(1)))
+	requireNoError(t, damaged.Apply(damagefs.Zero, w.directory.getPath(0), blockSize, blockSize))
+	requireNoError(t, damaged.Apply(damagefs.Zero, w.directory.getPath(1), 0, blockSize))
+	if _, _, err := Open(w.directory, w.start, func(Entry) error { return nil }); !errors.Is(err, ErrLost) {
+		t.Fatalf("expected ErrLost, actual %v", err)
+	}
+}
