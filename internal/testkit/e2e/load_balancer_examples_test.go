@@ -10,11 +10,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -29,9 +31,11 @@ import (
 const nginxMainFile = `daemon off; master_process off; pid nginx.pid; events {}
 http { access_log off; client_body_temp_path a; proxy_temp_path b; fastcgi_temp_path c; uwsgi_temp_path d; scgi_temp_path e; include nginx.conf; }`
 
+var loadBalancerCommands = map[string]string{"haproxy.cfg": "haproxy -db -n 200 -f haproxy.cfg", "nginx.conf": "nginx -e stderr -p . -c main.conf"}
+
 // TestClientsBehindExampleLoadBalancers runs the files in packaging/examples, with only addresses and paths replaced.
 func TestClientsBehindExampleLoadBalancers(t *testing.T) {
-	for exampleName, command := range map[string]string{"haproxy.cfg": "haproxy -db -n 200 -f haproxy.cfg", "nginx.conf": "nginx -e stderr -p . -c main.conf"} {
+	for exampleName, command := range loadBalancerCommands {
 		t.Run(exampleName, func(t *testing.T) {
 			cluster := devtest.StartCluster(t, devcluster.Options{TLS: new(true), SetSize: 4, DisksPerNode: 4})
 			direct := newS3Fixture(t, cluster.Info)
@@ -41,7 +45,7 @@ func TestClientsBehindExampleLoadBalancers(t *testing.T) {
 				direct.waitForStatusCode(node.Endpoint+"/-/ready", http.StatusServiceUnavailable)
 			}
 			clusterInfo := replaceEndpoint(cluster.Info, startLoadBalancer(direct, cluster, exampleName, strings.Fields(command)))
-			for _, scenario := range []func(*s3Fixture){testSizes, testMetadata, testMultipart} {
+			for _, scenario := range []func(*s3Fixture){testSizes, testMetadata, testMultipart, expectLargeResponseHeaders} {
 				scenario(newS3Fixture(t, clusterInfo))
 			}
 			expectETagSpelling(newS3Fixture(t, clusterInfo))
@@ -63,6 +67,48 @@ func TestClientsBehindExampleLoadBalancers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each node is replaced with a server that dies after it has received a write.
+func TestClientWritesAreNotRepeatedByExampleLoadBalancers(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Options{TLS: new(true)})
+	direct := newS3Fixture(t, cluster.Info)
+	keyPair := issueKeyPair(direct, cluster)
+	certificate, err := tls.X509KeyPair(keyPair, keyPair)
+	direct.expectSuccess(err)
+	var writeCount atomic.Int64
+	for index := range cluster.Info.Nodes {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			if request.Method != http.MethodGet {
+				writeCount.Add(1)
+				panic(http.ErrAbortHandler)
+			}
+		}))
+		server.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+		server.StartTLS()
+		defer server.Close()
+		cluster.Info.Nodes[index].Endpoint = server.URL
+	}
+	for exampleName, command := range loadBalancerCommands {
+		f := direct.withClusterInfo(replaceEndpoint(cluster.Info, startLoadBalancer(direct, cluster, exampleName, strings.Fields(command))))
+		for _, method := range []string{http.MethodDelete, http.MethodPut, http.MethodPost} {
+			// HAProxy may close the connection instead of answering.
+			if response, err := f.httpClient.Do(f.newRequest(method, "/key", "", "Connection", "close")); err == nil {
+				f.expectSuccess(response.Body.Close())
+				f.expectEqual(exampleName+": status of "+method, http.StatusBadGateway, response.StatusCode)
+			}
+			f.expectEqual(exampleName+": deliveries of "+method, int64(1), writeCount.Swap(0))
+		}
+	}
+}
+
+func expectLargeResponseHeaders(f *s3Fixture) {
+	header := []string{"Content-Disposition", strings.Repeat("x", 3000)}
+	for index := range 200 {
+		header = append(header, fmt.Sprint("X-Amz-Meta-K", index), "v")
+	}
+	f.expectEqual("status of the PUT", http.StatusOK, f.sendRequest(f.newRequest(http.MethodPut, "/key", "content", header...)).statusCode)
+	f.expectEqual("body of the GET", "content", f.sendRequest(f.newRequest(http.MethodGet, "/key?response-cache-control="+strings.Repeat("x", 8000), "")).body)
 }
 
 // expectETagSpelling reads the raw response, because samtools matches the name of that header exactly.
@@ -126,7 +172,7 @@ func issueKeyPair(f *s3Fixture, cluster *devcluster.Cluster) []byte {
 	f.expectSuccess(err)
 	issuer, err := secrets.DeriveAuthority()
 	f.expectSuccess(err)
-	certificate, err := issuer.IssueCertificate(time.Now(), "127.0.0.1", *f.bucket+".localhost")
+	certificate, err := issuer.IssueCertificate(time.Now(), "127.0.0.1", "localhost", *f.bucket+".localhost")
 	f.expectSuccess(err)
 	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
 	f.expectSuccess(err)
