@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/s3/usage"
+	"shardwalk/internal/store/object"
 )
 
 // countUsage adds a finished request to the meter.
@@ -38,9 +40,19 @@ func (h *Handler) countUsage(r *request) {
 	h.options.Usage.AddCounts(account, counts)
 }
 
+// isOverwriteWithoutDeleteRight reports whether the request may replace an object that its access key must not delete.
+// That destroys the content too, so it is logged like a delete.
+func (h *Handler) isOverwriteWithoutDeleteRight(r *request) bool {
+	if h.options.RequestLog == nil || !r.operation.storesObject() || r.identity.Permissions.Allows(r.bucket, r.key, sigv4.ReadWriteDelete) {
+		return false
+	}
+	_, err := h.options.Objects.Head(r.ctx, r.bucket, r.key)
+	return !errors.Is(err, object.ErrNotFound)
+}
+
 // logRequest writes the line of a finished request, if the request log covers it.
 func (h *Handler) logRequest(r *request, duration time.Duration) {
-	isAudited := r.operation.isAudited() && r.identity.AccessKeyID != ""
+	isAudited := r.isAudited && r.identity.AccessKeyID != ""
 	if h.options.RequestLog == nil || !isAudited && !h.options.LogsAllRequests {
 		return
 	}

@@ -43,7 +43,8 @@ func parseVariantV1(*request) (listVariant, error) { //nolint:unparam // It has 
 		root: "ListBucketResult", afterParameter: "marker",
 		addElements: func(document *listxml.Page, query *listing.Request, page *listing.Page) {
 			// boto3 does not decode the Prefix of this version, but cannot parse a page with a forbidden character.
-			if strings.ContainsFunc(query.Prefix, isForbiddenInXML) {
+			// Other clients decode it, which would change a plus or a percent sign.
+			if strings.ContainsFunc(query.Prefix, isForbiddenInXML) || strings.ContainsAny(query.Prefix, "+%") {
 				document.AddKeyElement("Prefix", query.Prefix)
 			} else {
 				document.AddElement("Prefix", query.Prefix)
@@ -154,9 +155,8 @@ func parseListRequest(r *request, variant *listVariant) (*listing.Request, error
 	if size := max(len(query.Prefix), len(query.Delimiter), len(query.After)); size > maxListParameterBytes {
 		return nil, newInvalidArgument("prefix, delimiter and %s may have %d bytes each, not %d.", variant.afterParameter, maxListParameterBytes, size)
 	}
-	// Such a delimiter could end a common prefix inside a character.
-	if !utf8.ValidString(query.Delimiter) {
-		return nil, newInvalidArgument("delimiter must be valid UTF-8, not %.80q.", query.Delimiter)
+	if err := validateDelimiter(query.Delimiter); err != nil {
+		return nil, err
 	}
 	if values := r.query["continuation-token"]; values != nil {
 		if !variant.usesTokens {
@@ -176,6 +176,14 @@ func parseListRequest(r *request, variant *listVariant) (*listing.Request, error
 	variant.format.IsURLEncoded, encodingErr = r.parseEncodingType()
 	variant.format.IsCompressed = acceptsGzip(r.http.Header["Accept-Encoding"])
 	return query, cmp.Or(countErr, encodingErr)
+}
+
+// validateDelimiter refuses a delimiter that could end a common prefix inside a character.
+func validateDelimiter(delimiter string) error {
+	if !utf8.ValidString(delimiter) {
+		return newInvalidArgument("delimiter must be valid UTF-8, not %.80q.", delimiter)
+	}
+	return nil
 }
 
 func (h *Handler) listSplitPoints(r *request) error {

@@ -90,7 +90,7 @@ type uploadEntry struct {
 func (h *Handler) listMultipartUploads(r *request) error {
 	limit, limitErr := r.parseCount("max-uploads", maxMultipartPageSize)
 	isURLEncoded, encodingErr := r.parseEncodingType()
-	if err := cmp.Or(limitErr, encodingErr); err != nil {
+	if err := cmp.Or(limitErr, encodingErr, validateDelimiter(r.query.Get("delimiter"))); err != nil {
 		return err
 	}
 	limit = min(limit, maxMultipartPageSize)

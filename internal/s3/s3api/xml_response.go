@@ -3,6 +3,7 @@ package s3api
 import (
 	"encoding/xml"
 	"net/http"
+	"strings"
 	"time"
 
 	"shardwalk/internal/s3/listxml"
@@ -29,7 +30,7 @@ type xmlKey string
 func (k xmlKey) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
 	return encoder.EncodeElement(struct {
 		Text []byte `xml:",innerxml"`
-	}{listxml.AppendEscaped(nil, string(k))}, start)
+	}{listxml.AppendEscaped(nil, strings.ToValidUTF8(string(k), "\uFFFD"))}, start)
 }
 
 // formatXMLTime rounds down to a second, as Last-Modified and listings do.

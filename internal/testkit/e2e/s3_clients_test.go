@@ -117,8 +117,7 @@ func (s *clientSession) writeFile(name string, content []byte) {
 	s.expectSuccess(os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
 }
 
-func (s *clientSession) runStep(stepName, template string, arguments ...string) (output string) {
-	s.Helper()
+func (s *clientSession) newCommand(template string, arguments ...string) *exec.Cmd {
 	words := strings.Fields(template)
 	replacer := strings.NewReplacer("$1", arguments[0], "$2", arguments[len(arguments)-1])
 	for index := range words {
@@ -126,11 +125,16 @@ func (s *clientSession) runStep(stepName, template string, arguments ...string) 
 	}
 	command := exec.CommandContext(s.Context(), words[0], words[1:]...)
 	command.Env = s.environment
-	start := time.Now()
+	return command
+}
+
+func (s *clientSession) runStep(stepName, template string, arguments ...string) (output string) {
+	s.Helper()
+	command, start := s.newCommand(template, arguments...), time.Now()
 	combined, err := command.CombinedOutput()
 	// rclone and s3cmd report some failures that they retry or skip, and still exit with 0.
 	if err != nil || regexp.MustCompile(`ERROR|WARNING`).Match(combined) {
-		s.Fatalf("%s: %q: %v\n%s", stepName, words, err, combined[max(0, len(combined)-4000):])
+		s.Fatalf("%s: %q: %v\n%s", stepName, command.Args, err, combined[max(0, len(combined)-4000):])
 	}
 	s.Logf("step %s %s %.3f s", s.program.name, stepName, time.Since(start).Seconds())
 	return string(combined)

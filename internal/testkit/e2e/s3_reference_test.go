@@ -98,6 +98,8 @@ func testPresignedEmptyChecksum(f *s3Fixture) {
 		put := f.presignURL(http.MethodPut, "/key?x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32="+url.QueryEscape(checksum))
 		f.expectEqual(checksum, expectedStatus, f.sendUnsignedRequest(http.MethodPut, put, "content").statusCode)
 	}
+	explicit := f.presignURL(http.MethodPut, "/key?x-amz-checksum-crc32="+url.QueryEscape("AAAAAA=="))
+	f.expectEqual("status with a checksum that the caller has supplied", http.StatusBadRequest, f.sendUnsignedRequest(http.MethodPut, explicit, "other").statusCode)
 	f.expectContent("key", []byte("content"))
 }
 

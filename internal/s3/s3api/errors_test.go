@@ -1,0 +1,19 @@
+package s3api
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/replication/quorum"
+)
+
+func TestPartlyFencedCommitDoesNotBlameTheDisks(t *testing.T) {
+	r := newRequest(httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/bucket/key", nil))
+	failure := classifyError(r, quorum.JoinCause(quorum.ErrNoQuorum, diskapi.CheckFence(1, 1)))
+	if failure.StatusCode != http.StatusServiceUnavailable || !strings.Contains(failure.Message, "DeleteBucket") {
+		t.Errorf("expected a 503 that names DeleteBucket, actual %+v", failure)
+	}
+}
