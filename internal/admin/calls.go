@@ -127,6 +127,6 @@ func (h *Handler) collectStatus(ctx context.Context, request reportRequest) *Sta
 	}
 	status := buildStatus(h.options.Cluster, reports)
 	status.Time, status.Accounts = time.Now().UTC(), summarizeUsage(reports)
-	status.Overload = summarizeOverload(status.Accounts)
+	status.Overload, status.KeyTotals = summarizeOverload(status.Accounts), sumUsageByKey(status.Accounts)
 	return status
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -9,6 +10,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
+	"shardwalk/internal/store/rebalance"
 )
 
 func TestBuildStatus(t *testing.T) {
@@ -76,6 +78,18 @@ func TestListingRatesCoverOnlyTheWindow(t *testing.T) {
 	} {
 		if math.Abs(values[0]-values[1]) > 1e-9 {
 			t.Errorf("%s: expected %v, actual %v", name, values[0], values[1])
+		}
+	}
+}
+
+func TestStatusExplainsIsolationAndSwitch(t *testing.T) {
+	failed := NodeStatus{Error: "timeout"}
+	for expected, status := range map[string]*Status{
+		"only 1 of 3 nodes": {Nodes: []NodeStatus{{}, failed, failed}},
+		"after a switch":    {Nodes: make([]NodeStatus, 3), Move: &rebalance.Progress{HealingDisks: 1}},
+	} {
+		if notice := status.composeNotice(); !strings.Contains(notice, expected) {
+			t.Errorf("expected a notice with %q, actual %q", expected, notice)
 		}
 	}
 }

@@ -103,6 +103,9 @@ func printStatusSummary(table io.Writer, status *admin.Status) {
 	capacity, listing := status.Capacity, status.Listing
 	fmt.Fprintf(table, "Cluster:\t%s; %d x (%d data + %d parity) disks\n", status.Health, len(status.Sets), status.SetSize-status.Parity, status.Parity)
 	fmt.Fprintf(table, "Nodes:\t%d of %d ready; version %s\n", readyCount, len(status.Nodes), strings.Join(slices.Sorted(maps.Keys(versions)), ", "))
+	if status.Notice != "" {
+		fmt.Fprintf(table, "Notice:\t%s\n", status.Notice)
+	}
 	fmt.Fprintf(table, "Capacity:\t%s free of %s, raw\n", humanize.IBytes(capacity.FreeBytes), humanize.IBytes(capacity.TotalBytes))
 	printMoveProgress(table, status.Move)
 	if overload := status.Overload; overload != nil {

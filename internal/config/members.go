@@ -2,7 +2,6 @@ package config
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,10 +20,14 @@ func (c *Cluster) GetNode(index layout.NodeIndex) Node {
 		listed = c.Nodes[index]
 	}
 	members := c.Layout.GetPlacement().Nodes
-	if int(index) >= len(members) || members[index].Name == "" || c.isRenamed(index, members[index].Name) || strings.EqualFold(members[index].Name, listed.Name) {
+	if int(index) >= len(members) || members[index].Name == "" {
 		return listed
 	}
+	// An entry with fewer disks is outdated, like that of a gateway that has been added with drives since.
 	member := members[index]
+	if (c.isRenamed(index, member.Name) || strings.EqualFold(member.Name, listed.Name)) && len(listed.Disks) >= len(member.Drives) {
+		return listed
+	}
 	return Node{Name: member.Name, Host: member.Host, S3Port: member.S3Port, RPCPort: member.RPCPort, Disks: member.Drives, IsAdded: true}
 }
 
@@ -100,9 +103,12 @@ func AppendNodeEntries(path string, entries []NodeEntry) error {
 	for _, entry := range entries {
 		content = append(content, entry.Format()...)
 	}
-	info, err := os.Stat(path)
-	if err != nil {
-		return err
+	parsed, err := parseDocument(path, content)
+	if err == nil {
+		_, err = decodeFile(parsed.root)
 	}
-	return atomicfile.Replace(path, content, info.Mode().Perm())
+	if err != nil {
+		return fmt.Errorf("%s is unchanged, because a [[nodes]] table cannot be appended to it; write its nodes as [[nodes]] tables, or add the entries yourself: %w", path, err)
+	}
+	return atomicfile.Update(path, content)
 }

@@ -1,6 +1,11 @@
 package config
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"shardwalk/internal/cluster/layout"
@@ -29,13 +34,46 @@ func TestClusterFileAgainstThePlacementTable(t *testing.T) {
 		"unchanged":              {[]Node{a, b, c}, "b", true},
 		"new hosts":              {[]Node{a, newNode("x", 1), newNode("y", 1)}, "x", true},
 		"new host, more disks":   {[]Node{a, newNode("x", 2), c}, "x", false},
+		"former gateway":         {[]Node{a, newNode("b", 0)}, "b", false},
 		"deleted entry":          {[]Node{a, c}, "b", false},
 		"inserted entry":         {[]Node{a, newNode("x", 1), b, c}, "b", false},
 		"gateway of an old file": {[]Node{a, newNode("gateway", 0)}, "b", false},
 	} {
 		cluster := &Cluster{Nodes: testCase.nodes, Layout: view}
+		if len(cluster.GetNode(1).Disks) == 0 {
+			t.Errorf("%s: node 1 has no disks", name)
+		}
 		if host, err := cluster.GetNode(1).Host, cluster.CheckMembership(1); host != testCase.expectedHost || (err == nil) != testCase.isValid {
 			t.Errorf("%s: expected host=%s and isValid=%t, actual host=%s and error %v", name, testCase.expectedHost, testCase.isValid, host, err)
+		}
+	}
+}
+
+func TestAppendLeavesAValidFileWithItsOwnerAndLink(t *testing.T) {
+	text := string(NewFile(4, 1, []NodeEntry{NewNodeEntry("store{1..4}", "/cache", []string{"/disk"})}).Format())
+	entriesOffset := strings.Index(text, "\n[[nodes]]")
+	added := NewNodeEntry("store5", "/cache", []string{"/disk"})
+	added.IsAdded = true
+	owner := os.Geteuid()
+	if owner == 0 {
+		owner = 1
+	}
+	for content, expectedCount := range map[string]int{
+		text: 5, strings.ReplaceAll(text, "[[nodes]]", "[[Nodes]]"): 4,
+		`nodes = [{host = "store{1..4}", cache_dir = "/cache", disks = ["/disk"]}]` + "\n" + text[:entriesOffset]: 4,
+	} {
+		path, link := filepath.Join(t.TempDir(), "target"), filepath.Join(t.TempDir(), ClusterFileName)
+		if err := errors.Join(os.WriteFile(path, []byte(content), 0o600), os.Chown(path, owner, -1), os.Symlink(path, link)); err != nil {
+			t.Fatal(err)
+		}
+		appendErr := AppendNodeEntries(link, []NodeEntry{added})
+		cluster, loadErr := Load(path)
+		info, statErr := os.Stat(link)
+		if err := errors.Join(loadErr, statErr); err != nil {
+			t.Fatal(err)
+		}
+		if actualOwner := int(info.Sys().(*syscall.Stat_t).Uid); len(cluster.Nodes) != expectedCount || (appendErr == nil) != (expectedCount == 5) || actualOwner != owner {
+			t.Errorf("expected %d nodes and owner %d, actual %d nodes, owner %d and error %v", expectedCount, owner, len(cluster.Nodes), actualOwner, appendErr)
 		}
 	}
 }

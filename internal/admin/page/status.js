@@ -199,13 +199,14 @@ function renderStatus(status) {
   setHealth(status.health, status.health);
   const readyCount = status.nodes.filter((node) => node.ready).length;
   setText("summary", `${readyCount} of ${status.nodes.length} nodes ready, ` +
-    `${status.sets.length} × (${status.set_size - status.parity} data + ${status.parity} parity) disks${describeOverload(status.overload)}`);
+    `${status.sets.length} × (${status.set_size - status.parity} data + ${status.parity} parity) disks${describeOverload(status.overload)}` +
+    (status.notice ? `; ${status.notice}` : ""));
   setText("updated", `updated ${new Date(status.time).toLocaleTimeString()} by ${NODE_NAME}`);
   renderStorageCards(status);
   renderListingCards(status);
   renderMove(status.move);
   renderSets(status.sets);
-  renderAccounts(status.accounts);
+  renderAccounts([...status.key_totals ?? [], ...status.accounts].sort((a, b) => b.last_second.requests - a.last_second.requests || b.total.requests - a.total.requests));
   renderNodes(status.nodes);
 }
 

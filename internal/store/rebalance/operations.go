@@ -57,7 +57,7 @@ func (s *Service) CancelMoves(ctx context.Context) error {
 		if len(next.Moves) == 0 {
 			return fmt.Errorf("%w: no set is being copied, so there is nothing to cancel", heal.ErrRefused)
 		}
-		next.Moves, next.IsPaused = nil, false
+		next.Moves, next.IsPaused, next.IsCancelled = nil, false, true
 		for index := range next.Nodes {
 			if member := &next.Nodes[index]; member.State == layout.NodeDraining {
 				member.State, member.IsLost = layout.NodeActive, false

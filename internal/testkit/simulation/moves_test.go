@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -402,6 +403,9 @@ func TestPausedAndCancelledMovesLeaveTheSetInPlace(t *testing.T) {
 		time.Sleep(time.Minute)
 		copiedFileCount := len(listFiles(s.machines[5].storage, "/disk0/shardwalk-set-1-0"))
 		s.requireNoError(moves.CancelMoves(context.Background()))
+		if progress, err := moves.GatherProgress(context.Background(), func(layout.NodeIndex) string { return "" }); !strings.HasPrefix(progress.Summary, "cancelled") {
+			t.Errorf("expected the summary of a cancelled move, actual %q (%v)", progress.Summary, err)
+		}
 		s.waitUntilMoved()
 		// The copier can make this call after the cancellation, depending on the order of goroutines.
 		_, err := s.machines[5].process.Load().Disks.OpenStoredDisk(layout.DiskID{Set: 1})

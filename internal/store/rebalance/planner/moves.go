@@ -21,7 +21,7 @@ const localCopyCost = 0.2
 // buildPlan turns the pieces into moves, and checks that they fit.
 func (b *balancer) buildPlan() (*Plan, error) {
 	table := *b.Table
-	table.Moves, table.IsPaused = nil, false
+	table.Moves, table.IsPaused, table.IsCancelled = nil, false, false
 	storedSets := table.ListStoredSets() // A disk in a handoff still depends on its source.
 	piecesBySet := map[layout.SetIndex][]*piece{}
 	for _, p := range b.pieces {

@@ -117,6 +117,18 @@ func TestBrowserShowsOutageOnPhone(t *testing.T) {
 	saveScreenshot(tab, t, "-error")
 }
 
+func TestBrowserExplainsACutOffNodeAndSumsEachKey(t *testing.T) {
+	cluster, client := startSmallCluster(t)
+	putObjects(t, client, 1)
+	requireNoError(t, client.CreateBucket(t.Context(), "second"))
+	link, err := (&admin.Client{S3: client}).CreatePageLink(t.Context(), time.Hour)
+	requireNoError(t, err)
+	for index := 1; index < 4; index++ {
+		cluster.StopNode(index, syscall.SIGKILL)
+	}
+	assertContains(t, waitForElement(openPage(t, link), t, "#health.unavailable"), "reaches only 1 of 4 nodes", ">"+admin.AllBuckets+"<")
+}
+
 func evaluateScript[Result any](tab context.Context, t *testing.T, script string) Result {
 	t.Helper()
 	result, err := chromedp.Run(tab, chromedp.Evaluate[Result](script))
