@@ -34,7 +34,7 @@ var ErrContended = errors.New("concurrent proposals preempted every ballot")
 //	Decisions ^slot          the decided value, newest first
 //	Proposals slot ballot    a proposal, deleted once the slot is decided
 //
-// Decided values are never deleted. A scan is not a snapshot, so it could see an old value's tombstone on one
+// Decided values are never deleted while the sequence is in use. A scan is not a snapshot, so it could see an old value's tombstone on one
 // disk and miss the new value on the others, and report no value at all.
 type Sequence struct {
 	Client               *quorum.Client
@@ -43,6 +43,9 @@ type Sequence struct {
 	Decisions, Proposals record.Key
 	// Generation, if not zero, makes Decide fail with diskapi.ErrBucketFenced once a recovery has fenced it.
 	Generation uint64
+	// BeforeDecision, if not nil, is called before a chosen value is written as the decision. No call of Decide had
+	// returned that value when a purge of the set raised its commit cutoff to floor.
+	BeforeDecision func(ctx context.Context, chosen []byte, floor uint64) error
 }
 
 func appendNumber(key record.Key, number uint64) record.Key {
@@ -102,6 +105,11 @@ func (p *proposal) decide(ctx context.Context) ([]byte, error) {
 			return existing.Record.Value, nil
 		}
 		if chosen != nil {
+			if p.BeforeDecision != nil {
+				if err := p.BeforeDecision(ctx, chosen, existing.Floor); err != nil {
+					return nil, err
+				}
+			}
 			_, err := p.Client.WriteRecord(ctx, decision, record.KindValue, chosen)
 			return chosen, err
 		}

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -62,14 +63,31 @@ func (c *Client) ResolveContestedKey(ctx context.Context, set layout.SetIndex, k
 func (c *Client) reproposeRecord(ctx context.Context, target Target, source *record.Record) error {
 	shared := target
 	shared.Rewrite = new(*target.Rewrite)
-	cutoff, err := c.reproposals.Do(ctx, fmt.Sprintf("%d/%v/%s", target.Set, source.Version, string(target.Key)), func() (_ uint64, err error) {
-		if source.Kind == record.KindObject {
-			err = c.ReproposeObject(c.Lifetime, shared, source)
-		} else {
-			_, err = c.WriteRecord(c.Lifetime, shared, record.KindTombstone, nil)
-		}
+	cutoff, err := c.reproposals.Do(ctx, fmt.Sprintf("%d/%v/%s", target.Set, source.Version, string(target.Key)), func() (uint64, error) {
+		err := c.writeReproposal(c.Lifetime, shared, source)
 		return shared.Rewrite.promiseCutoff, err
 	})
 	target.Rewrite.promiseCutoff = max(target.Rewrite.promiseCutoff, cutoff)
+	return err
+}
+
+// ExcludeCounter reproposes source, which a Read of key has returned, above counter. If it succeeds, no version above
+// source and at or below counter was or will be confirmed. The error is ErrSourceChanged if the key has a newer version.
+func (c *Client) ExcludeCounter(ctx context.Context, set layout.SetIndex, key record.Key, source *record.Record, counter uint64) (err error) {
+	rewrite := &Rewrite{Source: source.Version, isReproposal: true, promiseCutoff: counter}
+	for range maxReproposalAttempts {
+		rewrite.minCounter = rewrite.promiseCutoff + 1
+		if err = c.writeReproposal(ctx, Target{Set: set, Key: key, Rewrite: rewrite}, source); !errors.Is(err, diskapi.ErrCommitTooLate) {
+			break
+		}
+	}
+	return err
+}
+
+func (c *Client) writeReproposal(ctx context.Context, target Target, source *record.Record) error {
+	if source.Kind == record.KindObject {
+		return c.ReproposeObject(ctx, target, source)
+	}
+	_, err := c.WriteRecord(ctx, target, record.KindTombstone, nil)
 	return err
 }

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"bytes"
 	"crypto/md5"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ import (
 
 func (f *fixture) expectRecordCounts(uploadCount, partCount int) {
 	f.Helper()
-	for space, expected := range map[record.Space]int{record.SpaceUpload: uploadCount, record.SpacePart: partCount} {
+	for space, expected := range map[record.Space]int{record.SpaceUpload: uploadCount, record.SpacePart: partCount, record.SpaceUploadDecision: 0} {
 		result, err := f.store.options.Walker.ScanAllSets(f.Context(), record.NewKey(space, 0, ""), record.NewKey(space+1, 0, ""), 100)
 		if err != nil || len(result.Entries) != expected {
 			f.Fatalf("space %c: expected %d records, actual %d, error=%v", space, expected, len(result.Entries), err)
@@ -125,7 +126,9 @@ func TestUploadRacesLeaveAWholeObjectOrNone(t *testing.T) {
 				})
 			}
 			requests.Wait()
-			if errs[0] == nil || errs[1] == nil {
+			if isCompleted := errs[0] == nil || errs[1] == nil; isCompleted && errs[2] == nil {
+				f.Errorf("round=%d: a completion and the abort both succeeded", round)
+			} else if isCompleted {
 				completedCount++
 				f.expectContent(key, data)
 			} else {
@@ -139,6 +142,19 @@ func TestUploadRacesLeaveAWholeObjectOrNone(t *testing.T) {
 	})
 }
 
+// dropPartScans makes the clean-up of an upload's parts fail.
+func (f *fixture) dropPartScans(key, uploadID string) {
+	current, err := f.store.options.Buckets.Get(f.Context(), testBucket)
+	f.check(err)
+	prefix := []byte(getPartPrefix(f.store.locateUpload(current, key, uploadID).Key))
+	f.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
+		if envelope.Method == diskapi.Scan.ID && bytes.Contains(envelope.Payload, prefix) {
+			return rpctest.Drop
+		}
+		return rpctest.Deliver
+	})
+}
+
 func TestExpiry(t *testing.T) {
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
 		f.putParts("deleted", f.createUpload("deleted"), newData(1))
@@ -147,7 +163,7 @@ func TestExpiry(t *testing.T) {
 		f.putParts("abandoned", f.createUpload("abandoned"), newData(1), newData(2))
 		orphanID := f.createUpload("orphan")
 		f.putParts("orphan", orphanID, newData(1))
-		f.dropRequests(diskapi.Scan.ID, f.Layout.AllDisks())
+		f.dropPartScans("orphan", orphanID)
 		f.check(f.store.AbortUpload(f.Context(), testBucket, "orphan", orphanID))
 		f.Network.SetFilter(nil)
 		f.expectRecordCounts(2, 4)

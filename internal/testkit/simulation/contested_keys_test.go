@@ -18,7 +18,7 @@ var _ = registerMutations([]mutation{
 		{"replication/quorum/reproposal.go", "t.Rewrite != nil && t.Rewrite.isReproposal", "false"},
 	}},
 	{"a reader cancels its reproposal", "TestReproposalOutlastsItsReaders", []sourceEdit{
-		{"replication/quorum/reproposal.go", "ReproposeObject(c.Lifetime", "ReproposeObject(ctx"},
+		{"replication/quorum/reproposal.go", "writeReproposal(c.Lifetime", "writeReproposal(ctx"},
 	}},
 })
 
