@@ -148,6 +148,8 @@ func newMessageFormats() messageFormats {
 	addFormat(formats, "StorePayload", diskapi.StorePayload)
 	addFormat(formats, "WriteSegment", diskapi.WriteSegment)
 	addFormat(formats, "ReadSegment", diskapi.ReadSegment)
+	addFormat(formats, "Lease", diskapi.Lease)
+	addFormat(formats, "DiscardPrepare", diskapi.DiscardPrepare)
 	addFormat(formats, "Scan", diskapi.Scan)
 	addFormat(formats, "Changes", diskapi.Changes)
 	addFormat(formats, "Inspect", diskapi.Inspect)
