@@ -112,7 +112,7 @@ func routeCall[Reply any](h *Host, method rpc.MethodID, id layout.DiskID, respon
 			return preview, respond, nil
 		}
 	}
-	if method != diskapi.ReadSegment.ID && method != diskapi.WriteSegment.ID {
+	if method != diskapi.ReadSegment.ID && method != diskapi.WriteSegment.ID && method != diskapi.Lease.ID {
 		if err != nil {
 			return nil, respond, err
 		}

@@ -1,27 +1,27 @@
 package object
 
 import (
-	"time"
+	"math/rand/v2"
+	"sync"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/system/timing"
 )
 
-// leaseRenewalInterval is a quarter of the time for which a disk keeps an overwritten shard file after its last read.
-const leaseRenewalInterval = 5 * time.Second
+// minPromptLeaseSize is the length from which a download takes its lease at once. A shorter one has usually ended before
+// the first renewal, and relies until then on the time for which a disk keeps an overwritten file.
+const minPromptLeaseSize = 16 << 20
 
 // startLeaseRenewal keeps the reader's shard files on all disks until it is closed, however slowly its client reads.
-// An empty read of any file of a write renews all of them, including those of parity disks that are needed only later.
+// That includes those of parity disks, which are needed only later.
 func (r *Reader) startLeaseRenewal() {
-	source := r.source
-	r.leaseTimer = time.AfterFunc(leaseRenewalInterval, func() {
-		for r.ctx.Err() == nil {
-			for index := range source.store.layout.AllDisks().All() {
-				request := &diskapi.ReadSegmentRequest{Disk: source.getDisk(index), Segment: diskapi.SegmentID{WriteID: source.stored.Version.WriteID}}
-				// A failure needs no handling: the next renewal repeats the call, and a read reports a missing file.
-				diskapi.ReadSegment.Start(source.store.client.Transport, source.store.layout.GetNode(request.Disk), request, func(*diskapi.ReadSegmentReply, error) {})
-			}
-			timing.Sleep(r.ctx, leaseRenewalInterval)
+	held, delay := r.source.store.newLease(r.source.set, r.segments[0].file.WriteID), leaseRenewalInterval
+	if held.downloadID = rand.Uint64(); r.Range.Length >= minPromptLeaseSize {
+		delay = 0
+	}
+	stopRenewal := held.startRenewal(r.ctx, diskapi.RenewDownload, delay)
+	r.endLease = sync.OnceFunc(func() {
+		if stopRenewal() {
+			held.sendAction(diskapi.EndDownload)
 		}
 	})
 }

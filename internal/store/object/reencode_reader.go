@@ -29,6 +29,9 @@ func (s *Store) newReencodeReader(ctx context.Context, segment storedSegment) *r
 func (r *reencodeReader) openRest() {
 	source := &shardSource{store: r.store, set: r.segment.set}
 	r.Reader = r.store.newSegmentReader(r.ctx, source, []storedSegment{r.segment}, Range{Offset: r.offset, Length: r.segment.size - r.offset})
+	if r.Range.Length > 0 {
+		r.startLeaseRenewal()
+	}
 }
 
 // Read implements io.Reader.

@@ -79,6 +79,7 @@ func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, s
 		}
 		md5Sum := [md5.Size]byte(digest.Sum(nil))
 		if w.header.checksum, err = body.finish(md5Sum); err != nil {
+			store.abandonSegment(stored)
 			return err
 		}
 		w.segments = []storedSegment{stored}
@@ -97,7 +98,8 @@ func (w *segmentedWrite) streamBody(ctx context.Context, write *quorum.Write, so
 		stream.reencodedSize, stream.digest, stream.interruptIfStalled = written.size, digest, body.InterruptIfStalled
 		reader := store.newReencodeReader(ctx, written)
 		stored, isEnd, err := stream.writeFrom(ctx, io.MultiReader(reader, source))
-		if reader.Close(); isEnd || err != nil {
+		reader.Close()
+		if store.abandonSegment(written); isEnd || err != nil {
 			return write, stored, err
 		}
 		written = stored
@@ -213,10 +215,14 @@ func (w *segmentedWrite) reencode(ctx context.Context, write *quorum.Write, inde
 	defer reader.Close()
 	stream := store.newShardStream(target, diskapi.SegmentID{WriteID: write.ID, Index: uint32(index)}, diskCount)
 	stream.reencodedSize, stream.writer.excluded = old.size, w.unprepared
+	if target.IsReproposal() {
+		stream.writer.reproposalSize = stream.code.GetShardSize(old.size)
+	}
 	stored, _, err := stream.writeFrom(ctx, reader)
 	if err != nil {
 		return fmt.Errorf("re-encode segment %d of %v: %w", index, target.Key, err)
 	}
+	store.abandonSegment(old)
 	w.segments[index] = stored
 	return nil
 }

@@ -55,6 +55,7 @@ func (s *Store) newShardStream(target quorum.Target, file diskapi.SegmentID, dis
 func (s *shardStream) writeFrom(ctx context.Context, source io.Reader) (_ storedSegment, isEnd bool, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	defer s.store.newLease(s.writer.set, s.writer.file.WriteID).startRenewal(ctx, diskapi.RenewUpload, leaseRenewalInterval)()
 	toHash, toSend := make(chan *bufferedStripe, pipelineDepth), make(chan *bufferedStripe, pipelineDepth)
 	var stages sync.WaitGroup
 	stages.Go(func() {
@@ -97,7 +98,11 @@ func (s *shardStream) writeFrom(ctx context.Context, source io.Reader) (_ stored
 		segment: segment{size: size, dataShards: s.code.DataShards, seed: s.code.Seed},
 		set:     s.writer.set, file: s.writer.file, dropped: s.store.layout.AllDisks() &^ s.writer.live,
 	}
-	return stored, isEnd, context.Cause(ctx)
+	err := context.Cause(ctx)
+	if err != nil {
+		s.store.abandonSegment(stored)
+	}
+	return stored, isEnd, err
 }
 
 // readStripe returns the stripe at offset, if source has any byte of it, and the error that ended source.
