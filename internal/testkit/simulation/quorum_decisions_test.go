@@ -37,6 +37,7 @@ var _ = registerMutations([]mutation{
 	}},
 	{"a clock sets the bound on write ids", "TestClockJumpDoesNotBlockWrites", []sourceEdit{
 		{"store/heal/maintenance.go", "step.ExpiredWriteID, err = s.findLastMark(ctx, index, step.ExpiredWriteID, ", "step.ExpiredWriteID = record.NewWriteID("},
+		{"replication/quorum/reserve.go", "c.observeExpiredWrite(reply.ExpiredWriteMillis)", ""},
 	}},
 	{"older copies count as intact", "TestOlderCopiesFormNoQuorum", []sourceEdit{
 		{"disk/recovery_state.go", "case v.state.IsRestored:", "case false:"},
