@@ -28,6 +28,8 @@ type slowFileSystem struct {
 	// failsNextSync injects one I/O error.
 	failsNextSync atomic.Bool
 	isFull        atomic.Bool
+	// usage, unless it is nil, is the result of GetDiskUsage.
+	usage atomic.Pointer[vfs.DiskUsage]
 	// isKilled fails every write and sync of a journal, and with it the checkpoint of a clean stop.
 	isKilled atomic.Bool
 	// On the node's first drive, commits and shard writes block while firstDriveGate is closed, and commits fail while isFirstDriveFailing is set.
@@ -41,6 +43,9 @@ func isOnFirstDrive(path string) bool { return strings.HasPrefix(path, "/disk0/"
 func (s *slowFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if s.isFull.Load() {
 		return vfs.DiskUsage{TotalBytes: 1 << 30, UsedBytes: 1<<30 - 1<<20, AvailBytes: 1 << 20}, nil
+	}
+	if usage := s.usage.Load(); usage != nil {
+		return *usage, nil
 	}
 	return s.FS.GetDiskUsage(path)
 }

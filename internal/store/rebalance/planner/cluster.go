@@ -106,6 +106,7 @@ func (c *cluster) measureDrives() {
 		}
 		d.fileSystem = fileSystems[name]
 		d.fileSystem.driveCount++
+		d.fileSystem.availableBytes = min(d.fileSystem.availableBytes+float64(usage.CopyBytes), d.fileSystem.totalBytes)
 		c.indexBytes, c.shardBytes, share = c.indexBytes+float64(usage.IndexBytes), c.shardBytes+float64(usage.ShardBytes), share+usage.Share
 	}
 	hashCount := max(share*layout.HashCount, 1)

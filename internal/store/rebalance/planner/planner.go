@@ -39,6 +39,8 @@ type DriveUsage struct {
 	// IndexBytes and ShardBytes are the size of disks on the drive that together hold Share of the keys.
 	IndexBytes, ShardBytes int64
 	Share                  float64
+	// CopyBytes is the size of the unfinished copies on the drive, which a new plan deletes.
+	CopyBytes int64
 }
 
 // Input describes the cluster after a change of its nodes.
