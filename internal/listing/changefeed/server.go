@@ -53,7 +53,8 @@ func RegisterHolder(lifetime context.Context, mux *rpc.Mux, client *quorum.Clien
 }
 
 // getRoles fails with diskapi.ErrMoving if the caller's placement table and the node's disagree on its group.
-// A group with other sets gets a new feed, which covers no position of the previous one (I15).
+// A group with other sets gets a new feed, which covers no position of the previous one (I15). So does
+// another history, because a recovery or a restore can lower the version of a key.
 func (s *server) getRoles(groupID uint64) (*groupRoles, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -63,7 +64,7 @@ func (s *server) getRoles(groupID uint64) (*groupRoles, error) {
 		s.client.Layout.RequestRefresh()
 		return nil, diskapi.ErrMoving
 	}
-	if s.roles == nil || s.roles.holder.group.ID != groupID {
+	if s.roles == nil || s.roles.holder.group.ID != groupID || s.roles.holder.placement.GetHistoryID() != placement.GetHistoryID() {
 		s.roles = &groupRoles{newHolder(s.lifetime, s.client, s.self, placement), newReporter(s.lifetime, s.client, placement, group)}
 	}
 	return s.roles, nil

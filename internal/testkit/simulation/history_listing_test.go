@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/store/heal"
 )
 
 // The tests in this file check that no stamp, epoch or change feed outlives a fall of the version counters (I8).
@@ -105,6 +106,33 @@ func TestListingsAreCurrentAfterARestore(t *testing.T) {
 					s.expectListedProbes(expected, proxy, gateway, storage[0])
 				}
 			})
+		})
+	}
+}
+
+// The only survivor has missed the overwrites, so the tombstones of the lost objects are below the versions that the feed has seen.
+func TestObjectsThatARecoveryDeletesAreNotListed(t *testing.T) {
+	// At least one of two survivors is not the holder of the feed.
+	for survivor := range 2 {
+		settings := newQuietScenario(topology3Plus1)
+		settings.settings.Maintenance.PurgeInterval = time.Hour // A purge would raise the versions of the tombstones.
+		runScript(t, settings, func(s *script) {
+			keys := s.putNumberedProbes(4, "a", 40)
+			s.expectListedProbes(keys, s.machines...)
+			s.crash(s.machines[survivor])
+			s.listFromCache(s.getProcess(4), probeBucket)
+			s.putNumberedProbes(4, "a", 40)
+			s.listFromCache(s.getProcess(4), probeBucket)
+			for _, m := range slices.Delete(slices.Clone(s.machines[:4]), survivor, survivor+1) {
+				s.replaceDisk(int(m.index), nil)
+			}
+			s.recoverSet(0, heal.RecoverOptions{})
+			for range 2 {
+				time.Sleep(time.Second)
+				s.expectListedProbes(keys, s.machines...)
+			}
+			s.recoverSet(0, heal.RecoverOptions{DeleteLost: true})
+			s.expectListedProbes(nil, s.machines...)
 		})
 	}
 }

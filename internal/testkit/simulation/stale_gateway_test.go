@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,6 +52,40 @@ func TestSetThatMissedARecoveryLearnsItsFence(t *testing.T) {
 		c.waitUntilReady(c.machines...)
 		c.expectError(putText(ctx, gateway, name, key), bucket.ErrNotFound)
 	})
+}
+
+// The home set of a bucket is recovered while the sets with its copies are blank. Those then get their old disks back, and
+// cannot reach a set that has the fence. The gateway learns of the recovery either before its PUT or during it.
+func TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket(t *testing.T) {
+	for _, isGatewayAbsent := range []bool{false, true} {
+		runWorkload(t, new(newQuietScenario(topology{nodeCount: 16, disksPerNode: 1, setSize: 4, parity: 1})), func(w *workload) {
+			c, ctx, name := w.cluster, context.Background(), "lost"
+			for c.layout.LocateSet(0, name) != 2 {
+				name += "x"
+			}
+			gateway, returning := c.getProcess(16), slices.Concat(c.getMachinesOfSet(1), c.getMachinesOfSet(3))
+			c.requireNoError(gateway.Buckets.Create(ctx, name))
+			key, originals := c.putIntoLastSet(gateway, name), map[*machine]*vfs.MemFS{}
+			for _, m := range returning {
+				originals[m] = c.copyStorage(m, 0)
+			}
+			if isGatewayAbsent {
+				c.setFilter(isolateNodes(16))
+			}
+			c.destroyDisks(c.machines[4:16]...)
+			c.recoverSet(2, heal.RecoverOptions{}, 16)
+			dropFenceReads := matchRequests(rpctest.Drop, diskapi.Scan.ID, func(e rpctest.Envelope) bool { return e.From/4 != e.To/4 })
+			c.setFilter(combineFilters([]rule{isolateNodes(16), dropFenceReads}))
+			for _, m := range returning {
+				c.crash(m)
+				m.storage = originals[m]
+			}
+			c.startAll()
+			c.waitUntilReady(returning...)
+			c.setFilter(nil)
+			c.expectError(putText(ctx, gateway, name, key), bucket.ErrNotFound)
+		})
+	}
 }
 
 // listFromCache repeats a listing without a token until the gateway answers it from its cache.
