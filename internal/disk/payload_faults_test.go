@@ -244,7 +244,7 @@ func TestInaccessibleShardFilesDoNotBlockTheEndOfAMove(t *testing.T) {
 		for range 2 { // The first call blanks the root directory's index.
 			root, err := f.host.GetRootDisk(0)
 			f.requireSuccess(err)
-			isDone, err = f.host.DropReplacedDisks(root, &layout.Table{NextSet: 2})
+			isDone, err = f.host.DropReplacedDisks(root, &layout.Table{NextSet: 2}, func() error { return nil })
 			f.requireSuccess(err)
 			time.Sleep(time.Minute)
 		}
