@@ -147,9 +147,9 @@ func (f *File) Resolve(directory string) (*Cluster, error) {
 		return nil, err
 	}
 	shape := layout.Shape{SetSize: f.SetSize, Parity: f.Parity, PlacementSeed: binary.BigEndian.Uint64(f.PlacementSeed[:])}
-	for _, node := range cluster.Nodes {
+	for index, node := range cluster.Nodes {
 		if node.IsAdded {
-			node.Disks = nil
+			node.Disks, shape.AddedNodes = nil, append(shape.AddedNodes, layout.NodeIndex(index))
 		}
 		shape.DiskCounts = append(shape.DiskCounts, len(node.Disks))
 	}

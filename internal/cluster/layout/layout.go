@@ -40,6 +40,8 @@ func (id DiskID) String() string { return fmt.Sprintf("set %d disk %d", id.Set, 
 type Shape struct {
 	// DiskCounts has one element for each node. Zero marks a gateway-only node, or one that was added later.
 	DiskCounts []int
+	// AddedNodes are those that were added later.
+	AddedNodes []NodeIndex
 	SetSize    int
 	Parity     int
 	// PlacementSeed keys the placement hash, so clients cannot aim keys at one set.
@@ -189,6 +191,9 @@ func (l *Layout) SampleSpacing() int {
 
 // NodeCount returns the number of nodes in the current table, gateway-only and removed ones included.
 func (l *Layout) NodeCount() int { return len(l.GetPlacement().Nodes) }
+
+// IsAddedNode reports whether node is one of Shape.AddedNodes.
+func (l *Layout) IsAddedNode(node NodeIndex) bool { return slices.Contains(l.shape.AddedNodes, node) }
 
 // IsWide is that of the current placement.
 func (l *Layout) IsWide() bool { return l.GetPlacement().IsWide() }

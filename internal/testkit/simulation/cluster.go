@@ -62,6 +62,8 @@ type machine struct {
 	storage *vfs.MemFS
 	// hasFirstClusterFile hides the gateway and the spare nodes from the node.
 	hasFirstClusterFile bool
+	// addedNodes are marked as added in its cluster file.
+	addedNodes []layout.NodeIndex
 	// process is nil while the node is down.
 	process     atomic.Pointer[process]
 	clockOffset atomic.Int64
@@ -132,7 +134,7 @@ func (c *cluster) formatDisks(m *machine, table []byte) {
 // readClusterFile returns a new view of the placement table.
 func (c *cluster) readClusterFile(m *machine) *layout.Layout {
 	shape := c.scenario.getShape()
-	if m.hasFirstClusterFile {
+	if shape.AddedNodes = m.addedNodes; m.hasFirstClusterFile {
 		shape.DiskCounts = shape.DiskCounts[:c.scenario.nodeCount]
 	}
 	view, err := layout.New(shape)
