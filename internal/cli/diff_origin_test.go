@@ -136,3 +136,16 @@ func TestOutputFollowsLinksAndRefusesDescriptors(t *testing.T) {
 	f.expectFailure("ls s3://data -o stdout", "file descriptor")
 	f.expectFailure("diff empty s3://data --added stdout", "file descriptor")
 }
+
+func TestDiffRefusesAWiderLocationAndUnrelatedManifests(t *testing.T) {
+	f := newDiffFixture(t)
+	f.expectRefusal("s3://data/2027/ s3://data", "--allow-other-location")
+	f.expectOutput("ls s3://data -o recorded", "")
+	f.writeFile("copied", f.readFile("recorded"))
+	f.writeFile("unrelated", "other"+textRowSuffix)
+	f.writeFile("empty", "")
+	for _, older := range []string{"recorded", "copied"} {
+		f.expectRefusal(older+" unrelated --assume-complete", "--allow-other-location")
+		f.expectOutput("diff "+older+" empty --assume-complete --deleted -", "2026/a\n2026/b\n2027/a\n2027/b.bam\n")
+	}
+}

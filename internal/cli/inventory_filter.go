@@ -2,9 +2,10 @@ package cli
 
 import (
 	"errors"
-	"math"
+	"math/big"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
@@ -34,23 +35,34 @@ func registerFilterFlags(flags *pflag.FlagSet, filter *inventory.Filter) {
 	flags.StringArrayVar(&filter.Exclude, "exclude", nil, "no keys that match this `pattern`; may be repeated")
 }
 
+// parseTimeBound rounds down to a second, as listings do with the times that it is compared to.
 func parseTimeBound(text string) (time.Time, error) {
 	text = strings.TrimSpace(text)
 	if age, err := time.ParseDuration(strings.ToLower(text)); err == nil && age >= 0 {
-		return time.Now().Add(-age).UTC(), nil
+		if strings.TrimLeft(text, "0123456789.") == "M" {
+			return time.Time{}, errors.New("the unit M could be minutes or months; write m for minutes, or give a date")
+		}
+		return time.Now().Add(-age).UTC().Truncate(time.Second), nil
 	}
 	for _, layout := range []string{time.DateOnly, time.RFC3339, "2006-01-02 15:04:05Z07:00"} {
 		if bound, err := time.Parse(layout, strings.ToUpper(text)); err == nil {
-			return bound.UTC(), nil
+			return bound.UTC().Truncate(time.Second), nil
 		}
 	}
 	return time.Time{}, errors.New("expected a date such as 2027-01-31, a time with its zone such as 2027-01-31T18:00:00Z, or an age such as 24h")
 }
 
+// parseSizeBound multiplies exactly. In floating point, 4.1MB would be 4,099,999 bytes.
 func parseSizeBound(text string) (int64, error) {
-	size, err := humanize.ParseBytes(strings.TrimSpace(text))
-	if err != nil || size > math.MaxInt64 {
-		return 0, errors.New("expected a size such as 4096, 10MB or 10MiB")
+	text = strings.TrimSpace(text)
+	number := strings.TrimRightFunc(text, unicode.IsLetter)
+	_, syntaxErr := humanize.ParseBytes(text)
+	unit, unitErr := humanize.ParseBytes("1" + text[len(number):])
+	if size, isNumber := new(big.Rat).SetString(strings.ReplaceAll(strings.TrimSpace(number), ",", "")); isNumber && syntaxErr == nil && unitErr == nil {
+		size.Mul(size, new(big.Rat).SetUint64(unit))
+		if byteCount := new(big.Int).Quo(size.Num(), size.Denom()); byteCount.IsInt64() {
+			return byteCount.Int64(), nil
+		}
 	}
-	return int64(size), nil
+	return 0, errors.New("expected a size such as 4096, 10MB or 10MiB")
 }

@@ -105,6 +105,12 @@ func New(options Options) (*Proxy, error) {
 	return p, nil
 }
 
+// Each hedge needs a connection of its own, which the budget of its client's connection does not cover.
+const (
+	memoryPerHedge = 512 << 10
+	minHedges      = 64
+)
+
 // connect sets endpoints and forwarder, and returns a client for each key. All share what is known about failed endpoints.
 func (p *Proxy) connect(lifetime context.Context, options *Options) (map[string]*blockclient.Client, error) {
 	clients := map[string]*blockclient.Client{}
@@ -118,6 +124,7 @@ func (p *Proxy) connect(lifetime context.Context, options *Options) (map[string]
 		}
 		if p.endpoints == nil {
 			p.endpoints = s3client.NewEndpointGroup(signers)
+			p.endpoints.MaxHedges = max(options.MemoryBytes/memoryPerHedge, minHedges)
 			if p.forwarder, err = forward.New(lifetime, p.endpoints, options.Transport, p.reportHealth); err != nil {
 				return nil, err
 			}

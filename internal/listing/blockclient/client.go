@@ -154,11 +154,12 @@ func (c *Client) fetchFrame(ctx context.Context, endpoint *s3client.Client, requ
 		return nil, fmt.Errorf("%w: %w: its Content-Type is %.80q", ErrUnsupported, s3client.ErrMalformedResponse, contentType)
 	}
 	var frame []byte
+	body := s3client.NewProgressReader(ctx, response.Body)
 	if size := response.ContentLength; 0 <= size && size <= maxReplyBytes {
 		frame = make([]byte, size)
-		_, err = io.ReadFull(response.Body, frame)
+		_, err = io.ReadFull(body, frame)
 	} else {
-		frame, err = io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+		frame, err = io.ReadAll(io.LimitReader(body, maxReplyBytes))
 	}
 	c.receivedBytes.Add(int64(len(frame)))
 	return frame, err

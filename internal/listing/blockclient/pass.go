@@ -130,12 +130,18 @@ type rangeReader[Value any] func(ctx context.Context, blockRange Range) (value V
 // readRanges reads up to window ranges at a time, and passes their values to consume in order.
 func readRanges[Value any](ctx context.Context, pass *Pass, start string, window int, consume func(Value) error, read rangeReader[Value]) error {
 	window = min(window, windowPerEndpoint*(1+len(pass.client.endpoints.Clients)))
+	limiter := newConcurrencyLimiter(window)
 	listRanges := func(ctx context.Context, emit func(Range) error) error { return pass.visitRanges(ctx, start, emit) }
 	return runInOrder(ctx, window, listRanges, consume, func(ctx context.Context, remaining Range, emit func(Value) error) (err error) {
 		// A range needs several reads if the node's block ends earlier than expected.
 		for err == nil && remaining.Start < remaining.End {
+			var releaseSlot func()
+			if releaseSlot, err = limiter.acquireSlot(ctx); err != nil {
+				break
+			}
 			var value Value
-			if value, remaining.Start, err = read(ctx, remaining); err == nil {
+			value, remaining.Start, err = read(ctx, remaining)
+			if releaseSlot(); err == nil {
 				err = emit(value)
 			}
 		}

@@ -100,7 +100,7 @@ func Diff(ctx context.Context, older, newer Listing, options DiffOptions, report
 		case olderEntry == nil:
 			return report(Added, name)
 		case newerEntry != nil:
-			if isSameObject(olderEntry, newerEntry) {
+			if checker.commonKeyCount++; isSameObject(olderEntry, newerEntry) {
 				checker.commonObjectCount++
 			}
 			if isChanged, err := hasChanged(olderEntry, newerEntry, options.ComparesTimes); !isChanged {

@@ -13,8 +13,8 @@ type scopeChecker struct {
 	older, newer Listing
 	options      DiffOptions
 
-	hasNewerKeys  bool
-	deletionCount int
+	hasNewerKeys                  bool
+	deletionCount, commonKeyCount int
 	// commonObjectCount is the only evidence that a manifest of unknown origin lists the other side's bucket.
 	commonObjectCount int
 	// ambiguousAddedKey and ambiguousDeletedKey are keys of one side that a conversion from or to CSV can misspell.
@@ -87,15 +87,23 @@ func (c *scopeChecker) checkCoverage(key []byte) error {
 func (c *scopeChecker) checkResult() error {
 	older, newer := c.older.getScope(), c.newer.getScope()
 	spellingErr := cmp.Or(checkAmbiguousKey(c.ambiguousAddedKey, c.newer, c.older), checkAmbiguousKey(c.ambiguousDeletedKey, c.older, c.newer))
-	if err := cmp.Or(c.newer.GetScopeError(), spellingErr, c.deletionErr); err != nil || newer == nil {
+	if err := cmp.Or(c.newer.GetScopeError(), spellingErr, c.deletionErr); err != nil {
 		return err
 	}
 	const overrideHint = "pass --allow-other-location to report the keys that NEW lacks"
+	if newer == nil {
+		// For an empty manifest, AssumesComplete has already consented to the deletion of all keys.
+		isRelated := c.commonObjectCount > 0 || older != nil && c.commonKeyCount > 0
+		if c.deletionCount > 0 && c.hasNewerKeys && !isRelated && !c.options.AllowsOtherLocation {
+			return fmt.Errorf("NEW has no scope record and shares no object with OLD, so it may list another bucket; %s", overrideHint)
+		}
+		return nil
+	}
 	if older == nil {
 		// A few common objects prove nothing: one client may write a marker into two buckets within a second.
 		if c.deletionCount > c.commonObjectCount && !c.options.AllowsOtherLocation {
-			return fmt.Errorf("OLD has no valid scope record, and %q lacks %d of its objects and has only %d with the same ETag and time, so OLD may list another bucket; %s",
-				newer.Location, c.deletionCount, c.commonObjectCount, overrideHint)
+			return fmt.Errorf("OLD has no valid scope record, and NEW lacks %d of its objects and has only %d with the same ETag and time, so OLD may list another bucket; %s",
+				c.deletionCount, c.commonObjectCount, overrideHint)
 		}
 		return nil
 	}
@@ -118,6 +126,8 @@ func (c *scopeChecker) checkResult() error {
 		return fmt.Errorf("%q has no keys, so it may be mistyped; %s", newer.Location, overrideHint)
 	case !hasManifest && older.Bucket == newer.Bucket && older.Prefix != newer.Prefix && strings.HasPrefix(newer.Prefix, older.Prefix):
 		return fmt.Errorf("%q is only a part of %q; %s", newer.Location, older.Location, overrideHint)
+	case !hasManifest && older.Bucket == newer.Bucket && older.Prefix != newer.Prefix && strings.HasPrefix(older.Prefix, newer.Prefix):
+		return fmt.Errorf("%q contains %q, whose keys have other names there; %s", newer.Location, older.Location, overrideHint)
 	}
 	return nil
 }

@@ -85,7 +85,9 @@ func TestListingToolsOutlastRefusalsAndNoticeANewBucket(t *testing.T) {
 		var total inventory.Usage
 		f.expectSuccess(inventory.SumUsage(t.Context(), source, 0, func(usage inventory.Usage) error { total = usage; return nil }))
 		f.expectEqual(name+": summed objects", int64(keyCount), total.ObjectCount)
-		f.expectEqual(name+": pages were requested", name == "all refuse blocks", pageCount.Load() > 0)
+		if name != "some refuse blocks" { // That case uses pages if the fourth endpoint is slow.
+			f.expectEqual(name+": pages were requested", name == "all refuse blocks", pageCount.Load() > 0)
+		}
 	}
 
 	source, path := newInterceptedSource(t, info, *f.bucket, countPages), filepath.Join(t.TempDir(), "manifest")
