@@ -79,3 +79,23 @@ func TestSelectRoute(t *testing.T) {
 		}
 	}
 }
+
+// Each view has enough slots for a B-tree of several levels.
+func TestViewsThatDifferInOneFieldShareNoSlot(t *testing.T) {
+	const slotCount = 300
+	var ranges []blockclient.Range
+	for index := range slotCount {
+		ranges = append(ranges, blockclient.Range{Start: fmt.Sprintf("%03d", index), End: fmt.Sprintf("%03d", index+1)})
+	}
+	cache, keys := newBlockCache(1<<30), []viewKey{{}, {bucket: 1}, {prefix: "0"}, {historyID: 1}}
+	for _, key := range keys {
+		cache.addSlots(key, ranges, ranges[0].Start)
+	}
+	for _, key := range keys {
+		for _, expected := range ranges {
+			if found := cache.findSlot(key, expected.Start); found == nil || found.key != key || found.Start != expected.Start {
+				t.Fatalf("view %+v: expected the slot that starts at %q, actual %+v", key, expected.Start, found)
+			}
+		}
+	}
+}

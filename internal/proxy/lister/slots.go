@@ -1,6 +1,7 @@
 package lister
 
 import (
+	"cmp"
 	"time"
 
 	"shardwalk/internal/listing/blockclient"
@@ -35,10 +36,10 @@ type slot struct {
 }
 
 func isSlotLess(a, b *slot) bool {
-	if a.key != b.key {
-		return a.key.bucket < b.key.bucket || a.key.bucket == b.key.bucket && a.key.prefix < b.key.prefix
+	if a.key == b.key {
+		return a.Start < b.Start
 	}
-	return a.Start < b.Start
+	return cmp.Or(cmp.Compare(a.key.bucket, b.key.bucket), cmp.Compare(a.key.prefix, b.key.prefix), cmp.Compare(a.key.historyID, b.key.historyID)) < 0
 }
 
 func (s *slot) getMemorySize() int64 { return int64(slotOverhead + 2*len(s.Start)) }
