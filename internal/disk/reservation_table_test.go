@@ -84,3 +84,28 @@ func TestOldCountersConflictForEveryKey(t *testing.T) {
 		})
 	}
 }
+
+func TestForgottenWritesDoNotOvertakeOtherKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table reservationTable
+		table.reset(0)
+		time.Sleep(time.Hour)
+		writeKeys := func(prefix string, generationCount int) {
+			for index := range generationCount * generationSize {
+				table.reserve(record.Key(fmt.Sprint(prefix, index)), diskapi.Proposal{RequestID: 1}, 0)
+			}
+		}
+		getIdleMillis := func(key record.Key) uint32 {
+			return table.getIdleMillis(table.reserve(key, diskapi.Proposal{RequestID: 2, AgeMillis: 100_000}, 0))
+		}
+		writeKeys("first", 5)
+		time.Sleep(time.Second)
+		requireEqual(t, "idle time of a key that was never written", getIdleMillis("a"), 3_601_000)
+		requireEqual(t, "idle time of a forgotten key", getIdleMillis("first0"), 1000)
+		time.Sleep(generationRetention)
+		requireEqual(t, "idle time of a key whose hash has expired", getIdleMillis("first1"), 61_000)
+		writeKeys("second", maxForgottenGenerations+4)
+		requireEqual(t, "number of forgotten generations", len(table.forgottenGenerations), maxForgottenGenerations)
+		requireEqual(t, "idle time of a key whose hash was evicted", getIdleMillis("second0"), 0)
+	})
+}
