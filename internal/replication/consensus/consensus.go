@@ -85,6 +85,8 @@ type proposal struct {
 	round   uint64
 	// seen has the ballots of the last scan, those of earlier slots included.
 	seen []walk.Entry
+	// hasWrittenDecision is false if the proposal found the decision of another.
+	hasWrittenDecision bool
 }
 
 // decide returns the slot's value once its decision is on a quorum.
@@ -110,6 +112,7 @@ func (p *proposal) decide(ctx context.Context) ([]byte, error) {
 					return nil, err
 				}
 			}
+			p.hasWrittenDecision = true
 			_, err := p.Client.WriteRecord(ctx, decision, record.KindValue, chosen)
 			return chosen, err
 		}
@@ -156,8 +159,12 @@ func (p *proposal) writeAndScan(ctx context.Context, ballot record.Key, value []
 }
 
 // deleteBallots stops at the first error, because the next proposal of the sequence deletes what is left.
+// Only a proposal that wrote the decision deletes the ballots of others, or n proposals would write n * n tombstones.
 func (p *proposal) deleteBallots(ctx context.Context) {
 	for _, entry := range p.seen {
+		if !p.hasWrittenDecision && !strings.HasSuffix(string(entry.Key), string(appendNumber("", p.proposer))) {
+			continue
+		}
 		if _, err := p.Client.WriteRecord(ctx, quorum.Target{Set: p.Set, Key: entry.Key}, record.KindTombstone, nil); err != nil {
 			return
 		}
