@@ -11,6 +11,17 @@ type Key struct {
 	Permissions Permissions
 	// ValidUntil is when the record must be read again, on the monotonic clock. It is zero for a key that never changes.
 	ValidUntil time.Time
+	// Reload, if not nil, is LookupKey with a read that begins after the call. Later lookups return its result or a newer one.
+	Reload func(ctx context.Context, accessKeyID string) (Key, error)
+}
+
+// isRotated reports whether the key has a newer secret, with which a request that k does not verify may be signed.
+func (k *Key) isRotated(ctx context.Context, accessKeyID string) (bool, error) {
+	if k.Reload == nil {
+		return false, nil
+	}
+	current, err := k.Reload(ctx, accessKeyID)
+	return current.Secret != k.Secret, err
 }
 
 // KeyStore resolves access key IDs. It is called concurrently, once for each request.

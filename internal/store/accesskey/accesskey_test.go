@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -201,6 +203,27 @@ func TestLastUseIsStoredRarely(t *testing.T) {
 		listed, err := f.store.ListKeys(t.Context())
 		if err != nil || len(listed) != 1 || time.Since(listed[0].LastUsed) > time.Minute {
 			t.Errorf("expected one recently used key, actual %+v, error=%v", listed, err)
+		}
+	})
+}
+
+func TestRotatedSecretWorksAtOnce(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		rotated, err := f.store.RotateKey(t.Context(), f.key.ID)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, step := range []struct {
+			secret  string
+			isValid bool
+		}{{rotated.Secret, true}, {f.key.Secret, false}} {
+			request := httptest.NewRequest(http.MethodGet, "/", nil)
+			if err := sigv4.NewSigner(f.key.ID, step.secret, "us-east-1").Sign(request, sigv4.UnsignedPayload, time.Now()); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := sigv4.NewVerifier(sigv4.Options{Keys: f.cache}).Authenticate(request); (err == nil) != step.isValid {
+				t.Errorf("expected isValid=%t, actual error %v", step.isValid, err)
+			}
 		}
 	})
 }

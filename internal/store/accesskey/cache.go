@@ -15,7 +15,7 @@ const (
 	MaxStaleness = 5 * time.Second
 	// refreshAge starts a refresh early enough that requests with a known key do not wait for it.
 	refreshAge = time.Second
-	// minRefreshInterval bounds the disk reads that requests with unknown keys can cause.
+	// minRefreshInterval bounds the disk reads that requests with unknown keys or wrong signatures can cause.
 	minRefreshInterval = 250 * time.Millisecond
 )
 
@@ -68,6 +68,11 @@ func (c *Cache) LookupKey(ctx context.Context, id string) (sigv4.Key, error) {
 			return key, nil
 		}
 	}
+	return c.reloadKey(ctx, id)
+}
+
+// reloadKey implements sigv4.Key.Reload.
+func (c *Cache) reloadKey(ctx context.Context, id string) (sigv4.Key, error) {
 	next := c.requestRefresh()
 	select {
 	case <-next.done:
@@ -134,7 +139,7 @@ func (c *Cache) readSnapshot(ctx context.Context) (*snapshot, error) {
 	for id, key := range keys {
 		result.descriptions[id] = key.Description
 		if !key.IsDisabled {
-			result.keys[id] = sigv4.Key{Secret: key.Secret, Permissions: key.buildPermissions(), ValidUntil: result.readStart.Add(MaxStaleness)}
+			result.keys[id] = sigv4.Key{Secret: key.Secret, Permissions: key.buildPermissions(), ValidUntil: result.readStart.Add(MaxStaleness), Reload: c.reloadKey}
 		}
 	}
 	return result, err
