@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
@@ -45,7 +46,7 @@ func TestClientsBehindExampleLoadBalancers(t *testing.T) {
 				direct.waitForStatusCode(node.Endpoint+"/-/ready", http.StatusServiceUnavailable)
 			}
 			clusterInfo := replaceEndpoint(cluster.Info, startLoadBalancer(direct, cluster, exampleName, strings.Fields(command)))
-			for _, scenario := range []func(*s3Fixture){testSizes, testMetadata, testMultipart, expectLargeResponseHeaders} {
+			for _, scenario := range []func(*s3Fixture){testSizes, testMetadata, testMultipart, expectLargeResponseHeaders, expectRequestAfterRefusedPut} {
 				scenario(newS3Fixture(t, clusterInfo))
 			}
 			expectETagSpelling(newS3Fixture(t, clusterInfo))
@@ -99,6 +100,21 @@ func TestClientWritesAreNotRepeatedByExampleLoadBalancers(t *testing.T) {
 			}
 			f.expectEqual(exampleName+": deliveries of "+method, int64(1), writeCount.Swap(0))
 		}
+	}
+}
+
+// expectRequestAfterRefusedPut reuses the connection unless the response forbids it, as boto3 does.
+func expectRequestAfterRefusedPut(f *s3Fixture) {
+	next := f.newRequest(http.MethodGet, "", "")
+	connection := f.openConnection(next.URL.Host)
+	defer connection.Close()
+	f.expectSuccess(connection.SetDeadline(time.Now().Add(time.Minute)))
+	_, err := fmt.Fprintf(connection, "PUT /%s/key HTTP/1.1\r\nHost: %s\r\nExpect: 100-continue\r\nContent-Length: 10\r\n\r\n", *f.bucket, next.URL.Host)
+	f.expectSuccess(err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	f.expectSuccess(err)
+	if f.expectSuccess(response.Body.Close()); response.StatusCode != http.StatusContinue && !response.Close {
+		f.expectEqual("status after a refused PUT", http.StatusOK, f.exchangeOnConnection(connection, next))
 	}
 }
 

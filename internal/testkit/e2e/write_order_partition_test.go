@@ -90,11 +90,12 @@ func (f *s3Fixture) setPacketLoss(pid int, address string, loss faults.PacketLos
 }
 
 // exchangeOnConnection sends request, and reads its whole response.
-func (f *s3Fixture) exchangeOnConnection(connection net.Conn, request *http.Request) {
+func (f *s3Fixture) exchangeOnConnection(connection net.Conn, request *http.Request) (statusCode int) {
 	f.expectSuccess(request.Write(connection))
 	response, err := http.ReadResponse(bufio.NewReader(connection), request)
 	f.expectSuccess(err)
 	f.expectSuccess(response.Body.Close())
+	return response.StatusCode
 }
 
 func (f *s3Fixture) countForwardedRequests() (count int) {
