@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
 )
@@ -64,11 +65,12 @@ func (b Bucket) reactivate() Bucket {
 
 // finishDeletion reports whether this call has deleted the bucket.
 func (s *Store) finishDeletion(ctx context.Context, deleting slot) (bool, error) {
-	if err := s.writeFences(ctx, deleting.bucket); err != nil {
-		return false, err
+	err := s.writeFences(ctx, deleting.bucket)
+	if err == nil {
+		err = s.checkEmpty(ctx, deleting.bucket)
 	}
-	if err := s.checkEmpty(ctx, deleting.bucket); err != nil {
-		if errors.Is(err, ErrNotEmpty) {
+	if err != nil {
+		if errors.Is(err, ErrNotEmpty) || errors.Is(err, quorum.ErrOvertaken) {
 			// If the abort fails, the next request for the bucket repeats it.
 			_ = s.abortDeletion(ctx, deleting)
 		}
@@ -86,6 +88,7 @@ func (s *Store) abortDeletion(ctx context.Context, deleting slot) error {
 }
 
 // writeFences fences every set of one table. The children of a later move inherit the fence from their parent.
+// It fails with quorum.ErrOvertaken if a set may have accepted an upload or a part after the client gave up.
 func (s *Store) writeFences(ctx context.Context, bucket Bucket) error {
 	_, err := quorum.FollowMoves(ctx, s.client.Layout, func(placement *layout.Placement) (struct{}, error) {
 		tasks, ctx := errgroup.WithContext(ctx)
@@ -93,7 +96,10 @@ func (s *Store) writeFences(ctx context.Context, bucket Bucket) error {
 		for _, set := range placement.Sets {
 			tasks.Go(func() error {
 				_, err := s.client.WriteRecord(ctx, quorum.Target{Set: set.ID, Key: record.NewFenceKey(bucket.ID, bucket.Generation)}, record.KindValue, nil)
-				return err
+				if err != nil {
+					return err
+				}
+				return s.newUploadCheck(set.ID, bucket.ID).ConfirmIdle(ctx, 0)
 			})
 		}
 		return struct{}{}, tasks.Wait()
@@ -108,4 +114,19 @@ func (s *Store) checkEmpty(ctx context.Context, bucket Bucket) error {
 		return fmt.Errorf("%w: %q", ErrNotEmpty, bucket.Name)
 	}
 	return err
+}
+
+// NoteUploadWrite must precede the creation of an upload of key, or of a part. Those do not keep a bucket from being
+// deleted, so this keeps a deletion that was abandoned earlier from discarding them (I10).
+func (s *Store) NoteUploadWrite(ctx context.Context, current Bucket, key string) error {
+	_, err := quorum.FollowMoves(ctx, s.client.Layout, func(*layout.Placement) (struct{}, error) {
+		check := s.newUploadCheck(record.LocateObject(s.client.Layout, current.ID, key), current.ID)
+		return struct{}{}, check.Confirm(presence.NewContext(ctx, nil))
+	})
+	return err
+}
+
+// newUploadCheck returns the check that orders a deletion against the uploads in one set.
+func (s *Store) newUploadCheck(set layout.SetIndex, id record.BucketID) quorum.ClientCheck {
+	return s.client.NewClientCheck(quorum.Target{Set: set, Key: record.NewFenceKey(id, 0)})
 }
