@@ -15,6 +15,9 @@ const firstSubstitute = 0x10FF00
 
 var substitutionCandidates = regexp.MustCompile(`&#x?[[:xdigit:]]+;|[\x00-\x1F\x{FFFE}\x{FFFF}\x{10FF00}-\x{10FFFF}]`)
 
+// surrogateReference matches a character reference from U+D800 to U+DFFF, which encoding/xml would turn into U+FFFD.
+var surrogateReference = regexp.MustCompile(`&#(x0*[dD][89a-fA-F][[:xdigit:]]{2}|0*(5529[6-9]|55[3-9]\d\d|56\d{3}|57[0-2]\d\d|573[0-3]\d|5734[0-3]));`)
+
 func isForbiddenInXML(char rune) bool {
 	return char >= 0 && char < ' ' && char != '\t' && char != '\n' && char != '\r' || char == 0xFFFE || char == 0xFFFF
 }

@@ -38,7 +38,10 @@ func testPartRanges(f *s3Fixture) {
 		response := f.sendRequest(f.newRequest(http.MethodPut, fmt.Sprint(target, "&partNumber=", index+1), content))
 		parts += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", index+1, response.header.Get("ETag"))
 	}
-	f.sendRequest(f.newRequest(http.MethodPost, target, "<CompleteMultipartUpload>"+parts+"</CompleteMultipartUpload>"))
+	for index, header := range [][]string{nil, {"X-Amz-Mp-Object-Size", "5242880"}, {"X-Amz-Mp-Object-Size", "1"}, {"X-Amz-Checksum-Crc32", "AAAAAA=="}} {
+		response := f.sendRequest(f.newRequest(http.MethodPost, target, "<CompleteMultipartUpload>"+parts+"</CompleteMultipartUpload>", header...))
+		f.expectEqual(fmt.Sprint("success of the completion with ", header), index < 2, response.statusCode == http.StatusOK)
+	}
 	response := f.sendRequest(f.newRequest(http.MethodGet, "/key?partNumber=2", ""))
 	f.expectEqual("response for an empty part", "416 bytes */5242880", fmt.Sprint(response.statusCode, " ", response.header.Get("Content-Range")))
 }
