@@ -93,9 +93,9 @@ func TestRebuildReplacesAnUnwritableShardFile(t *testing.T) {
 			if !strings.Contains(operation.Path, shardDirectory) {
 				return nil
 			}
-			if operation.Kind == errorfs.OpRemove {
+			if operation.Kind == errorfs.OpRename {
 				isDamaged.Store(false)
-			} else if operation.Kind == failingKind && isDamaged.Load() {
+			} else if operation.Kind == failingKind && strings.HasSuffix(operation.Path, "-0") && isDamaged.Load() {
 				return syscall.EIO
 			}
 			return nil

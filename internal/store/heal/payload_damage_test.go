@@ -21,7 +21,7 @@ import (
 	"shardwalk/internal/disk/record"
 )
 
-// readFaults fails operations on chosen files of node 0, until such a file is removed or, for reads, written.
+// readFaults fails operations on chosen files of node 0, until such a file is removed, replaced or, for reads, written.
 type readFaults struct {
 	// errnos maps a path to EIO, which fails its reads, or to another errno, which fails its opens.
 	errnos sync.Map
@@ -29,7 +29,7 @@ type readFaults struct {
 
 func (f *readFaults) newOptions() (options testOptions) {
 	options.WrapFS = func(node *disktest.Node) vfs.FS {
-		return errorfs.Wrap(node.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		return errorfs.Wrap(replacingFS{node.FS, f}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			errno, isFaulty := f.errnos.Load(operation.Path)
 			switch kind := operation.Kind; {
 			case !isFaulty || node.Index != 0:
@@ -42,6 +42,17 @@ func (f *readFaults) newOptions() (options testOptions) {
 		}))
 	}
 	return options
+}
+
+// replacingFS ends the fault of a file that a rename replaces. errorfs sees only the old path.
+type replacingFS struct {
+	vfs.FS
+	faults *readFaults
+}
+
+func (r replacingFS) Rename(oldPath, newPath string) error {
+	r.faults.errnos.Delete(newPath)
+	return r.FS.Rename(oldPath, newPath)
 }
 
 // addFiles makes the files under directory fail whose names start with prefix.
