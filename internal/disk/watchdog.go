@@ -3,7 +3,10 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"shardwalk/internal/disk/drive"
 )
 
 const (
@@ -20,13 +23,23 @@ var (
 	errOpening = errors.New("the disk is being opened")
 )
 
-// watchDirectory takes a directory's disk offline while its drive hangs, until its supervisor ends. It makes no file
-// system call itself. It counts checks instead of reading the clock, so a pause of the process is not taken for a hang.
+// watchDirectory takes a directory's disk offline while its drive hangs, until its supervisor ends. It makes no call
+// to that drive. It counts checks instead of reading the clock, so a pause of the process is not taken for a hang.
 func (h *Host) watchDirectory(watched *directory) {
+	var stalledMount drive.Mount
 	for h.waitForTick(watched.stopped, healthCheckInterval) {
 		if watched.fileSystem.CheckProgress() {
 			watched.stalledCheckCount.Store(0)
-		} else if watched.stalledCheckCount.Add(1); watched.getStallDuration() == hangThreshold {
+			continue
+		}
+		watched.stalledCheckCount.Add(1)
+		switch duration := watched.getStallDuration(); {
+		case duration == stallThreshold:
+			stalledMount = watched.fileSystem.FindRootMount()
+		case duration > hangThreshold && watched.fileSystem.FindRootMount().Replaces(stalledMount):
+			h.replaceDirectory(watched)
+			return
+		case duration == hangThreshold:
 			h.mutex.Lock()
 			if watched.disk != nil {
 				watched.disk.guard.fail(watched.checkResponsive())
@@ -35,6 +48,22 @@ func (h *Host) watchDirectory(watched *directory) {
 			h.mutex.Unlock()
 		}
 	}
+}
+
+// replaceDirectory starts a new supervisor for the path of a hung drive, at which another drive is mounted now. The old
+// one waits for calls that may never return.
+func (h *Host) replaceDirectory(hung *directory) {
+	h.closeLock <- struct{}{}
+	defer func() { <-h.closeLock }()
+	successor := h.newDirectory(hung.path, hung.defaultID)
+	if successor.fileSystem = hung.fileSystem.Detach(); h.ctx.Err() != nil {
+		return
+	}
+	h.options.Logger.Info("another drive is mounted in place of one that does not respond", "disk", hung.path)
+	h.mutex.Lock()
+	h.directories[slices.Index(h.directories, hung)] = successor
+	h.mutex.Unlock()
+	h.startSupervisor(successor)
 }
 
 // getStallDuration returns a lower bound of the age of the directory's oldest file system call.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,9 +18,11 @@ import (
 
 const descriptorRetryDelay = 20 * time.Millisecond
 
-// BulkWriteCategory is for OpenReadWrite. A Sync of such a file is not counted as an operation: it may write gigabytes,
-// so its duration has no bound on a healthy drive.
+// BulkWriteCategory is for OpenReadWrite. A Sync of such a file may write gigabytes, and wait for those of other files.
+// It counts as an operation only after bulkSyncDelay, plus the time for its own bytes at minBulkBytesPerSecond.
 const BulkWriteCategory vfs.DiskWriteCategory = "bulk"
+
+const bulkSyncDelay, minBulkBytesPerSecond = 2 * time.Minute, 256 << 10
 
 // FS is the file system of one disk directory. It counts the operations in progress in two generations, which
 // costs an operation two atomic additions and no reading of the clock.
@@ -31,6 +34,11 @@ type FS struct {
 	ctx             context.Context
 	generation      atomic.Uint32
 	operationCounts [2]atomic.Int32
+	// isDetached is set by Detach. predecessorCount is the number of detached file systems that had the same Root.
+	isDetached       atomic.Bool
+	predecessorCount int
+	// resolvedRoot is the last result of ResolveRoot.
+	resolvedRoot atomic.Pointer[string]
 }
 
 // NewFS wraps fileSystem.
@@ -58,8 +66,8 @@ func (f *FS) beginOperation() operation {
 func (o operation) end() { o.count.Add(-1) }
 
 // runWithDescriptor repeats run while the process or the machine has no free file descriptor, which is no fault of the drive.
-func runWithDescriptor[Result any](f *FS, run func() (Result, error)) (Result, error) {
-	for {
+func runWithDescriptor[Result any](f *FS, run func() (Result, error)) (result Result, _ error) {
+	for !f.isDetached.Load() {
 		attempt := f.beginOperation()
 		result, err := run()
 		attempt.end()
@@ -68,6 +76,12 @@ func runWithDescriptor[Result any](f *FS, run func() (Result, error)) (Result, e
 		}
 		time.Sleep(descriptorRetryDelay)
 	}
+	return result, errDetached
+}
+
+func (f *FS) runOnPath(run func() error) error {
+	_, err := runWithDescriptor(f, func() (struct{}, error) { return struct{}{}, run() })
+	return err
 }
 
 func (f *FS) openFile(isBulk bool, open func() (vfs.File, error)) (vfs.File, error) {
@@ -106,8 +120,11 @@ func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCatego
 	return f.OpenReadWrite(newName, category)
 }
 
-// Lock implements vfs.FS.
+// Lock implements vfs.FS. Pebble refuses a name that the process has locked, which a detached file system may never
+// release, so each successor spells it differently.
 func (f *FS) Lock(name string) (io.Closer, error) {
+	directory, base := filepath.Split(name)
+	name = directory + strings.Repeat("./", f.predecessorCount) + base
 	return runWithDescriptor(f, func() (io.Closer, error) { return f.FS.Lock(name) })
 }
 
@@ -137,20 +154,17 @@ func (f *FS) RemoveAll(name string) error {
 
 // Link implements vfs.FS.
 func (f *FS) Link(oldName, newName string) error {
-	defer f.beginOperation().end()
-	return f.FS.Link(oldName, newName)
+	return f.runOnPath(func() error { return f.FS.Link(oldName, newName) })
 }
 
 // Remove implements vfs.FS.
 func (f *FS) Remove(name string) error {
-	defer f.beginOperation().end()
-	return f.FS.Remove(name)
+	return f.runOnPath(func() error { return f.FS.Remove(name) })
 }
 
 // Rename implements vfs.FS.
 func (f *FS) Rename(oldName, newName string) error {
-	defer f.beginOperation().end()
-	return f.FS.Rename(oldName, newName)
+	return f.runOnPath(func() error { return f.FS.Rename(oldName, newName) })
 }
 
 // MkdirAll implements vfs.FS for a directory in Root. It never creates Root, which is missing
@@ -183,8 +197,7 @@ func (f *FS) createInRoot(directory string, mode os.FileMode) error {
 
 // Stat implements vfs.FS.
 func (f *FS) Stat(name string) (vfs.FileInfo, error) {
-	defer f.beginOperation().end()
-	return f.FS.Stat(name)
+	return runWithDescriptor(f, func() (vfs.FileInfo, error) { return f.FS.Stat(name) })
 }
 
 // Unwrap implements vfs.FS.
@@ -214,6 +227,8 @@ type file struct {
 	vfs.File
 	owner  *FS
 	isBulk bool
+	// unsyncedBytes counts the bytes of WriteAt since the last Sync.
+	unsyncedBytes atomic.Int64
 }
 
 func (f *file) Read(buffer []byte) (int, error) {
@@ -233,6 +248,7 @@ func (f *file) Write(data []byte) (int, error) {
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	defer f.owner.beginOperation().end()
+	f.unsyncedBytes.Add(int64(len(data)))
 	return f.File.WriteAt(data, offset)
 }
 
@@ -249,7 +265,14 @@ func (f *file) Stat() (vfs.FileInfo, error) {
 func (f *file) Sync() error {
 	if !f.isBulk {
 		defer f.owner.beginOperation().end()
+		return f.File.Sync()
 	}
+	synced := make(chan struct{})
+	defer close(synced)
+	defer time.AfterFunc(bulkSyncDelay+time.Duration(f.unsyncedBytes.Swap(0)/minBulkBytesPerSecond)*time.Second, func() {
+		defer f.owner.beginOperation().end()
+		<-synced
+	}).Stop()
 	return f.File.Sync()
 }
 

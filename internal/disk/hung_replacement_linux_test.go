@@ -1,0 +1,36 @@
+package disk
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/mounttest"
+)
+
+func TestNewDriveIsOpenedInPlaceOfAHungOne(t *testing.T) {
+	mounttest.RunInNamespace(t, func(t *testing.T) {
+		path := t.TempDir()
+		volume := mounttest.MountExt4(t, path, testVolumeBytes, 1024)
+		f := newHostFixture(t, vfs.Default, path)
+		f.options.StateDirectory = filepath.Join(t.TempDir(), "state")
+		f.openHost()
+		defer f.closeHost()
+		hung, thaw := f.getDisk().directory, volume.Freeze(t)
+		f.waitUntil("the drive counts as hung", func() bool { return hung.checkResponsive() != nil })
+		mounttest.MountTmpfs(t, path, testVolumeBytes, 1024)
+		f.waitUntil("the new drive is online", func() bool { return f.host.listDirectories()[0] != hung && f.host.GetStatus()[0].Err == nil })
+		requireEqual(t, "WasComplete", f.getDisk().GetState().WasComplete, false)
+		f.startVoting()
+		f.requireStored(f.write("a", record.KindObject, 1))
+		if err := hung.fileSystem.Remove(filepath.Join(path, identityFile)); err == nil {
+			t.Error("the boot of the hung drive removed a file of the new one")
+		}
+		f.closeHost()
+		mounttest.Unmount(t, path)
+		thaw()
+		<-hung.stopped
+	})
+}
