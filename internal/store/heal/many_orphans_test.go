@@ -15,13 +15,13 @@ import (
 // leaveOrphans prepares count writes on one disk, as a gateway does that reaches no other. Their names have nameSize bytes.
 func (c *testCluster) leaveOrphans(index layout.NodeIndex, count, nameSize int) {
 	c.t.Helper()
-	names := generateBody(count + nameSize)
+	names := generateBody(count * nameSize)
 	var prepares errgroup.Group
 	prepares.SetLimit(64)
 	for offset := range count {
 		prepares.Go(func() error {
 			request := &diskapi.PrepareRequest{
-				Disk: getDiskID(index), Key: newKey(fmt.Sprint(index, string(names[offset:][:nameSize]))),
+				Disk: getDiskID(index), Key: newKey(fmt.Sprint(index, string(names[offset*nameSize:][:nameSize]))),
 				WriteID: record.NewWriteID(time.Now()), Payload: diskapi.Payload{Header: []byte("m")},
 			}
 			_, err := diskapi.Prepare.Call(c.t.Context(), c.Client, index, request)
