@@ -17,6 +17,8 @@ const (
 	// reproposalBackoff is the least time for which a reader waits for the rewrite that holds a promise. It doubles with each attempt.
 	reproposalBackoff     = 100 * time.Millisecond
 	maxReproposalAttempts = 4
+	// earlyPurgeTimeout is how long a reader waits after an attempt that did not fit. The set then purges early, which ends the promise.
+	earlyPurgeTimeout = 20 * time.Second
 )
 
 // IsReproposal reports whether reads and listings wait for the write. It may then use the space that is reserved for repairs.
@@ -37,7 +39,7 @@ func (c *Client) ResolveContestedKey(ctx context.Context, set layout.SetIndex, k
 	// rewrite belongs to the attempt while results is empty.
 	rewrite := &Rewrite{isReproposal: true, promiseCutoff: promise.GetCutoff()}
 	start, backoff := time.Now(), reproposalBackoff+rand.N(reproposalBackoff)
-	for attemptCount := 0; ; waitBeforePoll(ctx, start) {
+	for attemptCount, hasAwaitedPurge := 0, false; ; waitBeforePoll(ctx, start) {
 		replies, err := c.collectReads(ctx, set, key, diskapi.DetailRecord)
 		if err != nil {
 			return err
@@ -49,7 +51,13 @@ func (c *Client) ResolveContestedKey(ctx context.Context, set layout.SetIndex, k
 		if time.Since(start) < backoff || len(results) == 0 {
 			continue
 		}
-		if cause := <-results; attemptCount == maxReproposalAttempts {
+		cause := <-results
+		if errors.Is(cause, diskapi.ErrFull) && !hasAwaitedPurge {
+			results <- cause
+			start, backoff, hasAwaitedPurge = time.Now(), earlyPurgeTimeout, true
+			continue
+		}
+		if errors.Is(cause, diskapi.ErrFull) || attemptCount == maxReproposalAttempts {
 			return fmt.Errorf("%w: reproposal of %v in set %d: %v", ErrNoQuorum, key, set, cause)
 		}
 		rewrite.Source, rewrite.minCounter = winner.Version, rewrite.promiseCutoff+1
