@@ -8,6 +8,6 @@
 
 **Fix.** A wrong checksum must repeat, and a read error must last for 30 s. A scrub that has had to wait for its set verifies the index again just before the discard.
 
-**Tests.** `TestScrubKeepsAnIndexThatIsBrieflyUnreadable`. The script that showed the bug held in 3 of 3 runs on the fix.
+**Tests.** `TestScrubKeepsAnIndexThatIsBrieflyUnreadable`. The script that showed the bug held in 3 of 4 runs on the fix. One was inconclusive, because its injected error also hit a read outside the scrub.
 
 **Cost.** A scrub takes 30 s longer to report a bad sector.

@@ -1,5 +1,7 @@
 package disk
 
+import "time"
+
 // This file keeps the directories of another history of placement tables out of service (I17).
 
 // SetOpenCheck makes check run whenever a directory is opened from now on, before it serves. After an error the
@@ -8,6 +10,9 @@ func (h *Host) SetOpenCheck(check func(*Disk) error) { h.options.openCheck.Store
 
 // publishDisk is setDirectoryState for the result of openDirectory.
 func (h *Host) publishDisk(opened *directory, d *Disk, err error) {
+	if err == nil {
+		opened.damage.isDiscarded, opened.damage.unreadableSince = false, time.Time{}
+	}
 	if check := h.options.openCheck.Load(); check != nil && err == nil {
 		if err = (*check)(d); err != nil {
 			d = nil

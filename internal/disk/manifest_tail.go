@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,6 +35,15 @@ type manifestFile struct {
 	// tail has the bytes from tailOffset on, which is the start of a sector.
 	tail       []byte
 	tailOffset int
+	// hasher covers all bytes.
+	hasher xxh3.Hasher
+}
+
+// manifestDigest describes the synced part of a MANIFEST.
+type manifestDigest struct {
+	path     string
+	size     int
+	checksum uint64
 }
 
 func (g *guardedFS) getManifestTailPath(manifestPath string) string {
@@ -41,6 +51,7 @@ func (g *guardedFS) getManifestTailPath(manifestPath string) string {
 }
 
 func (m *manifestFile) Write(data []byte) (int, error) {
+	_, _ = m.hasher.Write(data) // It never fails.
 	m.tail = append(m.tail, data...)
 	finishedSize := len(m.tail) - len(m.tail)%payloadSectorSize
 	m.tail, m.tailOffset = m.tail[finishedSize:], m.tailOffset+finishedSize
@@ -50,6 +61,9 @@ func (m *manifestFile) Write(data []byte) (int, error) {
 func (m *manifestFile) Sync() error {
 	if err := m.File.Sync(); err != nil {
 		return err
+	}
+	if m.guard.getFailure() == nil {
+		m.guard.syncedManifest.Store(&manifestDigest{m.path, m.tailOffset + len(m.tail), m.hasher.Sum64()})
 	}
 	content := make([]byte, manifestTailSize)
 	copy(content[8:], appendField(appendField(appendNumbers(nil, uint64(m.tailOffset)), []byte(m.guard.PathBase(m.path))), m.tail))
@@ -80,6 +94,18 @@ func (g *guardedFS) restoreManifest(path string) []byte {
 	}
 	g.manifestDamage = cmp.Or(readErr, fmt.Errorf("%s is damaged after offset %d", path, tailOffset))
 	return append(content, tail...)
+}
+
+// verifyManifest compares a MANIFEST on the device with what Pebble has synced. Pebble itself reads it only at an open.
+func (g *guardedFS) verifyManifest(synced *manifestDigest) (damage, err error) {
+	content, err := g.readUnguarded(synced.path, synced.size)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	case err == nil && xxh3.Hash(content) != synced.checksum:
+		return errors.New("its content is not what was written"), nil
+	}
+	return err, nil
 }
 
 // readUnguarded returns at most limit bytes of a file, from the device. An error does not fail the guard.

@@ -48,6 +48,7 @@ func (d *Disk) openPayloadLog(appends []payloadAppend) error {
 }
 
 // checkListedFile checks the size of a file. It then opens it if it is the active one, so no write extends a file over a hole.
+// Format version 2 has no copy of the last sector, which a torn append could destroy, so its file is not continued.
 func (l *payloadLog) checkListedFile(listed payloadFile) error {
 	path := l.getPath(listed.number)
 	info, err := l.fileSystem.Stat(path)
@@ -55,7 +56,7 @@ func (l *payloadLog) checkListedFile(listed payloadFile) error {
 	case err != nil:
 	case uint64(info.Size()) < listed.size:
 		return fmt.Errorf("%s has %d of its %d synced bytes", path, info.Size(), listed.size)
-	case listed.number == l.activeNumber:
+	case listed.number == l.activeNumber && len(l.tail) == int(listed.size%payloadSectorSize):
 		l.file, err = l.fileSystem.OpenReadWrite(path, payloadWriteCategory)
 	}
 	return err
@@ -76,11 +77,11 @@ func (d *Disk) displaceBuffer() error {
 	return err
 }
 
-// restorePayloadTail writes the copy of the tail back if the active file has other bytes. Format version 2 has no copy.
+// restorePayloadTail writes the copy of the tail back if the active file has other bytes.
 func (d *Disk) restorePayloadTail() error {
 	l := &d.payloads
 	sector, tailSize := make([]byte, payloadSectorSize), int(l.writtenSize%payloadSectorSize)
-	if tailSize == 0 || tailSize != len(l.tail) {
+	if tailSize == 0 {
 		return nil
 	}
 	offset := int64(l.writtenSize) - int64(tailSize)

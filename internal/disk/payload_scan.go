@@ -76,7 +76,7 @@ func (d *Disk) readIntactSectors(files *fileCache, fileNumber uint64, content []
 	files.evict(fileNumber)
 	file, err := files.acquire(fileNumber)
 	if err != nil {
-		return ignoreNotExist(err)
+		return cmp.Or(ignoreNotExist(err), d.verifyOpeningStamp()) // The files of an unmounted drive are not lost.
 	}
 	defer file.release()
 	for len(content) > 0 && d.guard.ctx.Err() == nil {

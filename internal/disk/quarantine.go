@@ -52,6 +52,9 @@ func (d *Disk) trimQuarantine(parent string) (payloadFiles []quarantinedFile, _ 
 		}
 		if err != nil {
 			d.countReadError(err)
+			if err := d.checkSalvageRead(err); err != nil {
+				return nil, err
+			}
 			continue
 		} else if info.IsDir() {
 			continue

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,22 +24,30 @@ import (
 // convertQuarantinedFile reports whether file may have payloads, and rewrites it so that each is contiguous.
 // A second call does not change it again.
 func (d *Disk) convertQuarantinedFile(file *quarantinedFile) (hasPayloads bool, _ error) {
-	var converted []byte
+	var content, converted []byte
+	var readErr error
 	switch name := d.fileSystem.PathBase(file.path); {
 	case strings.HasPrefix(name, "journal-"):
-		if converted = journal.RemoveBlockHeaders(d.readQuarantinedFile(file)); uint64(len(converted)) == file.size {
-			return true, nil
+		content, readErr = d.readQuarantinedFile(file)
+		if hasPayloads, converted = true, journal.RemoveBlockHeaders(content); len(converted) == len(content) {
+			converted = nil
+		} else {
+			converted = append(converted, make([]byte, len(content)-len(converted))...) // A second call needs whole blocks.
 		}
-		converted = append(converted, make([]byte, int(file.size)-len(converted))...) // A second call needs whole blocks.
 	case strings.HasSuffix(name, ".log"):
-		converted, hasPayloads = d.extractFromVersion1Log(name, d.readQuarantinedFile(file)), file.size > 0
+		content, readErr = d.readQuarantinedFile(file)
+		converted, hasPayloads = d.extractFromVersion1Log(name, content), file.size > 0
 	case strings.HasSuffix(name, tableSuffix):
-		converted, hasPayloads = d.extractFromTable(file.path)
+		var err error
+		converted, err = d.extractFromTable(file.path)
+		if hasPayloads = err != nil; findFailedRead(err) != nil || errors.Is(err, fs.ErrNotExist) {
+			readErr = err
+		}
 	default:
 		hasPayloads = strings.HasPrefix(name, payloadFilePrefix)
 	}
-	if len(converted) == 0 {
-		return hasPayloads, nil
+	if err := d.checkSalvageRead(readErr); err != nil || len(converted) == 0 {
+		return hasPayloads, err
 	}
 	// Without space, the scan still finds the payloads that are not compressed and do not span two blocks.
 	if err := d.replaceQuarantinedFile(file, converted); !isOutOfSpace(err) {
@@ -47,12 +56,11 @@ func (d *Disk) convertQuarantinedFile(file *quarantinedFile) (hasPayloads bool, 
 	return true, nil
 }
 
-// readQuarantinedFile returns zeros for unreadable sectors.
-func (d *Disk) readQuarantinedFile(file *quarantinedFile) []byte {
+// readQuarantinedFile returns zeros for unreadable sectors, and the error of one of them.
+func (d *Disk) readQuarantinedFile(file *quarantinedFile) ([]byte, error) {
 	content, source := make([]byte, file.size), newFileCache(1, func(uint64) (vfs.File, error) { return d.fileSystem.Open(file.path) })
 	defer source.close()
-	_ = d.readIntactSectors(source, 0, content, 0) // A file that is unreadable as a whole is not rewritten.
-	return content
+	return content, d.readIntactSectors(source, 0, content, 0)
 }
 
 func (d *Disk) replaceQuarantinedFile(replaced *quarantinedFile, content []byte) error {
@@ -85,10 +93,10 @@ func (d *Disk) appendVersion1Frame(frames, key, value []byte) []byte {
 }
 
 // extractFromTable returns the payloads before the first damaged block of a table, and after the last.
-func (d *Disk) extractFromTable(path string) (frames []byte, isDamaged bool) {
+func (d *Disk) extractFromTable(path string) (frames []byte, _ error) {
 	file, err := d.fileSystem.Open(path)
 	if err != nil {
-		return nil, true
+		return nil, err
 	}
 	damage, err := d.guard.verifyTable(d.guard.ctx, file, func(table *sstable.Reader) error {
 		bounds := keyspacePayload.getBounds()
@@ -109,7 +117,7 @@ func (d *Disk) extractFromTable(path string) (frames []byte, isDamaged bool) {
 		}
 		return iterator.Close()
 	})
-	return frames, errors.Join(damage, err) != nil
+	return frames, errors.Join(damage, err)
 }
 
 // extractFromVersion1Log returns the payloads of a write-ahead log. After an error it resumes at the next block.

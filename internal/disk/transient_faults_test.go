@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"slices"
@@ -19,7 +20,7 @@ import (
 	"shardwalk/internal/disk/record"
 )
 
-// These disks need no quorum for a discard, so only their own evidence keeps their indexes.
+// Unless a test sets DiscardsNeedQuorum, only the disk's own evidence keeps its index.
 
 // requireIntactAfterReopen checks that the disk comes back complete, with stored.
 func (f *hostFixture) requireIntactAfterReopen(stored testWrite) {
@@ -153,5 +154,66 @@ func TestMigrationSurvivesAFailedCreationOfPebblesLog(t *testing.T) {
 	f.waitUntil("the disk is online", func() bool { return f.host.GetStatus()[0].Err == nil })
 	if content := f.describeContent(); !hasFailed.Load() || !strings.HasPrefix(content, "true") || !strings.Contains(content, "a/medium") {
 		t.Fatalf("hasFailed=%t; the migrated disk has: %.2000s", hasFailed.Load(), content)
+	}
+}
+
+func TestSalvageWaitsForATransientReadError(t *testing.T) {
+	for _, failingKind := range []errorfs.OpKind{errorfs.OpFileReadAt, errorfs.OpStat} {
+		synctest.Test(t, func(t *testing.T) {
+			faultEnd := time.Now().Add(8 * time.Second)
+			f := newHostFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == failingKind && strings.Contains(operation.Path, quarantineDirectory+"/") && time.Now().Before(faultEnd) {
+					return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
+				}
+				return nil
+			})), "/disk")
+			f.options.DiscardsNeedQuorum = true
+			f.openHost()
+			f.startVoting()
+			stored := newSizedWrite("a", 1, 20_000)
+			f.requireSuccess(f.tryWrite(stored))
+			f.getDisk().ReopenBlank(fs.ErrInvalid)
+			time.Sleep(20 * time.Second)
+			payload := mustCall(f, diskapi.ReadPayload, diskapi.ReadPayloadRequest{WriteID: stored.getID()})
+			requireEqual(t, "salvaged shard", string(payload.Shard), stored.getShard())
+		})
+	}
+}
+
+// From each file operation of a migration on, one or several fail.
+func TestMigrationSurvivesATransientFaultAtEveryOperation(t *testing.T) {
+	for index, release := range []string{"0.1.0", "0.2.0"} {
+		for _, failureCount := range []int64{1, 20} {
+			t.Run(fmt.Sprint(release, "/", failureCount), func(t *testing.T) {
+				t.Parallel()
+				options, original := loadReleaseDisk(t, release, index+1)
+				migrate := func(firstFailure int64) (content string, operationCount int64) {
+					synctest.Test(t, func(t *testing.T) {
+						var count atomic.Int64
+						f := &hostFixture{TB: t, options: options}
+						f.options.DiscardsNeedQuorum = true
+						f.options.FS = errorfs.Wrap(original.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+							if position := count.Add(1) - firstFailure; position >= 0 && position < failureCount && operation.Kind != errorfs.OpFileClose {
+								return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
+							}
+							return nil
+						}))
+						f.openHost()
+						defer f.closeHost()
+						operationCount = count.Load()
+						time.Sleep(time.Duration(failureCount+2) * maxReopenDelay)
+						content = f.describeContent()
+					})
+					return content, operationCount
+				}
+				expected, operationCount := migrate(-failureCount)
+				requireEqual(t, "a migration has over 100 operations", operationCount > 100, true)
+				for firstFailure := range operationCount {
+					if actual, _ := migrate(firstFailure); actual != expected {
+						t.Fatalf("firstFailure=%d: expected %.2000s, actual %.2000s", firstFailure, expected, actual)
+					}
+				}
+			})
+		}
 	}
 }
