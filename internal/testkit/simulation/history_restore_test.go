@@ -19,6 +19,9 @@ var _ = registerMutations([]mutation{
 	{"disks vote before a newer table can arrive", "TestRemovedNodesWithAnOldTableAcknowledgeNothingOfTheirOwn", []sourceEdit{
 		{"store/rebalance/startup.go", "timing.Sleep(ctx, votingDelay)", "timing.Sleep(ctx, 0)"},
 	}},
+	{"writes need no confirmed table", "TestRestoredNodesAcknowledgeNoWriteUnderAnUnconfirmedTable", []sourceEdit{
+		{"store/rebalance/service.go", "options.Client.WaitUntilWritable = s.waitForColdStart", ""},
+	}},
 })
 
 // backUpMachines returns a function that crashes machines, and gives them their present files and the first cluster file.
@@ -80,8 +83,8 @@ func TestRemovedNodesWithAnOldTableAcknowledgeNothingOfTheirOwn(t *testing.T) {
 }
 
 // The restored nodes cannot know of the cluster during the partition, and fail to record their cold start, so they rejoin.
-// What they cached during the partition must not outlast it.
-func TestRestoredNodesForgetTheirOwnWritesAfterAPartition(t *testing.T) {
+// Until then they must acknowledge no write, and what they cached during the partition must not outlast it.
+func TestRestoredNodesAcknowledgeNoWriteUnderAnUnconfirmedTable(t *testing.T) {
 	for _, hasBucket := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasBucket=", hasBucket), func(t *testing.T) {
 			runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
@@ -98,9 +101,13 @@ func TestRestoredNodesForgetTheirOwnWritesAfterAPartition(t *testing.T) {
 				for _, m := range removed {
 					s.waitUntil("the restored disk is healthy", m.process.Load().Heal.IsReady)
 				}
-				s.expectProbes(0, s.putProbes(removed...))
 				for range 3 {
-					s.listProbes(0)
+					if keys := s.putProbes(removed...); len(keys) > 0 {
+						t.Errorf("the restored nodes acknowledged the keys %v", keys)
+					}
+					if hasBucket {
+						s.listProbes(0)
+					}
 					time.Sleep(time.Second)
 				}
 				s.setRules()
