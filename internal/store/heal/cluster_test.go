@@ -46,6 +46,8 @@ type testOptions struct {
 	settings Settings
 	// now is the wall clock of the healing services. The default is time.Now.
 	now func() time.Time
+	// wrapTransport, if set, returns the transport of a healing service.
+	wrapTransport func(rpc.Transport) rpc.Transport
 }
 
 // runCluster runs test on a fake clock, once all nodes are ready. The default set is 3+1.
@@ -80,8 +82,12 @@ func (c *testCluster) startService(node *disktest.Node, options *testOptions) {
 	if testing.Verbose() {
 		output = os.Stderr
 	}
+	transport := rpc.Transport(node.Transport)
+	if options.wrapTransport != nil {
+		transport = options.wrapTransport(transport)
+	}
 	service := New(Options{
-		Layout: node.Layout, Node: node.Index, Transport: node.Transport, Disks: node.Host, Now: options.now, Settings: options.settings,
+		Layout: node.Layout, Node: node.Index, Transport: transport, Disks: node.Host, Now: options.now, Settings: options.settings,
 		Payloads: object.New(object.Options{Quorum: quorum.NewClient(node.Layout, node.Transport, time.Now)}),
 		Logger:   slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	})

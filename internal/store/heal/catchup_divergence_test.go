@@ -1,0 +1,90 @@
+package heal
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
+)
+
+// earlierReleaseTransport presents the disk of node 3 as one that last ran an earlier release, while isActive is set.
+type earlierReleaseTransport struct {
+	rpc.Transport
+	isActive *atomic.Bool
+}
+
+func (t earlierReleaseTransport) Start(call rpc.Call) {
+	if status, isStatus := call.Reply.(*diskapi.Status); isStatus && call.Node == 3 && t.isActive.Load() {
+		done := call.Done
+		call.Done = func(err error) {
+			status.Upgrade = diskapi.UpgradeNotStarted
+			done(err)
+		}
+	}
+	t.Transport.Start(call)
+}
+
+// A key is deleted after the backup. Disks 0 to 2 are restored, or merely restart, before disk 3 returns.
+func TestDiskOfAnEarlierReleaseJoinsUnlessItMissedARestore(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRestored=", isRestored), func(t *testing.T) {
+			var isUpgraded atomic.Bool
+			options := testOptions{wrapTransport: func(inner rpc.Transport) rpc.Transport { return earlierReleaseTransport{inner, &isUpgraded} }}
+			runCluster(t, options, func(c *testCluster) {
+				stopAll := func() {
+					for index := range layout.NodeIndex(4) {
+						c.stopNode(index)
+					}
+				}
+				c.writeValue("key", "1")
+				time.Sleep(3 * time.Second)
+				stopAll()
+				var backups [4]*vfs.MemFS
+				for index := range layout.NodeIndex(4) {
+					backups[index] = c.copyNode(index)
+					c.StartNode(index)
+				}
+				c.waitUntilReady()
+				c.deleteKey("key")
+				time.Sleep(3 * time.Second)
+				stopAll()
+
+				isUpgraded.Store(true)
+				for index := range layout.NodeIndex(3) {
+					if isRestored {
+						c.Nodes[index].FS = backups[index]
+					}
+					c.StartNode(index)
+				}
+				for index := range layout.NodeIndex(3) {
+					c.waitUntilVoting(index)
+				}
+				if c.StartNode(3); !isRestored {
+					c.waitUntilReady()
+					return
+				}
+				time.Sleep(10 * time.Second)
+				c.expectValue("key", "1")
+
+				stopAll()
+				for index := range layout.NodeIndex(4) {
+					c.StartNode(index)
+				}
+				time.Sleep(10 * time.Second)
+				c.expectValue("key", "1")
+				if actual := c.services[3].GetStatus()[0].Detail; actual != errDivergent.Error() {
+					c.t.Errorf("expected the detail %q, actual %q", errDivergent, actual)
+				}
+				c.wipeNode(3)
+				c.StartNode(3)
+				c.waitUntilReady()
+			})
+		})
+	}
+}
