@@ -182,6 +182,26 @@ func TestRecoverSetReportsExactlyWhatIsLost(t *testing.T) {
 	})
 }
 
+func TestRepeatedRecoveryClaimsNoMoreThanTheFirst(t *testing.T) {
+	for survivorCount := range layout.NodeIndex(3) {
+		runCluster(t, testOptions{}, func(c *testCluster) {
+			c.writeValue("a", "1")
+			for index := range 4 - survivorCount {
+				c.wipeNode(index)
+			}
+			for index := range 4 - survivorCount {
+				c.StartNode(index)
+			}
+			first, err := c.services[0].RecoverSet(c.t.Context(), 0, RecoverOptions{})
+			c.check(err)
+			repeated, err := c.services[1].RecoverSet(c.t.Context(), 0, RecoverOptions{DryRun: true})
+			if c.check(err); !strings.HasSuffix(repeated.Unknown, first.Unknown) {
+				c.t.Errorf("survivorCount=%d: expected the repeated report to include %q, actual %q", survivorCount, first.Unknown, repeated.Unknown)
+			}
+		})
+	}
+}
+
 func TestRecoverSetWithoutSurvivors(t *testing.T) {
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValue("a", "1")
