@@ -1,12 +1,15 @@
 package listing_test
 
 import (
+	"fmt"
 	"maps"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/config"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/s3/s3client"
@@ -59,5 +62,32 @@ func TestPassAfterRecoveryOfHomeSetIsFresh(t *testing.T) {
 		})
 		reference.put("d5/new")
 		reference.requireExactPass(s3client.ListRequest{MaxKeys: 5}, selectGateway)
+	})
+}
+
+// A bucket has no samples once its home set has lost all keys, so it is one span of many blocks.
+func TestWorkOfAPassWithoutSamplesIsLinear(t *testing.T) {
+	const keyCount, pageSize = 1000, 10
+	synctest.Test(t, func(t *testing.T) {
+		// Gateways with so little memory keep no copies of blocks.
+		cluster := newTestCluster(t, func(settings *config.ListingSettings) { settings.MemoryCacheBytes = 16 * config.KiB })
+		current, reference := cluster.createBucketOutsideHomeSet(), cluster.newReference()
+		for number := 0; len(reference.objects) < keyCount; number++ {
+			if key := fmt.Sprintf("%05d", number); record.LocateObject(cluster.layout, current.ID, key) != record.LocateHomeSet(cluster.layout, current.ID) {
+				reference.put(key)
+			}
+		}
+		pageCount := 0
+		countFetchesAfterPass := func() int {
+			reference.requireExactPass(s3client.ListRequest{MaxKeys: pageSize}, func() int {
+				pageCount++
+				return pageCount % len(cluster.nodes)
+			})
+			return cluster.sumMetric("shardwalk_list_slice_fetches_total") + cluster.sumMetric("shardwalk_list_block_fetches_total")
+		}
+		firstCount := countFetchesAfterPass()
+		if actual, limit := countFetchesAfterPass()-firstCount, 2*keyCount/pageSize; actual > limit {
+			t.Errorf("expected at most %d fetches in the second pass, actual %d", limit, actual)
+		}
 	})
 }
