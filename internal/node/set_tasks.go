@@ -2,6 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
@@ -12,6 +15,8 @@ const (
 	// firstSetTaskDelay gives the sets time to form their quorums after a start.
 	firstSetTaskDelay = 30 * time.Second
 	setTaskInterval   = 10 * time.Minute
+	// A repair after a change of the table is repeated after copyRepairDelay, and then after twice the previous delay.
+	copyRepairDelay = time.Second
 )
 
 // runSetTasks expires uploads and repairs the copies of bucket records until ctx ends, for each set in which this
@@ -28,11 +33,41 @@ func (c *Core) runSetTasks(ctx context.Context) {
 			if err := c.Objects.ExpireUploads(ctx, disk.Set); err != nil && ctx.Err() == nil {
 				c.logger.Warn("upload expiry failed", "set", disk.Set, "error", err)
 			}
-			if err := c.Buckets.RepairCopies(ctx, disk.Set); err != nil && ctx.Err() == nil {
-				c.logger.Warn("copying bucket records to other sets failed", "set", disk.Set, "error", err)
-			}
+		}
+		if err := c.repairBucketCopies(ctx); err != nil && ctx.Err() == nil {
+			c.logger.Warn("copying bucket records to other sets failed", "error", err)
 		}
 	}
+}
+
+// followSetChanges repairs the copies of bucket records after each switch of a move, which changes the sets that must hold them.
+func (c *Core) followSetChanges(ctx context.Context) {
+	placement := c.Client.Layout.GetPlacement()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-placement.Superseded():
+		}
+		previous := placement
+		placement = c.Client.Layout.GetPlacement()
+		isRepaired := slices.EqualFunc(previous.Sets, placement.Sets, func(a, b layout.Set) bool { return a.ID == b.ID })
+		for delay := copyRepairDelay; !isRepaired && delay < setTaskInterval && timing.Sleep(ctx, delay); delay *= 2 {
+			isRepaired = c.repairBucketCopies(ctx) == nil
+		}
+	}
+}
+
+func (c *Core) repairBucketCopies(ctx context.Context) (failures error) {
+	for _, disk := range c.Client.Layout.GetDisks(c.node) {
+		if !c.isFirstReachable(disk) {
+			continue
+		}
+		if err := c.Buckets.RepairCopies(ctx, disk.Set); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("set %d: %w", disk.Set, err))
+		}
+	}
+	return failures
 }
 
 func (c *Core) isFirstReachable(disk layout.DiskID) bool {

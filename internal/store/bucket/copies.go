@@ -22,14 +22,33 @@ import (
 // copyTimeout bounds how long a creation or deletion waits for the copies. RepairCopies writes those that fail.
 const copyTimeout = 2 * time.Second
 
-// listCopySets returns the sets that hold the copies for home. They are far from it, and so in other groups if there are any.
+// listCopySets returns the sets that hold the copies for home. Each shares the fewest nodes with home, and then with the other.
 func (s *Store) listCopySets(home layout.SetIndex) (selected []layout.SetIndex) {
 	sets := s.client.Layout.GetPlacement().Sets
 	position := slices.IndexFunc(sets, func(set layout.Set) bool { return set.ID == home })
+	nodeCosts := map[layout.NodeIndex]int{}
+	addCost := func(set layout.SetIndex, cost int) {
+		for index := range s.client.Layout.AllDisks().All() {
+			nodeCosts[s.client.Layout.GetNode(layout.DiskID{Set: set, Index: index})] += cost
+		}
+	}
+	addCost(home, layout.MaxSetSize*layout.MaxSetSize)
 	distance := max(len(sets)/3, 1)
+	// The offsets at which the searches start spread the copies evenly.
 	for _, offset := range []int{distance, 2*len(sets) - distance} {
-		if id := sets[(position+offset)%len(sets)].ID; id != home && !slices.Contains(selected, id) {
-			selected = append(selected, id)
+		best, bestCost := home, math.MaxInt
+		for step := 0; step < len(sets) && bestCost > 0; step++ {
+			candidate, cost := &sets[(position+offset+step)%len(sets)], 0
+			for _, location := range candidate.Disks {
+				cost += nodeCosts[location.Node]
+			}
+			if cost < bestCost && candidate.ID != home && !slices.Contains(selected, candidate.ID) {
+				best, bestCost = candidate.ID, cost
+			}
+		}
+		if best != home {
+			selected = append(selected, best)
+			addCost(best, 1)
 		}
 	}
 	return selected

@@ -267,3 +267,19 @@ func TestObservedObjectPreventsBucketDeletion(t *testing.T) {
 		})
 	}
 }
+
+// A cluster of one set has no copies of bucket records.
+func TestBucketRecordsAreCopiedAfterTheFirstSplit(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		time.Sleep(time.Minute) // The first periodic repair has passed.
+		s.startSplit()
+		s.waitUntilMoved()
+		time.Sleep(5 * time.Second)
+		s.observeTable()
+		home := s.layout.LocateSet(0, mainBucket)
+		s.destroyDisks(s.getMachinesOfSet(home)...)
+		if names := s.recoverSet(home, heal.RecoverOptions{}).RestoredBuckets; !slices.Contains(names, mainBucket) {
+			s.test.Errorf("expected the recovery to restore the bucket %s, actual %v", mainBucket, names)
+		}
+	})
+}
