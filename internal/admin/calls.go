@@ -32,7 +32,9 @@ var (
 	statusMethod  = rpc.Method[rpc.JSONMessage[reportRequest], rpc.JSONMessage[nodeReport]]{ID: 100, Timeout: samplingWindow + 2*time.Second}
 	scrubMethod   = rpc.Method[diskMessage, emptyMessage]{ID: 101, Timeout: 10 * time.Second}
 	replaceMethod = rpc.Method[diskMessage, emptyMessage]{ID: 102, Timeout: time.Minute}
-	lastUseMethod = rpc.Method[emptyMessage, rpc.JSONMessage[map[string]time.Time]]{ID: 109, Timeout: 2 * time.Second}
+	// readKeysMethod makes a node read the access keys, and so save a revocation or rotation in its state directory.
+	readKeysMethod = rpc.Method[emptyMessage, emptyMessage]{ID: 108, Timeout: 2 * time.Second}
+	lastUseMethod  = rpc.Method[emptyMessage, rpc.JSONMessage[map[string]time.Time]]{ID: 109, Timeout: 2 * time.Second}
 )
 
 // Register makes the node answer the admin calls of other nodes.
@@ -43,6 +45,10 @@ func (h *Handler) Register(mux *rpc.Mux) {
 	})
 	lastUseMethod.Handle(mux, func(context.Context, *emptyMessage) (*rpc.JSONMessage[map[string]time.Time], error) {
 		return &rpc.JSONMessage[map[string]time.Time]{Value: h.options.Usage.GetLastUses()}, nil
+	})
+	readKeysMethod.Handle(mux, func(ctx context.Context, _ *emptyMessage) (*emptyMessage, error) {
+		_, err := h.options.Keys.ListKeys(ctx)
+		return new(emptyMessage), err
 	})
 	scrubMethod.Handle(mux, func(_ context.Context, request *diskMessage) (*emptyMessage, error) {
 		return new(emptyMessage), h.options.Heal.StartScrub(request.Value)

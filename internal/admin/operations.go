@@ -47,6 +47,7 @@ func (h *Handler) rotateKey(ctx context.Context, query url.Values) (any, error) 
 	key, err := h.options.Keys.RotateKey(ctx, query.Get("id"))
 	if err == nil {
 		h.options.Logger.Info("access key rotated", "id", key.ID)
+		callAllNodes(ctx, h, readKeysMethod, struct{}{})
 	}
 	return key, err
 }
@@ -55,6 +56,7 @@ func (h *Handler) revokeKey(ctx context.Context, query url.Values) (any, error) 
 	err := h.options.Keys.RevokeKey(ctx, query.Get("id"))
 	if err == nil {
 		h.options.Logger.Info("access key revoked", "id", query.Get("id"))
+		callAllNodes(ctx, h, readKeysMethod, struct{}{})
 	}
 	return struct{}{}, err
 }

@@ -156,15 +156,15 @@ func (f *File) Resolve(directory string) (*Cluster, error) {
 	if cluster.Layout, err = layout.New(shape); err != nil {
 		return nil, &keyError{"set_size", err}
 	}
-	if f.LayoutChecksum != "" && !strings.EqualFold(f.LayoutChecksum, cluster.computeLayoutChecksum()) {
+	if f.LayoutChecksum != "" && !strings.EqualFold(f.LayoutChecksum, cluster.ComputeLayoutChecksum()) {
 		return nil, &keyError{"layout_checksum", errors.New("cluster_id, placement_seed, set_size, parity or the number of storage nodes or disks " +
 			"differs from what \"shardwalk init\" wrote, so stored objects would not be found: restore those values; a new storage node needs added = true, and a removed one keeps its entry")}
 	}
 	return cluster, nil
 }
 
-// computeLayoutChecksum covers what the disks' identity files do not record. Hosts, ports, paths and gateways may change.
-func (c *Cluster) computeLayoutChecksum() string {
+// ComputeLayoutChecksum covers what the disks' identity files do not record. Hosts, ports, paths and gateways may change.
+func (c *Cluster) ComputeLayoutChecksum() string {
 	disksPerNode := len(c.Nodes[c.Layout.GetNode(layout.DiskID{})].Disks)
 	return fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprintf("%x %x %d %d %d %d", c.ClusterID, c.PlacementSeed, c.SetSize, c.Parity, c.Layout.GetInitialPlacement().SetCount(), disksPerNode)))
 }

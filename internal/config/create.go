@@ -19,7 +19,7 @@ func (f *File) CreateFiles(path string, prepare func(*Cluster) error) (*Cluster,
 	if err != nil {
 		return nil, err
 	}
-	f.LayoutChecksum = cluster.computeLayoutChecksum()
+	f.LayoutChecksum = cluster.ComputeLayoutChecksum()
 	for _, target := range []string{path, cluster.SecretsFile} {
 		if _, err := os.Lstat(target); err == nil {
 			return nil, fmt.Errorf("%s already exists, and replacing it would make its cluster's data unreadable: use another directory", target)

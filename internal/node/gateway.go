@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -19,8 +20,10 @@ type GatewayOptions struct {
 	Settings config.Settings
 	// EndpointNames are the host names, besides localhost, at which clients reach the gateway.
 	EndpointNames []string
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// StateDirectory, unless it is empty, keeps the revocations of access keys across a restore.
+	StateDirectory string
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 // Gateway is the S3 API of a Core, without sockets.
@@ -39,6 +42,10 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 	keys, err := accesskey.NewStore(records, options.Secrets.DeriveKey(config.PurposeAccessKeys), c.Client.Now, options.Logger)
 	if err != nil {
 		return nil, err
+	}
+	if options.StateDirectory != "" {
+		keys.OpenRevocationFile(filepath.Join(options.StateDirectory, "revocations.json"))
+		c.tasks.Go(func() { keys.ReapplyRevocations(c.lifetime) })
 	}
 	gateway := &Gateway{Keys: keys, Credentials: accesskey.NewCache(keys, options.Secrets.RootAccessKey, options.Secrets.RootSecretKey)}
 	c.tasks.Go(func() { gateway.Credentials.Run(c.lifetime) })

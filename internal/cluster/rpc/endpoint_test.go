@@ -271,6 +271,7 @@ func TestForeignPeersAreRefused(t *testing.T) {
 		expectedLog  string
 	}{
 		"other cluster": {Config{Node: 1, Secret: make([]byte, SecretBytes)}, "node 1 of another cluster"},
+		"other layout":  {Config{Node: 1, LayoutChecksum: "1f"}, "belongs to another cluster"},
 		"wrong index":   {Config{Node: 2}, "it is node 2, expected node 1"},
 	}
 	for name, testCase := range testCases {
@@ -289,7 +290,7 @@ func TestForeignPeersAreRefused(t *testing.T) {
 }
 
 func TestServerVerifiesTheCallersCertificate(t *testing.T) {
-	foreignIdentity, err := newIdentity(make([]byte, SecretBytes), 0, "")
+	foreignIdentity, err := newIdentity(make([]byte, SecretBytes), peerIdentity{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -30,20 +30,26 @@ type Store struct {
 	codec   codec
 	now     func() time.Time
 	logger  *slog.Logger
+
+	revocations revocationFile
 }
 
 // NewStore returns a store that encrypts its records with encryptionKey.
 func NewStore(records Records, encryptionKey [32]byte, now func() time.Time, logger *slog.Logger) (*Store, error) {
 	codec, err := newCodec(encryptionKey)
-	return &Store{records, codec, now, logger}, err
+	return &Store{records: records, codec: codec, now: now, logger: logger}, err
 }
 
 // readKeys returns the keys that are not revoked. An undecodable record disables its own key only.
 func (s *Store) readKeys(ctx context.Context) (map[string]*Key, error) {
-	values, err := s.records.ReadValues(ctx)
+	keys, _, err := s.readAndRepairKeys(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the access keys: %w", err)
 	}
+	return keys, nil
+}
+
+func (s *Store) decodeKeys(values map[string][]byte) map[string]*Key {
 	keys := make(map[string]*Key, len(values))
 	unrevoked, disabled := SelectIDs(values)
 	for _, id := range unrevoked {
@@ -56,7 +62,7 @@ func (s *Store) readKeys(ctx context.Context) (map[string]*Key, error) {
 		key.LastUsed = parseLastUse(values, id)
 		keys[id] = key
 	}
-	return keys, nil
+	return keys
 }
 
 // ListKeys returns the keys without their secrets, oldest first.
@@ -100,6 +106,8 @@ func (s *Store) RotateKey(ctx context.Context, id string) (*Key, error) {
 	}
 	wasDisabled := keys[id].IsDisabled
 	keys[id].IsDisabled = false
+	// The time also exceeds the serials that only the files of other nodes have after a restore.
+	keys[id].serial = max(keys[id].serial+1, s.now().UnixMicro())
 	rotated, err := s.writeWithNewSecret(ctx, keys[id])
 	if err != nil || !wasDisabled {
 		return rotated, err

@@ -1,0 +1,52 @@
+package accesskey
+
+import (
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"shardwalk/internal/s3/sigv4"
+)
+
+// Another node has seen the change, and restarts after the restore. The fixture's node has no file.
+func TestRestoreRevivesNoSecret(t *testing.T) {
+	for _, change := range []string{"revocation", "rotation"} {
+		t.Run(change, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "state", "revocations.json")
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				requireNoError := func(_ any, err error) {
+					if t.Helper(); err != nil {
+						t.Fatal(err)
+					}
+				}
+				startNode := func() *Store {
+					store, err := NewStore(f.records, [32]byte{1}, time.Now, slog.New(slog.DiscardHandler))
+					requireNoError(store, err)
+					store.OpenRevocationFile(path)
+					store.ReapplyRevocations(t.Context())
+					return store
+				}
+				backup, other := maps.Clone(f.records.values), startNode()
+				if change == "rotation" {
+					requireNoError(other.RotateKey(t.Context(), f.key.ID))
+				} else {
+					requireNoError(nil, other.RevokeKey(t.Context(), f.key.ID))
+				}
+				requireNoError(other.ListKeys(t.Context()))
+
+				f.records.values = backup
+				time.Sleep(MaxStaleness)
+				startNode()
+				f.assertLookup(t, f.key.ID, "", sigv4.ErrUnknownAccessKey)
+				if change == "rotation" {
+					rotated, err := f.store.RotateKey(t.Context(), f.key.ID)
+					requireNoError(rotated, err)
+					startNode()
+					f.assertLookup(t, f.key.ID, rotated.Secret, nil)
+				}
+			})
+		})
+	}
+}
