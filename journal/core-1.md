@@ -7,7 +7,8 @@
 **Cause.** After the decision, every proposer wrote a tombstone for every ballot that it had seen.
 
 **Fix.** Only a proposer that wrote the decision deletes the ballots of others. That applies to every consensus sequence: buckets, placement tables and uploads.
+With that alone, the slowest of 500 requests still took 19 s on a busy machine. A gateway's requests therefore also share one proposal for each slot of a bucket.
 
-**Test.** `TestConcurrentCreationsTakeLinearWork` in `internal/store/bucket` counts the writes of 100 gateways.
+**Test.** `TestConcurrentCreationsTakeLinearWork` in `internal/store/bucket` counts the writes of 100 gateways: about 620, and 17,391 without the fix.
 
 **Cost.** None.

@@ -14,24 +14,33 @@ import (
 // swap proposes next as the successor of previous. It returns the successor that was decided, and whether that is
 // this call's. After an error, next may still be decided.
 func (s *Store) swap(ctx context.Context, previous slot, next Bucket) (decided slot, isApplied bool, err error) {
-	own := slot{number: previous.number + 1, bucket: next, proposer: newRandomID()}
-	sequence := s.getSequence(next.Name)
-	if next.state == stateDeleted {
-		// A recovery may have lost previous, and its number may now belong to an active bucket with objects.
-		sequence.Generation = previous.recoveryFence + 1
+	own := slot{number: previous.number + 1, bucket: next, proposer: newRandomID(), recoveryFence: previous.recoveryFence}
+	// A gateway's requests share one proposal for a slot, because competing ones delay each other.
+	decided, err = s.swaps.Do(ctx, fmt.Sprint(own.number, own.recoveryFence, " ", next.Name), func() (slot, error) {
+		return s.decideSlot(context.WithoutCancel(ctx), own)
+	})
+	return decided, decided.proposer == own.proposer, err
+}
+
+// decideSlot proposes own, and returns the value that was decided for its number.
+func (s *Store) decideSlot(ctx context.Context, own slot) (decided slot, err error) {
+	sequence := s.getSequence(own.bucket.Name)
+	if own.bucket.state == stateDeleted {
+		// A recovery may have lost the previous slot, and its number may now belong to an active bucket with objects.
+		sequence.Generation = own.recoveryFence + 1
 	}
 	encoded, err := sequence.Decide(ctx, own.number, own.proposer, own.encode())
 	if errors.Is(err, consensus.ErrContended) || errors.Is(err, diskapi.ErrBucketFenced) {
-		err = fmt.Errorf("%w: bucket %q: %v", ErrConflict, next.Name, err)
+		err = fmt.Errorf("%w: bucket %q: %v", ErrConflict, own.bucket.Name, err)
 	}
 	if err != nil {
-		return slot{}, false, err
+		return slot{}, err
 	}
-	if decided, err = decodeSlot(next.Name, own.number, encoded); err == nil && decided.bucket.state != stateDeleting {
+	if decided, err = decodeSlot(own.bucket.Name, own.number, encoded); err == nil && decided.bucket.state != stateDeleting {
 		s.copyDecision(ctx, decided)
 	}
-	decided.recoveryFence = previous.recoveryFence
-	return decided, decided.proposer == own.proposer, err
+	decided.recoveryFence = own.recoveryFence
+	return decided, err
 }
 
 // newRandomID returns a number that is not zero.
