@@ -8,6 +8,7 @@
 
 **Fix.** A disk keeps the sorted hashes of each forgotten generation for a minute, which exceeds the 45 s of a batch. A key that is in none of them is known not to have been written. That
 also covers single writes that wait in a queue. One time for each hash slot would saturate at this rate, and touching every key of a batch on arrival would overflow the table.
+The first version left those generations out of the bound that a handoff passes to the new disks, which could have let an abandoned write commit after a move.
 
 **Test.** `TestForgottenWritesDoNotOvertakeOtherKeys` in `internal/disk`.
 

@@ -14,7 +14,11 @@ func (t *reservationTable) exportActivity() diskapi.ExportedActivity {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := t.getTime()
-	exported := diskapi.ExportedActivity{Seed: t.seed, Age: min(now-t.forgottenBegin, maxExportedAge)}
+	forgottenBegin := t.forgottenBegin
+	for _, generation := range t.forgottenGenerations {
+		forgottenBegin = max(forgottenBegin, generation.latestBegin)
+	}
+	exported := diskapi.ExportedActivity{Seed: t.seed, Age: min(now-forgottenBegin, maxExportedAge)}
 	for _, generation := range []map[uint64]keyActivity{t.previous, t.current} {
 		for hash, activity := range generation {
 			if now-activity.latestBegin < exported.Age {

@@ -102,6 +102,7 @@ func TestForgottenWritesDoNotOvertakeOtherKeys(t *testing.T) {
 		time.Sleep(time.Second)
 		requireEqual(t, "idle time of a key that was never written", getIdleMillis("a"), 3_601_000)
 		requireEqual(t, "idle time of a forgotten key", getIdleMillis("first0"), 1000)
+		requireEqual(t, "idle time that a handoff passes on for every key", table.exportActivity().Age, time.Second)
 		time.Sleep(generationRetention)
 		requireEqual(t, "idle time of a key whose hash has expired", getIdleMillis("first1"), 61_000)
 		writeKeys("second", maxForgottenGenerations+4)

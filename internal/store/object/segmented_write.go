@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"fmt"
@@ -71,7 +72,7 @@ func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, s
 	write := store.client.BeginWrite(target)
 	defer write.WatchKey(ctx)()
 	if w.segments == nil {
-		digest := md5.New()
+		digest, startMillis := md5.New(), cmp.Or(body.startMillis, store.client.Now().UnixMilli())
 		var stored storedSegment
 		var err error
 		if write, stored, err = w.streamBody(ctx, write, source, body, digest); err != nil {
@@ -82,8 +83,11 @@ func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, s
 			store.abandonSegment(stored)
 			return err
 		}
+		if body.backdate != nil {
+			startMillis = body.backdate()
+		}
 		w.segments = []storedSegment{stored}
-		w.summary = record.Summary{ETag: md5Sum, Size: stored.size, ModifiedMillis: store.client.Now().UnixMilli()}
+		w.summary = record.Summary{ETag: md5Sum, Size: stored.size, ModifiedMillis: store.readModifiedMillis(ctx, target, startMillis)}
 	}
 	return w.commit(ctx, write)
 }
@@ -137,6 +141,7 @@ func (w *segmentedWrite) tryCommit(ctx context.Context, write *quorum.Write) (*q
 			surplus = min(surplus, w.getSurplus(index, holderCount))
 		}
 		if surplus >= 0 {
+			store.raiseModifiedTime(&w.summary, write)
 			_, err := write.Commit(ctx, w.summary, preparedCount-surplus)
 			return write, err
 		}

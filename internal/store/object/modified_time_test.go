@@ -1,0 +1,94 @@
+package object
+
+import (
+	"io"
+	"testing"
+	"time"
+)
+
+func (f *fixture) readModifiedSeconds(key string) int64 {
+	f.Helper()
+	info, err := f.store.Head(f.Context(), testBucket, key)
+	f.check(err)
+	return info.ModifiedMillis / millisPerSecond
+}
+
+// copyWithHook copies "source" to "key", and runs hook after the last byte.
+func (f *fixture) copyWithHook(hook hookReader) {
+	f.Helper()
+	_, err := f.store.Copy(f.Context(), testBucket, "key", Copy{
+		SourceBucket: testBucket, SourceKey: "source", Transfer: func(source *Reader, put func(Metadata, Body) error) error {
+			return put(nil, Body{Reader: io.MultiReader(source, hook), Size: source.Range.Length})
+		},
+	})
+	f.check(err)
+}
+
+func TestObjectHasTheStartTimeUnlessItReplacesANewerOne(t *testing.T) {
+	newPut := func(size int) func(*fixture, hookReader) {
+		return func(f *fixture, hook hookReader) {
+			info, err := f.store.Put(f.Context(), testBucket, "key", nil, newHookedBody(newData(size), hook))
+			if f.check(err); info.ModifiedMillis/millisPerSecond != f.readModifiedSeconds("key") {
+				f.Errorf("the result has the time %d, unlike the stored object", info.ModifiedMillis)
+			}
+		}
+	}
+	for name, write := range map[string]func(*fixture, hookReader){
+		"inline": newPut(10), "stream": newPut(1 << 20), "copy": (*fixture).copyWithHook,
+		"multipart": func(f *fixture, hook hookReader) {
+			uploadID := f.createUpload("key")
+			f.check(hook())
+			for _, node := range f.Nodes {
+				f.StopNode(node.Index)
+				f.StartNode(node.Index)
+			}
+			f.check(f.complete("key", uploadID, f.putParts("key", uploadID, newData(2))))
+		},
+	} {
+		for _, writesMeanwhile := range []bool{false, true} {
+			runDefaultFixture(t, func(f *fixture) {
+				f.put("source", newData(1<<20))
+				expected := time.Now().Unix()
+				write(f, func() error {
+					if time.Sleep(3 * time.Second); writesMeanwhile {
+						f.put("key", newData(1))
+						expected = f.readModifiedSeconds("key") + 1
+					}
+					time.Sleep(3 * time.Second)
+					return nil
+				})
+				if actual := f.readModifiedSeconds("key"); actual != expected {
+					f.Errorf("%s, writesMeanwhile=%t: expected the time %d, actual %d", name, writesMeanwhile, expected, actual)
+				}
+			})
+		}
+	}
+}
+
+func TestCopyIsOlderThanASourceThatWasReplacedDuringIt(t *testing.T) {
+	runDefaultFixture(t, func(f *fixture) {
+		f.put("source", newData(1<<20))
+		uploadID := f.createUpload("source")
+		time.Sleep(time.Minute)
+		f.copyWithHook(func() error { return f.complete("source", uploadID, f.putParts("source", uploadID, newData(2))) })
+		if source, copied := f.readModifiedSeconds("source"), f.readModifiedSeconds("key"); copied >= source {
+			f.Errorf("expected a time below %d, actual %d", source, copied)
+		}
+	})
+}
+
+func TestOverwriteOnASlowerClockIsNotOlder(t *testing.T) {
+	for skew, expectedOffset := range map[time.Duration]int64{time.Minute + time.Millisecond: 61, time.Hour: 0} {
+		runDefaultFixture(t, func(f *fixture) {
+			ahead, expected := f.newGateway(Options{}), time.Now().Unix()+expectedOffset
+			ahead.client.Now = func() time.Time { return time.Now().Add(skew) }
+			_, err := ahead.Put(f.Context(), testBucket, "key", nil, newBody(newData(1)))
+			f.check(err)
+			for _, size := range []int{2, 1 << 20, 3} {
+				if f.put("key", newData(size)); f.readModifiedSeconds("key") != expected {
+					f.Errorf("skew=%v, size=%d: expected the time %d, actual %d", skew, size, expected, f.readModifiedSeconds("key"))
+				}
+			}
+		})
+	}
+}
