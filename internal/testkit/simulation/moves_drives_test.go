@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,4 +48,45 @@ func TestPlanCountsReplacedCopiesAsFreeSpace(t *testing.T) {
 		s.waitUntilMoved()
 		s.readAndList(s.strict)
 	})
+}
+
+func TestAddedNodesRefuseEachOthersDrives(t *testing.T) {
+	for _, hasOwnerFiles := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasOwnerFiles=", hasOwnerFiles), func(t *testing.T) {
+			runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+				s.startSplit()
+				s.waitUntilMoved()
+				exchanged := s.machines[5:7]
+				exchangeDrives := func() {
+					s.crashMachines(exchanged...)
+					exchanged[0].storage, exchanged[1].storage = exchanged[1].storage, exchanged[0].storage
+				}
+				for _, m := range exchanged {
+					if s.crash(m); !hasOwnerFiles {
+						s.requireNoError(m.storage.RemoveAll(fmt.Sprint("/disk0/shardwalk-node-", m.index)))
+					}
+				}
+				exchangeDrives()
+				// Without an owner file, the node must open the root's index to read the table.
+				listDiskFiles := func() []string {
+					return slices.DeleteFunc(listFiles(exchanged[0].storage, "/disk0"), func(path string) bool { return !hasOwnerFiles && !strings.Contains(path, "shardwalk-set-") })
+				}
+				expectedFiles := listDiskFiles()
+				s.startAll()
+				time.Sleep(10 * time.Second)
+				for _, m := range exchanged {
+					if err := m.process.Load().Disks.DescribeDrive(0).Err; !strings.Contains(fmt.Sprint(err), "belongs to another node") {
+						s.test.Errorf("expected node %d to refuse its drive, actual error=%v", m.index, err)
+					}
+				}
+				if actualFiles := listDiskFiles(); !slices.Equal(actualFiles, expectedFiles) {
+					s.test.Errorf("expected the files %q, actual %q", expectedFiles, actualFiles)
+				}
+				exchangeDrives()
+				s.startAll()
+				s.waitUntilReady(s.machines...)
+				s.readAndList(s.strict)
+			})
+		})
+	}
 }
