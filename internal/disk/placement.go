@@ -83,7 +83,7 @@ func (h *Host) GetDisk(id layout.DiskID) (*Disk, error) {
 // reply, because the disk may have been sealed, or taken over by a child, in between. Nothing is therefore
 // acknowledged for a set after its seal, and no answer for a parent comes from a child's range (I15).
 func (d *Disk) checkServing(set layout.SetIndex) error {
-	if state := d.view.Load().state; state.Handoff.IsSealed || d.getServedSet(state) != set {
+	if state := d.view.Load().state; state.Handoff.IsSealed || d.getServedSet(state) != set && !d.servesProvisionally(state, set) {
 		return fmt.Errorf("%w: disk %d of set %d awaits its handoff", diskapi.ErrMoving, d.id.Index, set)
 	}
 	return nil

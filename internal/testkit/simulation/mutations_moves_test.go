@@ -38,6 +38,10 @@ var _ = registerMutations([]mutation{
 	}},
 	{"partial copy is complete", "TestUnfinishedCopyIsNotComplete", []sourceEdit{
 		{"disk/handoff.go", "state.SyncCursors = slices.Clone(state.SyncCursors)", "state.SyncCursors, state.WasComplete = slices.Clone(state.SyncCursors), true"},
+		{"store/rebalance/copier.go", "return p.checkBlankStart()", "return nil"},
+	}},
+	{"copy gives up a blank source at once", "TestHandoffResumesWhenBlankSourcesReturn", []sourceEdit{
+		{"store/rebalance/copier.go", "return p.checkBlankStart()", "return nil"},
 	}},
 	{"handoff ends on a quorum", "TestHandoffWaitsForAnAbsentSource", []sourceEdit{
 		{"store/rebalance/coordinator.go", "for index := range child.Disks {", "for index := range child.Disks[:3] {"},

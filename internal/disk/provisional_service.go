@@ -1,0 +1,53 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+)
+
+// StartServing turns an unfinished copy into a blank disk for good. If more than P copies of a child did that while
+// their sources only looked blank, the child would never have a quorum again. Such a copy therefore first serves
+// provisionally: it answers as a blank disk, so that a recovery can assess its set, but stores nothing for the child.
+
+var errProvisionalServiceEnded = errors.New("its source is no longer known to be blank, so its copy continues")
+
+// provisionalService is the state of ServeProvisionally. It lasts for one boot.
+type provisionalService struct {
+	// set is the child, or zero.
+	set atomic.Uint32
+	// canCatchUp is set once a catch-up has found Q complete disks, or the survivors of a confirmed recovery.
+	canCatchUp atomic.Bool
+}
+
+// ServeProvisionally lets an unfinished copy answer for child, and reports whether the child can rebuild it without its source.
+func (d *Disk) ServeProvisionally(child layout.SetIndex) (canCatchUp bool) {
+	d.provisional.set.Store(uint32(child))
+	return d.provisional.canCatchUp.Load()
+}
+
+// EndProvisionalService ends the boot after a call of ServeProvisionally, and then returns an error. No catch-up that
+// has seen the disk as blank may go on once the copy is finished.
+func (d *Disk) EndProvisionalService() error {
+	if d.provisional.set.Load() == 0 {
+		return nil
+	}
+	d.Reopen(errProvisionalServiceEnded)
+	return errProvisionalServiceEnded
+}
+
+func (d *Disk) servesProvisionally(state *protocolState, set layout.SetIndex) bool {
+	return set != 0 && state.Handoff.Set == 0 && d.provisional.set.Load() == uint32(set)
+}
+
+// checkServiceDurable fails the first change of a catch-up while the service is provisional.
+func (b *batch) checkServiceDurable(id layout.DiskID) error {
+	if !b.disk.servesProvisionally(b.state, id.Set) {
+		return nil
+	}
+	b.disk.provisional.canCatchUp.Store(true)
+	return fmt.Errorf("%w: %s has yet to release its source", diskapi.ErrMoving, id)
+}
