@@ -19,7 +19,8 @@ const (
 )
 
 // openFileBudget divides the process's file descriptors, so that clients cannot take those of the disks and peers.
-type openFileBudget struct{ perDisk, connections int }
+// perDisk is for the root directory of each drive, and subdirectories for all disks that moves create.
+type openFileBudget struct{ limit, perDisk, subdirectories, connections, unused int }
 
 // divideOpenFileLimit gives the disks up to half of what the node and its peers leave of limit, and the S3 connections the rest.
 func divideOpenFileLimit(limit, nodeCount, diskCount, maxConnections int) (openFileBudget, error) {
@@ -28,8 +29,26 @@ func divideOpenFileLimit(limit, nodeCount, diskCount, maxConnections int) (openF
 		return openFileBudget{}, fmt.Errorf("the limit on open files is %d, and a node with %d disks among %d nodes needs at least %d; raise it with \"ulimit -n\" or LimitNOFILE",
 			limit, diskCount, nodeCount, limit+deficit)
 	}
-	perDisk := min(max(sharedCount/2/max(diskCount, 1), disk.MinOpenFilesPerDisk), disk.MaxOpenFilesPerDisk)
-	return openFileBudget{perDisk, min(sharedCount-diskCount*perDisk, maxConnections)}, nil
+	budget := openFileBudget{limit: limit, perDisk: min(max(sharedCount/4/max(diskCount, 1), disk.MinOpenFilesPerDisk), disk.MaxOpenFilesPerDisk)}
+	remainingCount := sharedCount - diskCount*budget.perDisk
+	if diskCount > 0 {
+		budget.subdirectories = min(sharedCount/disk.SubdirectoryOpenFileDivisor, remainingCount-minConnections)
+	}
+	budget.connections = min(remainingCount-budget.subdirectories, maxConnections)
+	budget.unused = remainingCount - budget.subdirectories - budget.connections
+	return budget, nil
+}
+
+// coverDeficit takes the descriptors that the disks of earlier moves lack from the connections. deficit may be negative.
+func (b *openFileBudget) coverDeficit(deficit int) error {
+	availableCount := b.connections + b.unused - max(deficit, 0)
+	if availableCount < minConnections {
+		// The root directories take a part of any increase.
+		return fmt.Errorf("the limit on open files is %d, and with the disks that moves have created this node needs %d; raise it with \"ulimit -n\" or LimitNOFILE",
+			b.limit, b.limit+2*(minConnections-availableCount))
+	}
+	b.connections = min(b.connections, availableCount)
+	return nil
 }
 
 func getOpenFileBudget(options *Options) (openFileBudget, error) {

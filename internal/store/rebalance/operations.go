@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/rebalance/planner"
 )
@@ -124,6 +125,9 @@ func (s *Service) planChange(ctx context.Context, next *layout.Table, change Cha
 		}
 	}
 	plan, err := planner.NewPlan(input)
+	if err == nil {
+		err = checkOpenFiles(plan.Table, reports, change.GetName)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %v", heal.ErrRefused, err)
 	}
@@ -141,4 +145,29 @@ func checkAddedDrives(member layout.Member, report *Report) error {
 		return fmt.Errorf("cannot use a drive: %s", report.Drives[index].Error)
 	}
 	return nil
+}
+
+// checkOpenFiles fails if a node has too few file descriptors for its copies in table. It names the node that lacks the most.
+func checkOpenFiles(table *layout.Table, reports Reports, getName func(layout.NodeIndex) string) (err error) {
+	copyCounts, highestDeficit := make([]int, len(table.Nodes)), 0
+	for _, move := range table.Moves {
+		for _, child := range move.Children {
+			for index, location := range child.Disks {
+				if move.IsCopied(&child, layout.DiskIndex(index)) {
+					copyCounts[location.Node]++
+				}
+			}
+		}
+	}
+	for node, copyCount := range copyCounts {
+		report := reports[layout.NodeIndex(node)]
+		if report == nil || copyCount == 0 {
+			continue
+		}
+		if deficit := copyCount*disk.MinOpenFilesPerDisk - report.SpareOpenFiles; deficit > highestDeficit {
+			highestDeficit, err = deficit, fmt.Errorf("node %s would get %d more disks, and needs a limit on open files that is higher by %d; raise it on the storage nodes with \"ulimit -n\" or LimitNOFILE",
+				getName(layout.NodeIndex(node)), copyCount, deficit*disk.SubdirectoryOpenFileDivisor)
+		}
+	}
+	return err
 }

@@ -64,6 +64,8 @@ type machine struct {
 	hasFirstClusterFile bool
 	// addedNodes are marked as added in its cluster file.
 	addedNodes []layout.NodeIndex
+	// subdirectoryOpenFiles is that of node.CoreOptions.
+	subdirectoryOpenFiles *int
 	// process is nil while the node is down.
 	process     atomic.Pointer[process]
 	clockOffset atomic.Int64
@@ -187,7 +189,7 @@ func (c *cluster) startNode(m *machine, started *process) {
 	started.Core, err = node.NewCore(node.CoreOptions{
 		ClusterID: [16]byte{1}, Layout: c.readClusterFile(m), Node: m.index, Settings: c.scenario.settings, TokenKey: []byte("token key"),
 		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, Transport: transport, Mux: mux,
-		Now: func() time.Time { return c.readClock(m) }, Logger: logger,
+		Now: func() time.Time { return c.readClock(m) }, Logger: logger, SubdirectoryOpenFiles: m.subdirectoryOpenFiles,
 	})
 	c.requireNoError(err)
 	started.gateway, err = started.NewGateway(node.GatewayOptions{Secrets: &secrets, Settings: c.scenario.settings, Logger: logger})

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk"
 )
 
 func TestAddedNodeMayHaveManyDrives(t *testing.T) {
@@ -89,4 +91,28 @@ func TestAddedNodesRefuseEachOthersDrives(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One added node splits the set in five, and gets a disk of four of them.
+func TestPlanNeedsFileDescriptorsForItsDisks(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		added := s.machines[5]
+		restartWithLimit := func(openFileCount int) {
+			s.crash(added)
+			added.subdirectoryOpenFiles = &openFileCount
+			s.start(added)
+		}
+		restartWithLimit(4*disk.MinOpenFilesPerDisk - 1)
+		_, err := s.getProcess(4).Moves.ApplyChange(context.Background(), newChange([]*machine{added}, nil))
+		if expected := "node5 would get 4 more disks, and needs a limit on open files that is higher by 4;"; !strings.Contains(fmt.Sprint(err), expected) {
+			s.test.Fatalf("expected an error with %q, actual %v", expected, err)
+		}
+		restartWithLimit(4 * disk.MinOpenFilesPerDisk)
+		// The second plan replaces the copies of the first.
+		for range 2 {
+			s.changeNodes([]*machine{added}, nil)
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.waitUntilMoved()
+	})
 }
