@@ -1,42 +1,81 @@
 package heal
 
 import (
+	"context"
 	"errors"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 )
 
-// This file keeps a disk that missed a restore out of its set (I17). Its placement table normally shows that, but
-// earlier releases also acknowledged writes under the table of the backup.
+// This file keeps a disk that missed a recovery or a restore from passing its records and boots to its set (I17).
 
 var (
 	errDivergent = errors.New("disk has a later state than the backup from which its set was restored; move its content elsewhere, and it is healed")
+	errGivenUp   = errors.New("disk was given up by a recovery, and rejoins as if blank once the other disks have a quorum")
 	// errCandidatesChanged means that the selection of sources must be repeated.
-	errCandidatesChanged = errors.New("a disk that missed a restore is no longer a candidate")
+	errCandidatesChanged = errors.New("a disk that missed a recovery or a restore is no longer a candidate")
 )
 
-// excludeDivergent removes from the candidates each disk that another of statuses proves to be divergent.
-func (c *catchUp) excludeDivergent(statuses *replies[diskapi.Status]) error {
-	divergent := statuses.selectDisks(func(status *diskapi.Status) bool { return status.Upgrade == diskapi.UpgradeNotStarted })
-	for index := range divergent.All() {
+func (c *catchUp) getRecoveryVersion() uint64 {
+	if c.recovery == nil {
+		return 0
+	}
+	return c.recovery.Version
+}
+
+// hasMissedRecovery reports whether one of statuses has finished a recovery without the disk of checked. Every
+// survivor joins a recovery before any disk can finish it.
+func hasMissedRecovery(checked *diskapi.Status, statuses *replies[diskapi.Status]) bool {
+	return checked.Integrity != diskapi.IntegrityBlank &&
+		statuses.selectDisks(func(peer *diskapi.Status) bool { return peer.State.WasComplete && peer.FinishedRecovery > checked.JoinedRecovery }) != 0
+}
+
+func selectGivenUp(statuses *replies[diskapi.Status]) layout.DiskMask {
+	return statuses.selectDisks(func(status *diskapi.Status) bool { return hasMissedRecovery(status, statuses) })
+}
+
+// selectForgotten returns the disks of an earlier release whose last boot or floor their set has lost, in a recovery or in
+// a restore. Those releases recorded no recovery on a disk, and also acknowledged writes under the table of a backup.
+func selectForgotten(statuses *replies[diskapi.Status]) (byRecovery, byRestore layout.DiskMask) {
+	// The catch-up of a witness came after everything that such a disk has done. A quorum knew its boot by then, and had a commit cutoff at its floor.
+	witnesses := statuses.selectDisks(func(status *diskapi.Status) bool {
+		return status.Upgrade == diskapi.UpgradeCaughtUp && status.State.WasComplete
+	})
+	for index := range statuses.selectDisks(func(status *diskapi.Status) bool { return status.Upgrade == diskapi.UpgradeNotStarted }).All() {
 		state := &statuses.byDisk[index].State
-		// The catch-up of a witness came after everything that the disk has done. A quorum knew the disk's boot by then, and had
-		// a commit cutoff at its floor. A recovery may have lost both, but then none of the disk's records can win.
-		witnesses := statuses.selectDisks(func(peer *diskapi.Status) bool {
-			isGivenUp := peer.FloorTarget >= max(recoveryVersionBase, state.Highest)
-			return peer.Upgrade == diskapi.UpgradeCaughtUp && peer.State.WasComplete && !isGivenUp &&
-				(peer.State.KnownBoots[index] < state.KnownBoots[index] || max(peer.CommitCutoff, peer.FloorTarget, peer.State.Floor) < state.Floor)
-		})
-		if witnesses == 0 {
-			divergent = divergent.Without(index)
+		for witnessIndex := range witnesses.All() {
+			switch witness := statuses.byDisk[witnessIndex]; {
+			case witness.State.KnownBoots[index] >= state.KnownBoots[index] && max(witness.CommitCutoff, witness.FloorTarget, witness.State.Floor) >= state.Floor:
+			case witness.FloorTarget >= max(recoveryVersionBase, state.Highest):
+				byRecovery = byRecovery.With(index)
+			default:
+				byRestore = byRestore.With(index)
+			}
 		}
 	}
-	switch {
-	case divergent == 0 || c.recovery != nil:
-		return nil
-	case divergent.Has(c.id.Index):
-		return errDivergent
+	return byRecovery, byRestore &^ byRecovery
+}
+
+// excludeDivergent removes from the candidates the disks that statuses prove to have missed a recovery or a restore.
+func (c *catchUp) excludeDivergent(ctx context.Context, statuses *replies[diskapi.Status]) error {
+	var givenUp, unrestored layout.DiskMask
+	if c.recovery == nil { // The operator has accepted its survivors.
+		givenUp, unrestored = selectForgotten(statuses)
+		givenUp |= selectGivenUp(statuses)
 	}
-	c.candidates &^= divergent
-	return errCandidatesChanged
+	switch {
+	case givenUp.Has(c.id.Index) || hasMissedRecovery(c.own, statuses):
+		// Until the set works without this disk, the operator may still go back to all the old ones.
+		if c.recovery == nil && (statuses.selectDisks(isVoting)&^givenUp).Count() < c.required {
+			return errGivenUp
+		}
+		return errors.Join(errGivenUp, c.disks.MarkGivenUp(ctx, c.id, c.own.Head.BootID))
+	case unrestored.Has(c.id.Index):
+		return errDivergent
+	case givenUp|unrestored != 0:
+		c.candidates &^= givenUp | unrestored
+		return errCandidatesChanged
+	}
+	return nil
 }

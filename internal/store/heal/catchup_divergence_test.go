@@ -88,3 +88,42 @@ func TestDiskOfAnEarlierReleaseJoinsUnlessItMissedARestore(t *testing.T) {
 		})
 	}
 }
+
+// The lost disks had higher boot numbers than their replacements, and no purge has followed the recovery.
+func TestGivenUpDiskRevivesNothingAndStopsNoOther(t *testing.T) {
+	for _, restartsPeers := range []bool{false, true} {
+		t.Run(fmt.Sprint("restartsPeers=", restartsPeers), func(t *testing.T) {
+			runCluster(t, testOptions{settings: Settings{PurgeInterval: time.Hour}}, func(c *testCluster) {
+				restartAll := func(stop func(layout.NodeIndex)) {
+					for index := range layout.NodeIndex(4) {
+						stop(index)
+					}
+					for index := range layout.NodeIndex(4) {
+						c.StartNode(index)
+					}
+				}
+				for range 3 {
+					restartAll(c.stopNode)
+					c.waitUntilReady()
+				}
+				c.writeValue("lost", "1")
+				time.Sleep(5 * time.Second)
+				original := c.copyNode(0)
+				restartAll(c.wipeNode)
+				_, err := c.services[0].RecoverSet(c.t.Context(), 0, RecoverOptions{})
+				c.check(err)
+				c.writeValue("new", "2")
+				time.Sleep(3 * time.Second)
+
+				if c.restoreNode(0, original); restartsPeers {
+					restartAll(c.stopNode)
+				}
+				time.Sleep(10 * time.Second)
+				c.waitUntilReady()
+				c.stopNode(1)
+				c.expectValue("lost", "")
+				c.expectValue("new", "2")
+			})
+		})
+	}
+}
