@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/replication/quorum"
 )
@@ -78,5 +81,15 @@ func TestUploadFailsSoonBeyondParity(t *testing.T) {
 		if f.expectError(err, quorum.ErrNoQuorum); time.Since(faultTime) > time.Second {
 			f.Errorf("the refusal took %v of simulated time", time.Since(faultTime))
 		}
+	})
+}
+
+// The refusal of the full disk 1 arrives before the timeout of disk 0.
+func TestUploadReportsAFullDiskBesideAnUnreachableOne(t *testing.T) {
+	runSmallFixture(t, func(f *fixture) {
+		f.Nodes[1].FS.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30})
+		f.dropRequests(diskapi.WriteSegment.ID, 0b1)
+		_, err := f.store.Put(f.Context(), testBucket, "key", nil, newBody(newData(1<<20)))
+		f.expectError(err, diskapi.ErrFull)
 	})
 }
