@@ -17,4 +17,4 @@ Also connectors-2, in the same file.
 **Tests** (tag `clients`). `TestClientWritesAreNotRepeatedByExampleLoadBalancers` counts the deliveries to servers that die after a write.
 `TestClientsBehindExampleLoadBalancers` now reads an object with 200 metadata keys and 11 KB of other headers.
 
-**Cost.** nginx cannot repeat only the writes that it has not sent. One that it routes to a dead node gets 502, which SDKs retry.
+**Cost.** nginx cannot repeat only the writes that it has not sent. It needs [a preflight](tools-9.md) to avoid a dead node.

@@ -62,6 +62,10 @@ func TestClientsBehindExampleLoadBalancers(t *testing.T) {
 			}
 			direct.expectSuccess(cluster.WaitUntilReady(t.Context()))
 			cluster.StopNode(2, syscall.SIGKILL)
+			for range 24 {
+				virtual.httpClient.CloseIdleConnections()
+				virtual.putObject(key, []byte("content"))
+			}
 			for range 12 {
 				virtual.httpClient.CloseIdleConnections()
 				virtual.expectContent(key, []byte("content"))
@@ -80,7 +84,7 @@ func TestClientWritesAreNotRepeatedByExampleLoadBalancers(t *testing.T) {
 	var writeCount atomic.Int64
 	for index := range cluster.Info.Nodes {
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-			if request.Method != http.MethodGet {
+			if request.URL.Path != "/-/available" {
 				writeCount.Add(1)
 				panic(http.ErrAbortHandler)
 			}

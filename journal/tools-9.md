@@ -1,0 +1,13 @@
+# tools-9: behind the nginx example, writes get 502 while a node is stopped
+
+**Found by** an independent model that tested the clients and connectors. The fix of [connectors-1](connectors-1.md) caused it.
+
+**Symptom.** With one of four nodes stopped, about 10 of 100 PUTs got 502.
+
+**Cause.** `proxy_next_upstream off` also ends the failover of a write that was never sent, and `fail_timeout=1s` tries the dead node again every 2 s.
+
+**Fix.** A `HEAD /-/available` takes the same route before each write, as an `auth_request`. It may fail over, and the nodes that it marks as failed are avoided by the write.
+
+**Test.** `TestClientsBehindExampleLoadBalancers` (tag `clients`) sends PUTs without retries after it has killed a node.
+
+**Cost.** One more round trip between nginx and a node for each write. nginx needs its `auth_request` module, which Debian's has.
