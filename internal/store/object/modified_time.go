@@ -66,3 +66,9 @@ func (s *Store) backdateStaleCopy(ctx context.Context, request *Copy, copied *In
 	}
 	return min(startMillis, current.ModifiedMillis-millisPerSecond)
 }
+
+// noteCopy makes an upload in progress that replaces source newer than its copy, so that a sync copies it again.
+func (s *Store) noteCopy(ctx context.Context, source *Reader) {
+	target := quorum.Target{Set: record.LocateObject(s.layout, source.key.Bucket(), source.key.Name()), Key: source.key}
+	_ = s.client.NoteCopy(ctx, target, s.client.Now().UnixMilli()) // Without it, that upload has the time that S3 would give it.
+}

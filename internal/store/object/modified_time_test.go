@@ -92,3 +92,17 @@ func TestOverwriteOnASlowerClockIsNotOlder(t *testing.T) {
 		})
 	}
 }
+
+func TestUploadIsNewerThanACopyOfTheObjectThatItReplaces(t *testing.T) {
+	runDefaultFixture(t, func(f *fixture) {
+		f.put("source", newData(1))
+		uploadID := f.createUpload("source")
+		time.Sleep(time.Minute)
+		f.copyWithHook(func() error { return nil })
+		time.Sleep(time.Minute)
+		f.check(f.complete("source", uploadID, f.putParts("source", uploadID, newData(2))))
+		if source, copied := f.readModifiedSeconds("source"), f.readModifiedSeconds("key"); source != copied+1 {
+			f.Errorf("expected the time %d, actual %d", copied+1, source)
+		}
+	})
+}
