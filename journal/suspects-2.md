@@ -10,19 +10,18 @@ Also suspects-14, W6 and A10.
 
 **Cause.** Nothing decided how an upload ends. Each request read the upload's record and then wrote unconditionally, each completion under a new counter.
 
-**Fix.** Before its commit, a completion proposes its counter to a consensus sequence of the upload, in the new key space `v`. An abort proposes itself.
-- A repeat commits under the decided counter, so it stays below every later write. If the key has that version or a higher one, it only ends the upload.
-- An abort that finds a decided completion waits 2 s for its commit. It then reproposes the key's current version above that counter, which excludes the commit for good, and
-  takes the next slot. In the prototype it got 503 until the next purge, which never comes while the crashed node is down.
-- After a purge has passed the counter, an absent key may mean "never committed" or "committed and deleted". Each purge therefore first records the counters that no disk
-  has committed, and only such a record, or an older live object, allows a new counter. A proposer that was paused across the purge records its own.
+**Fix.** Before its commit, a completion proposes its version to a consensus sequence of the upload, in the new key space `v`. An abort proposes itself.
+A disk that accepts a multipart object stores a completion marker, in the key space `w`, in the same step.
+- A request that loses a slot waits up to 2 s for the winner to end the upload. If the marker then shows that the winner has committed, it only ends the upload.
+- Otherwise it takes the next slot with a new version. First it excludes a late commit of the winner: by a promise if the key has a newer version, and by a reproposal
+  of the older one if it is an abort or has other parts.
 - A completion is acknowledged only once its upload has ended.
 
 Running the clean-up without the request's context would not have been enough: a crash between the two writes has the same effect.
+The first design had no markers, and caused [three regressions](core-5.md).
 
 **Tests.** In the simulation, `TestUploadTakesEffectOnceAcrossACrash` and `TestLateCompletionTakesEffectOnce` crash or pause the gateway before and within each of its writes, for a new key, an
-overwrite and a copy onto itself, with and without purges. Four broken variants must fail them. `TestUploadRacesLeaveAWholeObjectOrNone` now forbids two winners.
+overwrite and a copy onto itself, with and without purges. Four broken variants must fail them. `TestUploadRacesLeaveAWholeObjectOrNone` now requires exactly one outcome.
 `TestExpiry` dropped every scan to make a clean-up fail; it now drops only the scans of parts, because consensus scans too.
 
-**Cost.** A completion or an abort takes about ten more quorum operations, and each purge one scan. An interrupted completion can still lose its upload, which then gets 404 and
-must be sent again: if its key is written before the repeat, or if the purge cannot write its record within 2 s, as on full disks. The purge must not wait for that, because full disks need it.
+**Cost.** A completion or an abort takes about a dozen more quorum operations. The repeat of an interrupted one waits for 2 s.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -79,9 +80,13 @@ func (c *Client) reproposeRecord(ctx context.Context, target Target, source *rec
 	return err
 }
 
-// ExcludeCounter reproposes source, which a Read of key has returned, above counter. If it succeeds, no version above
-// source and at or below counter was or will be confirmed. The error is ErrSourceChanged if the key has a newer version.
+// ExcludeCounter keeps every version of key at or below counter from being confirmed from now on. source is the result of a
+// Read. Unless it is above counter, it is reproposed there, which also proves that no version between the two was confirmed;
+// the error is then ErrSourceChanged if the key has a newer version.
 func (c *Client) ExcludeCounter(ctx context.Context, set layout.SetIndex, key record.Key, source *record.Record, counter uint64) (err error) {
+	if source.Version.Counter > counter {
+		return c.promiseConfirmedVersion(ctx, Target{Set: set, Key: key}, source.Version)
+	}
 	rewrite := &Rewrite{Source: source.Version, isReproposal: true, promiseCutoff: counter}
 	for range maxReproposalAttempts {
 		rewrite.minCounter = rewrite.promiseCutoff + 1
@@ -90,6 +95,20 @@ func (c *Client) ExcludeCounter(ctx context.Context, set layout.SetIndex, key re
 		}
 	}
 	return err
+}
+
+// promiseConfirmedVersion makes a quorum refuse the versions below confirmed. That contests nothing.
+func (c *Client) promiseConfirmedVersion(ctx context.Context, target Target, confirmed record.Version) error {
+	write := c.BeginWrite(target)
+	for write.request.id = 0; ; {
+		_, err := write.inspectKey(ctx, record.Promise(confirmed), record.Version{Counter: math.MaxUint64})
+		if err == nil {
+			return nil
+		}
+		if write, err = write.Retry(ctx, err); err != nil {
+			return err
+		}
+	}
 }
 
 func (c *Client) writeReproposal(ctx context.Context, target Target, source *record.Record) error {

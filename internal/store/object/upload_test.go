@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 
 func (f *fixture) expectRecordCounts(uploadCount, partCount int) {
 	f.Helper()
-	for space, expected := range map[record.Space]int{record.SpaceUpload: uploadCount, record.SpacePart: partCount, record.SpaceUploadDecision: 0} {
+	for space, expected := range map[record.Space]int{record.SpaceUpload: uploadCount, record.SpacePart: partCount, record.SpaceUploadDecision: 0, record.SpaceCompletion: 0} {
 		result, err := f.store.options.Walker.ScanAllSets(f.Context(), record.NewKey(space, 0, ""), record.NewKey(space+1, 0, ""), 100)
 		if err != nil || len(result.Entries) != expected {
 			f.Fatalf("space %c: expected %d records, actual %d, error=%v", space, expected, len(result.Entries), err)
@@ -126,8 +127,8 @@ func TestUploadRacesLeaveAWholeObjectOrNone(t *testing.T) {
 				})
 			}
 			requests.Wait()
-			if isCompleted := errs[0] == nil || errs[1] == nil; isCompleted && errs[2] == nil {
-				f.Errorf("round=%d: a completion and the abort both succeeded", round)
+			if isCompleted := errs[0] == nil || errs[1] == nil; isCompleted == (errs[2] == nil) {
+				f.Errorf("round=%d: expected either a completion or the abort to succeed, actual %v", round, errs)
 			} else if isCompleted {
 				completedCount++
 				f.expectContent(key, data)
@@ -215,4 +216,28 @@ func TestListUploads(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAbortSucceedsIfACompletionLearnsOfItFirst(t *testing.T) {
+	for delayedReadIndex := range int64(8) {
+		runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
+			uploadID := f.createUpload("key")
+			completion := f.putParts("key", uploadID, newData(1))
+			var readCount atomic.Int64
+			f.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
+				if envelope.Method == diskapi.Read.ID && !envelope.IsReply && readCount.Add(1) > 3*delayedReadIndex {
+					return rpctest.Hold
+				}
+				return rpctest.Deliver
+			})
+			results := make(chan error, 1)
+			go func() { results <- f.newGateway(Options{}).AbortUpload(f.Context(), testBucket, "key", uploadID) }()
+			time.Sleep(100 * time.Millisecond)
+			f.Network.SetFilter(nil)
+			time.AfterFunc(100*time.Millisecond, func() { f.Network.ReleaseHeld() })
+			if completionErr, abortErr := f.complete("key", uploadID, completion), <-results; (completionErr == nil) == (abortErr == nil) {
+				f.Errorf("delayedReadIndex=%d: expected one success, actual %v and %v", delayedReadIndex, completionErr, abortErr)
+			}
+		})
+	}
 }

@@ -1,0 +1,19 @@
+# core-5: three regressions of the first upload decisions
+
+Also core-6 and core-7. The first fix of [suspects-2](suspects-2.md) caused them, and no release had it.
+
+**Found by** an independent model that tested the core.
+
+| id | symptom | cause |
+| --- | --- | --- |
+| core-5 | A gateway was killed before its completion committed, and the key was deleted or copied onto itself. The repeat got 404 and destroyed the upload. | Any version above the decided one counted as the object or its successor. |
+| core-6 | A PUT that had timed out replaced a completion that was repeated and acknowledged afterwards. | The repeat committed under the old decided counter, below the PUT's. |
+| core-7 | In one race of ten, an abort and a completion both got 404. | The completion carried out the abort's decision, and the abort then found no upload. |
+
+**Fix.** A gateway cannot tell from the key whether a replaced version had been committed. So each disk now stores a completion marker in the step in which it accepts a multipart object.
+That also replaces a hook before each purge, which recorded uncommitted counters and could fail. A repeat always commits under a counter of its own, and a loser waits 2 s before it acts for the winner.
+
+**Tests.** `TestUploadTakesEffectOnceAcrossACrash` now also writes, deletes or copies the key when the upload has not taken effect. `TestAbandonedPutStaysBelowARepeatedCompletion` and
+`TestAbortSucceedsIfACompletionLearnsOfItFirst` cover the other two.
+
+**Cost.** One more record and tombstone for each completion. A commit that reached only a minority of the disks before the key was written again counts as done if its marker is seen, and the repeat then gets 404.
