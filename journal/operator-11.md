@@ -8,7 +8,7 @@ Found by an independent model that tested the operator's tools; operator-13 is t
 
 **Fix.** Each disk stores whether it has chosen a boot, and whether it has caught up, under this release. A peer that has caught up did so after everything that a disk of an earlier release has done, so it must know that disk's boot and have a commit cutoff at its floor. Otherwise the disk is no source, does not vote, and keeps its data.
 
-**Rejected and failed tries.** A prototype compared only the floor, and missed unpurged tombstones. A check that needs voting peers misses the next restart of all nodes. Sync cursors would also accuse a disk whose peers were replaced.
+**Rejected and failed tries.** A prototype compared only the floor, and missed unpurged tombstones. A check that needs voting peers misses the next restart of all nodes. Sync cursors would also accuse a disk whose peers were replaced. The first version skipped the check if the disk had not answered its own call, as while its node starts. Its test failed once for that reason, and now forces that order.
 
 **Tests.** `TestDiskOfAnEarlierReleaseJoinsUnlessItMissedARestore`. Both scripts, and the variant with a recovery, held in 3 of 3 runs.
 

@@ -11,8 +11,9 @@ import (
 // This file keeps a disk that missed a recovery or a restore from passing its records and boots to its set (I17).
 
 var (
-	errDivergent = errors.New("disk has a later state than the backup from which its set was restored; move its content elsewhere, and it is healed")
-	errGivenUp   = errors.New("disk was given up by a recovery, and rejoins as if blank once the other disks have a quorum")
+	errDivergent        = errors.New("disk has a later state than the backup from which its set was restored; move its content elsewhere, and it is healed")
+	errGivenUp          = errors.New("disk was given up by a recovery, and rejoins as if blank once the other disks have a quorum")
+	errOwnDiskUnchecked = errors.New("disk has not answered its own catch-up")
 	// errCandidatesChanged means that the selection of sources must be repeated.
 	errCandidatesChanged = errors.New("a disk that missed a recovery or a restore is no longer a candidate")
 )
@@ -28,7 +29,9 @@ func (c *catchUp) getRecoveryVersion() uint64 {
 // survivor joins a recovery before any disk can finish it.
 func hasMissedRecovery(checked *diskapi.Status, statuses *replies[diskapi.Status]) bool {
 	return checked.Integrity != diskapi.IntegrityBlank &&
-		statuses.selectDisks(func(peer *diskapi.Status) bool { return peer.State.WasComplete && peer.FinishedRecovery > checked.JoinedRecovery }) != 0
+		statuses.selectDisks(func(peer *diskapi.Status) bool {
+			return peer.State.WasComplete && peer.FinishedRecovery > checked.JoinedRecovery
+		}) != 0
 }
 
 func selectGivenUp(statuses *replies[diskapi.Status]) layout.DiskMask {
@@ -73,6 +76,8 @@ func (c *catchUp) excludeDivergent(ctx context.Context, statuses *replies[diskap
 		return errors.Join(errGivenUp, c.disks.MarkGivenUp(ctx, c.id, c.own.Head.BootID))
 	case unrestored.Has(c.id.Index):
 		return errDivergent
+	case c.recovery == nil && c.own.State.WasComplete && !statuses.disks.Has(c.id.Index):
+		return errOwnDiskUnchecked // The registration of a new boot would erase the evidence.
 	case givenUp|unrestored != 0:
 		c.candidates &^= givenUp | unrestored
 		return errCandidatesChanged

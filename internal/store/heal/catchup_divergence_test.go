@@ -17,9 +17,15 @@ import (
 type earlierReleaseTransport struct {
 	rpc.Transport
 	isActive *atomic.Bool
+	// Until serveTime, calls to node 3 fail, as they do while a node starts.
+	serveTime time.Time
 }
 
 func (t earlierReleaseTransport) Start(call rpc.Call) {
+	if call.Node == 3 && time.Now().Before(t.serveTime) {
+		call.Done(rpc.ErrUnreachable)
+		return
+	}
 	if status, isStatus := call.Reply.(*diskapi.Status); isStatus && call.Node == 3 && t.isActive.Load() {
 		done := call.Done
 		call.Done = func(err error) {
@@ -35,7 +41,9 @@ func TestDiskOfAnEarlierReleaseJoinsUnlessItMissedARestore(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRestored=", isRestored), func(t *testing.T) {
 			var isUpgraded atomic.Bool
-			options := testOptions{wrapTransport: func(inner rpc.Transport) rpc.Transport { return earlierReleaseTransport{inner, &isUpgraded} }}
+			options := testOptions{wrapTransport: func(inner rpc.Transport) rpc.Transport {
+				return earlierReleaseTransport{inner, &isUpgraded, time.Now().Add(time.Second)}
+			}}
 			runCluster(t, options, func(c *testCluster) {
 				stopAll := func() {
 					for index := range layout.NodeIndex(4) {
