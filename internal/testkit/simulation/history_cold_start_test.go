@@ -19,7 +19,7 @@ var _ = registerMutations([]mutation{
 		{"store/rebalance/service.go", "Store(s.isNewCluster())", "Store(true)"},
 	}},
 	{"the fence ignores cold starts", "TestRestoredClusterRefusesCallsUnderALaterTable", []sourceEdit{
-		{"store/rebalance/tables.go", " + table.GetColdStart().ID", ""},
+		{"store/rebalance/tables.go", "return table.GetHistoryID()", "return table.GetBranch().ID"}, skipTableConfirmation,
 	}},
 })
 

@@ -15,13 +15,13 @@ import (
 
 // The tests in this file check that nodes with an old table of the right history serve no copy of the cluster (I17).
 
+var skipTableConfirmation = sourceEdit{"store/rebalance/service.go", "options.Client.WaitUntilWritable = s.waitForColdStart", ""}
+
 var _ = registerMutations([]mutation{
 	{"disks vote before a newer table can arrive", "TestRemovedNodesWithAnOldTableAcknowledgeNothingOfTheirOwn", []sourceEdit{
-		{"store/rebalance/startup.go", "timing.Sleep(ctx, votingDelay)", "timing.Sleep(ctx, 0)"},
+		{"store/rebalance/startup.go", "timing.Sleep(ctx, votingDelay)", "timing.Sleep(ctx, 0)"}, skipTableConfirmation,
 	}},
-	{"writes need no confirmed table", "TestRestoredNodesAcknowledgeNoWriteUnderAnUnconfirmedTable", []sourceEdit{
-		{"store/rebalance/service.go", "options.Client.WaitUntilWritable = s.waitForColdStart", ""},
-	}},
+	{"writes need no confirmed table", "TestRestoredNodesAcknowledgeNoWriteUnderAnUnconfirmedTable", []sourceEdit{skipTableConfirmation}},
 })
 
 // backUpMachines returns a function that crashes machines, and gives them their present files and the first cluster file.

@@ -26,10 +26,10 @@ import (
 
 var _ = registerMutations([]mutation{
 	{"a recovery fences no bucket", "TestRecoveryInvalidatesCachedBuckets", []sourceEdit{
-		{"disk/view.go", "v.bucketFences[record.AllBuckets]", "0"},
+		{"disk/view.go", "v.bucketFences[record.AllBuckets]", "0"}, keepCachedBuckets, skipBucketConfirmation,
 	}},
 	{"a recovery fences only its own set", "TestRecoveryInvalidatesCachedBuckets", []sourceEdit{
-		{"store/heal/recover_metadata.go", "range plan.fencedSets", "range plan.fencedSets[:0]"},
+		{"store/heal/recover_metadata.go", "range plan.fencedSets", "range plan.fencedSets[:0]"}, keepCachedBuckets, skipBucketConfirmation,
 	}},
 	{"bucket records have no copies", "TestRecoveryRestoresBucketRecords", []sourceEdit{
 		{"store/bucket/swap.go", "s.copyDecision(ctx, decided)", ""},

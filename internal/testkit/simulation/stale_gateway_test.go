@@ -20,11 +20,18 @@ import (
 
 // The tests in this file check that no cache of a gateway outlives its bucket.
 
+// Without these edits, the history id would mask a variant that lacks the fence of a recovery.
+var (
+	keepCachedBuckets      = sourceEdit{"store/bucket/store.go", " && cached.historyID == placement.GetHistoryID()", ""}
+	skipBucketConfirmation = sourceEdit{"store/bucket/store.go", "return s.confirmBucket(ctx, current)", "return nil"}
+)
+
 var _ = registerMutations([]mutation{
 	{"listings ignore the fence of a recovery", "TestRecoveryInvalidatesCachedListings", []sourceEdit{
 		{"disk/view.go", "v.bucketFences[record.AllBuckets]", "0"},
-		{"listing/changefeed/holder.go", "h.log.fences[record.AllBuckets]", "uint64(record.AllBuckets)"},
+		{"listing/changefeed/holder.go", "h.log.fences[record.AllBuckets]", "uint64(record.AllBuckets)"}, keepCachedBuckets, skipBucketConfirmation,
 	}},
+	{"a request outlasts the history of its bucket", "TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket", []sourceEdit{skipBucketConfirmation}},
 	{"a feed ignores the fence of a write-back", "TestCachedListingOfAnObjectPreventsBucketDeletion", []sourceEdit{
 		{"listing/changefeed/unstable.go", "read.result.BucketFence)", "0)"},
 		{"listing/changefeed/unstable.go", "h.log.fences[bucket] = result.BucketFence", ""},
