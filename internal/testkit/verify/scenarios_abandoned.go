@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shardwalk/internal/testkit/faults"
 	"shardwalk/internal/testkit/history"
 	"shardwalk/internal/testkit/workload"
 )
@@ -72,6 +73,51 @@ func runAbandonedWrites(r *scenarioRun) {
 		}
 		r.readKeys(keys)
 	}
+	r.requireAbandonedWrites()
+}
+
+func (r *scenarioRun) requireAbandonedWrites() {
 	r.addMeasurement("%d writes were abandoned", r.abandonedWriteCount.Load())
 	r.require(r.abandonedWriteCount.Load() > 0, "no write was abandoned")
+}
+
+func runLatePackets(r *scenarioRun) {
+	for range 3 {
+		gateway := r.pickTolerableNodes()[:1]
+		r.beginPhase(fmt.Sprint("drop the packets of the clients of ", gateway), history.Available, gateway...)
+		keys := r.abandonWrites(gateway[0], func() { r.DropClientPackets(gateway, faults.DropEverything) })
+		// The next retransmission is at most as far ahead as the loss has lasted. Its close is withheld until it has been handled.
+		r.DropClientPackets(gateway, faults.DropCloses)
+		r.sleep(faultDuration)
+		r.recoverNodes(gateway, func(nodes []int) { r.DropClientPackets(nodes, faults.DropNothing) })
+		r.readKeys(keys)
+	}
+	r.requireAbandonedWrites()
+}
+
+func runRepeatedCompletions(r *scenarioRun) {
+	const clientCount = 8
+	ctx, cancel := context.WithCancel(r.ctx)
+	var clients sync.WaitGroup
+	for client := range clientCount {
+		clients.Go(func() {
+			// The timeout settles where half of the completions are interrupted, and so near their commits.
+			for index, timeout := 0, 10*time.Millisecond; ctx.Err() == nil; index++ {
+				isInterrupted, err := r.load.RepeatCompletion(workload.ExemptRequests(r.ctx), fmt.Sprintf("repeated/%d/%d", client, index), timeout)
+				switch {
+				case err != nil:
+					r.sleep(10 * time.Millisecond)
+				case isInterrupted:
+					timeout = timeout * 2 / 3
+					r.abandonedWriteCount.Add(1)
+				default:
+					timeout = timeout * 3 / 2
+				}
+			}
+		})
+	}
+	runKill(r)
+	cancel()
+	clients.Wait()
+	r.requireAbandonedWrites()
 }

@@ -32,6 +32,8 @@ func getNodeScenarios() []Scenario {
 		{Name: "clock-skew", Description: "clocks an hour apart, which also jump, with restarts", run: runClockSkew},
 		{Name: "random", Description: "overlapping kills, pauses, partitions and clock jumps, beyond parity too", run: runRandomFaults},
 		{Name: "abandoned-writes", Description: "clients of a paused gateway time out, and write newer values elsewhere", run: runAbandonedWrites},
+		{Name: "late-packets", Description: "the same while the clients' packets are dropped, so that their requests arrive after the close", run: runLatePackets},
+		{Name: "repeated-completions", Description: "interrupt completions by closes and kills, and repeat them after a newer write", run: runRepeatedCompletions},
 		{Name: "overlapping-faults", Description: "random faults of every kind at once, with partial and one-way links and concurrent operator commands", run: runOverlappingFaults},
 	}
 }

@@ -55,6 +55,30 @@ func (p PendingWrite) SendThrough(ctx context.Context, endpoint int, timeout tim
 	return p.workload.sendOperationTo(ctx, endpoint, p.operation, p.send)
 }
 
+// RepeatCompletion abandons a completion after timeout, reads and overwrites its key, and then repeats it. An upload
+// takes effect once, so both requests are recorded as one put, which lasts until the first success.
+func (w *Workload) RepeatCompletion(ctx context.Context, key string, timeout time.Duration) (isInterrupted bool, err error) {
+	operation, complete, err := w.prepareCompletion(ctx, key, smallBodySize)
+	if err != nil {
+		return false, err
+	}
+	request, err := w.sendRequest(ctx, func(ctx context.Context, client *s3client.Client) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return complete(ctx, client)
+	})
+	overwrite, put := w.preparePutObject(w.bucket, key, smallBodySize)
+	// The history has the outcomes.
+	_, _ = w.getObject(ctx, w.bucket, key, byteRange{}), w.sendOperation(ctx, overwrite, put)
+	repeat, repeatErr := w.sendRequest(ctx, complete)
+	if isInterrupted = err != nil; isInterrupted && !s3client.IsNotSent(repeatErr) {
+		repeat.Call = request.Call
+		request, err = repeat, repeatErr
+	}
+	w.recordOperation(*operation, request, err)
+	return isInterrupted, w.getObject(ctx, w.bucket, key, byteRange{})
+}
+
 // ReadKey reads and verifies one key of the main bucket, retrying transient errors.
 func (w *Workload) ReadKey(ctx context.Context, key string) error {
 	return w.retryEach(ctx, 1, func(ctx context.Context, _ int) error { return w.getObject(ctx, w.bucket, key, byteRange{}) })
