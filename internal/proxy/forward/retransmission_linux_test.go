@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/rawsocket"
 )
 
 // After an ordinary close, the kernel would keep retransmitting the request.
@@ -68,5 +70,47 @@ func TestDelayedWriteIsProbedOrReportedAsSilent(t *testing.T) {
 		if silence, isForwarded := <-silences; isForwarded != test.isForwarded || isForwarded && silence != strconv.FormatInt(test.unconfirmedTime.Milliseconds(), 10) {
 			t.Errorf("%+v: actual isForwarded=%t with a silence of %q ms", test, isForwarded, silence)
 		}
+	}
+}
+
+// gatedListener accepts nothing until resumed is closed, like a paused node.
+type gatedListener struct {
+	net.Listener
+	resumed chan struct{}
+}
+
+func (l gatedListener) Accept() (net.Conn, error) {
+	<-l.resumed
+	return l.Listener.Accept()
+}
+
+// The proxy is paused after it has admitted the last byte, and again after it has passed it to the kernel.
+func TestPausedNodeSeesADelayOfTheLastByte(t *testing.T) {
+	const pauseDuration = 4 * presence.SilenceLimit
+	resumed, handled := make(chan struct{}), make(chan struct{})
+	var silence time.Duration
+	node := newNode(t, presence.TrackRequests(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		silence = presence.Observe(request.Context()).Silence
+		close(handled)
+	})).ServeHTTP)
+	node.Listener = gatedListener{rawsocket.Listener{Listener: node.Listener}, resumed}
+	node.Config.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		return presence.NewContext(ctx, connection.(presence.Observer))
+	}
+	node.Start()
+	ctx := presence.NewContext(t.Context(), &countingObserver{observe: func(callNumber int32) presence.Status {
+		switch callNumber {
+		case 2:
+			time.Sleep(pauseDuration)
+		case 3:
+			time.Sleep(presence.SilenceLimit) // The kernel sends a corked byte after 200 ms.
+			close(resumed)
+			<-handled
+		}
+		return presence.Status{}
+	}})
+	_ = newTestForwarder(t, NewTransport(nil), node.URL).Forward(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodDelete, "/bucket/key", nil))
+	if <-handled; silence < pauseDuration {
+		t.Errorf("expected a silence of at least %v, actual %v", pauseDuration, silence)
 	}
 }

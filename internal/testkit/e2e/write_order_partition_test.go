@@ -12,9 +12,11 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/cluster/rawsocket"
 	"shardwalk/internal/proxy"
 	"shardwalk/internal/testkit/devcluster"
@@ -64,6 +66,34 @@ func TestRetransmittedWritesDoNotReplaceLaterOnes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestIdleProxyConnectionIsNoDelay(t *testing.T) {
+	t.Parallel()
+	clusterInfo := devtest.StartCluster(t, devcluster.Options{TLS: new(true)}).Info
+	direct := newS3Fixture(t, clusterInfo)
+	proxied := direct.withClusterInfo(devtest.StartProxy(t, clusterInfo).Info)
+	for _, idleTime := range []time.Duration{0, 6 * presence.SilenceLimit} {
+		time.Sleep(idleTime)
+		for range 2 * len(clusterInfo.Nodes) {
+			direct.putObject("key", []byte("old"))
+			proxied.putObject("key", []byte("new"))
+			direct.expectContent("key", []byte("new"))
+		}
+	}
+}
+
+// The test is the load balancer. Nothing distinguishes its request from a new one of a client whose clock is behind.
+func TestWriteThatALoadBalancerDelaysDoesNotReplaceALaterOne(t *testing.T) {
+	t.Parallel()
+	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{}).Info)
+	abandoned := f.newRequest(http.MethodDelete, "/key", "")
+	time.Sleep(2 * presence.SilenceLimit)
+	f.putObject("key", []byte("new"))
+	if f.sendRequest(abandoned); len(f.listObjects("")) == 0 {
+		t.Skip("expected failure: a node cannot see a delay before the last hop")
+	}
+	t.Error("the limit in docs/guarantees.md no longer holds")
 }
 
 // closeAfterRetransmission waits for a retransmission timeout, after which the kernel withholds the FIN until the data is acknowledged.

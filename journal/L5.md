@@ -1,0 +1,22 @@
+# L5: a proxy that pauses twice delays a write unnoticed
+
+Also L6.
+
+**Found by** an earlier review of the limits, by reading.
+
+**Symptom.** The proxy pauses after it has checked its client, and again after it has passed the request's last byte to the kernel. The node is paused too.
+The write then arrives late and whole, and can replace a later one. In a test of that sequence, the node measured 302 ms of silence after a delay of 2 s.
+
+**Cause.** A socket keeps only the arrival time of its latest data.
+
+**Fix.** The proxy sends `X-Shardwalk-Silence-Offset`: its client's silence at the time at which the connection last received data. The node knows when it sent that data,
+so it bounds the silence without any arrival time. The header names the proxy's address, and is ignored on another connection.
+
+**Tests.** `TestPausedNodeSeesADelayOfTheLastByte` in `internal/proxy/forward` fails without the fix. `TestIdleProxyConnectionIsNoDelay` checks that idle time refuses nothing.
+
+**What remains.** The header is not sent for a body above 12 KiB, whose silence starts again with its last byte, or from a system other than Linux. It does not apply across a load balancer or NAT.
+
+Of L6, the probe of [connectors-14](connectors-14.md) removes the case of a partition and a short timeout. A delay before the last hop cannot be detected: the node receives the same bytes at the same time on an open
+connection as from a waiting client whose clock is behind, or who uses a presigned URL. `TestWriteThatALoadBalancerDelaysDoesNotReplaceALaterOne` shows it, as an expected failure.
+
+**Cost.** One header on each small forwarded write.
