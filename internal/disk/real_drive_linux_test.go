@@ -261,3 +261,29 @@ func TestUnmountedDriveWithoutARecordStaysOffline(t *testing.T) {
 		f.waitUntil("the disk is online", func() bool { return f.host.GetStatus()[0].Err == nil })
 	})
 }
+
+func TestDirectoryUnderAnUnmountedDriveIsNeitherFormattedNorOpened(t *testing.T) {
+	mounttest.RunInNamespace(t, func(t *testing.T) {
+		root, err := filepath.EvalSymlinks(t.TempDir())
+		path, fstab := filepath.Join(root, "drive"), filepath.Join(root, "fstab")
+		f := newHostFixture(t, vfs.Default, path)
+		f.options.StateDirectory = filepath.Join(root, "state")
+		f.requireSuccess(errors.Join(err, os.WriteFile(fstab, fmt.Appendf(nil, "/dev/sdc %s/other ext4 nofail 0 2\n", root), 0o600)))
+		if err := syscall.Mount(fstab, fstabPath, "", syscall.MS_BIND, ""); err != nil {
+			t.Skip(err)
+		}
+		f.requireError(Format(vfs.Default, filepath.Join(root, "other", "disk"), testClusterID, layout.DiskID{}), ErrRefused)
+
+		mounttest.MountTmpfs(t, path, testVolumeBytes, 1024)
+		f.openHost()
+		f.requireSuccess(f.host.GetStatus()[0].Err)
+		f.waitUntil("the mount point is recorded", func() bool {
+			recorded, _ := f.host.readMountRecord(f.host.directories[0])
+			return recorded == path
+		})
+		f.closeHost()
+		mounttest.Unmount(t, path)
+		f.openHost()
+		f.requireError(f.host.GetStatus()[0].Err, ErrRefused)
+	})
+}
