@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,15 +28,20 @@ func (s *moveScript) destroyIndexes(pathPart string, machines ...*machine) {
 	time.Sleep(time.Minute)
 }
 
-// recoverWithoutLoss runs the dry run for all sets, and then the recovery.
+// recoverWithoutLoss runs the dry run for all sets, and then the recovery. The copied child comes first, because the
+// recovery of its sibling is refused while its disks wait to release their sources.
 func (s *moveScript) recoverWithoutLoss() {
 	sets := s.observeTable().Sets
 	for _, isDryRun := range []bool{true, false} {
-		for _, set := range sets {
+		for _, set := range slices.Backward(sets) {
 			report, err := s.getProcess(4).Moves.RecoverSet(context.Background(), set.ID, rebalance.RecoverOptions{
 				RecoverOptions: heal.RecoverOptions{DryRun: isDryRun}, GetName: func(node layout.NodeIndex) string { return s.machines[node].getEndpoint() },
 			})
-			if err != nil || len(report.Lost) != 0 || report.IntactCount == 0 {
+			if isDryRun && errors.Is(err, heal.ErrRefused) && strings.Contains(err.Error(), "has copied all of") {
+				continue
+			}
+			// The shards of a withheld source count as failed reads.
+			if err != nil || slices.ContainsFunc(report.Lost, func(lost heal.LostObject) bool { return !lost.HasReadErrors }) || report.IntactCount+len(report.Lost) == 0 {
 				s.test.Fatalf("set %d, isDryRun=%t: expected only intact objects, actual error %v, report %+v%s", set.ID, isDryRun, err, report, s.describeDisks())
 			}
 		}
@@ -59,15 +66,15 @@ func TestRecoveryOfWithheldDisksAfterAMove(t *testing.T) {
 
 func TestRecoveryOfWithheldDisksAtEachStepOfAMove(t *testing.T) {
 	for _, step := range listMoveSteps() {
-		for name, firstNode := range map[string]int{"targets": 5} {
+		for name, damage := range map[string]struct{ firstNode, removedCount int }{"sources": {0, 0}, "removed-sources": {0, 4}, "targets": {5, 0}} {
 			t.Run(step.name+"/"+name, func(t *testing.T) {
 				t.Parallel()
 				scenario := newQuietScenario(topology3Plus1)
 				scenario.settings.Storage.SmallObjectBytes = 0
 				runMoveScript(t, scenario, func(s *moveScript) {
-					s.startHeldMove(s.machines[5:], nil)
+					s.startHeldMove(s.machines[5:], s.machines[:damage.removedCount])
 					s.runUntilStep(step)
-					s.destroyIndexes("", s.machines[firstNode:][:2]...)
+					s.destroyIndexes("", s.machines[damage.firstNode:][:2]...)
 					s.recoverWithoutLoss()
 				})
 			})
