@@ -14,4 +14,6 @@ Closing the connection instead is worse: the AWS CLI then exits with 0 ([clients
 file in answer to a copy, move or completion of each tested client, which must repeat the request, or fail and keep its source. The JavaScript SDK first failed it:
 it detects the error only if the response ends exactly with `</Error>`, and the file has a final line feed. A node sends none.
 
+The finder's script held in 3 of 3 runs.
+
 **Cost.** None.

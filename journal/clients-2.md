@@ -11,4 +11,6 @@ gets `MalformedXML`. Replacing every CR of the body would break documents with C
 
 **Test.** `TestDeleteRequestPreservesEveryKey` now sends CR both raw and escaped, in a document with CRLF line ends.
 
+The finder's script held in 3 of 3 runs.
+
 **Cost.** A body with a CR is parsed twice.

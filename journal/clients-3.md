@@ -19,5 +19,7 @@ The version counter looked like a free bound on the earlier time. But it runs on
 
 **Tests.** `modified_time_test.go` in `internal/store/object`.
 
+Both scripts held in 3 of 3 runs.
+
 **Cost.** One read for a large write, one or two more rounds for a copy, and 0.5 MiB for each disk. As on S3, a comparison of times misses an upload that began before the
 previous sync or `ls --modified-since` and ended after it.

@@ -11,4 +11,6 @@ key of a batch delete. A download in progress is not ended.
 
 **Test.** `TestRequestInProgressEndsWithItsAccessKey` in `internal/s3/s3api`, for revocation and rotation.
 
+The finder's script held in 3 of 3 runs.
+
 **Cost.** A rotation fails the uploads that are in progress under the old secret.

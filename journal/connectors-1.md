@@ -17,4 +17,6 @@ Also connectors-2, in the same file.
 **Tests** (tag `clients`). `TestClientWritesAreNotRepeatedByExampleLoadBalancers` counts the deliveries to servers that die after a write.
 `TestClientsBehindExampleLoadBalancers` now reads an object with 200 metadata keys and 11 KB of other headers.
 
+The finder's three scripts held in 3 of 3 runs.
+
 **Cost.** nginx cannot repeat only the writes that it has not sent. It needs [a preflight](tools-9.md) to avoid a dead node.

@@ -11,4 +11,6 @@ With that alone, the slowest of 500 requests still took 19 s on a busy machine. 
 
 **Test.** `TestConcurrentCreationsTakeLinearWork` in `internal/store/bucket` counts the writes of 100 gateways: about 620, and 17,391 without the fix.
 
+The finder's script held in 3 of 3 runs.
+
 **Cost.** None.

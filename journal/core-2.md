@@ -11,4 +11,6 @@ Letting any open upload refuse a silent deletion would have been simpler, but a 
 
 **Test.** `TestSilentBucketDeletionDiscardsNoLaterUpload` in `internal/store/object`.
 
+The finder's script held in 3 of 3 runs.
+
 **Cost.** One more round, without a sync, for each CreateMultipartUpload and part, and for each set in a DeleteBucket.

@@ -16,4 +16,6 @@ That also replaces a hook before each purge, which recorded uncommitted counters
 **Tests.** `TestUploadTakesEffectOnceAcrossACrash` now also writes, deletes or copies the key when the upload has not taken effect. `TestAbandonedPutStaysBelowARepeatedCompletion` and
 `TestAbortSucceedsIfACompletionLearnsOfItFirst` cover the other two.
 
+The finder's three scripts held in 3 of 3 runs.
+
 **Cost.** One more record and tombstone for each completion. A commit that reached only a minority of the disks before the key was written again counts as done if its marker is seen, and the repeat then gets 404.

@@ -17,4 +17,6 @@ Also clients-4, clients-9, S4, W8 and X2. The fifth find of leads-9 is in [clien
 | X2 | A part copy beyond its source got `InvalidArgument`. | Wrong code. | 400 `InvalidRange` | `TestS3EdgeCases` |
 | X2 | A `--no-delete` key emptied an object, and nothing was logged. | Only deletes were. | Its overwrites are logged. Logging all of its writes would flood the log during an import. | `TestS3OverwriteByAKeyThatMustNotDeleteIsLogged` |
 
+The scripts of leads-9, clients-4 and clients-9 held in 3 of 3 runs.
+
 **Cost.** A `--no-delete` key's writes take one more read. boto3 shows a V1 `Prefix` with `+` or `%` in its encoded form.

@@ -13,4 +13,6 @@ have sent response bytes in the middle of an upload.
 
 **Test.** `TestSilentPutIsRefusedOnlyInALaterBucket` in `internal/store/object`, for inline and streamed bodies, with a stale and an empty bucket cache. It fails without the fix.
 
+The finder's script held in 3 of 3 runs.
+
 **Cost.** One more round for a PUT that fills its gateway's bucket cache.

@@ -14,4 +14,6 @@ disks about the copy. The abandoned write therefore found the key idle, committe
 
 **Tests.** `TestLongWriteIsNotSupersededByAnEarlierAbandonedWrite`, which fails without the fix, and `TestOverlappingLongWritesSucceed`, in `internal/store/object`.
 
+The finder's two scripts wait for the abandoned write to appear, and so were inconclusive in 3 of 3 runs each; the copies that the first run reported were all stored.
+
 **Cost.** A write that lasts over 250 ms sends one more round each second. Of two overlapping long copies to one key, the second gets 503 instead of 200 if a third write overtakes it.

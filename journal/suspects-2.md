@@ -24,4 +24,6 @@ The first design had no markers, and caused [three regressions](core-5.md).
 overwrite and a copy onto itself, with and without purges. Four broken variants must fail them. `TestUploadRacesLeaveAWholeObjectOrNone` now requires exactly one outcome.
 `TestExpiry` dropped every scan to make a clean-up fail; it now drops only the scans of parts, because consensus scans too.
 
+The scripts for the disconnect and for the race held in 3 of 3 runs. The one for the cut-off gateway requires 200, and is inconclusive because the completion now gets 503.
+
 **Cost.** A completion or an abort takes about a dozen more quorum operations. The repeat of an interrupted one waits for 2 s.

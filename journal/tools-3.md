@@ -10,4 +10,6 @@
 
 **Test.** `expectRequestAfterRefusedPut` in `TestClientsBehindExampleLoadBalancers` (tag `clients`).
 
+The finder's script held in 3 of 3 runs.
+
 **Cost.** A new connection after each such failure.

@@ -10,4 +10,6 @@
 
 **Test.** `TestRotatedSecretWorksAtOnce` in `internal/store/accesskey`.
 
+The finder's script held in 3 of 3 runs.
+
 **Cost.** A wrong signature for a stored key is refused up to 250 ms later, and gets 503 while the keys cannot be read.

@@ -10,4 +10,6 @@
 
 **Test.** `TestClientsBehindExampleLoadBalancers` (tag `clients`) sends PUTs without retries after it has killed a node.
 
+The finder's script held in 3 of 3 runs.
+
 **Cost.** One more round trip between nginx and a node for each write. nginx needs its `auth_request` module, which Debian's has.
