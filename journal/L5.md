@@ -16,7 +16,13 @@ so it bounds the silence without any arrival time. The header names the proxy's 
 
 **What remains.** The header is not sent for a body above 12 KiB, whose silence starts again with its last byte, or from a system other than Linux. It does not apply across a load balancer or NAT.
 
-Of L6, the probe of [connectors-14](connectors-14.md) removes the case of a partition and a short timeout. A delay before the last hop cannot be detected: the node receives the same bytes at the same time on an open
+Of L6, the probe of [connectors-14](connectors-14.md) removes the case of a partition and a short timeout.
+
+Packet loss between a client and the example load balancers still lost 16 of 16 keys, because a probe ends at the load balancer. The close follows such a request within a delayed acknowledgement. So a forwarded
+write whose key was written after its `x-amz-date` now waits 300 ms for it. The date only decides about that wait, so a slow clock refuses nothing. With it, 3 of 3 runs behind each lost no key
+(`TestForwardedWriteWaitsForItsCloseOnlyAfterALaterWrite`).
+
+A delay whose close never arrives cannot be detected: the node receives the same bytes at the same time on an open
 connection as from a waiting client whose clock is behind, or who uses a presigned URL. `TestWriteThatALoadBalancerDelaysDoesNotReplaceALaterOne` shows it, as an expected failure.
 
-**Cost.** One header on each small forwarded write.
+**Cost.** One header on each small forwarded write. Behind a load balancer, a client whose clock is behind waits 300 ms for an overwrite of a recently written key.

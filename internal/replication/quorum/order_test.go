@@ -136,3 +136,20 @@ func TestUncontendedWriteTakesTwoRoundTrips(t *testing.T) {
 		}
 	})
 }
+
+func TestForwardedWriteWaitsForItsCloseOnlyAfterALaterWrite(t *testing.T) {
+	runOnSet(t, func(t *testing.T, _ *disktest.Cluster, client *quorum.Client) {
+		newClosingContext := func(signingAge time.Duration) context.Context {
+			ctx := presence.NewContext(t.Context(), fakeClient{time.Now(), time.Now().Add(200 * time.Millisecond)})
+			return presence.WithSigningTime(ctx, time.Now().Add(-signingAge))
+		}
+		time.Sleep(2 * time.Second)
+		requireWriteError(newClosingContext(time.Minute), t, client, "new key from a slow clock", nil)
+		requireWriteError(newClosingContext(900*time.Millisecond), t, client, "later", nil)
+		time.Sleep(2 * time.Second)
+		requireWriteError(newClosingContext(4*time.Second), t, client, "retransmitted", quorum.ErrClientClosed)
+		requireValue(t, client, "later")
+		requireWriteError(presence.WithSigningTime(newRequestContext(t), time.Now().Add(-time.Minute)), t, client, "slow clock", nil)
+		requireValue(t, client, "slow clock")
+	})
+}

@@ -22,10 +22,10 @@ import (
 
 // This file has valid but unusual requests, whose expected answers come from the S3 reference and RFC 9110.
 
-// presignURL returns a Version 4 URL for a target that follows the bucket name and has a query.
-func (f *s3Fixture) presignURL(method, target string) string {
+// presignURL returns a Version 4 URL for a PUT of a target that follows the bucket name and has a query.
+func (f *s3Fixture) presignURL(target string) string {
 	f.Helper()
-	request, err := http.NewRequestWithContext(f.Context(), method, f.clusterInfo.Nodes[0].Endpoint+"/"+*f.bucket+target+"&X-Amz-Expires=600", nil)
+	request, err := http.NewRequestWithContext(f.Context(), http.MethodPut, f.clusterInfo.Nodes[0].Endpoint+"/"+*f.bucket+target+"&X-Amz-Expires=600", nil)
 	f.expectSuccess(err)
 	credentials := aws.Credentials{AccessKeyID: f.clusterInfo.AccessKey, SecretAccessKey: f.clusterInfo.SecretKey}
 	signed, _, err := signer.NewSigner().PresignHTTP(f.Context(), credentials, request, sigv4.UnsignedPayload, "s3", f.clusterInfo.Region, time.Now())
@@ -34,7 +34,7 @@ func (f *s3Fixture) presignURL(method, target string) string {
 }
 
 func testSemicolonsInQueries(f *s3Fixture) {
-	put := strings.ReplaceAll(f.presignURL(http.MethodPut, "/key?x-amz-meta-a=b%3Bc"), "%3B", ";")
+	put := strings.ReplaceAll(f.presignURL("/key?x-amz-meta-a=b%3Bc"), "%3B", ";")
 	f.expectEqual("PUT", http.StatusOK, f.sendUnsignedRequest(http.MethodPut, put, "content").statusCode)
 	f.expectEqual("metadata", map[string]string{"a": "b;c"}, f.expectContent("key", []byte("content")).Metadata)
 
@@ -55,7 +55,7 @@ func testSemicolonsInQueries(f *s3Fixture) {
 func testUploadsWithoutLength(f *s3Fixture) {
 	f.putObject("key", []byte("original"))
 	for _, query := range []string{"x-id=PutObject", "partNumber=1&uploadId=" + *f.createUpload("key", "", "").id} {
-		target, err := url.Parse(f.presignURL(http.MethodPut, "/key?"+query))
+		target, err := url.Parse(f.presignURL("/key?"+query))
 		f.expectSuccess(err)
 		connection, err := net.Dial("tcp", target.Host)
 		f.expectSuccess(err)
@@ -95,10 +95,10 @@ func testUnusualReads(f *s3Fixture) {
 
 func testPresignedEmptyChecksum(f *s3Fixture) {
 	for checksum, expectedStatus := range map[string]int{"AAAAAA==": http.StatusOK, "AAAAAQ==": http.StatusBadRequest} {
-		put := f.presignURL(http.MethodPut, "/key?x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32="+url.QueryEscape(checksum))
+		put := f.presignURL("/key?x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32="+url.QueryEscape(checksum))
 		f.expectEqual(checksum, expectedStatus, f.sendUnsignedRequest(http.MethodPut, put, "content").statusCode)
 	}
-	explicit := f.presignURL(http.MethodPut, "/key?x-amz-checksum-crc32="+url.QueryEscape("AAAAAA=="))
+	explicit := f.presignURL("/key?x-amz-checksum-crc32="+url.QueryEscape("AAAAAA=="))
 	f.expectEqual("status with a checksum that the caller has supplied", http.StatusBadRequest, f.sendUnsignedRequest(http.MethodPut, explicit, "other").statusCode)
 	f.expectContent("key", []byte("content"))
 }

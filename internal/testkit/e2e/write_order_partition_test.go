@@ -91,7 +91,7 @@ func TestWriteThatALoadBalancerDelaysDoesNotReplaceALaterOne(t *testing.T) {
 	time.Sleep(2 * presence.SilenceLimit)
 	f.putObject("key", []byte("new"))
 	if f.sendRequest(abandoned); len(f.listObjects("")) == 0 {
-		t.Skip("expected failure: a node cannot see a delay before the last hop")
+		t.Skip("expected failure: a node cannot see a delay before the last hop whose close is hidden")
 	}
 	t.Error("the limit in docs/guarantees.md no longer holds")
 }

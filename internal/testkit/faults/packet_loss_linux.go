@@ -18,7 +18,7 @@ func SetPacketLoss(pid, port int, loss PacketLoss) error {
 	if err != nil {
 		return fmt.Errorf("%w: pidfd_open of pid %d: %w", ErrUnsupported, pid, err)
 	}
-	defer unix.Close(process)
+	defer func() { _ = unix.Close(process) }()
 	// A connection inherits the filter of its listener, so the second pass finds those that were accepted during the first.
 	for range 2 {
 		entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
