@@ -38,14 +38,17 @@ func selectGivenUp(statuses *replies[diskapi.Status]) layout.DiskMask {
 	return statuses.selectDisks(func(status *diskapi.Status) bool { return hasMissedRecovery(status, statuses) })
 }
 
-// selectForgotten returns the disks of an earlier release whose last boot or floor their set has lost, in a recovery or in
-// a restore. Those releases recorded no recovery on a disk, and also acknowledged writes under the table of a backup.
+// selectForgotten returns the disks whose last boot or floor their set has lost, in a recovery or in a restore. It
+// considers those that know so already, and those of earlier releases, which acknowledged writes under the table of a backup.
 func selectForgotten(statuses *replies[diskapi.Status]) (byRecovery, byRestore layout.DiskMask) {
 	// The catch-up of a witness came after everything that such a disk has done. A quorum knew its boot by then, and had a commit cutoff at its floor.
 	witnesses := statuses.selectDisks(func(status *diskapi.Status) bool {
 		return status.Upgrade == diskapi.UpgradeCaughtUp && status.State.WasComplete
 	})
-	for index := range statuses.selectDisks(func(status *diskapi.Status) bool { return status.Upgrade == diskapi.UpgradeNotStarted }).All() {
+	suspects := statuses.selectDisks(func(status *diskapi.Status) bool {
+		return status.IsForgotten || status.Upgrade == diskapi.UpgradeNotStarted
+	})
+	for index := range suspects.All() {
 		state := &statuses.byDisk[index].State
 		for witnessIndex := range witnesses.All() {
 			switch witness := statuses.byDisk[witnessIndex]; {
@@ -58,6 +61,14 @@ func selectForgotten(statuses *replies[diskapi.Status]) (byRecovery, byRestore l
 		}
 	}
 	return byRecovery, byRestore &^ byRecovery
+}
+
+// isForgottenByQuorum reports whether Q voting disks lack the boot with which the disk itself last voted, although Q had
+// registered it. The placement table does not show such a restore if the set has adopted the original's from some node.
+func (c *catchUp) isForgottenByQuorum(statuses *replies[diskapi.Status]) bool {
+	return c.own.State.WasComplete && statuses.selectDisks(func(peer *diskapi.Status) bool {
+		return peer.State.IsVoting && peer.State.KnownBoots[c.id.Index] < c.own.VotedBoot
+	}).Count() >= c.client.layout.Quorum()
 }
 
 // excludeDivergent removes from the candidates the disks that statuses prove to have missed a recovery or a restore.
@@ -78,6 +89,8 @@ func (c *catchUp) excludeDivergent(ctx context.Context, statuses *replies[diskap
 		return errDivergent
 	case c.recovery == nil && c.own.State.WasComplete && !statuses.disks.Has(c.id.Index):
 		return errOwnDiskUnchecked // The registration of a new boot would erase the evidence.
+	case c.isForgottenByQuorum(statuses):
+		return errors.Join(errDivergent, c.disks.MarkForgotten(ctx, c.id, c.own.Head.BootID))
 	case givenUp|unrestored != 0:
 		c.candidates &^= givenUp | unrestored
 		return errCandidatesChanged

@@ -37,9 +37,10 @@ func (t earlierReleaseTransport) Start(call rpc.Call) {
 }
 
 // A key is deleted after the backup. Disks 0 to 2 are restored, or merely restart, before disk 3 returns.
-func TestDiskOfAnEarlierReleaseJoinsUnlessItMissedARestore(t *testing.T) {
-	for _, isRestored := range []bool{false, true} {
-		t.Run(fmt.Sprint("isRestored=", isRestored), func(t *testing.T) {
+func TestDiskJoinsUnlessItMissedARestore(t *testing.T) {
+	for variant := range 4 {
+		isRestored, hasEarlierRelease := variant%2 == 1, variant >= 2
+		t.Run(fmt.Sprintf("isRestored=%t/hasEarlierRelease=%t", isRestored, hasEarlierRelease), func(t *testing.T) {
 			var isUpgraded atomic.Bool
 			options := testOptions{wrapTransport: func(inner rpc.Transport) rpc.Transport {
 				return earlierReleaseTransport{inner, &isUpgraded, time.Now().Add(time.Second)}
@@ -63,7 +64,7 @@ func TestDiskOfAnEarlierReleaseJoinsUnlessItMissedARestore(t *testing.T) {
 				time.Sleep(3 * time.Second)
 				stopAll()
 
-				isUpgraded.Store(true)
+				isUpgraded.Store(hasEarlierRelease)
 				for index := range layout.NodeIndex(3) {
 					if isRestored {
 						c.Nodes[index].FS = backups[index]
