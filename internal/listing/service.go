@@ -60,6 +60,9 @@ type Service struct {
 
 	walkSlots       *semaphore.Weighted
 	queuedWalkCount atomic.Int32
+	// bypassesPeers is set while this gateway can walk and the nodes that share walks and blocks cannot, as in a partial
+	// partition. isProbingPeers is set during the shared walk that tests whether that has ended.
+	bypassesPeers, isProbingPeers atomic.Bool
 
 	pages         map[Source]prometheus.Counter
 	fallbacks     *prometheus.CounterVec
@@ -156,6 +159,14 @@ func (s *Service) listBucket(ctx context.Context, request *Request, current buck
 		return Page{}, err
 	}
 	result, err := page.Assemble(ctx, request, pass.Position, reader, sink)
+	// No pass ends beyond parity (I3). A walk or a barrier has found the quorums by itself.
+	if err == nil && !result.IsTruncated && reader.source == SourceCache && reader.query.Epoch != 0 {
+		if err = reader.confirmQuorum(ctx); err != nil && !isFinalError(ctx, err) {
+			reader.fallBack(reasonNoBlock)
+			sink.Reset()
+			result, err = page.Assemble(ctx, request, pass.Position, reader, sink)
+		}
+	}
 	if err != nil {
 		return Page{}, err
 	}
@@ -183,6 +194,9 @@ func (s *Service) FindSplitPoints(ctx context.Context, bucketName, prefix string
 	}
 	return s.options.Boundaries.FindSplitPoints(ctx, current.ID, prefix, rangeCount)
 }
+
+// RecordQuorumFailure notes that a request has found no quorum. No cached page is served until the quorums are confirmed.
+func (s *Service) RecordQuorumFailure() { s.options.Cache.RecordQuorumFailure() }
 
 // DropCache discards the node's listing blocks, in memory and on disk.
 func (s *Service) DropCache() { s.options.Cache.Drop() }

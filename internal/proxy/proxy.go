@@ -167,6 +167,10 @@ func (p *Proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header()[RouteHeader] = []string{RouteForwarded}
 	err := p.forwarder.Forward(writer, request)
 	if err == nil {
+		// A short response is still buffered, so its client cannot have sent the next request.
+		if writer.Header()[s3api.NoQuorumHeader] != nil {
+			p.listings.RecordQuorumFailure()
+		}
 		return
 	}
 	failure, isClientFault := errors.AsType[*sigv4.Error](err)
@@ -204,6 +208,9 @@ func (p *Proxy) serveListing(writer http.ResponseWriter, request *http.Request) 
 	})
 	if writeErr != nil {
 		panic(http.ErrAbortHandler)
+	}
+	if errors.Is(err, lister.ErrUnconfirmedQuorum) { // The node must not answer from its cache either.
+		request.Header.Set(s3client.ListModeHeader, "walk")
 	}
 	if err != nil && request.Context().Err() == nil {
 		p.logFailure(request, slog.LevelInfo, "a listing is forwarded after an error", err)

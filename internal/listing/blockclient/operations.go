@@ -32,6 +32,13 @@ func (c *Client) FetchReport(ctx context.Context, bucketName string, header http
 	return reply, err
 }
 
+// ConfirmQuorum fails unless every set has a quorum after the call began.
+func (c *Client) ConfirmQuorum(ctx context.Context, bucketName string) error {
+	sent := &call{Scope: Scope{BucketName: bucketName}, operation: blockapi.OperationReport, request: &blockapi.ReportRequest{IsFresh: true}, policy: &c.controlPolicy}
+	_, err := c.send(ctx, sent, new(blockapi.Report))
+	return err
+}
+
 // TakeEpoch returns the grant of an epoch that was written after the call began.
 func (c *Client) TakeEpoch(ctx context.Context, scope Scope) (token.Grant, error) {
 	var reply blockapi.Grant

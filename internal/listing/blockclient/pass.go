@@ -132,7 +132,7 @@ func readRanges[Value any](ctx context.Context, pass *Pass, start string, window
 	window = min(window, windowPerEndpoint*(1+len(pass.client.endpoints.Clients)))
 	limiter := newConcurrencyLimiter(window)
 	listRanges := func(ctx context.Context, emit func(Range) error) error { return pass.visitRanges(ctx, start, emit) }
-	return runInOrder(ctx, window, listRanges, consume, func(ctx context.Context, remaining Range, emit func(Value) error) (err error) {
+	err := runInOrder(ctx, window, listRanges, consume, func(ctx context.Context, remaining Range, emit func(Value) error) (err error) {
 		// A range needs several reads if the node's block ends earlier than expected.
 		for err == nil && remaining.Start < remaining.End {
 			var releaseSlot func()
@@ -147,6 +147,11 @@ func readRanges[Value any](ctx context.Context, pass *Pass, start string, window
 		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	// No pass ends beyond parity (I3).
+	return pass.client.endpoints.Repeat(ctx, func(ctx context.Context) error { return pass.client.ConfirmQuorum(ctx, pass.scope.BucketName) })
 }
 
 // visitRanges calls visit for consecutive ranges that cover exactly the keys of the pass from start on.

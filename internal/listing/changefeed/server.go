@@ -48,7 +48,7 @@ func RegisterHolder(lifetime context.Context, mux *rpc.Mux, client *quorum.Clien
 		if err != nil {
 			return nil, err
 		}
-		return roles.reporter.serveReport(ctx)
+		return roles.reporter.serveReport(ctx, request.IsFresh)
 	})
 }
 

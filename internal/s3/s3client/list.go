@@ -13,6 +13,9 @@ import (
 	"github.com/klauspost/compress/gzip"
 )
 
+// ListModeHeader forces a fresh walk if it is "walk".
+const ListModeHeader = "X-Shardwalk-List-Mode"
+
 // ListRequest asks for one page of a listing. Empty fields are not sent.
 type ListRequest struct {
 	Bucket    string
@@ -65,7 +68,7 @@ func (r *ListRequest) buildRequest() Request {
 		setParameter("encoding-type", "url")
 	}
 	if r.ForceWalk {
-		request.Header.Set("X-Shardwalk-List-Mode", "walk")
+		request.Header.Set(ListModeHeader, "walk")
 	}
 	if r.Gzip {
 		request.Header.Set("Accept-Encoding", "gzip")

@@ -1,0 +1,37 @@
+package changefeed
+
+import (
+	"context"
+	"sync/atomic"
+
+	"shardwalk/internal/cluster/coalesce"
+)
+
+// Confirmations shares the checks of quorum that must begin after their request arrived, and knows when every page
+// needs one: after a request has failed for lack of a quorum, no earlier report counts (I3). The zero value is ready.
+type Confirmations struct {
+	gate coalesce.Gate[struct{}]
+	// refutedCount is the value of failureCount at the start of the last successful check.
+	failureCount, refutedCount atomic.Uint64
+}
+
+// RecordFailure notes that a request has found no quorum.
+func (c *Confirmations) RecordFailure() { c.failureCount.Add(1) }
+
+// IsRequired reports whether no check has succeeded since the last failure.
+func (c *Confirmations) IsRequired() bool { return c.refutedCount.Load() != c.failureCount.Load() }
+
+// ConfirmQuorum returns the result of a call of check, or of another caller's equivalent function, that starts after this one.
+func (c *Confirmations) ConfirmQuorum(ctx context.Context, check func() error) error {
+	_, err := c.gate.Do(ctx, func() (struct{}, error) {
+		failureCount := c.failureCount.Load()
+		err := check()
+		if err == nil {
+			c.refutedCount.Store(failureCount)
+		} else {
+			c.RecordFailure()
+		}
+		return struct{}{}, err
+	})
+	return err
+}

@@ -1,0 +1,96 @@
+package listing_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/listing/blockclient"
+	"shardwalk/internal/listing/listcache"
+	"shardwalk/internal/s3/s3client"
+)
+
+// loseSecondSet stops two of the second set's four nodes.
+func (c *testCluster) loseSecondSet() {
+	c.network.Detach(6)
+	c.network.Detach(7)
+}
+
+func TestNoPassEndsBeyondParity(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		passes := map[int]*testPass{}
+		for _, client := range []int{0, f.proxy.index} {
+			pass := f.beginPass(f.proxy.index, "d3/")
+			for len(pass.entries) < len(f.computeListing(pass.request))-1 {
+				pass.requireStatus(client, 0)
+			}
+			passes[client] = pass
+		}
+		scan, err := f.frontend.newBlockClient(adminKey).OpenPass(t.Context(), testBucket, "d3/")
+		requireNoError(t, err)
+		err = blockclient.Scan(t.Context(), scan, "", listBlock, func([]listedEntry) error { return nil })
+		requireNoError(t, err)
+		f.cluster.loseSecondSet()
+		for client, pass := range passes {
+			_, err := pass.readPage(client)
+			requireStatus(t, "the last page", http.StatusServiceUnavailable, err)
+		}
+		err = blockclient.Scan(t.Context(), scan, "e", listBlock, func([]listedEntry) error { return nil })
+		requireStatus(t, "the end of a scan", http.StatusServiceUnavailable, err)
+	})
+}
+
+func TestNoCachedPageFollowsARequestWithoutAQuorum(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		clients := []int{0, f.proxy.index}
+		passes := []*testPass{f.beginPass(f.proxy.index, ""), f.beginPass(f.proxy.index, "")}
+		passes[0].requireStatus(0, 0)
+		f.cluster.loseSecondSet()
+		for index, client := range clients {
+			for key := range f.objects {
+				if _, _, err := f.cluster.nodes[client].client.GetObject(t.Context(), testBucket, key); err != nil {
+					break
+				}
+			}
+			_, err := passes[index].readPage(client)
+			requireStatus(t, "the next page", http.StatusServiceUnavailable, err)
+		}
+	})
+}
+
+// Node 0 alone keeps all its links.
+func TestNodeThatReachesAllDisksListsDuringAPartialPartition(t *testing.T) {
+	for name, sides := range map[string][2][]layout.NodeIndex{"split group": {{4, 5}, {6, 7}}, "separated groups": {{1, 2, 3}, {4, 5, 6, 7}}} {
+		t.Run(name, func(t *testing.T) {
+			runWithObjects(t, 400, func(t *testing.T, cluster *testCluster, reference *referenceBucket) {
+				cluster.network.Partition(sides[0], sides[1])
+				startTime := time.Now()
+				reference.requireExactPass(s3client.ListRequest{MaxKeys: 4}, selectFirstNode)
+				if elapsed := time.Since(startTime); elapsed > 100*time.Second {
+					t.Errorf("100 pages took %v of simulated time", elapsed)
+				}
+			})
+		})
+	}
+}
+
+func TestGatewayBypassesFailingPeersUntilTheyRecover(t *testing.T) {
+	runWithObjects(t, 400, func(t *testing.T, cluster *testCluster, reference *referenceBucket) {
+		cluster.dropRequests(listcache.FetchMethod.ID, listcache.WalkMethod.ID)
+		startTime := time.Now()
+		reference.requireExactPass(s3client.ListRequest{MaxKeys: 4}, selectFirstNode)
+		if elapsed := time.Since(startTime); elapsed > 30*time.Second {
+			t.Errorf("100 pages took %v of simulated time", elapsed)
+		}
+		cluster.dropRequests()
+		time.Sleep(time.Minute)
+		reference.requireExactPass(s3client.ListRequest{}, selectFirstNode)
+		time.Sleep(time.Second)
+		earlierCount := cluster.countFallbacks("shared_walk_failed")
+		reference.requireExactPass(s3client.ListRequest{MaxKeys: 4}, selectFirstNode)
+		if count := cluster.countFallbacks("shared_walk_failed") - earlierCount; count != 0 {
+			t.Errorf("%d pages bypassed the peers after their recovery", count)
+		}
+	})
+}
