@@ -12,7 +12,7 @@ Each job kept 96 blocks in flight, asked for each again after 200 ms, and droppe
 
 ## Fix
 
-A pass starts with 4 reads and adapts that number to their latency. The timeout counts from the last byte. A read is not hedged while data arrives and no later read has overtaken it.
+A pass starts with 4 reads and adapts that number to their latency. The timeout counts from the last byte. While data arrives, only one read at a time is hedged without a later read having overtaken it ([requests-2](requests-2.md)).
 
 ## Rejected and failed attempts
 
@@ -20,8 +20,8 @@ Never hedging an arriving reply would let one node with a slow link set the spee
 
 ## Tests
 
-`TestArrivingReplyIsNeitherRepeatedNorTimedOut`. It fails without the fix. The finder's script held in 3 of 3 runs.
+`TestArrivingReplyGetsOneHedgeAndNoTimeout`. It fails without the fix. The finder's script held in 3 of 3 runs.
 
 ## Cost
 
-A pass needs about five round trips to reach its full window. Its last read can wait 2 s longer for a paused node.
+A pass needs about five round trips to reach its full window.

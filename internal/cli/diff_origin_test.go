@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"shardwalk/internal/s3/s3client/s3test"
+	"shardwalk/internal/testkit/knownbug"
 )
 
 func (f diffFixture) expectFailure(command, expectedMessage string) {
@@ -101,6 +103,10 @@ func TestOneCommonObjectDoesNotTieAManifestToABucket(t *testing.T) {
 	f.expectOutput("ls s3://data/2026/a -o common", "")
 	f.writeFile("old", f.readFile("common")+"y"+textRowSuffix+"z"+textRowSuffix)
 	f.expectRefusal("old s3://data", "--allow-other-location")
+
+	_, otherEndpoint := startStore(t, "data", strings.Fields("2026/a a b c d e f g h i j k")...)
+	f.expectOutput("ls s3://data -o other --endpoints "+otherEndpoint, "")
+	f.expectRefusal("other s3://data", "--allow-other-location")
 }
 
 func TestFailedDiffLeavesNoEarlierList(t *testing.T) {
@@ -110,6 +116,13 @@ func TestFailedDiffLeavesNoEarlierList(t *testing.T) {
 		f.expectFailure("diff --deleted deleted "+arguments, "absent")
 		if _, err := os.Stat("deleted"); err == nil {
 			t.Errorf("diff %s left the earlier list", arguments)
+		}
+	}
+	for range 30 { // The lists are opened in the random order of a map.
+		f.writeFile("deleted", "2026/a\n")
+		f.expectFailure("diff s3://data s3://data --added absent/list --deleted deleted", "absent")
+		if _, err := os.Stat("deleted"); err == nil {
+			t.Fatal("a list that could not be opened left another list in place")
 		}
 	}
 	f.expectOutput("ls s3://data -o old", "")
@@ -148,4 +161,19 @@ func TestDiffRefusesAWiderLocationAndUnrelatedManifests(t *testing.T) {
 		f.expectRefusal(older+" unrelated --assume-complete", "--allow-other-location")
 		f.expectOutput("diff "+older+" empty --assume-complete --deleted -", "2026/a\n2026/b\n2027/a\n2027/b.bam\n")
 	}
+}
+
+// A job that copies the object between the two writes keeps the intermediate content.
+func TestKnownBugDiffMissesAChangeThatIsUndone(t *testing.T) {
+	f := newDiffFixture(t)
+	f.expectOutput("ls s3://data -o old", "")
+	for _, content := range []string{"intermediate", "2026/a"} {
+		_, err := f.client.PutObject(t.Context(), "data", "2026/a", []byte(content))
+		f.requireSuccess(err)
+	}
+	var violation error
+	if status, stdout, _ := runCommand("diff --times old s3://data"); status == 0 && stdout == "" {
+		violation = errors.New("diff reports no change of a key that was written twice within the second of its first write")
+	}
+	knownbug.ReportOutcome(t, "W4", violation)
 }

@@ -47,7 +47,7 @@ func (o *diffOutput) register(command *cobra.Command) {
 }
 
 // openLists removes the lists of an earlier run, which would look like the result of a failed comparison.
-func (o *diffOutput) openLists(inputPaths []string) error {
+func (o *diffOutput) openLists(inputPaths []string) (err error) {
 	o.standardOutput, o.lists, o.files, o.counts = bufio.NewWriterSize(&o.spool, spoolBufferBytes), map[inventory.Change]*bufio.Writer{}, map[string]listFile{}, map[inventory.Change]int{}
 	for change, flagValue := range o.paths {
 		switch *flagValue {
@@ -55,29 +55,34 @@ func (o *diffOutput) openLists(inputPaths []string) error {
 		case "-":
 			o.lists[change] = o.standardOutput
 		default:
-			path, err := inventory.ResolveOutputPath(*flagValue)
-			if err != nil {
-				return err
-			}
-			if slices.ContainsFunc(inputPaths, func(inputPath string) bool { return isSameFile(inputPath, path) }) {
-				return fmt.Errorf("--%s %s would replace a manifest that is being compared", change, *flagValue)
-			}
-			if _, isOpen := o.files[path]; !isOpen {
-				partial, err := inventory.OpenPartialFile(path)
-				if err != nil {
-					return err
-				}
-				o.files[path] = listFile{partial, bufio.NewWriter(partial)}
-				if err := partial.Truncate(0); err != nil {
-					return err
-				}
-				if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-					return err
-				}
-			}
-			o.lists[change] = o.files[path].buffer
+			err = errors.Join(err, o.openListFile(change, *flagValue, inputPaths))
 		}
 	}
+	return err
+}
+
+func (o *diffOutput) openListFile(change inventory.Change, flagValue string, inputPaths []string) error {
+	path, err := inventory.ResolveOutputPath(flagValue)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(inputPaths, func(inputPath string) bool { return isSameFile(inputPath, path) }) {
+		return fmt.Errorf("--%s %s would replace a manifest that is being compared", change, flagValue)
+	}
+	if _, isOpen := o.files[path]; !isOpen {
+		partial, err := inventory.OpenPartialFile(path)
+		if err != nil {
+			return err
+		}
+		o.files[path] = listFile{partial, bufio.NewWriter(partial)}
+		if err := partial.Truncate(0); err != nil {
+			return err
+		}
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	o.lists[change] = o.files[path].buffer
 	return nil
 }
 

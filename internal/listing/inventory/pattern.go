@@ -36,7 +36,7 @@ func compilePattern(pattern string) (*regexp.Regexp, error) {
 	if pattern == "" || !utf8.ValidString(pattern) || !doublestar.ValidatePattern(pattern) {
 		return nil, fmt.Errorf(`pattern %q is empty, is not UTF-8, or has an unfinished [, { or \`, pattern)
 	}
-	expression, err := regexp.Compile(`(?s)\A` + translatePattern(pattern) + `\z`)
+	expression, err := regexp.Compile(`(?s)\A` + translatePattern(pattern, true) + `\z`)
 	if err != nil {
 		return nil, fmt.Errorf("pattern %q is invalid: %w", pattern, err)
 	}
@@ -45,11 +45,9 @@ func compilePattern(pattern string) (*regexp.Regexp, error) {
 }
 
 // translatePattern converts a valid pattern to a regular expression in which only "**" and "/" match a slash.
-func translatePattern(pattern string) string {
+func translatePattern(pattern string, isSegmentStart bool) string {
 	var expression strings.Builder
-	// groupStarts holds isSegmentStart as it was at each open brace.
-	var groupStarts []bool
-	for isSegmentStart := true; pattern != ""; {
+	for pattern != "" {
 		var term string
 		rest, startsSegment := pattern[1:], false
 		switch first := pattern[0]; {
@@ -64,11 +62,17 @@ func translatePattern(pattern string) string {
 		case first == '[':
 			term, rest = translateClass(rest)
 		case first == '{':
-			term, groupStarts, startsSegment = "(?:", append(groupStarts, isSegmentStart), isSegmentStart
-		case first == ',' && len(groupStarts) > 0:
-			term, startsSegment = "|", groupStarts[len(groupStarts)-1]
-		case first == '}' && len(groupStarts) > 0:
-			term, groupStarts = ")", groupStarts[:len(groupStarts)-1]
+			var alternatives []string
+			alternatives, rest = cutAlternatives(rest)
+			// The slash after the braces belongs to an alternative's final "**".
+			rest, startsSegment = strings.CutPrefix(rest, "/")
+			for index, alternative := range alternatives {
+				if startsSegment {
+					alternative += "/"
+				}
+				alternatives[index] = translatePattern(alternative, isSegmentStart)
+			}
+			term = "(?:" + strings.Join(alternatives, "|") + ")"
 		default:
 			var character rune
 			character, rest = cutLiteral(pattern)
@@ -78,6 +82,26 @@ func translatePattern(pattern string) string {
 		pattern, isSegmentStart = rest, startsSegment
 	}
 	return expression.String()
+}
+
+// cutAlternatives splits the group whose "{" precedes pattern.
+func cutAlternatives(pattern string) (alternatives []string, rest string) {
+	rest = pattern
+	for depth := 1; depth > 0 && rest != ""; {
+		first := rest[0]
+		if depth == 1 && (first == ',' || first == '}') {
+			alternatives, pattern = append(alternatives, strings.TrimSuffix(pattern, rest)), rest[1:]
+		}
+		switch _, rest = cutLiteral(rest); first {
+		case '[':
+			_, rest = translateClass(rest)
+		case '{':
+			depth++
+		case '}':
+			depth--
+		}
+	}
+	return alternatives, rest
 }
 
 // translateClass converts the character class whose "[" precedes pattern.

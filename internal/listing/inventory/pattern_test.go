@@ -12,6 +12,8 @@ func TestOnlyDoubleStarSpansSegments(t *testing.T) {
 		{"tmp/**", "tmp/ tmp/a tmp/a/b", "tmp tmpa"},
 		{"p/**/*.vcf", "p/a.vcf p/r/l/a.vcf p//a.vcf", "pa.vcf"},
 		{"**/run/*", "run/a x/y/run/a", "xrun/a run/a/b"},
+		{"a/{**,q}/b", "a/b a/q/b a/x/y/b", "ab"},
+		{`{x,{[,}],\,}}/b`, "x/b ,/b }/b", "y/b"},
 		{"a**/b", "a/b ax/y/b", "ab"},
 		{"p/{**/a,b,}", "p/a p/x/a p/b p/", "p/x/b"},
 		{"x/a[!0-9]b", "x/a-b x/aéb", "x/a/b x/a1b"},

@@ -115,6 +115,7 @@ func (m *ManifestFile) readEntries(file *os.File, visit func(*Entry) error) erro
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
+	m.unverifiedSpelling = mayKeepCSVEscapes
 	// A Thrift field header follows the magic number. In a text manifest, that byte would be escaped.
 	if string(start) == parquetread.Magic+"\x15" {
 		return m.readParquet(file, visit)

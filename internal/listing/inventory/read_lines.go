@@ -38,12 +38,8 @@ func (m *ManifestFile) readLineFormat(encoded io.Reader, visit func(*Entry) erro
 	case bytes.Contains(bytes.TrimSpace(firstLine), []byte("\r")):
 		return errors.New("its lines end in CR; save it with LF or CRLF line ends")
 	case len(firstLine) == 0 || bytes.Contains(firstLine, []byte("\t")):
-		m.unverifiedSpelling = mayKeepCSVEscapes
 		return readLines(input, parseTextLine, visit)
 	case bytes.HasPrefix(bytes.TrimSpace(firstLine), []byte("{")):
-		if !bytes.Contains(firstLine, []byte(`"e_tag":`)) { // That column stems from Parquet.
-			m.unverifiedSpelling = mayKeepCSVEscapes
-		}
 		return readLines(input, parseJSONLine, visit)
 	default:
 		m.unverifiedSpelling = mayLackCSVEscapes

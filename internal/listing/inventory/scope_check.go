@@ -8,6 +8,9 @@ import (
 	"strings"
 )
 
+// maxDeletionsPerCommonObject applies if the scope records agree on the bucket's name, but not provably on its store.
+const maxDeletionsPerCommonObject = 10
+
 // scopeChecker decides whether the keys that the newer listing lacks were deleted.
 type scopeChecker struct {
 	older, newer Listing
@@ -32,9 +35,10 @@ func isSameObject(older, newer *Entry) bool {
 
 // noteAmbiguousKey takes the entries of one name.
 func (c *scopeChecker) noteAmbiguousKey(older, newer *Entry) {
-	if older == nil && isAlteredByCSVDecoding(newer.Key) {
+	// A key with an escape is ambiguous in more cases than one with a line end, so it is kept.
+	if older == nil && !hasCSVEscape(c.ambiguousAddedKey) && isAlteredByCSVDecoding(newer.Key) {
 		c.ambiguousAddedKey = string(newer.Key)
-	} else if newer == nil && isAlteredByCSVDecoding(older.Key) {
+	} else if newer == nil && !hasCSVEscape(c.ambiguousDeletedKey) && isAlteredByCSVDecoding(older.Key) {
 		c.ambiguousDeletedKey = string(older.Key)
 	}
 }
@@ -43,7 +47,7 @@ func (c *scopeChecker) noteAmbiguousKey(older, newer *Entry) {
 func checkAmbiguousKey(key string, holder, other Listing) error {
 	switch {
 	case key == "":
-	case holder.getKeySpelling() == mayKeepCSVEscapes:
+	case holder.getKeySpelling() == mayKeepCSVEscapes && hasCSVEscape(key):
 		return fmt.Errorf("a manifest has no valid scope record, and %w", newCSVEscapeError([]byte(key)))
 	case other.getKeySpelling() == mayLackCSVEscapes:
 		return fmt.Errorf(`a CSV manifest has no valid scope record, and may have key %.120q without the escape of "ls"; compare the original manifest`, key)
@@ -118,8 +122,8 @@ func (c *scopeChecker) checkResult() error {
 		return fmt.Errorf("OLD lists the bucket %q and NEW the bucket %q; %s", older.Bucket, newer.Bucket, overrideHint)
 	case hasManifest && older.isProvenDifferent(newer.bucketOrigin):
 		return fmt.Errorf("OLD lists %s and NEW %s, so they are on different stores or the bucket was created again; %s", older.formatDescription(), newer.formatDescription(), overrideHint)
-	case hasManifest && !older.isProvenEqual(newer.bucketOrigin) && c.commonObjectCount == 0:
-		return fmt.Errorf("OLD and NEW have no object with the same ETag and time, and their scope records do not show that they list the same store; %s", overrideHint)
+	case hasManifest && !older.isProvenEqual(newer.bucketOrigin) && c.deletionCount > maxDeletionsPerCommonObject*c.commonObjectCount:
+		return fmt.Errorf("OLD and NEW have only %d objects with the same ETag and time, and their scope records do not show that they list the same store; %s", c.commonObjectCount, overrideHint)
 	case !hasManifest && !c.hasNewerKeys && older.Location == newer.Location && !older.isProvenEqual(newer.bucketOrigin):
 		return fmt.Errorf("%q has no keys on the store of NEW, which is not that of OLD; %s", newer.Location, overrideHint)
 	case !hasManifest && !c.hasNewerKeys && older.Location != newer.Location:

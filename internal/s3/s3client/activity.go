@@ -18,13 +18,12 @@ type groupActivity struct {
 }
 
 // acquireHedgeSlot reports whether the call that began at callTime may run one more attempt. If data arrives and no
-// later call has overtaken it, the client's link is the bottleneck, which another attempt would only load further.
+// later call has overtaken it, the client's link may be the bottleneck, which more attempts would only load further.
+// One hedge at a time then finds out whether it is the endpoint instead.
 func (g *EndpointGroup) acquireHedgeSlot(callTime time.Time) bool {
 	answeredCallTime, dataTime := g.activity.answeredCallTime.Load(), g.activity.dataTime.Load()
-	if dataTime != nil && time.Since(*dataTime) < transferIdleTime && (answeredCallTime == nil || answeredCallTime.Before(callTime)) {
-		return false
-	}
-	if count := g.activity.hedgeCount.Add(1); g.MaxHedges != 0 && count > g.MaxHedges {
+	isLinkBusy := dataTime != nil && time.Since(*dataTime) < transferIdleTime && (answeredCallTime == nil || answeredCallTime.Before(callTime))
+	if count := g.activity.hedgeCount.Add(1); isLinkBusy && count > 1 || g.MaxHedges != 0 && count > g.MaxHedges {
 		g.activity.hedgeCount.Add(-1)
 		return false
 	}

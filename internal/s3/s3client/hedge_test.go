@@ -54,7 +54,7 @@ func (slowBody) Read([]byte) (int, error) {
 	return 1, nil
 }
 
-func TestArrivingReplyIsNeitherRepeatedNorTimedOut(t *testing.T) {
+func TestArrivingReplyGetsOneHedgeAndNoTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := newUnconnectedGroup()
 		var attemptCount atomic.Int32
@@ -65,8 +65,8 @@ func TestArrivingReplyIsNeitherRepeatedNorTimedOut(t *testing.T) {
 				return err
 			})
 		})
-		if err != nil || attemptCount.Load() != 1 {
-			t.Errorf("expected one successful attempt, actual %d and error %v", attemptCount.Load(), err)
+		if err != nil || attemptCount.Load() != 2 {
+			t.Errorf("expected success with two attempts, actual %d and error %v", attemptCount.Load(), err)
 		}
 		time.Sleep(time.Hour) // Abandoned attempts end.
 	})

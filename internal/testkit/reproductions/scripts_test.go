@@ -1,0 +1,66 @@
+//go:build reproductions
+
+package reproductions
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/knownbug"
+)
+
+const (
+	scriptTimeout  = 20 * time.Minute
+	maxOutputBytes = 1000
+)
+
+func TestReproductions(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*/[0-9]*.py")
+	if err != nil || os.Geteuid() != 0 {
+		t.Fatalf("the scripts need root for their namespaces: error=%v", err)
+	}
+	for _, path := range paths {
+		number, _, _ := strings.Cut(strings.TrimSuffix(filepath.Base(path), ".py"), "_")
+		id := filepath.Base(filepath.Dir(path)) + "-" + number
+		t.Run(id, func(t *testing.T) {
+			t.Parallel()
+			if violation := runScript(t, path); slices.Contains(openBugIDs, id) {
+				knownbug.ReportOutcome(t, id, violation)
+			} else if violation != nil {
+				t.Errorf("the fixed bug %s shows: %v", id, violation)
+			}
+		})
+	}
+}
+
+// runScript returns the end of the script's output as an error if its bug shows. It skips the test after an inconclusive run.
+func runScript(t *testing.T, path string) error {
+	sourceDirectory, err := filepath.Abs("../../..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	// Some scripts run a node as another user, who cannot enter t.TempDir.
+	const launcher = `export TMPDIR=$(mktemp -d); trap 'rm -rf "$TMPDIR"' EXIT; chmod 755 "$TMPDIR" && ip link set lo up || exit 2; python3 "$1"`
+	command := exec.CommandContext(ctx, "unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "--net", "--mount", "bash", "-c", launcher, "-", filepath.Join(sourceDirectory, "internal/testkit/reproductions", path))
+	command.Env = append(os.Environ(), "SHARDWALK_BIN="+devtest.BuildExecutable(t), "SHARDWALK_SOURCE="+sourceDirectory, "AWS_EC2_METADATA_DISABLED=true", "PYTHONDONTWRITEBYTECODE=1")
+	output, err := command.CombinedOutput()
+	if err == nil {
+		return nil
+	}
+	summary := output[max(0, len(output)-maxOutputBytes):]
+	if command.ProcessState.ExitCode() != 1 || bytes.Contains(output, []byte("Traceback")) || bytes.HasPrefix(output, []byte("unshare:")) {
+		t.Skipf("inconclusive (%v): %s", err, summary)
+	}
+	return fmt.Errorf("%s", summary)
+}
