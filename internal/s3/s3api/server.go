@@ -39,3 +39,9 @@ func addConnection(ctx context.Context, connection net.Conn) context.Context {
 	observer, _ := connection.(presence.Observer)
 	return context.WithValue(presence.NewContext(ctx, observer), socketKey{}, connection)
 }
+
+// GetSocket returns the TCP connection of a request to a server from NewServer, or nil.
+func GetSocket(ctx context.Context) *rawsocket.Connection {
+	socket, _ := ctx.Value(socketKey{}).(*rawsocket.Connection)
+	return socket
+}

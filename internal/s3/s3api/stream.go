@@ -65,7 +65,7 @@ type clientStream struct {
 
 func (s *clientStream) initialize(writer http.ResponseWriter, httpRequest *http.Request) {
 	s.body, s.writer, s.controller, s.createdAt = httpRequest.Body, writer, http.NewResponseController(writer), time.Now()
-	s.socket, _ = httpRequest.Context().Value(socketKey{}).(*rawsocket.Connection)
+	s.socket = GetSocket(httpRequest.Context())
 	s.stallAllowance = evictionStallTime
 	if httpRequest.ContentLength == 0 {
 		s.readErr = io.EOF
