@@ -18,4 +18,7 @@ That also replaces a hook before each purge, which recorded uncommitted counters
 
 The finder's three scripts held in 3 of 3 runs.
 
+A checked history with purges every 2 s then had one upload whose two concurrent completions both got 404. The probable cause is a commit that some disks had accepted and others refused. A completion that has won
+a slot now gets 503 instead, because it may have counted (`TestCompletionThatMayHaveCountedIsNotRefused`).
+
 **Cost.** One more record and tombstone for each completion. A commit that reached only a minority of the disks before the key was written again counts as done if its marker is seen, and the repeat then gets 404.

@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
@@ -18,16 +19,19 @@ const (
 	maxInheritedSkew = 15 * time.Minute
 	// priorTimeTimeout lets a write replace an object that cannot be read.
 	priorTimeTimeout = 2 * time.Second
+	// copyTimeTag follows the name of an upload in record.SpaceUploadDecision. maxNotedUploads bounds those records for one copy.
+	copyTimeTag     = "t"
+	maxNotedUploads = 100
 )
 
 // chooseModifiedMillis returns the time of a write that began at startMillis, and replaces an object of priorMillis.
-func chooseModifiedMillis(startMillis, priorMillis, nowMillis int64) int64 {
+func chooseModifiedMillis(startMillis, priorMillis, nowMillis int64, keyIdleTime time.Duration) int64 {
 	nextSecond, skewMillis := (priorMillis/millisPerSecond+1)*millisPerSecond, priorMillis-nowMillis
 	switch {
 	case skewMillis > maxInheritedSkew.Milliseconds():
 		return startMillis
-	// A time that was raised is a whole second, so a series of overwrites does not run further ahead.
-	case skewMillis >= millisPerSecond && priorMillis%millisPerSecond != 0:
+	// A time that was raised is a whole second. It then rises no faster than the clock, so a series of overwrites does not run further ahead.
+	case skewMillis >= millisPerSecond && priorMillis%millisPerSecond != 0 || keyIdleTime >= time.Second && priorMillis%millisPerSecond == 0:
 		return max(startMillis, nextSecond)
 	}
 	return max(startMillis, priorMillis, min(nextSecond, nowMillis))
@@ -36,7 +40,7 @@ func chooseModifiedMillis(startMillis, priorMillis, nowMillis int64) int64 {
 // raiseModifiedTime is called between the phases of write. The time of summary is that at which the write began.
 func (s *Store) raiseModifiedTime(summary *record.Summary, write *quorum.Write) {
 	if priorMillis, mayChange := write.GetPriorModifiedMillis(); mayChange {
-		summary.ModifiedMillis = chooseModifiedMillis(summary.ModifiedMillis, priorMillis, s.client.Now().UnixMilli())
+		summary.ModifiedMillis = chooseModifiedMillis(summary.ModifiedMillis, priorMillis, s.client.Now().UnixMilli(), write.GetKeyIdleTime())
 	}
 }
 
@@ -52,7 +56,11 @@ func (s *Store) readModifiedMillis(ctx context.Context, target quorum.Target, st
 	if err != nil {
 		return startMillis
 	}
-	return chooseModifiedMillis(startMillis, current.Record.ModifiedMillis, s.client.Now().UnixMilli())
+	priorMillis := current.Record.ModifiedMillis
+	if deleteMillis := current.Record.Version.WriteID.GetUnixMillis(); current.Record.Kind == record.KindTombstone && deleteMillis > startMillis {
+		priorMillis = min(deleteMillis, nowMillis)
+	}
+	return chooseModifiedMillis(startMillis, priorMillis, s.client.Now().UnixMilli(), 0)
 }
 
 // backdateStaleCopy returns startMillis, or a second before the source's present time if that is earlier and the source has
@@ -67,8 +75,29 @@ func (s *Store) backdateStaleCopy(ctx context.Context, request *Copy, copied *In
 	return min(startMillis, current.ModifiedMillis-millisPerSecond)
 }
 
-// noteCopy makes an upload in progress that replaces source newer than its copy, so that a sync copies it again.
+// noteCopy makes an upload in progress that replaces source newer than its copy, so that a sync copies it again. After
+// an error, that upload has the time that S3 would give it.
 func (s *Store) noteCopy(ctx context.Context, source *Reader) {
-	target := quorum.Target{Set: record.LocateObject(s.layout, source.key.Bucket(), source.key.Name()), Key: source.key}
-	_ = s.client.NoteCopy(ctx, target, s.client.Now().UnixMilli()) // Without it, that upload has the time that S3 would give it.
+	id, name, nowMillis := source.key.Bucket(), source.key.Name(), s.client.Now().UnixMilli()
+	set := record.LocateObject(s.layout, id, name)
+	// A PUT keeps its key in the memory of the disks. A multipart upload needs a record.
+	_ = s.client.NoteCopy(ctx, quorum.Target{Set: set, Key: source.key}, nowMillis)
+	prefix := newUploadKey(id, name) + record.NameTerminator
+	uploads, _ := s.options.Walker.ScanSet(ctx, set, prefix, record.PrefixEnd(prefix), maxNotedUploads)
+	_ = runForParts(ctx, len(uploads.Entries), func(ctx context.Context, index int) error {
+		target := quorum.Target{Set: set, Key: getDecisionPrefix(uploads.Entries[index].Key) + copyTimeTag}
+		_, err := s.client.WriteRecord(ctx, target, record.KindValue, binary.BigEndian.AppendUint64(nil, uint64(nowMillis)))
+		return err
+	})
+}
+
+// readUploadStartMillis returns when an upload began, or the time after the last noteCopy during it.
+func (s *Store) readUploadStartMillis(ctx context.Context, upload quorum.Target, initiated time.Time) (int64, error) {
+	copied, err := s.client.Read(ctx, upload.Set, getDecisionPrefix(upload.Key)+copyTimeTag, diskapi.DetailRecord)
+	nowMillis := s.client.Now().UnixMilli()
+	startMillis := min(initiated.UnixMilli(), nowMillis)
+	if err != nil || len(copied.Record.Value) != 8 {
+		return startMillis, err
+	}
+	return chooseModifiedMillis(startMillis, int64(binary.BigEndian.Uint64(copied.Record.Value)), nowMillis, 0), nil
 }

@@ -1,9 +1,13 @@
 package object
 
 import (
+	"context"
 	"io"
 	"testing"
 	"time"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/replication/quorum"
 )
 
 func (f *fixture) readModifiedSeconds(key string) int64 {
@@ -38,10 +42,7 @@ func TestObjectHasTheStartTimeUnlessItReplacesANewerOne(t *testing.T) {
 		"multipart": func(f *fixture, hook hookReader) {
 			uploadID := f.createUpload("key")
 			f.check(hook())
-			for _, node := range f.Nodes {
-				f.StopNode(node.Index)
-				f.StartNode(node.Index)
-			}
+			f.restartNodes()
 			f.check(f.complete("key", uploadID, f.putParts("key", uploadID, newData(2))))
 		},
 	} {
@@ -99,10 +100,64 @@ func TestUploadIsNewerThanACopyOfTheObjectThatItReplaces(t *testing.T) {
 		uploadID := f.createUpload("source")
 		time.Sleep(time.Minute)
 		f.copyWithHook(func() error { return nil })
+		f.restartNodes()
 		time.Sleep(time.Minute)
 		f.check(f.complete("source", uploadID, f.putParts("source", uploadID, newData(2))))
 		if source, copied := f.readModifiedSeconds("source"), f.readModifiedSeconds("key"); source != copied+1 {
 			f.Errorf("expected the time %d, actual %d", copied+1, source)
 		}
+		f.expectRecordCounts(0, 0)
 	})
+}
+
+func (f *fixture) restartNodes() {
+	for _, node := range f.Nodes {
+		f.StopNode(node.Index)
+		f.StartNode(node.Index)
+	}
+}
+
+func TestInheritedTimeRisesWithTheClock(t *testing.T) {
+	runDefaultFixture(t, func(f *fixture) {
+		ahead := f.newGateway(Options{})
+		ahead.client.Now = func() time.Time { return time.Now().Add(25 * time.Second) }
+		_, err := ahead.Put(f.Context(), testBucket, "key", nil, newBody(newData(1)))
+		f.check(err)
+		for index := range 30 {
+			previous := f.readModifiedSeconds("key")
+			time.Sleep(2100 * time.Millisecond)
+			if f.put("key", newData(index)); f.readModifiedSeconds("key") <= previous {
+				f.Errorf("overwrite %d: expected a time above %d, actual %d", index, previous, f.readModifiedSeconds("key"))
+			}
+		}
+	})
+}
+
+func TestCompletionIsNewerThanAnObjectThatItCannotRead(t *testing.T) {
+	for name, writeMeanwhile := range map[string]func(*fixture){
+		"deleted before a restart": func(f *fixture) {
+			f.put("key", newData(1))
+			f.check(f.store.Delete(f.Context(), testBucket, "key"))
+			f.restartNodes()
+		},
+		"prepared": func(f *fixture) {
+			f.dropRequests(diskapi.Commit.ID, f.Layout.AllDisks())
+			ctx, cancel := context.WithTimeout(f.Context(), 100*time.Millisecond)
+			defer cancel()
+			_, err := f.store.Put(ctx, testBucket, "key", nil, newBody(newData(1)))
+			f.expectError(err, quorum.ErrNoQuorum)
+			f.Network.SetFilter(nil)
+		},
+	} {
+		runDefaultFixture(t, func(f *fixture) {
+			uploadID := f.createUpload("key")
+			time.Sleep(time.Minute)
+			expected := time.Now().Unix() + 1
+			writeMeanwhile(f)
+			time.Sleep(2 * time.Second)
+			if f.check(f.complete("key", uploadID, f.putParts("key", uploadID, newData(2)))); f.readModifiedSeconds("key") != expected {
+				f.Errorf("%s: expected the time %d, actual %d", name, expected, f.readModifiedSeconds("key"))
+			}
+		})
+	}
 }

@@ -1,0 +1,55 @@
+package object
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/disktest"
+)
+
+func TestCompletionDoesNotWaitForAnUnreachableHolderOfItsPart(t *testing.T) {
+	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
+		uploadID, data := f.createUpload("key"), newData(5000)
+		f.StopNode(0)
+		completion := f.putParts("key", uploadID, data)
+		f.StartNode(0)
+		time.Sleep(time.Minute)
+		f.Network.Pause(1)
+		start := time.Now()
+		if f.check(f.complete("key", uploadID, completion)); time.Since(start) > 2*time.Second {
+			f.Errorf("the completion took %v of simulated time", time.Since(start))
+		}
+		f.expectContent("key", data)
+	})
+}
+
+// The commit reaches two disks, a PUT replaces it, and a repeat ends the upload before the other disks refuse the commit.
+func TestCompletionThatMayHaveCountedIsNotRefused(t *testing.T) {
+	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
+		uploadID := f.createUpload("key")
+		completion := f.putParts("key", uploadID, newData(1))
+		target, _ := f.readStored()
+		f.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
+			if envelope.Method == diskapi.Commit.ID && !envelope.IsReply && envelope.To > 1 && bytes.Contains(envelope.Payload, []byte(target.Key)) {
+				return rpctest.Hold
+			}
+			return rpctest.Deliver
+		})
+		results := make(chan error, 1)
+		go func() { results <- f.complete("key", uploadID, completion) }()
+		time.Sleep(100 * time.Millisecond)
+		f.Network.SetFilter(nil)
+		f.put("key", newData(2))
+		f.expectError(f.complete("key", uploadID, completion), ErrNoSuchUpload)
+		_, current := f.readStored()
+		f.check(f.store.client.ExcludeCounter(f.Context(), target.Set, target.Key, current, current.Version.Counter-1))
+		f.Network.ReleaseHeld()
+		if err := <-results; errors.Is(err, ErrNoSuchUpload) {
+			f.Error("both completions were refused, although the upload has ended")
+		}
+	})
+}
