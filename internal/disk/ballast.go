@@ -79,7 +79,8 @@ func (b *ballast) refill(targetCount int, spareBytes int64) (int64, error) {
 			if _, err := fmt.Sscanf(name, ballastFileFormat, &size, &number); err != nil || size != b.fileSize {
 				continue
 			}
-			if err := b.addFile(number); err != nil && !isOutOfSpace(err) {
+			b.nextNumber = max(b.nextNumber, number+1)
+			if err := b.addFile(number); err != nil && !isOutOfSpace(err) && !hasDamagedInode(b.fileSystem, b.getPath(number)) {
 				return 0, err
 			}
 		}

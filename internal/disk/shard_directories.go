@@ -107,8 +107,8 @@ func (s *shardStore) createDirectory(id record.WriteID) error {
 // If the directory of write id is unusable, it first creates the generation of the next boot.
 func (s *shardStore) containWriteError(id record.WriteID, err error) error {
 	err = convertSpaceError(err)
-	if err != nil && !isRefusal(err) && s.generation+1 < maxGenerationCount && !s.isDirectoryUsable(id) && s.disk.verifyDirectory() == nil {
-		_ = s.fileSystem.MkdirAll(s.getGenerationPath(s.generation+1), directoryMode) // It fails if the whole drive does.
+	if err != nil && !isRefusal(err) && !s.isDirectoryUsable(id) {
+		s.createNextGeneration()
 	}
 	return s.disk.containError(err)
 }
@@ -123,4 +123,11 @@ func (s *shardStore) isDirectoryUsable(id record.WriteID) bool {
 	}
 	_, err = s.fileSystem.List(directory)
 	return errors.Join(err, file.Close(), ignoreNotExist(s.fileSystem.Remove(path))) == nil
+}
+
+// createNextGeneration makes the next boot write to new directories.
+func (s *shardStore) createNextGeneration() {
+	if s.generation+1 < maxGenerationCount && s.disk.verifyDirectory() == nil {
+		_ = s.fileSystem.MkdirAll(s.getGenerationPath(s.generation+1), directoryMode) // It fails if the whole drive does.
+	}
 }
