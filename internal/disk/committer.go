@@ -217,6 +217,7 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 		return d.containError(d.publishBatch(nil))
 	}
 	next := b.view
+	defer d.signalSyncMark()
 	return d.containError(d.publishBatch(&next))
 }
 

@@ -134,7 +134,7 @@ func (h *Host) openPreview(id layout.DiskID) error {
 		}
 		host, err := OpenHost(HostOptions{
 			FS: overlay, ClusterID: h.options.ClusterID, Layout: h.options.Layout, Node: h.options.Node, Paths: []string{withheld.path},
-			CacheBytes: minMemTableSize, OpenFilesPerDisk: MinOpenFilesPerDisk, subdirectoryID: &withheld.directoryID, isPreview: true,
+			CacheBytes: minMemTableSize, OpenFilesPerDisk: MinOpenFilesPerDisk, subdirectoryID: &withheld.directoryID, isPreview: true, SyncMarks: h.options.SyncMarks,
 		})
 		if err != nil {
 			return err

@@ -60,6 +60,8 @@ type machine struct {
 	index   layout.NodeIndex
 	paths   []string
 	storage *vfs.MemFS
+	// syncMarks outlast crashes and restores.
+	syncMarks disk.SyncMarkDirectory
 	// hasFirstClusterFile hides the gateway and the spare nodes from the node.
 	hasFirstClusterFile bool
 	// addedNodes are marked as added in its cluster file.
@@ -114,6 +116,9 @@ func newCluster(test testing.TB, s *scenario, recorded *trace) *cluster {
 		added := &machine{index: index, storage: vfs.NewCrashableMem()}
 		for position := range c.layout.GetDisks(index) {
 			added.paths = append(added.paths, fmt.Sprintf("/disk%d", position))
+		}
+		if s.keepsSyncMarks {
+			added.syncMarks = disk.SyncMarkDirectory{FS: vfs.NewMem(), Path: cacheDirectory}
 		}
 		c.formatDisks(added, c.initialTable)
 		for position := 0; int(index) > s.nodeCount && position < s.disksPerNode; position++ {
@@ -188,7 +193,7 @@ func (c *cluster) startNode(m *machine, started *process) {
 	var err error
 	started.Core, err = node.NewCore(node.CoreOptions{
 		ClusterID: [16]byte{1}, Layout: c.readClusterFile(m), Node: m.index, Settings: c.scenario.settings, TokenKey: []byte("token key"),
-		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, Transport: transport, Mux: mux,
+		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, SyncMarks: m.syncMarks, Transport: transport, Mux: mux,
 		Now: func() time.Time { return c.readClock(m) }, Logger: logger, SubdirectoryOpenFiles: m.subdirectoryOpenFiles,
 	})
 	c.requireNoError(err)

@@ -41,6 +41,8 @@ func selectTopology(seed uint64) topology {
 
 // scenario is everything that a seed decides before the run.
 type scenario struct {
+	// keepsSyncMarks is false by default, as if every mark were lost, so that no other rule can rely on one.
+	keepsSyncMarks bool
 	topology
 	seed          uint64
 	profile       profile
