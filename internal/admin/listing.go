@@ -100,7 +100,7 @@ func buildListingReport(first, last metricSample, windowSeconds float64) listing
 	const failuresMetric = "shardwalk_s3_failed_listings_total"
 	failedAt := time.Unix(int64(last.sumValues("shardwalk_s3_last_failed_listing_timestamp_seconds")), 0)
 	report := listingReport{
-		FallbackPages:      uint64(last.sumValues("shardwalk_list_fallback_pages_total")),
+		FallbackPages:      last.sumValues("shardwalk_list_fallback_pages_total"),
 		PagesBySource:      last.sumByLabel(pagesMetric, "source"),
 		FallbacksByReason:  last.sumByLabel("shardwalk_list_fallbacks_total", "reason"),
 		BlockWalks:         last.sumValues("shardwalk_list_block_walks_total"),

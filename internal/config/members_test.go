@@ -51,7 +51,7 @@ func TestClusterFileAgainstThePlacementTable(t *testing.T) {
 
 func TestAppendLeavesAValidFileWithItsOwnerAndLink(t *testing.T) {
 	text := string(NewFile(4, 1, []NodeEntry{NewNodeEntry("store{1..4}", "/cache", []string{"/disk"})}).Format())
-	entriesOffset := strings.Index(text, "\n[[nodes]]")
+	header, _, _ := strings.Cut(text, "\n[[nodes]]")
 	added := NewNodeEntry("store5", "/cache", []string{"/disk"})
 	added.IsAdded = true
 	owner := os.Geteuid()
@@ -60,7 +60,7 @@ func TestAppendLeavesAValidFileWithItsOwnerAndLink(t *testing.T) {
 	}
 	for content, expectedCount := range map[string]int{
 		text: 5, strings.ReplaceAll(text, "[[nodes]]", "[[Nodes]]"): 4,
-		`nodes = [{host = "store{1..4}", cache_dir = "/cache", disks = ["/disk"]}]` + "\n" + text[:entriesOffset]: 4,
+		`nodes = [{host = "store{1..4}", cache_dir = "/cache", disks = ["/disk"]}]` + "\n" + header: 4,
 	} {
 		path, link := filepath.Join(t.TempDir(), "target"), filepath.Join(t.TempDir(), ClusterFileName)
 		if err := errors.Join(os.WriteFile(path, []byte(content), 0o600), os.Chown(path, owner, -1), os.Symlink(path, link)); err != nil {
