@@ -10,4 +10,6 @@
 
 **Test.** `TestCompletionDoesNotWaitForAnUnreachableHolderOfItsPart` in `internal/store/object`.
 
+The finder's script held in 3 of 3 runs.
+
 **Cost.** A part is encoded again if a disk that it needs is over half a second late.

@@ -12,4 +12,6 @@ The first version left those generations out of the bound that a handoff passes 
 
 **Test.** `TestForgottenWritesDoNotOvertakeOtherKeys` in `internal/disk`.
 
+The finder's script held in 3 of 3 runs.
+
 **Cost.** Up to 6.6 MiB for each disk. A set that takes over 900,000 keys while one request waits still refuses it.

@@ -15,4 +15,6 @@ Raising the time to when the disks last forgot a key would cover more. But on a 
 
 **What remains,** as on S3: an upload can be older than an object that was written and deleted during it, once that tombstone is purged and the key forgotten.
 
+The finder's three scripts held in 3 of 3 runs.
+
 **Cost.** One scan for each copy or part copy, and one read for each completion.

@@ -12,4 +12,4 @@
 
 The finder's script held in 3 of 3 runs.
 
-**Cost.** One more round trip between nginx and a node for each write. nginx needs its `auth_request` module, which Debian's has.
+**Cost.** One more round trip between nginx and a node for each write. nginx needs its `auth_request` module, which Debian's has. A write still gets 502 if the mark expires just after its preflight.

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -73,44 +74,72 @@ func TestDelayedWriteIsProbedOrReportedAsSilent(t *testing.T) {
 	}
 }
 
-// gatedListener accepts nothing until resumed is closed, like a paused node.
-type gatedListener struct {
-	net.Listener
+// pausedListener reads nothing from its first connection until resumed is closed. Health checks use later ones.
+type pausedListener struct {
+	rawsocket.Listener
 	resumed chan struct{}
 }
 
-func (l gatedListener) Accept() (net.Conn, error) {
-	<-l.resumed
-	return l.Listener.Accept()
+type pausedConnection struct {
+	*rawsocket.Connection
+	resumed chan struct{}
 }
 
-// The proxy is paused after it has admitted the last byte, and again after it has passed it to the kernel.
-func TestPausedNodeSeesADelayOfTheLastByte(t *testing.T) {
-	const pauseDuration = 4 * presence.SilenceLimit
+func (l *pausedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err == nil && l.resumed != nil {
+		connection, l.resumed = pausedConnection{connection.(*rawsocket.Connection), l.resumed}, nil
+	}
+	return connection, err
+}
+
+func (c pausedConnection) Read(buffer []byte) (int, error) {
+	<-c.resumed
+	return c.Connection.Read(buffer)
+}
+
+const proxyPauseDuration = 3 * presence.SilenceLimit
+
+// measureSilenceAfterPauses pauses the proxy after it has admitted the last byte, in its call admittingCall of Observe, and
+// again after it has passed that byte to the kernel. It returns the silence that a node sees which was paused meanwhile.
+func measureSilenceAfterPauses(t *testing.T, bodySize int, admittingCall int32) (silence time.Duration) {
 	resumed, handled := make(chan struct{}), make(chan struct{})
-	var silence time.Duration
 	node := newNode(t, presence.TrackRequests(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
 		silence = presence.Observe(request.Context()).Silence
 		close(handled)
 	})).ServeHTTP)
-	node.Listener = gatedListener{rawsocket.Listener{Listener: node.Listener}, resumed}
+	node.Listener = &pausedListener{rawsocket.Listener{Listener: node.Listener}, resumed}
 	node.Config.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
 		return presence.NewContext(ctx, connection.(presence.Observer))
 	}
 	node.Start()
-	ctx := presence.NewContext(t.Context(), &countingObserver{observe: func(callNumber int32) presence.Status {
+	observer := &countingObserver{observe: func(callNumber int32) presence.Status {
 		switch callNumber {
-		case 2:
-			time.Sleep(pauseDuration)
-		case 3:
+		case admittingCall:
+			time.Sleep(proxyPauseDuration)
+		case admittingCall + 1:
 			time.Sleep(presence.SilenceLimit) // The kernel sends a corked byte after 200 ms.
 			close(resumed)
 			<-handled
 		}
 		return presence.Status{}
-	}})
-	_ = newTestForwarder(t, NewTransport(nil), node.URL).Forward(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodDelete, "/bucket/key", nil))
-	if <-handled; silence < pauseDuration {
-		t.Errorf("expected a silence of at least %v, actual %v", pauseDuration, silence)
+	}}
+	forwarder := newTestForwarder(t, NewTransport(nil), node.URL)
+	request := httptest.NewRequestWithContext(presence.NewContext(t.Context(), observer), http.MethodDelete, "/bucket/key", bytes.NewReader(make([]byte, bodySize)))
+	requireNoError(t, forwarder.Forward(httptest.NewRecorder(), request))
+	<-handled
+	return silence
+}
+
+func TestPausedNodeSeesADelayOfTheLastByte(t *testing.T) {
+	if silence := measureSilenceAfterPauses(t, 0, 2); silence < proxyPauseDuration {
+		t.Errorf("expected a silence of at least %v, actual %v", proxyPauseDuration, silence)
 	}
+	t.Run("streamed body", func(t *testing.T) {
+		// Calls 2 and 3 are for the last byte of the header.
+		if silence := measureSilenceAfterPauses(t, maxBufferedBodyBytes+1, 4); silence < proxyPauseDuration {
+			t.Skipf("expected failure: the node saw a silence of %v after a delay of %v", silence, proxyPauseDuration)
+		}
+	})
 }

@@ -62,9 +62,12 @@ func TestClientsBehindExampleLoadBalancers(t *testing.T) {
 			}
 			direct.expectSuccess(cluster.WaitUntilReady(t.Context()))
 			cluster.StopNode(2, syscall.SIGKILL)
-			for range 24 {
-				virtual.httpClient.CloseIdleConnections()
-				virtual.putObject(key, []byte("content"))
+			// Once fail_timeout has passed, nginx's mark can expire between a preflight and its write.
+			const failTimeout = time.Second
+			for start := time.Now(); time.Since(start) < failTimeout; {
+				if response := s.sendRequest(s.newRequest(http.MethodPut, "/key", "content", "Connection", "close")); time.Since(start) < failTimeout {
+					s.expectEqual("status of a PUT while a node is down", http.StatusOK, response.statusCode)
+				}
 			}
 			for range 12 {
 				virtual.httpClient.CloseIdleConnections()
