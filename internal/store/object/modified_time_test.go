@@ -134,20 +134,23 @@ func TestInheritedTimeRisesWithTheClock(t *testing.T) {
 }
 
 func TestCompletionIsNewerThanAnObjectThatItCannotRead(t *testing.T) {
+	newUncommittedPut := func(size int) func(*fixture) {
+		return func(f *fixture) {
+			f.dropRequests(diskapi.Commit.ID, f.Layout.AllDisks())
+			ctx, cancel := context.WithTimeout(f.Context(), 100*time.Millisecond)
+			defer cancel()
+			_, err := f.store.Put(ctx, testBucket, "key", nil, newBody(newData(size)))
+			f.expectError(err, quorum.ErrNoQuorum)
+			f.Network.SetFilter(nil)
+		}
+	}
 	for name, writeMeanwhile := range map[string]func(*fixture){
 		"deleted before a restart": func(f *fixture) {
 			f.put("key", newData(1))
 			f.check(f.store.Delete(f.Context(), testBucket, "key"))
 			f.restartNodes()
 		},
-		"prepared": func(f *fixture) {
-			f.dropRequests(diskapi.Commit.ID, f.Layout.AllDisks())
-			ctx, cancel := context.WithTimeout(f.Context(), 100*time.Millisecond)
-			defer cancel()
-			_, err := f.store.Put(ctx, testBucket, "key", nil, newBody(newData(1)))
-			f.expectError(err, quorum.ErrNoQuorum)
-			f.Network.SetFilter(nil)
-		},
+		"prepared inline": newUncommittedPut(1), "prepared stream": newUncommittedPut(1 << 20),
 	} {
 		runDefaultFixture(t, func(f *fixture) {
 			uploadID := f.createUpload("key")

@@ -190,6 +190,7 @@ func (w *segmentedWrite) prepare(ctx context.Context, write *quorum.Write) (prep
 		maxDataShards = max(maxDataShards, w.segments[index].dataShards)
 	}
 	payload, files := diskapi.Payload{Header: w.header.encode(write.ID)}, w.store.listFiles(write.ID, w.segments)
+	write.AnnounceModifiedTime(w.summary.ModifiedMillis)
 	replies, err := write.Prepare(ctx, maxDataShards+w.store.layout.Parity(), func(layout.DiskIndex) (diskapi.Payload, []diskapi.Segment) {
 		return payload, files
 	})
