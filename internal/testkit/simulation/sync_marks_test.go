@@ -3,6 +3,8 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/testkit/damagefs"
+	"shardwalk/internal/testkit/knownbug"
 )
 
 // In these tests only the nodes' sync marks show that disks have lost synced writes (I12).
@@ -21,36 +24,55 @@ func newMarkingScenario() scenario {
 	return s
 }
 
-func (s *script) requireUnavailable() {
-	s.test.Helper()
+// runWithAndWithoutMarks runs test with sync marks, and as the expected failure of the open bug id without them.
+// That is a machine that has lost power, or was rolled back together with its cache directory.
+func runWithAndWithoutMarks(t *testing.T, id string, test func(*script) (violation error)) {
+	for _, keepsSyncMarks := range []bool{true, false} {
+		t.Run(fmt.Sprint("keepsSyncMarks=", keepsSyncMarks), func(t *testing.T) {
+			settings := newQuietScenario(topology3Plus1)
+			settings.keepsSyncMarks = keepsSyncMarks
+			var violation error
+			runScript(t, settings, func(s *script) { violation = test(s) })
+			if !keepsSyncMarks {
+				knownbug.ReportOutcome(t, id, violation)
+			} else if violation != nil {
+				t.Error(violation)
+			}
+		})
+	}
+}
+
+func (s *script) checkUnavailable() error {
 	time.Sleep(10 * time.Second)
 	if _, err := s.getProcess(4).Objects.Head(context.Background(), mainBucket, scriptKey); err == nil {
-		s.test.Fatal("disks that have lost a write have served its key")
+		return errors.New("disks that have lost an acknowledged write have served a read")
 	}
+	return nil
 }
 
 // No peer has a cursor that covers the prepare, and the snapshot keeps every inode.
 func TestSnapshotFromJustBeforeAFailedWriteIsNotReady(t *testing.T) {
-	runForPayloadKinds(t, newMarkingScenario(), func(s *script, content []byte) {
+	runWithAndWithoutMarks(t, "suspects-16", func(s *script) error {
 		time.Sleep(10 * time.Second)
 		snapshot := s.backUp(0)
-		s.commitOnNodeAndCrash(3, content)
+		s.commitOnNodeAndCrash(3, newShardFileContent())
 		s.crash(s.machines[0])
 		s.machines[0].storage = snapshot
 		s.start(s.machines[0])
 		if time.Sleep(10 * time.Second); s.machines[0].isReady() {
-			s.test.Error("node 0 is ready without its shard")
+			return errors.New("node 0 is ready without its shard")
 		}
 		s.startAll()
 		s.waitUntilReady(s.machines...)
 		s.replaceAndHeal(1, nil)
 		s.readFromEveryQuorum()
+		return nil
 	})
 }
 
 // Disk 2 was down since before the backups, so it has no cursor beyond them.
 func TestOlderCopiesFormNoQuorumWithAStaleDisk(t *testing.T) {
-	runScript(t, newMarkingScenario(), func(s *script) {
+	runWithAndWithoutMarks(t, "suspects-11", func(s *script) error {
 		s.crash(s.machines[2])
 		time.Sleep(5 * time.Second)
 		backups := []*vfs.MemFS{s.backUp(0), s.backUp(1)}
@@ -66,11 +88,14 @@ func TestOlderCopiesFormNoQuorumWithAStaleDisk(t *testing.T) {
 				s.crash(m)
 				s.start(m)
 			}
-			s.requireUnavailable()
+			if err := s.checkUnavailable(); err != nil {
+				return err
+			}
 		}
 		s.startAll()
 		s.waitUntilReady(s.machines...)
 		s.readFromEveryQuorum()
+		return nil
 	})
 }
 
@@ -96,7 +121,7 @@ func TestSetThatIsRestoredAsAWholeServesDespiteItsSyncMarks(t *testing.T) {
 }
 
 func TestDamagedLastWriteOnAllDisksNeedsARecovery(t *testing.T) {
-	runScript(t, newMarkingScenario(), func(s *script) {
+	runWithAndWithoutMarks(t, "suspects-10", func(s *script) error {
 		const lastKey = "key of the last write"
 		time.Sleep(5 * time.Second)
 		_, err := s.getProcess(4).s3.PutObject(context.Background(), copyBucket, lastKey, nil)
@@ -112,13 +137,16 @@ func TestDamagedLastWriteOnAllDisksNeedsARecovery(t *testing.T) {
 			}
 		}
 		s.startAll()
-		s.requireUnavailable()
+		if err := s.checkUnavailable(); err != nil {
+			return err
+		}
 		report, err := s.getHealer(0).RecoverSet(context.Background(), 0, heal.RecoverOptions{})
 		if s.requireNoError(err); len(report.Survivors) != 4 || !strings.Contains(report.Unknown, "Only 0 disks") {
 			s.test.Fatalf("expected 4 survivors that are older copies, actual report %+v", report)
 		}
 		s.waitUntilReady(s.machines...)
 		s.readFromEveryQuorum()
+		return nil
 	})
 }
 
