@@ -40,15 +40,16 @@ func TestMoveOutlastsBriefFileFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*fileFaultSeedCount; seed++ {
 		random := rand.New(rand.NewPCG(seed, 4))
 		step, groupName := moveSteps[int(seed)%len(moveSteps)], groupNames[int(seed)/len(moveSteps)%len(groupNames)]
-		nodes := pick(random, []int{1}, []int{6}, []int{0, 1, 2, 3}, []int{5, 6, 7, 8}, []int{0, 1, 2, 3, 5, 6, 7, 8})
+		nodes := pick(random, []int{pick(random, 1, 6)}, []int{1, 2}, []int{0, 1, 2, 3}, []int{5, 6, 7, 8}, []int{0, 1, 2, 3, 5, 6, 7, 8})
 		pathPart := pick(random, "/disk0", "/disk0", "/disk0", "shardwalk-shards", "payloads-")
 		duration, isSplit := pick(random, 50*time.Millisecond, 3*time.Second, 10*time.Second), random.IntN(2) == 0
-		cause := syscall.EIO
+		cause, restartsNodes := syscall.EIO, random.IntN(3) == 0
 		if groupName == "open" || groupName == "lookup" {
 			cause = pick(random, syscall.EIO, syscall.EACCES, syscall.ENOENT)
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Logf("step=%q, operations=%s, nodes=%v, pathPart=%s, duration=%v, cause=%v, isSplit=%t", step, groupName, nodes, pathPart, duration, cause, isSplit)
+			t.Logf("step=%q, operations=%s, nodes=%v, pathPart=%s, duration=%v, cause=%v, isSplit=%t, restartsNodes=%t",
+				step, groupName, nodes, pathPart, duration, cause, isSplit, restartsNodes)
 			scenario := newQuietScenario(topology3Plus1)
 			scenario.seed = seed
 			runMoveScript(t, scenario, func(s *moveScript) {
@@ -65,7 +66,11 @@ func TestMoveOutlastsBriefFileFaults(t *testing.T) {
 					return isMatch
 				})
 				s.setRules()
-				time.Sleep(duration)
+				if time.Sleep(duration); restartsNodes {
+					s.crashMachines(machines...)
+					s.startAll()
+					time.Sleep(duration)
+				}
 				s.endFileFaults()
 				s.waitUntilMoved()
 				s.waitUntilReady(s.machines...)
