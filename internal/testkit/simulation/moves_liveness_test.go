@@ -228,3 +228,20 @@ func (s *moveScript) measureFiles(node int, pathPart string) (byteCount int64) {
 	}
 	return byteCount
 }
+
+// A verification reads 8 objects a second. The parent never had the 600 that are written after the switch.
+func TestVerificationSkipsTheWritesOfTheChild(t *testing.T) {
+	scenario := newQuietScenario(topology3Plus1)
+	scenario.settings.Maintenance.ScrubBytesPerSecond = 64 * config.KiB
+	runMoveScript(t, scenario, func(s *moveScript) {
+		s.runMoveUntilStep("verification", false)
+		time.Sleep(time.Minute) // The counters pass those that the parent may have reserved.
+		for number := range 600 {
+			s.strict.putObject(fmt.Sprintf("~%06d", number))
+		}
+		s.setRules()
+		if time.Sleep(40 * time.Second); len(s.observeTable().Handoffs) != 0 {
+			s.test.Errorf("expected the end of the handoff, actual progress=%q", s.summarizeProgress().Summary)
+		}
+	})
+}
