@@ -10,6 +10,9 @@
 A catch-up gets that far only with Q complete disks or a confirmed recovery, and only then does the copy give up its source.
 If the source returns first, the disk reopens and finishes the copy.
 
+A copy whose source stays unreachable for 10 s goes offline again, so that it can be retired. At first it did so after one failed call.
+`TestRecoveryWithAllNodesLetsTheMoveFinish` then failed once, because such a disk was reopening when `recover` needed it.
+
 **Rejected.** A prototype kept waiting copies offline. `recover` needs every disk online, so its dry run was refused, and a confirmed one had to release the copies of all sets.
 
 **Test.** `TestHandoffResumesWhenBlankSourcesReturn`, which includes the dry run, fails without the fix. The script held in 3 of 3 runs.

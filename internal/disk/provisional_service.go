@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
@@ -13,6 +14,9 @@ import (
 // their sources only looked blank, the child would never have a quorum again. Such a copy therefore first serves
 // provisionally: it answers as a blank disk, so that a recovery can assess its set, but stores nothing for the child.
 
+// provisionalServiceTimeout outlasts the calls that fail while a recovery gives the nodes its table.
+const provisionalServiceTimeout = 10 * time.Second
+
 var errProvisionalServiceEnded = errors.New("its source is no longer known to be blank, so its copy continues")
 
 // provisionalService is the state of ServeProvisionally. It lasts for one boot.
@@ -21,10 +25,13 @@ type provisionalService struct {
 	set atomic.Uint32
 	// canCatchUp is set once a catch-up has found Q complete disks, or the survivors of a confirmed recovery.
 	canCatchUp atomic.Bool
+	// renewalTime is that of the last call.
+	renewalTime atomic.Pointer[time.Time]
 }
 
 // ServeProvisionally lets an unfinished copy answer for child, and reports whether the child can rebuild it without its source.
 func (d *Disk) ServeProvisionally(child layout.SetIndex) (canCatchUp bool) {
+	d.provisional.renewalTime.Store(new(time.Now()))
 	d.provisional.set.Store(uint32(child))
 	return d.provisional.canCatchUp.Load()
 }
@@ -37,6 +44,15 @@ func (d *Disk) EndProvisionalService() error {
 	}
 	d.Reopen(errProvisionalServiceEnded)
 	return errProvisionalServiceEnded
+}
+
+// ExpireProvisionalService is EndProvisionalService once ServeProvisionally has not been called for a while. A disk whose
+// source stays down must be offline, so that it can be retired.
+func (d *Disk) ExpireProvisionalService() error {
+	if renewed := d.provisional.renewalTime.Load(); renewed != nil && time.Since(*renewed) < provisionalServiceTimeout {
+		return nil
+	}
+	return d.EndProvisionalService()
 }
 
 func (d *Disk) servesProvisionally(state *protocolState, set layout.SetIndex) bool {

@@ -29,7 +29,7 @@ func (s *Service) findWithheldCause(ctx context.Context, id layout.DiskID) strin
 // checkWithheldSource returns fetchErr. If its cause is a withheld source, the copy answers as blank, so that a recovery can assess its set.
 func (p *copyPass) checkWithheldSource(ctx context.Context, fetchErr error) error {
 	if !errors.Is(fetchErr, diskapi.ErrOffline) || p.findWithheldCause(ctx, p.header.Disk) == "" {
-		return cmp.Or(fetchErr, p.targetDisk.EndProvisionalService())
+		return cmp.Or(fetchErr, p.targetDisk.ExpireProvisionalService())
 	}
 	p.targetDisk.ServeProvisionally(p.child.ID)
 	return fmt.Errorf("its source is withheld; end that fault, or see what \"shardwalk recover --set %d\" would lose: %w", p.child.ID, fetchErr)
