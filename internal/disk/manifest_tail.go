@@ -76,14 +76,22 @@ func (m *manifestFile) Sync() error {
 	return errors.Join(err, file.SyncData(), file.Close())
 }
 
-// restoreManifest returns the synced content of the MANIFEST at path if its tail is damaged and has an intact copy, and otherwise nil.
-func (g *guardedFS) restoreManifest(path string) []byte {
-	stored, _ := g.readUnguarded(g.getManifestTailPath(path), manifestTailSize) // The next sync replaces a damaged copy.
+// readManifestTail returns the copy in the index directory, and the name of its MANIFEST. That is empty if the copy is missing or damaged.
+func (g *guardedFS) readManifestTail(directory string) (tailOffset int, name string, tail []byte) {
+	stored, _ := g.readUnguarded(g.PathJoin(directory, manifestTailName), manifestTailSize) // The next sync replaces a damaged copy.
 	if len(stored) != manifestTailSize || binary.LittleEndian.Uint64(stored) != xxh3.Hash(stored[8:]) {
-		return nil
+		return 0, "", nil
 	}
 	fields := valueReader{remaining: stored[8:]}
-	tailOffset, name, tail := int(fields.readNumber()), string(fields.readField()), fields.readField()
+	return int(fields.readNumber()), string(fields.readField()), fields.readField()
+}
+
+// restoreManifest returns the synced content of the MANIFEST at path if its tail is damaged and has an intact copy, and otherwise nil.
+func (g *guardedFS) restoreManifest(path string) []byte {
+	tailOffset, name, tail := g.readManifestTail(g.PathDir(path))
+	if name == "" {
+		return nil
+	}
 	content, readErr := g.readUnguarded(path, math.MaxInt)
 	if name != g.PathBase(path) || readErr == nil && bytes.HasPrefix(content[min(tailOffset, len(content)):], tail) {
 		return nil

@@ -3,6 +3,7 @@ package disk
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,15 +33,30 @@ func parseFileNumbers(names []string, prefix string) (numbers []uint64) {
 	return numbers
 }
 
-// checkSingleCopy fails if names, which are those in the index directory, stem from different times.
+// checkSingleCopy fails if names, which are those in the index directory, show that an older copy was written over a newer one.
 func (d *Disk) checkSingleCopy(names []string) error {
 	markers, bounds := parseFileNumbers(names, manifestMarkerPrefix), parseFileNumbers(names, markerBoundPrefix)
 	// A crash can leave two manifest markers too. Earlier releases wrote no bound, so only their stop markers tell the difference.
-	if len(markers) > 1 && (len(bounds) > 0 && markers[0] < slices.Max(bounds) || journal.CountStopMarkers(names) > 1) {
-		return fmt.Errorf("%w: %s has the files of two copies of the disk; move its content elsewhere, and then restore the backup into the empty directory, or leave it empty to be healed",
+	hasTwoCopies := len(markers) > 1 && (len(bounds) > 0 && markers[0] < slices.Max(bounds) || journal.CountStopMarkers(names) > 1)
+	if hasTwoCopies && d.isManifestTailOutdated(names) {
+		return fmt.Errorf("%w: %s has the files of two copies of the disk, the older written over the newer; move its content elsewhere, and then restore the backup into the empty directory",
 			ErrRefused, d.path)
 	}
 	return nil
+}
+
+// isManifestTailOutdated reports whether a marker among names selects a later manifest than the last written copy of the disk had.
+// Otherwise the files of the older copy are merely obsolete, as in a backup that was refreshed in place.
+func (d *Disk) isManifestTailOutdated(names []string) bool {
+	var selectedNames []string
+	for _, name := range names {
+		if strings.HasPrefix(name, manifestMarkerPrefix) {
+			selectedNames = append(selectedNames, name[strings.LastIndex(name, ".")+1:])
+		}
+	}
+	_, tailName, _ := d.guard.readManifestTail(d.getIndexPath())
+	copied, selected := parseFileNumbers([]string{tailName}, manifestPrefix), parseFileNumbers(selectedNames, manifestPrefix)
+	return len(copied) > 0 && len(selected) > 0 && copied[0] < slices.Max(selected)
 }
 
 // raiseMarkerBound follows each open of the database.

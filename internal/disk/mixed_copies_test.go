@@ -58,3 +58,25 @@ func TestBackupThatIsExtractedOverItsOriginalIsRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestBackupThatWasRefreshedInPlaceOpens(t *testing.T) {
+	f, memory := startVotingFixture(t)
+	path, backup := f.getDisk().path, vfs.NewMem()
+	var newest testWrite
+	for round := range uint64(3) {
+		newest = f.write("key", record.KindObject, 2+2*round)
+		f.closeHost()
+		_, err := vfs.Clone(memory, backup, path, path)
+		f.requireSuccess(err)
+		f.openHost()
+		f.startVoting()
+	}
+	f.closeHost()
+	f.requireSuccess(memory.RemoveAll(path))
+	_, err := vfs.Clone(backup, memory, path, path, vfs.CloneSync)
+	f.requireSuccess(err)
+	f.openHost()
+	f.restart()
+	f.startVoting()
+	f.requireStored(newest)
+}
