@@ -34,14 +34,14 @@ type Key struct {
 	// LastUsed is the time of the last authenticated request, or zero if none is known. Only a listing has it.
 	LastUsed time.Time `json:"last_used,omitzero"`
 	Grant
-	// serial is zero until the first rotation, and rises with each.
-	serial int64
+	// replacedSecrets has the hashSecret of the secrets that the last rotations have replaced.
+	replacedSecrets []uint64
 }
 
 // storedKey adds the fields of a Key that no client sees.
 type storedKey struct {
 	*Key
-	Serial *int64 `json:"serial"`
+	ReplacedSecrets *[]uint64 `json:"replaced_secrets"`
 }
 
 // codec converts between a key and its stored value: the format version, then the key's JSON under
@@ -58,7 +58,7 @@ func newCodec(encryptionKey [32]byte) (codec, error) {
 }
 
 func (c codec) encodeKey(key *Key) ([]byte, error) {
-	plaintext, err := json.Marshal(storedKey{key, &key.serial})
+	plaintext, err := json.Marshal(storedKey{key, &key.replacedSecrets})
 	if err != nil {
 		return nil, err
 	}
@@ -74,5 +74,5 @@ func (c codec) decodeKey(id string, value []byte) (*Key, error) {
 		return nil, fmt.Errorf("decrypt access key %s (has cluster_secret changed?): %w", id, err)
 	}
 	key := new(Key)
-	return key, json.Unmarshal(plaintext, &storedKey{key, &key.serial})
+	return key, json.Unmarshal(plaintext, &storedKey{key, &key.replacedSecrets})
 }

@@ -2,13 +2,15 @@ package accesskey
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,18 +23,34 @@ import (
 // read in a file outside its drives, and stores them again if the records fall behind that file.
 
 const (
-	// revokedSerial exceeds every Key.serial.
-	revokedSerial     = math.MaxInt64
-	reapplyRetryDelay = time.Second
+	// The record of a key and its entry in the file keep this many replaced secrets.
+	maxStoredSecretHashes, maxSavedSecretHashes = 16, 400
+	reapplyRetryDelay                           = time.Second
 )
+
+// revocation says which secrets of a key can never be valid again. Rotations are not ordered, because they may be concurrent.
+type revocation struct {
+	IsRevoked       bool     `json:"revoked,omitempty"`
+	ReplacedSecrets []uint64 `json:"replaced_secrets,omitempty"`
+}
 
 type revocationFile struct {
 	// path is empty if nothing is saved.
 	path string
 
-	mutex sync.Mutex // guards minSerials and the file
-	// minSerials has the lowest valid Key.serial by id. The map is immutable.
-	minSerials map[string]int64
+	mutex sync.Mutex // guards byID and the file
+	// byID and its values are immutable.
+	byID map[string]revocation
+}
+
+func hashSecret(secret string) uint64 {
+	digest := sha256.Sum256([]byte(secret))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// appendBounded returns the last maxCount of hashes and added. It does not modify hashes.
+func appendBounded(hashes []uint64, added uint64, maxCount int) []uint64 {
+	return append(slices.Clip(hashes[max(len(hashes)+1-maxCount, 0):]), added)
 }
 
 // OpenRevocationFile makes the store keep the revocations and rotations in the file at path. It must precede any other call.
@@ -40,7 +58,7 @@ func (s *Store) OpenRevocationFile(path string) {
 	s.revocations.path = path
 	content, err := os.ReadFile(path)
 	if err == nil {
-		err = json.Unmarshal(content, &s.revocations.minSerials)
+		err = json.Unmarshal(content, &s.revocations.byID)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.logger.Warn("ignoring the saved revocations of access keys", "path", path, "error", err)
@@ -49,22 +67,22 @@ func (s *Store) OpenRevocationFile(path string) {
 
 // ReapplyRevocations returns once the records have everything that the file has, or ctx has ended.
 func (s *Store) ReapplyRevocations(ctx context.Context) {
-	for len(s.revocations.getMinSerials()) > 0 {
+	for len(s.revocations.getAll()) > 0 {
 		if _, isCurrent, err := s.readAndRepairKeys(ctx); err == nil && isCurrent || !timing.Sleep(ctx, reapplyRetryDelay) {
 			return
 		}
 	}
 }
 
-func (f *revocationFile) getMinSerials() map[string]int64 {
+func (f *revocationFile) getAll() map[string]revocation {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.minSerials
+	return f.byID
 }
 
 // readAndRepairKeys is readKeys. isCurrent is false if the records still lack a revocation or rotation that keys reflects.
 func (s *Store) readAndRepairKeys(ctx context.Context) (keys map[string]*Key, isCurrent bool, _ error) {
-	minSerials := s.revocations.getMinSerials() // A concurrent read may add a serial that is later than this one's values.
+	saved := s.revocations.getAll() // A concurrent read may add a rotation that is later than this one's values.
 	values, err := s.records.ReadValues(ctx)
 	if err != nil {
 		return nil, false, err
@@ -73,10 +91,10 @@ func (s *Store) readAndRepairKeys(ctx context.Context) (keys map[string]*Key, is
 	s.saveRevocations(values, keys)
 	for id, key := range keys {
 		name := id + disabledSuffix
-		if minSerials[id] == revokedSerial {
+		if saved[id].IsRevoked {
 			name = id + revocationSuffix
 			delete(keys, id)
-		} else if key.IsDisabled || key.serial >= minSerials[id] {
+		} else if key.IsDisabled || !slices.Contains(saved[id].ReplacedSecrets, hashSecret(key.Secret)) {
 			continue
 		}
 		key.IsDisabled = true
@@ -91,20 +109,25 @@ func (s *Store) saveRevocations(values map[string][]byte, keys map[string]*Key) 
 	file := &s.revocations
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	raised := map[string]int64{}
-	maps.Copy(raised, file.minSerials)
+	merged, isChanged := map[string]revocation{}, false
+	maps.Copy(merged, file.byID)
 	for name := range values {
-		if id, isRevocation := strings.CutSuffix(name, revocationSuffix); isRevocation {
-			raised[id] = revokedSerial
-		} else if key := keys[name]; key != nil && key.serial > raised[name] {
-			raised[name] = key.serial
+		if id, isRevocation := strings.CutSuffix(name, revocationSuffix); isRevocation && !merged[id].IsRevoked {
+			merged[id], isChanged = revocation{IsRevoked: true}, true
 		}
 	}
-	if file.path == "" || maps.Equal(raised, file.minSerials) {
+	for id, key := range keys {
+		for _, hash := range key.replacedSecrets {
+			if saved := merged[id]; !saved.IsRevoked && !slices.Contains(saved.ReplacedSecrets, hash) {
+				merged[id], isChanged = revocation{ReplacedSecrets: appendBounded(saved.ReplacedSecrets, hash, maxSavedSecretHashes)}, true
+			}
+		}
+	}
+	if file.path == "" || !isChanged {
 		return
 	}
-	file.minSerials = raised
-	content, _ := json.Marshal(raised) // A map of integers always encodes.
+	file.byID = merged
+	content, _ := json.Marshal(merged) // No field can fail to encode.
 	if err := errors.Join(os.MkdirAll(filepath.Dir(file.path), 0o700), atomicfile.Replace(file.path, content, 0o600)); err != nil {
 		s.logger.Warn("cannot save the revocations of access keys, so a restore from a backup could undo them", "path", file.path, "error", err)
 	}

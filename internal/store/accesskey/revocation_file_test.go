@@ -50,3 +50,27 @@ func TestRestoreRevivesNoSecret(t *testing.T) {
 		})
 	}
 }
+
+// The write of the first rotation takes effect only after two later rotations.
+func TestConcurrentRotationsDisableNoKey(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "revocations.json")
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		rotateKey := func() *Key {
+			time.Sleep(MaxStaleness)
+			rotated, err := f.store.RotateKey(t.Context(), f.key.ID)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return rotated
+		}
+		original := maps.Clone(f.records.values)
+		delayed, delayedValues := rotateKey(), f.records.values
+		f.records.values = original
+		f.store.OpenRevocationFile(path)
+		rotateKey()
+		f.assertLookup(t, f.key.ID, rotateKey().Secret, nil)
+		time.Sleep(MaxStaleness)
+		f.records.values = delayedValues
+		f.assertLookup(t, f.key.ID, delayed.Secret, nil)
+	})
+}

@@ -106,8 +106,7 @@ func (s *Store) RotateKey(ctx context.Context, id string) (*Key, error) {
 	}
 	wasDisabled := keys[id].IsDisabled
 	keys[id].IsDisabled = false
-	// The time also exceeds the serials that only the files of other nodes have after a restore.
-	keys[id].serial = max(keys[id].serial+1, s.now().UnixMicro())
+	keys[id].replacedSecrets = appendBounded(keys[id].replacedSecrets, hashSecret(keys[id].Secret), maxStoredSecretHashes)
 	rotated, err := s.writeWithNewSecret(ctx, keys[id])
 	if err != nil || !wasDisabled {
 		return rotated, err
