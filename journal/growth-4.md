@@ -8,8 +8,6 @@ Found by an independent model that tested growth; also reported as operator-10.
 
 **Fix.** An entry with disks is a renamed node, unless its name or the table's belongs to another entry. Nodes then dial the address in the file.
 
-**Rejected and failed tries.** Proof by the node's disks would refuse a renamed node whose drives were replaced.
-
 **Tests.** `TestClusterFileAgainstThePlacementTable`. Both scripts held in 3 of 3 runs.
 
-**Cost and limits.** A stale file that has another, never added storage node at that index is no longer corrected by the table. Its node refuses the real one, and logs both addresses.
+**Cost and limits.** The first version also accepted another machine at that index: see [placement-4](placement-4.md).

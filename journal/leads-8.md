@@ -12,4 +12,4 @@ Found by an independent model that followed other testers' leads.
 
 **Tests.** `TestRestoreRevivesNoSecret`. The script held in 3 of 3 runs.
 
-**Cost and limits.** `key revoke` and `key rotate` wait up to 2 s for a silent node. A restore onto new machines has no such file, so the manual has a step for it.
+**Cost and limits.** `key revoke` and `key rotate` wait up to 2 s for a silent node. A restore onto new machines has no such file, so the manual has a step for it. The first version broke [concurrent rotations](placement-3.md).

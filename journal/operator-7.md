@@ -12,4 +12,4 @@ Found by an independent model that tested the operator's tools.
 
 **Tests.** `TestBackupThatIsExtractedOverItsOriginalIsRefused` covers a stopped and a crashed original, and one of an earlier release. The script held in 3 of 3 runs.
 
-**Cost and limits.** One directory sync and one rename for each open. An original that only ran an earlier release and was killed is not recognized.
+**Cost and limits.** One directory sync and one rename for each open. An original that only ran an earlier release and was killed is not recognized. The first version also refused a [refreshed backup](placement-2.md).

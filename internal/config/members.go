@@ -39,6 +39,33 @@ func (c *Cluster) isRenamed(index layout.NodeIndex, addedName string) bool {
 		!slices.ContainsFunc(c.Layout.GetPlacement().Nodes, func(member layout.Member) bool { return strings.EqualFold(member.Name, c.Nodes[index].Name) })
 }
 
+// GetFormerAddress returns the RPC address with which a renamed node was added, and "" for any other node. The
+// node still runs there if its entry is in fact that of another machine, which was appended to an outdated file.
+func (c *Cluster) GetFormerAddress(index layout.NodeIndex) string {
+	members := c.Layout.GetPlacement().Nodes
+	if int(index) >= len(members) || members[index].Name == "" || !c.isRenamed(index, members[index].Name) {
+		return ""
+	}
+	return (&Node{Host: members[index].Host}).GetAddress(members[index].RPCPort)
+}
+
+// CheckOfferedTable fails if table is the first from which the node learns that its index was added under another name.
+// A node that was merely renamed has such a table on its drives.
+func (c *Cluster) CheckOfferedTable(index layout.NodeIndex, table *layout.Table) error {
+	getName := func(members []layout.Member) string {
+		if int(index) >= len(members) {
+			return ""
+		}
+		return members[index].Name
+	}
+	added, listed := getName(table.Nodes), c.Nodes[index].Name
+	if added == "" || strings.EqualFold(added, listed) || added == getName(c.Layout.GetPlacement().Nodes) {
+		return nil
+	}
+	return fmt.Errorf("%s is node %d in the cluster file, but the cluster added %s as node %d: start from the newest cluster file, and keep the entries of removed nodes; "+
+		"if this machine replaces that node, set name = %q in its entry", listed, index, added, index, added)
+}
+
 // GetNodeName returns the name of GetNode.
 func (c *Cluster) GetNodeName(index layout.NodeIndex) string { return c.GetNode(index).Name }
 

@@ -23,8 +23,15 @@ func TestClusterFileAgainstThePlacementTable(t *testing.T) {
 	}
 	table := view.GetPlacement().NewSuccessor()
 	table.Nodes = append(table.Nodes, b.GetMember(), c.GetMember())
+	renamed := &Cluster{Nodes: []Node{a, newNode("x", 1), c}, Layout: view}
+	if renamed.CheckOfferedTable(1, table) == nil || renamed.CheckOfferedTable(2, table) != nil {
+		t.Error("expected only the node with another name to refuse a table that it has not saved")
+	}
 	if err := view.AdoptTable(table); err != nil {
 		t.Fatal(err)
+	}
+	if former, err := renamed.GetFormerAddress(1), renamed.CheckOfferedTable(1, table); former != "b:0" || err != nil || renamed.GetFormerAddress(2) != "" {
+		t.Errorf("expected the former address b:0 for node 1 only, and no error; actual %q and %v", former, err)
 	}
 	for name, testCase := range map[string]struct {
 		nodes        []Node

@@ -23,8 +23,8 @@ var errProbeFinished = errors.New("the address probe has finished")
 // checkCallerAddress fails unless the caller that declares the address declared is the node that this endpoint would dial.
 // Two cluster files may name one machine differently, so on a mismatch it asks the process at the expected address.
 func (e *Endpoint) checkCallerAddress(node layout.NodeIndex, declared string) error {
-	expected := e.getPeer(node).getAddress()
-	if expected == "" || strings.EqualFold(declared, expected) {
+	expected, former := e.getPeer(node).getAddress(), e.getPeer(node).getFormerAddress()
+	if expected == "" || strings.EqualFold(declared, expected) || former != "" && strings.EqualFold(declared, former) {
 		return nil
 	}
 	probed, err := e.probeDeclaredAddress(node, expected)

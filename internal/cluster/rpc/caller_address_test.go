@@ -3,6 +3,8 @@ package rpc
 import (
 	"strings"
 	"testing"
+
+	"shardwalk/internal/cluster/layout"
 )
 
 // Node 0 calls node 1, whose cluster file has the address of the first listener for node 0.
@@ -38,5 +40,19 @@ func TestCallerWithAnotherAddress(t *testing.T) {
 				return caller.log.containsText("cluster files differ") && callee.log.containsText("copy of the cluster")
 			})
 		})
+	}
+}
+
+// The cluster file of node 0 has an unused address for node 1.
+func TestNodeIsReachedAtItsFormerAddress(t *testing.T) {
+	for caller := range layout.NodeIndex(2) {
+		listeners, addresses := openListeners(t, 3)
+		_ = listeners[2].Close()
+		nodes := []*testNode{
+			startNode(t, Config{Addresses: []string{addresses[0], addresses[2]}}, listeners[0]),
+			startNode(t, Config{Node: 1, Addresses: addresses[:2]}, listeners[1]),
+		}
+		nodes[0].SetFormerAddress(1, addresses[1])
+		expectResult(t, startEcho(echoMethod, nodes[caller], 1-caller, 1), nil)
 	}
 }

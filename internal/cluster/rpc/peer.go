@@ -23,6 +23,8 @@ type peer struct {
 	node     layout.NodeIndex
 	// address is nil for a node that has connected to this one before it joined the cluster.
 	address atomic.Pointer[string]
+	// formerAddress is nil or empty unless SetFormerAddress has set one.
+	formerAddress atomic.Pointer[string]
 
 	// routes holds each lane's connection for new calls, or nil. It is set under mutex.
 	routes [len(laneProtocols)]atomic.Pointer[connection]

@@ -28,6 +28,9 @@ var (
 // to every request, and the callee refuses any other than its own. Only the exchange of tables passes.
 type Fence struct {
 	rpc.Transport
+	// CheckOfferedTable, if set before the first call, can keep the node from adopting a table that a peer offers.
+	CheckOfferedTable func(*layout.Table) error
+
 	layout    *layout.Layout
 	historyID atomic.Uint64
 	// ctx ends when the node learns that its history is superseded. No call passes afterwards, not even a local one.

@@ -1,0 +1,13 @@
+# placement-2: a backup that was refreshed in place is refused
+
+Found by an independent model that tested the fixes of moves and restores.
+
+**Symptom.** A backup was copied twice to one destination, and restored into empty directories. Every disk stayed offline.
+
+**Cause.** The fix for [operator-7](operator-7.md) judged by file names, which are the same whichever copy was written last.
+
+**Fix.** `manifest-tail` has a fixed name, so it belongs to the copy that was written last. The directory is refused only if that file names an older manifest than a marker does.
+
+**Tests.** `TestBackupThatWasRefreshedInPlaceOpens` fails without the fix. The script, and that of operator-7, held in 3 of 3 runs.
+
+**Cost and limits.** No release had the bug. A backup of 0.1.0 or 0.2.0 has no such file, so its extraction over a later state is not detected.
