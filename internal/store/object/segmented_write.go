@@ -97,16 +97,20 @@ func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, s
 // have fewer than k + P shards, and the disks that have returned take part in that.
 func (w *segmentedWrite) streamBody(ctx context.Context, write *quorum.Write, source io.Reader, body *Body, digest hash.Hash) (*quorum.Write, storedSegment, error) {
 	store := w.store
-	for written := (storedSegment{}); ; write = write.Restart() {
+	for written, hadQuorum := (storedSegment{}), true; ; write = write.Restart() {
 		stream := store.newShardStream(write.GetTarget(), diskapi.SegmentID{WriteID: write.ID}, store.layout.SetSize()-written.dropped.Count())
 		stream.reencodedSize, stream.digest, stream.interruptIfStalled = written.size, digest, body.InterruptIfStalled
+		stream.writer.expectsQuorum = hadQuorum && store.client.ReachesQuorum(write.GetTarget().Set)
 		reader := store.newReencodeReader(ctx, written)
 		stored, isEnd, err := stream.writeFrom(ctx, io.MultiReader(reader, source))
 		reader.Close()
-		if store.abandonSegment(written); isEnd || err != nil {
+		// Without a quorum, a prepare would leave orphans that no clean-up removes while the outage lasts.
+		if store.abandonSegment(written); err != nil || isEnd && stream.writer.live.Count() >= store.layout.Quorum() {
 			return write, stored, err
+		} else if isEnd {
+			source = io.MultiReader()
 		}
-		written = stored
+		written, hadQuorum = stored, stream.writer.hadQuorum.Load()
 		store.reencodeCount.Inc()
 	}
 }

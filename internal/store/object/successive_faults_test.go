@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"fmt"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -91,5 +92,39 @@ func TestUploadReportsAFullDiskBesideAnUnreachableOne(t *testing.T) {
 		f.dropRequests(diskapi.WriteSegment.ID, 0b1)
 		_, err := f.store.Put(f.Context(), testBucket, "key", nil, newBody(newData(1<<20)))
 		f.expectError(err, diskapi.ErrFull)
+	})
+}
+
+// Disk 1 has not answered the first stripe when disk 0 returns and its own node stops.
+func TestFirstStripeOutlastsTwoSuccessiveFaults(t *testing.T) {
+	runSmallFixture(t, func(f *fixture) {
+		data := newData(1 << 20)
+		f.StopNode(0)
+		f.put("earlier", data)
+		f.dropRequests(diskapi.WriteSegment.ID, 0b10)
+		var faults sync.WaitGroup
+		defer faults.Wait()
+		faults.Go(func() {
+			time.Sleep(time.Second)
+			f.StartNode(0)
+			f.StopNode(1)
+		})
+		f.put("key", data)
+		f.expectContent("key", data)
+	})
+}
+
+// Prepares would keep their files until the outage ends.
+func TestUploadWithoutAQuorumOfDisksLeavesNoFiles(t *testing.T) {
+	runSmallFixture(t, func(f *fixture) {
+		f.expectAbsent("key") // The gateway caches the bucket.
+		f.Nodes[0].Host.Close()
+		f.Nodes[1].Host.Close()
+		for range 4 {
+			_, err := f.store.Put(f.Context(), testBucket, "key", nil, newBody(newData(1<<20)))
+			f.expectError(err, quorum.ErrNoQuorum)
+		}
+		time.Sleep(freeTimeout)
+		f.expectShardFileCount(0)
 	})
 }
