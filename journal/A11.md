@@ -1,0 +1,15 @@
+# A11: a full disk was unready after a refused PUT and a restart
+
+Found by a model that checked the promises of release 0.2.0.
+
+**How it showed.** The node was unready for about a minute.
+
+**Cause.** It tried to rebuild its shard of the refused write until the orphan clean-up removed it.
+
+**Fix.** The gateway discards such prepares ([storage-7](storage-7.md)).
+
+**Tests.** `TestRefusedPutLeavesNothingToMarkOrRebuild` fails without the fix.
+
+**On the real programs.** In the script of storage-7, the full disks were ready within 30 s of their restart in 3 of 3 runs.
+
+**Cost and limits.** It can still happen if only the final prepare of a PUT over 256 KiB is refused, and the shard does not fit in the space for repairs.

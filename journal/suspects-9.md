@@ -1,0 +1,17 @@
+# suspects-9: deletes and listings failed after the free space vanished at once
+
+Found by an independent model that tested the suspected bugs. It was known as C13.
+
+**How it showed.** After each drive lost 3 GiB in one step, deletes failed after 15,500 keys, and the bucket's first page got 503.
+
+**Cause.** The ballast for a compaction was added only below 2 GiB of free space. Without it the index filled up, a delete committed on too few disks, and the disks refused the write-back that each listing then needed.
+
+**Fix.** A disk always keeps that ballast. While a flush waits for space, it refuses reservations earlier than commits and write-backs.
+
+**Tried and rejected.** Refusing reservations as soon as a flush waited kept listings working on ext4 too, but allowed only about 1,450 deletes there.
+
+**Tests.** `TestNearlyEmptyFileSystemKeepsRoomForACompaction` and `TestDiskRefusesReservationsBeforeCommitsWhileAFlushWaitsForSpace` fail without the fix. Two older tests need a disk without that ballast, and now get one from little free space instead of much.
+
+**On the real programs.** The script with a shrunken tmpfs held in 3 of 3 runs. With ext4 filled by the superuser, listings worked in 3 of 3 runs, and deletes still failed after about 3,000 keys.
+
+**Cost and limits.** Each disk preallocates twice its tables, up to 128 MiB. **Open:** after the superuser has used ext4's reserved blocks, an unprivileged node gets no freed block, so it cannot compact, and deletes end with 507.
