@@ -2,6 +2,7 @@ package object
 
 import (
 	"cmp"
+	"bytes"
 	"context"
 	"crypto/md5"
 	"fmt"
@@ -105,11 +106,12 @@ func (w *segmentedWrite) streamBody(ctx context.Context, write *quorum.Write, so
 		stored, isEnd, err := stream.writeFrom(ctx, io.MultiReader(reader, source))
 		reader.Close()
 		// Without a quorum, a prepare would leave orphans that no clean-up removes while the outage lasts.
-		if store.abandonSegment(written); err != nil || isEnd && stream.writer.live.Count() >= store.layout.Quorum() {
+		if store.abandonSegment(written); err != nil || isEnd && stream.unsent == nil && stream.writer.live.Count() >= store.layout.Quorum() {
 			return write, stored, err
 		} else if isEnd {
 			source = io.MultiReader()
 		}
+		source = io.MultiReader(bytes.NewReader(stream.unsent), source)
 		written, hadQuorum = stored, stream.writer.hadQuorum.Load()
 		store.reencodeCount.Inc()
 	}

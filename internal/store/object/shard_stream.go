@@ -1,6 +1,7 @@
 package object
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"hash"
@@ -28,6 +29,8 @@ type shardStream struct {
 	reencodedSize int64
 	// digest receives the other bytes.
 	digest hash.Hash
+	// unsent are the bytes that writeFrom has read but neither hashed nor written, because it stopped early.
+	unsent []byte
 	// interruptIfStalled is that of the Body.
 	interruptIfStalled func() bool
 }
@@ -78,12 +81,16 @@ func (s *shardStream) writeFrom(ctx context.Context, source io.Reader) (_ stored
 	})
 
 	var size int64
-	for !isEnd && ctx.Err() == nil && (size <= s.reencodedSize || !s.writer.needsReencode()) {
+	for !isEnd && ctx.Err() == nil && !s.stopsAt(size) {
 		stripe, err := s.readStripe(ctx, source, size)
 		if isEnd = errors.Is(err, io.EOF); err != nil && !isEnd {
 			cancel(err)
 		}
-		if stripe != nil {
+		if stripe != nil && s.stopsAt(size) {
+			s.unsent = bytes.Clone(stripe.buffer[:stripe.Size])
+			stripe.referenceCount.Store(1)
+			s.release(stripe)
+		} else if stripe != nil {
 			size += int64(stripe.Size)
 			stripe.referenceCount.Store(2)
 			toHash <- stripe
@@ -105,6 +112,11 @@ func (s *shardStream) writeFrom(ctx context.Context, source io.Reader) (_ stored
 	return stored, isEnd, err
 }
 
+// stopsAt reports whether the stripe at offset is left to the next stream. Once true, it stays so.
+func (s *shardStream) stopsAt(offset int64) bool {
+	return offset > s.reencodedSize && s.writer.needsReencode()
+}
+
 // readStripe returns the stripe at offset, if source has any byte of it, and the error that ended source.
 func (s *shardStream) readStripe(ctx context.Context, source io.Reader, offset int64) (*bufferedStripe, error) {
 	// The first byte is read without a buffer, so a client that sends nothing holds no unit of the budget.
@@ -124,7 +136,7 @@ func (s *shardStream) readStripe(ctx context.Context, source io.Reader, offset i
 	s.store.uploadBudget.addHolder(s)
 	defer s.store.uploadBudget.removeHolder(s)
 	maySpill, startTime := s.interruptIfStalled != nil && s.store.options.SpillDirectory != "", time.Now()
-	for stripeSize := s.code.GetStripeSize(); stripe.Size < stripeSize && readErr == nil; {
+	for stripeSize := s.code.GetStripeSize(); stripe.Size < stripeSize && readErr == nil && !s.stopsAt(offset); {
 		if maySpill && time.Since(startTime) >= spillDelay && s.store.uploadBudget.hasWaiters() {
 			maySpill, readErr = false, s.spillStripe(ctx, source, stripe)
 			continue

@@ -128,3 +128,15 @@ func TestUploadWithoutAQuorumOfDisksLeavesNoFiles(t *testing.T) {
 		f.expectShardFileCount(0)
 	})
 }
+
+// The second fault begins while the client sends the stripe after the one that met the first.
+func TestSlowUploadOutlastsAFaultInEachStripe(t *testing.T) {
+	runSmallFixture(t, func(f *fixture) {
+		data := newData(6 << 20)
+		info, err := f.putWithEvents(data, func() { f.StopNode(0) }, func() { f.StartNode(0); f.StopNode(1) })
+		if f.check(err); info.ETag != md5.Sum(data) {
+			f.Errorf("expected ETag %x, actual %x", md5.Sum(data), info.ETag)
+		}
+		f.expectContent("key", data)
+	})
+}
