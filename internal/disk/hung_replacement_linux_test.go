@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/testkit/mounttest"
 )
@@ -19,10 +20,17 @@ func TestNewDriveIsOpenedInPlaceOfAHungOne(t *testing.T) {
 		f.openHost()
 		defer f.closeHost()
 		hung, thaw := f.getDisk().directory, volume.Freeze(t)
+		// A task of a move is blocked while it holds a subdirectory's slot.
+		subdirectoryID, replaced := layout.DiskID{Set: 1}, f.host.GetReplacementSignal(0)
+		blocked := f.host.subdirectories.acquire(subdirectoryID)
+		blocked.root.Store(hung)
+		defer blocked.release()
 		f.waitUntil("the drive counts as hung", func() bool { return hung.checkResponsive() != nil })
 		mounttest.MountTmpfs(t, path, testVolumeBytes, 1024)
 		f.waitUntil("the new drive is online", func() bool { return f.host.listDirectories()[0] != hung && f.host.GetStatus()[0].Err == nil })
 		requireEqual(t, "WasComplete", f.getDisk().GetState().WasComplete, false)
+		<-replaced
+		requireEqual(t, "the subdirectory's slot is abandoned", f.host.subdirectories.list()[subdirectoryID], nil)
 		f.startVoting()
 		f.requireStored(f.write("a", record.KindObject, 1))
 		if err := hung.fileSystem.Remove(filepath.Join(path, identityFile)); err == nil {

@@ -36,7 +36,7 @@ func (h *Host) watchDirectory(watched *directory) {
 		switch duration := watched.getStallDuration(); {
 		case duration == stallThreshold:
 			stalledMount = watched.fileSystem.FindRootMount()
-		case duration > hangThreshold && watched.fileSystem.FindRootMount().Replaces(stalledMount):
+		case duration > hangThreshold && h.options.subdirectoryID == nil && watched.fileSystem.FindRootMount().Replaces(stalledMount):
 			h.replaceDirectory(watched)
 			return
 		case duration == hangThreshold:
@@ -55,15 +55,26 @@ func (h *Host) watchDirectory(watched *directory) {
 func (h *Host) replaceDirectory(hung *directory) {
 	h.closeLock <- struct{}{}
 	defer func() { <-h.closeLock }()
-	successor := h.newDirectory(hung.path, hung.defaultID)
-	if successor.fileSystem = hung.fileSystem.Detach(); h.ctx.Err() != nil {
+	hung.fileSystem.Detach()
+	if h.subdirectories.abandonDrive(hung); h.ctx.Err() != nil {
 		return
 	}
+	defer close(hung.replaced)
+	successor := h.newDirectory(hung.path, hung.defaultID)
 	h.options.Logger.Info("another drive is mounted in place of one that does not respond", "disk", hung.path)
 	h.mutex.Lock()
 	h.directories[slices.Index(h.directories, hung)] = successor
 	h.mutex.Unlock()
 	h.startSupervisor(successor)
+}
+
+// GetReplacementSignal returns a channel that is closed once another drive has replaced the hung one at the given index
+// of HostOptions.Paths. Whatever is blocked on the old drive must then be started again.
+func (h *Host) GetReplacementSignal(driveIndex int) <-chan struct{} {
+	if directories := h.listDirectories(); driveIndex < len(directories) {
+		return directories[driveIndex].replaced
+	}
+	return nil
 }
 
 // getStallDuration returns a lower bound of the age of the directory's oldest file system call.

@@ -34,7 +34,7 @@ type FS struct {
 	ctx             context.Context
 	generation      atomic.Uint32
 	operationCounts [2]atomic.Int32
-	// isDetached is set by Detach. predecessorCount is the number of detached file systems that had the same Root.
+	// isDetached is set by Detach. predecessorCount is the value of detachedCount at NewFS.
 	isDetached       atomic.Bool
 	predecessorCount int
 	// resolvedRoot is the last result of ResolveRoot.
@@ -42,7 +42,9 @@ type FS struct {
 }
 
 // NewFS wraps fileSystem.
-func NewFS(ctx context.Context, fileSystem vfs.FS) *FS { return &FS{FS: fileSystem, ctx: ctx} }
+func NewFS(ctx context.Context, fileSystem vfs.FS) *FS {
+	return &FS{FS: fileSystem, ctx: ctx, predecessorCount: int(detachedCount.Load())}
+}
 
 // CheckProgress reports whether every operation has returned that began before the last call that reported true.
 // Only one goroutine may call it.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
@@ -12,6 +13,9 @@ import (
 // This file lets a new drive take the path of one whose calls never return.
 
 var errDetached = errors.New("another drive is mounted in place of this one")
+
+// detachedCount counts the calls of Detach. Like Pebble's table of locked names, it belongs to the process.
+var detachedCount atomic.Int32
 
 // mountPointUnescaper decodes the mount points of /etc/fstab and /proc/self/mountinfo.
 var mountPointUnescaper = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`)
@@ -58,10 +62,10 @@ func (f *FS) FindRootMount() (found Mount) {
 	return found
 }
 
-// Detach fails all further calls by path, which would reach the new drive at Root. It returns the FS for that drive.
-func (f *FS) Detach() *FS {
+// Detach fails all further calls by path, which would reach the new drive at Root.
+func (f *FS) Detach() {
 	f.isDetached.Store(true)
-	return &FS{FS: f.FS, Root: f.Root, ctx: f.ctx, predecessorCount: f.predecessorCount + 1}
+	detachedCount.Add(1)
 }
 
 // IsDetached reports whether Detach was called.
