@@ -18,7 +18,7 @@ const (
 	maxRefusalGap = time.Minute
 )
 
-var errExhausted = errors.New("the drive has no space for the records of its set; free space on it, or replace it with a larger one")
+var errExhausted = errors.New("the drive has no space for the records of its set; delete objects, free other space on it, or replace it with a larger one")
 
 // isExhausted reports whether a disk cannot catch up for lack of space. It counts as absent, so that it can be retired.
 func isExhausted(status *diskapi.Status) bool { return status.RefusesDeletes && !status.State.IsVoting }

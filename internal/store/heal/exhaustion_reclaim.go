@@ -1,0 +1,93 @@
+package heal
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	// A comparison of all records is repeated after minReclaimInterval, plus reclaimPauseFactor times its duration.
+	minReclaimInterval = 5 * time.Second
+	reclaimPauseFactor = 16
+	// recordOverheadBytes is about the stored size of a record without its key.
+	recordOverheadBytes = 64
+)
+
+// spaceReclaimer frees space on an exhausted disk. That disk cannot store the deletes that would free it, so the
+// reclaimer takes them from the other disks, and writes nothing.
+type spaceReclaimer struct {
+	*diskSupervisor
+	nextTime time.Time
+	// wasIndexObsolete is the result of the last comparison.
+	wasIndexObsolete bool
+}
+
+// reclaimIfDue removes the shard files of replaced objects. If the disk is still exhausted at the next call, and a new
+// index would be smaller than its own, it discards that. The disk keeps its payloads (I18).
+func (r *spaceReclaimer) reclaimIfDue(ctx context.Context, own *diskapi.Status) {
+	start := time.Now()
+	if start.Before(r.nextTime) {
+		return
+	}
+	isIndexObsolete, err := r.removeObsoleteFiles(ctx, own)
+	if isIndexObsolete && r.wasIndexObsolete {
+		err = r.discardIndex(ctx, errors.New("its drive is exhausted, and most of its records are obsolete"))
+	}
+	if err != nil {
+		r.logger.Debug("cannot free space on an exhausted disk", "error", err)
+	}
+	r.wasIndexObsolete, r.nextTime = isIndexObsolete, time.Now().Add(minReclaimInterval+reclaimPauseFactor*time.Since(start))
+}
+
+// removeObsoleteFiles compares the disk with at least Q members. It reports whether their records would take less space
+// than its own, although a new index stores each key twice until the payload is rebuilt.
+func (r *spaceReclaimer) removeObsoleteFiles(ctx context.Context, own *diskapi.Status) (isIndexObsolete bool, _ error) {
+	heartbeats, current, err := r.client.surveyDisks(ctx, r.client.layout.AllDisks().Without(r.id.Index))
+	if err != nil || !current.hasHealthyQuorum(heartbeats) {
+		return false, err
+	}
+	disks := current.members.With(r.id.Index)
+	reader := &pageReader{client: r.client, disks: disks, required: disks.Count(), check: func(index layout.DiskIndex, state *diskapi.State, bootID uint64) error {
+		if index == r.id.Index && bootID == own.Head.BootID {
+			return nil
+		}
+		return current.checkMember(index, state, bootID)
+	}}
+	var heldBytes, neededBytes int
+	err = reader.scanFrom(ctx, "", func(scanned *page) (removalErr error) {
+		err := scanned.forEachKey(func(key []byte, answers []record.Answer) {
+			if winner, _ := record.Resolve(answers); winner != nil {
+				neededBytes += 2 * (len(key) + recordOverheadBytes)
+			}
+			held := findRecord(answers, r.id.Index)
+			if held == nil {
+				return
+			}
+			heldBytes += len(key) + recordOverheadBytes
+			if held.Kind == record.KindObject && removalErr == nil && isReplacedOn(current.members, held.Version, answers) {
+				removalErr = r.service.options.Disks.RemoveShardFiles(r.id, own.Head.BootID, held.Version.WriteID)
+			}
+		})
+		return errors.Join(err, removalErr)
+	})
+	return err == nil && neededBytes < heldBytes, err
+}
+
+// isReplacedOn reports whether each of disks has a version above held, or has purged one. With Q of them, held can never win (I4).
+func isReplacedOn(disks layout.DiskMask, held record.Version, answers []record.Answer) bool {
+	return !slices.ContainsFunc(answers, func(answer record.Answer) bool {
+		switch {
+		case answer.Disks&disks == 0:
+			return false
+		case answer.Record == nil || answer.Record.Kind == record.KindAbsent:
+			return answer.Floor < held.Counter
+		}
+		return answer.Record.Version.Compare(held) <= 0
+	})
+}
