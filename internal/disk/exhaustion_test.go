@@ -10,6 +10,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/knownbug"
 )
 
 // newIncompressibleName returns size bytes that depend on seed.
@@ -48,4 +49,42 @@ func TestDiskRefusesReservationsBeforeCommitsWhileAFlushWaitsForSpace(t *testing
 		f.requireSuccess(f.tryWrite(deleted))
 		requireEqual(t, "the write-back is accepted", f.writeBack(newWrite("c", record.KindTombstone, 3), 0, 2), true)
 	})
+}
+
+// restartExhaustedDisk runs startCount catch-ups with long keys until each is refused, and restarts the disk after each.
+// It returns the error of the first start that fails.
+func restartExhaustedDisk(t *testing.T, startCount int) (startErr error) {
+	synctest.Test(t, func(t *testing.T) {
+		f, limited := startSmallDriveFixture(t)
+		f.closeHost()
+		f.openHost()
+		time.Sleep(time.Second)
+		f.requireSuccess(limited.SetCapacity(smallDriveBytes, 0))
+		time.Sleep(time.Second)
+		for counter := uint64(0); startCount > 0 && startErr == nil; startCount-- {
+			var err error
+			for ; err == nil; synctest.Wait() {
+				counter++
+				written := newWrite(newIncompressibleName(counter, 1000), record.KindTombstone, counter)
+				err = f.host.StoreCatchUpRecords(t.Context(), f.getDisk().id, f.newStep(nil).BootID, []diskapi.Change{{Key: written.key, Record: written.record}}, false)
+			}
+			f.requireError(err, diskapi.ErrFull)
+			time.Sleep(time.Second)
+			f.closeHost()
+			f.openHost()
+			startErr = f.host.GetStatus()[0].Err
+		}
+	})
+	return startErr
+}
+
+func TestCatchUpThatDoesNotFitLeavesRoomForAStart(t *testing.T) {
+	if err := restartExhaustedDisk(t, 1); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Each start writes a new MANIFEST, which holds two keys of each table.
+func TestExhaustedDiskOpensAfterRepeatedStarts(t *testing.T) {
+	knownbug.ReportOutcome(t, "drives-1", restartExhaustedDisk(t, 8))
 }

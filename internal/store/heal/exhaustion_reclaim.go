@@ -14,7 +14,7 @@ import (
 const (
 	// A comparison of all records is repeated after minReclaimInterval, plus reclaimPauseFactor times its duration.
 	minReclaimInterval = 5 * time.Second
-	reclaimPauseFactor = 16
+	reclaimPauseFactor = 8
 	// recordOverheadBytes is about the stored size of a record without its key.
 	recordOverheadBytes = 64
 )
@@ -24,25 +24,23 @@ const (
 type spaceReclaimer struct {
 	*diskSupervisor
 	nextTime time.Time
-	// wasIndexObsolete is the result of the last comparison.
-	wasIndexObsolete bool
 }
 
-// reclaimIfDue removes the shard files of replaced objects. If the disk is still exhausted at the next call, and a new
-// index would be smaller than its own, it discards that. The disk keeps its payloads (I18).
+// reclaimIfDue removes the shard files of replaced objects. If a new index would be smaller than the disk's own,
+// it discards that. The disk keeps its payloads (I18).
 func (r *spaceReclaimer) reclaimIfDue(ctx context.Context, own *diskapi.Status) {
 	start := time.Now()
 	if start.Before(r.nextTime) {
 		return
 	}
 	isIndexObsolete, err := r.removeObsoleteFiles(ctx, own)
-	if isIndexObsolete && r.wasIndexObsolete {
+	if isIndexObsolete {
 		err = r.discardIndex(ctx, errors.New("its drive is exhausted, and most of its records are obsolete"))
 	}
 	if err != nil {
 		r.logger.Debug("cannot free space on an exhausted disk", "error", err)
 	}
-	r.wasIndexObsolete, r.nextTime = isIndexObsolete, time.Now().Add(minReclaimInterval+reclaimPauseFactor*time.Since(start))
+	r.nextTime = time.Now().Add(minReclaimInterval+reclaimPauseFactor*time.Since(start))
 }
 
 // removeObsoleteFiles compares the disk with at least Q members. It reports whether their records would take less space
