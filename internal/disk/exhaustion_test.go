@@ -88,3 +88,17 @@ func TestCatchUpThatDoesNotFitLeavesRoomForAStart(t *testing.T) {
 func TestExhaustedDiskOpensAfterRepeatedStarts(t *testing.T) {
 	knownbug.ReportOutcome(t, "drives-1", restartExhaustedDisk(t, 8))
 }
+
+// The negative free space stands for ext4 after the superuser has used its reserved blocks: a freed block helps nobody else.
+func TestDeletesGoOnWithoutFreedBlocks(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		f, limited := startSmallDriveFixture(t)
+		time.Sleep(time.Second)
+		f.requireSuccess(limited.SetCapacity(smallDriveBytes, -smallDriveBytes))
+		for counter := uint64(1); counter <= 20_000 && err == nil; counter++ {
+			err = f.tryWrite(newWrite(newIncompressibleName(counter, 400), record.KindTombstone, counter))
+		}
+	})
+	knownbug.ReportOutcome(t, "suspects-9", err)
+}

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// SetCapacity limits the file system to totalBytes, of which availableBytes are free now.
+// SetCapacity limits the file system to totalBytes, of which availableBytes are free now. Freed space first makes up for a negative value.
 func (f *FS) SetCapacity(totalBytes, availableBytes int64) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -49,7 +49,7 @@ func (f *FS) allocate(path string, size int64) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	growth := max(alignToSector(size)-f.allocations[path], 0)
-	if f.totalBytes > 0 && growth > f.availableBytes {
+	if f.totalBytes > 0 && growth > max(f.availableBytes, 0) {
 		return &fs.PathError{Op: "write", Path: path, Err: syscall.ENOSPC}
 	}
 	f.allocations[path] += growth
