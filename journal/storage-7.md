@@ -19,4 +19,4 @@ Found by an independent model that tested storage.
 
 **On the real programs.** The script held in 3 of 3 runs with the budget alone, and in 3 of 3 with all parts.
 
-**Cost and limits.** A member without room for marks suspends the orphan clean-up of its set, though not purges. An exhausted disk that no longer votes does not learn of deletes, so it needs more space on its file system, or an emptied directory. Preventing that would mean refusing a set's PUTs because of one drive.
+**Cost and limits.** A member without room for marks suspends the orphan clean-up of its set, though not purges. An exhausted disk counts against the parity until deletes make room ([drives-1](drives-1.md)). Preventing that would mean refusing a set's PUTs because of one drive.

@@ -14,4 +14,4 @@ Found by an independent model that tested the suspected bugs. It was known as C1
 
 **On the real programs.** The script with a shrunken tmpfs held in 3 of 3 runs. With ext4 filled by the superuser, listings worked in 3 of 3 runs, and deletes still failed after about 3,000 keys.
 
-**Cost and limits.** Each disk preallocates twice its tables, up to 128 MiB. **Open:** after the superuser has used ext4's reserved blocks, an unprivileged node gets no freed block, so it cannot compact, and deletes end with 507.
+**Cost and limits.** Each disk preallocates twice its tables, up to 128 MiB. **Open:** after the superuser has used ext4's reserved blocks, an unprivileged node gets no freed block, so it cannot compact, and deletes end with 507 (`TestDeletesGoOnWithoutFreedBlocks`).

@@ -1,0 +1,17 @@
+# drives-1: an exhausted disk never returned after deletes
+
+Found by an independent model that tested the fixes for storage.
+
+**How it showed.** Records had exhausted one small drive. After every object was deleted, it still had no free byte and did not vote. Neither a restart nor `disk replace` helped. The release before had recovered, so this was a regression of [storage-7](storage-7.md) and [C12](C12.md).
+
+**Cause.** A disk frees space only while it votes, and its catch-up needed space. It also blocked the purge until `retire_after`, so even a new index had to take every tombstone. The author of that fix had known the first half, and had documented it as a limit.
+
+**Fix.** An exhausted disk is retired after 8 s, so its set purges. It compares its records with those of at least Q members, and removes the shard files of each version that all of them have replaced. That needs no write. If over half of its index is obsolete, it discards the index under the rule of `disk replace`. A disk that may belong to another history does neither. A catch-up that does not fit leaves the journal room for the next start.
+
+**Tried and rejected.** Without the early retirement, the test with many records still failed. Emptying the whole directory was rejected, because nothing shows that the other disks can rebuild every shard.
+
+**Tests.** `TestExhaustedDiskReturnsAfterDeletes` deletes one large object, or many records. Both cases fail without the fix, and so does `TestCatchUpThatDoesNotFitLeavesRoomForAStart`.
+
+**On the real programs.** The script held in 3 of 3 runs. It had held in 0 of 3 without the early retirement, and in 1 of 3 while the discard needed two comparisons and a catch-up could use up the journal.
+
+**Cost and limits.** Such a disk scans its set's records for up to 1/9 of the time. **Open:** deletes of a minority of objects of up to 256 KiB free nothing on it. With very long keys, repeated starts use up the ballast, and the disk stays offline until it has space or is emptied (`TestExhaustedDiskOpensAfterRepeatedStarts`).
