@@ -101,7 +101,7 @@ func TestMoveFinishesBesideAHungDrive(t *testing.T) {
 		})))
 		time.Sleep(5 * time.Second) // The periodic check of shard files blocks.
 		s.getProcess(0).fileSystem.isFirstDriveFailing.Store(true)
-		s.waitUntil("the disk is retired", func() bool { return s.isRetired(0, 1) })
+		s.waitUntil("the disk is retired", func() bool { return s.isRetired(0, 2) })
 		s.startSplit()
 		s.waitUntilMoved()
 		s.readAndList(s.strict)
