@@ -28,14 +28,18 @@ func (c *catchUp) getRecoveryVersion() uint64 {
 // hasMissedRecovery reports whether one of statuses has finished a recovery without the disk of checked. Every
 // survivor joins a recovery before any disk can finish it.
 func hasMissedRecovery(checked *diskapi.Status, statuses *replies[diskapi.Status]) bool {
-	return checked.Integrity != diskapi.IntegrityBlank &&
-		statuses.selectDisks(func(peer *diskapi.Status) bool {
-			return peer.State.WasComplete && peer.FinishedRecovery > checked.JoinedRecovery
-		}) != 0
+	return statuses.selectDisks(func(peer *diskapi.Status) bool {
+		return peer.State.WasComplete && peer.FinishedRecovery > checked.JoinedRecovery
+	}) != 0
+}
+
+// isGivenUp is hasMissedRecovery for a disk that does not count as blank yet.
+func isGivenUp(checked *diskapi.Status, statuses *replies[diskapi.Status]) bool {
+	return checked.Integrity != diskapi.IntegrityBlank && hasMissedRecovery(checked, statuses)
 }
 
 func selectGivenUp(statuses *replies[diskapi.Status]) layout.DiskMask {
-	return statuses.selectDisks(func(status *diskapi.Status) bool { return hasMissedRecovery(status, statuses) })
+	return statuses.selectDisks(func(status *diskapi.Status) bool { return isGivenUp(status, statuses) })
 }
 
 // selectForgotten returns the disks whose last boot or floor their set has lost, in a recovery or in a restore. It
@@ -79,7 +83,7 @@ func (c *catchUp) excludeDivergent(ctx context.Context, statuses *replies[diskap
 		givenUp |= selectGivenUp(statuses)
 	}
 	switch {
-	case givenUp.Has(c.id.Index) || hasMissedRecovery(c.own, statuses):
+	case givenUp.Has(c.id.Index) || isGivenUp(c.own, statuses):
 		// Until the set works without this disk, the operator may still go back to all the old ones.
 		if c.recovery == nil && (statuses.selectDisks(isVoting)&^givenUp).Count() < c.required {
 			return errGivenUp

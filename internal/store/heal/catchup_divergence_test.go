@@ -136,3 +136,41 @@ func TestGivenUpDiskRevivesNothingAndStopsNoOther(t *testing.T) {
 		})
 	}
 }
+
+// The given-up disk has a deletion of the bucket's name, in a higher slot than the creation after the first recovery.
+func TestSecondRecoveryTakesNoBucketRecordFromAGivenUpDisk(t *testing.T) {
+	runCluster(t, testOptions{}, func(c *testCluster) {
+		ctx := c.t.Context()
+		c.check(c.buckets.Create(ctx, "name"))
+		c.check(c.buckets.Delete(ctx, "name"))
+		time.Sleep(5 * time.Second)
+		original := c.copyNode(0)
+		for index := range layout.NodeIndex(4) {
+			c.wipeNode(index)
+		}
+		for index := range layout.NodeIndex(4) {
+			c.StartNode(index)
+		}
+		_, err := c.services[2].RecoverSet(ctx, 0, RecoverOptions{})
+		c.check(err)
+		c.check(c.buckets.Create(ctx, "name"))
+		time.Sleep(5 * time.Second)
+
+		c.wipeNode(1)
+		c.restoreNode(0, original)
+		c.StartNode(1)
+		// After an interrupted command, the disk is blank and still has its records.
+		for _, isDryRun := range []bool{true, false} {
+			time.Sleep(5 * time.Second)
+			report, err := c.services[2].RecoverSet(ctx, 0, RecoverOptions{DryRun: isDryRun})
+			if c.check(err); len(report.RestoredBuckets) > 0 {
+				c.t.Errorf("isDryRun=%t: expected no restored bucket, actual %v", isDryRun, report.RestoredBuckets)
+			}
+			if isDryRun {
+				c.check(c.Nodes[0].Host.MarkGivenUp(ctx, getDiskID(0), c.inspectDisk(0).Head.BootID))
+			}
+		}
+		_, err = c.buckets.Get(ctx, "name")
+		c.check(err)
+	})
+}
