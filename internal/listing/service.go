@@ -60,6 +60,7 @@ type Service struct {
 
 	walkSlots       *semaphore.Weighted
 	queuedWalkCount atomic.Int32
+	walkReserve     walkReserve
 	// bypassesPeers is set while this gateway can walk and the nodes that share walks and blocks cannot, as in a partial
 	// partition. isProbingPeers is set during the shared walk that tests whether that has ended.
 	bypassesPeers, isProbingPeers atomic.Bool

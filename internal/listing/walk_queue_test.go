@@ -2,6 +2,7 @@ package listing
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,6 +25,30 @@ func TestWalksOfOnePageShareTheQueueTimeout(t *testing.T) {
 		err := reader.acquireWalkSlot(t.Context())
 		if elapsed := time.Since(startTime); !errors.Is(err, rpc.ErrOverloaded) || elapsed != walkQueueTimeout {
 			t.Errorf("expected ErrOverloaded after %v, actual %v after %v", walkQueueTimeout, err, elapsed)
+		}
+	})
+}
+
+func TestSlowWalksOfOneKeyDoNotDelayOtherKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := &Service{walkSlots: semaphore.NewWeighted(maxConcurrentWalks)}
+		for range 2 { // The second round needs the slots of the first.
+			var releases []func()
+			for index, expectedCount := range []int{maxConcurrentWalks, reservedWalksPerKey, reservedWalksPerKey, 0} {
+				admittedCount := 0
+				for range 2 * maxConcurrentWalks {
+					reader := &pageReader{service: service, accessKeyID: strconv.Itoa(index)}
+					if release, err := reader.admitWalk(t.Context()); err == nil {
+						releases, admittedCount = append(releases, release), admittedCount+1
+					}
+				}
+				if admittedCount != expectedCount {
+					t.Errorf("key %d: expected %d walks, actual %d", index, expectedCount, admittedCount)
+				}
+			}
+			for _, release := range releases {
+				release()
+			}
 		}
 	})
 }

@@ -26,6 +26,8 @@ type Request struct {
 	ReturnsToken bool
 	// ForcesWalk excludes cached blocks.
 	ForcesWalk bool
+	// AccessKeyID, which may be empty, selects the share of walk slots that the page uses.
+	AccessKeyID string
 }
 
 // GetSize returns the number of entries of a full page.

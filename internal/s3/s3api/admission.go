@@ -13,9 +13,13 @@ const (
 	// request that arrives behind stalled clients outlasts them.
 	queueTimeout     = 5 * time.Second
 	evictionInterval = 100 * time.Millisecond
-	// A flow whose oldest request has waited for standingQueueAge has a standing queue, which is cut to 1/standingQueueDivisor of
-	// maxQueueLength. A longer one would serve no more requests, and each waiter costs a connection and its TLS handshake.
+	// A flow has a standing queue if its oldest request has waited for maxWait, or for standingQueueAge while the flow's
+	// requests are being refused. That queue is cut to 1/standingQueueDivisor of maxQueueLength. A longer
+	// one would serve no more requests, and each waiter costs a connection and its TLS handshake.
 	standingQueueAge, standingQueueDivisor = 250 * time.Millisecond, 4
+	// Beyond its slots and its memory, a pool has a reserve of 1/reserveDivisor for the flows that hold little. A request
+	// that makes progress is never evicted, so the long requests of one flow would otherwise exclude all others.
+	reserveDivisor = 8
 )
 
 // flowID identifies the requests that share one part of a pool. The keys of batch deletes are a flow of their own,
@@ -48,11 +52,12 @@ type admission struct {
 
 	mutex sync.Mutex // guards the fields below, and those of each slot that precede its own mutex
 	free  []*slot
-	// freeBytes is negative only while a request that exceeds the whole capacity runs alone.
+	// freeBytes is negative while the reserve is in use, or a request that exceeds the whole capacity runs alone.
 	freeBytes int64
-	// heldCounts and queues have no empty entries. A queue holds waiter values, oldest first.
+	// heldCounts and queues have no empty entries. heldBytes has the keys of heldCounts.
 	heldCounts  map[flowID]int
-	queues      map[flowID]*list.List
+	heldBytes   map[flowID]int64
+	queues      map[flowID]*flowQueue
 	queueLength int
 	// queueOrder has the keys of queues, the least recently served first.
 	queueOrder []flowID
@@ -61,14 +66,34 @@ type admission struct {
 	active list.List
 	// isExpiryScheduled and isEvictionScheduled are set while the respective timer runs.
 	isExpiryScheduled, isEvictionScheduled bool
-	// sheddingTime is when a standing queue last refused a request.
+	demand                                 demandMeter
+}
+
+// flowQueue holds the waiter values of one flow, in the order of their batchTime and then of their arrival.
+type flowQueue struct {
+	list.List
+	// sheddingTime is when the queue last refused a request because of its length.
 	sheddingTime time.Time
-	demand       demandMeter
+}
+
+// insertWaiter puts the keys of older batches first. If all batches advanced together, all could reach their timeout.
+func (q *flowQueue) insertWaiter(added waiter) *list.Element {
+	isLater := func(element *list.Element) bool { return element.Value.(waiter).batchTime.After(added.batchTime) }
+	if q.Len() == 0 || !isLater(q.Back()) {
+		return q.PushBack(added)
+	}
+	next := q.Front()
+	for !isLater(next) {
+		next = next.Next()
+	}
+	return q.InsertBefore(added, next)
 }
 
 type waiter struct {
 	byteCount   int64
 	arrivalTime time.Time
+	// batchTime is the start of the waiter's batch delete, or zero.
+	batchTime time.Time
 	// granted receives nil if the waiter is refused.
 	granted chan *slot
 }
@@ -87,8 +112,8 @@ type slot struct {
 
 func newAdmission(options poolOptions, metrics *metrics) *admission {
 	a := &admission{
-		poolOptions: options, slots: make([]slot, options.slotCount), metrics: metrics,
-		freeBytes: options.capacityBytes, heldCounts: map[flowID]int{}, queues: map[flowID]*list.List{}, limit: options.slotCount,
+		poolOptions: options, slots: make([]slot, options.slotCount+(options.slotCount+reserveDivisor-1)/reserveDivisor), metrics: metrics,
+		freeBytes: options.capacityBytes, heldCounts: map[flowID]int{}, heldBytes: map[flowID]int64{}, queues: map[flowID]*flowQueue{}, limit: options.slotCount,
 	}
 	for index := range a.slots {
 		a.slots[index].admission = a
@@ -98,19 +123,19 @@ func newAdmission(options poolOptions, metrics *metrics) *admission {
 }
 
 // acquire returns a slot that the caller must release, errSlowDown, or the error of ctx. Unless mayWait is set, it fails instead of waiting.
-func (a *admission) acquire(ctx context.Context, flow flowID, byteCount int64, mayWait bool) (*slot, error) {
+func (a *admission) acquire(ctx context.Context, flow flowID, batchTime time.Time, byteCount int64, mayWait bool) (*slot, error) {
 	a.mutex.Lock()
 	now, flowCount := time.Now(), a.heldCounts[flow]+1
 	if queue := a.queues[flow]; queue != nil {
 		flowCount += queue.Len()
-		if a.maxWait > 0 && queue.Len() >= a.maxQueueLength/standingQueueDivisor && now.Sub(queue.Front().Value.(waiter).arrivalTime) > standingQueueAge {
-			mayWait, a.demand.peak.isShedding, a.sheddingTime = false, true, now
+		if !flow.isBatch && a.mustCutLocked(queue, now) { // A cut would refuse the keys of the oldest batch too.
+			mayWait, a.demand.peak.isShedding, queue.sheddingTime = false, true, now
 		}
 	}
 	a.demand.addRequest(flow.accessKeyID, now, a.countRequestsLocked()+1, flowCount)
-	isAdmitted := a.queueLength == 0 && a.hasRoomLocked(byteCount) && a.isBelowLimitLocked(now)
+	isAdmitted := a.queueLength == 0 && a.hasRoomLocked(flow, byteCount) && a.isBelowLimitLocked(now)
 	if !isAdmitted && mayWait {
-		return a.unlockAndWait(ctx, flow, waiter{byteCount, now, make(chan *slot, 1)})
+		return a.unlockAndWait(ctx, flow, waiter{byteCount, now, batchTime, make(chan *slot, 1)})
 	}
 	defer a.mutex.Unlock()
 	if !isAdmitted {
@@ -119,11 +144,25 @@ func (a *admission) acquire(ctx context.Context, flow flowID, byteCount int64, m
 	return a.assignLocked(flow, byteCount, now), nil
 }
 
-// countRequestsLocked counts the running and the waiting requests.
-func (a *admission) countRequestsLocked() int { return a.slotCount - len(a.free) + a.queueLength }
+// mustCutLocked reports whether queue is a standing queue that accepts no further request.
+func (a *admission) mustCutLocked(queue *flowQueue, now time.Time) bool {
+	maxAge := a.maxWait
+	if now.Sub(queue.sheddingTime) < a.maxWait {
+		maxAge = standingQueueAge
+	}
+	return a.maxWait > 0 && queue.Len() >= a.maxQueueLength/standingQueueDivisor && now.Sub(queue.Front().Value.(waiter).arrivalTime) > maxAge
+}
 
-func (a *admission) hasRoomLocked(byteCount int64) bool {
-	return len(a.free) == a.slotCount || len(a.free) > 0 && byteCount <= a.freeBytes
+func (a *admission) countRunningLocked() int { return len(a.slots) - len(a.free) }
+
+// countRequestsLocked counts the running and the waiting requests.
+func (a *admission) countRequestsLocked() int { return a.countRunningLocked() + a.queueLength }
+
+// hasRoomLocked lets a flow use the reserve while it holds less than remains of it. So each flow leaves about half for the next.
+func (a *admission) hasRoomLocked(flow flowID, byteCount int64) bool {
+	hasSlot := a.countRunningLocked() < a.slotCount || a.heldCounts[flow] < len(a.free)
+	hasMemory := byteCount <= a.freeBytes || a.heldBytes[flow]+byteCount <= a.freeBytes+a.capacityBytes/reserveDivisor
+	return a.countRunningLocked() == 0 || hasSlot && hasMemory
 }
 
 func (a *admission) isBelowLimitLocked(now time.Time) bool {
@@ -143,20 +182,24 @@ func (a *admission) assignLocked(flow flowID, byteCount int64, now time.Time) *s
 	assigned.flow, assigned.byteCount, assigned.assignTime, assigned.activeElement = flow, byteCount, now, a.active.PushBack(assigned)
 	a.free, a.freeBytes = a.free[:len(a.free)-1], a.freeBytes-byteCount
 	a.heldCounts[flow]++
+	a.heldBytes[flow] += byteCount
 	return assigned
 }
 
 func (a *admission) unlockAndWait(ctx context.Context, flow flowID, added waiter) (*slot, error) {
 	if a.queues[flow] == nil {
-		a.queues[flow], a.queueOrder = list.New(), append(a.queueOrder, flow)
+		a.queues[flow], a.queueOrder = new(flowQueue), append(a.queueOrder, flow)
 	}
-	element := a.queues[flow].PushBack(added)
+	element := a.queues[flow].insertWaiter(added)
 	if a.queueLength++; a.queueLength > a.maxQueueLength {
 		refusedFlow := flow
 		for _, candidate := range a.queueOrder {
 			if a.queues[candidate].Len() > a.queues[refusedFlow].Len() {
 				refusedFlow = candidate
 			}
+		}
+		if !refusedFlow.isBatch {
+			a.queues[refusedFlow].sheddingTime = added.arrivalTime
 		}
 		a.dequeueLocked(refusedFlow, a.queues[refusedFlow].Back()) <- nil
 	}
@@ -216,7 +259,7 @@ func (a *admission) scheduleEvictionLocked() {
 
 // evictStalledClientsLocked interrupts at most one stalled client for each waiting request.
 func (a *admission) evictStalledClientsLocked() {
-	if a.active.Len() >= a.limit && len(a.free) > 0 {
+	if a.active.Len() >= a.limit && a.countRunningLocked() < a.slotCount {
 		return // The requests wait for the limit, toward which a stalled client does not count.
 	}
 	for index, remainingCount := 0, a.queueLength; index < len(a.slots) && remainingCount > 0; index++ {
@@ -248,7 +291,9 @@ func (s *slot) release() {
 	a := s.admission
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.heldBytes[s.flow] -= s.byteCount
 	if a.heldCounts[s.flow]--; a.heldCounts[s.flow] == 0 {
+		delete(a.heldBytes, s.flow)
 		delete(a.heldCounts, s.flow)
 	}
 	a.active.Remove(s.activeElement) // It ignores an element that has expired.
@@ -272,12 +317,12 @@ func (a *admission) grantSlotsLocked() {
 		element := a.queues[flow].Front()
 		next := element.Value.(waiter)
 		switch {
-		case !a.hasRoomLocked(next.byteCount):
+		case !a.hasRoomLocked(flow, next.byteCount):
 			return
 		case !a.isBelowLimitLocked(now):
 			a.scheduleLocked(&a.isExpiryScheduled, a.getExpiryDelayLocked(now), a.grantSlotsLocked)
 			return
-		case a.maxWait > 0 && now.Sub(next.arrivalTime) > a.maxWait && a.sheddingTime.After(next.arrivalTime):
+		case a.maxWait > 0 && now.Sub(next.arrivalTime) > a.maxWait && a.queues[flow].sheddingTime.After(next.arrivalTime):
 			a.dequeueLocked(flow, element) <- nil
 		default:
 			a.queueOrder = append(slices.DeleteFunc(a.queueOrder, func(other flowID) bool { return other == flow }), flow)

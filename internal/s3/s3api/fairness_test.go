@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/usage"
+	"shardwalk/internal/store/object"
 	"shardwalk/internal/system/timing"
 )
 
@@ -136,7 +137,7 @@ func TestFloodLeavesCoresForOtherRequests(t *testing.T) {
 			node.measureSlowest(30, test.accessKeyID, test.method, test.target)
 			rate := node.measureRate(func() {
 				// Without a limit, it would take 350 ms.
-				if slowest := node.measureSlowest(30, test.accessKeyID, test.method, test.target); slowest > 2*(peerTime+serviceTime) {
+				if slowest := node.measureSlowest(30, test.accessKeyID, test.method, test.target); slowest > peerTime+serviceTime+sharedTargetDelay*3/2 {
 					t.Errorf("%+v: the slowest request took %v", test, slowest)
 				}
 			})
@@ -157,7 +158,7 @@ func TestListingFloodLeavesCoresForAnotherKey(t *testing.T) {
 		const capacity = float64(coreCount * time.Second / serviceTime)
 		node := newModelNode(t, 512, coreCount, serviceTime, 0)
 		node.startLimiter(keepReport)
-		node.startFlood(64, http.MethodGet, "/bucket")
+		node.startFlood(200, http.MethodGet, "/bucket")
 		if rate := node.measureRate(func() { time.Sleep(time.Second) }); rate < 0.98*capacity {
 			t.Errorf("the flood alone has %.0f of %.0f pages a second", rate, capacity)
 		}
@@ -169,6 +170,10 @@ func TestListingFloodLeavesCoresForAnotherKey(t *testing.T) {
 		})
 		if rate < 0.4*capacity {
 			t.Errorf("the node served %.0f of %.0f pages a second", rate, capacity)
+		}
+		time.Sleep(2*activityTimeout + time.Second)
+		if rate := node.measureRate(func() { time.Sleep(time.Second) }); rate < 0.98*capacity {
+			t.Errorf("after the other key has stopped, the flood has %.0f of %.0f pages a second", rate, capacity)
 		}
 	})
 }
@@ -250,6 +255,78 @@ func TestModerateLoadKeepsItsRateOnOverloadedNodes(t *testing.T) {
 			latencies := node.sendAtRate(test.requestsPerSecond, 4*time.Second, test.method, test.target)
 			if slowest := slices.Max(latencies[http.StatusOK]); len(latencies) != 1 || slowest > peerTime {
 				t.Errorf("%+v: %d statuses, and the slowest request took %v", test, len(latencies), slowest)
+			}
+		})
+	}
+}
+
+func TestModerateWritesKeepTheirRateOnTheOnlyBusyGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peerTime = 100 * time.Millisecond
+		node := newModelNode(t, 512, 512, 0, peerTime)
+		node.startLimiter(func(report *LoadReport) { report.Load = Load{CoreWait: time.Second, ListingKeyIDs: []string{"reader"}} })
+		latencies := node.sendAtRate(750, 4*time.Second, http.MethodPut, "/bucket/key")
+		if slowest := slices.Max(latencies[http.StatusOK]); len(latencies) != 1 || slowest > peerTime {
+			t.Errorf("%d statuses, and the slowest request took %v", len(latencies), slowest)
+		}
+	})
+}
+
+func TestWriteLimitFollowsTheMedianDelayBesideListings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount, balancedLimit = 400, 100
+		handler := newTestHandler(512, nil)
+		pool := handler.smallWrites
+		// The delay is proportional to the running writes, and ten times as high on one node in three.
+		runIntervals := func(listingKeyIDs []string, delayPerWrite time.Duration) {
+			for range 50 {
+				time.Sleep(LimitInterval)
+				pool.demand.addRequest("writer", time.Now(), writeCount, writeCount)
+				for _, factor := range []int{1, 1, 10} {
+					coreWait := time.Duration(factor*min(pool.limit, writeCount)) * delayPerWrite / coreWaitsPerCall
+					handler.Limiter.AddReport(LoadReport{Load: Load{CoreWait: coreWait, RequestCount: writeCount, ListingKeyIDs: listingKeyIDs}})
+				}
+				handler.Limiter.AdjustLimits(modelNodeCount)
+			}
+		}
+		listers := []string{"reader"}
+		if runIntervals(listers, sharedTargetDelay/balancedLimit); pool.limit < balancedLimit/2 || pool.limit > 2*balancedLimit {
+			t.Errorf("expected a limit near %d, actual %d", balancedLimit, pool.limit)
+		}
+		if runIntervals(listers, sharedTargetDelay); pool.limit != minNodeLimit {
+			t.Errorf("expected the lowest limit %d on saturated nodes, actual %d", minNodeLimit, pool.limit)
+		}
+		if runIntervals(listers, 0); pool.limit < writeCount {
+			t.Errorf("expected no waiting writes on idle cores, actual limit %d", pool.limit)
+		}
+		if runIntervals(nil, sharedTargetDelay/balancedLimit); pool.limit < writeCount {
+			t.Errorf("expected no waiting writes without listings, actual limit %d", pool.limit)
+		}
+	})
+}
+
+func TestWriteLimitAppliesOnlyToSmallUploads(t *testing.T) {
+	const clientCount, limit = 40, 2
+	for size, expectedCount := range map[int64]int32{100: limit, object.MaxInlineSize: limit, object.MaxInlineSize + 1: clientCount} {
+		synctest.Test(t, func(t *testing.T) {
+			var runningCount atomic.Int32
+			handler := newTestHandler(512, func(r *request) error {
+				runningCount.Add(1)
+				<-t.Context().Done()
+				return r.writeBody(http.StatusOK, nil)
+			})
+			handler.Limiter.applyLimit(limit, handler.Limiter.others...)
+			for range clientCount {
+				upload := httptest.NewRequest(http.MethodPut, "/bucket/key", nil)
+				upload.ContentLength = size
+				go handler.ServeHTTP(httptest.NewRecorder(), signRequest(t, upload, "writer"))
+			}
+			if synctest.Wait(); runningCount.Load() != expectedCount {
+				t.Errorf("size=%d: expected %d running uploads, actual %d", size, expectedCount, runningCount.Load())
+			}
+			handler.Limiter.applyLimit(clientCount, handler.Limiter.others...)
+			if synctest.Wait(); runningCount.Load() != clientCount {
+				t.Errorf("size=%d: %d uploads run at the limit %d", size, runningCount.Load(), clientCount)
 			}
 		})
 	}

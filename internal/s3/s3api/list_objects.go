@@ -150,7 +150,7 @@ func (r *request) describePage(document *listxml.Page, variant *listVariant, que
 func parseListRequest(r *request, variant *listVariant) (*listing.Request, error) {
 	query := &listing.Request{
 		Listing: token.Listing{BucketName: r.bucket, Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter")},
-		After:   r.query.Get(variant.afterParameter), ReturnsToken: variant.usesTokens,
+		After:   r.query.Get(variant.afterParameter), ReturnsToken: variant.usesTokens, AccessKeyID: r.identity.AccessKeyID,
 	}
 	if size := max(len(query.Prefix), len(query.Delimiter), len(query.After)); size > maxListParameterBytes {
 		return nil, newInvalidArgument("prefix, delimiter and %s may have %d bytes each, not %d.", variant.afterParameter, maxListParameterBytes, size)
