@@ -45,6 +45,8 @@ type Options struct {
 	Cache      *listcache.Cache
 	TokenKey   []byte
 	Now        func() time.Time
+	// CheckClock, which may be nil, fails while Now may be wrong.
+	CheckClock func() error
 	// ForcesWalk serves every page from a fresh walk. It needs no cache memory, and is off because each page
 	// then costs tens of times more. Turn it on to rule out the cache in a diagnosis (journal/listing-wave.md).
 	ForcesWalk bool
@@ -120,7 +122,7 @@ func (s *Service) List(ctx context.Context, request *Request, sink page.Sink) (P
 	pass := token.Token{Position: request.GetPositionAfter(request.After)}
 	if request.Token != nil {
 		var err error
-		if pass, err = s.tokens.Decode(request.Listing, *request.Token, s.options.Now()); err != nil {
+		if pass, err = s.tokens.DecodeByClock(request.Listing, *request.Token, s.options.Now, s.options.CheckClock); err != nil {
 			return Page{}, err
 		}
 	}

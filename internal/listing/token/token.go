@@ -110,6 +110,19 @@ func (c *Codec) Decode(listing Listing, text string, now time.Time) (Token, erro
 	return decodeFields(listing, signed.content, now)
 }
 
+// DecodeByClock is Decode at the time now. In place of ErrExpired it returns any error of checkClock, which may be nil.
+func (c *Codec) DecodeByClock(listing Listing, text string, now func() time.Time, checkClock func() error) (Token, error) {
+	decoded, err := c.Decode(listing, text, now())
+	if !errors.Is(err, ErrExpired) || checkClock == nil {
+		return decoded, err
+	}
+	if err := checkClock(); err != nil {
+		return Token{}, err
+	}
+	// The check may have corrected the clock.
+	return c.Decode(listing, text, now())
+}
+
 // Signed is a token whose MAC has not been verified.
 type Signed struct{ content, mac []byte }
 

@@ -2,9 +2,12 @@ package simulation
 
 import (
 	"context"
+	"net/http"
 	"testing"
 	"time"
 
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/s3/s3client"
 )
 
@@ -41,5 +44,24 @@ func TestWrongClocksDoNotChangeTheAgeOfAToken(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// The gateway is 20 minutes ahead, and cannot read the other clocks when it gets its first token.
+func TestUnconfirmedClockExpiresNoToken(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		s.strict.putObject("other")
+		s.machines[4].clockOffset.Store(int64(20 * time.Minute))
+		request := s3client.ListRequest{Bucket: mainBucket, MaxKeys: 1}
+		first, err := s.getProcess(0).s3.ListObjects(context.Background(), request)
+		s.requireNoError(err)
+		request.ContinuationToken = first.NextContinuationToken
+		s.setRules(matchAll(rpctest.Hold, diskapi.ReadClock.ID))
+		if _, err := s.getProcess(4).s3.ListObjects(context.Background(), request); s3client.GetStatusCode(err) != http.StatusServiceUnavailable {
+			s.test.Errorf("expected status 503, actual error=%v", err)
+		}
+		s.setRules()
+		_, err = s.getProcess(4).s3.ListObjects(context.Background(), request)
+		s.requireNoError(err)
 	})
 }
