@@ -40,7 +40,7 @@ func (r *spaceReclaimer) reclaimIfDue(ctx context.Context, own *diskapi.Status) 
 	if err != nil {
 		r.logger.Debug("cannot free space on an exhausted disk", "error", err)
 	}
-	r.nextTime = time.Now().Add(minReclaimInterval+reclaimPauseFactor*time.Since(start))
+	r.nextTime = time.Now().Add(minReclaimInterval + reclaimPauseFactor*time.Since(start))
 }
 
 // removeObsoleteFiles compares the disk with at least Q members. It reports whether their records would take less space

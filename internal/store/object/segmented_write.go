@@ -1,8 +1,8 @@
 package object
 
 import (
-	"cmp"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"fmt"
