@@ -1,0 +1,75 @@
+package s3api
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shardwalk/internal/testkit/knownbug"
+)
+
+func TestKnownBugDeleteObjectsRefusesTwoLegalKeysTogether(t *testing.T) {
+	const first, second = "<Object><Key>&#1;</Key></Object>", "<Object><Key>&#x10FF01;</Key></Object>"
+	for _, target := range []string{first, second} {
+		if _, err := parseDeleteRequest([]byte("<Delete>" + target + "</Delete>")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, violation := parseDeleteRequest([]byte("<Delete>" + first + second + "</Delete>"))
+	knownbug.ReportOutcome(t, "A18", violation)
+}
+
+func TestKnownBugLargePagesBypassTheListingLimit(t *testing.T) {
+	const limit, requestCount = 2, 10
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		var startedCount atomic.Int32
+		body := make([]byte, slotBytes+1)
+		node := &modelNode{T: t, handler: newMemoryTestHandler(1<<30, func(handler *Handler, r *request) error {
+			return handler.limitResponse(func(r *request) error {
+				startedCount.Add(1)
+				time.Sleep(time.Millisecond)
+				return r.writeBody(http.StatusOK, body)
+			})(r)
+		})}
+		node.handler.Limiter.listings.setLimit(limit)
+		var clients sync.WaitGroup
+		for range requestCount {
+			clients.Go(func() { node.sendRequest(t.Context(), "reader", http.MethodGet, "/bucket") })
+		}
+		if synctest.Wait(); startedCount.Load() > limit {
+			violation = fmt.Errorf("%d pages are built at once under a limit of %d", startedCount.Load(), limit)
+		}
+		clients.Wait()
+	})
+	knownbug.ReportOutcome(t, "C7", violation)
+}
+
+// delayedWriter takes its own duration for each write.
+type delayedWriter time.Duration
+
+func (w delayedWriter) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(w))
+	return len(data), nil
+}
+
+func TestKnownBugSlowLogDriveDelaysDeletes(t *testing.T) {
+	const writeTime = time.Second
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		handler := newTestHandler(1, func(r *request) error { return r.writeBody(http.StatusNoContent, nil) })
+		handler.options.RequestLog = slog.NewJSONHandler(delayedWriter(writeTime), nil)
+		server, startTime := startPipeServer(t, NewServer(handler)), time.Now()
+		expectResponse(t, server.sendHeader(http.MethodDelete, "/bucket/key", 0), http.StatusNoContent, "")
+		if latency := time.Since(startTime); latency >= writeTime {
+			violation = fmt.Errorf("the response to a DELETE waited %v for the request log", latency)
+		}
+		time.Sleep(writeTime)
+	})
+	knownbug.ReportOutcome(t, "A13", violation)
+}
