@@ -55,7 +55,7 @@ func testSemicolonsInQueries(f *s3Fixture) {
 func testUploadsWithoutLength(f *s3Fixture) {
 	f.putObject("key", []byte("original"))
 	for _, query := range []string{"x-id=PutObject", "partNumber=1&uploadId=" + *f.createUpload("key", "", "").id} {
-		target, err := url.Parse(f.presignURL("/key?"+query))
+		target, err := url.Parse(f.presignURL("/key?" + query))
 		f.expectSuccess(err)
 		connection, err := net.Dial("tcp", target.Host)
 		f.expectSuccess(err)
@@ -95,10 +95,10 @@ func testUnusualReads(f *s3Fixture) {
 
 func testPresignedEmptyChecksum(f *s3Fixture) {
 	for checksum, expectedStatus := range map[string]int{"AAAAAA==": http.StatusOK, "AAAAAQ==": http.StatusBadRequest} {
-		put := f.presignURL("/key?x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32="+url.QueryEscape(checksum))
+		put := f.presignURL("/key?x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32=" + url.QueryEscape(checksum))
 		f.expectEqual(checksum, expectedStatus, f.sendUnsignedRequest(http.MethodPut, put, "content").statusCode)
 	}
-	explicit := f.presignURL("/key?x-amz-checksum-crc32="+url.QueryEscape("AAAAAA=="))
+	explicit := f.presignURL("/key?x-amz-checksum-crc32=" + url.QueryEscape("AAAAAA=="))
 	f.expectEqual("status with a checksum that the caller has supplied", http.StatusBadRequest, f.sendUnsignedRequest(http.MethodPut, explicit, "other").statusCode)
 	f.expectContent("key", []byte("content"))
 }
