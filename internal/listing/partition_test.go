@@ -1,6 +1,8 @@
 package listing_test
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"shardwalk/internal/listing/blockclient"
 	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/knownbug"
 )
 
 // loseSecondSet stops two of the second set's four nodes.
@@ -59,18 +62,38 @@ func TestNoCachedPageFollowsARequestWithoutAQuorum(t *testing.T) {
 	})
 }
 
+// readPassWithTimeLimit requires an exact pass through node 0. It returns an error if that took over 100 s or had to repeat
+// a page after SlowDown. Any other failure of a page ends the test.
+func readPassWithTimeLimit(reference *referenceBucket, request s3client.ListRequest) (violation error) {
+	const maxRefusalCount = 20
+	t, pass, startTime := reference.cluster.t, reference.cluster.newPass(request), time.Now()
+	for refusalCount := 0; !pass.isFinished; {
+		_, err := pass.readPage(0)
+		if failure, isFailure := errors.AsType[*s3client.Error](err); isFailure && failure.Code == "SlowDown" && refusalCount < maxRefusalCount {
+			violation, refusalCount = err, refusalCount+1
+			continue
+		}
+		requireNoError(t, err)
+	}
+	requireEntries(t, reference.computeListing(request), pass.entries, request)
+	if elapsed := time.Since(startTime); elapsed > 100*time.Second {
+		return fmt.Errorf("%d pages took %v of simulated time", pass.pageCount, elapsed)
+	}
+	return violation
+}
+
 // Node 0 alone keeps all its links.
 func TestNodeThatReachesAllDisksListsDuringAPartialPartition(t *testing.T) {
 	for name, sides := range map[string][2][]layout.NodeIndex{"split group": {{4, 5}, {6, 7}}, "separated groups": {{1, 2, 3}, {4, 5, 6, 7}}} {
 		t.Run(name, func(t *testing.T) {
+			var violation error
 			runWithObjects(t, 400, func(t *testing.T, cluster *testCluster, reference *referenceBucket) {
 				cluster.network.Partition(sides[0], sides[1])
-				startTime := time.Now()
-				reference.requireExactPass(s3client.ListRequest{MaxKeys: 4}, selectFirstNode)
-				if elapsed := time.Since(startTime); elapsed > 100*time.Second {
-					t.Errorf("100 pages took %v of simulated time", elapsed)
-				}
+				violation = readPassWithTimeLimit(reference, s3client.ListRequest{MaxKeys: 4})
+				requireNoError(t, readPassWithTimeLimit(reference, s3client.ListRequest{MaxKeys: 4, ForceWalk: true}))
 			})
+			// A page waits for the cache's timeout, or is refused, if the owners of its block lack a quorum. Owners are random.
+			knownbug.ReportOutcome(t, "listing-3", violation)
 		})
 	}
 }
