@@ -46,6 +46,23 @@ func TestNotImplementedDoesNotWaitForAPausedEndpoint(t *testing.T) {
 	})
 }
 
+func TestEndpointThatAnswersInTimeWinsOverNotImplemented(t *testing.T) {
+	for servingIndex := range 4 {
+		synctest.Test(t, func(t *testing.T) {
+			err := runHedged(t.Context(), newUnconnectedGroup(), func(_ context.Context, index int) error {
+				if index != servingIndex {
+					return &s3client.Error{StatusCode: http.StatusNotImplemented}
+				}
+				time.Sleep(100 * time.Millisecond)
+				return nil
+			})
+			if err != nil {
+				t.Errorf("servingIndex=%d: expected success, actual %v", servingIndex, err)
+			}
+		})
+	}
+}
+
 // slowBody returns one byte every 100 ms.
 type slowBody struct{}
 
@@ -61,7 +78,8 @@ func TestArrivingReplyGetsOneHedgeAndNoTimeout(t *testing.T) {
 		err := group.Repeat(t.Context(), func(ctx context.Context) error {
 			return runHedged(ctx, group, func(ctx context.Context, _ int) error {
 				attemptCount.Add(1)
-				_, err := io.CopyN(io.Discard, s3client.NewProgressReader(ctx, slowBody{}), int64(20*group.AttemptTimeout.Seconds()))
+				// An odd byte count ends the reply between two ticks of the hedge timer. A simultaneous tick could start a third attempt.
+				_, err := io.CopyN(io.Discard, s3client.NewProgressReader(ctx, slowBody{}), int64(20*group.AttemptTimeout.Seconds())+1)
 				return err
 			})
 		})

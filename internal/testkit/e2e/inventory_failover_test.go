@@ -54,31 +54,32 @@ func TestListingToolsOutlastRefusalsAndNoticeANewBucket(t *testing.T) {
 	for index := range keyCount {
 		f.putObject(fmt.Sprint("key", index), nil)
 	}
-	var pageCount atomic.Int32
-	countPages := func(_ http.ResponseWriter, query url.Values) bool {
-		if query.Has("list-type") {
-			pageCount.Add(1)
-		}
-		return false
-	}
-	refuseBlocks := func(writer http.ResponseWriter, query url.Values) bool {
-		operation := blockapi.Operation(query.Get(blockapi.OperationParameter))
-		if operation == "" || operation == blockapi.OperationGrant {
-			return countPages(writer, query)
-		}
-		s3test.WriteError(writer, http.StatusNotImplemented, "NotImplemented")
-		return true
-	}
 	refuseTime := func(writer http.ResponseWriter, _ url.Values) bool {
 		s3test.WriteError(writer, http.StatusForbidden, "RequestTimeTooSkewed")
 		return true
 	}
-	for name, source := range map[string]*inventory.Source{
-		"some refuse blocks": newInterceptedSource(t, info, *f.bucket, refuseBlocks, refuseBlocks, refuseBlocks, countPages),
-		"wrong clocks":       newInterceptedSource(t, info, *f.bucket, refuseTime, refuseTime, refuseTime, countPages),
-		"all refuse blocks":  newInterceptedSource(t, info, *f.bucket, refuseBlocks),
-	} {
-		pageCount.Store(0)
+	for _, name := range []string{"some refuse blocks", "wrong clocks", "all refuse blocks"} {
+		// Each case has its own counter, because a cancelled hedge can arrive during the next case.
+		var pageCount atomic.Int32
+		countPages := func(_ http.ResponseWriter, query url.Values) bool {
+			if query.Has("list-type") {
+				pageCount.Add(1)
+			}
+			return false
+		}
+		refuseBlocks := func(writer http.ResponseWriter, query url.Values) bool {
+			operation := blockapi.Operation(query.Get(blockapi.OperationParameter))
+			if operation == "" || operation == blockapi.OperationGrant {
+				return countPages(writer, query)
+			}
+			s3test.WriteError(writer, http.StatusNotImplemented, "NotImplemented")
+			return true
+		}
+		source := newInterceptedSource(t, info, *f.bucket, map[string][]func(http.ResponseWriter, url.Values) bool{
+			"some refuse blocks": {refuseBlocks, refuseBlocks, refuseBlocks, countPages},
+			"wrong clocks":       {refuseTime, refuseTime, refuseTime, countPages},
+			"all refuse blocks":  {refuseBlocks},
+		}[name]...)
 		position, err := inventory.Write(t.Context(), source, inventory.Text, new(bytes.Buffer))
 		f.expectSuccess(err)
 		f.expectEqual(name+": listed objects", keyCount, position.ObjectCount)
@@ -90,7 +91,7 @@ func TestListingToolsOutlastRefusalsAndNoticeANewBucket(t *testing.T) {
 		}
 	}
 
-	source, path := newInterceptedSource(t, info, *f.bucket, countPages), filepath.Join(t.TempDir(), "manifest")
+	source, path := newInterceptedSource(t, info, *f.bucket, func(http.ResponseWriter, url.Values) bool { return false }), filepath.Join(t.TempDir(), "manifest")
 	_, err := inventory.WriteFile(t.Context(), source, inventory.CSV, path, false)
 	f.expectSuccess(err)
 	compareManifest := func() error {

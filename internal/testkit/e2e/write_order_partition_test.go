@@ -22,6 +22,7 @@ import (
 	"shardwalk/internal/testkit/devcluster"
 	"shardwalk/internal/testkit/devcluster/devtest"
 	"shardwalk/internal/testkit/faults"
+	"shardwalk/internal/testkit/knownbug"
 )
 
 func TestRetransmittedWritesDoNotReplaceLaterOnes(t *testing.T) {
@@ -90,10 +91,11 @@ func TestWriteThatALoadBalancerDelaysDoesNotReplaceALaterOne(t *testing.T) {
 	abandoned := f.newRequest(http.MethodDelete, "/key", "")
 	time.Sleep(2 * presence.SilenceLimit)
 	f.putObject("key", []byte("new"))
+	var violation error
 	if f.sendRequest(abandoned); len(f.listObjects("")) == 0 {
-		t.Skip("expected failure: a node cannot see a delay before the last hop whose close is hidden")
+		violation = errors.New("a DELETE that was delayed before the last hop has replaced a later PUT")
 	}
-	t.Error("the limit in docs/guarantees.md no longer holds")
+	knownbug.ReportOutcome(t, "L6", violation)
 }
 
 // closeAfterRetransmission waits for a retransmission timeout, after which the kernel withholds the FIN until the data is acknowledged.
