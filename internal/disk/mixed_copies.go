@@ -39,7 +39,8 @@ func (d *Disk) checkSingleCopy(names []string) error {
 	// A crash can leave two manifest markers too. Earlier releases wrote no bound, so only their stop markers tell the difference.
 	hasTwoCopies := len(markers) > 1 && (len(bounds) > 0 && markers[0] < slices.Max(bounds) || journal.CountStopMarkers(names) > 1)
 	if hasTwoCopies && d.isManifestTailOutdated(names) {
-		return fmt.Errorf("%w: %s has the files of two copies of the disk, the older written over the newer; move its content elsewhere, and then restore the backup into the empty directory",
+		return fmt.Errorf("%w: %s has the files of two copies of the disk; move its content elsewhere, and then restore the backup into the empty directory; "+
+			"if that was done, the backup itself kept the files of a replaced drive when it was refreshed",
 			ErrRefused, d.path)
 	}
 	return nil

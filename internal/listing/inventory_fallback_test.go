@@ -10,6 +10,7 @@ import (
 
 	"shardwalk/internal/listing/blockapi"
 	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/s3/s3client"
 )
 
@@ -48,6 +49,17 @@ func TestToolsContinueWithPagesAfterTheirLastBlock(t *testing.T) {
 		err = inventory.SumUsage(t.Context(), source, 0, func(usage inventory.Usage) error { total = usage; return nil })
 		if err != nil || int(total.ObjectCount) != len(f.objects) || transport.refusalCount.Load() == 0 {
 			t.Errorf("expected a refusal and %d summed objects, actual %d (%v)", len(f.objects), total.ObjectCount, err)
+		}
+	})
+}
+
+func TestToolsListPagesIfNoOwnerServesBlocks(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		f.cluster.dropRequests(listcache.FetchMethod.ID)
+		source := &inventory.Source{Location: inventory.Location{Bucket: testBucket}, Endpoints: s3client.NewEndpointGroup(f.frontend.newClients(adminKey)[:1]), Concurrency: 2}
+		source.Endpoints.AttemptTimeout = 10 * time.Minute
+		if position, err := inventory.Write(t.Context(), source, inventory.Text, io.Discard); err != nil || position.ObjectCount != len(f.objects) {
+			t.Errorf("expected %d listed objects, actual %d (%v)", len(f.objects), position.ObjectCount, err)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/block"
 	"shardwalk/internal/listing/blockclient"
+	"shardwalk/internal/s3/s3client"
 )
 
 // readPass calls readBlocks with a new pass, or readPages if the store has no block API. If the
@@ -27,7 +28,8 @@ func (s *Source) readPass(ctx context.Context, readBlocks func(*blockclient.Pass
 		}
 		err = readBlocks(pass)
 	}
-	if errors.Is(err, blockclient.ErrUnsupported) {
+	// In a partial partition, a gateway may serve pages from its own walks although no owner can walk a block.
+	if errors.Is(err, blockclient.ErrUnsupported) || pass != nil && s3client.GetErrorCode(err) == "ServiceUnavailable" {
 		return readPages()
 	}
 	if err != nil {

@@ -99,6 +99,27 @@ func TestOlderCopiesFormNoQuorumWithAStaleDisk(t *testing.T) {
 	})
 }
 
+func TestOlderCopiesFormNoQuorumWithAPausedDisk(t *testing.T) {
+	runScript(t, newMarkingScenario(), func(s *script) {
+		s.network.Pause(3)
+		time.Sleep(5 * time.Second)
+		backups := []*vfs.MemFS{s.backUp(0), s.backUp(1), s.backUp(2)}
+		s.strict.deleteObject(scriptKey)
+		time.Sleep(time.Second)
+		for node, backup := range backups {
+			s.crash(s.machines[node])
+			s.restore(s.machines[node], backup)
+		}
+		s.crash(s.machines[4])
+		s.network.Resume(3)
+		s.startAll()
+		s.requireNoError(s.checkUnavailable())
+		if s.machines[0].isReady() {
+			t.Error("an older copy is ready")
+		}
+	})
+}
+
 func TestSetThatIsRestoredAsAWholeServesDespiteItsSyncMarks(t *testing.T) {
 	runScript(t, newMarkingScenario(), func(s *script) {
 		var backups []*vfs.MemFS
