@@ -27,14 +27,16 @@ func TestPeerOfAnotherProtocolVersionIsNamedAsIncompatible(t *testing.T) {
 }
 
 func TestCallerOfAnotherProtocolVersionIsNamedAsIncompatible(t *testing.T) {
-	listeners, addresses := openListeners(t, 1)
-	callee := startNode(t, Config{Addresses: addresses}, listeners[0])
-	dialer := tls.Dialer{Config: callee.identity.newTLSConfig([]string{"shardwalk/3/control"}, func(peerIdentity) error { return nil })}
-	_, err := dialer.DialContext(t.Context(), "tcp", addresses[0])
-	if alert := getPeerAlert(err); alert == nil || alert.Error() != errNoApplicationProtocol.Error() {
-		t.Errorf("expected the alert that release 0.2.0 recognizes, actual %v", err)
-	}
-	if !callee.log.containsText("incompatible release") {
-		t.Error("the callee's log does not name the cause")
+	for _, protocol := range []string{"shardwalk/2/control", "shardwalk/3/control"} {
+		listeners, addresses := openListeners(t, 1)
+		callee := startNode(t, Config{Addresses: addresses}, listeners[0])
+		dialer := tls.Dialer{Config: callee.identity.newTLSConfig([]string{protocol}, func(peerIdentity) error { return nil })}
+		_, err := dialer.DialContext(t.Context(), "tcp", addresses[0])
+		if alert := getPeerAlert(err); alert == nil || alert.Error() != errNoApplicationProtocol.Error() {
+			t.Errorf("expected the alert that release 0.2.0 recognizes, actual %v", err)
+		}
+		if !callee.log.containsText("incompatible release") {
+			t.Error("the callee's log does not name the cause")
+		}
 	}
 }

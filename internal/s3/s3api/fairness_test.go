@@ -153,29 +153,31 @@ func TestFloodLeavesCoresForOtherRequests(t *testing.T) {
 }
 
 func TestListingFloodLeavesCoresForAnotherKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const coreCount, serviceTime = 2, 400 * time.Microsecond
-		const capacity = float64(coreCount * time.Second / serviceTime)
-		node := newModelNode(t, 512, coreCount, serviceTime, 0)
-		node.startLimiter(keepReport)
-		node.startFlood(200, http.MethodGet, "/bucket")
-		if rate := node.measureRate(func() { time.Sleep(time.Second) }); rate < 0.98*capacity {
-			t.Errorf("the flood alone has %.0f of %.0f pages a second", rate, capacity)
-		}
-		node.measureSlowest(50, "reader", http.MethodGet, "/bucket")
-		rate := node.measureRate(func() {
-			if slowest := node.measureSlowest(40, "reader", http.MethodGet, "/bucket"); slowest > 3*serviceTime {
-				t.Errorf("a page of %v took %v", serviceTime, slowest)
+	for _, clientCount := range []int{64, 200} {
+		synctest.Test(t, func(t *testing.T) {
+			const coreCount, serviceTime = 2, 400 * time.Microsecond
+			const capacity = float64(coreCount * time.Second / serviceTime)
+			node := newModelNode(t, 512, coreCount, serviceTime, 0)
+			node.startLimiter(keepReport)
+			node.startFlood(clientCount, http.MethodGet, "/bucket")
+			if rate := node.measureRate(func() { time.Sleep(time.Second) }); rate < 0.98*capacity {
+				t.Errorf("the flood alone has %.0f of %.0f pages a second", rate, capacity)
+			}
+			node.measureSlowest(50, "reader", http.MethodGet, "/bucket")
+			rate := node.measureRate(func() {
+				if slowest := node.measureSlowest(40, "reader", http.MethodGet, "/bucket"); slowest > 3*serviceTime {
+					t.Errorf("a page of %v took %v", serviceTime, slowest)
+				}
+			})
+			if rate < 0.4*capacity {
+				t.Errorf("the node served %.0f of %.0f pages a second", rate, capacity)
+			}
+			time.Sleep(2*activityTimeout + time.Second)
+			if rate := node.measureRate(func() { time.Sleep(time.Second) }); rate < 0.98*capacity {
+				t.Errorf("after the other key has stopped, the flood has %.0f of %.0f pages a second", rate, capacity)
 			}
 		})
-		if rate < 0.4*capacity {
-			t.Errorf("the node served %.0f of %.0f pages a second", rate, capacity)
-		}
-		time.Sleep(2*activityTimeout + time.Second)
-		if rate := node.measureRate(func() { time.Sleep(time.Second) }); rate < 0.98*capacity {
-			t.Errorf("after the other key has stopped, the flood has %.0f of %.0f pages a second", rate, capacity)
-		}
-	})
+	}
 }
 
 func TestFloodLeavesSlotsForAnotherKey(t *testing.T) {

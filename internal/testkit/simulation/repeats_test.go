@@ -25,8 +25,7 @@ const (
 // batchKind is one kind of request. prepare runs on a fast network, and returns the request itself.
 type batchKind struct {
 	name string
-	// maxBypassTime is the latency with one paused node: the hedge delays of the request and of its
-	// bucket's lookup, or for pages the time until the node is suspect.
+	// maxBypassTime is the latency with one paused node: a hedge delay, or for pages the time until the node is suspect.
 	maxBypassTime time.Duration
 	prepare       func(c *client, key string) (send func())
 }
@@ -47,9 +46,9 @@ func listBatchKinds() []batchKind {
 		}
 	}
 	return []batchKind{
-		{"PUT", 140 * time.Millisecond, func(c *client, key string) func() { return func() { c.putObject(key) } }},
-		{"DELETE", 140 * time.Millisecond, func(c *client, key string) func() { return func() { c.deleteObject(key) } }},
-		{"GET", 20 * time.Millisecond, func(c *client, key string) func() { return func() { c.getObject(key) } }},
+		{"PUT", 130 * time.Millisecond, func(c *client, key string) func() { return func() { c.putObject(key) } }},
+		{"DELETE", 130 * time.Millisecond, func(c *client, key string) func() { return func() { c.deleteObject(key) } }},
+		{"GET", 10 * time.Millisecond, func(c *client, key string) func() { return func() { c.getObject(key) } }},
 		{"cold page", rpctest.SuspicionDelay + 100*time.Millisecond, preparePage(false, 1)},
 		{"V1 page", rpctest.SuspicionDelay + 100*time.Millisecond, preparePage(true, 0)},
 	}
