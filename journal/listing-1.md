@@ -16,7 +16,7 @@ It scans the group's disks itself if the walkers fail or are all late, and probe
 
 ## Rejected and failed attempts
 
-With only the walk's fallback, each page waited 2.8 s for a report. `CallBeforeFallback` for reports dropped a late but valid one, and failed `TestLateReportServesNoRequestThatArrivedAfterItsExpiry`, so the probe now runs beside the calls. Sharing its result through `sync.OnceValue` stopped the simulation's clock, which does not advance while a goroutine waits for a mutex.
+With only the walk's fallback, each page waited 2.8 s for a report. `CallBeforeFallback` for reports dropped a late but valid one, and failed `TestLateReportServesNoRequestThatArrivedAfterItsExpiry`, so the probe now runs beside the calls. Sharing its result through `sync.OnceValue` stopped the simulation's clock, which does not advance while a goroutine waits for a mutex. Probing whenever the reporters were late failed `TestCallsDoNotMultiplyWithLatency`, so a node with a slow round trip does not probe.
 
 ## Tests
 
