@@ -1,0 +1,99 @@
+//go:build reproductions
+
+package object
+
+import (
+	"bytes"
+	"crypto/md5"
+	"fmt"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/testkit/knownbug"
+)
+
+// putDuringTwoOutages stops node 1 after node 0 has returned, but before the bytes that node 0 missed are encoded again.
+// leakedCount is the number of units of the gateway's download budget that are in use a minute after the PUT.
+func putDuringTwoOutages(t *testing.T) (leakedCount int, putErr error) {
+	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
+		gateway := f.newGateway(Options{})
+		body := newHookedBody(newData(1<<20), func() error { f.StopNode(0); return nil })
+		body.Finish = func([md5.Size]byte) (Checksum, error) {
+			time.Sleep(time.Second) // The stripe in flight fails on node 0.
+			f.StartNode(0)
+			f.StopNode(1)
+			return Checksum{}, nil
+		}
+		_, putErr = gateway.Put(f.Context(), testBucket, "key", nil, body)
+		time.Sleep(time.Minute)
+		gateway.downloadBudget.mutex.Lock()
+		defer gateway.downloadBudget.mutex.Unlock()
+		leakedCount = gateway.downloadBudget.usedCount
+	})
+	return leakedCount, putErr
+}
+
+func TestKnownBugSecondOutageBeforeAReencodeFailsAnUpload(t *testing.T) {
+	_, violation := putDuringTwoOutages(t)
+	knownbug.ReportOutcome(t, "objects-4", violation)
+}
+
+// segmentedWrite.reencode closes only the first Reader of its reencodeReader.
+func TestKnownBugRetriedReencodeLeaksItsReader(t *testing.T) {
+	var violation error
+	if leakedCount, _ := putDuringTwoOutages(t); leakedCount > 0 {
+		violation = fmt.Errorf("the idle download budget has usedCount=%d, expected 0", leakedCount)
+	}
+	knownbug.ReportOutcome(t, "gaps-1", violation)
+}
+
+// As in TestDownloadOfADeletedObjectOutlastsSuccessivePartitions, but each partition outlasts the lease.
+func TestKnownBugLongPartitionsAbortADownloadOfADeletedObject(t *testing.T) {
+	downloadObject := func(partitionCount layout.NodeIndex) (violation error) {
+		runSmallFixture(t, func(f *fixture) {
+			data := newData(20 << 20)
+			f.put("key", data)
+			reader, err := f.store.Get(f.Context(), testBucket, "key", nil)
+			f.check(err)
+			defer reader.Close()
+			f.check(f.store.Delete(f.Context(), testBucket, "key"))
+			time.Sleep(time.Second)
+			for index := range partitionCount {
+				f.Network.Partition([]layout.NodeIndex{index}, []layout.NodeIndex{4})
+				time.Sleep(150 * time.Second)
+				f.Network.Heal()
+			}
+			var actual bytes.Buffer
+			if err := reader.CopyTo(&actual); err != nil {
+				violation = fmt.Errorf("the download ended after %d of %d bytes: %w", actual.Len(), len(data), err)
+			}
+		})
+		return violation
+	}
+	if err := downloadObject(1); err != nil {
+		t.Fatal("with partitionCount=1:", err)
+	}
+	knownbug.ReportOutcome(t, "leads-3", downloadObject(2))
+}
+
+// The gateway is paused in the middle of the body, so it cannot renew the lease of its upload.
+func TestKnownBugLongPauseOfAGatewayFailsAnUpload(t *testing.T) {
+	uploadObject := func(pauseDuration time.Duration) (violation error) {
+		runSmallFixture(t, func(f *fixture) {
+			_, violation = f.putWithEvents(newData(12<<20), func() {
+				time.Sleep(time.Second)
+				f.Network.Pause(4)
+				time.Sleep(pauseDuration)
+				f.Network.Resume(4)
+				time.Sleep(time.Second)
+			})
+		})
+		return violation
+	}
+	if err := uploadObject(10 * time.Second); err != nil {
+		t.Fatal("with pauseDuration=10s:", err)
+	}
+	knownbug.ReportOutcome(t, "leads-3", uploadObject(90*time.Second))
+}

@@ -1,0 +1,73 @@
+//go:build reproductions
+
+package simulation
+
+import (
+	"context"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"net/url"
+	"testing"
+	"time"
+
+	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/knownbug"
+)
+
+// An object is written and deleted during an upload of its key. Its tombstone is purged, and the nodes restart.
+func TestKnownBugUploadIsOlderThanAPurgedObject(t *testing.T) {
+	var violation error
+	runScript(t, newPurgingScenario(), func(s *script) {
+		ctx, gateway := context.Background(), s.getProcess(4).s3
+		started, err := gateway.CreateMultipartUpload(ctx, copyBucket, scriptKey)
+		s.requireNoError(err)
+		part, err := gateway.UploadPart(ctx, started, 1, []byte("uploaded"))
+		s.requireNoError(err)
+		time.Sleep(5 * time.Second)
+		_, err = gateway.PutObject(ctx, copyBucket, scriptKey, []byte("deleted"))
+		s.requireNoError(err)
+		deleted, err := gateway.HeadObject(ctx, copyBucket, scriptKey)
+		s.requireNoError(err)
+		s.requireNoError(gateway.DeleteObject(ctx, copyBucket, scriptKey))
+		s.purgeTombstones()
+		s.restartTogether(0, 1, 2, 3)
+		s.waitUntilReady(s.machines...)
+		_, err = gateway.CompleteMultipartUpload(ctx, started, []s3client.Part{part})
+		s.requireNoError(err)
+
+		header := http.Header{"If-Modified-Since": {deleted.Header.Get("Last-Modified")}}
+		content, err := gateway.Fetch(ctx, s3client.Request{Method: http.MethodGet, Bucket: copyBucket, Key: scriptKey, Header: header})
+		if string(content) != "uploaded" {
+			violation = fmt.Errorf("GET with If-Modified-Since of the deleted object returned content=%q, status=%d", content, s3client.GetStatusCode(err))
+		}
+	})
+	knownbug.ReportOutcome(t, "requests-3", violation)
+}
+
+// A plain copy of a multipart object onto itself changes its ETag, but not its content.
+func TestKnownBugPlainSelfCopyFailsAMultipartSelfCopy(t *testing.T) {
+	var violation error
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		ctx, gateway := context.Background(), s.getProcess(4).s3
+		original, err := gateway.CreateMultipartUpload(ctx, copyBucket, scriptKey)
+		s.requireNoError(err)
+		part, err := gateway.UploadPart(ctx, original, 1, []byte("content"))
+		s.requireNoError(err)
+		_, err = gateway.CompleteMultipartUpload(ctx, original, []s3client.Part{part})
+		s.requireNoError(err)
+
+		started, err := gateway.CreateMultipartUpload(ctx, copyBucket, scriptKey)
+		s.requireNoError(err)
+		document, err := gateway.Fetch(ctx, s3client.Request{
+			Method: http.MethodPut, Bucket: copyBucket, Key: scriptKey, Query: url.Values{"uploadId": {started.ID}, "partNumber": {"1"}},
+			Header: http.Header{"X-Amz-Copy-Source": {copyBucket + "/" + scriptKey}},
+		})
+		s.requireNoError(err)
+		s.requireNoError(xml.Unmarshal(document, &part))
+		_, err = gateway.CopyObjectWithoutMetadata(ctx, copyBucket, scriptKey, copyBucket, scriptKey)
+		s.requireNoError(err)
+		_, violation = gateway.CompleteMultipartUpload(ctx, started, []s3client.Part{part})
+	})
+	knownbug.ReportOutcome(t, "core-3", violation)
+}
