@@ -1,6 +1,6 @@
 # Review of the tests that changed after e9d423d
 
-By a model that wrote none of the changes. No test, `verify` scenario or mutation variant was deleted. Changes that only add cases, add hooks that
+By a model that wrote none of the changes, up to 3403429. No test, `verify` scenario or mutation variant was deleted. Changes that only add cases, add hooks that
 are off by default, or follow a signature or quoted text are not listed. The mutation variants were judged by reading.
 
 | Test | Verdict |
@@ -16,7 +16,7 @@ are off by default, or follow a signature or quoted text are not listed. The mut
 | `TestListingFloodLeavesCoresForAnotherKey` | It had lost the flood of 64 clients. Restored beside that of 200. |
 | `TestListingToolsOutlastRefusalsAndNoticeANewBucket` | It had lost the assertion that one endpoint with blocks suffices, which depended on real time. `TestEndpointThatAnswersInTimeWinsOverNotImplemented` asserts that of `Hedge`, in simulated time. |
 | `TestArrivingReplyGetsOneHedgeAndNoTimeout` | Its predecessor was wrong: it required that a slow node is never hedged. The count is still exact. |
-| Eight mutation variants that also remove a new guard | Justified, since the new guard masks the variant, and their tests are as before. They now show that the guards together are needed, and no longer that the old one is. |
+| Nine mutation variants that also remove a new guard | Justified, since the new guard masks the variant, and their tests are as before. They now show that the guards together are needed, and no longer that the old one is. |
 
 The simulation runs without sync marks, except in their own tests. That keeps the old schedules strict, but random schedules do not exercise the marks.
 
