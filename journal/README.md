@@ -130,3 +130,169 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [full-rig](full-rig.md) | 40 million objects on 48 machines, listed directly. |
 | [full-rig-proxied](full-rig-proxied.md) | The same size, listed through proxies. |
 | [wide-rig](wide-rig.md) | 2 million objects on hundreds of machines. |
+
+## Bugs
+
+An entry may cover several reports of one cause. The [known issues](../README.md#known-issues) say what is still open.
+
+| entry | subject |
+| --- | --- |
+| [A7](A7.md) | a download waits for a moving disk only at its first stripe |
+| [A11](A11.md) | a full disk was unready after a refused PUT and a restart |
+| [C12](C12.md) | one large request took an exhausted disk offline |
+| [C17](C17.md) | the watchdog ignored the sync of a shard file |
+| [C19](C19.md) | long keys multiplied the memory of a change feed |
+| [L4](L4.md) | a recovery's branch races with a cold start |
+| [L5](L5.md) | a proxy that pauses twice delays a write unnoticed |
+| [W3](W3.md) | one common object tied a manifest without a scope record to a bucket |
+| [X1](X1.md) | wrong figures and states on the status page and in `top` |
+| [X7](X7.md) | a failed `diff` left the lists of an earlier run |
+| [admin-1](admin-1.md) | a gateway with another cluster's file joins |
+| [admin-2](admin-2.md) | a bucket's record and its copies share their machines after growth |
+| [admin-4](admin-4.md) | copies never collect their garbage |
+| [admin-5](admin-5.md) | `cluster add` asked a node that did not know all new nodes |
+| [admin-6](admin-6.md) | an added node with many drives cannot start |
+| [admin-7](admin-7.md) | a new plan counts the copies that it replaces as used space |
+| [admin-8](admin-8.md) | a gateway's old cache file blocks a new cluster |
+| [admin-9](admin-9.md) | `init --format` formatted the mount point of an unmounted drive |
+| [admin-11](admin-11.md) | a drive that a recovery gave up returns |
+| [clients-1](clients-1.md) | `mc mv` deletes objects that were never copied |
+| [clients-2](clients-2.md) | DeleteObjects with a raw carriage return deletes another key |
+| [clients-3](clients-3.md) | a sync keeps stale content, because Last-Modified is the end of an upload |
+| [clients-5](clients-5.md) | clients that report a failure as a success |
+| [clients-6](clients-6.md) | a request outlives the revocation of its access key |
+| [connectors-1](connectors-1.md) | the nginx example repeats an applied write |
+| [connectors-3](connectors-3.md) | `**` did not always span segments |
+| [connectors-4](connectors-4.md) | `diff` reported deletions against another store's bucket of the same name |
+| [connectors-5](connectors-5.md) | `diff` misspelled the keys of a converted manifest |
+| [connectors-7](connectors-7.md) | a slow download through the proxy was aborted |
+| [connectors-8](connectors-8.md) | an overlapping run emptied a published manifest |
+| [connectors-9](connectors-9.md) | `ls` failed while `listing.force_walk` differed between nodes |
+| [connectors-10](connectors-10.md) | the proxy aborted transfers from a node at its connection limit |
+| [connectors-11](connectors-11.md) | `ls --resume` joined the keys of two buckets |
+| [connectors-12](connectors-12.md) | an output replaced the symbolic link that named it |
+| [connectors-14](connectors-14.md) | a closed client's retransmitted DELETE destroys a later PUT |
+| [core-1](core-1.md) | concurrent creations of one bucket take quadratic time |
+| [core-2](core-2.md) | an abandoned DeleteBucket discards a later upload |
+| [core-3](core-3.md) | four small wrong answers |
+| [core-4](core-4.md) | after a short stall, a wrong clock again refuses fresh tokens |
+| [core-5](core-5.md) | three regressions of the first upload decisions |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 cost |
+| [discards-1](discards-1.md) | partial rebuilds hid intact shard files |
+| [discards-2](discards-2.md) | a rebuild deleted an intact shard file after one failed write |
+| [discards-3](discards-3.md) | intermittent read errors counted as a bad sector |
+| [discards-5](discards-5.md) | a start without the identity files discarded the index |
+| [discards-6](discards-6.md) | one failed read in a scrub discarded an intact index |
+| [discards-9](discards-9.md) | an interrupted upgrade from 0.1.0 discarded the index |
+| [discards-10](discards-10.md) | `recover --delete-lost` deletes intact objects if drives vanish |
+| [discards-11](discards-11.md) | old disks that look empty during a handoff leave the moved set down |
+| [discards-12](discards-12.md) | a brief read error overwrote the last journal block |
+| [drives-1](drives-1.md) | an exhausted disk never returned after deletes |
+| [drives-2](drives-2.md) | a rolling restart still failed slow uploads |
+| [drives-3](drives-3.md) | one damaged inode took a disk offline every 2 s |
+| [drives-4](drives-4.md) | after growth, the successor of a hung drive got no subdirectory disks |
+| [gaps-1](gaps-1.md) | a re-encode that retried a read leaked its buffer |
+| [growth-1](growth-1.md) | after a split, any set without a quorum fails every access key |
+| [growth-2](growth-2.md) | an added node accepts another added node's drive |
+| [growth-3](growth-3.md) | `status`, `top` and `disk` panicked after a gateway was added with drives |
+| [growth-4](growth-4.md) | an added node cannot change its host |
+| [growth-5](growth-5.md) | a move never finishes beside an ingest of ascending keys |
+| [growth-6](growth-6.md) | after a split, nodes run out of file descriptors |
+| [growth-7](growth-7.md) | repeated removals exceed the limit on a node's disks |
+| [growth-8](growth-8.md) | `cluster add --hosts` damaged the cluster file |
+| [growth-9](growth-9.md) | one hung drive stops a move, and its node's healthy drives |
+| [growth-10](growth-10.md) | a move deletes objects whose shards were unreadable for a while |
+| [growth-11](growth-11.md) | `cluster pause` does not stop a copy of large objects |
+| [growth-12](growth-12.md) | a crash loop of the old nodes destroyed a set in its handoff |
+| [growth-14](growth-14.md) | a move deletes the parity shards of a download in progress |
+| [growth-15](growth-15.md) | a throttled copy restarts forever when a page outlasts the change log |
+| [history-1](history-1.md) | a write that the proxy gave up commits after a partition |
+| [history-2](history-2.md) | a completion waits 5 s for an unreachable node |
+| [leads-1](leads-1.md) | a restored copy joins the original cluster |
+| [leads-2](leads-2.md) | after a future date is corrected, every write is refused |
+| [leads-3](leads-3.md) | a pause deleted the shards of a download |
+| [leads-4](leads-4.md) | a broken link or a slow clock on the first coordinator stalls a move |
+| [leads-5](leads-5.md) | a drive that replaced a hung one was never opened |
+| [leads-7](leads-7.md) | `status --safe-to-stop` approves the sources of a handoff |
+| [leads-8](leads-8.md) | a restore revives a revoked access key |
+| [leads-9](leads-9.md) | small deviations of the S3 API |
+| [leads-10](leads-10.md) | on two or three nodes, one wrong clock deletes multipart uploads |
+| [leads-11](leads-11.md) | the orphan clean-up outgrew its message |
+| [listing-1](listing-1.md) | a node that reached every disk answered all listings with 503 |
+| [listing-2](listing-2.md) | a pass is quadratic after the loss of the home set |
+| [listing-3](listing-3.md) | every page took 10 s while two groups could not reach each other |
+| [listing-4](listing-4.md) | each listing walked a whole block during a mass delete |
+| [move-file-faults](move-file-faults.md) | Brief file faults during a move, and rebuilds without a pause |
+| [objects-1](objects-1.md) | an abandoned PUT lands in a bucket that was created again |
+| [objects-2](objects-2.md) | batch deletes refuse keys that nobody else writes |
+| [objects-3](objects-3.md) | the disks deleted the first stripes of a slow upload |
+| [objects-4](objects-4.md) | a rolling restart failed long uploads |
+| [objects-6](objects-6.md) | an acknowledged copy is lost to a write that was abandoned before it |
+| [operator-1](operator-1.md) | listings stay frozen after a restore |
+| [operator-2](operator-2.md) | keys that a recovery deleted stay listed |
+| [operator-4](operator-4.md) | a repeated recovery calls its list complete |
+| [operator-5](operator-5.md) | the rolling restart could not change the root key |
+| [operator-6](operator-6.md) | `status` counted a node that was shutting down as healthy |
+| [operator-7](operator-7.md) | a backup over its original is silently not restored |
+| [operator-8](operator-8.md) | one unrestored node stops a restored cluster |
+| [operator-9](operator-9.md) | a refused drive takes over its node at a restart |
+| [operator-11](operator-11.md) | an unrestored disk of an earlier release deletes restored objects |
+| [placement-1](placement-1.md) | a handoff's verification chases ascending keys |
+| [placement-2](placement-2.md) | a backup that was refreshed in place is refused |
+| [placement-3](placement-3.md) | concurrent rotations disable a key |
+| [placement-4](placement-4.md) | machines from an outdated cluster file replace the added nodes |
+| [recheck-1](recheck-1.md) | a backup of 0.2.0 that is copied over upgraded disks is not refused (open) |
+| [recheck-2](recheck-2.md) | two unrelated rollbacks count as the restore of a whole set (open) |
+| [requests-1](requests-1.md) | modification times that fall, stand still or hide an overwrite |
+| [requests-2](requests-2.md) | one node with a slow link delayed `ls` by 40 s |
+| [requests-4](requests-4.md) | a retransmitted DELETE passes a load balancer |
+| [requests-5](requests-5.md) | three gaps in the fixes of `diff` and `ls` |
+| [requests-6](requests-6.md) | a `diff` that could not open one list kept another |
+| [review-changed-tests](review-changed-tests.md) | Review of the tests that changed after e9d423d |
+| [sequences-1](sequences-1.md) | `ls` and `du` failed on a gateway that served plain pages |
+| [sequences-2](sequences-2.md) | a given-up drive deletes a bucket in a second recovery |
+| [sequences-3](sequences-3.md) | a paused disk made a set ignore three rolled-back disks |
+| [sequences-4](sequences-4.md) | a backup that was refreshed in place after drive replacements is refused (open) |
+| [sequences-5](sequences-5.md) | a replaced secret works again after restores of two backups (open) |
+| [storage-1](storage-1.md) | a crash loop made intact disks count as older copies |
+| [storage-2](storage-2.md) | the count of lost objects outlived them |
+| [storage-3](storage-3.md) | many orphans kept a degraded set from healing |
+| [storage-4](storage-4.md) | the sample of shard files was always the 128 oldest |
+| [storage-5](storage-5.md) | leftover files waited for the rebuild that needed their space |
+| [storage-6](storage-6.md) | a failed upload kept its space for 15 minutes |
+| [storage-7](storage-7.md) | refused PUTs exhausted full drives |
+| [storage-8](storage-8.md) | a shard file that was too long was never rebuilt |
+| [storage-9](storage-9.md) | a retirement waited for the write that only it could end |
+| [storage-10](storage-10.md) | a brief unmount made every disk discard its index |
+| [storage-11](storage-11.md) | a drive that was unmounted during an open was rebuilt on the parent file system |
+| [stress-1](stress-1.md) | large PUTs collapsed on saturated drives |
+| [stress-2](stress-2.md) | range reads kept each other slow |
+| [stress-3](stress-3.md) | slow listings of one key failed another key's first listing |
+| [stress-4](stress-4.md) | one key's slow transfers excluded all other keys |
+| [stress-5](stress-5.md) | queues were cut too early, and for the wrong key (C4, C6) |
+| [stress-6](stress-6.md) | concurrent batch deletes all timed out, and blamed the disks (C5) |
+| [suspects-1](suspects-1.md) | a repeated promise deleted a shard of an acknowledged object |
+| [suspects-2](suspects-2.md) | a multipart upload takes effect twice |
+| [suspects-3](suspects-3.md) | restored nodes acknowledge writes that they later drop |
+| [suspects-4](suspects-4.md) | an adopted table deletes restored data |
+| [suspects-5](suspects-5.md) | a table from after 64 cold starts passes for a descendant |
+| [suspects-6](suspects-6.md) | PUTs into a bucket that a recovery has lost |
+| [suspects-7](suspects-7.md) | a contested key was unreadable without space for its reproposal |
+| [suspects-8](suspects-8.md) | deletes failed on a full set with a node down |
+| [suspects-9](suspects-9.md) | deletes and listings failed after the free space vanished at once |
+| [suspects-10](suspects-10.md) | damage in the last write before a kill revived the overwritten value |
+| [suspects-11](suspects-11.md) | two rolled-back drives served old values |
+| [suspects-12](suspects-12.md) | cached pages were served beyond parity (partly fixed) |
+| [suspects-13](suspects-13.md) | one wrong clock refuses valid tokens, and accepts expired ones |
+| [suspects-15](suspects-15.md) | reformatted machines evict the intact added nodes |
+| [suspects-16](suspects-16.md) | a rolled-back disk was ready without its shard of a failed PUT |
+| [tools-1](tools-1.md) | `ls` jobs on a saturated link timed out together |
+| [tools-2](tools-2.md) | hedged reads took the proxy above `--memory` |
+| [tools-3](tools-3.md) | behind the HAProxy example, the request after a refused PUT fails |
+| [tools-4](tools-4.md) | a rotated key's new secret gets 403 for up to 5 s |
+| [tools-5](tools-5.md) | two gaps in the guard of `diff` listed every key as deleted |
+| [tools-6](tools-6.md) | `ls` omitted objects at a fractional bound |
+| [tools-7](tools-7.md) | a proxy panics after a cold start |
+| [tools-8](tools-8.md) | `ls` waited for a paused node after the others had answered 501 |
+| [tools-9](tools-9.md) | behind the nginx example, writes get 502 while a node is stopped |
+| [transient-faults](transient-faults.md) | Transient faults: the seeded test, and the audit of destructive calls |

@@ -49,3 +49,6 @@ func (r *reencodeReader) Read(buffer []byte) (int, error) {
 		r.Close()
 	}
 }
+
+// Close closes the current Reader. A deferred call of the promoted method would close the first.
+func (r *reencodeReader) Close() { r.Reader.Close() }
