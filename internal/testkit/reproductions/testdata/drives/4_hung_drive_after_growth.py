@@ -11,7 +11,7 @@ import time
 
 from growth_harness import Cluster, exit_with_result, print_log
 
-MNT_DETACH, NODE_INDEX = 2, 2
+MNT_DETACH, HUNG_INDEX = 2, 2
 libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -21,7 +21,7 @@ def run_test():
         cluster.put_objects(1, [f"key{number:03}" for number in range(40)], 1000)
         cluster.change_nodes("add", cluster.append_nodes(1, 1))
         assert cluster.wait_until_ready()
-        path = bytes(cluster.get_drive_path(NODE_INDEX, 0))
+        path = bytes(cluster.get_drive_path(HUNG_INDEX, 0))
         options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0"
         assert libc.mount(b"failed-drive", path, b"fuse", 0, options.encode()) == 0, os.strerror(ctypes.get_errno())
         if "--control" in sys.argv:
