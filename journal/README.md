@@ -243,6 +243,8 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [placement-4](placement-4.md) | machines from an outdated cluster file replace the added nodes |
 | [recheck-1](recheck-1.md) | a backup of 0.2.0 that is copied over upgraded disks is not refused (open) |
 | [recheck-2](recheck-2.md) | two unrelated rollbacks count as the restore of a whole set (open) |
+| [recheck-3](recheck-3.md) | a drill copy took the original cluster out of service |
+| [recheck-4](recheck-4.md) | an exhausted disk does not free deleted small objects (open) |
 | [requests-1](requests-1.md) | modification times that fall, stand still or hide an overwrite |
 | [requests-2](requests-2.md) | one node with a slow link delayed `ls` by 40 s |
 | [requests-4](requests-4.md) | a retransmitted DELETE passes a load balancer |

@@ -44,7 +44,7 @@ func TestCallerWithAnotherAddress(t *testing.T) {
 }
 
 // The cluster file of node 0 has an unused address for node 1.
-func TestNodeIsReachedAtItsFormerAddress(t *testing.T) {
+func TestFormerAddressIsAcceptedButNotDialed(t *testing.T) {
 	for caller := range layout.NodeIndex(2) {
 		listeners, addresses := openListeners(t, 3)
 		_ = listeners[2].Close()
@@ -53,6 +53,10 @@ func TestNodeIsReachedAtItsFormerAddress(t *testing.T) {
 			startNode(t, Config{Node: 1, Addresses: addresses[:2]}, listeners[1]),
 		}
 		nodes[0].SetFormerAddress(1, addresses[1])
-		expectResult(t, startEcho(echoMethod, nodes[caller], 1-caller, 1), nil)
+		var expected error
+		if caller == 0 {
+			expected = ErrUnreachable
+		}
+		expectResult(t, startEcho(echoMethod, nodes[caller], 1-caller, 1), expected)
 	}
 }

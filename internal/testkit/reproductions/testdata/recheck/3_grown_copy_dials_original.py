@@ -14,7 +14,13 @@ KEYS = [f"key{number:03}" for number in range(100)]
 
 
 def count_statuses(cluster, index, method):
-    responses = map_parallel(lambda key: cluster.send_request(index, method, f"/data/{key}", timeout_seconds=10), KEYS, len(KEYS))
+    responses = map_parallel(
+        lambda key: cluster.send_request(
+            index, method, f"/data/{key}", timeout_seconds=10
+        ),
+        KEYS,
+        len(KEYS),
+    )
     return dict(collections.Counter(response.status for response in responses))
 
 
@@ -31,11 +37,17 @@ def copy_cluster(original):
     restored.directory.mkdir()
     shutil.copy(original.directory / "secrets.toml", restored.directory)
     text = (original.directory / "cluster.toml").read_text()
-    (restored.directory / "cluster.toml").write_text(text.replace(f"{original.subnet}.", f"{restored.subnet}."))
+    (restored.directory / "cluster.toml").write_text(
+        text.replace(f"{original.subnet}.", f"{restored.subnet}.")
+    )
     for index in restored.nodes:
         restored.install_files(index)
         restored.mount_drive(restored.get_disks(index)[0])
-        shutil.copytree(original.get_disks(index)[0], restored.get_disks(index)[0], dirs_exist_ok=True)
+        shutil.copytree(
+            original.get_disks(index)[0],
+            restored.get_disks(index)[0],
+            dirs_exist_ok=True,
+        )
     return restored
 
 
@@ -53,23 +65,42 @@ def check_drill(is_control):
                 cluster.wait_until_ready()
                 assert count_statuses(cluster, 0, "GET") == {200: len(KEYS)}
             new_indexes = add_nodes(restored, 4)
-            restored.check_command("cluster", "remove", *map(restored.get_name, original.nodes))
+            restored.check_command(
+                "cluster", "remove", *map(restored.get_name, original.nodes)
+            )
             restored.check_command("cluster", "wait")
             if not is_control:
                 restored.stop_nodes(*original.nodes)
-            wait_until(lambda: any(original.send_request(index, "GET", "/-/ready").status != 200 for index in added_indexes), 30)
+            wait_until(
+                lambda: any(
+                    original.send_request(index, "GET", "/-/ready").status != 200
+                    for index in added_indexes
+                ),
+                30,
+            )
             time.sleep(10)
             print("GET on the copy:", count_statuses(restored, new_indexes[0], "GET"))
         time.sleep(3)
         statuses = count_statuses(original, 0, "GET")
-        check_status, output = original.run_command("status", "--check", "--wait", "10s")
+        check_status, output = original.run_command(
+            "status", "--check", "--wait", "10s"
+        )
         print(f"GET on the original: {statuses}; {check_status=}\n{output[:1500]}")
         if check_status != 0:
             original.stop_nodes(*original.nodes)
             original.start_nodes(*original.nodes)
             time.sleep(8)
-            print("GET after a restart of the original:", count_statuses(original, 0, "GET"))
-            print(*(original.send_request(index, "GET", "/-/ready")[:2] for index in original.nodes), sep="\n")
+            print(
+                "GET after a restart of the original:",
+                count_statuses(original, 0, "GET"),
+            )
+            print(
+                *(
+                    original.send_request(index, "GET", "/-/ready")[:2]
+                    for index in original.nodes
+                ),
+                sep="\n",
+            )
         return statuses != {200: len(KEYS)} or check_status != 0
 
 
