@@ -12,7 +12,7 @@ A set counted as restored as a whole if each disk was rolled back or voting. A p
 
 ## Fix
 
-A disk reports for its whole boot that it began as rolled back. A whole restore needs that of every disk.
+A disk reports for its whole boot that it began as rolled back. A whole restore needs that of every disk. [recheck-2](recheck-2.md) later removed the exception.
 
 ## Tests
 

@@ -100,27 +100,40 @@ func TestOlderCopiesFormNoQuorumWithAStaleDisk(t *testing.T) {
 }
 
 func TestOlderCopiesFormNoQuorumWithAPausedDisk(t *testing.T) {
+	runScript(t, newMarkingScenario(), (*script).rollBackBesideAPausedDisk)
+}
+
+func TestOlderCopiesFormNoQuorumWithADiskThatWasOnceRolledBack(t *testing.T) {
 	runScript(t, newMarkingScenario(), func(s *script) {
-		s.network.Pause(3)
-		time.Sleep(5 * time.Second)
-		backups := []*vfs.MemFS{s.backUp(0), s.backUp(1), s.backUp(2)}
-		s.strict.deleteObject(scriptKey)
+		backup := s.backUp(3)
+		s.strict.putObject(scriptKey)
 		time.Sleep(time.Second)
-		for node, backup := range backups {
-			s.crash(s.machines[node])
-			s.restore(s.machines[node], backup)
-		}
-		s.crash(s.machines[4])
-		s.network.Resume(3)
-		s.startAll()
-		s.requireNoError(s.checkUnavailable())
-		if s.machines[0].isReady() {
-			t.Error("an older copy is ready")
-		}
+		s.replaceAndHeal(3, backup)
+		s.rollBackBesideAPausedDisk()
 	})
 }
 
-func TestSetThatIsRestoredAsAWholeServesDespiteItsSyncMarks(t *testing.T) {
+func (s *script) rollBackBesideAPausedDisk() {
+	s.network.Pause(3)
+	time.Sleep(5 * time.Second)
+	backups := []*vfs.MemFS{s.backUp(0), s.backUp(1), s.backUp(2)}
+	s.strict.deleteObject(scriptKey)
+	time.Sleep(time.Second)
+	for node, backup := range backups {
+		s.crash(s.machines[node])
+		s.restore(s.machines[node], backup)
+	}
+	s.crash(s.machines[4])
+	s.network.Resume(3)
+	s.startAll()
+	s.requireNoError(s.checkUnavailable())
+	if s.machines[0].isReady() {
+		s.test.Error("an older copy is ready")
+	}
+}
+
+// Nothing tells the rollback of one set from a restore that has skipped the step of emptying the cache directories.
+func TestSetThatIsRolledBackAsAWholeServesOnlyWithoutItsSyncMarks(t *testing.T) {
 	runScript(t, newMarkingScenario(), func(s *script) {
 		var backups []*vfs.MemFS
 		for node, m := range s.getStorageMachines() {
@@ -129,6 +142,7 @@ func TestSetThatIsRestoredAsAWholeServesDespiteItsSyncMarks(t *testing.T) {
 		}
 		s.startAll()
 		s.waitUntilReady(s.machines...)
+		s.requireNoError(putText(context.Background(), s.getProcess(4), copyBucket, "lost in the rollback"))
 		for node, m := range s.machines {
 			if s.crash(m); node < len(backups) {
 				s.restore(m, backups[node])
@@ -136,8 +150,33 @@ func TestSetThatIsRestoredAsAWholeServesDespiteItsSyncMarks(t *testing.T) {
 			s.requireNoError(emptyDirectory(m.storage, cacheDirectory))
 		}
 		s.startAll()
+		s.requireNoError(s.checkUnavailable())
+		for _, m := range s.machines {
+			s.crash(m)
+			m.syncMarks.FS = vfs.NewMem()
+		}
+		s.startAll()
 		s.waitUntilReady(s.machines...)
 		s.readFromEveryQuorum()
+	})
+}
+
+// Nodes 0 to 2 see the same as in TestOlderCopiesFormNoQuorumWithAStaleDisk without marks, but only one disk is lost.
+func TestCurrentCopiesWithoutSyncMarksFormAQuorumWithAStaleDisk(t *testing.T) {
+	runScript(t, newMarkingScenario(), func(s *script) {
+		s.crash(s.machines[2])
+		time.Sleep(5 * time.Second)
+		s.crash(s.machines[3])
+		for node, m := range s.machines[:2] {
+			s.crash(m)
+			s.restore(m, s.backUp(node))
+			m.syncMarks.FS = vfs.NewMem()
+		}
+		for _, m := range s.machines[:3] {
+			s.start(m)
+		}
+		s.waitUntilReady(s.machines[:3]...)
+		s.strict.getObject(scriptKey)
 	})
 }
 

@@ -1,0 +1,65 @@
+package disk
+
+import (
+	"encoding/json"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/diskapi"
+)
+
+// The node of a child's disk has no mark of the parent, so the exported state must carry the evidence.
+func TestCopyOfARolledBackDiskIsAnOlderCopy(t *testing.T) {
+	for _, hasCaughtUp := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f, memory := startVotingFixture(t)
+			f.closeHost()
+			snapshot := vfs.NewMem()
+			_, err := vfs.Clone(memory, snapshot, "/disk", "/disk")
+			f.requireSuccess(err)
+			f.options.SyncMarks = SyncMarkDirectory{FS: vfs.NewMem(), Path: "/cache"}
+			f.openHost()
+			f.startVoting()
+			f.writeObjects(1, 100)
+			time.Sleep(time.Second)
+			f.closeHost()
+
+			f.options.FS = snapshot
+			if f.openHost(); hasCaughtUp {
+				own := f.getDisk().inspectRecovery()
+				f.requireSuccess(f.host.FinishCatchUp(t.Context(), &diskapi.AdvanceRequest{BootID: own.Head.BootID, KnownBoots: own.State.KnownBoots}, 0, nil))
+			}
+			f.requireSuccess(f.getDisk().Seal(t.Context(), 0))
+			var exported protocolState
+			f.requireSuccess(json.Unmarshal(mustCall(f, diskapi.ExportState, diskapi.ExportStateRequest{Header: diskapi.ExportHeader{Child: 1}}).ProtocolState, &exported))
+			f.closeHost()
+			time.Sleep(time.Second)
+			requireEqual(t, "IsRestored", exported.IsRestored, !hasCaughtUp)
+		})
+	}
+}
+
+func TestFormattedDiskIgnoresTheMarkOfItsPredecessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		marks := SyncMarkDirectory{FS: vfs.NewMem(), Path: "/cache"}
+		for range 2 {
+			f := newHostFixture(t, vfs.NewMem(), "/disk")
+			f.options.SyncMarks = marks
+			for _, votes := range []bool{false, true} {
+				f.openHost()
+				if f.getDisk().inspectRecovery().IsRolledBack {
+					t.Error("a disk that has never voted counts as rolled back")
+				}
+				if votes {
+					f.startVoting()
+				}
+				time.Sleep(time.Second)
+				f.closeHost()
+			}
+		}
+		time.Sleep(time.Second)
+	})
+}
