@@ -63,6 +63,9 @@ type Page struct {
 	// insertions are in ascending order, and pieces is the result of FinishPieces.
 	insertions []insertion
 	pieces     [][]byte
+	// admitSize is nil unless LimitSize has set it. discardedBytes counts the entries that it has refused.
+	admitSize      func(size int) bool
+	discardedBytes int
 }
 
 // objectRenderer renders objects in one format.
@@ -84,8 +87,23 @@ func NewPage(format Format) *Page {
 	return page
 }
 
+// LimitSize makes the page call admitSize with its size before each entry that may not fit into a pooled buffer. Once
+// that returns false, entries are only counted by GetDiscardedSize, and the caller must not send the page.
+func (p *Page) LimitSize(admitSize func(size int) bool) { p.admitSize = admitSize }
+
+// GetDiscardedSize returns the bytes that the page lacks because of LimitSize.
+func (p *Page) GetDiscardedSize() int { return p.discardedBytes }
+
+func (p *Page) applySizeLimit() {
+	if size := max(len(p.body)-headroom, 0) + len(p.prefixes); size > bodyCapacity-headroom-maxObjectBytes && p.admitSize != nil && (p.discardedBytes > 0 || !p.admitSize(size)) {
+		p.discardedBytes += size
+		p.body, p.prefixes, p.cuts = p.body[:min(len(p.body), headroom)], p.prefixes[:0], p.cuts[:0]
+	}
+}
+
 // Release makes the page, and the result of Finish, invalid.
 func (p *Page) Release() {
+	p.admitSize = nil
 	if p.Reset(); cap(p.prefixes) <= maxPooledSize {
 		pagePool.Put(p)
 	}
@@ -100,7 +118,7 @@ func (p *Page) Reset() {
 	p.pooledBody, p.body, p.prefixes, p.header, p.cuts = nil, nil, p.prefixes[:0], p.header[:0], p.cuts[:0]
 	clear(p.insertions)
 	clear(p.pieces)
-	p.insertions, p.pieces = p.insertions[:0], p.pieces[:0]
+	p.insertions, p.pieces, p.discardedBytes = p.insertions[:0], p.pieces[:0], 0
 }
 
 // GetMemorySize returns the bytes that the page retains, or will once it is finished.
@@ -125,6 +143,7 @@ func (p *Page) AddObject(source *block.Iterator) {
 	if p.body == nil {
 		p.acquireBody()
 	}
+	p.applySizeLimit()
 	if p.format.IsCompressed && xxh3.Hash(source.Name)%cutSpacing == 0 {
 		p.cuts = append(p.cuts, len(p.body))
 	}
@@ -173,6 +192,7 @@ func (r *objectRenderer) appendObject(body []byte, source *block.Iterator) []byt
 
 // AddCommonPrefix appends a common prefix.
 func (p *Page) AddCommonPrefix(prefix []byte) {
+	p.applySizeLimit()
 	p.prefixes = append(p.prefixes, `<CommonPrefixes><Prefix>`...)
 	if p.format.IsURLEncoded {
 		p.prefixes = appendURLEncoded(p.prefixes, prefix)

@@ -112,3 +112,29 @@ func TestEchoedParameterKeepsDocumentWellFormed(t *testing.T) {
 		page.Release()
 	}
 }
+
+func TestRefusedPageOnlyCountsItsEntries(t *testing.T) {
+	const maxSize = 1 << 20
+	var builder block.Builder
+	suffix := strings.Repeat("&", 1020)
+	for index := range fullPageCount {
+		builder.Add(fmt.Appendf(nil, "%04d%s", index, suffix), &record.Summary{})
+	}
+	source := builder.Finish("", block.EndOfBucket)
+	for kind, addEntry := range map[string]func(*Page, int){
+		"objects":  func(page *Page, index int) { page.AddObjects(source, index, 1) },
+		"prefixes": func(page *Page, _ int) { page.AddCommonPrefix([]byte(suffix)) },
+	} {
+		whole, limited := NewPage(Format{}), NewPage(Format{})
+		whole.LimitSize(func(int) bool { return true })
+		limited.LimitSize(func(size int) bool { return size <= maxSize })
+		for index := range fullPageCount {
+			addEntry(whole, index)
+			addEntry(limited, index)
+		}
+		expectedSize, keptSize := len(whole.Finish("Result")), len(limited.Finish("Result"))
+		if whole.GetDiscardedSize() != 0 || keptSize+limited.GetDiscardedSize() != expectedSize || limited.GetMemorySize() > 3*maxSize {
+			t.Errorf("%s: expectedSize=%d, keptSize=%d, discardedSize=%d, memorySize=%d", kind, expectedSize, keptSize, limited.GetDiscardedSize(), limited.GetMemorySize())
+		}
+	}
+}

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,32 +20,6 @@ func TestKnownBugDeleteObjectsRefusesTwoLegalKeysTogether(t *testing.T) {
 	}
 	_, violation := parseDeleteRequest([]byte("<Delete>" + first + second + "</Delete>"))
 	knownbug.ReportOutcome(t, "A18", violation)
-}
-
-func TestKnownBugLargePagesBypassTheListingLimit(t *testing.T) {
-	const limit, requestCount = 2, 10
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		var startedCount atomic.Int32
-		body := make([]byte, slotBytes+1)
-		node := &modelNode{T: t, handler: newMemoryTestHandler(1<<30, func(handler *Handler, r *request) error {
-			return handler.limitResponse(func(r *request) error {
-				startedCount.Add(1)
-				time.Sleep(time.Millisecond)
-				return r.writeBody(http.StatusOK, body)
-			})(r)
-		})}
-		node.handler.Limiter.listings.setLimit(limit)
-		var clients sync.WaitGroup
-		for range requestCount {
-			clients.Go(func() { node.sendRequest(t.Context(), "reader", http.MethodGet, "/bucket") })
-		}
-		if synctest.Wait(); startedCount.Load() > limit {
-			violation = fmt.Errorf("%d pages are built at once under a limit of %d", startedCount.Load(), limit)
-		}
-		clients.Wait()
-	})
-	knownbug.ReportOutcome(t, "C7", violation)
 }
 
 // delayedWriter takes its own duration for each write.

@@ -113,6 +113,7 @@ func (h *Handler) listObjects(r *request) error {
 	}
 	document := listxml.NewPage(variant.format)
 	defer document.Release()
+	document.LimitSize(r.responseBudget.admitSize)
 	page, err := h.options.Listing.List(r.ctx, query, document)
 	if errors.Is(err, token.ErrInvalid) {
 		return newInvalidArgument("%v.", err)
@@ -121,7 +122,7 @@ func (h *Handler) listObjects(r *request) error {
 	}
 	r.describePage(document, &variant, query, &page)
 	body := document.Finish(variant.root)
-	if err := r.countResponse(len(body)); err != nil {
+	if err := r.countResponse(len(body) + document.GetDiscardedSize()); err != nil {
 		return err
 	}
 	if variant.format.IsCompressed && len(body) >= minCompressedBytes {

@@ -28,53 +28,87 @@ type responseClass struct{ bucket, operation, blockOperation, maxKeys, delimiter
 
 var responseClassSeed = maphash.MakeSeed()
 
-// limitResponse wraps a read that builds its whole response in memory. The size is known only afterwards, so the
+// limitResponse wraps a read that builds its whole response in memory. The size is not known in advance, so the
 // request first waits for the memory that its class has recently needed. If it needs more, and that is not free,
 // it discards its response and starts again. A request that waits therefore holds no response.
 func (h *Handler) limitResponse(serve func(*request) error) func(*request) error {
 	return func(r *request) error {
-		class := maphash.Comparable(responseClassSeed, responseClass{
+		budget := &responseBudget{handler: h, request: r, class: maphash.Comparable(responseClassSeed, responseClass{
 			r.bucket, r.operation.name, r.query.Get(blockapi.OperationParameter), r.query.Get("max-keys"), r.query.Get("delimiter"),
-		})
-		expectedSize, isKnown := h.responseSizes.Peek(class)
-		if !isKnown {
-			expectedSize = initialResponseSize
-		}
-		admitResponse := func(size int) error {
-			admittedSize := expectedSize
-			if expectedSize = max(size, expectedSize-expectedSize/sizeDecayDivisor); expectedSize <= slotBytes {
-				expectedSize = 0
-			}
-			if expectedSize != admittedSize {
-				h.responseSizes.Add(class, expectedSize)
-			}
-			// The margin of a half bounds the number of repetitions.
-			if size > max(slotBytes, admittedSize*3/2) && r.acquireSlot(h.responses, responseFactor*int64(size-admittedSize), false) != nil {
-				return errResponseNotAdmitted
-			}
-			return nil
+		})}
+		var isKnown bool
+		if budget.expectedSize, isKnown = h.responseSizes.Peek(budget.class); !isKnown {
+			budget.expectedSize = initialResponseSize
 		}
 		for {
-			if expectedSize > 0 {
-				r.releaseSlotsExcept(h.documents)
-				if err := r.acquireSlot(h.responses, responseFactor*int64(expectedSize), true); err != nil {
-					return err
-				}
+			if err := budget.waitForMemory(); err != nil {
+				return err
 			}
-			r.admitResponse = admitResponse
+			r.responseBudget = budget
 			err := serve(r)
-			if r.admitResponse = nil; !errors.Is(err, errResponseNotAdmitted) {
+			if r.responseBudget = nil; !errors.Is(err, errResponseNotAdmitted) {
 				return err
 			}
 		}
 	}
 }
 
-// countResponse must precede the status line. Only its first call has an effect.
-func (r *request) countResponse(bodySize int) error {
-	admitResponse := r.admitResponse
-	if r.admitResponse = nil; admitResponse == nil {
+// responseBudget is the share of Handler.responses that one request holds.
+type responseBudget struct {
+	handler *Handler
+	request *request
+	// class is the hash of a responseClass.
+	class                      uint64
+	expectedSize, admittedSize int
+	// isExceeded is set once admitSize has refused the current attempt, whose response may then be incomplete.
+	isExceeded bool
+}
+
+// waitForMemory starts an attempt. No request waits for memory while it holds an ordinary slot. It takes that slot
+// again afterwards, so that the limit of its pool applies to large responses too.
+func (b *responseBudget) waitForMemory() error {
+	if b.admittedSize, b.isExceeded = b.expectedSize, false; b.expectedSize == 0 {
 		return nil
 	}
-	return admitResponse(bodySize)
+	h, r := b.handler, b.request
+	var ordinaryPool *admission
+	for _, held := range r.slots {
+		if held.admission != h.documents && held.admission != h.responses {
+			ordinaryPool = held.admission
+		}
+	}
+	r.releaseSlotsExcept(h.documents)
+	if err := r.acquireSlot(h.responses, responseFactor*int64(b.expectedSize), true); err != nil || ordinaryPool == nil {
+		return err
+	}
+	return r.acquireSlot(ordinaryPool, 0, true)
+}
+
+// admitSize reports whether the response may have size bytes. It does not wait.
+func (b *responseBudget) admitSize(size int) bool {
+	// The margin of a half bounds the number of repetitions.
+	if !b.isExceeded && size > max(slotBytes, b.admittedSize*3/2) {
+		b.isExceeded = b.request.acquireSlot(b.handler.responses, responseFactor*int64(size-b.admittedSize), false) != nil
+		b.admittedSize = size
+	}
+	return !b.isExceeded
+}
+
+// countResponse must precede the status line. Only its first call has an effect.
+func (r *request) countResponse(bodySize int) error {
+	budget := r.responseBudget
+	if r.responseBudget = nil; budget == nil {
+		return nil
+	}
+	previousSize := budget.expectedSize
+	if budget.expectedSize = max(bodySize, previousSize-previousSize/sizeDecayDivisor); budget.expectedSize <= slotBytes {
+		budget.expectedSize = 0
+	}
+	if budget.expectedSize != previousSize {
+		budget.handler.responseSizes.Add(budget.class, budget.expectedSize)
+	}
+	if !budget.admitSize(bodySize) {
+		return errResponseNotAdmitted
+	}
+	return nil
 }

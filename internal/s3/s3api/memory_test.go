@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -52,6 +53,30 @@ func TestUnreadResponsesStayWithinTheirMemory(t *testing.T) {
 			}()
 		}
 		time.Sleep(queueTimeout)
+	})
+}
+
+func TestListingLimitAppliesToLargePages(t *testing.T) {
+	const limit, requestCount = 2, 10
+	synctest.Test(t, func(t *testing.T) {
+		var startedCount atomic.Int32
+		body := make([]byte, slotBytes+1)
+		node := &modelNode{T: t, handler: newMemoryTestHandler(1<<30, func(handler *Handler, r *request) error {
+			return handler.limitResponse(func(r *request) error {
+				startedCount.Add(1)
+				time.Sleep(time.Millisecond)
+				return r.writeBody(http.StatusOK, body)
+			})(r)
+		})}
+		node.handler.Limiter.listings.setLimit(limit)
+		var clients sync.WaitGroup
+		for range requestCount {
+			clients.Go(func() { node.sendRequest(t.Context(), "reader", http.MethodGet, "/bucket") })
+		}
+		if synctest.Wait(); startedCount.Load() > limit {
+			t.Errorf("%d pages are built at once under a limit of %d", startedCount.Load(), limit)
+		}
+		clients.Wait()
 	})
 }
 
