@@ -24,7 +24,8 @@ OLD and NEW are each s3://BUCKET[/PREFIX] or a manifest that "ls" wrote. A key h
 size or ETag has. Keys are printed relative to the last slash of PREFIX.
 
 --added, --changed and --deleted write lists for "rclone --files-from". They may name the same
-file. Existing lists are removed first, so none remains after a failure.
+file. Existing lists are removed first, so none remains after a failure. For two listings of one
+bucket, --changed also lists keys that were written again with the same content.
 
 Nothing is printed or written before the comparison is complete. It fails if a key that NEW lacks
 may still exist, because NEW is truncated, filtered, of a narrower prefix, or has no scope record.
@@ -75,6 +76,8 @@ If OLD has no scope record, deletions need as many objects that are unchanged in
 			}
 		}
 		options.OmitsDeletions = !output.reportsChange(inventory.Deleted)
+		// A job that copied an object between two writes has neither listing's content, even if both are equal.
+		options.ReportsRewrites = flags.Changed(string(inventory.Changed)) && !flags.Changed("times")
 		if err := inventory.Diff(command.Context(), listings[0], listings[1], options, output.writeChange); err != nil {
 			return err
 		}

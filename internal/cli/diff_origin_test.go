@@ -163,6 +163,19 @@ func TestDiffRefusesAWiderLocationAndUnrelatedManifests(t *testing.T) {
 	}
 }
 
+func TestChangedListHasAKeyThatWasWrittenAgain(t *testing.T) {
+	f := newDiffFixture(t)
+	f.expectOutput("ls s3://data -o old", "")
+	f.writeFile("old", regexp.MustCompile(`(?m)^(2026/a\t.*\t).*$`).ReplaceAllString(f.readFile("old"), "${1}2001-01-01T00:00:00.000Z"))
+	f.writeFile("unrecorded", f.readFile("old"))
+	f.expectOutput("ls s3://data -o new.parquet", "")
+	f.expectOutput("diff old s3://data --changed -", "2026/a\n")
+	f.expectOutput("diff old new.parquet --changed -", "2026/a\n")
+	f.expectOutput("diff old s3://data --changed - --times=false", "")
+	f.expectOutput("diff unrecorded s3://data --changed -", "")
+	f.expectOutput("diff old s3://data", "")
+}
+
 // A job that copies the object between the two writes keeps the intermediate content.
 func TestKnownBugDiffMissesAChangeThatIsUndone(t *testing.T) {
 	f := newDiffFixture(t)

@@ -58,6 +58,8 @@ func (s *Source) visitEntries(ctx context.Context, visit func(*Entry) error) err
 type DiffOptions struct {
 	// ComparesTimes makes another modification time a change.
 	ComparesTimes bool
+	// ReportsRewrites does the same for known times, if both listings are provably of one location.
+	ReportsRewrites bool
 	// OmitsDeletions reports no deleted keys, so the newer listing may have any scope.
 	OmitsDeletions bool
 	// AssumesComplete lets a newer manifest without a scope record stand for all keys.
@@ -103,7 +105,8 @@ func Diff(ctx context.Context, older, newer Listing, options DiffOptions, report
 			if checker.commonKeyCount++; isSameObject(olderEntry, newerEntry) {
 				checker.commonObjectCount++
 			}
-			if isChanged, err := hasChanged(olderEntry, newerEntry, options.ComparesTimes); !isChanged {
+			comparesTimes := options.ComparesTimes || options.ReportsRewrites && checker.isRewritten(olderEntry, newerEntry)
+			if isChanged, err := hasChanged(olderEntry, newerEntry, comparesTimes); !isChanged {
 				return err
 			}
 			return report(Changed, name)

@@ -33,6 +33,15 @@ func isSameObject(older, newer *Entry) bool {
 	return !isChanged && err == nil && (older.ModifiedMillis == newer.ModifiedMillis || older.ModifiedMillis%1000 == 0)
 }
 
+// isRewritten reports whether two entries are of one key of one bucket, and have different known times.
+func (c *scopeChecker) isRewritten(older, newer *Entry) bool {
+	if older.ModifiedMillis == newer.ModifiedMillis || older.ModifiedMillis == unknownValue || newer.ModifiedMillis == unknownValue || !bytes.Equal(older.Key, newer.Key) {
+		return false
+	}
+	olderScope, newerScope := c.older.getScope(), c.newer.getScope()
+	return olderScope != nil && newerScope != nil && olderScope.Bucket == newerScope.Bucket && olderScope.isProvenEqual(newerScope.bucketOrigin)
+}
+
 // noteAmbiguousKey takes the entries of one name.
 func (c *scopeChecker) noteAmbiguousKey(older, newer *Entry) {
 	// A key with an escape is ambiguous in more cases than one with a line end, so it is kept.
