@@ -9,8 +9,11 @@ import (
 func newCertificateCommand() *cobra.Command {
 	var clusterPath string
 	command := &cobra.Command{
-		Use:     "certificate",
-		Short:   "Print the certificate of the cluster's private authority, which clients must trust",
+		Use:   "certificate",
+		Short: "Print the certificate of the cluster's private authority, which clients must trust",
+		Long: `Print the certificate of the cluster's private authority, which clients must trust.
+
+It is valid only for the hosts and domains that the cluster file has now. Print it again after you add one.`,
 		Example: "  shardwalk certificate >" + config.AuthorityFileName,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

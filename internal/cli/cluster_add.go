@@ -29,7 +29,8 @@ func newClusterAddCommand() *cobra.Command {
   3. Run this command without those flags. It prints a plan, and starts it.
 
 Without names, the last step adds every node of the file that has never been added. The other
-nodes need neither the new file nor a restart.`,
+nodes need neither the new file nor a restart. Under the private authority, clients that call the
+new machines need a new ca.crt, from "shardwalk certificate".`,
 		Example: `  shardwalk cluster add --hosts 'store{49..64}' --disks '/mnt/disk{1..12}/shardwalk'
   shardwalk cluster add`,
 	}
@@ -57,7 +58,11 @@ nodes need neither the new file nor a restart.`,
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Added the machines to %s. Copy it and the secrets file to them, run \"shardwalk init --format\" and start the server on each, and then run: shardwalk cluster add --cluster %s\n", path, quoteShellWord(path))
-		return nil
+		cluster, err := config.Load(path)
+		if err == nil && cluster.S3.TLSPrivateAuthority && cluster.S3.TLSCertificateFile == "" {
+			fmt.Fprintf(command.OutOrStdout(), "Clients and load balancers that call them need a new certificate: shardwalk certificate --cluster %s >%s\n", quoteShellWord(path), config.AuthorityFileName)
+		}
+		return err
 	}
 	return command
 }

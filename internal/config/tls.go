@@ -21,7 +21,7 @@ func (s *Secrets) DeriveAuthority() (*authority.Authority, error) {
 	return authority.New(s.DeriveKey(PurposeAuthority))
 }
 
-// EncodeAuthorityCertificate reads the secrets file, and returns the PEM certificate of the private authority.
+// EncodeAuthorityCertificate reads the secrets file, and returns the PEM certificate of the private authority for the cluster's current names.
 func (c *Cluster) EncodeAuthorityCertificate() ([]byte, error) {
 	secrets, err := LoadSecrets(c.SecretsFile)
 	if err != nil {
@@ -31,7 +31,7 @@ func (c *Cluster) EncodeAuthorityCertificate() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return issuer.EncodeCertificate(), nil
+	return issuer.EncodeCertificate(c.ListEndpointNames()...)
 }
 
 // WriteAuthorityCertificate writes the result of EncodeAuthorityCertificate to path.

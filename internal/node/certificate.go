@@ -30,7 +30,10 @@ func newTLSConfig(options *Options) (*tls.Config, error) {
 	case settings.TLSCertificateFile != "":
 		return newFileTLSConfig(settings, options.Logger)
 	case settings.TLSPrivateAuthority:
-		issuer, err := newCertificateIssuer(options.Secrets, options.Cluster.ListEndpointNames(), append([]string{host}, settings.Domains...))
+		// A client refuses a certificate with any name that its copy of the authority's lacks. So a domain, which may be
+		// newer than that copy, is only in the certificate for a client that asks for it. None can ask for an IP address.
+		addresses := slices.DeleteFunc(slices.Clone(settings.Domains), func(name string) bool { return net.ParseIP(name) == nil })
+		issuer, err := newCertificateIssuer(options.Secrets, options.Cluster.ListEndpointNames(), append([]string{host}, addresses...))
 		if err != nil {
 			return nil, err
 		}
@@ -56,7 +59,7 @@ type certificateIssuer struct {
 func newCertificateIssuer(secrets *config.Secrets, endpointNames, ownNames []string) (issuer *certificateIssuer, err error) {
 	issuer = &certificateIssuer{
 		endpointNames: endpointNames, hosts: addressing.NewResolver(endpointNames...),
-		defaultNames: slices.Concat(ownNames, []string{"localhost", "127.0.0.1", "::1"}),
+		defaultNames: slices.Concat(ownNames, authority.ListLoopbackNames()),
 	}
 	issuer.issued, _ = lru.New[string, *tls.Certificate](maxIssuedCertificateCount) // It fails only for a size below 1.
 	issuer.authority, err = secrets.DeriveAuthority()

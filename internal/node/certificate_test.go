@@ -74,7 +74,7 @@ func TestIssuedCertificatesCoverOnlyTheClusterAndAreRenewed(t *testing.T) {
 		time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)))
 		issuer, roots := newTestIssuer(t), x509.NewCertPool()
 		// Clients keep a certificate that another process, of any release, derived from the same secret.
-		roots.AppendCertsFromPEM(newTestIssuer(t).authority.EncodeCertificate())
+		roots.AddCert(newTestIssuer(t).authority.Certificate)
 		if actual := issuer.authority.Certificate.Subject.CommonName; actual != "Shardwalk authority 211020d4" {
 			t.Errorf("the derivation of the authority has changed: its name is %q", actual)
 		}
@@ -93,4 +93,26 @@ func TestIssuedCertificatesCoverOnlyTheClusterAndAreRenewed(t *testing.T) {
 			time.Sleep(authority.CertificateLifetime + time.Hour)
 		}
 	})
+}
+
+func TestAddedDomainKeepsTheOtherNamesValid(t *testing.T) {
+	cluster := &config.Cluster{Nodes: []config.Node{{Host: "10.0.0.1", Name: "store01"}}}
+	cluster.S3.TLSPrivateAuthority, cluster.S3.Domains = true, config.NameList{"10.0.0.9", "old.example.com"}
+	encoded, encodeErr := newTestIssuer(t).authority.EncodeCertificate(cluster.ListEndpointNames()...)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(encoded)
+	cluster.S3.Domains = append(cluster.S3.Domains, "new.example.com")
+	tlsConfig, err := newTLSConfig(&Options{Cluster: cluster, Secrets: new(config.Secrets)})
+	if err := errors.Join(encodeErr, err); err != nil {
+		t.Fatal(err)
+	}
+	for name, serverName := range map[string]string{"10.0.0.1": "", "10.0.0.9": "", "old.example.com": "old.example.com"} {
+		certificate, err := tlsConfig.GetCertificate(&tls.ClientHelloInfo{ServerName: serverName})
+		if err == nil {
+			_, err = certificate.Leaf.Verify(x509.VerifyOptions{DNSName: name, Roots: roots})
+		}
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }

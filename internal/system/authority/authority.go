@@ -13,6 +13,8 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
+	"net/netip"
+	"strings"
 	"time"
 )
 
@@ -25,7 +27,7 @@ const (
 
 // Authority issues server certificates. It is safe for concurrent use.
 type Authority struct {
-	// Certificate is what clients must trust.
+	// Certificate is valid for any name, so it is only for programs that have the seed.
 	Certificate *x509.Certificate
 	key         *ecdsa.PrivateKey
 }
@@ -52,9 +54,28 @@ func New(seed [32]byte) (*Authority, error) {
 	return &Authority{Certificate: certificate, key: key}, err
 }
 
-// EncodeCertificate returns Certificate as PEM.
-func (a *Authority) EncodeCertificate() []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: a.Certificate.Raw})
+// ListLoopbackNames returns the names at which a client reaches a server on its own machine.
+func ListLoopbackNames() []string { return []string{"localhost", "127.0.0.1", "::1"} }
+
+// EncodeCertificate returns the PEM certificate that clients must trust. It is valid only for names, their subdomains and
+// the loopback names, so that a holder of the seed cannot impersonate another host to a client.
+func (a *Authority) EncodeCertificate(names ...string) ([]byte, error) {
+	template := *a.Certificate
+	template.ExtKeyUsage, template.PermittedDNSDomainsCritical = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}, true
+	// A type of name without a constraint would be unrestricted. The loopback names have both types.
+	for _, name := range append(ListLoopbackNames(), names...) {
+		if address, err := netip.ParseAddr(name); err == nil {
+			address = address.Unmap()
+			template.PermittedIPRanges = append(template.PermittedIPRanges, &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(address.BitLen(), address.BitLen())})
+		} else {
+			template.PermittedDNSDomains = append(template.PermittedDNSDomains, strings.TrimSuffix(name, "."))
+		}
+	}
+	certificate, err := signCertificate(&template, &template, a.key, a.key)
+	if err != nil {
+		return nil, err
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw}), nil
 }
 
 // IssueCertificate returns a server certificate, with a new key, for host names and IP addresses.
