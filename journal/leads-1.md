@@ -6,10 +6,10 @@ Found by an independent model that followed other testers' leads.
 
 **Cause.** The copy has the cluster secret, a table that precedes the original's, and in that table the addresses of the original's added nodes. It dialed those, and nothing told it from the real nodes with the same indexes.
 
-**Fix.** The RPC certificate declares the node's address. If a callee has another one for that index, it dials its own, and accepts the caller only if the process there declares the same. The cluster file's entry also [wins over the table's](growth-4.md).
+**Fix.** The RPC certificate has the node's address and a random id of its process. At the first call of each process, the callee dials the address that it has for that index, and requires the same id there. If that dial fails, the call must come from an IP address of that host. The cluster file's entry also [wins over the table's](growth-4.md).
 
-**Rejected and failed tries.** A prototype compared the host strings. That would partition a cluster in which a host changes from an address to a name in a rolling restart, and it misses a copy on other ports of the same machines.
+**Rejected and failed tries.** A prototype compared the host strings. That would partition a cluster in which a host changes from an address to a name in a rolling restart. The first fix dialed back only if the declared addresses differed, so a copy with an unchanged cluster file still joined the original. The source address alone would refuse a node behind NAT, and accept a copy on the original's machine.
 
-**Tests.** `TestCallerWithAnotherAddress`. The script held in 3 of 3 runs, and in 3 of 3 with a cluster file from before the growth.
+**Tests.** `TestCallerWithAnotherAddress`, and `TestCopyWithTheOriginalHostNamesIsRefused`, which fails with the first fix, as does the script `leads/1`. That script and the finder's held in 3 of 3 runs.
 
-**Cost and limits.** A node with a new host is refused by every node that runs with the old file. A copy that keeps the original's host names is not recognized, nor is one on the same host while the original node is down.
+**Cost and limits.** Half a TLS handshake for each pair of processes. A node with a new host is refused by every node that runs with the old file, or whose resolver has the old IP address. A node that cannot be dialed, and calls from another address than its host's, is refused. While the original of a node is stopped, a copy is still accepted if it calls from that node's IP address, or if the callee has no entry for it.

@@ -6,8 +6,10 @@ Found by an independent model that tested the fixes of moves and restores.
 
 **Cause.** The fix for [growth-4](growth-4.md) took any unknown name for a renamed node. Its author had seen the stale file, and wrongly judged it rare.
 
-**Fix.** A node with another name exits before it adopts the table, unless its own drives already had that table's entry. Storage nodes also accept a renamed peer at the address in the table, and dial that if the file's fails.
+**Fix.** A node with another name exits before it adopts the table, unless its own drives already had that table's entry. Every node also accepts a renamed peer at the address in the table, and dials that if the file's fails or takes 2 s. Such a dial is marked, and the callee accepts it only from a node that it knows.
 
-**Tests.** `TestClusterFileAgainstThePlacementTable` and `TestFormerAddressIsAcceptedButNotDialed` ([recheck-3](recheck-3.md) later removed the dial). The script, and those of growth-4, operator-10 and leads-1, held in 3 of 3 runs.
+**Rejected and failed tries.** The first fix left the dial unmarked, and let only storage nodes make it. That caused [recheck-3](recheck-3.md). Removing the dial brought this bug back.
 
-**Cost and limits.** No release had the bug. An added node with a new name and only empty drives needs its old `name`, as the error says. A gateway with the wrong file answers 503 for those sets: it dials no former address, because the original of a restored copy might not know it and so could not refuse it.
+**Tests.** `TestClusterFileAgainstThePlacementTable`, and `TestNodeIsReachedAtItsFormerAddress`, which fails without the dial. The script, and those of recheck-3, growth-4, operator-10 and leads-1, held in 3 of 3 runs.
+
+**Cost and limits.** An added node with a new name and only empty drives needs its old `name`, as the error says. A gateway that the real added nodes do not know, and whose file is wrong, answers 503 for their sets.

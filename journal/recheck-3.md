@@ -12,12 +12,16 @@ The fix of [placement-4](placement-4.md) dialed a renamed node's former address,
 
 ## Fix
 
-That part is undone: a former address is accepted, and never dialed.
+A dial to a former address has a TLS server name that says so. The callee refuses it unless it has an address for the caller's index, and [finds the caller there](leads-1.md). A node that the copy has added is unknown to the original, and any other is at another address.
+
+## Rejected and failed attempts
+
+The first fix removed the dial, on the assumption that the real nodes call often enough. They call only on demand, so placement-4 showed again. Its test had asserted that the dial fails, and so required that bug. It also did not cover the refusal of a copy.
 
 ## Tests
 
-`TestFormerAddressIsAcceptedButNotDialed` replaces the test of that dial, and fails without the fix. No other model has checked this change.
+`TestCopyIsRefusedAtAFormerAddress`, beside the restored `TestNodeIsReachedAtItsFormerAddress`. The scripts of both bugs held in 3 of 3 runs.
 
 ## Cost
 
-A node with an outdated cluster file reaches the real added nodes only while they call it.
+While an added node of a copy is down, its counterpart in the original logs refused handshakes.

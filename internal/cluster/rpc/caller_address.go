@@ -1,11 +1,13 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,47 +17,79 @@ import (
 // This file keeps a copy of the cluster apart from the original (I17). A backup that is restored onto other machines
 // has the cluster secret, a table that precedes the original's, and in that table the addresses of added nodes.
 
-const addressProbeTimeout = 3 * time.Second
+const (
+	addressProbeTimeout = 3 * time.Second
+	// formerAddressServerName is the TLS server name of a connection to a former address.
+	formerAddressServerName = "former-address"
+)
 
 // errProbeFinished ends the handshake of a probe before its own certificate is sent, so the callee starts no probe in return.
 var errProbeFinished = errors.New("the address probe has finished")
 
-// checkCallerAddress fails unless the caller that declares the address declared is the node that this endpoint would dial.
-// Two cluster files may name one machine differently, so on a mismatch it asks the process at the expected address.
-func (e *Endpoint) checkCallerAddress(node layout.NodeIndex, declared string) error {
-	expected, former := e.getPeer(node).getAddress(), e.getPeer(node).getFormerAddress()
-	if expected == "" || strings.EqualFold(declared, expected) || former != "" && strings.EqualFold(declared, former) {
+var errOtherProcess = errors.New("another process answers there")
+
+// checkCaller fails unless caller, whose connection comes from source, is the process that this endpoint would reach by
+// dialing that node. Addresses cannot prove that: two cluster files may name one machine differently, and a copy may keep the names.
+func (e *Endpoint) checkCaller(caller peerIdentity, source net.Addr, hasDialedFormerAddress bool) error {
+	callingPeer := e.getPeer(caller.node)
+	expected := callingPeer.getAddress()
+	isUnknown := expected == ""
+	switch {
+	case isUnknown && hasDialedFormerAddress:
+		return fmt.Errorf("%w: node %d at %s is unknown here, and its cluster file has another address for this node: it belongs to a copy of the cluster, or the cluster files differ",
+			errPeerRefused, caller.node, caller.address)
+	case callingPeer.isVerifiedProcess(caller):
 		return nil
+	case isUnknown || strings.EqualFold(caller.address, callingPeer.getFormerAddress()):
+		expected = caller.address
 	}
-	probed, err := e.probeDeclaredAddress(node, expected)
+	probed, err := e.probeIdentity(caller.node, expected)
+	hasExpectedHost := strings.EqualFold(parseHost(caller.address), parseHost(expected))
 	// If no such node runs at the expected port of the same host, only the port has changed.
-	if err == nil && probed == declared || err != nil && strings.EqualFold(parseHost(declared), parseHost(expected)) {
+	if err != nil && hasExpectedHost && !strings.EqualFold(caller.address, expected) {
+		probed, err = e.probeIdentity(caller.node, caller.address)
+	}
+	// A caller that cannot be dialed, as in a one-way partition, must connect from the expected host.
+	if err == nil && probed == caller || err != nil && (isUnknown || hasExpectedHost && e.isAddressOfHost(source, parseHost(expected))) {
+		callingPeer.verifiedProcess.Store(&caller)
 		return nil
 	}
-	return fmt.Errorf("%w: it runs as node %d at %s, expected that node at %s: it belongs to a copy of the cluster, or the cluster files differ",
-		errPeerRefused, node, declared, expected)
+	return fmt.Errorf("%w: it runs as node %d at %s, but is not the process at %s (%v): it belongs to a copy of the cluster, the cluster files differ, or that address is unreachable",
+		errPeerRefused, caller.node, caller.address, expected, cmp.Or(err, errOtherProcess))
 }
 
-// probeDeclaredAddress returns the address that node declares when it is dialed at address.
-func (e *Endpoint) probeDeclaredAddress(node layout.NodeIndex, address string) (declared string, _ error) {
+func (p *peer) isVerifiedProcess(process peerIdentity) bool {
+	verified := p.verifiedProcess.Load()
+	return verified != nil && *verified == process
+}
+
+// probeIdentity returns the identity of node when it is dialed at address.
+func (e *Endpoint) probeIdentity(node layout.NodeIndex, address string) (probed peerIdentity, _ error) {
 	ctx, cancel := context.WithTimeout(e.ctx, addressProbeTimeout)
 	defer cancel()
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
-		return "", err
+		return peerIdentity{}, err
 	}
 	defer conn.Close()
 	config := e.identity.newTLSConfig(laneProtocols[:1], func(actual peerIdentity) error {
 		_ = conn.Close() // The callee would log an alert as a refusal.
-		if declared = actual.address; actual.node != node {
-			return errPeerRefused
+		if probed = actual; actual.node != node {
+			return errOtherProcess
 		}
 		return errProbeFinished
 	})
 	if err = tls.Client(conn, config).HandshakeContext(ctx); errors.Is(err, errProbeFinished) {
-		return declared, nil
+		return probed, nil
 	}
-	return "", err
+	return peerIdentity{}, err
+}
+
+func (e *Endpoint) isAddressOfHost(address net.Addr, host string) bool {
+	ctx, cancel := context.WithTimeout(e.ctx, addressProbeTimeout)
+	defer cancel()
+	hostIPs, _ := net.DefaultResolver.LookupIP(ctx, "ip", host) // A host that does not resolve has no address.
+	return slices.ContainsFunc(hostIPs, net.ParseIP(parseHost(address.String())).Equal)
 }
 
 func parseHost(address string) string {

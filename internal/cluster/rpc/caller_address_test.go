@@ -44,7 +44,7 @@ func TestCallerWithAnotherAddress(t *testing.T) {
 }
 
 // The cluster file of node 0 has an unused address for node 1.
-func TestFormerAddressIsAcceptedButNotDialed(t *testing.T) {
+func TestNodeIsReachedAtItsFormerAddress(t *testing.T) {
 	for caller := range layout.NodeIndex(2) {
 		listeners, addresses := openListeners(t, 3)
 		_ = listeners[2].Close()
@@ -53,10 +53,58 @@ func TestFormerAddressIsAcceptedButNotDialed(t *testing.T) {
 			startNode(t, Config{Node: 1, Addresses: addresses[:2]}, listeners[1]),
 		}
 		nodes[0].SetFormerAddress(1, addresses[1])
-		var expected error
-		if caller == 0 {
-			expected = ErrUnreachable
-		}
-		expectResult(t, startEcho(echoMethod, nodes[caller], 1-caller, 1), expected)
+		expectResult(t, startEcho(echoMethod, nodes[caller], 1-caller, 1), nil)
 	}
+}
+
+// Node 1 of a copy calls node 0, which is stopped. Its former address is that of the original's node 0.
+func TestCopyIsRefusedAtAFormerAddress(t *testing.T) {
+	for name, originalNodeCount := range map[string]int{"the copy has added the caller": 1, "the original has the same index": 2} {
+		t.Run(name, func(t *testing.T) {
+			listeners, addresses := openListeners(t, 4)
+			_ = listeners[2].Close()
+			original := startNode(t, Config{Addresses: addresses[:originalNodeCount]}, listeners[0])
+			startNode(t, Config{Node: 1, Addresses: addresses[:2]}, listeners[1])
+			copied := startNode(t, Config{Node: 1, Addresses: addresses[2:]}, listeners[3])
+			copied.SetFormerAddress(0, addresses[0])
+			expectRefusalAsCopy(t, copied, original)
+		})
+	}
+}
+
+// A copy of node 1 has the original's cluster file, and so declares an address at which it does not listen.
+func TestCopyWithTheOriginalHostNamesIsRefused(t *testing.T) {
+	for _, name := range []string{"the original runs", "the original is stopped", "the callee's file lacks the node"} {
+		t.Run(name, func(t *testing.T) {
+			listeners, addresses := openListeners(t, 3)
+			calleeAddresses := addresses[:2]
+			switch name {
+			case "the original is stopped":
+				addresses[1] = strings.Replace(addresses[1], "127.0.0.1", "127.0.0.2", 1)
+			case "the callee's file lacks the node":
+				calleeAddresses = addresses[:1]
+			}
+			callee := startNode(t, Config{Addresses: calleeAddresses}, listeners[0])
+			if name != "the original is stopped" {
+				expectResult(t, startEcho(echoMethod, startNode(t, Config{Node: 1, Addresses: addresses[:2]}, listeners[1]), 0, 1), nil)
+			}
+			expectRefusalAsCopy(t, startNode(t, Config{Node: 1, Addresses: addresses[:2]}, listeners[2]), callee)
+		})
+	}
+}
+
+func TestCallerThatCannotBeDialedIsAcceptedFromItsHost(t *testing.T) {
+	listeners, addresses := openListeners(t, 2)
+	startNode(t, Config{Addresses: addresses}, listeners[0])
+	caller := startNode(t, Config{Node: 1, Addresses: addresses}, listeners[1])
+	_ = listeners[1].Close()
+	expectResult(t, startEcho(echoMethod, caller, 0, 1), nil)
+}
+
+func expectRefusalAsCopy(t *testing.T, caller, callee *testNode) {
+	t.Helper()
+	waitUntil(t, "the callee logs the cause", func() bool {
+		expectResult(t, startEcho(echoMethod, caller, callee.node, 1), ErrUnreachable)
+		return callee.log.containsText("copy of the cluster")
+	})
 }

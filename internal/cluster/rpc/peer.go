@@ -25,6 +25,8 @@ type peer struct {
 	address atomic.Pointer[string]
 	// formerAddress is nil or empty unless SetFormerAddress has set one.
 	formerAddress atomic.Pointer[string]
+	// verifiedProcess is nil or the last caller that checkCaller has accepted under address.
+	verifiedProcess atomic.Pointer[peerIdentity]
 
 	// routes holds each lane's connection for new calls, or nil. It is set under mutex.
 	routes [len(laneProtocols)]atomic.Pointer[connection]
