@@ -6,10 +6,10 @@ Found by an independent model that tested the operator's tools.
 
 **Cause.** The later files have other names and stay, and Pebble opens the highest manifest marker.
 
-**Fix.** After each open, an empty file records the lowest manifest marker that durably remains. A lower one can only come from a copy, so the directory is refused unchanged. Without that file, two manifest markers together with two stop markers show the same. The manual now says to empty every directory.
+**Fix.** A directory is refused unchanged if one manifest marker selects the manifest that `manifest-tail` names, and another a later one. No crash leaves that, so it also covers an original that an earlier release ran and that was killed. [recheck-1](recheck-1.md) has the checks for a copy that leaves the later tail. The manual now says to empty every directory.
 
 **Rejected and failed tries.** Two stop markers alone also remain after one was briefly absent, and miss a killed original. Two manifest markers alone also remain after a crash in an open. The first try let the check for external changes watch the new file, and its rename took disks offline.
 
-**Tests.** `TestBackupThatIsExtractedOverItsOriginalIsRefused` covers a stopped and a crashed original, and one of an earlier release. The script held in 3 of 3 runs.
+**Tests.** `TestBackupThatIsExtractedOverItsOriginalIsRefused` covers a stopped and a crashed original, and one of an earlier release. `TestBackupOverOtherFilesIsRefused` covers a killed one. The script held in 3 of 3 runs.
 
-**Cost and limits.** One directory sync and one rename for each open. An original that only ran an earlier release and was killed is not recognized. The first version also refused a [refreshed backup](placement-2.md).
+**Cost and limits.** One directory sync and two renames for each open. A backup of 0.1.0 or 0.2.0 over a disk that has only run that same release has no file that shows it. The first version also refused a [refreshed backup](placement-2.md).

@@ -10,4 +10,4 @@ Found by an independent model that tested the fixes of moves and restores.
 
 **Tests.** `TestBackupThatWasRefreshedInPlaceOpens` fails without the fix. The script, and that of operator-7, held in 3 of 3 runs.
 
-**Cost and limits.** No release had the bug. A backup of 0.1.0 or 0.2.0 has no such file, so its extraction over a later state is not detected.
+**Cost and limits.** No release had the bug. The fix caused [recheck-1](recheck-1.md), and left [sequences-4](sequences-4.md).

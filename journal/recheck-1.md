@@ -1,4 +1,4 @@
-# recheck-1: a backup of 0.2.0 that is copied over upgraded disks is not refused (open)
+# recheck-1: a backup of 0.2.0 that is copied over upgraded disks is not refused
 
 Found by an independent model that tested the last fixes.
 
@@ -12,8 +12,18 @@ Since [placement-2](placement-2.md), the guard of [operator-7](operator-7.md) ne
 
 ## Fix
 
-None yet. The earlier guard caught this, but refused every backup that was refreshed in place. [sequences-4](sequences-4.md) needs the same decision: which files belong to which copy.
+After `cp -u`, the directory has exactly the bytes of a backup that was refreshed in place. Only the files' origin differs. So each open records the creation time of its manifest marker in the name of an empty file. No copy keeps that time, and `chown` does not change it. A directory with the markers of two copies is refused if one of them was created there by an open.
+
+An identity file that is older than the format of the index is refused too. That needs no record, and so also protects a disk that an earlier build has converted.
+
+## Rejected and failed attempts
+
+The first version took `manifest-tail` beside any earlier identity for proof. `TestDriveWithoutAFreeByteMigrates` failed: on a full drive, the conversion of version 1 flushes the index before it rewrites the identity. Version 1 is now compared with the payload log.
 
 ## Tests
 
-The script `recheck/1`, which is expected to fail.
+`TestBackupOverOtherFilesIsRefused`, of which four cases fail without the fix. The script held in 3 of 3 runs, and in 3 of 3 with `--update`. So did those of operator-7 and placement-2.
+
+## Cost
+
+One more rename for each open. On a file system without creation times the change time serves, and a `chown` after `cp -u` then hides the mistake.

@@ -1,4 +1,4 @@
-# sequences-4: a backup that was refreshed in place after drive replacements is refused (open)
+# sequences-4: a backup that was refreshed in place after drive replacements is refused
 
 Found by an independent model that tested sequences of faults on the fixes.
 
@@ -12,16 +12,16 @@ The guard of [operator-7](operator-7.md) orders two copies by their manifest num
 
 ## Fix
 
-None. The error and the manual now name the cause.
+A clean stop writes the names in the index directory to `file-list`. Its name is fixed, so it belongs to the copy that was written last. Its checksum covers the manifest's tail, so any later open invalidates it. An open removes the unlisted files if the list is valid, all listed files exist, the markers show two copies, and neither [was opened in this directory](recheck-1.md).
 
 ## Rejected and failed attempts
 
-Both cases leave a directory whose last written copy has the lower manifest number, and in both Pebble would open the other copy's index. Removing the guard would bring back a silent wrong restore. A fix must select the last written copy's index, journal and payloads.
+Removing only the other copy's manifest marker leaves its journal files. Their segments look like entries after a lost link, or share a number with the real ones, and nothing in a segment names its index. Removing the guard would open the replaced drive's index on its successor's payloads.
 
 ## Tests
 
-The script `sequences/4`, which is expected to fail.
+`TestBackupThatWasRefreshedAfterAReplacementOpens` fails without the fix. `TestOutdatedFileListSelectsNoCopy` covers a list from before a kill. The script held in 3 of 3 runs.
 
-## Cost
+## Cost and limits
 
-The refusal changes no file.
+One unsynced file for each clean stop. A refresh after a kill, or under an earlier build, has no valid list, so that disk is still refused unchanged: `TestKnownBugBackupRefreshedAfterAReplacementAndAKillIsRefused`.

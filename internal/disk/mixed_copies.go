@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,14 +13,17 @@ import (
 	"shardwalk/internal/disk/journal"
 )
 
-// This file detects a backup that was extracted over a later state of the disk. The later files have other names and
-// stay, so Pebble would open the later index on the backup's journal and payloads.
+// This file handles a directory with the files of two copies of a disk. Files of the same name are those of the copy that
+// was written last, and all others stay, so Pebble could open one copy's index on the other's journal and payloads.
+// A backup that was extracted over a disk is refused. One that was refreshed in place opens as its last copy.
 
 const (
 	// manifestMarkerPrefix starts the name of the file that selects Pebble's manifest. Each open raises its number.
 	manifestMarkerPrefix = "marker.manifest."
 	// markerBoundPrefix starts the name of the empty file which says that all manifest markers below its number were durably removed.
 	markerBoundPrefix = "min-marker-"
+	// openMarkerPrefix starts the name of the empty file that has the creation time of the last open's manifest marker. No copy keeps that time.
+	openMarkerPrefix = "opened-"
 )
 
 // parseFileNumbers returns the numbers that follow prefix in names, in ascending order.
@@ -33,51 +38,109 @@ func parseFileNumbers(names []string, prefix string) (numbers []uint64) {
 	return numbers
 }
 
-// checkSingleCopy fails if names, which are those in the index directory, show that an older copy was written over a newer one.
-func (d *Disk) checkSingleCopy(names []string) error {
-	markers, bounds := parseFileNumbers(names, manifestMarkerPrefix), parseFileNumbers(names, markerBoundPrefix)
-	// A crash can leave two manifest markers too. Earlier releases wrote no bound, so only their stop markers tell the difference.
-	hasTwoCopies := len(markers) > 1 && (len(bounds) > 0 && markers[0] < slices.Max(bounds) || journal.CountStopMarkers(names) > 1)
-	if hasTwoCopies && d.isManifestTailOutdated(names) {
-		return fmt.Errorf("%w: %s has the files of two copies of the disk; move its content elsewhere, and then restore the backup into the empty directory; "+
-			"if that was done, the backup itself kept the files of a replaced drive when it was refreshed",
-			ErrRefused, d.path)
+// listManifestMarkers returns the markers among names, oldest first. Pebble pads their numbers.
+func listManifestMarkers(names []string) []string {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !strings.HasPrefix(name, manifestMarkerPrefix) })
+}
+
+// isCopyMetadata reports whether name is a file that only tells copies apart, and that an open disk therefore does not need.
+func isCopyMetadata(name string) bool {
+	return name == fileListName || strings.HasPrefix(name, markerBoundPrefix) || strings.HasPrefix(name, openMarkerPrefix)
+}
+
+func newTwoCopiesError(path string) error {
+	return fmt.Errorf("%w: %s has the files of two copies of the disk; move its content elsewhere, and then restore the backup into the empty directory; "+
+		"if that was done, the backup itself kept the files of a replaced drive when it was refreshed", ErrRefused, path)
+}
+
+// checkIdentityVersion fails if the index in path has a file of a later format than found. A conversion rewrites the identity before it creates that.
+func checkIdentityVersion(fileSystem vfs.FS, path string, found *identity) error {
+	laterPrefixByVersion := map[int]string{1: payloadFilePrefix, 2: manifestTailName}
+	if found == nil || laterPrefixByVersion[found.FormatVersion] == "" {
+		return nil
+	}
+	names, _ := fileSystem.List(fileSystem.PathJoin(path, indexDirectory)) // The open reports this error.
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, laterPrefixByVersion[found.FormatVersion]) }) {
+		return newTwoCopiesError(path)
 	}
 	return nil
 }
 
-// isManifestTailOutdated reports whether a marker among names selects a later manifest than the last written copy of the disk had.
-// Otherwise the files of the older copy are merely obsolete, as in a backup that was refreshed in place.
-func (d *Disk) isManifestTailOutdated(names []string) bool {
-	var selectedNames []string
-	for _, name := range names {
-		if strings.HasPrefix(name, manifestMarkerPrefix) {
-			selectedNames = append(selectedNames, name[strings.LastIndex(name, ".")+1:])
-		}
+// selectSingleCopy takes the names in the index directory, and returns those that remain. It changes nothing if it refuses the directory.
+func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
+	markers, bounds := parseFileNumbers(names, manifestMarkerPrefix), parseFileNumbers(names, markerBoundPrefix)
+	openTimes := parseFileNumbers(names, openMarkerPrefix)
+	if max(len(markers), len(openTimes), journal.CountStopMarkers(names)) < 2 {
+		return names, nil
 	}
-	_, tailName, _ := d.guard.readManifestTail(d.getIndexPath())
-	copied, selected := parseFileNumbers([]string{tailName}, manifestPrefix), parseFileNumbers(selectedNames, manifestPrefix)
-	return len(copied) > 0 && len(selected) > 0 && copied[0] < slices.Max(selected)
+	wasOpenedHere := slices.ContainsFunc(listManifestMarkers(names), func(name string) bool {
+		creationTime, err := d.readCreationTime(name)
+		return err == nil && slices.Contains(openTimes, creationTime)
+	})
+	switch listedNames := d.readFileList(names); {
+	case listedNames != nil && !wasOpenedHere:
+		return listedNames, d.removeUnlistedFiles(names, listedNames)
+	case listedNames != nil && len(openTimes) > max(len(parseFileNumbers(listedNames, openMarkerPrefix)), 1),
+		// A crash can leave two manifest markers too, but none below the bound.
+		wasOpenedHere && len(bounds) > 0 && markers[0] < slices.Max(bounds),
+		d.isManifestTailOutdated(names):
+		return nil, newTwoCopiesError(d.path)
+	}
+	return names, nil
 }
 
-// raiseMarkerBound follows each open of the database.
-func (d *Disk) raiseMarkerBound() error {
-	directory := d.getIndexPath()
-	getBoundPath := func(bound uint64) string {
-		return d.fileSystem.PathJoin(directory, fmt.Sprint(markerBoundPrefix, bound))
+// isManifestTailOutdated reports whether one marker among names selects the manifest of the last written copy, and another a later one.
+// No crash causes that, because the tail of a manifest is synced before its marker is created.
+func (d *Disk) isManifestTailOutdated(names []string) bool {
+	var selectedNames []string
+	for _, name := range listManifestMarkers(names) {
+		selectedNames = append(selectedNames, name[strings.LastIndex(name, ".")+1:])
 	}
-	names, err := d.fileSystem.List(directory)
-	markers, bounds := parseFileNumbers(names, manifestMarkerPrefix), parseFileNumbers(names, markerBoundPrefix)
+	_, tailName, _ := d.guard.readManifestTail(d.getIndexPath())
+	return slices.Contains(selectedNames, tailName) && tailName != selectedNames[len(selectedNames)-1]
+}
+
+// readCreationTime returns that of a file in the index directory, in Unix nanoseconds. Where the file system has none, it is the change time.
+func (d *Disk) readCreationTime(name string) (uint64, error) {
+	file, err := d.fileSystem.Open(d.fileSystem.PathJoin(d.getIndexPath(), name))
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return uint64(cmp.Or(drive.GetCreationTime(file), getChangeTime(info)).UnixNano()), nil
+}
+
+// markOpen follows each open of the database.
+func (d *Disk) markOpen() error {
+	names, err := d.fileSystem.List(d.getIndexPath())
+	markers := parseFileNumbers(names, manifestMarkerPrefix)
 	if err != nil || len(markers) == 0 {
 		return err
 	}
-	if err := drive.SyncDirectory(d.fileSystem, directory); err != nil {
+	if err := drive.SyncDirectory(d.fileSystem, d.getIndexPath()); err != nil {
 		return err
 	}
-	if len(bounds) > 0 {
-		return d.fileSystem.Rename(getBoundPath(bounds[0]), getBoundPath(markers[0]))
+	creationTime, err := d.readCreationTime(slices.Max(listManifestMarkers(names)))
+	return errors.Join(err, d.setFileNumber(names, markerBoundPrefix, markers[0]), d.setFileNumber(names, openMarkerPrefix, creationTime))
+}
+
+// setFileNumber renames all empty files among names that start with prefix to the one with number, or creates that.
+func (d *Disk) setFileNumber(names []string, prefix string, number uint64) (err error) {
+	getPath := func(number uint64) string { return d.fileSystem.PathJoin(d.getIndexPath(), fmt.Sprint(prefix, number)) }
+	oldNumbers := parseFileNumbers(names, prefix)
+	for _, old := range oldNumbers {
+		if old != number {
+			err = errors.Join(err, d.fileSystem.Rename(getPath(old), getPath(number)))
+		}
 	}
-	file, err := d.fileSystem.Create(getBoundPath(markers[0]), vfs.WriteCategoryUnspecified)
+	if len(oldNumbers) > 0 {
+		return err
+	}
+	file, err := d.fileSystem.Create(getPath(number), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package drive
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
@@ -42,4 +44,14 @@ func EvictCachedPages(file vfs.File) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
 		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // It fails only for invalid arguments.
 	}
+}
+
+// GetCreationTime returns the zero time if the file system does not record one.
+func GetCreationTime(file vfs.File) time.Time {
+	var info unix.Statx_t
+	descriptor := file.Fd()
+	if descriptor == vfs.InvalidFd || unix.Statx(int(descriptor), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &info) != nil || info.Mask&unix.STATX_BTIME == 0 || info.Btime.Sec == 0 {
+		return time.Time{}
+	}
+	return time.Unix(info.Btime.Sec, int64(info.Btime.Nsec))
 }

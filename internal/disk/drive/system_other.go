@@ -2,7 +2,11 @@
 
 package drive
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 func getSystemUsage(path string) (Usage, error) {
 	usage, err := vfs.Default.GetDiskUsage(path)
@@ -16,3 +20,6 @@ func EnableDirectIO(vfs.File, uint32) {}
 
 // EvictCachedPages has an effect only on Linux.
 func EvictCachedPages(vfs.File) {}
+
+// GetCreationTime returns the zero time, except on Linux.
+func GetCreationTime(vfs.File) time.Time { return time.Time{} }

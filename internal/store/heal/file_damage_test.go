@@ -52,6 +52,8 @@ var fileKinds = []fileKind{
 	{name: "manifest_marker", pattern: "shardwalk-index/marker.manifest.*", isEmpty: true},
 	{name: "format_marker", pattern: "shardwalk-index/marker.format-version.*", isEmpty: true},
 	{name: "marker_bound", pattern: "shardwalk-index/min-marker-*", isEmpty: true},
+	{name: "open_marker", pattern: "shardwalk-index/opened-*", isEmpty: true},
+	{name: "file_list", pattern: "shardwalk-index/file-list"},
 	{name: "stop_marker", pattern: "shardwalk-index/stopped-*", isEmpty: true},
 	{name: "pebble_log", pattern: "shardwalk-index/[0-9]*.log", isEmpty: true},
 	{name: "lock", pattern: "shardwalk-index/LOCK", isEmpty: true},
