@@ -268,7 +268,7 @@ func (r *damageRun) damageFile(index layout.NodeIndex, file fileKind, damage dam
 			damagedPath = listed
 		}
 	}
-	if damagedPath == "" && file.name == "stop_marker" { // A running disk has none, nor has one without a free byte.
+	if damagedPath == "" && (file.name == "stop_marker" || file.name == "file_list") { // A running disk has none, nor has one without a free byte.
 		return
 	}
 	content, err := r.drives[index].FS.(*vfs.MemFS).UnsafeGetFileDataBuffer(damagedPath)
