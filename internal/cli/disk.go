@@ -31,7 +31,8 @@ A new drive needs no command: an empty directory at the disk's path is rebuilt a
 			Use:   "retire NODE [PATH]",
 			Short: "Let the sets purge deleted keys without a node's offline disks, or without one of them",
 			Long: `Let the sets purge deleted keys without a node's offline disks, or without one of them. This happens
-automatically after maintenance.retire_after. A retired disk that returns rejoins as if blank.`,
+automatically after maintenance.retire_after. A retired disk that returns compares all its
+records with the others, and keeps the data that is still current.`,
 			Args: cobra.RangeArgs(1, 2),
 		}))
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,37 @@ func (m *movingAverage) add(sample time.Duration) {
 }
 
 func (m *movingAverage) get() time.Duration { return time.Duration(m.nanoseconds.Load()) }
+
+// maxLatencyAge is the time without a sample after which a recentAverage starts again.
+const maxLatencyAge = time.Minute
+
+// recentAverage is a movingAverage that expires, so that an idle disk is not reported as slow for a past delay.
+type recentAverage struct {
+	mutex      sync.Mutex // guards sampleTime
+	sampleTime time.Time
+	mean       movingAverage
+}
+
+func (r *recentAverage) add(sample time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.expireLocked()
+	r.sampleTime = time.Now()
+	r.mean.add(sample)
+}
+
+func (r *recentAverage) get() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.expireLocked()
+	return r.mean.get()
+}
+
+func (r *recentAverage) expireLocked() {
+	if time.Since(r.sampleTime) > maxLatencyAge {
+		r.mean.nanoseconds.Store(0)
+	}
+}
 
 // finishRead ends a read or scan of the index that began at start.
 func (d *Disk) finishRead(start time.Time) { d.readLatency.add(d.applySlowdown(start)) }
