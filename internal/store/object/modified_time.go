@@ -15,6 +15,8 @@ import (
 // pass If-Modified-Since. Clients see whole seconds. The order of writes does not depend on any of this.
 const (
 	millisPerSecond = 1000
+	// A time has the fraction sharedSecondMillis if another version of its key may have the same second.
+	sharedSecondMillis = millisPerSecond - 1
 	// A time that is further ahead than maxInheritedSkew comes from a wrong clock, and does not pass to the next version.
 	maxInheritedSkew = 15 * time.Minute
 	// priorTimeTimeout lets a write replace an object that cannot be read.
@@ -27,11 +29,12 @@ const (
 // chooseModifiedMillis returns the time of a write that began at startMillis, and replaces an object of priorMillis.
 func chooseModifiedMillis(startMillis, priorMillis, nowMillis int64, keyIdleTime time.Duration) int64 {
 	nextSecond, skewMillis := (priorMillis/millisPerSecond+1)*millisPerSecond, priorMillis-nowMillis
+	isRaised := priorMillis%millisPerSecond == 0 || priorMillis%millisPerSecond == sharedSecondMillis
 	switch {
 	case skewMillis > maxInheritedSkew.Milliseconds():
 		return startMillis
-	// A time that was raised is a whole second. It then rises no faster than the clock, so a series of overwrites does not run further ahead.
-	case skewMillis >= millisPerSecond && priorMillis%millisPerSecond != 0 || keyIdleTime >= time.Second && priorMillis%millisPerSecond == 0:
+	// A time that was raised rises no faster than the clock, so a series of overwrites does not run further ahead.
+	case skewMillis >= millisPerSecond && !isRaised || keyIdleTime >= time.Second && isRaised:
 		return max(startMillis, nextSecond)
 	}
 	return max(startMillis, priorMillis, min(nextSecond, nowMillis))
@@ -39,28 +42,44 @@ func chooseModifiedMillis(startMillis, priorMillis, nowMillis int64, keyIdleTime
 
 // raiseModifiedTime is called between the phases of write. The time of summary is that at which the write began.
 func (s *Store) raiseModifiedTime(summary *record.Summary, write *quorum.Write) {
-	if priorMillis, mayChange := write.GetPriorModifiedMillis(); mayChange {
-		summary.ModifiedMillis = chooseModifiedMillis(summary.ModifiedMillis, priorMillis, s.client.Now().UnixMilli(), write.GetKeyIdleTime())
+	priorMillis, mayChange := write.GetPriorModifiedMillis()
+	if !mayChange {
+		return
 	}
+	chosen := chooseModifiedMillis(summary.ModifiedMillis, priorMillis, s.client.Now().UnixMilli(), write.GetKeyIdleTime())
+	// The disks were not told a raised time, so a concurrent write may choose the same second.
+	if fraction, leadSeconds := chosen%millisPerSecond, chosen/millisPerSecond-priorMillis/millisPerSecond; leadSeconds == 0 || chosen != summary.ModifiedMillis {
+		chosen += sharedSecondMillis - fraction
+	} else if fraction == sharedSecondMillis && leadSeconds != 1 { // With a lead of one second, an earlier attempt may have raised it.
+		chosen--
+	}
+	summary.ModifiedMillis = chosen
+}
+
+// HasUniqueDate reports whether the second of the object's time tells it from the earlier versions of its key.
+func (i *Info) HasUniqueDate() bool {
+	return i.ModifiedMillis%millisPerSecond != sharedSecondMillis && i.EndMillis == 0
 }
 
 // readModifiedMillis is chooseModifiedMillis for a write that has lasted for so long that the disks may have forgotten the key.
-func (s *Store) readModifiedMillis(ctx context.Context, target quorum.Target, startMillis int64) int64 {
+// endMillis is the value of Info.EndMillis.
+func (s *Store) readModifiedMillis(ctx context.Context, target quorum.Target, startMillis int64) (modifiedMillis, endMillis int64) {
 	nowMillis := s.client.Now().UnixMilli()
 	if target.Key.Space() != record.SpaceObject || nowMillis/millisPerSecond <= startMillis/millisPerSecond {
-		return startMillis
+		return startMillis, 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, priorTimeTimeout)
 	defer cancel()
 	current, err := s.client.Read(ctx, target.Set, target.Key, diskapi.DetailRecord)
-	if err != nil {
-		return startMillis
+	// A purge may have removed the last trace of an object that was written and deleted meanwhile.
+	if err != nil || current.Record.Kind == record.KindAbsent && record.GetCounterTick(current.Floor) >= record.GetClockTick(time.UnixMilli(startMillis)) {
+		return startMillis, nowMillis
 	}
 	priorMillis := current.Record.ModifiedMillis
 	if deleteMillis := current.Record.Version.WriteID.GetUnixMillis(); current.Record.Kind == record.KindTombstone && deleteMillis > startMillis {
 		priorMillis = min(deleteMillis, nowMillis)
 	}
-	return chooseModifiedMillis(startMillis, priorMillis, s.client.Now().UnixMilli(), 0)
+	return chooseModifiedMillis(startMillis, priorMillis, s.client.Now().UnixMilli(), 0), 0
 }
 
 // backdateStaleCopy returns startMillis, or a second before the source's present time if that is earlier and the source has

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	headerFormat       = 1
-	headerChecksumSize = 4
+	// A header has provenanceFormat only if its provenance is not zero.
+	headerFormat, provenanceFormat = 1, 2
+	headerChecksumSize             = 4
 )
 
 // payloadHeader is the part of a payload that is the same on every disk. A write id has exactly one header.
@@ -26,7 +27,8 @@ type payloadHeader struct {
 	// segments has one element for each PUT or part. The position of an element is the index of its file.
 	segments []segment
 	// origin is set for a part that was copied from the key of its own upload.
-	origin *partOrigin
+	origin     *partOrigin
+	provenance provenance
 }
 
 // segment is data that is stored as one shard file on each disk. An empty segment has no files.
@@ -47,8 +49,11 @@ func computeHeaderChecksum(encoded []byte, writeID record.WriteID) uint32 {
 }
 
 func (m *payloadHeader) encode(writeID record.WriteID) []byte {
-	buffer := append(make([]byte, 0, 64), headerFormat, byte(m.inlineDataShards))
-	buffer = appendMetadata(buffer, m.metadata)
+	buffer := append(make([]byte, 0, 64), headerFormat)
+	if m.provenance != (provenance{}) {
+		buffer = m.provenance.append(append(buffer[:0], provenanceFormat))
+	}
+	buffer = appendMetadata(append(buffer, byte(m.inlineDataShards)), m.metadata)
 	buffer = appendString(appendString(buffer, m.checksum.Algorithm), m.checksum.Value)
 	if m.inlineDataShards == 0 {
 		buffer = binary.AppendUvarint(appendString(buffer, m.uploadID), uint64(len(m.segments)))
@@ -94,10 +99,13 @@ func parseHeader(encoded []byte, writeID record.WriteID, setSize int) (payloadHe
 		return payloadHeader{}, fmt.Errorf("%w: payload header of write %v has a wrong checksum", record.ErrMalformed, writeID)
 	}
 	fields := decoder{remaining: encoded[:bodySize]}
-	if format := fields.readByte(); format != headerFormat {
-		return payloadHeader{}, fmt.Errorf("%w: payload header format %d, expected %d", record.ErrMalformed, format, headerFormat)
+	var m payloadHeader
+	if format := fields.readByte(); format == provenanceFormat {
+		m.provenance = fields.readProvenance()
+	} else if format != headerFormat {
+		return payloadHeader{}, fmt.Errorf("%w: payload header format %d, expected %d or %d", record.ErrMalformed, format, headerFormat, provenanceFormat)
 	}
-	m := payloadHeader{inlineDataShards: int(fields.readByte()), metadata: fields.readMetadata()}
+	m.inlineDataShards, m.metadata = int(fields.readByte()), fields.readMetadata()
 	m.checksum = Checksum{Algorithm: fields.readString(), Value: fields.readString()}
 	isValid := m.inlineDataShards <= setSize
 	if m.inlineDataShards == 0 {
@@ -118,7 +126,7 @@ func parseHeader(encoded []byte, writeID record.WriteID, setSize int) (payloadHe
 }
 
 func newInfo(summary record.Summary, m *payloadHeader) *Info {
-	return &Info{Summary: summary, Metadata: m.metadata, Checksum: m.checksum, segments: m.segments}
+	return &Info{Summary: summary, Metadata: m.metadata, Checksum: m.checksum, EndMillis: m.provenance.endMillis, segments: m.segments}
 }
 
 // GetPartRange returns the range of a part by its position, from 1. An object from Put has one part.

@@ -88,7 +88,8 @@ func (w *segmentedWrite) commitBody(ctx context.Context, target quorum.Target, s
 			startMillis = body.backdate()
 		}
 		w.segments = []storedSegment{stored}
-		w.summary = record.Summary{ETag: md5Sum, Size: stored.size, ModifiedMillis: store.readModifiedMillis(ctx, target, startMillis)}
+		w.summary = record.Summary{ETag: md5Sum, Size: stored.size}
+		w.summary.ModifiedMillis, w.header.provenance.endMillis = store.readModifiedMillis(ctx, target, startMillis)
 	}
 	return w.commit(ctx, write)
 }

@@ -245,6 +245,7 @@ func testRangesAndConditions(f *s3Fixture) {
 		{[]string{"Range", "bytes=0-0", "If-Range", "*"}, 200, content, ""},
 		{[]string{"Range", "bytes=0-0", "If-Range", "W/" + etag}, 200, content, ""},
 		{[]string{"Range", "bytes=0-0", "If-Range", etag, "If-Match", etag}, 206, "0", "bytes 0-0/10"},
+		{[]string{"Range", "bytes=0-0", "If-Range", modified}, 206, "0", "bytes 0-0/10"},
 		{[]string{"If-Match", `"other"`}, 412, "", ""},
 		{[]string{"If-Match", `"other", ` + etag, "If-Unmodified-Since", past}, 200, content, ""},
 		{[]string{"If-Unmodified-Since", past}, 412, "", ""},

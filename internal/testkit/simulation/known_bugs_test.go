@@ -16,12 +16,10 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc/rpctest"
-	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/heal"
-	"shardwalk/internal/testkit/history"
 	"shardwalk/internal/testkit/knownbug"
 )
 
@@ -135,30 +133,6 @@ func TestKnownBugSwitchStallsRequestsOnSlowNodes(t *testing.T) {
 		}
 	})
 	knownbug.ReportOutcome(t, "A9", violation)
-}
-
-// The copy skips a failed write, which a reader finds and proposes again before the commits of the copy arrive.
-func TestKnownBugSelfCopyFailsBesideAReproposal(t *testing.T) {
-	var violation error
-	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
-		rules := s.delayWrite(func(c *client) bool { return c.putContent(scriptKey, []byte("failed")) })
-		holdCopy := matchRequestsFrom(rpctest.Hold, diskapi.Commit.ID, 4)
-		s.setRules(append(rules, holdCopy, matchRequestsTo(rpctest.Drop, diskapi.InspectKey.ID, 3))...)
-		s.tolerant.timeout = time.Minute
-		var copied history.Operation
-		waitForCopy := startTask(func() bool {
-			copied = s.tolerant.copyFrom(scriptKey, mainBucket, scriptKey)
-			return copied.Succeeded()
-		})
-		time.Sleep(2400 * time.Millisecond)
-		s.setRules(holdCopy, matchRequestsTo(rpctest.Drop, diskapi.Read.ID, 0))
-		time.Sleep(10 * time.Millisecond)
-		s.newStrictClient(s.machines[2]).getObject(scriptKey)
-		if s.setRules(); !waitForCopy() {
-			violation = fmt.Errorf("all disks are online, and the copy failed: %s", copied.Error)
-		}
-	})
-	knownbug.ReportOutcome(t, "A12", violation)
 }
 
 // startOldHandoff formats the cluster as release 0.2.0 did, and decides a table of that release in which disks 0 and 1 have switched to targets.

@@ -1,23 +1,21 @@
-//go:build reproductions
-
 package simulation
 
 import (
 	"context"
 	"encoding/xml"
-	"fmt"
 	"net/http"
 	"net/url"
 	"testing"
 	"time"
 
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/knownbug"
+	"shardwalk/internal/testkit/history"
 )
 
 // An object is written and deleted during an upload of its key. Its tombstone is purged, and the nodes restart.
-func TestKnownBugUploadIsOlderThanAPurgedObject(t *testing.T) {
-	var violation error
+func TestUploadIsModifiedSinceAPurgedObject(t *testing.T) {
 	runScript(t, newPurgingScenario(), func(s *script) {
 		ctx, gateway := context.Background(), s.getProcess(4).s3
 		started, err := gateway.CreateMultipartUpload(ctx, copyBucket, scriptKey)
@@ -39,15 +37,13 @@ func TestKnownBugUploadIsOlderThanAPurgedObject(t *testing.T) {
 		header := http.Header{"If-Modified-Since": {deleted.Header.Get("Last-Modified")}}
 		content, err := gateway.Fetch(ctx, s3client.Request{Method: http.MethodGet, Bucket: copyBucket, Key: scriptKey, Header: header})
 		if string(content) != "uploaded" {
-			violation = fmt.Errorf("GET with If-Modified-Since of the deleted object returned content=%q, status=%d", content, s3client.GetStatusCode(err))
+			s.test.Errorf("GET with If-Modified-Since of the deleted object returned content=%q, status=%d", content, s3client.GetStatusCode(err))
 		}
 	})
-	knownbug.ReportOutcome(t, "requests-3", violation)
 }
 
 // A plain copy of a multipart object onto itself changes its ETag, but not its content.
-func TestKnownBugPlainSelfCopyFailsAMultipartSelfCopy(t *testing.T) {
-	var violation error
+func TestMultipartSelfCopyOutlastsAPlainOne(t *testing.T) {
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		ctx, gateway := context.Background(), s.getProcess(4).s3
 		original, err := gateway.CreateMultipartUpload(ctx, copyBucket, scriptKey)
@@ -67,7 +63,29 @@ func TestKnownBugPlainSelfCopyFailsAMultipartSelfCopy(t *testing.T) {
 		s.requireNoError(xml.Unmarshal(document, &part))
 		_, err = gateway.CopyObjectWithoutMetadata(ctx, copyBucket, scriptKey, copyBucket, scriptKey)
 		s.requireNoError(err)
-		_, violation = gateway.CompleteMultipartUpload(ctx, started, []s3client.Part{part})
+		_, err = gateway.CompleteMultipartUpload(ctx, started, []s3client.Part{part})
+		s.requireNoError(err)
 	})
-	knownbug.ReportOutcome(t, "core-3", violation)
+}
+
+// The copy skips a failed write, which a reader finds and proposes again before the commits of the copy arrive.
+func TestSelfCopyRestartsAfterAReproposal(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		rules := s.delayWrite(func(c *client) bool { return c.putContent(scriptKey, []byte("failed")) })
+		holdCopy := matchRequestsFrom(rpctest.Hold, diskapi.Commit.ID, 4)
+		s.setRules(append(rules, holdCopy, matchRequestsTo(rpctest.Drop, diskapi.InspectKey.ID, 3))...)
+		s.tolerant.timeout = time.Minute
+		var copied history.Operation
+		waitForCopy := startTask(func() bool {
+			copied = s.tolerant.copyFrom(scriptKey, mainBucket, scriptKey)
+			return copied.Succeeded()
+		})
+		time.Sleep(2400 * time.Millisecond)
+		s.setRules(holdCopy, matchRequestsTo(rpctest.Drop, diskapi.Read.ID, 0))
+		time.Sleep(10 * time.Millisecond)
+		s.newStrictClient(s.machines[2]).getObject(scriptKey)
+		if s.setRules(); !waitForCopy() {
+			s.test.Errorf("all disks are online, and the copy failed: %s", copied.Error)
+		}
+	})
 }
