@@ -139,7 +139,7 @@ func TestPausedNodeSeesADelayOfTheLastByte(t *testing.T) {
 	t.Run("streamed body", func(t *testing.T) {
 		// Calls 2 and 3 are for the last byte of the header.
 		if silence := measureSilenceAfterPauses(t, maxBufferedBodyBytes+1, 4); silence < proxyPauseDuration {
-			t.Skipf("expected failure: the node saw a silence of %v after a delay of %v", silence, proxyPauseDuration)
+			t.Errorf("the node saw a silence of %v after a delay of %v", silence, proxyPauseDuration)
 		}
 	})
 }
