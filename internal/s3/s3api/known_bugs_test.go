@@ -11,17 +11,6 @@ import (
 	"shardwalk/internal/testkit/knownbug"
 )
 
-func TestKnownBugDeleteObjectsRefusesTwoLegalKeysTogether(t *testing.T) {
-	const first, second = "<Object><Key>&#1;</Key></Object>", "<Object><Key>&#x10FF01;</Key></Object>"
-	for _, target := range []string{first, second} {
-		if _, err := parseDeleteRequest([]byte("<Delete>" + target + "</Delete>")); err != nil {
-			t.Fatal(err)
-		}
-	}
-	_, violation := parseDeleteRequest([]byte("<Delete>" + first + second + "</Delete>"))
-	knownbug.ReportOutcome(t, "A18", violation)
-}
-
 // delayedWriter takes its own duration for each write.
 type delayedWriter time.Duration
 

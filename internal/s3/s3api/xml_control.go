@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"bytes"
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -10,10 +11,12 @@ import (
 
 // Keys may contain characters that XML 1.0 forbids, and SDKs send them in DeleteObjects raw or
 // as character references. encoding/xml rejects both forms, so those characters are replaced with
-// substitutes, the last 256 code points of Unicode, before parsing, and restored afterwards.
-const firstSubstitute = 0x10FF00
+// escapeCharacter and their low byte in hexadecimal before parsing, and restored afterwards. So is escapeCharacter itself.
+const escapeCharacter = '\x7F'
 
-var substitutionCandidates = regexp.MustCompile(`&#x?[[:xdigit:]]+;|[\x00-\x1F\x{FFFE}\x{FFFF}\x{10FF00}-\x{10FFFF}]`)
+var escapeSequence = regexp.MustCompile(`\x7F[[:xdigit:]]{2}`)
+
+var substitutionCandidates = regexp.MustCompile(`&#x?[[:xdigit:]]+;|[\x00-\x1F\x{FFFE}\x{FFFF}\x7F]`)
 
 // surrogateReference matches a character reference from U+D800 to U+DFFF, which encoding/xml would turn into U+FFFD.
 var surrogateReference = regexp.MustCompile(`&#(x0*[dD][89a-fA-F][[:xdigit:]]{2}|0*(5529[6-9]|55[3-9]\d\d|56\d{3}|57[0-2]\d\d|573[0-3]\d|5734[0-3]));`)
@@ -22,17 +25,13 @@ func isForbiddenInXML(char rune) bool {
 	return char >= 0 && char < ' ' && char != '\t' && char != '\n' && char != '\r' || char == 0xFFFE || char == 0xFFFF
 }
 
-// substituteForbiddenCharacters reports isReversible=false if content already contains a
-// substitute, or a CDATA section, in which a character reference is ordinary text.
+// substituteForbiddenCharacters reports isReversible=false if content contains
+// a CDATA section, in which a character reference is ordinary text.
 func substituteForbiddenCharacters(content []byte) (substituted []byte, isReversible bool) {
 	isReversible = !bytes.Contains(content, []byte("<![CDATA["))
 	substituted = substitutionCandidates.ReplaceAllFunc(content, func(match []byte) []byte {
-		char := decodeCandidate(match)
-		if char >= firstSubstitute {
-			isReversible = false
-		}
-		if isForbiddenInXML(char) {
-			return utf8.AppendRune(nil, firstSubstitute|char&0xFF)
+		if char := decodeCandidate(match); isForbiddenInXML(char) || char == escapeCharacter {
+			return fmt.Appendf(nil, "%c%02X", escapeCharacter, char&0xFF)
 		}
 		return match
 	})
@@ -58,13 +57,11 @@ func decodeCandidate(match []byte) rune {
 }
 
 func restoreForbiddenCharacters(text string) string {
-	return strings.Map(func(char rune) rune {
-		switch {
-		case char < firstSubstitute:
-			return char
-		case char-firstSubstitute < ' ':
-			return char - firstSubstitute
+	return escapeSequence.ReplaceAllStringFunc(text, func(match string) string {
+		codePoint, _ := strconv.ParseInt(match[1:], 16, 32) // The pattern admits only digits.
+		if codePoint > escapeCharacter {
+			codePoint |= 0xFF00
 		}
-		return char & 0xFFFF
-	}, text)
+		return string(rune(codePoint))
+	})
 }

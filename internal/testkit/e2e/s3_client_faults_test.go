@@ -9,7 +9,9 @@ import (
 	"os"
 	"testing"
 
+	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/testkit/devcluster/devtest"
 )
 
 // These tests show faults of the clients themselves, and the safe commands that docs/s3-compatibility.md names.
@@ -50,4 +52,24 @@ func TestClientsKeepTheirMirrorAfterAFailedListing(t *testing.T) {
 		writer.WriteHeader(http.StatusForbidden)
 		_, _ = io.WriteString(writer, "<Error><Code>SignatureDoesNotMatch</Code><Message>The secret was rotated.</Message></Error>")
 	}).expectSafeFailures(map[string]bool{"s5cmd sync --delete s3://bucket/* $1": true, "aws s3 sync --delete s3://bucket/ $1": false, "rclone sync store:bucket $1": false})
+}
+
+// s3cmd reads only the status of DeleteObjects.
+func TestClientsReportARefusedDelete(t *testing.T) {
+	t.Parallel()
+	clusterInfo := devtest.StartCluster(t, devcluster.Options{}).Info
+	for _, program := range clientPrograms {
+		t.Run(program.name, func(t *testing.T) {
+			t.Parallel()
+			f := newS3Fixture(t, clusterInfo)
+			f.putObject("tree/allowed/file", nil)
+			f.putObject("tree/refused/file", nil)
+			limited := f.withNewKey(accesskey.Grant{ReadOnlyScopes: []string{*f.bucket}, ReadWriteScopes: []string{*f.bucket + "/tree/allowed/"}})
+			s := newClientSession(limited, program)
+			output, err := s.newCommand(program.deleteTree, s.getRemotePath("tree/")).CombinedOutput()
+			if remainingCount := len(f.listObjects("")); err == nil || remainingCount != 1 {
+				t.Errorf("expected an error and 1 object, actual %v and %d\n%s", err, remainingCount, output)
+			}
+		})
+	}
 }
