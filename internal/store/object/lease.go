@@ -19,6 +19,8 @@ type lease struct {
 	set        layout.SetIndex
 	writeID    record.WriteID
 	downloadID uint64
+	// locateKey, if set, returns the set to which a download may turn. The lease applies there too.
+	locateKey func() layout.SetIndex
 }
 
 func (s *Store) newLease(set layout.SetIndex, writeID record.WriteID) lease {
@@ -27,8 +29,14 @@ func (s *Store) newLease(set layout.SetIndex, writeID record.WriteID) lease {
 
 // sendAction ignores failures: the next renewal repeats the call, a lease expires, and a read reports a missing file.
 func (l lease) sendAction(action diskapi.LeaseAction) {
+	if l.sendToSet(l.set, action); l.locateKey != nil && l.locateKey() != l.set {
+		l.sendToSet(l.locateKey(), action)
+	}
+}
+
+func (l lease) sendToSet(set layout.SetIndex, action diskapi.LeaseAction) {
 	for index := range l.store.layout.AllDisks().All() {
-		request := &diskapi.LeaseRequest{Disk: layout.DiskID{Set: l.set, Index: index}, WriteID: l.writeID, Action: action, DownloadID: l.downloadID}
+		request := &diskapi.LeaseRequest{Disk: layout.DiskID{Set: set, Index: index}, WriteID: l.writeID, Action: action, DownloadID: l.downloadID}
 		diskapi.Lease.Start(l.store.client.Transport, l.store.layout.GetNode(request.Disk), request, func(*diskapi.EmptyReply, error) {})
 	}
 }

@@ -15,7 +15,7 @@ const minPromptLeaseSize = 16 << 20
 // That includes those of parity disks, which are needed only later.
 func (r *Reader) startLeaseRenewal() {
 	held, delay := r.source.store.newLease(r.source.set, r.segments[0].file.WriteID), leaseRenewalInterval
-	if held.downloadID = rand.Uint64(); r.Range.Length >= minPromptLeaseSize {
+	if held.downloadID, held.locateKey = rand.Uint64(), r.source.locateKey; r.Range.Length >= minPromptLeaseSize {
 		delay = 0
 	}
 	stopRenewal := held.startRenewal(r.ctx, diskapi.RenewDownload, delay)
