@@ -192,6 +192,17 @@ func (c *Cluster) FindNode(name string) (layout.NodeIndex, error) {
 		name, len(nodes), nodes[0].Name, nodes[len(nodes)-1].Name)
 }
 
+// ListNodeEndpoints returns GetEndpoint of the known nodes that have not been removed.
+func (c *Cluster) ListNodeEndpoints() (endpoints []string) {
+	members := c.Layout.GetPlacement().Nodes
+	for index, node := range c.ListNodes() {
+		if node.Name != "" && (index >= len(members) || members[index].State != layout.NodeRemoved) {
+			endpoints = append(endpoints, c.GetEndpoint(layout.NodeIndex(index)))
+		}
+	}
+	return endpoints
+}
+
 // GetEndpoint returns the URL of a node's S3 endpoint.
 func (c *Cluster) GetEndpoint(index layout.NodeIndex) string {
 	scheme := "http://"

@@ -20,6 +20,8 @@ type GatewayOptions struct {
 	Settings config.Settings
 	// EndpointNames are the host names, besides localhost, at which clients reach the gateway.
 	EndpointNames []string
+	// ListNodeEndpoints is that of s3api.Options.
+	ListNodeEndpoints func() []string
 	// StateDirectory, unless it is empty, keeps the revocations of access keys across a restore.
 	StateDirectory string
 	Logger         *slog.Logger
@@ -60,7 +62,7 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 		Verifier: gateway.Verifier, Hosts: gateway.Hosts, Objects: c.Objects, Buckets: c.Buckets, Listing: c.Listing, Blocks: c.Blocks,
 		Usage: gateway.Usage, RequestLog: requestLog, LogsAllRequests: options.Settings.S3.RequestLog == config.LogAll,
 		MaxConcurrentRequests: options.Settings.S3.MaxRequests, MemoryLimitBytes: int64(options.Settings.Runtime.MemoryLimitBytes),
-		Logger: options.Logger, Registerer: options.Registerer,
+		ListNodeEndpoints: options.ListNodeEndpoints, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	return gateway, nil
 }

@@ -16,7 +16,7 @@ import (
 
 const (
 	describeTimeout = 10 * time.Second
-	// While requests arrive, the settings are read again after settingsInterval, or after retryInterval while there are none.
+	// While they are in use, the settings are read again after settingsInterval, or after retryInterval while there are none.
 	settingsInterval = 10 * time.Second
 	retryInterval    = 500 * time.Millisecond
 )
@@ -28,6 +28,8 @@ type clusterSettings struct {
 	clients  map[string]*blockclient.Client
 
 	parser atomic.Pointer[s3api.ListingParser]
+	// nodeEndpoints is nil until the cluster has described itself.
+	nodeEndpoints atomic.Pointer[[]string]
 	// refreshTime is when the last refresh began.
 	refreshTime atomic.Pointer[time.Time]
 }
@@ -50,6 +52,14 @@ func (c *clusterSettings) getParser() *s3api.ListingParser {
 	return parser
 }
 
+// getNodeEndpoints returns blockapi.Description.NodeEndpoints. Like getParser, it starts a refresh that is due.
+func (c *clusterSettings) getNodeEndpoints() []string {
+	if c.getParser() == nil {
+		return nil
+	}
+	return *c.nodeEndpoints.Load()
+}
+
 func (c *clusterSettings) refresh(ctx context.Context, signer Key) error {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
@@ -68,6 +78,7 @@ func (c *clusterSettings) refresh(ctx context.Context, signer Key) error {
 		Keys: keys, Hosts: hosts, MaxSkew: time.Duration(description.MaxSkewMillis) * time.Millisecond,
 		Now: func() time.Time { return time.UnixMilli(description.TimeMillis).Add(time.Since(sendTime)) },
 	})
+	c.nodeEndpoints.Store(&description.NodeEndpoints)
 	c.parser.Store(s3api.NewListingParser(verifier, hosts))
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -71,6 +72,13 @@ type Proxy struct {
 	listings  *lister.Service
 	forwarder *forward.Forwarder
 
+	// signersByKey has each key's clients, by endpoint index.
+	signersByKey [][]*s3client.Client
+	// unavailableCount counts the endpoints whose last health check failed.
+	unavailableCount atomic.Int64
+	// restoreTime is the end of the last restoreEndpoints. It belongs to followNodes.
+	restoreTime time.Time
+
 	logger         *slog.Logger
 	logLimiter     *rate.Limiter
 	metrics        *metrics
@@ -125,10 +133,9 @@ func (p *Proxy) connect(lifetime context.Context, options *Options) (map[string]
 		if p.endpoints == nil {
 			p.endpoints = s3client.NewEndpointGroup(signers)
 			p.endpoints.MaxHedges = max(options.MemoryBytes/memoryPerHedge, minHedges)
-			if p.forwarder, err = forward.New(lifetime, p.endpoints, options.Transport, p.reportHealth); err != nil {
-				return nil, err
-			}
+			p.forwarder = forward.New(lifetime, p.endpoints, options.Transport, p.reportHealth)
 		}
+		p.signersByKey = append(p.signersByKey, signers)
 		clients[key.ID] = blockclient.New(p.endpoints.WithClients(signers))
 	}
 	return clients, nil
@@ -137,9 +144,11 @@ func (p *Proxy) connect(lifetime context.Context, options *Options) (map[string]
 func (p *Proxy) reportHealth(endpoint string, err error) {
 	if err != nil {
 		p.metrics.unavailableEndpoints.Inc()
+		p.unavailableCount.Add(1)
 		p.logger.Warn("endpoint is unavailable", "endpoint", endpoint, "error", err)
 	} else {
 		p.metrics.unavailableEndpoints.Dec()
+		p.unavailableCount.Add(-1)
 		p.logger.Info("endpoint is available again", "endpoint", endpoint)
 	}
 }

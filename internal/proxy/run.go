@@ -41,6 +41,7 @@ func Run(ctx context.Context, address string, options Options) error {
 	if err := p.CheckCluster(ctx); err != nil {
 		return err
 	}
+	go p.followNodes(p.cluster.lifetime)
 	listener, err := (&net.ListenConfig{Control: configureListener}).Listen(ctx, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("start the proxy: %w", err)

@@ -31,9 +31,7 @@ func newTestForwarder(t *testing.T, transport http.RoundTripper, endpoints ...st
 	requireNoError(t, err)
 	group := s3client.NewEndpointGroup(clients)
 	t.Cleanup(group.Close)
-	forwarder, err := New(t.Context(), group, transport, func(string, error) {})
-	requireNoError(t, err)
-	return forwarder
+	return New(t.Context(), group, transport, func(string, error) {})
 }
 
 // newNode answers health checks itself.

@@ -153,3 +153,19 @@ func TestSlowDownloadIsReadSteadilyFromTheNode(t *testing.T) {
 		}
 	})
 }
+
+// The load balancer passes the checks to healthy nodes.
+func TestSilentNodeBehindALoadBalancerIsGivenUp(t *testing.T) {
+	for isDirect, expected := range map[bool]error{false: errNoResponse, true: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			forwarder := newTestForwarder(t, modelTransport{answersChecks: true, serve: func(request *http.Request) (io.ReadCloser, error) {
+				timing.Sleep(request.Context(), 2*balancedTimeout)
+				return http.NoBody, request.Context().Err()
+			}}, "http://balancer")
+			forwarder.IsDirect.Store(isDirect)
+			if err := forwarder.Forward(httptest.NewRecorder(), httptest.NewRequest(http.MethodDelete, "/bucket/key", nil)); !errors.Is(err, expected) {
+				t.Errorf("isDirect=%t: expected error %v, actual %v", isDirect, expected, err)
+			}
+		})
+	}
+}

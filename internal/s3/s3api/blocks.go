@@ -37,9 +37,13 @@ func (h *Handler) describeCluster(r *request) error {
 	if operation != blockapi.OperationDescribe {
 		return newInvalidArgument("The block API has no operation %.40q without a bucket.", operation)
 	}
-	return r.writeFrame(&blockapi.Description{
+	description := &blockapi.Description{
 		TimeMillis: time.Now().UnixMilli(), MaxSkewMillis: h.options.Verifier.GetMaxSkew().Milliseconds(), EndpointNames: h.options.Hosts.ListDomains(),
-	})
+	}
+	if h.options.ListNodeEndpoints != nil {
+		description.NodeEndpoints = h.options.ListNodeEndpoints()
+	}
+	return r.writeFrame(description)
 }
 
 func (h *Handler) serveBlockAPI(r *request) error {

@@ -22,6 +22,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"shardwalk/internal/s3/sigv4"
@@ -59,7 +60,7 @@ type Config struct {
 
 // Client sends signed requests to one endpoint. It is safe for concurrent use.
 type Client struct {
-	baseURL      url.URL
+	baseURL      *atomic.Pointer[url.URL]
 	signer       *sigv4.Signer
 	sessionToken string
 	transport    http.RoundTripper
@@ -90,13 +91,15 @@ func New(config Config) (*Client, error) {
 			DisableCompression:  true,
 		}
 	}
-	return &Client{
-		baseURL:      url.URL{Scheme: baseURL.Scheme, Host: baseURL.Host},
+	client := &Client{
+		baseURL:      new(atomic.Pointer[url.URL]),
 		signer:       sigv4.NewSigner(config.AccessKey, config.SecretKey, config.Region),
 		sessionToken: config.SessionToken,
 		transport:    config.Transport,
 		now:          config.Now,
-	}, nil
+	}
+	client.baseURL.Store(&url.URL{Scheme: baseURL.Scheme, Host: baseURL.Host})
+	return client, nil
 }
 
 // NewClients returns one client for each endpoint, otherwise configured alike.
@@ -131,7 +134,23 @@ func (c *Client) WithKey(accessKey, secretKey string) *Client {
 
 // Endpoint returns the URL that the client sends requests to.
 func (c *Client) Endpoint() string {
-	return c.baseURL.String()
+	return c.baseURL.Load().String()
+}
+
+// GetURL returns Endpoint, parsed.
+func (c *Client) GetURL() url.URL { return *c.baseURL.Load() }
+
+// SetEndpoint sends the later requests of c, and of its copies from WithKey, to another endpoint with the same scheme.
+func (c *Client) SetEndpoint(endpoint string) error {
+	other, err := c.WithEndpoint(endpoint)
+	if err != nil {
+		return err
+	}
+	if other.GetURL().Scheme != c.GetURL().Scheme {
+		return fmt.Errorf("endpoint %q must have the scheme of %q", endpoint, c.Endpoint())
+	}
+	c.baseURL.Store(other.baseURL.Load())
+	return nil
 }
 
 // Close closes idle connections. The client remains usable.
@@ -169,7 +188,7 @@ func (r *Request) getPath() string {
 // Do signs and sends a request. A status of 300 or above is returned as an
 // *Error. Otherwise the caller closes the response's body.
 func (c *Client) Do(ctx context.Context, request Request) (*http.Response, error) {
-	target := c.baseURL
+	target := c.GetURL()
 	target.Path = request.getPath()
 	target.RawPath = escapePath(target.Path)
 	target.RawQuery = strings.ReplaceAll(request.Query.Encode(), "+", "%20")
