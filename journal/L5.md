@@ -14,7 +14,10 @@ so it bounds the silence without any arrival time. The header names the proxy's 
 
 **Tests.** `TestPausedNodeSeesADelayOfTheLastByte` in `internal/proxy/forward` fails without the fix. `TestIdleProxyConnectionIsNoDelay` checks that idle time refuses nothing.
 
-**What remains.** The header is not sent for a body above 12 KiB, whose silence starts again with its last byte, or from a system other than Linux. It does not apply across a load balancer or NAT.
+**Second fix.** The header is not sent for a body above 12 KiB, or from a system other than Linux, and does not apply across NAT. But the delay stays hidden only while the node does not read.
+So for such a request the silence now includes any 500 ms or more in which the node could not have seen it arrive: a pause of its process, which a timer detects, a late first read, or a gap between two reads.
+The case `streamed body` of the first test was an expected failure before; `TestPauseBeforeAReadCountsAsUnobservedTime` covers the timer. No script has shown L5 on real processes.
+It costs a 503 for a streamed overwrite that reaches a paused node after another write of its key during the same pause.
 
 Of L6, the probe of [connectors-14](connectors-14.md) removes the case of a partition and a short timeout.
 
@@ -23,6 +26,6 @@ write whose key was written after its `x-amz-date` now waits 300 ms for it. The 
 (`TestForwardedWriteWaitsForItsCloseOnlyAfterALaterWrite`).
 
 A delay whose close never arrives cannot be detected: the node receives the same bytes at the same time on an open
-connection as from a waiting client whose clock is behind, or who uses a presigned URL. `TestWriteThatALoadBalancerDelaysDoesNotReplaceALaterOne` shows it, as an expected failure.
+connection as from a waiting client whose clock is behind, or who uses a presigned URL. See [L6](L6.md).
 
 **Cost.** One header on each small forwarded write. Behind a load balancer, a client whose clock is behind waits 300 ms for an overwrite of a recently written key.

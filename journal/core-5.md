@@ -21,4 +21,11 @@ The finder's three scripts held in 3 of 3 runs.
 A checked history with purges every 2 s then had one upload whose two concurrent completions both got 404. The probable cause is a commit that some disks had accepted and others refused. A completion that has won
 a slot now gets 503 instead, because it may have counted (`TestCompletionThatMayHaveCountedIsNotRefused`).
 
-**Cost.** One more record and tombstone for each completion. A commit that reached only a minority of the disks before the key was written again counts as done if its marker is seen, and the repeat then gets 404.
+**Cost.** One more record and tombstone for each completion.
+
+**Second fix.** One case still had no valid order: the commit reached one disk, a copy onto itself skipped it, and the repeat saw that disk's marker. It got 404 while the key had its old content.
+A rewrite's header now has the counter of the write that stored its content. One below the decided counter proves that the completion failed, and the repeat commits.
+`TestCompletionThatASelfCopySkippedIsRepeated` fails without that. The three scripts, and `--delete`, held in 3 of 3 runs.
+
+**Why a 404 after a PUT or DELETE stays.** In one run the commit reaches disks 0, 1 and 2 of four, and a client reads the object. In another it reaches only 0 and 1. Then the key is overwritten, and disk 2 goes down.
+The repeat sees the same in both, and must not commit in the first. Its answer is right for the second too: the completion took effect just before the overwrite. Until that repeat, an abort or the expiry, the upload is still listed.

@@ -12,3 +12,6 @@ first call. The same time protects the files of a sibling's keys after a split.
 **Test.** `TestMoveKeepsTheParityOfADownload` fails without the fix. The script held in 3 of 3 runs.
 
 **Cost.** A move of large objects ends at least 20 s after its last switch.
+
+**Second fix.** An old node that restarts after the move no longer serves those files, so two restarts in turn still ended a download. A download now renews its lease on the key's new set too,
+and reads from there once the old set fails. `TestDownloadFollowsAMove` was an expected failure before.

@@ -13,3 +13,6 @@ Found by an independent model that followed the leads of earlier testers.
 **On the real programs.** The script held in 3 of 3 runs.
 
 **Cost and limits.** If a gateway dies during a download, a deleted object keeps its space for up to 2 minutes. A disk that is cut off from the gateway for longer deletes its shard.
+
+Some such limit must remain, also for an upload whose gateway pauses for over a minute. A disk receives the same from a dead gateway as from one that is paused or cut off.
+If it waited for both, each crash would keep the space of its transfers for good, which was [storage-6](storage-6.md).

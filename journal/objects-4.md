@@ -15,3 +15,6 @@ Found by an independent model that tested objects.
 **On the real programs.** The script held in 3 of 3 runs. Under 82 kills, restarts and pauses in immediate succession, 1 of 505 large PUTs still got 503: two faults had hit before a quorum had stored any stripe. The first stripe now tolerates that too (`TestFirstStripeOutlastsTwoSuccessiveFaults`).
 
 **Cost and limits.** The body is not read during a re-encode, and each further fault may cost another. The upload still fails if a second node goes down before the re-encode for the first has ended, and stays down for over 15 s.
+
+That cannot be avoided with k = N - P. The stripes that the first node missed have k shards, and the second fault leaves k - 1. The client has sent those bytes, and cannot be asked for them again.
+The alternatives are to keep a copy of each body on the gateway, or to write every large object with more parity and encode it again. The 503 loses nothing.

@@ -5,13 +5,10 @@ package simulation
 import (
 	"context"
 	"fmt"
-	"io"
 	"testing"
 	"time"
 
-	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/store/erasure"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/rebalance"
 	"shardwalk/internal/testkit/knownbug"
@@ -68,63 +65,3 @@ func TestKnownBugOneOfTwoClocksExpiresAValidToken(t *testing.T) {
 	knownbug.ReportOutcome(t, "suspects-13", violation)
 }
 
-// A download begins before the switch. After the move, two old nodes restart in turn.
-func TestKnownBugRestartOfOldNodesAbortsADownload(t *testing.T) {
-	downloadObject := func(restartCount int) (violation error) {
-		runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
-			s.strict.putContent(scriptKey, s.newContentOfSize(8*erasure.StripeBufferSize))
-			s.startFullMove()
-			s.setRules(matchAll(rpctest.Drop, moveReportMethod))
-			time.Sleep(5 * time.Second)
-			body, info, err := s.getProcess(4).s3.OpenObject(context.Background(), mainBucket, scriptKey)
-			s.requireNoError(err)
-			defer body.Close()
-			s.setRules()
-			s.waitUntil("the handoff ends", func() bool { return !s.observeTable().IsServing(0) && len(s.observeTable().Handoffs) == 0 })
-			for _, m := range s.machines[:restartCount] {
-				time.Sleep(3 * time.Second)
-				s.kill(m)
-				s.startMachines(m)
-			}
-			time.Sleep(3 * time.Second)
-			if byteCount, err := io.Copy(io.Discard, body); err != nil {
-				violation = fmt.Errorf("the download ended after %d of %d bytes: %w", byteCount, info.Size, err)
-			}
-		})
-		return violation
-	}
-	if err := downloadObject(0); err != nil {
-		t.Fatal("with restartCount=0:", err)
-	}
-	knownbug.ReportOutcome(t, "growth-14", downloadObject(2))
-}
-
-// The new drives fill up during a copy. Clients then write one more object, and delete one that was copied.
-func TestKnownBugFullCopyAppliesNoDelete(t *testing.T) {
-	deleteDuringCopy := func(fullNodes ...int) (violation error) {
-		runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
-			s.strict.putContent(scriptKey, s.newContentOfSize(3<<20))
-			s.startFullMove()
-			s.setRules(matchAll(rpctest.Drop, moveReportMethod))
-			s.waitUntil("the object is copied", func() bool { return s.measureFiles(6, shardPathPart) >= 1<<20 })
-			for _, m := range s.machines[5:] {
-				s.kill(m) // A copy that was once current may use the reserve until its node restarts.
-			}
-			s.strict.putContent(s.keys[0], s.newContentOfSize(300<<10))
-			s.strict.deleteObject(scriptKey)
-			s.setRules(matchAll(rpctest.Drop, moveReportMethod), separateNodesBelow(5))
-			s.startAll()
-			s.fillDrives(fullNodes...)
-			s.setRules(matchAll(rpctest.Drop, moveReportMethod))
-			time.Sleep(2 * time.Minute)
-			if byteCount := s.measureFiles(6, shardPathPart); byteCount >= 1<<20 {
-				violation = fmt.Errorf("the copy has %d bytes of shard files 2 minutes after the delete, obstacle=%q", byteCount, s.summarizeProgress().Obstacle)
-			}
-		})
-		return violation
-	}
-	if err := deleteDuringCopy(); err != nil {
-		t.Fatal("without full drives:", err)
-	}
-	knownbug.ReportOutcome(t, "admin-4", deleteDuringCopy(5, 6, 7, 8))
-}

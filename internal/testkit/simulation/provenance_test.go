@@ -3,8 +3,10 @@ package simulation
 import (
 	"context"
 	"encoding/xml"
+	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,8 +72,17 @@ func TestMultipartSelfCopyOutlastsAPlainOne(t *testing.T) {
 
 // The copy skips a failed write, which a reader finds and proposes again before the commits of the copy arrive.
 func TestSelfCopyRestartsAfterAReproposal(t *testing.T) {
+	if err := copyBesideReproposal(t, func(c *client) bool { return c.putContent(scriptKey, []byte("failed")) }); err != nil {
+		t.Error(err)
+	}
+	if err := copyBesideReproposal(t, func(c *client) bool { return c.deleteObject(scriptKey) }); !strings.Contains(fmt.Sprint(err), "NoSuchKey") {
+		t.Errorf("expected NoSuchKey after a reproposed delete, actual %v", err)
+	}
+}
+
+func copyBesideReproposal(t *testing.T, failedWrite func(*client) bool) (failure error) {
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
-		rules := s.delayWrite(func(c *client) bool { return c.putContent(scriptKey, []byte("failed")) })
+		rules := s.delayWrite(failedWrite)
 		holdCopy := matchRequestsFrom(rpctest.Hold, diskapi.Commit.ID, 4)
 		s.setRules(append(rules, holdCopy, matchRequestsTo(rpctest.Drop, diskapi.InspectKey.ID, 3))...)
 		s.tolerant.timeout = time.Minute
@@ -85,7 +96,8 @@ func TestSelfCopyRestartsAfterAReproposal(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		s.newStrictClient(s.machines[2]).getObject(scriptKey)
 		if s.setRules(); !waitForCopy() {
-			s.test.Errorf("all disks are online, and the copy failed: %s", copied.Error)
+			failure = fmt.Errorf("all disks are online, and the copy failed: %s", copied.Error)
 		}
 	})
+	return failure
 }
