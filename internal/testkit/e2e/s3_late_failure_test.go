@@ -117,9 +117,6 @@ func TestClientsNoticeAFailureAfterTheStatusLine(t *testing.T) {
 			if expectFailure(); err != nil || len(s.listObjects(key)) != 0 {
 				return
 			}
-			if key == "samtools.sam" {
-				t.Skip("expected failure: samtools 1.16 exits with 0 after a failed completion")
-			}
 			t.Errorf("%s succeeded without an object:\n%s", template, output)
 		})
 	}

@@ -64,4 +64,3 @@ func TestKnownBugOneOfTwoClocksExpiresAValidToken(t *testing.T) {
 	})
 	knownbug.ReportOutcome(t, "suspects-13", violation)
 }
-

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strings"
 	"testing"
 	"time"
 
@@ -75,8 +74,8 @@ func TestSelfCopyRestartsAfterAReproposal(t *testing.T) {
 	if err := copyBesideReproposal(t, func(c *client) bool { return c.putContent(scriptKey, []byte("failed")) }); err != nil {
 		t.Error(err)
 	}
-	if err := copyBesideReproposal(t, func(c *client) bool { return c.deleteObject(scriptKey) }); !strings.Contains(fmt.Sprint(err), "NoSuchKey") {
-		t.Errorf("expected NoSuchKey after a reproposed delete, actual %v", err)
+	if err := copyBesideReproposal(t, func(c *client) bool { return c.deleteObject(scriptKey) }); err != nil {
+		t.Error("after a failed delete:", err)
 	}
 }
 

@@ -1,0 +1,33 @@
+package s3api
+
+import (
+	"net/http"
+	"strings"
+)
+
+// truncateHTSlibAborts carries out an abort of htslib, the library of samtools, and then breaks off its response.
+// htslib aborts only after a failure, and reports that upload as a success if the abort gets any whole response.
+func truncateHTSlibAborts(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodDelete && strings.HasPrefix(request.UserAgent(), "htslib/") && request.URL.Query().Has("uploadId") {
+			writer = truncatingWriter{writer}
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+// truncatingWriter announces a body that it does not send, so the server closes the connection. A load balancer
+// passes that on, whereas it would answer a missing response with one of its own.
+type truncatingWriter struct{ http.ResponseWriter }
+
+func (w truncatingWriter) WriteHeader(statusCode int) {
+	if w.Header().Set("Content-Length", "1"); statusCode == http.StatusNoContent {
+		statusCode = http.StatusOK
+	}
+	w.ResponseWriter.WriteHeader(statusCode)
+}
+
+func (truncatingWriter) Write(data []byte) (int, error) { return len(data), nil }
+
+// Unwrap is for http.ResponseController.
+func (w truncatingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
