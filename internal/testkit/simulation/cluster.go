@@ -190,10 +190,14 @@ func (c *cluster) start(m *machine) {
 func (c *cluster) startNode(m *machine, started *process) {
 	started.fileSystem = &slowFileSystem{FS: errorfs.Wrap(m.storage, errorfs.InjectorFunc(m.injectFileFault)), seed: c.random.Uint64()}
 	transport, mux, logger := c.network.NewEndpoint(m.index), new(rpc.Mux), c.trace.newLogger(m.index)
+	syncMarks := m.syncMarks
+	if c.scenario.hasSyncMarksInCache {
+		syncMarks = disk.SyncMarkDirectory{FS: started.fileSystem, Path: cacheDirectory}
+	}
 	var err error
 	started.Core, err = node.NewCore(node.CoreOptions{
 		ClusterID: [16]byte{1}, Layout: c.readClusterFile(m), Node: m.index, Settings: c.scenario.settings, TokenKey: []byte("token key"),
-		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, SyncMarks: m.syncMarks, Transport: transport, Mux: mux,
+		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, SyncMarks: syncMarks, Transport: transport, Mux: mux,
 		Now: func() time.Time { return c.readClock(m) }, Logger: logger, SubdirectoryOpenFiles: m.subdirectoryOpenFiles,
 	})
 	c.requireNoError(err)

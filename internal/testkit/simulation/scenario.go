@@ -43,6 +43,8 @@ func selectTopology(seed uint64) topology {
 type scenario struct {
 	// keepsSyncMarks is false by default, as if every mark were lost, so that no other rule can rely on one.
 	keepsSyncMarks bool
+	// hasSyncMarksInCache puts the marks where a real node has them, so that the faults of its cache directory affect them.
+	hasSyncMarksInCache bool
 	topology
 	seed          uint64
 	profile       profile
@@ -118,6 +120,8 @@ func drawScenario(seed uint64) scenario {
 	if seed >= defaultSeedCount && s.keyCount == smallKeyCount && random.IntN(100) < shortPercent {
 		s.shorten()
 	}
+	// The schedules without marks check the rules that must hold when the marks are lost.
+	s.hasSyncMarksInCache = random.IntN(2) == 0
 	return s
 }
 
