@@ -15,16 +15,12 @@ const (
 
 // mayDamage reports whether m can lose its data while at most P disks of each set lack theirs.
 func (i *injector) mayDamage(m *machine) bool {
-	// A retired disk counts as lost, and any fault in progress may be retiring one.
-	mayRetire := i.scenario.mayRetire()
-	if len(m.paths) == 0 || mayRetire && (len(i.repairs) > 0 || time.Since(i.lastRepairTime) < retirementDetectionTime) {
+	// A retired disk does not count, because it returns with its data. A replaced one shows only in readiness.
+	countsUnreadyNodes := i.scenario.hasFault("replace-command")
+	if len(m.paths) == 0 || countsUnreadyNodes && i.activeCommandCount.Load() > 0 {
 		return false
 	}
-	if i.activeCommandCount.Load() > 0 {
-		return false
-	}
-	countsUnreadyNodes := mayRetire || i.scenario.hasFault("replace-command")
-	lostCount := 1
+	lostCount := 1 + i.movedCorruptionCount
 	for _, other := range i.getStorageMachines() {
 		damageTime, isDamaged := i.damageTimes[other]
 		if isDamaged && time.Since(damageTime) > damageDetectionTime && i.hasHealed(other) {
@@ -56,7 +52,7 @@ func (i *injector) hasUndetectedDamage() bool {
 			return true
 		}
 	}
-	return len(i.isCorrupt) > 0
+	return len(i.isCorrupt)+i.movedCorruptionCount > 0
 }
 
 // claimDamage is mayDamage, and counts m as damaged from now on. It usually crashes m; otherwise the damage meets a running process.
@@ -88,10 +84,13 @@ func (i *injector) restoreNode(m *machine) {
 }
 
 func (i *injector) corruptDisk(m *machine) {
-	// Flipped bits may be noticed only after P other disks have been retired, which is a loss beyond parity.
-	if i.scenario.mayRetire() || !i.claimDamage(m) {
+	if !i.claimDamage(m) {
 		return
 	}
 	i.corruptFiles(m, pick(i.random, m.paths...), 1+i.random.IntN(3))
-	i.isCorrupt[m] = true
+	if i.scenario.spareNodeCount > 0 {
+		i.movedCorruptionCount++
+	} else {
+		i.isCorrupt[m] = true
+	}
 }

@@ -64,9 +64,10 @@ type injector struct {
 	// damageTimes has the nodes that have lost data and are not known to have healed.
 	damageTimes map[*machine]time.Time
 	// isCorrupt has the nodes whose files may have flipped bits. Readiness does not show that those are gone.
-	isCorrupt       map[*machine]bool
-	lastRepairTime  time.Time
-	hasSkewedClocks bool
+	isCorrupt map[*machine]bool
+	// movedCorruptionCount replaces isCorrupt in a schedule with moves, which may copy flipped bits to any node.
+	movedCorruptionCount int
+	hasSkewedClocks      bool
 	// jumpingMachines are those whose clock has jumped.
 	jumpingMachines []*machine
 	// tasks holds the commands in progress. A command stays active until its effect shows in readiness.
@@ -144,7 +145,7 @@ func (i *injector) signalMessage(envelope rpctest.Envelope) rpctest.Action {
 
 func (i *injector) runNextRepair() {
 	next := i.repairs[0]
-	i.repairs, i.lastRepairTime = i.repairs[1:], time.Now()
+	i.repairs = i.repairs[1:]
 	next.run()
 }
 

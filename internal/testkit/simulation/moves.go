@@ -64,8 +64,10 @@ func drawMoveScenario(seed uint64) scenario {
 	s.duration, s.faultInterval, s.requestInterval = 15*time.Second, pick(random, 100*time.Millisecond, 700*time.Millisecond), 400*time.Millisecond
 	s.settings.Maintenance.MoveBytesPerSecond = pick(random, 512*config.KiB, 128*config.MiB, 128*config.MiB)
 	s.faults = append(s.faults, selectByName(listFaultKinds(), "crash", "partition", "wipe", "restore")...)
-	// A move copies flipped bits of a prepare to a disk that the budget of data loss does not know to be damaged.
-	s.faults = slices.DeleteFunc(s.faults, func(kind faultKind) bool { return kind.name == "corrupt" })
+	// Flipped bits use the budget of data loss for the rest of the run, which leaves few other losses.
+	if random.IntN(2) == 0 {
+		s.faults = slices.DeleteFunc(s.faults, func(kind faultKind) bool { return kind.name == "corrupt" })
+	}
 	return s
 }
 
@@ -89,7 +91,7 @@ func runMoveSeed(t *testing.T, seed uint64) (counts map[string]int) {
 		clients.Wait()
 		faults.tasks.Wait()
 		w.recorder.AddPhase(history.Phase{Name: "faults", End: c.trace.takeInstant(), SkewedClocks: faults.hasSkewedClocks})
-		w.checkMovedData()
+		w.checkMovedDataWithout(s.parity - faults.movedCorruptionCount)
 		counts["final-sets"], counts["tables"] = c.layout.GetPlacement().SetCount(), int(c.layout.GetPlacement().Version)
 	})
 	counts["requests"], counts["failed-requests"] = report.OperationCount, report.Total.Writes.Failed+report.Total.Reads.Failed
@@ -175,7 +177,10 @@ func (i *injector) startMoveCommand(placement *layout.Placement) {
 }
 
 // checkMovedData requires the moves to finish, and every request to succeed without the removed nodes and P others.
-func (w *workload) checkMovedData() {
+func (w *workload) checkMovedData() { w.checkMovedDataWithout(w.cluster.scenario.parity) }
+
+// checkMovedDataWithout is checkMovedData with maxAbsentCount instead of P.
+func (w *workload) checkMovedDataWithout(maxAbsentCount int) {
 	c := w.cluster
 	time.Sleep(reportLifetime)
 	c.waitUntil("the moves are resumed", func() bool {
@@ -191,7 +196,7 @@ func (w *workload) checkMovedData() {
 		switch m := c.machines[index]; {
 		case placement.Nodes[index].State == layout.NodeRemoved:
 			c.crash(m)
-		case placement.FindGroup(m.index) != nil && absentCount < c.scenario.parity:
+		case placement.FindGroup(m.index) != nil && absentCount < maxAbsentCount:
 			absentCount++
 			c.crash(m)
 		default:

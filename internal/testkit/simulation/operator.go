@@ -16,7 +16,7 @@ const commandTimeout = 20 * time.Second
 // startCommand runs a command for a disk of target on node m, concurrently with everything else.
 func (i *injector) startCommand(name string, m, target *machine, run func(*heal.Service, context.Context, layout.DiskID) error) {
 	running, disks := m.process.Load(), i.layout.GetDisks(target.index)
-	if running == nil || len(disks) == 0 || i.hasUndetectedDamage() {
+	if running == nil || len(disks) == 0 {
 		return
 	}
 	id := pick(i.random, disks...)
@@ -37,6 +37,9 @@ func (i *injector) startCommand(name string, m, target *machine, run func(*heal.
 
 // replaceDisks sends the command for more nodes than a set can lose, at the same instant.
 func (i *injector) replaceDisks(*machine) {
+	if i.hasUndetectedDamage() {
+		return
+	}
 	for _, index := range i.random.Perm(i.scenario.nodeCount)[:1+i.random.IntN(i.scenario.getNodeTolerance()+2)] {
 		i.startCommand("replace", i.machines[index], i.machines[index], (*heal.Service).ReplaceDisk)
 	}

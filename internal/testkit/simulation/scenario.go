@@ -136,10 +136,6 @@ func (s *scenario) hasFault(name string) bool {
 	return slices.ContainsFunc(s.faults, func(kind faultKind) bool { return kind.name == name })
 }
 
-func (s *scenario) mayRetire() bool {
-	return s.settings.Maintenance.RetireAfter != neverRetire || s.hasFault("retire-command")
-}
-
 func selectByName[Kind fmt.Stringer](kinds []Kind, names ...string) (selected []Kind) {
 	for _, name := range names {
 		selected = append(selected, kinds[slices.IndexFunc(kinds, func(kind Kind) bool { return kind.String() == name })])

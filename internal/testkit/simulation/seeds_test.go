@@ -4,14 +4,28 @@ import (
 	"flag"
 	"fmt"
 	"testing"
+	"time"
 )
 
 var (
 	firstSeed = flag.Uint64("seed", 0, "first seed of TestSeeds")
 	seedCount = flag.Uint64("seeds", defaultSeedCount, "number of consecutive seeds that TestSeeds runs")
+
+	retirementSeedCount = flag.Uint64("retirement-seeds", 6, "number of schedules of TestRetirementSeeds")
 )
 
 func TestSeeds(t *testing.T) { runSeeds(t, *seedCount, drawScenario) }
+
+// TestRetirementSeeds runs random schedules in which disks are retired while others lose data or have undetected flipped bits.
+func TestRetirementSeeds(t *testing.T) {
+	runSeeds(t, *retirementSeedCount, func(seed uint64) scenario {
+		s := drawScenario(seed)
+		s.focusFaults("corrupt", "corrupt", "corrupt", "wipe", "restore", "crash", "pause", "partition", "partial-commits", "retire-command")
+		s.duration, s.faultInterval, s.requestInterval = 25*time.Second, 2*time.Second, time.Second
+		s.settings.Maintenance.RetireAfter = time.Second
+		return s
+	})
+}
 
 func runSeeds(t *testing.T, seedCount uint64, newScenario func(seed uint64) scenario) {
 	totals := map[string]int{}
