@@ -34,6 +34,8 @@ const (
 // ErrRefused marks a directory that is not a disk of this node, and is left unchanged.
 var ErrRefused = errors.New("directory is refused")
 
+var errDamagedIdentity = errors.New("identity file is damaged")
+
 // identity is the content of the identity file.
 type identity struct {
 	FormatVersion int              `json:"format_version"`
@@ -69,7 +71,7 @@ func (i identity) getDiskID() layout.DiskID { return layout.DiskID{Set: i.Set, I
 
 // inspection is what a directory holds.
 type inspection struct {
-	// identity is nil for a blank directory: one without an identity file or foreign entries.
+	// identity is nil for a directory without an intact identity file or foreign entries.
 	identity *identity
 	// hasBothCopies is set if the identity file and its backup are intact and equal.
 	hasBothCopies bool
@@ -87,7 +89,7 @@ func inspectDirectory(fileSystem vfs.FS, path string, clusterID [16]byte) (inspe
 	case primaryErr == nil:
 	case backupErr == nil && !errors.Is(primaryErr, ErrRefused):
 		found = backup
-	case errors.Is(primaryErr, fs.ErrNotExist) && errors.Is(backupErr, fs.ErrNotExist):
+	case isIdentityLost(primaryErr) && isIdentityLost(backupErr):
 		return inspection{}, checkBlank(path, names)
 	default:
 		return inspection{}, errors.Join(primaryErr, backupErr)
@@ -96,6 +98,10 @@ func inspectDirectory(fileSystem vfs.FS, path string, clusterID [16]byte) (inspe
 		return inspection{}, fmt.Errorf("%w: %s is a disk of cluster %s, not of this cluster %s", ErrRefused, path, found.ClusterID, expected)
 	}
 	return inspection{identity: &found, hasBothCopies: primaryErr == nil && backupErr == nil && found == backup}, nil
+}
+
+func isIdentityLost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamagedIdentity)
 }
 
 func checkBlank(path string, names []string) error {
@@ -124,7 +130,7 @@ func readIdentity(fileSystem vfs.FS, path string) (identity, error) {
 		return found, fmt.Errorf("%w: %s has disk format version %d, and this program supports versions up to %d", ErrRefused, path, found.FormatVersion, FormatVersion)
 	}
 	if err != nil || found.Checksum != found.computeChecksum() {
-		return found, fmt.Errorf("identity file %s is damaged or has an unsupported format version (%d); empty the directory to replace the disk", path, found.FormatVersion)
+		return found, fmt.Errorf("%w: %s", errDamagedIdentity, path)
 	}
 	return found, nil
 }

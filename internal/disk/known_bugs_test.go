@@ -51,18 +51,6 @@ func TestKnownBugFullVersion1DiskWithoutAManifestStaysOffline(t *testing.T) {
 	})
 }
 
-func TestKnownBugDiskWithTwoDamagedIdentityFilesStaysOffline(t *testing.T) {
-	reproduceBug(t, "C15", func(t *testing.T) error {
-		f, memory := startVotingFixture(t)
-		f.writeObjects(1, 100)
-		f.closeHost()
-		for _, name := range []string{identityFile, identityBackupFile} {
-			f.requireSuccess(damagefs.New(memory).Apply(damagefs.FlipBit, "/disk/"+name, 0, 1))
-		}
-		return f.checkReopening(0)
-	})
-}
-
 func TestKnownBugOneDamagedTableCostsAllRecordsOfItsDisk(t *testing.T) {
 	reproduceBug(t, "L14", func(t *testing.T) error {
 		f, _ := startVotingFixture(t)

@@ -1,0 +1,49 @@
+package disk
+
+import (
+	"io/fs"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/damagefs"
+)
+
+func (f *hostFixture) damageIdentityFiles(memory *vfs.MemFS) {
+	f.closeHost()
+	for _, name := range []string{identityFile, identityBackupFile} {
+		f.requireSuccess(damagefs.New(memory).Apply(damagefs.FlipBit, "/disk/"+name, 0, 1))
+	}
+}
+
+func TestDamagedIdentityFilesAreRestoredFromTheIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, memory := startVotingFixture(t)
+		stored := f.write("a", record.KindObject, 1)
+		f.damageIdentityFiles(memory)
+		f.requireError(Format(memory, "/disk", testClusterID, layout.DiskID{}), fs.ErrExist)
+		f.options.ClusterID = [16]byte{9}
+		f.openHost()
+		f.requireError(f.host.GetStatus()[0].Err, ErrRefused)
+		f.closeHost()
+		f.options.ClusterID = testClusterID
+		f.openHost()
+		f.requireIntactAfterReopen(stored)
+	})
+}
+
+func TestDiskWithDamagedIdentityFilesAndIndexIsWithheldUntilItMayDiscard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, memory := startVotingFixture(t)
+		f.damageIdentityFiles(memory)
+		f.removeManifest()
+		f.options.DiscardsNeedQuorum = true
+		f.requireError(f.checkReopening(0), errWithheld)
+		f.closeHost()
+		f.options.DiscardsNeedQuorum = false
+		f.requireSuccess(f.checkReopening(0))
+	})
+}
