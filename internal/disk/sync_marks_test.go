@@ -63,3 +63,27 @@ func TestFormattedDiskIgnoresTheMarkOfItsPredecessor(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+// The log of the replacement starts again, so its mark has a lower sequence number than the old drive.
+func TestReplacedDriveWithManyBootsIsAnOlderCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := startVotingFixture(t)
+		f.options.SyncMarks = SyncMarkDirectory{FS: vfs.NewMem(), Path: "/cache"}
+		f.restart()
+		outdatedMark := f.getDisk().view.Load().getCursor()
+		restartWithMark := func(mark diskapi.Cursor) (isRolledBack bool) {
+			stopped := f.getDisk()
+			f.closeHost()
+			time.Sleep(time.Second)
+			f.requireSuccess(stopped.writeSyncMark(mark))
+			f.restart()
+			return f.getDisk().inspectRecovery().IsRolledBack
+		}
+		for range maxPastBoots + 6 {
+			requireEqual(t, "IsRolledBack for a mark that cannot be updated", restartWithMark(outdatedMark), false)
+		}
+		requireEqual(t, "IsRolledBack for the mark of a replacement", restartWithMark(diskapi.Cursor{BootID: 1, Sequence: 3}), true)
+		f.closeHost()
+		time.Sleep(time.Second)
+	})
+}
