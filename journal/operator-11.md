@@ -12,4 +12,6 @@ Found by an independent model that tested the operator's tools; operator-13 is t
 
 **Tests.** `TestDiskJoinsUnlessItMissedARestore`. Both scripts, and the variant with a recovery, held in 3 of 3 runs.
 
-**Cost and limits.** A disk that was killed between choosing and registering a boot, and that also starts after its set at the upgrade, is refused and must be emptied. A disk that is present before any restored one has caught up is not recognized, nor is the original of a snapshot of running nodes.
+**Cost and limits.** A disk that was killed between choosing and registering a boot, and that also starts after its set at the upgrade, is refused and must be emptied. A disk that is present before any restored one has caught up is not recognized, nor is the original of a snapshot of running nodes unless it has purged since.
+
+**The floor of such an original.** A model that read `findAuthority` noted that it trusts the floor of any accepted disk. After a snapshot of running nodes the boots match, so the original was accepted. If a fast clock had raised its floor, it deleted writes that the restored set had acknowledged. A disk now also stays out if Q voting peers have no commit cutoff at its floor. Within parity that cannot happen, because a purge stores the cutoff on every member first. `TestFloorOfAnUnrestoredDiskDeletesNothing` fails without this. It was not run on real processes.

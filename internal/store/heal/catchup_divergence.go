@@ -56,7 +56,7 @@ func selectForgotten(statuses *replies[diskapi.Status]) (byRecovery, byRestore l
 		state := &statuses.byDisk[index].State
 		for witnessIndex := range witnesses.All() {
 			switch witness := statuses.byDisk[witnessIndex]; {
-			case witness.State.KnownBoots[index] >= state.KnownBoots[index] && max(witness.CommitCutoff, witness.FloorTarget, witness.State.Floor) >= state.Floor:
+			case witness.State.KnownBoots[index] >= state.KnownBoots[index] && knowsFloor(witness, state.Floor):
 			case witness.FloorTarget >= max(recoveryVersionBase, state.Highest):
 				byRecovery = byRecovery.With(index)
 			default:
@@ -67,11 +67,16 @@ func selectForgotten(statuses *replies[diskapi.Status]) (byRecovery, byRestore l
 	return byRecovery, byRestore &^ byRecovery
 }
 
-// isForgottenByQuorum reports whether Q voting disks lack the boot with which the disk itself last voted, although Q had
-// registered it. The placement table does not show such a restore if the set has adopted the original's from some node.
+// knowsFloor is true for each member of the purge that set floor, and for each disk that has caught up with them.
+func knowsFloor(status *diskapi.Status, floor uint64) bool {
+	return max(status.CommitCutoff, status.FloorTarget, status.State.Floor) >= floor
+}
+
+// isForgottenByQuorum reports whether Q voting disks lack the disk's floor, or the boot with which it last voted, although Q had
+// stored both. The placement table does not show such a restore if the set has adopted the original's from some node.
 func (c *catchUp) isForgottenByQuorum(statuses *replies[diskapi.Status]) bool {
 	return c.own.State.WasComplete && statuses.selectDisks(func(peer *diskapi.Status) bool {
-		return peer.State.IsVoting && peer.State.KnownBoots[c.id.Index] < c.own.VotedBoot
+		return peer.State.IsVoting && (peer.State.KnownBoots[c.id.Index] < c.own.VotedBoot || !knowsFloor(peer, c.own.State.Floor))
 	}).Count() >= c.client.layout.Quorum()
 }
 
