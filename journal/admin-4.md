@@ -14,3 +14,5 @@ That stays with the copier, because a collector beside it could delete the files
 **Test.** `TestCopyCollectsItsGarbage` fails without the fix. The script held in 3 of 3 runs.
 
 **Cost.** A copy relocates payloads like any disk.
+
+**The rest.** A copy whose drive was already full applied no delete: each pass failed at an earlier write that did not fit. Such a pass is now followed by a comparison of all records with the source's. It removes the objects that the source has deleted or replaced, and may use the reserve for that. The copy's progress is unchanged, so a later pass stores their new records. `TestFullCopyAppliesDeletes` fails without this; no script shows it. A full copy spends up to 1/9 of its time on the comparison.

@@ -59,3 +59,33 @@ func TestHandoffFinishesOnDrivesThatHaveJustFilledUp(t *testing.T) {
 		}
 	})
 }
+
+// The new drives fill up during a copy. Clients then write one more object, and delete one that was copied.
+func TestFullCopyAppliesDeletes(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		s.strict.putContent(scriptKey, s.newContentOfSize(3<<20))
+		s.startFullMove()
+		s.setRules(matchAll(rpctest.Drop, moveReportMethod))
+		s.waitUntil("the object is copied", func() bool { return s.measureFiles(6, shardPathPart) >= 1<<20 })
+		time.Sleep(time.Second)
+		for _, m := range s.machines[5:] {
+			s.kill(m)
+		}
+		s.strict.putContent(s.keys[0], s.newContentOfSize(300<<10))
+		s.strict.deleteObject(scriptKey)
+		s.setRules(matchAll(rpctest.Drop, moveReportMethod), separateNodesBelow(5))
+		s.startAll()
+		s.fillDrives(5, 6, 7, 8)
+		s.setRules(matchAll(rpctest.Drop, moveReportMethod))
+		time.Sleep(2 * time.Minute)
+		if byteCount := s.measureFiles(6, shardPathPart); byteCount >= 1<<20 {
+			s.test.Fatalf("the copy has %d bytes of shard files 2 minutes after the delete, obstacle=%q", byteCount, s.summarizeProgress().Obstacle)
+		}
+		for _, m := range s.machines[5:] {
+			m.process.Load().fileSystem.isFull.Store(false)
+		}
+		s.setRules()
+		s.waitUntilMoved()
+		s.readAndList(s.strict)
+	})
+}
