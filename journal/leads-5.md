@@ -14,4 +14,6 @@ Found by an independent model that followed the leads of earlier testers.
 
 **On the real programs.** The script held in 3 of 3 runs.
 
-**Cost and limits.** The old boot keeps its threads, descriptors and memory until its calls return. A symbolic link that is pointed at another drive is not noticed.
+**Cost and limits.** The old boot keeps its threads, descriptors and memory until its calls return.
+
+**The rest.** A symbolic link that was pointed at another drive went unnoticed, because the path was resolved only at an open. The watchdog now resolves it again, in one goroutine at a time. `TestSymbolicLinkIsFollowedFromAHungDriveToANewOne` fails without that. If the hung file system blocks even an `lstat`, only a new mount at the old mount point is noticed.

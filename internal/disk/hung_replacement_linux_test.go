@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -38,6 +40,30 @@ func TestNewDriveIsOpenedInPlaceOfAHungOne(t *testing.T) {
 		}
 		f.closeHost()
 		mounttest.Unmount(t, path)
+		thaw()
+		<-hung.stopped
+	})
+}
+
+func TestSymbolicLinkIsFollowedFromAHungDriveToANewOne(t *testing.T) {
+	mounttest.RunInNamespace(t, func(t *testing.T) {
+		hungPath, newPath, link := filepath.Join(t.TempDir(), "hung"), t.TempDir(), filepath.Join(t.TempDir(), "disk")
+		if err := errors.Join(os.Mkdir(hungPath, directoryMode), os.Symlink(hungPath, link)); err != nil {
+			t.Fatal(err)
+		}
+		volume := mounttest.MountExt4(t, hungPath, testVolumeBytes, 1024)
+		mounttest.MountTmpfs(t, newPath, testVolumeBytes, 1024)
+		f := newHostFixture(t, vfs.Default, link)
+		f.options.StateDirectory = filepath.Join(t.TempDir(), "state")
+		f.openHost()
+		defer f.closeHost()
+		hung, thaw := f.getDisk().directory, volume.Freeze(t)
+		f.waitUntil("the drive counts as hung", func() bool { return hung.checkResponsive() != nil })
+		f.requireSuccess(errors.Join(os.Remove(link), os.Symlink(newPath, link)))
+		f.waitUntil("the new drive is online", func() bool { return f.host.listDirectories()[0] != hung && f.host.GetStatus()[0].Err == nil })
+		f.startVoting()
+		f.requireStored(f.write("a", record.KindObject, 1))
+		f.closeHost()
 		thaw()
 		<-hung.stopped
 	})

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"shardwalk/internal/disk/drive"
 )
 
@@ -23,10 +25,12 @@ var (
 	errOpening = errors.New("the disk is being opened")
 )
 
-// watchDirectory takes a directory's disk offline while its drive hangs, until its supervisor ends. It makes no call
+// watchDirectory takes a directory's disk offline while its drive hangs, until its supervisor ends. It waits for no call
 // to that drive. It counts checks instead of reading the clock, so a pause of the process is not taken for a hang.
 func (h *Host) watchDirectory(watched *directory) {
 	var stalledMount drive.Mount
+	var resolutions errgroup.Group
+	resolutions.SetLimit(1) // A resolution may block on the drive too.
 	for h.waitForTick(watched.stopped, healthCheckInterval) {
 		if watched.fileSystem.CheckProgress() {
 			watched.stalledCheckCount.Store(0)
@@ -46,6 +50,8 @@ func (h *Host) watchDirectory(watched *directory) {
 			}
 			h.recordFailureLocked(watched, watched.checkResponsive())
 			h.mutex.Unlock()
+		case duration > hangThreshold: // A symbolic link may lead to another drive by now.
+			resolutions.TryGo(func() error { watched.fileSystem.ResolveRoot(); return nil })
 		}
 	}
 }

@@ -28,9 +28,9 @@ func UnescapeMountPoint(field string) string {
 // Mount is a mounted file system. The zero value is an unknown one.
 type Mount struct{ point, device string }
 
-// Replaces reports whether m is another device at or below the mount point of earlier. The parent file system of an unmounted drive is not.
+// Replaces reports whether m is another device than earlier. The parent file system of an unmounted drive is not.
 func (m Mount) Replaces(earlier Mount) bool {
-	return earlier != Mount{} && m.device != earlier.device && len(m.point) >= len(earlier.point)
+	return earlier != Mount{} && m.device != earlier.device && (m.point == earlier.point || !strings.HasPrefix(earlier.point, m.point))
 }
 
 // ResolveRoot follows the symbolic links in Root for FindRootMount, which must not access a drive.
