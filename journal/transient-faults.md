@@ -8,6 +8,7 @@ The rule behind their fixes: stored bytes are removed, overwritten or hidden onl
 | test | fault | result before the fixes | after |
 | --- | --- | --- | --- |
 | `TestTransientFaultSeeds` | 11 classes of operations in 13 activities, with a seeded path, error, rate and duration | 10 of 286 seeds failed | 0 of 2,143 |
+| `TestTransientFaultSeedsWithInvertedScope` | the same, so that CI runs each pair of class and activity both on one node and on all | not run | 0 of 1,001 |
 | `TestMigrationSurvivesATransientFaultAtEveryOperation` | 1 or 20 failures from each operation of a migration on | see the panic below | passes |
 | `TestUnmountAtEachOperationOfAnOpenCreatesNothing` | the directory vanishes at each operation of an open | failed | passes |
 
@@ -37,7 +38,9 @@ The model that wrote the fixes found the first with the new test. Earlier review
 | `removeFiles` | every live payload was read and appended again; one failed read keeps the file |
 | `writeFile`, `publishStagedFile` | a verified decode; a replacement is whole and synced |
 | `restorePayloadTail`, `writeIdentity` | an intact second copy |
-| `LinkSegment`, `RetainPrepares` | they change only an unfinished copy |
+| `RemoveShardFiles`, `FreeLoggedPayloads` | Q members have a later version, or have purged one |
+| `removePreviousManifest` | every durable marker selects a later one |
+| `LinkSegment`, `RetainPrepares`, `removeObsoleteObjects` | they change only an unfinished copy |
 
 ## Left as they are
 

@@ -140,11 +140,17 @@ func (s *moveScript) startHeldMove(added, removed []*machine) {
 }
 
 // The counts of classes and activities are coprime, so that as many consecutive seeds as their product cover each pair.
-func TestTransientFaultSeeds(t *testing.T) {
+func TestTransientFaultSeeds(t *testing.T) { runTransientFaultSeeds(t, false) }
+
+// Each fault of one node affects all here, and each fault of all nodes only one.
+func TestTransientFaultSeedsWithInvertedScope(t *testing.T) { runTransientFaultSeeds(t, true) }
+
+func runTransientFaultSeeds(t *testing.T, invertsScope bool) {
 	classes, activities := listOperationClasses(), listDiskActivities()
 	for seed := *firstSeed; seed < *firstSeed+*transientSeedCount; seed++ {
 		activity := activities[seed%uint64(len(activities))]
 		fault := drawTransientFault(rand.New(rand.NewPCG(seed, 0)), classes[seed%uint64(len(classes))])
+		fault.affectsAllNodes = fault.affectsAllNodes != invertsScope
 		t.Run(fmt.Sprintf("%d-%s-%s", seed, activity.name, fault.name), func(t *testing.T) {
 			t.Parallel()
 			t.Logf("%+v", fault)
@@ -177,6 +183,8 @@ func (s *moveScript) runWithTransientFault(activity diskActivity, fault transien
 	time.Sleep(time.Second)
 	s.waitUntilMoved()
 	s.waitUntilReady(s.machines...)
+	s.readAndList(s.strict)
+	runConcurrently(s.keys[12:], s.strict, func(c *client, key string) { c.getObject(key) })
 	// A restart shows what the drives hold, and repeats the rebuilds that have failed.
 	for _, m := range s.getStorageMachines() {
 		s.crash(m)
