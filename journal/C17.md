@@ -13,3 +13,5 @@ Found by the model that wrote the watchdog, as a known gap.
 **On the real programs.** Not run; no script shows it.
 
 **Cost and limits.** One timer for each such sync. Linux still keeps a stopped process until its calls to a hung drive return.
+
+That has no fix in the program: after SIGKILL none of its code runs, and the process was still there 15 s later (`TestKnownBugStoppedNodeRemainsBesideAHungDrive`).
