@@ -14,4 +14,20 @@ Found by an independent model that tested the fixes for storage.
 
 **On the real programs.** The script held in 3 of 3 runs. It had held in 0 of 3 without the early retirement, and in 1 of 3 while the discard needed two comparisons and a catch-up could use up the journal.
 
-**Cost and limits.** Such a disk scans its set's records for up to 1/9 of the time. **Open:** deletes of a minority of objects of up to 256 KiB free nothing on it. With very long keys, repeated starts use up the ballast, and the disk stays offline until it has space or is emptied (`TestExhaustedDiskOpensAfterRepeatedStarts`).
+**Cost and limits.** Such a disk scans its set's records for up to 1/9 of the time. Small objects are in [recheck-4](recheck-4.md).
+
+## Repeated starts
+
+With keys of 1,000 bytes, the third start of an exhausted disk failed. Each start took ballast for a new `MANIFEST`, and a waiting flush then took the space of the old one. The disk stayed offline, so it could not free anything.
+
+| change | starts that succeeded in the test |
+| --- | --- |
+| none | 2 |
+| A new `MANIFEST` first takes the space of the obsolete one that Pebble keeps. What an open frees refills the ballast at once. | 11, and under 8 in 3 of 60 runs: each start also adds a journal entry |
+| A start without room in the journal stores its state with the first write that has room. | all 30 |
+
+The last change is safe because no stored cursor can name a boot that has written nothing: a registration, an export and a vote each write first. `TestExhaustedDiskOpensAfterRepeatedStarts` fails without these changes.
+
+## Beside a withheld disk
+
+A model that read the code suspected a deadlock: at 3+1, a withheld disk waits for a quorum, and an exhausted one for deletes. That state exists, with two disks out at a parity of one. A discard would not end it, because the exhausted disk has no room to register the blank one's boot. The set returns without a command once that drive has space (`TestWithheldDiskKeepsItsIndexUntilAnExhaustedOneHasSpace`), so nothing was changed.

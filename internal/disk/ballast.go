@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -16,8 +17,9 @@ type ballast struct {
 	fileSystem vfs.FS
 	directory  string
 	fileSize   int64
-	// isLoaded belongs to the caller of refill.
-	isLoaded bool
+	// isRefilling admits one call of refill at a time, to which isLoaded belongs.
+	isRefilling atomic.Bool
+	isLoaded    bool
 
 	mutex sync.Mutex // Guards the fields below. No I/O happens under it.
 	// numbers name the files.
@@ -66,6 +68,10 @@ func (b *ballast) addFile(number int) error {
 
 // refill adopts the files of earlier boots, and adds files up to targetCount, within spareBytes. It returns the bytes left.
 func (b *ballast) refill(targetCount int, spareBytes int64) (int64, error) {
+	if b.isRefilling.Swap(true) {
+		return 0, nil
+	}
+	defer b.isRefilling.Store(false)
 	if !b.isLoaded {
 		names, err := b.fileSystem.List(b.directory)
 		if err != nil {
@@ -91,4 +97,11 @@ func (b *ballast) refill(targetCount int, spareBytes int64) (int64, error) {
 		}
 	}
 	return spareBytes, nil
+}
+
+// restoreSmallBallast gives the free space to the small ballast files that are kept for the next open.
+func (m *spaceMonitor) restoreSmallBallast() {
+	if m.smallBallast.countFiles() < smallBallastCount/2 && m.usage.Load().TotalBytes > 0 {
+		_, _ = m.smallBallast.refill(smallBallastCount/2, int64(m.refreshUsage().AvailableBytes)) // The next refresh reports a lasting error.
+	}
 }

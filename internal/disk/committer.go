@@ -28,6 +28,8 @@ type mutation struct {
 	size int
 	// runsAlone gives the mutation a batch of its own on a disk without its reserve, because it may fill one.
 	runsAlone bool
+	// isDeferrable is for a change of the protocol state that need not be synced before the next write. It needs no room in the journal.
+	isDeferrable bool
 	// apply adds the change to the batch. It returns an *rpc.Error, before changing anything, to refuse
 	// the mutation. Any other error takes the disk offline.
 	apply func(*batch) error
@@ -95,12 +97,18 @@ func (d *Disk) mutate(ctx context.Context, apply func(*batch) error) (*view, err
 }
 
 func (d *Disk) waitForMutation(ctx context.Context, size int, apply func(*batch) error) (*view, error) {
+	return d.runMutation(ctx, mutation{size: size, runsAlone: size == 0, apply: apply})
+}
+
+// runMutation supplies the finish function of added, and waits for it.
+func (d *Disk) runMutation(ctx context.Context, added mutation) (*view, error) {
 	type result struct {
 		synced *view
 		err    error
 	}
 	results := make(chan result, 1)
-	d.enqueue(mutation{size: size, runsAlone: size == 0, apply: apply, finish: func(synced *view, err error) { results <- result{synced, err} }})
+	added.finish = func(synced *view, err error) { results <- result{synced, err} }
+	d.enqueue(added)
 	select {
 	case received := <-results:
 		return received.synced, received.err
@@ -232,9 +240,16 @@ func (b *batch) applyMutations(mutations []mutation) error {
 		return roomErr
 	}
 	b.disk.space.refusesRecords.Store(roomErr != nil || b.isIndexFull)
+	if roomErr == nil && b.hasDeferredState {
+		b.editState()
+		b.isIsolated, b.hasDeferredState = true, false
+	}
 	for index := range mutations {
 		applied := &mutations[index]
 		switch {
+		case applied.isDeferrable:
+			b.applyMutation(applied)
+			b.isStateEdited, b.hasDeferredState = roomErr == nil, roomErr != nil
 		case roomErr != nil:
 			applied.refusal = roomErr
 		case b.isIndexFull && applied.size > 0:

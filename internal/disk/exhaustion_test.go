@@ -84,9 +84,11 @@ func TestCatchUpThatDoesNotFitLeavesRoomForAStart(t *testing.T) {
 	}
 }
 
-// Each start writes a new MANIFEST, which holds two keys of each table.
+// Each start writes a new MANIFEST, which holds two keys of each table, and a journal entry.
 func TestExhaustedDiskOpensAfterRepeatedStarts(t *testing.T) {
-	knownbug.ReportOutcome(t, "drives-1", restartExhaustedDisk(t, 8))
+	if err := restartExhaustedDisk(t, 30); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // The negative free space stands for ext4 after the superuser has used its reserved blocks: a freed block helps nobody else.

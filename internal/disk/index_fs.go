@@ -213,7 +213,28 @@ func (x *indexFS) Remove(name string) error {
 	if err := x.beginChange(name); err != nil {
 		return err
 	}
-	return ignoreNotExist(x.FS.Remove(name))
+	err := x.FS.Remove(name)
+	// What an open has taken from the ballast must return to it before a waiting flush takes the space.
+	if err == nil && isOpeningFile(x.PathBase(name)) {
+		x.space.restoreSmallBallast()
+	}
+	return ignoreNotExist(err)
+}
+
+// isOpeningFile reports whether each open of the index replaces the file with the given name.
+func isOpeningFile(name string) bool {
+	return strings.HasPrefix(name, manifestPrefix) || strings.HasPrefix(name, "OPTIONS-") || strings.HasPrefix(name, "marker.") || strings.TrimLeft(name, "0123456789") == ".log"
+}
+
+// removePreviousManifest removes a MANIFEST that Pebble keeps only for debugging, and reports whether there was one.
+func (x *indexFS) removePreviousManifest(directory string) bool {
+	names, _ := x.List(directory) // The caller reports the lack of space.
+	manifests, selected := parseFileNumbers(names, manifestPrefix), parseFileNumbers(listSelectedManifests(names), manifestPrefix)
+	if len(manifests) == 0 || len(selected) == 0 || manifests[0] >= selected[0] {
+		return false
+	}
+	path := x.PathJoin(directory, fmt.Sprintf("%s%06d", manifestPrefix, manifests[0]))
+	return x.beginChange(path) == nil && drive.SyncDirectory(x.FS, directory) == nil && x.FS.Remove(path) == nil
 }
 
 func (x *indexFS) Rename(oldName, newName string) error {
@@ -239,6 +260,9 @@ type indexFile struct {
 
 // releaseBallast frees the space of one ballast file, and reports whether there was one.
 func (f *indexFile) releaseBallast() bool {
+	if strings.HasPrefix(f.owner.PathBase(f.path), manifestPrefix) && f.owner.removePreviousManifest(f.owner.PathDir(f.path)) {
+		return true
+	}
 	for _, share := range f.owner.selectBallast(f.path, f.category) {
 		if path, isTaken := share.takeFile(share.keptCount); isTaken {
 			return f.owner.FS.Remove(path) == nil

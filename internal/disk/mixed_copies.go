@@ -43,6 +43,14 @@ func listManifestMarkers(names []string) []string {
 	return slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !strings.HasPrefix(name, manifestMarkerPrefix) })
 }
 
+// listSelectedManifests returns the names of the manifests that the markers among names select, in the order of the markers.
+func listSelectedManifests(names []string) (selectedNames []string) {
+	for _, name := range listManifestMarkers(names) {
+		selectedNames = append(selectedNames, name[strings.LastIndex(name, ".")+1:])
+	}
+	return selectedNames
+}
+
 // isCopyMetadata reports whether name is a file that only tells copies apart, and that an open disk therefore does not need.
 func isCopyMetadata(name string) bool {
 	return name == fileListName || strings.HasPrefix(name, markerBoundPrefix) || strings.HasPrefix(name, openMarkerPrefix)
@@ -92,10 +100,7 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 // isManifestTailOutdated reports whether one marker among names selects the manifest of the last written copy, and another a later one.
 // No crash causes that, because the tail of a manifest is synced before its marker is created.
 func (d *Disk) isManifestTailOutdated(names []string) bool {
-	var selectedNames []string
-	for _, name := range listManifestMarkers(names) {
-		selectedNames = append(selectedNames, name[strings.LastIndex(name, ".")+1:])
-	}
+	selectedNames := listSelectedManifests(names)
 	_, tailName, _ := d.guard.readManifestTail(d.getIndexPath())
 	return slices.Contains(selectedNames, tailName) && tailName != selectedNames[len(selectedNames)-1]
 }

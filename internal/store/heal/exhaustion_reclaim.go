@@ -17,6 +17,8 @@ const (
 	reclaimPauseFactor = 8
 	// recordOverheadBytes is about the stored size of a record without its key.
 	recordOverheadBytes = 64
+	// maxObsoleteCount bounds the memory for obsolete payloads. Adjacent ones free more if they are freed together.
+	maxObsoleteCount = 256 << 10
 )
 
 // spaceReclaimer frees space on an exhausted disk. That disk cannot store the deletes that would free it, so the
@@ -26,7 +28,7 @@ type spaceReclaimer struct {
 	nextTime time.Time
 }
 
-// reclaimIfDue removes the shard files of replaced objects. If a new index would be smaller than the disk's own,
+// reclaimIfDue frees the shards of replaced objects. If a new index would be smaller than the disk's own,
 // it discards that. The disk keeps its payloads (I18).
 func (r *spaceReclaimer) reclaimIfDue(ctx context.Context, own *diskapi.Status) {
 	start := time.Now()
@@ -58,6 +60,15 @@ func (r *spaceReclaimer) removeObsoleteFiles(ctx context.Context, own *diskapi.S
 		return current.checkMember(index, state, bootID)
 	}}
 	var heldBytes, neededBytes int
+	var obsolete []record.WriteID
+	freeObsolete := func() {
+		// One inaccessible file must not keep the others, or the index, from being freed.
+		if err := r.service.options.Disks.FreeLoggedPayloads(r.id, own.Head.BootID, obsolete); err != nil {
+			r.logger.Debug("cannot free payloads on an exhausted disk", "error", err)
+		}
+		obsolete = obsolete[:0]
+	}
+	defer freeObsolete()
 	err = reader.scanFrom(ctx, "", func(scanned *page) (removalErr error) {
 		err := scanned.forEachKey(func(key []byte, answers []record.Answer) {
 			if winner, _ := record.Resolve(answers); winner != nil {
@@ -70,6 +81,9 @@ func (r *spaceReclaimer) removeObsoleteFiles(ctx context.Context, own *diskapi.S
 			heldBytes += len(key) + recordOverheadBytes
 			if held.Kind == record.KindObject && removalErr == nil && isReplacedOn(current.members, held.Version, answers) {
 				removalErr = r.service.options.Disks.RemoveShardFiles(r.id, own.Head.BootID, held.Version.WriteID)
+				if obsolete = append(obsolete, held.Version.WriteID); len(obsolete) == maxObsoleteCount {
+					freeObsolete()
+				}
 			}
 		})
 		return errors.Join(err, removalErr)

@@ -8,7 +8,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/disk/record"
 	"shardwalk/internal/testkit/damagefs"
 )
 
@@ -51,4 +56,33 @@ func TestExhaustedDiskReturnsAfterDeletes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// freedPayloadRecorder records the calls of FreeLoggedPayloads, which has no effect on a file system in memory.
+type freedPayloadRecorder struct {
+	LocalDisks
+	writeIDs []record.WriteID
+}
+
+func (r *freedPayloadRecorder) FreeLoggedPayloads(_ layout.DiskID, _ uint64, writeIDs []record.WriteID) error {
+	r.writeIDs = append(r.writeIDs, writeIDs...)
+	return nil
+}
+
+func TestExhaustedDiskFreesOnlyReplacedPayloads(t *testing.T) {
+	runCluster(t, testOptions{}, func(c *testCluster) {
+		c.putObjects(100, 200)
+		_, deleted := c.readObjectRecord(200)
+		time.Sleep(time.Second)
+		c.filterRequests(rpctest.Drop, []rpc.MethodID{diskapi.Commit.ID, diskapi.WriteBack.ID}, 3)
+		c.check(c.objects.Delete(c.t.Context(), bucketName, "200"))
+		options := c.services[3].options
+		recorder := &freedPayloadRecorder{LocalDisks: options.Disks}
+		options.Disks = recorder
+		reclaimer := spaceReclaimer{diskSupervisor: newDiskSupervisor(New(options), getDiskID(3))}
+		_, err := reclaimer.removeObsoleteFiles(c.t.Context(), c.inspectDisk(3))
+		if c.check(err); !slices.Equal(recorder.writeIDs, []record.WriteID{deleted.Version.WriteID}) {
+			c.t.Errorf("expected to free only %v, actual %v", deleted.Version.WriteID, recorder.writeIDs)
+		}
+	})
 }
