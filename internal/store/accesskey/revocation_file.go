@@ -32,6 +32,8 @@ const (
 type revocation struct {
 	IsRevoked       bool     `json:"revoked,omitempty"`
 	ReplacedSecrets []uint64 `json:"replaced_secrets,omitempty"`
+	// LastSecret is the hash of the last secret that the node has read and that was not replaced then, or zero.
+	LastSecret uint64 `json:"last_secret,omitempty"`
 }
 
 type revocationFile struct {
@@ -88,7 +90,7 @@ func (s *Store) readAndRepairKeys(ctx context.Context) (keys map[string]*Key, is
 		return nil, false, err
 	}
 	keys, isCurrent = s.decodeKeys(values), true
-	s.saveRevocations(values, keys)
+	s.saveRevocations(values, keys, saved)
 	for id, key := range keys {
 		name := id + disabledSuffix
 		if saved[id].IsRevoked {
@@ -105,7 +107,8 @@ func (s *Store) readAndRepairKeys(ctx context.Context) (keys map[string]*Key, is
 	return keys, isCurrent, nil
 }
 
-func (s *Store) saveRevocations(values map[string][]byte, keys map[string]*Key) {
+// saveRevocations takes the result of a read, and in earlier the file's content from before that read began.
+func (s *Store) saveRevocations(values map[string][]byte, keys map[string]*Key, earlier map[string]revocation) {
 	file := &s.revocations
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
@@ -117,11 +120,23 @@ func (s *Store) saveRevocations(values map[string][]byte, keys map[string]*Key) 
 		}
 	}
 	for id, key := range keys {
-		for _, hash := range key.replacedSecrets {
-			if saved := merged[id]; !saved.IsRevoked && !slices.Contains(saved.ReplacedSecrets, hash) {
-				merged[id], isChanged = revocation{ReplacedSecrets: appendBounded(saved.ReplacedSecrets, hash, maxSavedSecretHashes)}, true
+		saved, current, replaced := merged[id], hashSecret(key.Secret), key.replacedSecrets
+		if saved.IsRevoked {
+			continue
+		}
+		// A rotation after a restore replaces the backup's secret, so no record names the one that the restore has lost.
+		if !slices.Contains(saved.ReplacedSecrets, current) {
+			if last := earlier[id].LastSecret; last != 0 && last != current {
+				replaced = append(slices.Clip(replaced), last)
+			}
+			saved.LastSecret, isChanged = current, isChanged || saved.LastSecret != current
+		}
+		for _, hash := range replaced {
+			if !slices.Contains(saved.ReplacedSecrets, hash) {
+				saved.ReplacedSecrets, isChanged = appendBounded(saved.ReplacedSecrets, hash, maxSavedSecretHashes), true
 			}
 		}
+		merged[id] = saved
 	}
 	if file.path == "" || !isChanged {
 		return

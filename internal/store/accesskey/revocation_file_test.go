@@ -74,3 +74,42 @@ func TestConcurrentRotationsDisableNoKey(t *testing.T) {
 		f.assertLookup(t, f.key.ID, delayed.Secret, nil)
 	})
 }
+
+// Backup 0 has the first secret, and backup 1 the second. Only a rotation between their restores replaces the second.
+func TestRestoresOfTwoBackups(t *testing.T) {
+	for name, isRotatedBetween := range map[string]bool{"with a rotation": true, "without a rotation": false} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "revocations.json")
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.store.OpenRevocationFile(path)
+				rotateKey := func() (secret string) {
+					rotated, err := f.store.RotateKey(t.Context(), f.key.ID)
+					if err != nil {
+						t.Fatal(err)
+					}
+					time.Sleep(MaxStaleness)
+					f.assertLookup(t, f.key.ID, rotated.Secret, nil)
+					return rotated.Secret
+				}
+				restoreBackup := func(backup map[string][]byte) {
+					time.Sleep(MaxStaleness)
+					f.records.values = backup
+					f.store.OpenRevocationFile(path)
+				}
+				firstBackup := maps.Clone(f.records.values)
+				secondSecret := rotateKey()
+				secondBackup := maps.Clone(f.records.values)
+				restoreBackup(firstBackup)
+				f.assertLookup(t, f.key.ID, "", sigv4.ErrUnknownAccessKey)
+				if isRotatedBetween {
+					rotateKey()
+					restoreBackup(secondBackup)
+					f.assertLookup(t, f.key.ID, "", sigv4.ErrUnknownAccessKey)
+				} else {
+					restoreBackup(secondBackup)
+					f.assertLookup(t, f.key.ID, secondSecret, nil)
+				}
+			})
+		})
+	}
+}
