@@ -17,6 +17,7 @@ func Replace(path string, content []byte, mode fs.FileMode) error {
 }
 
 // Update replaces the content of the existing file that path names or links to. It keeps the file's mode, owner and group.
+// An owner outside that group cannot keep it, and succeeds only if the group has the same permissions as all others.
 func Update(path string, content []byte) error {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
@@ -28,8 +29,12 @@ func Update(path string, content []byte) error {
 	}
 	owner := info.Sys().(*syscall.Stat_t)
 	return writeAndPublish(path, content, info.Mode().Perm(), func(temporaryPath, path string) error {
-		if err := os.Chown(temporaryPath, int(owner.Uid), int(owner.Gid)); err != nil {
-			return fmt.Errorf("keep the owner %d and the group %d of %s: %w", owner.Uid, owner.Gid, path, err)
+		err := os.Chown(temporaryPath, int(owner.Uid), int(owner.Gid))
+		if mode := info.Mode(); errors.Is(err, fs.ErrPermission) && mode>>3&0o7 == mode&0o7 {
+			err = os.Chown(temporaryPath, int(owner.Uid), -1)
+		}
+		if err != nil {
+			return fmt.Errorf("keep the owner %d and the group %d of %s, which needs root: %w", owner.Uid, owner.Gid, path, err)
 		}
 		return os.Rename(temporaryPath, path)
 	})
