@@ -1,12 +1,29 @@
 package disk
 
-import "time"
+import (
+	"time"
+
+	"shardwalk/internal/disk/diskapi"
+)
 
 // This file keeps the directories of another history of placement tables out of service (I17).
 
 // SetOpenCheck makes check run whenever a directory is opened from now on, before it serves. After an error the
 // directory stays offline, with its data, until it is emptied or reopened.
 func (h *Host) SetOpenCheck(check func(*Disk) error) { h.options.openCheck.Store(&check) }
+
+// SetCommitCheck makes check precede each commit that relies on its gateway's cached bucket. It must not block.
+func (h *Host) SetCommitCheck(check func() error) { h.commitCheck.Store(&check) }
+
+func (h *Host) commitAfterCheck(d *Disk, request *diskapi.CommitRequest, respond func(*diskapi.StateReply, error)) {
+	if check := h.commitCheck.Load(); check != nil && request.BucketGeneration != 0 {
+		if err := (*check)(); err != nil {
+			respond(nil, err)
+			return
+		}
+	}
+	d.commit(request, respond)
+}
 
 // publishDisk is setDirectoryState for the result of openDirectory.
 func (h *Host) publishDisk(opened *directory, d *Disk, err error) {

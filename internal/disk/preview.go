@@ -42,6 +42,10 @@ func (h *Host) registerPreviews(mux *rpc.Mux) {
 	})
 	diskapi.InspectPreview.HandleInline(mux, func(request *diskapi.DiskRequest, respond func(*diskapi.Status, error)) {
 		go func() {
+			if finished := h.findFinishedCopy(request.Disk); finished != nil {
+				respond(finished.inspectFinishedCopy(), nil)
+				return
+			}
 			if err := h.openPreview(request.Disk); err != nil {
 				respond(nil, err)
 				return
@@ -104,8 +108,11 @@ func (h *Host) inspectWithheld(id layout.DiskID) (*diskapi.Status, error) {
 	return status, nil
 }
 
-// getPreview returns the open preview of a disk that is still withheld, or nil.
+// getPreview returns the open preview of a disk that is still withheld or awaits its release, or nil.
 func (h *Host) getPreview(id layout.DiskID) *Disk {
+	if finished := h.findFinishedCopy(id); finished != nil && finished.provisional.isInspected.Load() {
+		return finished
+	}
 	entry := h.previews.list()[id]
 	if entry == nil {
 		return nil

@@ -27,6 +27,8 @@ type provisionalService struct {
 	canCatchUp atomic.Bool
 	// renewalTime is that of the last call.
 	renewalTime atomic.Pointer[time.Time]
+	// isInspected is set once a recovery has assessed the copy, which was finished and had yet to release its source.
+	isInspected atomic.Bool
 }
 
 // ServeProvisionally lets an unfinished copy answer for child, and reports whether the child can rebuild it without its source.
@@ -66,4 +68,20 @@ func (b *batch) checkServiceDurable(id layout.DiskID) error {
 	}
 	b.disk.provisional.canCatchUp.Store(true)
 	return fmt.Errorf("%w: %s has yet to release its source", diskapi.ErrMoving, id)
+}
+
+// findFinishedCopy returns nil unless the disk id has copied all of its source, and has yet to release it.
+func (h *Host) findFinishedCopy(id layout.DiskID) *Disk {
+	if d, err := h.getStoredDisk(id); err == nil && d.id == id && d.view.Load().state.Handoff.IsCopied {
+		return d
+	}
+	return nil
+}
+
+// inspectFinishedCopy makes the copy its own preview, so that a dry run needs no answer from a withheld source.
+func (d *Disk) inspectFinishedCopy() *diskapi.Status {
+	d.provisional.isInspected.Store(true)
+	status := d.view.Load().getRecoveryStatus()
+	status.WithheldCause = "it has copied all of its source, and starts once that answers"
+	return status
 }

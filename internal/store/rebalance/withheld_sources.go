@@ -63,7 +63,7 @@ func (s *Service) allowDiscards(ctx context.Context, ids []layout.DiskID) {
 }
 
 // unblockFinishedCopies returns once no disk of set waits to release one of the withheld sourceIDs. Such a copy
-// answers no call, so a recovery cannot assess the set before that source has discarded its index.
+// answers only a dry run until that source has discarded its index.
 func (s *Service) unblockFinishedCopies(ctx context.Context, set layout.SetIndex, sourceIDs []layout.DiskID, options *RecoverOptions) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
@@ -78,11 +78,8 @@ func (s *Service) unblockFinishedCopies(ctx context.Context, set layout.SetIndex
 		blocking = slices.DeleteFunc(blocking, isUnblocked)
 	}
 	switch {
-	case len(blocking) == 0:
+	case len(blocking) == 0 || options.DryRun:
 		return nil
-	case options.DryRun:
-		return fmt.Errorf("%w: set %d has copied all of %v, which are withheld, and cannot start before they answer; end their fault, or add --confirm to give up their indexes",
-			heal.ErrRefused, set, blocking)
 	case options.Refusal != nil || ctx.Err() != nil:
 		return cmp.Or(options.Refusal, ctx.Err())
 	}

@@ -6,16 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/store/bucket"
-	"shardwalk/internal/store/heal"
 	"shardwalk/internal/testkit/knownbug"
 )
 
@@ -83,50 +77,9 @@ func TestKnownBugRestoredRemovedNodesServeClientsInAPartition(t *testing.T) {
 	knownbug.ReportOutcome(t, "suspects-3", violation)
 }
 
-// As in TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket, but the absent gateway reaches only the returning sets.
-func TestKnownBugAbsentGatewayWritesIntoALostBucket(t *testing.T) {
-	var violation error
-	runWorkload(t, new(newQuietScenario(topology{nodeCount: 16, disksPerNode: 1, setSize: 4, parity: 1})), func(w *workload) {
-		c, ctx, name := w.cluster, context.Background(), "lost"
-		for c.layout.LocateSet(0, name) != 2 {
-			name += "x"
-		}
-		gateway, returning := c.getProcess(16), slices.Concat(c.getMachinesOfSet(1), c.getMachinesOfSet(3))
-		c.requireNoError(gateway.Buckets.Create(ctx, name))
-		key, originals := c.putIntoLastSet(gateway, name), map[*machine]*vfs.MemFS{}
-		for _, m := range returning {
-			originals[m] = c.copyStorage(m, 0)
-		}
-		c.setFilter(isolateNodes(16))
-		c.destroyDisks(c.machines[4:16]...)
-		c.recoverSet(2, heal.RecoverOptions{}, 16)
-
-		partition := append(slices.Clone(returning), c.machines[16])
-		for _, m := range returning {
-			c.crash(m)
-			m.storage = originals[m]
-		}
-		c.setFilter(func(e rpctest.Envelope) rpctest.Action {
-			if slices.Contains(partition, c.machines[e.From]) != slices.Contains(partition, c.machines[e.To]) {
-				return rpctest.Drop
-			}
-			return rpctest.Deliver
-		})
-		c.startAll()
-		time.Sleep(15 * time.Second)
-		if _, err := gateway.s3.PutObject(ctx, name, key, []byte("new")); err != nil {
-			c.test.Log("the PUT was refused:", err)
-			return
-		}
-		c.setFilter(nil)
-		time.Sleep(10 * time.Second)
-		if _, err := c.getProcess(0).Objects.Head(ctx, name, key); errors.Is(err, bucket.ErrNotFound) {
-			violation = fmt.Errorf("a PUT was acknowledged after the recovery, and its HEAD fails: %w", err)
-		} else {
-			c.requireNoError(err)
-		}
-	})
-	knownbug.ReportOutcome(t, "suspects-6", violation)
+// A node of the table set that has run throughout confirms the old table to the returning nodes.
+func TestKnownBugAbsentTableNodeWritesIntoALostBucket(t *testing.T) {
+	knownbug.ReportOutcome(t, "suspects-6", writeIntoLostBucket(t, 3))
 }
 
 // After a split, nodes 0 to 3 are formatted with the cluster file from before it, and start before the added nodes.
@@ -181,27 +134,14 @@ func TestKnownBugWrongClocksLetTheEarlierRecoveryWin(t *testing.T) {
 	knownbug.ReportOutcome(t, "L3", recoverTwice(-time.Hour))
 }
 
-// All storage nodes are formatted again, and the gateway has the table of the old cluster in its cache directory.
-func TestKnownBugCachedTableOfAGatewayBlocksANewCluster(t *testing.T) {
-	formatCluster := func(keepsCache bool) (violation error) {
-		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
-			s.requireNoError(s.getProcess(4).Moves.SetPaused(context.Background(), false))
-			time.Sleep(3 * time.Second)
-			if s.crashMachines(s.machines...); !keepsCache {
-				s.eraseMachines(s.machines[4])
-			}
-			s.reinstallMachines(s.machines[:4]...)
-			s.dropHeldMessages()
-			s.startMachines(s.machines...)
-			time.Sleep(time.Minute)
-			if err := s.getProcess(0).s3.CreateBucket(context.Background(), probeBucket); err != nil {
-				violation = fmt.Errorf("CreateBucket fails a minute after the start: %w", err)
-			}
-		})
-		return violation
-	}
-	if err := formatCluster(false); err != nil {
-		t.Fatal("with keepsCache=false:", err)
-	}
-	knownbug.ReportOutcome(t, "admin-8", formatCluster(true))
+// The command's node fails after node 3 has adopted its branch, and before it can join that to the cold start.
+func TestKnownBugInterruptedBranchRacesWithAColdStart(t *testing.T) {
+	var violation error
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		s.raceBranchWithColdStart(3, true)
+		if time.Sleep(time.Minute); !s.machines[3].isReady() {
+			violation = errors.New("node 3 has not rejoined")
+		}
+	})
+	knownbug.ReportOutcome(t, "L4", violation)
 }

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -37,9 +36,6 @@ func (s *moveScript) recoverWithoutLoss() {
 			report, err := s.getProcess(4).Moves.RecoverSet(context.Background(), set.ID, rebalance.RecoverOptions{
 				RecoverOptions: heal.RecoverOptions{DryRun: isDryRun}, GetName: func(node layout.NodeIndex) string { return s.machines[node].getEndpoint() },
 			})
-			if isDryRun && errors.Is(err, heal.ErrRefused) && strings.Contains(err.Error(), "has copied all of") {
-				continue
-			}
 			// The shards of a withheld source count as failed reads.
 			if err != nil || slices.ContainsFunc(report.Lost, func(lost heal.LostObject) bool { return !lost.HasReadErrors }) || report.IntactCount+len(report.Lost) == 0 {
 				s.test.Fatalf("set %d, isDryRun=%t: expected only intact objects, actual error %v, report %+v%s", set.ID, isDryRun, err, report, s.describeDisks())

@@ -1,0 +1,134 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/store/heal"
+)
+
+// writeIntoLostBucket is like TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket, but absentNode reaches only the returning sets.
+func writeIntoLostBucket(t *testing.T, absentNode layout.NodeIndex) (violation error) {
+	runWorkload(t, new(newQuietScenario(topology{nodeCount: 16, disksPerNode: 1, setSize: 4, parity: 1})), func(w *workload) {
+		c, ctx, name := w.cluster, context.Background(), "lost"
+		for c.layout.LocateSet(0, name) != 2 {
+			name += "x"
+		}
+		gateway, returning := c.getProcess(int(absentNode)), slices.Concat(c.getMachinesOfSet(1), c.getMachinesOfSet(3))
+		c.requireNoError(gateway.Buckets.Create(ctx, name))
+		key, originals := c.putIntoLastSet(gateway, name), map[*machine]*vfs.MemFS{}
+		for _, m := range returning {
+			originals[m] = c.copyStorage(m, 0)
+		}
+		c.setFilter(isolateNodes(absentNode))
+		c.destroyDisks(c.machines[4:16]...)
+		c.recoverSet(2, heal.RecoverOptions{}, absentNode)
+
+		partition := append(slices.Clone(returning), c.machines[absentNode])
+		for _, m := range returning {
+			c.crash(m)
+			m.storage = originals[m]
+		}
+		c.setFilter(func(e rpctest.Envelope) rpctest.Action {
+			if slices.Contains(partition, c.machines[e.From]) != slices.Contains(partition, c.machines[e.To]) {
+				return rpctest.Drop
+			}
+			return rpctest.Deliver
+		})
+		c.startAll()
+		time.Sleep(15 * time.Second)
+		if _, err := gateway.s3.PutObject(ctx, name, key, []byte("new")); err != nil {
+			c.test.Log("the PUT was refused:", err)
+			return
+		}
+		c.setFilter(nil)
+		time.Sleep(10 * time.Second)
+		if _, err := c.getProcess(0).Objects.Head(ctx, name, key); errors.Is(err, bucket.ErrNotFound) {
+			violation = fmt.Errorf("a PUT was acknowledged after the recovery, and its HEAD fails: %w", err)
+		} else {
+			c.requireNoError(err)
+		}
+	})
+	return violation
+}
+
+func TestAbsentGatewayWritesIntoNoLostBucket(t *testing.T) {
+	if err := writeIntoLostBucket(t, 16); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// All storage nodes are formatted again, and the gateway has the table of the old cluster in its cache directory.
+func TestCachedTableOfAGatewayBlocksNoNewCluster(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		s.requireNoError(s.getProcess(4).Moves.SetPaused(context.Background(), false))
+		time.Sleep(3 * time.Second)
+		s.crashMachines(s.machines...)
+		s.reinstallMachines(s.machines[:4]...)
+		s.dropHeldMessages()
+		s.startMachines(s.machines...)
+		time.Sleep(time.Minute)
+		s.requireNoError(s.getProcess(0).s3.CreateBucket(context.Background(), probeBucket))
+	})
+}
+
+// raceBranchWithColdStart delays the branch of a recovery on node 4 until the set has regained its quorum and recorded a
+// cold start. The nodes from firstUnaware on receive the branch first. With isInterrupted, the command gets no reply.
+func (s *script) raceBranchWithColdStart(firstUnaware layout.NodeIndex, isInterrupted bool) {
+	s.crashMachines(s.machines...)
+	s.destroyDisks(s.machines[:2]...)
+	s.startAll()
+	time.Sleep(3 * time.Second)
+	var isBranchSent atomic.Bool
+	s.setRules(func(envelope rpctest.Envelope) rpctest.Action {
+		switch {
+		case envelope.Method != tableExchangeMethod:
+		case bytes.Contains(envelope.Payload, []byte(`"first_version":1`)):
+			isBranchSent.Store(true)
+			return rpctest.Hold
+		case isBranchSent.Load() && envelope.To >= firstUnaware:
+			return rpctest.Drop
+		}
+		return rpctest.Deliver
+	})
+	var command sync.WaitGroup
+	command.Go(func() { s.test.Log("the command returned", s.recoverWithout(4, 0)) })
+	s.waitUntil("the branch is sent", isBranchSent.Load)
+	coldStart := s.getPlacement(0).GetColdStart()
+	command.Go(func() { _, _ = s.getProcess(0).Heal.RecoverSet(context.Background(), 0, heal.RecoverOptions{}) }) // The cold start may fail its last call.
+	s.waitUntil("the cold start is recorded", func() bool {
+		return !slices.ContainsFunc([]int{0, 1, 2}, func(node int) bool { return s.getPlacement(node).GetColdStart() == coldStart })
+	})
+	s.setRules(func(envelope rpctest.Envelope) rpctest.Action {
+		if isInterrupted && envelope.To == 4 {
+			return rpctest.Drop
+		}
+		return rpctest.Deliver
+	})
+	command.Wait()
+	s.setRules()
+}
+
+func TestBranchThatRacesWithAColdStartSplitsNoCluster(t *testing.T) {
+	for _, firstUnaware := range []layout.NodeIndex{3, 4} {
+		t.Run(fmt.Sprint("firstUnaware=", firstUnaware), func(t *testing.T) {
+			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+				s.raceBranchWithColdStart(firstUnaware, false)
+				s.waitUntilReady(s.machines...)
+				s.expectProbes(4, s.putProbes(s.machines...))
+			})
+		})
+	}
+}
