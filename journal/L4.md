@@ -2,12 +2,16 @@
 
 Found by reading, in the [review of cold starts](cold-starts.md).
 
-**Symptom.** None was seen. If one `recover` begins a branch while the table set records a cold start, neither table precedes the other.
+**Symptom.** If one `recover` begins a branch while the table set records a cold start, neither table precedes the other. In a simulation, the nodes with the branch never became ready.
 
 **Cause.** A recovery decided to branch from a survey of the sets that could be minutes old. A concurrent command may have recovered the table set since, and [each recovery now records a cold start](suspects-6.md).
 
-**Fix.** Narrowed, not removed. A recovery reads from the table set's quorum just before it would branch, and uses consensus if that succeeds. The write of its fence is repeated if another recovery changes the history id meanwhile; without that, 2 of 18 simulated runs of three concurrent commands had one refused.
+**Fix.** A recovery reads from the table set's quorum just before it would branch, and uses consensus if that succeeds. It also reads the replies to its branch. If a node has a later cold start and none has adopted the branch, the command is refused and adopts nothing. If some have, it sends a second branch from the table with that cold start, which both sides precede.
 
-**Tests.** `TestConcurrentRecoveriesOfDifferentSetsSupersedeNoNode` runs such commands. It also passes without the fix, in 36 of 36 runs.
+The write of its fence is repeated if another recovery changes the history id meanwhile; without that, 2 of 18 simulated runs of three concurrent commands had one refused.
 
-**Cost and limits.** Up to 750 ms before a branch. The race remains for a command that pauses between that read and its branch.
+**Rejected and failed tries.** The read alone only narrowed the race. Letting any table with further cold starts precede a branch would also admit given-up nodes that have run by themselves, and heal away their writes.
+
+**Tests.** `TestBranchThatRacesWithAColdStartSplitsNoCluster` holds the branch's messages until the cold start is decided, and fails in both cases without the fix. Concurrent commands alone, as in `TestConcurrentRecoveriesOfDifferentSetsSupersedeNoNode`, passed in 36 of 36 runs without it.
+
+**Cost and limits.** Up to 750 ms before a branch. If the command also loses those replies, the nodes with its branch stay out of service with their data: `TestKnownBugInterruptedBranchRacesWithAColdStart`.

@@ -4,10 +4,12 @@ Found by an independent model that tested the operator's tools.
 
 **Symptom.** Storage machines were formatted again with the same files. They adopted the old table from a gateway's cache directory, and stayed unavailable with blank disks.
 
-**Cause.** A formatted node joins any cluster with its files that it hears of. It cannot tell a new cluster from a mistaken format of a real one.
+**Cause.** A formatted node joined any cluster with its files that it heard of.
 
-**Fix.** Not fixed, because the refusal is the safe side. The nodes now log which peer had the table and what to do, and the manual says to empty the gateways' cache directories.
+**Fix.** It ignores a table from a node without drives, if no quorum has confirmed that table since the sender's start, and it has only the initial nodes and sets. A new incarnation needs a formatted quorum in each of those sets, so the old data is then lost already, exactly as in a cluster without gateways.
 
-**Tests.** `TestReinstallationOfTheFirstNodesAtEachStep` requires this refusal.
+**Rejected and failed tries.** The refusal was first kept as the safe side, with a log line. That is right only for a table that names other machines, which may have the data.
 
-**Cost and limits.** The operator must empty that directory and format again. No data exists at that point.
+**Tests.** `TestCachedTableOfAGatewayBlocksNoNewCluster` fails without the fix. `TestReinstallationOfTheFirstNodesAtEachStep` still requires the refusal during a move. The script held in 3 of 3 runs.
+
+**Cost and limits.** The gateway itself stays out of service, and says why, until its cache directory is emptied. A gateway that kept running, or whose old cluster had grown, still makes the formatted nodes join with blank disks.

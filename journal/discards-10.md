@@ -12,6 +12,8 @@ straddle a remount, so the command reads the lost objects again after 1 s. It de
 has restarted. During a handoff both reads include the parent, and an unreachable parent counts as a read error.
 
 **Not covered.** A shard directory that someone moves away for longer than both reads, while the index stays, looks exactly like a deleted one.
+After `mv` to another directory and after `rm -r`, every path under the disk has the same content and times. The second run is what
+`--delete-lost` is for, and it must delete those objects. No timeout separates them, because the directory can return at any later time.
 
 **Tests.** `TestRecoveryKeepsObjectsWhoseFilesVanishBriefly` and `TestRecoveryKeepsAnObjectThatAnUnreachableParentHolds` fail without the fix.
 The script held in 3 of 3 runs.

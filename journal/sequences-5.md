@@ -1,4 +1,4 @@
-# sequences-5: a replaced secret works again after restores of two backups (open)
+# sequences-5: a replaced secret works again after restores of two backups
 
 Found by an independent model that tested sequences of faults on the fixes.
 
@@ -12,8 +12,16 @@ A rotation records only the secret that it replaces, and after the first restore
 
 ## Fix
 
-None yet. Saving each secret that a node has read would also disable the winner of two concurrent rotations, which is [placement-3](placement-3.md).
+A node's file also has the last secret that it has read. That one counts as replaced once a read that began afterwards returns another, unless the other is itself replaced. So a restore alone replaces nothing, and an operator who restores the wrong backup first keeps the current secret.
+
+## Wrong guesses
+
+This was first rejected, for fear of disabling the winner of [concurrent rotations](placement-3.md). But the register is linearizable, so a secret that a later read no longer returns never comes back. Only the order of the reads' starts may be used, not that of their ends.
 
 ## Tests
 
-The script `sequences/5`, which is expected to fail.
+`TestRestoresOfTwoBackups` fails without the fix. The script held in 3 of 3 runs.
+
+## Cost
+
+A node also rewrites its file when it first reads a new key.

@@ -11,3 +11,5 @@ Found by an independent model that tested the project's own suspicions.
 **Tests.** `TestFormattedNodesWaitForTheAddedOnes` fails without the fix. The script held in 3 of 3 runs.
 
 **Cost and limits.** A new cluster from an old file waits for all of its added nodes, and logs which. A file from before the growth bypasses the check.
+
+**Why the rest cannot be fixed.** Take reinstalled and formatted machines with the first cluster file, which no other node calls. In one run this is the cluster's first start, which must create it. In the other the cluster has grown, and all added nodes are down. Their disks, files and messages are equal in both. The file's age is no evidence, since the manual lets a new cluster reuse old files.

@@ -15,7 +15,7 @@ import (
 
 // The tests in this file check that nodes with an old table of the right history serve no copy of the cluster (I17).
 
-var skipTableConfirmation = sourceEdit{"store/rebalance/service.go", "options.Client.WaitUntilWritable = s.waitForColdStart", ""}
+var skipTableConfirmation = sourceEdit{"store/rebalance/service.go", "options.Client.WaitUntilWritable = s.waitForColdStart\n\toptions.Disks.SetCommitCheck(s.checkColdStart)", ""}
 
 var _ = registerMutations([]mutation{
 	{"disks vote before a newer table can arrive", "TestRemovedNodesWithAnOldTableAcknowledgeNothingOfTheirOwn", []sourceEdit{

@@ -77,11 +77,6 @@ func TestKnownBugRestoredRemovedNodesServeClientsInAPartition(t *testing.T) {
 	knownbug.ReportOutcome(t, "suspects-3", violation)
 }
 
-// A node of the table set that has run throughout confirms the old table to the returning nodes.
-func TestKnownBugAbsentTableNodeWritesIntoALostBucket(t *testing.T) {
-	knownbug.ReportOutcome(t, "suspects-6", writeIntoLostBucket(t, 3))
-}
-
 // After a split, nodes 0 to 3 are formatted with the cluster file from before it, and start before the added nodes.
 func TestKnownBugOutdatedClusterFileCreatesAnEmptyCluster(t *testing.T) {
 	var violation error

@@ -64,9 +64,13 @@ func writeIntoLostBucket(t *testing.T, absentNode layout.NodeIndex) (violation e
 	return violation
 }
 
-func TestAbsentGatewayWritesIntoNoLostBucket(t *testing.T) {
-	if err := writeIntoLostBucket(t, 16); err != nil {
-		t.Fatal(err)
+func TestAbsentNodeWritesIntoNoLostBucket(t *testing.T) {
+	for name, absentNode := range map[string]layout.NodeIndex{"gateway": 16, "node of the table set": 3} {
+		t.Run(name, func(t *testing.T) {
+			if err := writeIntoLostBucket(t, absentNode); err != nil {
+				t.Fatal(err)
+			}
+		})
 	}
 }
 

@@ -1,0 +1,11 @@
+# C16: an emptied node adopts a superseded table (open)
+
+Found by reading, in the [review of table histories](review-table-histories.md).
+
+**Symptom.** After a recovery, an emptied node first reaches only nodes that were given up and do not know it. It adopts their table, and goes out of service when it meets the cluster. It must be emptied again. No data is lost.
+
+**Cause.** Until that contact, its disks and messages equal those of a run without the recovery, in which it must adopt the table.
+
+**Failed attempt.** A prototype let a superseded node that stores no disk switch to the winning table in place. The first run of the simulated recoveries panicked in `GetDescendants`: a read in progress named set 1, which the winning table lacks. Keeping the old sets known would instead give one set id two ranges after the next move (I15). A switch therefore needs a new process, which is most of the manual's remedy.
+
+**Test.** `TestKnownBugEmptiedNodeAdoptsASupersededTable`.
