@@ -4,6 +4,6 @@ package reproductions
 
 // openBugIDs have scripts that are expected to show their bug.
 var openBugIDs = []string{
-	"admin-8", "clients-5", "clients-7", "clients-8", "sequences-5",
+	"clients-5", "clients-7", "clients-8",
 	"stress-5", "stress-6", "stress-7", "suspects-12",
 }
