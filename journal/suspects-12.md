@@ -1,4 +1,4 @@
-# suspects-12: cached pages were served beyond parity (partly fixed)
+# suspects-12: cached pages were served beyond parity
 
 Found by an independent model that tested suspected bugs.
 
@@ -8,20 +8,31 @@ Pages with a token got 200 for up to a second after a GET had got 503.
 
 ## Cause
 
-A report of quorum is valid for 2 s.
+A report of quorum was valid for 2 s.
 
 ## Fix
 
-The last page of a pass, on a node, a proxy or the block API, needs probes that began after its request. A node or proxy that has answered 503 for lack of a quorum needs such probes before its next cached page.
+Each cached page, on a node or a proxy, needs probes that began after its request. Concurrent pages share them. A pass over the block API needs them at its end.
 
-## Rejected and failed attempts
+## Attempts
 
-Probes for every page would close the window, at a round trip to every group for each page of a proxy. That was not built. The pages in the window are exact, and their pass cannot end.
+The first fix needed such probes only for the last page, and after a node or proxy had itself seen a failure. The script still showed the bug, on a proxy that had seen none.
+That design remains as `listing.reuse_reports`, because its pages are exact and it is much cheaper.
+
+Probes for each page ran alternately with it three times, on the rig of [the cost of the fixes](cost-of-fixes.md), where 48 nodes share 32 cores:
+
+| | first fix | each page | ratio of medians |
+| --- | --- | --- | --- |
+| direct pages a second | 22,662; 25,715; 26,091 | 8,687; 9,045; 9,240 | 0.35 |
+| proxied pages a second | 22,620; 24,127; 23,228 | 6,005; 6,184; 6,137 | 0.26 |
+| median latency, direct | 4.0 ms | 20.1 ms | |
+
+A pause of 3 ms before each probe of a busy reporter, to share it more widely, gained nothing: 5,644, 2,849 and 5,918 direct pages a second against 5,805, 6,458 and 6,752, on a noisy host.
 
 ## Tests
 
-`TestNoPassEndsBeyondParity` and `TestNoCachedPageFollowsARequestWithoutAQuorum` fail without the fix. The finder's script still shows the bug in 3 of 3 runs: its node serves no further page, but its proxy, which has seen no failure, does for a second.
+`TestNoCachedPageIsServedBeyondParity` requires 503 where `TestReusedReportSparesAPageItsProbes` shows the 200 of the first fix. The script held in 3 of 3 runs. `TestNoPassEndsBeyondParity` and `TestNoCachedPageFollowsARequestWithoutAQuorum` now run with the setting, since the default would satisfy them without their guards.
 
 ## Cost
 
-One more round of calls for each pass.
+A round trip to every group for each page, as measured above. It was not measured on separate machines.
