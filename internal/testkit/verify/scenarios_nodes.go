@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// quorumReportAge is how long a cached page may be served after the loss of
-	// a quorum (I3), plus a second for the fault to take effect.
-	quorumReportAge = 3 * time.Second
+	// faultDelay is the time for a fault to take effect.
+	faultDelay = time.Second
+	// quorumReportAge is how long after a fault a report of quorum can be valid (I3).
+	quorumReportAge = 2*time.Second + faultDelay
 	// outageDuration leaves time for requests that wait for paused disks to be refused.
 	outageDuration = 20 * time.Second
 )
@@ -30,6 +31,7 @@ func getNodeScenarios() []Scenario {
 		{Name: "beyond-parity", Description: "kill, pause or isolate one disk more than parity, with a warm cache", run: runBeyondParity},
 		{Name: "paused-gateway", Description: "pause a gateway in mid-write for many clean-up intervals", run: runPausedGateway, gatewayCount: 1},
 		{Name: "clock-skew", Description: "clocks an hour apart, which also jump, with restarts", run: runClockSkew},
+		{Name: "wrong-clocks", Description: "the same on as many nodes as parity allows, where no token may expire", run: runWrongClocks},
 		{Name: "random", Description: "overlapping kills, pauses, partitions and clock jumps, beyond parity too", run: runRandomFaults},
 		{Name: "abandoned-writes", Description: "clients of a paused gateway time out, and write newer values elsewhere", run: runAbandonedWrites},
 		{Name: "late-packets", Description: "the same while the clients' packets are dropped, so that their requests arrive after the close", run: runLatePackets},
@@ -118,9 +120,9 @@ func (r *scenarioRun) expectRefusals(name string, expectation history.Expectatio
 	defer pass.Record()
 	r.beginPhase(name, "")
 	inject()
-	r.sleep(quorumReportAge)
+	r.sleep(faultDelay)
 	r.beginPhase("beyond parity", expectation)
-	for end := time.Now().Add(duration); time.Now().Before(end) && r.ctx.Err() == nil; r.sleep(duration / 20) {
+	for end := time.Now().Add(quorumReportAge - faultDelay + duration); time.Now().Before(end) && r.ctx.Err() == nil; r.sleep(duration / 20) {
 		r.require(pass.FetchPage(r.ctx) != nil, "a pass continued beyond parity")
 	}
 }
@@ -179,6 +181,19 @@ func runClockSkew(r *scenarioRun) {
 		}
 		r.sleep(faultDuration)
 		r.injectTolerableFault("kill", r.pickTolerableNodes(), r.Kill, r.Start)
+	}
+}
+
+// runWrongClocks stays within the condition of G5, so it exempts no answer, and its final listing changes nodes.
+func runWrongClocks(r *scenarioRun) {
+	nodes := r.pickTolerableNodes()
+	for round := range 3 {
+		r.beginPhase(fmt.Sprint("shift the clocks of ", nodes), history.Available)
+		for index, node := range nodes {
+			r.SetClockOffset([]int{node}, time.Duration((index+round)%2*2-1)*time.Hour)
+		}
+		r.sleep(faultDuration)
+		r.injectTolerableFault("kill", r.pickTolerableNodes(nodes...), r.Kill, r.Start)
 	}
 }
 
