@@ -10,4 +10,4 @@ Found by an independent model that tested sequences of faults and commands.
 
 **Tests.** `TestSecondRecoveryTakesNoBucketRecordFromAGivenUpDisk` fails without the fix. The script held in 3 of 3 runs.
 
-**Cost and limits.** By reading, the old drive is not recognized if every disk that has caught up since the first recovery is lost in the second.
+**Cost and limits.** [admin-11](admin-11.md) has the case in which no disk remains that knows of the first recovery.

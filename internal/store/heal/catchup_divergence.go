@@ -3,6 +3,8 @@ package heal
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
@@ -40,6 +42,21 @@ func isGivenUp(checked *diskapi.Status, statuses *replies[diskapi.Status]) bool 
 
 func selectGivenUp(statuses *replies[diskapi.Status]) layout.DiskMask {
 	return statuses.selectDisks(func(status *diskapi.Status) bool { return isGivenUp(status, statuses) })
+}
+
+// checkMarkedRecoveries fails if a survivor has missed a recovery of which only the sync marks remain. The operator
+// decides, because that drive may be the last one with any data.
+func (a *assessment) checkMarkedRecoveries() error {
+	var latest uint64
+	for index := range (a.statuses.disks &^ a.statuses.selectDisks(isVoting)).All() { // A voting disk has replaced its mark.
+		latest = max(latest, a.statuses.byDisk[index].MarkedRecovery)
+	}
+	givenUp := a.survivors & a.statuses.selectDisks(func(status *diskapi.Status) bool { return !isVoting(status) && status.JoinedRecovery < latest })
+	if givenUp == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: an earlier recovery gave up the disks %v of set %d, which would revive deleted keys and buckets; move their content elsewhere, "+
+		"or, to return to their old data, restart the set's nodes with empty cache directories", ErrRefused, slices.Collect(givenUp.All()), a.client.set)
 }
 
 // selectForgotten returns the disks whose last boot or floor their set has lost, in a recovery or in a restore. It

@@ -12,7 +12,7 @@ import (
 	"shardwalk/internal/testkit/knownbug"
 )
 
-// All disks are lost twice. A disk from before the first recovery is present at the second.
+// All disks are lost twice, with their nodes' sync marks. A disk from before the first recovery is present at the second.
 func TestKnownBugSecondRecoveryTrustsAGivenUpDisk(t *testing.T) {
 	var violation error
 	runCluster(t, testOptions{}, func(c *testCluster) {

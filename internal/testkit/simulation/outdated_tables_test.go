@@ -136,3 +136,22 @@ func TestBranchThatRacesWithAColdStartSplitsNoCluster(t *testing.T) {
 		})
 	}
 }
+
+// All drives are lost twice. One from before the first recovery is present at the second, and only the sync marks show that.
+func TestSecondRecoveryRefusesAGivenUpDisk(t *testing.T) {
+	runScript(t, newMarkingScenario(), func(s *script) {
+		time.Sleep(5 * time.Second)
+		original := s.backUp(0)
+		s.destroyDisks(s.machines[:4]...)
+		s.recoverSet(0, heal.RecoverOptions{})
+		time.Sleep(5 * time.Second)
+		s.destroyDisks(s.machines[:4]...)
+		s.restore(s.machines[0], original)
+		s.startAll()
+		time.Sleep(5 * time.Second)
+		s.expectError(s.recoverWithout(0, 0), heal.ErrRefused)
+		s.destroyDisks(s.machines[0])
+		s.recoverSet(0, heal.RecoverOptions{})
+		s.expectProbes(4, s.putProbes(s.machines...))
+	})
+}
