@@ -137,8 +137,8 @@ func TestPausedNodeSeesADelayOfTheLastByte(t *testing.T) {
 		t.Errorf("expected a silence of at least %v, actual %v", proxyPauseDuration, silence)
 	}
 	t.Run("streamed body", func(t *testing.T) {
-		// Calls 2 and 3 are for the last byte of the header.
-		if silence := measureSilenceAfterPauses(t, maxBufferedBodyBytes+1, 4); silence < proxyPauseDuration {
+		// Calls 2 to 5 are for the header, and for the body before its last byte.
+		if silence := measureSilenceAfterPauses(t, maxBufferedBodyBytes+1, 6); silence < proxyPauseDuration {
 			t.Errorf("the node saw a silence of %v after a delay of %v", silence, proxyPauseDuration)
 		}
 	})

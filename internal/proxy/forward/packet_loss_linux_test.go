@@ -1,0 +1,54 @@
+package forward
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"shardwalk/internal/testkit/faults"
+)
+
+// The loss begins when the last byte is read from the client. The kernel must give up by itself, because the proxy may be paused.
+func TestEndOfAWriteIsNotRetransmittedForLong(t *testing.T) {
+	for _, bodySize := range []int64{1, maxBufferedBodyBytes + 1} {
+		node := newNode(t, func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) })
+		node.Start()
+		t.Cleanup(node.CloseClientConnections)
+		forwarder := newTestForwarder(t, NewTransport(nil), node.URL)
+		requireNoError(t, forwarder.Forward(httptest.NewRecorder(), httptest.NewRequest(http.MethodDelete, "/bucket/key", nil)))
+		var lossErr error
+		var readSize int64
+		request := httptest.NewRequest(http.MethodPut, "/bucket/key", newSizedBody(bodySize, func(size int) error {
+			if readSize += int64(size); readSize < bodySize {
+				return nil
+			}
+			lossErr = faults.SetPacketLoss(os.Getpid(), int(netip.MustParseAddrPort(node.Listener.Addr().String()).Port()), faults.DropEverything)
+			return lossErr
+		}))
+		request.ContentLength = bodySize
+		if err := forwarder.Forward(httptest.NewRecorder(), request); errors.Is(lossErr, faults.ErrUnsupported) {
+			t.Skip(lossErr)
+		} else if !errors.Is(err, syscall.ETIMEDOUT) {
+			t.Errorf("bodySize=%d: expected a timeout of the connection, actual %v", bodySize, err)
+		}
+	}
+}
+
+func TestClosedReceiveWindowDoesNotFailAWrite(t *testing.T) {
+	const bodySize = 1 << 20
+	endpoint := startNode(t, func(_ http.ResponseWriter, request *http.Request) {
+		time.Sleep(6 * retransmissionTimeout)
+		if size, err := io.Copy(io.Discard, request.Body); size != bodySize {
+			t.Errorf("the node read %d bytes, error %v", size, err)
+		}
+	})
+	request := httptest.NewRequest(http.MethodPut, "/bucket/key", newSizedBody(bodySize, func(int) error { return nil }))
+	request.ContentLength = bodySize
+	requireNoError(t, newTestForwarder(t, NewTransport(nil), endpoint).Forward(httptest.NewRecorder(), request))
+}

@@ -1,0 +1,1 @@
+../suspects/harness.py
