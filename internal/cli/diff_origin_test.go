@@ -190,3 +190,21 @@ func TestKnownBugDiffMissesAChangeThatIsUndone(t *testing.T) {
 	}
 	knownbug.ReportOutcome(t, "W4", violation)
 }
+
+func TestDiffReadsTimesAsOtherToolsSaveThem(t *testing.T) {
+	f := newDiffFixture(t)
+	f.writeFile("new", "a\t1\tetag\t2027-01-09T12:00:00.000Z\n")
+	for modified, isKnown := range map[string]bool{
+		`"2027-01-09 13:00:00.000+0100"`: true, `"2027-01-09T13:00:00+01"`: true, `"2027-01-09 17:30:00+05:30"`: true, `"2027-01-09T12:00:00.000"`: false, "null": false,
+	} {
+		f.writeFile("old.jsonl", `{"key":"a","size":1,"etag":"etag","last_modified":`+modified+"}\n")
+		f.writeFile("old.csv", "key,size,etag,last_modified\na,1,etag,"+strings.TrimPrefix(modified, "null")+"\n")
+		for _, older := range []string{"old.jsonl", "old.csv"} {
+			if f.expectOutput("diff "+older+" new", ""); isKnown {
+				f.expectOutput("diff --times "+older+" new", "")
+			} else {
+				f.expectFailure("diff --times "+older+" new", "compare without --times")
+			}
+		}
+	}
+}

@@ -76,11 +76,15 @@ func (r *textRow) visitEntry(entry *Entry, visit func(*Entry) error) (err error)
 	return visit(entry)
 }
 
-// parseTimestamp also accepts the layouts of pandas, DuckDB and Polars. A time without a zone is unknownValue.
+// parseTimestamp also accepts the layouts of pandas, DuckDB and Polars. A time that is empty or has no zone is unknownValue.
 func parseTimestamp(text string) (unixMillis int64, err error) {
-	for _, layout := range []string{time.RFC3339, "2006-01-02 15:04:05Z07:00", "2006-01-02 15:04:05Z07", "2006-01-02T15:04:05Z0700", time.DateTime} {
-		if instant, err := time.Parse(layout, text); err == nil {
-			if layout == time.DateTime {
+	if text == "" {
+		return unknownValue, nil
+	}
+	const localLayout = "2006-01-02T15:04:05"
+	for _, layout := range []string{time.RFC3339, localLayout + "Z07", localLayout + "Z0700", localLayout} {
+		if instant, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil {
+			if layout == localLayout {
 				return unknownValue, nil
 			}
 			return instant.UnixMilli(), nil
@@ -129,9 +133,9 @@ func parseTextLine(line []byte, row *textRow) (err error) {
 // jsonTimestamp is text for parseTimestamp.
 type jsonTimestamp string
 
-// UnmarshalJSON takes a number, which pandas writes without its unit, for a time without a zone: both are unknown.
+// UnmarshalJSON takes null, or a number, which pandas writes without its unit, for a time without a zone: all are unknown.
 func (t *jsonTimestamp) UnmarshalJSON(value []byte) error {
-	if '0' <= value[0] && value[0] <= '9' {
+	if '0' <= value[0] && value[0] <= '9' || string(value) == "null" {
 		*t = jsonTimestamp(time.Time{}.Format(time.DateTime))
 		return nil
 	}
