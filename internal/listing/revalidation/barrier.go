@@ -14,6 +14,7 @@ import (
 
 	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/listing/block"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	barrierOverlap = 3
 	// MinTimeout is the least wait for a barrier. It leaves time to bypass a paused intermediary and a paused holder.
 	MinTimeout = 500 * time.Millisecond
+	// failureLifetime is how long requests skip the feed after a failure that no probe has confirmed or refuted.
+	failureLifetime = 10 * time.Second
 )
 
 var (
@@ -63,13 +66,14 @@ type Barrier[C Copy] struct {
 	// Queries that resolve names have their own calls, so that no other query waits for a quorum read.
 	barriers, resolutions *coalesce.Calls[Query[C], Result[C]]
 	getTimeout            func() time.Duration
-	// While isUnavailable is set, no request waits for the feed, and one probe at a time tests whether it has recovered.
-	isUnavailable atomic.Bool
-	probes        coalesce.Flights[string, struct{}]
+	// failureTime is that of the last failed barrier or probe, or nil once a probe has succeeded.
+	failureTime atomic.Pointer[time.Time]
+	isProbing   atomic.Bool
 }
 
-// NewBarrier returns a barrier that calls exchange only while requests arrive. getTimeout returns how long one waits.
-// It must grow with the time that replacing a copy takes, or else a busy cluster would walk more blocks than an idle one (I19).
+// NewBarrier returns a barrier that calls exchange only while requests arrive. getTimeout returns how long one waits,
+// and is called only once it has waited for MinTimeout. It must grow with the time that replacing a copy takes, or else
+// a busy cluster would walk more blocks than an idle one (I19).
 func NewBarrier[C Copy](exchange Exchange[C], getTimeout func() time.Duration) *Barrier[C] {
 	return &Barrier[C]{
 		getTimeout:  getTimeout,
@@ -78,8 +82,11 @@ func NewBarrier[C Copy](exchange Exchange[C], getTimeout func() time.Duration) *
 	}
 }
 
-// IsUnavailable reports whether requests currently fail at once with ErrUnavailable.
-func (b *Barrier[C]) IsUnavailable() bool { return b.isUnavailable.Load() }
+// IsUnavailable reports whether requests currently fail at once with ErrUnavailable. They then start one probe at a time.
+func (b *Barrier[C]) IsUnavailable() bool {
+	failureTime := b.failureTime.Load()
+	return failureTime != nil && (b.isProbing.Load() || time.Since(*failureTime) < failureLifetime)
+}
 
 // callDistinct sends one query for all that hold the same copy. None of queries resolves a name.
 func (e Exchange[C]) callDistinct(queries []Query[C]) ([]Result[C], error) {
@@ -156,28 +163,58 @@ func (b *Barrier[C]) revalidate(ctx context.Context, held []C, start, end string
 
 // exchangeInTime returns results without unstable names in [start, end). It fails with ErrUnavailable unless ctx has ended.
 func (b *Barrier[C]) exchangeInTime(ctx context.Context, queries []Query[C], start, end string) ([]Result[C], error) {
-	if b.isUnavailable.Load() {
-		b.probes.Start("", func() (struct{}, error) {
-			startTime := time.Now()
-			_, err := b.barriers.Do(context.Background(), queries) // The exchange has its own timeout.
-			b.isUnavailable.Store(err != nil || time.Since(startTime) > b.getTimeout())
-			return struct{}{}, nil
-		})
+	if b.IsUnavailable() {
+		if b.isProbing.CompareAndSwap(false, true) {
+			go b.probeFeed(queries)
+		}
 		return nil, ErrUnavailable
 	}
-	exchangeCtx, cancel := context.WithTimeout(ctx, b.getTimeout())
+	exchangeCtx, cancel := b.withTimeout(ctx)
 	defer cancel()
 	results, err := b.barriers.Do(exchangeCtx, queries)
 	if err == nil {
 		// A slow quorum read concerns only the pages that contain its key.
 		err = b.resolveUnstable(exchangeCtx, results, start, end)
 	} else if ctx.Err() == nil {
-		b.isUnavailable.Store(true)
+		b.failureTime.Store(new(time.Now()))
 	}
 	if err != nil && ctx.Err() == nil {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return results, err
+}
+
+// withTimeout calls getTimeout again whenever its result has elapsed, because the latency may have risen meanwhile.
+func (b *Barrier[C]) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	startTime := time.Now()
+	timer := time.AfterFunc(MinTimeout, func() {
+		defer cancel()
+		for {
+			if remaining := b.getTimeout() - time.Since(startTime); remaining <= 0 || !timing.Sleep(ctx, remaining) {
+				return
+			}
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+// probeFeed tests whether the feed has recovered. Only a refreshed copy shows that: one that was made during
+// the outage is reported as not covered without a call to the feed.
+func (b *Barrier[C]) probeFeed(queries []Query[C]) {
+	defer b.isProbing.Store(false)
+	var none C
+	timeoutCtx, cancel := b.withTimeout(context.Background())
+	defer cancel()
+	// The exchange has its own timeout, before which no other probe starts.
+	if results, err := b.barriers.Do(context.Background(), queries); err != nil || timeoutCtx.Err() != nil {
+		b.failureTime.Store(new(time.Now()))
+	} else if slices.ContainsFunc(results, func(result Result[C]) bool { return result.Refreshed != none }) {
+		b.failureTime.Store(nil)
+	}
 }
 
 // resolveUnstable replaces the results that have unstable names in [start, end). Such a write may have been

@@ -170,3 +170,63 @@ func TestSlowFeedDelaysOneRequestAndReceivesOneProbeAtATime(t *testing.T) {
 		requireRefresh(nil, 0)
 	})
 }
+
+func TestFirstRequestLongAfterAnOutageUsesTheFeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasRecovered atomic.Bool
+		cluster := newTestCluster(1)
+		barrier := NewBarrier(func(queries []Query[*testCopy]) ([]Result[*testCopy], error) {
+			if !hasRecovered.Load() {
+				return nil, errors.New("the feed is down")
+			}
+			return cluster.exchangeChanges(queries)
+		}, getLongTimeout)
+		if _, err := barrier.Refresh(t.Context(), cluster.copies[0]); !errors.Is(err, ErrUnavailable) {
+			t.Fatalf("expected ErrUnavailable during the outage, actual %v", err)
+		}
+		hasRecovered.Store(true)
+		time.Sleep(time.Minute)
+		if _, err := barrier.Refresh(t.Context(), cluster.copies[0]); err != nil {
+			t.Errorf("a minute after the feed has recovered: %v", err)
+		}
+	})
+}
+
+func TestProbeWithAnUncoveredCopyEndsNoOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		copies := newTestCluster(2).copies
+		covered, uncovered := copies[0], copies[1]
+		barrier := NewBarrier(func(queries []Query[*testCopy]) ([]Result[*testCopy], error) {
+			if queries[0].Held == uncovered {
+				return make([]Result[*testCopy], 1), nil
+			}
+			time.Sleep(2 * MinTimeout)
+			return nil, errors.New("the feed is down")
+		}, func() time.Duration { return MinTimeout })
+		startTime := time.Now()
+		for _, held := range []*testCopy{covered, uncovered, covered} {
+			if _, err := barrier.Refresh(t.Context(), held); !errors.Is(err, ErrUnavailable) {
+				t.Errorf("expected ErrUnavailable, actual %v", err)
+			}
+			synctest.Wait()
+		}
+		if elapsed := time.Since(startTime); elapsed != MinTimeout {
+			t.Errorf("expected one wait of %v, actual %v", MinTimeout, elapsed)
+		}
+		time.Sleep(time.Minute) // The probe ends.
+	})
+}
+
+func TestTimeoutThatRisesDuringABarrierAppliesToIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, startTime := newTestCluster(1), time.Now()
+		barrier := NewBarrier(func(queries []Query[*testCopy]) ([]Result[*testCopy], error) {
+			time.Sleep(4 * MinTimeout)
+			return cluster.exchangeChanges(queries)
+		}, func() time.Duration { return min(MinTimeout+time.Since(startTime), 5*MinTimeout) })
+		if _, err := barrier.Refresh(t.Context(), cluster.copies[0]); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute) // The exchange ends.
+	})
+}
