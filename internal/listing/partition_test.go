@@ -1,8 +1,6 @@
 package listing_test
 
 import (
-	"errors"
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -11,7 +9,6 @@ import (
 	"shardwalk/internal/listing/blockclient"
 	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/knownbug"
 )
 
 // loseSecondSet stops two of the second set's four nodes.
@@ -62,40 +59,51 @@ func TestNoCachedPageFollowsARequestWithoutAQuorum(t *testing.T) {
 	})
 }
 
-// readPassWithTimeLimit requires an exact pass through node 0. It returns an error if that took over 100 s or had to repeat
-// a page after SlowDown. Any other failure of a page ends the test.
-func readPassWithTimeLimit(reference *referenceBucket, request s3client.ListRequest) (violation error) {
-	const maxRefusalCount = 20
-	t, pass, startTime := reference.cluster.t, reference.cluster.newPass(request), time.Now()
-	for refusalCount := 0; !pass.isFinished; {
-		_, err := pass.readPage(0)
-		if failure, isFailure := errors.AsType[*s3client.Error](err); isFailure && failure.Code == "SlowDown" && refusalCount < maxRefusalCount {
-			violation, refusalCount = err, refusalCount+1
-			continue
-		}
-		requireNoError(t, err)
+// requirePassWithin requires an exact pass through node 0. maxElapsed is in simulated time.
+func (r *referenceBucket) requirePassWithin(maxElapsed time.Duration, request s3client.ListRequest) {
+	r.cluster.t.Helper()
+	startTime := time.Now()
+	r.requireExactPass(request, selectFirstNode)
+	if elapsed := time.Since(startTime); elapsed > maxElapsed {
+		r.cluster.t.Errorf("the pass took %v, expected at most %v", elapsed, maxElapsed)
 	}
-	requireEntries(t, reference.computeListing(request), pass.entries, request)
-	if elapsed := time.Since(startTime); elapsed > 100*time.Second {
-		return fmt.Errorf("%d pages took %v of simulated time", pass.pageCount, elapsed)
-	}
-	return violation
 }
 
 // Node 0 alone keeps all its links.
 func TestNodeThatReachesAllDisksListsDuringAPartialPartition(t *testing.T) {
 	for name, sides := range map[string][2][]layout.NodeIndex{"split group": {{4, 5}, {6, 7}}, "separated groups": {{1, 2, 3}, {4, 5, 6, 7}}} {
 		t.Run(name, func(t *testing.T) {
-			var violation error
-			runWithObjects(t, 400, func(t *testing.T, cluster *testCluster, reference *referenceBucket) {
+			runWithObjects(t, 400, func(_ *testing.T, cluster *testCluster, reference *referenceBucket) {
 				cluster.network.Partition(sides[0], sides[1])
-				violation = readPassWithTimeLimit(reference, s3client.ListRequest{MaxKeys: 4})
-				requireNoError(t, readPassWithTimeLimit(reference, s3client.ListRequest{MaxKeys: 4, ForceWalk: true}))
+				reference.requirePassWithin(100*time.Second, s3client.ListRequest{MaxKeys: 4})
+				reference.requirePassWithin(10*time.Second, s3client.ListRequest{MaxKeys: 4, ForceWalk: true})
 			})
-			// A page waits for the cache's timeout, or is refused, if the owners of its block lack a quorum. Owners are random.
-			knownbug.ReportOutcome(t, "listing-3", violation)
 		})
 	}
+}
+
+func TestOnlyOnePageWaitsForABlockThatDoesNotArrive(t *testing.T) {
+	runWithObjects(t, 20, func(t *testing.T, cluster *testCluster, _ *referenceBucket) {
+		cluster.dropRequests(listcache.FetchMethod.ID)
+		measureSecondPage := func() time.Duration {
+			pass, startTime := cluster.newPass(s3client.ListRequest{MaxKeys: 10}), time.Now()
+			for range 2 {
+				startTime = time.Now()
+				_, err := pass.readPage(0)
+				requireNoError(t, err)
+			}
+			return time.Since(startTime)
+		}
+		if first, repeated := measureSecondPage(), measureSecondPage(); first < 5*time.Second || repeated > time.Second {
+			t.Errorf("the page took %v, and then %v", first, repeated)
+		}
+		cluster.dropRequests()
+		time.Sleep(time.Minute)
+		earlierCount := cluster.countFallbacks("timeout")
+		if measureSecondPage(); cluster.countFallbacks("timeout") != earlierCount {
+			t.Error("the page skipped its block after the recovery")
+		}
+	})
 }
 
 func TestGatewayBypassesFailingPeersUntilTheyRecover(t *testing.T) {
