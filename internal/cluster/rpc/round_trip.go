@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"iter"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,10 +78,16 @@ func (m *RoundTripMeter) startProbe(startTime time.Time) {
 	peers, connectedCount := make([]layout.NodeIndex, 0, maxProbedPeers), 0
 	for node := range m.ConnectedPeers {
 		if connectedCount++; !m.Transport.IsSuspect(node) {
-			if peers = append(peers, node); len(peers) == maxProbedPeers {
-				break
-			}
+			peers = append(peers, node)
 		}
+	}
+	// Neighbors often share a host or a rack, and pause together. So the sample is spread evenly over all peers.
+	if len(peers) > maxProbedPeers {
+		offset := rand.IntN(len(peers))
+		for index := range maxProbedPeers {
+			peers[index] = peers[(index*len(peers)+offset)/maxProbedPeers]
+		}
+		peers = peers[:maxProbedPeers]
 	}
 	// A few peers may all be paused, which says nothing about the others.
 	if connectedCount < minConnectedPeers || len(peers) == 0 && connectedCount <= maxProbedPeers/2 {
