@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxRefusals is the number of overloaded nodes after which the others are taken to be overloaded too.
+	// maxRefusals is the number of overloaded nodes after which the others are taken to be overloaded too, unless a probe is answered.
 	maxRefusals = 2
 	// maxRetryRoundTrip is the round trip above which calls fail by timing out, as they would on the next node.
 	maxRetryRoundTrip = 500 * time.Millisecond
@@ -99,6 +99,8 @@ type hedgedCall struct {
 	sendTime         time.Time
 	isRefused        bool
 	firstErr, newErr error
+	// isAdmittedAfterRefusals is the result of Policy.admitAfterRefusals.
+	isAdmittedAfterRefusals bool
 }
 
 // takeNextRank reports whether a call is due at its next node, which then counts as asked at now.
@@ -111,6 +113,14 @@ func (g *callGroup[Reply]) takeNextRank(index int, now time.Time, roundTrip time
 	}
 	if roundTrip > maxRetryRoundTrip && errors.Is(call.newErr, rpc.ErrTimeout) {
 		call.remainingRanks = nil
+	}
+	if call.refusalCount >= maxRefusals && !call.isAdmittedAfterRefusals && len(call.remainingRanks) > 0 {
+		if call.isAdmittedAfterRefusals = g.policy.admitAfterRefusals(now); !call.isAdmittedAfterRefusals {
+			if now.Sub(call.sendTime) < g.policy.GetDelay() {
+				return 0, false // The probe of another call may yet be answered.
+			}
+			call.remainingRanks = nil
+		}
 	}
 	switch {
 	case len(call.remainingRanks) == 0:
@@ -126,7 +136,8 @@ func (g *callGroup[Reply]) takeNextRank(index int, now time.Time, roundTrip time
 	case g.isBypassed(call, now, roundTrip):
 		transport.CountRepeat(g.method, rpc.CauseSuspect)
 		call.hedgeCount++
-	case g.isSlow(call, call.hedgeCount, roundTrip) || g.findWinnerRank(call) >= 0 && g.isSlow(call, 0, roundTrip):
+	case call.isAdmittedAfterRefusals && call.isRefused,
+		g.isSlow(call, call.hedgeCount, roundTrip) || g.findWinnerRank(call) >= 0 && g.isSlow(call, 0, roundTrip):
 		transport.CountRepeat(g.method, rpc.CauseSlow)
 		call.hedgeCount++
 	default:
@@ -199,6 +210,9 @@ func (g *callGroup[Reply]) recordOutcome(index int, node layout.NodeIndex, sendT
 		if call.hedgeCount > 1 {
 			g.policy.probeWinner.Store(&answer{node, sendTime})
 		}
+		if call.isAdmittedAfterRefusals {
+			g.policy.spareCapacityTime.Store(new(time.Now()))
+		}
 		g.replies[index] = reply
 		if g.missingCount--; g.missingCount == 0 {
 			g.signal()
@@ -213,8 +227,8 @@ func (g *callGroup[Reply]) recordOutcome(index int, node layout.NodeIndex, sendT
 	} else {
 		g.policy.Transport.CountRepeat(g.method, rpc.CauseRefusal)
 		call.isRefused = true
-		if call.refusalCount++; call.refusalCount == maxRefusals {
-			call.remainingRanks = nil
+		if call.refusalCount++; call.refusalCount > maxRefusals {
+			g.policy.spareCapacityTime.Store(nil)
 		}
 	}
 	switch {

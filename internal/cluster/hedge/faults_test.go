@@ -61,6 +61,8 @@ func TestSeveralFaultyNodesAreBypassed(t *testing.T) {
 		"two paused":                     {faults: []behavior{pausedNode, pausedNode}, maxElapsed: rpctest.SuspicionDelay},
 		"four paused":                    {faults: slices.Repeat([]behavior{pausedNode}, 4), maxElapsed: rpctest.SuspicionDelay},
 		"hung and paused":                {faults: []behavior{hungNode, pausedNode}, maxElapsed: rpctest.SuspicionDelay},
+		"two refuse":                     {faults: []behavior{overloadedNode, overloadedNode}, maxElapsed: shortDelay},
+		"four refuse":                    {faults: slices.Repeat([]behavior{overloadedNode}, 4), maxElapsed: shortDelay},
 		"two disks with full queues":     {faults: []behavior{overloadedNode, overloadedNode}, targetsDisks: true},
 		"offline disk on a slow network": {faults: []behavior{offlineNode}, roundTrip: slowRoundTrip, maxElapsed: 2 * slowRoundTrip},
 	} {
@@ -98,6 +100,34 @@ func TestOnlyTwoRefusalsPreventTheFallback(t *testing.T) {
 					return err
 				}, func(err error) bool { return err != nil && errors.Is(err, rpc.ErrOverloaded) == test.isOverloaded })
 			})
+		})
+	}
+}
+
+// I19. Each request asks two nodes, and one probe in each delay asks the other three.
+func TestGeneralOverloadAddsOnlyProbesToTwoRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		policy, network := startGroup(t, slices.Repeat([]behavior{overloadedNode}, 5))
+		expectConcurrentCalls(t, 2*shortDelay+hedge.CheckInterval, func() error {
+			_, err := hedge.Call(t.Context(), policy, diskapi.Reserve, []layout.NodeIndex{0, 1, 2, 3, 4}, &diskapi.ReserveRequest{})
+			return err
+		}, func(err error) bool { return errors.Is(err, rpc.ErrOverloaded) })
+		const maxCallCount = 100*2 + 2*3
+		if callCount := network.GetRepeatCounts()[rpc.CauseRefusal]; callCount > maxCallCount {
+			t.Errorf("callCount=%d, expected at most %d", callCount, maxCallCount)
+		}
+	})
+}
+
+func TestPausedNeighborsDelayNoHedge(t *testing.T) {
+	for pausedCount := 4; pausedCount <= 8; pausedCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			policy, _ := startGroup(t, slices.Repeat([]behavior{pausedNode}, pausedCount))
+			startTime := time.Now()
+			_, err := hedge.Call(t.Context(), policy, diskapi.Reserve, []layout.NodeIndex{0, 15}, &diskapi.ReserveRequest{})
+			if latency := time.Since(startTime); err != nil || latency > shortDelay+2*hedge.CheckInterval {
+				t.Errorf("pausedCount=%d: latency=%v, err=%v", pausedCount, latency, err)
+			}
 		})
 	}
 }

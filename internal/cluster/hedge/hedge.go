@@ -44,6 +44,9 @@ type Policy struct {
 	answeredSendTime, probeTime atomic.Pointer[time.Time]
 	// probeWinner is the last node that answered after two or more others had been slow.
 	probeWinner atomic.Pointer[answer]
+	// refusalProbeTime is when a call last went on after maxRefusals as a probe. spareCapacityTime is when a call that
+	// went on was last answered, or nil if one has been refused since.
+	refusalProbeTime, spareCapacityTime atomic.Pointer[time.Time]
 }
 
 // answer identifies a successful call.
@@ -90,6 +93,17 @@ func (p *Policy) AdmitHedge(sendTime time.Time, hedgeCount int, roundTrip time.D
 	return (last == nil || now.Sub(*last) >= max(delay, now.Sub(sendTime)/2)) && p.probeTime.CompareAndSwap(last, new(now))
 }
 
+// admitAfterRefusals reports whether a call that maxRefusals nodes have refused may ask its other nodes. One call in each
+// delay does so as a probe, and the others only while such calls are answered. A general overload thus adds almost no calls (I19).
+func (p *Policy) admitAfterRefusals(now time.Time) bool {
+	delay := p.GetDelay()
+	if answerTime := p.spareCapacityTime.Load(); answerTime != nil && now.Sub(*answerTime) < delay {
+		return true
+	}
+	last := p.refusalProbeTime.Load()
+	return (last == nil || now.Sub(*last) >= delay) && p.refusalProbeTime.CompareAndSwap(last, new(now))
+}
+
 // SelectNodes returns up to count of nodes in the rendezvous order of roleHash, suspect nodes last.
 func SelectNodes(transport rpc.Transport, nodes []layout.NodeIndex, roleHash uint64, count int) []layout.NodeIndex {
 	ranked := layout.RankNodes(nodes, roleHash, count)
@@ -106,7 +120,7 @@ func SelectNodes(transport rpc.Transport, nodes []layout.NodeIndex, roleHash uin
 
 // Call sends request to nodes[0], and to each next node when the last one fails, becomes suspect or is
 // slow. Suspect nodes are asked last. It returns the first reply, or if all fail, the first error of a node that was reached.
-// A node that refuses with rpc.ErrOverloaded counts as slow, and after a second refusal no further node is asked.
+// A node that refuses with rpc.ErrOverloaded counts as slow. After a second refusal, see Policy.admitAfterRefusals.
 func Call[Request, Reply any](ctx context.Context, policy *Policy, method rpc.Method[Request, Reply], nodes []layout.NodeIndex, request *Request) (*Reply, error) {
 	return CallEach(ctx, policy, method, nodes, func(int) *Request { return request })
 }

@@ -61,7 +61,8 @@ func TestCallSelectsTheNextNode(t *testing.T) {
 		"late reply after errors":    {[3]behavior{{latency: 2 * minDelay}, {err: diskapi.ErrOffline}, {err: diskapi.ErrOffline}}, 0, nil, 2 * minDelay},
 		"first error if all fail":    {[3]behavior{{err: diskapi.ErrFull}, {err: diskapi.ErrOffline}, {err: diskapi.ErrOffline}}, 0, diskapi.ErrFull, 0},
 		"after the delay if refused": {[3]behavior{overloaded}, 1, nil, minDelay},
-		"none after two refusals":    {[3]behavior{overloaded, overloaded}, 0, rpc.ErrOverloaded, minDelay},
+		"a probe after two refusals": {[3]behavior{overloaded, overloaded}, 2, nil, minDelay},
+		"refused if all refuse":      {[3]behavior{overloaded, overloaded, overloaded}, 0, rpc.ErrOverloaded, minDelay},
 		"until the context ends":     {[3]behavior{slow, slow, slow}, 0, context.DeadlineExceeded, 4 * minDelay},
 	} {
 		t.Run(name, func(t *testing.T) {

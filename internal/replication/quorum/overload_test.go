@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -39,9 +41,20 @@ func TestWriteEndsAfterTwoRelaysRefuse(t *testing.T) {
 		}
 		client := NewClient(cluster, network.Attach(gateway, nil), time.Now)
 		client.Relay = relay.NewClient(cluster, gateway, client.Transport)
-		_, err = client.WriteRecord(t.Context(), Target{Key: record.NewKey(record.SpaceObject, 1, "key")}, record.KindTombstone, nil)
-		if !errors.Is(err, ErrNoQuorum) || !errors.Is(rpc.ToWireError(err), rpc.ErrOverloaded) || callCount.Load() != 2 {
-			t.Fatalf("callCount=%d, error %v; expected 2 calls and an error that crosses the wire as ErrOverloaded", callCount.Load(), err)
+		const writeCount = 100
+		var writes sync.WaitGroup
+		for index := range writeCount {
+			writes.Go(func() {
+				_, err := client.WriteRecord(t.Context(), Target{Key: record.NewKey(record.SpaceObject, 1, strconv.Itoa(index))}, record.KindTombstone, nil)
+				if !errors.Is(err, ErrNoQuorum) || !errors.Is(rpc.ToWireError(err), rpc.ErrOverloaded) {
+					t.Errorf("expected an error that crosses the wire as ErrOverloaded, actual %v", err)
+				}
+			})
+		}
+		// The writes wait for one hedge delay. At its start and at its end, one is the probe that asks the other three relays.
+		const maxCallCount = 2*writeCount + 2*3
+		if writes.Wait(); callCount.Load() < 2*writeCount || callCount.Load() > maxCallCount {
+			t.Errorf("callCount=%d, expected %d to %d", callCount.Load(), 2*writeCount, maxCallCount)
 		}
 	})
 }
