@@ -17,7 +17,7 @@ import (
 
 var _ = registerMutations([]mutation{
 	{"each block waits for an unavailable feed", "TestTokenPassDoesNotWaitForTheFeed", []sourceEdit{
-		{"listing/revalidation/barrier.go", "if b.isUnavailable.Load() {", "if false {"},
+		{"listing/revalidation/barrier.go", "if b.IsUnavailable() {", "if false {"},
 	}},
 })
 
