@@ -381,3 +381,18 @@ func TestSlowGatewayKeepsALimitNearThatOfItsPeers(t *testing.T) {
 		}
 	})
 }
+
+func TestLimitFallsWhileAllPollsTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount = 400
+		handler := newTestHandler(512, nil)
+		for range 30 {
+			time.Sleep(LimitInterval)
+			handler.smallWrites.demand.addRequest("writer", time.Now(), writeCount, writeCount)
+			handler.Limiter.AdjustLimits(modelNodeCount)
+		}
+		if limit := handler.smallWrites.limit; limit != minNodeLimit {
+			t.Errorf("expected the lowest limit %d, actual %d", minNodeLimit, limit)
+		}
+	})
+}

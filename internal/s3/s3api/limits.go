@@ -35,6 +35,8 @@ const (
 	limitGain, minLimitFactor, maxLimitFactor = 0.2, 0.7, 1.1
 	// The gateways' lowest limits add up to minClusterLimit, which is 3,000 writes a second at a latency of 170 ms. None is below minNodeLimit.
 	minClusterLimit, minNodeLimit = 512, 24
+	// If no poll is answered for maxUnansweredTime, the peers count as overloaded, and as being as busy as this gateway.
+	maxUnansweredTime = time.Second
 	// initialSharedLimit leaves the cores to the first walks of a wave that starts beside an import.
 	initialSharedLimit = 128.0
 	// floodListingCount is the number of listings that an access key may have in progress on a node without being limited.
@@ -59,6 +61,8 @@ type Limiter struct {
 	// requestCount is the demand of others in the last interval.
 	requestCount int
 	cluster      clusterLoad
+	// unansweredTime adds up the consecutive intervals in which the gateway was busy and had no recent report.
+	unansweredTime time.Duration
 }
 
 func newLimiter(metrics *metrics, listings *admission, others ...*admission) *Limiter {
@@ -111,8 +115,11 @@ func (l *Limiter) AdjustLimits(nodeCount int) (isBusy bool) {
 	isBusy = l.requestCount > minNodeLimit || listingDemand.flowCount > floodListingCount
 	// Late answers are no sign of idle nodes.
 	if isKnown || !isBusy {
+		l.unansweredTime = 0
 		l.adjustRequestLimitLocked(peers, isShedding, nodeCount)
 		l.adjustListingLimitLocked(peers, listingDemand)
+	} else if l.unansweredTime += LimitInterval; l.unansweredTime > maxUnansweredTime {
+		l.adjustRequestLimitLocked(loadSummary{queueDelay: l.unansweredTime, meanRequestCount: float64(l.requestCount)}, isShedding, nodeCount)
 	}
 	return isBusy
 }
