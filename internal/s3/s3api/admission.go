@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -13,10 +15,6 @@ const (
 	// request that arrives behind stalled clients outlasts them.
 	queueTimeout     = 5 * time.Second
 	evictionInterval = 100 * time.Millisecond
-	// A flow has a standing queue if its oldest request has waited for maxWait, or for standingQueueAge while the flow's
-	// requests are being refused. That queue is cut to 1/standingQueueDivisor of maxQueueLength. A longer
-	// one would serve no more requests, and each waiter costs a connection and its TLS handshake.
-	standingQueueAge, standingQueueDivisor = 250 * time.Millisecond, 4
 	// Beyond its slots and its memory, a pool has a reserve of 1/reserveDivisor for the flows that hold little. A request
 	// that makes progress is never evicted, so the long requests of one flow would otherwise exclude all others.
 	reserveDivisor = 8
@@ -49,6 +47,8 @@ type admission struct {
 	poolOptions
 	slots   []slot
 	metrics *metrics
+	// refusals paces the answers to refused requests.
+	refusals *rate.Limiter
 
 	mutex sync.Mutex // guards the fields below, and those of each slot that precede its own mutex
 	free  []*slot
@@ -72,8 +72,7 @@ type admission struct {
 // flowQueue holds the waiter values of one flow, in the order of their batchTime and then of their arrival.
 type flowQueue struct {
 	list.List
-	// sheddingTime is when the queue last refused a request because of its length.
-	sheddingTime time.Time
+	queueCut
 }
 
 // insertWaiter puts the keys of older batches first. If all batches advanced together, all could reach their timeout.
@@ -115,6 +114,7 @@ func newAdmission(options poolOptions, metrics *metrics) *admission {
 		poolOptions: options, slots: make([]slot, options.slotCount+(options.slotCount+reserveDivisor-1)/reserveDivisor), metrics: metrics,
 		freeBytes: options.capacityBytes, heldCounts: map[flowID]int{}, heldBytes: map[flowID]int64{}, queues: map[flowID]*flowQueue{}, limit: options.slotCount,
 	}
+	a.refusals = newRefusalLimiter()
 	for index := range a.slots {
 		a.slots[index].admission = a
 		a.free = append(a.free, &a.slots[index])
@@ -128,8 +128,9 @@ func (a *admission) acquire(ctx context.Context, flow flowID, batchTime time.Tim
 	now, flowCount := time.Now(), a.heldCounts[flow]+1
 	if queue := a.queues[flow]; queue != nil {
 		flowCount += queue.Len()
-		if !flow.isBatch && a.mustCutLocked(queue, now) { // A cut would refuse the keys of the oldest batch too.
-			mayWait, a.demand.peak.isShedding, queue.sheddingTime = false, true, now
+		if !flow.isBatch && a.mustCutLocked(queue, flowCount, now) { // A cut would refuse the keys of the oldest batch too.
+			mayWait, a.demand.peak.isShedding = false, true
+			queue.recordShedding(now)
 		}
 	}
 	a.demand.addRequest(flow.accessKeyID, now, a.countRequestsLocked()+1, flowCount)
@@ -142,15 +143,6 @@ func (a *admission) acquire(ctx context.Context, flow flowID, batchTime time.Tim
 		return nil, errSlowDown
 	}
 	return a.assignLocked(flow, byteCount, now), nil
-}
-
-// mustCutLocked reports whether queue is a standing queue that accepts no further request.
-func (a *admission) mustCutLocked(queue *flowQueue, now time.Time) bool {
-	maxAge := a.maxWait
-	if now.Sub(queue.sheddingTime) < a.maxWait {
-		maxAge = standingQueueAge
-	}
-	return a.maxWait > 0 && queue.Len() >= a.maxQueueLength/standingQueueDivisor && now.Sub(queue.Front().Value.(waiter).arrivalTime) > maxAge
 }
 
 func (a *admission) countRunningLocked() int { return len(a.slots) - len(a.free) }
@@ -199,7 +191,7 @@ func (a *admission) unlockAndWait(ctx context.Context, flow flowID, added waiter
 			}
 		}
 		if !refusedFlow.isBatch {
-			a.queues[refusedFlow].sheddingTime = added.arrivalTime
+			a.queues[refusedFlow].recordShedding(added.arrivalTime)
 		}
 		a.dequeueLocked(refusedFlow, a.queues[refusedFlow].Back()) <- nil
 	}

@@ -10,6 +10,10 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"shardwalk/internal/s3/usage"
 )
 
 func newAdmissionRequest(accessKeyID, operationName string) *request {
@@ -98,6 +102,47 @@ func TestLongQueueThatDrainsInTimeIsNotCut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if refusalCount := runClosedLoop(t, newTestHandler(512, nil).mediumWrites, "writer", 1000, 64*time.Millisecond); refusalCount != 0 {
 			t.Errorf("%d requests were refused", refusalCount)
+		}
+	})
+}
+
+// Each request waits for less than 2 s, which is within queueTimeout but beyond maxRequestWait.
+func TestSlowClosedLoopIsNotCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if refusalCount := runClosedLoop(t, newTestHandler(512, nil).mediumWrites, "writer", 1000, 120*time.Millisecond); refusalCount != 0 {
+			t.Errorf("%d requests were refused", refusalCount)
+		}
+	})
+}
+
+// While its clients are being added, the loop looks like an open one.
+func TestCutOfAGrowingClosedLoopEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newModelNode(t, 64, 64, 0, 700*time.Millisecond)
+		for range 10 {
+			node.startFlood(28, http.MethodPut, "/bucket/key")
+			time.Sleep(2 * time.Second)
+		}
+		countRefusals := func() uint64 {
+			time.Sleep(10 * time.Second)
+			return node.handler.options.Usage.GetCounts()[usage.Account{AccessKeyID: "writer", Bucket: "bucket"}].Refused
+		}
+		if earlyCount, totalCount := countRefusals(), countRefusals(); earlyCount == 0 || totalCount != earlyCount {
+			t.Errorf("expected refusals only during the growth: earlyCount=%d, totalCount=%d", earlyCount, totalCount)
+		}
+	})
+}
+
+func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, refusalsPerSecond, secondCount = 200, 100, 3
+		node := newModelNode(t, 1, 1, 0, 10*time.Millisecond)
+		node.handler.smallWrites.refusals = rate.NewLimiter(refusalsPerSecond, 1)
+		node.startFlood(clientCount, http.MethodPut, "/bucket/key")
+		time.Sleep(secondCount * time.Second)
+		counts := node.handler.options.Usage.GetCounts()[usage.Account{AccessKeyID: "writer", Bucket: "bucket"}]
+		if counts.Refused == 0 || counts.Refused > secondCount*(clientCount+refusalsPerSecond) {
+			t.Errorf("%d requests were refused in %d s", counts.Refused, secondCount)
 		}
 	})
 }
