@@ -145,6 +145,12 @@ func (a *admission) acquire(ctx context.Context, flow flowID, batchTime time.Tim
 	return a.assignLocked(flow, byteCount, now), nil
 }
 
+func (a *admission) hasWaiters() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.queueLength > 0
+}
+
 func (a *admission) countRunningLocked() int { return len(a.slots) - len(a.free) }
 
 // countRequestsLocked counts the running and the waiting requests.

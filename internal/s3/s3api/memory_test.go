@@ -9,6 +9,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/store/object"
 )
 
 // newMemoryTestHandler has 512 slots, and poolBytes each for documents and responses.
@@ -75,6 +78,36 @@ func TestListingLimitAppliesToLargePages(t *testing.T) {
 		}
 		if synctest.Wait(); startedCount.Load() > limit {
 			t.Errorf("%d pages are built at once under a limit of %d", startedCount.Load(), limit)
+		}
+		clients.Wait()
+	})
+}
+
+func TestQueuedDownloadsHoldNoLongPartLists(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount, requestCount = 8, 32
+		var heldCount atomic.Int32
+		node := &modelNode{T: t}
+		node.handler = newTestHandler(slotCount, func(r *request) error {
+			heldCount.Add(1)
+			defer heldCount.Add(-1)
+			if err := node.handler.admitTransfer(r, &object.Info{Summary: record.Summary{Size: 1 << 40, PartCount: object.MaxPartNumber}}); err != nil {
+				return err
+			}
+			time.Sleep(time.Second)
+			return r.writeBody(http.StatusOK, nil)
+		})
+		var clients sync.WaitGroup
+		for range requestCount {
+			clients.Go(func() {
+				if statusCode, _ := node.sendRequest(t.Context(), "reader", http.MethodGet, "/bucket/key"); statusCode != http.StatusOK {
+					t.Errorf("expected status 200, actual %d", statusCode)
+				}
+			})
+			synctest.Wait()
+		}
+		if heldCount.Load() > slotCount+1 {
+			t.Errorf("%d part lists are in memory for %d slots", heldCount.Load(), slotCount)
 		}
 		clients.Wait()
 	})
