@@ -118,7 +118,7 @@ func TestSlowClosedLoopIsNotCut(t *testing.T) {
 // While its clients are being added, the loop looks like an open one.
 func TestCutOfAGrowingClosedLoopEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node := newModelNode(t, 64, 64, 0, 700*time.Millisecond)
+		node := newModelNode(t, 64, 1, 11*time.Millisecond, 0)
 		for range 10 {
 			node.startFlood(28, http.MethodPut, "/bucket/key")
 			time.Sleep(2 * time.Second)
