@@ -3,12 +3,15 @@ package object
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/replication/quorum"
 )
 
 // A failed write has k - 1 shards on reachable disks, and none on disk 0, which is under repair. P disks are
@@ -37,4 +40,44 @@ func TestRebuildPrepareWaitsOnlyBeyondParity(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Without the target, the set has no spare shard, and one source is unreachable for 1 s in every 4 s.
+func TestLongRebuildOutlastsBriefFaultsOfASource(t *testing.T) {
+	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
+		f.put("key", newData(16<<20))
+		target, stored := f.readStored()
+		startTime, failureCount := time.Now(), new(atomic.Int32)
+		transport := &blockReadTransport{Transport: f.Client, getFailure: func(node layout.NodeIndex) error {
+			if node == 0 {
+				return diskapi.ErrNoPayload
+			} else if node != 1 || time.Since(startTime)%(4*time.Second) < 3*time.Second {
+				return nil
+			}
+			failureCount.Add(1)
+			return rpc.ErrUnreachable
+		}}
+		healer := New(Options{Quorum: quorum.NewClient(f.Layout, transport, time.Now)})
+		_, err := healer.RebuildPayload(f.Context(), target.Set, target.Key, stored, 1, nil)
+		if f.check(err); failureCount.Load() == 0 {
+			f.Error("expected a failed read")
+		}
+		f.check(f.store.VerifyPayload(f.Context(), layout.DiskID{}, stored, nil))
+	})
+}
+
+// blockReadTransport delays each read of a block by 700 ms, and then fails it unless getFailure returns nil.
+type blockReadTransport struct {
+	rpc.Transport
+	getFailure func(layout.NodeIndex) error
+}
+
+func (t *blockReadTransport) Start(call rpc.Call) {
+	if _, isBlockRead := call.Reply.(*diskapi.ReadSegmentReply); isBlockRead {
+		done := call.Done
+		call.Done = func(err error) {
+			time.AfterFunc(700*time.Millisecond, func() { done(errors.Join(err, t.getFailure(call.Node))) })
+		}
+	}
+	t.Transport.Start(call)
 }
