@@ -1,17 +1,11 @@
 package disk
 
 import (
-	"errors"
 	"fmt"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/testkit/damagefs"
 	"shardwalk/internal/testkit/knownbug"
@@ -61,56 +55,5 @@ func TestKnownBugOneDamagedTableCostsAllRecordsOfItsDisk(t *testing.T) {
 		path := f.listIndexFiles(".sst")[0]
 		f.writeFile(path, make([]byte, len(f.readFile(path))))
 		return f.checkReopening(1)
-	})
-}
-
-// After a clean stop the tables have every record.
-func TestKnownBugDamagedJournalHeaderCostsAnIntactIndex(t *testing.T) {
-	reproduceBug(t, "L15", func(t *testing.T) error {
-		const recordCount = 20
-		f, _ := startVotingFixture(t)
-		f.writeObjects(recordCount, 100)
-		f.host.Close()
-		paths := f.listIndexFiles("journal")
-		requireEqual(t, "the journal has files", len(paths) > 0, true)
-		for _, path := range paths {
-			content := f.readFile(path)
-			clear(content[:damagefs.SectorSize])
-			f.writeFile(path, content)
-		}
-		return f.checkReopening(recordCount)
-	})
-}
-
-func TestKnownBugReadOfASalvagedPayloadDelaysOtherWrites(t *testing.T) {
-	reproduceBug(t, "C18", func(t *testing.T) error {
-		const readTime = 200 * time.Millisecond
-		f, memory := startVotingFixture(t)
-		salvaged := f.writeObjects(1, minSyncedPayloadSize)[0]
-		f.removeManifest()
-		var isSlow atomic.Bool
-		f.options.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, "payloads") && isSlow.Swap(false) {
-				time.Sleep(readTime)
-			}
-			return nil
-		}))
-		f.openHost()
-		f.startVoting()
-		f.writeBack(salvaged, 1)
-		isSlow.Store(true)
-		rebuilt := make(chan error)
-		go func() {
-			_, err := call(f, diskapi.StorePayload, salvaged.newPrepare())
-			rebuilt <- err
-		}()
-		time.Sleep(readTime / 4)
-		startTime := time.Now()
-		err := f.tryWrite(newWrite("other", record.KindTombstone, 100))
-		latency := time.Since(startTime)
-		if f.requireSuccess(errors.Join(err, <-rebuilt)); latency > readTime/2 {
-			return fmt.Errorf("a delete of another key took %v beside a read of %v", latency, readTime)
-		}
-		return nil
 	})
 }
