@@ -62,7 +62,7 @@ func (d *Disk) getAbsenceRefusal() error {
 // resumeSalvage continues the salvage that the index records, if any.
 func (d *Disk) resumeSalvage() error {
 	stage, err := d.getMetadata(salvageStageName)
-	if len(stage) == 0 || stage[0] == salvageFinished {
+	if d.wasSalvaged.Store(len(stage) > 0); len(stage) == 0 || stage[0] == salvageFinished {
 		return err
 	}
 	d.salvageStage.Store(uint32(stage[0]))
@@ -216,15 +216,38 @@ func (b *batch) reuseSalvagedPayload(id record.WriteID, payload diskapi.Payload)
 		return false, err
 	}
 	location, err := decodeLocation(value)
-	stored, readErr := b.disk.payloads.read(location)
-	if readErr != nil {
-		b.disk.countReadError(readErr)
+	compared := b.comparedPayload
+	if compared.locatedPayload != (locatedPayload{id, location}) {
+		compared = b.disk.comparePayload(locatedPayload{id, location}, payload)
 	}
-	if readErr != nil || !slices.Equal(stored.Header, payload.Header) || !slices.Equal(stored.Shard, payload.Shard) {
+	if !compared.isEqual {
 		return false, err
 	}
 	location.isSalvaged = false
 	// The payload is not among changedPayloads, because a relocation in the same batch must still move it.
 	b.setTracked(b.encodeWriteID(keyspacePayload, id), location.appendTo(nil))
 	return true, err
+}
+
+// payloadComparison says whether a salvaged copy has the bytes of a rebuilt payload.
+type payloadComparison struct {
+	locatedPayload
+	isEqual bool
+}
+
+func (d *Disk) comparePayload(salvaged locatedPayload, rebuilt diskapi.Payload) payloadComparison {
+	stored, err := d.payloads.read(salvaged.location)
+	if err != nil {
+		d.countReadError(err)
+	}
+	return payloadComparison{salvaged, err == nil && slices.Equal(stored.Header, rebuilt.Header) && slices.Equal(stored.Shard, rebuilt.Shard)}
+}
+
+// compareSalvagedPayload does the read of reuseSalvagedPayload off the committer. It returns the zero value if there is no salvaged copy.
+func (d *Disk) compareSalvagedPayload(request *diskapi.PrepareRequest) payloadComparison {
+	value, _ := d.getLatestValue(nil, keyspacePayload.encodeWriteID(request.WriteID)) // The committer repeats the lookup, and reports its error.
+	if location, err := decodeLocation(value); isSalvaged(value) && err == nil {
+		return d.comparePayload(locatedPayload{request.WriteID, location}, request.Payload)
+	}
+	return payloadComparison{}
 }
