@@ -115,3 +115,20 @@ func TestBurstKeepsHalfOfTheThroughput(t *testing.T) {
 		t.Errorf("the rate of acknowledged PUTs fell to %.2f of its baseline", actual/baseline)
 	}
 }
+
+// Node 3 misses the writes of 20 s, and catches up during the last measurement.
+func TestKnownBugCatchUpLowersTheThroughput(t *testing.T) {
+	f := newOverloadFixture(t)
+	baseline, _ := measureClosedLoops(128, 5*time.Second, f.putNewKey)
+	f.StopNode(3, syscall.SIGKILL)
+	measureClosedLoops(128, 20*time.Second, f.putNewKey)
+	if err := f.StartNode(3); err != nil {
+		t.Fatal(err)
+	}
+	actual, _ := measureClosedLoops(128, 5*time.Second, f.putNewKey)
+	var violation error
+	if t.Logf("PUTs a second: baseline=%.0f actual=%.0f", baseline, actual); actual < baseline*3/4 {
+		violation = fmt.Errorf("the rate of acknowledged PUTs fell to %.2f of its baseline", actual/baseline)
+	}
+	knownbug.ReportOutcome(t, "C8", violation)
+}

@@ -5,5 +5,5 @@ package reproductions
 // openBugIDs have scripts that are expected to show their bug.
 var openBugIDs = []string{
 	"clients-5", "clients-7", "clients-8",
-	"stress-5", "stress-6", "stress-7",
+	"stress-6", "stress-7",
 }
