@@ -378,21 +378,47 @@ func (s *script) writeOldBallot() {
 	s.requireNoError(err)
 }
 
+func (s *script) startWithOldBallot() {
+	s.eraseMachines(s.machines...)
+	for _, m := range s.machines {
+		s.formatDisks(m, nil)
+	}
+	s.setRules(matchAll(rpctest.Drop, tableExchangeMethod)) // The ballot precedes the record of the cold start.
+	s.startMachines(s.machines...)
+	s.writeOldBallot()
+}
+
+func (s *script) expectVersionAfterOldBallot() {
+	s.requireNoError(s.getProcess(4).Moves.SetPaused(context.Background(), false))
+	if actual := s.getPlacement(4).Version; actual != 2 {
+		s.test.Errorf("expected version 2 after the ballot's version 1, actual %d", actual)
+	}
+}
+
 func TestBallotOfRelease020BindsItsVersion(t *testing.T) {
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
-		s.eraseMachines(s.machines...)
-		for _, m := range s.machines {
-			s.formatDisks(m, nil)
-		}
-		s.setRules(matchAll(rpctest.Drop, tableExchangeMethod)) // The ballot precedes the record of the cold start.
-		s.startMachines(s.machines...)
-		s.writeOldBallot()
+		s.startWithOldBallot()
 		s.setRules()
-		s.requireNoError(s.getProcess(4).Moves.SetPaused(context.Background(), false))
-		if actual := s.getPlacement(4).Version; actual != 2 {
-			t.Errorf("expected version 2 after the ballot's version 1, actual %d", actual)
-		}
+		s.expectVersionAfterOldBallot()
 	})
+}
+
+// The ballot is stored before all nodes stop for the upgrade, and no message is dropped afterwards. The first proposal
+// is that of the command, or that of the cold start.
+func TestBallotOfRelease020OutlastsTheUpgrade(t *testing.T) {
+	for _, commandDelay := range []time.Duration{0, 10 * time.Second} {
+		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+			s.startWithOldBallot()
+			s.crashMachines(s.machines...)
+			s.setRules()
+			s.restartTogether(0, 1, 2, 3)
+			s.start(s.machines[4])
+			if time.Sleep(commandDelay); commandDelay > 0 && !s.getPlacement(4).IsPaused {
+				s.test.Error("the cold start has not decided the ballot's table")
+			}
+			s.expectVersionAfterOldBallot()
+		})
+	}
 }
 
 // isolateNodeAfter drops the messages between node and the others, once node has sent them requestCount requests
