@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // The tests in this file check I11: within parity, a failed write never makes a key unreadable.
@@ -28,6 +29,9 @@ var _ = registerMutations([]mutation{
 	{"a restart drops a write that won despite its abort", "TestCopyThatReturnsDuringAnAbort", []sourceEdit{
 		{"store/heal/catchup_copy.go", "holders.Count() > c.client.layout.Parity()", "false"},
 		{"store/heal/catchup_copy.go", "!c.registered.byDisk[index].WasSuperseded", "false"},
+	}},
+	{"a catch-up ignores the count of an aborted write's holders", "TestBlankDiskCopiesAWriteThatWonDuringItsAbort", []sourceEdit{
+		{"store/heal/catchup_copy.go", "holders.Count() > c.client.layout.Parity()", "false"},
 	}},
 	{"a recent copy counts as restarted", "TestRecentCopyWaitsForTheAbsentDisk", []sourceEdit{
 		{"disk/recovery_catch_up.go", "stamp != own.DirectoryStamp", "false"},
@@ -161,6 +165,32 @@ func TestCopyThatReturnsDuringAnAbort(t *testing.T) {
 	})
 }
 
+// After a restart of the whole set, blank disk 0 catches up first. No source votes, so only their count shows that the write has won (I5).
+func TestBlankDiskCopiesAWriteThatWonDuringItsAbort(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		content := []byte("won during its abort")
+		s.restoreDuringAnAbort(content)
+		s.strict.getObject(scriptKey)
+		s.setRules()
+		s.waitUntilReady(s.machines...)
+		owner, err := s.getProcess(4).Buckets.Get(context.Background(), mainBucket)
+		s.requireNoError(err)
+		s.crashMachines(s.getStorageMachines()...)
+		s.emptyDisks(s.machines[0])
+		s.setRules(dropWriteBacks(), matchRequests(rpctest.Hold, diskapi.Register.ID, func(e rpctest.Envelope) bool { return e.From != 0 }))
+		s.startAll()
+		s.waitUntilVoting(0)
+		request := &diskapi.ReadRequest{Key: record.NewKey(record.SpaceObject, owner.ID, scriptKey)}
+		reply, err := diskapi.Read.Call(context.Background(), s.getProcess(4).Client.Transport, 0, request)
+		if s.requireNoError(err); reply.Record.Size != int64(len(content)) {
+			s.test.Errorf("disk 0 votes without the version that a client has read: expected size %d, actual %d", len(content), reply.Record.Size)
+		}
+		s.setRules()
+		s.waitUntilReady(s.machines...)
+		s.readFromEveryQuorum()
+	})
+}
+
 // The copy of disk 0 is so recent that no peer's cursor reveals it, and lacks only the shard of the failed write.
 func TestRecentCopyWaitsForTheAbsentDisk(t *testing.T) {
 	runForPayloadKinds(t, newQuietScenario(topology3Plus1), func(s *script, content []byte) {
@@ -196,11 +226,7 @@ func TestRestartedNodeIsReadyWhileParityDisksAreDown(t *testing.T) {
 	})
 }
 
-func (s *script) hasLogLine(substring string) bool {
-	var text bytes.Buffer
-	s.requireNoError(s.trace.writeText(&text))
-	return bytes.Contains(text.Bytes(), []byte(substring))
-}
+func (s *script) hasLogLine(substring string) bool { return s.trace.findLine(substring) != "" }
 
 // A read and a scrub meet the hole in a shard file whose rebuild has written only its later blocks.
 func TestRebuildIsNotReportedAsCorruption(t *testing.T) {

@@ -69,6 +69,18 @@ func (t *trace) listUsedMethods() []rpc.MethodID {
 	return slices.Sorted(maps.Keys(t.usedMethods))
 }
 
+// findLine returns the first event or log line that contains substring, or "".
+func (t *trace) findLine(substring string) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, entry := range t.entries {
+		if strings.Contains(entry.text, substring) {
+			return fmt.Sprint(entry.time, " ", entry.text)
+		}
+	}
+	return ""
+}
+
 // getLastTime returns the time of the last entry.
 func (t *trace) getLastTime() time.Duration {
 	t.mutex.Lock()
