@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -292,6 +291,18 @@ func (c *cluster) kill(m *machine) {
 	killed.close()
 }
 
+// stopProcess ends the process of a node cleanly, unless it is down. Its disks get their end marks and checkpoints.
+func (c *cluster) stopProcess(m *machine) {
+	stopped := m.process.Swap(nil)
+	if stopped == nil {
+		return
+	}
+	c.trace.addEvent("stop node %d", m.index)
+	stopped.cancel()
+	stopped.close()
+	c.network.Detach(m.index)
+}
+
 // emptyDisks empties a node's disk directories, whether or not it is running.
 func (c *cluster) emptyDisks(m *machine) {
 	c.trace.addEvent("empty the disks of node %d", m.index)
@@ -315,9 +326,7 @@ func (c *cluster) restore(m *machine, backup *vfs.MemFS) {
 // corruptFiles flips a bit in up to count files under directory.
 func (c *cluster) corruptFiles(m *machine, directory string, count int) {
 	synctest.Wait()
-	// Each node spares one copy of its identity files. A disk that has lost both is refused until an operator empties it.
-	sparedName := [...]string{"disk.json", "disk-backup.json"}[m.index%2]
-	paths := slices.DeleteFunc(listFiles(m.storage, directory), func(path string) bool { return strings.HasSuffix(path, sparedName) })
+	paths := listFiles(m.storage, directory)
 	for range min(count, len(paths)) {
 		path := pick(c.random, paths...)
 		offset, err := flipRandomBit(m.storage, path, c.random)

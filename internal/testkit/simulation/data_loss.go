@@ -68,6 +68,13 @@ func (i *injector) claimDamage(m *machine) bool {
 	return true
 }
 
+// checkDamageReports fails the test if a disk has found a damaged payload although no fault destroyed any data.
+func (i *injector) checkDamageReports() {
+	if line := i.trace.findLine("payload is damaged"); line != "" && i.counts["data-loss"] == 0 {
+		i.test.Errorf("I4: a shard was lost without damage to a drive: %s", line)
+	}
+}
+
 func (i *injector) wipeNode(m *machine) {
 	if !i.claimDamage(m) {
 		return

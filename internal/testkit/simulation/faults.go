@@ -185,6 +185,11 @@ func (i *injector) killNode(m *machine) {
 	})
 }
 
+func (i *injector) stopNode(m *machine) {
+	i.stopProcess(m)
+	i.scheduleRepair(func() { i.start(m) })
+}
+
 func (i *injector) crashAllNodes(*machine) {
 	for _, m := range i.machines {
 		i.crash(m)

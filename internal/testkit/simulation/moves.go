@@ -92,6 +92,7 @@ func runMoveSeed(t *testing.T, seed uint64) (counts map[string]int) {
 		faults.tasks.Wait()
 		w.recorder.AddPhase(history.Phase{Name: "faults", End: c.trace.takeInstant(), SkewedClocks: faults.hasSkewedClocks})
 		w.checkMovedDataWithout(s.parity - faults.movedCorruptionCount)
+		faults.checkDamageReports()
 		counts["final-sets"], counts["tables"] = c.layout.GetPlacement().SetCount(), int(c.layout.GetPlacement().Version)
 	})
 	counts["requests"], counts["failed-requests"] = report.OperationCount, report.Total.Writes.Failed+report.Total.Reads.Failed

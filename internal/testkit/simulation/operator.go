@@ -6,6 +6,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/store/rebalance"
 )
 
 // This file has an operator's commands. They ignore the budget of data_loss.go, because the product must itself
@@ -51,6 +52,22 @@ func (i *injector) retireDisks(m *machine) {
 		pick(i.random, i.crashNode, i.blockLinks)(i.machines[index])
 		i.startCommand("retire", pick(i.random, i.machines...), i.machines[index], (*heal.Service).RetireDisk)
 	}
+}
+
+// startRecovery recovers a set that is within its parity, and asks to delete its lost objects. That must change nothing.
+func (i *injector) startRecovery(m *machine) {
+	running := m.process.Load()
+	if running == nil {
+		return
+	}
+	set := pick(i.random, running.Client.Layout.GetPlacement().Sets...).ID
+	i.trace.addEvent("node %d begins the recovery of set %d", m.index, set)
+	i.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(running.lifetime, commandTimeout)
+		defer cancel()
+		report, err := running.Moves.RecoverSet(ctx, set, rebalance.RecoverOptions{RecoverOptions: heal.RecoverOptions{DeleteLost: true}, GetName: getNodeName})
+		i.trace.addEvent("node %d ends the recovery of set %d: report=%+v, error=%v", m.index, set, report, err)
+	})
 }
 
 func (i *injector) scrubDisk(m *machine) {

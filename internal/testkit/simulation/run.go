@@ -66,6 +66,7 @@ func runSchedule(t *testing.T, s scenario) (counts map[string]int) {
 		w.runFaultPhase(faults)
 		w.checkRecovery(faults)
 		w.checkTolerance(faults)
+		faults.checkDamageReports()
 		counts["pages-from-proxies"] = int(w.cluster.proxiedPageCount.Load())
 		counts["messages"] = w.cluster.network.CountMessages()
 	})

@@ -122,6 +122,12 @@ func drawScenario(seed uint64) scenario {
 	}
 	// The schedules without marks check the rules that must hold when the marks are lost.
 	s.hasSyncMarksInCache = random.IntN(2) == 0
+	// These are drawn last, which leaves the other settings of each seed as they are.
+	for _, kind := range []faultKind{{"stop", (*injector).stopNode}, {"recover-command", (*injector).startRecovery}} {
+		if random.IntN(3) == 0 {
+			s.faults = append(s.faults, kind)
+		}
+	}
 	return s
 }
 
