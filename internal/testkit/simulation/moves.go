@@ -91,7 +91,7 @@ func runMoveSeed(t *testing.T, seed uint64) (counts map[string]int) {
 		clients.Wait()
 		faults.tasks.Wait()
 		w.recorder.AddPhase(history.Phase{Name: "faults", End: c.trace.takeInstant(), SkewedClocks: faults.hasSkewedClocks})
-		w.checkMovedDataWithout(s.parity - faults.movedCorruptionCount)
+		w.checkMovedData(s.parity - faults.movedCorruptionCount)
 		faults.checkDamageReports()
 		counts["final-sets"], counts["tables"] = c.layout.GetPlacement().SetCount(), int(c.layout.GetPlacement().Version)
 	})
@@ -177,11 +177,8 @@ func (i *injector) startMoveCommand(placement *layout.Placement) {
 	}
 }
 
-// checkMovedData requires the moves to finish, and every request to succeed without the removed nodes and P others.
-func (w *workload) checkMovedData() { w.checkMovedDataWithout(w.cluster.scenario.parity) }
-
-// checkMovedDataWithout is checkMovedData with maxAbsentCount instead of P.
-func (w *workload) checkMovedDataWithout(maxAbsentCount int) {
+// checkMovedData requires the moves to finish, and every request to succeed without the removed nodes and maxAbsentCount others.
+func (w *workload) checkMovedData(maxAbsentCount int) {
 	c := w.cluster
 	time.Sleep(reportLifetime)
 	c.waitUntil("the moves are resumed", func() bool {
