@@ -14,5 +14,6 @@ The finder's script held in 3 of 3 runs.
 
 **Cost.** One more round trip between nginx and a node for each write. nginx needs its `auth_request` module, which Debian's has.
 
-**Second fix.** A write still got 502 if the mark expired just after its preflight: with 32 clients, 3, 7 and 11 of about 4,700 in 40 s (`9_nginx_concurrent_writes.py`). Marks expire only when a second begins.
-If one began during the preflight, the write now goes to the address that answered it. No write failed in 3 of 3 runs. Such a write needs a connection of its own.
+**Second fix.** A write still got 502 if the mark expired just after its preflight: with 32 clients, 3, 7 and 11 of about 4,700 in 40 s (`9_nginx_concurrent_writes.py`).
+Sending the write to the address that had answered the preflight fixed that. It stopped being enough once nginx buffered bodies ([interfaces-1](interfaces-1.md)), which puts the whole upload between the two.
+A buffered write can be sent again, so the example now does that if nothing was sent. No write failed in 3 of 3 runs.

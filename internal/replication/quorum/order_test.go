@@ -153,3 +153,29 @@ func TestForwardedWriteWaitsForItsCloseOnlyAfterALaterWrite(t *testing.T) {
 		requireValue(t, client, "slow clock")
 	})
 }
+
+func TestForwardedWriteWaitsForALateCloseAfterAPurge(t *testing.T) {
+	runOnSet(t, func(t *testing.T, cluster *disktest.Cluster, client *quorum.Client) {
+		signingTime := time.Now()
+		time.Sleep(3 * time.Second)
+		deleted, err := client.WriteRecord(newRequestContext(t), target, record.KindTombstone, nil)
+		time.Sleep(time.Minute)
+		for index := range cluster.Layout.AllDisks().All() {
+			disk := layout.DiskID{Set: target.Set, Index: index}
+			node := cluster.Layout.GetNode(disk)
+			status, inspectErr := diskapi.Inspect.Call(t.Context(), cluster.Client, node, &diskapi.DiskRequest{Disk: disk})
+			if inspectErr != nil {
+				t.Fatal(inspectErr)
+			}
+			_, advanceErr := diskapi.Advance.Call(t.Context(), cluster.Client, node, &diskapi.AdvanceRequest{
+				Disk: disk, BootID: status.Head.BootID, KnownBoots: status.State.KnownBoots, CommitCutoff: deleted.Counter, Floor: deleted.Counter,
+			})
+			err = errors.Join(err, advanceErr, cluster.Nodes[node].Host.DropTombstones(t.Context(), disk, 0))
+		}
+		if current, readErr := client.Read(t.Context(), target.Set, target.Key, diskapi.DetailRecord); err != nil || readErr != nil || current.Record.Kind != record.KindAbsent {
+			t.Fatalf("expected the tombstone to be purged, actual %+v, errors %v and %v", current, err, readErr)
+		}
+		ctx := presence.NewContext(t.Context(), fakeClient{time.Now(), time.Now().Add(800 * time.Millisecond)})
+		requireWriteError(presence.WithSigningTime(ctx, signingTime), t, client, "retransmitted", quorum.ErrClientClosed)
+	})
+}

@@ -19,6 +19,8 @@ const (
 	// transferred minProgressBytes. Counting bytes, not calls, catches a client that sends a byte at a time.
 	minProgressBytes = 32 << 10
 	stallTimeout     = 60 * time.Second
+	// A proxy applies stallTimeout to its own client. Its kernel may open a large receive window only after megabytes were read.
+	proxiedStallTimeout = time.Hour
 	// While other requests wait for its slot or buffer, a client may stall for evictionStallTime, or for uploadStallTime
 	// in a large upload, plus the time for which it has made progress, up to maxEvictionStallTime. A large download
 	// gets that maximum at once, because a receiver opens its TCP window only after it has read hundreds of KiB.
@@ -37,13 +39,17 @@ const (
 	continueTimeout = 500 * time.Millisecond
 )
 
+// ProxiedHeader marks a GET that a proxy forwards.
+const ProxiedHeader = "X-Shardwalk-Proxied"
+
 // clientStream reads the request body and writes the response body under deadlines.
 // interruptIfStalled may be called concurrently with Read or Write.
 type clientStream struct {
-	body       io.ReadCloser
-	writer     http.ResponseWriter
-	controller *http.ResponseController
-	createdAt  time.Time
+	body         io.ReadCloser
+	writer       http.ResponseWriter
+	controller   *http.ResponseController
+	createdAt    time.Time
+	stallTimeout time.Duration
 	// socket is nil for a connection that is not TCP.
 	socket *rawsocket.Connection
 
@@ -66,7 +72,10 @@ type clientStream struct {
 func (s *clientStream) initialize(writer http.ResponseWriter, httpRequest *http.Request) {
 	s.body, s.writer, s.controller, s.createdAt = httpRequest.Body, writer, http.NewResponseController(writer), time.Now()
 	s.socket = GetSocket(httpRequest.Context())
-	s.stallAllowance = evictionStallTime
+	s.stallAllowance, s.stallTimeout = evictionStallTime, stallTimeout
+	if httpRequest.ContentLength == 0 && httpRequest.Header[ProxiedHeader] != nil {
+		s.stallTimeout = proxiedStallTimeout
+	}
 	if httpRequest.ContentLength == 0 {
 		s.readErr = io.EOF
 	}
@@ -75,7 +84,7 @@ func (s *clientStream) initialize(writer http.ResponseWriter, httpRequest *http.
 // transfer runs one read or write. Errors of setDeadline are ignored: on a closed connection the transfer fails too.
 func (s *clientStream) transfer(setDeadline func(time.Time) error, run func([]byte) (int, error), buffer []byte) (int, error) {
 	stallStart := time.Now().Add(-s.stallTime)
-	_ = setDeadline(stallStart.Add(stallTimeout))
+	_ = setDeadline(stallStart.Add(s.stallTimeout))
 	if s.isInterrupted.Load() { // Checked after setDeadline, which would otherwise undo a concurrent interrupt.
 		_ = setDeadline(stallStart)
 		return 0, os.ErrDeadlineExceeded

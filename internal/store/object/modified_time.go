@@ -72,7 +72,7 @@ func (s *Store) readModifiedMillis(ctx context.Context, target quorum.Target, st
 	defer cancel()
 	current, err := s.client.Read(ctx, target.Set, target.Key, diskapi.DetailRecord)
 	// A purge may have removed the last trace of an object that was written and deleted meanwhile.
-	if err != nil || current.Record.Kind == record.KindAbsent && record.GetCounterTick(current.Floor) >= record.GetClockTick(time.UnixMilli(startMillis)) {
+	if err != nil || current.MayBePurgedSince(time.UnixMilli(startMillis)) {
 		return startMillis, nowMillis
 	}
 	priorMillis := current.Record.ModifiedMillis

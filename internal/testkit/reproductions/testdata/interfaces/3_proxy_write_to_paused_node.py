@@ -1,0 +1,39 @@
+"""With the HAProxy example as the proxy's endpoint, a write to a paused node gets no 503. --control gives the proxy the nodes."""
+
+import os
+import signal
+import time
+
+from balancer import ENDPOINT, start_load_balancer
+from harness import BINARY, IS_CONTROL, Cluster, map_parallel, run_main, wait_until
+from support import PROXY_ENDPOINT, start_proxy
+
+CLIENT_TIMEOUT_SECONDS, MAX_EXPECTED_SECONDS = 70, 20
+
+
+def main():
+    with Cluster("--tls") as cluster:
+        cluster.put_objects("data", [])
+        if not IS_CONTROL:
+            start_load_balancer(cluster, "haproxy.cfg")
+            cluster.start_process([BINARY, "proxy", "--endpoints", ENDPOINT], "proxy", env={**cluster.get_environment(), "AWS_CA_BUNDLE": "s3.crt"})
+            wait_until(lambda: cluster.send_request(PROXY_ENDPOINT, "GET", "/").status == 200)
+        else:
+            start_proxy(cluster)
+
+        def time_put(index):
+            start = time.monotonic()
+            response = cluster.send_request(PROXY_ENDPOINT, "PUT", f"/data/{index}", body=b"value", timeout_seconds=CLIENT_TIMEOUT_SECONDS)
+            return round(time.monotonic() - start), response.status
+
+        assert {status for _, status in map_parallel(time_put, range(200), 32)} == {200}
+        pid = cluster.info["nodes"][3]["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        failures = [result for result in map_parallel(time_put, range(64), 32) if result[1] != 200]
+        os.kill(pid, signal.SIGCONT)
+        print("(seconds, status) of the failed PUTs, where status 0 is the client's timeout:", failures)
+        assert failures, "no PUT reached the paused node"
+        return max(failures)[0] > MAX_EXPECTED_SECONDS
+
+
+run_main(main)
