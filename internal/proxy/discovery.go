@@ -22,12 +22,13 @@ func (p *Proxy) followNodes(ctx context.Context) {
 	configured, isDirect := p.listEndpoints(), false
 	for ; ctx.Err() == nil; timing.Sleep(ctx, discoveryInterval) {
 		advertised := p.cluster.getNodeEndpoints()
-		if !isDirect {
+		switch {
+		case !isDirect:
 			isDirect = slices.ContainsFunc(configured, func(endpoint string) bool { return slices.Contains(advertised, endpoint) })
 			p.forwarder.IsDirect.Store(isDirect)
-		} else if p.unavailableCount.Load() == int64(len(configured)) {
+		case p.unavailableCount.Load() == int64(len(configured)):
 			p.replaceEndpoints(advertised)
-		} else if !slices.Equal(p.listEndpoints(), configured) && time.Since(p.restoreTime) >= settingsInterval {
+		case !slices.Equal(p.listEndpoints(), configured) && time.Since(p.restoreTime) >= settingsInterval:
 			p.restoreEndpoints(configured)
 		}
 	}
