@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -97,12 +98,25 @@ func (h *Handler) runOnDisks(query url.Values, run func(layout.DiskID) error) (a
 	if err != nil {
 		return nil, err
 	}
-	for index, failure := range callEach(len(disks), func(index int) error { return run(disks[index].id) }) {
-		if failure != nil {
-			disks[index].Error = failure.Error()
-		}
-	}
+	runInTurnBySet(disks, run)
 	return disks, nil
+}
+
+// runInTurnBySet stores each error of run in disks. Two concurrent retirements in one set would void each other.
+func runInTurnBySet(disks []DiskResult, run func(layout.DiskID) error) {
+	bySet := map[layout.SetIndex][]*DiskResult{}
+	for index, disk := range disks {
+		bySet[disk.id.Set] = append(bySet[disk.id.Set], &disks[index])
+	}
+	sets := slices.Collect(maps.Values(bySet))
+	callEach(len(sets), func(index int) error {
+		for _, disk := range sets[index] {
+			if err := run(disk.id); err != nil {
+				disk.Error = err.Error()
+			}
+		}
+		return nil
+	})
 }
 
 func (h *Handler) callDiskOwner(ctx context.Context, method rpc.Method[diskMessage, emptyMessage], disk layout.DiskID) error {
