@@ -36,6 +36,13 @@ type revocation struct {
 	LastSecret uint64 `json:"last_secret,omitempty"`
 }
 
+// hasReplaced reports whether the record of key is older than what r knows. One that names no replaced secret was
+// never rotated, or only by a release before 0.3.0, and so cannot follow another secret.
+func (r revocation) hasReplaced(key *Key) bool {
+	current := hashSecret(key.Secret)
+	return slices.Contains(r.ReplacedSecrets, current) || len(key.replacedSecrets) == 0 && r.LastSecret != 0 && r.LastSecret != current
+}
+
 type revocationFile struct {
 	// path is empty if nothing is saved.
 	path string
@@ -67,9 +74,9 @@ func (s *Store) OpenRevocationFile(path string) {
 	}
 }
 
-// ReapplyRevocations returns once the records have everything that the file has, or ctx has ended.
+// ReapplyRevocations returns once the records and the file each have what the other has, or ctx has ended.
 func (s *Store) ReapplyRevocations(ctx context.Context) {
-	for len(s.revocations.getAll()) > 0 {
+	for {
 		if _, isCurrent, err := s.readAndRepairKeys(ctx); err == nil && isCurrent || !timing.Sleep(ctx, reapplyRetryDelay) {
 			return
 		}
@@ -96,7 +103,7 @@ func (s *Store) readAndRepairKeys(ctx context.Context) (keys map[string]*Key, is
 		if saved[id].IsRevoked {
 			name = id + revocationSuffix
 			delete(keys, id)
-		} else if key.IsDisabled || !slices.Contains(saved[id].ReplacedSecrets, hashSecret(key.Secret)) {
+		} else if key.IsDisabled || !saved[id].hasReplaced(key) {
 			continue
 		}
 		key.IsDisabled = true
@@ -125,7 +132,7 @@ func (s *Store) saveRevocations(values map[string][]byte, keys map[string]*Key, 
 			continue
 		}
 		// A rotation after a restore replaces the backup's secret, so no record names the one that the restore has lost.
-		if !slices.Contains(saved.ReplacedSecrets, current) {
+		if !slices.Contains(saved.ReplacedSecrets, current) && !earlier[id].hasReplaced(key) {
 			if last := earlier[id].LastSecret; last != 0 && last != current {
 				replaced = append(slices.Clip(replaced), last)
 			}

@@ -113,3 +113,29 @@ func TestRestoresOfTwoBackups(t *testing.T) {
 		})
 	}
 }
+
+// An earlier release has changed the key. The node then only starts, and reads no key for a client.
+func TestRestoreRevivesNoSecretFromBeforeAnUpgrade(t *testing.T) {
+	for _, change := range []string{"revocation", "rotation"} {
+		t.Run(change, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "revocations.json")
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				backup := maps.Clone(f.records.values)
+				var err error
+				if change == "rotation" {
+					_, err = f.store.writeWithNewSecret(t.Context(), new(*f.key))
+				} else {
+					err = f.store.RevokeKey(t.Context(), f.key.ID)
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+				f.store.OpenRevocationFile(path)
+				f.store.ReapplyRevocations(t.Context())
+				f.records.values = backup
+				time.Sleep(MaxStaleness)
+				f.assertLookup(t, f.key.ID, "", sigv4.ErrUnknownAccessKey)
+			})
+		})
+	}
+}
