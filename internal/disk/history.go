@@ -46,3 +46,6 @@ func (d *Disk) WasFormatted() bool {
 
 // IsFirstBoot reports whether the directory's index was never opened before.
 func (d *Disk) IsFirstBoot() bool { return len(d.view.Load().state.PastBoots) == 0 }
+
+// IsRoot reports whether the disk is in the top directory of its drive.
+func (d *Disk) IsRoot() bool { return d.options.subdirectoryID == nil }

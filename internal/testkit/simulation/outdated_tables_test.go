@@ -155,3 +155,47 @@ func TestSecondRecoveryRefusesAGivenUpDisk(t *testing.T) {
 		s.expectProbes(4, s.putProbes(s.machines...))
 	})
 }
+
+// The bucket is created after the backup, so only the cache of a node that keeps running has it afterwards.
+func TestNodeThatRunsThroughARestoreForgetsItsBuckets(t *testing.T) {
+	for name, testCase := range map[string]struct{ stoppedCount, restoredCount int }{"one node": {3, 4}, "one emptied node": {3, 3}, "all nodes": {0, 4}} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+				ctx, backups := context.Background(), make([]*vfs.MemFS, testCase.restoredCount)
+				s.crashMachines(s.machines...)
+				for node := range backups {
+					backups[node] = s.backUp(node)
+				}
+				s.startAll()
+				s.waitUntilReady(s.machines...)
+				s.requireNoError(errors.Join(s.getProcess(3).Buckets.Create(ctx, "later"), putText(ctx, s.getProcess(3), "later", "key")))
+
+				s.crashMachines(s.machines[:testCase.stoppedCount]...)
+				for _, m := range s.machines[:4] {
+					s.emptyDisks(m)
+				}
+				for node, backup := range backups {
+					s.restore(s.machines[node], backup)
+				}
+				time.Sleep(5 * time.Second)
+				s.startAll()
+				time.Sleep(10 * time.Second)
+				s.waitUntilReady(s.machines...)
+				s.expectError(putText(ctx, s.getProcess(3), "later", "key"), bucket.ErrNotFound)
+			})
+		})
+	}
+}
+
+func TestReplacedDriveKeepsTheHistoryID(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		expected := s.getPlacement(0).GetHistoryID()
+		for node := range 4 {
+			s.replaceDisk(node, nil)
+			s.waitUntilReady(s.machines...)
+		}
+		if actual := s.getPlacement(0).GetHistoryID(); actual != expected {
+			t.Errorf("expected history id %d, actual %d", expected, actual)
+		}
+	})
+}
