@@ -6,7 +6,7 @@ Found by an independent model that tested the procedures of the manual.
 
 **Cause.** The restored nodes adopt the later table, as in [L1](L1.md). A set with more than `P` current disks heals its older copies, and one that is restored as a whole serves the backup.
 
-**Why it cannot be fixed.** No node is told that a restore was intended. With two restored nodes, the run equals one in which two machines were rolled back by accident; the 404s are then right, since the deletes were acknowledged. A restored set with emptied cache directories has the same bytes as one that was switched off since the backup, which must serve: that is [suspects-10](suspects-10.md).
+**Why it cannot be fixed.** No node is told that a restore was intended. With two restored nodes, the run equals one in which two machines were rolled back by accident; the 404s are then right, since the deletes were acknowledged. A restored set with emptied cache directories has the same bytes as one that was switched off since the backup, which must serve: that is [suspects-11](suspects-11.md).
 
 **Rejected try.** The set with hash 0 could notice that it lacks a table that it has decided. Refusing service then would cover only that set, and would turn a complete restore beside a gateway's old cache file, which gives the right data today, into an outage.
 

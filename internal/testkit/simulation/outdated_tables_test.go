@@ -187,6 +187,19 @@ func TestNodeThatRunsThroughARestoreForgetsItsBuckets(t *testing.T) {
 	}
 }
 
+// The peers vouch for the cold start, as they do if they have inherited it from the node before it noticed the restore.
+func TestRestoredDriveOfARunningNodeChangesTheHistoryID(t *testing.T) {
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		s.crashMachines(s.machines...)
+		backup := s.backUp(3)
+		s.startAll()
+		s.waitUntilReady(s.machines...)
+		previous := s.getPlacement(3).GetHistoryID()
+		s.replaceDisk(3, backup)
+		s.waitUntil("the history id has changed", func() bool { return s.getPlacement(3).GetHistoryID() != previous })
+	})
+}
+
 func TestReplacedDriveKeepsTheHistoryID(t *testing.T) {
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		expected := s.getPlacement(0).GetHistoryID()
