@@ -181,6 +181,7 @@ func (c *catchUp) copyPage(ctx context.Context, read *page) error {
 		switch held := findRecord(answers, c.id.Index); {
 		case winner != nil && (held == nil || held.Version != winner.Version):
 			changes = append(changes, diskapi.Change{Key: record.Key(key), Record: *winner})
+		case c.recovery != nil && c.client.keepsCopiedRecords(c.recovery.Survivors):
 		case winner == nil && held != nil && (held.Kind.IsLive() || !c.own.State.WasComplete):
 			// A tombstone stays until the floor is raised: until then it is this source's only proof of the delete.
 			changes = append(changes, diskapi.Change{Key: record.Key(key)})

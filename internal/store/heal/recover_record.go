@@ -23,6 +23,10 @@ func (a *assessment) newRecoveryRecord(now time.Time) recoveryRecord {
 
 // describeUnknownLoss says what the survivors cannot show, after any earlier recovery too.
 func (a *assessment) describeUnknownLoss(ctx context.Context) (string, error) {
+	if a.client.keepsCopiedRecords(a.survivors) {
+		return "No disk survives, so the set keeps only what it has copied again from the old disks of its move. " +
+			"Writes and deletes since the switch, or that those disks no longer have, are lost without being listed here: such a key is absent or has its earlier value.", nil
+	}
 	cluster, current := a.client.layout, a.newRecoveryRecord(time.Time{})
 	description := describeUnknownLoss(cluster, current.SurvivorCount, current.IntactCount)
 	if current.IntactCount <= cluster.Parity() {

@@ -38,3 +38,28 @@ func TestRecoveryKeepsAnObjectThatAMoveHasCopied(t *testing.T) {
 		}
 	})
 }
+
+// A damaged object keeps the handoff open. Each old disk has all objects, and all new drives are emptied after their release.
+func TestRecoveryWithoutSurvivorsKeepsWhatTheParentHas(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		keys := s.putProbes(s.machines[4])
+		s.strict.putContent(scriptKey, newShardFileContent())
+		s.startFullMove()
+		s.runUntilSwitch()
+		s.visitShardFiles(s.machines[5:7], removeFile)
+		s.setRules(matchAll(rpctest.Drop, diskapi.ExportSegment.ID))
+		s.expectBlockedHandoff(scriptKey)
+		child := s.observeTable().Sets[0].ID
+		s.destroyDisks(s.machines[5:]...)
+		s.setRules()
+		s.startAll()
+		time.Sleep(10 * time.Second)
+		if report := s.recoverSet(child, heal.RecoverOptions{}); len(report.Survivors)+len(report.Lost) > 0 || report.IntactCount <= len(keys) {
+			t.Errorf("expected no survivor and over %d intact objects, actual %+v", len(keys), report)
+		}
+		s.waitUntilMoved()
+		s.crash(s.machines[8])
+		s.expectProbes(4, keys)
+		s.readAndList(s.strict)
+	})
+}
