@@ -7,6 +7,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/listing/blockclient"
+	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/s3/s3client"
 )
@@ -80,6 +81,13 @@ func TestNodeThatReachesAllDisksListsDuringAPartialPartition(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPagesDoNotEachWaitForSilentReporters(t *testing.T) {
+	runWithObjects(t, 400, func(_ *testing.T, cluster *testCluster, reference *referenceBucket) {
+		cluster.dropRequests(changefeed.ReportMethod.ID)
+		reference.requirePassWithin(15*time.Second, s3client.ListRequest{MaxKeys: 4})
+	})
 }
 
 func TestOnlyOnePageWaitsForABlockThatDoesNotArrive(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
@@ -55,8 +54,8 @@ type Walker struct {
 	scanPolicy              *hedge.Policy
 	shared                  sharedScans
 	metrics                 struct{ unmatchedDigests, writeBacks prometheus.Counter }
-	// directScanEnds maps the ID of a group whose walkers have failed to the time until which this node scans its disks itself.
-	directScanEnds *lru.Cache[uint64, time.Time]
+	// bypasses has the groups whose disks this node scans itself.
+	bypasses hedge.Bypasses
 }
 
 // NewWalker returns a walker.
@@ -69,7 +68,6 @@ func NewWalker(options Options) *Walker {
 		pagePolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 250 * time.Millisecond, RetryError: diskapi.ErrMoving},
 		blockPolicy: &hedge.Policy{Transport: client.Transport, MinDelay: 400 * time.Millisecond, RetryError: diskapi.ErrMoving},
 	}
-	walker.directScanEnds, _ = lru.New[uint64, time.Time](maxDirectGroups) // It fails only for a size below 1.
 	walker.shared = newSharedScans(walker)
 	factory := promauto.With(options.Registerer)
 	walker.metrics.unmatchedDigests = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_unmatched_digests_total", Help: "Disks that a walk scanned again because their digest matched no other disk's records."})
