@@ -3,6 +3,7 @@ package listing_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"shardwalk/internal/config"
 )
@@ -14,7 +15,10 @@ func runProxyTestWithReusedReports(t *testing.T, test func(*testing.T, *proxyFix
 
 func requireStatusOfPagesBeyondParity(f *proxyFixture, expectedStatus int) {
 	direct, proxied := f.beginPass(f.proxy.index, ""), f.beginPass(f.proxy.index, "")
+	// The second page on a gateway copies the block, whose owner may be among the lost nodes.
 	direct.requireStatus(0, 0)
+	direct.requireStatus(0, 0)
+	time.Sleep(100 * time.Millisecond) // The readahead ends.
 	f.cluster.loseSecondSet()
 	proxied.requireStatus(f.proxy.index, expectedStatus)
 	direct.requireStatus(0, expectedStatus)
