@@ -88,7 +88,10 @@ func TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket(t *testing.T) {
 				m.storage = originals[m]
 			}
 			c.startAll()
-			c.waitUntilReady(returning...)
+			// The nodes are not ready, because they cannot scan the set that has the tables either.
+			for _, m := range returning {
+				c.waitUntil("the disk is healthy", m.process.Load().Heal.IsReady)
+			}
 			c.setFilter(nil)
 			c.expectError(putText(ctx, gateway, name, key), bucket.ErrNotFound)
 		})
