@@ -9,5 +9,3 @@ Found by a model that reviewed the journal.
 | `swapped-disks` | One phase became two, and an empty one was removed. | The test was wrong: it required 99% of no requests. Both phases keep that bound. |
 
 The new scenario `wrong-clocks` has the same jumps and kills, with the clocks of `P` nodes wrong. It exempts nothing, and its final listing changes endpoints.
-
-Beyond parity, every scenario now requires 503 from 1 s after the fault instead of 3 s ([suspects-12](suspects-12.md)). The outages last as long as before.

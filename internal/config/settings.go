@@ -49,7 +49,6 @@ type ListingSettings struct {
 	ForceWalk        bool
 	Rewalk           bool
 	ScanAllDisks     bool
-	ReuseReports     bool
 	ReadaheadBlocks  int
 }
 
@@ -111,7 +110,6 @@ func (s *Settings) GetFields() []Field {
 		{"listing.disk_cache_bytes", "space for listing blocks in a node's cache directory", &s.Listing.DiskCacheBytes},
 		{"listing.force_walk", "serve every page from a fresh walk, without the cache", &s.Listing.ForceWalk},
 		{"listing.rewalk", "refresh a cached block by walking it again instead of revalidating it", &s.Listing.Rewalk},
-		{"listing.reuse_reports", "check the quorums every 2 s instead of for each cached page; faster, but such pages can outlast a set's quorum by 2 s", &s.Listing.ReuseReports},
 		{"listing.scan_all_disks", "scan all disks of a set instead of a quorum with hedging", &s.Listing.ScanAllDisks},
 		{"listing.readahead_blocks", "blocks walked ahead of a lister", &s.Listing.ReadaheadBlocks},
 		{"storage.small_object_bytes", "objects up to this size get twice the parity, so their writes never wait for a slow disk", &s.Storage.SmallObjectBytes},

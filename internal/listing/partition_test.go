@@ -19,7 +19,7 @@ func (c *testCluster) loseSecondSet() {
 }
 
 func TestNoPassEndsBeyondParity(t *testing.T) {
-	runProxyTestWithReusedReports(t, func(t *testing.T, f *proxyFixture) {
+	runProxyTestWithLatency(t, func(t *testing.T, f *proxyFixture) {
 		passes := map[int]*testPass{}
 		for _, client := range []int{0, f.proxy.index} {
 			pass := f.beginPass(f.proxy.index, "d3/")
@@ -43,7 +43,7 @@ func TestNoPassEndsBeyondParity(t *testing.T) {
 }
 
 func TestNoCachedPageFollowsARequestWithoutAQuorum(t *testing.T) {
-	runProxyTestWithReusedReports(t, func(t *testing.T, f *proxyFixture) {
+	runProxyTestWithLatency(t, func(t *testing.T, f *proxyFixture) {
 		clients := []int{0, f.proxy.index}
 		passes := []*testPass{f.beginPass(f.proxy.index, ""), f.beginPass(f.proxy.index, "")}
 		passes[0].requireStatus(0, 0)

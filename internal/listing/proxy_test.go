@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/config"
 	"shardwalk/internal/listing/token"
 	"shardwalk/internal/proxy"
 	"shardwalk/internal/s3/s3client"
@@ -29,13 +28,9 @@ type proxyFixture struct {
 }
 
 func runProxyTest(t *testing.T, test func(*testing.T, *proxyFixture)) {
-	runConfiguredProxyTest(t, nil, test)
-}
-
-func runConfiguredProxyTest(t *testing.T, configure func(*config.ListingSettings), test func(*testing.T, *proxyFixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster(t, configure)
+		cluster := newTestCluster(t, nil)
 		f := &proxyFixture{referenceBucket: cluster.newReference(), frontend: cluster.newFrontend()}
 		f.putNumbered(proxyObjectCount)
 		f.proxy = f.frontend.startProxy(proxy.DefaultMemoryBytes)

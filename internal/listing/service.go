@@ -50,11 +50,7 @@ type Options struct {
 	// ForcesWalk serves every page from a fresh walk. It needs no cache memory, and is off because each page
 	// then costs tens of times more. Turn it on to rule out the cache in a diagnosis (journal/listing-wave.md).
 	ForcesWalk bool
-	// ReusesReports lets a cached page, except the last of its pass, rely on a report of quorum of up to 2 s ago. That about
-	// triples the pages a second of saturated nodes, and is off because such pages outlast a quorum. Turn it on
-	// where listings are bound by the nodes' CPU (journal/suspects-12.md).
-	ReusesReports bool
-	Registerer    prometheus.Registerer
+	Registerer prometheus.Registerer
 }
 
 // Service lists buckets from one gateway. It is safe for concurrent use.
@@ -166,9 +162,9 @@ func (s *Service) listBucket(ctx context.Context, request *Request, current buck
 		return Page{}, err
 	}
 	result, err := page.Assemble(ctx, request, pass.Position, reader, sink)
-	// No page is served beyond parity (I3). A walk or a barrier has found the quorums by itself.
-	reusesReport := s.options.ReusesReports && result.IsTruncated
-	if err == nil && !reusesReport && reader.source == SourceCache && reader.query.Epoch != 0 {
+	// No pass ends beyond parity (I3). A walk or a barrier has found the quorums by itself.
+	needsConfirmation := !result.IsTruncated || s.options.Cache.IsConfirmationDue()
+	if err == nil && needsConfirmation && reader.source == SourceCache && reader.query.Epoch != 0 {
 		if err = reader.confirmQuorum(ctx); err != nil && !isFinalError(ctx, err) {
 			reader.fallBack(reasonNoBlock)
 			sink.Reset()

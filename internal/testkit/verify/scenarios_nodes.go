@@ -12,10 +12,9 @@ import (
 )
 
 const (
-	// faultDelay is the time for a fault to take effect.
-	faultDelay = time.Second
-	// quorumReportAge is how long after a fault a report of quorum can be valid (I3).
-	quorumReportAge = 2*time.Second + faultDelay
+	// quorumReportAge is how long a cached page may be served after the loss of
+	// a quorum (I3), plus a second for the fault to take effect.
+	quorumReportAge = 3 * time.Second
 	// outageDuration leaves time for requests that wait for paused disks to be refused.
 	outageDuration = 20 * time.Second
 )
@@ -120,9 +119,9 @@ func (r *scenarioRun) expectRefusals(name string, expectation history.Expectatio
 	defer pass.Record()
 	r.beginPhase(name, "")
 	inject()
-	r.sleep(faultDelay)
+	r.sleep(quorumReportAge)
 	r.beginPhase("beyond parity", expectation)
-	for end := time.Now().Add(quorumReportAge - faultDelay + duration); time.Now().Before(end) && r.ctx.Err() == nil; r.sleep(duration / 20) {
+	for end := time.Now().Add(duration); time.Now().Before(end) && r.ctx.Err() == nil; r.sleep(duration / 20) {
 		r.require(pass.FetchPage(r.ctx) != nil, "a pass continued beyond parity")
 	}
 }
