@@ -18,6 +18,7 @@ The key and the subject are unchanged, so an earlier `ca.crt` keeps working, wit
 ## Rejected and failed attempts
 
 - Constraints alone. A node's default certificate had all domains, and a client checks every name of a certificate. A new domain would have stopped HAProxy, which sends no server name. A domain is now only in the certificate for a client that asks for it.
+- The same constraints for `shardwalk dev`. A fault harness that moves a local cluster's nodes into network namespaces no longer started, so `dev.crt` also permits the private IPv4 networks.
 - Permitting each host's parent domain or subnet would spare most growths the new file. It was not built, because it permits unrelated hosts.
 
 ## Tests

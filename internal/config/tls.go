@@ -21,8 +21,8 @@ func (s *Secrets) DeriveAuthority() (*authority.Authority, error) {
 	return authority.New(s.DeriveKey(PurposeAuthority))
 }
 
-// EncodeAuthorityCertificate reads the secrets file, and returns the PEM certificate of the private authority for the cluster's current names.
-func (c *Cluster) EncodeAuthorityCertificate() ([]byte, error) {
+// EncodeAuthorityCertificate reads the secrets file, and returns the PEM certificate of the private authority for the cluster's current names and otherNames.
+func (c *Cluster) EncodeAuthorityCertificate(otherNames ...string) ([]byte, error) {
 	secrets, err := LoadSecrets(c.SecretsFile)
 	if err != nil {
 		return nil, err
@@ -31,12 +31,12 @@ func (c *Cluster) EncodeAuthorityCertificate() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return issuer.EncodeCertificate(c.ListEndpointNames()...)
+	return issuer.EncodeCertificate(append(c.ListEndpointNames(), otherNames...)...)
 }
 
 // WriteAuthorityCertificate writes the result of EncodeAuthorityCertificate to path.
-func (c *Cluster) WriteAuthorityCertificate(path string) error {
-	certificate, err := c.EncodeAuthorityCertificate()
+func (c *Cluster) WriteAuthorityCertificate(path string, otherNames ...string) error {
+	certificate, err := c.EncodeAuthorityCertificate(otherNames...)
 	if err != nil {
 		return err
 	}

@@ -58,7 +58,7 @@ func New(seed [32]byte) (*Authority, error) {
 func ListLoopbackNames() []string { return []string{"localhost", "127.0.0.1", "::1"} }
 
 // EncodeCertificate returns the PEM certificate that clients must trust. It is valid only for names, their subdomains and
-// the loopback names, so that a holder of the seed cannot impersonate another host to a client.
+// the loopback names, so that a holder of the seed cannot impersonate another host to a client. A name may be a network in CIDR notation.
 func (a *Authority) EncodeCertificate(names ...string) ([]byte, error) {
 	template := *a.Certificate
 	template.ExtKeyUsage, template.PermittedDNSDomainsCritical = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}, true
@@ -67,6 +67,8 @@ func (a *Authority) EncodeCertificate(names ...string) ([]byte, error) {
 		if address, err := netip.ParseAddr(name); err == nil {
 			address = address.Unmap()
 			template.PermittedIPRanges = append(template.PermittedIPRanges, &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(address.BitLen(), address.BitLen())})
+		} else if _, network, err := net.ParseCIDR(name); err == nil {
+			template.PermittedIPRanges = append(template.PermittedIPRanges, network)
 		} else {
 			template.PermittedDNSDomains = append(template.PermittedDNSDomains, strings.TrimSuffix(name, "."))
 		}

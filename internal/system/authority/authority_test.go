@@ -19,6 +19,8 @@ func TestEncodedCertificateIsValidOnlyForItsNames(t *testing.T) {
 		{"store01", "::1", true},
 		{"10.0.0.1", "10.0.0.1", true},
 		{"fd00::1", "fd00::1", true},
+		{"10.0.0.0/8", "10.7.0.2", true},
+		{"10.0.0.0/8", "192.0.2.1", false},
 		{"store01", "unrelated.example", false},
 		{"store01.example.com", "www.example.com", false},
 		{"store01", "10.0.0.1", false},

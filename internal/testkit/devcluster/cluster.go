@@ -155,7 +155,8 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	if configuration.S3.TLSPrivateAuthority && configuration.S3.TLSCertificateFile == "" {
-		if err := configuration.WriteAuthorityCertificate(c.getCertificatePath(configuration)); err != nil {
+		// Tests move the nodes into network namespaces, and keep this file.
+		if err := configuration.WriteAuthorityCertificate(c.getCertificatePath(configuration), "127.0.0.0/8", "10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16"); err != nil {
 			return err
 		}
 	}
