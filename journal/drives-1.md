@@ -28,6 +28,8 @@ With keys of 1,000 bytes, the third start of an exhausted disk failed. Each star
 
 The last change is safe because no stored cursor can name a boot that has written nothing: a registration, an export and a vote each write first. `TestExhaustedDiskOpensAfterRepeatedStarts` fails without these changes.
 
+The script then held in 2 of 3 runs, on a machine with over 100 runnable threads. In the third the disk was still unready after its 90 s. In five runs with a longer limit the disk was always ready, after 35 to 130 s. The probable cause is the pause after each comparison, which is eight times its duration. Three later runs held.
+
 ## Beside a withheld disk
 
 A model that read the code suspected a deadlock: at 3+1, a withheld disk waits for a quorum, and an exhausted one for deletes. That state exists, with two disks out at a parity of one. A discard would not end it, because the exhausted disk has no room to register the blank one's boot. The set returns without a command once that drive has space (`TestWithheldDiskKeepsItsIndexUntilAnExhaustedOneHasSpace`), so nothing was changed.

@@ -13,3 +13,5 @@
 **Tests.** `TestSnapshotFromJustBeforeAFailedWriteIsNotReady`. The script that showed the bug waits for that node to become ready. In 3 of 3 runs on the fix it stayed `healing`, so the script ended as inconclusive before its replacement.
 
 **Cost.** That of the marks. The limit remains for a machine that is rolled back with its cache directory, or loses power at that moment.
+
+**Why the rest has no fix.** Take two runs in which disks 1 and 2 prepare a write, and nodes 3 and 0 then stop. In the first, disk 0 had prepared it too, and its machine is rolled back to just before that. In the second, the prepare never reached disk 0. Nodes 0 to 2 hold the same bytes in both. The second is a restart beside one failed node, after which node 0 must become ready, so it does in the first too. In both, `status` shows that the set may lose no further disk, and `disk replace` is refused.

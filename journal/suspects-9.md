@@ -15,3 +15,5 @@ Found by an independent model that tested the suspected bugs. It was known as C1
 **On the real programs.** The script with a shrunken tmpfs held in 3 of 3 runs. With ext4 filled by the superuser, listings worked in 3 of 3 runs, and deletes still failed after about 3,000 keys.
 
 **Cost and limits.** Each disk preallocates twice its tables, up to 128 MiB. **Open:** after the superuser has used ext4's reserved blocks, an unprivileged node gets no freed block, so it cannot compact, and deletes end with 507 (`TestDeletesGoOnWithoutFreedBlocks`).
+
+**An attempt at the rest.** The node could reuse the blocks of obsolete files instead of freeing them. An unprivileged process tried that on an ext4 of 256 MiB that root had filled. It could write 1 MiB to a preallocated file, and overwrite it. After it had shortened the file to 300 KiB, it could write only those, and after a truncation to zero nothing. Pebble needs each table to have its exact size, so every reuse would lose blocks, and the deletes would end a little later. Padded tables would need a new disk format, and were not built.

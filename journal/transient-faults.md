@@ -45,6 +45,4 @@ The model that wrote the fixes found the first with the new test. Earlier review
 ## Left as they are
 
 - A read error that outlasts a discard and 30 s more still costs that disk the payloads in the affected journal sectors. The set had a quorum, or an operator had confirmed.
-- L12: bit rot that nothing has read yet counts against the parity. No check can exclude it.
-- L14: a salvage keeps shards and no records. Peers restore those within parity.
-- L15: two damaged blocks at the end of a journal cannot be told from lost writes, so that index is still discarded, but only through `checkDiscard`.
+- [L12](L12.md), [L14](L14.md), [C14](C14.md) and the rest of [L15](L15.md).

@@ -30,6 +30,9 @@ type mutation struct {
 	runsAlone bool
 	// isDeferrable is for a change of the protocol state that need not be synced before the next write. It needs no room in the journal.
 	isDeferrable bool
+	// awaitsNextWrite delays a successful finish until a later write to the journal. Before that, damage in the
+	// mutation's entry would look like a torn write (I12).
+	awaitsNextWrite bool
 	// apply adds the change to the batch. It returns an *rpc.Error, before changing anything, to refuse
 	// the mutation. Any other error takes the disk offline.
 	apply func(*batch) error
@@ -169,12 +172,20 @@ func (d *Disk) countBatchedMutations(mutations []mutation) (count int) {
 func (d *Disk) runBatch(b *batch, mutations []mutation) {
 	err := d.commitMutations(b, mutations)
 	synced := d.view.Load()
+	for _, finish := range b.delayedFinishes {
+		finish(synced, err)
+	}
+	clear(b.delayedFinishes)
+	b.delayedFinishes = b.delayedFinishes[:0]
 	for index := range mutations {
 		switch finished := &mutations[index]; {
 		case err != nil:
 			finished.finish(nil, err)
 		case finished.refusal != nil:
 			finished.finish(nil, finished.refusal)
+		case finished.awaitsNextWrite:
+			b.delayedFinishes = append(b.delayedFinishes, finished.finish)
+			d.queue.signal()
 		default:
 			finished.finish(synced, nil)
 		}
@@ -199,6 +210,8 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 		b.pacer.runSync(func() { size, err = b.journal.Append(b.finishEntry()) })
 		b.checkpoints.journalBytes += int64(size)
 		b.checkpoints.entryBytes += int64(len(b.entry))
+	} else if err == nil && len(b.delayedFinishes) > 0 {
+		b.pacer.runSync(func() { err = b.journal.MarkEnd() })
 	} else if err == nil && b.isHeartbeat {
 		err = b.journal.MarkEnd()
 	}
@@ -231,6 +244,9 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 
 // applyMutations adds mutations to the batch, or sets their refusals.
 func (b *batch) applyMutations(mutations []mutation) error {
+	if len(mutations) == 0 && len(b.delayedFinishes) > 0 { // An end mark needs no room.
+		return nil
+	}
 	entrySize := 0
 	for index := range mutations {
 		entrySize += min(mutations[index].size, minSyncedPayloadSize) + operationOverhead

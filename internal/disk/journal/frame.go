@@ -137,7 +137,13 @@ func scanFrames(content []byte, seed uint64, start Position) scanResult {
 	for index := start.BlockIndex; index*blockSize < len(content); index++ {
 		if header, isIntact := decodeBlockHeader(content, index); isIntact && header.seed == seed && header.end > len(stream) {
 			incomplete, incompleteBlocks = header, append(incompleteBlocks, index)
-			result.hasLostEntries = result.hasLostEntries || header.syncedEnd > len(stream)
+			if header.syncedEnd <= len(stream) {
+				continue
+			}
+			if result.endMarkBlock = 0; header.start == header.end && !result.hasLostEntries {
+				result.endMarkBlock = index
+			}
+			result.hasLostEntries = true
 		}
 	}
 	// One write after the end may be torn. If the block after it is damaged too, that may have held a second write,

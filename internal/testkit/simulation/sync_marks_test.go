@@ -24,7 +24,7 @@ func newMarkingScenario() scenario {
 	return s
 }
 
-// runWithAndWithoutMarks runs test with sync marks, and as the expected failure of the open bug id without them.
+// runWithAndWithoutMarks runs test with and without sync marks. Unless id is empty, it names the open bug that shows without them.
 // That is a machine that has lost power, or was rolled back together with its cache directory.
 func runWithAndWithoutMarks(t *testing.T, id string, test func(*script) (violation error)) {
 	for _, keepsSyncMarks := range []bool{true, false} {
@@ -33,7 +33,7 @@ func runWithAndWithoutMarks(t *testing.T, id string, test func(*script) (violati
 			settings.keepsSyncMarks = keepsSyncMarks
 			var violation error
 			runScript(t, settings, func(s *script) { violation = test(s) })
-			if !keepsSyncMarks {
+			if !keepsSyncMarks && id != "" {
 				knownbug.ReportOutcome(t, id, violation)
 			} else if violation != nil {
 				t.Error(violation)
@@ -181,7 +181,7 @@ func TestCurrentCopiesWithoutSyncMarksFormAQuorumWithAStaleDisk(t *testing.T) {
 }
 
 func TestDamagedLastWriteOnAllDisksNeedsARecovery(t *testing.T) {
-	runWithAndWithoutMarks(t, "suspects-10", func(s *script) error {
+	runWithAndWithoutMarks(t, "", func(s *script) error {
 		const lastKey = "key of the last write"
 		time.Sleep(5 * time.Second)
 		_, err := s.getProcess(4).s3.PutObject(context.Background(), copyBucket, lastKey, nil)
