@@ -10,7 +10,7 @@
 1. A disk kept only the boot with which it had last voted. A peer's cursor can name another one, and an unknown boot is the evidence of a restore (I12).
 2. With a full list of boots, an unknown boot with a low sequence number was taken for an evicted one. The log of a replacement starts again at zero.
 
-**Fix.** A disk keeps each boot that its mark or a peer's cursor names. It learns the latter from the peer's registration and from the coordinator's checkpoints. An unknown boot now always means a loss.
+**Fix.** A disk keeps each boot that its mark or a peer's cursor names. It learns the latter from the peer's registration and from the coordinator's checkpoints. An unknown boot now means a loss, unless the mark is [outdated](durability-1.md).
 
 **Rejected without building it.** Ignoring unknown boots below the sequence number of the last eviction would have extended the second bug to cursors.
 

@@ -87,3 +87,31 @@ func TestReplacedDriveWithManyBootsIsAnOlderCopy(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+// Each mark names a boot that the disk does not know: one that it has evicted, or one of a discarded index.
+func TestOutdatedMarkIsNoEvidenceOfARollback(t *testing.T) {
+	for _, testCase := range []struct {
+		recovery     uint64
+		boot         uint32
+		isRolledBack bool
+	}{{5, 8, false}, {4, 12, false}, {5, 12, true}, {6, 2, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			f, _ := startVotingFixture(t)
+			f.options.SyncMarks = SyncMarkDirectory{FS: vfs.NewMem(), Path: "/cache"}
+			f.closeHost()
+			f.openHost()
+			f.mutate(func(b *batch) {
+				b.editState().FinishedRecovery, b.editState().VotedBoot = testCase.recovery, testCase.boot
+			})
+			f.requireSuccess(f.getDisk().writeSyncMark(diskapi.Cursor{BootID: 1, Sequence: 1000}))
+			f.mutate(func(b *batch) { b.editState().FinishedRecovery, b.editState().VotedBoot = 5, 10 })
+			f.closeHost()
+			f.openHost()
+			if actual := f.getDisk().inspectRecovery().IsRolledBack; actual != testCase.isRolledBack {
+				t.Errorf("expected %+v, actual isRolledBack=%t", testCase, actual)
+			}
+			f.closeHost()
+			time.Sleep(time.Second)
+		})
+	}
+}
