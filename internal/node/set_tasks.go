@@ -15,7 +15,7 @@ const (
 	// firstSetTaskDelay gives the sets time to form their quorums after a start.
 	firstSetTaskDelay = 30 * time.Second
 	setTaskInterval   = 10 * time.Minute
-	// A repair after a change of the table is repeated after copyRepairDelay, and then after twice the previous delay.
+	// A repair after a change of the table is repeated after copyRepairDelay, and then after twice the previous delay, up to firstSetTaskDelay.
 	copyRepairDelay = time.Second
 )
 
@@ -41,6 +41,7 @@ func (c *Core) runSetTasks(ctx context.Context) {
 }
 
 // followSetChanges repairs the copies of bucket records after each switch of a move, which changes the sets that must hold them.
+// It also does so after each cold start and recovery, since an upgrade or a recovered set may lack some.
 func (c *Core) followSetChanges(ctx context.Context) {
 	placement := c.Client.Layout.GetPlacement()
 	for {
@@ -51,8 +52,8 @@ func (c *Core) followSetChanges(ctx context.Context) {
 		}
 		previous := placement
 		placement = c.Client.Layout.GetPlacement()
-		isRepaired := slices.EqualFunc(previous.Sets, placement.Sets, func(a, b layout.Set) bool { return a.ID == b.ID })
-		for delay := copyRepairDelay; !isRepaired && delay < setTaskInterval && timing.Sleep(ctx, delay); delay *= 2 {
+		isRepaired := previous.GetHistoryID() == placement.GetHistoryID() && slices.EqualFunc(previous.Sets, placement.Sets, func(a, b layout.Set) bool { return a.ID == b.ID })
+		for delay := copyRepairDelay; !isRepaired && timing.Sleep(ctx, delay); delay = min(2*delay, firstSetTaskDelay) {
 			isRepaired = c.repairBucketCopies(ctx) == nil
 		}
 	}
