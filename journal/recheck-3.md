@@ -24,4 +24,4 @@ The first fix removed the dial, on the assumption that the real nodes call often
 
 ## Cost
 
-While an added node of a copy is down, its counterpart in the original logs refused handshakes.
+Until a copy has [recorded its new hosts](tables-1.md), and while one of its added nodes is down, that node's counterpart in the original logs refused handshakes.

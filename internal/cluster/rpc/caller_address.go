@@ -40,7 +40,7 @@ func (e *Endpoint) checkCaller(caller peerIdentity, source net.Addr, hasDialedFo
 			errPeerRefused, caller.node, caller.address)
 	case callingPeer.isVerifiedProcess(caller):
 		return nil
-	case isUnknown || strings.EqualFold(caller.address, callingPeer.getFormerAddress()):
+	case isUnknown || !hasDialedFormerAddress && strings.EqualFold(caller.address, callingPeer.getFormerAddress()):
 		expected = caller.address
 	}
 	probed, err := e.probeIdentity(caller.node, expected)

@@ -72,6 +72,18 @@ func TestCopyIsRefusedAtAFormerAddress(t *testing.T) {
 	}
 }
 
+// Node 1 of a copy runs on the machine from which the original's node 1 has moved.
+func TestCopyOnAFormerMachineIsRefused(t *testing.T) {
+	listeners, addresses := openListeners(t, 4)
+	_ = listeners[2].Close()
+	original := startNode(t, Config{Addresses: addresses[:2]}, listeners[0])
+	original.SetFormerAddress(1, addresses[3])
+	startNode(t, Config{Node: 1, Addresses: addresses[:2]}, listeners[1])
+	copied := startNode(t, Config{Node: 1, Addresses: addresses[2:]}, listeners[3])
+	copied.SetFormerAddress(0, addresses[0])
+	expectRefusalAsCopy(t, copied, original)
+}
+
 // A copy of node 1 has the original's cluster file, and so declares an address at which it does not listen.
 func TestCopyWithTheOriginalHostNamesIsRefused(t *testing.T) {
 	for _, name := range []string{"the original runs", "the original is stopped", "the callee's file lacks the node"} {

@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/disk"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/rebalance/planner"
+	"shardwalk/internal/system/timing"
 )
 
 // maxProposalCount bounds the attempts of a command whose table keeps losing to those of the coordinator.
@@ -66,6 +67,22 @@ func (s *Service) CancelMoves(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// RecordRename returns once the table has the name and address of renamed for this node, or ctx has ended. The node's
+// drives must have had its entry, so that no machine from an outdated cluster file takes over an index.
+func (s *Service) RecordRename(ctx context.Context, renamed layout.Member) {
+	// A restored copy decides nothing before its cold start.
+	for ; ctx.Err() == nil && s.layout.GetPlacement().Nodes[s.options.Node].Name != renamed.Name; timing.Sleep(ctx, minExchangeInterval) {
+		if s.waitForColdStart(ctx) != nil {
+			continue
+		}
+		_ = s.updateTable(ctx, func(next *layout.Table) error { // The loop repeats it.
+			member := &next.Nodes[s.options.Node]
+			member.Name, member.Host, member.S3Port, member.RPCPort = renamed.Name, renamed.Host, renamed.S3Port, renamed.RPCPort
+			return nil
+		})
+	}
 }
 
 // updateTable decides a successor of the newest table, which edit has changed.

@@ -212,3 +212,45 @@ func TestReplacedDriveKeepsTheHistoryID(t *testing.T) {
 		}
 	})
 }
+
+// Nodes 4 and 5 restart without a link to the table nodes from firstUnreachable on. The gateway reaches every node.
+func TestRestartedDisksCommitInAPartialPartition(t *testing.T) {
+	for _, firstUnreachable := range []layout.NodeIndex{2, 0} {
+		t.Run(fmt.Sprint("firstUnreachable=", firstUnreachable), func(t *testing.T) {
+			runScript(t, newQuietScenario(topologyTwoGroups), func(s *script) {
+				s.setRules(func(envelope rpctest.Envelope) rpctest.Action {
+					if low, high := min(envelope.From, envelope.To), max(envelope.From, envelope.To); low >= firstUnreachable && low < 4 && (high == 4 || high == 5) {
+						return rpctest.Drop
+					}
+					return rpctest.Deliver
+				})
+				s.crashMachines(s.machines[4:6]...)
+				s.startAll()
+				time.Sleep(3 * time.Second)
+				s.putIntoLastSet(s.getProcess(8), copyBucket)
+			})
+		})
+	}
+}
+
+func TestRenamesOfAddedNodesReachEveryTable(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		s.startSplit()
+		s.waitUntilMoved()
+		s.crashMachines(s.machines...)
+		s.startAll()
+		var renames sync.WaitGroup
+		for node := 5; node < len(s.machines); node++ {
+			renames.Go(func() {
+				s.getProcess(node).Moves.RecordRename(context.Background(), layout.Member{Name: fmt.Sprint("renamed", node), Host: "moved"})
+			})
+		}
+		renames.Wait()
+		s.waitUntilReady(s.machines...)
+		for node, member := range s.getPlacement(0).Nodes[5:] {
+			if member.Name != fmt.Sprint("renamed", node+5) || member.Host != "moved" || len(member.Drives) == 0 {
+				t.Errorf("node %d: expected its new name and host with its drives, actual %+v", node+5, member)
+			}
+		}
+	})
+}
