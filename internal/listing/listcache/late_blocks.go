@@ -3,13 +3,31 @@ package listcache
 import (
 	"errors"
 	"time"
+
+	"shardwalk/internal/cluster/hedge"
 )
 
 // lateBlockLifetime outlasts the fetch that a page has waited for.
 const lateBlockLifetime = 15 * time.Second
 
+// coldPageRoundTrips counts the consecutive calls of a page that needs an epoch, boundaries, a new block and a report.
+const coldPageRoundTrips = 10
+
 // ErrBlockLate means that a recent page has waited for the same block in vain. The caller walks instead.
 var ErrBlockLate = errors.New("the block has recently timed out")
+
+// EstimatePageTimeout returns how long a page should wait for its blocks at the current round trip. While all calls are
+// slow, a fallback would only add walks (I19). It is zero without a quorum, because unanswered pings raise the round trip too.
+func (c *Cache) EstimatePageTimeout() time.Duration {
+	for _, group := range c.client.Layout.GetPlacement().Groups() {
+		for _, set := range group.Sets {
+			if !c.client.ReachesQuorum(set) {
+				return 0
+			}
+		}
+	}
+	return min(hedge.ComputeLateTime(coldPageRoundTrips*c.client.Transport.GetRoundTrip(), 0), FetchMethod.Timeout)
+}
 
 // SkipLateBlock makes Get fail at once for the block at which it last failed for query, until that block arrives or
 // lateBlockLifetime ends. Its owners may lack a quorum, and each of its pages would then wait for the whole timeout.

@@ -184,22 +184,8 @@ func (b *Barrier[C]) exchangeInTime(ctx context.Context, queries []Query[C], sta
 	return results, err
 }
 
-// withTimeout calls getTimeout again whenever its result has elapsed, because the latency may have risen meanwhile.
 func (b *Barrier[C]) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	startTime := time.Now()
-	timer := time.AfterFunc(MinTimeout, func() {
-		defer cancel()
-		for {
-			if remaining := b.getTimeout() - time.Since(startTime); remaining <= 0 || !timing.Sleep(ctx, remaining) {
-				return
-			}
-		}
-	})
-	return ctx, func() {
-		timer.Stop()
-		cancel()
-	}
+	return timing.WithExtensibleTimeout(ctx, time.Now(), MinTimeout, b.getTimeout)
 }
 
 // probeFeed tests whether the feed has recovered. Only a refreshed copy shows that: one that was made during
