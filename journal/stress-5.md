@@ -9,6 +9,9 @@
 **Tests.** `TestLongQueueThatDrainsInTimeIsNotCut` and `TestStandingQueueDoesNotShortenTheTimeoutOfAnotherKey` fail without the fix. The script with two keys had no early refusal in 3 of 3 runs,
 although two thirds of the other key's PUTs reached the ordinary timeout of 5 s on the loaded machine.
 
-**Still open.** The script with 1,000 writers failed in 2 of 2 runs. The machine served 506 and 657 PUTs a second, so waits exceeded 1.2 s, and 55% and 46% were refused. `TestKnownBugSlowClosedLoopIsCut` shows that.
+**The rest.** Once its waits exceeded 1.2 s, a closed loop was still cut, and its retries kept the cut going. A cut now needs a flow that grows by a sixteenth while its queue is standing.
+Clients that retry refusals look like an open loop, so each cut also ends: after 1 s, and twice as late each time it recurs.
+`TestSlowClosedLoopIsNotCut` and `TestCutOfAGrowingClosedLoopEnds` fail without that. The first form of the latter did not, because simultaneous completions emptied its queue.
+In alternating runs the script with 1,000 writers lost 0%, 54% and 44% before, and nothing in 3 of 3 runs after, at latencies of up to 2.1 s. The script with two keys held in 4 of 4.
 
-**Cost.** During the first 1.2 s of a burst, a queue may reach its full length.
+**Cost.** At the start of a burst and after each cut, a queue may reach its full length. That was not measured on separate servers.

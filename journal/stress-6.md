@@ -11,3 +11,6 @@ of 64 keys fit into the pool. So a batch whose keys succeed slowly raises its co
 In two runs of the script on a loaded machine, 2 and 3 of 49 batches completed, and no key got `ServiceUnavailable`. The script still exits with 1: it expects half of the batches, which those drives cannot delete in 45 s.
 
 **Cost.** A batch can take 55 s. The keys of batches are exempt from the cut of standing queues.
+
+**Later runs.** On a loaded machine, 2 of 49, 2 of 49 and 5 of 52 batches completed. In one of those runs 510 keys got `ServiceUnavailable`, which was not traced.
+Half of the batches are 24,000 keys, which take 133 s at the 180 deletes a second of those drives, so no order of admission meets the script's bound within the documented 55 s.
