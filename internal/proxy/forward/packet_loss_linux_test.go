@@ -5,12 +5,14 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"net/netip"
 	"os"
 	"syscall"
 	"testing"
 	"time"
 
+	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/testkit/faults"
 )
 
@@ -51,4 +53,22 @@ func TestClosedReceiveWindowDoesNotFailAWrite(t *testing.T) {
 	request := httptest.NewRequest(http.MethodPut, "/bucket/key", newSizedBody(bodySize, func(int) error { return nil }))
 	request.ContentLength = bodySize
 	requireNoError(t, newTestForwarder(t, NewTransport(nil), endpoint).Forward(httptest.NewRecorder(), request))
+}
+
+func TestSmallWriteIsRetransmittedIfItsNodeSeesTheDelay(t *testing.T) {
+	for _, appliesOffset := range []bool{false, true} {
+		forwarder := newTestForwarder(t, NewTransport(nil), startNode(t, func(writer http.ResponseWriter, _ *http.Request) {
+			if appliesOffset {
+				writer.Header().Set(presence.OffsetHeader, "applied")
+			}
+		}))
+		var connection *guardedConnection
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection = info.Conn.(*guardedConnection) }})
+		for index, expected := range []bool{true, !appliesOffset} {
+			requireNoError(t, forwarder.Forward(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodDelete, "/bucket/key", nil)))
+			if actual := connection.limitsRetransmission.Load(); actual != expected {
+				t.Errorf("appliesOffset=%t, write %d: expected limitsRetransmission=%t, actual %t", appliesOffset, index, expected, actual)
+			}
+		}
+	}
 }

@@ -169,3 +169,25 @@ func TestSilentNodeBehindALoadBalancerIsGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestToAReplacedSilentNodeIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		forwarder := newTestForwarder(t, hostTransport{
+			"paused": modelTransport{serve: func(request *http.Request) (io.ReadCloser, error) {
+				timing.Sleep(request.Context(), 10*time.Second)
+				return http.NoBody, request.Context().Err()
+			}},
+			"healthy": modelTransport{answersChecks: true},
+		}, "http://paused")
+		time.AfterFunc(3*time.Second, func() { _ = forwarder.endpoints.Clients[0].SetEndpoint("http://healthy") })
+		if err := forwarder.Forward(httptest.NewRecorder(), httptest.NewRequest(http.MethodDelete, "/bucket/key", nil)); !errors.Is(err, errNoResponse) {
+			t.Errorf("expected error %v, actual %v", errNoResponse, err)
+		}
+	})
+}
+
+type hostTransport map[string]http.RoundTripper
+
+func (h hostTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	return h[request.URL.Host].RoundTrip(request)
+}

@@ -58,7 +58,7 @@ func (s *Store) raiseModifiedTime(summary *record.Summary, write *quorum.Write) 
 
 // HasUniqueDate reports whether the second of the object's time tells it from the earlier versions of its key.
 func (i *Info) HasUniqueDate() bool {
-	return i.ModifiedMillis%millisPerSecond != sharedSecondMillis && i.EndMillis == 0
+	return i.ModifiedMillis%millisPerSecond != sharedSecondMillis
 }
 
 // readModifiedMillis is chooseModifiedMillis for a write that has lasted for so long that the disks may have forgotten the key.

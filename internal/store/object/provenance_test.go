@@ -130,3 +130,34 @@ func TestDateIsUniqueUnlessTwoVersionsShareIt(t *testing.T) {
 		}
 	})
 }
+
+func TestBufferedUploadHasItsStartTime(t *testing.T) {
+	runDefaultFixture(t, func(f *fixture) {
+		body, expected := newBody(newData(1<<20)), time.Now().Unix()-60
+		body.Age = time.Minute
+		_, err := f.store.Put(f.Context(), testBucket, "key", nil, body)
+		if f.check(err); f.readModifiedSeconds("key") != expected {
+			f.Errorf("expected the time %d, actual %d", expected, f.readModifiedSeconds("key"))
+		}
+	})
+}
+
+// The first attempt loses to a write that commits 1 s after its reservation, and so would each further one.
+func TestRestartedSelfCopyWaitsForASlowWrite(t *testing.T) {
+	runDefaultFixture(t, func(f *fixture) {
+		f.put("key", newData(1))
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		writers.Go(func() {
+			for range 2 * maxRewriteAttempts {
+				ctx := presence.WithSigningTime(presence.NewContext(f.Context(), silentClient(time.Now())), time.Now().Add(-time.Minute))
+				if _, err := f.store.Put(ctx, testBucket, "key", nil, newBody(newData(2))); err != nil {
+					f.Error(err)
+				}
+			}
+		})
+		time.Sleep(100 * time.Millisecond)
+		_, err := f.store.Copy(f.Context(), testBucket, "key", newCopy("key", "copied", func() {}))
+		f.check(err)
+	})
+}

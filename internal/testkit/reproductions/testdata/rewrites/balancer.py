@@ -1,0 +1,1 @@
+../tools/balancer.py

@@ -1,0 +1,23 @@
+# rewrites-1: six regressions and a gap of the write fixes
+
+Also rewrites-2 to rewrites-7. No release had the regressions.
+
+**Found by** an independent model that tried to break those fixes.
+
+| id | fix that caused it | symptom | cause | fix | test besides the script |
+| --- | --- | --- | --- | --- | --- |
+| 1 | [interfaces-1](interfaces-1.md) | Behind nginx, [clients-3](clients-3.md) returned. | The node saw a buffered upload only at its end. | nginx sends the request's duration, and the object is dated by it. | `TestBufferedUploadHasItsStartTime` |
+| 2 | the same | A PUT that outlasts its presigned URL or 15 minutes gets 403. | The same. | None. | |
+| 3 | [requests-3](requests-3.md) | A long upload's object could not be resumed by date, and counted as modified since the second of its end. | Nearly every long upload of a new key spans a purge. | `If-Range` ignores the end, and only dates before it count. | `TestDatesOfAnUploadThatSpannedAPurge` |
+| 4 | interfaces-1, [A12](A12.md) | With slow client clocks, half of the copies onto a busy key failed. | Each PUT waited 1 s, and the copy read its source after 250 ms. | A restarted copy waits in full, and so does an overtaken forwarded write for its successor. | `TestRestartedSelfCopyWaitsForASlowWrite` |
+| 5 | [consistency-1](consistency-1.md) | After congestion, a late retransmission still replaced a later PUT. | The kernel always sends its first retransmission, here after 3 s. | If that timeout is high, the proxy resets the connection before it. | |
+| 6 | [X3](X3.md) | Requests to a silent node hung once it was replaced. | Their checks went to the replacement. | A request checks the address that it was sent to. | `TestRequestToAReplacedSilentNodeIsGivenUp` |
+| 7 | consistency-1 | On a saturated link, 2% of small PUTs got 503. | Two lost packets ended the connection. | A node reports that the header of [L5](L5.md) applies, and small writes to it then need no timeout. | `TestSmallWriteIsRetransmittedIfItsNodeSeesTheDelay` |
+
+The scripts of all but 2 held in 3 of 3 runs.
+
+**What remains.** Of 2, everything; its script is an expected failure. The node cannot check a signature against the duration of row 1, because any client could send that header.
+A ticket from the preflight would work, but lets the holder of a URL use it after its expiry, and was not built. Undoing the buffering would bring back a silent loss.
+Of 5, by reading: a proxy that is also paused, or a smoothed round trip above half of the client's timeout.
+
+**Cost.** One more header on each small forwarded write's response.
