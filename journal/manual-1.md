@@ -12,4 +12,4 @@ Found by an independent model that tested the procedures of the manual.
 
 **Tests.** `TestNodeThatRunsThroughARestoreForgetsItsBuckets` fails in all three cases without the fix. `TestReplacedDriveKeepsTheHistoryID` covers ordinary use. The script held in 3 of 3 runs.
 
-**Cost.** A drive that was offline during a cold start causes another when it returns to such a node, and listings walk their blocks again. So does a replaced drive, if one node holds that whole set.
+**Cost.** If one node holds that whole set, a replaced or late drive causes a cold start, and listings walk their blocks again. At first every late drive did: see [tables-7](tables-7.md).

@@ -6,10 +6,10 @@ Found by an independent model that tested the procedures of the manual.
 
 **Cause.** The check read the parent of a handoff, but not the children of a move before its switch.
 
-**Fix.** It also reads each child's copies. An object that they make whole counts as intact, and one whose copy does not answer is kept. The report says that the move must finish.
+**Fix.** It also reads the copies of the object's child ([tables-5](tables-5.md)). An object that they make whole counts as intact, and one whose copy does not answer is kept. The report says that the move must finish.
 
 **Rejected try.** A refusal during every copy would keep the wrong list, from which an operator deletes or uploads by hand.
 
 **Tests.** `TestRecoveryKeepsAnObjectThatAMoveHasCopied` fails without the fix. The script held in 3 of 3 runs, and once with `--delete-lost`.
 
-**Cost and limits.** One more read for each lost object and child. Such an object fails to read until the switch, and `cluster cancel` or a new plan still drops its copies.
+**Cost and limits.** One more read for each lost object. Such an object fails to read until the switch, and `cluster cancel` or a new plan still drops its copies.

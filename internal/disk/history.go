@@ -35,6 +35,7 @@ func (h *Host) publishDisk(opened *directory, d *Disk, err error) {
 			d = nil
 		}
 	}
+	opened.wasOnline = opened.wasOnline || d != nil
 	h.setDirectoryState(opened, d, err)
 }
 
@@ -49,3 +50,6 @@ func (d *Disk) IsFirstBoot() bool { return len(d.view.Load().state.PastBoots) ==
 
 // IsRoot reports whether the disk is in the top directory of its drive.
 func (d *Disk) IsRoot() bool { return d.options.subdirectoryID == nil }
+
+// IsReopened reports whether the path has had an online disk since the node started. Only the check of SetOpenCheck may call it.
+func (d *Disk) IsReopened() bool { return d.directory.wasOnline }

@@ -49,10 +49,16 @@ func (s *shardSource) addResult(failures *shardFailures, disk layout.DiskIndex, 
 		}
 	case err == nil:
 		failures.damaged = failures.damaged.Without(disk)
-	case isDamage(err) && !errors.Is(err, diskapi.ErrReadFailed):
+	case isDamage(err) && !errors.Is(err, diskapi.ErrReadFailed), errors.Is(err, diskapi.ErrOffline) && s.isCopiedWithinDrive(disk):
 		failures.uncertainParents = failures.uncertainParents.Without(disk)
 	}
 	return readsParent
+}
+
+// isCopiedWithinDrive reports whether the second source is an unfinished copy on the drive of the first. It is offline
+// for a while after that drive was replaced, and has nothing then.
+func (s *shardSource) isCopiedWithinDrive(index layout.DiskIndex) bool {
+	return s.parent.ID > s.set && s.parent.Disks[index].Drive == s.store.layout.GetPlacement().GetSet(s.set).Disks[index].Drive
 }
 
 func (s *shardSource) startParentBlockRead(index layout.DiskIndex, file diskapi.SegmentID, stripe erasure.Stripe, results chan<- blockResult) {

@@ -200,6 +200,24 @@ func TestRestoredDriveOfARunningNodeChangesTheHistoryID(t *testing.T) {
 	})
 }
 
+func TestDriveThatMissedTheStartKeepsTheHistoryID(t *testing.T) {
+	for node := range 2 {
+		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+			late := s.machines[node]
+			s.crashMachines(s.machines...)
+			s.requireNoError(late.storage.Rename(late.paths[0], "/unmounted"))
+			s.startAll()
+			time.Sleep(10 * time.Second)
+			expected := s.getPlacement(0).GetHistoryID()
+			s.requireNoError(late.storage.Rename("/unmounted", late.paths[0]))
+			s.waitUntilReady(s.machines...)
+			if time.Sleep(time.Second); s.getPlacement(0).GetHistoryID() != expected {
+				t.Errorf("node %d: expected history id %d, actual %d", node, expected, s.getPlacement(0).GetHistoryID())
+			}
+		})
+	}
+}
+
 func TestReplacedDriveKeepsTheHistoryID(t *testing.T) {
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		expected := s.getPlacement(0).GetHistoryID()

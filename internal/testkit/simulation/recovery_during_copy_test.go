@@ -3,6 +3,8 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,5 +63,48 @@ func TestRecoveryWithoutSurvivorsKeepsWhatTheParentHas(t *testing.T) {
 		s.crash(s.machines[8])
 		s.expectProbes(4, keys)
 		s.readAndList(s.strict)
+	})
+}
+
+// The new disks copy again from directories that the sibling has taken over, and get its copy of the later decision.
+func TestRecoveryWithoutSurvivorsRestoresALaterBucket(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		ctx, gateway := context.Background(), s.getProcess(4)
+		for number := range 16 {
+			_, err := gateway.s3.PutObject(ctx, copyBucket, fmt.Sprint("large", number), newShardFileContent())
+			s.requireNoError(err)
+		}
+		s.startSplit()
+		s.runUntilSwitch()
+		s.visitShardFiles(s.machines[5:7], removeFile)
+		s.setRules(matchAll(rpctest.Drop, diskapi.ExportSegment.ID))
+		s.expectBlockedHandoff("large")
+		child, name := s.getPlacement(5).GetDisks(5)[0].Set, "later"
+		for gateway.Client.Layout.LocateSet(0, name) != child {
+			name += "x"
+		}
+		s.requireNoError(gateway.Buckets.Create(ctx, name))
+		s.destroyDisks(s.machines[5:]...)
+		s.setRules()
+		s.startAll()
+		time.Sleep(10 * time.Second)
+		s.recoverSet(child, heal.RecoverOptions{})
+		s.requireNoError(putText(ctx, gateway, name, "key"))
+	})
+}
+
+func TestRecoveryDeletesObjectsThatNoChildHasCopied(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		keys := s.putNumberedProbes(4, "key", 20)
+		s.setRules(matchAll(rpctest.Hold, diskapi.ExportRecords.ID))
+		s.changeNodes(s.machines[5:6], nil)
+		time.Sleep(500 * time.Millisecond)
+		for node := range 3 {
+			s.emptyDisks(s.machines[node])
+		}
+		lost := s.recoverSet(0, heal.RecoverOptions{DryRun: true}).Lost
+		if len(lost) < len(keys) || slices.ContainsFunc(lost, func(item heal.LostObject) bool { return item.HasReadErrors }) {
+			t.Errorf("expected at least %d lost objects without read errors, actual %+v", len(keys), lost)
+		}
 	})
 }
