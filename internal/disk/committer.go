@@ -205,14 +205,16 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 	}
 	start := time.Now()
 	hasWrites, err := b.seal(previous)
-	if err == nil && hasWrites {
+	switch {
+	case err != nil:
+	case hasWrites:
 		var size int
 		b.pacer.runSync(func() { size, err = b.journal.Append(b.finishEntry()) })
 		b.checkpoints.journalBytes += int64(size)
 		b.checkpoints.entryBytes += int64(len(b.entry))
-	} else if err == nil && len(b.delayedFinishes) > 0 {
+	case len(b.delayedFinishes) > 0:
 		b.pacer.runSync(func() { err = b.journal.MarkEnd() })
-	} else if err == nil && b.isHeartbeat {
+	case b.isHeartbeat:
 		err = b.journal.MarkEnd()
 	}
 	if err != nil {
