@@ -7,7 +7,7 @@ import (
 )
 
 func newCertificateCommand() *cobra.Command {
-	var clusterPath string
+	var clusterPath, domains string
 	command := &cobra.Command{
 		Use:   "certificate",
 		Short: "Print the certificate of the cluster's private authority, which clients must trust",
@@ -21,6 +21,9 @@ It is valid only for the hosts and domains that the cluster file has now. Print 
 			if err != nil {
 				return err
 			}
+			if err := cluster.S3.Domains.AddNames(domains); err != nil {
+				return err
+			}
 			certificate, err := cluster.EncodeAuthorityCertificate()
 			if err == nil {
 				_, err = command.OutOrStdout().Write(certificate)
@@ -29,5 +32,6 @@ It is valid only for the hosts and domains that the cluster file has now. Print 
 		},
 	}
 	addClusterFlag(command, &clusterPath)
+	command.Flags().StringVar(&domains, "s3-domains", "", "further names to cover, such as those that servers get from this flag")
 	return command
 }

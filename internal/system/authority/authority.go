@@ -69,7 +69,7 @@ func (a *Authority) EncodeCertificate(names ...string) ([]byte, error) {
 			template.PermittedIPRanges = append(template.PermittedIPRanges, &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(address.BitLen(), address.BitLen())})
 		} else if _, network, err := net.ParseCIDR(name); err == nil {
 			template.PermittedIPRanges = append(template.PermittedIPRanges, network)
-		} else {
+		} else if !strings.Contains(name, "..") { // A node's name need not be a host name.
 			template.PermittedDNSDomains = append(template.PermittedDNSDomains, strings.TrimSuffix(name, "."))
 		}
 	}
@@ -94,7 +94,7 @@ func (a *Authority) IssueCertificate(now time.Time, names ...string) (*tls.Certi
 		if address := net.ParseIP(name); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
 		} else {
-			template.DNSNames = append(template.DNSNames, name)
+			template.DNSNames = append(template.DNSNames, strings.TrimSuffix(name, "."))
 		}
 	}
 	leaf, err := signCertificate(template, a.Certificate, key, a.key)

@@ -17,6 +17,8 @@ func TestEncodedCertificateIsValidOnlyForItsNames(t *testing.T) {
 		{"Store_01.example.com.", "store_01.example.com", true},
 		{"store01", "results.localhost", true},
 		{"store01", "::1", true},
+		{"store01.example.com.", "store01.example.com.", true},
+		{"rack..1", "localhost", true},
 		{"10.0.0.1", "10.0.0.1", true},
 		{"fd00::1", "fd00::1", true},
 		{"10.0.0.0/8", "10.7.0.2", true},

@@ -51,12 +51,12 @@ func runScript(t *testing.T, path string) error {
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
 	// Some scripts run a node as another user, who cannot enter t.TempDir.
-	temporaryDirectory, err := os.MkdirTemp("", "")
+	temporaryDirectory, err := os.MkdirTemp("", "") //nolint:usetesting // See above.
 	if err != nil {
 		t.Fatal(err)
 	}
 	// The script's mounts end with its namespace.
-	defer os.RemoveAll(temporaryDirectory)
+	defer func() { _ = os.RemoveAll(temporaryDirectory) }()
 	const launcher = `chmod 755 "$TMPDIR" && ip link set lo up || exit 2; python3 "$1"`
 	command := exec.CommandContext(ctx, "unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "--net", "--mount", "bash", "-c", launcher, "-", filepath.Join(sourceDirectory, "internal/testkit/reproductions", path))
 	command.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory, "SHARDWALK_BIN="+devtest.BuildExecutable(t), "SHARDWALK_SOURCE="+sourceDirectory, "AWS_EC2_METADATA_DISABLED=true", "PYTHONDONTWRITEBYTECODE=1")
