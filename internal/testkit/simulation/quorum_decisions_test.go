@@ -156,6 +156,26 @@ func TestIntactRetiredDiskRestoresService(t *testing.T) {
 	}
 }
 
+// Disk 3 has healed from a restore. While it is cut off, the restore of disk 1 brings back a cursor into the log that disk 3 has lost.
+func TestRetiredDiskIsNoOlderCopyBecauseOfAHealedLoss(t *testing.T) {
+	runScript(t, newRetiringScenario(4, 1), func(s *script) {
+		backup := s.backUp(3)
+		s.strict.putObject(scriptKey)
+		time.Sleep(5 * time.Second)
+		peerBackup := s.backUp(1)
+		s.replaceAndHeal(3, backup)
+		time.Sleep(5 * time.Second)
+		s.network.Partition([]layout.NodeIndex{3}, []layout.NodeIndex{0, 1, 2, 4})
+		s.waitUntil("disk 3 is retired", func() bool { return s.isRetired(3, 1) })
+		s.replaceAndHeal(1, peerBackup)
+		s.destroyDisks(s.machines[0])
+		s.network.Heal()
+		s.startAll()
+		s.waitUntilReady(s.machines...)
+		s.readFromEveryQuorum()
+	})
+}
+
 func TestClockJumpDoesNotBlockWrites(t *testing.T) {
 	for _, wrongCount := range []int{1, 4} {
 		t.Run(fmt.Sprint("wrongCount=", wrongCount), func(t *testing.T) {
