@@ -12,9 +12,10 @@ Also rewrites-2 to rewrites-7. No release had the regressions.
 | 4 | interfaces-1, [A12](A12.md) | With slow client clocks, half of the copies onto a busy key failed. | Each PUT waited 1 s, and the copy read its source after 250 ms. | A restarted copy waits in full, and so does an overtaken forwarded write for its successor. | `TestRestartedSelfCopyWaitsForASlowWrite` |
 | 5 | [consistency-1](consistency-1.md) | After congestion, a late retransmission still replaced a later PUT. | The kernel always sends its first retransmission, here after 3 s. | If that timeout is high, the proxy resets the connection before it. | |
 | 6 | [X3](X3.md) | Requests to a silent node hung once it was replaced. | Their checks went to the replacement. | A request checks the address that it was sent to. | `TestRequestToAReplacedSilentNodeIsGivenUp` |
-| 7 | consistency-1 | On a saturated link, 2% of small PUTs got 503. | Two lost packets ended the connection. | A node reports that the header of [L5](L5.md) applies, and small writes to it then need no timeout. | `TestSmallWriteIsRetransmittedIfItsNodeSeesTheDelay` |
+| 7 | consistency-1 | On a saturated link, 2% of small PUTs got 503. | Two lost packets ended the connection. | A node reports that the header of [L5](L5.md) applies, and small writes to it then need no timeout, except the first of a connection. | `TestSmallWriteIsRetransmittedIfItsNodeSeesTheDelay` |
 
-The scripts of all but 2 held in 3 of 3 runs.
+The scripts of all but 2 held in 3 of 3 runs. The first fix of 7 also exempted new connections, and assumed a delay of 64 s after a lost handshake packet.
+The history harness then found a write that was refused although nobody else wrote its key.
 
 **What remains.** Of 2, everything; its script is an expected failure. The node cannot check a signature against the duration of row 1, because any client could send that header.
 A ticket from the preflight would work, but lets the holder of a URL use it after its expiry, and was not built. Undoing the buffering would bring back a silent loss.

@@ -64,7 +64,10 @@ func TestSmallWriteIsRetransmittedIfItsNodeSeesTheDelay(t *testing.T) {
 		}))
 		var connection *guardedConnection
 		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection = info.Conn.(*guardedConnection) }})
-		for index, expected := range []bool{true, !appliesOffset} {
+		for index, expected := range []bool{true, !appliesOffset, true} {
+			if index == 2 {
+				forwarder.endpoints.Close()
+			}
 			requireNoError(t, forwarder.Forward(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodDelete, "/bucket/key", nil)))
 			if actual := connection.limitsRetransmission.Load(); actual != expected {
 				t.Errorf("appliesOffset=%t, write %d: expected limitsRetransmission=%t, actual %t", appliesOffset, index, expected, actual)
