@@ -18,8 +18,14 @@ func (c *testCluster) loseSecondSet() {
 	c.network.Detach(7)
 }
 
+func runProxyTestWithAndWithoutLatency(t *testing.T, test func(*testing.T, *proxyFixture)) {
+	t.Parallel()
+	t.Run("with latency", func(t *testing.T) { runProxyTestWithLatency(t, test) })
+	t.Run("without latency", func(t *testing.T) { runProxyTest(t, test) })
+}
+
 func TestNoPassEndsBeyondParity(t *testing.T) {
-	runProxyTestWithLatency(t, func(t *testing.T, f *proxyFixture) {
+	runProxyTestWithAndWithoutLatency(t, func(t *testing.T, f *proxyFixture) {
 		passes := map[int]*testPass{}
 		for _, client := range []int{0, f.proxy.index} {
 			pass := f.beginPass(f.proxy.index, "d3/")
@@ -43,7 +49,7 @@ func TestNoPassEndsBeyondParity(t *testing.T) {
 }
 
 func TestNoCachedPageFollowsARequestWithoutAQuorum(t *testing.T) {
-	runProxyTestWithLatency(t, func(t *testing.T, f *proxyFixture) {
+	runProxyTestWithAndWithoutLatency(t, func(t *testing.T, f *proxyFixture) {
 		clients := []int{0, f.proxy.index}
 		passes := []*testPass{f.beginPass(f.proxy.index, ""), f.beginPass(f.proxy.index, "")}
 		passes[0].requireStatus(0, 0)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -15,6 +16,16 @@ var (
 )
 
 func TestSeeds(t *testing.T) { runSeeds(t, *seedCount, drawScenario) }
+
+// A sync mark can reveal a loss of data that another rule has missed, so the schedules that have both also run without marks.
+func TestSeedsWithoutSyncMarks(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		if s := drawScenario(seed); s.hasSyncMarksInCache && slices.ContainsFunc([]string{"wipe", "restore", "corrupt"}, s.hasFault) {
+			s.hasSyncMarksInCache = false
+			t.Run(fmt.Sprint(seed), func(t *testing.T) { runSchedule(t, s) })
+		}
+	}
+}
 
 // TestRetirementSeeds runs random schedules in which disks are retired while others lose data or have undetected flipped bits.
 func TestRetirementSeeds(t *testing.T) {
