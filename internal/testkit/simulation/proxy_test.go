@@ -14,6 +14,7 @@ var _ = registerMutations([]mutation{
 	}},
 	{"a proxy's lease never expires", "TestCutOffProxyRefusesARevokedKey", []sourceEdit{
 		{"proxy/lister/session.go", "current.expiryTime.Before(arrivalTime)", "false"},
+		{"proxy/lister/service.go", "r.session.confirmations.IsDue()", "false"},
 	}},
 	{"a proxy skips the barrier", "TestProxiedPollsReflectEachWrite", []sourceEdit{
 		{"proxy/lister/reader.go", "if r.grant.Epoch == 0 {", "if false {"},
