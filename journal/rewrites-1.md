@@ -22,3 +22,9 @@ A ticket from the preflight would work, but lets the holder of a URL use it afte
 Of 5, by reading: a proxy that is also paused, or a smoothed round trip above half of the client's timeout.
 
 **Cost.** One more header on each small forwarded write's response.
+
+**Two other reports of the history harness,** in runs after these fixes.
+
+- A 503 during a drain. The node's log shows that it was sent 14 s before the drain, without a quorum; it arrived 25 s late.
+- A direct copy that its client had closed after 5 ms replaced the next PUT, once, while the harness was starting programs to change a partition. The cause is not proven. A child process holds its parent's
+  sockets between fork and exec, so the close may not have happened yet: in a separate program, 111 of 4,101 sockets stayed open for up to 5 ms beside forks, and 0 of 4,486 without. With a shutdown before each close, one further run held.
