@@ -62,14 +62,16 @@ func TestSmallWriteIsRetransmittedIfItsNodeSeesTheDelay(t *testing.T) {
 				writer.Header().Set(presence.OffsetHeader, "applied")
 			}
 		}))
-		var connection *guardedConnection
-		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection = info.Conn.(*guardedConnection) }})
-		for index, expected := range []bool{true, !appliesOffset, true} {
-			if index == 2 {
+		var used httptrace.GotConnInfo
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { used = info }})
+		// net/http may drop a connection after any request, so the writes go on until two have been reused.
+		for index, reuseCount := 0, 0; reuseCount < 2; index++ {
+			requireNoError(t, forwarder.Forward(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodDelete, "/bucket/key", nil)))
+			if used.Reused {
+				reuseCount++
 				forwarder.endpoints.Close()
 			}
-			requireNoError(t, forwarder.Forward(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodDelete, "/bucket/key", nil)))
-			if actual := connection.limitsRetransmission.Load(); actual != expected {
+			if actual, expected := used.Conn.(*guardedConnection).limitsRetransmission.Load(), !appliesOffset || !used.Reused; actual != expected {
 				t.Errorf("appliesOffset=%t, write %d: expected limitsRetransmission=%t, actual %t", appliesOffset, index, expected, actual)
 			}
 		}
