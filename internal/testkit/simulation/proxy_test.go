@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/accesskey"
 )
@@ -14,7 +15,6 @@ var _ = registerMutations([]mutation{
 	}},
 	{"a proxy's lease never expires", "TestCutOffProxyRefusesARevokedKey", []sourceEdit{
 		{"proxy/lister/session.go", "current.expiryTime.Before(arrivalTime)", "false"},
-		{"proxy/lister/service.go", "r.session.confirmations.IsDue()", "false"},
 	}},
 	{"a proxy skips the barrier", "TestProxiedPollsReflectEachWrite", []sourceEdit{
 		{"proxy/lister/reader.go", "if r.grant.Epoch == 0 {", "if false {"},
@@ -94,7 +94,13 @@ func TestProxiedPollsReflectEachWrite(t *testing.T) {
 	})
 }
 
+// After a slow confirmation of the quorums, the next is not due within accesskey.MaxStaleness, so only the lease's expiry stops the page.
 func TestCutOffProxyRefusesARevokedKey(t *testing.T) {
+	t.Run("fast confirmation", func(t *testing.T) { revokeKeyOfCutOffProxy(t, 0) })
+	t.Run("slow confirmation", func(t *testing.T) { revokeKeyOfCutOffProxy(t, 200*time.Millisecond) })
+}
+
+func revokeKeyOfCutOffProxy(t *testing.T, messageDelay time.Duration) {
 	runProxyScript(t, func(s *proxyScript) {
 		request := newListing(1)
 		pass := newPass(&request)
@@ -106,6 +112,12 @@ func TestCutOffProxyRefusesARevokedKey(t *testing.T) {
 			s.lister.listPage(s.proxy, &request, &pass)
 		}
 		s.recorder.AddPass(pass)
+		if messageDelay > 0 {
+			time.Sleep(100 * time.Millisecond) // The next confirmation becomes due.
+			s.network.SetConditions(rpctest.Conditions{MinDelay: messageDelay})
+			s.lister.listPage(s.proxy, new(repeated), new(newPass(&repeated)))
+			s.network.SetConditions(s.scenario.conditions)
+		}
 		s.proxy.uplink.close()
 		s.changeJobKey(s.machines[0].process.Load(), true)
 		time.Sleep(accesskey.MaxStaleness + time.Millisecond)
