@@ -8,6 +8,7 @@ import (
 	"net/http/httptrace"
 	"net/netip"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +17,18 @@ import (
 	"shardwalk/internal/testkit/faults"
 )
 
+// openIdleConnection repeats a write until its connection is kept. net/http closes one whose writing goroutine ends over 50 ms after the response.
+func openIdleConnection(t *testing.T, forwarder *Forwarder) {
+	var isIdle atomic.Bool
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{PutIdleConn: func(err error) { isIdle.Store(err == nil) }})
+	for deadline := time.Now().Add(time.Minute); !isIdle.Load(); {
+		if time.Now().After(deadline) {
+			t.Fatal("no connection was kept within 1 minute")
+		}
+		requireNoError(t, forwarder.Forward(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodDelete, "/bucket/key", nil)))
+	}
+}
+
 // The loss begins when the last byte is read from the client. The kernel must give up by itself, because the proxy may be paused.
 func TestEndOfAWriteIsNotRetransmittedForLong(t *testing.T) {
 	for _, bodySize := range []int64{1, maxBufferedBodyBytes + 1} {
@@ -23,7 +36,7 @@ func TestEndOfAWriteIsNotRetransmittedForLong(t *testing.T) {
 		node.Start()
 		t.Cleanup(node.CloseClientConnections)
 		forwarder := newTestForwarder(t, NewTransport(nil), node.URL)
-		requireNoError(t, forwarder.Forward(httptest.NewRecorder(), httptest.NewRequest(http.MethodDelete, "/bucket/key", nil)))
+		openIdleConnection(t, forwarder)
 		var lossErr error
 		var readSize int64
 		request := httptest.NewRequest(http.MethodPut, "/bucket/key", newSizedBody(bodySize, func(size int) error {
