@@ -12,5 +12,18 @@ In two runs of the script on a loaded machine, 2 and 3 of 49 batches completed, 
 
 **Cost.** A batch can take 55 s. The keys of batches are exempt from the cut of standing queues.
 
-**Later runs.** On a loaded machine, 2 of 49, 2 of 49 and 5 of 52 batches completed. In one of those runs 510 keys got `ServiceUnavailable`, which was not traced.
+**Later runs.** On a loaded machine, 2 of 49, 2 of 49 and 5 of 52 batches completed. In one of those runs 510 keys got `ServiceUnavailable`.
 Half of the batches are 24,000 keys, which take 133 s at the 180 deletes a second of those drives, so no order of admission meets the script's bound within the documented 55 s.
+
+**The remaining `ServiceUnavailable`.** The message referred to the node's log, but the errors of single keys were never logged. Each distinct one now is, and that showed three causes.
+The script multiplies each drive operation by 3,000, so a few milliseconds without a core become a sync of over 20 s, which fails all 512 keys in progress.
+
+| cause | fix |
+| --- | --- |
+| A commit and its one retry timed out after 10 s each, although the batch had time left. | A write with a deadline repeats such calls under the same counter, while a quorum of nodes responds. |
+| The batch's 55 s ended during a commit, which looked like a lost quorum. | The key gets `SlowDown`, and the message says that it may have been deleted. |
+| The lookup of the bucket timed out. This showed only after the other two fixes, for 1 to 3 keys in 3 of 6 runs. | The key repeats the lookup. |
+
+A repeat of the whole delete would have been simpler, but could commit under two versions (I2).
+Before the fixes, 3 of 6 runs had 978, 960 and 1 such keys. AFTER
+`TestBatchDeleteWaitsForSlowCommitsUntilItsTimeout` and `TestBatchDeleteWaitsForASlowBucketLookup` fail without them. The cost is that keys on hung drives hold their slots for up to 55 s instead of 20 s.
