@@ -1,12 +1,11 @@
-# V1: the limiter misses the first bounds on fairness (open; also V2)
+# V1: the limiter misses the first bounds on fairness (open)
 
-**Found by** an independent model that compared the tests before and after commit 395c655. Most bounds have been restored. The rest are now expected failures, with their original workloads for V1:
+**Found by** an independent model that compared the tests before and after commit 395c655. Most bounds have been restored. The rest are now expected failures, with their original workloads:
 
 | test | first bound | now |
 | --- | --- | --- |
 | `TestKnownBugFloodDelaysThePagesOfAnotherKey` | a page of 10 ms takes at most 20 ms beside 200 clients of another key | 27 ms beside PUTs. 197 ms beside listings, which are never limited below 1,000 a second. |
 | `TestKnownBugModerateWritesWaitOnOverloadedNodes` | 750 PUTs a second of 100 ms never wait | up to 3.5 s, if all 48 gateways are as busy and every node is overloaded |
-| `TestKnownBugUploadCountsTowardTheLimitBeforeItsBodyArrives` (V2) | an upload counts once its body has arrived | It counts for up to 500 ms before that. No fix was tried. |
 
 Attempts, one simulated run each:
 

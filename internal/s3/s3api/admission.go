@@ -64,6 +64,10 @@ type admission struct {
 	// limit bounds the length of active, which holds the slots that were assigned within activeTime, oldest first.
 	limit  int
 	active list.List
+	// suspendedCounts, which has no empty entries, counts the slots between suspend and the end of resume.
+	suspendedCounts map[flowID]int
+	// resumptions wait for the limit, oldest first.
+	resumptions []resumption
 	// isExpiryScheduled and isEvictionScheduled are set while the respective timer runs.
 	isExpiryScheduled, isEvictionScheduled bool
 	demand                                 demandMeter
@@ -104,6 +108,7 @@ type slot struct {
 	byteCount     int64
 	assignTime    time.Time
 	activeElement *list.Element
+	isSuspended   bool
 	// mutex guards holder, so that a connection is never interrupted after its request has ended.
 	mutex  sync.Mutex
 	holder *clientStream
@@ -114,7 +119,7 @@ func newAdmission(options poolOptions, metrics *metrics) *admission {
 		poolOptions: options, slots: make([]slot, options.slotCount+(options.slotCount+reserveDivisor-1)/reserveDivisor), metrics: metrics,
 		freeBytes: options.capacityBytes, heldCounts: map[flowID]int{}, heldBytes: map[flowID]int64{}, queues: map[flowID]*flowQueue{}, limit: options.slotCount,
 	}
-	a.refusals = newRefusalLimiter()
+	a.refusals, a.suspendedCounts = newRefusalLimiter(), map[flowID]int{}
 	for index := range a.slots {
 		a.slots[index].admission = a
 		a.free = append(a.free, &a.slots[index])
@@ -289,6 +294,7 @@ func (s *slot) release() {
 	a := s.admission
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	s.endSuspensionLocked()
 	a.heldBytes[s.flow] -= s.byteCount
 	if a.heldCounts[s.flow]--; a.heldCounts[s.flow] == 0 {
 		delete(a.heldBytes, s.flow)
@@ -307,11 +313,18 @@ func (a *admission) setLimit(limit int) {
 	a.grantSlotsLocked()
 }
 
+// selectNextFlowLocked requires a waiter. While slots are free, flows compete only for the limit.
+func (a *admission) selectNextFlowLocked() flowID {
+	if a.countRunningLocked() < a.slotCount {
+		return slices.MinFunc(a.queueOrder, func(left, right flowID) int { return a.countUnsuspendedLocked(left) - a.countUnsuspendedLocked(right) })
+	}
+	return slices.MinFunc(a.queueOrder, func(left, right flowID) int { return a.heldCounts[left] - a.heldCounts[right] })
+}
+
 // grantSlotsLocked stops at the first waiter that does not fit, so that small requests cannot starve a large one.
 func (a *admission) grantSlotsLocked() {
-	for a.queueLength > 0 {
-		now := time.Now()
-		flow := slices.MinFunc(a.queueOrder, func(left, right flowID) int { return a.heldCounts[left] - a.heldCounts[right] })
+	for a.grantResumptionsLocked() && a.queueLength > 0 {
+		now, flow := time.Now(), a.selectNextFlowLocked()
 		element := a.queues[flow].Front()
 		next := element.Value.(waiter)
 		switch {

@@ -50,19 +50,3 @@ func TestKnownBugModerateWritesWaitOnOverloadedNodes(t *testing.T) {
 	})
 	knownbug.ReportOutcome(t, "V1", violation)
 }
-
-func TestKnownBugUploadCountsTowardTheLimitBeforeItsBodyArrives(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		handler := newTestHandler(512, serveTransfer)
-		server := startPipeServer(t, NewServer(handler))
-		handler.smallWrites.setLimit(1)
-		server.sendHeader(http.MethodPut, "/bucket/key", 1)
-		synctest.Wait()
-		startTime := time.Now()
-		if expectResponse(t, server.sendSmallUpload(), http.StatusOK, ""); time.Since(startTime) > 0 {
-			violation = fmt.Errorf("a complete upload waited %v for one without a body", time.Since(startTime))
-		}
-	})
-	knownbug.ReportOutcome(t, "V2", violation)
-}

@@ -52,6 +52,8 @@ type clientStream struct {
 	stallTimeout time.Duration
 	// socket is nil for a connection that is not TCP.
 	socket *rawsocket.Connection
+	// bodySlot, unless it is nil, is suspended from the first Read until the end of the body.
+	bodySlot *slot
 
 	// readErr is permanent. After io.EOF the read deadline must stay unset, since net/http
 	// then reads in the background and cancels the request's context if that read fails.
@@ -106,7 +108,13 @@ func (s *clientStream) Read(buffer []byte) (int, error) {
 	if s.readErr != nil {
 		return 0, s.readErr
 	}
+	if s.bodySlot != nil && s.receivedBytes == 0 {
+		s.bodySlot.suspend()
+	}
 	count, err := s.transfer(s.controller.SetReadDeadline, s.body.Read, buffer)
+	if s.bodySlot != nil && errors.Is(err, io.EOF) {
+		s.bodySlot.resume()
+	}
 	s.receivedBytes += int64(count)
 	switch {
 	case err == nil || errors.Is(err, io.EOF):

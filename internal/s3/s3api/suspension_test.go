@@ -1,0 +1,103 @@
+package s3api
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shardwalk/internal/store/object"
+)
+
+func TestUploadDoesNotCountTowardTheLimitBeforeItsBodyArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := newTestHandler(512, serveTransfer)
+		server := startPipeServer(t, NewServer(handler))
+		handler.smallWrites.setLimit(1)
+		server.sendHeader(http.MethodPut, "/bucket/key", 1)
+		synctest.Wait()
+		startTime := time.Now()
+		if expectResponse(t, server.sendSmallUpload(), http.StatusOK, ""); time.Since(startTime) > 0 {
+			t.Errorf("a complete upload waited %v for one without a body", time.Since(startTime))
+		}
+	})
+}
+
+// delayReader returns io.EOF after its duration.
+type delayReader time.Duration
+
+func (d delayReader) Read([]byte) (int, error) {
+	time.Sleep(time.Duration(d))
+	return 0, io.EOF
+}
+
+const uploadServiceTime, uploadLimit = 10 * time.Millisecond, 2
+
+func newLimitedUploadHandler() *Handler {
+	handler := newTestHandler(512, func(r *request) error {
+		if _, err := io.Copy(io.Discard, &r.stream); err != nil {
+			return err
+		}
+		time.Sleep(uploadServiceTime)
+		return r.writeBody(http.StatusOK, nil)
+	})
+	handler.smallWrites.setLimit(uploadLimit)
+	handler.mediumWrites.setLimit(uploadLimit)
+	return handler
+}
+
+// startUploads runs 40 clients in a closed loop, and returns the counter of their successful requests.
+func startUploads(t *testing.T, handler *Handler, accessKeyID string, bodySize int, bodyTime time.Duration) *atomic.Int64 {
+	var clients sync.WaitGroup
+	var servedCount atomic.Int64
+	t.Cleanup(clients.Wait)
+	content := make([]byte, bodySize)
+	for range 40 {
+		clients.Go(func() {
+			for t.Context().Err() == nil {
+				upload, recorder := httptest.NewRequest(http.MethodPut, "/bucket/key", io.MultiReader(delayReader(bodyTime), bytes.NewReader(content))), httptest.NewRecorder()
+				upload.ContentLength = int64(bodySize)
+				if handler.ServeHTTP(recorder, signRequest(t, upload, accessKeyID)); recorder.Code != http.StatusOK {
+					t.Errorf("expected status 200, actual %d", recorder.Code)
+					return
+				}
+				servedCount.Add(1)
+			}
+		})
+	}
+	return &servedCount
+}
+
+func expectUploadRate(t *testing.T, servedCount *atomic.Int64, minRate, maxRate int64) {
+	t.Helper()
+	time.Sleep(time.Second + time.Millisecond)
+	servedCount.Store(0)
+	if time.Sleep(time.Second); servedCount.Load() < minRate || servedCount.Load() > maxRate {
+		t.Errorf("expected %d to %d uploads a second, actual %d", minRate, maxRate, servedCount.Load())
+	}
+}
+
+// The limit allows 200 uploads a second, and the clients 400. Up to a third is lost while the next bodies arrive.
+func TestLimitAppliesToSmallUploadsOnceTheirBodyHasArrived(t *testing.T) {
+	for bodySize, maxRate := range map[int]int64{100: 200, object.MaxInlineSize: 200, object.MaxInlineSize + 1: 400} {
+		synctest.Test(t, func(t *testing.T) {
+			expectUploadRate(t, startUploads(t, newLimitedUploadHandler(), "writer", bodySize, 90*time.Millisecond), maxRate*2/3, maxRate)
+		})
+	}
+}
+
+func TestAccessKeysShareTheLimitWhateverTheDelayOfTheirBodies(t *testing.T) {
+	for _, otherBodySize := range []int{0, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			handler := newLimitedUploadHandler()
+			delayedCount, otherCount := startUploads(t, handler, "writer", 100, 90*time.Millisecond), startUploads(t, handler, "admin", otherBodySize, 0)
+			expectUploadRate(t, delayedCount, 66, 133)
+			expectUploadRate(t, otherCount, 66, 133)
+		})
+	}
+}
