@@ -50,6 +50,7 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 		c.tasks.Go(func() { keys.ReapplyRevocations(c.lifetime) })
 	}
 	gateway := &Gateway{Keys: keys, Credentials: accesskey.NewCache(keys, options.Secrets.RootAccessKey, options.Secrets.RootSecretKey)}
+	gateway.Credentials.MayExtendHandoffWait = c.Client.MayExtendHandoffWait
 	c.tasks.Go(func() { gateway.Credentials.Run(c.lifetime) })
 	gateway.Usage = usage.NewMeter()
 	gateway.Hosts = addressing.NewResolver(options.EndpointNames...)

@@ -163,7 +163,7 @@ func getNeighborCount(previous, sample record.Key) int {
 
 // fetchSamples merges the samples of the sets that descend from the bucket's initial home set.
 func (i *Index) fetchSamples(ctx context.Context, bucket record.BucketID, name string, countBefore, countAfter int) ([]diskapi.Sample, error) {
-	return quorum.FollowMoves(ctx, i.client.Layout, func(placement *layout.Placement) ([]diskapi.Sample, error) {
+	return quorum.FollowMoves(ctx, i.client.Layout, i.client.Transport, func(placement *layout.Placement) ([]diskapi.Sample, error) {
 		sets := placement.GetDescendants(record.Sampler{Layout: i.client.Layout}.LocateInitialHomeSet(bucket))
 		parts := make([][]diskapi.Sample, len(sets))
 		tasks, ctx := errgroup.WithContext(ctx)

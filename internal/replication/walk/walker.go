@@ -91,7 +91,7 @@ type Result struct {
 // ScanSet returns the first limit live records of one set in [start, end). Fewer mean that the range has no more.
 // If moves have replaced set, the records come from its descendants.
 func (w *Walker) ScanSet(ctx context.Context, set layout.SetIndex, start, end record.Key, limit int) (Result, error) {
-	return quorum.FollowMoves(ctx, w.layout, func(placement *layout.Placement) (Result, error) {
+	return quorum.FollowMoves(ctx, w.layout, w.client.Transport, func(placement *layout.Placement) (Result, error) {
 		return w.scanEachSet(ctx, placement.GetDescendants(set), start, end, record.Rollup{}, limit)
 	})
 }
@@ -129,7 +129,7 @@ func (w *Walker) ScanAllSets(ctx context.Context, start, end record.Key, limit i
 
 // ScanDelimited is ScanAllSets, but returns only the first record under each common prefix. Disks seek past the others.
 func (w *Walker) ScanDelimited(ctx context.Context, start, end record.Key, rollup record.Rollup, limit int) (Result, error) {
-	return quorum.FollowMoves(ctx, w.layout, func(placement *layout.Placement) (Result, error) {
+	return quorum.FollowMoves(ctx, w.layout, w.client.Transport, func(placement *layout.Placement) (Result, error) {
 		return w.scanEachSet(ctx, placement.Sets, start, end, rollup, limit)
 	})
 }

@@ -2,10 +2,12 @@ package accesskey
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/system/timing"
 )
@@ -22,6 +24,9 @@ const (
 // Cache implements sigv4.KeyStore. It holds all keys, so a request never reads a record of its own, and it
 // reads nothing while only the root key is in use.
 type Cache struct {
+	// MayExtendHandoffWait, if set, lets a lookup repeat a read that a switch has interrupted. It is that of quorum.Client.
+	MayExtendHandoffWait func(waitTime time.Duration) bool
+
 	store   *Store
 	rootID  string
 	rootKey sigv4.Key
@@ -73,6 +78,17 @@ func (c *Cache) LookupKey(ctx context.Context, id string) (sigv4.Key, error) {
 
 // reloadKey implements sigv4.Key.Reload.
 func (c *Cache) reloadKey(ctx context.Context, id string) (sigv4.Key, error) {
+	for startTime := time.Now(); ; {
+		key, err := c.waitForKey(ctx, id)
+		isInterrupted := errors.Is(err, diskapi.ErrMoving) || errors.Is(err, context.DeadlineExceeded)
+		if !isInterrupted || ctx.Err() != nil || c.MayExtendHandoffWait == nil || !c.MayExtendHandoffWait(time.Since(startTime)) {
+			return key, err
+		}
+	}
+}
+
+// waitForKey returns the key from the next refresh.
+func (c *Cache) waitForKey(ctx context.Context, id string) (sigv4.Key, error) {
 	next := c.requestRefresh()
 	select {
 	case <-next.done:

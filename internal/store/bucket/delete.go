@@ -90,7 +90,7 @@ func (s *Store) abortDeletion(ctx context.Context, deleting slot) error {
 // writeFences fences every set of one table. The children of a later move inherit the fence from their parent.
 // It fails with quorum.ErrOvertaken if a set may have accepted an upload or a part after the client gave up.
 func (s *Store) writeFences(ctx context.Context, bucket Bucket) error {
-	_, err := quorum.FollowMoves(ctx, s.client.Layout, func(placement *layout.Placement) (struct{}, error) {
+	_, err := quorum.FollowMoves(ctx, s.client.Layout, s.client.Transport, func(placement *layout.Placement) (struct{}, error) {
 		tasks, ctx := errgroup.WithContext(ctx)
 		tasks.SetLimit(maxConcurrentFences)
 		for _, set := range placement.Sets {
@@ -119,7 +119,7 @@ func (s *Store) checkEmpty(ctx context.Context, bucket Bucket) error {
 // NoteUploadWrite must precede the creation of an upload of key, or of a part. Those do not keep a bucket from being
 // deleted, so this keeps a deletion that was abandoned earlier from discarding them (I10).
 func (s *Store) NoteUploadWrite(ctx context.Context, current Bucket, key string) error {
-	_, err := quorum.FollowMoves(ctx, s.client.Layout, func(*layout.Placement) (struct{}, error) {
+	_, err := quorum.FollowMoves(ctx, s.client.Layout, s.client.Transport, func(*layout.Placement) (struct{}, error) {
 		check := s.newUploadCheck(record.LocateObject(s.client.Layout, current.ID, key), current.ID)
 		return struct{}{}, check.Confirm(presence.NewContext(ctx, nil))
 	})
