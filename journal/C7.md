@@ -18,4 +18,4 @@
 
 **Cost.** A queued transfer of many parts reads its metadata twice. A gateway that is cut off under load lowers its limit, which then needs seconds to rise again.
 
-**Left.** The part lists of running transfers are not counted. The 660 MiB with 16.7 million records on a disk (C20) were not measured again.
+**Left.** See [C20](C20.md).

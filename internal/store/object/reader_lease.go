@@ -14,7 +14,7 @@ const minPromptLeaseSize = 16 << 20
 // startLeaseRenewal keeps the reader's shard files on all disks until it is closed, however slowly its client reads.
 // That includes those of parity disks, which are needed only later.
 func (r *Reader) startLeaseRenewal() {
-	held, delay := r.source.store.newLease(r.source.set, r.segments[0].file.WriteID), leaseRenewalInterval
+	held, delay := r.source.store.newLease(r.source.set, r.segments.first.file.WriteID), leaseRenewalInterval
 	if held.downloadID, held.locateKey = rand.Uint64(), r.source.locateKey; r.Range.Length >= minPromptLeaseSize {
 		delay = 0
 	}

@@ -28,7 +28,7 @@ func (s *Store) newReencodeReader(ctx context.Context, segment storedSegment) *r
 
 func (r *reencodeReader) openRest() {
 	source := &shardSource{store: r.store, set: r.segment.set}
-	r.Reader = r.store.newSegmentReader(r.ctx, source, []storedSegment{r.segment}, Range{Offset: r.offset, Length: r.segment.size - r.offset})
+	r.Reader = r.store.newSegmentReader(r.ctx, source, segmentCursor{first: r.segment}, Range{Offset: r.offset, Length: r.segment.size - r.offset})
 	if r.Range.Length > 0 {
 		r.startLeaseRenewal()
 	}
