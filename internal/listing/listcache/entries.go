@@ -17,6 +17,8 @@ const (
 	maxWalkRecords = 64_000
 	// maxWalkTime is the time after which no further walk starts, so that the page can decide to end short.
 	maxWalkTime = time.Second
+	// After a single walk of over maxWalkTime a longer one could time out, so their size moves toward slowWalkRecords.
+	slowWalkRecords = 1024
 )
 
 func (r *walkRequest) isValid() bool {
@@ -35,13 +37,15 @@ func (r *walkRequest) startsInCommonPrefix() bool {
 // query asks for or has spent maxWalkTime. The result has only the first object under each common prefix.
 func (c *Cache) WalkEntries(ctx context.Context, query *Query) (walk.Objects, error) {
 	reply, err := c.walkEntries(ctx, *query.getWalkRequest())
+	query.recordCount = reply.NextRecordCount
 	return reply.Objects, err
 }
 
 func (c *Cache) walkEntries(ctx context.Context, request walkRequest) (reply walkReply, err error) {
 	var parts []*block.Block
-	missing, remaining, recordCount := request.getWindow(), request.Range, request.EntryCount
+	missing, remaining, recordCount := request.getWindow(), request.Range, max(request.EntryCount, min(request.RecordCount, maxWalkRecords))
 	for startTime := time.Now(); len(parts) == 0 || !missing.IsEmpty() && time.Since(startTime) < maxWalkTime; {
+		walkStart := time.Now()
 		objects, err := c.walker.WalkObjects(ctx, remaining, recordCount)
 		if err != nil {
 			return walkReply{}, err
@@ -55,8 +59,13 @@ func (c *Cache) walkEntries(ctx context.Context, request walkRequest) (reply wal
 		foundCount := previousCount - missing.EntryCount
 		reply.Objects.BucketFence = max(reply.Objects.BucketFence, objects.BucketFence)
 		reply.HasManyTombstones = reply.HasManyTombstones || foundCount == 0 && recordCount > c.blockRecords
-		recordCount = estimateWalkRecords(recordCount, foundCount, missing.EntryCount)
+		nextCount := estimateWalkRecords(recordCount, foundCount, missing.EntryCount)
+		if time.Since(walkStart) >= maxWalkTime {
+			nextCount = min(nextCount, max(recordCount/2, slowWalkRecords))
+		}
+		recordCount = nextCount
 	}
+	reply.NextRecordCount = recordCount
 	reply.Objects.Block = rollUp(block.Join(parts), request.Range.Start, missing.Rollup)
 	return reply, nil
 }

@@ -210,14 +210,15 @@ func (z *fetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Slice == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Slice.Range.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Slice", "Range")
 			return
 		}
 		o = msgp.AppendInt(o, z.Slice.EntryCount)
+		o = msgp.AppendInt(o, z.Slice.RecordCount)
 	}
 	o = msgp.AppendBool(o, z.IsOptional)
 	o = msgp.AppendBool(o, z.IsForIntermediary)
@@ -286,8 +287,8 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Slice")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
 			return
 		}
 		bts, err = z.Slice.Range.UnmarshalMsg(bts)
@@ -298,6 +299,11 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Slice.EntryCount, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Slice", "EntryCount")
+			return
+		}
+		z.Slice.RecordCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slice", "RecordCount")
 			return
 		}
 	}
@@ -321,7 +327,7 @@ func (z *fetchRequest) Msgsize() (s int) {
 	if z.Slice == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Slice.Range.Msgsize() + msgp.IntSize
+		s += 1 + z.Slice.Range.Msgsize() + msgp.IntSize + msgp.IntSize
 	}
 	s += msgp.BoolSize + msgp.BoolSize
 	return
@@ -330,14 +336,15 @@ func (z *fetchRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *walkReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Objects.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Objects")
 		return
 	}
 	o = msgp.AppendBool(o, z.HasManyTombstones)
+	o = msgp.AppendInt(o, z.NextRecordCount)
 	return
 }
 
@@ -349,8 +356,8 @@ func (z *walkReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Objects.UnmarshalMsg(bts)
@@ -363,27 +370,33 @@ func (z *walkReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasManyTombstones")
 		return
 	}
+	z.NextRecordCount, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "NextRecordCount")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *walkReply) Msgsize() (s int) {
-	s = 1 + z.Objects.Msgsize() + msgp.BoolSize
+	s = 1 + z.Objects.Msgsize() + msgp.BoolSize + msgp.IntSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *walkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
 		return
 	}
 	o = msgp.AppendInt(o, z.EntryCount)
+	o = msgp.AppendInt(o, z.RecordCount)
 	return
 }
 
@@ -395,8 +408,8 @@ func (z *walkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -409,12 +422,17 @@ func (z *walkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "EntryCount")
 		return
 	}
+	z.RecordCount, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RecordCount")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *walkRequest) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.IntSize
+	s = 1 + z.Range.Msgsize() + msgp.IntSize + msgp.IntSize
 	return
 }

@@ -66,6 +66,7 @@ func (c *Cache) WalkShared(ctx context.Context, query *Query) (walk.Objects, err
 	if reply.HasManyTombstones {
 		c.tombstonePages.Add(query.getPageRange(), struct{}{})
 	}
+	query.recordCount = reply.NextRecordCount
 	return reply.Objects, nil
 }
 

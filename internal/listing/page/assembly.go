@@ -26,6 +26,9 @@ func Assemble(ctx context.Context, request *Request, position string, source Sou
 				break
 			}
 		}
+		if blockCount > 0 && a.entryCount == 0 && request.ReportProgress != nil {
+			request.ReportProgress()
+		}
 		next, err := source.ReadBlock(ctx, Demand{Start: a.position, End: a.end, EntryCount: a.maxEntries - a.entryCount + 1, BlockCount: blockCount})
 		if err != nil {
 			return Result{}, err

@@ -28,6 +28,8 @@ type Request struct {
 	ForcesWalk bool
 	// AccessKeyID, which may be empty, selects the share of walk slots that the page uses.
 	AccessKeyID string
+	// ReportProgress, which may be nil, is called between the blocks of a page that is still empty.
+	ReportProgress func()
 }
 
 // GetSize returns the number of entries of a full page.

@@ -72,6 +72,7 @@ func TestSelectRoute(t *testing.T) {
 		"directory of a busy bucket":  {routeInputs{pageSize: 1000, hasDelimiter: true, bucketRequests: 50, blockCount: 2}, ReasonNone},
 		"directory in a rare block":   {routeInputs{pageSize: 1000, hasDelimiter: true, bucketRequests: 50, lacksRareBlock: true}, ReasonSinglePage},
 		"directory over many blocks":  {routeInputs{pageSize: 1000, hasDelimiter: true, hasToken: true, blockCount: 5}, ReasonSparse},
+		"overdue page of a pass":      {routeInputs{pageSize: 1000, isContinued: true, blockCount: 50, isOverdue: true}, ReasonSparse},
 		"poll behind many tombstones": {routeInputs{pageSize: 10, bucketRequests: 50, blockCount: 5}, ReasonSparse},
 	} {
 		if actual := selectRoute(&test.inputs); actual != test.expected {

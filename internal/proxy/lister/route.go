@@ -63,7 +63,12 @@ type routeInputs struct {
 	blockCount int
 	// lacksRareBlock is set if the next block is not held, and has had fewer than minBlockRequests.
 	lacksRareBlock bool
+	// isOverdue is set if the page cannot end without an entry, and has taken over maxSilentPageTime.
+	isOverdue bool
 }
+
+// maxSilentPageTime is the time after which a page among tombstones goes to a node, which sends keep-alives.
+const maxSilentPageTime = 10 * time.Second
 
 func newRouteInputs(request *page.Request, bucketRequests int) routeInputs {
 	return routeInputs{
@@ -86,7 +91,7 @@ func selectRoute(in *routeInputs) Reason {
 		return ReasonForced
 	case in.pageSize == 0, in.isEmptyRange:
 		return ReasonSinglePage
-	case in.wasSparse, in.blockCount > maxPageBlocks && (in.hasDelimiter || !in.isLongPass()):
+	case in.wasSparse, in.blockCount > maxPageBlocks && (in.hasDelimiter || in.isOverdue || !in.isLongPass()):
 		return ReasonSparse
 	case !in.isLongPass() && (in.bucketRequests < minBucketRequests || in.lacksRareBlock):
 		return ReasonSinglePage

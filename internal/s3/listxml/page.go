@@ -217,14 +217,19 @@ func (p *Page) AddKeyElement(name, value string) {
 	p.AddElement(name, value)
 }
 
+// AppendDocumentStart appends the XML declaration and the start tag of root, with which the result of Finish begins.
+func AppendDocumentStart(buffer []byte, root string) []byte {
+	buffer = append(append(buffer, `<?xml version="1.0" encoding="UTF-8"?>`+"\n<"...), root...)
+	return append(buffer, ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/">`...)
+}
+
 // Finish returns the document with the given root element.
 func (p *Page) Finish(root string) []byte {
 	if p.body == nil {
 		p.acquireBody()
 	}
 	p.body = append(append(append(append(p.body, p.prefixes...), "</"...), root...), '>')
-	start := append(append(p.prefixes[:0], `<?xml version="1.0" encoding="UTF-8"?>`+"\n<"...), root...)
-	start = append(append(start, ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/">`...), p.header...)
+	start := append(AppendDocumentStart(p.prefixes[:0], root), p.header...)
 	p.prefixes = start
 	if len(start) > headroom {
 		return append(start, p.body[headroom:]...)

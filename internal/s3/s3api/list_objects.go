@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"shardwalk/internal/listing"
@@ -20,6 +21,8 @@ const (
 	maxListParameterBytes = 2 * maxKeyBytes
 	// minCompressedBytes is the size below which a page fits a few packets anyway.
 	minCompressedBytes = 8 << 10
+	// pageKeepAliveDelay is well below the read timeouts of SDKs. Until then, a failed page gets an error status.
+	pageKeepAliveDelay = 15 * time.Second
 )
 
 // listVariant is what distinguishes one listing API from the others.
@@ -114,6 +117,7 @@ func (h *Handler) listObjects(r *request) error {
 	document := listxml.NewPage(variant.format)
 	defer document.Release()
 	document.LimitSize(r.responseBudget.admitSize)
+	query.ReportProgress = func() { r.keepPageAlive(variant.root) }
 	page, err := h.options.Listing.List(r.ctx, query, document)
 	if errors.Is(err, token.ErrInvalid) {
 		return newInvalidArgument("%v.", err)
@@ -125,11 +129,33 @@ func (h *Handler) listObjects(r *request) error {
 	if err := r.countResponse(len(body) + document.GetDiscardedSize()); err != nil {
 		return err
 	}
+	if r.statusCode != 0 { // keepPageAlive has sent the start of the document.
+		_, err := r.stream.Write(body[len(listxml.AppendDocumentStart(nil, variant.root)):])
+		return err
+	}
 	if variant.format.IsCompressed && len(body) >= minCompressedBytes {
 		r.header["Content-Encoding"], r.header["Vary"] = []string{"gzip"}, []string{"Accept-Encoding"}
 		body = h.compressor.Compress(document, body)
 	}
 	return r.writeBody(http.StatusOK, body)
+}
+
+// keepPageAlive prevents the read timeout of a client whose page is passing tombstones. A page without a token cannot end
+// before its first key, and a retry would start over. A later failure aborts the connection, because clients take an Error
+// document inside a 200 for an empty listing. The open root element makes that visible where HTTP/1.0 hides the abort.
+func (r *request) keepPageAlive(root string) {
+	if time.Since(r.stream.createdAt) < pageKeepAliveDelay {
+		return
+	}
+	text := []byte(" ")
+	if r.statusCode == 0 {
+		r.header["Content-Type"], r.header[listSourceHeader] = []string{xmlContentType}, []string{string(listing.SourceWalk)}
+		r.writeStatus(http.StatusOK)
+		text = listxml.AppendDocumentStart(nil, root)
+	}
+	// A failed write cancels r.ctx, which ends the page.
+	_, _ = r.stream.Write(text)
+	_ = r.stream.controller.Flush()
 }
 
 // describePage adds everything but the entries to document and to the response's header.
