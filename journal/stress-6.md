@@ -25,5 +25,5 @@ The script multiplies each drive operation by 3,000, so a few milliseconds witho
 | The lookup of the bucket timed out. This showed only after the other two fixes, for 1 to 3 keys in 3 of 6 runs. | The key repeats the lookup. |
 
 A repeat of the whole delete would have been simpler, but could commit under two versions (I2).
-Before the fixes, 3 of 6 runs had 978, 960 and 1 such keys. AFTER
+Before the fixes, 3 of 6 runs had 978, 960 and 1 such keys. In three more runs side by side the old build had 798 to 1,026. The new one had none in 6 runs, and completed 0 to 2 batches.
 `TestBatchDeleteWaitsForSlowCommitsUntilItsTimeout` and `TestBatchDeleteWaitsForASlowBucketLookup` fail without them. The cost is that keys on hung drives hold their slots for up to 55 s instead of 20 s.
