@@ -341,7 +341,7 @@ func TestStalledRequestsDoNotCountTowardTheLimit(t *testing.T) {
 		handler.smallWrites.setLimit(2)
 		var uploads []net.Conn
 		for range 4 {
-			uploads = append(uploads, server.sendHeader(http.MethodPut, "/bucket/key", 1))
+			uploads = append(uploads, server.sendHeader(http.MethodPut, "/bucket/key", 0)) // Its client does not read the response yet.
 		}
 		synctest.Wait()
 		start := time.Now()
@@ -350,7 +350,6 @@ func TestStalledRequestsDoNotCountTowardTheLimit(t *testing.T) {
 			t.Errorf("expected a wait of %v, actual %v", 2*requestActiveTime, waited)
 		}
 		for _, upload := range uploads {
-			go sendPeriodically(upload, 1, 1, 0)
 			expectResponse(t, upload, http.StatusOK, "")
 		}
 	})
