@@ -8,7 +8,7 @@
 | Flipped bits in any schedule with retirement | A retired disk that returns counts toward a catch-up, and the scrub reads the `MANIFEST`. | 1,440 schedules of `TestRetirementSeeds`, the last 800 with its final faults |
 | Flipped bits in any schedule with moves | Here the harness was at fault: a move copies damage, and the budget counted it on the first node. It now counts for the rest of the run. | 400 schedules of `TestMoveSeeds` |
 
-All of them passed. Seeds 210, 380, 25022 and 25145 no longer draw the schedules that failed, so they prove nothing.
+All of them passed. A later batch of 300 with retirements found [simulation-3](simulation-3.md). Seeds 210, 380, 25022 and 25145 no longer draw the schedules that failed, so they prove nothing.
 
 The first try only removed the check in `corruptDisk`. It passed, but 60 schedules had just 34 losses of data: the budget allowed none while any fault was in progress, because that fault might retire a disk.
 A retired disk keeps its data, so that rule is gone too, for wipes and restores as well. 100 schedules then had about 200 losses. `disk retire` and `disk scrub` are now also sent while damage is undetected.
