@@ -12,7 +12,7 @@ The reader listed five of the eight combinations of separator and zone, and took
 
 ## Fix
 
-Either separator is accepted with each form of zone. An empty or null time is unknown, which only `--times` refuses.
+Either separator is accepted with each form of zone. An empty or null time is unknown, which only `--times` refuses. A later tester saw that the text format still lost the tab before an empty time, which is fixed too.
 
 ## Tests
 

@@ -174,6 +174,9 @@ func TestChangedListHasAKeyThatWasWrittenAgain(t *testing.T) {
 	f.expectOutput("diff old s3://data --changed - --times=false", "")
 	f.expectOutput("diff unrecorded s3://data --changed -", "")
 	f.expectOutput("diff old s3://data", "")
+	// The scope record is now stale, as after "mv current old".
+	f.writeFile("old", f.readFile("old")+"other"+textRowSuffix)
+	f.expectOutput("diff old s3://data --changed -", "2026/a\n")
 }
 
 // A job that copies the object between the two writes keeps the intermediate content.
@@ -199,7 +202,8 @@ func TestDiffReadsTimesAsOtherToolsSaveThem(t *testing.T) {
 	} {
 		f.writeFile("old.jsonl", `{"key":"a","size":1,"etag":"etag","last_modified":`+modified+"}\n")
 		f.writeFile("old.csv", "key,size,etag,last_modified\na,1,etag,"+strings.TrimPrefix(modified, "null")+"\n")
-		for _, older := range []string{"old.jsonl", "old.csv"} {
+		f.writeFile("old.txt", "a\t1\tetag\t"+strings.Trim(strings.TrimPrefix(modified, "null"), `"`)+"\r\n")
+		for _, older := range []string{"old.jsonl", "old.csv", "old.txt"} {
 			if f.expectOutput("diff "+older+" new", ""); isKnown {
 				f.expectOutput("diff --times "+older+" new", "")
 			} else {

@@ -25,6 +25,8 @@ type Listing interface {
 	visitEntries(ctx context.Context, visit func(*Entry) error) error
 	// getScope returns nil if the scope is unknown. It is available from the first visit on, and verified once visitEntries returns nil.
 	getScope() *scopeRecord
+	// getUnverifiedScope also returns a record that turns out to describe other keys, so it is the same at every visit.
+	getUnverifiedScope() *scopeRecord
 	// getKeySpelling is available after visitEntries.
 	getKeySpelling() keySpelling
 	// GetScopeError reports, after visitEntries, a scope record that is invalid or describes other keys.
@@ -36,6 +38,8 @@ func (s *Source) getPrefix() string { return s.Prefix }
 func (s *Source) getScope() *scopeRecord {
 	return &scopeRecord{Location: s.Location, bucketOrigin: s.origin, Filter: s.Filter}
 }
+
+func (s *Source) getUnverifiedScope() *scopeRecord { return s.getScope() }
 
 func (s *Source) getKeySpelling() keySpelling { return exactSpelling }
 

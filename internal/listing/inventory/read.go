@@ -39,7 +39,7 @@ const (
 type ManifestFile struct {
 	Path, Prefix string
 
-	// scope is set before the first entry is visited. It is nil without a valid scope record.
+	// scope is set before the first entry is visited, and does not change. It is valid only without a scopeErr.
 	scope *scopeRecord
 	// scopeOrigin names the file or the metadata that holds the record.
 	scopeOrigin string
@@ -50,10 +50,17 @@ type ManifestFile struct {
 
 func (m *ManifestFile) getPrefix() string { return m.Prefix }
 
-func (m *ManifestFile) getScope() *scopeRecord { return m.scope }
+func (m *ManifestFile) getUnverifiedScope() *scopeRecord { return m.scope }
+
+func (m *ManifestFile) getScope() *scopeRecord {
+	if m.scopeErr != nil {
+		return nil
+	}
+	return m.scope
+}
 
 func (m *ManifestFile) getKeySpelling() keySpelling {
-	if m.scope != nil {
+	if m.getScope() != nil {
 		return exactSpelling
 	}
 	return m.unverifiedSpelling
@@ -100,9 +107,9 @@ func (m *ManifestFile) visitEntries(ctx context.Context, visit func(*Entry) erro
 		return fmt.Errorf("read manifest %s: %w", m.Path, err)
 	}
 	if m.scope != nil && m.scope.keySummary != keys {
-		m.scope, m.scopeErr = nil, fmt.Errorf("expected %d keys with digest %d, actual %d with digest %d", m.scope.ObjectCount, m.scope.KeyDigest, keys.ObjectCount, keys.KeyDigest)
+		m.scopeErr = fmt.Errorf("expected %d keys with digest %d, actual %d with digest %d", m.scope.ObjectCount, m.scope.KeyDigest, keys.ObjectCount, keys.KeyDigest)
 	}
-	if m.scope == nil && ambiguousKey != nil {
+	if m.getScope() == nil && ambiguousKey != nil {
 		return fmt.Errorf("manifest %s has no valid scope record, and %w", m.Path, newCSVEscapeError(ambiguousKey))
 	}
 	return nil

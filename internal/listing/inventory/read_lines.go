@@ -93,6 +93,8 @@ func parseTimestamp(text string) (unixMillis int64, err error) {
 	return 0, fmt.Errorf("last_modified %.80q is not an RFC 3339 time", text)
 }
 
+const trailingWhitespace = " \t\r\n"
+
 func readLines(input *bufio.Reader, parseLine func([]byte, *textRow) error, visit func(*Entry) error) error {
 	var entry Entry
 	var row textRow
@@ -103,7 +105,7 @@ func readLines(input *bufio.Reader, parseLine func([]byte, *textRow) error, visi
 		} else if err != nil && !isLastLine {
 			return err
 		}
-		if line = bytes.TrimRight(line, " \t\r\n"); len(line) == 0 {
+		if len(bytes.TrimRight(line, trailingWhitespace)) == 0 {
 			continue
 		}
 		if err = parseLine(line, &row); err == nil {
@@ -117,6 +119,9 @@ func readLines(input *bufio.Reader, parseLine func([]byte, *textRow) error, visi
 }
 
 func parseTextLine(line []byte, row *textRow) (err error) {
+	if bytes.Count(line, []byte("\t")) != 3 { // The third tab may precede an empty time.
+		line = bytes.TrimRight(line, trailingWhitespace)
+	}
 	if fieldCount := bytes.Count(line, []byte("\t")) + 1; fieldCount != 4 {
 		return fmt.Errorf("expected 4 tab-separated columns, actual %d", fieldCount)
 	}

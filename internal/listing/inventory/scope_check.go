@@ -38,7 +38,8 @@ func (c *scopeChecker) isRewritten(older, newer *Entry) bool {
 	if older.ModifiedMillis == newer.ModifiedMillis || older.ModifiedMillis == unknownValue || newer.ModifiedMillis == unknownValue || !bytes.Equal(older.Key, newer.Key) {
 		return false
 	}
-	olderScope, newerScope := c.older.getScope(), c.newer.getScope()
+	// A stale record can only add keys to the report.
+	olderScope, newerScope := c.older.getUnverifiedScope(), c.newer.getUnverifiedScope()
 	return olderScope != nil && newerScope != nil && olderScope.Bucket == newerScope.Bucket && olderScope.isProvenEqual(newerScope.bucketOrigin)
 }
 
