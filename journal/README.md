@@ -137,16 +137,15 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 
 | entry | subject |
 | --- | --- |
+| [A3](A3.md) | two refusals hid an idle node |
+| [A4](A4.md) | five paused neighbors looked like a slow network |
+| [A5](A5.md) | a barrier misjudged the state of the feed |
+| [A6](A6.md) | a write that the proxy has sent to a paused node gets 503 |
 | [A7](A7.md) | a download waits for a moving disk only at its first stripe |
+| [A9](A9.md) | requests that waited for a slow switch failed (the wait remains) |
 | [A11](A11.md) | a full disk was unready after a refused PUT and a restart |
-| [C12](C12.md) | one large request took an exhausted disk offline |
-| [C17](C17.md) | the watchdog ignored the sync of a shard file |
-| [C19](C19.md) | long keys multiplied the memory of a change feed |
-| [L4](L4.md) | a recovery's branch races with a cold start |
-| [L5](L5.md) | a proxy that pauses twice delays a write unnoticed |
-| [W3](W3.md) | one common object tied a manifest without a scope record to a bucket |
-| [X1](X1.md) | wrong figures and states on the status page and in `top` |
-| [X7](X7.md) | a failed `diff` left the lists of an earlier run |
+| [A12](A12.md) | copies of an object onto itself fail without a fault |
+| [A18](A18.md) | DeleteObjects refuses two legal keys together |
 | [admin-1](admin-1.md) | a gateway with another cluster's file joins |
 | [admin-2](admin-2.md) | a bucket's record and its copies share their machines after growth |
 | [admin-4](admin-4.md) | copies never collect their garbage |
@@ -156,6 +155,19 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [admin-8](admin-8.md) | a gateway's old cache file blocks a new cluster |
 | [admin-9](admin-9.md) | `init --format` formatted the mount point of an unmounted drive |
 | [admin-11](admin-11.md) | a drive that a recovery gave up returns |
+| [C1](C1.md) | a very slow node keeps its clients waiting (open) |
+| [C2](C2.md) | refusals took the cores of the admitted requests |
+| [C7](C7.md) | large pages escaped the memory limit and the limit on listings (C20 in part) |
+| [C8](C8.md) | delays without a wrong answer (open; also A13) |
+| [C10](C10.md) | a page behind many tombstones could fail with every retry (the delay remains) |
+| [C12](C12.md) | one large request took an exhausted disk offline |
+| [C14](C14.md) | a full disk of 0.1.0 without its MANIFEST stays offline (open) |
+| [C15](C15.md) | a disk with two damaged identity files stayed offline |
+| [C16](C16.md) | an emptied node adopts a superseded table (open) |
+| [C17](C17.md) | the watchdog ignored the sync of a shard file |
+| [C18](C18.md) | the read of a salvaged payload delayed other writes |
+| [C19](C19.md) | long keys multiplied the memory of a change feed |
+| [C20](C20.md) | the part lists of running downloads exceeded their slots (in part) |
 | [clients-1](clients-1.md) | `mc mv` deletes objects that were never copied |
 | [clients-2](clients-2.md) | DeleteObjects with a raw carriage return deletes another key |
 | [clients-3](clients-3.md) | a sync keeps stale content, because Last-Modified is the end of an upload |
@@ -172,12 +184,13 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [connectors-11](connectors-11.md) | `ls --resume` joined the keys of two buckets |
 | [connectors-12](connectors-12.md) | an output replaced the symbolic link that named it |
 | [connectors-14](connectors-14.md) | a closed client's retransmitted DELETE destroys a later PUT |
+| [consistency-1](consistency-1.md) | a write that a partitioned proxy retransmits replaces a later one |
 | [core-1](core-1.md) | concurrent creations of one bucket take quadratic time |
 | [core-2](core-2.md) | an abandoned DeleteBucket discards a later upload |
 | [core-3](core-3.md) | four small wrong answers |
 | [core-4](core-4.md) | after a short stall, a wrong clock again refuses fresh tokens |
 | [core-5](core-5.md) | three regressions of the first upload decisions |
-| [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 cost |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 and 0.3.1 cost |
 | [discards-1](discards-1.md) | partial rebuilds hid intact shard files |
 | [discards-2](discards-2.md) | a rebuild deleted an intact shard file after one failed write |
 | [discards-3](discards-3.md) | intermittent read errors counted as a bad sector |
@@ -191,6 +204,11 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [drives-2](drives-2.md) | a rolling restart still failed slow uploads |
 | [drives-3](drives-3.md) | one damaged inode took a disk offline every 2 s |
 | [drives-4](drives-4.md) | after growth, the successor of a hung drive got no subdirectory disks |
+| [dry-run-in-handoff](dry-run-in-handoff.md) | the dry run of `recover` is refused while a copy awaits its release |
+| [durability-1](durability-1.md) | outdated sync marks kept an intact set down |
+| [durability-2](durability-2.md) | an unmount during an open made the node panic |
+| [evicted-boots](evicted-boots.md) | Evicted boots: an intact disk counted as an older copy, and an older copy as intact |
+| [file-group](file-group.md) | `cluster add --hosts` is refused for an owner outside the group of the cluster file |
 | [gaps-1](gaps-1.md) | a re-encode that retried a read leaked its buffer |
 | [growth-1](growth-1.md) | after a split, any set without a quorum fails every access key |
 | [growth-2](growth-2.md) | an added node accepts another added node's drive |
@@ -208,6 +226,19 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [growth-15](growth-15.md) | a throttled copy restarts forever when a page outlasts the change log |
 | [history-1](history-1.md) | a write that the proxy gave up commits after a partition |
 | [history-2](history-2.md) | a completion waits 5 s for an unreachable node |
+| [interfaces-1](interfaces-1.md) | behind the nginx example, an abandoned write with a body replaces a later one |
+| [interfaces-2](interfaces-2.md) | a sync by time keeps stale content |
+| [interfaces-4](interfaces-4.md) | a download through the proxy is aborted when it slows down |
+| [interfaces-5](interfaces-5.md) | `diff` refused saved manifests for their times |
+| [L1](L1.md) | restored nodes adopt the table of a node that was not restored (open) |
+| [L3](L3.md) | wrong clocks let the earlier of two recoveries win (open) |
+| [L4](L4.md) | a recovery's branch races with a cold start |
+| [L5](L5.md) | a proxy that pauses twice delays a write unnoticed |
+| [L6](L6.md) | a write that a load balancer holds back replaces a later one |
+| [L12](L12.md) | undetected damage counts against the parity (open) |
+| [L14](L14.md) | one damaged table costs all records of its disk (open) |
+| [L15](L15.md) | a damaged journal header cost an intact index |
+| [late-bucket-copies](late-bucket-copies.md) | buckets have no copy for minutes after an upgrade |
 | [leads-1](leads-1.md) | a restored copy joins the original cluster |
 | [leads-2](leads-2.md) | after a future date is corrected, every write is refused |
 | [leads-3](leads-3.md) | a pause deleted the shards of a download |
@@ -222,6 +253,12 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [listing-2](listing-2.md) | a pass is quadratic after the loss of the home set |
 | [listing-3](listing-3.md) | every page took 10 s while two groups could not reach each other |
 | [listing-4](listing-4.md) | each listing walked a whole block during a mass delete |
+| [manual-1](manual-1.md) | a storage node that runs through a restore keeps its cached buckets |
+| [manual-2](manual-2.md) | `recover --delete-lost` deletes objects that a move has copied |
+| [manual-3](manual-3.md) | a restore that misses more than `P` machines of a set is served as a mix (open) |
+| [manual-4](manual-4.md) | a secret that was replaced before the upgrade returns with a restore |
+| [manual-5](manual-5.md) | `disk retire NODE` races with itself |
+| [manual-6](manual-6.md) | a recovery in a handoff empties a set whose old disks are intact |
 | [move-file-faults](move-file-faults.md) | Brief file faults during a move, and rebuilds without a pause |
 | [objects-1](objects-1.md) | an abandoned PUT lands in a bucket that was created again |
 | [objects-2](objects-2.md) | batch deletes refuse keys that nobody else writes |
@@ -237,25 +274,33 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [operator-8](operator-8.md) | one unrestored node stops a restored cluster |
 | [operator-9](operator-9.md) | a refused drive takes over its node at a restart |
 | [operator-11](operator-11.md) | an unrestored disk of an earlier release deletes restored objects |
+| [pages-2](pages-2.md) | `diff --changed` listed only some rewritten keys |
 | [placement-1](placement-1.md) | a handoff's verification chases ascending keys |
 | [placement-2](placement-2.md) | a backup that was refreshed in place is refused |
 | [placement-3](placement-3.md) | concurrent rotations disable a key |
 | [placement-4](placement-4.md) | machines from an outdated cluster file replace the added nodes |
-| [recheck-1](recheck-1.md) | a backup of 0.2.0 that is copied over upgraded disks is not refused (open) |
-| [recheck-2](recheck-2.md) | two unrelated rollbacks count as the restore of a whole set (open) |
+| [rebuild-restarts](rebuild-restarts.md) | A brief fault restarted the rebuild of a huge object |
+| [recheck-1](recheck-1.md) | a backup of 0.2.0 that is copied over upgraded disks is not refused |
+| [recheck-2](recheck-2.md) | two unrelated rollbacks counted as the restore of a whole set |
 | [recheck-3](recheck-3.md) | a drill copy took the original cluster out of service |
-| [recheck-4](recheck-4.md) | an exhausted disk does not free deleted small objects (open) |
+| [recheck-4](recheck-4.md) | an exhausted disk did not free deleted small objects |
 | [requests-1](requests-1.md) | modification times that fall, stand still or hide an overwrite |
 | [requests-2](requests-2.md) | one node with a slow link delayed `ls` by 40 s |
+| [requests-3](requests-3.md) | If-Modified-Since gets a stale 304 after a long upload |
 | [requests-4](requests-4.md) | a retransmitted DELETE passes a load balancer |
 | [requests-5](requests-5.md) | three gaps in the fixes of `diff` and `ls` |
 | [requests-6](requests-6.md) | a `diff` that could not open one list kept another |
 | [review-changed-tests](review-changed-tests.md) | Review of the tests that changed after e9d423d |
+| [rewrites-1](rewrites-1.md) | six regressions and a gap of the write fixes |
+| [S1](S1.md) | the private authority could sign any name |
 | [sequences-1](sequences-1.md) | `ls` and `du` failed on a gateway that served plain pages |
 | [sequences-2](sequences-2.md) | a given-up drive deletes a bucket in a second recovery |
 | [sequences-3](sequences-3.md) | a paused disk made a set ignore three rolled-back disks |
-| [sequences-4](sequences-4.md) | a backup that was refreshed in place after drive replacements is refused (open) |
-| [sequences-5](sequences-5.md) | a replaced secret works again after restores of two backups (open) |
+| [sequences-4](sequences-4.md) | a backup that was refreshed in place after drive replacements is refused |
+| [sequences-5](sequences-5.md) | a replaced secret works again after restores of two backups |
+| [simulation-1](simulation-1.md) | a shard file that is deleted or truncated while it is written passes for a whole one |
+| [simulation-2](simulation-2.md) | a ready node refused commits |
+| [simulation-3](simulation-3.md) | an intact retired disk counted as blank |
 | [storage-1](storage-1.md) | a crash loop made intact disks count as older copies |
 | [storage-2](storage-2.md) | the count of lost objects outlived them |
 | [storage-3](storage-3.md) | many orphans kept a degraded set from healing |
@@ -273,6 +318,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [stress-4](stress-4.md) | one key's slow transfers excluded all other keys |
 | [stress-5](stress-5.md) | queues were cut too early, and for the wrong key (C4, C6) |
 | [stress-6](stress-6.md) | concurrent batch deletes all timed out, and blamed the disks (C5) |
+| [stress-7](stress-7.md) | fallbacks added walks to a saturated cluster (C3; fixed in part) |
 | [suspects-1](suspects-1.md) | a repeated promise deleted a shard of an acknowledged object |
 | [suspects-2](suspects-2.md) | a multipart upload takes effect twice |
 | [suspects-3](suspects-3.md) | restored nodes acknowledge writes that they later drop |
@@ -288,6 +334,21 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [suspects-13](suspects-13.md) | one wrong clock refuses valid tokens, and accepts expired ones |
 | [suspects-15](suspects-15.md) | reformatted machines evict the intact added nodes |
 | [suspects-16](suspects-16.md) | a rolled-back disk was ready without its shard of a failed PUT |
+| [T1](T1.md) | every wave of one series lacked 108,000 keys |
+| [T3](T3.md) | warnings of damage without any damage |
+| [T4](T4.md) | three failed seeds that no script had reproduced |
+| [T9](T9.md) | three scenarios were changed after they failed |
+| [T10](T10.md) | faults that the simulation dropped after they had made it fail |
+| [T11](T11.md) | tests that were changed after the record of cold starts broke them (also V4) |
+| [T12](T12.md) | two rules that no broken variant showed to be needed by themselves |
+| [T13](T13.md) | the long simulation after 0.3.0, and what random schedules never ran |
+| [tables-1](tables-1.md) | the former machine of a renamed node stands in for it |
+| [tables-2](tables-2.md) | restarted disks refuse commits in a partial partition |
+| [tables-4](tables-4.md) | a handoff's recovery without survivors revives deleted buckets |
+| [tables-5](tables-5.md) | `recover --delete-lost` keeps lost objects while a node is being added |
+| [tables-6](tables-6.md) | no `ca.crt` covered the names of `server --s3-domains` |
+| [tables-7](tables-7.md) | mounting a drive that missed a start fails some writes |
+| [tables-8](tables-8.md) | a dead old machine blocks `recover` during a handoff (open) |
 | [tools-1](tools-1.md) | `ls` jobs on a saturated link timed out together |
 | [tools-2](tools-2.md) | hedged reads took the proxy above `--memory` |
 | [tools-3](tools-3.md) | behind the HAProxy example, the request after a refused PUT fails |
@@ -298,3 +359,15 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [tools-8](tools-8.md) | `ls` waited for a paused node after the others had answered 501 |
 | [tools-9](tools-9.md) | behind the nginx example, writes get 502 while a node is stopped |
 | [transient-faults](transient-faults.md) | Transient faults: the seeded test, and the audit of destructive calls |
+| [V1](V1.md) | the limiter misses the first bounds on fairness (open) |
+| [V2](V2.md) | an upload counted toward the limit before its body had arrived |
+| [W3](W3.md) | one common object tied a manifest without a scope record to a bucket |
+| [W4](W4.md) | `diff` missed an object that changed and changed back |
+| [W5](W5.md) | `diff` can miss a moved object under both names (no fix is possible) |
+| [W7](W7.md) | `recover` cannot list every lost object if at most `P` disks survive (open) |
+| [W9](W9.md) | `/-/ready` misses a short partition, and `status` called healthy disks slow |
+| [writes-1](writes-1.md) | `s3cmd del --recursive` reports refused deletes as done |
+| [writes-2](writes-2.md) | samtools exits with 0 after a failed upload |
+| [X1](X1.md) | wrong figures and states on the status page and in `top` |
+| [X3](X3.md) | a proxy answers 503 for good once its endpoints are removed |
+| [X7](X7.md) | a failed `diff` left the lists of an earlier run |

@@ -1,4 +1,6 @@
-# What the fixes of 0.3.0 cost
+# What the fixes of 0.3.0 and 0.3.1 cost
+
+## 0.3.0
 
 Commit e9d423d and commit cc75de0, which has most of the fixes, ran alternately three times on a VM with 32 AMD EPYC cores: 48 nodes, 24 sets of 12+4, tmpfs.
 No run had an error or a violation. The host withheld much CPU time during the first run of each.
@@ -17,3 +19,20 @@ scripts/measure_targets.sh /dev/shm/rig -- "load --objects 400000 --concurrency 
 | DELETE | 14,351; 23,988; 24,222 | 20,610; 22,455; 22,996 | 0.94 |
 
 Multipart uploads, large objects, moves and `ls` were not timed. Each bug's entry has its cost in availability and formats.
+
+## 0.3.1
+
+Commit e215b45 ran in the same way against e9d423d, and then with waves of 10 s over 200,000 objects beside `bench import --tiny`. No run had an error or a violation.
+The host withheld much CPU time during the first two pairs, so only the third is comparable. The ratios of the medians range from 0.89 to 2.12, and mean nothing.
+
+| requests or pages a second | e9d423d | e215b45 | ratio in the third pair |
+| --- | --- | --- | --- |
+| direct wave | 5,690; 15,089; 23,585 | 12,293; 18,796; 25,916 | 1.10 |
+| proxied wave | 9,395; 8,273; 22,692 | 7,715; 12,676; 22,080 | 0.97 |
+| direct wave beside an import | 13,452; 6,710; 14,088 | 9,598; 12,003; 13,211 | 0.94 |
+| proxied wave beside an import | 7,380; 5,535; 11,010 | 6,480; 10,087; 9,616 | 0.87 |
+| PUT | 8,644; 8,538; 18,508 | 10,534; 15,013; 18,618 | 1.01 |
+| GET | 9,089; 7,667; 22,639 | 13,804; 19,268; 26,658 | 1.18 |
+| DELETE | 17,186; 7,262; 20,741 | 7,026; 18,395; 23,477 | 1.13 |
+
+That commit lacks the additional sync of [suspects-10](suspects-10.md). With syncs of 40 ms, an independent model measured 26% fewer PUTs a second for a single client.

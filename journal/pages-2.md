@@ -16,7 +16,7 @@ The record no longer changes once it is read. The comparison of times uses it ev
 
 ## Tests
 
-`TestChangedListHasAKeyThatWasWrittenAgain` fails without the fix. The script, `stress/9_rewrites_after_mv.py`, held in 3 of 3 runs.
+`TestChangedListHasAKeyThatWasWrittenAgain` fails without the fix. The script held in 3 of 3 runs.
 
 ## Cost
 
