@@ -34,3 +34,37 @@ under 7 ms. 8866ba3, which raised them, gives the same times in at least 47 runs
 - `TestArrivingReplyGetsOneHedgeAndNoTimeout` counted three attempts in 1 of 50 runs, because its reply ended on a tick of the hedge timer. With one more byte it passed 1,500 runs.
 - By reading: the cases of `TestListingToolsOutlastRefusalsAndNoticeANewBucket` shared a counter that a late hedge could raise. Each has its own now.
 - By reading: `TestWriteThatALoadBalancerDelaysDoesNotReplaceALaterOne` failed if a slow node refused the write, so that its open bug did not show. It now uses `knownbug`.
+
+## The tests that changed after d4fb3b9
+
+By another model that wrote none of the changes, up to 7f2c0a9. No `verify` scenario, checker or mutation variant was deleted. The product passes every restored assertion.
+
+| Test | Verdict |
+|---|---|
+| The variant "a proxy's lease never expires" | **Was weaker**: it also removed the due confirmations. But after a confirmation of over 250 ms, the next is not due within 5 s. The single edit is restored, and a case with a slow confirmation caught it in 60 of 60 runs. |
+| `TestSeeds` | **Was weaker**: 23 of its 40 schedules got sync marks, which can mask other rules. `TestSeedsWithoutSyncMarks` repeats the 13 of them that can lose data. |
+| `TestNoPassEndsBeyondParity`, `TestNoCachedPageFollowsARequestWithoutAQuorum` | Their new latency keeps a due confirmation from masking their guards. The case without latency is restored beside it. |
+| `TestProxyOutlastsItsOnlyEndpoint` | **Was weaker** than the expected failure of X3: its first PUT still gets 503. That is an expected failure again. |
+| The expected failures of leads-1 and operator-7 | Their cases are ordinary tests now, but the rest of each bug had no test. `TestKnownBugCopyOfAStoppedNodeIsAccepted` and `TestKnownBugBackupOfVersion2OverTheSameVersionIsNotRefused` show them. The latter imitates the files of 0.2.0. |
+| `TestCallSelectsTheNextNode`, `TestWriteEndsAfterTwoRelaysRefuse` | The old tests required A3. The bound of two calls for each request remains, plus two probes in all. |
+| `TestFormerAddressIsAcceptedButNotDialed`, the case "ambiguous substitute", `TestSetThatIsRestoredAsAWholeServesDespiteItsSyncMarks`, `TestStalledRequestsDoNotCountTowardTheLimit` | The old tests required placement-4, A18, recheck-2 and V2. Their replacements assert as much. The manual of e9d423d already had a restore empty the cache directories. |
+| `TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket` | Outdated: it drops the scans that readiness now needs. It has the same assertion, and caught its variant in 6 of 6 runs. |
+| `TestFullCopyAppliesDeletes` | It waits 1 s longer than its expected failure did. That hides nothing: it passed 8 of 8 runs without the wait. |
+| `TestPausedNodeSeesADelayOfTheLastByte`, `TestReadOfASalvagedPayloadDelaysNoOtherWrite`, the other expected failures that became ordinary | The same cases, now asserted. |
+| `TestNodeThatReachesAllDisksListsDuringAPartialPartition`, `recoverWithoutLoss`, `TestTransientFaultSeeds`, the budget of data loss, `corruptFiles` | Stricter. The first is no longer weaker, as it was above. |
+| `TestMoveSeeds` | A schedule with flipped bits stops one node fewer for each, which is still `P` faults. None of the six default seeds draws them, and two now have sync marks. |
+| `skipTableConfirmation` | By reading: the check of commits that it also removes enforces the same rule on the disks. |
+| `TestLimitAppliesToSmallUploadsOnceTheirBodyHasArrived` | New since d4fb3b9, but **looser** than the test that 395c655 deleted: two thirds of the limit's rate suffice ([V2](V2.md)). |
+
+The judgements in [T9](T9.md), [T10](T10.md) and [T11](T11.md) agree with the changed tests, by reading. Their counts of runs were not repeated. CI does not run `wrong-clocks`; it passed one run on real processes.
+
+The new expected failures of suspects-7, suspects-12, sequences-4, C17, L4, V1 and V2 each showed their bug. That of C8 was only read. Those of V1 and V2 model the node's load, and that of sequences-4 imitates the kill.
+That of suspects-7 holds back the blocks instead of encoding a huge object, so it shows that the page waits, but not for how long.
+
+### Failures by chance
+
+`TestEndOfAWriteIsNotRetransmittedForLong` needs a pooled connection, and `net/http` drops one whose writer ends over 50 ms after the response. An injected delay of 80 ms failed it.
+It now repeats its first request until the connection is kept, and passes with that delay.
+
+Most other new ordinary tests ran 40 to 2,000 times, with `GOMAXPROCS` 2 or 16 and a load average of up to 285 on 32 cores. None failed.
+The latest ones ran 24 times, those with real processes 4 times, and `TestRetirementSeeds` and `TestSeedsWithoutSyncMarks` 3 times. `TestTransientFaultSeedsWithInvertedScope` was not run.
