@@ -140,10 +140,8 @@ func scanFrames(content []byte, seed uint64, start Position) scanResult {
 			if header.syncedEnd <= len(stream) {
 				continue
 			}
-			if result.endMarkBlock = 0; header.start == header.end && !result.hasLostEntries {
-				result.endMarkBlock = index
-			}
-			result.hasLostEntries = true
+			result.hasLostEntries, result.lossProofBlocks = true, append(result.lossProofBlocks, index)
+			result.hasLaterFrame = result.hasLaterFrame || len(stream) < header.start && header.start < header.end
 		}
 	}
 	// One write after the end may be torn. If the block after it is damaged too, that may have held a second write,
