@@ -92,10 +92,13 @@ func (q *flowQueue) insertWaiter(added waiter) *list.Element {
 	return q.InsertBefore(added, next)
 }
 
+// readmissionTime is the batchTime that precedes all others. It spares a request a second pass through its flow's queue.
+var readmissionTime = time.Time{}.Add(-1)
+
 type waiter struct {
 	byteCount   int64
 	arrivalTime time.Time
-	// batchTime is the start of the waiter's batch delete, or zero.
+	// batchTime is the start of the waiter's batch delete, readmissionTime or zero.
 	batchTime time.Time
 	// granted receives nil if the waiter is refused.
 	granted chan *slot

@@ -81,6 +81,9 @@ func (b *responseBudget) waitForMemory() error {
 	if err := r.acquireSlot(h.responses, responseFactor*int64(b.expectedSize), true); err != nil || ordinaryPool == nil {
 		return err
 	}
+	// At the end of the queue, the request would keep its memory idle for a whole second wait.
+	r.isReadmitted = true
+	defer func() { r.isReadmitted = false }()
 	return r.acquireSlot(ordinaryPool, 0, true)
 }
 
