@@ -12,7 +12,7 @@ Also interfaces-6.
 With buffering alone, the partition still lost a PUT in 5 of 27 runs on a saturated machine, now with status 499. In the one that was traced, the node had waited its whole 300 ms without a close, as it had for four
 other requests at that moment, so nginx had probably stalled. The wait is now 1 s. A load balancer that stalls for longer is [L6](L6.md).
 
-**Tests.** `TestForwardedWriteWaitsForALateCloseAfterAPurge` fails without either change to the node. Only the scripts cover the change to nginx.
+**Tests.** `TestForwardedWriteWaitsForALateCloseAfterAPurge` fails without either change to the node. `TestClientCloseWithTheLastByteReachesTheNodeBehindNginx` fails without the buffering.
 The partition of PUTs then held in 10 of 10 runs on shared cores, and each other variant of the three scripts in 3 of 3.
 
 **Cost.** nginx writes a body above 256 KiB to its disk, and sends it on only when it is whole. A forwarded write waits 1 s if its key was written after its signature, or may have been:

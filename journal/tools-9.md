@@ -17,3 +17,4 @@ The finder's script held in 3 of 3 runs.
 **Second fix.** A write still got 502 if the mark expired just after its preflight: with 32 clients, 3, 7 and 11 of about 4,700 in 40 s (`9_nginx_concurrent_writes.py`).
 Sending the write to the address that had answered the preflight fixed that. It stopped being enough once nginx buffered bodies ([interfaces-1](interfaces-1.md)), which puts the whole upload between the two.
 A buffered write can be sent again, so the example now does that if nothing was sent. No write failed in 3 of 3 runs.
+`TestClientWriteOutlastsANodeThatStopsAfterThePreflightOfNginx` fails without it.

@@ -2,14 +2,16 @@
 
 One burst of other traffic delays the link from the proxy to the nodes, which raises the retransmission timeout of its pooled connections.
 The link is idle again for 2 s. The fault of consistency-1 follows: that link fails for 2.9 s, and the one to the clients for the last 2.6 s.
---control: the same without the burst.
+--control: the same without the burst. --pause: the proxy is also paused for those 2.6 s and 2 s more.
 """
 
 import contextlib
 import http.client
 import re
+import signal
 import socket
 import subprocess
+import sys
 import threading
 import time
 
@@ -82,6 +84,9 @@ def run_round(cluster, prefix, burst_seconds):
     sockets = subprocess.check_output(["ss", "-tin", "dport", f":{cluster.port}"], text=True)
     drop_proxy_packets(cluster, cluster.nodes)
     threading.Timer(0.3, drop_proxy_packets, (cluster, ["proxy"])).start()
+    if "--pause" in sys.argv:
+        for seconds, signal_number in ((0.3, signal.SIGSTOP), (PARTITION_SECONDS + 2, signal.SIGCONT)):
+            threading.Timer(seconds, cluster.processes["proxy"].send_signal, (signal_number,)).start()
     threading.Timer(PARTITION_SECONDS, run_nft, ("flush chain ip test input",)).start()
     keys = [key for key, is_overwritten in zip(keys, map_parallel(write_old_then_new, keys, CLIENT_COUNT), strict=True) if is_overwritten]
     time.sleep(6)
