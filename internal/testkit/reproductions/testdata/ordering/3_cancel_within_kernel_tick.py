@@ -1,0 +1,74 @@
+"""A direct PUT that is cancelled just after its TCP handshake, and whose close is lost, replaces a later acknowledged PUT.
+
+The node is descheduled for about 4 ms, as on a busy machine.
+--control: no close is lost. --late-close: the client cancels after 5 ms. --reused: the connection has served a request before.
+"""
+
+import contextlib
+import http.client
+import signal
+import socket
+import subprocess
+import sys
+import time
+
+from harness import Cluster, run_scenario
+
+LOSSY_ADDRESS = "127.254.0.1"
+KEY_COUNT = 600
+LOSS_RULES = f"""add table ip test
+add chain ip test input {{ type filter hook input priority 0; }}
+add rule ip test input ip saddr {LOSSY_ADDRESS} tcp flags & fin == fin numgen random mod 2 == 0 drop"""
+
+
+def build_request(cluster, index, key, body):
+    target, headers = cluster.sign_request(index, "PUT", f"/data/{key}")
+    lines = [f"PUT {target} HTTP/1.1", *(f"{name}: {value}" for name, value in headers.items()), f"content-length: {len(body)}", "", body]
+    return "\r\n".join(lines).encode()
+
+
+def read_status(connection):
+    with contextlib.closing(http.client.HTTPResponse(connection)) as response:
+        response.begin()
+        return response.status
+
+
+def cancel_then_overwrite(cluster, key):
+    def open_lossy_connection():
+        return socket.create_connection((cluster.get_name(0), cluster.port), 20, (LOSSY_ADDRESS, 0))
+
+    old_request, new_request, reused = build_request(cluster, 0, key, "old"), build_request(cluster, 1, key, "new"), None
+    if "--reused" in sys.argv:
+        reused = open_lossy_connection()
+        reused.sendall(build_request(cluster, 0, f"other/{key}", ""))
+        assert read_status(reused) == 200
+    cluster.processes[0].send_signal(signal.SIGSTOP)
+    time.sleep(0.002)
+    with reused or open_lossy_connection() as connection:
+        connection.sendall(old_request)
+        if "--late-close" in sys.argv:
+            time.sleep(0.005)
+    with socket.create_connection((cluster.get_name(1), cluster.port), 20) as connection:
+        connection.sendall(new_request)
+        time.sleep(0.002)
+        cluster.processes[0].send_signal(signal.SIGCONT)
+        assert read_status(connection) == 200
+
+
+def check_write_order(is_control):
+    if not is_control:
+        subprocess.run(["nft", "-f", "-"], input=LOSS_RULES, text=True, check=True)
+    with Cluster(4, 1, 4, 1) as cluster:
+        cluster.start_service()
+        time.sleep(3)
+        for key in range(KEY_COUNT):
+            cancel_then_overwrite(cluster, key)
+            time.sleep(0.01)
+        time.sleep(3)
+        bodies = [cluster.send_request(2, "GET", f"/data/{key}").body for key in range(KEY_COUNT)]
+        assert set(bodies) <= {b"old", b"new"}
+        print(f"{bodies.count(b'old')} of {KEY_COUNT} acknowledged PUTs were replaced by a cancelled one")
+        return b"old" in bodies
+
+
+run_scenario(check_write_order)
