@@ -15,7 +15,7 @@ Also rewrites-2 to rewrites-7. No release had the regressions.
 | 7 | consistency-1 | On a saturated link, 2% of small PUTs got 503. | Two lost packets ended the connection. | A node reports that the header of [L5](L5.md) applies, and small writes to it then need no timeout, except the first of a connection. | `TestSmallWriteIsRetransmittedIfItsNodeSeesTheDelay` |
 
 The scripts of all but 2 held in 3 of 3 runs, and the tests of 1, 3, 5 and 7 were seen to fail without their fixes. The fix of 7 caused [ordering-1](ordering-1.md). The first fix of 7 also exempted new connections, and assumed a delay of 64 s after a lost handshake packet.
-The history harness then found a write that was refused although nobody else wrote its key.
+The history harness then found a write that was refused although nobody else wrote its key. Its correction caused [ordering-2](ordering-2.md), and was undone.
 
 **What remains.** Of 2, everything; its script is an expected failure. The node cannot check a signature against the duration of row 1, because any client could send that header.
 A ticket from the preflight would work, but lets the holder of a URL use it after its expiry, and was not built. Undoing the buffering would bring back a silent loss.

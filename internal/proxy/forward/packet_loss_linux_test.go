@@ -84,7 +84,7 @@ func TestSmallWriteIsRetransmittedIfItsNodeSeesTheDelay(t *testing.T) {
 				reuseCount++
 				forwarder.endpoints.Close()
 			}
-			if actual, expected := used.Conn.(*guardedConnection).limitsRetransmission.Load(), !appliesOffset || !used.Reused; actual != expected {
+			if actual, expected := used.Conn.(*guardedConnection).limitsRetransmission.Load(), !appliesOffset || index == 0; actual != expected {
 				t.Errorf("appliesOffset=%t, write %d: expected limitsRetransmission=%t, actual %t", appliesOffset, index, expected, actual)
 			}
 		}
