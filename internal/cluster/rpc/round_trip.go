@@ -29,6 +29,8 @@ type RoundTripMeter struct {
 	Transport Transport
 	// ConnectedPeers yields the peers that need no new connection, in a stable order.
 	ConnectedPeers iter.Seq[layout.NodeIndex]
+	// CountPeers, if set, returns the number of other nodes in the cluster.
+	CountPeers func() int
 
 	mutex sync.Mutex // guards the fields below
 	// measured is the duration of the probe that started at measuredTime, the latest one to have ended.
@@ -89,8 +91,9 @@ func (m *RoundTripMeter) startProbe(startTime time.Time) {
 		}
 		peers = peers[:maxProbedPeers]
 	}
-	// A few peers may all be paused, which says nothing about the others.
-	if connectedCount < minConnectedPeers || len(peers) == 0 && connectedCount <= maxProbedPeers/2 {
+	// A few peers may all be paused, which says nothing about the others, if there are any.
+	hasOtherPeers := m.CountPeers == nil || connectedCount < m.CountPeers()
+	if connectedCount < minConnectedPeers || len(peers) == 0 && connectedCount <= maxProbedPeers/2 && hasOtherPeers {
 		m.finishProbe(startTime)
 		return
 	}
