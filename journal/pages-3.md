@@ -10,4 +10,6 @@
 
 **Test.** `TestSilenceOfAWholeSmallClusterRaisesTheRoundTrip` fails without the fix. The script held in 3 of 3 runs: all pages came from the cache within 1.5 s. No independent tester has checked the fix, and the simulated network does not set `CountPeers`.
 
-**Cost and limit** (by reading, not measured). A node that is cut off from all of its few peers delays its hedges and fallbacks, as in a larger cluster. The bug remains for a node with fewer than three connected peers, or with at most four and an unconnected one, such as a stopped gateway.
+**Cost** (by reading). A node that is cut off from all of its few peers delays its hedges and fallbacks, as in a larger cluster.
+
+**Open: pages-3b.** The bug remains for a node with at most four connected peers and an unconnected one. With a second gateway stopped, 114 of 500 pages got 503 (one run). That script is expected to fail. By reading, fewer than three connected peers have the same effect. There was no time to try a fix.
