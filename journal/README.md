@@ -173,6 +173,11 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [clients-3](clients-3.md) | a sync keeps stale content, because Last-Modified is the end of an upload |
 | [clients-5](clients-5.md) | clients that report a failure as a success |
 | [clients-6](clients-6.md) | a request outlives the revocation of its access key |
+| [commits-1](commits-1.md) | a recovery gives up a whole index for one damaged write |
+| [commits-2](commits-2.md) | a renamed node cannot return to its former machine with the former cluster file |
+| [commits-3](commits-3.md) | a rename is not recorded if the drives appear after the start |
+| [commits-4](commits-4.md) | a power loss brings back a sync mark of release 0.3.0 |
+| [commits-5](commits-5.md) | `recover --delete-lost` kept lost objects on nodes with several drives |
 | [connectors-1](connectors-1.md) | the nginx example repeats an applied write |
 | [connectors-3](connectors-3.md) | `**` did not always span segments |
 | [connectors-4](connectors-4.md) | `diff` reported deletions against another store's bucket of the same name |
@@ -274,7 +279,13 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [operator-8](operator-8.md) | one unrestored node stops a restored cluster |
 | [operator-9](operator-9.md) | a refused drive takes over its node at a restart |
 | [operator-11](operator-11.md) | an unrestored disk of an earlier release deletes restored objects |
+| [ordering-1](ordering-1.md) | an abandoned small PUT commits after a partition within its body |
+| [ordering-2](ordering-2.md) | a proxy resets small writes on a link with a long queue |
+| [ordering-3](ordering-3.md) | a write that is cancelled just after its handshake replaces a later one |
+| [ordering-5](ordering-5.md) | behind nginx, a slow small PUT is older than the object that it replaces |
+| [pages-1](pages-1.md) | large pages hold their memory while they queue a second time |
 | [pages-2](pages-2.md) | `diff --changed` listed only some rewritten keys |
+| [pages-3](pages-3.md) | on four nodes, a sudden rise of the latency sent every page to a walk |
 | [placement-1](placement-1.md) | a handoff's verification chases ascending keys |
 | [placement-2](placement-2.md) | a backup that was refreshed in place is refused |
 | [placement-3](placement-3.md) | concurrent rotations disable a key |
@@ -337,11 +348,13 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [T1](T1.md) | every wave of one series lacked 108,000 keys |
 | [T3](T3.md) | warnings of damage without any damage |
 | [T4](T4.md) | three failed seeds that no script had reproduced |
+| [T8](T8.md) | `churn` failed twice, and was changed after each failure |
 | [T9](T9.md) | three scenarios were changed after they failed |
 | [T10](T10.md) | faults that the simulation dropped after they had made it fail |
 | [T11](T11.md) | tests that were changed after the record of cold starts broke them (also V4) |
 | [T12](T12.md) | two rules that no broken variant showed to be needed by themselves |
 | [T13](T13.md) | the long simulation after 0.3.0, and what random schedules never ran |
+| [T16](T16.md) | requests failed on nodes without a fault |
 | [tables-1](tables-1.md) | the former machine of a renamed node stands in for it |
 | [tables-2](tables-2.md) | restarted disks refuse commits in a partial partition |
 | [tables-4](tables-4.md) | a handoff's recovery without survivors revives deleted buckets |

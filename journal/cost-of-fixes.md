@@ -22,7 +22,17 @@ Multipart uploads, large objects, moves and `ls` were not timed. Each bug's entr
 
 ## 0.3.1
 
-Commit e215b45 ran in the same way against e9d423d, and then with waves of 10 s over 200,000 objects beside `bench import --tiny`. No run had an error or a violation.
+Commit 7f2c0a9 lacks only the last few small fixes. It ran in the same way, without an error or a violation.
+
+| requests or pages a second | e9d423d | 7f2c0a9 | ratio of medians |
+| --- | --- | --- | --- |
+| direct wave | 20,408; 26,365; 25,799 | 22,153; 25,571; 26,159 | 0.99 |
+| proxied wave | 19,583; 24,554; 24,859 | 19,633; 22,387; 22,333 | 0.91 |
+| PUT | 15,242; 20,661; 19,817 | 16,266; 18,400; 19,218 | 0.93 |
+| GET | 21,128; 28,157; 27,028 | 22,623; 27,101; 27,061 | 1.00 |
+| DELETE | 20,944; 24,347; 23,521 | 20,464; 20,959; 21,637 | 0.89 |
+
+The earlier commit e215b45 ran likewise, and then with waves of 10 s over 200,000 objects beside `bench import --tiny`. No run had an error or a violation.
 The host withheld much CPU time during the first two pairs, so only the third is comparable. The ratios of the medians range from 0.89 to 2.12, and mean nothing.
 
 | requests or pages a second | e9d423d | e215b45 | ratio in the third pair |
