@@ -15,7 +15,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -168,11 +167,13 @@ func startLoadBalancer(f *s3Fixture, cluster *devcluster.Cluster, exampleName st
 	directory, address := f.TempDir(), fmt.Sprint("127.0.0.1:", reservation.FirstPort)
 	example, err := os.ReadFile(filepath.Join("../../../packaging/examples", exampleName))
 	f.expectSuccess(err)
-	text := regexp.MustCompile(`store0\d:9000`).ReplaceAllStringFunc(string(example), func(name string) string {
-		return strings.TrimPrefix(cluster.Info.Nodes[name[len("store0")]-'1'].Endpoint, "https://")
-	})
-	text = strings.NewReplacer("*:443", address, ":443", address, "s3.example.com", "localhost",
-		"/etc/ssl/private", directory, "/etc/shardwalk/ca.crt", cluster.Info.CACertificate).Replace(text)
+	// One pass replaces everything, because a node's port can itself begin with 443.
+	replacements := []string{"*:443", address, ":443", address, "s3.example.com", "localhost",
+		"/etc/ssl/private", directory, "/etc/shardwalk/ca.crt", cluster.Info.CACertificate}
+	for index, node := range cluster.Info.Nodes {
+		replacements = append(replacements, fmt.Sprintf("store%02d:9000", index+1), strings.TrimPrefix(node.Endpoint, "https://"))
+	}
+	text := strings.NewReplacer(replacements...).Replace(string(example))
 	for name, content := range map[string][]byte{exampleName: []byte(text), "main.conf": []byte(nginxMainFile), "s3.pem": issueKeyPair(f, cluster)} {
 		f.expectSuccess(os.WriteFile(filepath.Join(directory, name), content, 0o600))
 	}

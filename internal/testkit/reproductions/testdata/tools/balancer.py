@@ -12,9 +12,9 @@ def start_load_balancer(cluster, example_name):
     """The example comes from $SHARDWALK_SOURCE/packaging/examples, or else from the copy beside this file."""
     source = os.environ.get("SHARDWALK_SOURCE")
     text = (pathlib.Path(source, "packaging/examples") if source else pathlib.Path(__file__).parent).joinpath(example_name).read_text()
-    text = re.sub(r"store0(\d):9000", lambda match: cluster.endpoints[int(match[1]) - 1].removeprefix("https://"), text)
     for old, new in (("*:443", ":443"), (":443", "127.0.0.1:8443"), ("s3.example.com", "localhost"), ("/etc/ssl/private", str(cluster.directory)), ("/etc/shardwalk/ca.crt", cluster.info["ca_certificate"])):
         text = text.replace(old, new)
+    text = re.sub(r"store0(\d):9000", lambda match: cluster.endpoints[int(match[1]) - 1].removeprefix("https://"), text)
     (cluster.directory / example_name).write_text(text)
     (cluster.directory / "main.conf").write_text(NGINX_MAIN_FILE)
     subprocess.run("openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -addext subjectAltName=IP:127.0.0.1 -keyout s3.key -out s3.crt && cat s3.crt s3.key > s3.pem",
