@@ -2,6 +2,9 @@ module shardwalk
 
 go 1.26.0
 
+// The checks of a client's presence (I10) read the state of one TCP connection, and a Multipath TCP socket has several.
+godebug multipathtcp=0
+
 require (
 	github.com/andybalholm/brotli v1.3.0
 	github.com/anishathalye/porcupine v1.3.1
