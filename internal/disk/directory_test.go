@@ -92,7 +92,7 @@ func TestForeignDirectoriesAreRefusedAndUnchanged(t *testing.T) {
 		"belongs to another node": func(f *hostFixture) {
 			f.requireSuccess(Format(f.options.FS, "/disk", testClusterID, layout.DiskID{Index: 2}))
 		},
-		"format version 4":        func(f *hostFixture) { f.writeFile("/disk/"+identityFile, []byte(`{"format_version": 4}`)) },
+		"format version 5":        func(f *hostFixture) { f.writeFile("/disk/"+identityFile, []byte(`{"format_version": 5}`)) },
 		`it contains "notes.txt"`: func(f *hostFixture) { f.writeFile("/disk/notes.txt", nil) },
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -18,7 +18,10 @@ import (
 
 // FormatVersion is the version of a disk directory's layout and of its index's keys and values.
 // A disk of an earlier version is migrated when it opens. Its identity is rewritten first, so that older programs refuse it.
-const FormatVersion = 3
+const FormatVersion = 4
+
+// firstFramedVersion introduced the current files of the journal and the payload log. Later versions add only values that earlier programs misread.
+const firstFramedVersion = 3
 
 // The entries of a disk directory. All start with entryPrefix.
 const (
@@ -135,9 +138,14 @@ func readIdentity(fileSystem vfs.FS, path string) (identity, error) {
 	return found, nil
 }
 
+func (i identity) encode() ([]byte, error) {
+	content, err := json.MarshalIndent(i, "", "  ")
+	return append(content, '\n'), err
+}
+
 // writeIdentity atomically replaces both copies of the identity file.
 func writeIdentity(fileSystem vfs.FS, path string, written identity) error {
-	content, err := json.MarshalIndent(written, "", "  ")
+	content, err := written.encode()
 	if err != nil {
 		return err
 	}
@@ -147,7 +155,7 @@ func writeIdentity(fileSystem vfs.FS, path string, written identity) error {
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(file, "%s\n", content)
+		_, err = file.Write(content)
 		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 			return err
 		}

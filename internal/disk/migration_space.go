@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -28,10 +29,38 @@ func replaceIdentity(fileSystem *drive.FS, path string, previous *identity, writ
 	} else if err := writeIdentity(fileSystem, path, written); !isOutOfSpace(err) {
 		return err
 	}
+	// The open that follows may need the last ballast files.
+	if previous != nil && overwriteIdentity(fileSystem, path, written) == nil {
+		return nil
+	}
 	if err := space.refresh(minPayloadFileSize, 0); err != nil && !isOutOfSpace(err) {
 		return err
 	}
 	return writeIdentity(&indexFS{FS: fileSystem, space: space, files: map[string]*trackedFile{}}, path, written)
+}
+
+// overwriteIdentity writes both copies of the identity file in place, which takes no block or inode. It fails unless they
+// have the size of written, as in every version. One copy is synced before the other changes, so a torn write leaves one intact.
+func overwriteIdentity(fileSystem vfs.FS, path string, written identity) error {
+	content, err := written.encode()
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{identityFile, identityBackupFile} {
+		filePath := fileSystem.PathJoin(path, name)
+		if info, err := fileSystem.Stat(filePath); err != nil || info.Size() != int64(len(content)) {
+			return cmp.Or(err, errDamagedIdentity)
+		}
+		file, err := fileSystem.OpenReadWrite(filePath, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_, err = file.WriteAt(content, 0)
+		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return drive.SyncDirectory(fileSystem, path) // writeIdentity may have renamed the first copy.
 }
 
 // flushVersion1Logs replaces the write-ahead logs of an index with tables, before the ballast or a compaction takes any space.

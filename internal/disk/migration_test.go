@@ -64,9 +64,10 @@ func (f *hostFixture) describeContent() string {
 
 func TestMigrationSurvivesACrashAtEveryOperation(t *testing.T) {
 	t.Parallel()
-	for index, release := range []string{"0.1.0", "0.2.0"} {
+	for release, formatVersion := range map[string]int{"0.1.0": 1, "0.2.0": 2, "0.2.0+e9d423d": 3, "0.3.0": 3} {
 		t.Run(release, func(t *testing.T) {
-			options, original := loadReleaseDisk(t, release, index+1)
+			t.Parallel()
+			options, original := loadReleaseDisk(t, release, formatVersion)
 			checkMigrationCrashes(t, options, original)
 		})
 	}
