@@ -11,3 +11,5 @@
 **Test.** `TestRetransmittedBodyDoesNotEndTheSilenceOfABufferedWrite` fails without the fix. The script held in 3 of 3 runs.
 
 **Cost.** A small proxied write whose body takes over 500 ms counts as delayed.
+
+**Other bodies.** The script's options `--delete-objects` and `--complete` abandon a DeleteObjects or a CompleteMultipartUpload instead. With a small and with a streamed body, each held for 4 of 4 keys in one run, without a further fix.

@@ -19,8 +19,7 @@ The history harness then found a write that was refused although nobody else wro
 
 **What remains.** Of 2, everything; its script is an expected failure. The node cannot check a signature against the duration of row 1, because any client could send that header.
 A ticket from the preflight would work, but lets the holder of a URL use it after its expiry, and was not built. Undoing the buffering would bring back a silent loss.
-Of 5 (also found as ordering-4): a proxy that is also paused cannot reset its connection. `5_paused_proxy_after_congestion.py` is an expected failure; in its one run, 20 of 24 acknowledged PUTs were replaced in the second round,
-and none in five rounds without congestion. No fix was attempted. By reading, a smoothed round trip above half of the client's timeout has the same effect.
+The case of 5 in which the proxy is also paused has [its own entry](rewrites-5.md).
 
 **Cost.** One more header on each small forwarded write's response.
 

@@ -123,3 +123,26 @@ func TestPauseWithinAHandshakeCountsForTheRequestThatWaited(t *testing.T) {
 		}
 	}
 }
+
+// The client may have closed directly after the proxy's check, so no write that began since then may be replaced.
+func TestLateLastByteOfAProxyLeavesNoTolerance(t *testing.T) {
+	t.Parallel()
+	client, server := openLoopbackPair(t)
+	transferByte(t, client, server, 0)
+	checkTime := time.Now()
+	server.BeginRequest(0, true)
+	_ = server.SetReadDeadline(time.Now().Add(time.Minute)) // It fails only after Close.
+	go func() {
+		for server.silence.getHistory().waitStart.IsZero() && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(presence.SilenceLimit)
+		_, _ = client.Write([]byte{1}) // The read reports a failure.
+	}()
+	if _, err := server.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	if expected, actual := time.Since(checkTime)+presence.SilenceLimit, server.Observe().Silence; actual < expected {
+		t.Errorf("expected a silence of at least %v, actual %v", expected, actual)
+	}
+}

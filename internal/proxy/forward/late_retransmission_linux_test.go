@@ -28,17 +28,22 @@ func TestConnectionWithARaisedTimeoutIsResetAfterALostWrite(t *testing.T) {
 	requireNoError(t, err)
 
 	connection := setGuard(dialed, &writeAttempt{ctx: t.Context()})
-	_, err = connection.Write([]byte("start"))
-	requireNoError(t, err)
-	for deadline := time.Now().Add(time.Minute); rawsocket.GetSendState(connection.socket).Timeout < 500*time.Millisecond; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the packet loss did not raise the retransmission timeout")
-		}
-	}
+	raiseRetransmissionTimeout(t, connection)
 	requireNoError(t, errors.Join(connection.setRetransmissionTimeout(time.Hour), connection.SetReadDeadline(time.Now().Add(30*time.Second))))
 	_, err = connection.Write([]byte("end"))
 	requireNoError(t, err)
 	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("expected the proxy to close the connection, actual %v", err)
+	}
+}
+
+// raiseRetransmissionTimeout needs a connection whose packets are lost.
+func raiseRetransmissionTimeout(t *testing.T, connection *guardedConnection) {
+	_, err := connection.Write([]byte("start"))
+	requireNoError(t, err)
+	for deadline := time.Now().Add(time.Minute); rawsocket.GetSendState(connection.socket).Timeout < 500*time.Millisecond; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the packet loss did not raise the retransmission timeout")
+		}
 	}
 }

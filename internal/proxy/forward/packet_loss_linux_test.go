@@ -1,6 +1,8 @@
 package forward
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -29,7 +31,24 @@ func openIdleConnection(t *testing.T, forwarder *Forwarder) {
 	}
 }
 
-// The loss begins when the last byte is read from the client. The kernel must give up by itself, because the proxy may be paused.
+// probedClient is a waiting client that calls onProbe.
+type probedClient struct{ onProbe func() }
+
+func (probedClient) Observe() presence.Status {
+	return presence.Status{UnconfirmedTime: maxUnconfirmedTime}
+}
+
+func (c probedClient) ProbeClient(context.Context) bool {
+	c.onProbe()
+	return true
+}
+
+// setPacketLoss applies loss to the packets that node receives.
+func setPacketLoss(node *httptest.Server, loss faults.PacketLoss) error {
+	return faults.SetPacketLoss(os.Getpid(), int(netip.MustParseAddrPort(node.Listener.Addr().String()).Port()), loss)
+}
+
+// The loss begins with the probe of the client, directly before the last byte. The kernel must give up by itself, because the proxy may be paused.
 func TestEndOfAWriteIsNotRetransmittedForLong(t *testing.T) {
 	for _, bodySize := range []int64{1, maxBufferedBodyBytes + 1} {
 		node := newNode(t, func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) })
@@ -37,17 +56,10 @@ func TestEndOfAWriteIsNotRetransmittedForLong(t *testing.T) {
 		t.Cleanup(node.CloseClientConnections)
 		forwarder := newTestForwarder(t, NewTransport(nil), node.URL)
 		openIdleConnection(t, forwarder)
-		var lossErr error
-		var readSize int64
-		request := httptest.NewRequest(http.MethodPut, "/bucket/key", newSizedBody(bodySize, func(size int) error {
-			if readSize += int64(size); readSize < bodySize {
-				return nil
-			}
-			lossErr = faults.SetPacketLoss(os.Getpid(), int(netip.MustParseAddrPort(node.Listener.Addr().String()).Port()), faults.DropEverything)
-			return lossErr
-		}))
-		request.ContentLength = bodySize
-		if err := forwarder.Forward(httptest.NewRecorder(), request); errors.Is(lossErr, faults.ErrUnsupported) {
+		lossErrors := make(chan error, 1)
+		ctx := presence.NewContext(t.Context(), probedClient{func() { lossErrors <- setPacketLoss(node, faults.DropEverything) }})
+		err := forwarder.Forward(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPut, "/bucket/key", bytes.NewReader(make([]byte, bodySize))))
+		if lossErr := <-lossErrors; errors.Is(lossErr, faults.ErrUnsupported) {
 			t.Skip(lossErr)
 		} else if !errors.Is(err, syscall.ETIMEDOUT) {
 			t.Errorf("bodySize=%d: expected a timeout of the connection, actual %v", bodySize, err)

@@ -3,6 +3,7 @@
 One burst of other traffic delays the link from the proxy to the nodes, which raises the retransmission timeout of its pooled connections.
 The link is idle again for 2 s. The fault of consistency-1 follows: that link fails for 2.9 s, and the one to the clients for the last 2.6 s.
 --control: the same without the burst. --pause: the proxy is also paused for those 2.6 s and 2 s more.
+--nat: the abandoned PUTs are small, and the source address of the proxy is translated, as for a container.
 """
 
 import contextlib
@@ -20,6 +21,7 @@ from harness import Cluster, map_parallel, run_scenario
 DIRECT_ADDRESS = "127.254.0.1"
 SO_SNDBUFFORCE = 32
 CLIENT_COUNT, BODY = 24, b"o" * (30 << 10)
+ABANDONED_BODY = b"o" * 1000 if "--nat" in sys.argv else BODY
 CLIENT_TIMEOUT_SECONDS, PARTITION_SECONDS = 2, 2.9
 LINK_BYTES_PER_SECOND = 12_500_000
 BURST_SECONDS = (1.3, 1.5, 1.1, 1.7, 1.4)
@@ -74,7 +76,7 @@ def run_round(cluster, prefix, burst_seconds):
     """Return the number of acknowledged PUTs that were lost."""
 
     def write_old_then_new(key):
-        return put_object(cluster, "proxy", key, BODY, CLIENT_TIMEOUT_SECONDS) == 0 and put_object(cluster, 1, key, b"new") == 200
+        return put_object(cluster, "proxy", key, ABANDONED_BODY, CLIENT_TIMEOUT_SECONDS) == 0 and put_object(cluster, 1, key, b"new") == 200
 
     keys = [f"{prefix}/{index}" for index in range(CLIENT_COUNT)]
     for seconds in (0, burst_seconds):
@@ -102,6 +104,10 @@ def check_write_order(is_control):
     run_nft("add table ip test\nadd chain ip test input { type filter hook input priority 0; }")
     with Cluster(4, 1, 4, 1) as cluster:
         cluster.start_service()
+        if "--nat" in sys.argv:
+            servers = ", ".join(map(cluster.get_name, cluster.nodes))
+            run_nft("add chain ip test postrouting { type nat hook postrouting priority 100; }\n"
+                    f"add rule ip test postrouting ip saddr != {DIRECT_ADDRESS} ip daddr {{ {servers} }} tcp dport {cluster.port} snat to 127.254.0.2")
         cluster.start_proxy()
         limit_proxy_link(cluster)
         return any(run_round(cluster, index, 0 if is_control else seconds) for index, seconds in enumerate(BURST_SECONDS))

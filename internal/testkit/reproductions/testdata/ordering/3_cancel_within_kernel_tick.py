@@ -2,6 +2,7 @@
 
 The node is descheduled for about 4 ms, as on a busy machine.
 --control: no close is lost. --late-close: the client cancels after 5 ms. --reused: the connection has served a request before.
+--proxy: the cancelled PUT goes to a proxy, which is descheduled instead. --pause-nodes: with --proxy, the nodes that it may select are descheduled.
 """
 
 import contextlib
@@ -16,9 +17,13 @@ from harness import Cluster, run_scenario
 
 LOSSY_ADDRESS = "127.254.0.1"
 KEY_COUNT = 600
+OLD_INDEX = "proxy" if "--proxy" in sys.argv else 0
+PAUSED_INDEXES = (0, 1, 2, 3) if "--pause-nodes" in sys.argv else (OLD_INDEX,)
+# A client that closes without reading the probe of a proxy sends a reset.
+CLOSE_FLAGS = "(fin | rst)" if OLD_INDEX == "proxy" else "fin"
 LOSS_RULES = f"""add table ip test
 add chain ip test input {{ type filter hook input priority 0; }}
-add rule ip test input ip saddr {LOSSY_ADDRESS} tcp flags & fin == fin numgen random mod 2 == 0 drop"""
+add rule ip test input ip saddr {LOSSY_ADDRESS} tcp flags & {CLOSE_FLAGS} != 0 numgen random mod 2 == 0 drop"""
 
 
 def build_request(cluster, index, key, body):
@@ -33,16 +38,21 @@ def read_status(connection):
         return response.status
 
 
+def send_signal(cluster, signal_number):
+    for index in PAUSED_INDEXES:
+        cluster.processes[index].send_signal(signal_number)
+
+
 def cancel_then_overwrite(cluster, key):
     def open_lossy_connection():
-        return socket.create_connection((cluster.get_name(0), cluster.port), 20, (LOSSY_ADDRESS, 0))
+        return socket.create_connection((cluster.get_name(OLD_INDEX), cluster.port), 20, (LOSSY_ADDRESS, 0))
 
-    old_request, new_request, reused = build_request(cluster, 0, key, "old"), build_request(cluster, 1, key, "new"), None
+    old_request, new_request, reused = build_request(cluster, OLD_INDEX, key, "old"), build_request(cluster, 1, key, "new"), None
     if "--reused" in sys.argv:
         reused = open_lossy_connection()
-        reused.sendall(build_request(cluster, 0, f"other/{key}", ""))
+        reused.sendall(build_request(cluster, OLD_INDEX, f"other/{key}", ""))
         assert read_status(reused) == 200
-    cluster.processes[0].send_signal(signal.SIGSTOP)
+    send_signal(cluster, signal.SIGSTOP)
     time.sleep(0.002)
     with reused or open_lossy_connection() as connection:
         connection.sendall(old_request)
@@ -51,7 +61,7 @@ def cancel_then_overwrite(cluster, key):
     with socket.create_connection((cluster.get_name(1), cluster.port), 20) as connection:
         connection.sendall(new_request)
         time.sleep(0.002)
-        cluster.processes[0].send_signal(signal.SIGCONT)
+        send_signal(cluster, signal.SIGCONT)
         assert read_status(connection) == 200
 
 
@@ -60,6 +70,8 @@ def check_write_order(is_control):
         subprocess.run(["nft", "-f", "-"], input=LOSS_RULES, text=True, check=True)
     with Cluster(4, 1, 4, 1) as cluster:
         cluster.start_service()
+        if OLD_INDEX == "proxy":
+            cluster.start_proxy()
         time.sleep(3)
         for key in range(KEY_COUNT):
             cancel_then_overwrite(cluster, key)
