@@ -11,7 +11,11 @@ It issues and checks tokens by that time, and gives it to proxies. A sample last
 
 A sample that overrules the node lasts only 1 ms. When all clocks are set in turn, the first node is outvoted for a moment, and would otherwise keep the old time for 5 s.
 
-**Not covered.** Two nodes without a gateway cannot outvote each other.
+**Two nodes** cannot outvote each other, and at first each kept its own clock. But an age needs only a common clock, so all nodes now take the lower median. `TestTwoNodesAgreeOnTheAgeOfAToken` fails without that.
+The upper median would expire every token as soon as one clock jumps ahead; with the lower one, a clock that jumps back only lets tokens last longer.
+
+**Not covered.** If the earlier of two clocks is set forward, tokens in use age by that step, and can get the explicit error early (`TestKnownBugCorrectionOfOneOfTwoClocksExpiresAValidToken`).
+A token holds one time, so this looks the same as time that has passed. A monotonic clock would tell them apart only until a restart, across which a token must work too.
 
 **Test.** `TestWrongClocksDoNotChangeTheAgeOfAToken` fails without the fix. The script held in 3 of 3 runs. The scenario `tokens` of `verify` already moved every clock, and is unchanged.
 

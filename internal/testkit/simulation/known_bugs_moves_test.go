@@ -44,20 +44,18 @@ func TestKnownBugRecoveryDeletesObjectsOfRenamedShardDirectories(t *testing.T) {
 	knownbug.ReportOutcome(t, "discards-10", violation)
 }
 
-// The cluster has two storage nodes, and the clock of node 1 is 14 minutes ahead.
-func TestKnownBugOneOfTwoClocksExpiresAValidToken(t *testing.T) {
+// The cluster has two storage nodes. The clock of node 1 is 14 minutes behind, and is corrected during a pass.
+func TestKnownBugCorrectionOfOneOfTwoClocksExpiresAValidToken(t *testing.T) {
 	var violation error
-	runScript(t, newQuietScenario(topology{nodeCount: 2, disksPerNode: 2, setSize: 4, parity: 1}), func(s *script) {
+	runScript(t, newQuietScenario(topologyTwoNodes), func(s *script) {
 		s.strict.putObject("other")
-		s.crash(s.machines[2])
-		s.machines[1].clockOffset.Store(int64(14 * time.Minute))
+		s.machines[1].clockOffset.Store(int64(-14 * time.Minute))
 		ctx, request := context.Background(), s3client.ListRequest{Bucket: mainBucket, MaxKeys: 1}
 		page, err := s.getProcess(0).s3.ListObjects(ctx, request)
 		s.requireNoError(err)
 		request.ContinuationToken = page.NextContinuationToken
+		s.machines[1].clockOffset.Store(0)
 		time.Sleep(100 * time.Second)
-		_, err = s.getProcess(0).s3.ListObjects(ctx, request)
-		s.requireNoError(err)
 		if _, err := s.getProcess(1).s3.ListObjects(ctx, request); err != nil {
 			violation = fmt.Errorf("node 1 refuses a token at age=100s: %w", err)
 		}

@@ -11,12 +11,27 @@ import (
 	"shardwalk/internal/s3/s3client"
 )
 
+var topologyTwoNodes = topology{nodeCount: 2, disksPerNode: 2, setSize: 4, parity: 1}
+
 // Node 2 is 14 minutes ahead, and the gateway is 14 minutes behind.
 func TestWrongClocksDoNotChangeTheAgeOfAToken(t *testing.T) {
-	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+	expectTokensToAgeAlike(t, topology3Plus1, map[int]time.Duration{2: 14 * time.Minute, 4: -14 * time.Minute})
+}
+
+// Neither of two storage nodes outvotes the other.
+func TestTwoNodesAgreeOnTheAgeOfAToken(t *testing.T) {
+	for _, offset := range []time.Duration{14 * time.Minute, -14 * time.Minute} {
+		expectTokensToAgeAlike(t, topologyTwoNodes, map[int]time.Duration{1: offset})
+	}
+}
+
+// expectTokensToAgeAlike presents a token of each node to each node, before and after its expiry.
+func expectTokensToAgeAlike(t *testing.T, shape topology, clockOffsets map[int]time.Duration) {
+	runScript(t, newQuietScenario(shape), func(s *script) {
 		s.strict.putObject("other")
-		s.machines[2].clockOffset.Store(int64(14 * time.Minute))
-		s.machines[4].clockOffset.Store(int64(-14 * time.Minute))
+		for node, offset := range clockOffsets {
+			s.machines[node].clockOffset.Store(int64(offset))
+		}
 		listPage := func(node int, token string) (string, error) {
 			listed, err := s.getProcess(node).s3.ListObjects(context.Background(), s3client.ListRequest{Bucket: mainBucket, ContinuationToken: token, MaxKeys: 1})
 			if err != nil {
