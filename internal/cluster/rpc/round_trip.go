@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"iter"
 	"math/rand/v2"
 	"sync"
@@ -29,8 +30,8 @@ type RoundTripMeter struct {
 	Transport Transport
 	// ConnectedPeers yields the peers that need no new connection, in a stable order.
 	ConnectedPeers iter.Seq[layout.NodeIndex]
-	// CountPeers, if set, returns the number of other nodes in the cluster.
-	CountPeers func() int
+	// AllPeers yields every other node of the cluster.
+	AllPeers iter.Seq[layout.NodeIndex]
 
 	mutex sync.Mutex // guards the fields below
 	// measured is the duration of the probe that started at measuredTime, the latest one to have ended.
@@ -77,9 +78,34 @@ func (m *RoundTripMeter) getMeasured() time.Duration {
 
 // startProbe skips suspect peers, so that a node that is cut off from most of its peers measures the rest.
 func (m *RoundTripMeter) startProbe(startTime time.Time) {
-	peers, connectedCount := make([]layout.NodeIndex, 0, maxProbedPeers), 0
-	for node := range m.ConnectedPeers {
-		if connectedCount++; !m.Transport.IsSuspect(node) {
+	peers, connectedCount := m.samplePeers(m.ConnectedPeers)
+	if connectedCount < minConnectedPeers {
+		m.finishProbe(startTime)
+		return
+	}
+	// A few peers may all be paused, which says nothing about the others. The first reply of one of those ends the probe.
+	requiredCount, needsReply := (len(peers)+1)/2, len(peers) == 0 && connectedCount <= maxProbedPeers/2
+	if needsReply {
+		peers, _ = m.samplePeers(m.AllPeers)
+		requiredCount = 1
+	}
+	var answerCount atomic.Int64
+	for _, node := range peers {
+		PingMethod.Start(m.Transport, node, new(JSONMessage[struct{}]), func(_ *JSONMessage[struct{}], err error) {
+			if needsReply && errors.Is(err, ErrUnreachable) {
+				return
+			}
+			if int(answerCount.Add(1)) == requiredCount {
+				m.finishProbe(startTime)
+			}
+		})
+	}
+}
+
+// samplePeers returns up to maxProbedPeers of the candidates that are not suspect, and the number of all candidates.
+func (m *RoundTripMeter) samplePeers(candidates iter.Seq[layout.NodeIndex]) (peers []layout.NodeIndex, candidateCount int) {
+	for node := range candidates {
+		if candidateCount++; !m.Transport.IsSuspect(node) {
 			peers = append(peers, node)
 		}
 	}
@@ -91,20 +117,7 @@ func (m *RoundTripMeter) startProbe(startTime time.Time) {
 		}
 		peers = peers[:maxProbedPeers]
 	}
-	// A few peers may all be paused, which says nothing about the others, if there are any.
-	hasOtherPeers := m.CountPeers == nil || connectedCount < m.CountPeers()
-	if connectedCount < minConnectedPeers || len(peers) == 0 && connectedCount <= maxProbedPeers/2 && hasOtherPeers {
-		m.finishProbe(startTime)
-		return
-	}
-	var answerCount atomic.Int64
-	for _, node := range peers {
-		PingMethod.Start(m.Transport, node, new(JSONMessage[struct{}]), func(*JSONMessage[struct{}], error) {
-			if int(answerCount.Add(1)) == (len(peers)+1)/2 {
-				m.finishProbe(startTime)
-			}
-		})
-	}
+	return peers, candidateCount
 }
 
 func (m *RoundTripMeter) finishProbe(startTime time.Time) {

@@ -33,7 +33,7 @@ type Endpoint struct {
 func newEndpoint(network *Network, node layout.NodeIndex) *Endpoint {
 	ctx, cancel := context.WithCancel(context.Background())
 	e := &Endpoint{network: network, node: node, ctx: ctx, cancel: cancel, calls: map[*pendingCall]struct{}{}}
-	e.Transport, e.ConnectedPeers = e, e.yieldConnectedPeers
+	e.Transport, e.ConnectedPeers, e.AllPeers = e, e.yieldConnectedPeers, e.yieldConnectedPeers
 	return e
 }
 

@@ -1,6 +1,7 @@
 package rpctest_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,7 +68,9 @@ func TestFewSuspectPeersDoNotRaiseTheRoundTrip(t *testing.T) {
 			network.Attach(1+node, new(rpc.Mux))
 			network.Pause(1 + node)
 		}
+		network.Attach(5, new(rpc.Mux))
 		caller := network.Attach(0, nil)
+		caller.ConnectedPeers = slices.Values([]layout.NodeIndex{1, 2, 3, 4})
 		for range 60 {
 			caller.GetRoundTrip()
 			time.Sleep(10 * time.Millisecond)

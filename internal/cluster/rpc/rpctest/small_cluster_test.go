@@ -10,21 +10,37 @@ import (
 	"shardwalk/internal/cluster/rpc"
 )
 
-type allSuspectTransport struct{ rpc.Transport }
+// suspectNeighborsTransport suspects nodes 1 to 3. A call to another node ends at once with callError.
+type suspectNeighborsTransport struct {
+	rpc.Transport
+	callError error
+}
 
-func (allSuspectTransport) IsSuspect(layout.NodeIndex) bool { return true }
+func (suspectNeighborsTransport) IsSuspect(node layout.NodeIndex) bool { return node <= 3 }
+
+func (t suspectNeighborsTransport) Start(call rpc.Call) { call.Done(t.callError) }
 
 func TestSilenceOfAWholeSmallClusterRaisesTheRoundTrip(t *testing.T) {
 	const silence = 600 * time.Millisecond
-	for peerCount, expected := range map[int]time.Duration{3: silence, 15: 0} {
+	connectedPeers := []layout.NodeIndex{1, 2, 3}
+	for name, test := range map[string]struct {
+		otherPeers []layout.NodeIndex
+		callError  error
+		expected   time.Duration
+	}{
+		"no other node":       {nil, nil, silence},
+		"other node stopped":  {[]layout.NodeIndex{4}, rpc.ErrUnreachable, silence},
+		"other nodes running": {[]layout.NodeIndex{4, 5, 6}, rpc.ErrBadRequest, 0},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			meter := rpc.RoundTripMeter{
-				Transport: allSuspectTransport{}, ConnectedPeers: slices.Values([]layout.NodeIndex{1, 2, 3}), CountPeers: func() int { return peerCount },
+				Transport:      suspectNeighborsTransport{callError: test.callError},
+				ConnectedPeers: slices.Values(connectedPeers), AllPeers: slices.Values(slices.Concat(connectedPeers, test.otherPeers)),
 			}
 			meter.GetRoundTrip()
 			time.Sleep(silence)
-			if actual := meter.GetRoundTrip(); actual != expected {
-				t.Errorf("peerCount=%d: roundTrip=%v, expected %v", peerCount, actual, expected)
+			if actual := meter.GetRoundTrip(); actual != test.expected {
+				t.Errorf("%s: roundTrip=%v, expected %v", name, actual, test.expected)
 			}
 		})
 	}
