@@ -47,8 +47,9 @@ func (s *Store) raiseModifiedTime(summary *record.Summary, write *quorum.Write) 
 		return
 	}
 	chosen := chooseModifiedMillis(summary.ModifiedMillis, priorMillis, s.client.Now().UnixMilli(), write.GetKeyIdleTime())
-	// The disks were not told a raised time, so a concurrent write may choose the same second.
-	if fraction, leadSeconds := chosen%millisPerSecond, chosen/millisPerSecond-priorMillis/millisPerSecond; leadSeconds == 0 || chosen != summary.ModifiedMillis {
+	fraction, leadSeconds := chosen%millisPerSecond, chosen/millisPerSecond-priorMillis/millisPerSecond
+	// The disks learn a raised time only at its commit. So both the raised write and one that overlaps it may share the next second.
+	if leadSeconds == 0 || chosen != summary.ModifiedMillis || leadSeconds == 1 && write.HasPendingPredecessor() {
 		chosen += sharedSecondMillis - fraction
 	} else if fraction == sharedSecondMillis && leadSeconds != 1 { // With a lead of one second, an earlier attempt may have raised it.
 		chosen--

@@ -164,3 +164,31 @@ func TestCompletionIsNewerThanAnObjectThatItCannotRead(t *testing.T) {
 		})
 	}
 }
+
+// The concurrent PUT begins in the second of the stored object, and is raised to the next one after its first phase.
+func TestDateOfAConcurrentPutIsNotUnique(t *testing.T) {
+	for _, isConcurrent := range []bool{false, true} {
+		runDefaultFixture(t, func(f *fixture) {
+			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1500 * time.Millisecond)))
+			f.put("key", newData(1))
+			waitForNextSecond := func() error {
+				time.Sleep(600 * time.Millisecond)
+				return nil
+			}
+			if isConcurrent {
+				f.dropRequests(diskapi.Commit.ID, f.Layout.AllDisks())
+				ctx, cancel := context.WithTimeout(f.Context(), 700*time.Millisecond)
+				defer cancel()
+				_, err := f.store.Put(ctx, testBucket, "key", nil, newHookedBody(newData(2), waitForNextSecond))
+				f.expectError(err, quorum.ErrNoQuorum)
+				f.Network.SetFilter(nil)
+			} else {
+				f.check(waitForNextSecond())
+			}
+			info, err := f.store.Put(f.Context(), testBucket, "key", nil, newBody(newData(3)))
+			if f.check(err); info.HasUniqueDate() == isConcurrent || info.ModifiedMillis/millisPerSecond != time.Now().Unix() {
+				f.Errorf("isConcurrent=%t: hasUniqueDate=%t, modifiedMillis=%d", isConcurrent, info.HasUniqueDate(), info.ModifiedMillis)
+			}
+		})
+	}
+}

@@ -6,5 +6,5 @@ package reproductions
 var openBugIDs = []string{
 	"manual-3", "tables-8", "clients-5", "clients-7", "interfaces-2", "interfaces-3", "rewrites-2", "clients-8",
 	"stress-6", "stress-7", "suspects-12",
-	"commits-2", "pages-3b", "ordering-6",
+	"commits-2", "ordering-6",
 }
