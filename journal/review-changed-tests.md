@@ -68,3 +68,17 @@ It now repeats its first request until the connection is kept, and passes with t
 
 Most other new ordinary tests ran 40 to 2,000 times, with `GOMAXPROCS` 2 or 16 and a load average of up to 285 on 32 cores. None failed.
 The latest ones ran 24 times, those with real processes 4 times, and `TestRetirementSeeds` and `TestSeedsWithoutSyncMarks` 3 times. `TestTransientFaultSeedsWithInvertedScope` was not run.
+
+## The tests that changed after 7f2c0a9
+
+By a third model that wrote none of the changes, up to 4f29517. No test was deleted, one changed, and the others are new.
+
+**The reversed case of `TestSmallWriteIsRetransmittedIfItsNodeSeesTheDelay` is right, and as strict.** The old case required the rule that caused [ordering-2](ordering-2.md). The test still asserts
+an exact value for each write. It fails with that rule restored, and if no write is limited. The rule's purpose moved to the node, whose test fails without its 64 s.
+By reading, that constant covers the handshake, but not the up to 20 s that a node then waits for the header. That needs a proxy that is paused during a partition of over a minute, and was not tried.
+
+Each new test outside `e2e` failed with its fix reverted, once each: those of `rawsocket` (3), `forward`, `rpctest`, `journal`, `disk` (2), `s3api`, `object` (2) and the simulation.
+The four new tests in `e2e` were only read and repeated.
+
+The test of [commits-3](commits-3.md) fails without the drive's report, but **passed without the exception for reopened drives**. A new case fails without it in 5 of 5 runs.
+Only the script covers the node's use of the report. With that reverted, it lost 23 of 40 PUTs.

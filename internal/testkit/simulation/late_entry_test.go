@@ -29,5 +29,10 @@ func TestLateDriveReportsTheEntryOfItsNode(t *testing.T) {
 		if actual, expected := waitForEntry(), s.getPlacement(0).Nodes[node].Name; actual != expected || actual == "" {
 			t.Errorf("expected the entry %q, actual %q", expected, actual)
 		}
+		s.waitUntilReady(late)
+		s.restore(late, s.backUp(node))
+		if actual := waitForEntry(); actual != "" {
+			t.Errorf("a reopened drive, whose table may come from a peer, reports the entry %q", actual)
+		}
 	})
 }
