@@ -7,7 +7,7 @@ Also rewrites-2 to rewrites-7. No release had the regressions.
 | id | fix that caused it | symptom | cause | fix | test besides the script |
 | --- | --- | --- | --- | --- | --- |
 | 1 | [interfaces-1](interfaces-1.md) | Behind nginx, [clients-3](clients-3.md) returned. | The node saw a buffered upload only at its end. | nginx sends the request's duration, and the object is dated by it. | `TestBufferedUploadHasItsStartTime`, `TestRequestTimeHeaderDatesItsObject`, `TestClientUploadKeepsItsStartTimeBehindNginx` |
-| 2 | the same | A PUT that outlasts its presigned URL or 15 minutes gets 403. | The same. | None. | |
+| 2 | the same | A PUT that outlasts its presigned URL or 15 minutes gets 403. | The same. | See [its entry](rewrites-2.md). | |
 | 3 | [requests-3](requests-3.md) | A long upload's object could not be resumed by date, and counted as modified since the second of its end. | Nearly every long upload of a new key spans a purge. | `If-Range` ignores the end, and only dates before it count. | `TestDatesOfAnUploadThatSpannedAPurge` |
 | 4 | interfaces-1, [A12](A12.md) | With slow client clocks, half of the copies onto a busy key failed. | Each PUT waited 1 s, and the copy read its source after 250 ms. | A restarted copy waits in full, and so does an overtaken forwarded write for its successor. | `TestRestartedSelfCopyWaitsForASlowWrite` |
 | 5 | [consistency-1](consistency-1.md) | After congestion, a late retransmission still replaced a later PUT. | The kernel always sends its first retransmission, here after 3 s. | If that timeout is high, the proxy resets the connection before it. | `TestConnectionWithARaisedTimeoutIsResetAfterALostWrite` |
@@ -17,8 +17,6 @@ Also rewrites-2 to rewrites-7. No release had the regressions.
 The scripts of all but 2 held in 3 of 3 runs, and the tests of 1, 3, 5 and 7 were seen to fail without their fixes. The fix of 7 caused [ordering-1](ordering-1.md). The first fix of 7 also exempted new connections, and assumed a delay of 64 s after a lost handshake packet.
 The history harness then found a write that was refused although nobody else wrote its key. Its correction caused [ordering-2](ordering-2.md), and was undone.
 
-**What remains.** Of 2, everything; its script is an expected failure. The node cannot check a signature against the duration of row 1, because any client could send that header.
-A ticket from the preflight would work, but lets the holder of a URL use it after its expiry, and was not built. Undoing the buffering would bring back a silent loss.
 The case of 5 in which the proxy is also paused has [its own entry](rewrites-5.md).
 
 **Cost.** One more header on each small forwarded write's response.

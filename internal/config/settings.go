@@ -21,14 +21,15 @@ type Settings struct {
 
 // S3Settings is the [s3] table.
 type S3Settings struct {
-	Domains             NameList
-	TLSPrivateAuthority bool
-	TLSCertificateFile  string
-	TLSKeyFile          string
-	MaxClockSkew        time.Duration
-	MaxConnections      int
-	RequestLog          RequestLog
-	MaxRequests         int
+	Domains              NameList
+	TLSPrivateAuthority  bool
+	TLSCertificateFile   string
+	TLSKeyFile           string
+	MaxClockSkew         time.Duration
+	TrustedLoadBalancers NameList
+	MaxConnections       int
+	RequestLog           RequestLog
+	MaxRequests          int
 }
 
 // RequestLog selects the requests that are logged.
@@ -103,6 +104,7 @@ func (s *Settings) GetFields() []Field {
 		{"s3.tls_certificate_file", "PEM certificate chain to serve instead; with neither setting, nodes serve plain HTTP", &s.S3.TLSCertificateFile},
 		{"s3.tls_key_file", "PEM private key of that certificate", &s.S3.TLSKeyFile},
 		{"s3.max_clock_skew", "largest accepted difference between a request's timestamp and the node's clock", &s.S3.MaxClockSkew},
+		{"s3.trusted_load_balancers", "IP addresses of load balancers that buffer uploads and always overwrite X-Shardwalk-Request-Time, as the nginx example does; a signature from there need only have been valid when its upload began", &s.S3.TrustedLoadBalancers},
 		{"s3.max_connections", "open client connections of a node; at the limit the longest idle one is closed", &s.S3.MaxConnections},
 		{"s3.max_requests", "requests in progress on a node in each of four classes (listings, large transfers, writes up to 32 KiB, the rest), and an eighth as many with a body of 32 to 256 KiB; in each class four times the setting may wait, but a standing queue of small reads or writes is cut to the setting for each access key; further ones get 503 SlowDown", &s.S3.MaxRequests},
 		{"s3.request_log", "requests that get a log line, at any log level: deletes (bucket changes too), all or none", (*string)(&s.S3.RequestLog)},
@@ -142,6 +144,11 @@ func (s *RuntimeSettings) GetLogLevel() (slog.Level, error) {
 func (s *Settings) Validate() error {
 	if _, err := s.Runtime.GetLogLevel(); err != nil {
 		return &keyError{"runtime.log_level", err}
+	}
+	for _, address := range s.S3.TrustedLoadBalancers {
+		if !isIPAddress(address) {
+			return &keyError{"s3.trusted_load_balancers", fmt.Errorf("expected an IP address, not %q", address)}
+		}
 	}
 	s.S3.RequestLog = RequestLog(strings.ToLower(string(s.S3.RequestLog)))
 	cacheBytes := s.Listing.MemoryCacheBytes + s.Storage.DiskCacheBytes

@@ -63,7 +63,7 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 		Verifier: gateway.Verifier, Hosts: gateway.Hosts, Objects: c.Objects, Buckets: c.Buckets, Listing: c.Listing, Blocks: c.Blocks,
 		Usage: gateway.Usage, RequestLog: requestLog, LogsAllRequests: options.Settings.S3.RequestLog == config.LogAll,
 		MaxConcurrentRequests: options.Settings.S3.MaxRequests, MemoryLimitBytes: int64(options.Settings.Runtime.MemoryLimitBytes),
-		ListNodeEndpoints: options.ListNodeEndpoints, Logger: options.Logger, Registerer: options.Registerer,
+		TrustedLoadBalancers: options.Settings.S3.TrustedLoadBalancers, ListNodeEndpoints: options.ListNodeEndpoints, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	return gateway, nil
 }
