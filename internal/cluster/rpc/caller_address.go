@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
@@ -19,8 +21,8 @@ import (
 
 const (
 	addressProbeTimeout = 3 * time.Second
-	// formerAddressServerName is the TLS server name of a connection to a former address.
-	formerAddressServerName = "former-address"
+	// These are the labels of a TLS server name: the caller has dialed a former address, or does not listen at the address that it declares.
+	formerAddressLabel, otherListenerLabel = "former-address", "other-listener"
 )
 
 // errProbeFinished ends the handshake of a probe before its own certificate is sent, so the callee starts no probe in return.
@@ -30,7 +32,8 @@ var errOtherProcess = errors.New("another process answers there")
 
 // checkCaller fails unless caller, whose connection comes from source, is the process that this endpoint would reach by
 // dialing that node. Addresses cannot prove that: two cluster files may name one machine differently, and a copy may keep the names.
-func (e *Endpoint) checkCaller(caller peerIdentity, source net.Addr, hasDialedFormerAddress bool) error {
+func (e *Endpoint) checkCaller(caller peerIdentity, source net.Addr, serverName string) error {
+	hasDialedFormerAddress := strings.Contains(serverName, formerAddressLabel)
 	callingPeer := e.getPeer(caller.node)
 	expected := callingPeer.getAddress()
 	isUnknown := expected == ""
@@ -49,13 +52,45 @@ func (e *Endpoint) checkCaller(caller peerIdentity, source net.Addr, hasDialedFo
 	if err != nil && hasExpectedHost && !strings.EqualFold(caller.address, expected) {
 		probed, err = e.probeIdentity(caller.node, caller.address)
 	}
-	// A caller that cannot be dialed, as in a one-way partition, must connect from the expected host.
-	if err == nil && probed == caller || err != nil && (isUnknown || hasExpectedHost && e.isAddressOfHost(source, parseHost(expected))) {
+	// A caller that cannot be dialed, as in a one-way partition, must connect from the expected host. So does a copy behind
+	// the IP address of a stopped original, but it listens elsewhere, and that host refuses the dial.
+	mayBePartitioned := err != nil && !errors.Is(err, syscall.ECONNREFUSED) && !strings.Contains(serverName, otherListenerLabel)
+	if err == nil && probed == caller || mayBePartitioned && (isUnknown || hasExpectedHost && e.isAddressOfHost(source, parseHost(expected))) {
 		callingPeer.verifiedProcess.Store(&caller)
 		return nil
 	}
 	return fmt.Errorf("%w: it runs as node %d at %s, but is not the process at %s (%v): it belongs to a copy of the cluster, the cluster files differ, or that address is unreachable",
 		errPeerRefused, caller.node, caller.address, expected, cmp.Or(err, errOtherProcess))
+}
+
+// newServerName returns the TLS server name of a dial, which checkCaller reads.
+func (e *Endpoint) newServerName(isFormerAddress bool) string {
+	var labels []string
+	if isFormerAddress {
+		labels = append(labels, formerAddressLabel)
+	}
+	if !e.identity.listensAtAddress.Load() {
+		labels = append(labels, otherListenerLabel)
+	}
+	return strings.Join(labels, ".")
+}
+
+// isListenerAt reports whether address leads to listener without a translation.
+func (e *Endpoint) isListenerAt(listener net.Listener, address string) bool {
+	bound, isTCP := listener.Addr().(*net.TCPAddr)
+	host, port, _ := net.SplitHostPort(address) // An invalid address has no port.
+	if !isTCP || port != strconv.Itoa(bound.Port) {
+		return false
+	} else if !bound.IP.IsUnspecified() {
+		return e.isAddressOfHost(bound, host)
+	}
+	localAddresses, _ := net.InterfaceAddrs() // Without them, the node is accepted only where it can be dialed.
+	return slices.ContainsFunc(e.lookUpHost(host), func(hostIP net.IP) bool {
+		return hostIP.IsLoopback() || slices.ContainsFunc(localAddresses, func(local net.Addr) bool {
+			network, isIP := local.(*net.IPNet)
+			return isIP && network.IP.Equal(hostIP)
+		})
+	})
 }
 
 func (p *peer) isVerifiedProcess(process peerIdentity) bool {
@@ -85,11 +120,15 @@ func (e *Endpoint) probeIdentity(node layout.NodeIndex, address string) (probed 
 	return peerIdentity{}, err
 }
 
-func (e *Endpoint) isAddressOfHost(address net.Addr, host string) bool {
+func (e *Endpoint) lookUpHost(host string) []net.IP {
 	ctx, cancel := context.WithTimeout(e.ctx, addressProbeTimeout)
 	defer cancel()
 	hostIPs, _ := net.DefaultResolver.LookupIP(ctx, "ip", host) // A host that does not resolve has no address.
-	return slices.ContainsFunc(hostIPs, net.ParseIP(parseHost(address.String())).Equal)
+	return hostIPs
+}
+
+func (e *Endpoint) isAddressOfHost(address net.Addr, host string) bool {
+	return slices.ContainsFunc(e.lookUpHost(host), net.ParseIP(parseHost(address.String())).Equal)
 }
 
 func parseHost(address string) string {

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"fmt"
+	"net"
 	"strings"
 	"testing"
 
@@ -105,12 +107,62 @@ func TestCopyWithTheOriginalHostNamesIsRefused(t *testing.T) {
 	}
 }
 
-func TestCallerThatCannotBeDialedIsAcceptedFromItsHost(t *testing.T) {
-	listeners, addresses := openListeners(t, 2)
-	startNode(t, Config{Addresses: addresses}, listeners[0])
-	caller := startNode(t, Config{Node: 1, Addresses: addresses}, listeners[1])
+// translatedListener claims another address than its own, like one in a container.
+type translatedListener struct {
+	net.Listener
+	address net.Addr
+}
+
+func (l translatedListener) Addr() net.Addr { return l.address }
+
+// The original of node 1 is stopped. Its copy declares the original's address, and calls from the same IP address.
+// A listener that never accepts stands for an address whose packets are dropped.
+func TestCopyOfAStoppedNodeIsRefused(t *testing.T) {
+	for name, knownNodeCount := range map[string]int{"the callee knows the node": 2, "the callee's file lacks the node": 1} {
+		for _, isDialRefused := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/isDialRefused=", isDialRefused), func(t *testing.T) {
+				t.Parallel()
+				listeners, addresses := openListeners(t, 3)
+				if isDialRefused {
+					listeners[2] = translatedListener{listeners[2], listeners[1].Addr()}
+					_ = listeners[1].Close()
+				}
+				callee := startNode(t, Config{Addresses: addresses[:knownNodeCount]}, listeners[0])
+				expectRefusalAsCopy(t, startNode(t, Config{Node: 1, Addresses: addresses[:2]}, listeners[2]), callee)
+			})
+		}
+	}
+}
+
+func TestWildcardListenerIsOnlyAtLocalAddresses(t *testing.T) {
+	endpoint := &Endpoint{ctx: t.Context()}
+	for address, expected := range map[string]bool{"localhost:9001": true, "127.0.0.1:9002": false, "224.0.0.0:9001": false} {
+		if actual := endpoint.isListenerAt(translatedListener{address: &net.TCPAddr{IP: net.IPv6unspecified, Port: 9001}}, address); actual != expected {
+			t.Errorf("%s: expected %t, actual %t", address, expected, actual)
+		}
+	}
+}
+
+// startUndialableCaller starts node 0, and a node 1 that listens at its address on host, where no dial is answered.
+func startUndialableCaller(t *testing.T, host string) (caller, callee *testNode) {
+	listeners, addresses := openListeners(t, 3)
 	_ = listeners[1].Close()
-	expectResult(t, startEcho(echoMethod, caller, 0, 1), nil)
+	addresses[1] = strings.Replace(addresses[1], "127.0.0.1", host, 1)
+	silent := listenOn(t, addresses[1])
+	callee = startNode(t, Config{Addresses: addresses[:2]}, listeners[0])
+	return startNode(t, Config{Node: 1, Addresses: addresses[:2]}, translatedListener{listeners[2], silent.Addr()}), callee
+}
+
+func TestCallerThatCannotBeDialedIsAcceptedFromItsHost(t *testing.T) {
+	t.Parallel()
+	caller, _ := startUndialableCaller(t, "127.0.0.1")
+	waitUntil(t, "a call succeeds", func() bool { return <-startEcho(echoMethod, caller, 0, 1) == nil })
+}
+
+func TestCallerThatCannotBeDialedIsRefusedFromAnotherHost(t *testing.T) {
+	t.Parallel()
+	caller, callee := startUndialableCaller(t, "127.0.0.2")
+	expectRefusalAsCopy(t, caller, callee)
 }
 
 func expectRefusalAsCopy(t *testing.T, caller, callee *testNode) {

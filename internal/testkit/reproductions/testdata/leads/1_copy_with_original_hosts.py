@@ -6,6 +6,7 @@ listen_host stands in for the other machines. One node of the original is stoppe
 import collections
 import copy
 import shutil
+import subprocess
 
 from harness import Cluster, map_parallel, run_scenario, wait_until
 
@@ -42,6 +43,10 @@ def check_drill(is_control):
             original.start_nodes(*original.nodes)
             original.wait_until_ready()
             original.stop_nodes(3)
+            # Every call now comes from the stopped node's IP address, as if the copy ran in containers on its machine.
+            route = ["local", "127.0.0.0/8", "dev", "lo", "table", "local", "src", original.get_name(3)]
+            subprocess.run(["ip", "address", "add", f"{original.get_name(3)}/32", "dev", "lo"], check=True)
+            subprocess.run(["ip", "route", "replace", *route], check=True)
             if not is_control:
                 for index in restored.nodes:
                     cluster_file = restored.get_path(index, "cluster.toml")
