@@ -38,6 +38,33 @@ func TestLineagesConflictUnlessOneDescendsFromTheOther(t *testing.T) {
 	}
 }
 
+func TestOnlyATentativeBranchYieldsToItsFormerHistory(t *testing.T) {
+	backup := Lineage{History: []Branch{{ID: 7}}}
+	base := deriveLineage(backup, 1)
+	confirmed := deriveLineage(base, 0)
+	confirmed.History = []Branch{{ID: 7}, {Generation: 1, ID: 8, FirstVersion: 1}}
+	tentative := confirmed
+	tentative.IsTentative = true
+	for name, testCase := range map[string]struct {
+		own, other        Lineage
+		isBefore, isAfter bool
+	}{
+		"its base":                {tentative, base, false, true},
+		"itself":                  {tentative, tentative, false, false},
+		"its confirmation":        {tentative, confirmed, true, false},
+		"a cold start under it":   {tentative, deriveLineage(tentative, 2), true, false},
+		"a cold start of base":    {tentative, deriveLineage(base, 2), true, false},
+		"a later version of base": {tentative, deriveLineage(base, 0, 0), true, false},
+		"a restored backup":       {tentative, deriveLineage(backup, 2), false, false},
+		"after the confirmation":  {confirmed, deriveLineage(base, 2), false, false},
+		"after a cold start":      {deriveLineage(tentative, 3), deriveLineage(base, 2), false, false},
+	} {
+		if isBefore, isAfter := testCase.own.Precedes(testCase.other), testCase.other.Precedes(testCase.own); isBefore != testCase.isBefore || isAfter != testCase.isAfter {
+			t.Errorf("%s: actual isBefore=%t and isAfter=%t", name, isBefore, isAfter)
+		}
+	}
+}
+
 func TestLineageKeepsOnlyTheLastColdStarts(t *testing.T) {
 	first := deriveLineage(Lineage{History: []Branch{{ID: 7}}}, 0, 1, 0)
 	last := first

@@ -94,10 +94,17 @@ func New(shape Shape) (*Layout, error) {
 	for index := range setCount {
 		table.Sets[index].Range = HashRange{(index*HashCount + setCount - 1) / setCount, ((index+1)*HashCount + setCount - 1) / setCount}
 	}
-	layout := &Layout{shape: shape, initial: newPlacement(table, nil), refreshRequests: make(chan struct{}, 1)}
-	layout.current.Store(layout.initial)
-	return layout, nil
+	return newLayout(shape, table), nil
 }
+
+func newLayout(shape Shape, initial *Table) *Layout {
+	layout := &Layout{shape: shape, initial: newPlacement(initial, nil), refreshRequests: make(chan struct{}, 1)}
+	layout.current.Store(layout.initial)
+	return layout
+}
+
+// NewInitialView returns a Layout of the same cluster that has adopted no table.
+func (l *Layout) NewInitialView() *Layout { return newLayout(l.shape, l.initial.Table) }
 
 func validateCode(diskCount, setSize, parity int) error {
 	var cause string
