@@ -30,9 +30,11 @@ func (c *catchUp) getRecoveryVersion() uint64 {
 // hasMissedRecovery reports whether one of statuses has finished a recovery without the disk of checked. Every
 // survivor joins a recovery before any disk can finish it.
 func hasMissedRecovery(checked *diskapi.Status, statuses *replies[diskapi.Status]) bool {
-	return statuses.selectDisks(func(peer *diskapi.Status) bool {
-		return peer.State.WasComplete && peer.FinishedRecovery > checked.JoinedRecovery
-	}) != 0
+	return hasFinishedRecovery(statuses, checked.JoinedRecovery+1)
+}
+
+func hasFinishedRecovery(statuses *replies[diskapi.Status], minVersion uint64) bool {
+	return statuses.selectDisks(func(peer *diskapi.Status) bool { return peer.State.WasComplete && peer.FinishedRecovery >= minVersion }) != 0
 }
 
 // isGivenUp is hasMissedRecovery for a disk that does not count as blank yet.
@@ -44,19 +46,26 @@ func selectGivenUp(statuses *replies[diskapi.Status]) layout.DiskMask {
 	return statuses.selectDisks(func(status *diskapi.Status) bool { return isGivenUp(status, statuses) })
 }
 
-// checkMarkedRecoveries fails if a survivor has missed a recovery of which only the sync marks remain. The operator
-// decides, because that drive may be the last one with any data.
-func (a *assessment) checkMarkedRecoveries() error {
+// checkEarlierRecoveries fails if a survivor has missed a recovery of which only the sync marks remain, or the record
+// in other sets with recordedVersion. The operator decides, because that drive may be the last one with any data.
+func (a *assessment) checkEarlierRecoveries(ctx context.Context, recordedVersion uint64) error {
 	var latest uint64
 	for index := range (a.statuses.disks &^ a.statuses.selectDisks(isVoting)).All() { // A voting disk has replaced its mark.
 		latest = max(latest, a.statuses.byDisk[index].MarkedRecovery)
 	}
 	givenUp := a.survivors & a.statuses.selectDisks(func(status *diskapi.Status) bool { return !isVoting(status) && status.JoinedRecovery < latest })
+	for index := range a.survivors.All() {
+		// A disk with the fence has caught up since: the operator has put all the old drives back.
+		if status := a.statuses.byDisk[index]; !isVoting(status) && status.JoinedRecovery < recordedVersion &&
+			a.client.readRecoveryFence(ctx, []layout.DiskID{a.client.getDiskID(index)}) < recordedVersion {
+			givenUp = givenUp.With(index)
+		}
+	}
 	if givenUp == 0 {
 		return nil
 	}
 	return fmt.Errorf("%w: an earlier recovery gave up the disks %v of set %d, which would revive deleted keys and buckets; move their content elsewhere, "+
-		"or, to return to their old data, restart the set's nodes with empty cache directories", ErrRefused, slices.Collect(givenUp.All()), a.client.set)
+		"or, to return to their old data, add --use-given-up-disks", ErrRefused, slices.Collect(givenUp.All()), a.client.set)
 }
 
 // selectForgotten returns the disks whose last boot or floor their set has lost, in a recovery or in a restore. It

@@ -6,19 +6,52 @@ import (
 	"fmt"
 	"time"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/record"
 )
 
+// finishedRecordTimeout bounds recordFinishedRecovery.
+const finishedRecordTimeout = 15 * time.Second
+
 // A recovery fills the blank disks, which then look like survivors. The fence that it writes into its own set
-// therefore has this value, so that the report of a repeated command does not claim more than the first.
+// therefore has this value, so that the report of a repeated command does not claim more than the first. The fences
+// in the other sets get it once the recovery has finished, so that it outlasts another loss of the whole set.
 type recoveryRecord struct {
 	Time          time.Time `json:"time"`
 	SurvivorCount int       `json:"survivors"`
 	IntactCount   int       `json:"intact"`
+	// Hashes is the range of the recovered set. Releases up to 0.3.0 left it zero, and wrote no record into other sets.
+	Hashes layout.HashRange `json:"range,omitzero"`
+}
+
+func (c setClient) getHashes() layout.HashRange { return c.layout.GetPlacement().GetSet(c.set).Range }
+
+// scanRecoveryRecords visits each copy of a record, with the key and value of its fence.
+func (r *pageReader) scanRecoveryRecords(ctx context.Context, visit func(record.Key, []byte, *recoveryRecord)) error {
+	start := record.NewKey(record.SpaceFence, record.AllBuckets, "")
+	return r.scanRange(ctx, start, record.PrefixEnd(start), func(scanned *page) error {
+		return scanned.forEachKey(func(key []byte, answers []record.Answer) {
+			for _, answer := range answers {
+				var decoded recoveryRecord
+				if answer.Record != nil && json.Unmarshal(answer.Record.Value, &decoded) == nil {
+					visit(record.Key(key), answer.Record.Value, &decoded)
+				}
+			}
+		})
+	})
+}
+
+// recordFinishedRecovery gives the record to the other sets. The set serves already, so a failure is only logged.
+func (s *Service) recordFinishedRecovery(ctx context.Context, plan *recoveryPlan) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishedRecordTimeout)
+	defer cancel()
+	if err := s.writeRecoveryFence(ctx, plan, plan.fenceValue); err != nil {
+		s.options.Logger.Warn("cannot record a finished recovery in all other sets", "error", err)
+	}
 }
 
 func (a *assessment) newRecoveryRecord(now time.Time) recoveryRecord {
-	return recoveryRecord{now.UTC().Truncate(time.Second), a.survivors.Count(), (a.survivors &^ a.restored).Count()}
+	return recoveryRecord{now.UTC().Truncate(time.Second), a.survivors.Count(), (a.survivors &^ a.restored).Count(), a.client.getHashes()}
 }
 
 // describeUnknownLoss says what the survivors cannot show, after any earlier recovery too.
@@ -32,17 +65,11 @@ func (a *assessment) describeUnknownLoss(ctx context.Context) (string, error) {
 	if current.IntactCount <= cluster.Parity() {
 		return description, nil
 	}
-	start := record.NewKey(record.SpaceFence, record.AllBuckets, "")
-	err := a.client.newPinnedReader(a.statuses, a.survivors).scanRange(ctx, start, record.PrefixEnd(start), func(scanned *page) error {
-		return scanned.forEachKey(func(_ []byte, answers []record.Answer) {
-			for _, answer := range answers {
-				var earlier recoveryRecord
-				if answer.Record != nil && json.Unmarshal(answer.Record.Value, &earlier) == nil && earlier.IntactCount <= cluster.Parity() {
-					description = fmt.Sprintf("The set was recovered at %s, and the report of that time still holds: %s",
-						earlier.Time.Format(time.RFC3339), describeUnknownLoss(cluster, earlier.SurvivorCount, earlier.IntactCount))
-				}
-			}
-		})
+	err := a.client.newPinnedReader(a.statuses, a.survivors).scanRecoveryRecords(ctx, func(_ record.Key, _ []byte, earlier *recoveryRecord) {
+		if earlier.IntactCount <= cluster.Parity() && (earlier.Hashes == layout.HashRange{} || earlier.Hashes.Overlaps(current.Hashes)) {
+			description = fmt.Sprintf("The set was recovered at %s, and the report of that time still holds: %s",
+				earlier.Time.Format(time.RFC3339), describeUnknownLoss(cluster, earlier.SurvivorCount, earlier.IntactCount))
+		}
 	})
 	return description, err
 }

@@ -2,6 +2,7 @@ package heal
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -58,7 +59,8 @@ func (a *assessment) discardWithheld(ctx context.Context) error {
 			operation: "discard damaged indexes", method: diskapi.AllowDiscard, disks: withheld, required: withheld.Count(),
 			build: func(id layout.DiskID) *diskapi.DiskRequest { return &diskapi.DiskRequest{Disk: id} },
 		}.run(ctx, client)
-		if err != nil {
+		// A drive that opens can give its node a later table, whose history id the others have yet to learn.
+		if err != nil && !errors.Is(err, diskapi.ErrMoving) {
 			return err
 		}
 		if _, err = client.inspectDisks(ctx, withheld, withheld.Count(), nil); err == nil {

@@ -8,7 +8,7 @@ import signal
 import struct
 import time
 
-from harness import Cluster, run_scenario, wait_until
+from harness import Cluster, run_scenario
 
 BLOCK_SIZE, HEADER_SIZE = 4096, 36
 KEYS = [f"key{number}" for number in range(100)]
@@ -48,7 +48,10 @@ def check_recovery(is_control):
         cluster.start_nodes(*cluster.nodes)
         time.sleep(3)
         print(cluster.run_command("recover", "--set", "0")[1])
-        assert wait_until(lambda: cluster.run_command("recover", "--set", "0", "--confirm")[0] == 0, 60)
+        exit_status, output = cluster.run_command("recover", "--set", "0", "--confirm")
+        if exit_status != 0:
+            print("recover --confirm:", output)
+            return True
         cluster.wait_until_ready()
         lost_count = sum(cluster.send_request(0, "GET", f"/data/{key}").body != key.encode() for key in KEYS)
         print(f"{lost_count} of {len(KEYS)} earlier objects are lost")
