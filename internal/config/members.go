@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,14 @@ import (
 )
 
 // This file joins the cluster file with the placement table, which describes the nodes that were added since.
+
+// ErrFormerName marks the refusal of a machine whose drives show that it ran the node before a rename.
+var ErrFormerName = errors.New("the node has moved to another machine")
+
+// NewInitialView returns a copy whose Layout has adopted no table.
+func (c *Cluster) NewInitialView() *Cluster {
+	return &Cluster{File: c.File, Nodes: c.Nodes, Layout: c.Layout.NewInitialView()}
+}
 
 // GetNode returns a node as the cluster file describes it, or else as the placement table does. Its Name is
 // empty if neither does, which is the case for a gateway that only a later cluster file has.
@@ -58,9 +67,12 @@ func (c *Cluster) CheckOfferedTable(index layout.NodeIndex, table *layout.Table)
 		}
 		return members[index].Name
 	}
-	added, listed := getName(table.Nodes), c.Nodes[index].Name
-	if added == "" || strings.EqualFold(added, listed) || added == getName(c.Layout.GetPlacement().Nodes) {
+	added, listed, saved := getName(table.Nodes), c.Nodes[index].Name, getName(c.Layout.GetPlacement().Nodes)
+	if added == "" || strings.EqualFold(added, listed) || added == saved {
 		return nil
+	} else if strings.EqualFold(saved, listed) {
+		return fmt.Errorf("%w, %s; %s takes its place again only while that is stopped, the other nodes have this cluster file, and every set has a quorum without it",
+			ErrFormerName, added, listed)
 	}
 	return fmt.Errorf("%s is node %d in the cluster file, but the cluster added %s as node %d: start from the newest cluster file, and keep the entries of removed nodes; "+
 		"if this machine replaces that node, set name = %q in its entry", listed, index, added, index, added)

@@ -33,6 +33,11 @@ func TestClusterFileAgainstThePlacementTable(t *testing.T) {
 	if former, err := renamed.GetFormerAddress(1), renamed.CheckOfferedTable(1, table); former != "b:0" || err != nil || renamed.GetFormerAddress(2) != "" {
 		t.Errorf("expected the former address b:0 for node 1 only, and no error; actual %q and %v", former, err)
 	}
+	moved := table.NewSuccessor()
+	moved.Nodes[1].Name = "y"
+	if former := (&Cluster{Nodes: []Node{a, b, c}, Layout: view}); !errors.Is(former.CheckOfferedTable(1, moved), ErrFormerName) || errors.Is(renamed.CheckOfferedTable(1, moved), ErrFormerName) {
+		t.Error("expected ErrFormerName only for the machine whose saved table has its name")
+	}
 	for name, testCase := range map[string]struct {
 		nodes        []Node
 		expectedHost string

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk"
@@ -78,11 +80,55 @@ func (s *Service) RecordRename(ctx context.Context, renamed layout.Member) {
 			continue
 		}
 		_ = s.updateTable(ctx, func(next *layout.Table) error { // The loop repeats it.
-			member := &next.Nodes[s.options.Node]
-			member.Name, member.Host, member.S3Port, member.RPCPort = renamed.Name, renamed.Host, renamed.S3Port, renamed.RPCPort
+			s.renameMember(next, renamed)
 			return nil
 		})
 	}
+}
+
+func (s *Service) renameMember(next *layout.Table, renamed layout.Member) {
+	member := &next.Nodes[s.options.Node]
+	member.Name, member.Host, member.S3Port, member.RPCPort = renamed.Name, renamed.Host, renamed.S3Port, renamed.RPCPort
+}
+
+// RestoreName replaces Run on a former machine of the node, whose drives are closed. It returns nil once the table has
+// former. checkStopped fails while the table's machine runs, so a quorum of every set proves that at most P disks are rolled back.
+func (s *Service) RestoreName(ctx context.Context, former layout.Member, checkStopped func(layout.Member) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var exchanges sync.WaitGroup
+	defer exchanges.Wait()
+	defer cancel()
+	exchanges.Go(func() { s.runExchanges(ctx) })
+	cause := context.DeadlineExceeded
+	for ; ctx.Err() == nil; timing.Sleep(ctx, exchangeInterval/4) {
+		placement := s.layout.GetPlacement()
+		if name := s.getOwnName(placement.Table); name == "" {
+			continue
+		} else if strings.EqualFold(name, former.Name) {
+			return nil
+		} else if err := checkStopped(placement.Nodes[s.options.Node]); err != nil {
+			return err // Nodes with an outdated cluster file would dial this machine instead of that one.
+		}
+		err := s.waitForColdStart(ctx)
+		if err == nil {
+			err = s.checkAllQuorums(ctx)
+		}
+		if err == nil {
+			err = s.updateTable(ctx, func(next *layout.Table) error {
+				if next.Version != placement.Version+1 {
+					return errTableChanged // The checks may be outdated.
+				}
+				s.renameMember(next, former)
+				return nil
+			})
+		}
+		if err == nil {
+			return nil
+		} else if ctx.Err() == nil {
+			cause = err
+		}
+	}
+	return cause
 }
 
 // updateTable decides a successor of the newest table, which edit has changed.

@@ -56,6 +56,8 @@ type process struct {
 
 // machine is a node's hardware. Clients use only process.
 type machine struct {
+	// name is that of its cluster file. Only tests of renames set it.
+	name    string
 	index   layout.NodeIndex
 	paths   []string
 	storage *vfs.MemFS
@@ -195,7 +197,7 @@ func (c *cluster) startNode(m *machine, started *process) {
 	}
 	var err error
 	started.Core, err = node.NewCore(node.CoreOptions{
-		ClusterID: [16]byte{1}, Layout: c.readClusterFile(m), Node: m.index, Settings: c.scenario.settings, TokenKey: []byte("token key"),
+		ClusterID: [16]byte{1}, Layout: c.readClusterFile(m), Node: m.index, Name: m.name, Settings: c.scenario.settings, TokenKey: []byte("token key"),
 		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, SyncMarks: syncMarks, Transport: transport, Mux: mux,
 		Now: func() time.Time { return c.readClock(m) }, Logger: logger, SubdirectoryOpenFiles: m.subdirectoryOpenFiles,
 	})

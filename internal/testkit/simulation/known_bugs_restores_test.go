@@ -128,15 +128,3 @@ func TestKnownBugWrongClocksLetTheEarlierRecoveryWin(t *testing.T) {
 	}
 	knownbug.ReportOutcome(t, "L3", recoverTwice(-time.Hour))
 }
-
-// The command's node fails after node 3 has adopted its branch, and before it can join that to the cold start.
-func TestKnownBugInterruptedBranchRacesWithAColdStart(t *testing.T) {
-	var violation error
-	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
-		s.raceBranchWithColdStart(3, true)
-		if time.Sleep(time.Minute); !s.machines[3].isReady() {
-			violation = errors.New("node 3 has not rejoined")
-		}
-	})
-	knownbug.ReportOutcome(t, "L4", violation)
-}

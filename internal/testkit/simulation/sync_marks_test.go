@@ -180,22 +180,27 @@ func TestCurrentCopiesWithoutSyncMarksFormAQuorumWithAStaleDisk(t *testing.T) {
 	})
 }
 
-func TestDamagedLastWriteOnAllDisksNeedsARecovery(t *testing.T) {
-	runWithAndWithoutMarks(t, "", func(s *script) error {
-		const lastKey = "key of the last write"
-		time.Sleep(5 * time.Second)
-		_, err := s.getProcess(4).s3.PutObject(context.Background(), copyBucket, lastKey, nil)
-		s.requireNoError(err)
-		time.Sleep(20 * time.Millisecond)
-		for _, m := range s.getStorageMachines() {
-			s.crash(m)
-			for _, path := range listFiles(m.storage, m.paths[0]) {
-				content, _ := m.storage.UnsafeGetFileDataBuffer(path) // Each listed file exists.
-				if offset := bytes.LastIndex(content, []byte(lastKey)); offset >= 0 && strings.Contains(path, "journal-") {
-					s.requireNoError(damagefs.New(m.storage).Apply(damagefs.FlipBit, path, int64(offset), 1))
-				}
+// damageLastWrite crashes the storage nodes after a write, and flips a bit of it in each journal.
+func (s *script) damageLastWrite() {
+	const lastKey = "key of the last write"
+	time.Sleep(5 * time.Second)
+	_, err := s.getProcess(4).s3.PutObject(context.Background(), copyBucket, lastKey, nil)
+	s.requireNoError(err)
+	time.Sleep(20 * time.Millisecond)
+	for _, m := range s.getStorageMachines() {
+		s.crash(m)
+		for _, path := range listFiles(m.storage, m.paths[0]) {
+			content, _ := m.storage.UnsafeGetFileDataBuffer(path) // Each listed file exists.
+			if offset := bytes.LastIndex(content, []byte(lastKey)); offset >= 0 && strings.Contains(path, "journal-") {
+				s.requireNoError(damagefs.New(m.storage).Apply(damagefs.FlipBit, path, int64(offset), 1))
 			}
 		}
+	}
+}
+
+func TestDamagedLastWriteOnAllDisksNeedsARecovery(t *testing.T) {
+	runWithAndWithoutMarks(t, "", func(s *script) error {
+		s.damageLastWrite()
 		s.startAll()
 		if err := s.checkUnavailable(); err != nil {
 			return err

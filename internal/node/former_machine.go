@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+)
+
+// This file lets a renamed node return to its former machine. That machine's drives are older copies, and its cluster file
+// may merely be outdated. So they stay closed until the cluster has decided the former name again.
+
+const (
+	renameTimeout        = 30 * time.Second
+	successorDialTimeout = time.Second
+)
+
+// restoreFormerName runs the node without drives, until the placement table has the name from its cluster file.
+func restoreFormerName(ctx context.Context, options Options) error {
+	ctx, cancel := context.WithTimeout(ctx, renameTimeout)
+	defer cancel()
+	member := options.Cluster.Nodes[options.Index]
+	listener, err := net.Listen("tcp", member.GetListenAddress(member.RPCPort))
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	s, mux := &server{Options: options, registry: prometheus.NewRegistry()}, new(rpc.Mux)
+	if err := s.openEndpoint(); err != nil {
+		return err
+	}
+	defer s.endpoint.Close()
+	coreOptions := s.newCoreOptions(mux)
+	coreOptions.DiskPaths, coreOptions.CacheDirectory, coreOptions.CheckOfferedTable = nil, "", nil
+	// Without relays, a decision needs a quorum of disks whose nodes have this machine in their cluster files.
+	coreOptions.Settings.Storage.DirectWrites, coreOptions.Settings.Listing.DiskCacheBytes = true, 0
+	if s.core, err = NewCore(coreOptions); err != nil {
+		return err
+	}
+	defer s.core.Close()
+	s.endpoint.Serve(listener, mux)
+	s.core.tasks.Go(func() { _ = s.followMembership(s.core.lifetime) }) // The next start reports a contradiction.
+	return s.core.Moves.RestoreName(ctx, member.GetMember(), func(current layout.Member) error {
+		dialer := net.Dialer{Timeout: successorDialTimeout}
+		conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(current.Host, strconv.Itoa(current.RPCPort)))
+		if err != nil {
+			return ctx.Err()
+		}
+		return errors.Join(fmt.Errorf("%s is still running", current.Name), conn.Close())
+	})
+}

@@ -1,0 +1,73 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk"
+)
+
+const renamedNode = 5
+
+// renameAfterSplit returns the node's entry from before the rename.
+func (s *moveScript) renameAfterSplit(beforeRename func()) layout.Member {
+	s.startSplit()
+	s.waitUntilMoved()
+	beforeRename()
+	former := s.getPlacement(0).Nodes[renamedNode]
+	s.getProcess(renamedNode).Moves.RecordRename(context.Background(), layout.Member{Name: "successor"})
+	time.Sleep(time.Second)
+	return former
+}
+
+// The former machine adopts the newest table before its drive is mounted.
+func TestLateDriveOfAFormerMachineStaysOffline(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		var restoreMachines func()
+		m := s.machines[renamedNode]
+		former := s.renameAfterSplit(func() { restoreMachines = s.backUpMachines(m) })
+		s.crashMachines(m)
+		restoreMachines()
+		m.name = former.Name
+		s.requireNoError(m.storage.Rename(m.paths[0], "/unmounted"))
+		s.startAll()
+		time.Sleep(5 * time.Second)
+		s.requireNoError(m.storage.Rename("/unmounted", m.paths[0]))
+		time.Sleep(20 * time.Second)
+		s.expectError(s.getProcess(renamedNode).Disks.DescribeDrive(0).Err, disk.ErrRefused)
+
+		s.crashMachines(m)
+		s.dropHeldMessages()
+		s.setRules(isolateNodes(renamedNode))
+		s.startAll()
+		if actual := s.getPlacement(renamedNode).Nodes[renamedNode].Name; actual != former.Name {
+			t.Errorf("expected the name %q in the drive's table, actual %q", former.Name, actual)
+		}
+	})
+}
+
+func TestFormerNameNeedsAStoppedSuccessorAndAllQuorums(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		former, errRunning := s.renameAfterSplit(func() {}), errors.New("the successor runs")
+		expectName := func(successorErr error, expected string) {
+			s.test.Helper()
+			ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+			defer cancel()
+			err := s.getProcess(renamedNode).Moves.RestoreName(ctx, former, func(layout.Member) error { return successorErr })
+			if actual := s.getPlacement(renamedNode).Nodes[renamedNode].Name; actual != expected || (err == nil) != (expected == former.Name) {
+				s.test.Fatalf("expected the name %q, actual %q and error %v", expected, actual, err)
+			}
+		}
+		expectName(errRunning, "successor")
+		// Only the set that holds no tables loses its quorum.
+		s.crashMachines(s.machines[6:8]...)
+		s.requireNoError(s.getProcess(0).Moves.SetPaused(context.Background(), false))
+		expectName(nil, "successor")
+		s.startAll()
+		s.waitUntilReady(s.machines...)
+		expectName(nil, former.Name)
+	})
+}
