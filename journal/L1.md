@@ -8,4 +8,6 @@ Found by reading, in the [review of cold starts](cold-starts.md). Its deletions 
 
 **Why it cannot be fixed.** In one run the whole cluster was restored, and the gateway was forgotten. In another only the first nodes were rolled back, and the added nodes, which have later acknowledged writes, are still starting. The first nodes and the gateway have the same disks and messages in both. Serving the backup would be a wrong answer in the second, so both get 503.
 
+**Failed attempt.** In a prototype, a node ignored a gateway's later table until it had recorded a cold start. The first run then passed. In the second, 20 of 20 acknowledged objects got 404, where they get 503 today. It was discarded.
+
 **Test.** `TestKnownBugRestoredNodesAdoptTheTableOfAnUnrestoredGateway`.

@@ -15,4 +15,18 @@ A second recovery may have lost every disk that knows of the first. So each sync
 **Tests.** `TestGivenUpDiskRevivesNothingAndStopsNoOther` and `TestSecondRecoveryRefusesAGivenUpDisk` fail without their fixes. Both scripts held in 3 of 3 runs.
 
 **Cost and limits.** Two more fields in a disk's state. If all of a set's old drives are put back together, they serve their old state.
-If the cache directories are lost too, the second recovery uses the old drive, and its report says that keys may have earlier values: `TestKnownBugSecondRecoveryTrustsAGivenUpDisk`. In a cluster of one set nothing then remains of the first recovery, so the run equals a first one with that survivor.
+
+## The set's cache directories are lost too
+
+**Symptom.** With two sets, all machines of one were lost twice, and two drives from before the first recovery were present at the second. It listed 18 of 40 deleted keys again, and its report called the list complete.
+
+**Fix.** A recovery has always written a fence into every other set. Once it has finished, it writes its record there too, with the set's hash range, which outlasts splits. A set that is recovered later receives those records with its own.
+A survivor is refused if it has neither joined the last recorded recovery of its range nor holds its fence. A disk with that fence has caught up since, as after an operator has put all the old drives back.
+Emptying the cache directories no longer lifts the refusal, so `--use-given-up-disks` does: such a drive may be the last with any data.
+
+**Rejected tries.** The first fence cannot be the evidence: it precedes the registration, so the repetition of an interrupted command would refuse its own survivors. The placement table cannot take a record while the set with hash 0 awaits its own recovery.
+
+**Tests.** `TestOtherSetsRevealAGivenUpDisk` fails without the check. `TestRecoveryAcceptsDisksThatHaveServedSinceTheLastOne` guards against a wrong refusal. The script `recovery/2` showed the bug before the fix, and held in 3 of 3 runs.
+
+**Cost and limits.** One more write to each set. It is missing if the first command was interrupted after the set had regained its quorum, or ran on an earlier release.
+If every set and cache directory is lost, no disk knows of the first recovery, so the run equals a first one with that survivor, and no fix is possible: `TestKnownBugSecondRecoveryTrustsAGivenUpDisk`.

@@ -6,9 +6,15 @@
 
 **Cause.** The table has the new name, so the machine is taken for one with an outdated cluster file.
 
-**Open.** Accepting it because its own table has its name was considered and not built: by reading, it would then serve old data to a gateway that also has the outdated file.
-Undoing tables-1 would bring back a silent loss.
+**Fix.** Such a machine closes its drives, and runs without them for up to 30 s. It proposes a table with its name, and starts again once that is decided. Three conditions tell a return from an outdated file:
 
-**Avoidance.** With the former `host` and the newer `name`, the machine became ready and the cluster healthy (one run). The manual now has that step.
+- The proposal uses no relay, so a quorum of the set with hash 0 must have this machine in their cluster files.
+- Nothing answers at the address in the table. Otherwise the machine exits at once.
+- Every set has a quorum without it. So at most `P` disks of a set become older copies, which catch up.
 
-**Test.** The script is an expected failure.
+**Rejected tries.** Accepting the machine because its own table has its name would serve old data to a gateway that also has the outdated file. Undoing tables-1 would bring back a silent loss.
+A list of former names in the table would stop a set whose current drives all move back together.
+
+**Tests.** `TestFormerNameNeedsAStoppedSuccessorAndAllQuorums` has the last two conditions. Only the script covers the restart, and held in 3 of 3 runs.
+
+**Cost and limits.** More than `P` former machines of a set cannot return together: that would be a rollback of the set. They exit after 30 s. Copy the current drives back instead.

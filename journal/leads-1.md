@@ -12,4 +12,19 @@ Found by an independent model that followed other testers' leads.
 
 **Tests.** `TestCallerWithAnotherAddress`, and `TestCopyWithTheOriginalHostNamesIsRefused`, which fails with the first fix, as does the script `leads/1`. That script and the finder's held in 3 of 3 runs.
 
-**Cost and limits.** Half a TLS handshake for each pair of processes. A node with a new host is refused by every node that runs with the old file, or whose resolver has the old IP address. A node that cannot be dialed, and calls from another address than its host's, is refused. While the original of a node is stopped, a copy is still accepted if it calls from that node's IP address, or if the callee has no entry for it.
+**Cost and limits.** Half a TLS handshake for each pair of processes. A node with a new host is refused by every node that runs with the old file, or whose resolver has the old IP address. A node that cannot be dialed, and calls from another address than its host's, is refused.
+
+## A copy behind the IP address of a stopped node
+
+**Symptom.** With a route that gave every call the stopped node's source address, the copy's 50 DELETEs removed all 50 objects of the original.
+
+**Cause.** Any failure of the dial counted as a one-way partition. For a caller without an entry at the callee, not even the source address was checked.
+
+**Fix.** A node binds its port before it calls. So a dial that is refused shows that the caller is not at that address. A node also says in its TLS server name if its listener is not at the address that it declares, and is then accepted only if the dial finds it.
+
+**Rejected try.** Refusing every caller that cannot be dialed would also end the last case, but any one-way partition would then become a total one at the next restart.
+
+**Tests.** `TestCopyOfAStoppedNodeIsRefused`; the script `leads/1`, which now has that route, showed the loss before the fix and held in 3 of 3 runs. `TestCallerThatCannotBeDialedIsAcceptedFromItsHost` had modelled a partition by a closed port, which is exactly the copy's case. It now uses a port that never answers.
+
+**Cost and limits.** A node is refused at its first call if a firewall answers the dial with a reset or "port unreachable", or if it is behind NAT and cannot be dialed.
+A copy is still accepted if it has the original's address in a network of its own, calls from the original's IP address or is unknown to the callee, and the dial to the stopped original gets no answer. It then sends the same packets as the original in a one-way partition: `TestKnownBugCopyOfAStoppedNodeIsAccepted`.

@@ -1,4 +1,4 @@
-# tables-8: a dead old machine blocks `recover` during a handoff (open)
+# tables-8: a dead old machine blocks `recover` during a handoff
 
 Found by an independent model that tested the fixes of restores and recoveries.
 
@@ -6,6 +6,10 @@ Found by an independent model that tested the fixes of restores and recoveries.
 
 **Cause.** A blank child serves only once its source has recorded the release. Giving the source up needs the quorum of the same set.
 
-**Fix.** None was attempted. The error now names the remedy: start a node with empty directories under the dead machine's name.
+**Fix.** `recover` sends a waiver to each copy whose source's node is absent and named by `--without`. An unfinished copy then answers as a blank disk. After `--confirm` it starts blank, once its catch-up has found the survivors.
+A finished copy starts with its data, but under a new boot number: the source has recorded no release, so a second copy of it would have the old one. The release is still sent if the source returns.
+The copies of other sets only answer, so that those sets count as online.
 
-**Test.** The script `tables/8`, which is expected to fail.
+**Tests.** `TestRecoveryGivesUpADeadSource` has an unfinished, a finished and an emptied copy, and fails in all three cases without the fix. The script held in 3 of 3 runs.
+
+**Cost and limits.** One RPC method. With more than `P` old machines of a set down, a copy with a running source can still wait for a quorum of them to have the table. Start empty nodes under their names then. That case was read, not run.
