@@ -4,7 +4,7 @@ package reproductions
 
 // openBugIDs have scripts that are expected to show their bug.
 var openBugIDs = []string{
-	"manual-3", "tables-8", "clients-5", "clients-7", "interfaces-2", "interfaces-3", "clients-8",
+	"manual-3", "clients-5", "clients-7", "interfaces-2", "interfaces-3", "clients-8",
 	"stress-6", "stress-7", "suspects-12",
-	"commits-2", "ordering-6",
+	"ordering-6",
 }
