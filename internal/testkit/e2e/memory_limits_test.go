@@ -4,11 +4,13 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/procfs"
@@ -31,9 +33,19 @@ func (f *s3Fixture) expectPeakMemory(pid int, limitMiB uint64) {
 	}
 }
 
-// sendConcurrently accepts expectedStatus, and the 503 of an overloaded node.
+func (f *s3Fixture) countEvictions() (count int) {
+	for _, node := range f.clusterInfo.Nodes {
+		count += f.sumCounter(node.MetricsURL, "shardwalk_s3_stalled_client_evictions_total")
+	}
+	return count
+}
+
+// sendConcurrently accepts expectedStatus, and the 503 of an overloaded node. Such a node also closes a response that its
+// client or proxy has not read for a second, as on a busy machine. Each truncated response needs such an eviction.
 func (f *s3Fixture) sendConcurrently(requestCount, concurrency, expectedStatus int, newRequest func(index int) *http.Request) {
 	f.Helper()
+	var truncatedCount atomic.Int64
+	earlierEvictionCount := f.countEvictions()
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	for index := range requestCount {
@@ -47,11 +59,17 @@ func (f *s3Fixture) sendConcurrently(requestCount, concurrency, expectedStatus i
 			if response.StatusCode != expectedStatus && response.StatusCode != http.StatusServiceUnavailable {
 				return fmt.Errorf("expected status %d, actual %d", expectedStatus, response.StatusCode)
 			}
-			_, err = io.Copy(io.Discard, response.Body)
-			return err
+			if _, err = io.Copy(io.Discard, response.Body); !errors.Is(err, io.ErrUnexpectedEOF) {
+				return err
+			}
+			truncatedCount.Add(1)
+			return nil
 		})
 	}
 	f.expectSuccess(group.Wait())
+	f.waitUntil(fmt.Sprintf("evictions explain %d truncated responses", truncatedCount.Load()), func() bool {
+		return f.countEvictions()-earlierEvictionCount >= int(truncatedCount.Load())
+	})
 }
 
 func TestBodiesThatGrowWhenParsedStayWithinTheMemoryOfANode(t *testing.T) {

@@ -158,9 +158,14 @@ func (f *s3Fixture) pauseProcess(pid int) {
 	})
 }
 
-func (f *s3Fixture) countFinishedRequests(metricsURL string) (count int) {
+func (f *s3Fixture) countFinishedRequests(metricsURL string) int {
+	return f.sumCounter(metricsURL, "shardwalk_s3_requests_total")
+}
+
+// sumCounter adds the values of the counter name for all labels.
+func (f *s3Fixture) sumCounter(metricsURL, name string) (count int) {
 	metrics := f.sendUnsignedRequest(http.MethodGet, metricsURL, "").body
-	for _, match := range regexp.MustCompile(`(?m)^shardwalk_s3_requests_total\S* (\d+)$`).FindAllStringSubmatch(metrics, -1) {
+	for _, match := range regexp.MustCompile(`(?m)^`+name+`\S* (\d+)$`).FindAllStringSubmatch(metrics, -1) {
 		value, err := strconv.Atoi(match[1])
 		f.expectSuccess(err)
 		count += value
