@@ -65,11 +65,14 @@ func getOpenFileBudget(options *Options) (openFileBudget, error) {
 	return budget, err
 }
 
-// getStateDirectory returns where the node records its drives' mount points. The cache directory, which anyone may
-// delete, serves if Options.StateDirectory cannot be created.
+// getStateDirectory returns where the node records its drives' mount points and revoked access keys. The cache
+// directory serves if Options.StateDirectory cannot be created.
 func (s *server) getStateDirectory() string {
-	if os.MkdirAll(s.StateDirectory, 0o700) == nil {
+	err := os.MkdirAll(s.StateDirectory, 0o700)
+	if err == nil {
 		return s.StateDirectory
 	}
-	return filepath.Join(s.Cluster.Nodes[s.Index].CacheDir, "state")
+	fallback := filepath.Join(s.Cluster.Nodes[s.Index].CacheDir, "state")
+	s.Logger.Warn("the node keeps its state in its cache directory; keep that subdirectory in a restore, or set STATE_DIRECTORY", "path", fallback, "error", err)
+	return fallback
 }
