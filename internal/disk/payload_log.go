@@ -94,6 +94,7 @@ type payloadLog struct {
 	directory  string
 	frameSeed  uint32
 	readers    *fileCache
+	badSectors *badSectors
 	// file is the active file, of which syncedSize bytes are synced. It is nil until startBoot if there is no usable one.
 	file       vfs.File
 	syncedSize uint64
@@ -263,7 +264,10 @@ func (l *payloadLog) read(location payloadLocation) (diskapi.Payload, error) {
 	if isBuffered || len(content) == 0 {
 		return payload, nil
 	}
-	err := l.readers.readAt(location.fileNumber, content, int64(location.offset))
+	offset := int64(location.offset)
+	err := l.badSectors.runRead(payloadRead{fileNumber: location.fileNumber, byteRange: byteRange{offset, offset + int64(len(content))}}, func() error {
+		return l.readers.readAt(location.fileNumber, content, offset)
+	})
 	l.mutex.Lock()
 	_, isSealed := l.sealedSizes[location.fileNumber]
 	isCollected := !isSealed && location.fileNumber != l.activeNumber

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"io/fs"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -45,7 +46,12 @@ func TestPartialRebuildDoesNotHideAnEarlierGeneration(t *testing.T) {
 	f.restartAfterPowerLoss(memory)
 	requireEqual(t, "segment after the rebuild", f.readSegment(written, 0), "DATA")
 
+	oldPath := f.getDisk().shards.getPath(0, written.getID(), 0)
+	_, err := memory.Stat(oldPath)
+	f.requireError(err, fs.ErrNotExist)
+
 	// Earlier releases left such partial files.
+	f.writeFile(oldPath, []byte("data"))
 	f.writeFile(f.getDisk().shards.getPath(1, written.getID(), 0), []byte("DA"))
 	requireEqual(t, "segment behind a partial file", f.readSegment(written, 0), "data")
 }

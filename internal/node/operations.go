@@ -62,7 +62,7 @@ func describeDisk(directory *disk.Status, healing *heal.DiskStatus) admin.DiskSt
 		ReadLatencySeconds: directory.ReadLatency.Seconds(), SyncLatencySeconds: directory.SyncLatency.Seconds(),
 		RecordCount: directory.LiveRecords, TombstoneCount: directory.Tombstones, ReadErrors: directory.ReadErrors,
 		MissingObjects: healing.MissingPayloads, RebuiltObjects: healing.RebuiltPayloads,
-		UnrecoverableObjects: healing.UnrecoverableCount, UnrecoverableKeys: healing.UnrecoverableKeys,
+		UnrecoverableObjects: healing.UnrecoverableCount, UnrecoverableKeys: healing.UnrecoverableKeys, UndecidedObjects: healing.UndecidedCount,
 		RetiredPeers: healing.RetiredPeers, Scrub: healing.Scrub,
 	}
 	if directory.Slowdown > 1 {

@@ -1,0 +1,23 @@
+package admin
+
+import (
+	"testing"
+
+	"shardwalk/internal/cluster/layout"
+)
+
+func TestDiskWithUndecidedObjectsGivesNoTolerance(t *testing.T) {
+	for undecidedCount, expectedTolerance := range []int{1, 0} {
+		cluster, table := newMovingCluster(t)
+		reports := make([]nodeReport, len(table.Nodes))
+		for index, location := range table.Sets[0].Disks {
+			reports[location.Node].Disks = []DiskStatus{{Set: table.Sets[0].ID, Index: layout.DiskIndex(index), State: DiskHealthy}}
+		}
+		reports[0].Disks[0].UnrecoverableObjects, reports[0].Disks[0].UndecidedObjects = 1, undecidedCount
+		status := buildStatus(cluster, reports)
+		err := status.CheckSafeToStop([]string{"store3"})
+		if tolerance := status.Sets[0].FaultTolerance; tolerance != expectedTolerance || (err == nil) != (expectedTolerance > 0) {
+			t.Errorf("undecidedCount=%d: tolerance=%d, error=%v", undecidedCount, tolerance, err)
+		}
+	}
+}

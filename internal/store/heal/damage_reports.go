@@ -1,0 +1,52 @@
+package heal
+
+import (
+	"context"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/system/timing"
+)
+
+const (
+	// maxDamageReports wait with their keys. Of further ones only the write id is kept, and a scan of the index finds the key.
+	maxDamageReports   = 256
+	reportCheckerCount = 4
+)
+
+// receiveDamageReport drops no report: the shard would count as intact until the next scrub.
+func (d *diskSupervisor) receiveDamageReport(report *diskapi.DamageRequest) (*diskapi.EmptyReply, error) {
+	if report.Record.Kind == record.KindObject {
+		d.queueDamageReport(report)
+	}
+	return &diskapi.EmptyReply{}, nil
+}
+
+func (d *diskSupervisor) queueDamageReport(report *diskapi.DamageRequest) {
+	select {
+	case d.damageReports <- report:
+	default:
+		if !d.service.options.Disks.QueueReadCheck(d.id, report.Record.Version.WriteID) {
+			sendSignal(d.scrubSignal)
+		}
+	}
+}
+
+// checkDamageReports verifies the payloads that readers report, also during a rebuild pass.
+func (d *diskSupervisor) checkDamageReports(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case report := <-d.damageReports:
+			// Most reports are about payloads that await their rebuild.
+			isMissing, err := d.service.options.Disks.IsPayloadMissing(ctx, d.id, report.Record.Version.WriteID)
+			if err == nil && !isMissing {
+				_, err = d.checkPayload(ctx, report.Key, &report.Record, nil)
+			}
+			if err != nil {
+				d.queueDamageReport(report)
+				timing.Sleep(ctx, heartbeatInterval)
+			}
+		}
+	}
+}
