@@ -75,12 +75,11 @@ func (b *badSectors) forgetSlowFailures(checked []*slowFailure) {
 func (b *badSectors) setUnwritable(id diskapi.SegmentID, isUnwritable bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !isUnwritable {
+	if b.unwritable == nil {
+		b.unwritable = map[diskapi.SegmentID]bool{}
+	}
+	if b.unwritable[id] = true; !isUnwritable {
 		delete(b.unwritable, id)
-	} else if b.unwritable == nil {
-		b.unwritable = map[diskapi.SegmentID]bool{id: true}
-	} else {
-		b.unwritable[id] = true
 	}
 }
 
