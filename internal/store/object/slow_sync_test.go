@@ -1,0 +1,44 @@
+package object
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/disktest"
+)
+
+// slowSyncDrive accepts the writes of shard files at once, and delays the sync that follows them.
+type slowSyncDrive struct {
+	vfs.FS
+	delay time.Duration
+}
+
+type slowSyncFile struct {
+	vfs.File
+	delay time.Duration
+}
+
+func (d slowSyncDrive) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	if err != nil || !strings.Contains(name, "shardwalk-shards") {
+		return file, err
+	}
+	return slowSyncFile{file, d.delay}, nil
+}
+
+func (f slowSyncFile) Sync() error {
+	time.Sleep(f.delay)
+	return f.File.Sync()
+}
+
+func TestPutWaitsForASyncInProportionToItsSize(t *testing.T) {
+	shape := disktest.Options{SetSize: 4, Parity: 1, WrapFS: func(node *disktest.Node) vfs.FS { return slowSyncDrive{node.FS, 70 * time.Second} }}
+	runFixture(t, shape, Options{}, func(f *fixture) {
+		data := newData(36 << 20)
+		f.put("key", data)
+		f.expectContent("key", data)
+	})
+}
