@@ -10,11 +10,11 @@
 
 - The proposal uses no relay, so a quorum of the set with hash 0 must have this machine in their cluster files.
 - Nothing answers at the address in the table. Otherwise the machine exits at once.
-- Every set has a quorum without it. So at most `P` disks of a set become older copies, which catch up.
+- Each of its sets has `Q` healthy disks without it. So at most `P` disks of a set lack data. The first version asked only for voting disks, which let a second machine return before the first had rebuilt its shards.
 
 **Rejected tries.** Accepting the machine because its own table has its name would serve old data to a gateway that also has the outdated file. Undoing tables-1 would bring back a silent loss.
 A list of former names in the table would stop a set whose current drives all move back together.
 
-**Tests.** `TestFormerNameNeedsAStoppedSuccessorAndAllQuorums` has the last two conditions. Only the script covers the restart, and held in 3 of 3 runs.
+**Tests.** `TestFormerNameNeedsAStoppedSuccessorAndHealthyQuorums` has the last two conditions. Only the script covers the restart, and held in 3 of 3 runs.
 
 **Cost and limits.** More than `P` former machines of a set cannot return together: that would be a rollback of the set. They exit after 30 s. Copy the current drives back instead.

@@ -12,4 +12,5 @@ The copies of other sets only answer, so that those sets count as online.
 
 **Tests.** `TestRecoveryGivesUpADeadSource` has an unfinished, a finished and an emptied copy, and fails in all three cases without the fix. The script held in 3 of 3 runs.
 
-**Cost and limits.** One RPC method. With more than `P` old machines of a set down, a copy with a running source can still wait for a quorum of them to have the table. Start empty nodes under their names then. That case was read, not run.
+**Cost and limits.** One RPC method. With more than `P` old machines of a set down, a copy with a running source still waits for a quorum of them to have the table, unless it had seen that before its last start: `TestKnownBugTwoDeadSourcesBlockARecovery`. Empty nodes under their names end that, as the error says.
+No fix was built for it, because that wait keeps the parent from ever having a quorum again beside its children.

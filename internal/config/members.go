@@ -71,7 +71,7 @@ func (c *Cluster) CheckOfferedTable(index layout.NodeIndex, table *layout.Table)
 	if added == "" || strings.EqualFold(added, listed) || added == saved {
 		return nil
 	} else if strings.EqualFold(saved, listed) {
-		return fmt.Errorf("%w, %s; %s takes its place again only while that is stopped, the other nodes have this cluster file, and every set has a quorum without it",
+		return fmt.Errorf("%w, %s; %s takes its place again only while that is stopped, the other nodes have this cluster file, and its sets have a healthy quorum without it",
 			ErrFormerName, added, listed)
 	}
 	return fmt.Errorf("%s is node %d in the cluster file, but the cluster added %s as node %d: start from the newest cluster file, and keep the entries of removed nodes; "+

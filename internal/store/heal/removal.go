@@ -67,6 +67,11 @@ func (c setClient) checkHealthyQuorum(ctx context.Context, disks layout.DiskMask
 	return nil
 }
 
+// CheckHealthyQuorum fails unless Q disks of set are healthy, so that the others may be replaced.
+func (s *Service) CheckHealthyQuorum(ctx context.Context, set layout.SetIndex) error {
+	return s.newSetClient(set).checkHealthyQuorum(ctx, s.options.Layout.AllDisks(), false)
+}
+
 // selectByQuorum returns the absent disks that getVote names in the replies of at least Q members.
 func (m *membership) selectByQuorum(heartbeats *replies[diskapi.HeartbeatReply], getVote func(*diskapi.HeartbeatReply) layout.DiskMask) (selected layout.DiskMask) {
 	for index := range (m.getAbsentDisks() &^ heartbeats.disks).All() {

@@ -92,7 +92,7 @@ func (s *Service) renameMember(next *layout.Table, renamed layout.Member) {
 }
 
 // RestoreName replaces Run on a former machine of the node, whose drives are closed. It returns nil once the table has
-// former. checkStopped fails while the table's machine runs, so a quorum of every set proves that at most P disks are rolled back.
+// former. checkStopped fails while the table's machine runs, so a healthy quorum proves that a set can spare that machine's disks.
 func (s *Service) RestoreName(ctx context.Context, former layout.Member, checkStopped func(layout.Member) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var exchanges sync.WaitGroup
@@ -110,8 +110,10 @@ func (s *Service) RestoreName(ctx context.Context, former layout.Member, checkSt
 			return err // Nodes with an outdated cluster file would dial this machine instead of that one.
 		}
 		err := s.waitForColdStart(ctx)
-		if err == nil {
-			err = s.checkAllQuorums(ctx)
+		for _, id := range placement.GetDisks(s.options.Node) {
+			if err == nil {
+				err = s.options.Heal.CheckHealthyQuorum(ctx, id.Set)
+			}
 		}
 		if err == nil {
 			err = s.updateTable(ctx, func(next *layout.Table) error {

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk"
+	"shardwalk/internal/disk/diskapi"
 )
 
 const renamedNode = 5
@@ -49,7 +51,7 @@ func TestLateDriveOfAFormerMachineStaysOffline(t *testing.T) {
 	})
 }
 
-func TestFormerNameNeedsAStoppedSuccessorAndAllQuorums(t *testing.T) {
+func TestFormerNameNeedsAStoppedSuccessorAndHealthyQuorums(t *testing.T) {
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		former, errRunning := s.renameAfterSplit(func() {}), errors.New("the successor runs")
 		expectName := func(successorErr error, expected string) {
@@ -67,6 +69,16 @@ func TestFormerNameNeedsAStoppedSuccessorAndAllQuorums(t *testing.T) {
 		s.requireNoError(s.getProcess(0).Moves.SetPaused(context.Background(), false))
 		expectName(nil, "successor")
 		s.startAll()
+		s.waitUntilReady(s.machines...)
+		// The same disks vote, but have yet to rebuild their shards.
+		s.setRules(matchAll(rpctest.Drop, diskapi.ReadPayload.ID))
+		for _, m := range s.machines[6:8] {
+			s.destroyDisks(m)
+			s.startAll()
+			time.Sleep(10 * time.Second)
+		}
+		expectName(nil, "successor")
+		s.setRules()
 		s.waitUntilReady(s.machines...)
 		expectName(nil, former.Name)
 	})

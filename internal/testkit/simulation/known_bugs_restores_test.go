@@ -9,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/store/heal"
 	"shardwalk/internal/testkit/knownbug"
 )
 
@@ -127,4 +130,26 @@ func TestKnownBugWrongClocksLetTheEarlierRecoveryWin(t *testing.T) {
 		t.Fatal("with clockOffset=0:", err)
 	}
 	knownbug.ReportOutcome(t, "L3", recoverTwice(-time.Hour))
+}
+
+// Two old nodes die in a handoff before any copy has finished, and the new nodes restart.
+func TestKnownBugTwoDeadSourcesBlockARecovery(t *testing.T) {
+	var violation error
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		dead := s.machines[2:4]
+		s.startFullMove()
+		s.runUntilSwitch()
+		s.setRules(matchAll(rpctest.Drop, diskapi.ExportState.ID))
+		time.Sleep(time.Second)
+		s.crashMachines(s.machines[2:]...)
+		s.dropHeldMessages()
+		s.startMachines(s.machines[4:]...)
+		time.Sleep(time.Minute)
+		set := s.observeTable().Sets[0].ID
+		if violation = s.recoverWithout(4, set, dead...); violation != nil {
+			s.eraseMachines(dead...)
+			s.recoverSet(set, heal.RecoverOptions{})
+		}
+	})
+	knownbug.ReportOutcome(t, "tables-8", violation)
 }
