@@ -10,4 +10,4 @@
 
 **Tests.** `TestSmallWriteIsRetransmittedIfItsNodeSeesTheDelay` now expects no limit on a new connection, and `TestBufferedWriteAfterARetransmittedHandshakeCountsAsDelayed` covers the node. The script held in 3 of 3 runs, with no 503.
 
-**Cost.** Such a write can get SlowDown although nobody else wrote its key. The history harness saw that once, with purges after 2 s.
+**Cost.** Such a write can get SlowDown although nobody else wrote its key. The history harness saw that once, with purges after 2 s. [registers-2](registers-2.md) fixes most of that.

@@ -123,3 +123,30 @@ func TestRemoteClientIsProbedBeforeEachWrite(t *testing.T) {
 		}
 	}
 }
+
+// The last segment of the handshake is lost, so the node retransmits its own and cannot date the connection.
+func TestWriteAfterARetransmittedHandshakeIsNotDelayed(t *testing.T) {
+	const dropAcknowledgements faults.PacketLoss = 0x10
+	silences := make(chan time.Duration, 1)
+	node := newObservingNode(t, func(_ http.ResponseWriter, request *http.Request) {
+		silences <- presence.Observe(request.Context()).Silence
+	})
+	node.Start()
+	skipWithoutPacketLoss(t, node)
+	requireNoError(t, setPacketLoss(node, dropAcknowledgements))
+	pools := NewTransport(nil).(*transport)
+	dialed, err := pools.guarded.DialContext(t.Context(), "tcp", node.Listener.Addr().String())
+	requireNoError(t, err)
+	defer dialed.Close()
+	for deadline := time.Now().Add(time.Minute); !rawsocket.GetSendState(dialed.(*guardedConnection).socket).HasRepeatedHandshake; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("no SYN-ACK was retransmitted within 1 minute")
+		}
+	}
+	requireNoError(t, setPacketLoss(node, faults.DropNothing))
+	pools.guarded.DialContext = func(context.Context, string, string) (net.Conn, error) { return dialed, nil }
+	requireNoError(t, newTestForwarder(t, pools, node.URL).Forward(httptest.NewRecorder(), httptest.NewRequest(http.MethodDelete, "/bucket/key", nil)))
+	if silence := <-silences; silence >= time.Minute {
+		t.Errorf("expected a silence below 1 minute, actual %v", silence)
+	}
+}
