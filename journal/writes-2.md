@@ -9,6 +9,8 @@ The first search had varied only the answer to the completion.
 
 **Fix.** Nodes and proxies carry out an abort whose `User-Agent` is htslib's, and then announce a body that they do not send.
 
+That was not enough: see [syncs-1](syncs-1.md).
+
 **Test.** `TestClientsNoticeAFailureAfterTheStatusLine/samtools.sam` (tag `clients`) was an expected failure before.
 
 **Cost.** That one response is not valid HTTP. A load balancer that reaches no node answers the abort itself, and samtools then still exits with 0.
