@@ -53,7 +53,10 @@ func startNode(t *testing.T, serve http.HandlerFunc) string {
 
 // startProxy answers 502 if Forward fails.
 func startProxy(t *testing.T, endpoints ...string) *httptest.Server {
-	forwarder := newTestForwarder(t, NewTransport(nil), endpoints...)
+	return startForwardingServer(t, newTestForwarder(t, NewTransport(nil), endpoints...))
+}
+
+func startForwardingServer(t *testing.T, forwarder *Forwarder) *httptest.Server {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := forwarder.Forward(writer, request); err != nil {
 			http.Error(writer, err.Error(), http.StatusBadGateway)
