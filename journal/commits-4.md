@@ -10,4 +10,6 @@
 
 **Test.** `TestPowerLossRestoresNoMarkWithoutABootNumber` fails without the fix. The script, which needs the binary of 0.3.0, held in 3 of 3 runs.
 
-**Cost and limit.** One sync for each disk at the upgrade. The disk does not wait for it, so a power loss between its first vote and that sync still has the effect.
+**The rest.** The disk does not wait for that sync, so a power loss just after its first vote still had the effect. Since [formats-1](formats-1.md), 0.3.0 cannot write a mark after an upgrade. The catch-up therefore stores `HasVotedInVersion4` in the batch that lets the disk vote, and every mark without a boot number is outdated from then on. `TestMarkWithoutABootNumberCountsOnlyUntilTheFirstVote` fails without that. No script hits this window.
+
+**Cost.** One sync for each disk at the upgrade, and one field of the protocol state.

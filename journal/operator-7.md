@@ -12,4 +12,4 @@ Found by an independent model that tested the operator's tools.
 
 **Tests.** `TestBackupThatIsExtractedOverItsOriginalIsRefused` covers a stopped and a crashed original, and one of an earlier release. `TestBackupOverOtherFilesIsRefused` covers a killed one. The script held in 3 of 3 runs.
 
-**Cost and limits.** One directory sync and two renames for each open. A backup of 0.1.0 or 0.2.0 over a disk that has only run that same release has no file that shows it. The first version also refused a [refreshed backup](placement-2.md).
+**Cost and limits.** One directory sync and two renames for each open. A backup of 0.1.0 or 0.2.0 over a disk that has only run that same release has no file that shows it, which is [formats-3](formats-3.md). The first version also refused a [refreshed backup](placement-2.md).

@@ -24,4 +24,4 @@ Removing only the other copy's manifest marker leaves its journal files. Their s
 
 ## Cost and limits
 
-One unsynced file for each clean stop. A refresh after a kill, or under an earlier build, has no valid list, so that disk is still refused unchanged: `TestKnownBugBackupRefreshedAfterAReplacementAndAKillIsRefused`.
+One unsynced file for each clean stop. A refresh after a kill has no valid list, which is [formats-2](formats-2.md).

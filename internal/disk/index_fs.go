@@ -223,7 +223,7 @@ func (x *indexFS) Remove(name string) error {
 
 // isOpeningFile reports whether each open of the index replaces the file with the given name.
 func isOpeningFile(name string) bool {
-	return strings.HasPrefix(name, manifestPrefix) || strings.HasPrefix(name, "OPTIONS-") || strings.HasPrefix(name, "marker.") || strings.TrimLeft(name, "0123456789") == ".log"
+	return strings.HasPrefix(name, manifestPrefix) || strings.HasPrefix(name, "OPTIONS-") || strings.HasPrefix(name, "marker.") || isPebbleLog(name)
 }
 
 // removePreviousManifest removes a MANIFEST that Pebble keeps only for debugging, and reports whether there was one.

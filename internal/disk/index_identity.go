@@ -36,6 +36,12 @@ func readIndexIdentity(fileSystem vfs.FS, path string, clusterID [16]byte) (*ide
 
 // readFlushedState returns the protocol state of an index without replaying its journal.
 func readFlushedState(fileSystem vfs.FS, indexPath string) (state protocolState, err error) {
+	err = readFlushedValue(fileSystem, indexPath, stateKey(), func(value []byte) error { return json.Unmarshal(value, &state) })
+	return state, err
+}
+
+// readFlushedValue calls decode with the value of key in the tables of an index. It changes nothing.
+func readFlushedValue(fileSystem vfs.FS, indexPath string, key []byte, decode func([]byte) error) (err error) {
 	guard := newGuardedFS(fileSystem)
 	defer func() {
 		if err != nil { // The guard has seen every I/O error, so any other error is in the data.
@@ -47,15 +53,14 @@ func readFlushedState(fileSystem vfs.FS, indexPath string) (state protocolState,
 	options.ReadOnly = true
 	database, err := pebble.Open(indexPath, options)
 	if err != nil {
-		return state, err
+		return err
 	}
 	defer database.Close()
-	value, closer, err := database.Get(stateKey())
+	value, closer, err := database.Get(key)
 	if err != nil {
-		return state, err
+		return err
 	}
-	err = errors.Join(json.Unmarshal(value, &state), closer.Close())
-	return state, err
+	return errors.Join(decode(value), closer.Close())
 }
 
 // wasIndexOpened is false only if path has no index, or the unused one of an interrupted Format.

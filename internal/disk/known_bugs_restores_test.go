@@ -11,22 +11,7 @@ import (
 	"shardwalk/internal/testkit/knownbug"
 )
 
-// A killed process, like an earlier release, leaves no file list.
-func TestKnownBugBackupRefreshedAfterAReplacementAndAKillIsRefused(t *testing.T) {
-	f := newBackupFixture(t)
-	f.runBoots(3)
-	f.copyTree(f.memory, f.backup)
-	f.emptyDirectory()
-	f.runBoots(1)
-	f.removeIndexFiles(f.memory, "file-list", "stopped-")
-	f.copyTree(f.memory, f.backup)
-	f.emptyDirectory()
-	f.copyTree(f.backup, f.memory)
-	f.openHost()
-	knownbug.ReportOutcome(t, "sequences-4", f.host.GetStatus()[0].Err)
-}
-
-// Both copies have the identity of release 0.2.0, and none of the later files that tell copies apart.
+// Both copies have the identity of release 0.2.0, and none of the later files that tell copies apart. The copy keeps no modification times.
 func TestKnownBugBackupOfVersion2OverTheSameVersionIsNotRefused(t *testing.T) {
 	f := newBackupFixture(t)
 	f.runBoots(1)
@@ -48,4 +33,14 @@ func TestKnownBugBackupOfVersion2OverTheSameVersionIsNotRefused(t *testing.T) {
 		t.Log("the disk was refused:", f.host.GetStatus()[0].Err)
 	}
 	knownbug.ReportOutcome(t, "operator-7", violation)
+}
+
+// An earlier release leaves neither a file list nor the marker of an open.
+func TestKnownBugBackupOfAnEarlierReleaseRefreshedAfterAReplacementIsRefused(t *testing.T) {
+	reproduceBug(t, "sequences-4", func(t *testing.T) error {
+		f, _, _ := restoreRefreshedBackup(t, 1, 0)
+		f.removeIndexFiles(f.memory, openMarkerPrefix)
+		f.openHost()
+		return f.host.GetStatus()[0].Err
+	})
 }

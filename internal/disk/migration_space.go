@@ -92,7 +92,7 @@ func listObsoleteFiles(fileSystem vfs.FS, path string) ([]string, error) {
 		if strings.HasSuffix(name, tableSuffix) {
 			return slices.Contains(tables, name)
 		}
-		return strings.TrimLeft(name, "0123456789") != ".log" || len(recorder.names) == 0 || slices.Contains(recorder.names, name)
+		return !isPebbleLog(name) || len(recorder.names) == 0 || slices.Contains(recorder.names, name)
 	}), nil
 }
 

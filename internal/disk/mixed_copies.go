@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -62,13 +63,15 @@ func newTwoCopiesError(path string) error {
 }
 
 // checkIdentityVersion fails if the index in path has a file of a later format than found. A conversion rewrites the identity before it creates that.
+// Versions 1 and 2 have no file that tells copies apart, so it also checks the times of their markers.
 func checkIdentityVersion(fileSystem vfs.FS, path string, found *identity) error {
 	laterPrefixByVersion := map[int]string{1: payloadFilePrefix, 2: manifestTailName}
 	if found == nil || laterPrefixByVersion[found.FormatVersion] == "" {
 		return nil
 	}
-	names, _ := fileSystem.List(fileSystem.PathJoin(path, indexDirectory)) // The open reports this error.
-	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, laterPrefixByVersion[found.FormatVersion]) }) {
+	indexPath := fileSystem.PathJoin(path, indexDirectory)
+	names, _ := fileSystem.List(indexPath) // The open reports this error.
+	if hasMarkerFromBackup(fileSystem, indexPath, names) || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, laterPrefixByVersion[found.FormatVersion]) }) {
 		return newTwoCopiesError(path)
 	}
 	return nil
@@ -85,13 +88,31 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 		creationTime, err := d.readCreationTime(name)
 		return err == nil && slices.Contains(openTimes, creationTime)
 	})
+	// A crash can leave two manifest markers too, but none below the bound.
+	hasTwoIndexes := len(markers) > 1 && len(bounds) > 0 && markers[0] < slices.Max(bounds)
+	_, tailName, _ := d.guard.readManifestTail(d.getIndexPath())
+	isTailOutdated := isManifestTailOutdated(names, tailName)
 	switch listedNames := d.readFileList(names); {
 	case listedNames != nil && !wasOpenedHere:
 		return listedNames, d.removeUnlistedFiles(names, listedNames)
 	case listedNames != nil && len(openTimes) > max(len(parseFileNumbers(listedNames, openMarkerPrefix)), 1),
-		// A crash can leave two manifest markers too, but none below the bound.
-		wasOpenedHere && len(bounds) > 0 && markers[0] < slices.Max(bounds),
-		d.isManifestTailOutdated(names):
+		wasOpenedHere && (isTailOutdated || len(bounds) > 0 && markers[0] < slices.Max(bounds)):
+		return nil, newTwoCopiesError(d.path)
+	case hasTwoIndexes && tailName == "":
+		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is missing, damaged or unreadable", ErrRefused, d.path, manifestTailName)
+	case len(openTimes) > 1 || len(openTimes) == 1 && !wasOpenedHere:
+		// The open reports damage in the copy that Pebble selects by itself.
+		switch foreignNames, err := d.listForeignFiles(names); {
+		case err == nil:
+			ownNames := subtractNames(names, foreignNames)
+			return ownNames, d.removeUnlistedFiles(names, ownNames)
+		case errors.Is(err, journal.ErrAmbiguous):
+			return nil, newTwoCopiesError(d.path)
+		case hasTwoIndexes && findFailedRead(err) != nil:
+			return nil, err
+		}
+	}
+	if isTailOutdated {
 		return nil, newTwoCopiesError(d.path)
 	}
 	return names, nil
@@ -99,24 +120,45 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 
 // isManifestTailOutdated reports whether one marker among names selects the manifest of the last written copy, and another a later one.
 // No crash causes that, because the tail of a manifest is synced before its marker is created.
-func (d *Disk) isManifestTailOutdated(names []string) bool {
+func isManifestTailOutdated(names []string, tailName string) bool {
 	selectedNames := listSelectedManifests(names)
-	_, tailName, _ := d.guard.readManifestTail(d.getIndexPath())
 	return slices.Contains(selectedNames, tailName) && tailName != selectedNames[len(selectedNames)-1]
 }
 
-// readCreationTime returns that of a file in the index directory, in Unix nanoseconds. Where the file system has none, it is the change time.
+// readCreationTime returns that of a file in the index directory, in Unix nanoseconds.
 func (d *Disk) readCreationTime(name string) (uint64, error) {
-	file, err := d.fileSystem.Open(d.fileSystem.PathJoin(d.getIndexPath(), name))
+	times, err := readFileTimes(d.fileSystem, d.fileSystem.PathJoin(d.getIndexPath(), name))
+	return uint64(times.creation.UnixNano()), err
+}
+
+// fileTimes has the change time as creation on a file system without creation times.
+type fileTimes struct{ creation, modification time.Time }
+
+func readFileTimes(fileSystem vfs.FS, path string) (fileTimes, error) {
+	file, err := fileSystem.Open(path)
 	if err != nil {
-		return 0, err
+		return fileTimes{}, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return 0, err
+		return fileTimes{}, err
 	}
-	return uint64(cmp.Or(drive.GetCreationTime(file), getChangeTime(info)).UnixNano()), nil
+	return fileTimes{cmp.Or(drive.GetCreationTime(file), getChangeTime(info)), info.ModTime()}, nil
+}
+
+// hasMarkerFromBackup reports whether Pebble created the last manifest marker in this directory, and an earlier one arrived
+// afterwards with its old modification time. After a crash the earlier one is older, and in a restored backup both are copies.
+func hasMarkerFromBackup(fileSystem vfs.FS, indexPath string, names []string) bool {
+	markers := listManifestMarkers(names)
+	if len(markers) < 2 {
+		return false
+	}
+	last, err := readFileTimes(fileSystem, fileSystem.PathJoin(indexPath, markers[len(markers)-1]))
+	return err == nil && !last.modification.Before(last.creation) && slices.ContainsFunc(markers, func(name string) bool {
+		earlier, err := readFileTimes(fileSystem, fileSystem.PathJoin(indexPath, name))
+		return err == nil && earlier.creation.After(last.creation) && earlier.modification.Before(last.modification)
+	})
 }
 
 // markOpen follows each open of the database.

@@ -1,0 +1,57 @@
+package disk
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/journal"
+)
+
+// A killed disk leaves no file list. The manifest's tail still names the manifest of the copy that was written last, and that
+// index's checkpoint leads to its journal. An open itself removes the tables and payload files that the index does not list.
+
+// listForeignFiles returns those of names that would mislead an open of the last written copy. It changes nothing.
+func (d *Disk) listForeignFiles(names []string) ([]string, error) {
+	_, tailName, _ := d.guard.readManifestTail(d.getIndexPath())
+	foreignNames := listManifestMarkers(names)
+	ownIndex := slices.Index(listSelectedManifests(names), tailName)
+	if ownIndex < 0 && len(foreignNames) != 1 {
+		return nil, fmt.Errorf("%s in %s names none of the selected manifests", manifestTailName, d.getIndexPath())
+	}
+	foreignNames = slices.Delete(foreignNames, max(ownIndex, 0), max(ownIndex, 0)+1)
+	// Pebble would replay the logs of a replaced drive of version 1. An index with a checkpoint has only empty ones. markOpen sets the bound again.
+	for _, name := range names {
+		if isPebbleLog(name) || strings.HasPrefix(name, markerBoundPrefix) {
+			foreignNames = append(foreignNames, name)
+		}
+	}
+	var start checkpoint
+	err := readFlushedValue(filteredFS{d.indexFS, foreignNames}, d.getIndexPath(), checkpointKey(), func(value []byte) (err error) {
+		start, err = decodeCheckpoint(value)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	anchor := journal.Anchor{Position: start.position, Sequence: start.sequence, Segment: start.segment}
+	segmentNames, err := journal.ListForeignFiles(d.getJournalDirectory(), anchor, decodeSequence)
+	return append(foreignNames, segmentNames...), err
+}
+
+func isPebbleLog(name string) bool { return strings.TrimLeft(name, "0123456789") == ".log" }
+
+// filteredFS omits hiddenNames from its listings.
+type filteredFS struct {
+	vfs.FS
+	hiddenNames []string
+}
+
+func (f filteredFS) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	return subtractNames(names, f.hiddenNames), err
+}
+
+func (f filteredFS) Unwrap() vfs.FS { return f.FS }

@@ -1,0 +1,152 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/damagefs"
+)
+
+// runKilledBoots leaves the files of a process that was killed in the last boot, whose journal has addedSegmentCount more
+// segments after the checkpoint. It returns the writes of that boot.
+func (f *backupFixture) runKilledBoots(bootCount, addedSegmentCount int) (writes []testWrite) {
+	f.runBoots(bootCount - 1)
+	time.Sleep(time.Second)
+	f.openHost()
+	f.startVoting()
+	for index := range addedSegmentCount + 1 {
+		if index > 0 {
+			f.mutate(func(b *batch) { f.requireSuccess(b.journal.AddSegment(b.sequence, minSegmentSize)) })
+		}
+		f.counter += 2
+		writes = append(writes, f.write(fmt.Sprint("key", f.counter), record.KindObject, f.counter))
+	}
+	f.closeHost()
+	f.removeIndexFiles(f.memory, fileListName, "stopped-")
+	time.Sleep(time.Second)
+	return writes
+}
+
+// restoreRefreshedBackup restores a backup that has the files of a replaced drive below those of its killed successor.
+func restoreRefreshedBackup(t *testing.T, bootCount, addedSegmentCount int) (f *backupFixture, replacedWrites, writes []testWrite) {
+	f = newBackupFixture(t)
+	replacedWrites = f.runKilledBoots(3, 5)
+	f.copyTree(f.memory, f.backup)
+	f.emptyDirectory()
+	writes = f.runKilledBoots(bootCount, addedSegmentCount)
+	f.copyTree(f.memory, f.backup)
+	f.emptyDirectory()
+	f.copyTree(f.backup, f.memory)
+	return f, replacedWrites, writes
+}
+
+func (f *backupFixture) requireLastCopy(replacedWrites, writes []testWrite) {
+	f.Helper()
+	f.openHost()
+	f.restart()
+	for _, written := range writes {
+		f.requireStored(written)
+	}
+	for _, written := range replacedWrites {
+		f.requireStored(testWrite{key: written.key})
+	}
+	f.closeHost()
+}
+
+func TestBackupThatWasRefreshedAfterAReplacementAndAKillOpens(t *testing.T) {
+	for bootCount := 1; bootCount <= 6; bootCount++ {
+		for _, addedSegmentCount := range []int{0, 2} {
+			t.Run(fmt.Sprintf("%d boots, %d segments", bootCount, addedSegmentCount), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					f, replacedWrites, writes := restoreRefreshedBackup(t, bootCount, addedSegmentCount)
+					f.requireLastCopy(replacedWrites, writes)
+				})
+			})
+		}
+	}
+}
+
+func TestSelectionOfTheLastCopySurvivesACrashAtEveryOperation(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, replacedWrites, writes := restoreRefreshedBackup(t, 1, 2)
+		memory, survivors := f.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}), make(chan *vfs.MemFS, 10000)
+		time.Sleep(time.Second)
+		f.options.FS = cloneBeforeEachWrite(memory, survivors)
+		f.openHost()
+		f.closeHost()
+		close(survivors)
+		for survivor := range survivors {
+			time.Sleep(time.Second)
+			f.options.FS = survivor
+			f.requireLastCopy(replacedWrites, writes)
+		}
+	})
+}
+
+// Pebble would select the index of the replaced drive.
+func TestTwoCopiesAreRefusedWhileTheManifestTailIsUnreadable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, replacedWrites, writes := restoreRefreshedBackup(t, 1, 0)
+		damaged := damagefs.New(f.memory)
+		f.requireSuccess(damaged.Apply(damagefs.Unreadable, f.memory.PathJoin(f.indexPath, manifestTailName), 0, 1))
+		f.options.FS = damaged
+		f.requireRefusal()
+		f.options.FS = f.memory
+		f.requireLastCopy(replacedWrites, writes)
+	})
+}
+
+func TestMarkerTimesShowABackupOfAnEarlierReleaseOverItsOriginal(t *testing.T) {
+	const earlierName, lastName = "marker.manifest.000001.MANIFEST-000001", "marker.manifest.000002.MANIFEST-000005"
+	backupTimes := map[string]time.Time{earlierName: time.Unix(1000, 0), lastName: time.Unix(2000, 0)}
+	type creation struct {
+		name   string
+		isCopy bool
+	}
+	for name, testCase := range map[string]struct {
+		creations []creation
+		expected  error
+	}{
+		"extracted over its original":   {[]creation{{lastName, false}, {earlierName, true}}, ErrRefused},
+		"a crash":                       {[]creation{{earlierName, false}, {lastName, false}}, nil},
+		"a crash after a restore":       {[]creation{{earlierName, true}, {lastName, false}}, nil},
+		"refreshed in place":            {[]creation{{lastName, true}, {earlierName, true}}, nil},
+		"refreshed, and times not kept": {[]creation{{lastName, false}, {earlierName, false}}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, directory := &hostFixture{TB: t}, t.TempDir()
+			indexPath := filepath.Join(directory, indexDirectory)
+			f.requireSuccess(os.Mkdir(indexPath, directoryMode))
+			var previous fileTimes
+			for _, created := range testCase.creations {
+				path := filepath.Join(indexPath, created.name)
+				f.waitUntil("the file system's clock has advanced", func() bool {
+					f.requireSuccess(errors.Join(os.RemoveAll(path), os.WriteFile(path, nil, fs.ModePerm)))
+					times, err := readFileTimes(vfs.Default, path)
+					f.requireSuccess(err)
+					return times.creation.After(previous.creation) && times.creation.After(previous.modification)
+				})
+				if created.isCopy {
+					f.requireSuccess(os.Chtimes(path, time.Time{}, backupTimes[created.name]))
+				}
+				var err error
+				previous, err = readFileTimes(vfs.Default, path)
+				f.requireSuccess(err)
+			}
+			for _, formatVersion := range []int{1, 2} {
+				f.requireError(checkIdentityVersion(vfs.Default, directory, &identity{FormatVersion: formatVersion}), testCase.expected)
+			}
+		})
+	}
+}
