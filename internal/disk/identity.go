@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,8 +31,10 @@ const (
 	quarantineDirectory = entryPrefix + "index-corrupt"
 	shardDirectory      = entryPrefix + "shards"
 	ballastDirectory    = entryPrefix + "ballast"
-	identityFile        = entryPrefix + "disk.json"
-	identityBackupFile  = entryPrefix + "disk-backup.json"
+	// spareBallastDirectory is used while ballastDirectory is unreadable.
+	spareBallastDirectory = entryPrefix + "ballast-spare"
+	identityFile          = entryPrefix + "disk.json"
+	identityBackupFile    = entryPrefix + "disk-backup.json"
 )
 
 // ErrRefused marks a directory that is not a disk of this node, and is left unchanged.
@@ -95,16 +98,41 @@ func inspectDirectory(fileSystem vfs.FS, path string, clusterID [16]byte) (inspe
 	case isIdentityLost(primaryErr) && isIdentityLost(backupErr):
 		return inspection{}, checkBlank(path, names)
 	default:
+		// A read error may pass, so it never makes a directory blank. Only an intact index stands in for the identity.
+		if isReplaceable(primaryErr) && isReplaceable(backupErr) {
+			if named, _ := readIndexIdentity(fileSystem, path, clusterID); named != nil {
+				named.FormatVersion = FormatVersion // The flushed state may be older than the files.
+				return inspection{identity: named}, nil
+			}
+		}
 		return inspection{}, errors.Join(primaryErr, backupErr)
 	}
 	if expected := hex.EncodeToString(clusterID[:]); found.ClusterID != expected {
 		return inspection{}, fmt.Errorf("%w: %s is a disk of cluster %s, not of this cluster %s", ErrRefused, path, found.ClusterID, expected)
 	}
-	return inspection{identity: &found, hasBothCopies: primaryErr == nil && backupErr == nil && found == backup}, nil
+	hasBothCopies := primaryErr == nil && backupErr == nil && found == backup
+	if backupErr == nil { // A conversion skips a copy whose lookup fails.
+		found.FormatVersion = max(found.FormatVersion, backup.FormatVersion)
+	}
+	return inspection{identity: &found, hasBothCopies: hasBothCopies}, nil
 }
 
 func isIdentityLost(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamagedIdentity)
+}
+
+// isReplaceable reports whether readIdentity has failed for a cause that a new file may not have.
+func isReplaceable(err error) bool {
+	return isIdentityLost(err) || findFailedRead(err) != nil && isDriveError(err)
+}
+
+// listIdentityPaths returns the copies of the identity file, without one whose inode is damaged if the other's is not.
+func listIdentityPaths(fileSystem vfs.FS, path string) []string {
+	paths := []string{fileSystem.PathJoin(path, identityFile), fileSystem.PathJoin(path, identityBackupFile)}
+	if usablePaths := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return hasDamagedInode(fileSystem, path) }); len(usablePaths) > 0 {
+		return usablePaths
+	}
+	return paths
 }
 
 func checkBlank(path string, names []string) error {
@@ -150,7 +178,7 @@ func writeIdentity(fileSystem vfs.FS, path string, written identity) error {
 		return err
 	}
 	temporaryPath := fileSystem.PathJoin(path, identityFile+".tmp")
-	for _, name := range []string{identityFile, identityBackupFile} {
+	for _, filePath := range listIdentityPaths(fileSystem, path) {
 		file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
@@ -159,7 +187,7 @@ func writeIdentity(fileSystem vfs.FS, path string, written identity) error {
 		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 			return err
 		}
-		if err := fileSystem.Rename(temporaryPath, fileSystem.PathJoin(path, name)); err != nil {
+		if err := fileSystem.Rename(temporaryPath, filePath); err != nil {
 			return err
 		}
 	}

@@ -213,7 +213,7 @@ func (x *indexFS) Remove(name string) error {
 	if err := x.beginChange(name); err != nil {
 		return err
 	}
-	err := x.FS.Remove(name)
+	err := removeFile(x.FS, name)
 	// What an open has taken from the ballast must return to it before a waiting flush takes the space.
 	if err == nil && isOpeningFile(x.PathBase(name)) {
 		x.space.restoreSmallBallast()

@@ -84,6 +84,7 @@ func TestSelectionOfTheLastCopySurvivesACrashAtEveryOperation(t *testing.T) {
 		time.Sleep(time.Second)
 		f.options.FS = cloneBeforeEachWrite(memory, survivors)
 		f.openHost()
+		f.requireSuccess(f.host.GetStatus()[0].Err)
 		f.closeHost()
 		close(survivors)
 		for survivor := range survivors {

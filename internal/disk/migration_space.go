@@ -46,8 +46,7 @@ func overwriteIdentity(fileSystem vfs.FS, path string, written identity) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{identityFile, identityBackupFile} {
-		filePath := fileSystem.PathJoin(path, name)
+	for _, filePath := range listIdentityPaths(fileSystem, path) {
 		if info, err := fileSystem.Stat(filePath); err != nil || info.Size() != int64(len(content)) {
 			return cmp.Or(err, errDamagedIdentity)
 		}

@@ -40,6 +40,9 @@ func (d *Disk) trimQuarantine(parent string) (payloadFiles []quarantinedFile, _ 
 	directory := d.fileSystem.PathJoin(parent, quarantineDirectory)
 	names, err := d.fileSystem.List(directory)
 	if err != nil {
+		if ignoreNotExist(err) != nil && isUnlistable(d.fileSystem, directory) {
+			return nil, d.checkInaccessibleEntry(err)
+		}
 		return nil, ignoreNotExist(err)
 	}
 	var otherPaths []string
@@ -51,8 +54,7 @@ func (d *Disk) trimQuarantine(parent string) (payloadFiles []quarantinedFile, _ 
 			info, err = d.fileSystem.Stat(path) // Only a persistent error gives a file up.
 		}
 		if err != nil {
-			d.countReadError(err)
-			if err := d.checkSalvageRead(err); err != nil {
+			if err := d.checkInaccessibleEntry(err); err != nil {
 				return nil, err
 			}
 			continue
@@ -75,6 +77,16 @@ func (d *Disk) trimQuarantine(parent string) (payloadFiles []quarantinedFile, _ 
 	}
 	laterFiles, laterErr := d.trimQuarantine(directory)
 	return append(payloadFiles, laterFiles...), errors.Join(err, laterErr)
+}
+
+// checkInaccessibleEntry returns nil if the open may skip a quarantined file or directory whose lookup has failed with lookupErr.
+// Only fsck can remove such an entry, so only the first boot of the new index waits for it. Each later one looks again.
+func (d *Disk) checkInaccessibleEntry(lookupErr error) error {
+	d.countReadError(lookupErr)
+	if wasIndexOpened(d.fileSystem, d.path) {
+		return d.verifyOpeningStamp()
+	}
+	return d.checkSalvageRead(lookupErr)
 }
 
 // adoptPayloadFiles moves files into the payload log, and schedules their scan. It lists them first, because an
