@@ -15,3 +15,5 @@ Found by an independent model that tested the suspected bugs. It was known as C1
 **On the real programs.** The script held in 8 of 9 runs, and the free space stayed at 24 MiB. In the other, a PUT of its set-up did not get the expected 507. An upload reported its last failure, even if an earlier one was a full disk; after that was corrected, 3 of 3 held.
 
 **Cost and limits.** The first reads wait for the retirement and the purge, and a listing can time out meanwhile. With enough space, a page still waits for the encoding of a large object.
+
+**An attempt at that wait.** A page needs no payload, so a trial let walks return the excluded version without a reproposal. `TestKnownBugPageWaitsForTheEncodingOfAContestedKey` then no longer showed its bug, but `TestPartialSelfCopyDoesNotUndoAnObservedWrite` failed: the absent disk's rewrite can undo what the page has shown. A decision without a payload would need each disk to keep the excluded version's shard beneath the rewrite, which that disk has already dropped. The code stays as it was.

@@ -17,3 +17,5 @@ Found by an independent model that tested the suspected bugs. It was known as C1
 **Cost and limits.** Each disk preallocates twice its tables, up to 128 MiB. **Open:** after the superuser has used ext4's reserved blocks, an unprivileged node gets no freed block, so it cannot compact, and deletes end with 507 (`TestDeletesGoOnWithoutFreedBlocks`).
 
 **An attempt at the rest.** The node could reuse the blocks of obsolete files instead of freeing them. An unprivileged process tried that on an ext4 of 256 MiB that root had filled. It could write 1 MiB to a preallocated file, and overwrite it. After it had shortened the file to 300 KiB, it could write only those, and after a truncation to zero nothing. Pebble needs each table to have its exact size, so every reuse would lose blocks, and the deletes would end a little later. Padded tables would need a new disk format, and were not built.
+
+A second attempt looked for a call that gives a file a new size and keeps its blocks, on an ext4 that root had filled. `FALLOC_FL_ZERO_RANGE` keeps both size and blocks. After `FALLOC_FL_COLLAPSE_RANGE` or a truncation, an immediate preallocation got `ENOSPC`. `EXT4_IOC_MOVE_EXT` into a sparse file moved no block. So only padded tables remain, and every reader of tables would have to learn their true size.
