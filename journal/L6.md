@@ -12,4 +12,6 @@
 In both, the nodes receive the same bytes at the same times, and the load balancer acknowledges every probe. So they decide alike, and one run is wrong.
 S3 allows a clock to be 15 minutes off and a URL to be 7 days old. A refusal by date would therefore fail every retry of B for that long.
 
+Other requests of the same client can tell the runs apart, which [syncs-11](syncs-11.md) uses. The argument holds for a client that the node does not know.
+
 **Test.** `TestWriteThatALoadBalancerDelaysDoesNotReplaceALaterOne` is run A, as an expected failure.
