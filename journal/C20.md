@@ -8,4 +8,5 @@
 
 **Test.** `TestOpenReaderHoldsNoCopyOfThePartList` measured 566,842 bytes for each reader without the fix. There is no script, and no known cost.
 
-**Left.** A whole copy onto itself and a completion still locate every part. The 660 MiB of a node with 16.7 million records on a disk were not measured again, and have no test.
+**Left.** A whole copy onto itself and a completion still locate every part. The 660 MiB of a node with 16.7 million records on a disk were not measured again.
+`TestKnownBugNodeExceedsItsMemoryLimit` shows the same excess on a small scale: 169 to 181 MiB under a limit of 136 MiB, in three runs with 4,000 listers of long keys.

@@ -214,6 +214,10 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [durability-2](durability-2.md) | an unmount during an open made the node panic |
 | [evicted-boots](evicted-boots.md) | Evicted boots: an intact disk counted as an older copy, and an older copy as intact |
 | [file-group](file-group.md) | `cluster add --hosts` is refused for an owner outside the group of the cluster file |
+| [flakes-1](flakes-1.md) | listeners use Multipath TCP where the kernel has it |
+| [formats-1](formats-1.md) | earlier releases open disks that they cannot read |
+| [formats-2](formats-2.md) | a backup that was refreshed after a replacement and a kill does not restore |
+| [formats-3](formats-3.md) | a backup of 0.2.0 or earlier over later files of that release is not refused |
 | [gaps-1](gaps-1.md) | a re-encode that retried a read leaked its buffer |
 | [growth-1](growth-1.md) | after a split, any set without a quorum fails every access key |
 | [growth-2](growth-2.md) | an added node accepts another added node's drive |
@@ -240,6 +244,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [L4](L4.md) | a recovery's branch races with a cold start |
 | [L5](L5.md) | a proxy that pauses twice delays a write unnoticed |
 | [L6](L6.md) | a write that a load balancer holds back replaces a later one |
+| [L10](L10.md) | one lost machine stops a handoff chain that 0.2.0 has switched (open) |
 | [L12](L12.md) | undetected damage counts against the parity (open) |
 | [L14](L14.md) | one damaged table costs all records of its disk (open) |
 | [L15](L15.md) | a damaged journal header cost an intact index |
@@ -270,6 +275,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [objects-3](objects-3.md) | the disks deleted the first stripes of a slow upload |
 | [objects-4](objects-4.md) | a rolling restart failed long uploads |
 | [objects-6](objects-6.md) | an acknowledged copy is lost to a write that was abandoned before it |
+| [operations-1](operations-1.md) | the restore procedure could erase the list of revoked keys |
 | [operator-1](operator-1.md) | listings stay frozen after a restore |
 | [operator-2](operator-2.md) | keys that a recovery deleted stay listed |
 | [operator-4](operator-4.md) | a repeated recovery calls its list complete |
@@ -282,7 +288,8 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [ordering-1](ordering-1.md) | an abandoned small PUT commits after a partition within its body |
 | [ordering-2](ordering-2.md) | a proxy resets small writes on a link with a long queue |
 | [ordering-3](ordering-3.md) | a write that is cancelled just after its handshake replaces a later one |
-| [ordering-5](ordering-5.md) | behind nginx, a slow small PUT is older than the object that it replaces |
+| [ordering-5](ordering-5.md) | a slow small PUT is older than the object that it replaces |
+| [ordering-6](ordering-6.md) | a write that is cancelled at a proxy, and whose close is lost, replaces a later one |
 | [pages-1](pages-1.md) | large pages hold their memory while they queue a second time |
 | [pages-2](pages-2.md) | `diff --changed` listed only some rewritten keys |
 | [pages-3](pages-3.md) | on four nodes, a sudden rise of the latency sent every page to a walk |
@@ -295,6 +302,10 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [recheck-2](recheck-2.md) | two unrelated rollbacks counted as the restore of a whole set |
 | [recheck-3](recheck-3.md) | a drill copy took the original cluster out of service |
 | [recheck-4](recheck-4.md) | an exhausted disk did not free deleted small objects |
+| [recovery-1](recovery-1.md) | a former machine with a late drive takes its node back |
+| [recovery-3](recovery-3.md) | the first `recover --confirm` after damaged journals answers "set is moving" |
+| [registers-1](registers-1.md) | two concurrent PUTs share a date that counts as unique |
+| [registers-2](registers-2.md) | after a lost SYN-ACK, a proxy's small write is refused as delayed |
 | [requests-1](requests-1.md) | modification times that fall, stand still or hide an overwrite |
 | [requests-2](requests-2.md) | one node with a slow link delayed `ls` by 40 s |
 | [requests-3](requests-3.md) | If-Modified-Since gets a stale 304 after a long upload |
@@ -303,6 +314,8 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [requests-6](requests-6.md) | a `diff` that could not open one list kept another |
 | [review-changed-tests](review-changed-tests.md) | Review of the tests that changed after e9d423d |
 | [rewrites-1](rewrites-1.md) | six regressions and a gap of the write fixes |
+| [rewrites-2](rewrites-2.md) | behind the nginx example, an upload that outlasts its signature gets 403 |
+| [rewrites-5](rewrites-5.md) | a proxy that is cut off and paused after congestion delivers an abandoned write |
 | [S1](S1.md) | the private authority could sign any name |
 | [sequences-1](sequences-1.md) | `ls` and `du` failed on a gateway that served plain pages |
 | [sequences-2](sequences-2.md) | a given-up drive deletes a bucket in a second recovery |
@@ -345,6 +358,10 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [suspects-13](suspects-13.md) | one wrong clock refuses valid tokens, and accepts expired ones |
 | [suspects-15](suspects-15.md) | reformatted machines evict the intact added nodes |
 | [suspects-16](suspects-16.md) | a rolled-back disk was ready without its shard of a failed PUT |
+| [syncs-1](syncs-1.md) | samtools still exits with 0 after a failed upload |
+| [syncs-2](syncs-2.md) | clients mishandle a response that the proxy cuts |
+| [syncs-4](syncs-4.md) | more clients that report a failure as a success |
+| [syncs-11](syncs-11.md) | behind a load balancer, a write that timed out under packet loss replaces a later one |
 | [T1](T1.md) | every wave of one series lacked 108,000 keys |
 | [T3](T3.md) | warnings of damage without any damage |
 | [T4](T4.md) | three failed seeds that no script had reproduced |
@@ -361,7 +378,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [tables-5](tables-5.md) | `recover --delete-lost` keeps lost objects while a node is being added |
 | [tables-6](tables-6.md) | no `ca.crt` covered the names of `server --s3-domains` |
 | [tables-7](tables-7.md) | mounting a drive that missed a start fails some writes |
-| [tables-8](tables-8.md) | a dead old machine blocks `recover` during a handoff (open) |
+| [tables-8](tables-8.md) | a dead old machine blocks `recover` during a handoff |
 | [tools-1](tools-1.md) | `ls` jobs on a saturated link timed out together |
 | [tools-2](tools-2.md) | hedged reads took the proxy above `--memory` |
 | [tools-3](tools-3.md) | behind the HAProxy example, the request after a refused PUT fails |
@@ -374,6 +391,13 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [transient-faults](transient-faults.md) | Transient faults: the seeded test, and the audit of destructive calls |
 | [V1](V1.md) | the limiter misses the first bounds on fairness (open) |
 | [V2](V2.md) | an upload counted toward the limit before its body had arrived |
+| [volumes-1](volumes-1.md) | a bad sector that fails slowly was never repaired |
+| [volumes-3](volumes-3.md) | damage in an auxiliary file keeps an intact disk offline |
+| [volumes-4](volumes-4.md) | a quarantined file delays every start by 30 s |
+| [volumes-5](volumes-5.md) | reports of corrupt shards were dropped |
+| [volumes-6](volumes-6.md) | a rebuild into a later generation kept the old file |
+| [volumes-7](volumes-7.md) | brief read errors made a new disk ready without its shards |
+| [volumes-8](volumes-8.md) | a large PUT failed while healthy drives synced it |
 | [W3](W3.md) | one common object tied a manifest without a scope record to a bucket |
 | [W4](W4.md) | `diff` missed an object that changed and changed back |
 | [W5](W5.md) | `diff` can miss a moved object under both names (no fix is possible) |

@@ -82,3 +82,11 @@ The four new tests in `e2e` were only read and repeated.
 
 The test of [commits-3](commits-3.md) fails without the drive's report, but **passed without the exception for reopened drives**. A new case fails without it in 5 of 5 runs.
 Only the script covers the node's use of the report. With that reverted, it lost 23 of 40 PUTs.
+
+## The tests that changed after 4f29517
+
+Each was checked by a model that did not write the change.
+
+| test | result |
+| --- | --- |
+| `sendConcurrently`, in the tests of memory limits | The bounds on memory are unchanged. A truncated response used to fail the test, and now needs a counted eviction of a stalled client, which the manual allows. An unexplained one still fails. |
