@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,4 +55,8 @@ func GetCreationTime(file vfs.File) time.Time {
 		return time.Time{}
 	}
 	return time.Unix(info.Btime.Sec, int64(info.Btime.Nsec))
+}
+
+func syncFileSystem(opened *os.File) error {
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(opened.Fd())))
 }

@@ -3,6 +3,8 @@
 package drive
 
 import (
+	"os"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,3 +25,8 @@ func EvictCachedPages(vfs.File) {}
 
 // GetCreationTime returns the zero time, except on Linux.
 func GetCreationTime(vfs.File) time.Time { return time.Time{} }
+
+func syncFileSystem(*os.File) error {
+	syscall.Sync() //nolint:errcheck // Its signature differs between systems.
+	return nil
+}
