@@ -1,12 +1,17 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 
+	"shardwalk/internal/config"
 	"shardwalk/internal/disk"
 )
 
@@ -63,6 +68,40 @@ func getOpenFileBudget(options *Options) (openFileBudget, error) {
 			"open_files", limit.Cur, "connections", budget.connections)
 	}
 	return budget, err
+}
+
+// adoptFormerStateDirectory renames the state directory that the node had under another name, such as that of a former host.
+// That directory belongs to no node of the cluster file, and has the mount record of one of this node's disk paths.
+// The nodes of other clusters on the machine, such as a restored copy, have other paths.
+func (s *server) adoptFormerStateDirectory() error {
+	if _, err := os.Lstat(s.StateDirectory); !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	parent := filepath.Dir(s.StateDirectory)
+	entries, _ := os.ReadDir(parent) // It is absent at the first start, and getStateDirectory reports any other error.
+	var candidates []string
+	for _, entry := range entries {
+		candidate := filepath.Join(parent, entry.Name())
+		isListed := slices.ContainsFunc(s.Cluster.Nodes, func(listed config.Node) bool { return listed.Name == entry.Name() })
+		if !isListed && slices.ContainsFunc(s.Cluster.Nodes[s.Index].Disks, func(diskPath string) bool {
+			_, err := os.Stat(disk.GetMountRecordPath(candidate, diskPath))
+			return err == nil
+		}) {
+			candidates = append(candidates, candidate)
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	} else if len(candidates) > 1 {
+		return fmt.Errorf("the state directories %s all have records of this node's disk paths; rename the one that the node used last to %s, or create that directory if it used none",
+			strings.Join(candidates, ", "), s.StateDirectory)
+	}
+	// A power loss may undo this, and the next start then repeats it.
+	if err := os.Rename(candidates[0], s.StateDirectory); err != nil {
+		return fmt.Errorf("keep the state directory of the node's former name: %w", err)
+	}
+	s.Logger.Info("renamed the state directory of the node's former name", "former_path", candidates[0], "path", s.StateDirectory)
+	return nil
 }
 
 // getStateDirectory returns where the node records its drives' mount points and revoked access keys. The cache
