@@ -71,8 +71,10 @@ type Plan struct {
 	// LostNodes are being removed and did not answer. UnreachableNodes are the others that did not.
 	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
 	LostNodes        []string `json:"lost_nodes,omitempty"`
-	// UnusedNodeCount counts the nodes that get no data, because they are too small a part of the cluster.
+	// UnusedNodeCount counts the nodes that get no data, because they are too small a part of the cluster or because of SpaceShortage.
 	UnusedNodeCount int `json:"unused_nodes"`
+	// SpaceShortage is set if a plan that uses more nodes does not fit, and names the file system.
+	SpaceShortage string `json:"space_shortage,omitempty"`
 	// ExcessDiskCount is the most disks that a node holds beyond its limit afterwards.
 	ExcessDiskCount int `json:"excess_disks,omitempty"`
 
@@ -118,12 +120,18 @@ func (c *cluster) hasDrainingDrive() bool {
 
 // findPlanWithinLimit also reports whether the limit on a node's disks has ruled out a candidate.
 func findPlanWithinLimit(cluster *cluster, excessPercent int) (best *Plan, isLimitReached bool, firstErr error) {
+	// oversized is the first of the candidates that use the most nodes and lack only space. spaceErr is its error.
+	var oversized *Plan
+	var spaceErr error
 	for _, tolerance := range tolerances {
 		for _, spreadsWholeDisks := range []bool{false, true} {
 			plan, err := newBalancer(cluster, tolerance, excessPercent).run(spreadsWholeDisks)
 			isLimitReached = isLimitReached || errors.Is(err, errTooManyDisks)
 			if err != nil && (firstErr == nil || errors.Is(firstErr, errTooManyDisks)) {
 				firstErr = err
+			}
+			if err != nil && plan != nil && (oversized == nil || plan.UnusedNodeCount < oversized.UnusedNodeCount) {
+				oversized, spaceErr = plan, err
 			}
 			if err == nil && (best == nil || comparePlans(plan, best, tolerance) < 0) {
 				best = plan
@@ -135,6 +143,13 @@ func findPlanWithinLimit(cluster *cluster, excessPercent int) (best *Plan, isLim
 	}
 	if best == nil {
 		return nil, isLimitReached, firstErr
+	}
+	if oversized != nil && oversized.UnusedNodeCount < best.UnusedNodeCount {
+		// A high tolerance admits the present placement. That is no answer to a change, unless it removes nodes without data.
+		if best.MovedSetCount == 0 && !slices.ContainsFunc(cluster.Table.Nodes, func(member layout.Member) bool { return member.State == layout.NodeDraining }) {
+			return nil, isLimitReached, spaceErr
+		}
+		best.SpaceShortage = spaceErr.Error()
 	}
 	return best, isLimitReached, nil
 }

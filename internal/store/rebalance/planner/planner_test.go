@@ -157,6 +157,35 @@ func TestUnsafePlansAreRefusedWithAlternatives(t *testing.T) {
 	}
 }
 
+func TestGrowthWithoutSpaceForARewriteNamesThatCause(t *testing.T) {
+	for addedCount := 1; addedCount <= 3; addedCount++ {
+		c := newTestCluster(t, 4, 1, 4, 0.97)
+		if plan, err := c.addNodes(addedCount, 1, terabyte); err == nil || !strings.Contains(err.Error(), "has room for 0 B; add at least 4 nodes") {
+			t.Errorf("addedCount=%d: expected a refusal with an alternative, actual plan %+v, error %v", addedCount, plan, err)
+		}
+	}
+	newTestCluster(t, 4, 1, 4, 0.97).expectPlanWithUnusedNodes(4, 0)
+	newTestCluster(t, 4, 1, 4, 0.97).expectPlanWithUnusedNodes(5, 1)
+
+	// A node without data can be removed while others stay unused.
+	c := newTestCluster(t, 4, 1, 4, 0.97)
+	table := c.layout.GetPlacement().NewSuccessor()
+	for _, state := range []layout.NodeState{layout.NodeActive, layout.NodeDraining} {
+		table.Nodes, c.capacities = append(table.Nodes, layout.Member{Drives: make([]string, 1), State: state}), append(c.capacities, terabyte)
+	}
+	if _, err := c.applyPlan(table); err != nil {
+		t.Error(err)
+	}
+}
+
+func (c *testCluster) expectPlanWithUnusedNodes(addedCount, unusedCount int) {
+	c.t.Helper()
+	plan, err := c.addNodes(addedCount, 1, terabyte)
+	if err != nil || plan.MovedBytes == 0 || plan.UnusedNodeCount != unusedCount || (plan.SpaceShortage != "") != (unusedCount > 0) {
+		c.t.Errorf("addedCount=%d: expected moves, and %d nodes that are unused for lack of space, actual plan %+v, error %v", addedCount, unusedCount, plan, err)
+	}
+}
+
 func TestRandomChangesKeepThePlacementValid(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
