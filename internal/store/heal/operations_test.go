@@ -75,6 +75,22 @@ func TestScrubRepairsDamagedShards(t *testing.T) {
 	})
 }
 
+func TestScrubOfAReplacedDiskIsNotShownAsRunning(t *testing.T) {
+	runCluster(t, testOptions{settings: Settings{ScrubBytesPerSecond: 16 << 10}}, func(c *testCluster) {
+		c.putObjects(largeSize)
+		c.check(c.services[3].StartScrub(getDiskID(3)))
+		if time.Sleep(time.Second); !c.services[3].GetStatus()[0].Scrub.IsRunning {
+			c.t.Fatal("expected a running scrub before the replacement")
+		}
+		c.check(c.services[3].ReplaceDisk(c.t.Context(), getDiskID(3)))
+		time.Sleep(time.Minute)
+		c.waitUntilReady()
+		if status := c.services[3].GetStatus()[0].Scrub; status.IsRunning || !status.LastFinished.IsZero() {
+			c.t.Fatalf("expected neither a running nor a finished scrub, actual %+v", status)
+		}
+	})
+}
+
 func TestPeriodicScrubSurvivesRestarts(t *testing.T) {
 	runCluster(t, testOptions{settings: Settings{ScrubInterval: time.Minute}}, func(c *testCluster) {
 		c.putObjects(100)
