@@ -2,6 +2,7 @@ package object
 
 import (
 	"bytes"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -55,21 +56,45 @@ func TestCompletionThatASelfCopySkippedIsRepeated(t *testing.T) {
 
 // The counter of a rewrite is low, so every purge passes it.
 func TestMultipartSelfCopyOutlastsAPurge(t *testing.T) {
+	checkSelfCopyDuringPurge(t, 0)
+}
+
+// A disk that the purge has not reached accepts the commit. No read reaches that disk, and it answers each promise first.
+func TestMultipartSelfCopyOutlastsAPartialPurge(t *testing.T) {
+	for index := range layout.DiskIndex(8) {
+		t.Run(fmt.Sprint("acceptingDisk=", index), func(t *testing.T) { checkSelfCopyDuringPurge(t, layout.DiskMask(0).With(index)) })
+	}
+}
+
+// checkSelfCopyDuringPurge raises the commit cutoff of all disks but accepting while the commits are in flight.
+func checkSelfCopyDuringPurge(t *testing.T, accepting layout.DiskMask) {
 	runDefaultFixture(t, func(f *fixture) {
 		f.put("key", newData(10))
 		uploadID, completion := f.copyOwnParts(Range{Length: 10})
 		target, source := f.readStored()
 		var hasPurged atomic.Bool
+		var heldInspections [layout.MaxSetSize]atomic.Bool
 		f.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
 			if !hasPurged.Load() && isCommitOf(envelope, target.Key) {
 				return rpctest.Hold
+			}
+			if isAccepting := accepting.Has(layout.DiskIndex(envelope.To)); hasPurged.Load() && accepting != 0 && !envelope.IsReply {
+				if isAccepting && envelope.Method == diskapi.Read.ID {
+					return rpctest.Drop
+				} else if !isAccepting && envelope.Method == diskapi.InspectKey.ID {
+					// A released message passes the filter again.
+					if isHeld := &heldInspections[envelope.To]; !isHeld.Swap(!isHeld.Load()) {
+						time.AfterFunc(time.Millisecond, f.Network.ReleaseHeld)
+						return rpctest.Hold
+					}
+				}
 			}
 			return rpctest.Deliver
 		})
 		results, start := make(chan error, 1), time.Now()
 		go func() { results <- f.complete("key", uploadID, completion) }()
 		time.Sleep(100 * time.Millisecond)
-		for index := range f.Layout.AllDisks().All() {
+		for index := range (f.Layout.AllDisks() &^ accepting).All() {
 			disk := layout.DiskID{Set: target.Set, Index: index}
 			status, err := diskapi.Inspect.Call(f.Context(), f.Client, f.Layout.GetNode(disk), &diskapi.DiskRequest{Disk: disk})
 			f.check(err)
