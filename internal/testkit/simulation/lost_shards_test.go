@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
@@ -82,6 +83,24 @@ func TestDeletedShardFileIsNoEvidenceAgainstAFailedWrite(t *testing.T) {
 		s.waitUntilReady(s.machines...)
 		s.replaceAndHeal(2, nil)
 		s.strict.getObject(scriptKey)
+	})
+}
+
+// Only the absent disk 6 has committed a write. Disk 0 is replaced while disks 1 and 2 cannot read their shard files.
+func TestReadErrorIsNoEvidenceAgainstAFailedWrite(t *testing.T) {
+	runScript(t, newQuietScenario(topology5Plus2), func(s *script) {
+		s.commitOnNodeAndCrash(6, newShardFileContent())
+		s.failFileOperations(s.machines[1:3], syscall.EIO, isShardFileOpen)
+		s.replaceDisk(0, nil)
+		if time.Sleep(10 * time.Second); s.machines[0].isReady() {
+			s.test.Error("node 0 is ready without its shard")
+		}
+		s.endFileFaults()
+		s.waitUntilReady(s.machines[0])
+		s.replaceAndHeal(1, nil)
+		s.startAll()
+		s.waitUntilReady(s.machines...)
+		s.readFromEveryQuorum()
 	})
 }
 
