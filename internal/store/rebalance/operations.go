@@ -110,9 +110,9 @@ func (s *Service) RestoreName(ctx context.Context, former layout.Member, checkSt
 			return err // Nodes with an outdated cluster file would dial this machine instead of that one.
 		}
 		err := s.waitForColdStart(ctx)
-		for _, id := range placement.GetDisks(s.options.Node) {
+		for _, set := range listDependentSets(placement, s.options.Node) {
 			if err == nil {
-				err = s.options.Heal.CheckHealthyQuorum(ctx, id.Set)
+				err = s.options.Heal.CheckHealthyQuorum(ctx, set)
 			}
 		}
 		if err == nil {
@@ -131,6 +131,22 @@ func (s *Service) RestoreName(ctx context.Context, former layout.Member, checkSt
 		}
 	}
 	return cause
+}
+
+// listDependentSets returns the serving sets that have a disk on node, or a source there whose handoff is unfinished.
+func listDependentSets(placement *layout.Placement, node layout.NodeIndex) (sets []layout.SetIndex) {
+	for _, id := range placement.GetDisks(node) {
+		sets = append(sets, id.Set)
+	}
+	for _, handoff := range placement.Handoffs {
+		if slices.ContainsFunc(handoff.Parent.Disks, func(source layout.Location) bool { return source.Node == node }) {
+			for _, child := range handoff.Children {
+				sets = append(sets, child.ID)
+			}
+		}
+	}
+	slices.Sort(sets)
+	return slices.DeleteFunc(slices.Compact(sets), func(set layout.SetIndex) bool { return !placement.IsServing(set) })
 }
 
 // updateTable decides a successor of the newest table, which edit has changed.

@@ -83,3 +83,28 @@ func TestFormerNameNeedsAStoppedSuccessorAndHealthyQuorums(t *testing.T) {
 		expectName(nil, former.Name)
 	})
 }
+
+// The table has no disk of the removed node any more, but a set without a quorum awaits the handoff of its disk.
+func TestFormerNameNeedsHealthyQuorumsAfterASwitch(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		former := s.renameAfterSplit(func() {})
+		s.setRules(matchAll(rpctest.Hold, diskapi.ExportRecords.ID))
+		s.changeNodes(nil, s.machines[renamedNode:renamedNode+1])
+		s.runUntilSwitch()
+		s.setRules(matchAll(rpctest.Hold, diskapi.ExportState.ID))
+		s.waitUntil("the node is only a source", func() bool { return len(s.getPlacement(renamedNode).GetDisks(renamedNode)) == 0 })
+		s.crashMachines(s.machines[6])
+		restoreName := func() error {
+			ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+			defer cancel()
+			return s.getProcess(renamedNode).Moves.RestoreName(ctx, former, func(layout.Member) error { return nil })
+		}
+		if restoreName() == nil {
+			t.Error("the former name was restored while a set needed the successor's disk")
+		}
+		s.setRules()
+		s.startAll()
+		s.waitUntilMoved()
+		s.requireNoError(restoreName())
+	})
+}
