@@ -50,7 +50,9 @@ func (s *server) GetDiskStatuses() []admin.DiskStatus {
 	var statuses []admin.DiskStatus
 	for _, healing := range s.core.Heal.GetStatus() {
 		directory := s.core.Disks.DescribeDisk(healing.Disk)
-		statuses = append(statuses, describeDisk(&directory, &healing))
+		status := describeDisk(&directory, &healing)
+		status.RefusesCommits = status.State.IsVoting() && s.core.Moves.RefusesCommits()
+		statuses = append(statuses, status)
 	}
 	return statuses
 }
