@@ -90,3 +90,6 @@ Each was checked by a model that did not write the change.
 | test | result |
 | --- | --- |
 | `sendConcurrently`, in the tests of memory limits | The bounds on memory are unchanged. A truncated response used to fail the test, and now needs a counted eviction of a stalled client, which the manual allows. An unexplained one still fails. |
+| `TestPartialRebuildDoesNotHideAnEarlierGeneration` | Stricter. |
+| `TestWrongClocksDoNotChangeTheAgeOfAToken`, `startLoadBalancer` | As strict. |
+| `TestFewSuspectPeersDoNotRaiseTheRoundTrip`, `TestSilenceOfAWholeSmallClusterRaisesTheRoundTrip` | Weaker, as [pages-3b](pages-3.md) intends: a node whose few peers are silent now reports no delay only if another node answers. Neither covers more than 8 other nodes. |

@@ -14,8 +14,11 @@
 
 **Tests.** `TestDelayedWriteOfAKnownClientDoesNotReplaceALaterOne` fails without the fix; `TestDelayIsMeasuredAgainstTheSameClient`. The script held in 3 of 3 runs with HAProxy, and in 3 of 3 with nginx.
 
-**Cost** (by reading). Clients that share an address and a key, and whose clocks differ by 1.5 s to 3 minutes, look like one. The slower one gets 503 for a key that was written within that difference. So does a client whose clock is set back, for up to 10 minutes.
+**Cost** (by reading). Clients that share an address and a key, and whose clocks differ by 1.5 s to 3 minutes, look like one. The slower one, if it is behind the node too, gets 503 for a key that was written within that difference, and on a busy set for any key. So does a client whose clock is set back, for up to 10 minutes.
 
-**What remains** is L6: a client that this node has not seen in time, a larger body, a presigned URL, and a delay above 3 minutes.
+**What remains** is L6: a client that this node has not seen in time, a larger body, a multipart upload, a presigned URL, and a delay above 3 minutes.
+Dates are whole seconds, so a timeout below 2.5 s is not always covered either (relays-4, an expected failure).
+
+**Regressions** of the first version are in [relays-1](relays-1.md).
 
 **A remainder of rewrites-4** showed in the reruns. About 1% of the copies onto a key that is written without a pause get 503, because they take over 500 ms and are overtaken. Its script showed that in 3 of 24 runs before this fix and in 6 of 24 with it, side by side, and is now an expected failure.

@@ -12,4 +12,4 @@
 
 **Test.** `TestPutWaitsForASyncInProportionToItsSize` fails without the fix. The script held in 3 of 3 runs.
 
-**Cost.** If more than `P` drives hang in that sync, the PUT waits longer for its 503. The client's own timeout must cover the sync.
+**Cost.** The first version waited as long for hung drives ([sectors-1](sectors-1.md)). The client's own timeout must cover the sync.

@@ -49,9 +49,6 @@ func (b *badSectors) runRead(target payloadRead, read func() error) error {
 	startTime := time.Now()
 	err := read()
 	if err != nil && !isAbsence(err) && time.Since(startTime) >= slowFailureThreshold {
-		if target.fileNumber == 0 {
-			b.setUnwritable(target.segment, true) // A write of part of a page reads it first.
-		}
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.slowFailures = append(b.slowFailures, &slowFailure{target, err})

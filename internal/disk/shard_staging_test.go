@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"fmt"
 	"io/fs"
 	"strings"
 	"sync/atomic"
@@ -67,4 +68,22 @@ func TestRebuildReplacesAShardFileThatIsTooLong(t *testing.T) {
 	}
 	requireEqual(t, "content of the file", string(f.readFile(path)), "data")
 	requireEqual(t, "missing payloads", f.host.GetStatus()[0].MissingPayloads, 0)
+}
+
+func TestReplacementThatDoesNotFitGivesWayToAnOverwrite(t *testing.T) {
+	stagedSuffix := fmt.Sprint("-", uint32(stagedIndexBit))
+	f := newHostFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, stagedSuffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), "/disk")
+	f.openHost()
+	f.startVoting()
+	written := newWrite("a", record.KindObject, 1)
+	f.requireSuccess(f.tryWriteLargeObject(written))
+	f.getDisk().directory.badSectors.setUnwritable(diskapi.SegmentID{WriteID: written.getID()}, true)
+	f.requireError(f.tryRebuild(written, "DATA"), diskapi.ErrFull)
+	f.requireSuccess(f.tryRebuild(written, "DATA"))
+	requireEqual(t, "segment after the rebuild", f.readSegment(written, 0), "DATA")
 }

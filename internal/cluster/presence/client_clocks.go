@@ -42,8 +42,9 @@ func NewClientClocks() *ClientClocks {
 }
 
 // RecordRequest notes a request that has just arrived. It returns the latest time, by the node's clock, at which the
-// client can have signed it. signingTime is in whole seconds.
-func (c *ClientClocks) RecordRequest(clientName string, signingTime time.Time) (latestSigningTime time.Time) {
+// client can have signed it. signingTime is in whole seconds. The delay is at most the age of signingTime at wallTime,
+// because SDKs correct a clock that is ahead after their first response.
+func (c *ClientClocks) RecordRequest(clientName string, signingTime, wallTime time.Time) (latestSigningTime time.Time) {
 	now, id := time.Now(), maphash.String(c.seed, clientName)
 	uptime := now.Sub(c.origin)
 	lag, window := uptime-signingTime.Sub(c.origin.Round(0)), uptime/clockWindow
@@ -60,7 +61,7 @@ func (c *ClientClocks) RecordRequest(clientName string, signingTime time.Time) (
 	}
 	c.clocks.Add(id, clock)
 	if delay := lag - min(clock.lag, clock.previousLag); delay <= maxRequestDelay {
-		now = now.Add(-delay)
+		now = now.Add(-min(delay, wallTime.Sub(signingTime)))
 	}
 	return now.Add(time.Second)
 }

@@ -25,7 +25,7 @@ func TestDelayIsMeasuredAgainstTheSameClient(t *testing.T) {
 			{clockWindow, "exact", 10 * time.Second, -time.Second},
 		} {
 			time.Sleep(step.idleTime)
-			if actual := time.Since(clocks.RecordRequest(step.clientName, time.Now().Round(0).Add(-step.signingAge))); actual != step.expectedMinimum {
+			if actual := time.Since(clocks.RecordRequest(step.clientName, time.Now().Round(0).Add(-step.signingAge), time.Now())); actual != step.expectedMinimum {
 				t.Errorf("step %d: expected the minimum age %v, actual %v", index, step.expectedMinimum, actual)
 			}
 		}

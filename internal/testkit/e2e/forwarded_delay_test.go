@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/testkit/devcluster"
 	"shardwalk/internal/testkit/devcluster/devtest"
 )
@@ -24,4 +27,25 @@ func TestDelayedWriteOfAKnownClientDoesNotReplaceALaterOne(t *testing.T) {
 	f.putObject("key", []byte("new"))
 	f.expectEqual("status of the delayed DELETE", http.StatusServiceUnavailable, f.sendRequest(abandoned).statusCode)
 	f.expectContent("key", []byte("new"))
+}
+
+// The JavaScript SDK corrects its clock after its first response, and htslib signs the parts of a minute with one date.
+func TestOldDatesOfClientsWithoutADelayRefuseNothing(t *testing.T) {
+	t.Parallel()
+	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{}).Info)
+	signer := sigv4.NewSigner(f.clusterInfo.AccessKey, f.clusterInfo.SecretKey, f.clusterInfo.Region)
+	sendForwarded := func(method, target string, clockLead time.Duration) (statusCode int) {
+		request := f.newRequest(method, target, "", "X-Forwarded-For", "192.0.2.1")
+		request.Header.Del("Authorization")
+		f.expectSuccess(signer.Sign(request, request.Header.Get("X-Amz-Content-Sha256"), time.Now().Add(clockLead)))
+		return f.sendRequest(request).statusCode
+	}
+	sendForwarded(http.MethodGet, "/key", 2*time.Minute)
+	f.putObject("key", []byte("old"))
+	f.expectEqual("status after the correction", http.StatusOK, sendForwarded(http.MethodPut, "/key", 0))
+	upload, err := f.client.CreateMultipartUpload(f.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("key")})
+	f.expectSuccess(err)
+	for range 2 {
+		f.expectEqual("status of a part", http.StatusOK, sendForwarded(http.MethodPut, "/key?partNumber=1&uploadId="+*upload.UploadId, -50*time.Second))
+	}
 }

@@ -1,0 +1,67 @@
+"""Behind the HAProxy example, a known client's small PUT that timed out during packet loss still replaces a later acknowledged PUT.
+
+This is syncs-11 (50% loss for 12 s, a timeout of 2 s), with the client's earlier requests late in a second of its clock, and the PUTs early in one.
+--short-timeout: a timeout of 1.05 s, and earlier requests early in a second. --control: a timeout of 3 s.
+"""
+import subprocess
+import sys
+import time
+
+from balancer import ENDPOINT, start_load_balancer
+from harness import IS_CONTROL, Cluster, map_parallel, run_main
+
+CLIENT_COUNT, ROUND_COUNT, LOSS_SECONDS, LOSSY_PORT = 90, 6, 12, 8443
+HAS_SHORT_TIMEOUT = "--short-timeout" in sys.argv
+TIMEOUT_SECONDS = 3 if IS_CONTROL else 1.05 if HAS_SHORT_TIMEOUT else 2
+LOSS_RULES = f"""add table inet loss; add chain inet loss input {{ type filter hook input priority 0; }};
+    add rule inet loss input tcp dport {LOSSY_PORT} numgen random mod 100 < 50 drop; add rule inet loss input tcp sport {LOSSY_PORT} numgen random mod 100 < 50 drop"""
+
+
+def wait_for_fraction(fraction):
+    time.sleep((fraction - time.time()) % 1)
+
+
+def run_round(cluster, round_index):
+    """Return the number of PUTs that timed out, and the number of keys that lost their later write."""
+    paths = [f"/results/{round_index}/{index}" for index in range(CLIENT_COUNT)]
+    connections = {path: cluster.open_connection(ENDPOINT, TIMEOUT_SECONDS) for path in paths}
+    for connection in connections.values():
+        connection.connect()
+    wait_for_fraction(0.01 if HAS_SHORT_TIMEOUT else 0.8)
+    for path, connection in connections.items():
+        if not HAS_SHORT_TIMEOUT and not 0.8 <= time.time() % 1 < 0.99:
+            wait_for_fraction(0.8)
+        assert cluster.send_request(ENDPOINT, "GET", path, connection=connection).status == 404
+
+    def write_twice(path):
+        status = cluster.send_request(ENDPOINT, "PUT", path, body=b"old" * 1000, connection=connections[path]).status
+        connections[path].close()
+        assert cluster.send_request(cluster.endpoints[1], "PUT", path, body=b"new").status == 200
+        return status
+
+    subprocess.run(["nft", LOSS_RULES], check=True)
+    wait_for_fraction(0.01)
+    end_time = time.monotonic() + LOSS_SECONDS
+    statuses = map_parallel(write_twice, paths, CLIENT_COUNT)
+    time.sleep(max(0, end_time - time.monotonic()))
+    subprocess.run(["nft", "delete table inet loss"], check=True)
+    time.sleep(3)
+    responses = [cluster.send_request(cluster.endpoints[2], "GET", path) for path in paths]
+    assert {response.status for response in responses} == {200}
+    return statuses.count(0), sum(response.body != b"new" for response in responses)
+
+
+def main():
+    with Cluster("--tls") as cluster:
+        subprocess.run("ip link set lo mtu 1500".split(), check=True)
+        cluster.put_objects("results", [])
+        start_load_balancer(cluster, "haproxy.cfg")
+        for round_index in range(ROUND_COUNT):
+            timeout_count, lost_count = run_round(cluster, round_index)
+            print(f"round {round_index}: {timeout_count} of {CLIENT_COUNT} PUTs timed out, and {lost_count} replaced the later write")
+            if lost_count:
+                return True
+        return False
+
+
+run_main(main)

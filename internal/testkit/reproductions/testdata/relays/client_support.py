@@ -1,0 +1,1 @@
+../syncs/client_support.py
