@@ -92,7 +92,7 @@ func (c *cluster) addDrives() {
 // measureDrives sets the capacities, and the size of the data.
 func (c *cluster) measureDrives() {
 	fileSystems := map[string]*fileSystem{}
-	var share float64
+	var share, parentShare, parentIndexBytes, parentShardBytes float64
 	for index := range c.drives {
 		d := &c.drives[index]
 		usages := c.Usages[d.Node]
@@ -108,6 +108,11 @@ func (c *cluster) measureDrives() {
 		d.fileSystem.driveCount++
 		d.fileSystem.availableBytes = min(d.fileSystem.availableBytes+float64(usage.CopyBytes), d.fileSystem.totalBytes)
 		c.indexBytes, c.shardBytes, share = c.indexBytes+float64(usage.IndexBytes), c.shardBytes+float64(usage.ShardBytes), share+usage.Share
+		parentIndexBytes, parentShardBytes = parentIndexBytes+float64(usage.ParentIndexBytes), parentShardBytes+float64(usage.ParentShardBytes)
+		parentShare += usage.ParentShare
+	}
+	if share == 0 {
+		c.indexBytes, c.shardBytes, share = parentIndexBytes, parentShardBytes, parentShare
 	}
 	hashCount := max(share*layout.HashCount, 1)
 	c.indexBytes, c.shardBytes = c.indexBytes/hashCount, c.shardBytes/hashCount

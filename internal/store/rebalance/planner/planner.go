@@ -39,6 +39,10 @@ type DriveUsage struct {
 	// IndexBytes and ShardBytes are the size of disks on the drive that together hold Share of the keys.
 	IndexBytes, ShardBytes int64
 	Share                  float64
+	// The Parent fields are the same for disks in a handoff that still hold all keys of their parent. They may also hold
+	// those of an earlier split, so they count only if no other disk can be measured.
+	ParentIndexBytes, ParentShardBytes int64
+	ParentShare                        float64
 	// CopyBytes is the size of the unfinished copies on the drive, which a new plan deletes.
 	CopyBytes int64
 }
