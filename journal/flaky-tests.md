@@ -29,3 +29,28 @@ Repeating single tests was the cheapest: most take milliseconds, so 20 s gives a
 | `TestKilledPeerFailsCallsAndIsRedialled` | 2 of 36 suites | The test's handler answered during `Close`, before the connection was lost, so the next call did not dial. | The handler outlives `Close`, as in a killed process. |
 | `TestLayoutChecksumDetectsPlacementChanges` | twice; about 1 in 1,200 by calculation | It replaced `9000` in the whole file, random ids included. | It replaces the port's line. |
 | `TestDiscardedIndexIsKeptUntilTheDiskIsHealed` | 1 of 724 | In simulated time, a sleep of a minute ends at the same instant as a 5 s ticker, whose pass ran between two steps of the test. | `synctest.Wait` after the sleep. |
+| the tests behind the example load balancers | once in CI | They replaced `:443` inside a node's port, 44315. | One pass replaces all addresses. |
+
+## Before 0.3.1
+
+A model repeated the test binaries from 4f29517 to 09e21c9, on 32 cores with a load average of 70 to 310. Each process had its own network namespace, so collisions of ports between packages could not show.
+
+| runs | count | failed |
+| --- | --- | --- |
+| 31 packages that take under 1.5 s | 200 each | 0 |
+| the property tests | 10,000 or more cases each | 0 |
+| `rawsocket`, `forward`, `httpserver`, `rpc` | 192, 263, 151, 41 | the first run of the first two ([flakes-1](flakes-1.md)) |
+| `cli`, `inventory`, `s3client`; `bench`, `verify`, `benchmarks` | 18 each; 6 each | 0 |
+| `e2e`; `operations` | 20; 14 | 2, see below; 0 |
+| the real clients; the browser and the package | 5; 3 | 0 |
+| each of the simulation's 265 tests for 20 to 60 s, and the new ones and those of recoveries again later | 9,600, the slow ones only once | 0 |
+| each of about 120 other new tests for 15 to 100 s | from a few to many thousands | 0 |
+| 49 of the 122 broken variants | 953 | each was caught in every run |
+| `-race` at 78d03c1: 20 packages, and the node's executable under `e2e` (without the memory tests), `operations` and the scenario `quick` | 1 | no race |
+
+The whole of `disk`, `heal` and the other slow packages ran once. `disk`, `heal` and the simulation did not run with `-race`.
+`TestScaledSeeds`, the broken variant of `verify` and `-move-case-stride 1` did not run.
+
+**`TestPagesOfLongKeysStayWithinTheMemoryOfProxyAndNode`** got `unexpected EOF` in 2 of 9 runs, at a load average near 300. A node closes a response that is not read for a second while
+others wait, [as documented](../docs/s3-compatibility.md). Pauses of the proxy of 1.3 s gave the same error in 2 of 2 runs, with evictions. That the two original failures were evictions is inferred: they recorded no counters, and
+six runs with counters did not fail by themselves. The test now accepts a truncated response only if the nodes have counted an eviction for it, so any other cause still fails it. With those pauses it passed 4 of 4 runs, each with 17 to 34 truncated responses.
