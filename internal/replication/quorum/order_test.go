@@ -179,3 +179,25 @@ func TestForwardedWriteWaitsForALateCloseAfterAPurge(t *testing.T) {
 		requireWriteError(presence.WithSigningTime(ctx, signingTime), t, client, "retransmitted", quorum.ErrClientClosed)
 	})
 }
+
+// resetLoadBalancer has just opened its connection, and its reset is lost.
+type resetLoadBalancer struct{ fakeClient }
+
+func (resetLoadBalancer) ProbeClient(context.Context) bool { return false }
+
+func TestForwardedWriteProbesANewConnectionAfterALaterWrite(t *testing.T) {
+	// The second write has been at the node for too long to wait for its close.
+	for _, silence := range []time.Duration{0, 1200 * time.Millisecond} {
+		runOnSet(t, func(t *testing.T, _ *disktest.Cluster, client *quorum.Client) {
+			newForwardedContext := func(signingTime time.Time, silence time.Duration) context.Context {
+				return presence.WithSigningTime(presence.NewContext(t.Context(), resetLoadBalancer{fakeClient{sendTime: time.Now().Add(-silence)}}), signingTime)
+			}
+			signingTime := time.Now()
+			time.Sleep(2 * time.Second)
+			requireWriteError(newForwardedContext(time.Now(), 0), t, client, "later", nil)
+			time.Sleep(2 * time.Second)
+			requireWriteError(newForwardedContext(signingTime, silence), t, client, "abandoned", quorum.ErrOvertaken)
+			requireValue(t, client, "later")
+		})
+	}
+}

@@ -3,7 +3,7 @@
 Half of the packets between the clients and the load balancer are dropped at random, in both directions, for 12 s.
 Each client sends a PUT with a timeout of 2 s, closes, and writes a newer value directly to a node.
 --nginx uses the nginx example. --backend drops the packets between the load balancer and its node instead.
---control drops no packets.
+--first-request gives each client a new address, whose clock the node does not know. --control drops no packets.
 """
 import subprocess
 import sys
@@ -23,8 +23,12 @@ def run_round(cluster, round_index):
     """Return the number of PUTs that timed out, and the number of keys that lost their later write."""
     paths = [f"/results/{round_index}/{index}" for index in range(CLIENT_COUNT)]
     connections = {path: cluster.open_connection(ENDPOINT, TIMEOUT_SECONDS) for path in paths}
-    for path, connection in connections.items():
-        assert cluster.send_request(ENDPOINT, "GET", path, connection=connection).status == 404
+    for index, (path, connection) in enumerate(connections.items()):
+        if "--first-request" in sys.argv:
+            connection.source_address = (f"127.1.{round_index}.{index + 1}", 0)
+            connection.connect()
+        else:
+            assert cluster.send_request(ENDPOINT, "GET", path, connection=connection).status == 404
 
     def write_twice(path):
         status = cluster.send_request(ENDPOINT, "PUT", path, body=b"old" * 1000, connection=connections[path]).status
