@@ -27,9 +27,9 @@ import (
 	"shardwalk/internal/testkit/ports"
 )
 
-// nginxMainFile stands for the system's nginx.conf, with all paths relative to the test's directory.
+// nginxMainFile stands for the system's nginx.conf, with all paths relative to the test's directory. Debian's has "gzip on".
 const nginxMainFile = `daemon off; master_process off; pid nginx.pid; events {}
-http { access_log off; client_body_temp_path a; proxy_temp_path b; fastcgi_temp_path c; uwsgi_temp_path d; scgi_temp_path e; include nginx.conf; }`
+http { gzip on; access_log off; client_body_temp_path a; proxy_temp_path b; fastcgi_temp_path c; uwsgi_temp_path d; scgi_temp_path e; include nginx.conf; }`
 
 var loadBalancerCommands = map[string]string{"haproxy.cfg": "haproxy -db -n 200 -f haproxy.cfg", "nginx.conf": "nginx -e stderr -p . -c main.conf"}
 
@@ -45,7 +45,7 @@ func TestClientsBehindExampleLoadBalancers(t *testing.T) {
 				direct.waitForStatusCode(node.Endpoint+"/-/ready", http.StatusServiceUnavailable)
 			}
 			clusterInfo := replaceEndpoint(cluster.Info, startLoadBalancer(direct, cluster, exampleName, strings.Fields(command)))
-			for _, scenario := range []func(*s3Fixture){testSizes, testMetadata, testMultipart, expectLargeResponseHeaders, expectRequestAfterRefusedPut} {
+			for _, scenario := range []func(*s3Fixture){testSizes, testMetadata, testMultipart, expectLargeResponseHeaders, expectRequestAfterRefusedPut, expectUncompressedHTML} {
 				scenario(newS3Fixture(t, clusterInfo))
 			}
 			expectETagSpelling(newS3Fixture(t, clusterInfo))
@@ -131,6 +131,14 @@ func expectLargeResponseHeaders(f *s3Fixture) {
 	}
 	f.expectEqual("status of the PUT", http.StatusOK, f.sendRequest(f.newRequest(http.MethodPut, "/key", "content", header...)).statusCode)
 	f.expectEqual("body of the GET", "content", f.sendRequest(f.newRequest(http.MethodGet, "/key?response-cache-control="+strings.Repeat("x", 8000), "")).body)
+}
+
+func expectUncompressedHTML(f *s3Fixture) {
+	content := strings.Repeat("<p>content</p>", 100)
+	stored := f.sendRequest(f.newRequest(http.MethodPut, "/page", content, "Content-Type", "text/html"))
+	actual := f.sendRequest(f.newRequest(http.MethodGet, "/page", "", "Accept-Encoding", "gzip"))
+	f.expectEqual("ETag of the GET", stored.header.Get("ETag"), actual.header.Get("ETag"))
+	f.expectEqual("body of the GET", content, actual.body)
 }
 
 // expectETagSpelling reads the raw response, because samtools matches the name of that header exactly.
