@@ -13,8 +13,24 @@ With the nodes descheduled instead, 176 were.
 
 **Cost.** One round trip to such a client for each small write. On loopback it was within the noise of a loaded machine.
 
-**What remains.** The second case: the client answers the probe, and then closes before the node's reservation. `6_cancel_through_proxy_at_paused_node.py` is an expected failure, with 168 and 193 of 600.
-It takes a remote client that cancels within 500 ms, and a lost close. 
+**The second case.** The client answers the probe, and then closes before the node's reservation. `6_cancel_through_proxy_at_paused_node.py` lost 168 and 193 of 600 keys.
+
 **Failed try.** The proxy added 500 ms to the silence of such a client, which removes the node's tolerance. The script then held, with 0 of 600. But one client that overwrote one key in a loop got 503 for 120 of 177 PUTs, because the
 silence is only an upper bound, in ticks of 10 ms.
-A fix needs the node's probe to be relayed to the client by the proxy's process, and so a reply channel beside HTTP/1.1. That was not built.
+
+**Fix of the second case.** The proxy relays the node's probe. It sends a random token in `X-Shardwalk-Probe-Relay`. A node that would probe writes that token to the socket instead, below TLS. The proxy removes it from the stream, probes its client
+with the next two bytes of the response, and answers with one byte. The node needs no new bound: the proxy's first probe follows the connection's previous response, which is what the node's condition already refers to.
+Older nodes ignore the header, and older proxies do not send it. It names its connection, so that no token reaches a load balancer that parses HTTP.
+The first version named the address, and still lost 46 of 300 keys across NAT with TLS. With the TLS channel binding as the name, that run lost none.
+
+**Options that were not built.** A refusal that the proxy repeats meets the next concurrent write, so a contended key would starve. An exact bound has the same fault. A 1xx response as the query would race with the handler's use of the response header.
+A second request as the answer may reach another node.
+
+**Tests.** `TestProbeOfTheNodeReachesARemoteClient` fails without the fix; `TestRelayedProbeLeavesBothConnectionsUsable`. The script held in 3 of 3 runs, with 0 of 600.
+
+**Cost.** A contended write of a remote client takes one more round trip to that client, and gets 503 if the proxy does not answer within 2 s. One and eight writers of one key got no 503 in 3,235 PUTs, and none in 2,861 before.
+Their median latency was within the noise of a loaded machine. The proxy of 0.3.0, nodes without the fix, and both example load balancers between proxy and nodes gave no 503 either.
+One run across NAT in which no probe was relayed got 503 for 3 of 800 contended PUTs; the cause was not traced.
+
+**What remains** (ordering-6b) is the second case where no probe is relayed: a load balancer that parses HTTP, or NAT without TLS, lies between the proxy and the node. `6b_cancel_through_proxy_behind_nat.py` is an expected failure, with 159 of 600.
+Without TLS a node cannot tell NAT from such a load balancer. By reading, it also remains for a write that the proxy has moved to another connection after its first probe, and for one whose response has begun.

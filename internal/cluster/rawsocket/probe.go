@@ -17,7 +17,9 @@ import (
 const (
 	// Every response starts with one of these. A Linux peer delays the acknowledgement of one small segment by
 	// 40 ms, and acknowledges two as soon as it has read them, so a probe sends each byte in a segment of its own.
-	plainResponsePrefix, tlsResponsePrefix = "HT", "\x17\x03"
+	// The bytes after probeSize are for RepeatProbe.
+	plainResponsePrefix, tlsResponsePrefix = "HTTP", "\x17\x03\x03"
+	probeSize                              = 2
 	tlsHandshakeRecordType                 = 0x16
 
 	probeTimeout                         = 2 * time.Second
@@ -36,6 +38,11 @@ type probeState struct {
 	lastWrite, writeBeforeRead time.Time
 	// confirmedTime is the latest time at which the client cannot yet have abandoned the current request, or zero.
 	confirmedTime time.Time
+	// relayToken is set by EnableProbeRelay, and relayed once it has been sent. Both belong to the current request.
+	relayToken string
+	relayed    *relayedProbe
+	// unanswered is the probe whose answer is the next byte of the connection, or nil. It can outlast its request.
+	unanswered *relayedProbe
 }
 
 func (p *probeState) noteRead(data []byte) {
@@ -54,6 +61,7 @@ func (p *probeState) beginRequest() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.confirmLocked(p.writeBeforeRead)
+	p.relayToken, p.relayed = "", nil
 }
 
 func (p *probeState) confirmLocked(instant time.Time) {
@@ -89,34 +97,54 @@ func (p *probeState) beginWrite(data []byte) (sentSize int, err error) {
 // ProbeClient implements presence.Prober. Once the response has begun, if only by an earlier probe, it sends nothing,
 // and waits for the acknowledgement of that data.
 func (c *Connection) ProbeClient(ctx context.Context) (isOpen bool) {
-	sendTime, isSent := c.sendProbe()
-	if !isSent || !c.waitForAcknowledgement(ctx) {
-		return false
+	return c.probePeer(ctx, probeSize)
+}
+
+// RepeatProbe is ProbeClient, except that it takes one more round trip after an earlier probe of the request.
+func (c *Connection) RepeatProbe(ctx context.Context) (isOpen bool) {
+	return c.probePeer(ctx, 2*probeSize)
+}
+
+// probePeer has sent at most prefixSize bytes of the response when it returns.
+func (c *Connection) probePeer(ctx context.Context, prefixSize int) (isOpen bool) {
+	var sendTime time.Time
+	if relayed := c.sendRelayedProbe(); relayed != nil {
+		sendTime, isOpen = relayed.sendTime, relayed.waitForAnswer(ctx)
+	} else if sendTime, isOpen = c.sendProbe(prefixSize); isOpen {
+		isOpen = c.waitForAcknowledgement(ctx)
 	}
-	c.probe.mutex.Lock()
-	defer c.probe.mutex.Unlock()
-	c.probe.confirmLocked(sendTime)
-	return true
+	if isOpen {
+		c.probe.mutex.Lock()
+		defer c.probe.mutex.Unlock()
+		c.probe.confirmLocked(sendTime)
+	}
+	return isOpen
+}
+
+// hasResponseBegunLocked reports whether other data than a probe has been sent since the last read.
+func (p *probeState) hasResponseBegunLocked() bool {
+	return p.sentSize == 0 && !p.lastWrite.Equal(p.writeBeforeRead)
 }
 
 // sendProbe reports whether the peer has been sent data since the last read, and when.
-func (c *Connection) sendProbe() (sendTime time.Time, isSent bool) {
+func (c *Connection) sendProbe(prefixSize int) (sendTime time.Time, isSent bool) {
 	probe := &c.probe
 	probe.mutex.Lock()
 	defer probe.mutex.Unlock()
-	if probe.sentSize > 0 || !probe.lastWrite.Equal(probe.writeBeforeRead) {
+	prefixSize = min(prefixSize, len(probe.responsePrefix))
+	if probe.sentSize > 0 && probe.sentSize >= prefixSize || probe.hasResponseBegunLocked() {
 		return probe.lastWrite, true
 	}
 	start := time.Now()
 	_ = c.raw.Control(func(descriptor uintptr) { // It fails only if the server has closed the connection.
-		for _, next := range []byte(probe.responsePrefix) {
+		for _, next := range []byte(probe.responsePrefix[probe.sentSize:prefixSize]) {
 			if _, err := Write(descriptor, []byte{next}); err != nil {
 				return
 			}
 			probe.sentSize, probe.lastWrite = probe.sentSize+1, start
 		}
 	})
-	return start, probe.sentSize > 0
+	return start, probe.lastWrite.Equal(start)
 }
 
 // waitForAcknowledgement reports whether the peer acknowledges all data within probeTimeout, and has not closed by then.

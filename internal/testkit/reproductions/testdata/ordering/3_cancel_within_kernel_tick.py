@@ -3,6 +3,7 @@
 The node is descheduled for about 4 ms, as on a busy machine.
 --control: no close is lost. --late-close: the client cancels after 5 ms. --reused: the connection has served a request before.
 --proxy: the cancelled PUT goes to a proxy, which is descheduled instead. --pause-nodes: with --proxy, the nodes that it may select are descheduled.
+--nat: the source address of the proxy's connections is translated.
 """
 
 import contextlib
@@ -24,6 +25,9 @@ CLOSE_FLAGS = "(fin | rst)" if OLD_INDEX == "proxy" else "fin"
 LOSS_RULES = f"""add table ip test
 add chain ip test input {{ type filter hook input priority 0; }}
 add rule ip test input ip saddr {LOSSY_ADDRESS} tcp flags & {CLOSE_FLAGS} != 0 numgen random mod 2 == 0 drop"""
+NAT_RULES = """add table ip translation
+add chain ip translation postrouting {{ type nat hook postrouting priority 100; }}
+add rule ip translation postrouting ip saddr 127.0.0.1 tcp dport {port} snat to 127.253.0.1"""
 
 
 def build_request(cluster, index, key, body):
@@ -70,6 +74,8 @@ def check_write_order(is_control):
         subprocess.run(["nft", "-f", "-"], input=LOSS_RULES, text=True, check=True)
     with Cluster(4, 1, 4, 1) as cluster:
         cluster.start_service()
+        if "--nat" in sys.argv:
+            subprocess.run(["nft", "-f", "-"], input=NAT_RULES.format(port=cluster.port), text=True, check=True)
         if OLD_INDEX == "proxy":
             cluster.start_proxy()
         time.sleep(3)

@@ -1,0 +1,109 @@
+package forward
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/rawsocket"
+	"shardwalk/internal/s3/s3api"
+	"shardwalk/internal/testkit/faults"
+)
+
+// connectRemoteClient starts a proxy for node, and returns it with a connection from another IP address.
+func connectRemoteClient(t *testing.T, node *httptest.Server) (*httptest.Server, net.Conn) {
+	forwarder := newTestForwarder(t, NewTransport(node.Client().Transport.(*http.Transport).TLSClientConfig), node.URL)
+	proxy := httptest.NewUnstartedServer(nil)
+	proxy.Listener = rawsocket.Listener{Listener: proxy.Listener}
+	proxy.Config = s3api.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := forwarder.Forward(writer, request); err != nil {
+			http.Error(writer, err.Error(), http.StatusBadGateway)
+		}
+	}))
+	proxy.Start()
+	t.Cleanup(proxy.Close)
+	client, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP("127.0.0.2")}}).Dial("tcp", proxy.Listener.Addr().String())
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = client.Close() }) // The test may have closed it.
+	return proxy, client
+}
+
+func TestRelayedProbeLeavesBothConnectionsUsable(t *testing.T) {
+	for name, start := range map[string]func(*httptest.Server){"plain": (*httptest.Server).Start, "TLS": (*httptest.Server).StartTLS} {
+		node := newObservingNode(t, func(writer http.ResponseWriter, request *http.Request) {
+			size, err := io.Copy(io.Discard, request.Body)
+			fmt.Fprint(writer, size, err, presence.ProbeClient(request.Context()), presence.ProbeClient(request.Context()))
+		})
+		start(node)
+		_, client := connectRemoteClient(t, node)
+		reader := bufio.NewReader(client)
+		for _, bodySize := range []int{0, 1, maxBufferedBodyBytes + 1, 0} {
+			_, err := io.WriteString(client, formatRequest(http.MethodPut, bodySize))
+			requireNoError(t, err)
+			response, err := http.ReadResponse(reader, nil)
+			requireNoError(t, err)
+			actual, err := io.ReadAll(response.Body)
+			requireNoError(t, errors.Join(err, response.Body.Close()))
+			if expected := fmt.Sprint(bodySize, nil, true, true); string(actual) != expected {
+				t.Errorf("%s: expected %q, actual %q", name, expected, actual)
+			}
+		}
+	}
+}
+
+func startTLSBehindNAT(node *httptest.Server) {
+	handler := node.Config.Handler
+	node.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.RemoteAddr = "192.0.2.1:1"
+		handler.ServeHTTP(writer, request)
+	})
+	node.StartTLS()
+}
+
+// The client has answered the proxy's own probe. It closes once the node has the request, and that close is lost.
+func TestProbeOfTheNodeReachesARemoteClient(t *testing.T) {
+	for name, test := range map[string]struct {
+		bodySize int
+		start    func(*httptest.Server)
+	}{
+		"no body":        {0, (*httptest.Server).Start},
+		"buffered body":  {1, (*httptest.Server).Start},
+		"streamed body":  {maxBufferedBodyBytes + 1, (*httptest.Server).Start},
+		"TLS across NAT": {1, startTLSBehindNAT},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			received, closed, results := make(chan struct{}), make(chan struct{}), make(chan bool, 1)
+			node := newObservingNode(t, func(_ http.ResponseWriter, request *http.Request) {
+				_, _ = io.Copy(io.Discard, request.Body) // The proxy has confirmed the client, so the body is complete.
+				close(received)
+				select {
+				case <-closed:
+					results <- presence.ProbeClient(request.Context())
+				case <-t.Context().Done():
+				}
+			})
+			test.start(node)
+			skipWithoutPacketLoss(t, node)
+			proxy, client := connectRemoteClient(t, node)
+			_, err := io.WriteString(client, formatRequest(http.MethodPut, test.bodySize))
+			requireNoError(t, err)
+			select {
+			case <-received:
+			case <-time.After(time.Minute):
+				t.Fatal("the node received no request within 1 minute")
+			}
+			requireNoError(t, errors.Join(setPacketLoss(proxy, faults.DropEverything), client.Close()))
+			if close(closed); <-results {
+				t.Error("the node's probe found a closed client open")
+			}
+		})
+	}
+}
