@@ -93,3 +93,8 @@ Each was checked by a model that did not write the change.
 | `TestPartialRebuildDoesNotHideAnEarlierGeneration` | Stricter. |
 | `TestWrongClocksDoNotChangeTheAgeOfAToken`, `startLoadBalancer` | As strict. |
 | `TestFewSuspectPeersDoNotRaiseTheRoundTrip`, `TestSilenceOfAWholeSmallClusterRaisesTheRoundTrip` | Weaker, as [pages-3b](pages-3.md) intends: a node whose few peers are silent now reports no delay only if another node answers. Neither covers more than 8 other nodes. |
+| `sendConcurrently`, by a second model | Narrower: evictions are not matched to requests, so they can excuse a truncation with another cause, and a run with many cut responses uses less memory. |
+| `TestEndOfAWriteIsNotRetransmittedForLong` | Narrower: the loss starts at the probe. The loss of a streamed body's earlier bytes, and of a whole small request, is left to the scripts of consistency-1. |
+| the script of rewrites-2 | The same assertion, but with `s3.trusted_load_balancers`. Without it the 403 remains. |
+| the script of rewrites-4 | It became an expected failure, because it is [intermittent](syncs-11.md). Only `TestRestartedSelfCopyWaitsForASlowWrite` still guards that fix. |
+| other changes in `proxy`, `s3api`, `rawsocket` and their scripts | As strict or stricter. |

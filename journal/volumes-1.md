@@ -17,4 +17,4 @@ Replacing every file that had a read error would need free space that a rebuild 
 
 **Test.** `TestBadSectorIsRepairedHoweverSlowlyItFails`: five of its six cases fail without the fix. Both scripts held in 3 of 3 runs.
 
-**Cost.** One lock for each read of a payload. The memory ends with the process; the next read or scrub then finds the sector again. The first version failed on full drives ([sectors-2](sectors-1.md)).
+**Cost.** One lock for each read of a payload. The memory ends with the process; the next read or scrub then finds the sector again. The first version failed on full drives ([sectors-2](sectors-1.md)), and read the sector too often ([sectors-4](sectors-3.md)).

@@ -1,7 +1,7 @@
 package disk
 
 import (
-	"slices"
+	"maps"
 	"sync"
 	"time"
 
@@ -11,8 +11,13 @@ import (
 // A drive can take longer to fail a read than a call may last, or than the watchdog waits. The check that precedes a
 // rebuild could then never repeat the failure. A failed sync ends the boot too. So a directory remembers both across boots.
 
-// slowFailureThreshold is below the timeout of a call and hangThreshold.
-const slowFailureThreshold = 3 * time.Second
+const (
+	// slowFailureThreshold is below the timeout of a call and hangThreshold.
+	slowFailureThreshold = 3 * time.Second
+	// Bytes that have failed slowly twice are left alone for rereadDelayFactor times that duration, up to maxRereadDelay,
+	// because such a read delays everything else on its drive.
+	rereadDelayFactor, maxRereadDelay = 10, 5 * time.Minute
+)
 
 // payloadRead is a read of the shard file segment, or else of the file fileNumber of the payload log.
 type payloadRead struct {
@@ -21,52 +26,87 @@ type payloadRead struct {
 	byteRange
 }
 
-func (r payloadRead) overlaps(other payloadRead) bool {
-	return r.segment == other.segment && r.fileNumber == other.fileNumber && r.start < other.end && other.start < r.end
+func (r payloadRead) contains(other payloadRead) bool {
+	return r.segment == other.segment && r.fileNumber == other.fileNumber && r.start <= other.start && other.end <= r.end
 }
 
 type slowFailure struct {
-	payloadRead
 	err error
+	// The error is repeated until CheckFailedReads has covered it and rereadTime has passed. After a first failure that
+	// is at once, so a passing fault hides nothing for longer.
+	isChecked  bool
+	rereadTime time.Time
 }
 
 // badSectors is the failures of a directory's payload files that must outlast their boot.
 type badSectors struct {
-	mutex sync.Mutex // Guards the fields below.
-	// slowFailures last until CheckFailedReads has covered them, so a passing fault hides nothing for longer.
-	slowFailures []*slowFailure
+	mutex        sync.Mutex // Guards the fields below.
+	slowFailures map[payloadRead]slowFailure
 	// unwritable has the shard files that a rebuild replaces instead of overwriting them.
 	unwritable map[diskapi.SegmentID]bool
 }
 
-// runRead calls read, unless those bytes have failed slowly since the last check. It then repeats that error at once.
+// runRead calls read, unless target includes bytes that have recently failed slowly. It then repeats that error at once.
 func (b *badSectors) runRead(target payloadRead, read func() error) error {
-	for _, failure := range b.listSlowFailures() {
-		if failure.overlaps(target) {
-			return failure.err
-		}
-	}
 	startTime := time.Now()
+	if err := b.findSlowFailure(target, startTime); err != nil {
+		return err
+	}
 	err := read()
-	if err != nil && !isAbsence(err) && time.Since(startTime) >= slowFailureThreshold {
+	if duration := time.Since(startTime); err != nil && !isAbsence(err) && duration >= slowFailureThreshold {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		b.slowFailures = append(b.slowFailures, &slowFailure{target, err})
+		failure := slowFailure{err: err, rereadTime: time.Now()}
+		if b.slowFailures[target].isChecked {
+			failure.rereadTime = failure.rereadTime.Add(min(rereadDelayFactor*duration, maxRereadDelay))
+		} else if b.slowFailures == nil {
+			b.slowFailures = map[payloadRead]slowFailure{}
+		}
+		b.slowFailures[target] = failure
 	}
 	return err
 }
 
-// listSlowFailures returns a slice that nobody modifies.
-func (b *badSectors) listSlowFailures() []*slowFailure {
+func (b *badSectors) findSlowFailure(target payloadRead, now time.Time) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return slices.Clip(b.slowFailures)
+	for failed, failure := range b.slowFailures {
+		if failure.isChecked && now.Sub(failure.rereadTime) > 2*maxRereadDelay {
+			delete(b.slowFailures, failed)
+		} else if target.contains(failed) && (!failure.isChecked || now.Before(failure.rereadTime)) {
+			return failure.err
+		}
+	}
+	return nil
 }
 
-func (b *badSectors) forgetSlowFailures(checked []*slowFailure) {
+func (b *badSectors) listUncheckedReads() (unchecked []payloadRead) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.slowFailures = slices.DeleteFunc(slices.Clone(b.slowFailures), func(failure *slowFailure) bool { return slices.Contains(checked, failure) })
+	for failed, failure := range b.slowFailures {
+		if !failure.isChecked {
+			unchecked = append(unchecked, failed)
+		}
+	}
+	return unchecked
+}
+
+func (b *badSectors) markChecked(checked []payloadRead) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, failed := range checked {
+		if failure, isKnown := b.slowFailures[failed]; isKnown {
+			failure.isChecked = true
+			b.slowFailures[failed] = failure
+		}
+	}
+}
+
+// forgetSegment is called once a shard file has been written again.
+func (b *badSectors) forgetSegment(id diskapi.SegmentID) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	maps.DeleteFunc(b.slowFailures, func(failed payloadRead, _ slowFailure) bool { return failed.segment == id })
 }
 
 func (b *badSectors) setUnwritable(id diskapi.SegmentID, isUnwritable bool) {

@@ -68,7 +68,14 @@ func (s *payloadScan) scanFile(file payloadFile) (readErr, err error) {
 // readIntactSectors fills content from one of files, except where a sector is unreadable. Checksums reject the bytes
 // that stay unread. The error is nil unless such bytes may exist.
 func (d *Disk) readIntactSectors(files *fileCache, fileNumber uint64, content []byte, offset uint64) (unreadErr error) {
-	err := files.readAt(fileNumber, content, int64(offset))
+	// A slow failure ends the boot, and the next one scans the file again. Files without a number are read before a boot.
+	runRead := func(size int, read func() error) error {
+		if fileNumber == 0 {
+			return read()
+		}
+		return d.directory.badSectors.runRead(payloadRead{fileNumber: fileNumber, byteRange: byteRange{int64(offset), int64(offset) + int64(size)}}, read)
+	}
+	err := runRead(len(content), func() error { return files.readAt(fileNumber, content, int64(offset)) })
 	if err == nil {
 		return nil
 	}
@@ -81,9 +88,12 @@ func (d *Disk) readIntactSectors(files *fileCache, fileNumber uint64, content []
 	defer file.release()
 	for len(content) > 0 && d.guard.ctx.Err() == nil {
 		size := min(len(content), int(payloadSectorSize-offset%payloadSectorSize))
-		if readSize, err := file.ReadAt(content[:size], int64(offset)); readSize < size && !isAbsence(err) {
-			unreadErr = err
-		}
+		unreadErr = cmp.Or(runRead(size, func() error {
+			if readSize, err := file.ReadAt(content[:size], int64(offset)); readSize < size && !isAbsence(err) {
+				return err
+			}
+			return nil
+		}), unreadErr)
 		content, offset = content[size:], offset+uint64(size)
 	}
 	return unreadErr

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk"
 )
@@ -105,9 +107,13 @@ func (s *server) adoptFormerStateDirectory() error {
 }
 
 // getStateDirectory returns where the node records its drives' mount points and revoked access keys. The cache
-// directory serves if Options.StateDirectory cannot be created.
+// directory serves if Options.StateDirectory cannot be created, or is empty and read-only.
 func (s *server) getStateDirectory() string {
 	err := os.MkdirAll(s.StateDirectory, 0o700)
+	// Records that a read-only directory already has must stay in force.
+	if entries, _ := os.ReadDir(s.StateDirectory); err == nil && len(entries) == 0 {
+		err = unix.Access(s.StateDirectory, unix.W_OK)
+	}
 	if err == nil {
 		return s.StateDirectory
 	}

@@ -19,6 +19,8 @@ type badSectorFS struct {
 	vfs.FS
 	path      *atomic.Value
 	readDelay time.Duration
+	// failureCount counts the failed reads.
+	failureCount *atomic.Int32
 }
 
 type badSectorFile struct {
@@ -30,7 +32,7 @@ type badSectorFile struct {
 
 // newBadSectorOptions wraps the file system of node 0.
 func newBadSectorOptions(readDelay time.Duration) (faulty *badSectorFS, options testOptions) {
-	faulty = &badSectorFS{path: new(atomic.Value), readDelay: readDelay}
+	faulty = &badSectorFS{path: new(atomic.Value), readDelay: readDelay, failureCount: new(atomic.Int32)}
 	options.WrapFS = func(node *disktest.Node) vfs.FS {
 		if node.Index != 0 {
 			return node.FS
@@ -67,7 +69,9 @@ func (f badSectorFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, 
 }
 
 func (f badSectorFS) Rename(oldPath, newPath string) error {
-	f.path.CompareAndSwap(newPath, "")
+	if !f.path.CompareAndSwap(newPath, "") {
+		f.path.CompareAndSwap(oldPath, newPath)
+	}
 	return f.FS.Rename(oldPath, newPath)
 }
 
@@ -77,6 +81,7 @@ func (f *badSectorFile) coversSector(data []byte, offset int64) bool {
 
 func (f *badSectorFile) ReadAt(data []byte, offset int64) (int, error) {
 	if f.coversSector(data, offset) {
+		f.owner.failureCount.Add(1)
 		time.Sleep(f.owner.readDelay)
 		return 0, syscall.EIO
 	}
@@ -156,6 +161,26 @@ func TestRebuildResumesSoonAfterTheReadErrorsOfItsSource(t *testing.T) {
 		}
 		faulty.path.Store("")
 		time.Sleep(15 * time.Second)
+		c.expectIntactPayloads(largeSize)
+	})
+}
+
+func TestRebuildWithoutASourceDoesNotKeepReadingASlowSector(t *testing.T) {
+	faulty, options := newBadSectorOptions(12 * time.Second)
+	runCluster(t, options, func(c *testCluster) {
+		c.putObjects(largeSize)
+		c.stopNode(1)
+		faulty.damageFirstFile("shardwalk-shards/*/*")
+		if _, err := c.getObject(largeSize); err == nil {
+			c.t.Fatal("the GET did not need the sector")
+		}
+		time.Sleep(5 * time.Minute)
+		if count := faulty.failureCount.Load(); count > 6 {
+			c.t.Errorf("expected at most 6 reads of the sector, actual %d", count)
+		}
+		c.StartNode(1)
+		time.Sleep(time.Minute)
+		c.waitUntilReady()
 		c.expectIntactPayloads(largeSize)
 	})
 }

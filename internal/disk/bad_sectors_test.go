@@ -1,0 +1,45 @@
+package disk
+
+import (
+	"bytes"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// Each slow failure may end a boot, so a scan that starts over must not repeat one.
+func TestSalvageReadsASlowSectorOnlyInItsFirstScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, stored := vfs.NewMem(), bytes.Repeat([]byte{1}, 3*payloadSectorSize)
+		created, err := memory.Create("file", vfs.WriteCategoryUnspecified)
+		if err == nil {
+			_, err = created.Write(bytes.Clone(stored))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		failureCount := 0
+		faulty := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind != errorfs.OpFileReadAt || operation.Offset > 0 {
+				return nil
+			}
+			failureCount++
+			time.Sleep(slowFailureThreshold)
+			return syscall.EIO
+		}))
+		f, _ := startVotingFixture(t)
+		files := newFileCache(1, func(uint64) (vfs.File, error) { return faulty.Open("file") })
+		defer files.close()
+		for scan := range 2 {
+			content := make([]byte, len(stored))
+			f.requireError(f.getDisk().readIntactSectors(files, 1000, content, 0), syscall.EIO)
+			if !bytes.Equal(content[payloadSectorSize:], stored[payloadSectorSize:]) || failureCount != 2 {
+				t.Errorf("scan %d: expected the other sectors and 2 failures in all, actual failureCount=%d", scan, failureCount)
+			}
+		}
+	})
+}

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"shardwalk/internal/config"
+	"shardwalk/internal/testkit/mounttest"
+)
+
+func TestOnlyAnEmptyReadOnlyStateDirectoryIsBypassed(t *testing.T) {
+	mounttest.RunInNamespace(t, func(t *testing.T) {
+		var s server
+		s.Cluster, s.Logger = &config.Cluster{Nodes: []config.Node{{CacheDir: "/cache"}}}, slog.New(slog.DiscardHandler)
+		for _, hasRecord := range []bool{false, true} {
+			s.StateDirectory = t.TempDir()
+			expected := "/cache/state"
+			if hasRecord {
+				expected = s.StateDirectory
+				if err := os.WriteFile(filepath.Join(expected, "revocations.json"), nil, 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+			mounttest.Mount(t, s.StateDirectory, "--bind", "--read-only", s.StateDirectory)
+			if actual := s.getStateDirectory(); actual != expected {
+				t.Errorf("hasRecord=%t: expected %s, actual %s", hasRecord, expected, actual)
+			}
+		}
+	})
+}
