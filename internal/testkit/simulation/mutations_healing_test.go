@@ -24,6 +24,7 @@ var _ = registerMutations([]mutation{
 	{"a repeated damage report restarts the rebuild", "TestLostObjectCausesNoMessageStorm", []sourceEdit{
 		{"disk/recovery_repair.go", "isMarked = !wasMissing", "isMarked = !wasMissing || true"},
 		{"store/heal/rebuild.go", "isMissing || err != nil", "isMissing && err != nil"},
+		{"store/heal/damage_reports.go", "err == nil && !isMissing", "err == nil || !isMissing"},
 		{"store/heal/rebuild.go", "rate.Every(heartbeatInterval)", "rate.Inf"},
 	}},
 	{"healing ignores uncommitted prepares", "TestPartialWriteOnAnAbsentDiskKeepsItsShards", []sourceEdit{
