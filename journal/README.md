@@ -270,12 +270,17 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [manual-5](manual-5.md) | `disk retire NODE` races with itself |
 | [manual-6](manual-6.md) | a recovery in a handoff empties a set whose old disks are intact |
 | [move-file-faults](move-file-faults.md) | Brief file faults during a move, and rebuilds without a pause |
+| [nginx-gzip](nginx-gzip.md) | the nginx example compresses HTML objects and weakens their ETags |
 | [objects-1](objects-1.md) | an abandoned PUT lands in a bucket that was created again |
 | [objects-2](objects-2.md) | batch deletes refuse keys that nobody else writes |
 | [objects-3](objects-3.md) | the disks deleted the first stripes of a slow upload |
 | [objects-4](objects-4.md) | a rolling restart failed long uploads |
 | [objects-6](objects-6.md) | an acknowledged copy is lost to a write that was abandoned before it |
 | [operations-1](operations-1.md) | the restore procedure could erase the list of revoked keys |
+| [operations-2](operations-2.md) | a power loss shortly after a restore destroys the set |
+| [operations-3](operations-3.md) | a full cluster accepted a plan that moved nothing |
+| [operations-4](operations-4.md) | a change of `host` orphaned the node's state directory |
+| [operations-90](operations-90.md) | `--rejoined` and `--safe-to-stop` counted on disks that refuse commits |
 | [operator-1](operator-1.md) | listings stay frozen after a restore |
 | [operator-2](operator-2.md) | keys that a recovery deleted stay listed |
 | [operator-4](operator-4.md) | a repeated recovery calls its list complete |
@@ -297,6 +302,8 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [placement-2](placement-2.md) | a backup that was refreshed in place is refused |
 | [placement-3](placement-3.md) | concurrent rotations disable a key |
 | [placement-4](placement-4.md) | machines from an outdated cluster file replace the added nodes |
+| [plans-1](plans-1.md) | a plan during a handoff measured no data |
+| [prepares-1](prepares-1.md) | read errors counted as proof that a write had never committed |
 | [rebuild-restarts](rebuild-restarts.md) | A brief fault restarted the rebuild of a huge object |
 | [recheck-1](recheck-1.md) | a backup of 0.2.0 that is copied over upgraded disks is not refused |
 | [recheck-2](recheck-2.md) | two unrelated rollbacks counted as the restore of a whole set |
@@ -306,6 +313,9 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [recovery-3](recovery-3.md) | the first `recover --confirm` after damaged journals answers "set is moving" |
 | [registers-1](registers-1.md) | two concurrent PUTs share a date that counts as unique |
 | [registers-2](registers-2.md) | after a lost SYN-ACK, a proxy's small write is refused as delayed |
+| [registers-3](registers-3.md) | a multipart copy onto itself got 503 when it met a purge |
+| [relays-1](relays-1.md) | real clients' dates looked like delays |
+| [renames-1](renames-1.md) | a node returned to its former machine while a handoff needed the newer one |
 | [requests-1](requests-1.md) | modification times that fall, stand still or hide an overwrite |
 | [requests-2](requests-2.md) | one node with a slow link delayed `ls` by 40 s |
 | [requests-3](requests-3.md) | If-Modified-Since gets a stale 304 after a long upload |
@@ -317,6 +327,9 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [rewrites-2](rewrites-2.md) | behind the nginx example, an upload that outlasts its signature gets 403 |
 | [rewrites-5](rewrites-5.md) | a proxy that is cut off and paused after congestion delivers an abandoned write |
 | [S1](S1.md) | the private authority could sign any name |
+| [sectors-1](sectors-1.md) | a large PUT waited for hours for hung drives |
+| [sectors-3](sectors-3.md) | a salvage or a rebuild kept reading a slow bad sector |
+| [sectors-5](sectors-5.md) | an existing read-only state directory counted as writable |
 | [sequences-1](sequences-1.md) | `ls` and `du` failed on a gateway that served plain pages |
 | [sequences-2](sequences-2.md) | a given-up drive deletes a bucket in a second recovery |
 | [sequences-3](sequences-3.md) | a paused disk made a set ignore three rolled-back disks |
@@ -358,10 +371,12 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [suspects-13](suspects-13.md) | one wrong clock refuses valid tokens, and accepts expired ones |
 | [suspects-15](suspects-15.md) | reformatted machines evict the intact added nodes |
 | [suspects-16](suspects-16.md) | a rolled-back disk was ready without its shard of a failed PUT |
+| [swaps-1](swaps-1.md) | a blank drive took the id of an absent drive that had been swapped |
 | [syncs-1](syncs-1.md) | samtools still exits with 0 after a failed upload |
 | [syncs-2](syncs-2.md) | clients mishandle a response that the proxy cuts |
 | [syncs-4](syncs-4.md) | more clients that report a failure as a success |
 | [syncs-11](syncs-11.md) | behind a load balancer, a write that timed out under packet loss replaces a later one |
+| [syncs-12](syncs-12.md) | under packet loss between HAProxy and a node, a write that timed out replaces a later one |
 | [T1](T1.md) | every wave of one series lacked 108,000 keys |
 | [T3](T3.md) | warnings of damage without any damage |
 | [T4](T4.md) | three failed seeds that no script had reproduced |
@@ -398,6 +413,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [volumes-6](volumes-6.md) | a rebuild into a later generation kept the old file |
 | [volumes-7](volumes-7.md) | brief read errors made a new disk ready without its shards |
 | [volumes-8](volumes-8.md) | a large PUT failed while healthy drives synced it |
+| [volumes-9](volumes-9.md) | `status` showed the scrub of a replaced disk as running |
 | [W3](W3.md) | one common object tied a manifest without a scope record to a bucket |
 | [W4](W4.md) | `diff` missed an object that changed and changed back |
 | [W5](W5.md) | `diff` can miss a moved object under both names (no fix is possible) |
