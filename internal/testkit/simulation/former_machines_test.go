@@ -108,3 +108,61 @@ func TestFormerNameNeedsHealthyQuorumsAfterASwitch(t *testing.T) {
 		s.requireNoError(restoreName())
 	})
 }
+
+// The node gets its first name again, which is still that in the table of its set's subdirectory.
+func TestCurrentDriveServesUnderItsFirstNameAgain(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		m, former := s.machines[renamedNode], s.renameAfterSplit(func() {})
+		s.crashMachines(m)
+		m.name = former.Name
+		s.startAll()
+		s.waitUntilReady(m)
+	})
+}
+
+// A machine with a new name adopts the table before its empty drive is mounted.
+func TestLateEmptyDriveGetsNoProofOfARename(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		s.startSplit()
+		s.waitUntilMoved()
+		m, addedName := s.machines[renamedNode], s.getPlacement(0).Nodes[renamedNode].Name
+		s.destroyDisks(m)
+		s.crashMachines(m)
+		m.name = "successor"
+		s.requireNoError(m.storage.RemoveAll(m.paths[0]))
+		s.startAll()
+		time.Sleep(5 * time.Second)
+		s.requireNoError(m.storage.MkdirAll(m.paths[0], 0o700))
+		time.Sleep(20 * time.Second)
+		s.expectError(s.getProcess(renamedNode).Disks.DescribeDrive(0).Err, disk.ErrRefused)
+
+		s.crashMachines(m)
+		s.dropHeldMessages()
+		s.setRules(isolateNodes(renamedNode))
+		s.startAll()
+		if nodes := s.getPlacement(renamedNode).Nodes; len(nodes) > renamedNode && nodes[renamedNode].Name != "" {
+			t.Errorf("expected no entry in the drive's table, actual %q", nodes[renamedNode].Name)
+		}
+
+		s.crashMachines(m)
+		m.name = addedName
+		s.setRules()
+		s.startAll()
+		s.waitUntilReady(m)
+	})
+}
+
+func TestFormerNameNeedsNoUnrelatedSet(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topologyTwoGroups), func(s *moveScript) {
+		const addedNode = 9
+		s.changeNodes(s.machines[addedNode:addedNode+4], nil)
+		s.waitUntilMoved()
+		former, moves := s.getPlacement(0).Nodes[addedNode], s.getProcess(addedNode).Moves
+		moves.RecordRename(context.Background(), layout.Member{Name: "successor"})
+		// The second group has neither the tables nor a set of the added nodes.
+		s.crashMachines(s.machines[4:8]...)
+		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+		defer cancel()
+		s.requireNoError(moves.RestoreName(ctx, former, func(layout.Member) error { return nil }))
+	})
+}
