@@ -28,5 +28,5 @@ Emptying the cache directories no longer lifts the refusal, so `--use-given-up-d
 
 **Tests.** `TestOtherSetsRevealAGivenUpDisk` fails without the check. `TestRecoveryAcceptsDisksThatHaveServedSinceTheLastOne` guards against a wrong refusal. The script `recovery/2` showed the bug before the fix, and held in 3 of 3 runs.
 
-**Cost and limits.** One more write to each set. It is missing if the first command was interrupted after the set had regained its quorum, or ran on an earlier release.
+**Cost and limits.** One more write to each set. The set's coordinator [repeats it](rejoins-2.md) after an interruption. It is missing if the first command ran on an earlier release.
 If every set and cache directory is lost, no disk knows of the first recovery, so the run equals a first one with that survivor, and no fix is possible: `TestKnownBugSecondRecoveryTrustsAGivenUpDisk`.

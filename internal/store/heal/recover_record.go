@@ -4,14 +4,21 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"sync"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/system/timing"
 )
 
-// finishedRecordTimeout bounds recordFinishedRecovery.
-const finishedRecordTimeout = 15 * time.Second
+const (
+	// finishedRecordTimeout bounds recordFinishedRecovery, and each attempt of spreadRecoveryRecord.
+	finishedRecordTimeout = 15 * time.Second
+	recordRetryInterval   = 500 * time.Millisecond
+)
 
 // A recovery fills the blank disks, which then look like survivors. The fence that it writes into its own set
 // therefore has this value, so that the report of a repeated command does not claim more than the first. The fences
@@ -41,13 +48,71 @@ func (r *pageReader) scanRecoveryRecords(ctx context.Context, visit func(record.
 	})
 }
 
-// recordFinishedRecovery gives the record to the other sets. The set serves already, so a failure is only logged.
+// recordFinishedRecovery gives the record to the other sets. The set serves already, so a failure is left to spreadRecoveryRecord.
 func (s *Service) recordFinishedRecovery(ctx context.Context, plan *recoveryPlan) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishedRecordTimeout)
 	defer cancel()
 	if err := s.writeRecoveryFence(ctx, plan, plan.fenceValue); err != nil {
 		s.options.Logger.Warn("cannot record a finished recovery in all other sets", "error", err)
 	}
+}
+
+// spreadRecoveryRecord copies the record of the finished recovery with version from source to every set that lacks it.
+// The command may have been interrupted, and a set may have lacked its quorum. It returns once all have it, or ctx has ended.
+func (s *Service) spreadRecoveryRecord(ctx context.Context, source layout.SetIndex, version uint64) {
+	key := record.NewFenceKey(record.AllBuckets, version)
+	var value []byte
+	s.retryWhileServing(ctx, source, func(ctx context.Context) (err error) {
+		value, err = s.readRecoveryRecord(ctx, source, key)
+		return err
+	})
+	if value == nil {
+		return
+	}
+	// The sets that replace one of those meanwhile may have copied it without the record.
+	for isDone := map[layout.SetIndex]bool{source: true}; ctx.Err() == nil; {
+		var tasks sync.WaitGroup
+		doneCount := len(isDone)
+		for _, set := range s.options.Layout.GetPlacement().Sets {
+			if isDone[set.ID] {
+				continue
+			}
+			isDone[set.ID] = true
+			tasks.Go(func() {
+				s.retryWhileServing(ctx, set.ID, func(ctx context.Context) error {
+					held, err := s.readRecoveryRecord(ctx, set.ID, key)
+					if err == nil && held == nil {
+						_, err = s.register.WriteRecord(ctx, quorum.Target{Set: set.ID, Key: key}, record.KindValue, value)
+					}
+					return err
+				})
+			})
+		}
+		if tasks.Wait(); len(isDone) == doneCount {
+			return
+		}
+	}
+}
+
+// retryWhileServing repeats attempt until it succeeds, set is replaced, or ctx ends.
+func (s *Service) retryWhileServing(ctx context.Context, set layout.SetIndex, attempt func(context.Context) error) {
+	for s.options.Layout.GetPlacement().IsServing(set) {
+		attemptContext, cancel := context.WithTimeout(ctx, finishedRecordTimeout)
+		err := attempt(attemptContext)
+		if cancel(); err == nil || !timing.Sleep(ctx, recordRetryInterval) {
+			return
+		}
+	}
+}
+
+// readRecoveryRecord returns the value of the fence with key, or nil unless that is a record with a range.
+func (s *Service) readRecoveryRecord(ctx context.Context, set layout.SetIndex, key record.Key) (value []byte, _ error) {
+	result, err := s.register.Read(ctx, set, key, diskapi.DetailRecord)
+	var decoded recoveryRecord
+	if err == nil && json.Unmarshal(result.Record.Value, &decoded) == nil && (decoded.Hashes != layout.HashRange{}) {
+		value = result.Record.Value
+	}
+	return value, err
 }
 
 func (a *assessment) newRecoveryRecord(now time.Time) recoveryRecord {

@@ -2,11 +2,15 @@ package simulation
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/heal"
 )
 
@@ -34,6 +38,54 @@ func TestOtherSetsRevealAGivenUpDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+// expectGivenUpDiskIsRefused loses the machines of set 1 again. restoreOriginal puts back disk 0 from before its recovery.
+func (s *script) expectGivenUpDiskIsRefused(restoreOriginal func()) {
+	s.waitUntilReady(s.machines...)
+	time.Sleep(5 * time.Second)
+	s.eraseMachines(s.getMachinesOfSet(1)...)
+	restoreOriginal()
+	s.startAll()
+	time.Sleep(5 * time.Second)
+	if err := s.recoverWithout(0, 1); !errors.Is(err, heal.ErrRefused) || !strings.Contains(err.Error(), "gave up the disks [0]") {
+		s.test.Errorf("expected the refusal of disk 0, actual %v", err)
+	}
+}
+
+// The command ends after the disks have received its request. They finish without it.
+func TestInterruptedRecoveryIsRecordedInOtherSets(t *testing.T) {
+	runScript(t, newQuietScenario(topologyTwoGroups), func(s *script) {
+		original, machines := s.backUp(4), s.getMachinesOfSet(1)
+		s.eraseMachines(machines[:2]...)
+		s.startAll()
+		time.Sleep(5 * time.Second)
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		s.setRules(matchRequests(rpctest.Deliver, diskapi.Recover.ID, func(rpctest.Envelope) bool {
+			time.AfterFunc(10*time.Millisecond, cancel)
+			return false
+		}))
+		_, err := s.getProcess(0).Heal.RecoverSet(ctx, 1, heal.RecoverOptions{})
+		s.expectError(err, context.Canceled)
+		s.expectGivenUpDiskIsRefused(func() { s.restore(machines[0], original) })
+	})
+}
+
+// Set 0 has two empty drives during the recovery of set 1, and then gets its own back.
+func TestRecoveryIsRecordedInASetThatReturns(t *testing.T) {
+	runScript(t, newQuietScenario(topologyTwoGroups), func(s *script) {
+		original, machines, returning := s.backUp(4), s.getMachinesOfSet(1), s.getMachinesOfSet(0)[2:]
+		s.crashMachines(returning...)
+		restoreMachines := s.backUpMachines(returning...)
+		s.eraseMachines(slices.Concat(returning, machines[:2])...)
+		s.recoverSet(1, heal.RecoverOptions{})
+		time.Sleep(time.Minute)
+		s.crashMachines(returning...)
+		restoreMachines()
+		s.startAll()
+		s.expectGivenUpDiskIsRefused(func() { s.restore(machines[0], original) })
+	})
 }
 
 // The operator undoes a recovery with all the old drives. They survive the next loss, and set 0 has never been recovered.

@@ -29,7 +29,7 @@ var _ = registerMutations([]mutation{
 		{"disk/view.go", "v.bucketFences[record.AllBuckets]", "0"}, keepCachedBuckets, skipBucketConfirmation,
 	}},
 	{"a recovery fences only its own set", "TestRecoveryInvalidatesCachedBuckets", []sourceEdit{
-		{"store/heal/recover_metadata.go", "range plan.fencedSets", "range plan.fencedSets[:0]"}, keepCachedBuckets, skipBucketConfirmation,
+		{"store/heal/recover_metadata.go", "range plan.fencedSets", "range plan.fencedSets[:0]"}, keepCachedBuckets, skipBucketConfirmation, skipRecordSpread,
 	}},
 	{"bucket records have no copies", "TestRecoveryRestoresBucketRecords", []sourceEdit{
 		{"store/bucket/swap.go", "s.copyDecision(ctx, decided)", ""},

@@ -26,12 +26,15 @@ var (
 	skipBucketConfirmation = sourceEdit{"store/bucket/store.go", "return s.confirmBucket(ctx, current)", "return nil"}
 )
 
+// Without this edit, a coordinator would supply the fence that a variant or its test withholds from a set.
+var skipRecordSpread = sourceEdit{"store/heal/coordinator.go", "c.spreadLastRecovery(ctx, current.members)", ""}
+
 var _ = registerMutations([]mutation{
 	{"listings ignore the fence of a recovery", "TestRecoveryInvalidatesCachedListings", []sourceEdit{
 		{"disk/view.go", "v.bucketFences[record.AllBuckets]", "0"},
 		{"listing/changefeed/holder.go", "h.log.fences[record.AllBuckets]", "uint64(record.AllBuckets)"}, keepCachedBuckets, skipBucketConfirmation,
 	}},
-	{"a request outlasts the history of its bucket", "TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket", []sourceEdit{skipBucketConfirmation}},
+	{"a request outlasts the history of its bucket", "TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket", []sourceEdit{skipBucketConfirmation, skipRecordSpread}},
 	{"a feed ignores the fence of a write-back", "TestCachedListingOfAnObjectPreventsBucketDeletion", []sourceEdit{
 		{"listing/changefeed/unstable.go", "read.result.BucketFence)", "0)"},
 		{"listing/changefeed/unstable.go", "h.log.fences[bucket] = result.BucketFence", ""},
@@ -81,8 +84,9 @@ func TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket(t *testing.T) {
 			}
 			c.destroyDisks(c.machines[4:16]...)
 			c.recoverSet(2, heal.RecoverOptions{}, 16)
-			dropFenceReads := matchRequests(rpctest.Drop, diskapi.Scan.ID, func(e rpctest.Envelope) bool { return e.From/4 != e.To/4 })
-			c.setFilter(combineFilters([]rule{isolateNodes(16), dropFenceReads}))
+			isBetweenSets := func(e rpctest.Envelope) bool { return e.From/4 != e.To/4 }
+			dropFenceReads, dropRecordSpread := matchRequests(rpctest.Drop, diskapi.Scan.ID, isBetweenSets), matchRequests(rpctest.Drop, diskapi.Read.ID, isBetweenSets)
+			c.setFilter(combineFilters([]rule{isolateNodes(16), dropFenceReads, dropRecordSpread}))
 			for _, m := range returning {
 				c.crash(m)
 				m.storage = originals[m]
