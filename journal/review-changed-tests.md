@@ -98,3 +98,17 @@ Each was checked by a model that did not write the change.
 | the script of rewrites-2 | The same assertion, but with `s3.trusted_load_balancers`. Without it the 403 remains. |
 | the script of rewrites-4 | It became an expected failure, because it is [intermittent](syncs-11.md). Only `TestRestartedSelfCopyWaitsForASlowWrite` still guards that fix. |
 | other changes in `proxy`, `s3api`, `rawsocket` and their scripts | As strict or stricter. |
+
+### The tests of recoveries, renames and copies
+
+By a model that wrote none of the changes, mostly by reading.
+
+| test | result |
+| --- | --- |
+| `TestCallerThatCannotBeDialedIsAcceptedFromItsHost` | **Weaker.** Its refused dial now has the opposite expectation, which is the open bug [rejoins-1](rejoins-1.md); that script keeps the old case as an expected failure. It also no longer requires that the first call succeeds. That is not restored, since the call can time out during the probe of 3 s. |
+| `TestKnownBugCopyOfAStoppedNodeIsAccepted` | Its two old cases are assertions now. It **had lost** the caller that the callee's file lacks, which `TestUnknownCallerThatCannotBeDialedIsAcceptedFromAnyHost` restores. It has the set-up of the test above and the opposite verdict, so it records a limit that no fix can end. |
+| `TestFormerNameNeedsAStoppedSuccessorAndHealthyQuorums` | Stricter, but **nothing tested** a return while an unrelated set is down. `TestFormerNameNeedsNoUnrelatedSet` does. Its other gaps were [rejoins-3](rejoins-3.md) and [rejoins-4](rejoins-4.md). |
+| `TestInterruptedBranchGivesWayToAColdStart` | Stricter than its expected failure. It fails with `YieldsTo` disabled. `TestBranchThatRacesWithAColdStartSplitsNoCluster` only logs the command's result, and so did not notice the new error of a lost race. |
+| The scripts `leads/1` and `commits/1`, and the list of open bugs | Stricter. Only unit tests still cover a copy that calls from an unrelated address. |
+| `TestDamagedLastWriteOnAllDisksNeedsARecovery`, `TestForeignDirectoriesAreRefusedAndUnchanged`, `TestMigrationSurvivesACrashAtEveryOperation`, `TestClusterFileAgainstThePlacementTable` | As strict, or more cases. |
+| `TestOtherSetsRevealAGivenUpDisk`, the script `formats/1` | New, but weak. The first missed [rejoins-2 and rejoins-5](rejoins-2.md), which have tests now. The script is skipped without `SHARDWALK_0_3_0_BIN`. |

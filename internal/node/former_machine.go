@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"strconv"
@@ -48,11 +47,16 @@ func restoreFormerName(ctx context.Context, options Options) error {
 	s.endpoint.Serve(listener, mux)
 	s.core.tasks.Go(func() { _ = s.followMembership(s.core.lifetime) }) // The next start reports a contradiction.
 	return s.core.Moves.RestoreName(ctx, member.GetMember(), func(current layout.Member) error {
-		dialer := net.Dialer{Timeout: successorDialTimeout}
-		conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(current.Host, strconv.Itoa(current.RPCPort)))
+		dialer, address := net.Dialer{Timeout: successorDialTimeout}, net.JoinHostPort(current.Host, strconv.Itoa(current.RPCPort))
+		conn, err := dialer.DialContext(ctx, "tcp", address)
 		if err != nil {
 			return ctx.Err()
 		}
-		return errors.Join(fmt.Errorf("%s is still running", current.Name), conn.Close())
+		_ = conn.Close() // Nothing was sent.
+		// Any other listener may be that node, while it is paused or has other secrets.
+		if s.endpoint.IsOtherNodeAt(options.Index, address) {
+			return nil
+		}
+		return fmt.Errorf("%s is still running, or another program listens at %s", current.Name, address)
 	})
 }

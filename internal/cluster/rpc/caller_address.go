@@ -98,6 +98,12 @@ func (p *peer) isVerifiedProcess(process peerIdentity) bool {
 	return verified != nil && *verified == process
 }
 
+// IsOtherNodeAt reports whether a node of this cluster other than node answers at address.
+func (e *Endpoint) IsOtherNodeAt(node layout.NodeIndex, address string) bool {
+	_, err := e.probeIdentity(node, address)
+	return errors.Is(err, errOtherProcess)
+}
+
 // probeIdentity returns the identity of node when it is dialed at address.
 func (e *Endpoint) probeIdentity(node layout.NodeIndex, address string) (probed peerIdentity, _ error) {
 	ctx, cancel := context.WithTimeout(e.ctx, addressProbeTimeout)

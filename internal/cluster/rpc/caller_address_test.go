@@ -145,11 +145,16 @@ func TestWildcardListenerIsOnlyAtLocalAddresses(t *testing.T) {
 
 // startUndialableCaller starts node 0, and a node 1 that listens at its address on host, where no dial is answered.
 func startUndialableCaller(t *testing.T, host string) (caller, callee *testNode) {
+	return startUndialableCallerOf(t, host, 2)
+}
+
+// startUndialableCallerOf gives node 0 a cluster file with knownNodeCount nodes.
+func startUndialableCallerOf(t *testing.T, host string, knownNodeCount int) (caller, callee *testNode) {
 	listeners, addresses := openListeners(t, 3)
 	_ = listeners[1].Close()
 	addresses[1] = strings.Replace(addresses[1], "127.0.0.1", host, 1)
 	silent := listenOn(t, addresses[1])
-	callee = startNode(t, Config{Addresses: addresses[:2]}, listeners[0])
+	callee = startNode(t, Config{Addresses: addresses[:knownNodeCount]}, listeners[0])
 	return startNode(t, Config{Node: 1, Addresses: addresses[:2]}, translatedListener{listeners[2], silent.Addr()}), callee
 }
 
@@ -159,10 +164,40 @@ func TestCallerThatCannotBeDialedIsAcceptedFromItsHost(t *testing.T) {
 	waitUntil(t, "a call succeeds", func() bool { return <-startEcho(echoMethod, caller, 0, 1) == nil })
 }
 
+// Node 1 is a gateway that only a later cluster file has. A copy is accepted likewise, which is the rest of leads-1.
+func TestUnknownCallerThatCannotBeDialedIsAcceptedFromAnyHost(t *testing.T) {
+	t.Parallel()
+	caller, _ := startUndialableCallerOf(t, "127.0.0.2", 1)
+	waitUntil(t, "a call succeeds", func() bool { return <-startEcho(echoMethod, caller, 0, 1) == nil })
+}
+
 func TestCallerThatCannotBeDialedIsRefusedFromAnotherHost(t *testing.T) {
 	t.Parallel()
 	caller, callee := startUndialableCaller(t, "127.0.0.2")
 	expectRefusalAsCopy(t, caller, callee)
+}
+
+func TestRefusalOfACallerEndsOnceItCanBeDialed(t *testing.T) {
+	t.Parallel()
+	listeners, addresses := openListeners(t, 3)
+	_ = listeners[1].Close()
+	callee := startNode(t, Config{Addresses: addresses[:2]}, listeners[0])
+	caller := startNode(t, Config{Node: 1, Addresses: addresses[:2]}, translatedListener{listeners[2], listeners[1].Addr()})
+	expectRefusalAsCopy(t, caller, callee)
+	caller.Serve(listenOn(t, addresses[1]), *caller.dispatcher.Load())
+	waitUntil(t, "a call succeeds", func() bool { return <-startEcho(echoMethod, caller, 0, 1) == nil })
+}
+
+// A listener that never accepts may be the paused node itself.
+func TestOnlyAHandshakeShowsAnotherNodeAtAnAddress(t *testing.T) {
+	t.Parallel()
+	listeners, addresses := openListeners(t, 3)
+	prober := startNode(t, Config{Addresses: addresses}, listeners[0])
+	startNode(t, Config{Node: 1, Addresses: addresses}, listeners[1])
+	if prober.IsOtherNodeAt(1, addresses[1]) || prober.IsOtherNodeAt(2, addresses[2]) {
+		t.Error("expected no other node at the node's own listener, and at a silent one")
+	}
+	waitUntil(t, "node 1 answers instead of node 2", func() bool { return prober.IsOtherNodeAt(2, addresses[1]) })
 }
 
 func expectRefusalAsCopy(t *testing.T, caller, callee *testNode) {
