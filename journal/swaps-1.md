@@ -10,6 +10,9 @@
 
 **Test.** `TestBlankDriveLeavesTheIDOfAnAbsentSwappedDrive` failed before the fix.
 
-**What remains (swaps-1b).** After a restart of the node, the last id is unknown. A record of it would be wrong after a swap while the node is stopped, and making a blank drive wait for every
-failed one would stop ordinary replacements. Neither was built. Emptying the refused drive heals it, if its sets have a quorum.
-`TestKnownBugBlankDriveTakesTheIDOfAnAbsentSwappedDriveAfterARestart` shows it.
+**After a restart (swaps-1b).** The last id was unknown then. An independent model that tested drive faults showed that on real processes, with a drive that was mounted 6 s late.
+A node now records a path's id in its state directory once that differs from the default. The file lies beside the mount record, whose format is unchanged.
+`TestBlankDriveLeavesTheIDOfAnAbsentSwappedDriveAfterARestart` failed before that fix, and replaces the expected failure. The script `sectors/6` held in 3 of 3 runs.
+
+**What remains** (by reading). If drives change paths, one is replaced and the other is absent, all within one stop of the node, the record is outdated like the default id before it.
+Making a blank drive wait for every failed one would stop ordinary replacements, and was not built. Emptying the refused drive heals it, if its sets have a quorum.
