@@ -126,10 +126,17 @@ func (e *Endpoint) probeIdentity(node layout.NodeIndex, address string) (probed 
 	return peerIdentity{}, err
 }
 
+// lookUpFunc is the type of net.Resolver.LookupIP.
+type lookUpFunc func(ctx context.Context, network, host string) ([]net.IP, error)
+
 func (e *Endpoint) lookUpHost(host string) []net.IP {
 	ctx, cancel := context.WithTimeout(e.ctx, addressProbeTimeout)
 	defer cancel()
-	hostIPs, _ := net.DefaultResolver.LookupIP(ctx, "ip", host) // A host that does not resolve has no address.
+	lookUpIP := e.lookUpIP
+	if lookUpIP == nil {
+		lookUpIP = net.DefaultResolver.LookupIP
+	}
+	hostIPs, _ := lookUpIP(ctx, "ip", host) // A host that does not resolve has no address.
 	return hostIPs
 }
 
