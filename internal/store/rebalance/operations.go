@@ -1,12 +1,14 @@
 package rebalance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk"
@@ -92,7 +94,7 @@ func (s *Service) renameMember(next *layout.Table, renamed layout.Member) {
 }
 
 // RestoreName replaces Run on a former machine of the node, whose drives are closed. It returns nil once the table has
-// former. checkStopped fails while the table's machine runs, so a healthy quorum proves that a set can spare that machine's disks.
+// former. checkStopped and checkSuccessorSilent fail while the table's machine runs, so a healthy quorum proves that a set can spare its disks.
 func (s *Service) RestoreName(ctx context.Context, former layout.Member, checkStopped func(layout.Member) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var exchanges sync.WaitGroup
@@ -100,6 +102,7 @@ func (s *Service) RestoreName(ctx context.Context, former layout.Member, checkSt
 	defer cancel()
 	exchanges.Go(func() { s.runExchanges(ctx) })
 	cause := context.DeadlineExceeded
+	var firstQuorumTime time.Time
 	for ; ctx.Err() == nil; timing.Sleep(ctx, exchangeInterval/4) {
 		placement := s.layout.GetPlacement()
 		if name := s.getOwnName(placement.Table); name == "" {
@@ -114,6 +117,13 @@ func (s *Service) RestoreName(ctx context.Context, former layout.Member, checkSt
 			if err == nil {
 				err = s.options.Heal.CheckHealthyQuorum(ctx, set)
 			}
+		}
+		if err == nil {
+			// The other nodes may just have started, and have had no call from the successor yet.
+			if firstQuorumTime = cmp.Or(firstQuorumTime, time.Now()); time.Since(firstQuorumTime) < successorTimeout {
+				continue
+			}
+			err = s.checkSuccessorSilent(ctx)
 		}
 		if err == nil {
 			err = s.updateTable(ctx, func(next *layout.Table) error {

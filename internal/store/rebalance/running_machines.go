@@ -1,0 +1,50 @@
+package rebalance
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+)
+
+// This file tells a former machine whether its successor still runs. Its own dial cannot, since a partition may lie between them.
+
+// successorTimeout exceeds two exchange intervals. A successor counts as stopped once it has called no node for that long.
+const successorTimeout = 5 * time.Second
+
+var errSuccessorRuns = errors.New("the newer machine is still running and calls other nodes")
+
+// exchangeTimes has, for each added node, the time of the last call from the machine with its name in the table.
+type exchangeTimes struct {
+	mutex  sync.Mutex
+	byNode map[layout.NodeIndex]time.Time
+}
+
+// recordCaller reports whether the machine with the table's name for the sender's node has called within successorTimeout.
+func (s *Service) recordCaller(offer *tableOffer) (isRunning bool) {
+	members, times := s.layout.GetPlacement().Nodes, &s.exchangeTimes
+	if int(offer.Node) >= len(members) || members[offer.Node].Name == "" {
+		return false
+	}
+	times.mutex.Lock()
+	defer times.mutex.Unlock()
+	if strings.EqualFold(offer.Name, members[offer.Node].Name) {
+		if times.byNode == nil {
+			times.byNode = map[layout.NodeIndex]time.Time{}
+		}
+		times.byNode[offer.Node] = time.Now()
+	}
+	return time.Since(times.byNode[offer.Node]) < successorTimeout
+}
+
+// checkSuccessorSilent fails if any node that answers has had a recent call from the table's machine for this node.
+func (s *Service) checkSuccessorSilent(ctx context.Context) error {
+	if offers, _ := s.exchangeWithAll(ctx); slices.ContainsFunc(offers, func(offer tableOffer) bool { return offer.IsTableMachineRunning }) {
+		return errSuccessorRuns
+	}
+	return nil
+}
