@@ -10,14 +10,14 @@
 `x-amz-date` for 5 to 10 minutes, by access key and `X-Forwarded-For`. What a write of up to 256 KiB exceeds it by counts as its silence, so it is refused if another write of its key began meanwhile.
 
 **Rejected.** A longer wait only lowers the probability. Assuming a correct clock for an unknown client would refuse every retry that reaches another node.
-`User-Agent` would tell more clients apart, but boto3 changes it with the operation. A refusal after the request's registration at the disks would make each retry overtake the next.
+All of `User-Agent` would tell more clients apart, but boto3 changes it with the operation. A refusal after the request's registration at the disks would make each retry overtake the next.
 
 **Tests.** `TestDelayedWriteOfAKnownClientDoesNotReplaceALaterOne` fails without the fix; `TestDelayIsMeasuredAgainstTheSameClient`. The script held in 3 of 3 runs with HAProxy, and in 3 of 3 with nginx.
 
 **Cost** (by reading). Clients that share an address and a key, and whose clocks differ by 1.5 s to 3 minutes, look like one. The slower one, if it is behind the node too, gets 503 for a key that was written within that difference, and on a busy set for any key. So does a client whose clock is set back, for up to 10 minutes.
 
 **What remains** is L6: a client that this node has not seen in time, a larger body, a multipart upload, a presigned URL, and a delay above 3 minutes.
-Dates are whole seconds, so a timeout below 2.5 s is not always covered either (relays-4, an expected failure).
+Dates are whole seconds, so a timeout below 2.5 s is not always covered either (relays-4, an expected failure: its finder lost 18 of 128 PUTs with a timeout of 1.05 s. Its default of 2 s held in the last two runs).
 
 **Regressions** of the first version are in [relays-1](relays-1.md).
 

@@ -10,4 +10,10 @@
 
 **Test.** `TestEveryReportOfDamageIsChecked` fails without the fix. The script held in 3 of 3 runs.
 
-**Cost** (by reading). Heavy reads during a rebuild can add one scan of the index before the disk is ready. The queue is in memory, so a restart forgets it.
+**Cost** (by reading). Heavy reads during a rebuild can add one scan of the index before the disk is ready.
+
+## sectors-7
+
+An independent model that tried to break this fix restarted the node during the backlog. The queue is in memory, and 82 to 253 of the found shards were never rebuilt.
+A corrupt shard with 8 further reports waiting now starts a scrub, which resumes after a restart. A stored queue would need a sync for each report, most of which are false.
+`TestRestartDoesNotDropABacklogOfDamage` fails without that, and the script held in 3 of 3 runs. A restart can still drop fewer than 8 reports, and between its finds the scrubbing disk counts as healthy.

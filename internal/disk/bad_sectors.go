@@ -42,7 +42,7 @@ type slowFailure struct {
 type badSectors struct {
 	mutex        sync.Mutex // Guards the fields below.
 	slowFailures map[payloadRead]slowFailure
-	// unwritable has the shard files that a rebuild replaces instead of overwriting them.
+	// unwritable is true for the shard files that a rebuild replaces, and false for those whose replacement did not fit.
 	unwritable map[diskapi.SegmentID]bool
 }
 
@@ -106,6 +106,7 @@ func (b *badSectors) markChecked(checked []payloadRead) {
 func (b *badSectors) forgetSegment(id diskapi.SegmentID) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	delete(b.unwritable, id)
 	maps.DeleteFunc(b.slowFailures, func(failed payloadRead, _ slowFailure) bool { return failed.segment == id })
 }
 
@@ -115,13 +116,12 @@ func (b *badSectors) setUnwritable(id diskapi.SegmentID, isUnwritable bool) {
 	if b.unwritable == nil {
 		b.unwritable = map[diskapi.SegmentID]bool{}
 	}
-	if b.unwritable[id] = true; !isUnwritable {
-		delete(b.unwritable, id)
-	}
+	b.unwritable[id] = isUnwritable
 }
 
-func (b *badSectors) isUnwritable(id diskapi.SegmentID) bool {
+func (b *badSectors) getUnwritable(id diskapi.SegmentID) (isUnwritable, isKnown bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.unwritable[id]
+	isUnwritable, isKnown = b.unwritable[id]
+	return isUnwritable, isKnown
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -103,6 +104,44 @@ func TestTwoCopiesAreRefusedWhileTheManifestTailIsUnreadable(t *testing.T) {
 		f.requireSuccess(damaged.Apply(damagefs.Unreadable, f.memory.PathJoin(f.indexPath, manifestTailName), 0, 1))
 		f.options.FS = damaged
 		f.requireRefusal()
+		f.options.FS = f.memory
+		f.requireLastCopy(replacedWrites, writes)
+	})
+}
+
+func TestTwoCopiesWithoutAManifestTailAreHealed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, replacedWrites, _ := restoreRefreshedBackup(t, 1, 0)
+		f.writeFile(f.memory.PathJoin(f.indexPath, manifestTailName), []byte("damage"))
+		f.openHost()
+		defer f.closeHost()
+		time.Sleep(4 * time.Second)
+		requireEqual(f, "WasComplete", f.getDisk().GetState().WasComplete, false)
+		f.startVoting()
+		f.requireStored(testWrite{key: replacedWrites[0].key})
+	})
+}
+
+// Releases before 0.3.0 wrote no bound, so only the tail shows that the markers belong to two indexes.
+func TestCopiesWithoutAMarkerBoundWaitForTheManifestTail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, replacedWrites, writes := restoreRefreshedBackup(t, 1, 0)
+		names, err := f.memory.List(f.indexPath)
+		f.requireSuccess(err)
+		for _, name := range names {
+			if strings.HasPrefix(name, markerBoundPrefix) {
+				f.requireSuccess(f.memory.Remove(f.memory.PathJoin(f.indexPath, name)))
+			}
+		}
+		damaged := damagefs.New(f.memory)
+		f.requireSuccess(damaged.Apply(damagefs.Unreadable, f.memory.PathJoin(f.indexPath, manifestTailName), 0, 1))
+		f.options.FS, f.options.DiscardsNeedQuorum = damaged, true
+		f.openHost()
+		time.Sleep(4 * time.Second)
+		if status := fmt.Sprintf("%+v", f.host.GetStatus()); !strings.Contains(status, manifestTailName) {
+			t.Errorf("expected the disk to wait for its %s instead of opening an index, actual %s", manifestTailName, status)
+		}
+		f.closeHost()
 		f.options.FS = f.memory
 		f.requireLastCopy(replacedWrites, writes)
 	})

@@ -91,6 +91,14 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 	// A crash can leave two manifest markers too, but none below the bound.
 	hasTwoIndexes := len(markers) > 1 && len(bounds) > 0 && markers[0] < slices.Max(bounds)
 	_, tailName, _ := d.guard.readManifestTail(d.getIndexPath())
+	var tailErr error
+	if tailName == "" {
+		if _, tailErr = d.guard.readUnguarded(d.fileSystem.PathJoin(d.getIndexPath(), manifestTailName), manifestTailSize); tailErr == nil {
+			_, tailName, _ = d.guard.readManifestTail(d.getIndexPath())
+		} else if isAbsence(tailErr) {
+			tailErr = nil
+		}
+	}
 	isTailOutdated := isManifestTailOutdated(names, tailName)
 	switch listedNames := d.readFileList(names); {
 	case listedNames != nil && !wasOpenedHere:
@@ -99,7 +107,14 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 		wasOpenedHere && (isTailOutdated || len(bounds) > 0 && markers[0] < slices.Max(bounds)):
 		return nil, newTwoCopiesError(d.path)
 	case hasTwoIndexes && tailName == "":
-		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is missing, damaged or unreadable", ErrRefused, d.path, manifestTailName)
+		class := errCorrupt // The disk is withheld until its set can heal it.
+		if tailErr != nil {
+			class = ErrRefused
+		}
+		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is missing, damaged or unreadable", class, d.path, manifestTailName)
+	case tailErr != nil && len(markers) > 1 && !wasOpenedHere:
+		// Without a bound, only the tail tells two indexes from a crash.
+		return nil, tailErr
 	case len(openTimes) > 1 || len(openTimes) == 1 && !wasOpenedHere:
 		// The open reports damage in the copy that Pebble selects by itself.
 		switch foreignNames, err := d.listForeignFiles(names); {

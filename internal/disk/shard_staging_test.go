@@ -84,6 +84,9 @@ func TestReplacementThatDoesNotFitGivesWayToAnOverwrite(t *testing.T) {
 	f.requireSuccess(f.tryWriteLargeObject(written))
 	f.getDisk().directory.badSectors.setUnwritable(diskapi.SegmentID{WriteID: written.getID()}, true)
 	f.requireError(f.tryRebuild(written, "DATA"), diskapi.ErrFull)
+	// Another block was in flight, and had chosen the staged file too.
+	f.getDisk().shards.pinAndWait(written.getID(), []diskapi.Segment{{Index: stagedIndexBit}})
+	f.getDisk().shards.unpin(written.getID(), unpreparedTimeout)
 	f.requireSuccess(f.tryRebuild(written, "DATA"))
 	requireEqual(t, "segment after the rebuild", f.readSegment(written, 0), "DATA")
 }

@@ -2,12 +2,14 @@ package heal
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/disk/disktest"
 )
@@ -182,5 +184,42 @@ func TestRebuildWithoutASourceDoesNotKeepReadingASlowSector(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.waitUntilReady()
 		c.expectIntactPayloads(largeSize)
+	})
+}
+
+func TestRestartDoesNotDropABacklogOfDamage(t *testing.T) {
+	var isSlow atomic.Bool
+	var options testOptions
+	options.WrapFS = func(node *disktest.Node) vfs.FS {
+		return errorfs.Wrap(node.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isSlow.Load() && operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, "payloads-") {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return nil
+		}))
+	}
+	runCluster(t, options, func(c *testCluster) {
+		sizes := make([]int, 200)
+		for index := range sizes {
+			sizes[index] = 100 + index
+		}
+		c.putObjects(sizes...)
+		var reports []func()
+		for _, size := range sizes {
+			c.damageInlineShard(0, size)
+			key, held := c.readObjectRecord(size)
+			reports = append(reports, func() { c.services[1].ReportDamage(getDiskID(0), key, held) })
+		}
+		isSlow.Store(true)
+		for _, sendReport := range reports {
+			sendReport()
+		}
+		time.Sleep(200 * time.Millisecond)
+		isSlow.Store(false)
+		c.stopNode(0)
+		c.StartNode(0)
+		time.Sleep(time.Minute)
+		c.waitUntilReady()
+		c.expectIntactPayloads(sizes...)
 	})
 }

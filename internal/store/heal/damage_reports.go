@@ -12,6 +12,8 @@ const (
 	// maxDamageReports wait with their keys. Of further ones only the write id is kept, and a scan of the index finds the key.
 	maxDamageReports   = 256
 	reportCheckerCount = 4
+	// A corrupt shard starts a scrub if minScrubBacklog further reports wait.
+	minScrubBacklog = 8
 )
 
 // receiveDamageReport drops no report: the shard would count as intact until the next scrub.

@@ -29,13 +29,13 @@ func TestDelayedWriteOfAKnownClientDoesNotReplaceALaterOne(t *testing.T) {
 	f.expectContent("key", []byte("new"))
 }
 
-// The JavaScript SDK corrects its clock after its first response, and htslib signs the parts of a minute with one date.
+// The JavaScript SDK corrects its clock after its first response, other programs do not, and htslib signs the parts of a minute with one date.
 func TestOldDatesOfClientsWithoutADelayRefuseNothing(t *testing.T) {
 	t.Parallel()
 	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{}).Info)
 	signer := sigv4.NewSigner(f.clusterInfo.AccessKey, f.clusterInfo.SecretKey, f.clusterInfo.Region)
-	sendForwarded := func(method, target string, clockLead time.Duration) (statusCode int) {
-		request := f.newRequest(method, target, "", "X-Forwarded-For", "192.0.2.1")
+	sendForwarded := func(method, target string, clockLead time.Duration, header ...string) (statusCode int) {
+		request := f.newRequest(method, target, "", append(header, "X-Forwarded-For", "192.0.2.1")...)
 		request.Header.Del("Authorization")
 		f.expectSuccess(signer.Sign(request, request.Header.Get("X-Amz-Content-Sha256"), time.Now().Add(clockLead)))
 		return f.sendRequest(request).statusCode
@@ -43,6 +43,8 @@ func TestOldDatesOfClientsWithoutADelayRefuseNothing(t *testing.T) {
 	sendForwarded(http.MethodGet, "/key", 2*time.Minute)
 	f.putObject("key", []byte("old"))
 	f.expectEqual("status after the correction", http.StatusOK, sendForwarded(http.MethodPut, "/key", 0))
+	f.putObject("key", []byte("old"))
+	f.expectEqual("status of another program", http.StatusOK, sendForwarded(http.MethodPut, "/key", -10*time.Second, "User-Agent", "other/1.0 m/b"))
 	upload, err := f.client.CreateMultipartUpload(f.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("key")})
 	f.expectSuccess(err)
 	for range 2 {
