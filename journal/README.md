@@ -155,6 +155,8 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [admin-8](admin-8.md) | a gateway's old cache file blocks a new cluster |
 | [admin-9](admin-9.md) | `init --format` formatted the mount point of an unmounted drive |
 | [admin-11](admin-11.md) | a drive that a recovery gave up returns |
+| [backups-1](backups-1.md) | a refreshed backup with a faulty `manifest-tail` |
+| [backups-2](backups-2.md) | a refreshed backup keeps the sets of an abandoned growth (open) |
 | [C1](C1.md) | a very slow node keeps its clients waiting (open) |
 | [C2](C2.md) | refusals took the cores of the admitted requests |
 | [C7](C7.md) | large pages escaped the memory limit and the limit on listings (C20 in part) |
@@ -175,6 +177,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [clients-6](clients-6.md) | a request outlives the revocation of its access key |
 | [commits-1](commits-1.md) | a recovery gives up a whole index for one damaged write |
 | [commits-2](commits-2.md) | a renamed node cannot return to its former machine with the former cluster file |
+| [commits-2b](commits-2b.md) | a former machine takes its node from a running successor in a partition |
 | [commits-3](commits-3.md) | a rename is not recorded if the drives appear after the start |
 | [commits-4](commits-4.md) | a power loss brings back a sync mark of release 0.3.0 |
 | [commits-5](commits-5.md) | `recover --delete-lost` kept lost objects on nodes with several drives |
@@ -242,6 +245,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [L1](L1.md) | restored nodes adopt the table of a node that was not restored (open) |
 | [L3](L3.md) | wrong clocks let the earlier of two recoveries win (open) |
 | [L4](L4.md) | a recovery's branch races with a cold start |
+| [L4-2](L4-2.md) | writes under a tentative table are lost when it yields |
 | [L5](L5.md) | a proxy that pauses twice delays a write unnoticed |
 | [L6](L6.md) | a write that a load balancer holds back replaces a later one |
 | [L10](L10.md) | one lost machine stops a handoff chain that 0.2.0 has switched (open) |
@@ -250,6 +254,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [L15](L15.md) | a damaged journal header cost an intact index |
 | [late-bucket-copies](late-bucket-copies.md) | buckets have no copy for minutes after an upgrade |
 | [leads-1](leads-1.md) | a restored copy joins the original cluster |
+| [leads-1b](leads-1b.md) | a failed lookup at the start lasts for the life of the process |
 | [leads-2](leads-2.md) | after a future date is corrected, every write is refused |
 | [leads-3](leads-3.md) | a pause deleted the shards of a download |
 | [leads-4](leads-4.md) | a broken link or a slow clock on the first coordinator stalls a move |
@@ -314,6 +319,11 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [registers-1](registers-1.md) | two concurrent PUTs share a date that counts as unique |
 | [registers-2](registers-2.md) | after a lost SYN-ACK, a proxy's small write is refused as delayed |
 | [registers-3](registers-3.md) | a multipart copy onto itself got 503 when it met a purge |
+| [rejoins-1](rejoins-1.md) | a node behind a rejecting firewall is refused as a copy (open) |
+| [rejoins-2](rejoins-2.md) | rejoins-2 and rejoins-5: other sets lack the record of a recovery |
+| [rejoins-3](rejoins-3.md) | a reused address keeps a node from its former machine |
+| [rejoins-4](rejoins-4.md) | a node that gets its first address back refuses its own drives |
+| [rejoins-6](rejoins-6.md) | machines with late empty drives take the names of added nodes |
 | [relays-1](relays-1.md) | real clients' dates looked like delays |
 | [renames-1](renames-1.md) | a node returned to its former machine while a handoff needed the newer one |
 | [requests-1](requests-1.md) | modification times that fall, stand still or hide an overwrite |
