@@ -157,6 +157,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [admin-11](admin-11.md) | a drive that a recovery gave up returns |
 | [backups-1](backups-1.md) | a refreshed backup with a faulty `manifest-tail` |
 | [backups-2](backups-2.md) | a refreshed backup keeps the sets of an abandoned growth (open) |
+| [backups-4](backups-4.md) | a restore that overwrites files in place is not synced (open) |
 | [C1](C1.md) | a very slow node keeps its clients waiting (open) |
 | [C2](C2.md) | refusals took the cores of the admitted requests |
 | [C7](C7.md) | large pages escaped the memory limit and the limit on listings (C20 in part) |
@@ -309,6 +310,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [placement-4](placement-4.md) | machines from an outdated cluster file replace the added nodes |
 | [plans-1](plans-1.md) | a plan during a handoff measured no data |
 | [prepares-1](prepares-1.md) | read errors counted as proof that a write had never committed |
+| [probes-1](probes-1.md) | a distant proxy reset its own writes |
 | [rebuild-restarts](rebuild-restarts.md) | A brief fault restarted the rebuild of a huge object |
 | [recheck-1](recheck-1.md) | a backup of 0.2.0 that is copied over upgraded disks is not refused |
 | [recheck-2](recheck-2.md) | two unrelated rollbacks counted as the restore of a whole set |

@@ -112,3 +112,4 @@ By a model that wrote none of the changes, mostly by reading.
 | The scripts `leads/1` and `commits/1`, and the list of open bugs | Stricter. Only unit tests still cover a copy that calls from an unrelated address. |
 | `TestDamagedLastWriteOnAllDisksNeedsARecovery`, `TestForeignDirectoriesAreRefusedAndUnchanged`, `TestMigrationSurvivesACrashAtEveryOperation`, `TestClusterFileAgainstThePlacementTable` | As strict, or more cases. |
 | `TestOtherSetsRevealAGivenUpDisk`, the script `formats/1` | New, but weak. The first missed [rejoins-2 and rejoins-5](rejoins-2.md), which have tests now. The script is skipped without `SHARDWALK_0_3_0_BIN`. |
+| the changes for disk version 4 and for refreshed backups, in `internal/disk` | As strict or stricter. The removed expected failure of sequences-4 has a stricter successor. |

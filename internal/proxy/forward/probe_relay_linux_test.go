@@ -107,3 +107,27 @@ func TestProbeOfTheNodeReachesARemoteClient(t *testing.T) {
 		})
 	}
 }
+
+// The answer stays unacknowledged for longer than the end of a write may, as on a long link.
+func TestSlowAnswerToAProbeDoesNotResetTheWrite(t *testing.T) {
+	var node *httptest.Server
+	node = newObservingNode(t, func(_ http.ResponseWriter, request *http.Request) {
+		_, err := io.Copy(io.Discard, request.Body)
+		time.Sleep(time.Second) // The acknowledgement of the last byte may be delayed.
+		err = errors.Join(err, setPacketLoss(node, faults.DropEverything))
+		presence.ProbeClient(request.Context())
+		if err = errors.Join(err, setPacketLoss(node, faults.DropNothing)); err != nil {
+			t.Error(err)
+		}
+	})
+	node.Start()
+	skipWithoutPacketLoss(t, node)
+	_, client := connectRemoteClient(t, node)
+	_, err := io.WriteString(client, formatRequest(http.MethodPut, maxBufferedBodyBytes+1))
+	requireNoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(client), nil)
+	requireNoError(t, err)
+	if requireNoError(t, response.Body.Close()); response.StatusCode != http.StatusOK {
+		t.Errorf("expected status 200, actual %d", response.StatusCode)
+	}
+}

@@ -1,0 +1,1 @@
+../syncs/harness.py
