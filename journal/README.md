@@ -200,6 +200,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [core-4](core-4.md) | after a short stall, a wrong clock again refuses fresh tokens |
 | [core-5](core-5.md) | three regressions of the first upload decisions |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 and 0.3.1 cost |
+| [counters-1](counters-1.md) | six finds in plans, status and proxied writes |
 | [discards-1](discards-1.md) | partial rebuilds hid intact shard files |
 | [discards-2](discards-2.md) | a rebuild deleted an intact shard file after one failed write |
 | [discards-3](discards-3.md) | intermittent read errors counted as a bad sector |

@@ -32,6 +32,16 @@ Commit 7f2c0a9 lacks only the last few small fixes. It ran in the same way, with
 | GET | 21,128; 28,157; 27,028 | 22,623; 27,101; 27,061 | 1.00 |
 | DELETE | 20,944; 24,347; 23,521 | 20,464; 20,959; 21,637 | 0.89 |
 
+Commit 5fa2ad3 has the later fixes and disk version 4. The host withheld CPU time during the first three runs, so the ratios of the medians flatter it. No run had an error or a violation.
+
+| requests or pages a second | e9d423d | 5fa2ad3 | ratio of medians | ratio in the third pair |
+| --- | --- | --- | --- | --- |
+| direct wave | 19,254; 23,356; 27,539 | 21,759; 26,052; 25,521 | 1.09 | 0.93 |
+| proxied wave | 18,925; 20,672; 26,345 | 19,803; 23,063; 22,641 | 1.10 | 0.86 |
+| PUT | 14,919; 18,399; 20,865 | 14,706; 18,713; 19,271 | 1.02 | 0.92 |
+| GET | 20,743; 23,977; 28,563 | 23,098; 26,001; 29,141 | 1.08 | 1.02 |
+| DELETE | 19,167; 21,932; 24,763 | 18,639; 22,263; 22,290 | 1.02 | 0.90 |
+
 The earlier commit e215b45 ran likewise, and then with waves of 10 s over 200,000 objects beside `bench import --tiny`. No run had an error or a violation.
 The host withheld much CPU time during the first two pairs, so only the third is comparable. The ratios of the medians range from 0.89 to 2.12, and mean nothing.
 

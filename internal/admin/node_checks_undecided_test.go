@@ -6,6 +6,17 @@ import (
 	"shardwalk/internal/cluster/layout"
 )
 
+func TestDiskThatRefusesCommitsDegradesItsSet(t *testing.T) {
+	cluster, table := newMovingCluster(t)
+	reports := make([]nodeReport, len(table.Nodes))
+	for index, location := range table.Sets[0].Disks {
+		reports[location.Node].Disks = []DiskStatus{{Set: table.Sets[0].ID, Index: layout.DiskIndex(index), State: DiskHealthy, RefusesCommits: index == 0}}
+	}
+	if set := buildStatus(cluster, reports).Sets[0]; set.Health != HealthDegraded || set.FaultTolerance != 0 {
+		t.Errorf("health=%v, tolerance=%d", set.Health, set.FaultTolerance)
+	}
+}
+
 func TestDiskWithUndecidedObjectsGivesNoTolerance(t *testing.T) {
 	for undecidedCount, expectedTolerance := range []int{1, 0} {
 		cluster, table := newMovingCluster(t)

@@ -107,17 +107,20 @@ func (s *server) adoptFormerStateDirectory() error {
 }
 
 // getStateDirectory returns where the node records its drives' mount points and revoked access keys. The cache
-// directory serves if Options.StateDirectory cannot be created, or is empty and read-only.
+// directory serves if Options.StateDirectory cannot be created, or is empty and either read-only or new to a node with such records.
 func (s *server) getStateDirectory() string {
-	err := os.MkdirAll(s.StateDirectory, 0o700)
-	// Records that a read-only directory already has must stay in force.
+	fallback, err := filepath.Join(s.Cluster.Nodes[s.Index].CacheDir, "state"), os.MkdirAll(s.StateDirectory, 0o700)
+	// Records that either directory already has must stay in force.
 	if entries, _ := os.ReadDir(s.StateDirectory); err == nil && len(entries) == 0 {
-		err = unix.Access(s.StateDirectory, unix.W_OK)
+		if entries, _ = os.ReadDir(fallback); len(entries) > 0 {
+			err = fmt.Errorf("%s is empty", s.StateDirectory)
+		} else {
+			err = unix.Access(s.StateDirectory, unix.W_OK)
+		}
 	}
 	if err == nil {
 		return s.StateDirectory
 	}
-	fallback := filepath.Join(s.Cluster.Nodes[s.Index].CacheDir, "state")
-	s.Logger.Warn("the node keeps its state in its cache directory; keep that subdirectory in a restore, or set STATE_DIRECTORY", "path", fallback, "error", err)
+	s.Logger.Warn("the node keeps its state in its cache directory; keep that subdirectory in a restore, or move its files to a writable state directory", "path", fallback, "error", err)
 	return fallback
 }

@@ -27,6 +27,20 @@ func TestStateInTheCacheDirectoryIsLogged(t *testing.T) {
 	}
 }
 
+func TestStateInTheCacheDirectoryOutlastsANewStateDirectory(t *testing.T) {
+	var s server
+	s.Cluster, s.Logger = &config.Cluster{Nodes: []config.Node{{CacheDir: t.TempDir()}}}, slog.New(slog.DiscardHandler)
+	s.StateDirectory = t.TempDir()
+	for _, expected := range []string{filepath.Join(s.Cluster.Nodes[0].CacheDir, "state"), s.StateDirectory} {
+		if err := errors.Join(os.MkdirAll(expected, 0o700), os.WriteFile(filepath.Join(expected, "revocations.json"), nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if actual := s.getStateDirectory(); actual != expected {
+			t.Errorf("expected %s, actual %s", expected, actual)
+		}
+	}
+}
+
 func TestRenamedNodeKeepsItsStateDirectory(t *testing.T) {
 	for _, test := range []struct {
 		name string
