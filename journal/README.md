@@ -351,6 +351,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [simulation-1](simulation-1.md) | a shard file that is deleted or truncated while it is written passes for a whole one |
 | [simulation-2](simulation-2.md) | a ready node refused commits |
 | [simulation-3](simulation-3.md) | an intact retired disk counted as blank |
+| [simulation-4](simulation-4.md) | a running disk answered from the tables of a restored directory |
 | [storage-1](storage-1.md) | a crash loop made intact disks count as older copies |
 | [storage-2](storage-2.md) | the count of lost objects outlived them |
 | [storage-3](storage-3.md) | many orphans kept a degraded set from healing |
@@ -407,6 +408,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [tables-6](tables-6.md) | no `ca.crt` covered the names of `server --s3-domains` |
 | [tables-7](tables-7.md) | mounting a drive that missed a start fails some writes |
 | [tables-8](tables-8.md) | a dead old machine blocks `recover` during a handoff |
+| [tentative-1](tentative-1.md) | three outages of one node after renames and swaps (open) |
 | [tools-1](tools-1.md) | `ls` jobs on a saturated link timed out together |
 | [tools-2](tools-2.md) | hedged reads took the proxy above `--memory` |
 | [tools-3](tools-3.md) | behind the HAProxy example, the request after a refused PUT fails |

@@ -195,7 +195,14 @@ func (x *indexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 	if strings.HasPrefix(x.PathBase(name), "OPTIONS-") {
 		return vfs.NewMemFile(nil), nil
 	}
-	return x.FS.Open(name, options...)
+	file, err := x.FS.Open(name, options...)
+	// A directory that has replaced this one can have an intact table of that name, whose keys would pass for this index's (I12).
+	if verify := x.verifyDirectory.Load(); err == nil && verify != nil && strings.HasSuffix(name, tableSuffix) {
+		if err := (*verify)(); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return file, err
 }
 
 func (x *indexFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {

@@ -34,7 +34,7 @@ var _ = registerMutations([]mutation{
 		{"disk/view.go", "v.bucketFences[record.AllBuckets]", "0"},
 		{"listing/changefeed/holder.go", "h.log.fences[record.AllBuckets]", "uint64(record.AllBuckets)"}, keepCachedBuckets, skipBucketConfirmation,
 	}},
-	{"a request outlasts the history of its bucket", "TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket", []sourceEdit{skipBucketConfirmation, skipRecordSpread}},
+	{"a request outlasts the history of its bucket", "TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket", []sourceEdit{skipBucketConfirmation}},
 	{"a feed ignores the fence of a write-back", "TestCachedListingOfAnObjectPreventsBucketDeletion", []sourceEdit{
 		{"listing/changefeed/unstable.go", "read.result.BucketFence)", "0)"},
 		{"listing/changefeed/unstable.go", "h.log.fences[bucket] = result.BucketFence", ""},
