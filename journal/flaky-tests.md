@@ -54,3 +54,8 @@ The whole of `disk`, `heal` and the other slow packages ran once. `disk`, `heal`
 **`TestPagesOfLongKeysStayWithinTheMemoryOfProxyAndNode`** got `unexpected EOF` in 2 of 9 runs, at a load average near 300. A node closes a response that is not read for a second while
 others wait, [as documented](../docs/s3-compatibility.md). Pauses of the proxy of 1.3 s gave the same error in 2 of 2 runs, with evictions. That the two original failures were evictions is inferred: they recorded no counters, and
 six runs with counters did not fail by themselves. The test now accepts a truncated response only if the nodes have counted an eviction for it, so any other cause still fails it. With those pauses it passed 4 of 4 runs, each with 17 to 34 truncated responses.
+
+## A port that began with 443
+
+CI failed once because a test replaced `:443` in the example configurations after it had inserted a node's port 44315. It now replaces everything in one pass, and passes with all ephemeral ports between 44300 and 44399.
+The 40 tests that were added last then ran 25 times each beside a full CI run, and none failed.
