@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -34,11 +35,51 @@ func cutPower(t *testing.T, path string, volume mounttest.Ext4) string {
 	return survivorPath
 }
 
+func restoreIntoEmptyDirectory(f *hostFixture, backupPath, path string) {
+	f.requireSuccess(errors.Join(os.RemoveAll(path), os.CopyFS(path, os.DirFS(backupPath))))
+}
+
+func restoreSubdirectories(f *hostFixture, backupPath, path string, names ...string) {
+	for _, name := range names {
+		restoreIntoEmptyDirectory(f, filepath.Join(backupPath, name), filepath.Join(path, name))
+	}
+}
+
+func restoreWithoutIdentity(f *hostFixture, backupPath, path string) {
+	restoreSubdirectories(f, backupPath, path, indexDirectory, shardDirectory, ballastDirectory)
+}
+
+// restoreInPlace undoes a later boot, and keeps the inodes of the identity and of the index files that both states have.
+func restoreInPlace(f *hostFixture, backupPath, path string) {
+	f.restart()
+	f.closeHost()
+	restoreSubdirectories(f, backupPath, path, shardDirectory)
+	sourcePath, indexPath := filepath.Join(backupPath, indexDirectory), filepath.Join(path, indexDirectory)
+	names, sourceErr := vfs.Default.List(sourcePath)
+	laterNames, err := vfs.Default.List(indexPath)
+	f.requireSuccess(errors.Join(sourceErr, err))
+	for _, name := range subtractNames(laterNames, names) {
+		f.requireSuccess(os.Remove(filepath.Join(indexPath, name)))
+	}
+	for _, name := range names {
+		content, err := os.ReadFile(filepath.Join(sourcePath, name))
+		f.requireSuccess(errors.Join(err, os.WriteFile(filepath.Join(indexPath, name), content, 0o600)))
+	}
+}
+
+func restoreShardFiles(f *hostFixture, backupPath, path string) {
+	time.Sleep(ownChangeMargin + 100*time.Millisecond)
+	restoreSubdirectories(f, backupPath, path, shardDirectory)
+}
+
 func TestRestoredFilesSurviveAPowerLossAfterTheOpen(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		objectCount   int
-		keepsIdentity bool
-	}{"few_files": {3, false}, "many_files": {200, false}, "unchanged_identity": {3, true}} {
+		objectCount int
+		restore     func(f *hostFixture, backupPath, path string)
+	}{
+		"few_files": {3, restoreIntoEmptyDirectory}, "many_files": {200, restoreIntoEmptyDirectory}, "unchanged_identity": {3, restoreWithoutIdentity},
+		"in_place": {3, restoreInPlace}, "only_shard_files": {3, restoreShardFiles},
+	} {
 		t.Run(name, func(t *testing.T) {
 			mounttest.RunInNamespace(t, func(t *testing.T) {
 				mountPoint, backupPath := t.TempDir(), t.TempDir()
@@ -60,15 +101,7 @@ func TestRestoredFilesSurviveAPowerLossAfterTheOpen(t *testing.T) {
 				f.closeHost()
 
 				f.requireSuccess(os.CopyFS(backupPath, os.DirFS(path)))
-				if testCase.keepsIdentity {
-					for _, name := range []string{identityFile, identityBackupFile} {
-						f.requireSuccess(os.Remove(filepath.Join(backupPath, name)))
-					}
-					f.requireSuccess(errors.Join(os.RemoveAll(filepath.Join(path, indexDirectory)), os.RemoveAll(filepath.Join(path, shardDirectory)), os.RemoveAll(filepath.Join(path, ballastDirectory))))
-				} else {
-					f.requireSuccess(os.RemoveAll(path))
-				}
-				f.requireSuccess(os.CopyFS(path, os.DirFS(backupPath)))
+				testCase.restore(f, backupPath, path)
 				f.restart()
 				writeObjects(1)
 
@@ -84,4 +117,18 @@ func TestRestoredFilesSurviveAPowerLossAfterTheOpen(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A sync of a shared file system would delay each start by the writeback of other programs.
+func TestOwnFilesDoNotCountAsCopied(t *testing.T) {
+	f := newHostFixture(t, vfs.Default, filepath.Join(t.TempDir(), "disk"))
+	f.openHost()
+	f.startVoting()
+	f.requireSuccess(f.tryWriteLargeObject(newWrite("key", record.KindObject, 1)))
+	closed := f.getDisk()
+	f.closeHost()
+	names, err := vfs.Default.List(closed.getIndexPath())
+	f.requireSuccess(err)
+	requireEqual(t, "wasOpenedHere", closed.wasOpenedHere(names), true)
+	requireEqual(t, "hasChangesAfterLastWrite", closed.hasChangesAfterLastWrite(names), false)
 }

@@ -84,10 +84,7 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 	if max(len(markers), len(openTimes), journal.CountStopMarkers(names)) < 2 {
 		return names, nil
 	}
-	wasOpenedHere := slices.ContainsFunc(listManifestMarkers(names), func(name string) bool {
-		creationTime, err := d.readCreationTime(name)
-		return err == nil && slices.Contains(openTimes, creationTime)
-	})
+	wasOpenedHere := d.wasOpenedHere(names)
 	// A crash can leave two manifest markers too, but none below the bound.
 	hasTwoIndexes := len(markers) > 1 && len(bounds) > 0 && markers[0] < slices.Max(bounds)
 	_, tailName, _ := d.guard.readManifestTail(d.getIndexPath())
@@ -131,6 +128,15 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 		return nil, newTwoCopiesError(d.path)
 	}
 	return names, nil
+}
+
+// wasOpenedHere reports whether a manifest marker among names is the file that an open created, and no copy of it.
+func (d *Disk) wasOpenedHere(names []string) bool {
+	openTimes := parseFileNumbers(names, openMarkerPrefix)
+	return slices.ContainsFunc(listManifestMarkers(names), func(name string) bool {
+		creationTime, err := d.readCreationTime(name)
+		return err == nil && slices.Contains(openTimes, creationTime)
+	})
 }
 
 // isManifestTailOutdated reports whether one marker among names selects the manifest of the last written copy, and another a later one.

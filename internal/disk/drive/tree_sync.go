@@ -14,11 +14,14 @@ const maxSyncedEntryCount = 256
 
 var errUnsuitableTree = errors.New("the tree has too many entries or a symbolic link")
 
+// IsSimulated reports whether the file system is not the operating system's.
+func (f *FS) IsSimulated() bool { return vfs.Root(f.FS) != vfs.Default }
+
 // SyncEntries makes directory, its named entries and all below them durable, whichever program wrote them. An entry may be missing.
 // Unless they are few, it syncs their whole file systems, which also waits for the writes of other programs.
 // It has no effect on a simulated file system.
 func (f *FS) SyncEntries(directory string, names ...string) error {
-	if vfs.Root(f.FS) != vfs.Default {
+	if f.IsSimulated() {
 		return nil
 	}
 	if f.syncEachEntry(directory, names) == nil {
