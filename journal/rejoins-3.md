@@ -8,6 +8,6 @@ Found by an independent model that tested the fix of [commits-2](commits-2.md).
 
 **Fix.** It counts as stopped if a handshake there shows another node of the cluster.
 
-**Tests.** The script `rejoins/3` showed the bug to its finder in 2 of 2 runs, and held in 3 of 3. `TestOnlyAHandshakeShowsAnotherNodeAtAnAddress` covers the probe, but only the script covers its use.
+**Tests.** The script `rejoins/3` showed the bug to its finder in 2 of 2 runs, and held in 3 of 3. `TestOnlyAHandshakeShowsAnotherNodeAtAnAddress` covers the probe, and `TestSuccessorIsStoppedIfAnotherKnownProcessHasItsAddress` its use. A later check showed that both fail without the fix.
 
-**Limits.** Any other listener still blocks the return, and the error now says so: a paused node, or one with other secrets, fails the handshake too. So does, by reading, a newer name that resolves to the former machine.
+**Limits.** Any other listener still blocks the return, and the error now says so: a paused node, or one with other secrets, fails the handshake too. The former machine's own listener [no longer does](tentative-1.md).

@@ -1,11 +1,15 @@
-# tentative-1: three outages of one node after renames and swaps (open)
+# tentative-1: a renamed node could not return to a former machine with the same address
 
-Also tentative-2 and tentative-3.
+**Found by** an independent model that tried to break the fixes of renames and swapped drives, like [tentative-2](tentative-2.md) and [tentative-3](tentative-3.md). None of them loses data.
 
-**Found by** an independent model that tried to break the fixes of renames and swapped drives. None loses data. No fix was tried, and each script is an expected failure.
+**Symptom.** The former machine exited with "NAME is still running", although the newer one was stopped. That return worked in 0.3.0, which records no renames.
 
-| id | symptom | cause | left to try |
-| --- | --- | --- | --- |
-| 1 | A renamed node cannot return to its former machine if the newer one had the same address. That worked in 0.3.0, which records no renames. | It dials its own listener, and takes that for its successor. | Accept a probed identity that is its own. |
-| 2 | Two swapped drives get their first paths back, one is replaced, and the other is mounted late. The intact one stays refused. | The record of [swaps-1b](swaps-1.md) is outdated. That fix moved the wrong guess to this rarer case. | Let the blank drive wait while a path is absent. |
-| 3 | A renamed node keeps refusing a blank drive that was mounted before an intact one, until it restarts. | The check of [rejoins-6](rejoins-6.md) never runs again. The bug that it prevents was worse. | Reopen such drives once the rename is recorded. |
+**Cause.** It dialed the address in the table, reached its own listener, and took that for its successor.
+
+**Fix.** A handshake that shows its own process id counts like one that shows [another node](rejoins-3.md). The other conditions of [commits-2](commits-2.md) and [commits-2b](commits-2b.md) still apply.
+
+**Failed try.** A second probe for the own id doubled the wait at a paused listener, from 3 s to 6 s. One probe now answers both questions.
+
+**Tests.** `TestSuccessorIsStoppedIfAnotherKnownProcessHasItsAddress` fails without the fix. The script `tentative/1` showed the bug before, and held in 3 of 3 runs.
+
+**Cost.** None.

@@ -46,17 +46,20 @@ func restoreFormerName(ctx context.Context, options Options) error {
 	defer s.core.Close()
 	s.endpoint.Serve(listener, mux)
 	s.core.tasks.Go(func() { _ = s.followMembership(s.core.lifetime) }) // The next start reports a contradiction.
-	return s.core.Moves.RestoreName(ctx, member.GetMember(), func(current layout.Member) error {
-		dialer, address := net.Dialer{Timeout: successorDialTimeout}, net.JoinHostPort(current.Host, strconv.Itoa(current.RPCPort))
-		conn, err := dialer.DialContext(ctx, "tcp", address)
-		if err != nil {
-			return ctx.Err()
-		}
-		_ = conn.Close() // Nothing was sent.
-		// Any other listener may be that node, while it is paused or has other secrets.
-		if s.endpoint.IsOtherNodeAt(options.Index, address) {
-			return nil
-		}
-		return fmt.Errorf("%s is still running, or another program listens at %s", current.Name, address)
-	})
+	return s.core.Moves.RestoreName(ctx, member.GetMember(), func(current layout.Member) error { return s.checkSuccessorStopped(ctx, current) })
+}
+
+// checkSuccessorStopped fails if current, the node's entry in the placement table, may be the program that listens at its address.
+func (s *server) checkSuccessorStopped(ctx context.Context, current layout.Member) error {
+	dialer, address := net.Dialer{Timeout: successorDialTimeout}, net.JoinHostPort(current.Host, strconv.Itoa(current.RPCPort))
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return ctx.Err()
+	}
+	_ = conn.Close() // Nothing was sent.
+	// Any other listener may be that node, while it is paused or has other secrets.
+	if s.endpoint.IsAddressReused(s.Index, address) {
+		return nil
+	}
+	return fmt.Errorf("%s is still running, or another program listens at %s", current.Name, address)
 }

@@ -98,10 +98,10 @@ func (p *peer) isVerifiedProcess(process peerIdentity) bool {
 	return verified != nil && *verified == process
 }
 
-// IsOtherNodeAt reports whether a node of this cluster other than node answers at address.
-func (e *Endpoint) IsOtherNodeAt(node layout.NodeIndex, address string) bool {
-	_, err := e.probeIdentity(node, address)
-	return errors.Is(err, errOtherProcess)
+// IsAddressReused reports whether this endpoint, or a node of this cluster other than node, answers at address.
+func (e *Endpoint) IsAddressReused(node layout.NodeIndex, address string) bool {
+	probed, err := e.probeIdentity(node, address)
+	return errors.Is(err, errOtherProcess) || err == nil && probed.processID == e.identity.processID
 }
 
 // probeIdentity returns the identity of node when it is dialed at address.

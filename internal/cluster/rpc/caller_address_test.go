@@ -194,10 +194,10 @@ func TestOnlyAHandshakeShowsAnotherNodeAtAnAddress(t *testing.T) {
 	listeners, addresses := openListeners(t, 3)
 	prober := startNode(t, Config{Addresses: addresses}, listeners[0])
 	startNode(t, Config{Node: 1, Addresses: addresses}, listeners[1])
-	if prober.IsOtherNodeAt(1, addresses[1]) || prober.IsOtherNodeAt(2, addresses[2]) {
+	if prober.IsAddressReused(1, addresses[1]) || prober.IsAddressReused(2, addresses[2]) {
 		t.Error("expected no other node at the node's own listener, and at a silent one")
 	}
-	waitUntil(t, "node 1 answers instead of node 2", func() bool { return prober.IsOtherNodeAt(2, addresses[1]) })
+	waitUntil(t, "node 1 answers instead of node 2", func() bool { return prober.IsAddressReused(2, addresses[1]) })
 }
 
 func expectRefusalAsCopy(t *testing.T, caller, callee *testNode) {
