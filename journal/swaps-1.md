@@ -14,5 +14,5 @@
 A node now records a path's id in its state directory once that differs from the default. The file lies beside the mount record, whose format is unchanged.
 `TestBlankDriveLeavesTheIDOfAnAbsentSwappedDriveAfterARestart` failed before that fix, and replaces the expected failure. The script `sectors/6` held in 3 of 3 runs.
 
-**What remains** (by reading). If drives change paths, one is replaced and the other is absent, all within one stop of the node, the record is outdated like the default id before it.
+**What remains** (`TestKnownBugBlankDriveTakesTheIDOfADriveThatWasSwappedInTheSameStop`). If drives change paths, one is replaced and the other is absent, all within one stop of the node, the record is outdated like the default id before it. [tentative-2](tentative-2.md) covers drives that return to their first paths.
 Making a blank drive wait for every failed one would stop ordinary replacements, and was not built. Emptying the refused drive heals it, if its sets have a quorum.

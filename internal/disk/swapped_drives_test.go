@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/testkit/knownbug"
 )
 
 // replaceOneOfTwoSwappedDrives replaces one drive while the other is absent. It returns an error unless both serve once that one is back.
@@ -52,4 +54,51 @@ func TestBlankDriveLeavesTheIDOfAnAbsentSwappedDriveAfterARestart(t *testing.T) 
 	if err := replaceOneOfTwoSwappedDrives(t, true, t.TempDir()); err != nil {
 		t.Error(err)
 	}
+}
+
+// swapAndReplaceInOneStop stops the node, moves the drive of the first path to the second, and mounts it there mountDelay after the start.
+// The first path gets a blank drive. With wereSwapped, the node had served the drives at each other's paths.
+// It returns the errors of the blank drive just before that mount, and of both drives after it.
+func swapAndReplaceInOneStop(t *testing.T, wereSwapped bool, mountDelay time.Duration) (errBeforeMount, errAfterMount error) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewMem()
+		first, second := t.TempDir(), t.TempDir()
+		f := newHostFixture(t, memory, first, second)
+		f.options.StateDirectory = t.TempDir()
+		if wereSwapped {
+			f.swapDirectories(first, second)
+		}
+		f.openHost()
+		f.closeHost()
+		f.requireSuccess(errors.Join(memory.Rename(first, "/absent"), memory.RemoveAll(second), memory.MkdirAll(first, 0o700)))
+		f.openHost()
+		time.Sleep(mountDelay)
+		errBeforeMount = f.host.GetStatus()[0].Err
+		f.requireSuccess(memory.Rename("/absent", second))
+		time.Sleep(5 * time.Second)
+		statuses := f.host.GetStatus()
+		errAfterMount = errors.Join(statuses[0].Err, statuses[1].Err)
+	})
+	return errBeforeMount, errAfterMount
+}
+
+func TestBlankDriveWaitsForADriveThatReturnsToItsFirstPath(t *testing.T) {
+	if errBeforeMount, errAfterMount := swapAndReplaceInOneStop(t, true, 90*time.Second); !errors.Is(errBeforeMount, ErrRefused) || errAfterMount != nil {
+		t.Errorf("expected a refusal that ends with the mount, actual %v before it and %v after it", errBeforeMount, errAfterMount)
+	}
+}
+
+// The absent drive may have failed for good.
+func TestBlankDriveServesWithoutTheAbsentDrive(t *testing.T) {
+	for wereSwapped, delay := range map[bool]time.Duration{false: 0, true: 3*time.Minute + 5*time.Second} {
+		if err, _ := swapAndReplaceInOneStop(t, wereSwapped, delay); err != nil {
+			t.Errorf("wereSwapped=%t: expected the blank drive to serve after %v, actual %v", wereSwapped, delay, err)
+		}
+	}
+}
+
+// No record shows that the absent drive has another path now.
+func TestKnownBugBlankDriveTakesTheIDOfADriveThatWasSwappedInTheSameStop(t *testing.T) {
+	_, violation := swapAndReplaceInOneStop(t, false, 6*time.Second)
+	knownbug.ReportOutcome(t, "swaps-1", violation)
 }
