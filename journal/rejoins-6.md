@@ -10,4 +10,4 @@ Found by an independent model that tested the fixes of recoveries and renames. 0
 
 **Tests.** `TestLateEmptyDriveGetsNoProofOfARename` fails without the fix. The script `rejoins/6` held in 3 of 3 runs.
 
-**Cost.** By reading: if a renamed node has only late drives, and an empty one appears first, that is refused at least until a used one has opened.
+**Cost.** By reading: if a renamed node has only late drives, and an empty one appears first, that is refused [until a used one has opened](tentative-3.md).

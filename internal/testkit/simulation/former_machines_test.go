@@ -166,3 +166,25 @@ func TestFormerNameNeedsNoUnrelatedSet(t *testing.T) {
 		s.requireNoError(moves.RestoreName(ctx, former, func(layout.Member) error { return nil }))
 	})
 }
+
+// The blank drive of a renamed node is mounted before the drive that proves the rename.
+func TestRefusedBlankDriveServesOnceAnotherDriveProvesTheRename(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology{nodeCount: 4, disksPerNode: 2, setSize: 4, parity: 1}), func(s *moveScript) {
+		s.startSplit()
+		s.waitUntilMoved()
+		m := s.machines[renamedNode]
+		s.crashMachines(m)
+		m.name = "successor"
+		s.requireNoError(errors.Join(m.storage.RemoveAll(m.paths[0]), m.storage.Rename(m.paths[1], "/unmounted")))
+		s.startAll()
+		time.Sleep(5 * time.Second)
+		s.requireNoError(m.storage.MkdirAll(m.paths[0], 0o700))
+		time.Sleep(20 * time.Second)
+		s.expectError(s.getProcess(renamedNode).Disks.DescribeDrive(0).Err, disk.ErrRefused)
+
+		s.requireNoError(m.storage.Rename("/unmounted", m.paths[1]))
+		time.Sleep(20 * time.Second)
+		s.requireNoError(s.getProcess(renamedNode).Disks.DescribeDrive(0).Err)
+		s.waitUntilReady(m)
+	})
+}
