@@ -14,5 +14,6 @@ A copy instead of a rename would leave a stale directory for a return to the for
 
 **Tests.** `TestRenamedNodeKeepsItsStateDirectory` covers the selection. The script showed the bug in 3 of 3 runs before, and held in 3 of 3 afterwards. The variant with a restore was not rerun.
 
-**What remains.** Nothing identifies the directory of a gateway, of a node whose disk paths all change with its name, or of a name that another node takes over. The manual says to rename those.
-The error of a renamed added node whose only drive is not mounted was not examined.
+A later check showed that the test fails if no directory is renamed, or if that of a listed node is. Only the scripts cover the call at a node's start.
+
+**What remains** is in [operations-4b](operations-4b.md). In one run, a renamed added node whose only drive was not mounted created nothing under the mount point, and served once it was mounted.

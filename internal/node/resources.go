@@ -15,6 +15,7 @@ import (
 
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk"
+	"shardwalk/internal/system/atomicfile"
 )
 
 const (
@@ -24,6 +25,9 @@ const (
 	openFilesPerPeer = 3
 	minConnections   = 64
 )
+
+// ownerFileName is the file in a state directory with the result of formatOwnerRecord.
+const ownerFileName = "owner"
 
 // openFileBudget divides the process's file descriptors, so that clients cannot take those of the disks and peers.
 // perDisk is for the root directory of each drive, and subdirectories for all disks that moves create.
@@ -73,7 +77,7 @@ func getOpenFileBudget(options *Options) (openFileBudget, error) {
 }
 
 // adoptFormerStateDirectory renames the state directory that the node had under another name, such as that of a former host.
-// That directory belongs to no node of the cluster file, and has the mount record of one of this node's disk paths.
+// That directory has this node's owner record, or belongs to no node of the cluster file and has the mount record of one of this node's disk paths.
 // The nodes of other clusters on the machine, such as a restored copy, have other paths.
 func (s *server) adoptFormerStateDirectory() error {
 	if _, err := os.Lstat(s.StateDirectory); !errors.Is(err, fs.ErrNotExist) {
@@ -85,7 +89,7 @@ func (s *server) adoptFormerStateDirectory() error {
 	for _, entry := range entries {
 		candidate := filepath.Join(parent, entry.Name())
 		isListed := slices.ContainsFunc(s.Cluster.Nodes, func(listed config.Node) bool { return listed.Name == entry.Name() })
-		if !isListed && slices.ContainsFunc(s.Cluster.Nodes[s.Index].Disks, func(diskPath string) bool {
+		if s.isOwnerOf(candidate) || !isListed && slices.ContainsFunc(s.Cluster.Nodes[s.Index].Disks, func(diskPath string) bool {
 			_, err := os.Stat(disk.GetMountRecordPath(candidate, diskPath))
 			return err == nil
 		}) {
@@ -95,7 +99,7 @@ func (s *server) adoptFormerStateDirectory() error {
 	if len(candidates) == 0 {
 		return nil
 	} else if len(candidates) > 1 {
-		return fmt.Errorf("the state directories %s all have records of this node's disk paths; rename the one that the node used last to %s, or create that directory if it used none",
+		return fmt.Errorf("the state directories %s all have records of this node's paths; rename the one that the node used last to %s, or create that directory if it used none",
 			strings.Join(candidates, ", "), s.StateDirectory)
 	}
 	// A power loss may undo this, and the next start then repeats it.
@@ -103,6 +107,33 @@ func (s *server) adoptFormerStateDirectory() error {
 		return fmt.Errorf("keep the state directory of the node's former name: %w", err)
 	}
 	s.Logger.Info("renamed the state directory of the node's former name", "former_path", candidates[0], "path", s.StateDirectory)
+	return nil
+}
+
+// formatOwnerRecord identifies the node whatever its name and disk paths are.
+// A restored copy on the same machine has the same cluster id and index, but another cache directory.
+func (s *server) formatOwnerRecord() string {
+	return fmt.Sprintf("%x %d %s\n", s.Cluster.ClusterID, s.Index, s.Cluster.Nodes[s.Index].CacheDir)
+}
+
+// isOwnerOf reports whether this node is the last that has started with stateDirectory.
+func (s *server) isOwnerOf(stateDirectory string) bool {
+	content, _ := os.ReadFile(filepath.Join(stateDirectory, ownerFileName)) // Releases up to 0.3.1 wrote none.
+	return string(content) == s.formatOwnerRecord()
+}
+
+// openStateDirectory replaces Options.StateDirectory with the directory that the node is to use.
+func (s *server) openStateDirectory() error {
+	if err := s.adoptFormerStateDirectory(); err != nil {
+		return err
+	}
+	if selected := s.getStateDirectory(); selected != s.StateDirectory {
+		s.StateDirectory = selected // Its path does not depend on the node's name.
+	} else if !s.isOwnerOf(selected) {
+		if err := atomicfile.Replace(filepath.Join(selected, ownerFileName), []byte(s.formatOwnerRecord()), 0o600); err != nil {
+			s.Logger.Warn("cannot record the node of the state directory, so rename that directory if the node's name changes", "path", s.StateDirectory, "error", err)
+		}
+	}
 	return nil
 }
 

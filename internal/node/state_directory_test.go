@@ -9,8 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk"
+	"shardwalk/internal/testkit/knownbug"
 )
 
 func TestStateInTheCacheDirectoryIsLogged(t *testing.T) {
@@ -73,5 +75,65 @@ func TestRenamedNodeKeepsItsStateDirectory(t *testing.T) {
 				t.Errorf("expected the state of %q, actual that of %q, error %v", test.expectedSource, source, err)
 			}
 		})
+	}
+}
+
+// openRevocationFile returns the path of that file after a start of nodes[index] on the machine whose state directories are in parent.
+func openRevocationFile(t *testing.T, parent string, index layout.NodeIndex, nodes ...config.Node) string {
+	s := server{Options: Options{
+		Cluster: &config.Cluster{Nodes: nodes}, Index: index, Logger: slog.New(slog.DiscardHandler), StateDirectory: filepath.Join(parent, nodes[index].Name),
+	}}
+	if err := s.openStateDirectory(); err != nil {
+		t.Fatal(err)
+	}
+	return filepath.Join(s.StateDirectory, "revocations.json")
+}
+
+// checkStateAfterRename fails unless nodes[index] finds the revocations of node 0, which was named "former" and had the cache directory /cache.
+func checkStateAfterRename(t *testing.T, index layout.NodeIndex, nodes ...config.Node) error {
+	parent := t.TempDir()
+	if err := os.WriteFile(openRevocationFile(t, parent, 0, config.Node{Name: "former", CacheDir: "/cache"}), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_, err := os.Stat(openRevocationFile(t, parent, index, nodes...))
+	return err
+}
+
+func TestStateDirectoryIsFoundWithoutMountRecords(t *testing.T) {
+	current, peer := config.Node{Name: "current", CacheDir: "/cache"}, config.Node{Name: "former", CacheDir: "/cache"}
+	if err := checkStateAfterRename(t, 0, current); err != nil {
+		t.Errorf("unused former name: %v", err)
+	}
+	if err := checkStateAfterRename(t, 0, current, peer); err != nil {
+		t.Errorf("another machine has the former name: %v", err)
+	}
+	if checkStateAfterRename(t, 1, peer, current) == nil {
+		t.Error("node 1 has taken the directory of node 0")
+	}
+}
+
+// Nothing tells this node from a restored copy on the same machine, which must not take the directory.
+func TestKnownBugNodeWithANewNameAndOnlyNewPathsLosesItsState(t *testing.T) {
+	knownbug.ReportOutcome(t, "operations-4", checkStateAfterRename(t, 0, config.Node{Name: "current", CacheDir: "/other"}))
+}
+
+// Both nodes run on one machine, so each finds a directory under its new name.
+func TestKnownBugNodesThatExchangeNamesExchangeTheirState(t *testing.T) {
+	parent, first, second := t.TempDir(), config.Node{Name: "first", CacheDir: "/cache0"}, config.Node{Name: "second", CacheDir: "/cache1"}
+	if err := os.WriteFile(openRevocationFile(t, parent, 0, first, second), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	openRevocationFile(t, parent, 1, first, second)
+	first.Name, second.Name = second.Name, first.Name
+	_, violation := os.Stat(openRevocationFile(t, parent, 0, first, second))
+	knownbug.ReportOutcome(t, "operations-4", violation)
+}
+
+func TestRestoredCopyLeavesTheStateDirectoryOfTheOriginal(t *testing.T) {
+	parent := t.TempDir()
+	original := openRevocationFile(t, parent, 0, config.Node{Name: "original", CacheDir: "/cache"})
+	openRevocationFile(t, parent, 0, config.Node{Name: "copy", CacheDir: "/other"})
+	if _, err := os.Stat(filepath.Dir(original)); err != nil {
+		t.Error(err)
 	}
 }
