@@ -21,5 +21,6 @@
 **Fix.** It asks them. If all of its few connected peers are suspect, the first reply of any other node ends the probe, and a refused connection is no reply. That replaces the special case for a small cluster, and the simulated network now follows the same rule.
 
 **Test.** The case "other node stopped" of the test above expects the silence, where the old rule gave 0. `TestFewSuspectPeersDoNotRaiseTheRoundTrip` now has a running node without a connection, which it had only assumed. Both scripts held in 3 of 3 runs.
+A later check saw that case fail under the old rule, and gave both tests more than 8 other nodes. The new cases fail if the probe pings all of them, only the first 8, or waits for half of the replies.
 
 **Cost** (by reading). Such a node opens up to 8 connections. With fewer than three connected peers there is still no measurement, because a slow peer would be its own reference.

@@ -61,22 +61,28 @@ func TestRoundTripFollowsTheTypicalPeer(t *testing.T) {
 
 // A gateway of a wide cluster may have few connections. If its round trip grew, it would never ask another node.
 func TestFewSuspectPeersDoNotRaiseTheRoundTrip(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		defer time.Sleep(time.Minute) // Pings in flight reach their timeouts.
-		network := rpctest.NewNetwork(1)
-		for node := range layout.NodeIndex(4) {
-			network.Attach(1+node, new(rpc.Mux))
-			network.Pause(1 + node)
-		}
-		network.Attach(5, new(rpc.Mux))
-		caller := network.Attach(0, nil)
-		caller.ConnectedPeers = slices.Values([]layout.NodeIndex{1, 2, 3, 4})
-		for range 60 {
-			caller.GetRoundTrip()
-			time.Sleep(10 * time.Millisecond)
-		}
-		if roundTrip := caller.GetRoundTrip(); roundTrip != 0 {
-			t.Errorf("roundTrip=%v, expected 0", roundTrip)
-		}
-	})
+	for name, test := range map[string]struct{ pausedCount, runningCount layout.NodeIndex }{
+		"one other node":             {4, 1},
+		"20 other nodes":             {4, 20},
+		"14 of 16 others are paused": {18, 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute) // Pings in flight reach their timeouts.
+			network := rpctest.NewNetwork(1)
+			for node := range test.pausedCount + test.runningCount {
+				if network.Attach(1+node, new(rpc.Mux)); node < test.pausedCount {
+					network.Pause(1 + node)
+				}
+			}
+			caller := network.Attach(0, nil)
+			caller.ConnectedPeers = slices.Values([]layout.NodeIndex{1, 2, 3, 4})
+			for range 60 {
+				caller.GetRoundTrip()
+				time.Sleep(10 * time.Millisecond)
+			}
+			if roundTrip := caller.GetRoundTrip(); roundTrip != 0 {
+				t.Errorf("%s: roundTrip=%v, expected 0", name, roundTrip)
+			}
+		})
+	}
 }
