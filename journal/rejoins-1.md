@@ -15,6 +15,7 @@ Found by an independent model that tested the fix of [leads-1](leads-1.md), whos
 | The callee saves the verified processes | The same half of the cases, and a restored backup would bring that file along. |
 | The caller has the node's newest boot or table | So has a copy that was taken after the original stopped. A gateway has no boot. |
 | The refusal is an ICMP message, not a reset | A stopped original behind such a firewall gives the same answer, so the loss of leads-1 would return there. |
+| The same process answers at the node's S3 port | So does a copy in a container on the stopped original's machine, which has that host name and publishes only its S3 port. By reading, that is refused today. |
 
 A caller that restarts behind the firewall sends the same packets as a copy that calls from the address of a stopped original. That copy deleted 50 of 50 objects, so the refusal stays.
 
