@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -24,9 +23,16 @@ func printPlan(output io.Writer, plan *planner.Plan) error {
 	fmt.Fprintf(table, "Sets:\t%d now, %d afterwards\n", plan.SetCounts[0], plan.SetCounts[1])
 	fmt.Fprintf(table, "Nodes that may fail:\t%d now, %d afterwards\n", plan.NodeTolerances[0], plan.NodeTolerances[1])
 	fmt.Fprintf(table, "Fullest drive:\t%.2f times the mean afterwards, by share of capacity\n", plan.Imbalance)
-	if plan.UnusedNodeCount > 0 {
-		fmt.Fprintf(table, "Unused nodes:\t%d get no data until more are added, because %s\n",
-			plan.UnusedNodeCount, cmp.Or(plan.SpaceShortage, "they would need too many small sets"))
+	if plan.UnusedNodeCount > 0 && plan.SpaceShortage != "" {
+		fmt.Fprintf(table, "Unused nodes:\t%d get no data\n", plan.UnusedNodeCount)
+	} else if plan.UnusedNodeCount > 0 {
+		fmt.Fprintf(table, "Unused nodes:\t%d get no data until more are added, because they would need too many small sets\n", plan.UnusedNodeCount)
+	}
+	if plan.SpaceShortage != "" {
+		fmt.Fprintf(table, "Lack of space:\tin a more even plan, %s\n", plan.SpaceShortage)
+	}
+	if plan.Alternative != "" {
+		fmt.Fprintf(table, "Instead of this plan:\t%s\n", plan.Alternative)
 	}
 	if plan.ExcessDiskCount > 0 {
 		fmt.Fprintf(table, "Disks on a node:\tup to %d above the limit, because sets are never merged; add nodes to avoid that\n", plan.ExcessDiskCount)

@@ -13,6 +13,8 @@ import (
 type drive struct {
 	layout.Drive
 	isDraining bool
+	// isExcluded is set for an empty drive that the plan must leave empty.
+	isExcluded bool
 	// fileSystem is nil if the drive was not measured.
 	fileSystem  *fileSystem
 	capacity    float64
@@ -134,7 +136,7 @@ func (c *cluster) measureDrives() {
 	}
 }
 
-func (d *drive) isUsable() bool { return !d.isDraining && d.capacity > 0 }
+func (d *drive) isUsable() bool { return !d.isDraining && !d.isExcluded && d.capacity > 0 }
 
 // isOnline is false for a drive that has failed or whose node does not answer. A copy to it would block its move.
 func (d *drive) isOnline() bool { return d.fileSystem != nil }

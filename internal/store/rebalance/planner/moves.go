@@ -18,6 +18,9 @@ const reservedFraction = 0.05
 // localCopyCost is the cost of a copy within a drive, which links shard files and needs no network, relative to any other.
 const localCopyCost = 0.2
 
+// errNoSpace is wrapped by the error of a plan that would overfill a file system. Its text is a part of that message.
+var errNoSpace = errors.New("has room for")
+
 // buildPlan turns the pieces into moves, and checks that they fit.
 func (b *balancer) buildPlan() (*Plan, error) {
 	table := *b.Table
@@ -106,7 +109,7 @@ func (b *balancer) describeDrives(plan *Plan) {
 			d, load := &b.drives[index], b.loads[index]
 			plan.Drives = append(plan.Drives, DrivePlan{b.GetName(id), drive, int64(d.capacity), int64(d.initialLoad * bytesPerHash), int64(load * bytesPerHash)})
 			plan.MinimumBytes += int64(max(d.initialLoad-d.target, 0) * bytesPerHash)
-			if nodeLoad += load; d.isUsable() {
+			if nodeLoad += load; d.isUsable() || d.isExcluded {
 				totalCapacity, totalLoad, highestUse = totalCapacity+d.capacity, totalLoad+load, max(highestUse, load/d.capacity)
 			}
 		}
@@ -149,8 +152,8 @@ func (b *balancer) measureCopies(plan *Plan) error {
 	for _, d := range b.drives {
 		if system := d.fileSystem; system != nil && system.totalBytes > 0 && addedBytes[system] > 0 {
 			if spare := max(system.availableBytes-reservedFraction*system.totalBytes, 0); addedBytes[system] > spare {
-				return fmt.Errorf("the file system of drive %d of node %s would receive %s, and has room for %s",
-					d.Index, b.GetName(d.Node), humanize.IBytes(uint64(addedBytes[system])), humanize.IBytes(uint64(spare)))
+				return fmt.Errorf("the file system of drive %d of node %s would receive %s, and %w %s",
+					d.Index, b.GetName(d.Node), humanize.IBytes(uint64(addedBytes[system])), errNoSpace, humanize.IBytes(uint64(spare)))
 			}
 		}
 	}

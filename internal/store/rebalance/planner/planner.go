@@ -39,8 +39,8 @@ type DriveUsage struct {
 	// IndexBytes and ShardBytes are the size of disks on the drive that together hold Share of the keys.
 	IndexBytes, ShardBytes int64
 	Share                  float64
-	// The Parent fields are the same for disks in a handoff that still hold all keys of their parent. They may also hold
-	// those of an earlier split, so they count only if no other disk can be measured.
+	// The Parent fields are the same for disks that still hold keys of their parent. Their share is less exact, so
+	// they count only if no other disk can be measured.
 	ParentIndexBytes, ParentShardBytes int64
 	ParentShare                        float64
 	// CopyBytes is the size of the unfinished copies on the drive, which a new plan deletes.
@@ -77,8 +77,10 @@ type Plan struct {
 	LostNodes        []string `json:"lost_nodes,omitempty"`
 	// UnusedNodeCount counts the nodes that get no data, because they are too small a part of the cluster or because of SpaceShortage.
 	UnusedNodeCount int `json:"unused_nodes"`
-	// SpaceShortage is set if a plan that uses more nodes does not fit, and names the file system.
+	// SpaceShortage is set if a plan that uses more nodes or is more even does not fit, and names the file system.
 	SpaceShortage string `json:"space_shortage,omitempty"`
+	// Alternative says what would avoid the SpaceShortage of a growth, if it were done instead of this plan.
+	Alternative string `json:"alternative,omitempty"`
 	// ExcessDiskCount is the most disks that a node holds beyond its limit afterwards.
 	ExcessDiskCount int `json:"excess_disks,omitempty"`
 
@@ -97,23 +99,38 @@ type DrivePlan struct {
 
 // NewPlan returns the best plan. An error says why none is safe, and what would be.
 func NewPlan(input Input) (*Plan, error) {
-	plan, err := findBestPlan(&input)
-	if err != nil {
+	cluster, err := newCluster(&input)
+	var plan *Plan
+	if err == nil {
+		plan, err = findBestPlan(cluster)
+	}
+	switch isGrowth := cluster != nil && !cluster.hasDrainingDrive(); {
+	case err != nil && isGrowth:
+		return nil, fmt.Errorf("%w; %s", err, describeGrowthAlternatives(cluster, nil, err))
+	case err != nil:
 		return nil, fmt.Errorf("%w; %s", err, describeAlternatives(input))
+	case plan.SpaceShortage != "" && isGrowth:
+		plan.Alternative = describeGrowthAlternatives(cluster, plan, nil)
 	}
 	return plan, nil
 }
 
-func findBestPlan(input *Input) (best *Plan, err error) {
-	cluster, err := newCluster(input)
-	if err != nil {
-		return nil, err
-	}
+func findBestPlan(cluster *cluster) (best *Plan, err error) {
 	for _, excessPercent := range excessPercents {
 		var isLimitReached bool
 		if best, isLimitReached, err = findPlanWithinLimit(cluster, excessPercent); err == nil || !isLimitReached || !cluster.hasDrainingDrive() {
 			break
 		}
+	}
+	if cluster.hasDrainingDrive() {
+		return best, err
+	}
+	if errors.Is(err, errNoSpace) {
+		if partial := findPlanWithFewerNodes(cluster, nil, err.Error()); partial != nil {
+			return partial, nil
+		}
+	} else if err == nil && best.SpaceShortage != "" {
+		return findPlanWithFewerNodes(cluster, best, best.SpaceShortage), nil
 	}
 	return best, err
 }
@@ -124,9 +141,12 @@ func (c *cluster) hasDrainingDrive() bool {
 
 // findPlanWithinLimit also reports whether the limit on a node's disks has ruled out a candidate.
 func findPlanWithinLimit(cluster *cluster, excessPercent int) (best *Plan, isLimitReached bool, firstErr error) {
-	// oversized is the first of the candidates that use the most nodes and lack only space. spaceErr is its error.
-	var oversized *Plan
-	var spaceErr error
+	// oversized has the candidates that lack only space, in the order of preference.
+	type candidate struct {
+		plan *Plan
+		err  error
+	}
+	var oversized []candidate
 	for _, tolerance := range tolerances {
 		for _, spreadsWholeDisks := range []bool{false, true} {
 			plan, err := newBalancer(cluster, tolerance, excessPercent).run(spreadsWholeDisks)
@@ -134,8 +154,8 @@ func findPlanWithinLimit(cluster *cluster, excessPercent int) (best *Plan, isLim
 			if err != nil && (firstErr == nil || errors.Is(firstErr, errTooManyDisks)) {
 				firstErr = err
 			}
-			if err != nil && plan != nil && (oversized == nil || plan.UnusedNodeCount < oversized.UnusedNodeCount) {
-				oversized, spaceErr = plan, err
+			if errors.Is(err, errNoSpace) {
+				oversized = append(oversized, candidate{plan, err})
 			}
 			if err == nil && (best == nil || comparePlans(plan, best, tolerance) < 0) {
 				best = plan
@@ -148,15 +168,21 @@ func findPlanWithinLimit(cluster *cluster, excessPercent int) (best *Plan, isLim
 	if best == nil {
 		return nil, isLimitReached, firstErr
 	}
-	if oversized != nil && oversized.UnusedNodeCount < best.UnusedNodeCount {
+	for _, rejected := range oversized {
+		usesMoreNodes := rejected.plan.UnusedNodeCount < best.UnusedNodeCount
 		// A high tolerance admits the present placement. That is no answer to a change, unless it removes nodes without data.
-		if best.MovedSetCount == 0 && !slices.ContainsFunc(cluster.Table.Nodes, func(member layout.Member) bool { return member.State == layout.NodeDraining }) {
-			return nil, isLimitReached, spaceErr
+		if usesMoreNodes && best.MovedSetCount == 0 && !slices.ContainsFunc(cluster.Table.Nodes, func(member layout.Member) bool { return member.State == layout.NodeDraining }) {
+			return nil, isLimitReached, rejected.err
 		}
-		best.SpaceShortage = spaceErr.Error()
+		if usesMoreNodes || rejected.plan.isMoreEvenThan(best) {
+			best.SpaceShortage = cmp.Or(best.SpaceShortage, rejected.err.Error())
+		}
 	}
 	return best, isLimitReached, nil
 }
+
+// isMoreEvenThan ignores a difference within the preferred tolerance.
+func (p *Plan) isMoreEvenThan(other *Plan) bool { return p.Imbalance+tolerances[0] < other.Imbalance }
 
 // comparePlans prefers the plan that uses more nodes, then one within tolerance, then the one that copies less.
 func comparePlans(a, b *Plan, tolerance float64) int {
@@ -174,14 +200,15 @@ func describeAlternatives(input Input) string {
 			draining = append(draining, layout.NodeIndex(node))
 		}
 	}
-	if len(draining) == 0 {
-		return fmt.Sprintf("add at least %d nodes at once, so that no set is rewritten on its old drives, or delete objects first", len(input.Table.Sets[0].Disks))
-	}
 	table := *input.Table
 	table.Nodes, input.Table = slices.Clone(table.Nodes), &table
 	for count := len(draining) - 1; count > 0; count-- {
 		table.Nodes[draining[count]].State = layout.NodeActive
-		if _, err := findBestPlan(&input); err == nil {
+		cluster, err := newCluster(&input)
+		if err == nil {
+			_, err = findBestPlan(cluster)
+		}
+		if err == nil {
 			var names []string
 			for _, node := range draining[:count] {
 				names = append(names, input.GetName(node))
