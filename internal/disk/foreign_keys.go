@@ -44,7 +44,7 @@ func (d *Disk) EndHandoff(ctx context.Context, child layout.SetIndex) error {
 // is free. It fails before EndHandoff. It calls throttle before each step with the number of keys that it deletes and that it rewrites.
 func (d *Disk) DropForeignKeys(ctx context.Context, throttle func(deletedCount, rewrittenCount int) error) error {
 	current := d.view.Load()
-	state, hadShardFiles := current.state, false
+	state := current.state
 	if current.retainsSiblings() {
 		return fmt.Errorf("%w: the siblings of set %d may still copy their keys", diskapi.ErrMoving, state.Handoff.Set)
 	}
@@ -63,13 +63,9 @@ func (d *Disk) DropForeignKeys(ctx context.Context, throttle func(deletedCount, 
 			return err
 		}
 		d.droppedTombstones.Add(uint64(len(foreign)))
-		hadShardFiles = d.shards.expireUnlessStreaming(foreign) || hadShardFiles
+		d.shards.expireUnlessStreaming(foreign)
 	}
-	filesExpireAt := time.Now()
-	if hadShardFiles && d.isStreaming() {
-		filesExpireAt = filesExpireAt.Add(supersededGracePeriod)
-	}
-	if err := errors.Join(throttle(0, int(d.view.Load().liveRecords)), d.reclaimSpace(ctx, filesExpireAt)); err != nil {
+	if err := errors.Join(throttle(0, int(d.view.Load().liveRecords)), d.reclaimSpace(ctx)); err != nil {
 		return err
 	}
 	_, err := d.mutate(ctx, func(b *batch) error {
@@ -82,24 +78,38 @@ func (d *Disk) DropForeignKeys(ctx context.Context, throttle func(deletedCount, 
 }
 
 // expireUnlessStreaming ends the grace period of the files of dropped, unless some download may still read one.
-// It reports whether there are any.
-func (s *shardStore) expireUnlessStreaming(dropped []diskapi.Change) (hasFiles bool) {
+func (s *shardStore) expireUnlessStreaming(dropped []diskapi.Change) {
 	isStreaming := s.disk.isStreaming()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, change := range dropped {
 		if released := s.candidates[change.Record.Version.WriteID]; released != nil {
-			if hasFiles = true; !isStreaming {
+			if !isStreaming {
 				released.deadline = time.Now()
 			}
+			s.extendReclaimLocked(released)
 		}
 	}
-	return hasFiles
+}
+
+// extendReclaimLocked makes isReclaimed wait for a collection after the present deadline of unreferenced.
+func (s *shardStore) extendReclaimLocked(unreferenced *candidate) {
+	if unreferenced.deadline.After(s.reclaimDeadline) {
+		s.reclaimDeadline = unreferenced.deadline
+	}
+}
+
+// isReclaimed reports whether the files of dropped foreign keys, also those of an earlier boot, have been collected.
+// It does not wait for a file that a download has used since, because that could go on without a limit.
+func (s *shardStore) isReclaimed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasRunMaintenance.Load() && (s.reclaimDeadline.IsZero() || s.reclaimDeadline.Before(s.collectedUntil))
 }
 
 // reclaimSpace compacts the index, and waits for the maintenance to collect payloads and shard files. It would
 // otherwise tolerate more garbage than a move leaves, and the drive would stay as full as it was.
-func (d *Disk) reclaimSpace(ctx context.Context, filesExpireAt time.Time) error {
+func (d *Disk) reclaimSpace(ctx context.Context) error {
 	if err := d.acquire(); err != nil {
 		return err
 	}
@@ -109,7 +119,7 @@ func (d *Disk) reclaimSpace(ctx context.Context, filesExpireAt time.Time) error 
 		return err
 	}
 	d.droppedPayloads.Store(0)
-	for d.isReclaimDue.Store(true); d.isReclaimDue.Load() || time.Now().Before(filesExpireAt); {
+	for d.isReclaimDue.Store(true); d.isReclaimDue.Load() || !d.shards.isReclaimed(); {
 		select {
 		case <-time.After(healthCheckInterval / 4):
 		case <-ctx.Done():

@@ -1,0 +1,73 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/record"
+)
+
+// splitLargeObjects stores objects with shard files, lets a child take over half of the hashes, and returns the others.
+func (f *hostFixture) splitLargeObjects() (foreign []testWrite) {
+	child := &layout.Set{ID: 1, Range: layout.HashRange{End: layout.HashCount / 2}}
+	for number := range uint64(64) {
+		written := newWrite(fmt.Sprint(number), record.KindObject, number+1)
+		f.requireSuccess(f.tryWriteLargeObject(written))
+		if !record.IsInRange(f.options.Layout, child.Range, newObjectKey(fmt.Sprint(number))) {
+			foreign = append(foreign, written)
+		}
+	}
+	d := f.getDisk()
+	f.requireSuccess(errors.Join(d.Seal(f.Context(), 0), d.StartServing(f.Context(), child), d.EndHandoff(f.Context(), child.ID)))
+	requireEqual(f, "some objects are foreign", len(foreign) > 0, true)
+	return foreign
+}
+
+// getChildDisk returns the disk that splitLargeObjects has narrowed. The host's table does not list its set.
+func (f *hostFixture) getChildDisk() *Disk {
+	d, err := f.host.OpenStoredDisk(layout.DiskID{})
+	f.requireSuccess(err)
+	return d
+}
+
+func (f *hostFixture) requireDropDeletesFiles(foreign []testWrite) {
+	d := f.getChildDisk()
+	f.requireSuccess(d.DropForeignKeys(f.Context(), func(int, int) error { return nil }))
+	for _, dropped := range foreign {
+		_, err := d.fileSystem.Stat(d.shards.getPath(0, dropped.getID(), 0))
+		requireEqual(f, "the file of a foreign key exists", err == nil, false)
+	}
+}
+
+// The first delay ends in the grace period of the uploads, and the others at each phase of the maintenance.
+func TestDropOfForeignKeysWaitsForTheirShardFiles(t *testing.T) {
+	for step := range 5 {
+		synctest.Test(t, func(t *testing.T) {
+			f, _ := startVotingFixture(t)
+			foreign := f.splitLargeObjects()
+			time.Sleep(time.Duration(step) * (time.Minute + healthCheckInterval))
+			f.requireDropDeletesFiles(foreign)
+		})
+	}
+}
+
+func TestDropOfForeignKeysWaitsForTheFilesOfAnEarlierBoot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := startVotingFixture(t)
+		foreign, errInterrupted := f.splitLargeObjects(), errors.New("interrupted")
+		f.requireError(f.getChildDisk().DropForeignKeys(t.Context(), func(deletedCount, _ int) error {
+			if deletedCount == 0 {
+				return errInterrupted
+			}
+			return nil
+		}), errInterrupted)
+		f.closeHost()
+		f.openHost()
+		f.requireSuccess(f.getChildDisk().VoteWithoutCatchUp(t.Context()))
+		f.requireDropDeletesFiles(foreign)
+	})
+}

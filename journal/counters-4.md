@@ -1,0 +1,16 @@
+# counters-4: `cluster wait` returned before moved shard files were deleted
+
+**Found by** an independent model that tried to break the fixes of plans and status checks.
+
+**Symptom.** Directly after `cluster wait`, a plan showed 828 to 923 MB in use instead of 608 MB, and up to 7 of 10 PUTs got 507.
+
+**Cause.** `reclaimSpace` waited until the files of the foreign keys had expired. Another loop deletes them, at its next tick. The disk cleared `HasForeignKeys` before that, so the parent's files counted for the child's share.
+After a restart during the deletion it did not wait for the earlier boot's files at all.
+
+**Fix.** The disk keeps the latest deadline of those files, and of the leftovers that it finds after a start. `reclaimSpace` waits for the end of a collection that began after that deadline, and was not held back for lease renewals.
+
+**Rejected.** Waiting until each file is gone. A download renews its lease, so one slow client could hold up the move without a limit.
+
+**Tests.** `TestDropOfForeignKeysWaitsForTheirShardFiles` and `TestDropOfForeignKeysWaitsForTheFilesOfAnEarlierBoot` fail without the fix. The script held in 3 of 3 runs.
+
+**Cost.** The wait ends later by up to one tick of 1.6 s and the time of the deletions. After a restart it also includes the search for leftovers and their grace period of 20 s.
