@@ -10,4 +10,14 @@
 
 **Test.** `TestPlanDuringAHandoffHasSizes` failed before the fix.
 
-**What remains.** By reading, the size is still 0 if the handoff has ended, every copy is unreachable, and no other disk has deleted its foreign keys yet.
+## After the handoff
+
+The size was still 0 if the handoff had ended, every copy was unreachable, and no other disk had deleted its foreign keys yet. The simulation confirmed that lead: 0 bytes instead of 27 MB. It was not tried on real processes.
+
+**Fix.** The table no longer has the parent then, so such a disk estimates the share that it stores from the foreign keys among its first 1,024 objects. As before, it counts only if no other disk can be measured.
+
+**Rejected.** Refusing the plan would block the removal of the unreachable nodes. Using the child's share would overstate the data by the factor of the split.
+
+**Test.** `TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys` fails without the fix.
+
+**Cost.** A plan reads those records. A disk deletes its foreign keys in order, so one that has begun overstates the data, at most by the factor of the split.

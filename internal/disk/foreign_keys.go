@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
@@ -38,6 +39,16 @@ func (d *Disk) EndHandoff(ctx context.Context, child layout.SetIndex) error {
 		return nil
 	})
 	return err
+}
+
+// EstimateStoredShare returns the share of all keys that the disk stores, its foreign keys included, from a sample of its objects.
+func (d *Disk) EstimateStoredShare() (float64, error) {
+	const sampleSize = 1024
+	state := d.view.Load().state
+	sample, _, err := d.listRecords(record.Key(record.SpaceObject), record.Key(record.SpaceObject+1), sampleSize, func(record.Key) bool { return true })
+	sampledCount := len(sample)
+	ownCount := len(slices.DeleteFunc(sample, func(change diskapi.Change) bool { return d.isForeign(state, change.Key) }))
+	return min(state.Handoff.Hashes.GetShare()*float64(sampledCount+1)/float64(ownCount+1), 1), err
 }
 
 // DropForeignKeys deletes the hidden records and their payloads, without logging that, and returns once their space

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -26,6 +27,40 @@ func TestPlanDuringAHandoffHasSizes(t *testing.T) {
 			t.Errorf("movedBytes=%d, expected at least %d", plan.MovedBytes, minBytes)
 		}
 		s.setRules()
+		s.waitUntilMoved()
+	})
+}
+
+// The handoff has ended, the copies are down, and the pause keeps the foreign keys on all other disks.
+func TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		for number := range 64 {
+			s.strict.putContent(fmt.Sprint("large", number), newShardFileContent())
+		}
+		measurePlannedBytes := func() (byteCount int64) {
+			plan, err := s.getProcess(0).Moves.PlanChange(context.Background(), newChange(nil, nil))
+			s.requireNoError(err)
+			for _, drive := range plan.Drives {
+				byteCount += drive.BytesBefore
+			}
+			return byteCount
+		}
+		expectedBytes := measurePlannedBytes()
+		s.setRules(matchAll(rpctest.Hold, diskapi.ExportRecords.ID))
+		s.startSplit()
+		s.runUntilSwitch()
+		s.setRules(matchAll(rpctest.Hold, diskapi.ExportState.ID))
+		s.requireNoError(s.getProcess(0).Moves.SetPaused(context.Background(), true))
+		s.setRules()
+		s.waitUntil("the handoff has ended", func() bool { return len(s.observeTable().Handoffs) == 0 })
+		time.Sleep(time.Second)
+		s.crashMachines(s.machines[5:9]...)
+		if actualBytes := measurePlannedBytes(); actualBytes < expectedBytes/2 || actualBytes > 2*expectedBytes {
+			t.Errorf("plannedBytes=%d, expected about %d", actualBytes, expectedBytes)
+		}
+		s.startAll()
+		s.waitUntilReady(s.machines...)
+		s.requireNoError(s.getProcess(0).Moves.SetPaused(context.Background(), false))
 		s.waitUntilMoved()
 	})
 }
