@@ -139,8 +139,12 @@ func (d *Disk) reclaimSpace(ctx context.Context) error {
 			return d.getOfflineError()
 		}
 	}
+	d.MeasureSpace()
 	return nil
 }
+
+// MeasureSpace reads the free space now, instead of at the next health check.
+func (d *Disk) MeasureSpace() { d.space.refreshUsage() }
 
 // reclaimIfDue runs the round that reclaimSpace waits for.
 func (c *payloadCollector) reclaimIfDue() error {

@@ -3,9 +3,13 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/record"
@@ -69,5 +73,35 @@ func TestDropOfForeignKeysWaitsForTheFilesOfAnEarlierBoot(t *testing.T) {
 		f.openHost()
 		f.requireSuccess(f.getChildDisk().VoteWithoutCatchUp(t.Context()))
 		f.requireDropDeletesFiles(foreign)
+	})
+}
+
+// freeingFS reports 1 MiB more of free space for each removed shard file. The removals end between two health checks.
+type freeingFS struct {
+	vfs.FS
+	removedCount atomic.Uint64
+}
+
+func (f *freeingFS) Remove(path string) error {
+	if strings.Contains(path, shardDirectory) {
+		time.Sleep(time.Millisecond)
+		f.removedCount.Add(1)
+	}
+	return f.FS.Remove(path)
+}
+
+func (f *freeingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1<<29 + f.removedCount.Load()<<20}, nil
+}
+
+func TestDropOfForeignKeysMeasuresTheFreedSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := &freeingFS{FS: vfs.NewMem()}
+		f := newHostFixture(t, fileSystem, "/disk")
+		f.openHost()
+		f.startVoting()
+		f.requireDropDeletesFiles(f.splitLargeObjects())
+		expected, _ := fileSystem.GetDiskUsage("")
+		requireEqual(t, "availableBytes", f.getChildDisk().space.usage.Load().AvailableBytes, expected.AvailBytes)
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 )
@@ -62,5 +64,23 @@ func TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys(t *testing.T) {
 		s.waitUntilReady(s.machines...)
 		s.requireNoError(s.getProcess(0).Moves.SetPaused(context.Background(), false))
 		s.waitUntilMoved()
+	})
+}
+
+// The disks measure their drives only periodically, and a move frees its space just before "cluster wait" returns.
+func TestPlanSeesSpaceThatWasJustFreed(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		setAvailableBytes := func(byteCount uint64) {
+			for _, m := range s.machines {
+				m.storage.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: byteCount})
+			}
+		}
+		s.strict.putContent(s.keys[0], newShardFileContent())
+		setAvailableBytes(128 << 20)
+		time.Sleep(time.Second)
+		setAvailableBytes(1 << 29)
+		if plan, err := s.getProcess(0).Moves.PlanChange(context.Background(), newChange(s.machines[5:9], nil)); err != nil || plan.SpaceShortage != "" {
+			t.Errorf("expected a plan without a shortage, actual plan %+v, error %v", plan, err)
+		}
 	})
 }
