@@ -11,3 +11,6 @@
 **Test.** `TestCopyOvertakesAnIngestOfAscendingKeys` fails without the fix. The script held in 3 of 3 runs.
 
 **Cost.** All that clients write during a move is copied without a limit, also a key that is overwritten before the scan reaches it.
+
+**Recheck for 0.3.2.** The script is inconclusive below 320 PUTs a second, which it often misses on an overloaded machine. The move finished in those runs too; three had 206 to 303 PUTs a second, where the bug needs over 128.
+With less load the unchanged script held in 3 of 3 runs. With 64 writers, the build from before the fix had copied 67% after 90 s.

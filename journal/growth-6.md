@@ -15,3 +15,6 @@ A node that has too many disks from an earlier release takes the difference from
 In 3 of 3 runs the script's `cluster add` was refused, asking for 2,540 more descriptors, which the script counts as inconclusive. With exactly that limit it held in 3 of 3.
 
 **Cost.** Under a limit of about 4,300 for each drive, the first disk of a drive gets half as many descriptors as before, and at least 40.
+
+**Recheck for 0.3.2.** The script is still inconclusive for that reason, and shows the bug on the build from before the fix. With the advised limit of 2,796 it held in 3 of 3 runs.
+It also held in 3 of 3 with 2,700 idle connections to each of four nodes: no node had over 1,612 descriptors at the end, and none logged "too many open files".
