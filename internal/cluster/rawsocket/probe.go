@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/system/timing"
 )
 
@@ -38,6 +39,7 @@ type probeState struct {
 	lastWrite, writeBeforeRead time.Time
 	// confirmedTime is the latest time at which the client cannot yet have abandoned the current request, or zero.
 	confirmedTime time.Time
+	proxyClock    presence.ProxyClock
 	// relayToken is set by EnableProbeRelay, and relayed once it has been sent. Both belong to the current request.
 	relayToken string
 	relayed    *relayedProbe
@@ -78,6 +80,16 @@ func (p *probeState) getUnconfirmedTime() time.Duration {
 		return math.MaxInt64
 	}
 	return time.Since(p.confirmedTime)
+}
+
+// RecordProxyReceiveTime follows BeginRequest. It passes the time from which Status.UnconfirmedTime counts to a presence.ProxyClock.
+func (c *Connection) RecordProxyReceiveTime(receiveTime time.Duration) (minResponseDelay time.Duration) {
+	c.probe.mutex.Lock()
+	defer c.probe.mutex.Unlock()
+	if c.probe.confirmedTime.IsZero() {
+		return 0
+	}
+	return c.probe.proxyClock.RecordResponse(c.probe.confirmedTime, receiveTime)
 }
 
 // beginWrite returns the number of bytes of data that a probe has already sent.

@@ -90,6 +90,7 @@ func formatRequest(method string, bodySize int) string {
 func TestRequestArrivesAsItWasSigned(t *testing.T) {
 	proxy := startProxy(t, startNode(t, func(writer http.ResponseWriter, request *http.Request) {
 		request.Header.Del(presence.SilenceHeader)
+		request.Header.Del(presence.ReceiveTimeHeader)
 		body, _ := io.ReadAll(request.Body)
 		fmt.Fprintln(writer, request.Host, request.RequestURI, request.Header, request.TransferEncoding, string(body))
 	}))
