@@ -2,6 +2,7 @@ package forward
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -58,13 +59,37 @@ func TestRelayedProbeLeavesBothConnectionsUsable(t *testing.T) {
 	}
 }
 
-func startTLSBehindNAT(node *httptest.Server) {
+// editRequests makes edit precede the handler of node, which has not started.
+func editRequests(node *httptest.Server, edit func(*http.Request)) *httptest.Server {
 	handler := node.Config.Handler
 	node.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		request.RemoteAddr = "192.0.2.1:1"
+		edit(request)
 		handler.ServeHTTP(writer, request)
 	})
-	node.StartTLS()
+	return node
+}
+
+func translateAddress(request *http.Request) { request.RemoteAddr = "192.0.2.1:1" }
+
+func startTLSBehindNAT(node *httptest.Server) { editRequests(node, translateAddress).StartTLS() }
+
+// Such a load balancer keeps the proxy's address and port. The values are those of HAProxy, nginx and Apache.
+func TestTransparentLoadBalancerIsNotTakenForTheProxy(t *testing.T) {
+	for _, connectionHeader := range [][]string{{"shardwalk-hop"}, nil, {"Keep-Alive"}} {
+		node := newObservingNode(t, func(_ http.ResponseWriter, request *http.Request) {
+			presence.ProbeClient(request.Context())
+		})
+		editRequests(node, func(request *http.Request) { request.Header["Connection"] = connectionHeader }).Start()
+		client, err := net.Dial("tcp", node.Listener.Addr().String())
+		requireNoError(t, err)
+		_, err = fmt.Fprintf(client, "DELETE / HTTP/1.0\r\n%[2]s: %[1]s\r\n%[3]s: %[1]s 0\r\n%[4]s: %[1]s token\r\n\r\n",
+			client.LocalAddr(), presence.HopHeader, presence.OffsetHeader, presence.ProbeRelayHeader)
+		requireNoError(t, err)
+		response, err := io.ReadAll(client)
+		if requireNoError(t, errors.Join(err, client.Close())); !bytes.HasPrefix(response, []byte("HTTP/")) || bytes.Contains(response, []byte("applied")) {
+			t.Errorf("connectionHeader=%q: expected no token and no applied offset, actual %q", connectionHeader, response)
+		}
+	}
 }
 
 // The client has answered the proxy's own probe. It closes once the node has the request, and that close is lost.
@@ -73,10 +98,11 @@ func TestProbeOfTheNodeReachesARemoteClient(t *testing.T) {
 		bodySize int
 		start    func(*httptest.Server)
 	}{
-		"no body":        {0, (*httptest.Server).Start},
-		"buffered body":  {1, (*httptest.Server).Start},
-		"streamed body":  {maxBufferedBodyBytes + 1, (*httptest.Server).Start},
-		"TLS across NAT": {1, startTLSBehindNAT},
+		"no body":          {0, (*httptest.Server).Start},
+		"buffered body":    {1, (*httptest.Server).Start},
+		"streamed body":    {maxBufferedBodyBytes + 1, (*httptest.Server).Start},
+		"TLS across NAT":   {1, startTLSBehindNAT},
+		"plain across NAT": {1, func(node *httptest.Server) { editRequests(node, translateAddress).Start() }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

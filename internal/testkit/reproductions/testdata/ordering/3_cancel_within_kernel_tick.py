@@ -3,11 +3,14 @@
 The node is descheduled for about 4 ms, as on a busy machine.
 --control: no close is lost. --late-close: the client cancels after 5 ms. --reused: the connection has served a request before.
 --proxy: the cancelled PUT goes to a proxy, which is descheduled instead. --pause-nodes: with --proxy, the nodes that it may select are descheduled.
---nat: the source address of the proxy's connections is translated.
+--nat: the source address of the proxy's connections is translated. --balancer: the proxy calls the nodes through HAProxy.
 """
 
 import contextlib
 import http.client
+import os
+import pathlib
+import re
 import signal
 import socket
 import subprocess
@@ -17,6 +20,7 @@ import time
 from harness import Cluster, run_scenario
 
 LOSSY_ADDRESS = "127.254.0.1"
+BALANCER_ADDRESS = "127.252.0.1:8080"
 KEY_COUNT = 600
 OLD_INDEX = "proxy" if "--proxy" in sys.argv else 0
 PAUSED_INDEXES = (0, 1, 2, 3) if "--pause-nodes" in sys.argv else (OLD_INDEX,)
@@ -69,6 +73,17 @@ def cancel_then_overwrite(cluster, key):
         assert read_status(connection) == 200
 
 
+def start_balancer(cluster):
+    """Start the example of HAProxy without TLS, and return its endpoint."""
+    text = pathlib.Path(os.environ["SHARDWALK_SOURCE"], "packaging/examples/haproxy.cfg").read_text()
+    text = re.sub(r"bind :443 .*", f"bind {BALANCER_ADDRESS}", text).replace("ssl verify required ca-file /etc/shardwalk/ca.crt ", "")
+    text = re.sub(r"store0(\d):9000", lambda match: f"{cluster.get_name(int(match[1]) - 1)}:{cluster.port}", text)
+    (cluster.directory / "haproxy.cfg").write_text(text)
+    cluster.processes["balancer"] = subprocess.Popen("haproxy -db -n 200 -f haproxy.cfg".split(), cwd=cluster.directory)
+    time.sleep(1)
+    return f"http://{BALANCER_ADDRESS}"
+
+
 def check_write_order(is_control):
     if not is_control:
         subprocess.run(["nft", "-f", "-"], input=LOSS_RULES, text=True, check=True)
@@ -76,7 +91,9 @@ def check_write_order(is_control):
         cluster.start_service()
         if "--nat" in sys.argv:
             subprocess.run(["nft", "-f", "-"], input=NAT_RULES.format(port=cluster.port), text=True, check=True)
-        if OLD_INDEX == "proxy":
+        if "--balancer" in sys.argv:
+            cluster.start_proxy(start_balancer(cluster))
+        elif OLD_INDEX == "proxy":
             cluster.start_proxy()
         time.sleep(3)
         for key in range(KEY_COUNT):

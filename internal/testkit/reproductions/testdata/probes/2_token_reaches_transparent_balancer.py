@@ -1,13 +1,14 @@
 """Without TLS, a node sends the token of a relayed probe to a transparent HAProxy ("source 0.0.0.0 usesrc client"), which answers 502.
 
 The proxy runs in a second network namespace. One client overwrites one key sequentially.
---control: HAProxy keeps only the client's IP address ("usesrc clientip"), not its port.
+--control: HAProxy keeps only the client's IP address ("usesrc clientip"), not its port. --no-forwarded-for: it adds no X-Forwarded-For.
 """
 import collections
 import os
 import pathlib
 import re
 import subprocess
+import sys
 import time
 
 from harness import BINARY, IS_CONTROL, Cluster, run_main, wait_until
@@ -20,6 +21,8 @@ def start_balancer(cluster):
     text = re.sub(r"bind :443 .*", "bind 10.9.0.1:8080", text).replace("ssl verify required ca-file /etc/shardwalk/ca.crt ", "")
     text = text.replace("    balance leastconn", f"    balance leastconn\n    source 0.0.0.0 usesrc {'clientip' if IS_CONTROL else 'client'}")
     text = re.sub(r"store0(\d):9000", lambda match: cluster.endpoints[int(match[1]) - 1].removeprefix("http://"), text)
+    if "--no-forwarded-for" in sys.argv:
+        text = text.replace("option forwardfor", "")
     (cluster.directory / "haproxy.cfg").write_text(text)
     cluster.start_process("haproxy -db -n 200 -f haproxy.cfg".split(), "haproxy")
     wait_until(lambda: subprocess.check_output("ss -Hltn sport = :8080".split()), 10)
