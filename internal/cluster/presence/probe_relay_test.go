@@ -21,7 +21,7 @@ func TestForwardedRequestWithoutTLSGetsNoRelayedProbe(t *testing.T) {
 		if request.Header.Set(ProbeRelayHeader, request.RemoteAddr+" token"); forwardedFor != "" {
 			request.Header.Set("X-Forwarded-For", forwardedFor)
 		}
-		if acceptProbeRelay(request, recorder); recorder.token != expectedToken {
+		if acceptProbeRelay(request, http.Header{}, recorder); recorder.token != expectedToken {
 			t.Errorf("forwardedFor=%q: expected the token %q, actual %q", forwardedFor, expectedToken, recorder.token)
 		}
 	}

@@ -9,6 +9,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,11 +23,16 @@ import (
 
 // connectRemoteClient starts a proxy for node, and returns it with a connection from another IP address.
 func connectRemoteClient(t *testing.T, node *httptest.Server) (*httptest.Server, net.Conn) {
+	return connectTracedRemoteClient(t, node, new(httptrace.ClientTrace))
+}
+
+// connectTracedRemoteClient is connectRemoteClient with a trace of the proxy's requests.
+func connectTracedRemoteClient(t *testing.T, node *httptest.Server, trace *httptrace.ClientTrace) (*httptest.Server, net.Conn) {
 	forwarder := newTestForwarder(t, NewTransport(node.Client().Transport.(*http.Transport).TLSClientConfig), node.URL)
 	proxy := httptest.NewUnstartedServer(nil)
 	proxy.Listener = rawsocket.Listener{Listener: proxy.Listener}
 	proxy.Config = s3api.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := forwarder.Forward(writer, request); err != nil {
+		if err := forwarder.Forward(writer, request.WithContext(httptrace.WithClientTrace(request.Context(), trace))); err != nil {
 			http.Error(writer, err.Error(), http.StatusBadGateway)
 		}
 	}))
@@ -155,5 +163,41 @@ func TestSlowAnswerToAProbeDoesNotResetTheWrite(t *testing.T) {
 	requireNoError(t, err)
 	if requireNoError(t, response.Body.Close()); response.StatusCode != http.StatusOK {
 		t.Errorf("expected status 200, actual %d", response.StatusCode)
+	}
+}
+
+func TestUploadIsRetransmittedOnlyIfItsNodeCanProbeTheClient(t *testing.T) {
+	const streamedSize = maxBufferedBodyBytes + 1
+	node := newObservingNode(t, func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) })
+	editRequests(node, func(request *http.Request) {
+		if translateAddress(request); request.Header["Is-Balanced"] != nil {
+			request.Header.Del("Connection")
+		}
+	}).Start()
+	var connection atomic.Pointer[guardedConnection]
+	_, client := connectTracedRemoteClient(t, node, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection.Store(info.Conn.(*guardedConnection)) }})
+	reader := bufio.NewReader(client)
+	for index, step := range []struct {
+		method, header string
+		bodySize       int
+		expectsLimit   bool
+	}{
+		{http.MethodPut, "Other", streamedSize, true}, // The node has not yet accepted a relay.
+		{http.MethodPut, "Other", streamedSize, false},
+		{http.MethodPut, "Other", 1, true},
+		{http.MethodPost, "Other", streamedSize, true},
+		{http.MethodPut, "X-Amz-Copy-Source", streamedSize, true},
+		{http.MethodPut, "Is-Balanced", streamedSize, false},
+		{http.MethodPut, "Other", streamedSize, true},
+		{http.MethodPut, "X-Forwarded-For", streamedSize, true},
+	} {
+		_, err := io.WriteString(client, strings.Replace(formatRequest(step.method, step.bodySize), "Host:", step.header+": 1\r\nHost:", 1))
+		requireNoError(t, err)
+		response, err := http.ReadResponse(reader, nil)
+		requireNoError(t, err)
+		requireNoError(t, response.Body.Close())
+		if actual := connection.Load().limitsRetransmission.Load(); actual != step.expectsLimit || response.Header[presence.ProbeRelayHeader] != nil {
+			t.Errorf("step %d: expected limitsRetransmission=%t and no relay header, actual %t and %v", index, step.expectsLimit, actual, response.Header)
+		}
 	}
 }
