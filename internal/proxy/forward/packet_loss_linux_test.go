@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/rawsocket"
 	"shardwalk/internal/testkit/faults"
 )
 
@@ -65,6 +66,73 @@ func TestEndOfAWriteIsNotRetransmittedForLong(t *testing.T) {
 			t.Errorf("bodySize=%d: expected a timeout of the connection, actual %v", bodySize, err)
 		}
 	}
+}
+
+// No byte of the request arrives, so only the kernel's timeout keeps it from arriving whole and late.
+func TestWholeSmallWriteIsNotRetransmittedForLong(t *testing.T) {
+	node := newNode(t, func(http.ResponseWriter, *http.Request) {})
+	node.Start()
+	t.Cleanup(node.CloseClientConnections)
+	skipWithoutPacketLoss(t, node)
+	forwarder := newTestForwarder(t, NewTransport(nil), node.URL)
+	openIdleConnection(t, forwarder)
+	requireNoError(t, setPacketLoss(node, faults.DropEverything))
+	err := forwarder.Forward(httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/bucket/key", bytes.NewReader([]byte{0})))
+	if !errors.Is(err, syscall.ETIMEDOUT) {
+		t.Errorf("expected a timeout of the connection, actual %v", err)
+	}
+}
+
+// Earlier bytes are retransmitted without a limit, so the last one must wait for them. The loss outlasts the client, which closes during it.
+func TestStreamedWriteIsNotCompletedAfterItsEarlierBytesWereLost(t *testing.T) {
+	readErrors := make(chan error, 1)
+	node := newNode(t, func(_ http.ResponseWriter, request *http.Request) {
+		if _, err := io.Copy(io.Discard, request.Body); request.Method == http.MethodPut {
+			readErrors <- err
+		}
+	})
+	node.Start()
+	t.Cleanup(node.CloseClientConnections)
+	skipWithoutPacketLoss(t, node)
+	forwarder := newTestForwarder(t, NewTransport(nil), node.URL)
+	openIdleConnection(t, forwarder)
+	requireNoError(t, setPacketLoss(node, faults.DropEverything))
+	client, connections := new(silentlyClosingClient), make(chan *guardedConnection, 1)
+	ctx := httptrace.WithClientTrace(presence.NewContext(t.Context(), client), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		connections <- info.Conn.(*guardedConnection)
+	}})
+	forwardErrors := make(chan error, 1)
+	go func() {
+		forwardErrors <- forwarder.Forward(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPut, "/bucket/key", bytes.NewReader(make([]byte, maxBufferedBodyBytes+1))))
+	}()
+	// The backoff shows a retransmission. The timeout of a closed connection is zero.
+	socket := (<-connections).socket
+	for timeout := rawsocket.GetSendState(socket).Timeout; timeout > 0 && timeout <= maxFirstTimeout; timeout = rawsocket.GetSendState(socket).Timeout {
+		time.Sleep(10 * time.Millisecond)
+	}
+	client.isClosed.Store(true)
+	requireNoError(t, setPacketLoss(node, faults.DropNothing))
+	err := <-forwardErrors
+	node.CloseClientConnections()
+	node.Close()
+	if close(readErrors); err == nil || client.wasProbedOpen.Load() {
+		t.Errorf("expected a failure and no probe during the loss, actual error %v, wasProbedOpen=%t", err, client.wasProbedOpen.Load())
+	}
+	if readErr, hasArrived := <-readErrors; hasArrived && readErr == nil {
+		t.Error("the node received the whole of an abandoned write")
+	}
+}
+
+// silentlyClosingClient has a close that only a probe shows.
+type silentlyClosingClient struct{ isClosed, wasProbedOpen atomic.Bool }
+
+func (*silentlyClosingClient) Observe() presence.Status { return presence.Status{} }
+
+func (c *silentlyClosingClient) ProbeClient(context.Context) (isOpen bool) {
+	if isOpen = !c.isClosed.Load(); isOpen {
+		c.wasProbedOpen.Store(true)
+	}
+	return isOpen
 }
 
 func TestClosedReceiveWindowDoesNotFailAWrite(t *testing.T) {

@@ -60,6 +60,9 @@ func (h *Handler) logRequest(r *request, duration time.Duration) {
 	line.AddAttrs(slog.Int64("received_bytes", r.stream.receivedBytes), slog.Int64("sent_bytes", r.stream.sentBytes), slog.Int64("microseconds", duration.Microseconds()))
 	addOptionalAttribute(&line, "prefix", r.query.Get("prefix"))
 	addOptionalAttribute(&line, "copy_source", r.http.Header.Get(copySourceHeader))
+	if r.stream.isInterrupted.Load() {
+		line.AddAttrs(slog.Bool("evicted", true))
+	}
 	_ = h.options.RequestLog.Handle(r.ctx, line) // There is nowhere to report a failure of the log.
 }
 

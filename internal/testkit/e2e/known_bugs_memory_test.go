@@ -11,20 +11,18 @@ import (
 	"github.com/prometheus/procfs"
 
 	"shardwalk/internal/config"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
 	"shardwalk/internal/testkit/knownbug"
 )
 
 // The node's limit is low, so that 4,000 listers of long keys stand for a dense disk under the default one.
 func TestKnownBugNodeExceedsItsMemoryLimit(t *testing.T) {
 	const limitMiB = 136
-	options := devcluster.Options{Settings: config.Overrides{"runtime.memory_limit_bytes": fmt.Sprint(limitMiB, "MiB")}}
-	f := newS3Fixture(t, devtest.StartCluster(t, options).Info)
-	f.sendConcurrently(1200, 32, http.StatusOK, func(index int) *http.Request {
+	cluster := startLoggingCluster(t, config.Overrides{"runtime.memory_limit_bytes": fmt.Sprint(limitMiB, "MiB")})
+	f := newS3Fixture(t, cluster.Info)
+	f.sendConcurrently(cluster, 1200, 32, http.StatusOK, func(index int) *http.Request {
 		return f.newRequest(http.MethodPut, fmt.Sprintf("/%04d%s", index, strings.Repeat("%26", 1020)), "")
 	})
-	f.sendConcurrently(4000, 4000, http.StatusOK, func(index int) *http.Request {
+	f.sendConcurrently(cluster, 4000, 4000, http.StatusOK, func(index int) *http.Request {
 		return f.newRequest(http.MethodGet, fmt.Sprintf("?marker=%04d", index%200), "")
 	})
 	process, err := procfs.NewProc(f.clusterInfo.Nodes[0].PID)

@@ -4,19 +4,21 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/procfs"
 	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/errgroup"
 
+	"shardwalk/internal/config"
 	"shardwalk/internal/listing/blockapi"
 	"shardwalk/internal/testkit/devcluster"
 	"shardwalk/internal/testkit/devcluster/devtest"
@@ -33,19 +35,37 @@ func (f *s3Fixture) expectPeakMemory(pid int, limitMiB uint64) {
 	}
 }
 
-func (f *s3Fixture) countEvictions() (count int) {
-	for _, node := range f.clusterInfo.Nodes {
-		count += f.sumCounter(node.MetricsURL, "shardwalk_s3_stalled_client_evictions_total")
+// startLoggingCluster returns a cluster for sendConcurrently.
+func startLoggingCluster(t *testing.T, settings config.Overrides) *devcluster.Cluster {
+	settings["s3.request_log"] = string(config.LogAll)
+	return devtest.StartCluster(t, devcluster.Options{Settings: settings})
+}
+
+// readEvictedRequestIDs returns the ids of the responses that the nodes have closed to admit other requests.
+func (f *s3Fixture) readEvictedRequestIDs(cluster *devcluster.Cluster) map[string]bool {
+	isEvicted := make(map[string]bool)
+	for index := range cluster.Info.Nodes {
+		content, err := os.ReadFile(cluster.GetLogPath(index))
+		f.expectSuccess(err)
+		for line := range bytes.Lines(content) {
+			var entry struct {
+				RequestID string `json:"request_id"`
+				IsEvicted bool   `json:"evicted"`
+			}
+			if json.Unmarshal(line, &entry) == nil && entry.IsEvicted {
+				isEvicted[entry.RequestID] = true
+			}
+		}
 	}
-	return count
+	return isEvicted
 }
 
 // sendConcurrently accepts expectedStatus, and the 503 of an overloaded node. Such a node also closes a response that its
-// client or proxy has not read for a second, as on a busy machine. Each truncated response needs such an eviction.
-func (f *s3Fixture) sendConcurrently(requestCount, concurrency, expectedStatus int, newRequest func(index int) *http.Request) {
+// client or proxy has not read for a second, as on a busy machine. The log must show that eviction under the id of
+// each truncated response, and those requests are sent again until their responses are whole.
+func (f *s3Fixture) sendConcurrently(cluster *devcluster.Cluster, requestCount, concurrency, expectedStatus int, newRequest func(index int) *http.Request) {
 	f.Helper()
-	var truncatedCount atomic.Int64
-	earlierEvictionCount := f.countEvictions()
+	truncatedIDs := make([]string, requestCount)
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	for index := range requestCount {
@@ -59,22 +79,39 @@ func (f *s3Fixture) sendConcurrently(requestCount, concurrency, expectedStatus i
 			if response.StatusCode != expectedStatus && response.StatusCode != http.StatusServiceUnavailable {
 				return fmt.Errorf("expected status %d, actual %d", expectedStatus, response.StatusCode)
 			}
-			if _, err = io.Copy(io.Discard, response.Body); !errors.Is(err, io.ErrUnexpectedEOF) {
-				return err
+			if _, err = io.Copy(io.Discard, response.Body); errors.Is(err, io.ErrUnexpectedEOF) {
+				if truncatedIDs[index] = response.Header.Get("X-Amz-Request-Id"); truncatedIDs[index] != "" {
+					return nil
+				}
 			}
-			truncatedCount.Add(1)
-			return nil
+			return err
 		})
 	}
 	f.expectSuccess(group.Wait())
-	f.waitUntil(fmt.Sprintf("evictions explain %d truncated responses", truncatedCount.Load()), func() bool {
-		return f.countEvictions()-earlierEvictionCount >= int(truncatedCount.Load())
-	})
+	var truncatedIndexes []int
+	var isEvicted map[string]bool
+	for index, id := range truncatedIDs {
+		if id == "" {
+			continue
+		}
+		f.waitUntil("a node has logged the eviction of the truncated response "+id, func() bool {
+			if !isEvicted[id] {
+				isEvicted = f.readEvictedRequestIDs(cluster)
+			}
+			return isEvicted[id]
+		})
+		truncatedIndexes = append(truncatedIndexes, index)
+	}
+	if count := len(truncatedIndexes); count > 0 {
+		f.Logf("%d of %d responses were evicted", count, requestCount)
+		f.sendConcurrently(cluster, count, concurrency, expectedStatus, func(index int) *http.Request { return newRequest(truncatedIndexes[index]) })
+	}
 }
 
 func TestBodiesThatGrowWhenParsedStayWithinTheMemoryOfANode(t *testing.T) {
 	t.Parallel()
-	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{}).Info)
+	cluster := startLoggingCluster(t, config.Overrides{})
+	f := newS3Fixture(t, cluster.Info)
 	encodeFrame := func(message msgp.Marshaler) string {
 		frame, err := blockapi.AppendFrame(nil, message)
 		f.expectSuccess(err)
@@ -86,7 +123,7 @@ func TestBodiesThatGrowWhenParsedStayWithinTheMemoryOfANode(t *testing.T) {
 		{changes, encodeFrame(msgp.Raw(slices.Concat([]byte("\x81\xa1x"), bytes.Repeat([]byte{0x91}, 200_000), []byte{0})))},
 		{"?delete", "<Delete" + strings.Repeat(` a=""`, 1_600_000) + "/>"},
 	} {
-		f.sendConcurrently(16, 16, http.StatusBadRequest, func(int) *http.Request { return f.newRequest(http.MethodPost, test.target, test.body) })
+		f.sendConcurrently(cluster, 16, 16, http.StatusBadRequest, func(int) *http.Request { return f.newRequest(http.MethodPost, test.target, test.body) })
 		f.expectPeakMemory(f.clusterInfo.Nodes[0].PID, 480)
 	}
 }
@@ -94,13 +131,14 @@ func TestBodiesThatGrowWhenParsedStayWithinTheMemoryOfANode(t *testing.T) {
 // A page of these keys has 5 MB of XML.
 func TestPagesOfLongKeysStayWithinTheMemoryOfProxyAndNode(t *testing.T) {
 	t.Parallel()
-	direct := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{}).Info)
-	direct.sendConcurrently(1200, 32, http.StatusOK, func(index int) *http.Request {
+	cluster := startLoggingCluster(t, config.Overrides{})
+	direct := newS3Fixture(t, cluster.Info)
+	direct.sendConcurrently(cluster, 1200, 32, http.StatusOK, func(index int) *http.Request {
 		return direct.newRequest(http.MethodPut, fmt.Sprintf("/%04d%s", index, strings.Repeat("%26", 1020)), "")
 	})
 	running := devtest.StartProxy(t, direct.clusterInfo, "--memory", "128MiB")
 	for _, f := range []*s3Fixture{direct, direct.withClusterInfo(running.Info)} {
-		f.sendConcurrently(200, 200, http.StatusOK, func(index int) *http.Request {
+		f.sendConcurrently(cluster, 200, 200, http.StatusOK, func(index int) *http.Request {
 			return f.newRequest(http.MethodGet, fmt.Sprintf("?marker=%04d", index), "")
 		})
 	}
