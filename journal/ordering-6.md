@@ -32,5 +32,20 @@ A second request as the answer may reach another node.
 Their median latency was within the noise of a loaded machine. The proxy of 0.3.0, nodes without the fix, and both example load balancers between proxy and nodes gave no 503 either.
 One run across NAT in which no probe was relayed got 503 for 3 of 800 contended PUTs; the cause was not traced.
 
-**What remains** (ordering-6b) is the second case where no probe is relayed: a load balancer that parses HTTP, or NAT without TLS, lies between the proxy and the node. `6b_cancel_through_proxy_behind_nat.py` is an expected failure, with 159 of 600.
-Without TLS a node cannot tell NAT from such a load balancer. By reading, it also remains for a write that the proxy has moved to another connection after its first probe, and for one whose response has begun.
+## ordering-6b: across NAT without TLS
+
+No probe was relayed there, and 173 of 600 keys were lost. The wrong guess was that without TLS a node cannot tell NAT from a load balancer that parses HTTP. The `Connection` header of [probes-2b](probes-1.md) tells them apart,
+so the node now relays if that arrives unchanged and without `X-Forwarded-For`. The case `plain across NAT` of `TestProbeOfTheNodeReachesARemoteClient` fails without the fix. The script held in 3 of 3 runs, with 0 of 600.
+By reading, a load balancer that copies `Connection` against RFC 9110, and adds no `X-Forwarded-For`, now gets the token, and fails that write.
+
+## ordering-6c (open): behind a load balancer that parses HTTP
+
+With HAProxy between proxy and nodes, 156 to 189 of 600 keys are lost. `6c_cancel_through_proxy_behind_balancer.py` is an expected failure.
+
+A write is safe only if its client was open after the reservation, or if no other write began since it was last known to be open. The node can learn neither:
+
+- It can ask with a 1xx response at most, and HTTP/1.1 has no way back on that connection. A second request may reach another node. Waiting for a close instead fails if the proxy is paused, and delays each contended write.
+- It cannot bound the time since the proxy's probe, because it does not see how long the load balancer held the request ([L6](L6.md)). The failed try above therefore would not be safe here, even with its refusals.
+
+A fix needs a new exchange through the cluster between the two phases of a write. That was not built.
+By reading, the bug also remains with TLS for a write that the proxy has moved to another connection after its first probe, and for one whose response has begun.

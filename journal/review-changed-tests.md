@@ -115,3 +115,10 @@ By a model that wrote none of the changes, mostly by reading.
 | the changes for disk version 4 and for refreshed backups, in `internal/disk` | As strict or stricter. The removed expected failure of sequences-4 has a stricter successor. |
 | `TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket`, the test of swaps-1b, `TestMultipartSelfCopyOutlastsAPurge`, the variant "a repeated damage report restarts the rebuild" | As strict or stricter. |
 | The variants that also remove the coordinator's record of a recovery | One did not need that edit, which was taken back. "a recovery fences only its own set" does, so no variant shows that the command's own fence is needed. |
+
+## Strictness that was restored after dd53f11
+
+| test | change |
+| --- | --- |
+| `sendConcurrently` | The request log marks an evicted response. Each truncated one needs that mark under its own request id, and is requested again until it is whole. |
+| `TestEndOfAWriteIsNotRetransmittedForLong` | `TestWholeSmallWriteIsNotRetransmittedForLong` and `TestStreamedWriteIsNotCompletedAfterItsEarlierBytesWereLost` cover the two losses. The first fails without the kernel's timeout, and the second without the wait for the acknowledgement. |
