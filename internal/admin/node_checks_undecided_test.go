@@ -32,3 +32,21 @@ func TestDiskWithUndecidedObjectsGivesNoTolerance(t *testing.T) {
 		}
 	}
 }
+
+// A set that already refuses PUTs must stay restartable.
+func TestStopThatWouldEndAllPutsIsNotSafe(t *testing.T) {
+	for fullCount, expectedSafe := range []bool{true, false, true} {
+		cluster, table := newMovingCluster(t)
+		reports := make([]nodeReport, len(table.Nodes))
+		for index, location := range table.Sets[0].Disks {
+			reports[location.Node].Disks = []DiskStatus{{Set: table.Sets[0].ID, Index: layout.DiskIndex(index), State: DiskHealthy, IsFull: index < fullCount}}
+		}
+		status := buildStatus(cluster, reports)
+		if err := status.CheckSafeToStop([]string{"store3"}); (err == nil) != expectedSafe {
+			t.Errorf("fullCount=%d: error=%v", fullCount, err)
+		}
+		if err := status.CheckSafeToStop([]string{status.Sets[0].Disks[0].Node}); err != nil {
+			t.Errorf("fullCount=%d, the node of the first full disk: error=%v", fullCount, err)
+		}
+	}
+}
