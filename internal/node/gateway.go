@@ -46,7 +46,7 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 		return nil, err
 	}
 	if options.StateDirectory != "" {
-		keys.OpenRevocationFile(filepath.Join(options.StateDirectory, "revocations.json"))
+		keys.OpenRevocationFile(filepath.Join(options.StateDirectory, revocationFileName))
 		c.tasks.Go(func() { keys.ReapplyRevocations(c.lifetime) })
 	}
 	gateway := &Gateway{Keys: keys, Credentials: accesskey.NewCache(keys, options.Secrets.RootAccessKey, options.Secrets.RootSecretKey)}

@@ -29,6 +29,9 @@ const (
 // ownerFileName is the file in a state directory with the result of formatOwnerRecord.
 const ownerFileName = "owner"
 
+// revocationFileName is the file in a state directory with the revocations and rotations of access keys.
+const revocationFileName = "revocations.json"
+
 // openFileBudget divides the process's file descriptors, so that clients cannot take those of the disks and peers.
 // perDisk is for the root directory of each drive, and subdirectories for all disks that moves create.
 type openFileBudget struct{ limit, perDisk, subdirectories, connections, unused int }
@@ -113,7 +116,29 @@ func (s *server) adoptFormerStateDirectory() error {
 // formatOwnerRecord identifies the node whatever its name and disk paths are.
 // A restored copy on the same machine has the same cluster id and index, but another cache directory.
 func (s *server) formatOwnerRecord() string {
-	return fmt.Sprintf("%x %d %s\n", s.Cluster.ClusterID, s.Index, s.Cluster.Nodes[s.Index].CacheDir)
+	return s.formatOwnerPrefix() + s.Cluster.Nodes[s.Index].CacheDir + "\n"
+}
+
+func (s *server) formatOwnerPrefix() string {
+	return fmt.Sprintf("%x %d ", s.Cluster.ClusterID, s.Index)
+}
+
+// disableForeignRevocations renames the revocation file of a machine that was another node before it was added, as in a
+// restore drill. The cluster's first nodes keep theirs, because a restore may have exchanged their machines.
+func (s *server) disableForeignRevocations() error {
+	member := &s.Cluster.Nodes[s.Index]
+	owner, _ := os.ReadFile(filepath.Join(s.StateDirectory, ownerFileName)) // Releases up to 0.3.1 wrote none.
+	if len(owner) == 0 || strings.HasPrefix(string(owner), s.formatOwnerPrefix()) || !member.IsAdded && len(member.Disks) > 0 {
+		return nil
+	}
+	path := filepath.Join(s.StateDirectory, revocationFileName)
+	if err := os.Rename(path, path+".foreign"); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("disable the revocations that this machine saved as another node: %w", err)
+	}
+	s.Logger.Warn("ignoring the revocations of access keys that this machine saved as another node", "path", path+".foreign")
+	return nil
 }
 
 // isOwnerOf reports whether this node is the last that has started with stateDirectory.
@@ -130,6 +155,9 @@ func (s *server) openStateDirectory() error {
 	if selected := s.getStateDirectory(); selected != s.StateDirectory {
 		s.StateDirectory = selected // Its path does not depend on the node's name.
 	} else if !s.isOwnerOf(selected) {
+		if err := s.disableForeignRevocations(); err != nil {
+			return err
+		}
 		if err := atomicfile.Replace(filepath.Join(selected, ownerFileName), []byte(s.formatOwnerRecord()), 0o600); err != nil {
 			s.Logger.Warn("cannot record the node of the state directory, so rename that directory if the node's name changes", "path", s.StateDirectory, "error", err)
 		}

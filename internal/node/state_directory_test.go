@@ -137,3 +137,38 @@ func TestRestoredCopyLeavesTheStateDirectoryOfTheOriginal(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// findRevocationsAfterDrill fails unless the machine that was node 0 of a restored copy has its revocations as nodes[index].
+func findRevocationsAfterDrill(t *testing.T, index layout.NodeIndex, nodes ...config.Node) error {
+	parent := t.TempDir()
+	if err := os.WriteFile(openRevocationFile(t, parent, 0, config.Node{Name: "drill", Disks: []string{"/disk"}}), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_, err := os.Stat(openRevocationFile(t, parent, index, nodes...))
+	return err
+}
+
+func TestAddedMachineIgnoresTheRevocationsOfAnotherNode(t *testing.T) {
+	first, disks := config.Node{Name: "first"}, []string{"/disk"}
+	if findRevocationsAfterDrill(t, 1, first, config.Node{Name: "drill", Disks: disks, IsAdded: true}) == nil {
+		t.Error("an added node has kept them")
+	}
+	if findRevocationsAfterDrill(t, 1, first, config.Node{Name: "drill"}) == nil {
+		t.Error("a gateway has kept them")
+	}
+	if err := findRevocationsAfterDrill(t, 1, first, config.Node{Name: "drill", Disks: disks}); err != nil {
+		t.Errorf("a restore that has exchanged the machines of the first nodes: %v", err)
+	}
+	if err := findRevocationsAfterDrill(t, 0, config.Node{Name: "drill", CacheDir: "/other"}); err != nil {
+		t.Errorf("the same node with other paths: %v", err)
+	}
+}
+
+// Nothing tells this machine from the only one that has survived for a restore, whose revocations must stay in force.
+func TestKnownBugReplacementMachineAppliesTheRevocationsOfADrill(t *testing.T) {
+	var violation error
+	if findRevocationsAfterDrill(t, 0, config.Node{Name: "drill", Disks: []string{"/disk"}}, config.Node{Name: "second"}) == nil {
+		violation = errors.New("the node has kept the revocations of the drill")
+	}
+	knownbug.ReportOutcome(t, "runbooks-1", violation)
+}
