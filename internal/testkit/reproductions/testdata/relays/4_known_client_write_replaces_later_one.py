@@ -1,20 +1,23 @@
 """Behind the HAProxy example, a known client's small PUT that timed out during packet loss still replaces a later acknowledged PUT.
 
-This is syncs-11 (50% loss for 12 s, a timeout of 2 s), with the client's earlier requests late in a second of its clock, and the PUTs early in one.
---short-timeout: a timeout of 1.05 s, and earlier requests early in a second. --control: a timeout of 3 s.
+This is syncs-11 (50% loss for 12 s) with a timeout of 1.05 s, and PUTs that are signed early in a second.
+--long-timeout: a timeout of 2 s, and earlier requests late in a second. --control: the same with 3 s. --late: no packet arrives from 1 s to 3 s after the PUTs.
 """
 import subprocess
 import sys
+import threading
 import time
 
 from balancer import ENDPOINT, start_load_balancer
 from harness import IS_CONTROL, Cluster, map_parallel, run_main
 
 CLIENT_COUNT, ROUND_COUNT, LOSS_SECONDS, LOSSY_PORT = 90, 6, 12, 8443
-HAS_SHORT_TIMEOUT = "--short-timeout" in sys.argv
+HAS_SHORT_TIMEOUT = not IS_CONTROL and "--long-timeout" not in sys.argv
 TIMEOUT_SECONDS = 3 if IS_CONTROL else 1.05 if HAS_SHORT_TIMEOUT else 2
 LOSS_RULES = f"""add table inet loss; add chain inet loss input {{ type filter hook input priority 0; }};
     add rule inet loss input tcp dport {LOSSY_PORT} numgen random mod 100 < 50 drop; add rule inet loss input tcp sport {LOSSY_PORT} numgen random mod 100 < 50 drop"""
+PARTITION_RULES = f"""add table inet partition; add chain inet partition input {{ type filter hook input priority 0; }};
+    add rule inet partition input tcp dport {LOSSY_PORT} drop"""
 
 
 def wait_for_fraction(fraction):
@@ -41,6 +44,9 @@ def run_round(cluster, round_index):
 
     subprocess.run(["nft", LOSS_RULES], check=True)
     wait_for_fraction(0.01)
+    if "--late" in sys.argv:
+        for seconds, rules in ((1, PARTITION_RULES), (3, "delete table inet partition")):
+            threading.Timer(seconds, subprocess.run, [["nft", rules]]).start()
     end_time = time.monotonic() + LOSS_SECONDS
     statuses = map_parallel(write_twice, paths, CLIENT_COUNT)
     time.sleep(max(0, end_time - time.monotonic()))
