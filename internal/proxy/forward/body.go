@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,8 +26,8 @@ type requestBody struct {
 	controller *http.ResponseController
 	isBuffered bool
 	buffered   []byte
-	// hasFailed is set if the client broke off or stalled.
-	hasFailed atomic.Bool
+	// hasFailed is set if the client broke off or stalled, and isBrokenOff only in the first case.
+	hasFailed, isBrokenOff atomic.Bool
 
 	// readMutex is held during each read of source.
 	readMutex sync.Mutex
@@ -114,6 +115,7 @@ func (b *requestBody) finish() {
 func (b *requestBody) recordResult(err error) {
 	if err != nil {
 		b.hasFailed.Store(!errors.Is(err, io.EOF))
+		b.isBrokenOff.Store(!errors.Is(err, io.EOF) && !errors.Is(err, os.ErrDeadlineExceeded))
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.hasEnded = true

@@ -1,0 +1,33 @@
+package forward
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"testing/iotest"
+
+	"shardwalk/internal/s3/sigv4"
+)
+
+// failingTransport loses its node after the first byte of a body.
+type failingTransport struct{}
+
+func (failingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Body != nil {
+		_, _ = request.Body.Read(make([]byte, 1)) // The round trip fails in any case.
+	}
+	return nil, io.ErrClosedPipe
+}
+
+func TestTimeoutWhileABodyIsDiscardedIsNotTheFaultOfItsClient(t *testing.T) {
+	body := io.MultiReader(newSizedBody(1, func(int) error { return nil }), iotest.ErrReader(os.ErrDeadlineExceeded))
+	request := httptest.NewRequest(http.MethodPut, "/bucket/key", body)
+	request.ContentLength = maxBufferedBodyBytes + 1
+	err := newTestForwarder(t, failingTransport{}, "http://node.invalid").Forward(httptest.NewRecorder(), request)
+	if errors.Is(err, sigv4.ErrIncompleteBody) || !errors.Is(err, io.ErrClosedPipe) {
+		t.Errorf("expected the error of the node's connection, actual %v", err)
+	}
+}

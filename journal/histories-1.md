@@ -1,0 +1,15 @@
+# histories-1: the proxy answers 400 when a node fails during a slow upload
+
+**Found by** an independent model that ran the history check.
+
+**Symptom.** A node was killed while the rest of an upload needed over 10 s. The proxy answered 400 `IncompleteBody`, so boto3 did not retry.
+
+**Cause.** After a failure the proxy discards the rest of the body for up to 10 s. It took that timeout for a fault of the client.
+
+**Fix.** Only a failure of the body before the discard, or one that is no timeout, counts against the client. The proxy otherwise answers 503.
+
+**Tests.** `TestTimeoutWhileABodyIsDiscardedIsNotTheFaultOfItsClient` fails without the fix. The script held in 4 of 4 runs.
+
+**Cost.** None.
+
+**What remains,** by reading. A client that itself stalls for 60 s gets `IncompleteBody` from the proxy, where a node answers `RequestTimeout`.
