@@ -15,3 +15,6 @@ S3 allows a clock to be 15 minutes off and a URL to be 7 days old. A refusal by 
 Other requests of the same client can tell the runs apart, which [syncs-11](syncs-11.md) uses. The argument holds for a client that the node does not know.
 
 **Test.** `TestWriteThatALoadBalancerDelaysDoesNotReplaceALaterOne` is run A, as an expected failure.
+
+The same two runs exist for each case that syncs-11 leaves out. A presigned URL has no date of its own, htslib reuses one for the parts of a minute ([relays-1](relays-1.md)), and a large body takes long without any fault.
+[relays-4](relays-4.md) has them for a short delay.

@@ -11,7 +11,7 @@ Also counters-2 to counters-6. The table gives the state of each.
 | 3 | A set whose disks refused commits was `healthy`. | Only the checks read that flag. | Such a disk now degrades its set. `TestDiskThatRefusesCommitsDegradesItsSet`. |
 | 4 | For seconds after `cluster wait`, plans count moved files twice and PUTs get 507. | The wait does not cover the deletion of shard files. | Fixed in [counters-4](counters-4.md). |
 | 5 | A node forgot the state in its cache directory once it had a writable state directory, which the warning of [operations-1](operations-1.md) advised. | It looked only at the new one. | An empty state directory yields to existing records. `TestStateInTheCacheDirectoryOutlastsANewStateDirectory`. |
-| 6 | After a delayed response, the next write on that connection of a proxy gets 503 if its key was just written. | The node counts from sending that response, and the proxy from receiving it. | Open. No fix was tried. The proxy could omit its offset after a response that may have been late. |
+| 6 | After a delayed response, the next write on that connection of a proxy gets 503 if its key was just written. | The node counts from sending that response, and the proxy from receiving it. | See [counters-6](counters-6.md). |
 
 The tests of 3 and 5 fail without their fixes, and those scripts held in 3 of 3 runs.
 

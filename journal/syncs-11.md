@@ -17,7 +17,7 @@ All of `User-Agent` would tell more clients apart, but boto3 changes it with the
 **Cost** (by reading). Clients that share an address and a key, and whose clocks differ by 1.5 s to 3 minutes, look like one. The slower one, if it is behind the node too, gets 503 for a key that was written within that difference, and on a busy set for any key. So does a client whose clock is set back, for up to 10 minutes.
 
 **What remains** is L6: a client that this node has not seen in time, a larger body, a multipart upload, a presigned URL, and a delay above 3 minutes.
-Dates are whole seconds, so a timeout below 2.5 s is not always covered either (relays-4, an expected failure: its finder lost 18 of 128 PUTs with a timeout of 1.05 s. Its default of 2 s held in the last two runs).
+Dates are whole seconds, so a timeout below 2.5 s is not always covered either ([relays-4](relays-4.md)).
 
 **Regressions** of the first version are in [relays-1](relays-1.md).
 

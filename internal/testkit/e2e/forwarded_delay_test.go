@@ -51,3 +51,18 @@ func TestOldDatesOfClientsWithoutADelayRefuseNothing(t *testing.T) {
 		f.expectEqual("status of a part", http.StatusOK, sendForwarded(http.MethodPut, "/key?partNumber=1&uploadId="+*upload.UploadId, -50*time.Second))
 	}
 }
+
+// Over TLS, boto3 announces the size only in x-amz-decoded-content-length.
+func TestDelayedChunkedWriteOfAKnownClientDoesNotReplaceALaterOne(t *testing.T) {
+	t.Parallel()
+	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{}).Info)
+	start := time.Now()
+	f.sendRequest(f.newRequest(http.MethodGet, "/key", "", "X-Forwarded-For", "192.0.2.1"))
+	sampleDuration := time.Since(start)
+	abandoned := f.newRequest(http.MethodPut, "/key", "old", "X-Forwarded-For", "192.0.2.1", "X-Amz-Decoded-Content-Length", "3")
+	abandoned.ContentLength = -1
+	time.Sleep(3*time.Second + sampleDuration)
+	f.putObject("key", []byte("new"))
+	f.expectEqual("status of the delayed PUT", http.StatusServiceUnavailable, f.sendRequest(abandoned).statusCode)
+	f.expectContent("key", []byte("new"))
+}
