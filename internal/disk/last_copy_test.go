@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/testkit/damagefs"
 )
@@ -102,7 +104,7 @@ func TestTwoCopiesAreRefusedWhileTheManifestTailIsUnreadable(t *testing.T) {
 		f, replacedWrites, writes := restoreRefreshedBackup(t, 1, 0)
 		damaged := damagefs.New(f.memory)
 		f.requireSuccess(damaged.Apply(damagefs.Unreadable, f.memory.PathJoin(f.indexPath, manifestTailName), 0, 1))
-		f.options.FS = damaged
+		f.options.FS, f.options.DiscardsNeedQuorum = damaged, true
 		f.requireRefusal()
 		f.options.FS = f.memory
 		f.requireLastCopy(replacedWrites, writes)
@@ -119,6 +121,38 @@ func TestTwoCopiesWithoutAManifestTailAreHealed(t *testing.T) {
 		requireEqual(f, "WasComplete", f.getDisk().GetState().WasComplete, false)
 		f.startVoting()
 		f.requireStored(testWrite{key: replacedWrites[0].key})
+	})
+}
+
+func TestTwoCopiesWithAManifestTailThatStaysUnreadableAreHealed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, replacedWrites, _ := restoreRefreshedBackup(t, 1, 0)
+		damaged := damagefs.New(f.memory)
+		f.requireSuccess(damaged.Apply(damagefs.Unreadable, f.memory.PathJoin(f.indexPath, manifestTailName), 0, 1))
+		f.options.FS, f.options.DiscardsNeedQuorum = damaged, true
+		f.openHost()
+		defer f.closeHost()
+		f.host.SetQuorumCheck(func(context.Context, layout.SetIndex) error { return nil })
+		time.Sleep(readErrorTimeout - time.Second)
+		f.requireError(f.host.GetStatus()[0].Err, errWithheld)
+		time.Sleep(2 * readErrorTimeout)
+		requireEqual(f, "WasComplete", f.getDisk().GetState().WasComplete, false)
+		f.startVoting()
+		f.requireStored(testWrite{key: replacedWrites[0].key})
+	})
+}
+
+// The replaced drive ran a release before 0.3.0, which wrote no bound. Pebble would select its index.
+func TestCopiesWithoutAMarkerBoundOrAManifestTailAreWithheld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _, _ := restoreRefreshedBackup(t, 1, 0)
+		f.removeIndexFiles(f.memory, markerBoundPrefix, manifestTailName)
+		f.options.DiscardsNeedQuorum = true
+		f.openHost()
+		defer f.closeHost()
+		if err := f.host.GetStatus()[0].Err; !errors.Is(err, errWithheld) || !strings.Contains(err.Error(), "two copies") {
+			t.Errorf("expected the disk to be withheld before it opens either index, actual %v", err)
+		}
 	})
 }
 

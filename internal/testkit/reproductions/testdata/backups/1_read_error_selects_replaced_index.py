@@ -2,6 +2,7 @@
 
 0.2.0 (SHARDWALK_OLD_BIN) wrote the first copy. The bug needs its last journal file to survive the refresh, so there are up to three attempts.
 The restored cluster must serve the backup. --control leaves the read errors out. --stop refreshes after a clean stop instead of a kill.
+--delete-tail removes that file instead. The cluster may then refuse requests, but must not serve the replaced drives.
 """
 
 import collections
@@ -12,6 +13,8 @@ import time
 
 from harness import BINARY, Cluster, map_parallel, run_scenario, wait_until
 from volume_harness import FaultyImage, Volume, list_blocks, run_program
+
+DELETES_TAIL = "--delete-tail" in sys.argv
 
 
 def list_markers(path):
@@ -49,7 +52,10 @@ def check_restore(is_control):
                 run_program("cp", "-a", f"{path}.backup/.", path)
                 run_program("sync", "-f", path)
                 print(list_markers(path))
-                volume.faulty_image.bad_blocks = set() if is_control else set(list_blocks(path / "shardwalk-index/manifest-tail"))
+                if not is_control and DELETES_TAIL:
+                    (path / "shardwalk-index/manifest-tail").unlink()
+                elif not is_control:
+                    volume.faulty_image.bad_blocks = set(list_blocks(path / "shardwalk-index/manifest-tail"))
             log_offset = (cluster.directory / "0.log").stat().st_size
             cluster.start_nodes(*cluster.nodes)
             time.sleep(4)
@@ -59,7 +65,7 @@ def check_restore(is_control):
             is_healthy = wait_until(lambda: cluster.run_command("status", "--check")[0] == 0, 20)
             print(f"{is_healthy=}", cluster.run_command("status")[1], sep="\n")
             if cluster.send_request(0, "HEAD", "/data").status != 200:
-                return True
+                return not DELETES_TAIL
             counts = [collections.Counter(map_parallel(lambda key: cluster.send_request(2, "GET", f"/data/{key}").status, keys)) for keys in (earlier_keys, later_keys)]
             listed_keys = cluster.list_keys(2, "data")
             print("GET statuses of the earlier and the later keys:", *counts, "listed:", len(listed_keys))
