@@ -2,6 +2,7 @@ package heal
 
 import (
 	"context"
+	"time"
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
@@ -14,6 +15,8 @@ const (
 	reportCheckerCount = 4
 	// A corrupt shard starts a scrub if minScrubBacklog further reports wait.
 	minScrubBacklog = 8
+	// After a find of damage, pending reports keep a disk healing for at most damageBacklogTimeout, because a check may never end.
+	damageBacklogTimeout = time.Minute
 )
 
 // receiveDamageReport drops no report: the shard would count as intact until the next scrub.
@@ -25,12 +28,22 @@ func (d *diskSupervisor) receiveDamageReport(report *diskapi.DamageRequest) (*di
 }
 
 func (d *diskSupervisor) queueDamageReport(report *diskapi.DamageRequest) {
+	d.countPendingReports(1)
 	select {
 	case d.damageReports <- report:
 	default:
+		defer d.countPendingReports(-1)
 		if !d.service.options.Disks.QueueReadCheck(d.id, report.Record.Version.WriteID) {
 			sendSignal(d.scrubSignal)
 		}
+	}
+}
+
+func (d *diskSupervisor) countPendingReports(change int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.pendingReportCount += change; d.pendingReportCount == 0 {
+		d.lastDamageTime = time.Time{}
 	}
 }
 
@@ -49,6 +62,7 @@ func (d *diskSupervisor) checkDamageReports(ctx context.Context) {
 				d.queueDamageReport(report)
 				timing.Sleep(ctx, heartbeatInterval)
 			}
+			d.countPendingReports(-1)
 		}
 	}
 }

@@ -1,0 +1,105 @@
+package heal
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/testkit/knownbug"
+)
+
+// newSlowPayloadOptions delays the reads of the payload log of node 0 by *delay.
+func newSlowPayloadOptions() (delay *atomic.Int64, options testOptions) {
+	delay = new(atomic.Int64)
+	options.WrapFS = func(node *disktest.Node) vfs.FS {
+		return errorfs.Wrap(node.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if node.Index == 0 && operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, "payloads-") {
+				time.Sleep(time.Duration(delay.Load()))
+			}
+			return nil
+		}))
+	}
+	return delay, options
+}
+
+// prepareReports stores objects, damages the shards of the first and the last on node 0, and returns a function that reports all.
+func (c *testCluster) prepareReports(count int) (sizes []int, sendReports func()) {
+	for index := range count {
+		sizes = append(sizes, 100+index)
+	}
+	c.putObjects(sizes...)
+	for _, size := range slices.Compact([]int{sizes[0], sizes[count-1]}) {
+		c.damageInlineShard(0, size)
+	}
+	// The reopened disk reads the payloads from their file.
+	time.Sleep(time.Second)
+	c.GetDisk(getDiskID(0)).Reopen(errKilled)
+	time.Sleep(5 * time.Second)
+	c.waitUntilReady()
+	var reports []func()
+	for _, size := range sizes {
+		key, held := c.readObjectRecord(size)
+		reports = append(reports, func() { c.services[1].ReportDamage(getDiskID(0), key, held) })
+	}
+	return sizes, func() {
+		for _, sendReport := range reports {
+			sendReport()
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+// The rebuild of the first damaged shard ends long before the check of the last report.
+func TestDiskWithDamageAndUncheckedReportsIsNotHealthy(t *testing.T) {
+	delay, options := newSlowPayloadOptions()
+	runCluster(t, options, func(c *testCluster) {
+		sizes, sendReports := c.prepareReports(200)
+		delay.Store(int64(200 * time.Millisecond))
+		sendReports()
+		time.Sleep(time.Second)
+		c.waitUntilReady()
+		delay.Store(0)
+		c.expectIntactPayloads(sizes[len(sizes)-1])
+	})
+}
+
+func TestFalseReportsLeaveADiskHealthy(t *testing.T) {
+	delay, options := newSlowPayloadOptions()
+	runCluster(t, options, func(c *testCluster) {
+		_, sendReports := c.prepareReports(20)
+		sendReports()
+		time.Sleep(10 * time.Second)
+		c.waitUntilReady()
+		delay.Store(int64(200 * time.Millisecond))
+		sendReports()
+		if status := c.services[0].GetStatus()[0]; status.Phase != PhaseHealthy {
+			c.t.Errorf("expected a healthy disk, actual %+v", status)
+		}
+		time.Sleep(10 * time.Second)
+	})
+}
+
+func TestKnownBugRestartDropsAFewReportsOfDamage(t *testing.T) {
+	var violation error
+	delay, options := newSlowPayloadOptions()
+	runCluster(t, options, func(c *testCluster) {
+		sizes, sendReports := c.prepareReports(1)
+		delay.Store(int64(time.Second))
+		sendReports()
+		time.Sleep(100 * time.Millisecond)
+		c.stopNode(0)
+		delay.Store(0)
+		c.StartNode(0)
+		time.Sleep(time.Minute)
+		c.waitUntilReady()
+		_, held := c.readObjectRecord(sizes[0])
+		violation = c.objects.VerifyPayload(c.t.Context(), getDiskID(0), &held, nil)
+	})
+	knownbug.ReportOutcome(t, "sectors-7b", violation)
+}
