@@ -1,10 +1,11 @@
 """A cluster whose configuration directory is read-only is restored onto the same machines. A revoked key must stay revoked.
 
---control leaves that directory writable.
+--control leaves that directory writable. --empty-state also deletes the subdirectory "state" of the cache directories, against the manual.
 """
 
 import json
 import subprocess
+import sys
 import time
 
 from harness import Cluster, run_scenario
@@ -40,7 +41,7 @@ def check_revocation(is_control):
         cluster.stop_nodes(*cluster.nodes)
         for index in cluster.nodes:
             subprocess.run(["find", cluster.get_disks(index)[0], cluster.get_path(index, "cache"), "-mindepth", "1", "-maxdepth", "1",
-                            "!", "-name", "state", "-exec", "rm", "-rf", "{}", "+"], check=True)
+                            *["!", "-name", "state"] * ("--empty-state" not in sys.argv), "-exec", "rm", "-rf", "{}", "+"], check=True)
             subprocess.run(["cp", "-a", f"{cluster.directory}/backup{index}/.", cluster.get_disks(index)[0]], check=True)
         cluster.start_nodes(*cluster.nodes)
         cluster.check_command("status", "--check", "--wait", "60s")
