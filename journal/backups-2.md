@@ -1,4 +1,4 @@
-# backups-2: a refreshed backup keeps the sets of an abandoned growth (open)
+# backups-2: a refreshed backup keeps the sets of an abandoned growth
 
 **Found by** an independent model that tested backups.
 
@@ -6,4 +6,11 @@
 
 **Cause.** The backup still had the directories of the abandoned sets, and the new move reused their ids.
 
-**No fix was tried.** The directories belong to another history, which no node deletes. `status` names them and says to move them away. The script is an expected failure.
+**Fix.** Before the switch, a copier whose directory is refused for its history renames it to `shardwalk-refused-set-S-I-TIME`, logs that, and starts with a blank one.
+It does so only under the conditions for deleting moved data: a quorum has confirmed the table, and every set has a quorum.
+
+**Rejected.** Deleting the directory would destroy data of another history. Skipping its id would do so too, because a node deletes the directories of ids that its table has passed.
+
+**Test.** `TestGrowthKeepsAndBypassesTheDirectoriesOfAnAbandonedOne` stalls without the fix.
+
+**Cost and limits.** The renamed directories use space until the operator deletes them. By reading, a node that is absent until after the switch still has its directory refused, and `status` says to move it away.

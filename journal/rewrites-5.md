@@ -30,3 +30,8 @@ Both scripts held in 3 of 3 runs. `TestEndOfAWriteIsNotRetransmittedForLong` now
 In one run each with 14 kB bodies, the script of ordering-2 (a long queue) got 503 for 283 of 2,192 PUTs before and 5 of 2,487 after, and that of rewrites-7 (a lossy link) for 0 of 967 before and 3 of 929 after.
 
 **What remains,** by reading. The gap is hidden by a load balancer that buffers, and by a node that is still working through earlier data when the last byte arrives. Both cases also need congestion, a pause, and a partition that begins between the acknowledgement and the last byte.
+
+**rewrites-5b (open).** The script `rewrites/5b` runs the first case through the nginx example. It drops the last byte once, and a route's `rto_min` stands for the congestion.
+The abandoned PUT replaced an acknowledged one in 2 of 2 runs, and not in one run without the pause. It is an expected failure. The second case was not run.
+No fix was built. The node could count nginx's whole request time as silence, but would then refuse every slow upload of a key that is written meanwhile.
+Two first versions of the script held, because they dropped an earlier byte: the proxy sends the last byte of every write to its socket alone.

@@ -16,4 +16,10 @@
 
 An independent model that tried to break this fix restarted the node during the backlog. The queue is in memory, and 82 to 253 of the found shards were never rebuilt.
 A corrupt shard with 8 further reports waiting now starts a scrub, which resumes after a restart. A stored queue would need a sync for each report, most of which are false.
-`TestRestartDoesNotDropABacklogOfDamage` fails without that, and the script held in 3 of 3 runs. A restart can still drop fewer than 8 reports, and between its finds the scrubbing disk counts as healthy.
+`TestRestartDoesNotDropABacklogOfDamage` fails without that, and the script held in 3 of 3 runs.
+
+Between two finds of a backlog, the disk still counted as healthy. After a find, it is now `healing` until no report is pending, for at most a minute, because a check on a hung drive never ends.
+Counting every pending report was rejected: most are false, and would make nodes unready under load. `TestDiskWithDamageAndUncheckedReportsIsNotHealthy` fails without the fix, and `TestFalseReportsLeaveADiskHealthy` covers the rest.
+
+**sectors-7b (open).** A restart still drops reports that have started no scrub: fewer than 8, or any before the first find. Such a shard is like bit rot that no read has found, until the next read or scrub.
+A report is sent after the read, without an answer, so only a synced report before each such response could close this. `TestKnownBugRestartDropsAFewReportsOfDamage` shows it. A disk also counts as healthy between the finds of a scrub, which can last for days.

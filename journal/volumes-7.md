@@ -11,5 +11,6 @@
 **Rejected.** Keeping the disk `healing` would make a node unready for good after one bad sector during a rebuild at 3+1. A short fixed interval would keep reading a sector that can take its drive offline ([volumes-1](volumes-1.md)).
 
 **Tests.** `TestRebuildResumesSoonAfterTheReadErrorsOfItsSource` and `TestDiskWithUndecidedObjectsGivesNoTolerance`. The script held in 3 of 3 runs.
+The second was later seen to fail without the count in `hasAllShards`, and without its use in `--safe-to-stop`. No test of the node noticed if it did not pass the count on; `TestDiskStatusHasTheUndecidedObjects` does.
 
 **Cost.** About nine more attempts at each lost object. While a sector stays bad, `--safe-to-stop` refuses until its object is deleted.
