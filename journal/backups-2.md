@@ -11,6 +11,6 @@ It does so only under the conditions for deleting moved data: a quorum has confi
 
 **Rejected.** Deleting the directory would destroy data of another history. Skipping its id would do so too, because a node deletes the directories of ids that its table has passed.
 
-**Test.** `TestGrowthKeepsAndBypassesTheDirectoriesOfAnAbandonedOne` stalls without the fix.
+**Test.** `TestGrowthKeepsAndBypassesTheDirectoriesOfAnAbandonedOne` stalls without the fix. The script held in 3 of 3 runs.
 
 **Cost and limits.** The renamed directories use space until the operator deletes them. By reading, a node that is absent until after the switch still has its directory refused, and `status` says to move it away.
