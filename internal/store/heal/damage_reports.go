@@ -29,6 +29,10 @@ func (d *diskSupervisor) receiveDamageReport(report *diskapi.DamageRequest) (*di
 
 func (d *diskSupervisor) queueDamageReport(report *diskapi.DamageRequest) {
 	d.countPendingReports(1)
+	d.mutex.Lock()
+	d.backlog.add(report.Record.Version.WriteID)
+	d.mutex.Unlock()
+	sendSignal(d.backlogSignal)
 	select {
 	case d.damageReports <- report:
 	default:
@@ -61,6 +65,10 @@ func (d *diskSupervisor) checkDamageReports(ctx context.Context) {
 			if err != nil {
 				d.queueDamageReport(report)
 				timing.Sleep(ctx, heartbeatInterval)
+			} else {
+				d.mutex.Lock()
+				delete(d.backlog.writeIDs, report.Record.Version.WriteID)
+				d.mutex.Unlock()
 			}
 			d.countPendingReports(-1)
 		}

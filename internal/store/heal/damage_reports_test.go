@@ -69,6 +69,29 @@ func TestDiskWithDamageAndUncheckedReportsIsNotHealthy(t *testing.T) {
 	})
 }
 
+// The scrub that the backlog starts is too slow to find the last shard again.
+func TestBacklogOfDamageIsCheckedAfterARestart(t *testing.T) {
+	for _, reportCount := range []int{100, maxDamageReports + 100} {
+		delay, options := newSlowPayloadOptions()
+		options.settings.ScrubBytesPerSecond = 1 << 10
+		runCluster(t, options, func(c *testCluster) {
+			sizes, sendReports := c.prepareReports(reportCount)
+			delay.Store(int64(200 * time.Millisecond))
+			sendReports()
+			time.Sleep(time.Second)
+			c.stopNode(0)
+			delay.Store(0)
+			c.StartNode(0)
+			c.waitUntilReady()
+			c.expectIntactPayloads(sizes...)
+			time.Sleep(time.Second)
+			if storedIDs, err := c.Nodes[0].Host.LoadDamageBacklog(getDiskID(0)); err != nil || len(storedIDs) > 0 {
+				c.t.Errorf("expected no stored report after the checks, actual %d, error %v", len(storedIDs), err)
+			}
+		})
+	}
+}
+
 func TestFalseReportsLeaveADiskHealthy(t *testing.T) {
 	delay, options := newSlowPayloadOptions()
 	runCluster(t, options, func(c *testCluster) {

@@ -1,0 +1,1 @@
+../volumes/volume_harness.py
