@@ -14,4 +14,4 @@ A remembered failure now applies only to reads that contain all of its bytes. Un
 The script of 4 held in 3 of 3 runs. **That of 3 still fails, and is an expected failure:** it allows 140 s, and the disk is ready after 178 and 186 s in two runs with a longer limit.
 Seven reads of 24 s remain. Skipping the whole window of a slow failure would avoid some, but give up intact payloads that a recovery may need. The finder's variants with a lost `MANIFEST` and with a sector in a table were not run again.
 
-**Cost.** After a passing fault with repeated slow errors, a block can stay unreadable on that disk for up to 5 minutes.
+**Cost.** After a passing fault with repeated slow errors, a block can stay unreadable on that disk for up to 5 minutes, unless a reader asks for it ([media-1](media-1.md)).

@@ -21,5 +21,5 @@ A corrupt shard with 8 further reports waiting now starts a scrub, which resumes
 Between two finds of a backlog, the disk still counted as healthy. After a find, it is now `healing` until no report is pending, for at most a minute, because a check on a hung drive never ends.
 Counting every pending report was rejected: most are false, and would make nodes unready under load. `TestDiskWithDamageAndUncheckedReportsIsNotHealthy` fails without the fix, and `TestFalseReportsLeaveADiskHealthy` covers the rest.
 
-**sectors-7b (open).** A restart still drops reports that have started no scrub: fewer than 8, or any before the first find. Such a shard is like bit rot that no read has found, until the next read or scrub.
+**sectors-7b (open).** A restart still drops the reports that [media-2](media-2.md) has not stored: those before the first find, of the last 100 ms, or beyond 16,384. Such a shard is like bit rot that no read has found, until the next read or scrub.
 A report is sent after the read, without an answer, so only a synced report before each such response could close this. `TestKnownBugRestartDropsAFewReportsOfDamage` shows it. A disk also counts as healthy between the finds of a scrub, which can last for days.

@@ -5,7 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
 )
 
 // A drive can take longer to fail a read than a call may last, or than the watchdog waits. The check that precedes a
@@ -36,6 +38,8 @@ type slowFailure struct {
 	// is at once, so a passing fault hides nothing for longer.
 	isChecked  bool
 	rereadTime time.Time
+	// earliestRereadTime replaces rereadTime once a reader needs the bytes. It leaves the drive half of its time.
+	earliestRereadTime time.Time
 }
 
 // badSectors is the failures of a directory's payload files that must outlast their boot.
@@ -56,7 +60,7 @@ func (b *badSectors) runRead(target payloadRead, read func() error) error {
 	if duration := time.Since(startTime); err != nil && !isAbsence(err) && duration >= slowFailureThreshold {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		failure := slowFailure{err: err, rereadTime: time.Now()}
+		failure := slowFailure{err: err, rereadTime: time.Now(), earliestRereadTime: time.Now().Add(duration)}
 		if b.slowFailures[target].isChecked {
 			failure.rereadTime = failure.rereadTime.Add(min(rereadDelayFactor*duration, maxRereadDelay))
 		} else if b.slowFailures == nil {
@@ -78,6 +82,24 @@ func (b *badSectors) findSlowFailure(target payloadRead, now time.Time) error {
 		}
 	}
 	return nil
+}
+
+// ShortenRereadDelays follows a reader's report about the payload of writeID, because the fault may have passed. The
+// disk's own rebuild sends none. A read of the payload log does not name its write, so any report applies to it.
+func (h *Host) ShortenRereadDelays(id layout.DiskID, writeID record.WriteID) {
+	d, err := h.GetDisk(id)
+	if err != nil {
+		return
+	}
+	b := &d.directory.badSectors
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for failed, failure := range b.slowFailures {
+		if (failed.fileNumber != 0 || failed.segment.WriteID == writeID) && failure.earliestRereadTime.Before(failure.rereadTime) {
+			failure.rereadTime = failure.earliestRereadTime
+			b.slowFailures[failed] = failure
+		}
+	}
 }
 
 func (b *badSectors) listUncheckedReads() (unchecked []payloadRead) {

@@ -22,6 +22,7 @@ const (
 // receiveDamageReport drops no report: the shard would count as intact until the next scrub.
 func (d *diskSupervisor) receiveDamageReport(report *diskapi.DamageRequest) (*diskapi.EmptyReply, error) {
 	if report.Record.Kind == record.KindObject {
+		d.service.options.Disks.ShortenRereadDelays(d.id, report.Record.Version.WriteID)
 		d.queueDamageReport(report)
 	}
 	return &diskapi.EmptyReply{}, nil

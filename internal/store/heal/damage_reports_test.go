@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/store/object"
 	"shardwalk/internal/testkit/knownbug"
 )
 
@@ -125,4 +126,25 @@ func TestKnownBugRestartDropsAFewReportsOfDamage(t *testing.T) {
 		violation = c.objects.VerifyPayload(c.t.Context(), getDiskID(0), &held, nil)
 	})
 	knownbug.ReportOutcome(t, "sectors-7b", violation)
+}
+
+func TestReadSucceedsSoonAfterASlowFaultHasPassed(t *testing.T) {
+	const readDelay = 12 * time.Second
+	faulty, options := newBadSectorOptions(readDelay)
+	runCluster(t, options, func(c *testCluster) {
+		c.objects = object.New(object.Options{Quorum: c.client, Buckets: c.buckets, OnDamage: c.services[2].ReportDamage})
+		c.putObjects(largeSize)
+		c.stopNode(1)
+		faulty.damageFirstFile("shardwalk-shards/*/*")
+		if _, err := c.getObject(largeSize); err == nil {
+			c.t.Fatal("the GET did not need the sector")
+		}
+		time.Sleep(time.Minute)
+		faulty.path.Store("")
+		c.waitUntil("the object is readable", 2*readDelay, func() bool {
+			time.Sleep(time.Second)
+			_, err := c.getObject(largeSize)
+			return err == nil
+		})
+	})
 }
