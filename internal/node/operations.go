@@ -65,7 +65,7 @@ func describeDisk(directory *disk.Status, healing *heal.DiskStatus) admin.DiskSt
 		RecordCount: directory.LiveRecords, TombstoneCount: directory.Tombstones, ReadErrors: directory.ReadErrors,
 		MissingObjects: healing.MissingPayloads, RebuiltObjects: healing.RebuiltPayloads,
 		UnrecoverableObjects: healing.UnrecoverableCount, UnrecoverableKeys: healing.UnrecoverableKeys, UndecidedObjects: healing.UndecidedCount,
-		RetiredPeers: healing.RetiredPeers, Scrub: healing.Scrub,
+		RetiredPeers: healing.RetiredPeers, Scrub: healing.Scrub, IsBlank: healing.Phase == heal.PhaseCatchingUp && !healing.WasComplete,
 	}
 	if directory.Slowdown > 1 {
 		status.InjectedSlowdown = directory.Slowdown
