@@ -20,7 +20,12 @@ from backups import (
 
 
 def wait_for_status_text(cluster, *expected_texts):
-    is_shown = wait_until(lambda: all(text in cluster.run_command("status")[1] for text in expected_texts), 30)
+    is_shown = wait_until(
+        lambda: all(
+            text in cluster.run_command("status")[1] for text in expected_texts
+        ),
+        30,
+    )
     print(cluster.run_command("status")[1])
     return is_shown
 
@@ -35,12 +40,31 @@ def check_kept_successor_file(cluster):
     for index in old_nodes:
         cluster.install_files(index)
     cluster.start_nodes(*old_nodes)
-    assert wait_until(lambda: cluster.run_command("recover", "--set", 0, "--confirm", "--without", cluster.join_names(new_nodes))[0] == 0, 60)
+    assert wait_until(
+        lambda: (
+            cluster.run_command(
+                "recover",
+                "--set",
+                0,
+                "--confirm",
+                "--without",
+                cluster.join_names(new_nodes),
+            )[0]
+            == 0
+        ),
+        60,
+    )
     cluster.wait_until_ready()
     cluster.start_nodes(*new_nodes)
 
     def list_successor_files():
-        return [path for index in new_nodes for path in cluster.get_path(index, "cache").glob("placement-*-supersedes-*.gz")]
+        return [
+            path
+            for index in new_nodes
+            for path in cluster.get_path(index, "cache").glob(
+                "placement-*-supersedes-*.gz"
+            )
+        ]
 
     def keep_new_nodes(deletes_files):
         cluster.stop_nodes(*cluster.nodes)
@@ -48,15 +72,27 @@ def check_kept_successor_file(cluster):
         for path in list_successor_files() if deletes_files else []:
             path.unlink()
         cluster.start_nodes(*new_nodes)
-        assert wait_until(lambda: cluster.send_request(new_nodes[0], "GET", "/-/ready").status == (200 if deletes_files else 503), 60)
+        assert wait_until(
+            lambda: (
+                cluster.send_request(new_nodes[0], "GET", "/-/ready").status
+                == (200 if deletes_files else 503)
+            ),
+            60,
+        )
         cluster.start_nodes(*old_nodes)
 
     assert wait_until(lambda: len(list_successor_files()) == len(new_nodes), 60)
     keep_new_nodes(deletes_files=False)
-    assert wait_until(lambda: cluster.send_request(old_nodes[0], "GET", "/-/ready").status != 0, 60)
+    assert wait_until(
+        lambda: cluster.send_request(old_nodes[0], "GET", "/-/ready").status != 0, 60
+    )
     print(reason := cluster.send_request(new_nodes[0], "GET", "/-/ready").body.decode())
     keep_new_nodes(deletes_files=True)
-    return has_all_objects(cluster, new_nodes[0]) and "placement-*-supersedes-*" in reason and "only copy" in reason
+    return (
+        has_all_objects(cluster, new_nodes[0])
+        and "placement-*-supersedes-*" in reason
+        and "only copy" in reason
+    )
 
 
 def check_kept_gateway_cache(cluster):
@@ -83,7 +119,9 @@ def check_rolling_backup(cluster):
         cluster.start_nodes(index)
         cluster.wait_until_ready()
     restore_nodes(cluster, cluster.nodes)
-    is_explained = wait_for_status_text(cluster, "copies from different times", "recover --set 0")
+    is_explained = wait_for_status_text(
+        cluster, "copies from different times", "recover --set 0"
+    )
     cluster.check_command("recover", "--set", 0, "--confirm")
     return has_all_objects(cluster, 0) and is_explained
 
@@ -91,17 +129,34 @@ def check_rolling_backup(cluster):
 def check_running_backup(cluster):
     late_keys = back_up_running_nodes(cluster)
     restore_nodes(cluster, cluster.nodes)
-    is_explained = wait_for_status_text(cluster, "while nodes were running", "recover --set 0")
+    is_explained = wait_for_status_text(
+        cluster, "while nodes were running", "recover --set 0"
+    )
     dry_run = cluster.check_command("recover", "--set", 0)
-    return has_all_objects(cluster, 0) and is_explained and f"{len(BODIES)} objects intact, {len(late_keys)} lost" in dry_run
+    return (
+        has_all_objects(cluster, 0)
+        and is_explained
+        and f"{len(BODIES)} objects intact, {len(late_keys)} lost" in dry_run
+    )
 
 
 def check_advice(_is_control):
     has_violation = False
-    for check in (check_kept_successor_file, check_kept_gateway_cache, check_rolling_backup, check_running_backup):
+    for check in (
+        check_kept_successor_file,
+        check_kept_gateway_cache,
+        check_rolling_backup,
+        check_running_backup,
+    ):
         if check.__name__ in sys.argv or len(sys.argv) == 1:
             gateway_count = int(check is check_kept_gateway_cache)
-            with Cluster(node_count=4, disk_count=1, set_size=4, parity=1, gateway_count=gateway_count) as cluster:
+            with Cluster(
+                node_count=4,
+                disk_count=1,
+                set_size=4,
+                parity=1,
+                gateway_count=gateway_count,
+            ) as cluster:
                 start_with_objects(cluster)
                 has_passed = check(cluster)
             print(f"{check.__name__}: has_passed={has_passed}")

@@ -2,7 +2,14 @@
 
 import collections
 
-from backups import Cluster, back_up_running_nodes, restore_nodes, run_scenario, start_with_objects, wait_until
+from backups import (
+    Cluster,
+    back_up_running_nodes,
+    restore_nodes,
+    run_scenario,
+    start_with_objects,
+    wait_until,
+)
 
 
 def check_restore(_is_control):
@@ -10,9 +17,18 @@ def check_restore(_is_control):
         start_with_objects(cluster)
         back_up_running_nodes(cluster)
         restore_nodes(cluster, cluster.nodes)
-        if not wait_until(lambda: cluster.send_request(0, "GET", "/data", {"list-type": "2"}).status == 200, 30):
+        if not wait_until(
+            lambda: (
+                cluster.send_request(0, "GET", "/data", {"list-type": "2"}).status
+                == 200
+            ),
+            30,
+        ):
             return False
-        statuses = collections.Counter(cluster.send_request(0, "GET", f"/data/{key}").status for key in cluster.list_keys(0, "data"))
+        statuses = collections.Counter(
+            cluster.send_request(0, "GET", f"/data/{key}").status
+            for key in cluster.list_keys(0, "data")
+        )
         print("statuses of GETs of the listed objects:", dict(statuses))
         return set(statuses) != {200}
 

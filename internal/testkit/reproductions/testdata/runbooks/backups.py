@@ -5,11 +5,18 @@ import shutil
 import signal
 import sys
 
-sys.path.insert(0, os.path.join(os.environ["SHARDWALK_SOURCE"], "internal/testkit/reproductions/testdata/admin"))
+sys.path.insert(
+    0,
+    os.path.join(
+        os.environ["SHARDWALK_SOURCE"], "internal/testkit/reproductions/testdata/admin"
+    ),
+)
 from harness import Cluster, run_scenario, wait_until  # noqa: F401 - The scripts import these from here.
 
 LARGE_BODY = b"x" * (2 << 20)
-BODIES = {f"key{number}": b"%d" % number for number in range(20)} | {"large": LARGE_BODY}
+BODIES = {f"key{number}": b"%d" % number for number in range(20)} | {
+    "large": LARGE_BODY
+}
 INDEX_DIRECTORY = "shardwalk-index"
 
 
@@ -22,7 +29,13 @@ def start_with_objects(cluster):
 
 
 def has_all_objects(cluster, index):
-    return wait_until(lambda: all(cluster.send_request(index, "GET", f"/data/{key}")[:2] == (200, body) for key, body in BODIES.items()), 60)
+    return wait_until(
+        lambda: all(
+            cluster.send_request(index, "GET", f"/data/{key}")[:2] == (200, body)
+            for key, body in BODIES.items()
+        ),
+        60,
+    )
 
 
 def get_backup_path(cluster, index):
@@ -42,7 +55,11 @@ def back_up_running_nodes(cluster):
         for process in cluster.processes.values():
             process.send_signal(signal.SIGSTOP)
         for index in cluster.storage_nodes:
-            shutil.copytree(cluster.get_disks(index)[0] / subdirectory, get_backup_path(cluster, index) / subdirectory, ignore=ignore)
+            shutil.copytree(
+                cluster.get_disks(index)[0] / subdirectory,
+                get_backup_path(cluster, index) / subdirectory,
+                ignore=ignore,
+            )
         for process in cluster.processes.values():
             process.send_signal(signal.SIGCONT)
         cluster.wait_until_ready()
@@ -50,7 +67,10 @@ def back_up_running_nodes(cluster):
     copy_disks("", shutil.ignore_patterns(INDEX_DIRECTORY))
     late_keys = ["late0", "late1"]
     for key in late_keys:
-        assert cluster.send_request(0, "PUT", f"/data/{key}", body=LARGE_BODY).status == 200
+        assert (
+            cluster.send_request(0, "PUT", f"/data/{key}", body=LARGE_BODY).status
+            == 200
+        )
     copy_disks(INDEX_DIRECTORY, None)
     return late_keys
 
@@ -68,5 +88,9 @@ def restore_nodes(cluster, indexes):
     empty_nodes(cluster, indexes)
     for index in indexes:
         if get_backup_path(cluster, index).exists():
-            shutil.copytree(get_backup_path(cluster, index), cluster.get_disks(index)[0], dirs_exist_ok=True)
+            shutil.copytree(
+                get_backup_path(cluster, index),
+                cluster.get_disks(index)[0],
+                dirs_exist_ok=True,
+            )
     cluster.start_nodes(*cluster.nodes)
