@@ -2,6 +2,7 @@ package disk
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -104,9 +105,25 @@ func TestForgottenWritesDoNotOvertakeOtherKeys(t *testing.T) {
 		requireEqual(t, "idle time of a forgotten key", getIdleMillis("first0"), 1000)
 		requireEqual(t, "idle time that a handoff passes on for every key", table.exportActivity().Age, time.Second)
 		time.Sleep(generationRetention)
-		requireEqual(t, "idle time of a key whose hash has expired", getIdleMillis("first1"), 61_000)
+		requireEqual(t, "idle time of a key whose hash has expired", getIdleMillis("first1"), 301_000)
 		writeKeys("second", maxForgottenGenerations+4)
 		requireEqual(t, "number of forgotten generations", len(table.forgottenGenerations), maxForgottenGenerations)
 		requireEqual(t, "idle time of a key whose hash was evicted", getIdleMillis("second0"), 0)
+	})
+}
+
+// An SDK has signed the request 3 minutes ago, and a load balancer passes it on only now. The set takes 3,000 keys a second.
+func TestNewKeyStaysIdleForTheLongestForwardingDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay, keysPerSecond = 3 * time.Minute, 3000
+		var table reservationTable
+		table.reset(0)
+		for index := range int(delay.Seconds()) * keysPerSecond {
+			if table.reserve(record.Key(fmt.Sprint(index)), diskapi.Proposal{RequestID: 1}, 0); index%keysPerSecond == 0 {
+				time.Sleep(time.Second)
+			}
+		}
+		prior := table.reserve("new", diskapi.Proposal{RequestID: 2, AgeMillis: math.MaxUint32}, 0)
+		requireEqual(t, "idle time of a key that was never written", table.getIdleMillis(prior), uint32(delay.Milliseconds()))
 	})
 }
