@@ -19,7 +19,7 @@ const (
 	// Every response starts with one of these. A Linux peer delays the acknowledgement of one small segment by
 	// 40 ms, and acknowledges two as soon as it has read them, so a probe sends each byte in a segment of its own.
 	// The bytes after probeSize are for RepeatProbe.
-	plainResponsePrefix, tlsResponsePrefix = "HTTP", "\x17\x03\x03"
+	plainResponsePrefix, tlsResponsePrefix = "HTTP/1", "\x17\x03\x03"
 	probeSize                              = 2
 	tlsHandshakeRecordType                 = 0x16
 
@@ -40,7 +40,7 @@ type probeState struct {
 	// confirmedTime is the latest time at which the client cannot yet have abandoned the current request, or zero.
 	confirmedTime time.Time
 	proxyClock    presence.ProxyClock
-	// relayToken is set by EnableProbeRelay, and relayed once it has been sent. Both belong to the current request.
+	// relayToken is set by EnableProbeRelay, and relayed is its latest use. Both belong to the current request.
 	relayToken string
 	relayed    *relayedProbe
 	// unanswered is the probe whose answer is the next byte of the connection, or nil. It can outlast its request.
@@ -92,6 +92,14 @@ func (c *Connection) RecordProxyReceiveTime(receiveTime time.Duration) (minRespo
 	return c.probe.proxyClock.RecordResponse(c.probe.confirmedTime, receiveTime)
 }
 
+// EndInterimResponse follows the first read of a body, before which net/http sends 100 Continue. If it had buffered the
+// whole body, no read of the socket follows, and that would pass for the start of the response, which permits no probe.
+func (c *Connection) EndInterimResponse() {
+	c.probe.mutex.Lock()
+	defer c.probe.mutex.Unlock()
+	c.probe.writeBeforeRead = c.probe.lastWrite
+}
+
 // beginWrite returns the number of bytes of data that a probe has already sent.
 func (p *probeState) beginWrite(data []byte) (sentSize int, err error) {
 	if len(data) == 0 {
@@ -109,20 +117,15 @@ func (p *probeState) beginWrite(data []byte) (sentSize int, err error) {
 // ProbeClient implements presence.Prober. Once the response has begun, if only by an earlier probe, it sends nothing,
 // and waits for the acknowledgement of that data.
 func (c *Connection) ProbeClient(ctx context.Context) (isOpen bool) {
-	return c.probePeer(ctx, probeSize)
+	return c.RepeatProbe(ctx, time.Time{})
 }
 
-// RepeatProbe is ProbeClient, except that it takes one more round trip after an earlier probe of the request.
-func (c *Connection) RepeatProbe(ctx context.Context) (isOpen bool) {
-	return c.probePeer(ctx, 2*probeSize)
-}
-
-// probePeer has sent at most prefixSize bytes of the response when it returns.
-func (c *Connection) probePeer(ctx context.Context, prefixSize int) (isOpen bool) {
+// RepeatProbe implements presence.ProbeRepeater. The response prefix suffices for three probes, and for two with TLS.
+func (c *Connection) RepeatProbe(ctx context.Context, minSendTime time.Time) (isOpen bool) {
 	var sendTime time.Time
-	if relayed := c.sendRelayedProbe(); relayed != nil {
+	if relayed := c.sendRelayedProbe(minSendTime); relayed != nil {
 		sendTime, isOpen = relayed.sendTime, relayed.waitForAnswer(ctx)
-	} else if sendTime, isOpen = c.sendProbe(prefixSize); isOpen {
+	} else if sendTime, isOpen = c.sendProbe(minSendTime); isOpen {
 		isOpen = c.waitForAcknowledgement(ctx)
 	}
 	if isOpen {
@@ -130,7 +133,7 @@ func (c *Connection) probePeer(ctx context.Context, prefixSize int) (isOpen bool
 		defer c.probe.mutex.Unlock()
 		c.probe.confirmLocked(sendTime)
 	}
-	return isOpen
+	return isOpen && !sendTime.Before(minSendTime)
 }
 
 // hasResponseBegunLocked reports whether other data than a probe has been sent since the last read.
@@ -138,16 +141,15 @@ func (p *probeState) hasResponseBegunLocked() bool {
 	return p.sentSize == 0 && !p.lastWrite.Equal(p.writeBeforeRead)
 }
 
-// sendProbe reports whether the peer has been sent data since the last read, and when.
-func (c *Connection) sendProbe(prefixSize int) (sendTime time.Time, isSent bool) {
+// sendProbe sends a probe, unless one was sent at minSendTime or later, or the response has begun. It returns the time of that data.
+func (c *Connection) sendProbe(minSendTime time.Time) (sendTime time.Time, isSent bool) {
 	probe := &c.probe
 	probe.mutex.Lock()
 	defer probe.mutex.Unlock()
-	prefixSize = min(prefixSize, len(probe.responsePrefix))
-	if probe.sentSize > 0 && probe.sentSize >= prefixSize || probe.hasResponseBegunLocked() {
+	if probe.sentSize > 0 && !probe.lastWrite.Before(minSendTime) || probe.hasResponseBegunLocked() {
 		return probe.lastWrite, true
 	}
-	start := time.Now()
+	start, prefixSize := time.Now(), min(probe.sentSize+probeSize, len(probe.responsePrefix))
 	_ = c.raw.Control(func(descriptor uintptr) { // It fails only if the server has closed the connection.
 		for _, next := range []byte(probe.responsePrefix[probe.sentSize:prefixSize]) {
 			if _, err := Write(descriptor, []byte{next}); err != nil {

@@ -24,13 +24,14 @@ func (c *Connection) EnableProbeRelay(token string) {
 	c.probe.relayToken = token
 }
 
-// sendRelayedProbe returns the current request's relayed probe. That is nil if the request has no token, or its response
-// began before the first call, because the token could then interrupt a write.
-func (c *Connection) sendRelayedProbe() *relayedProbe {
+// sendRelayedProbe returns the current request's latest relayed probe, which it repeats if that was answered and sent before minSendTime.
+// It is nil if the request has no token, or its response began before the first call, because the token could then interrupt a write.
+func (c *Connection) sendRelayedProbe(minSendTime time.Time) *relayedProbe {
 	probe := &c.probe
 	probe.mutex.Lock()
 	defer probe.mutex.Unlock()
-	if probe.relayed != nil || probe.relayToken == "" || probe.sentSize > 0 || probe.hasResponseBegunLocked() {
+	needsProbe := probe.relayed == nil || probe.relayed.isOpen && probe.relayed.sendTime.Before(minSendTime)
+	if !needsProbe || probe.relayToken == "" || probe.sentSize > 0 || probe.hasResponseBegunLocked() {
 		return probe.relayed
 	}
 	probe.relayed = &relayedProbe{sendTime: time.Now(), answered: make(chan struct{})}
