@@ -6,14 +6,15 @@
 
 **Cause.** `x-amz-date` has whole seconds. The node took the latest signing time that fit, and tolerated another 500 ms. A short timeout was then unprotected, however long the delay was.
 
-**Fix.** If even by that latest time the request took 500 ms to arrive, its silence counts from the earliest time that fits. Time in the node does not count toward that test, so overload refuses nothing more.
+**Fix.** If even by that latest time the request took 500 ms to arrive, it gets no tolerance: any write that began after that time overtakes it. Time in the node does not count toward that test, so overload refuses nothing more.
 
-**Failed try.** The first version decided when the header arrived, and still lost 13 of 352. The probable reason is that the header is often on time, and only the body is late.
+**Failed tries.** The first version decided when the header arrived, and still lost 13 of 352. The probable reason is that the header is often on time, and only the body is late.
+The second counted from the earliest time that fits. It lost 1 of 797, but refused a client's overwrite of its own key ([delays-1](delays-1.md)).
 
-**Tests.** `TestDelayedRequestCountsFromItsEarliestSigningTime`. The script now uses the short timeout by default, and lost 1 of 797 in three runs, so it stays an expected failure.
-With `--late`, 0.3.1 lost 6 of 140 and the fix 1 of 629. Neither single loss was traced.
+**Tests.** `TestDelayedRequestIsOvertakenOnlyByWritesAfterItsSigning`. The script now uses the short timeout by default. It lost 2 of 321 in three runs, which end at their first loss, so it stays an expected failure.
+With a timeout of 2 s it lost 0 of 588 in three runs.
 
-**Cost,** by reading. For a client that could already get 503 because its dates look late, that applies to writes of its key in up to 2 s more.
+**Cost,** by reading. For a client that could already get 503 because its dates look late, that applies to writes of its key in 500 ms more.
 
 **Why no server can prevent the rest.** Take a request that arrives 1.4 s after its date, and another write of its key at 1.1 s.
 

@@ -41,12 +41,10 @@ func NewClientClocks() *ClientClocks {
 	return &ClientClocks{origin: time.Now(), seed: maphash.MakeSeed(), clocks: clocks}
 }
 
-// SigningInterval bounds the time, by the node's clock, at which a client has signed a request.
-type SigningInterval struct{ Earliest, Latest time.Time }
-
-// RecordRequest notes a request whose header has just arrived. signingTime is in whole seconds. The delay is at most the age of signingTime at wallTime,
+// RecordRequest notes a request that has just arrived. It returns the latest time, by the node's clock, at which the
+// client can have signed it. signingTime is in whole seconds. The delay is at most the age of signingTime at wallTime,
 // because SDKs correct a clock that is ahead after their first response.
-func (c *ClientClocks) RecordRequest(clientName string, signingTime, wallTime time.Time) SigningInterval {
+func (c *ClientClocks) RecordRequest(clientName string, signingTime, wallTime time.Time) (latestSigningTime time.Time) {
 	now, id := time.Now(), maphash.String(c.seed, clientName)
 	uptime := now.Sub(c.origin)
 	lag, window := uptime-signingTime.Sub(c.origin.Round(0)), uptime/clockWindow
@@ -62,32 +60,31 @@ func (c *ClientClocks) RecordRequest(clientName string, signingTime, wallTime ti
 		clock.lag = min(clock.lag, lag)
 	}
 	c.clocks.Add(id, clock)
-	delay, age := lag-min(clock.lag, clock.previousLag), wallTime.Sub(signingTime)
-	if delay > maxRequestDelay {
-		return SigningInterval{now.Add(time.Second), now.Add(time.Second)}
+	if delay := lag - min(clock.lag, clock.previousLag); delay <= maxRequestDelay {
+		now = now.Add(-min(delay, wallTime.Sub(signingTime)))
 	}
-	return SigningInterval{now.Add(-min(delay+time.Second, age)), now.Add(time.Second - min(delay, age))}
+	return now.Add(time.Second)
 }
 
-type signingIntervalKey struct{}
+type latestSigningTimeKey struct{}
 
-// WithSigningInterval marks a request with the result of ClientClocks.RecordRequest.
-func WithSigningInterval(ctx context.Context, signed SigningInterval) context.Context {
-	return context.WithValue(ctx, signingIntervalKey{}, signed)
+// WithLatestSigningTime marks a request with the result of ClientClocks.RecordRequest.
+func WithLatestSigningTime(ctx context.Context, latestSigningTime time.Time) context.Context {
+	return context.WithValue(ctx, latestSigningTimeKey{}, latestSigningTime)
 }
 
-// IncludeForwardingDelay returns status with a Silence of at least the time since WithSigningInterval. The connection
+// IncludeForwardingDelay returns status with a Silence of at least the time since WithLatestSigningTime. The connection
 // of a load balancer does not show what delayed the request on its way there.
 //
-// If the request has certainly taken SilenceLimit to arrive, the silence counts from the earliest signing time. The
-// rounding of the dates would otherwise add up to 2 s to the timeout that its client needs (I10).
+// If the request has certainly taken SilenceLimit to arrive, the silence starts that much earlier, so that any write
+// that began after its signing overtakes it (I10). An earlier start would also count the client's own previous write.
 func IncludeForwardingDelay(ctx context.Context, status Status) Status {
-	if signed, isKnown := ctx.Value(signingIntervalKey{}).(SigningInterval); isKnown && ctx.Value(observerKey{}) != nil {
-		start := signed.Latest
-		if time.Since(start)-status.Silence >= SilenceLimit {
-			start = signed.Earliest
+	if signed, isKnown := ctx.Value(latestSigningTimeKey{}).(time.Time); isKnown && ctx.Value(observerKey{}) != nil {
+		signatureAge := time.Since(signed)
+		if signatureAge-status.Silence >= SilenceLimit {
+			signatureAge += SilenceLimit
 		}
-		status.Silence = max(status.Silence, time.Since(start))
+		status.Silence = max(status.Silence, signatureAge)
 	}
 	return status
 }

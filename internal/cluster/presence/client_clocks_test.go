@@ -25,26 +25,27 @@ func TestDelayIsMeasuredAgainstTheSameClient(t *testing.T) {
 			{clockWindow, "exact", 10 * time.Second, -time.Second},
 		} {
 			time.Sleep(step.idleTime)
-			if actual := time.Since(clocks.RecordRequest(step.clientName, time.Now().Round(0).Add(-step.signingAge), time.Now()).Latest); actual != step.expectedMinimum {
+			if actual := time.Since(clocks.RecordRequest(step.clientName, time.Now().Round(0).Add(-step.signingAge), time.Now())); actual != step.expectedMinimum {
 				t.Errorf("step %d: expected the minimum age %v, actual %v", index, step.expectedMinimum, actual)
 			}
 		}
 	})
 }
 
-func TestDelayedRequestCountsFromItsEarliestSigningTime(t *testing.T) {
+// The request is signed within the second of its date. A write is overtaken by another that began within Silence - SilenceLimit.
+func TestDelayedRequestIsOvertakenOnlyByWritesAfterItsSigning(t *testing.T) {
 	const millisecond = time.Millisecond
 	for _, test := range []struct{ headerDelay, bodyDelay, nodeDelay, expectedSilence time.Duration }{
 		{headerDelay: 1499 * millisecond, expectedSilence: 499 * millisecond},
-		{headerDelay: 1500 * millisecond, expectedSilence: 1500 * millisecond},
-		{bodyDelay: 3 * time.Second, expectedSilence: 3 * time.Second},
+		{headerDelay: 1500 * millisecond, expectedSilence: 500*millisecond + SilenceLimit},
+		{bodyDelay: 3 * time.Second, expectedSilence: 2*time.Second + SilenceLimit},
 		{headerDelay: 900 * millisecond, nodeDelay: 3 * time.Second, expectedSilence: 3 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			clocks, signingTime := NewClientClocks(), time.Now().Round(0)
 			clocks.RecordRequest("client", signingTime, time.Now())
 			time.Sleep(test.headerDelay)
-			ctx := WithSigningInterval(NewContext(t.Context(), new(proxyConnection)), clocks.RecordRequest("client", signingTime, time.Now()))
+			ctx := WithLatestSigningTime(NewContext(t.Context(), new(proxyConnection)), clocks.RecordRequest("client", signingTime, time.Now()))
 			time.Sleep(test.bodyDelay + test.nodeDelay)
 			if actual := IncludeForwardingDelay(ctx, Status{Silence: test.nodeDelay}).Silence; actual != test.expectedSilence {
 				t.Errorf("%+v: actual silence %v", test, actual)
