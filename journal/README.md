@@ -156,8 +156,8 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [admin-9](admin-9.md) | `init --format` formatted the mount point of an unmounted drive |
 | [admin-11](admin-11.md) | a drive that a recovery gave up returns |
 | [backups-1](backups-1.md) | a refreshed backup with a faulty `manifest-tail` |
-| [backups-2](backups-2.md) | a refreshed backup keeps the sets of an abandoned growth (open) |
-| [backups-4](backups-4.md) | a restore that overwrites files in place is not synced (open) |
+| [backups-2](backups-2.md) | a refreshed backup keeps the sets of an abandoned growth |
+| [backups-4](backups-4.md) | a restore that overwrites files in place is not synced |
 | [C1](C1.md) | a very slow node keeps its clients waiting (open) |
 | [C2](C2.md) | refusals took the cores of the admitted requests |
 | [C7](C7.md) | large pages escaped the memory limit and the limit on listings (C20 in part) |
@@ -179,6 +179,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [commits-1](commits-1.md) | a recovery gives up a whole index for one damaged write |
 | [commits-2](commits-2.md) | a renamed node cannot return to its former machine with the former cluster file |
 | [commits-2b](commits-2b.md) | a former machine takes its node from a running successor in a partition |
+| [commits-2c](commits-2c.md) | a former machine takes its node from a frozen successor (open) |
 | [commits-3](commits-3.md) | a rename is not recorded if the drives appear after the start |
 | [commits-4](commits-4.md) | a power loss brings back a sync mark of release 0.3.0 |
 | [commits-5](commits-5.md) | `recover --delete-lost` kept lost objects on nodes with several drives |
@@ -201,6 +202,9 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [core-5](core-5.md) | three regressions of the first upload decisions |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 and 0.3.1 cost |
 | [counters-1](counters-1.md) | six finds in plans, status and proxied writes |
+| [counters-4](counters-4.md) | `cluster wait` returned before moved shard files were deleted |
+| [counters-6](counters-6.md) | after a late response, a proxy's next write on that connection gets 503 |
+| [delays-1](delays-1.md) | a client's overwrite of its own PUT got 503 behind a load balancer |
 | [discards-1](discards-1.md) | partial rebuilds hid intact shard files |
 | [discards-2](discards-2.md) | a rebuild deleted an intact shard file after one failed write |
 | [discards-3](discards-3.md) | intermittent read errors counted as a bad sector |
@@ -238,6 +242,8 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [growth-12](growth-12.md) | a crash loop of the old nodes destroyed a set in its handoff |
 | [growth-14](growth-14.md) | a move deletes the parity shards of a download in progress |
 | [growth-15](growth-15.md) | a throttled copy restarts forever when a page outlasts the change log |
+| [histories-1](histories-1.md) | the proxy answers 400 when a node fails during a slow upload |
+| [histories-2](histories-2.md) | the collector deleted the salvaged payloads of a moved disk |
 | [history-1](history-1.md) | a write that the proxy gave up commits after a partition |
 | [history-2](history-2.md) | a completion waits 5 s for an unreachable node |
 | [interfaces-1](interfaces-1.md) | behind the nginx example, an abandoned write with a body replaces a later one |
@@ -276,6 +282,8 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [manual-4](manual-4.md) | a secret that was replaced before the upgrade returns with a restore |
 | [manual-5](manual-5.md) | `disk retire NODE` races with itself |
 | [manual-6](manual-6.md) | a recovery in a handoff empties a set whose old disks are intact |
+| [media-1](media-1.md) | a disk repeats a slow read error after the fault has passed |
+| [media-2](media-2.md) | a restart drops a backlog of damage reports while the scrub is slow |
 | [move-file-faults](move-file-faults.md) | Brief file faults during a move, and rebuilds without a pause |
 | [nginx-gzip](nginx-gzip.md) | the nginx example compresses HTML objects and weakens their ETags |
 | [objects-1](objects-1.md) | an abandoned PUT lands in a bucket that was created again |
@@ -287,6 +295,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [operations-2](operations-2.md) | a power loss shortly after a restore destroys the set |
 | [operations-3](operations-3.md) | a full cluster accepted a plan that moved nothing |
 | [operations-4](operations-4.md) | a change of `host` orphaned the node's state directory |
+| [operations-4b](operations-4b.md) | operations-4b and operations-4c: a renamed node did not find its state directory |
 | [operations-90](operations-90.md) | `--rejoined` and `--safe-to-stop` counted on disks that refuse commits |
 | [operator-1](operator-1.md) | listings stay frozen after a restore |
 | [operator-2](operator-2.md) | keys that a recovery deleted stay listed |
@@ -328,6 +337,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [rejoins-4](rejoins-4.md) | a node that gets its first address back refuses its own drives |
 | [rejoins-6](rejoins-6.md) | machines with late empty drives take the names of added nodes |
 | [relays-1](relays-1.md) | real clients' dates looked like delays |
+| [relays-4](relays-4.md) | behind a load balancer, a known client's write with a short timeout replaces a later one |
 | [renames-1](renames-1.md) | a node returned to its former machine while a handoff needed the newer one |
 | [requests-1](requests-1.md) | modification times that fall, stand still or hide an overwrite |
 | [requests-2](requests-2.md) | one node with a slow link delayed `ls` by 40 s |
@@ -339,6 +349,9 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [rewrites-1](rewrites-1.md) | six regressions and a gap of the write fixes |
 | [rewrites-2](rewrites-2.md) | behind the nginx example, an upload that outlasts its signature gets 403 |
 | [rewrites-5](rewrites-5.md) | a proxy that is cut off and paused after congestion delivers an abandoned write |
+| [runbooks-1](runbooks-1.md) | a machine brought the revocations of a restore drill into the original |
+| [runbooks-2](runbooks-2.md) | `--safe-to-stop` approved a stop that ended all PUTs |
+| [runbooks-3](runbooks-3.md) | four mistakes in the manual's procedures ended in misleading advice or none |
 | [S1](S1.md) | the private authority could sign any name |
 | [sectors-1](sectors-1.md) | a large PUT waited for hours for hung drives |
 | [sectors-3](sectors-3.md) | a salvage or a rebuild kept reading a slow bad sector |
@@ -408,7 +421,9 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [tables-6](tables-6.md) | no `ca.crt` covered the names of `server --s3-domains` |
 | [tables-7](tables-7.md) | mounting a drive that missed a start fails some writes |
 | [tables-8](tables-8.md) | a dead old machine blocks `recover` during a handoff |
-| [tentative-1](tentative-1.md) | three outages of one node after renames and swaps (open) |
+| [tentative-1](tentative-1.md) | a renamed node could not return to a former machine with the same address |
+| [tentative-2](tentative-2.md) | a blank drive took the id of a drive that had returned to its first path |
+| [tentative-3](tentative-3.md) | a renamed node kept refusing a blank drive that was mounted first |
 | [tools-1](tools-1.md) | `ls` jobs on a saturated link timed out together |
 | [tools-2](tools-2.md) | hedged reads took the proxy above `--memory` |
 | [tools-3](tools-3.md) | behind the HAProxy example, the request after a refused PUT fails |
@@ -418,6 +433,11 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [tools-7](tools-7.md) | a proxy panics after a cold start |
 | [tools-8](tools-8.md) | `ls` waited for a paused node after the others had answered 501 |
 | [tools-9](tools-9.md) | behind the nginx example, writes get 502 while a node is stopped |
+| [transfers-1](transfers-1.md) | behind HAProxy, a small PUT of boto3 that timed out replaces a later one |
+| [transfers-2](transfers-2.md) | a delayed batch delete removes the object of a later PUT |
+| [transfers-3](transfers-3.md) | queued PUTs of new keys get 503 behind a load balancer |
+| [transfers-4](transfers-4.md) | `mc mv` exits with 0 after refused deletes (open) |
+| [transfers-5](transfers-5.md) | `100 Continue` passes for the probe of a client |
 | [transient-faults](transient-faults.md) | Transient faults: the seeded test, and the audit of destructive calls |
 | [V1](V1.md) | the limiter misses the first bounds on fairness (open) |
 | [V2](V2.md) | an upload counted toward the limit before its body had arrived |
