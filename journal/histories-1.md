@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**What remains,** by reading. A client that itself stalls for 60 s gets `IncompleteBody` from the proxy, where a node answers `RequestTimeout`.
+**A client that itself stalls for 60 s** also got `IncompleteBody` from the proxy, where a node answers `RequestTimeout`, which SDKs retry. The proxy now answers the same.
+`TestStalledClientGetsRequestTimeout` fails without that. On real processes, a stalled PUT of 100 bytes got the old code before, and the new one after, in one run each. At 100 kB the node's own timeout had come first.

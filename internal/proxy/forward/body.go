@@ -114,8 +114,8 @@ func (b *requestBody) finish() {
 
 func (b *requestBody) recordResult(err error) {
 	if err != nil {
+		b.isBrokenOff.Store(!errors.Is(err, io.EOF) && !errors.Is(err, os.ErrDeadlineExceeded)) // A reader that sees hasFailed relies on it.
 		b.hasFailed.Store(!errors.Is(err, io.EOF))
-		b.isBrokenOff.Store(!errors.Is(err, io.EOF) && !errors.Is(err, os.ErrDeadlineExceeded))
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.hasEnded = true

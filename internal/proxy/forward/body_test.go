@@ -31,3 +31,16 @@ func TestTimeoutWhileABodyIsDiscardedIsNotTheFaultOfItsClient(t *testing.T) {
 		t.Errorf("expected the error of the node's connection, actual %v", err)
 	}
 }
+
+func TestStalledClientGetsRequestTimeout(t *testing.T) {
+	for readErr, expectedCode := range map[error]string{os.ErrDeadlineExceeded: "RequestTimeout", io.ErrUnexpectedEOF: "IncompleteBody"} {
+		for _, size := range []int64{1, maxBufferedBodyBytes + 1} {
+			request := httptest.NewRequest(http.MethodPut, "/bucket/key", iotest.ErrReader(readErr))
+			request.ContentLength = size
+			err := newTestForwarder(t, failingTransport{}, "http://node.invalid").Forward(httptest.NewRecorder(), request)
+			if failure, isClientFault := errors.AsType[*sigv4.Error](err); !isClientFault || failure.Code != expectedCode {
+				t.Errorf("size=%d, readErr=%v: expected %s, actual %v", size, readErr, expectedCode, err)
+			}
+		}
+	}
+}

@@ -120,7 +120,7 @@ func (s *clientStream) Read(buffer []byte) (int, error) {
 	case err == nil || errors.Is(err, io.EOF):
 		s.readErr = err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		s.readErr = errRequestTimeout
+		s.readErr = sigv4.ErrRequestTimeout
 	default:
 		s.readErr = fmt.Errorf("%w: %v", sigv4.ErrIncompleteBody, err)
 	}

@@ -32,6 +32,7 @@ var (
 	ErrExpired             = newForbidden("AccessDenied", "Request has expired.")
 	ErrPayloadHashMismatch = newBadRequest("XAmzContentSHA256Mismatch", "The SHA-256 of the request body does not match x-amz-content-sha256.")
 	ErrIncompleteBody      = newBadRequest("IncompleteBody", "The request body ended before its declared length.")
+	ErrRequestTimeout      = newBadRequest("RequestTimeout", "The request body was not received within the timeout.")
 )
 
 func newBadRequest(code, format string, args ...any) *Error {
