@@ -98,7 +98,7 @@ func TestRequestArrivesAsItWasSigned(t *testing.T) {
 	for _, target := range []string{"/bucket/a//b/../c%2Fd%20e+f?b=1;2&a", "/bucket/é|", "//key"} {
 		_, actual, err := exchangeText(t, proxy, "PUT "+target+" HTTP/1.1\r\nHost: bucket.localhost:1\r\nX-Amz-Meta-A: 1\r\nX-Amz-Meta-A: 2\r\n"+
 			"Connection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n4\r\nbody\r\n0\r\n\r\n")
-		if expected := "bucket.localhost:1 " + target + " map[Connection:[" + presence.HopConnection + "] X-Amz-Meta-A:[1 2]] [chunked] body\n"; err != nil || actual != expected {
+		if expected := "bucket.localhost:1 " + target + " map[Connection:[" + presence.HopConnection + "] Keep-Alive:[" + presence.HopKeepAlive + "] X-Amz-Meta-A:[1 2]] [chunked] body\n"; err != nil || actual != expected {
 			t.Errorf("expected %q, actual %q, error %v", expected, actual, err)
 		}
 	}

@@ -87,7 +87,9 @@ func TestTransparentLoadBalancerIsNotTakenForTheProxy(t *testing.T) {
 		node := newObservingNode(t, func(_ http.ResponseWriter, request *http.Request) {
 			presence.ProbeClient(request.Context())
 		})
-		editRequests(node, func(request *http.Request) { request.Header["Connection"] = connectionHeader }).Start()
+		editRequests(node, func(request *http.Request) {
+			request.Header["Connection"], request.Header["Keep-Alive"] = connectionHeader, []string{presence.HopKeepAlive}
+		}).Start()
 		client, err := net.Dial("tcp", node.Listener.Addr().String())
 		requireNoError(t, err)
 		_, err = fmt.Fprintf(client, "DELETE / HTTP/1.0\r\n%[2]s: %[1]s\r\n%[3]s: %[1]s 0\r\n%[4]s: %[1]s token\r\n\r\n",
@@ -97,6 +99,26 @@ func TestTransparentLoadBalancerIsNotTakenForTheProxy(t *testing.T) {
 		if requireNoError(t, errors.Join(err, client.Close())); !bytes.HasPrefix(response, []byte("HTTP/")) || bytes.Contains(response, []byte("applied")) {
 			t.Errorf("connectionHeader=%q: expected no token and no applied offset, actual %q", connectionHeader, response)
 		}
+	}
+}
+
+// nginx removes Keep-Alive even if it is configured to pass on Connection.
+func TestLoadBalancerThatPassesOnConnectionGetsNoToken(t *testing.T) {
+	hasApplied := make(chan bool, 1)
+	node := newObservingNode(t, func(writer http.ResponseWriter, _ *http.Request) {
+		hasApplied <- writer.Header()[presence.ProbeRelayHeader] != nil
+	})
+	editRequests(node, func(request *http.Request) {
+		translateAddress(request)
+		request.Header.Del("Keep-Alive")
+	}).Start()
+	_, client := connectRemoteClient(t, node)
+	_, err := io.WriteString(client, formatRequest(http.MethodPut, 0))
+	requireNoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(client), nil)
+	requireNoError(t, err)
+	if requireNoError(t, response.Body.Close()); response.StatusCode != http.StatusOK || <-hasApplied {
+		t.Errorf("expected status 200 from a node that has declined the relay, actual status %d", response.StatusCode)
 	}
 }
 
