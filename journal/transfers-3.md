@@ -16,3 +16,4 @@
 **Cost.** The limit of 6.6 MiB for each disk is unchanged, but a set now reaches it at about 2,900 keys a second, instead of 14,400.
 
 **Remains.** As in [objects-2](objects-2.md), a set that takes over 900,000 keys while one request waits still refuses it. For a delay of 3 minutes, that is 5,000 keys a second.
+`TestKnownBugBusySetReportsANewKeyAsWrittenDuringALongForwardingDelay` is expected to fail: at 6,000 keys a second, a disk's table reports a new key as written 153 s ago. It does not run a gateway.

@@ -116,14 +116,19 @@ func TestForgottenWritesDoNotOvertakeOtherKeys(t *testing.T) {
 func TestNewKeyStaysIdleForTheLongestForwardingDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const delay, keysPerSecond = 3 * time.Minute, 3000
-		var table reservationTable
-		table.reset(0)
-		for index := range int(delay.Seconds()) * keysPerSecond {
-			if table.reserve(record.Key(fmt.Sprint(index)), diskapi.Proposal{RequestID: 1}, 0); index%keysPerSecond == 0 {
-				time.Sleep(time.Second)
-			}
-		}
-		prior := table.reserve("new", diskapi.Proposal{RequestID: 2, AgeMillis: math.MaxUint32}, 0)
-		requireEqual(t, "idle time of a key that was never written", table.getIdleMillis(prior), uint32(delay.Milliseconds()))
+		requireEqual(t, "idle time of a key that was never written", measureNewKeyIdleTime(delay, keysPerSecond), delay)
 	})
+}
+
+// measureNewKeyIdleTime returns the idle time of a key that was never written, after a new table has taken other keys for duration.
+func measureNewKeyIdleTime(duration time.Duration, keysPerSecond int) time.Duration {
+	var table reservationTable
+	table.reset(0)
+	for index := range int(duration.Seconds()) * keysPerSecond {
+		if table.reserve(record.Key(fmt.Sprint(index)), diskapi.Proposal{RequestID: 1}, 0); index%keysPerSecond == 0 {
+			time.Sleep(time.Second)
+		}
+	}
+	prior := table.reserve("new", diskapi.Proposal{RequestID: 2, AgeMillis: math.MaxUint32}, 0)
+	return time.Duration(table.getIdleMillis(prior)) * time.Millisecond
 }
