@@ -36,7 +36,7 @@ One run across NAT in which no probe was relayed got 503 for 3 of 800 contended 
 
 No probe was relayed there, and 173 of 600 keys were lost. The wrong guess was that without TLS a node cannot tell NAT from a load balancer that parses HTTP. The `Connection` header of [probes-2b](probes-1.md) tells them apart,
 so the node now relays if that arrives unchanged and without `X-Forwarded-For`. The case `plain across NAT` of `TestProbeOfTheNodeReachesARemoteClient` fails without the fix. The script held in 3 of 3 runs, with 0 of 600.
-By reading, a load balancer that copies `Connection` against RFC 9110, and adds no `X-Forwarded-For`, now gets the token, and fails that write.
+A load balancer that copies `Connection` against RFC 9110, and adds no `X-Forwarded-For`, then got the token ([delays-2](delays-2.md)).
 
 ## ordering-6c (open): behind a load balancer that parses HTTP
 
@@ -46,6 +46,25 @@ A write is safe only if its client was open after the reservation, or if no othe
 
 - It can ask with a 1xx response at most, and HTTP/1.1 has no way back on that connection. A second request may reach another node. Waiting for a close instead fails if the proxy is paused, and delays each contended write.
 - It cannot bound the time since the proxy's probe, because it does not see how long the load balancer held the request ([L6](L6.md)). The failed try above therefore would not be safe here, even with its refusals.
+
+**Three failed tries** gave such a write no tolerance. The node knows it by a relay offer that it has to decline.
+
+1. The node adds 500 ms to the silence.
+2. The proxy also waits 30 ms before the write, and reports no silence, so that the client's previous write is older than the error of the kernel's ticks.
+3. As 2, but the node adds the 500 ms only after its reservation, so that an overtaken write waits for a successor and gets 200. This is the commit "presence: try no tolerance for a write whose probe is not relayed".
+
+Remote clients then wrote one key through a proxy and HAProxy, with three attempts for each PUT. Each cell is one run of 10 s on a loaded machine.
+
+| | unchanged | 1 | 2 | 3 |
+| --- | --- | --- | --- | --- |
+| keys that the script lost, of 600 | 148, 157 | 0, 0 | 0, 0 | 0 |
+| one writer: 503s, of all requests | 0 of 789 | 65 of 151 | 0 of 172 | 0 of 143 |
+| its median latency | 12 ms | 66 ms | 55 ms | 62 ms |
+| eight writers of 20 kB: 503s, of all requests | 0 of 1,322 | 252 of 474 | 359 of 859 | 32 of 136 |
+| their PUTs that failed three times | 0 | 38 | 46 | 0 |
+
+The third looked usable, but in 35 s, 5 of 569 PUTs of eight writers failed three times, and so did 5 of 645 of 32 writers, whose median was 2.3 s. It also cures only the script: with HAProxy descheduled
+for 100 ms instead of the nodes, it lost 98 and 102 of 200 keys, and the unchanged code 99. None was kept.
 
 A fix needs a new exchange through the cluster between the two phases of a write. That was not built.
 By reading, the bug also remains with TLS for a write that the proxy has moved to another connection after its first probe, and for one whose response has begun.

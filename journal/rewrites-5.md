@@ -33,5 +33,10 @@ In one run each with 14 kB bodies, the script of ordering-2 (a long queue) got 5
 
 **rewrites-5b (open).** The script `rewrites/5b` runs the first case through the nginx example. It drops the last byte once, and a route's `rto_min` stands for the congestion.
 The abandoned PUT replaced an acknowledged one in 2 of 2 runs, and not in one run without the pause. It is an expected failure. The second case was not run.
-No fix was built. The node could count nginx's whole request time as silence, but would then refuse every slow upload of a key that is written meanwhile.
 Two first versions of the script held, because they dropped an earlier byte: the proxy sends the last byte of every write to its socket alone.
+
+**Failed try for rewrites-5b.** The node counted nginx's whole request time as the silence of a proxied write (the commit "presence: try the buffering time of a load balancer as silence"). The script then held in 2 of 2 runs.
+But while another client wrote the key every 2.3 s, an upload of 3 s got 503 in 16 of 16 attempts, without any fault. With a write every 5 s, it did in 8 of 16. The unchanged code refused none of these 32. It was not kept.
+
+nginx reports one duration, which is the same for a slow body and for a late last byte. The proxy cannot add the time of its probe, because its header has left by then. Only dropping the tolerance
+of 500 ms would not help, by reading: the other write is seconds older than the request's arrival at the node.
