@@ -188,3 +188,30 @@ func TestRefusedBlankDriveServesOnceAnotherDriveProvesTheRename(t *testing.T) {
 		s.waitUntilReady(m)
 	})
 }
+
+// One drive is not mounted while the node has its second name, so its table has the first.
+func TestDriveThatMissedARenameServesOnceTheNodeHasItsFirstNameAgain(t *testing.T) {
+	runMoveScript(t, newQuietScenario(topology{nodeCount: 4, disksPerNode: 2, setSize: 4, parity: 1}), func(s *moveScript) {
+		s.startSplit()
+		s.waitUntilMoved()
+		m := s.machines[renamedNode]
+		former := s.getPlacement(0).Nodes[renamedNode]
+		s.crashMachines(m)
+		m.name = "successor"
+		s.requireNoError(m.storage.Rename(m.paths[1], "/unmounted"))
+		s.startAll()
+		s.getProcess(renamedNode).Moves.RecordRename(context.Background(), layout.Member{Name: m.name})
+		time.Sleep(20 * time.Second)
+
+		s.kill(m) // A crash would undo the rename of the directory.
+		m.name = former.Name
+		s.requireNoError(m.storage.Rename("/unmounted", m.paths[1]))
+		s.startAll()
+		time.Sleep(20 * time.Second)
+		s.expectError(s.getProcess(renamedNode).Disks.DescribeDrive(1).Err, disk.ErrRefused)
+		s.getProcess(renamedNode).Moves.RecordRename(context.Background(), former)
+		time.Sleep(30 * time.Second)
+		s.requireNoError(s.getProcess(renamedNode).Disks.DescribeDrive(1).Err)
+		s.waitUntilReady(m)
+	})
+}
