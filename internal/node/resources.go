@@ -15,6 +15,7 @@ import (
 
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk"
+	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/system/atomicfile"
 )
 
@@ -79,31 +80,54 @@ func getOpenFileBudget(options *Options) (openFileBudget, error) {
 	return budget, err
 }
 
-// adoptFormerStateDirectory renames the state directory that the node had under another name, such as that of a former host.
-// That directory has this node's owner record, or belongs to no node of the cluster file and has the mount record of one of this node's disk paths.
-// The nodes of other clusters on the machine, such as a restored copy, have other paths.
-func (s *server) adoptFormerStateDirectory() error {
-	if _, err := os.Lstat(s.StateDirectory); !errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+// listOtherStateDirectories returns the state directories of all other names on this machine.
+func (s *server) listOtherStateDirectories() (paths []string) {
 	parent := filepath.Dir(s.StateDirectory)
 	entries, _ := os.ReadDir(parent) // It is absent at the first start, and getStateDirectory reports any other error.
-	var candidates []string
 	for _, entry := range entries {
-		candidate := filepath.Join(parent, entry.Name())
-		isListed := slices.ContainsFunc(s.Cluster.Nodes, func(listed config.Node) bool { return listed.Name == entry.Name() })
-		if s.isOwnerOf(candidate) || !isListed && slices.ContainsFunc(s.Cluster.Nodes[s.Index].Disks, func(diskPath string) bool {
+		if entry.Name() != filepath.Base(s.StateDirectory) {
+			paths = append(paths, filepath.Join(parent, entry.Name()))
+		}
+	}
+	return paths
+}
+
+// adoptFormerStateDirectory renames the state directory that the node had under another name, such as that of a former host.
+// That directory has the mount record of one of this node's disk paths, which a restored copy on the machine does not share.
+// It has this node's owner record, or else belongs to no node of the cluster file. Only the first kind replaces an existing
+// directory, and only one without an owner record, which is empty or was left by an earlier release.
+func (s *server) adoptFormerStateDirectory() error {
+	if _, err := os.Lstat(filepath.Join(s.StateDirectory, ownerFileName)); !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	_, err := os.Lstat(s.StateDirectory)
+	exists := err == nil
+	var candidates, unlisted []string
+	for _, candidate := range s.listOtherStateDirectories() {
+		hasMountRecord := slices.ContainsFunc(s.Cluster.Nodes[s.Index].Disks, func(diskPath string) bool {
 			_, err := os.Stat(disk.GetMountRecordPath(candidate, diskPath))
 			return err == nil
-		}) {
+		})
+		isListed := slices.ContainsFunc(s.Cluster.Nodes, func(listed config.Node) bool { return listed.Name == filepath.Base(candidate) })
+		if hasMountRecord && s.isOwnerOf(candidate) {
 			candidates = append(candidates, candidate)
+		} else if hasMountRecord && !isListed {
+			unlisted = append(unlisted, candidate)
 		}
+	}
+	if len(candidates) == 0 && !exists {
+		candidates = unlisted
 	}
 	if len(candidates) == 0 {
 		return nil
 	} else if len(candidates) > 1 {
-		return fmt.Errorf("the state directories %s all have records of this node's paths; rename the one that the node used last to %s, or create that directory if it used none",
+		return fmt.Errorf("the state directories %s all have records of this node's paths; rename the one that the node used last to %s, or move them all elsewhere if it used none",
 			strings.Join(candidates, ", "), s.StateDirectory)
+	}
+	if exists && os.Remove(s.StateDirectory) != nil {
+		if err := os.Rename(s.StateDirectory, filepath.Join(candidates[0], "replaced-"+filepath.Base(s.StateDirectory))); err != nil {
+			return fmt.Errorf("replace the outdated state directory with %s, which the node used last: %w", candidates[0], err)
+		}
 	}
 	// A power loss may undo this, and the next start then repeats it.
 	if err := os.Rename(candidates[0], s.StateDirectory); err != nil {
@@ -113,8 +137,45 @@ func (s *server) adoptFormerStateDirectory() error {
 	return nil
 }
 
+// inheritRevocations handles the other directories with this node's owner record. Each is the node's own from before its name
+// and disk paths changed together, or that of a drill or its original with the same cache directory. Nothing tells which, so
+// they stay as they are. A new directory gets a copy of their revocations, and a storage node whose directory lacks some does not start.
+func (s *server) inheritRevocations() error {
+	entries, _ := os.ReadDir(s.StateDirectory) // getStateDirectory reports any error.
+	path := filepath.Join(s.StateDirectory, revocationFileName)
+	var sourcePaths []string
+	for _, directory := range s.listOtherStateDirectories() {
+		if s.isOwnerOf(directory) {
+			sourcePaths = append(sourcePaths, filepath.Join(directory, revocationFileName))
+		}
+	}
+	if len(entries) == 0 {
+		var newest []byte
+		for _, sourcePath := range sourcePaths {
+			if content, err := os.ReadFile(sourcePath); err == nil && (newest == nil || accesskey.LacksRevocations(newest, content)) {
+				newest = content
+			}
+		}
+		if newest == nil {
+			return nil
+		}
+		if err := errors.Join(os.MkdirAll(s.StateDirectory, 0o700), atomicfile.Replace(path, newest, 0o600)); err != nil {
+			return fmt.Errorf("copy the revocations of the node's former name: %w", err)
+		}
+		s.Logger.Info("copied the revocations of the node's former name", "former_paths", sourcePaths, "path", path)
+	}
+	current, _ := os.ReadFile(path) // A node ignores a revocation file that it cannot read.
+	for _, sourcePath := range sourcePaths {
+		if content, _ := os.ReadFile(sourcePath); len(s.Cluster.Nodes[s.Index].Disks) > 0 && accesskey.LacksRevocations(current, content) {
+			return fmt.Errorf("%s has revocations or rotations of access keys that %s lacks, and both belong to this node; "+
+				"if a restore drill used one of the two directories, delete that one; otherwise move the first file over the second", sourcePath, path)
+		}
+	}
+	return nil
+}
+
 // formatOwnerRecord identifies the node whatever its name and disk paths are.
-// A restored copy on the same machine has the same cluster id and index, but another cache directory.
+// A restored copy on the same machine has the same cluster id and index, and should have another cache directory.
 func (s *server) formatOwnerRecord() string {
 	return s.formatOwnerPrefix() + s.Cluster.Nodes[s.Index].CacheDir + "\n"
 }
@@ -152,13 +213,15 @@ func (s *server) openStateDirectory() error {
 	if err := s.adoptFormerStateDirectory(); err != nil {
 		return err
 	}
+	if err := s.inheritRevocations(); err != nil {
+		return err
+	}
 	if selected := s.getStateDirectory(); selected != s.StateDirectory {
 		s.StateDirectory = selected // Its path does not depend on the node's name.
 	} else if !s.isOwnerOf(selected) {
 		if err := s.disableForeignRevocations(); err != nil {
-			return err
-		}
-		if err := atomicfile.Replace(filepath.Join(selected, ownerFileName), []byte(s.formatOwnerRecord()), 0o600); err != nil {
+			s.StateDirectory = s.selectFallbackStateDirectory(err)
+		} else if err := atomicfile.Replace(filepath.Join(selected, ownerFileName), []byte(s.formatOwnerRecord()), 0o600); err != nil {
 			s.Logger.Warn("cannot record the node of the state directory, so rename that directory if the node's name changes", "path", s.StateDirectory, "error", err)
 		}
 	}
@@ -168,10 +231,10 @@ func (s *server) openStateDirectory() error {
 // getStateDirectory returns where the node records its drives' mount points and revoked access keys. The cache
 // directory serves if Options.StateDirectory cannot be created, or is empty and either read-only or new to a node with such records.
 func (s *server) getStateDirectory() string {
-	fallback, err := filepath.Join(s.Cluster.Nodes[s.Index].CacheDir, "state"), os.MkdirAll(s.StateDirectory, 0o700)
+	err := os.MkdirAll(s.StateDirectory, 0o700)
 	// Records that either directory already has must stay in force.
 	if entries, _ := os.ReadDir(s.StateDirectory); err == nil && len(entries) == 0 {
-		if entries, _ = os.ReadDir(fallback); len(entries) > 0 {
+		if entries, _ = os.ReadDir(s.getFallbackStateDirectory()); len(entries) > 0 {
 			err = fmt.Errorf("%s is empty", s.StateDirectory)
 		} else {
 			err = unix.Access(s.StateDirectory, unix.W_OK)
@@ -180,6 +243,16 @@ func (s *server) getStateDirectory() string {
 	if err == nil {
 		return s.StateDirectory
 	}
-	s.Logger.Warn("the node keeps its state in its cache directory; keep that subdirectory in a restore, or move its files to a writable state directory", "path", fallback, "error", err)
+	return s.selectFallbackStateDirectory(err)
+}
+
+func (s *server) getFallbackStateDirectory() string {
+	return filepath.Join(s.Cluster.Nodes[s.Index].CacheDir, "state")
+}
+
+// selectFallbackStateDirectory returns getFallbackStateDirectory, and logs the cause.
+func (s *server) selectFallbackStateDirectory(cause error) string {
+	fallback := s.getFallbackStateDirectory()
+	s.Logger.Warn("the node keeps its state in its cache directory; keep that subdirectory in a restore, or move its files to a writable state directory", "path", fallback, "error", cause)
 	return fallback
 }

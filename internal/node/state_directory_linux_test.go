@@ -30,3 +30,18 @@ func TestOnlyAnEmptyReadOnlyStateDirectoryIsBypassed(t *testing.T) {
 		}
 	})
 }
+
+func TestRenumberedGatewayStartsWithAReadOnlyStateDirectory(t *testing.T) {
+	mounttest.RunInNamespace(t, func(t *testing.T) {
+		for _, hasRevocations := range []bool{false, true} {
+			parent, gateway := t.TempDir(), config.Node{Name: "gateway", CacheDir: "/cache"}
+			if path := openRevocationFile(t, parent, 1, config.Node{Name: "deleted"}, gateway); hasRevocations {
+				writeFile(t, path, oneRevocation)
+			}
+			mounttest.Mount(t, parent, "--bind", "--read-only", parent)
+			if actual := openRevocationFile(t, parent, 0, gateway); actual != "/cache/state/revocations.json" {
+				t.Errorf("hasRevocations=%t: expected a file in the cache directory, actual %s", hasRevocations, actual)
+			}
+		}
+	})
+}

@@ -172,3 +172,100 @@ func TestKnownBugReplacementMachineAppliesTheRevocationsOfADrill(t *testing.T) {
 	}
 	knownbug.ReportOutcome(t, "runbooks-1", violation)
 }
+
+// startOnDisk starts node 0 with the cache directory /cache, records its disk, and returns the path of its revocation file.
+func startOnDisk(t *testing.T, parent, name, diskPath string) (string, error) {
+	s := server{Options: Options{
+		Cluster: &config.Cluster{Nodes: []config.Node{{Name: name, CacheDir: "/cache", Disks: []string{diskPath}}}},
+		Logger:  slog.New(slog.DiscardHandler), StateDirectory: filepath.Join(parent, name),
+	}}
+	if err := s.openStateDirectory(); err != nil {
+		return "", err
+	}
+	writeFile(t, disk.GetMountRecordPath(s.StateDirectory, diskPath), "")
+	return filepath.Join(s.StateDirectory, revocationFileName), nil
+}
+
+func writeFile(t *testing.T, path, content string) {
+	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// checkRevocations returns the result of startOnDisk, which must have the expected content.
+func checkRevocations(t *testing.T, parent, name, diskPath, expected string) string {
+	t.Helper()
+	path, err := startOnDisk(t, parent, name, diskPath)
+	if actual, _ := os.ReadFile(path); err != nil || string(actual) != expected {
+		t.Fatalf("node %s: expected the revocations %q, actual %q, error %v", name, expected, actual, err)
+	}
+	return path
+}
+
+const oneRevocation, twoRevocations = `{"a":{"revoked":true}}`, `{"a":{"revoked":true},"b":{"revoked":true}}`
+
+func TestDrillWithTheSameCacheDirectoryLeavesTheStateOfTheOriginal(t *testing.T) {
+	parent := t.TempDir()
+	original := checkRevocations(t, parent, "original", "/disk", "")
+	writeFile(t, original, oneRevocation)
+	drill := checkRevocations(t, parent, "drill", "/restored", oneRevocation)
+	checkRevocations(t, parent, "original", "/disk", oneRevocation)
+
+	writeFile(t, drill, twoRevocations)
+	checkRevocations(t, parent, "drill", "/restored", twoRevocations)
+	if _, err := startOnDisk(t, parent, "original", "/disk"); err == nil || !strings.Contains(err.Error(), drill) || !strings.Contains(err.Error(), original) {
+		t.Errorf("expected an error that names both files, actual %v", err)
+	}
+	if err := os.RemoveAll(filepath.Dir(drill)); err != nil {
+		t.Fatal(err)
+	}
+	checkRevocations(t, parent, "original", "/disk", oneRevocation)
+}
+
+func TestRevocationsOutlastRepeatedChangesOfNameAndDiskPaths(t *testing.T) {
+	for _, names := range [][]string{{"a", "b"}, {"b", "a"}} {
+		parent := t.TempDir()
+		writeFile(t, checkRevocations(t, parent, names[0], "/first", ""), oneRevocation)
+		writeFile(t, checkRevocations(t, parent, names[1], "/second", oneRevocation), twoRevocations)
+		checkRevocations(t, parent, "c", "/third", twoRevocations)
+		checkRevocations(t, parent, "d", "/third", twoRevocations)
+	}
+}
+
+func TestUpgradeDoesNotApplyTheRevocationsOfItsDrill(t *testing.T) {
+	parent := t.TempDir()
+	original := filepath.Join(parent, "original", revocationFileName)
+	writeFile(t, original, oneRevocation)
+	writeFile(t, checkRevocations(t, parent, "drill", "/restored", ""), twoRevocations)
+	_, err := startOnDisk(t, parent, "original", "/disk")
+	if actual, _ := os.ReadFile(original); err == nil || string(actual) != oneRevocation {
+		t.Errorf("expected a refusal and an unchanged file, actual %q, error %v", actual, err)
+	}
+}
+
+func TestDirectoryWithoutOwnerRecordDoesNotHideTheLastOne(t *testing.T) {
+	for _, isEmpty := range []bool{false, true} {
+		parent := t.TempDir()
+		writeFile(t, checkRevocations(t, parent, "last", "/disk", ""), twoRevocations)
+		if err := os.Mkdir(filepath.Join(parent, "first"), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		if !isEmpty {
+			writeFile(t, filepath.Join(parent, "first", revocationFileName), oneRevocation)
+			writeFile(t, disk.GetMountRecordPath(filepath.Join(parent, "first"), "/disk"), "")
+		}
+		checkRevocations(t, parent, "first", "/disk", twoRevocations)
+		checkRevocations(t, parent, "next", "/disk", twoRevocations)
+	}
+}
+
+// Nothing tells this directory from that of an added node at its upgrade, whose revocations must stay in force.
+func TestKnownBugAddedMachineAppliesTheRevocationsOfADrillByAnEarlierRelease(t *testing.T) {
+	parent := t.TempDir()
+	writeFile(t, filepath.Join(parent, "drill", revocationFileName), oneRevocation)
+	var violation error
+	if _, err := os.Stat(openRevocationFile(t, parent, 1, config.Node{Name: "first"}, config.Node{Name: "drill", Disks: []string{"/disk"}, IsAdded: true})); err == nil {
+		violation = errors.New("the node has kept the revocations of the drill")
+	}
+	knownbug.ReportOutcome(t, "owners-6", violation)
+}
