@@ -103,7 +103,8 @@ func (c *Cluster) CheckMembership(index layout.NodeIndex) error {
 		switch {
 		case member.Name == "":
 		case isSameNode != (position == int(index)):
-			return fmt.Errorf("%s is node %d in the cluster file, but the cluster added %s as node %d: restore the order of the [[nodes]] entries, and keep those of removed nodes",
+			return fmt.Errorf("%s is node %d in the cluster file, but the cluster added %s as node %d: restore the order of the [[nodes]] entries, and keep those of removed nodes; "+
+				"if the order is right and a machine has taken the host of an added node, give every node a name that no node has had",
 				listed.Name, index, member.Name, position)
 		case isSameNode && len(member.Drives) != len(listed.Disks):
 			return fmt.Errorf("%s has %d disks in the cluster file, but was added with %d: restore its entry", listed.Name, len(listed.Disks), len(member.Drives))
