@@ -12,7 +12,8 @@
 The second counted from the earliest time that fits. It lost 1 of 797, but refused a client's overwrite of its own key ([delays-1](delays-1.md)).
 
 **Tests.** `TestDelayedRequestIsOvertakenOnlyByWritesAfterItsSigning`. The script now uses the short timeout by default. It lost 2 of 321 in three runs, which end at their first loss, so it stays an expected failure.
-With a timeout of 2 s it lost 0 of 598 in three runs.
+The script `relays/4b`, whose PUTs arrive at least 3 s late, must hold; under the second try it lost 1 of 629, which was not traced.
+With a timeout of 2 s the first script lost 0 of 598 in three runs.
 
 **Cost,** by reading. For a client that could already get 503 because its dates look late, that applies to writes of its key in 500 ms more.
 

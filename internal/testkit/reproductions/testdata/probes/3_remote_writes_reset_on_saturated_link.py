@@ -39,7 +39,7 @@ def main():
         statuses = collections.Counter(response.status for response in responses)
         print(statuses, re.search(r"dropped \d+", statistics)[0], collections.Counter(re.sub(rb"\d+|.*<Message>|</Message>.*", b"", response.body, flags=re.DOTALL) for response in responses if response.status != 200))
         if "--bursts" in sys.argv:
-            return any(response.status != 200 and b"The request was delayed" not in response.body for response in responses)
+            return statuses[200] < 0.9 * len(responses) or any(response.status != 200 and b"The request was delayed" not in response.body for response in responses)
         return statuses[200] < 0.99 * len(responses)
 
 
