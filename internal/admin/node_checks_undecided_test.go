@@ -50,3 +50,17 @@ func TestStopThatWouldEndAllPutsIsNotSafe(t *testing.T) {
 		}
 	}
 }
+
+// A healing disk can refuse new objects without being full, because its rebuild needs its free space.
+func TestStopThatWouldLeavePutsToAHealingDiskIsNotSafe(t *testing.T) {
+	status := &Status{SetSize: 7, Parity: 2}
+	for _, state := range []DiskState{DiskHealthy, DiskHealing} {
+		set := &SetStatus{Disks: []DiskStatus{{Node: "stopped", State: DiskHealthy}, {State: DiskHealthy, IsFull: true}, {State: state}}}
+		for range 4 {
+			set.Disks = append(set.Disks, DiskStatus{State: DiskHealthy})
+		}
+		if err := status.checkRemainingDisks(set, nil, []string{"stopped"}); (err == nil) != (state == DiskHealthy) {
+			t.Errorf("state=%s: error=%v", state, err)
+		}
+	}
+}
