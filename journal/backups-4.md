@@ -18,4 +18,4 @@ The sync precedes the open, because a kill after the open would leave neither si
 **Tests.** The cases `in_place` and `only_shard_files` of `TestRestoredFilesSurviveAPowerLossAfterTheOpen`, on real ext4, fail without the fix. `TestOwnFilesDoNotCountAsCopied` covers an ordinary restart. The script and that of operations-2 held in 3 of 3 runs each.
 
 **Cost** (by reading). An open reads the attributes of its index files and of 256 directories. It syncs needlessly if Pebble has started a new manifest during the last boot, which it does at 1 MiB, or if a killed disk changed shard files long after its last index write.
-A shard file that is overwritten in place, with no other change, is not noticed: that would need the attributes of every shard file. Such files never change, so this is no restore, but at most a repair by hand, which needs a `sync`.
+A shard file that is overwritten in place, with no other change, is not noticed: that would need the attributes of every shard file. Such files never change, so this is no restore, but at most a repair by hand, which needs a `sync`. [capacity-3](capacity-3.md) covers it for a disk that is a whole file system.

@@ -16,6 +16,12 @@ const ownChangeMargin = time.Second
 func (d *Disk) syncOverwrittenFiles(names []string) error {
 	// Each open replaces the manifest marker, so any return to an earlier boot has to create that file again.
 	if d.fileSystem.IsSimulated() || d.wasOpenedHere(names) && !d.hasChangesAfterLastWrite(names) {
+		// A shard file that was overwritten in place leaves no such sign. Without one, a failure is no reason to stay offline.
+		if !d.IsReopened() && !d.options.isPreview {
+			if err := d.fileSystem.SyncDedicatedFileSystem(); err != nil {
+				d.logger.Warn("cannot sync the drive, so files that another program has just written may not be durable", "error", err)
+			}
+		}
 		return nil
 	}
 	return d.syncAllFiles()

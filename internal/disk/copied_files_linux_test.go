@@ -119,6 +119,40 @@ func TestRestoredFilesSurviveAPowerLossAfterTheOpen(t *testing.T) {
 	}
 }
 
+func TestShardFileRestoredInPlaceSurvivesAPowerLoss(t *testing.T) {
+	mounttest.RunInNamespace(t, func(t *testing.T) { requireEqual(t, "segment", readAfterInPlaceRestore(t, ""), "data") })
+}
+
+// readAfterInPlaceRestore overwrites a shard file of a stopped disk in subdirectory of an ext4, starts the disk, cuts the
+// power and returns the segment. No directory and no index file shows the write.
+func readAfterInPlaceRestore(t *testing.T, subdirectory string) string {
+	path := t.TempDir()
+	volume := mounttest.MountExt4(t, path, testVolumeBytes, 8192)
+	f := newHostFixture(t, vfs.Default, filepath.Join(path, subdirectory))
+	f.openHost()
+	f.startVoting()
+	written := newWrite("key", record.KindObject, 1)
+	f.requireSuccess(f.tryWriteLargeObject(written))
+	shardPath := f.getDisk().shards.getPath(0, written.getID(), 0)
+	f.restart()
+	f.closeHost()
+
+	shardFile, err := os.OpenFile(shardPath, os.O_WRONLY|os.O_TRUNC, 0)
+	f.requireSuccess(errors.Join(err, shardFile.Sync(), shardFile.Close()))
+	shardFile, err = os.OpenFile(shardPath, os.O_WRONLY, 0)
+	f.requireSuccess(err)
+	_, err = shardFile.WriteString("data")
+	f.requireSuccess(errors.Join(err, shardFile.Close()))
+	f.restart()
+
+	survivorPath := cutPower(t, path, volume)
+	f.closeHost()
+	f.options.Paths = []string{filepath.Join(survivorPath, subdirectory)}
+	f.restart()
+	defer f.closeHost()
+	return f.readSegment(written, 0)
+}
+
 // A sync of a shared file system would delay each start by the writeback of other programs.
 func TestOwnFilesDoNotCountAsCopied(t *testing.T) {
 	f := newHostFixture(t, vfs.Default, filepath.Join(t.TempDir(), "disk"))

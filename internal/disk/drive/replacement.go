@@ -26,7 +26,11 @@ func UnescapeMountPoint(field string) string {
 }
 
 // Mount is a mounted file system. The zero value is an unknown one.
-type Mount struct{ point, device string }
+type Mount struct {
+	point, device string
+	// isWhole is false for a bind mount of a subdirectory.
+	isWhole bool
+}
 
 // Replaces reports whether m is another device than earlier. The parent file system of an unmounted drive is not.
 func (m Mount) Replaces(earlier Mount) bool {
@@ -56,7 +60,7 @@ func (f *FS) FindRootMount() (found Mount) {
 	for _, mount := range mounts {
 		point := strings.TrimSuffix(UnescapeMountPoint(mount.MountPoint), "/") + "/"
 		if strings.HasPrefix(*root+"/", point) && len(point) >= len(found.point) {
-			found = Mount{point, mount.MajorMinorVer}
+			found = Mount{point, mount.MajorMinorVer, mount.Root == "/"}
 		}
 	}
 	return found

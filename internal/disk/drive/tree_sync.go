@@ -39,6 +39,14 @@ func (f *FS) SyncEntries(directory string, names ...string) error {
 	return err
 }
 
+// SyncDedicatedFileSystem syncs the file system of Root if Root is all of it, so that no other program's writes can delay that.
+func (f *FS) SyncDedicatedFileSystem() error {
+	if mount := f.FindRootMount(); !mount.isWhole || mount.point != *f.resolvedRoot.Load()+"/" {
+		return nil
+	}
+	return f.runOnOpenFile(f.Root, syncFileSystem)
+}
+
 func (f *FS) syncEachEntry(directory string, names []string) error {
 	paths := []string{directory, filepath.Dir(directory)}
 	addPath := func(path string, entry fs.DirEntry, err error) error {
