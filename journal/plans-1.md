@@ -20,4 +20,4 @@ The size was still 0 if the handoff had ended, every copy was unreachable, and n
 
 **Test.** `TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys` fails without the fix.
 
-**Cost.** A plan reads those records. A disk deletes its foreign keys in order, so one that has begun overstates the data, at most by the factor of the split.
+**Cost.** A plan reads those records. [capacity-4](capacity-4.md) corrects the estimate of a disk that has begun to delete.

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,14 +42,24 @@ func (d *Disk) EndHandoff(ctx context.Context, child layout.SetIndex) error {
 	return err
 }
 
+// dropProgress says that the disk has no foreign key before next, and ownCount records.
+type dropProgress struct {
+	next     record.Key
+	ownCount int
+}
+
 // EstimateStoredShare returns the share of all keys that the disk stores, its foreign keys included, from a sample of its objects.
 func (d *Disk) EstimateStoredShare() (float64, error) {
 	const sampleSize = 1024
-	state := d.view.Load().state
-	sample, _, err := d.listRecords(record.Key(record.SpaceObject), record.Key(record.SpaceObject+1), sampleSize, func(record.Key) bool { return true })
+	current, progress := d.view.Load(), cmp.Or(d.dropProgress.Load(), &dropProgress{})
+	start := max(record.Key(record.SpaceObject), progress.next)
+	sample, _, err := d.listRecords(start, record.Key(record.SpaceObject+1), sampleSize, func(record.Key) bool { return true })
 	sampledCount := len(sample)
-	ownCount := len(slices.DeleteFunc(sample, func(change diskapi.Change) bool { return d.isForeign(state, change.Key) }))
-	return min(state.Handoff.Hashes.GetShare()*float64(sampledCount+1)/float64(ownCount+1), 1), err
+	ownCount := len(slices.DeleteFunc(sample, func(change diskapi.Change) bool { return d.isForeign(current.state, change.Key) }))
+	// The sample stands only for the records that DropForeignKeys has yet to visit.
+	visitedFraction := min(float64(progress.ownCount)/float64(current.liveRecords+current.tombstones+1), 1)
+	ownFraction := visitedFraction + (1-visitedFraction)*float64(ownCount+1)/float64(sampledCount+1)
+	return min(current.state.Handoff.Hashes.GetShare()/ownFraction, 1), err
 }
 
 // DropForeignKeys deletes the hidden records and their payloads, without logging that, and returns once their space
@@ -59,8 +70,14 @@ func (d *Disk) DropForeignKeys(ctx context.Context, throttle func(deletedCount, 
 	if current.retainsSiblings() {
 		return fmt.Errorf("%w: the siblings of set %d may still copy their keys", diskapi.ErrMoving, state.Handoff.Set)
 	}
-	for start := record.Key(""); start != diskapi.KeyspaceEnd; {
-		foreign, next, err := d.listRecords(start, diskapi.KeyspaceEnd, foreignKeysPerBatch, func(key record.Key) bool { return d.isForeign(state, key) })
+	for start, ownCount := record.Key(""), 0; start != diskapi.KeyspaceEnd; {
+		foreign, next, err := d.listRecords(start, diskapi.KeyspaceEnd, foreignKeysPerBatch, func(key record.Key) bool {
+			isForeign := d.isForeign(state, key)
+			if !isForeign {
+				ownCount++
+			}
+			return isForeign
+		})
 		if err = errors.Join(err, throttle(len(foreign), 0)); err != nil {
 			return err
 		}
@@ -73,12 +90,14 @@ func (d *Disk) DropForeignKeys(ctx context.Context, throttle func(deletedCount, 
 		}); err != nil {
 			return err
 		}
+		d.dropProgress.Store(&dropProgress{next, ownCount})
 		d.droppedTombstones.Add(uint64(len(foreign)))
 		d.shards.expireUnlessStreaming(foreign)
 	}
 	if err := errors.Join(throttle(0, int(d.view.Load().liveRecords)), d.reclaimSpace(ctx)); err != nil {
 		return err
 	}
+	d.dropProgress.Store(nil) // The next split has other foreign keys.
 	_, err := d.mutate(ctx, func(b *batch) error {
 		if b.state.Handoff.Set == state.Handoff.Set {
 			b.editState().Handoff.HasForeignKeys = false
@@ -90,13 +109,17 @@ func (d *Disk) DropForeignKeys(ctx context.Context, throttle func(deletedCount, 
 
 // expireUnlessStreaming ends the grace period of the files of dropped, unless some download may still read one.
 func (s *shardStore) expireUnlessStreaming(dropped []diskapi.Change) {
-	isStreaming := s.disk.isStreaming()
+	deadline := time.Now()
+	if s.disk.isStreaming() {
+		deadline = deadline.Add(supersededGracePeriod)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, change := range dropped {
 		if released := s.candidates[change.Record.Version.WriteID]; released != nil {
-			if !isStreaming {
-				released.deadline = time.Now()
+			// The files of an unfinished rebuild have a far later deadline.
+			if released.deadline.After(deadline) {
+				released.deadline = deadline
 			}
 			s.extendReclaimLocked(released)
 		}

@@ -105,3 +105,44 @@ func TestDropOfForeignKeysMeasuresTheFreedSpace(t *testing.T) {
 		requireEqual(t, "availableBytes", f.getChildDisk().space.usage.Load().AvailableBytes, expected.AvailBytes)
 	})
 }
+
+// A rebuild that a full drive has interrupted leaves its files a deadline of unpreparedTimeout.
+func TestDropOfForeignKeysDoesNotWaitForAnUnfinishedRebuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := startVotingFixture(t)
+		for number := range uint64(16) {
+			missing := newWrite(fmt.Sprint("missing", number), record.KindObject, 100+number)
+			f.mutate(func(b *batch) { f.requireSuccess(b.replaceRecord(missing.key, missing.record)) })
+			f.getDisk().shards.pin(missing.getID(), nil)
+			f.getDisk().shards.unpin(missing.getID(), unpreparedTimeout)
+		}
+		foreign := f.splitLargeObjects()
+		d, startTime := f.getChildDisk(), time.Now()
+		d.lastSegmentUse.Store(&startTime)
+		f.requireDropDeletesFiles(foreign)
+		requireEqual(t, "the drop took less than 2 grace periods", time.Since(startTime) < 2*supersededGracePeriod, true)
+	})
+}
+
+func TestStoredShareFollowsTheDropOfForeignKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keyCount = 16 * foreignKeysPerBatch
+		f, _ := startVotingFixture(t)
+		f.mutate(func(b *batch) {
+			for number := range uint64(keyCount) {
+				written := newWrite(fmt.Sprint(number), record.KindTombstone, number+1)
+				f.requireSuccess(b.replaceRecord(written.key, written.record))
+			}
+		})
+		f.splitLargeObjects()
+		d := f.getChildDisk()
+		initialCount := d.GetHandoffStatus().RecordCount
+		f.requireSuccess(d.DropForeignKeys(t.Context(), func(int, int) error {
+			expected := float64(d.GetHandoffStatus().RecordCount) / float64(initialCount)
+			if actual, err := d.EstimateStoredShare(); err != nil || actual < 0.85*expected || actual > 1.15*expected {
+				t.Errorf("expected a share near %.2f, actual %.2f, error %v", expected, actual, err)
+			}
+			return nil
+		}))
+	})
+}
