@@ -14,4 +14,4 @@ The former machine waits that long after it first sees its quorums, because the 
 
 **Tests.** `TestFormerNameIsRefusedWhileTheSuccessorCallsItsPeers` fails without the fix; one process plays both machines there. `2_former_machine_in_a_partition.py` showed the bug in 1 of 1 runs before the fix, and held in 3 of 3.
 
-**Cost and limits.** A return takes 5 s longer, and the exchange has two more fields. By reading, a successor still loses the node if it is cut off from all nodes or paused for those 5 s, or if the former machine reaches none of the nodes that it has called. It exits once it gets the table. [commits-2c](commits-2c.md) has the runs with a paused one.
+**Cost and limits.** A return takes 5 s longer, and the exchange has two more fields. By reading, a successor still loses the node if it is cut off from all nodes or paused for those 5 s, or if the former machine reaches none of the nodes that it has called. In the run with a partition it then exited. One that was paused did not exit within 10 s of resuming, in one run: its handshakes were refused, and it answered 503. [commits-2c](commits-2c.md) has more runs with a paused one, and [commits-2e](commits-2e.md) the case of a wide cluster.

@@ -102,7 +102,7 @@ func (s *Service) RestoreName(ctx context.Context, former layout.Member, checkSt
 	defer cancel()
 	exchanges.Go(func() { s.runExchanges(ctx) })
 	cause := context.DeadlineExceeded
-	var firstQuorumTime time.Time
+	var silenceStartTime time.Time
 	for ; ctx.Err() == nil; timing.Sleep(ctx, exchangeInterval/4) {
 		placement := s.layout.GetPlacement()
 		if name := s.getOwnName(placement.Table); name == "" {
@@ -119,11 +119,13 @@ func (s *Service) RestoreName(ctx context.Context, former layout.Member, checkSt
 			}
 		}
 		if err == nil {
-			// The other nodes may just have started, and have had no call from the successor yet.
-			if firstQuorumTime = cmp.Or(firstQuorumTime, time.Now()); time.Since(firstQuorumTime) < successorTimeout {
+			// One check proves nothing: the nodes that the successor has called may just have stopped or restarted.
+			checkTime := time.Now()
+			if err = s.checkSuccessorSilent(ctx); err != nil {
+				silenceStartTime = time.Time{}
+			} else if silenceStartTime = cmp.Or(silenceStartTime, checkTime); checkTime.Sub(silenceStartTime) < successorTimeout {
 				continue
 			}
-			err = s.checkSuccessorSilent(ctx)
 		}
 		if err == nil {
 			err = s.updateTable(ctx, func(next *layout.Table) error {
