@@ -39,6 +39,8 @@ In one more run of the finder's case c on two sets, `recover` of each gave the r
 ## What remains
 
 **runbooks-3d is open:** the restore of a backup of running nodes is still not refused, although its `status --check` fails. `3d_backup_of_running_nodes.py` showed that in 3 of 3 runs, and is expected to fail.
-No code was tried for it. By reading, the index of such a copy looks like that of a crashed node, which must start. Refusing a set for its unreadable objects would turn their loss into an outage of all others.
+No check of the restored files can refuse it without refusing a valid backup. `3e_stopped_backup_equals_running_one.py` builds both from one cluster: the copy of 3d, and the disks of killed nodes that have lost the shard files of two objects.
+Every file of the two has the same bytes. The second is a valid backup, and must serve its other objects (I18). A mark that a running node keeps in its directory would not help, because a kill leaves it too.
+The same holds, by reasoning only, for sets from different times: their disks equal those of a cluster whose sets were killed one after the other. A fix needs a record made by the backup itself, which would be a new command. No code was written.
 
 In case b, the sets that are not blank can accept writes, which the repeated restore discards. The manual now says to keep clients away until `status --check` passes.
