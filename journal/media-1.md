@@ -14,4 +14,4 @@ The fix of [sectors-4](sectors-3.md) caused it.
 
 **Test.** `TestReadSucceedsSoonAfterASlowFaultHasPassed` fails without the fix. The script held in 3 of 3 runs, with the object readable after 1, 1 and 12 s. That of sectors-4 held in 3 of 3.
 
-**Cost** (by reading). The first GET after the fault can still fail, because it supplies the report. A client that keeps reading an object with a lasting slow sector can occupy that drive for half of the time, until the shard is rebuilt.
+**Cost** (by reading). The first GET after the fault can still fail, because it supplies the report. A client that keeps reading an object with a lasting slow sector can occupy that drive for half of the time, until the shard is rebuilt. That proved too optimistic: see [reports-2](reports-2.md).

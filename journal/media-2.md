@@ -16,4 +16,4 @@ Earlier releases ignore the new metadata entry.
 **Test.** `TestBacklogOfDamageIsCheckedAfterARestart` fails without the fix. The script held in 3 of 3 runs: the objects that it still lost had bit rot that no read had found (L12).
 
 **Cost and limits** (by reading). Up to ten writes of at most 256 KiB a second during a backlog, and one scan of the index after such a restart.
-A restart still drops the reports of the last 100 ms, those before the first find, and those beyond 16,384. That is [sectors-7b](volumes-5.md#sectors-7).
+A restart still drops the reports of the last 100 ms, those before the first find or slow check, and those beyond 16,384. That is [sectors-7b](volumes-5.md#sectors-7).

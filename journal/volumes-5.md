@@ -21,5 +21,8 @@ A corrupt shard with 8 further reports waiting now starts a scrub, which resumes
 Between two finds of a backlog, the disk still counted as healthy. After a find, it is now `healing` until no report is pending, for at most a minute, because a check on a hung drive never ends.
 Counting every pending report was rejected: most are false, and would make nodes unready under load. `TestDiskWithDamageAndUncheckedReportsIsNotHealthy` fails without the fix, and `TestFalseReportsLeaveADiskHealthy` covers the rest.
 
-**sectors-7b (open).** A restart still drops the reports that [media-2](media-2.md) has not stored: those before the first find, of the last 100 ms, or beyond 16,384. Such a shard is like bit rot that no read has found, until the next read or scrub.
-A report is sent after the read, without an answer, so only a synced report before each such response could close this. `TestKnownBugRestartDropsAFewReportsOfDamage` shows it. A disk also counts as healthy between the finds of a scrub, which can last for days.
+**sectors-7b (open).** A restart still drops the reports that [media-2](media-2.md) has not stored: those before the first find or slow check, of the last 100 ms, or beyond 16,384. Such a shard is like bit rot that no read has found, until the next read or scrub.
+A later attempt narrowed it. The first check can take long, for a large object or on a busy drive, so the disk now also stores its reports once a check has lasted for 250 ms. `TestReportWithASlowCheckSurvivesARestart` fails without that; it was not run on real processes.
+By reading, false reports with slow checks now cost up to ten small syncs a second, and one scan of the index after a restart.
+Storing every report at once would only shorten the interval further: until that sync ends, the drive is the same as if no read had happened, and the reader may have been killed too. Only a response that waits for a sync on the damaged drive could close it, against I7.
+`TestKnownBugRestartDropsAFewReportsOfDamage` shows it. A disk also counts as healthy between the finds of a scrub, which can last for days.

@@ -19,6 +19,8 @@ const (
 	// Bytes that have failed slowly twice are left alone for rereadDelayFactor times that duration, up to maxRereadDelay,
 	// because such a read delays everything else on its drive.
 	rereadDelayFactor, maxRereadDelay = 10, 5 * time.Minute
+	// maxReaderDelayFactor leaves a drive four fifths of its time while clients keep retrying such bytes.
+	maxReaderDelayFactor = 4
 )
 
 // payloadRead is a read of the shard file segment, or else of the file fileNumber of the payload log.
@@ -38,30 +40,55 @@ type slowFailure struct {
 	// is at once, so a passing fault hides nothing for longer.
 	isChecked  bool
 	rereadTime time.Time
-	// earliestRereadTime replaces rereadTime once a reader needs the bytes. It leaves the drive half of its time.
+	// earliestRereadTime replaces rereadTime once a reader needs the bytes. It follows the failure by
+	// readerDelayFactor times its duration. The factor doubles if a read fails again after such a replacement.
 	earliestRereadTime time.Time
+	readerDelayFactor  int
+	isShortened        bool
+	// isRereading is set during the one read that such a replacement admits. Concurrent ones would each occupy the drive.
+	isRereading bool
 }
 
 // badSectors is the failures of a directory's payload files that must outlast their boot.
 type badSectors struct {
-	mutex        sync.Mutex // Guards the fields below.
+	mutex sync.Mutex // Guards the fields below.
+	// stamp is the Disk.openingStamp of the drive that has had the failures.
+	stamp        int64
 	slowFailures map[payloadRead]slowFailure
 	// unwritable is true for the shard files that a rebuild replaces, and false for those whose replacement did not fit.
 	unwritable map[diskapi.SegmentID]bool
 }
 
+// forgetOtherDrive drops the failures unless stamp is that of the last open. Another drive uses the same file names.
+func (b *badSectors) forgetOtherDrive(stamp int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.stamp != stamp {
+		b.stamp, b.slowFailures, b.unwritable = stamp, nil, nil
+	}
+}
+
 // runRead calls read, unless target includes bytes that have recently failed slowly. It then repeats that error at once.
 func (b *badSectors) runRead(target payloadRead, read func() error) error {
 	startTime := time.Now()
-	if err := b.findSlowFailure(target, startTime); err != nil {
+	reread, err := b.findSlowFailure(target, startTime)
+	if err != nil {
 		return err
 	}
-	err := read()
+	err = read()
+	if len(reread) > 0 {
+		defer b.finishReread(reread, err)
+	}
 	if duration := time.Since(startTime); err != nil && !isAbsence(err) && duration >= slowFailureThreshold {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		failure := slowFailure{err: err, rereadTime: time.Now(), earliestRereadTime: time.Now().Add(duration)}
-		if b.slowFailures[target].isChecked {
+		previous := b.slowFailures[target]
+		factor := max(previous.readerDelayFactor, 1)
+		if previous.isShortened {
+			factor = min(2*factor, maxReaderDelayFactor)
+		}
+		failure := slowFailure{err: err, rereadTime: time.Now(), earliestRereadTime: time.Now().Add(time.Duration(factor) * duration), readerDelayFactor: factor}
+		if previous.isChecked {
 			failure.rereadTime = failure.rereadTime.Add(min(rereadDelayFactor*duration, maxRereadDelay))
 		} else if b.slowFailures == nil {
 			b.slowFailures = map[payloadRead]slowFailure{}
@@ -71,17 +98,38 @@ func (b *badSectors) runRead(target payloadRead, read func() error) error {
 	return err
 }
 
-func (b *badSectors) findSlowFailure(target payloadRead, now time.Time) error {
+// findSlowFailure returns the error to repeat, or else the failures for which it has set isRereading.
+func (b *badSectors) findSlowFailure(target payloadRead, now time.Time) (reread []payloadRead, _ error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for failed, failure := range b.slowFailures {
 		if failure.isChecked && now.Sub(failure.rereadTime) > 2*maxRereadDelay {
 			delete(b.slowFailures, failed)
-		} else if target.contains(failed) && (!failure.isChecked || now.Before(failure.rereadTime)) {
-			return failure.err
+		} else if target.contains(failed) && (!failure.isChecked || failure.isRereading || now.Before(failure.rereadTime)) {
+			return nil, failure.err
+		} else if target.contains(failed) && failure.isShortened {
+			reread = append(reread, failed)
 		}
 	}
-	return nil
+	for _, failed := range reread {
+		failure := b.slowFailures[failed]
+		failure.isRereading = true
+		b.slowFailures[failed] = failure
+	}
+	return reread, nil
+}
+
+func (b *badSectors) finishReread(reread []payloadRead, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, failed := range reread {
+		if failure, isKnown := b.slowFailures[failed]; isKnown && err != nil {
+			failure.isRereading = false
+			b.slowFailures[failed] = failure
+		} else {
+			delete(b.slowFailures, failed)
+		}
+	}
 }
 
 // ShortenRereadDelays follows a reader's report about the payload of writeID, because the fault may have passed. The
@@ -96,7 +144,7 @@ func (h *Host) ShortenRereadDelays(id layout.DiskID, writeID record.WriteID) {
 	defer b.mutex.Unlock()
 	for failed, failure := range b.slowFailures {
 		if (failed.fileNumber != 0 || failed.segment.WriteID == writeID) && failure.earliestRereadTime.Before(failure.rereadTime) {
-			failure.rereadTime = failure.earliestRereadTime
+			failure.rereadTime, failure.isShortened = failure.earliestRereadTime, true
 			b.slowFailures[failed] = failure
 		}
 	}

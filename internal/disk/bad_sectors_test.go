@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"shardwalk/internal/disk/record"
 )
 
 // Each slow failure may end a boot, so a scan that starts over must not repeat one.
@@ -41,5 +43,27 @@ func TestSalvageReadsASlowSectorOnlyInItsFirstScan(t *testing.T) {
 				t.Errorf("scan %d: expected the other sectors and 2 failures in all, actual failureCount=%d", scan, failureCount)
 			}
 		}
+	})
+}
+
+func TestSlowFailuresOutlastABootButNotTheirDrive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, memory := startVotingFixture(t)
+		target := payloadRead{fileNumber: 1, byteRange: byteRange{0, 1}}
+		readTarget := func() error { return f.getDisk().directory.badSectors.runRead(target, func() error { return nil }) }
+		f.requireError(f.getDisk().directory.badSectors.runRead(target, func() error {
+			time.Sleep(slowFailureThreshold)
+			return syscall.EIO
+		}), syscall.EIO)
+		f.getDisk().Reopen(syscall.EIO)
+		time.Sleep(10 * time.Second)
+		f.requireError(readTarget(), syscall.EIO)
+
+		f.requireSuccess(memory.RemoveAll("/disk"))
+		f.requireSuccess(memory.MkdirAll("/disk", directoryMode))
+		time.Sleep(10 * time.Second)
+		f.startVoting()
+		f.requireStored(f.write("a", record.KindObject, 1))
+		f.requireSuccess(readTarget())
 	})
 }

@@ -10,14 +10,16 @@ import (
 	"shardwalk/internal/system/timing"
 )
 
-// Most reports of damage are false, so they cost no sync. Once one has proven true, the disk stores the others until it
-// has checked them. After a restart they keep it healing, whereas a scrub could need days to find them again.
+// Most reports of damage are false, so they cost no sync. Once one has proven true or its check is slow, the disk stores
+// them until it has checked them. After a restart they keep it healing, whereas a scrub could need days to find them again.
 
 const (
 	// maxBacklogCount bounds the size of one write. The scrub that a backlog starts finds the rest.
 	maxBacklogCount = 1 << 14
 	// backlogSaveInterval bounds the reports that a restart drops.
 	backlogSaveInterval = 100 * time.Millisecond
+	// slowCheckThreshold is the duration of a check after which the reports are stored without a find.
+	slowCheckThreshold = 250 * time.Millisecond
 )
 
 // damageBacklog has the reported payloads that may be unchecked. The zero value is empty.
@@ -25,6 +27,8 @@ type damageBacklog struct {
 	writeIDs map[record.WriteID]bool
 	// hasDamage is set by a find of damage, and isChanged while the stored list lacks one of writeIDs.
 	hasDamage, isChanged bool
+	// hasSlowCheck is set once a check has lasted for slowCheckThreshold.
+	hasSlowCheck bool
 }
 
 func (b *damageBacklog) add(writeID record.WriteID) {
@@ -34,6 +38,12 @@ func (b *damageBacklog) add(writeID record.WriteID) {
 	if !b.writeIDs[writeID] && len(b.writeIDs) < maxBacklogCount {
 		b.writeIDs[writeID], b.isChanged = true, true
 	}
+}
+
+func (d *diskSupervisor) recordSlowCheck() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.backlog.hasSlowCheck = true
 }
 
 // resumeDamageBacklog queues the checks that earlier boots have left, and reports whether the disk has stored any.
@@ -68,7 +78,7 @@ func (d *diskSupervisor) saveDamageBacklog(ctx context.Context, bootID uint64, i
 			d.backlog = damageBacklog{}
 		}
 		needsStore, writeIDs := isIdle && isStored, []record.WriteID(nil)
-		if d.backlog.hasDamage && d.backlog.isChanged {
+		if (d.backlog.hasDamage || d.backlog.hasSlowCheck) && d.backlog.isChanged {
 			needsStore, writeIDs, d.backlog.isChanged = true, slices.Collect(maps.Keys(d.backlog.writeIDs)), false
 		}
 		isEmpty := len(d.backlog.writeIDs) == 0

@@ -61,7 +61,9 @@ func (d *diskSupervisor) checkDamageReports(ctx context.Context) {
 			// Most reports are about payloads that await their rebuild.
 			isMissing, err := d.service.options.Disks.IsPayloadMissing(ctx, d.id, report.Record.Version.WriteID)
 			if err == nil && !isMissing {
+				timer := time.AfterFunc(slowCheckThreshold, d.recordSlowCheck)
 				_, err = d.checkPayload(ctx, report.Key, &report.Record, nil)
+				timer.Stop()
 			}
 			if err != nil {
 				d.queueDamageReport(report)

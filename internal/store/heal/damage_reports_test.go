@@ -128,20 +128,76 @@ func TestKnownBugRestartDropsAFewReportsOfDamage(t *testing.T) {
 	knownbug.ReportOutcome(t, "sectors-7b", violation)
 }
 
+func TestReportWithASlowCheckSurvivesARestart(t *testing.T) {
+	delay, options := newSlowPayloadOptions()
+	runCluster(t, options, func(c *testCluster) {
+		sizes, sendReports := c.prepareReports(1)
+		delay.Store(int64(2 * time.Second))
+		sendReports()
+		time.Sleep(time.Second)
+		c.stopNode(0)
+		delay.Store(0)
+		c.StartNode(0)
+		c.waitUntilReady()
+		c.expectIntactPayloads(sizes...)
+	})
+}
+
 func TestReadSucceedsSoonAfterASlowFaultHasPassed(t *testing.T) {
+	expectReadAfterSlowFault(t, largeSize, "shardwalk-shards/*/*")
+}
+
+func TestInlineReadSucceedsSoonAfterASlowFaultHasPassed(t *testing.T) {
+	expectReadAfterSlowFault(t, 200_000, "shardwalk-index/payloads-*")
+}
+
+// expectReadAfterSlowFault has a sector of the first file that matches pattern fail for a minute, while another node is down.
+func expectReadAfterSlowFault(t *testing.T, size int, pattern string) {
 	const readDelay = 12 * time.Second
+	faulty, options := newBadSectorOptions(readDelay)
+	runCluster(t, options, func(c *testCluster) {
+		c.objects = object.New(object.Options{Quorum: c.client, Buckets: c.buckets, OnDamage: c.services[2].ReportDamage})
+		c.putObjects(size)
+		if size != largeSize {
+			// The reopened disk reads the payload from its file.
+			time.Sleep(time.Second)
+			c.GetDisk(getDiskID(0)).Reopen(errKilled)
+			time.Sleep(5 * time.Second)
+			c.waitUntilReady()
+		}
+		c.stopNode(1)
+		faulty.damageFirstFile(pattern)
+		if _, err := c.getObject(size); err == nil {
+			c.t.Fatal("the GET did not need the sector")
+		}
+		time.Sleep(time.Minute)
+		faulty.path.Store("")
+		c.waitUntil("the object is readable", 2*readDelay, func() bool {
+			time.Sleep(time.Second)
+			_, err := c.getObject(size)
+			return err == nil
+		})
+	})
+}
+
+func TestRetriedReadDoesNotKeepADriveOnASlowSector(t *testing.T) {
+	const readDelay, measuredDuration = 8 * time.Second, 5 * time.Minute
 	faulty, options := newBadSectorOptions(readDelay)
 	runCluster(t, options, func(c *testCluster) {
 		c.objects = object.New(object.Options{Quorum: c.client, Buckets: c.buckets, OnDamage: c.services[2].ReportDamage})
 		c.putObjects(largeSize)
 		c.stopNode(1)
 		faulty.damageFirstFile("shardwalk-shards/*/*")
-		if _, err := c.getObject(largeSize); err == nil {
-			c.t.Fatal("the GET did not need the sector")
+		for startTime := time.Now(); time.Since(startTime) < measuredDuration; time.Sleep(time.Second) {
+			if _, err := c.getObject(largeSize); err == nil {
+				c.t.Fatal("the GET did not need the sector")
+			}
 		}
-		time.Sleep(time.Minute)
+		if busy := time.Duration(faulty.failureCount.Load()) * readDelay; busy > measuredDuration*2/5 {
+			c.t.Errorf("expected reads of the sector in at most 2/5 of %v, actual %v", measuredDuration, busy)
+		}
 		faulty.path.Store("")
-		c.waitUntil("the object is readable", 2*readDelay, func() bool {
+		c.waitUntil("the object is readable", 6*readDelay, func() bool {
 			time.Sleep(time.Second)
 			_, err := c.getObject(largeSize)
 			return err == nil
