@@ -50,8 +50,8 @@ func (h *Handler) Register(mux *rpc.Mux) {
 		_, err := h.options.Keys.ListKeys(ctx)
 		return new(emptyMessage), err
 	})
-	scrubMethod.Handle(mux, func(_ context.Context, request *diskMessage) (*emptyMessage, error) {
-		return new(emptyMessage), h.options.Heal.StartScrub(request.Value)
+	scrubMethod.Handle(mux, func(ctx context.Context, request *diskMessage) (*emptyMessage, error) {
+		return new(emptyMessage), h.options.Heal.StartScrub(ctx, request.Value)
 	})
 	replaceMethod.Handle(mux, func(ctx context.Context, request *diskMessage) (*emptyMessage, error) {
 		return new(emptyMessage), h.options.Heal.ReplaceDisk(ctx, request.Value)

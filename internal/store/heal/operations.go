@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -20,7 +21,7 @@ func (s *Service) ReportDamage(disk layout.DiskID, key record.Key, held record.R
 }
 
 // StartScrub starts a scrub of one of this node's disks, after any that is running. GetStatus shows its progress.
-func (s *Service) StartScrub(id layout.DiskID) error {
+func (s *Service) StartScrub(ctx context.Context, id layout.DiskID) error {
 	scrubbed, err := s.findSupervisor(id)
 	if err != nil {
 		return err
@@ -28,9 +29,5 @@ func (s *Service) StartScrub(id layout.DiskID) error {
 	if status := scrubbed.getStatus(); status.Phase == PhaseOffline {
 		return fmt.Errorf("%w: %s", ErrRefused, status.Detail)
 	}
-	scrubbed.updateScrubStatus(func(status *ScrubStatus) {
-		status.IsRunning = true
-		sendSignal(scrubbed.scrubSignal)
-	})
-	return nil
+	return scrubbed.requestScrub(ctx)
 }

@@ -57,7 +57,7 @@ func (c *testCluster) damageInlineShard(index layout.NodeIndex, size int) {
 
 func (c *testCluster) scrubDisk(index layout.NodeIndex) ScrubStatus {
 	c.t.Helper()
-	c.check(c.services[index].StartScrub(getDiskID(index)))
+	c.check(c.services[index].StartScrub(c.t.Context(), getDiskID(index)))
 	c.waitUntil("the scrub has ended", time.Minute, func() bool { return !c.services[index].GetStatus()[0].Scrub.IsRunning })
 	return c.services[index].GetStatus()[0].Scrub
 }
@@ -78,7 +78,7 @@ func TestScrubRepairsDamagedShards(t *testing.T) {
 func TestScrubOfAReplacedDiskIsNotShownAsRunning(t *testing.T) {
 	runCluster(t, testOptions{settings: Settings{ScrubBytesPerSecond: 16 << 10}}, func(c *testCluster) {
 		c.putObjects(largeSize)
-		c.check(c.services[3].StartScrub(getDiskID(3)))
+		c.check(c.services[3].StartScrub(c.t.Context(), getDiskID(3)))
 		if time.Sleep(time.Second); !c.services[3].GetStatus()[0].Scrub.IsRunning {
 			c.t.Fatal("expected a running scrub before the replacement")
 		}

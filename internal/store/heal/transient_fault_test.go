@@ -175,7 +175,7 @@ func TestScrubKeepsAnIndexThatIsBrieflyUnreadable(t *testing.T) {
 		c.writeValues("key", 10)
 		bootID := c.inspectDisk(damagedNode).Head.BootID
 		isUnreadable.Store(true)
-		c.check(c.services[damagedNode].StartScrub(getDiskID(damagedNode)))
+		c.check(c.services[damagedNode].StartScrub(c.t.Context(), getDiskID(damagedNode)))
 		time.Sleep(10 * time.Second)
 		isUnreadable.Store(false)
 		time.Sleep(time.Minute)

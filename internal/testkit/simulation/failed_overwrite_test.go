@@ -240,7 +240,7 @@ func TestRebuildIsNotReportedAsCorruption(t *testing.T) {
 		s.replaceDisk(0, nil)
 		s.waitUntilVoting(0)
 		time.Sleep(3 * time.Second)
-		s.requireNoError(s.machines[0].process.Load().Heal.StartScrub(layout.DiskID{}))
+		s.requireNoError(s.machines[0].process.Load().Heal.StartScrub(s.test.Context(), layout.DiskID{}))
 		s.strict.getObject(scriptKey)
 		s.setRules()
 		s.waitUntilReady(s.machines...)

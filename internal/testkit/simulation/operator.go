@@ -71,7 +71,7 @@ func (i *injector) startRecovery(m *machine) {
 }
 
 func (i *injector) scrubDisk(m *machine) {
-	i.startCommand("scrub", m, m, func(service *heal.Service, _ context.Context, id layout.DiskID) error { return service.StartScrub(id) })
+	i.startCommand("scrub", m, m, (*heal.Service).StartScrub)
 }
 
 func (i *injector) startUploadExpiry(m *machine) { i.tasks.Go(func() { i.expireUploads(m) }) }

@@ -118,7 +118,7 @@ func listDiskActivities() []diskActivity {
 		{"open-after-kill", forEachNode((*cluster).kill), forEachNode((*cluster).start)},
 		{"requests", nil, sendRequests},
 		{"scrub", nil, forEachNode(func(c *cluster, m *machine) {
-			_ = m.process.Load().Heal.StartScrub(c.layout.GetDisks(m.index)[0]) // The fault may have taken the disk offline.
+			_ = m.process.Load().Heal.StartScrub(m.process.Load().lifetime, c.layout.GetDisks(m.index)[0]) // The fault may have taken the disk offline.
 		})},
 		{"rebuild", func(s *moveScript) { s.emptyDisks(s.machines[1]) }, sendRequests},
 		{"salvage", func(s *moveScript) {
