@@ -40,6 +40,8 @@ type slowFailure struct {
 	// is at once, so a passing fault hides nothing for longer.
 	isChecked  bool
 	rereadTime time.Time
+	// isRepeated is set once a read has failed after a check, so that a concurrent one does not count as a first failure.
+	isRepeated bool
 	// earliestRereadTime replaces rereadTime once a reader needs the bytes. It follows the failure by
 	// readerDelayFactor times its duration. The factor doubles if a read fails again after such a replacement.
 	earliestRereadTime time.Time
@@ -88,7 +90,7 @@ func (b *badSectors) runRead(target payloadRead, read func() error) error {
 			factor = min(2*factor, maxReaderDelayFactor)
 		}
 		failure := slowFailure{err: err, rereadTime: time.Now(), earliestRereadTime: time.Now().Add(time.Duration(factor) * duration), readerDelayFactor: factor}
-		if previous.isChecked {
+		if failure.isRepeated = previous.isChecked || previous.isRepeated; failure.isRepeated {
 			failure.rereadTime = failure.rereadTime.Add(min(rereadDelayFactor*duration, maxRereadDelay))
 		} else if b.slowFailures == nil {
 			b.slowFailures = map[payloadRead]slowFailure{}

@@ -2,6 +2,8 @@ package disk
 
 import (
 	"bytes"
+	"errors"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -65,5 +67,28 @@ func TestSlowFailuresOutlastABootButNotTheirDrive(t *testing.T) {
 		f.startVoting()
 		f.requireStored(f.write("a", record.KindObject, 1))
 		f.requireSuccess(readTarget())
+	})
+}
+
+func TestConcurrentSlowFailuresKeepTheRereadDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sectors badSectors
+		target := payloadRead{fileNumber: 1, byteRange: byteRange{0, 1}}
+		for round, expected := range []error{nil, syscall.EIO} {
+			var reads sync.WaitGroup
+			for range 2 {
+				reads.Go(func() {
+					_ = sectors.runRead(target, func() error { // The last read shows the effect.
+						time.Sleep(slowFailureThreshold)
+						return syscall.EIO
+					})
+				})
+			}
+			reads.Wait()
+			sectors.markChecked(sectors.listUncheckedReads())
+			if actual := sectors.runRead(target, func() error { return nil }); !errors.Is(actual, expected) {
+				t.Errorf("round %d: expected error %v, actual %v", round, expected, actual)
+			}
+		}
 	})
 }
