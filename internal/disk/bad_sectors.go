@@ -105,11 +105,12 @@ func (b *badSectors) findSlowFailure(target payloadRead, now time.Time) (reread 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for failed, failure := range b.slowFailures {
-		if failure.isChecked && now.Sub(failure.rereadTime) > 2*maxRereadDelay {
+		switch {
+		case failure.isChecked && now.Sub(failure.rereadTime) > 2*maxRereadDelay:
 			delete(b.slowFailures, failed)
-		} else if target.contains(failed) && (!failure.isChecked || failure.isRereading || now.Before(failure.rereadTime)) {
+		case target.contains(failed) && (!failure.isChecked || failure.isRereading || now.Before(failure.rereadTime)):
 			return nil, failure.err
-		} else if target.contains(failed) && failure.isShortened {
+		case target.contains(failed) && failure.isShortened:
 			reread = append(reread, failed)
 		}
 	}
