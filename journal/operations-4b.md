@@ -8,7 +8,7 @@ A backup was restored onto the same machines with other hosts and disk paths, an
 **Cause.** A directory was recognized only by the mount record of a disk path, and only if no node of the cluster file had its name.
 
 **Fix.** A node writes the cluster id, its index and its cache directory into the file `owner` of its state directory. Under a new name it also accepts the directory with that record. That covers gateways too.
-The cache directory tells it from a restored copy on the same machine.
+The cache directory tells it from a restored copy on the same machine. A copy with the same cache directory was [owners-1](owners-1.md), since which only the revocations are copied from such a directory.
 
 **Rejected try.** One empty file for each owner let a directory have two, if nodes that share the parent directory pass their names on. By reading, a node would then have taken the directory of a running one.
 

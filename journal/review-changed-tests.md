@@ -122,3 +122,16 @@ By a model that wrote none of the changes, mostly by reading.
 | --- | --- |
 | `sendConcurrently` | The request log marks an evicted response. Each truncated one needs that mark under its own request id, and is requested again until it is whole. |
 | `TestEndOfAWriteIsNotRetransmittedForLong` | `TestWholeSmallWriteIsNotRetransmittedForLong` and `TestStreamedWriteIsNotCompletedAfterItsEarlierBytesWereLost` cover the two losses. The first fails without the kernel's timeout, and the second without the wait for the acknowledgement. |
+
+## The tests of state directories, and earlier changes of scripts
+
+By a model that wrote none of the changes, at 0acc37a. Three scripts entered git already changed, so their verdicts rest on runs and not on a diff.
+
+| test | result |
+| --- | --- |
+| `TestOnlyAHandshakeShowsAnotherNodeAtAnAddress`, and the test files of swapped drives, former machines and state directories | As strict. The last missed [owners-1](owners-1.md), [owners-4](owners-4.md) and [owners-6](owners-6.md). The new test of a stopped successor passes if 1 of 5 attempts does, so it would miss an intermittent wrong "stopped". |
+| The list of open bugs, and the gzip case of `TestClientsBehindExampleLoadBalancers` | Stricter. |
+| `TestFewSuspectPeersDoNotRaiseTheRoundTrip`, `TestSilenceOfAWholeSmallClusterRaisesTheRoundTrip` | Stricter: they catch 5 of 5 mutations, and the earlier ones 3. |
+| the script `operations/1` | **Weaker**, as the changed manual is. It passes on 0.3.0 too. `operations/1b` keeps the reported case as an open bug. |
+| the script `relays/5` | As strict. It ignores the exit status. |
+| the script `volumes/3` | **Weaker**: no run had the inode of the index directory, which still keeps its disk offline. `volumes/3b` now does, as an open bug. |
