@@ -65,7 +65,7 @@ def check_restore(is_control):
             is_healthy = wait_until(lambda: cluster.run_command("status", "--check")[0] == 0, 20)
             print(f"{is_healthy=}", cluster.run_command("status")[1], sep="\n")
             if cluster.send_request(0, "HEAD", "/data").status != 200:
-                return not DELETES_TAIL
+                return is_control or not DELETES_TAIL
             counts = [collections.Counter(map_parallel(lambda key: cluster.send_request(2, "GET", f"/data/{key}").status, keys)) for keys in (earlier_keys, later_keys)]
             listed_keys = cluster.list_keys(2, "data")
             print("GET statuses of the earlier and the later keys:", *counts, "listed:", len(listed_keys))
