@@ -171,6 +171,10 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [C18](C18.md) | the read of a salvaged payload delayed other writes |
 | [C19](C19.md) | long keys multiplied the memory of a change feed |
 | [C20](C20.md) | the part lists of running downloads exceeded their slots (in part) |
+| [capacity-1](capacity-1.md) | `cluster wait` stalled on the files of an unfinished rebuild |
+| [capacity-2](capacity-2.md) | `--safe-to-stop` counted on a healing disk for PUTs |
+| [capacity-3](capacity-3.md) | shard files that were restored in place were not synced |
+| [capacity-4](capacity-4.md) | a plan overstated the data during the deletion of foreign keys (open) |
 | [clients-1](clients-1.md) | `mc mv` deletes objects that were never copied |
 | [clients-2](clients-2.md) | DeleteObjects with a raw carriage return deletes another key |
 | [clients-3](clients-3.md) | a sync keeps stale content, because Last-Modified is the end of an upload |
@@ -180,6 +184,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [commits-2](commits-2.md) | a renamed node cannot return to its former machine with the former cluster file |
 | [commits-2b](commits-2b.md) | a former machine takes its node from a running successor in a partition |
 | [commits-2c](commits-2c.md) | a former machine takes its node from a frozen successor (open) |
+| [commits-2e](commits-2e.md) | one silent check made a running successor count as stopped |
 | [commits-3](commits-3.md) | a rename is not recorded if the drives appear after the start |
 | [commits-4](commits-4.md) | a power loss brings back a sync mark of release 0.3.0 |
 | [commits-5](commits-5.md) | `recover --delete-lost` kept lost objects on nodes with several drives |
@@ -205,6 +210,8 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [counters-4](counters-4.md) | `cluster wait` returned before moved shard files were deleted |
 | [counters-6](counters-6.md) | after a late response, a proxy's next write on that connection gets 503 |
 | [delays-1](delays-1.md) | a client's overwrite of its own PUT got 503 behind a load balancer |
+| [delays-2](delays-2.md) | the token of a relayed probe reached an nginx that passes on `Connection` |
+| [delays-3](delays-3.md) | behind a load balancer, timeouts of 2 to 2.5 s are unprotected, and a skewed clock causes refusals (open) |
 | [discards-1](discards-1.md) | partial rebuilds hid intact shard files |
 | [discards-2](discards-2.md) | a rebuild deleted an intact shard file after one failed write |
 | [discards-3](discards-3.md) | intermittent read errors counted as a bad sector |
@@ -284,6 +291,9 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [manual-6](manual-6.md) | a recovery in a handoff empties a set whose old disks are intact |
 | [media-1](media-1.md) | a disk repeats a slow read error after the fault has passed |
 | [media-2](media-2.md) | a restart drops a backlog of damage reports while the scrub is slow |
+| [media-3](media-3.md) | a restart dropped a requested scrub |
+| [media-4](media-4.md) | damage behind a running scrub started no other |
+| [media-5](media-5.md) | the slow failures of a drive applied to its replacement |
 | [move-file-faults](move-file-faults.md) | Brief file faults during a move, and rebuilds without a pause |
 | [nginx-gzip](nginx-gzip.md) | the nginx example compresses HTML objects and weakens their ETags |
 | [objects-1](objects-1.md) | an abandoned PUT lands in a bucket that was created again |
@@ -311,6 +321,12 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [ordering-3](ordering-3.md) | a write that is cancelled just after its handshake replaces a later one |
 | [ordering-5](ordering-5.md) | a slow small PUT is older than the object that it replaces |
 | [ordering-6](ordering-6.md) | a write that is cancelled at a proxy, and whose close is lost, replaces a later one |
+| [owners-1](owners-1.md) | a drill with the same cache directory took the original's state directories |
+| [owners-2](owners-2.md) | an outdated or empty state directory hid the node's last one |
+| [owners-3](owners-3.md) | a node that returned to its first name kept refusing a drive |
+| [owners-4](owners-4.md) | a renumbered gateway exited if its state directory was read-only |
+| [owners-5](owners-5.md) | a machine that takes the address of an added node does not start (open) |
+| [owners-6](owners-6.md) | the machine of a drill under an earlier release revokes keys of the original (open) |
 | [pages-1](pages-1.md) | large pages hold their memory while they queue a second time |
 | [pages-2](pages-2.md) | `diff --changed` listed only some rewritten keys |
 | [pages-3](pages-3.md) | on four nodes, a sudden rise of the latency sent every page to a walk |
@@ -339,6 +355,8 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [relays-1](relays-1.md) | real clients' dates looked like delays |
 | [relays-4](relays-4.md) | behind a load balancer, a known client's write with a short timeout replaces a later one |
 | [renames-1](renames-1.md) | a node returned to its former machine while a handoff needed the newer one |
+| [reports-1](reports-1.md) | the slow read error of a small object outlasts its fault |
+| [reports-2](reports-2.md) | a retried GET kept a drive on a slow sector |
 | [requests-1](requests-1.md) | modification times that fall, stand still or hide an overwrite |
 | [requests-2](requests-2.md) | one node with a slow link delayed `ls` by 40 s |
 | [requests-3](requests-3.md) | If-Modified-Since gets a stale 304 after a long upload |

@@ -135,3 +135,15 @@ By a model that wrote none of the changes, at 0acc37a. Three scripts entered git
 | the script `operations/1` | **Weaker**, as the changed manual is. It passes on 0.3.0 too. `operations/1b` keeps the reported case as an open bug. |
 | the script `relays/5` | As strict. It ignores the exit status. |
 | the script `volumes/3` | **Weaker**: no run had the inode of the index directory, which still keeps its disk offline. `volumes/3b` now does, as an open bug. |
+
+## The tests of write order, plans, healing and restores
+
+By three more models that wrote none of the changes, up to 5ca8462. Tests that are not listed are as strict or stricter.
+
+| test | result |
+| --- | --- |
+| The script `relays/4b` | It **had been deleted**, and is restored. |
+| The new scripts `probes/3b` and `backups/1b` | They passed if every request was refused. The first now needs 90% of its PUTs to succeed, and the control of the second must be served. No other model has checked those two edits. |
+| `sendConcurrently` | Stricter than in 0.3.1, but still **weaker** than in 0.3.0: an evicted request is repeated without a bound, and may end in 503. |
+| `TestRestoredFilesSurviveAPowerLossAfterTheOpen` | The same assertions, but the sync of [backups-4](backups-4.md) masks that of `syncCopiedFiles`, whose removal no test detects. A case that replaced only the identity files did not detect it either, and was dropped. |
+| `TestTwoCopiesAreRefusedWhileTheManifestTailIsUnreadable` | The same assertions, with `DiscardsNeedQuorum`, which real nodes always set. |
