@@ -42,6 +42,16 @@ Commit 5fa2ad3 has the later fixes and disk version 4. The host withheld CPU tim
 | GET | 20,743; 23,977; 28,563 | 23,098; 26,001; 29,141 | 1.08 | 1.02 |
 | DELETE | 19,167; 21,932; 24,763 | 18,639; 22,263; 22,290 | 1.02 | 0.90 |
 
+Commit 1f15285 has the fixes of 0.3.2. No run had an error or a violation. The first run of e9d423d and the second of 1f15285 waited twice as long for the host's CPU as the others.
+
+| requests or pages a second | e9d423d | 1f15285 | ratio of medians |
+| --- | --- | --- | --- |
+| direct wave | 20,940; 24,087; 23,571 | 21,981; 24,853; 24,687 | 1.05 |
+| proxied wave | 20,267; 23,619; 23,478 | 19,639; 21,030; 20,811 | 0.89 |
+| PUT | 15,199; 18,462; 19,244 | 16,096; 17,131; 17,249 | 0.93 |
+| GET | 20,927; 25,640; 25,089 | 22,718; 24,886; 26,588 | 0.99 |
+| DELETE | 18,781; 21,406; 23,523 | 19,331; 20,510; 20,859 | 0.96 |
+
 The earlier commit e215b45 ran likewise, and then with waves of 10 s over 200,000 objects beside `bench import --tiny`. No run had an error or a violation.
 The host withheld much CPU time during the first two pairs, so only the third is comparable. The ratios of the medians range from 0.89 to 2.12, and mean nothing.
 
