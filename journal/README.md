@@ -363,6 +363,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [requests-4](requests-4.md) | a retransmitted DELETE passes a load balancer |
 | [requests-5](requests-5.md) | three gaps in the fixes of `diff` and `ls` |
 | [requests-6](requests-6.md) | a `diff` that could not open one list kept another |
+| [restarts-1](restarts-1.md) | two starts after a rename were refused |
 | [review-changed-tests](review-changed-tests.md) | Review of the tests that changed after e9d423d |
 | [rewrites-1](rewrites-1.md) | six regressions and a gap of the write fixes |
 | [rewrites-2](rewrites-2.md) | behind the nginx example, an upload that outlasts its signature gets 403 |

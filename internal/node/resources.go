@@ -95,23 +95,25 @@ func (s *server) listOtherStateDirectories() (paths []string) {
 // adoptFormerStateDirectory renames the state directory that the node had under another name, such as that of a former host.
 // That directory has the mount record of one of this node's disk paths, which a restored copy on the machine does not share.
 // It has this node's owner record, or else belongs to no node of the cluster file. Only the first kind replaces an existing
-// directory, and only one without an owner record, which is empty or was left by an earlier release.
+// directory: one without an owner record, which is empty or was left by an earlier release, or the node's own from before
+// its disk paths changed, if that loses no revocation.
 func (s *server) adoptFormerStateDirectory() error {
-	if _, err := os.Lstat(filepath.Join(s.StateDirectory, ownerFileName)); !errors.Is(err, fs.ErrNotExist) {
+	_, err := os.Lstat(filepath.Join(s.StateDirectory, ownerFileName))
+	hasOwner := !errors.Is(err, fs.ErrNotExist)
+	if hasOwner && (!s.isOwnerOf(s.StateDirectory) || s.hasMountRecord(s.StateDirectory)) {
 		return nil
 	}
-	_, err := os.Lstat(s.StateDirectory)
+	_, err = os.Lstat(s.StateDirectory)
 	exists := err == nil
 	var candidates, unlisted []string
 	for _, candidate := range s.listOtherStateDirectories() {
-		hasMountRecord := slices.ContainsFunc(s.Cluster.Nodes[s.Index].Disks, func(diskPath string) bool {
-			_, err := os.Stat(disk.GetMountRecordPath(candidate, diskPath))
-			return err == nil
-		})
+		if !s.hasMountRecord(candidate) || hasOwner && accesskey.LacksRevocations(readRevocations(candidate), readRevocations(s.StateDirectory)) {
+			continue
+		}
 		isListed := slices.ContainsFunc(s.Cluster.Nodes, func(listed config.Node) bool { return listed.Name == filepath.Base(candidate) })
-		if hasMountRecord && s.isOwnerOf(candidate) {
+		if s.isOwnerOf(candidate) {
 			candidates = append(candidates, candidate)
-		} else if hasMountRecord && !isListed {
+		} else if !isListed {
 			unlisted = append(unlisted, candidate)
 		}
 	}
@@ -135,6 +137,19 @@ func (s *server) adoptFormerStateDirectory() error {
 	}
 	s.Logger.Info("renamed the state directory of the node's former name", "former_path", candidates[0], "path", s.StateDirectory)
 	return nil
+}
+
+// hasMountRecord reports whether stateDirectory has the mount record of one of this node's disk paths.
+func (s *server) hasMountRecord(stateDirectory string) bool {
+	return slices.ContainsFunc(s.Cluster.Nodes[s.Index].Disks, func(diskPath string) bool {
+		_, err := os.Stat(disk.GetMountRecordPath(stateDirectory, diskPath))
+		return err == nil
+	})
+}
+
+func readRevocations(stateDirectory string) []byte {
+	content, _ := os.ReadFile(filepath.Join(stateDirectory, revocationFileName)) // A node ignores a revocation file that it cannot read.
+	return content
 }
 
 // inheritRevocations handles the other directories with this node's owner record. Each is the node's own from before its name
@@ -164,7 +179,7 @@ func (s *server) inheritRevocations() error {
 		}
 		s.Logger.Info("copied the revocations of the node's former name", "former_paths", sourcePaths, "path", path)
 	}
-	current, _ := os.ReadFile(path) // A node ignores a revocation file that it cannot read.
+	current := readRevocations(s.StateDirectory)
 	for _, sourcePath := range sourcePaths {
 		if content, _ := os.ReadFile(sourcePath); len(s.Cluster.Nodes[s.Index].Disks) > 0 && accesskey.LacksRevocations(current, content) {
 			return fmt.Errorf("%s has revocations or rotations of access keys that %s lacks, and both belong to this node; "+
@@ -213,8 +228,10 @@ func (s *server) openStateDirectory() error {
 	if err := s.adoptFormerStateDirectory(); err != nil {
 		return err
 	}
-	if err := s.inheritRevocations(); err != nil {
+	if err := s.inheritRevocations(); err != nil && len(s.Cluster.Nodes[s.Index].Disks) > 0 {
 		return err
+	} else if err != nil {
+		s.Logger.Warn("the gateway knows only the revocations of access keys that the cluster still has", "error", err)
 	}
 	if selected := s.getStateDirectory(); selected != s.StateDirectory {
 		s.StateDirectory = selected // Its path does not depend on the node's name.

@@ -45,3 +45,14 @@ func TestRenumberedGatewayStartsWithAReadOnlyStateDirectory(t *testing.T) {
 		}
 	})
 }
+
+func TestRenamedGatewayStartsWithAReadOnlyStateDirectory(t *testing.T) {
+	mounttest.RunInNamespace(t, func(t *testing.T) {
+		parent := t.TempDir()
+		writeFile(t, openRevocationFile(t, parent, 0, config.Node{Name: "former", CacheDir: "/cache"}), oneRevocation)
+		mounttest.Mount(t, parent, "--bind", "--read-only", parent)
+		if actual := openRevocationFile(t, parent, 0, config.Node{Name: "current", CacheDir: "/cache"}); actual != "/cache/state/revocations.json" {
+			t.Errorf("expected a file in the cache directory, actual %s", actual)
+		}
+	})
+}

@@ -269,3 +269,18 @@ func TestKnownBugAddedMachineAppliesTheRevocationsOfADrillByAnEarlierRelease(t *
 	}
 	knownbug.ReportOutcome(t, "owners-6", violation)
 }
+
+func TestReturnToTheFirstNameKeepsTheStateOfTheCurrentDiskPaths(t *testing.T) {
+	parent := t.TempDir()
+	writeFile(t, checkRevocations(t, parent, "first", "/first", ""), oneRevocation)
+	writeFile(t, checkRevocations(t, parent, "second", "/second", oneRevocation), twoRevocations)
+	checkRevocations(t, parent, "first", "/second", twoRevocations)
+}
+
+func TestOwnDirectoryIsNotReplacedByOneThatLacksItsRevocations(t *testing.T) {
+	parent := t.TempDir()
+	original := checkRevocations(t, parent, "original", "/disk", "")
+	checkRevocations(t, parent, "drill", "/restored", "")
+	writeFile(t, original, oneRevocation)
+	checkRevocations(t, parent, "original", "/restored", oneRevocation)
+}
