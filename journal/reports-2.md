@@ -17,3 +17,5 @@ But the script still had 0 of 90 seconds in 3 of 3 runs each. A log of the reads
 **Tests.** `TestRetriedReadDoesNotKeepADriveOnASlowSector` and `TestConcurrentSlowFailuresKeepTheRereadDelay` fail without the fix. The script showed the bug in 1 of 1 runs before, and held in 3 of 3 with 58 to 61 of 90 seconds, as did those of media-1 and reports-1.
 
 **Cost** (by reading). After a passing fault through which clients kept retrying, the object stays unreadable for up to four durations of a failure, instead of one. A lasting fault can still occupy the drive for a fifth of the time for each sector that clients retry.
+
+An independent model measured that cost: a retrying client was served 22 s after a slow read fault had ended, in two runs, against 1 s on 0.3.1.

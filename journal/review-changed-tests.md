@@ -147,3 +147,4 @@ By three more models that wrote none of the changes, up to 5ca8462. Tests that a
 | `sendConcurrently` | Stricter than in 0.3.1, but still **weaker** than in 0.3.0: an evicted request is repeated without a bound, and may end in 503. |
 | `TestRestoredFilesSurviveAPowerLossAfterTheOpen` | The same assertions, but the sync of [backups-4](backups-4.md) masks that of `syncCopiedFiles`, whose removal no test detects. A case that replaced only the identity files did not detect it either, and was dropped. |
 | `TestTwoCopiesAreRefusedWhileTheManifestTailIsUnreadable` | The same assertions, with `DiscardsNeedQuorum`, which real nodes always set. |
+| The script `owners/1`, by a further model, up to 3af1623 | **Weaker** than its finder's: it accepts a refused start, and follows its advice. `TestKnownBugReturnToTheFirstNameAndDiskPathsIsRefused` shows that refusal. |

@@ -284,3 +284,12 @@ func TestOwnDirectoryIsNotReplacedByOneThatLacksItsRevocations(t *testing.T) {
 	writeFile(t, original, oneRevocation)
 	checkRevocations(t, parent, "original", "/restored", oneRevocation)
 }
+
+// Nothing tells the second directory from that of a drill, whose revocations must not apply.
+func TestKnownBugReturnToTheFirstNameAndDiskPathsIsRefused(t *testing.T) {
+	parent := t.TempDir()
+	checkRevocations(t, parent, "first", "/first", "")
+	writeFile(t, checkRevocations(t, parent, "second", "/second", ""), oneRevocation)
+	_, violation := startOnDisk(t, parent, "first", "/first")
+	knownbug.ReportOutcome(t, "owners-1", violation)
+}
