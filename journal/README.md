@@ -104,6 +104,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [history-check](history-check.md) | Check a history in one sweep, the order of failed writes included. |
 | [flaky-tests](flaky-tests.md) | Finding rare failures by repeating single tests. |
 | [final-check](final-check.md) | Two checks of the promises of 0.1.0. |
+| [final-check-0.3.2](final-check-0.3.2.md) | The last history check, scenarios, upgrades and scripts, and what they did not show. |
 | [listing-review](listing-review.md) | Review of the listing packages of 0.1.0. |
 | [reference-review](reference-review.md) | Review against S3's reference and Pebble's source. |
 | [promises-0.2](promises-0.2.md) | An independent check of the promises of 0.2.0, and of the upgrade. |
@@ -251,6 +252,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [growth-15](growth-15.md) | a throttled copy restarts forever when a page outlasts the change log |
 | [histories-1](histories-1.md) | the proxy answers 400 when a node fails during a slow upload |
 | [histories-2](histories-2.md) | the collector deleted the salvaged payloads of a moved disk |
+| [histories-3](histories-3.md) | a disk with a new index waits for a sync of its whole file system (open) |
 | [history-1](history-1.md) | a write that the proxy gave up commits after a partition |
 | [history-2](history-2.md) | a completion waits 5 s for an unreachable node |
 | [interfaces-1](interfaces-1.md) | behind the nginx example, an abandoned write with a body replaces a later one |

@@ -18,6 +18,7 @@ They are spread over eight trees, and earlier bugs showed once in 100,000. The c
 | b29d5d1 | 16,000,000 | 5,619 |
 | af46f3e | 17,000,000 | 9,882 |
 | In a later run: 5fa2ad3, where one more schedule showed [simulation-4](simulation-4.md) | 18,000,000 | 7,999 |
+| In a later run: f23caee | 19,000,000 | 4,500 |
 
 These runs missed two bugs that were present. Repeated runs of the 40 default seeds found [simulation-2](simulation-2.md), and `TestRetirementSeeds` found [simulation-3](simulation-3.md).
 After those fixes, 1,500 schedules that restart nodes during partitions passed, and so did 2,000 of `TestRetirementSeeds`.
