@@ -10,6 +10,7 @@ import (
 
 // A backup that was refreshed without deletion has the directories of a growth that an earlier restore has undone.
 func TestGrowthKeepsAndBypassesTheDirectoriesOfAnAbandonedOne(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		keys := s.putNumberedProbes(0, "key", 20)
 		restoreMachines := s.backUpMachines(s.machines...)

@@ -10,6 +10,7 @@ var _ = registerMutations([]mutation{
 })
 
 func TestEachPollReflectsTheWriteBeforeIt(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		for range 2 * warmUpRequestCount {
 			s.strict.pollAfterWrite(s.strict.drawKey())

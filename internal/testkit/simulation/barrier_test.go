@@ -51,6 +51,7 @@ func runWithCachedKey(t *testing.T, body func(*script)) {
 
 // The holder has answered the first listing's barrier before the write, and the reply is still on its way.
 func TestRequestDoesNotShareTheBarrierInFlight(t *testing.T) {
+	t.Parallel()
 	runWithCachedKey(t, func(s *script) {
 		s.setRules(holdRepliesOf(changefeed.ChangesMethod.ID))
 		waitForFirst := startTask(s.listScriptKey)
@@ -64,6 +65,7 @@ func TestRequestDoesNotShareTheBarrierInFlight(t *testing.T) {
 
 // The disks have answered the first round before the write. Their replies arrive during the second round, before its own.
 func TestPollDoesNotAnswerALaterRound(t *testing.T) {
+	t.Parallel()
 	runWithCachedKey(t, func(s *script) {
 		s.setRules(holdRepliesOf(diskapi.Changes.ID))
 		waitForFirst := startTask(s.listScriptKey)
@@ -80,6 +82,7 @@ func TestPollDoesNotAnswerALaterRound(t *testing.T) {
 
 // The write is on disks 0 to 2, and the poll reaches disks 1 to 3.
 func TestAcknowledgedWriteThatFewDisksReportedIsListed(t *testing.T) {
+	t.Parallel()
 	runWithCachedKey(t, func(s *script) {
 		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 3), matchRequestsTo(rpctest.Hold, diskapi.Changes.ID, 0))
 		s.strict.putObject(scriptKey)
@@ -91,6 +94,7 @@ func TestAcknowledgedWriteThatFewDisksReportedIsListed(t *testing.T) {
 
 // A repeated walk of a directory keeps only the first key under each common prefix.
 func TestCommonPrefixOutlivesItsFirstKey(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.strict.putObject("directory/1")
 		s.strict.putObject("directory/2")

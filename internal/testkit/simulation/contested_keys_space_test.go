@@ -9,6 +9,7 @@ import (
 
 // The purge that ends the promise needs the retirement of the isolated disk.
 func TestContestedKeyIsReadableWithoutSpaceForItsReproposal(t *testing.T) {
+	t.Parallel()
 	for name, write := range listWrites() {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {

@@ -32,6 +32,7 @@ func (s *script) contestKey(write func(*client) bool) {
 }
 
 func TestContestedKeyIsReadableOnFullDisks(t *testing.T) {
+	t.Parallel()
 	for name, write := range listWrites() {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
@@ -57,6 +58,7 @@ func TestContestedKeyIsReadableOnFullDisks(t *testing.T) {
 
 // With a disk down, the reproposal encodes a large object again, which takes longer than any reader waits.
 func TestReproposalOutlastsItsReaders(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.contestKey(listWrites()[largeWriteName])
 		var blockCount, commitCount atomic.Int32
@@ -84,6 +86,7 @@ func (s *script) contestKeyOnEveryDisk(write func(*client) bool) {
 }
 
 func TestPromiseOutlastsItsDisks(t *testing.T) {
+	t.Parallel()
 	for name, replaceDisks := range map[string]func(*moveScript){
 		"split":     func(s *moveScript) { s.startSplit(); s.waitUntilMoved() },
 		"full move": func(s *moveScript) { s.startFullMove(); s.waitUntilMoved() },
@@ -112,6 +115,7 @@ func TestPromiseOutlastsItsDisks(t *testing.T) {
 
 // After a failed rebuild, healing reads the key by quorum.
 func TestFailedRebuildOfAContestedKeyIsRepeated(t *testing.T) {
+	t.Parallel()
 	settings := newQuietScenario(topology3Plus1)
 	settings.settings.Maintenance.PurgeInterval = time.Hour
 	runScript(t, settings, func(s *script) {
@@ -127,6 +131,7 @@ func TestFailedRebuildOfAContestedKeyIsRepeated(t *testing.T) {
 
 // An object that is lost beyond parity cannot be reproposed, so only the purge ends its promise.
 func TestLostContestedObjectIsListedAfterARecovery(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.contestKeyOnEveryDisk(listWrites()[largeWriteName])
 		for _, m := range s.machines[:2] {
@@ -141,6 +146,7 @@ func TestLostContestedObjectIsListedAfterARecovery(t *testing.T) {
 
 // A common prefix depends on a contested key only if no live key precedes it.
 func TestDelimitedWalkResolvesOnlyDecisiveKeys(t *testing.T) {
+	t.Parallel()
 	for liveKey, expectsReproposal := range map[string]bool{"a": true, "kea": false, "kez": true, "z": true} {
 		for _, writeName := range []string{"delete", "100 bytes"} {
 			t.Run(liveKey+","+writeName, func(t *testing.T) {

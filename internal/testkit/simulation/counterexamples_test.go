@@ -21,6 +21,7 @@ import (
 // Disk 0 is blank and reads each of disks 1, 2 and 3 while that disk is restored from before a delete.
 // At most P = 2 disks are damaged at a time.
 func TestCatchUpSpansSeveralRestores(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology5Plus2), func(s *script) {
 		backups := []*vfs.MemFS{1: s.backUp(1), 2: s.backUp(2), 3: s.backUp(3)}
 		s.setRules(dropWriteBacks(), matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 5, 6))
@@ -56,6 +57,7 @@ func TestCatchUpSpansSeveralRestores(t *testing.T) {
 
 // Disk 0 acknowledges a commit, is wiped and catches up before the commit reaches disks 1 and 2.
 func TestAcknowledgementFromSupersededBoot(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		backup := s.backUp(1)
 		s.setRules(dropWriteBacks(), matchRequestsTo(rpctest.Hold, diskapi.Commit.ID, 1, 2), matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 3))
@@ -74,6 +76,7 @@ func TestAcknowledgementFromSupersededBoot(t *testing.T) {
 
 // Disk 0 is restored from a copy that holds a partial write which a purge did not observe.
 func TestRestoredRecordBelowFloor(t *testing.T) {
+	t.Parallel()
 	for name, write := range map[string]func(*client, string) bool{"PUT": (*client).putObject, "DELETE": (*client).deleteObject} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, newPurgingScenario(), func(s *script) {
@@ -96,6 +99,7 @@ func TestRestoredRecordBelowFloor(t *testing.T) {
 
 // Disk 0 is wiped between the cutoff and the floor of a purge, then receives a delayed commit below the cutoff.
 func TestCutoffLostByWipe(t *testing.T) {
+	t.Parallel()
 	runScript(t, newPurgingScenario(), func(s *script) {
 		s.setRules(matchRequestsTo(rpctest.Hold, diskapi.Commit.ID, 0), matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 1, 2, 3))
 		s.tolerant.deleteObject(scriptKey)
@@ -133,6 +137,7 @@ func TestCutoffLostByWipe(t *testing.T) {
 
 // A write reaches disk 0 only. Once a read or a listing has shown it, a quorum without disk 0 must too.
 func TestPartialWriteIsWrittenBack(t *testing.T) {
+	t.Parallel()
 	observers := map[string]func(*client){
 		"GET":  func(c *client) { c.getObject(scriptKey) },
 		"LIST": func(c *client) { c.listObjects(newListing(100)) },
@@ -153,6 +158,7 @@ func TestPartialWriteIsWrittenBack(t *testing.T) {
 
 // Disk 3 misses the prepare of a 3+1 encoding, and disk 0 is lost right after the acknowledgement.
 func TestWriteWithAbsentDiskSurvivesParityLosses(t *testing.T) {
+	t.Parallel()
 	settings := newQuietScenario(topology3Plus1)
 	settings.settings.Storage.SmallObjectBytes = 0
 	runScript(t, settings, func(s *script) {
@@ -166,6 +172,7 @@ func TestWriteWithAbsentDiskSurvivesParityLosses(t *testing.T) {
 
 // A block's scans are answered, every key is overwritten, and a second pass takes its epoch before the walk ends.
 func TestBlockWalkedBeforeAPassDoesNotServeIt(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		overwriteKeys := func() { runConcurrently(s.keys, s.strict, func(c *client, key string) { c.putObject(key) }) }
 		overwriteKeys()
@@ -200,6 +207,7 @@ func TestBlockWalkedBeforeAPassDoesNotServeIt(t *testing.T) {
 
 // Disk 0 is restored from a copy that holds a key whose tombstone has since been purged.
 func TestPurgedKeyDoesNotReturnFromABackup(t *testing.T) {
+	t.Parallel()
 	runScript(t, newPurgingScenario(), func(s *script) {
 		backup := s.backUp(0)
 		s.strict.deleteObject(scriptKey)
@@ -213,6 +221,7 @@ func TestPurgedKeyDoesNotReturnFromABackup(t *testing.T) {
 // payloads but cannot list their peers' prepares, so the write loses its shards. Only the refusal of its
 // commit protects the acknowledged version.
 func TestCommitAfterItsPreparesWereLost(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		dropOrphanLists := matchRequestsTo(rpctest.Drop, diskapi.ListOrphans.ID, 0, 1, 2, 3)
 		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Prepare.ID, 3), matchRequestsTo(rpctest.Hold, diskapi.Commit.ID, 0, 1, 2, 3), dropOrphanLists)
@@ -230,6 +239,7 @@ func TestCommitAfterItsPreparesWereLost(t *testing.T) {
 
 // A replaced disk cannot reach one of the k remaining shards. It is not healed until it has.
 func TestUnreachableShardIsNotGivenUp(t *testing.T) {
+	t.Parallel()
 	settings := newQuietScenario(topology3Plus1)
 	settings.settings.Storage.SmallObjectBytes = 0
 	runScript(t, settings, func(s *script) {
@@ -246,6 +256,7 @@ func TestUnreachableShardIsNotGivenUp(t *testing.T) {
 
 // A gateway's marker write has lost its commits. Later passes on that gateway must not wait for it.
 func TestPassDoesNotWaitForAStuckMarkerWrite(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.strict.putObject("other")
 		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 0, 1))
@@ -257,6 +268,7 @@ func TestPassDoesNotWaitForAStuckMarkerWrite(t *testing.T) {
 
 // The harness depends on the write category of the journal to slow down commits, without which no crash would meet unsynced data.
 func TestCommitsTakeSimulatedTime(t *testing.T) {
+	t.Parallel()
 	settings := newQuietScenario(topology3Plus1)
 	settings.maxSyncDelay = 100 * time.Millisecond
 	runScript(t, settings, func(s *script) {
@@ -268,6 +280,7 @@ func TestCommitsTakeSimulatedTime(t *testing.T) {
 
 // A retired disk rejoins while the coordinator still waits for a heartbeat that the partition lost.
 func TestRejoinedDiskIsNotRetiredAgain(t *testing.T) {
+	t.Parallel()
 	settings := newQuietScenario(topology3Plus1)
 	settings.settings.Maintenance.RetireAfter = time.Second
 	runScript(t, settings, func(s *script) {
@@ -293,6 +306,7 @@ func TestRejoinedDiskIsNotRetiredAgain(t *testing.T) {
 // Only disk 6 has committed a failed write, and it is absent while five other disks are replaced and healed
 // in turn. The write wins when the disk returns, so it must still have its shards.
 func TestPartialWriteOnAnAbsentDiskKeepsItsShards(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 1000, 300 << 10} {
 		t.Run(fmt.Sprint(size, " bytes"), func(t *testing.T) {
 			runScript(t, newQuietScenario(topology5Plus2), func(s *script) {
@@ -320,6 +334,7 @@ func TestPartialWriteOnAnAbsentDiskKeepsItsShards(t *testing.T) {
 // Only the absent disk 3 has committed a write that needs 3 shards. Disk 0 loses its shard and cannot rebuild it.
 // If it reported itself healed, the next loss would be within parity and leave the key unreadable.
 func TestRestoredDiskWaitsForTheShardsOfAPartialWrite(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		backup := s.backUp(0)
 		s.strict.putObject("other")
@@ -344,6 +359,7 @@ func TestRestoredDiskWaitsForTheShardsOfAPartialWrite(t *testing.T) {
 
 // A write has reached too few disks to commit, and one of them is absent. It must not keep a replaced disk from healing.
 func TestAbandonedPrepareDoesNotBlockHealing(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology5Plus2), func(s *script) {
 		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Prepare.ID, 1, 2, 3))
 		s.tolerant.putObject(scriptKey)
@@ -355,6 +371,7 @@ func TestAbandonedPrepareDoesNotBlockHealing(t *testing.T) {
 
 // Two disks of a 3+1 object lose their shard files. Each one's failed rebuild reports the other's as damaged.
 func TestLostObjectCausesNoMessageStorm(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.strict.uploadObject(scriptKey)
 		for _, m := range s.machines[:2] {

@@ -79,6 +79,7 @@ func (c *cluster) destroyDisks(machines ...*machine) {
 
 // At most 3 of 16 disks lack data at any time, and the second replacement waits for readiness.
 func TestConcurrentReplacementsKeepKeyReadable(t *testing.T) {
+	t.Parallel()
 	hardware := topology{nodeCount: 16, disksPerNode: 1, setSize: 16, parity: 4}
 	runForPayloadKinds(t, newQuietScenario(hardware), func(s *script, content []byte) {
 		s.commitOnNodeAndCrash(15, content)
@@ -103,6 +104,7 @@ func TestConcurrentReplacementsKeepKeyReadable(t *testing.T) {
 
 // The copy of disk 0 holds a failed write that the set aborted more than a day before the restore.
 func TestOldCopyDoesNotReviveAbortedWrite(t *testing.T) {
+	t.Parallel()
 	for _, purgeInterval := range []time.Duration{time.Minute, time.Hour} {
 		settings := newQuietScenario(topology3Plus1)
 		settings.settings.Maintenance.PurgeInterval = purgeInterval
@@ -151,6 +153,7 @@ func (s *script) restoreDuringAnAbort(content []byte, rules ...rule) (dropAborts
 
 // A write that has won during its abort must survive the spread of the abort and a restart of the whole set.
 func TestCopyThatReturnsDuringAnAbort(t *testing.T) {
+	t.Parallel()
 	runForPayloadKinds(t, newQuietScenario(topology3Plus1), func(s *script, content []byte) {
 		s.restoreDuringAnAbort(content)
 		s.strict.getObject(scriptKey)
@@ -167,6 +170,7 @@ func TestCopyThatReturnsDuringAnAbort(t *testing.T) {
 
 // After a restart of the whole set, blank disk 0 catches up first. No source votes, so only their count shows that the write has won (I5).
 func TestBlankDiskCopiesAWriteThatWonDuringItsAbort(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		content := []byte("won during its abort")
 		s.restoreDuringAnAbort(content)
@@ -193,6 +197,7 @@ func TestBlankDiskCopiesAWriteThatWonDuringItsAbort(t *testing.T) {
 
 // The copy of disk 0 is so recent that no peer's cursor reveals it, and lacks only the shard of the failed write.
 func TestRecentCopyWaitsForTheAbsentDisk(t *testing.T) {
+	t.Parallel()
 	runForPayloadKinds(t, newQuietScenario(topology3Plus1), func(s *script, content []byte) {
 		time.Sleep(10 * time.Second)
 		backup := s.backUp(0)
@@ -211,6 +216,7 @@ func TestRecentCopyWaitsForTheAbsentDisk(t *testing.T) {
 
 // Disk 0 never received a write that the other disks have prepared, which it cannot prove while disk 3 is down.
 func TestRestartedNodeIsReadyWhileParityDisksAreDown(t *testing.T) {
+	t.Parallel()
 	runForPayloadKinds(t, newQuietScenario(topology3Plus1), func(s *script, content []byte) {
 		s.setRules(isolateNodes(0))
 		s.tolerant.timeout = 20 * time.Millisecond
@@ -230,6 +236,7 @@ func (s *script) hasLogLine(substring string) bool { return s.trace.findLine(sub
 
 // A read and a scrub meet the hole in a shard file whose rebuild has written only its later blocks.
 func TestRebuildIsNotReportedAsCorruption(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.strict.putContent(scriptKey, bytes.Repeat([]byte{1}, 4<<20))
 		s.setRules(matchRequests(rpctest.Hold, diskapi.WriteSegment.ID, func(e rpctest.Envelope) bool {
@@ -253,6 +260,7 @@ func TestRebuildIsNotReportedAsCorruption(t *testing.T) {
 
 // Disks 0 and 1 are restored from before a write that disk 3 missed, and disk 2 is down (I12).
 func TestOlderCopiesFormNoQuorum(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		first, second := s.backUp(0), s.backUp(1)
 		s.strict.putObject("other")

@@ -96,6 +96,7 @@ func compareFaultyPass(t *testing.T, hardware topology, injectFault func(s *prox
 }
 
 func TestTokenPassDoesNotWaitForTheFeed(t *testing.T) {
+	t.Parallel()
 	for name, action := range map[string]rpctest.Action{"dropped": rpctest.Drop, "held": rpctest.Hold} {
 		t.Run("calls "+name, func(t *testing.T) {
 			compareFaultyPass(t, topology3Plus1, func(_ *proxyScript, holders []layout.NodeIndex) rule {
@@ -114,6 +115,7 @@ func TestTokenPassDoesNotWaitForTheFeed(t *testing.T) {
 
 // The four nodes are the holder, its standby, and the first two reporters.
 func TestTokenPassSurvivesThePartitionOfFourFeedNodes(t *testing.T) {
+	t.Parallel()
 	compareFaultyPass(t, topology{nodeCount: 16, disksPerNode: 1, setSize: 16, parity: 4}, func(s *proxyScript, holders []layout.NodeIndex) rule {
 		var others []layout.NodeIndex
 		for _, m := range s.machines {

@@ -27,6 +27,7 @@ func (s *moveScript) renameAfterSplit(beforeRename func()) layout.Member {
 
 // The former machine adopts the newest table before its drive is mounted.
 func TestLateDriveOfAFormerMachineStaysOffline(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		var restoreMachines func()
 		m := s.machines[renamedNode]
@@ -52,6 +53,7 @@ func TestLateDriveOfAFormerMachineStaysOffline(t *testing.T) {
 }
 
 func TestFormerNameNeedsAStoppedSuccessorAndHealthyQuorums(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		former, errRunning := s.renameAfterSplit(func() {}), errors.New("the successor runs")
 		expectName := func(successorErr error, expected string) {
@@ -86,6 +88,7 @@ func TestFormerNameNeedsAStoppedSuccessorAndHealthyQuorums(t *testing.T) {
 
 // The table has no disk of the removed node any more, but a set without a quorum awaits the handoff of its disk.
 func TestFormerNameNeedsHealthyQuorumsAfterASwitch(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		former := s.renameAfterSplit(func() {})
 		s.setRules(matchAll(rpctest.Hold, diskapi.ExportRecords.ID))
@@ -111,6 +114,7 @@ func TestFormerNameNeedsHealthyQuorumsAfterASwitch(t *testing.T) {
 
 // The node gets its first name again, which is still that in the table of its set's subdirectory.
 func TestCurrentDriveServesUnderItsFirstNameAgain(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		m, former := s.machines[renamedNode], s.renameAfterSplit(func() {})
 		s.crashMachines(m)
@@ -122,6 +126,7 @@ func TestCurrentDriveServesUnderItsFirstNameAgain(t *testing.T) {
 
 // A machine with a new name adopts the table before its empty drive is mounted.
 func TestLateEmptyDriveGetsNoProofOfARename(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.waitUntilMoved()
@@ -153,6 +158,7 @@ func TestLateEmptyDriveGetsNoProofOfARename(t *testing.T) {
 }
 
 func TestFormerNameNeedsNoUnrelatedSet(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topologyTwoGroups), func(s *moveScript) {
 		const addedNode = 9
 		s.changeNodes(s.machines[addedNode:addedNode+4], nil)
@@ -169,6 +175,7 @@ func TestFormerNameNeedsNoUnrelatedSet(t *testing.T) {
 
 // The blank drive of a renamed node is mounted before the drive that proves the rename.
 func TestRefusedBlankDriveServesOnceAnotherDriveProvesTheRename(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology{nodeCount: 4, disksPerNode: 2, setSize: 4, parity: 1}), func(s *moveScript) {
 		s.startSplit()
 		s.waitUntilMoved()
@@ -191,6 +198,7 @@ func TestRefusedBlankDriveServesOnceAnotherDriveProvesTheRename(t *testing.T) {
 
 // One drive is not mounted while the node has its second name, so its table has the first.
 func TestDriveThatMissedARenameServesOnceTheNodeHasItsFirstNameAgain(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology{nodeCount: 4, disksPerNode: 2, setSize: 4, parity: 1}), func(s *moveScript) {
 		s.startSplit()
 		s.waitUntilMoved()

@@ -16,6 +16,7 @@ import (
 
 // All machines of set 1 are lost twice, with their cache directories. Only set 0 knows of the first recovery.
 func TestOtherSetsRevealAGivenUpDisk(t *testing.T) {
+	t.Parallel()
 	for name, lostSets := range map[string][]layout.SetIndex{"set 0 serves": {1}, "set 0 is recovered afterwards": {1, 0}} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, newQuietScenario(topologyTwoGroups), func(s *script) {
@@ -55,6 +56,7 @@ func (s *script) expectGivenUpDiskIsRefused(restoreOriginal func()) {
 
 // The command ends after the disks have received its request. They finish without it.
 func TestInterruptedRecoveryIsRecordedInOtherSets(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topologyTwoGroups), func(s *script) {
 		original, machines := s.backUp(4), s.getMachinesOfSet(1)
 		s.eraseMachines(machines[:2]...)
@@ -74,6 +76,7 @@ func TestInterruptedRecoveryIsRecordedInOtherSets(t *testing.T) {
 
 // Set 0 has two empty drives during the recovery of set 1, and then gets its own back.
 func TestRecoveryIsRecordedInASetThatReturns(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topologyTwoGroups), func(s *script) {
 		original, machines, returning := s.backUp(4), s.getMachinesOfSet(1), s.getMachinesOfSet(0)[2:]
 		s.crashMachines(returning...)
@@ -90,6 +93,7 @@ func TestRecoveryIsRecordedInASetThatReturns(t *testing.T) {
 
 // The operator undoes a recovery with all the old drives. They survive the next loss, and set 0 has never been recovered.
 func TestRecoveryAcceptsDisksThatHaveServedSinceTheLastOne(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topologyTwoGroups), func(s *script) {
 		machines := s.getMachinesOfSet(1)
 		s.crashMachines(machines...)

@@ -44,6 +44,7 @@ func (s *moveScript) expectWorkingCluster(keys []string, leftovers ...*machine) 
 
 // The gateway and node 5 keep the tables of a move that began after the backup.
 func TestRestoredClusterRefusesALaterTable(t *testing.T) {
+	t.Parallel()
 	runAtEachTableStepAfter(t, func(s *moveScript) func() {
 		restoreMachines := s.backUpMachines(s.machines[:4]...)
 		return func() {
@@ -55,6 +56,7 @@ func TestRestoredClusterRefusesALaterTable(t *testing.T) {
 }
 
 func TestRestoredClusterRefusesEachKindOfLaterTable(t *testing.T) {
+	t.Parallel()
 	finishSplit := func(s *moveScript) {
 		s.startSplit()
 		s.waitUntilMoved()
@@ -107,6 +109,7 @@ func TestRestoredClusterRefusesEachKindOfLaterTable(t *testing.T) {
 
 // Both sides have a quorum in some sets, and only the restored one in all.
 func TestRestoredClusterOutlastsTheReturnOfAllAddedNodes(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		restoreMachines := s.backUpMachines(s.machines[:4]...)
 		s.startSplit()
@@ -128,6 +131,7 @@ func TestRestoredClusterOutlastsTheReturnOfAllAddedNodes(t *testing.T) {
 
 // The gateway's table differs from the backup's only by a pause, so it names the disks of the restored cluster.
 func TestRestoredClusterRefusesCallsUnderALaterTable(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		restoreMachines := s.backUpMachines(s.machines[:4]...)
 		s.requireNoError(s.getProcess(4).Moves.SetPaused(context.Background(), true))
@@ -142,6 +146,7 @@ func TestRestoredClusterRefusesCallsUnderALaterTable(t *testing.T) {
 
 // The restored nodes cannot know of the cluster during the partition. They have the only copy of what they acknowledge then.
 func TestRemovedNodesThatWereRestoredInAPartitionKeepTheirWrites(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		removed := s.machines[:4]
 		restoreMachines := s.backUpMachines(removed...)
@@ -170,6 +175,7 @@ func TestRemovedNodesThatWereRestoredInAPartitionKeepTheirWrites(t *testing.T) {
 
 // The gateway is cut off, but not stopped. It has the table of the backup, and node 5 a later one.
 func TestRunningGatewayDoesNotHideARestore(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		restoreMachines := s.backUpMachines(s.machines[:4]...)
 		s.setRules(isolateNodes(4))
@@ -188,6 +194,7 @@ func TestRunningGatewayDoesNotHideARestore(t *testing.T) {
 
 // Node 3 and the gateway miss more cold starts than a table lists. A rolling restart adds none.
 func TestColdStartsSupersedeNoNode(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		const coldStartCount = 70
 		initialNumber := s.getPlacement(0).GetColdStart().Number
@@ -216,6 +223,7 @@ func TestColdStartsSupersedeNoNode(t *testing.T) {
 
 // Node 0 proposes the cold start, and is cut off after each number of messages. All nodes then lose power.
 func TestPowerLossAroundTheRecordOfAColdStart(t *testing.T) {
+	t.Parallel()
 	for messageCount, isRecorded := int32(0), false; !isRecorded && !t.Failed(); messageCount += 4 {
 		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 			s.crashMachines(s.machines...)
@@ -239,6 +247,7 @@ func TestPowerLossAroundTheRecordOfAColdStart(t *testing.T) {
 }
 
 func TestColdStartIsRecordedOnFullDrives(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.crashMachines(s.machines...)
 		s.setRules(matchAll(rpctest.Drop, tableExchangeMethod))
@@ -252,6 +261,7 @@ func TestColdStartIsRecordedOnFullDrives(t *testing.T) {
 
 // The first recovery has the later time. Its cluster is gone, except for one node.
 func TestLeftoverOfARecoveryWithFastClocksStopsNoCluster(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		first, second := s.machines[:4], s.machines[4:]
 		for _, m := range first {
@@ -271,6 +281,7 @@ func TestLeftoverOfARecoveryWithFastClocksStopsNoCluster(t *testing.T) {
 }
 
 func TestRecoveryRefusesWrongClocks(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
 			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {

@@ -11,6 +11,7 @@ import (
 
 // Each of the four sets has nodes of its own. The commands for the lost ones run on different nodes, at a fixed offset.
 func TestConcurrentRecoveriesOfDifferentSetsSupersedeNoNode(t *testing.T) {
+	t.Parallel()
 	for _, firstLost := range []layout.SetIndex{0, 1} {
 		for _, offset := range []time.Duration{0, 5 * time.Millisecond, 500 * time.Millisecond} {
 			t.Run(fmt.Sprintf("firstLost=%d/offset=%v", firstLost, offset), func(t *testing.T) {

@@ -35,6 +35,7 @@ func separateNodesBelow(boundary layout.NodeIndex) rule {
 
 // Until the move has finished, this is a loss beyond parity. No node may present it as an empty set.
 func TestReinstallationOfTheFirstNodesAtEachStep(t *testing.T) {
+	t.Parallel()
 	runAtEachTableStep(t, func(s *moveScript) {
 		s.reinstallMachines(s.machines[:4]...)
 		s.dropHeldMessages()
@@ -56,6 +57,7 @@ func TestReinstallationOfTheFirstNodesAtEachStep(t *testing.T) {
 
 // Random exchanges would miss a node in some rounds, and in a wide cluster in most.
 func TestFormerTableNodesAreCalledInEveryRound(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.waitUntilMoved()
@@ -76,6 +78,7 @@ func TestFormerTableNodesAreCalledInEveryRound(t *testing.T) {
 }
 
 func TestClusterThatWasFormattedInAPartitionStopsWhenThatEnds(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.waitUntilMoved()
@@ -94,6 +97,7 @@ func TestClusterThatWasFormattedInAPartitionStopsWhenThatEnds(t *testing.T) {
 
 // Node 5 is left over from a cluster that was shut down. Only it can reach node 0 when that starts with an empty drive.
 func TestNodeOfAnotherIncarnationStopsNoCluster(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.waitUntilMoved()
@@ -121,6 +125,7 @@ func TestNodeOfAnotherIncarnationStopsNoCluster(t *testing.T) {
 
 // Nodes 0 to 3 and 4 to 7 each hold one set.
 func TestFormattedNodesStartInAnyOrderAndOnlyOnce(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topologyTwoGroups), func(s *script) {
 		s.eraseMachines(s.machines[8])
 		s.reinstallMachines(s.machines[:8]...)
@@ -145,6 +150,7 @@ func TestFormattedNodesStartInAnyOrderAndOnlyOnce(t *testing.T) {
 
 // The nodes start before their drives are mounted. Had they served without an incarnation, their disks would be discarded later.
 func TestFormattedDrivesThatAppearAfterTheStart(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.eraseMachines(s.machines[4])
 		s.reinstallMachines(s.machines[:4]...)
@@ -165,6 +171,7 @@ func TestFormattedDrivesThatAppearAfterTheStart(t *testing.T) {
 
 // G1: a write survives the loss of P disks, even if P others had never started when it was acknowledged.
 func TestNodeThatMissedTheFirstStartIsNoLostDisk(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.eraseMachines(s.machines[4])
 		s.reinstallMachines(s.machines[:4]...)
@@ -181,6 +188,7 @@ func TestNodeThatMissedTheFirstStartIsNoLostDisk(t *testing.T) {
 
 // The proposer, node 0, loses power and stays down. Nodes 1 and 2 restart, and node 3 starts for the first time.
 func TestPowerLossAroundTheDecisionOfTheIncarnation(t *testing.T) {
+	t.Parallel()
 	for messageCount, isDecided := int32(0), false; !isDecided && !t.Failed(); messageCount += 6 {
 		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 			s.eraseMachines(s.machines[4])
@@ -209,6 +217,7 @@ func TestPowerLossAroundTheDecisionOfTheIncarnation(t *testing.T) {
 
 // Until the first move, the cluster file alone says which gateways exist.
 func TestGatewayIsRemovedFromTheClusterFile(t *testing.T) {
+	t.Parallel()
 	scenario := newQuietScenario(topology3Plus1)
 	scenario.seed = 0
 	runScript(t, scenario, func(s *script) {

@@ -28,6 +28,7 @@ func (c *cluster) countRootRecords(m *machine) uint64 {
 // The gateway has the table from after a move, and reaches the restored nodes before they are ready. The set that
 // decides the tables has kept its directories, so it works under that table.
 func TestAdoptedTableDeletesNoRestoredData(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		hardware  topology
 		startMove func(*moveScript)
@@ -69,6 +70,7 @@ func TestAdoptedTableDeletesNoRestoredData(t *testing.T) {
 }
 
 func TestRestoredClusterRefusesATableAfterManyColdStarts(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		restartCluster := func() {
 			s.crashMachines(s.machines...)
@@ -91,6 +93,7 @@ func TestRestoredClusterRefusesATableAfterManyColdStarts(t *testing.T) {
 
 // The first drive of node 0 missed the restore. With two drives, only its earlier refusal tells the node which one is current.
 func TestUnrestoredDriveDoesNotDisplaceTheOthers(t *testing.T) {
+	t.Parallel()
 	for _, driveCount := range []int{2, 3} {
 		t.Run(fmt.Sprint("driveCount=", driveCount), func(t *testing.T) {
 			runScript(t, newQuietScenario(topology{nodeCount: 4, disksPerNode: driveCount, setSize: 4, parity: 1}), func(s *script) {
@@ -128,6 +131,7 @@ func TestUnrestoredDriveDoesNotDisplaceTheOthers(t *testing.T) {
 
 // The machines of the first set are reinstalled with the newest cluster file, and formatted by mistake.
 func TestFormattedNodesWaitForTheAddedOnes(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.waitUntilMoved()
@@ -150,6 +154,7 @@ func TestFormattedNodesWaitForTheAddedOnes(t *testing.T) {
 
 // The original was recovered after the backup. Node 3 is cut off throughout the restore, so its disk goes on voting.
 func TestUnrestoredNodeOfARecoveredClusterStopsNoOther(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		restored, restoreMachines := s.machines[:3], s.backUpMachines(s.machines[:3]...)
 		s.eraseMachines(s.machines[:2]...)

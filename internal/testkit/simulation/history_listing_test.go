@@ -54,6 +54,7 @@ func (c *cluster) expectListedProbes(expected []string, machines ...*machine) {
 
 // A fast clock raises the counters after the backup. One holder of an epoch from that time survives the restore.
 func TestListingsAreCurrentAfterARestore(t *testing.T) {
+	t.Parallel()
 	for _, survivor := range []string{"proxy", "token", "saved blocks", "gateway"} {
 		t.Run(survivor, func(t *testing.T) {
 			settings := newQuietScenario(topology3Plus1)
@@ -112,6 +113,7 @@ func TestListingsAreCurrentAfterARestore(t *testing.T) {
 
 // The only survivor has missed the overwrites, so the tombstones of the lost objects are below the versions that the feed has seen.
 func TestObjectsThatARecoveryDeletesAreNotListed(t *testing.T) {
+	t.Parallel()
 	// At least one of two survivors is not the holder of the feed.
 	for survivor := range 2 {
 		settings := newQuietScenario(topology3Plus1)

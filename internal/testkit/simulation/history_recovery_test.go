@@ -203,6 +203,7 @@ func listSetDirectories(machines []*machine) (paths []string) {
 
 // Only the gateway and the added nodes have the move's tables. Node 3 either has version 0 or loses its drive too.
 func TestRecoveryWithoutTheNodesThatHaveTheNewestTable(t *testing.T) {
+	t.Parallel()
 	for _, erasedCount := range []int{3, 4} {
 		t.Run(fmt.Sprint("erasedCount=", erasedCount), func(t *testing.T) {
 			runAtEachTableStep(t, func(s *moveScript) {
@@ -230,6 +231,7 @@ func TestRecoveryWithoutTheNodesThatHaveTheNewestTable(t *testing.T) {
 }
 
 func TestRecoveryWithAllNodesLetsTheMoveFinish(t *testing.T) {
+	t.Parallel()
 	runAtEachTableStep(t, func(s *moveScript) {
 		s.eraseMachines(s.machines[:3]...)
 		s.dropHeldMessages()
@@ -257,6 +259,7 @@ func (s *moveScript) recoverBehindAFullMove() {
 
 // The new history reuses the versions and set ids of the superseded one.
 func TestSupersededNodesStayOutOfServiceUntilTheyAreEmptied(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.recoverBehindAFullMove()
 		keys, superseded, oldDrive := s.putProbes(s.machines[0]), s.machines[4:], s.backUp(5)
@@ -285,6 +288,7 @@ func TestSupersededNodesStayOutOfServiceUntilTheyAreEmptied(t *testing.T) {
 
 // The gateway has a superseded table in which set 0 still serves.
 func TestFenceNeedsNoExchangeOfTables(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.crash(s.machines[3])
 		s.requireNoError(s.getProcess(4).Moves.SetPaused(context.Background(), true))
@@ -300,6 +304,7 @@ func TestFenceNeedsNoExchangeOfTables(t *testing.T) {
 }
 
 func TestRecoveryNeedsConsentForANodeWhoseDrivesAreOffline(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.requireNoError(s.machines[5].storage.Rename("/disk0", "/unmounted"))
 		s.eraseMachines(s.machines[:2]...)
@@ -311,6 +316,7 @@ func TestRecoveryNeedsConsentForANodeWhoseDrivesAreOffline(t *testing.T) {
 
 // The first recovery's history has the higher version and more recoveries.
 func TestLaterOfTwoRecoveriesOnDisjointNodesWins(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		first, second := s.machines[:4], s.machines[4:]
 		s.recoverBehindAFullMove()
@@ -335,6 +341,7 @@ func TestLaterOfTwoRecoveriesOnDisjointNodesWins(t *testing.T) {
 }
 
 func TestConcurrentRecoveriesSupersedeNoNode(t *testing.T) {
+	t.Parallel()
 	for offset := range 4 {
 		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 			s.eraseMachines(s.machines[:2]...)
@@ -353,6 +360,7 @@ func TestConcurrentRecoveriesSupersedeNoNode(t *testing.T) {
 }
 
 func TestAbsentNodeWithoutALaterTableRejoinsAfterARecovery(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topologyTwoGroups), func(s *script) {
 		s.crash(s.machines[7])
 		s.eraseMachines(s.machines[:2]...)
@@ -396,6 +404,7 @@ func (s *script) expectVersionAfterOldBallot() {
 }
 
 func TestBallotOfRelease020BindsItsVersion(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.startWithOldBallot()
 		s.setRules()
@@ -406,6 +415,7 @@ func TestBallotOfRelease020BindsItsVersion(t *testing.T) {
 // The ballot is stored before all nodes stop for the upgrade, and no message is dropped afterwards. The first proposal
 // is that of the command, or that of the cold start.
 func TestBallotOfRelease020OutlastsTheUpgrade(t *testing.T) {
+	t.Parallel()
 	for _, commandDelay := range []time.Duration{0, 10 * time.Second} {
 		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 			s.startWithOldBallot()
@@ -441,6 +451,7 @@ func isolateNodeAfter(node layout.NodeIndex, requestCount int32, methods ...rpc.
 
 // The gateway that runs the recovery is cut off. The operator finds the lost drives, and the cluster goes on without it.
 func TestAbandonedRecoverySupersedesNoNode(t *testing.T) {
+	t.Parallel()
 	for requestCount, isRecovered := int32(0), false; !isRecovered && !t.Failed(); requestCount += 2 {
 		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 			s.crashMachines(s.machines[:2]...)
@@ -465,6 +476,7 @@ func TestAbandonedRecoverySupersedesNoNode(t *testing.T) {
 
 // Only node 7 has version 1, and set 1 has no quorum without it. The refusal tells the operator to start that node.
 func TestRefusedRecoverySupersedesNoNode(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topologyTwoGroups), func(s *script) {
 		s.setRules(matchAll(rpctest.Drop, tableExchangeMethod))
 		s.requireNoError(s.getProcess(7).Moves.SetPaused(context.Background(), false))

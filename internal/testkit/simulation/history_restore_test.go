@@ -49,6 +49,7 @@ func (c *cluster) listProbes(node int) (keys []string) {
 }
 
 func TestRemovedNodesWithAnOldTableAcknowledgeNothingOfTheirOwn(t *testing.T) {
+	t.Parallel()
 	for _, isFormattedBy020 := range []bool{false, true} {
 		// Odd seeds have the default incarnation. The delay varies the phase of the calls from the cluster.
 		for seed := range uint64(4) {
@@ -85,6 +86,7 @@ func TestRemovedNodesWithAnOldTableAcknowledgeNothingOfTheirOwn(t *testing.T) {
 // The restored nodes cannot know of the cluster during the partition, and fail to record their cold start, so they rejoin.
 // Until then they must acknowledge no write, and what they cached during the partition must not outlast it.
 func TestRestoredNodesAcknowledgeNoWriteUnderAnUnconfirmedTable(t *testing.T) {
+	t.Parallel()
 	for _, hasBucket := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasBucket=", hasBucket), func(t *testing.T) {
 			runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
@@ -127,6 +129,7 @@ func TestRestoredNodesAcknowledgeNoWriteUnderAnUnconfirmedTable(t *testing.T) {
 
 // The backup is from before a move and a recovery.
 func TestWholeClusterIsRestoredFromABackup(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		restoreMachines := s.backUpMachines(s.machines...)
 		s.recoverBehindAFullMove()
@@ -142,6 +145,7 @@ func TestWholeClusterIsRestoredFromABackup(t *testing.T) {
 
 // The added nodes are destroyed, and the first ones are restored. The gateway still has the table that removed them.
 func TestUnconfirmedTableDeletesNoRestoredData(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		restored := s.machines[:4]
 		restoreMachines := s.backUpMachines(restored...)

@@ -9,6 +9,7 @@ import (
 
 // A clean stop writes a checkpoint, after which the next start would replay nothing.
 func TestKillWritesNoCheckpointOnAnyDrive(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology{nodeCount: 4, disksPerNode: 3, setSize: 4, parity: 1}), func(s *script) {
 		killed := s.machines[0]
 		synctest.Wait()

@@ -15,6 +15,7 @@ import (
 
 // The held blocks stand for an object whose encoding takes longer than the page's timeout.
 func TestKnownBugPageWaitsForTheEncodingOfAContestedKey(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.contestKey(listWrites()[largeWriteName])

@@ -16,6 +16,7 @@ import (
 
 // The shard directories of two disks are renamed during the command, and renamed back after it.
 func TestKnownBugRecoveryDeletesObjectsOfRenamedShardDirectories(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		ctx, gateway := context.Background(), s.getProcess(4)
@@ -46,6 +47,7 @@ func TestKnownBugRecoveryDeletesObjectsOfRenamedShardDirectories(t *testing.T) {
 
 // The cluster has two storage nodes. The clock of node 1 is 14 minutes behind, and is corrected during a pass.
 func TestKnownBugCorrectionOfOneOfTwoClocksExpiresAValidToken(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runScript(t, newQuietScenario(topologyTwoNodes), func(s *script) {
 		s.strict.putObject("other")

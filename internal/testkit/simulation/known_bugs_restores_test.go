@@ -36,6 +36,7 @@ func (c *cluster) checkProbes(node int, keys []string) error {
 
 // The gateway has the table from after a split, and is running before the restored nodes start.
 func TestKnownBugRestoredNodesAdoptTheTableOfAnUnrestoredGateway(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		keys := s.putNumberedProbes(0, "key", 20)
@@ -55,6 +56,7 @@ func TestKnownBugRestoredNodesAdoptTheTableOfAnUnrestoredGateway(t *testing.T) {
 
 // The removed nodes 0 to 3 are restored in a partition. They held the set with hash 0.
 func TestKnownBugRestoredRemovedNodesServeClientsInAPartition(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		ctx, removed := context.Background(), s.machines[:4]
@@ -82,6 +84,7 @@ func TestKnownBugRestoredRemovedNodesServeClientsInAPartition(t *testing.T) {
 
 // After a split, nodes 0 to 3 are formatted with the cluster file from before it, and start before the added nodes.
 func TestKnownBugOutdatedClusterFileCreatesAnEmptyCluster(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		keys := s.putProbes(s.machines[0])
@@ -101,6 +104,7 @@ func TestKnownBugOutdatedClusterFileCreatesAnEmptyCluster(t *testing.T) {
 
 // As in TestLaterOfTwoRecoveriesOnDisjointNodesWins, but the clocks of the second recovery are an hour behind.
 func TestKnownBugWrongClocksLetTheEarlierRecoveryWin(t *testing.T) {
+	t.Parallel()
 	recoverTwice := func(clockOffset time.Duration) (violation error) {
 		runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 			first, second := s.machines[:4], s.machines[4:]
@@ -134,6 +138,7 @@ func TestKnownBugWrongClocksLetTheEarlierRecoveryWin(t *testing.T) {
 
 // Two old nodes die in a handoff before any copy has finished, and the new nodes restart.
 func TestKnownBugTwoDeadSourcesBlockARecovery(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		dead := s.machines[2:4]

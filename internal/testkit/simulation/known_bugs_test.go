@@ -26,6 +26,7 @@ import (
 // The set-up of these tests depends on the order of goroutines, so they need the build tag.
 
 func TestKnownBugReplacementBesideUndetectedDamageLosesAnObject(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.strict.putContent(scriptKey, newShardFileContent())
@@ -44,6 +45,7 @@ func TestKnownBugReplacementBesideUndetectedDamageLosesAnObject(t *testing.T) {
 }
 
 func TestKnownBugRecoveryOmitsALostObject(t *testing.T) {
+	t.Parallel()
 	const key = "unknown to the survivor"
 	var violation error
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
@@ -60,6 +62,7 @@ func TestKnownBugRecoveryOmitsALostObject(t *testing.T) {
 }
 
 func TestKnownBugEmptiedNodeAdoptsASupersededTable(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.recoverBehindAFullMove()
@@ -78,6 +81,7 @@ func TestKnownBugEmptiedNodeAdoptsASupersededTable(t *testing.T) {
 }
 
 func TestKnownBugNodeIsReadyWithoutTheWritesOfAShortPartition(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		time.Sleep(10 * time.Second)
@@ -93,6 +97,7 @@ func TestKnownBugNodeIsReadyWithoutTheWritesOfAShortPartition(t *testing.T) {
 }
 
 func TestKnownBugProxiedWriteToAPausedNodeFails(t *testing.T) {
+	t.Parallel()
 	var violation error
 	settings := newQuietScenario(topology3Plus1)
 	settings.proxyCount = 1
@@ -115,6 +120,7 @@ func TestKnownBugProxiedWriteToAPausedNodeFails(t *testing.T) {
 
 // A delay of every message stands for saturated nodes.
 func TestKnownBugSwitchStallsRequestsOnSlowNodes(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		measurePut := func() (time.Duration, error) {
@@ -165,6 +171,7 @@ func (s *moveScript) startOldHandoff(targets ...layout.NodeIndex) {
 
 // Node 6 is to receive the disk of node 1, and starts only after that drive is lost. In the chain, node 1 also receives disk 0.
 func TestKnownBugOneLostDriveStopsAHandoffChainOfRelease020(t *testing.T) {
+	t.Parallel()
 	writeAfterLoss := func(firstTarget layout.NodeIndex) (err error) {
 		runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 			s.startOldHandoff(firstTarget, 6)
@@ -185,6 +192,7 @@ func TestKnownBugOneLostDriveStopsAHandoffChainOfRelease020(t *testing.T) {
 
 // The delete of an absent key leaves a tombstone too. A delay of every message stands for the load of the deletes.
 func TestKnownBugFirstPageWalksTombstonesInSequence(t *testing.T) {
+	t.Parallel()
 	const batchCount, batchSize = 20, 1000
 	var violation error
 	settings := newQuietScenario(topology3Plus1)

@@ -8,6 +8,7 @@ import (
 
 // A node records its rename only if a drive proves that it is the member, so a drive that is mounted late must report its entry.
 func TestLateDriveReportsTheEntryOfItsNode(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		const node = 5
 		s.startSplit()

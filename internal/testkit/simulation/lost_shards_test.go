@@ -47,6 +47,7 @@ func (s *script) deleteShardFiles(node int) {
 
 // No client reads the object while one disk after another loses its shard file.
 func TestDeletedShardFilesAreRebuilt(t *testing.T) {
+	t.Parallel()
 	for _, isStopped := range []bool{false, true} {
 		t.Run(fmt.Sprint("isStopped=", isStopped), func(t *testing.T) {
 			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
@@ -69,6 +70,7 @@ func TestDeletedShardFilesAreRebuilt(t *testing.T) {
 
 // Only the absent disk 6 has committed a write that needs 5 shards. Disk 1 has lost its file, and disk 0 is replaced.
 func TestDeletedShardFileIsNoEvidenceAgainstAFailedWrite(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology5Plus2), func(s *script) {
 		s.commitOnNodeAndCrash(6, newShardFileContent())
 		// Disk 1 cannot verify its own payload, so it does not learn of the loss.
@@ -88,6 +90,7 @@ func TestDeletedShardFileIsNoEvidenceAgainstAFailedWrite(t *testing.T) {
 
 // Only the absent disk 6 has committed a write. Disk 0 is replaced while disks 1 and 2 cannot read their shard files.
 func TestReadErrorIsNoEvidenceAgainstAFailedWrite(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology5Plus2), func(s *script) {
 		s.commitOnNodeAndCrash(6, newShardFileContent())
 		s.failFileOperations(s.machines[1:3], syscall.EIO, isShardFileOpen)
@@ -106,6 +109,7 @@ func TestReadErrorIsNoEvidenceAgainstAFailedWrite(t *testing.T) {
 
 // Three disks in turn have damage in their shard of a write that only the absent disk 6 has committed.
 func TestScrubRepairsUncommittedShards(t *testing.T) {
+	t.Parallel()
 	settings := newQuietScenario(topology5Plus2)
 	settings.settings.Maintenance.ScrubInterval = 2 * time.Second
 	runScript(t, settings, func(s *script) {
@@ -122,6 +126,7 @@ func TestScrubRepairsUncommittedShards(t *testing.T) {
 
 // The rollback of a snapshot keeps every inode, and disk 0 has committed nothing since it was taken.
 func TestRolledBackSnapshotWaitsForTheAbsentDisk(t *testing.T) {
+	t.Parallel()
 	runForPayloadKinds(t, newQuietScenario(topology3Plus1), func(s *script, content []byte) {
 		time.Sleep(10 * time.Second)
 		snapshot := s.backUp(0)
@@ -142,6 +147,7 @@ func TestRolledBackSnapshotWaitsForTheAbsentDisk(t *testing.T) {
 
 // Disks 0 and 1 stop right after a failed write and are rolled back, which nothing can tell from a restart.
 func TestReplaceCommandWaitsForAnUndecidedWrite(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology5Plus2), func(s *script) {
 		time.Sleep(10 * time.Second)
 		first, second := s.backUp(0), s.backUp(1)
@@ -163,6 +169,7 @@ func TestReplaceCommandWaitsForAnUndecidedWrite(t *testing.T) {
 // As in TestCopyThatReturnsDuringAnAbort, a write wins on the restored disk 3 although disk 1 has aborted it.
 // Disk 2 then restarts, and learns of the abort before it learns of the record.
 func TestInterruptedAbortKeepsTheShards(t *testing.T) {
+	t.Parallel()
 	runForPayloadKinds(t, newQuietScenario(topology3Plus1), func(s *script, content []byte) {
 		dropAborts := s.restoreDuringAnAbort(content, dropWriteBacks())
 		s.setRules(dropAborts, isolateNodes(3))
@@ -176,6 +183,7 @@ func TestInterruptedAbortKeepsTheShards(t *testing.T) {
 // The write that has won on the restored disk 3 is written back to disk 0 only, which drops its shard of the older
 // version. Both disks then restart and learn of the abort.
 func TestOnlyHolderKeepsAWriteThatWonDuringItsAbort(t *testing.T) {
+	t.Parallel()
 	runForPayloadKinds(t, newQuietScenario(topology3Plus1), func(s *script, content []byte) {
 		s.strict.putContent(scriptKey, append([]byte("older"), content...))
 		time.Sleep(4 * time.Second) // The disks would keep the payloads of a contended key in memory.

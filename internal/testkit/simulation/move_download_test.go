@@ -12,6 +12,7 @@ import (
 
 // A download begins before the switch. After the move, two old nodes restart in turn.
 func TestDownloadFollowsAMove(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.strict.putContent(scriptKey, s.newContentOfSize(8*erasure.StripeBufferSize))
 		s.startFullMove()

@@ -37,6 +37,7 @@ func (c *cluster) hangFirstDrive(m *machine) {
 
 // Disk 0 answers diskapi.ErrMoving throughout, so every quorum needs the slow disk.
 func TestSlowDiskIsAwaitedDuringALongHandoff(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.delayHandoffs(1)
@@ -48,6 +49,7 @@ func TestSlowDiskIsAwaitedDuringALongHandoff(t *testing.T) {
 }
 
 func TestOneFullDriveRefusesNoWriteInAHandoff(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.delayHandoffs(1)
@@ -60,6 +62,7 @@ func TestOneFullDriveRefusesNoWriteInAHandoff(t *testing.T) {
 
 // The upload begins when exactly Q disks serve. One of those fails after the last has handed off.
 func TestUploadThatBeginsInAHandoffSurvivesANode(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		holdShards := matchRequestsTo(rpctest.Hold, diskapi.WriteSegment.ID, 6)
@@ -76,6 +79,7 @@ func TestUploadThatBeginsInAHandoffSurvivesANode(t *testing.T) {
 
 // Each node in turn is paused, so that it is once among the group's walkers, feed holders and sources of samples.
 func TestListingsWaitForAHandoffAndNotForAPausedNode(t *testing.T) {
+	t.Parallel()
 	for paused := 5; paused < 9; paused++ {
 		for _, delayedCount := range []int{1, 4} {
 			t.Run(fmt.Sprintf("paused=%d,delayedCount=%d", paused, delayedCount), func(t *testing.T) {
@@ -116,6 +120,7 @@ func (c *client) checkQuorum() {
 
 // The copy was current before it blocked in the write of a shard file.
 func TestHungTargetIsReportedAndOmittedFromTheNextPlan(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.setRules(matchRequests(rpctest.Drop, diskapi.ExportState.ID, func(envelope rpctest.Envelope) bool { return envelope.From == 5 }))
 		s.startSplit()
@@ -135,6 +140,7 @@ func TestHungTargetIsReportedAndOmittedFromTheNextPlan(t *testing.T) {
 
 // The move must not wait for a failure that began before it and has been retired.
 func TestMoveFinishesBesideRetiredDisks(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*cluster, *machine){"node": (*cluster).crash, "drive": (*cluster).hangFirstDrive} {
 		for _, shape := range []moveShape{{topology{6, 2, 4, 1}, 0, 1}, {topology3Plus1, 1, 1}, {topology3Plus1, 4, 0}} {
 			t.Run(fmt.Sprint(name, shape), func(t *testing.T) {
@@ -154,6 +160,7 @@ func TestMoveFinishesBesideRetiredDisks(t *testing.T) {
 
 // The disk that takes over lacks payloads of its sibling's keys, which it hides and never rebuilds.
 func TestHiddenMissingPayloadsDoNotDelayAHandoff(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.setRules(matchAll(rpctest.Hold, diskapi.ExportPayloads.ID))
 		s.startSplit()
@@ -171,6 +178,7 @@ func TestHiddenMissingPayloadsDoNotDelayAHandoff(t *testing.T) {
 
 // Disk 1 votes without its shard files, so the k-th shard is on the disk that awaits its handoff.
 func TestReadWaitsForTheShardsOfADiskInAHandoff(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		time.Sleep(5 * time.Second) // All disks count as healthy, so k is N - P.
 		s.strict.putContent(scriptKey, s.strict.newContentOfSize(300<<10))

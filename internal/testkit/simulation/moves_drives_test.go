@@ -15,6 +15,7 @@ import (
 )
 
 func TestAddedNodeMayHaveManyDrives(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		added := s.machines[5]
 		s.crash(added)
@@ -31,6 +32,7 @@ func TestAddedNodeMayHaveManyDrives(t *testing.T) {
 
 // Node 5 has room for one copy of the disk of node 0, which dies when that copy is nearly finished.
 func TestPlanCountsReplacedCopiesAsFreeSpace(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.strict.putContent(scriptKey, s.newContentOfSize(12<<20))
 		plan := s.changeNodes(s.machines[5:6], s.machines[:1])
@@ -53,6 +55,7 @@ func TestPlanCountsReplacedCopiesAsFreeSpace(t *testing.T) {
 }
 
 func TestAddedNodesRefuseEachOthersDrives(t *testing.T) {
+	t.Parallel()
 	for _, hasOwnerFiles := range []bool{true, false} {
 		t.Run(fmt.Sprint("hasOwnerFiles=", hasOwnerFiles), func(t *testing.T) {
 			runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
@@ -95,6 +98,7 @@ func TestAddedNodesRefuseEachOthersDrives(t *testing.T) {
 
 // One added node splits the set in five, and gets a disk of four of them.
 func TestPlanNeedsFileDescriptorsForItsDisks(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		added := s.machines[5]
 		restartWithLimit := func(openFileCount int) {

@@ -71,6 +71,7 @@ func listNodeFailures() []nodeFailure {
 }
 
 func TestFailureAtEachStepOfAMove(t *testing.T) {
+	t.Parallel()
 	caseCount := 0
 	for _, shape := range listMoveShapes() {
 		for _, step := range listMoveSteps() {

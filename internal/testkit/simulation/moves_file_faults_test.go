@@ -35,6 +35,7 @@ var fileOperationGroups = map[string][]errorfs.OpKind{
 // One group of file operations fails for a while from one step of a move on. No byte is damaged, so the move must finish
 // without an operator, with every object and its full parity. Consecutive seeds cover each pair of a step and a group.
 func TestMoveOutlastsBriefFileFaults(t *testing.T) {
+	t.Parallel()
 	groupNames := slices.Sorted(maps.Keys(fileOperationGroups))
 	var failureCount atomic.Int64
 	for seed := *firstSeed; seed < *firstSeed+*fileFaultSeedCount; seed++ {

@@ -26,6 +26,7 @@ func (s *moveScript) fillDrives(nodes ...int) {
 
 // The first drive of a set to fill up gets records without their shards, and only the move can make room for those.
 func TestFullDiskThatCannotHealIsMoved(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.fillDrives(1)
 		runConcurrently(s.keys[:12], s.strict, func(c *client, key string) { c.putObject(key) })
@@ -40,6 +41,7 @@ func TestFullDiskThatCannotHealIsMoved(t *testing.T) {
 
 // A sealed set serves no deletes and fails every listing, so its last writes must be copied even to full drives.
 func TestHandoffFinishesOnDrivesThatHaveJustFilledUp(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.runUntilSwitch()
@@ -62,6 +64,7 @@ func TestHandoffFinishesOnDrivesThatHaveJustFilledUp(t *testing.T) {
 
 // The new drives fill up during a copy. Clients then write one more object, and delete one that was copied.
 func TestFullCopyAppliesDeletes(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.strict.putContent(scriptKey, s.newContentOfSize(3<<20))
 		s.startFullMove()

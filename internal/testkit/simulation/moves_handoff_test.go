@@ -43,6 +43,7 @@ var _ = registerMutations([]mutation{
 // All nodes of the sibling lose power before their last pass. For two days, the child that stayed takes writes,
 // purges, aborts orphans and expires their marks in the directories from which the sibling has yet to copy.
 func TestSiblingGetsItsRangeAsItWasAtTheSeal(t *testing.T) {
+	t.Parallel()
 	for _, restartsSources := range []bool{false, true} {
 		t.Run(fmt.Sprint("restartsSources=", restartsSources), func(t *testing.T) {
 			runMoveScript(t, newAbortingScenario(), func(s *moveScript) {
@@ -92,6 +93,7 @@ func TestSiblingGetsItsRangeAsItWasAtTheSeal(t *testing.T) {
 
 // More than P disks of a child are emptied after it has taken writes. It must refuse to answer from new copies.
 func TestReleasedSourceCompletesNoCopy(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.runUntilSwitch()
@@ -109,6 +111,7 @@ func TestReleasedSourceCompletesNoCopy(t *testing.T) {
 
 // More than P sources are restored from copies that lack acknowledged writes, before they are sealed.
 func TestRestoredSourceCompletesNoCopy(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		backups := []*vfs.MemFS{s.backUp(1), s.backUp(2), s.backUp(3)}
 		s.overwriteKeys()
@@ -126,6 +129,7 @@ func TestRestoredSourceCompletesNoCopy(t *testing.T) {
 }
 
 func TestSourceSuppliesAnEmptiedChildUntilItIsHealed(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.runUntilSwitch()

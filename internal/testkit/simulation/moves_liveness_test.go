@@ -36,6 +36,7 @@ func (s *moveScript) writeUntilSwitch(interval, timeout time.Duration, write fun
 
 // The throttle admits 8 records a second, and the client writes 20.
 func TestCopyOvertakesAnIngestOfAscendingKeys(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newThrottledScenario(256*config.KiB), func(s *moveScript) {
 		const initialCount = 300
 		putKey := func(number int) { s.strict.putObject(fmt.Sprintf("~%06d", initialCount+number)) }
@@ -51,6 +52,7 @@ func TestCopyOvertakesAnIngestOfAscendingKeys(t *testing.T) {
 
 // The client overwrites keys faster than the throttle admits them, and the source trims its log within one page.
 func TestThrottledCopyOutlastsTheChangeLog(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newThrottledScenario(512*config.KiB), func(s *moveScript) {
 		const keyCount, overwrittenCount = 400, 256
 		for number := range keyCount {
@@ -66,6 +68,7 @@ func TestThrottledCopyOutlastsTheChangeLog(t *testing.T) {
 }
 
 func TestPauseSuspendsTheCopyOfALargeObject(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newThrottledScenario(256*config.KiB), func(s *moveScript) {
 		s.strict.putContent(scriptKey, s.newContentOfSize(12<<20))
 		measureCopy := func() int64 { return s.measureFiles(5, shardPathPart) }
@@ -84,6 +87,7 @@ func TestPauseSuspendsTheCopyOfALargeObject(t *testing.T) {
 }
 
 func TestMoveFinishesBesideAHungDrive(t *testing.T) {
+	t.Parallel()
 	scenario := newQuietScenario(topology{nodeCount: 4, disksPerNode: 2, setSize: 4, parity: 1})
 	scenario.settings.Maintenance.RetireAfter = 5 * time.Second
 	runMoveScript(t, scenario, func(s *moveScript) {
@@ -109,6 +113,7 @@ func TestMoveFinishesBesideAHungDrive(t *testing.T) {
 }
 
 func TestStandbyCoordinatorAdvancesAMove(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.network.Block(0, 7)
@@ -119,6 +124,7 @@ func TestStandbyCoordinatorAdvancesAMove(t *testing.T) {
 }
 
 func TestProgressNamesTheErrorOfACoordinator(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.setRules(matchAll(rpctest.Drop, diskapi.Commit.ID))
@@ -135,6 +141,7 @@ func TestProgressNamesTheErrorOfACoordinator(t *testing.T) {
 
 // Node 1 misses the end of the handoff and a few reports, so it still has its disk.
 func TestDrainingNodeOutlastsAFailedReport(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.runUntilSwitch()
@@ -150,6 +157,7 @@ func TestDrainingNodeOutlastsAFailedReport(t *testing.T) {
 }
 
 func TestPauseSuspendsTheDeletionOfOldDisks(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.runUntilSwitch()
@@ -167,6 +175,7 @@ func TestPauseSuspendsTheDeletionOfOldDisks(t *testing.T) {
 
 // The download has not read from the parity disk when the move ends, and then loses a data disk.
 func TestMoveKeepsTheParityOfADownload(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.strict.putContent(scriptKey, s.newContentOfSize(8*erasure.StripeBufferSize))
 		s.startFullMove()
@@ -184,6 +193,7 @@ func TestMoveKeepsTheParityOfADownload(t *testing.T) {
 }
 
 func TestCopyCollectsItsGarbage(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		const overwriteCount, objectSize = 60, 240 << 10
 		s.startFullMove()
@@ -203,6 +213,7 @@ func TestCopyCollectsItsGarbage(t *testing.T) {
 }
 
 func TestAccessKeysNeedOnlyTheSetWithHashZero(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		gateway := s.getProcess(4)
 		records := accesskey.QuorumRecords{Client: gateway.Client, Walker: gateway.Walker}
@@ -231,6 +242,7 @@ func (s *moveScript) measureFiles(node int, pathPart string) (byteCount int64) {
 
 // A verification reads 8 objects a second. The parent never had the 600 that are written after the switch.
 func TestVerificationSkipsTheWritesOfTheChild(t *testing.T) {
+	t.Parallel()
 	scenario := newQuietScenario(topology3Plus1)
 	scenario.settings.Maintenance.ScrubBytesPerSecond = 64 * config.KiB
 	runMoveScript(t, scenario, func(s *moveScript) {

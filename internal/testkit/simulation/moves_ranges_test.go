@@ -11,6 +11,7 @@ import (
 
 // The key belongs to the first child of a split, and the calls name the second.
 func TestDiskRefusesKeysOutsideItsRange(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.waitUntilMoved()

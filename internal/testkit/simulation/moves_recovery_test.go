@@ -11,6 +11,7 @@ import (
 
 // Two of a parent's four disks are lost. Small objects have two data shards, so a recovery must keep them all.
 func TestMoveFinishesAfterARecoveryBeyondParity(t *testing.T) {
+	t.Parallel()
 	for _, isSwitched := range []bool{false, true} {
 		t.Run(fmt.Sprint("isSwitched=", isSwitched), func(t *testing.T) {
 			runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
@@ -39,6 +40,7 @@ func TestMoveFinishesAfterARecoveryBeyondParity(t *testing.T) {
 
 // A retired disk misses a split, deletes and their purge. It returns with its old table, and has never been sealed.
 func TestRetiredDiskReturnsAfterASplit(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRestarted=", isRestarted), func(t *testing.T) {
 			scenario := newPurgingScenario()

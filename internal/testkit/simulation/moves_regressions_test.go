@@ -21,6 +21,7 @@ var _ = registerMutations([]mutation{
 
 // A child of a split moves one disk, with an unchanged range, before its other disks have deleted their foreign keys.
 func TestForeignKeysStayHiddenInASecondMove(t *testing.T) {
+	t.Parallel()
 	scenario := newQuietScenario(topology3Plus1)
 	scenario.spareNodeCount, scenario.settings.Maintenance.MoveBytesPerSecond = 5, 32*config.KiB
 	runMoveScript(t, scenario, func(s *moveScript) {
@@ -38,6 +39,7 @@ func TestForeignKeysStayHiddenInASecondMove(t *testing.T) {
 }
 
 func TestWriteOutlastsASlowHandoff(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		time.Sleep(5 * time.Second)
 		s.startSplit()
@@ -50,6 +52,7 @@ func TestWriteOutlastsASlowHandoff(t *testing.T) {
 }
 
 func TestAbandonedWriteStaysBelowALaterOneAcrossASwitch(t *testing.T) {
+	t.Parallel()
 	scenario := newQuietScenario(topology3Plus1)
 	scenario.hidesCloses = true
 	runMoveScript(t, scenario, func(s *moveScript) {
@@ -71,6 +74,7 @@ func TestAbandonedWriteStaysBelowALaterOneAcrossASwitch(t *testing.T) {
 
 // A source is emptied between its report of its orphan marks and their copy, and is healed before the switch.
 func TestCopyRepeatsOrphanMarksAfterItsSourceIsReplaced(t *testing.T) {
+	t.Parallel()
 	scenario := newQuietScenario(topology3Plus1)
 	scenario.settings.Maintenance.OrphanInterval = 200 * time.Millisecond
 	runMoveScript(t, scenario, func(s *moveScript) {

@@ -19,6 +19,7 @@ var _ = registerMutations([]mutation{
 
 // Requests of every kind wait at one of their steps while their set switches, and continue during a slow handoff.
 func TestRequestsInProgressOutlastASwitch(t *testing.T) {
+	t.Parallel()
 	for name, step := range map[string]rpc.MethodID{
 		"write shard file": diskapi.WriteSegment.ID, "read shard file": diskapi.ReadSegment.ID, "read record": diskapi.Read.ID,
 		"prepare": diskapi.Prepare.ID, "commit": diskapi.Commit.ID,

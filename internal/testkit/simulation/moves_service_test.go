@@ -24,6 +24,7 @@ import (
 var serviceSeedCount = flag.Uint64("service-seeds", 4, "number of consecutive seeds that TestServiceDuringMoveSeeds runs")
 
 func TestServiceDuringMoveSeeds(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*serviceSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -21,6 +21,7 @@ var _ = registerMutations([]mutation{
 
 // Each subset of the storage nodes misses one announcement. Nodes that only ask each other would never find out.
 func TestEverySubsetOfNodesLearnsAMissedTable(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology5Plus2), func(s *script) {
 		for missing := layout.DiskMask(1); missing <= s.layout.AllDisks(); missing++ {
 			s.setRules(matchRequests(rpctest.Drop, tableExchangeMethod, func(envelope rpctest.Envelope) bool {
@@ -43,6 +44,7 @@ func TestEverySubsetOfNodesLearnsAMissedTable(t *testing.T) {
 }
 
 func TestRecoveryRestoresThePlacementTable(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.waitUntilMoved()

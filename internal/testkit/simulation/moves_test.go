@@ -27,6 +27,7 @@ const (
 var moveSeedCount = flag.Uint64("move-seeds", 6, "number of consecutive seeds that TestMoveSeeds runs")
 
 func TestMoveSeeds(t *testing.T) {
+	t.Parallel()
 	totals := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*moveSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -172,6 +173,7 @@ func (s *moveScript) leaveEveryKindOfState() (stopHealing []rule) {
 }
 
 func TestChildrenInheritTheStateOfTheirParent(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newAbortingScenario(), func(s *moveScript) {
 		stopHealing, gateway, allHashes := s.leaveEveryKindOfState(), s.getProcess(4), layout.HashRange{End: layout.HashCount}
 		expected, parent := s.describeRange(allHashes), s.inspectDisk(1)
@@ -199,6 +201,7 @@ func TestChildrenInheritTheStateOfTheirParent(t *testing.T) {
 
 // The gateway names the parent, while the group's walker knows only half of its keys as its own.
 func TestStaleGatewayListsAndWritesAcrossASwitch(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.runUntilSwitch()
@@ -228,6 +231,7 @@ func TestStaleGatewayListsAndWritesAcrossASwitch(t *testing.T) {
 
 // The handoff is not finished, so the old drives still store the keys that have moved.
 func TestKeysOfASiblingStayHidden(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.runUntilSwitch()
@@ -241,6 +245,7 @@ func TestKeysOfASiblingStayHidden(t *testing.T) {
 
 // Three disks of the parent acknowledge writes after the copies were last current.
 func TestLastWritesOfTheParentReachItsChildren(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.runUntilSwitch()
@@ -258,6 +263,7 @@ func TestLastWritesOfTheParentReachItsChildren(t *testing.T) {
 
 // A commit that the parent stored, and that a later write replaced, is retried in the child.
 func TestRetryAfterASwitchKeepsItsVersion(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.runUntilSwitch()
@@ -280,6 +286,7 @@ func TestRetryAfterASwitchKeepsItsVersion(t *testing.T) {
 
 // The parent loses more than P disks before its last writes are copied. The children must refuse to answer.
 func TestUnfinishedCopyIsNotComplete(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.runUntilSwitch()
@@ -298,6 +305,7 @@ func TestUnfinishedCopyIsNotComplete(t *testing.T) {
 
 // Objects have three data shards. One source is cut off in the handoff, and another disk is lost before it returns.
 func TestHandoffWaitsForAnAbsentSource(t *testing.T) {
+	t.Parallel()
 	scenario := newQuietScenario(topology3Plus1)
 	scenario.settings.Storage.SmallObjectBytes = 0
 	runMoveScript(t, scenario, func(s *moveScript) {
@@ -320,6 +328,7 @@ func TestHandoffWaitsForAnAbsentSource(t *testing.T) {
 
 // Only one source and its copy know of the switch. That source could still be restored, and vote in the parent.
 func TestCopyWaitsUntilTheParentHasLostItsQuorum(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.runUntilSwitch()
@@ -341,6 +350,7 @@ func TestCopyWaitsUntilTheParentHasLostItsQuorum(t *testing.T) {
 
 // The parent's nodes restart, cut off from the children, which have taken a write.
 func TestSealOutlastsARestart(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.runUntilSwitch()
@@ -365,6 +375,7 @@ func TestSealOutlastsARestart(t *testing.T) {
 }
 
 func TestMoveOutlastsAPowerLossAtEachStep(t *testing.T) {
+	t.Parallel()
 	for _, method := range []rpc.MethodID{tableExchangeMethod, diskapi.ExportState.ID, diskapi.ExportChanges.ID, diskapi.Release.ID, moveReportMethod} {
 		runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 			s.startSplit()
@@ -384,6 +395,7 @@ func TestMoveOutlastsAPowerLossAtEachStep(t *testing.T) {
 }
 
 func TestRemovalOfADeadNodeRebuildsItsDisks(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.crash(s.machines[0])
 		s.changeNodes(s.machines[5:6], s.machines[:1])
@@ -394,6 +406,7 @@ func TestRemovalOfADeadNodeRebuildsItsDisks(t *testing.T) {
 }
 
 func TestPausedAndCancelledMovesLeaveTheSetInPlace(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		moves := s.machines[4].process.Load().Moves
 		s.setRules(matchAll(rpctest.Hold, diskapi.ExportRecords.ID))

@@ -15,6 +15,7 @@ import (
 
 // The parity disk still awaits its handoff when the download loses a data disk.
 func TestDownloadWaitsForAMovingDiskAtAnyStripe(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.strict.putContent(scriptKey, s.newContentOfSize(8*erasure.StripeBufferSize))
 		s.startFullMove()
@@ -33,6 +34,7 @@ func TestDownloadWaitsForAMovingDiskAtAnyStripe(t *testing.T) {
 
 // The client sends nothing from before the switch until long after the handoff.
 func TestStalledUploadOutlastsAMove(t *testing.T) {
+	t.Parallel()
 	for name, sentSize := range map[string]int{"no bytes": 0, "part of a stripe": object.MaxInlineSize + 1000, "two stripes": 2*erasure.StripeBufferSize + 1000} {
 		t.Run(name, func(t *testing.T) {
 			runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {

@@ -44,12 +44,14 @@ func registerMutations(variants []mutation) (totalCount int) { //nolint:unparam 
 
 // TestMutationSourcesExist needs no build, so that a change that outdates a variant fails at once.
 func TestMutationSourcesExist(t *testing.T) {
+	t.Parallel()
 	for _, variant := range mutations {
 		t.Run(variant.name, func(t *testing.T) { applyEdits(t, variant.edits) })
 	}
 }
 
 func TestMutations(t *testing.T) {
+	t.Parallel()
 	if !*runsMutations {
 		t.Skip("each variant needs a build; pass -mutations")
 	}

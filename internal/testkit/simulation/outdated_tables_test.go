@@ -65,6 +65,7 @@ func writeIntoLostBucket(t *testing.T, absentNode layout.NodeIndex) (violation e
 }
 
 func TestAbsentNodeWritesIntoNoLostBucket(t *testing.T) {
+	t.Parallel()
 	for name, absentNode := range map[string]layout.NodeIndex{"gateway": 16, "node of the table set": 3} {
 		t.Run(name, func(t *testing.T) {
 			if err := writeIntoLostBucket(t, absentNode); err != nil {
@@ -76,6 +77,7 @@ func TestAbsentNodeWritesIntoNoLostBucket(t *testing.T) {
 
 // All storage nodes are formatted again, and the gateway has the table of the old cluster in its cache directory.
 func TestCachedTableOfAGatewayBlocksNoNewCluster(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.requireNoError(s.getProcess(4).Moves.SetPaused(context.Background(), false))
 		time.Sleep(3 * time.Second)
@@ -126,6 +128,7 @@ func (s *script) raceBranchWithColdStart(firstUnaware layout.NodeIndex, isInterr
 }
 
 func TestBranchThatRacesWithAColdStartSplitsNoCluster(t *testing.T) {
+	t.Parallel()
 	for _, firstUnaware := range []layout.NodeIndex{3, 4} {
 		t.Run(fmt.Sprint("firstUnaware=", firstUnaware), func(t *testing.T) {
 			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
@@ -139,6 +142,7 @@ func TestBranchThatRacesWithAColdStartSplitsNoCluster(t *testing.T) {
 
 // All drives are lost twice. One from before the first recovery is present at the second, and only the sync marks show that.
 func TestSecondRecoveryRefusesAGivenUpDisk(t *testing.T) {
+	t.Parallel()
 	runScript(t, newMarkingScenario(), func(s *script) {
 		time.Sleep(5 * time.Second)
 		original := s.backUp(0)
@@ -158,6 +162,7 @@ func TestSecondRecoveryRefusesAGivenUpDisk(t *testing.T) {
 
 // The bucket is created after the backup, so only the cache of a node that keeps running has it afterwards.
 func TestNodeThatRunsThroughARestoreForgetsItsBuckets(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct{ stoppedCount, restoredCount int }{"one node": {3, 4}, "one emptied node": {3, 3}, "all nodes": {0, 4}} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
@@ -189,6 +194,7 @@ func TestNodeThatRunsThroughARestoreForgetsItsBuckets(t *testing.T) {
 
 // The peers vouch for the cold start, as they do if they have inherited it from the node before it noticed the restore.
 func TestRestoredDriveOfARunningNodeChangesTheHistoryID(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.crashMachines(s.machines...)
 		backup := s.backUp(3)
@@ -201,6 +207,7 @@ func TestRestoredDriveOfARunningNodeChangesTheHistoryID(t *testing.T) {
 }
 
 func TestDriveThatMissedTheStartKeepsTheHistoryID(t *testing.T) {
+	t.Parallel()
 	for node := range 2 {
 		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 			late := s.machines[node]
@@ -219,6 +226,7 @@ func TestDriveThatMissedTheStartKeepsTheHistoryID(t *testing.T) {
 }
 
 func TestReplacedDriveKeepsTheHistoryID(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		expected := s.getPlacement(0).GetHistoryID()
 		for node := range 4 {
@@ -233,6 +241,7 @@ func TestReplacedDriveKeepsTheHistoryID(t *testing.T) {
 
 // Nodes 4 and 5 restart without a link to the table nodes from firstUnreachable on. The gateway reaches every node.
 func TestRestartedDisksCommitInAPartialPartition(t *testing.T) {
+	t.Parallel()
 	for _, firstUnreachable := range []layout.NodeIndex{2, 0} {
 		t.Run(fmt.Sprint("firstUnreachable=", firstUnreachable), func(t *testing.T) {
 			runScript(t, newQuietScenario(topologyTwoGroups), func(s *script) {
@@ -252,6 +261,7 @@ func TestRestartedDisksCommitInAPartialPartition(t *testing.T) {
 }
 
 func TestRenamesOfAddedNodesReachEveryTable(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.waitUntilMoved()

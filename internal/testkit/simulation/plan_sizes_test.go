@@ -14,6 +14,7 @@ import (
 
 // Every disk either awaits its handoff or has foreign keys. A plan without sizes would pass any check of space.
 func TestPlanDuringAHandoffHasSizes(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		for _, key := range s.keys[:4] {
 			s.strict.putContent(key, newShardFileContent())
@@ -35,6 +36,7 @@ func TestPlanDuringAHandoffHasSizes(t *testing.T) {
 
 // The handoff has ended, the copies are down, and the pause keeps the foreign keys on all other disks.
 func TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		for number := range 64 {
 			s.strict.putContent(fmt.Sprint("large", number), newShardFileContent())
@@ -69,6 +71,7 @@ func TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys(t *testing.T) {
 
 // The disks measure their drives only periodically, and a move frees its space just before "cluster wait" returns.
 func TestPlanSeesSpaceThatWasJustFreed(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		setAvailableBytes := func(byteCount uint64) {
 			for _, m := range s.machines {

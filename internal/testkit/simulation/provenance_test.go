@@ -17,6 +17,7 @@ import (
 
 // An object is written and deleted during an upload of its key. Its tombstone is purged, and the nodes restart.
 func TestUploadIsModifiedSinceAPurgedObject(t *testing.T) {
+	t.Parallel()
 	runScript(t, newPurgingScenario(), func(s *script) {
 		ctx, gateway := context.Background(), s.getProcess(4).s3
 		started, err := gateway.CreateMultipartUpload(ctx, copyBucket, scriptKey)
@@ -45,6 +46,7 @@ func TestUploadIsModifiedSinceAPurgedObject(t *testing.T) {
 
 // A plain copy of a multipart object onto itself changes its ETag, but not its content.
 func TestMultipartSelfCopyOutlastsAPlainOne(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		ctx, gateway := context.Background(), s.getProcess(4).s3
 		original, err := gateway.CreateMultipartUpload(ctx, copyBucket, scriptKey)
@@ -71,6 +73,7 @@ func TestMultipartSelfCopyOutlastsAPlainOne(t *testing.T) {
 
 // The copy skips a failed write, which a reader finds and proposes again before the commits of the copy arrive.
 func TestSelfCopyRestartsAfterAReproposal(t *testing.T) {
+	t.Parallel()
 	if err := copyBesideReproposal(t, func(c *client) bool { return c.putContent(scriptKey, []byte("failed")) }); err != nil {
 		t.Error(err)
 	}

@@ -53,6 +53,7 @@ func (s *proxyScript) overwriteKeys() {
 
 // A block is on its way to the proxy while every key is overwritten, and a pass that a node began then moves to the proxy.
 func TestBlockFetchedBeforeAPassDoesNotServeIt(t *testing.T) {
+	t.Parallel()
 	// Boundaries are random. Without any, the proxy needs no other call before the one that is delayed.
 	settings := newQuietScenario(topology3Plus1)
 	settings.sampleSpacing = 1 << 24
@@ -86,6 +87,7 @@ func TestBlockFetchedBeforeAPassDoesNotServeIt(t *testing.T) {
 }
 
 func TestProxiedPollsReflectEachWrite(t *testing.T) {
+	t.Parallel()
 	runProxyScript(t, func(s *proxyScript) {
 		s.busyGateway = s.proxy
 		for range 2 * warmUpRequestCount {
@@ -96,6 +98,7 @@ func TestProxiedPollsReflectEachWrite(t *testing.T) {
 
 // After a slow confirmation of the quorums, the next is not due within accesskey.MaxStaleness, so only the lease's expiry stops the page.
 func TestCutOffProxyRefusesARevokedKey(t *testing.T) {
+	t.Parallel()
 	t.Run("fast confirmation", func(t *testing.T) { revokeKeyOfCutOffProxy(t, 0) })
 	t.Run("slow confirmation", func(t *testing.T) { revokeKeyOfCutOffProxy(t, 200*time.Millisecond) })
 }
@@ -126,6 +129,7 @@ func revokeKeyOfCutOffProxy(t *testing.T, messageDelay time.Duration) {
 }
 
 func TestTokenOutlivesRotationAndRestartOfItsProxy(t *testing.T) {
+	t.Parallel()
 	runProxyScript(t, func(s *proxyScript) {
 		request := newListing(3)
 		pass := newPass(&request)
@@ -144,6 +148,7 @@ func TestTokenOutlivesRotationAndRestartOfItsProxy(t *testing.T) {
 
 // The bucket is deleted and created again within the lease of a proxy that holds its blocks.
 func TestProxyListsTheNewIncarnationOfABucket(t *testing.T) {
+	t.Parallel()
 	runProxyScript(t, func(s *proxyScript) {
 		gateway := s.machines[0].process.Load().s3
 		for _, usesMarkers := range []bool{false, true, false, true} {
@@ -161,6 +166,7 @@ func TestProxyListsTheNewIncarnationOfABucket(t *testing.T) {
 
 // The second client is behind a load balancer that hides its close.
 func TestPausedProxyDoesNotForwardAnAbandonedWrite(t *testing.T) {
+	t.Parallel()
 	runProxyScript(t, func(s *proxyScript) {
 		s.lister.listObjects(newListing(5))
 		for _, timeout := range []time.Duration{100 * time.Millisecond, time.Second} {

@@ -57,6 +57,7 @@ func (s *script) isRetired(node, observer int) bool {
 }
 
 func TestConcurrentReplaceCommandsStayWithinParity(t *testing.T) {
+	t.Parallel()
 	for _, commandCount := range []int{3, 8} {
 		t.Run(fmt.Sprint("commandCount=", commandCount), func(t *testing.T) {
 			runScript(t, newRetiringScenario(8, 2), func(s *script) {
@@ -87,6 +88,7 @@ func TestConcurrentReplaceCommandsStayWithinParity(t *testing.T) {
 
 // Node 0, the preferred coordinator, loses links with nodes 1 and 2. Then its own disk is destroyed.
 func TestNodeWithBadLinksRetiresNothing(t *testing.T) {
+	t.Parallel()
 	for name, links := range map[string][][2]layout.NodeIndex{
 		"outbound": {{0, 1}, {0, 2}}, "inbound": {{1, 0}, {2, 0}}, "both": {{0, 1}, {0, 2}, {1, 0}, {2, 0}},
 	} {
@@ -113,6 +115,7 @@ func TestNodeWithBadLinksRetiresNothing(t *testing.T) {
 
 // The set has a quorum of voting disks, but one of them has no payloads yet.
 func TestRetirementWaitsForHealing(t *testing.T) {
+	t.Parallel()
 	runScript(t, newRetiringScenario(4, 1), func(s *script) {
 		s.setRules(matchRequestsTo(rpctest.Drop, diskapi.StorePayload.ID, 0))
 		s.replaceDisk(0, nil)
@@ -128,6 +131,7 @@ func TestRetirementWaitsForHealing(t *testing.T) {
 
 // Disk 3 returns intact after its retirement, with keys that the set has since deleted, and disk 0 is destroyed.
 func TestIntactRetiredDiskRestoresService(t *testing.T) {
+	t.Parallel()
 	for _, absence := range []string{"crash", "partition", "partition and restart of the others"} {
 		t.Run(absence, func(t *testing.T) {
 			runScript(t, newRetiringScenario(4, 1), func(s *script) {
@@ -158,6 +162,7 @@ func TestIntactRetiredDiskRestoresService(t *testing.T) {
 
 // Disk 3 has healed from a restore. While it is cut off, the restore of disk 1 brings back a cursor into the log that disk 3 has lost.
 func TestRetiredDiskIsNoOlderCopyBecauseOfAHealedLoss(t *testing.T) {
+	t.Parallel()
 	runScript(t, newRetiringScenario(4, 1), func(s *script) {
 		backup := s.backUp(3)
 		s.strict.putObject(scriptKey)
@@ -177,6 +182,7 @@ func TestRetiredDiskIsNoOlderCopyBecauseOfAHealedLoss(t *testing.T) {
 }
 
 func TestClockJumpDoesNotBlockWrites(t *testing.T) {
+	t.Parallel()
 	for _, wrongCount := range []int{1, 4} {
 		t.Run(fmt.Sprint("wrongCount=", wrongCount), func(t *testing.T) {
 			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
@@ -199,6 +205,7 @@ func TestClockJumpDoesNotBlockWrites(t *testing.T) {
 
 // Node 0 expires the set's uploads, and node 4 starts one.
 func TestWrongClockKeepsUploads(t *testing.T) {
+	t.Parallel()
 	const skew = 8 * 24 * time.Hour
 	for node, offset := range map[int]time.Duration{0: skew, 4: -skew} {
 		t.Run(fmt.Sprint("node=", node), func(t *testing.T) {
@@ -222,6 +229,7 @@ func TestWrongClockKeepsUploads(t *testing.T) {
 }
 
 func TestNodesExpireUploadsWithoutACommand(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		started := s.strict.startUpload(scriptKey)
 		s.skippedTime.Store(int64(8 * day))
@@ -231,6 +239,7 @@ func TestNodesExpireUploadsWithoutACommand(t *testing.T) {
 }
 
 func TestIntactDisksAreNotHealingBeyondParity(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.crash(s.machines[2])
 		s.crash(s.machines[3])

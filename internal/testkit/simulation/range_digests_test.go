@@ -19,6 +19,7 @@ var _ = registerMutations([]mutation{
 
 // One disk misses a write, and is then the only disk of a walk that reads its index.
 func TestLaggingSourceMatchesNoRangeDigest(t *testing.T) {
+	t.Parallel()
 	const lagging = layout.NodeIndex(0)
 	for name, write := range map[string]func(*client, string) bool{"PUT": (*client).putObject, "DELETE": (*client).deleteObject} {
 		t.Run(name, func(t *testing.T) {

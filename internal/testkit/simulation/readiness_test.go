@@ -11,6 +11,7 @@ import (
 
 // The scan with which restarted node 3 confirms the cold start is lost. Its disk catches up, and refuses commits until the next.
 func TestReadyNodeAcceptsCommits(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		time.Sleep(5 * time.Second)
 		s.setRules(matchRequests(rpctest.Drop, diskapi.Scan.ID, func(e rpctest.Envelope) bool {

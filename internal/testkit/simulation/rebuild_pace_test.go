@@ -15,6 +15,7 @@ import (
 
 // The new drives store each shard file that is rebuilt from the parent, and fail to read it back.
 func TestUnreadableDrivesAreRebuiltAtABoundedRate(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		const maxRebuildCount = 1000
 		s.runMoveUntilStep("release", false)

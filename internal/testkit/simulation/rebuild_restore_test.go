@@ -18,6 +18,7 @@ var _ = registerMutations([]mutation{
 
 // The running disk is restored between the first block of a rebuild and the others. Its backup has the record, and no file.
 func TestRebuildThatOutlastsARestoreLeavesNoHole(t *testing.T) {
+	t.Parallel()
 	holdBlocksFrom := func(minOffset int64) rule {
 		return matchRequests(rpctest.Hold, diskapi.WriteSegment.ID, func(e rpctest.Envelope) bool {
 			var request diskapi.WriteSegmentRequest

@@ -15,6 +15,7 @@ import (
 
 // Two old drives fail during a paused move. The first object is in their copies, and the second is not.
 func TestRecoveryKeepsAnObjectThatAMoveHasCopied(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		ctx, gateway, content := context.Background(), s.getProcess(4), newShardFileContent()
 		putObject := func(key string) {
@@ -43,6 +44,7 @@ func TestRecoveryKeepsAnObjectThatAMoveHasCopied(t *testing.T) {
 
 // A damaged object keeps the handoff open. Each old disk has all objects, and all new drives are emptied after their release.
 func TestRecoveryWithoutSurvivorsKeepsWhatTheParentHas(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		keys := s.putProbes(s.machines[4])
 		s.strict.putContent(scriptKey, newShardFileContent())
@@ -68,6 +70,7 @@ func TestRecoveryWithoutSurvivorsKeepsWhatTheParentHas(t *testing.T) {
 
 // The new disks copy again from directories that the sibling has taken over, and get its copy of the later decision.
 func TestRecoveryWithoutSurvivorsRestoresALaterBucket(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		ctx, gateway := context.Background(), s.getProcess(4)
 		for number := range 16 {
@@ -94,6 +97,7 @@ func TestRecoveryWithoutSurvivorsRestoresALaterBucket(t *testing.T) {
 }
 
 func TestRecoveryDeletesObjectsThatNoChildHasCopied(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		keys := s.putNumberedProbes(4, "key", 20)
 		s.setRules(matchAll(rpctest.Hold, diskapi.ExportRecords.ID))

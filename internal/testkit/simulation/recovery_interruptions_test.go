@@ -18,6 +18,7 @@ import (
 // Only the withheld drives have the table, so the history ids change during the command. The starts are staggered by
 // offset, and with them the times at which the drives open.
 func TestFirstRecoveryOfWithheldDrivesSucceeds(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{0, 70 * time.Millisecond, 190 * time.Millisecond, 330 * time.Millisecond, 610 * time.Millisecond} {
 		t.Run(fmt.Sprint("offset=", offset), func(t *testing.T) {
 			runScript(t, newMarkingScenario(), func(s *script) {
@@ -43,6 +44,7 @@ func TestFirstRecoveryOfWithheldDrivesSucceeds(t *testing.T) {
 
 // The command's node loses the replies after node 3 has adopted its branch.
 func TestInterruptedBranchGivesWayToAColdStart(t *testing.T) {
+	t.Parallel()
 	for _, firstUnaware := range []layout.NodeIndex{3, 4} {
 		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 			s.raceBranchWithColdStart(firstUnaware, true)
@@ -55,6 +57,7 @@ func TestInterruptedBranchGivesWayToAColdStart(t *testing.T) {
 // The power fails when only node 3 has saved the branch. The operator finds the lost drives,
 // and the other nodes of the table set record a cold start before node 3 returns.
 func TestBranchOfAnAbandonedRecoveryGivesWayAfterARestart(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.crashMachines(s.machines[:2]...)
 		restoreMachines := s.backUpMachines(s.machines[:2]...)
@@ -84,6 +87,7 @@ func TestBranchOfAnAbandonedRecoveryGivesWayAfterARestart(t *testing.T) {
 // Old node 3 dies in a handoff, before or after its child has finished its copy, or after that has begun to serve
 // and is then emptied. The child of node 2 is emptied after its release.
 func TestRecoveryGivesUpADeadSource(t *testing.T) {
+	t.Parallel()
 	for name, heldMethod := range map[string]rpc.MethodID{
 		"unfinished": diskapi.ExportState.ID, "finished": diskapi.Release.ID, "emptied": 0,
 	} {

@@ -107,6 +107,7 @@ func (c *cluster) createBucketWithoutCopies(gateway *process, name string) {
 
 // A bucket loses its record and has no copy. The gateway that has cached it is cut off during the recovery.
 func TestRecoveryInvalidatesCachedBuckets(t *testing.T) {
+	t.Parallel()
 	for _, hardware := range []topology{topology3Plus1, topologyTwoGroups} {
 		t.Run(fmt.Sprint("nodeCount=", hardware.nodeCount), func(t *testing.T) {
 			runWorkload(t, new(newQuietScenario(hardware)), func(w *workload) {
@@ -131,6 +132,7 @@ func TestRecoveryInvalidatesCachedBuckets(t *testing.T) {
 
 // The only disk left of set 0 is a copy from before one bucket was deleted and another one created.
 func TestRecoveryRestoresBucketRecords(t *testing.T) {
+	t.Parallel()
 	for _, lostSetCount := range []int{1, 2} {
 		t.Run(fmt.Sprint("lostSetCount=", lostSetCount), func(t *testing.T) {
 			runWorkload(t, new(newQuietScenario(topologyTwoGroups)), func(w *workload) {
@@ -163,6 +165,7 @@ func TestRecoveryRestoresBucketRecords(t *testing.T) {
 
 // A bucket was created without its copy, as every bucket of release 0.1.0 was.
 func TestMissingCopyOfBucketRecordIsRepaired(t *testing.T) {
+	t.Parallel()
 	runWorkload(t, new(newQuietScenario(topologyTwoGroups)), func(w *workload) {
 		c, ctx := w.cluster, context.Background()
 		name := c.findBucketName("old")
@@ -180,6 +183,7 @@ func TestMissingCopyOfBucketRecordIsRepaired(t *testing.T) {
 
 // Disk 3 misses a revocation, disk 2 is restored from before it, and the two disks that have it are destroyed.
 func TestRecoveryDoesNotReactivateAccessKeys(t *testing.T) {
+	t.Parallel()
 	runWorkload(t, new(newQuietScenario(topology3Plus1)), func(w *workload) {
 		c, ctx := w.cluster, context.Background()
 		gateway := c.getProcess(4).gateway
@@ -207,6 +211,7 @@ func TestRecoveryDoesNotReactivateAccessKeys(t *testing.T) {
 }
 
 func TestRecoveryKeepsAccessKeysThatAreProvenOrVouchedFor(t *testing.T) {
+	t.Parallel()
 	for _, restartsSurvivors := range []bool{false, true} {
 		t.Run(fmt.Sprint("restartsSurvivors=", restartsSurvivors), func(t *testing.T) {
 			runWorkload(t, new(newQuietScenario(topology3Plus1)), func(w *workload) {
@@ -228,6 +233,7 @@ func TestRecoveryKeepsAccessKeysThatAreProvenOrVouchedFor(t *testing.T) {
 // A failed PUT has reached disk 0. A read finds it there, and its write-back is delayed until after the
 // scans of a DeleteBucket, which miss disk 0.
 func TestObservedObjectPreventsBucketDeletion(t *testing.T) {
+	t.Parallel()
 	const name, key = "second", "partial"
 	observers := map[string]func(context.Context, *process) bool{
 		"HEAD": func(ctx context.Context, gateway *process) bool {
@@ -270,6 +276,7 @@ func TestObservedObjectPreventsBucketDeletion(t *testing.T) {
 
 // A cluster of one set has no copies of bucket records.
 func TestBucketRecordsAreCopiedAfterTheFirstSplit(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		time.Sleep(time.Minute) // The first periodic repair has passed.
 		s.startSplit()

@@ -146,6 +146,7 @@ func (r *batchRunner) countCalls(sendBatch func() time.Duration, stallDuration t
 
 // I19. At a round trip of 5 s the relay times out, so a write is also sent directly, and then retried.
 func TestCallsDoNotMultiplyWithLatency(t *testing.T) {
+	t.Parallel()
 	runBatchTests(t, func(t *testing.T, r *batchRunner) {
 		r.restoreFastNetwork()
 		baseline := r.countCalls(r.prepareBatch(true), 0)
@@ -170,6 +171,7 @@ func TestCallsDoNotMultiplyWithLatency(t *testing.T) {
 
 // I7. The nodes include a relay, block owners and walkers. The bounds are in simulated time.
 func TestPausedNodeIsBypassed(t *testing.T) {
+	t.Parallel()
 	runBatchTests(t, func(t *testing.T, r *batchRunner) {
 		r.restoreFastNetwork()
 		for _, paused := range r.cluster.machines[:8] {

@@ -14,6 +14,7 @@ import (
 
 // Empty cache directories help only against sync marks, and not against disks that their peers know in a later state.
 func TestRefusedRestoreNamesItsCause(t *testing.T) {
+	t.Parallel()
 	for expected, isRollingBackup := range map[string]bool{"copies from different times": true, "empty cache directories": false} {
 		t.Run(expected, func(t *testing.T) {
 			runScript(t, newMarkingScenario(), func(s *script) {

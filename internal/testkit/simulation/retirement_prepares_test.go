@@ -15,6 +15,7 @@ var _ = registerMutations([]mutation{
 
 // Disk 0 lacks only its shard of a failed overwrite, which the absent disk 3 has committed.
 func TestRetirementDecidesAnInterruptedWrite(t *testing.T) {
+	t.Parallel()
 	runForPayloadKinds(t, newRetiringScenario(4, 1), func(s *script, content []byte) {
 		time.Sleep(10 * time.Second)
 		backup := s.backUp(0)
@@ -32,6 +33,7 @@ func TestRetirementDecidesAnInterruptedWrite(t *testing.T) {
 // Disk 3 has dropped its shard of the acknowledged version, and disk 0 is restored from before it.
 // Only the failed overwrite has k shards.
 func TestRetirementKeepsTheOnlyReadableVersion(t *testing.T) {
+	t.Parallel()
 	runForPayloadKinds(t, newRetiringScenario(4, 1), func(s *script, content []byte) {
 		backup := s.backUp(0)
 		s.strict.putContent(scriptKey, append([]byte{2}, content...))

@@ -23,6 +23,7 @@ func listWrites() map[string]func(*client) bool {
 }
 
 func TestWriteSurvivesRestartBetweenPrepareAndCommit(t *testing.T) {
+	t.Parallel()
 	for name, write := range listWrites() {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
@@ -46,6 +47,7 @@ func TestWriteSurvivesRestartBetweenPrepareAndCommit(t *testing.T) {
 
 // A paused gateway loses the calls that it has in flight, because its peers close their connections.
 func TestRequestSurvivesLossOfItsCalls(t *testing.T) {
+	t.Parallel()
 	requests := listWrites()
 	requests["read"] = func(c *client) bool { c.getObject(scriptKey); return true }
 	for name, request := range requests {
@@ -66,6 +68,7 @@ func TestRequestSurvivesLossOfItsCalls(t *testing.T) {
 
 // A commit reaches two of four disks, is read and is overwritten. Its retry must not bring the content back.
 func TestRetriedCommitStaysBelowLaterWrite(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		delayed := s.newStrictClient(s.strict.gateways...)
 		delayed.timeout = retryTimeout

@@ -11,6 +11,7 @@ import (
 
 // The former machine's dial finds nothing, as in a partition, but the machine with the table's name still calls the other nodes.
 func TestFormerNameIsRefusedWhileTheSuccessorCallsItsPeers(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		former, m := s.renameAfterSplit(func() {}), s.machines[renamedNode]
 		restoreNameAs := func(name string) error {
@@ -30,6 +31,7 @@ func TestFormerNameIsRefusedWhileTheSuccessorCallsItsPeers(t *testing.T) {
 
 // For a moment no node with a recent call from the successor answers, as in a wide cluster whose usual peer restarts.
 func TestFormerNameIsRefusedAfterABriefSilenceOfTheSuccessor(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		const exchangeMethodID = 130
 		former, m := s.renameAfterSplit(func() {}), s.machines[renamedNode]

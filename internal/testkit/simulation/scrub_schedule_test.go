@@ -7,6 +7,7 @@ import (
 
 // A scrub ends while the clock is a year ahead. The node then restarts more often than it scrubs.
 func TestScrubsContinueAfterAFutureDateIsCorrected(t *testing.T) {
+	t.Parallel()
 	scenario := newQuietScenario(topology3Plus1)
 	scenario.settings.Maintenance.ScrubInterval = 30 * time.Second
 	runScript(t, scenario, func(s *script) {

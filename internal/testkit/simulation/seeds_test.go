@@ -15,10 +15,14 @@ var (
 	retirementSeedCount = flag.Uint64("retirement-seeds", 6, "number of schedules of TestRetirementSeeds")
 )
 
-func TestSeeds(t *testing.T) { runSeeds(t, *seedCount, drawScenario) }
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, *seedCount, drawScenario)
+}
 
 // A sync mark can reveal a loss of data that another rule has missed, so the schedules that have both also run without marks.
 func TestSeedsWithoutSyncMarks(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		if s := drawScenario(seed); s.hasSyncMarksInCache && slices.ContainsFunc([]string{"wipe", "restore", "corrupt"}, s.hasFault) {
 			s.hasSyncMarksInCache = false
@@ -29,6 +33,7 @@ func TestSeedsWithoutSyncMarks(t *testing.T) {
 
 // TestRetirementSeeds runs random schedules in which disks are retired while others lose data or have undetected flipped bits.
 func TestRetirementSeeds(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, *retirementSeedCount, func(seed uint64) scenario {
 		s := drawScenario(seed)
 		s.focusFaults("corrupt", "corrupt", "corrupt", "wipe", "restore", "crash", "pause", "partition", "partial-commits", "retire-command")

@@ -56,6 +56,7 @@ var _ = registerMutations([]mutation{
 // The first phase of a PUT has reached disks 0 and 1 when its client gives up behind a load balancer. A copy onto
 // itself then finds that reservation on only one disk of its quorum.
 func TestAbandonedWriteDoesNotReplaceALaterSelfCopy(t *testing.T) {
+	t.Parallel()
 	settings := newQuietScenario(topology3Plus1)
 	settings.hidesCloses = true
 	runScript(t, settings, func(s *script) {
@@ -79,6 +80,7 @@ func TestAbandonedWriteDoesNotReplaceALaterSelfCopy(t *testing.T) {
 
 // A copy onto itself reserves no counter, so on a set without other writes it lies above every reservation ceiling.
 func TestOldCopyDoesNotReviveAbortedSelfCopy(t *testing.T) {
+	t.Parallel()
 	// A restart of all nodes at once adds the writes that record a cold start.
 	for _, restarts := range [][][]int{{{0, 1, 2}, {3}}, {{0, 1, 2, 3}}} {
 		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
@@ -110,6 +112,7 @@ func matchRequestsFrom(action rpctest.Action, method rpc.MethodID, node layout.N
 }
 
 func TestSelfCopyReplacesAFailedWriteOnAnAbsentDisk(t *testing.T) {
+	t.Parallel()
 	for name, write := range listWrites() {
 		for _, restartsDisks := range []bool{false, true} {
 			for method, copyObject := range map[string]func(*client, string){"CopyObject": (*client).copyOntoItself, "multipart": (*client).copyOntoItselfInParts} {
@@ -138,6 +141,7 @@ func TestSelfCopyReplacesAFailedWriteOnAnAbsentDisk(t *testing.T) {
 
 // The commits of a write are delayed until a copy onto itself has stopped waiting for them.
 func TestSkippedWriteIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
 	for name, write := range listWrites() {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
@@ -156,6 +160,7 @@ func TestSkippedWriteIsNotAcknowledged(t *testing.T) {
 
 // A reader has found a failed write on disk 3, and its write-back is delayed until a copy onto itself has skipped that write.
 func TestLateWriteBackDoesNotConfirmASkippedWrite(t *testing.T) {
+	t.Parallel()
 	for _, isPurged := range []bool{false, true} {
 		t.Run(fmt.Sprint("isPurged=", isPurged), func(t *testing.T) {
 			runScript(t, newPurgingScenario(), func(s *script) {
@@ -223,6 +228,7 @@ func (s *script) keepBlockCached() (stop func()) {
 // Only disk 1 has a copy onto itself, and only disk 3 the write that it skips. A client that does not reach disk 1
 // observes the key, directly or after healing or catch-ups have spread the skipped write.
 func TestPartialSelfCopyDoesNotUndoAnObservedWrite(t *testing.T) {
+	t.Parallel()
 	// A read of the change feed would resolve the key before the client observes it.
 	runWithoutReads := func(s *script, run func()) {
 		s.setRules(isolateNodes(1), dropKeyReads())
@@ -279,6 +285,7 @@ func TestPartialSelfCopyDoesNotUndoAnObservedWrite(t *testing.T) {
 
 // A purge removes the tombstone of a skipped delete, while its floor stays below the delayed commits of the copy.
 func TestLateSelfCopyDoesNotReviveAPurgedKey(t *testing.T) {
+	t.Parallel()
 	for name, observeKey := range map[string]func(*client){
 		"GET":     func(c *client) { c.getObject(scriptKey) },
 		"listing": func(c *client) { c.listObjects(newListing(100)) },
@@ -310,6 +317,7 @@ func TestLateSelfCopyDoesNotReviveAPurgedKey(t *testing.T) {
 
 // The restarts leave different reservation ceilings, so concurrent copies may choose different counters.
 func TestConcurrentSelfCopiesSucceedAfterRestarts(t *testing.T) {
+	t.Parallel()
 	settings := newQuietScenario(topology5Plus2)
 	settings.conditions.MaxDelay = 5 * time.Millisecond
 	runScript(t, settings, func(s *script) {
@@ -329,6 +337,7 @@ var rewriteSeedCount = flag.Uint64("rewrite-seeds", 3, "number of schedules of T
 
 // TestRewriteSeeds runs random schedules in which copies onto themselves often skip a failed write.
 func TestRewriteSeeds(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, *rewriteSeedCount, func(seed uint64) scenario {
 		s, random := drawScenario(seed), rand.New(rand.NewPCG(seed, 4))
 		s.focusFaults("partial-commits", "partial-commits", "partial-commits", "partial-commits", "partition", "partition", "kill", "late-messages")

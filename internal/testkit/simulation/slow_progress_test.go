@@ -17,6 +17,7 @@ import (
 
 // The held commits stand for drives that need stallTime for one sync, on nodes that answer every other call.
 func TestBatchDeleteWaitsForSlowCommitsUntilItsTimeout(t *testing.T) {
+	t.Parallel()
 	for stallTime, expectedCode := range map[time.Duration]string{35 * time.Second: "", time.Minute: "SlowDown"} {
 		t.Run(stallTime.String(), func(t *testing.T) {
 			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
@@ -38,6 +39,7 @@ func TestBatchDeleteWaitsForSlowCommitsUntilItsTimeout(t *testing.T) {
 
 // Node 3 has not read the bucket's record yet.
 func TestBatchDeleteWaitsForASlowBucketLookup(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.setRules(matchAll(rpctest.Hold, diskapi.Scan.ID))
 		var request sync.WaitGroup
@@ -53,6 +55,7 @@ func TestBatchDeleteWaitsForASlowBucketLookup(t *testing.T) {
 }
 
 func TestRequestsOutlastASlowHandoff(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.addJobKey()
 		s.strict.putContent(s.keys[0], newShardFileContent())
@@ -85,6 +88,7 @@ func TestRequestsOutlastASlowHandoff(t *testing.T) {
 }
 
 func TestHandoffWithoutAQuorumOfNodesDoesNotExtendTheWait(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startFullMove()
 		s.delayHandoffs(4)
@@ -118,6 +122,7 @@ func (o *headerObserver) RoundTrip(request *http.Request) (*http.Response, error
 
 // The delete of an absent key leaves a tombstone too. Slow messages and a page of one key stand for millions of them.
 func TestPageBehindManyTombstonesEndsAndKeepsItsConnectionAlive(t *testing.T) {
+	t.Parallel()
 	settings := newQuietScenario(topology3Plus1)
 	settings.sampleSpacing, settings.settings.Maintenance.PurgeInterval = 1024, time.Hour
 	runScript(t, settings, func(s *script) {

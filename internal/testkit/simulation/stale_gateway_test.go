@@ -43,6 +43,7 @@ var _ = registerMutations([]mutation{
 
 // Both sets are lost, and with them the record of a bucket. Set 0 is recovered, and set 1 gets its old disks back.
 func TestSetThatMissedARecoveryLearnsItsFence(t *testing.T) {
+	t.Parallel()
 	runWorkload(t, new(newQuietScenario(topologyTwoGroups)), func(w *workload) {
 		c, ctx := w.cluster, context.Background()
 		name, gateway := c.findBucketName("lost"), c.getProcess(8)
@@ -67,6 +68,7 @@ func TestSetThatMissedARecoveryLearnsItsFence(t *testing.T) {
 // The home set of a bucket is recovered while the sets with its copies are blank. Those then get their old disks back, and
 // cannot reach a set that has the fence. The gateway learns of the recovery either before its PUT or during it.
 func TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket(t *testing.T) {
+	t.Parallel()
 	for _, isGatewayAbsent := range []bool{false, true} {
 		runWorkload(t, new(newQuietScenario(topology{nodeCount: 16, disksPerNode: 1, setSize: 4, parity: 1})), func(w *workload) {
 			c, ctx, name := w.cluster, context.Background(), "lost"
@@ -114,6 +116,7 @@ func (c *cluster) listFromCache(gateway *process, bucketName string) {
 
 // A gateway has cached the listing of a bucket that loses its record and has no copy.
 func TestRecoveryInvalidatesCachedListings(t *testing.T) {
+	t.Parallel()
 	runWorkload(t, new(newQuietScenario(topologyTwoGroups)), func(w *workload) {
 		c, ctx := w.cluster, context.Background()
 		name, gateway := c.findBucketName("lost"), c.getProcess(8)
@@ -131,6 +134,7 @@ func TestRecoveryInvalidatesCachedListings(t *testing.T) {
 // A failed PUT has reached disk 0. A cached listing resolves that key, and its write-back is delayed until after the
 // scans of a DeleteBucket, which miss disk 0.
 func TestCachedListingOfAnObjectPreventsBucketDeletion(t *testing.T) {
+	t.Parallel()
 	const name, key = "second", "partial"
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		ctx, gateway := context.Background(), s.getProcess(4)
@@ -163,6 +167,7 @@ func TestCachedListingOfAnObjectPreventsBucketDeletion(t *testing.T) {
 
 // A DeleteBucket has found its bucket empty, and is delayed while a recovery restores that bucket from its copy.
 func TestDeletionFromBeforeARecoveryIsRefused(t *testing.T) {
+	t.Parallel()
 	runWorkload(t, new(newQuietScenario(topologyTwoGroups)), func(w *workload) {
 		c, ctx := w.cluster, context.Background()
 		name, delayed := c.findBucketName("restored"), c.getProcess(8)

@@ -52,6 +52,7 @@ func (s *script) checkUnavailable() error {
 
 // No peer has a cursor that covers the prepare, and the snapshot keeps every inode.
 func TestSnapshotFromJustBeforeAFailedWriteIsNotReady(t *testing.T) {
+	t.Parallel()
 	runWithAndWithoutMarks(t, "suspects-16", func(s *script) error {
 		time.Sleep(10 * time.Second)
 		snapshot := s.backUp(0)
@@ -72,6 +73,7 @@ func TestSnapshotFromJustBeforeAFailedWriteIsNotReady(t *testing.T) {
 
 // Disk 2 was down since before the backups, so it has no cursor beyond them.
 func TestOlderCopiesFormNoQuorumWithAStaleDisk(t *testing.T) {
+	t.Parallel()
 	runWithAndWithoutMarks(t, "suspects-11", func(s *script) error {
 		s.crash(s.machines[2])
 		time.Sleep(5 * time.Second)
@@ -100,10 +102,12 @@ func TestOlderCopiesFormNoQuorumWithAStaleDisk(t *testing.T) {
 }
 
 func TestOlderCopiesFormNoQuorumWithAPausedDisk(t *testing.T) {
+	t.Parallel()
 	runScript(t, newMarkingScenario(), (*script).rollBackBesideAPausedDisk)
 }
 
 func TestOlderCopiesFormNoQuorumWithADiskThatWasOnceRolledBack(t *testing.T) {
+	t.Parallel()
 	runScript(t, newMarkingScenario(), func(s *script) {
 		backup := s.backUp(3)
 		s.strict.putObject(scriptKey)
@@ -134,6 +138,7 @@ func (s *script) rollBackBesideAPausedDisk() {
 
 // Nothing tells the rollback of one set from a restore that has skipped the step of emptying the cache directories.
 func TestSetThatIsRolledBackAsAWholeServesOnlyWithoutItsSyncMarks(t *testing.T) {
+	t.Parallel()
 	runScript(t, newMarkingScenario(), func(s *script) {
 		var backups []*vfs.MemFS
 		for node, m := range s.getStorageMachines() {
@@ -163,6 +168,7 @@ func TestSetThatIsRolledBackAsAWholeServesOnlyWithoutItsSyncMarks(t *testing.T) 
 
 // Nodes 0 to 2 see the same as in TestOlderCopiesFormNoQuorumWithAStaleDisk without marks, but only one disk is lost.
 func TestCurrentCopiesWithoutSyncMarksFormAQuorumWithAStaleDisk(t *testing.T) {
+	t.Parallel()
 	runScript(t, newMarkingScenario(), func(s *script) {
 		s.crash(s.machines[2])
 		time.Sleep(5 * time.Second)
@@ -199,6 +205,7 @@ func (s *script) damageLastWrite() {
 }
 
 func TestDamagedLastWriteOnAllDisksNeedsARecovery(t *testing.T) {
+	t.Parallel()
 	runWithAndWithoutMarks(t, "", func(s *script) error {
 		s.damageLastWrite()
 		s.startAll()
@@ -216,6 +223,7 @@ func TestDamagedLastWriteOnAllDisksNeedsARecovery(t *testing.T) {
 }
 
 func TestDrivesThatReturnAfterEmptyDirectoriesAreNoOlderCopies(t *testing.T) {
+	t.Parallel()
 	runScript(t, newMarkingScenario(), func(s *script) {
 		s.crash(s.machines[3])
 		for node, m := range s.machines[:3] {

@@ -28,6 +28,7 @@ func (s *script) interruptRecovery(absent ...*machine) {
 // Node 3 misses the switch of a move and keeps running, so the restored nodes 0 to 2 can inherit its cold start.
 // The operator gives up all other nodes, interrupts the recovery, and finds the backups of nodes 0 and 1.
 func TestWritesAfterAnInterruptedRecoverySurviveTheReturnOfAbsentNodes(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		absent := s.machines[4:]
 		restoreFirstTwo, restoreThird := s.backUpMachines(s.machines[:2]...), s.backUpMachines(s.machines[2])
@@ -56,6 +57,7 @@ func TestWritesAfterAnInterruptedRecoverySurviveTheReturnOfAbsentNodes(t *testin
 
 // The other set keeps its quorum and its running nodes throughout.
 func TestNoWriteIsAcknowledgedUnderATentativeTable(t *testing.T) {
+	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.waitUntilMoved()

@@ -15,11 +15,13 @@ var topologyTwoNodes = topology{nodeCount: 2, disksPerNode: 2, setSize: 4, parit
 
 // Node 2 is 14 minutes ahead, and the gateway is 14 minutes behind.
 func TestWrongClocksDoNotChangeTheAgeOfAToken(t *testing.T) {
+	t.Parallel()
 	expectTokensToAgeAlike(t, topology3Plus1, map[int]time.Duration{2: 14 * time.Minute, 4: -14 * time.Minute})
 }
 
 // Neither of two storage nodes outvotes the other.
 func TestTwoNodesAgreeOnTheAgeOfAToken(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{14 * time.Minute, -14 * time.Minute} {
 		expectTokensToAgeAlike(t, topologyTwoNodes, map[int]time.Duration{1: offset})
 	}
@@ -64,6 +66,7 @@ func expectTokensToAgeAlike(t *testing.T, shape topology, clockOffsets map[int]t
 
 // The gateway is 20 minutes ahead, and cannot read the other clocks when it gets its first token.
 func TestUnconfirmedClockExpiresNoToken(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.strict.putObject("other")
 		s.machines[4].clockOffset.Store(int64(20 * time.Minute))

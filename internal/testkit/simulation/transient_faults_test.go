@@ -140,10 +140,16 @@ func (s *moveScript) startHeldMove(added, removed []*machine) {
 }
 
 // The counts of classes and activities are coprime, so that as many consecutive seeds as their product cover each pair.
-func TestTransientFaultSeeds(t *testing.T) { runTransientFaultSeeds(t, false) }
+func TestTransientFaultSeeds(t *testing.T) {
+	t.Parallel()
+	runTransientFaultSeeds(t, false)
+}
 
 // Each fault of one node affects all here, and each fault of all nodes only one.
-func TestTransientFaultSeedsWithInvertedScope(t *testing.T) { runTransientFaultSeeds(t, true) }
+func TestTransientFaultSeedsWithInvertedScope(t *testing.T) {
+	t.Parallel()
+	runTransientFaultSeeds(t, true)
+}
 
 func runTransientFaultSeeds(t *testing.T, invertsScope bool) {
 	classes, activities := listOperationClasses(), listDiskActivities()

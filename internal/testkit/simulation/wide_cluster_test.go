@@ -23,6 +23,7 @@ func newWideScenario() scenario {
 
 // Every node looks up an access key and a bucket, both in set 0, for several requests at the same moment.
 func TestFirstUseReachesTheHomeSetOnceForEachGroup(t *testing.T) {
+	t.Parallel()
 	const requestsPerNode = 8
 	settings := newWideScenario()
 	if *wideGroupCount != 0 {
@@ -63,6 +64,7 @@ func TestFirstUseReachesTheHomeSetOnceForEachGroup(t *testing.T) {
 
 // A group's delegates are cut off from the home set. Then the first is cut off from its group, and then down.
 func TestBucketLookupSurvivesItsDelegate(t *testing.T) {
+	t.Parallel()
 	runWorkload(t, new(newWideScenario()), func(w *workload) {
 		c := w.cluster
 		name, placement := c.findBucketName("lookup"), c.layout.GetPlacement()

@@ -46,6 +46,7 @@ func (s *moveScript) recoverWithoutLoss() {
 }
 
 func TestRecoveryOfWithheldDisksAfterAMove(t *testing.T) {
+	t.Parallel()
 	for name, pathPart := range map[string]string{"roots": "/disk0/shardwalk-index", "subdirectories": "shardwalk-set-", "both": ""} {
 		t.Run(name, func(t *testing.T) {
 			scenario := newQuietScenario(topology3Plus1)
@@ -61,6 +62,7 @@ func TestRecoveryOfWithheldDisksAfterAMove(t *testing.T) {
 }
 
 func TestRecoveryOfWithheldDisksAtEachStepOfAMove(t *testing.T) {
+	t.Parallel()
 	for _, step := range listMoveSteps() {
 		for name, damage := range map[string]struct{ firstNode, removedCount int }{"sources": {0, 0}, "removed-sources": {0, 4}, "targets": {5, 0}} {
 			t.Run(step.name+"/"+name, func(t *testing.T) {

@@ -32,6 +32,7 @@ func listAbandonedWrites() map[string]func(c *client, pause func()) {
 }
 
 func TestWriteOfAPausedGatewayStaysBelowLaterWrite(t *testing.T) {
+	t.Parallel()
 	for name, write := range listAbandonedWrites() {
 		for hidesCloses, timeout := range map[bool]time.Duration{false: 100 * time.Millisecond, true: 600 * time.Millisecond} {
 			t.Run(fmt.Sprint(name, ",hidesCloses=", hidesCloses), func(t *testing.T) {
@@ -61,6 +62,7 @@ func (s *script) failOnLastDisk(write func(*client) bool) {
 }
 
 func TestFailedWriteWithAFastClockStaysBelowLaterWrite(t *testing.T) {
+	t.Parallel()
 	for name, write := range listWrites() {
 		for _, restartsDisks := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ",restartsDisks=", restartsDisks), func(t *testing.T) {
@@ -95,6 +97,7 @@ func (s *script) restartTogether(nodes ...int) {
 
 // Every disk that has reserved a delete is replaced, one after another, while its commits are delayed.
 func TestReservationSurvivesTheReplacementOfEveryDisk(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		gateway := s.machines[4]
 		gateway.clockOffset.Store(int64(10 * time.Minute))
@@ -112,6 +115,7 @@ func TestReservationSurvivesTheReplacementOfEveryDisk(t *testing.T) {
 
 // A copy onto itself has read its source when the key is overwritten.
 func TestSelfCopyDoesNotUndoAConcurrentWrite(t *testing.T) {
+	t.Parallel()
 	for name, write := range listWrites() {
 		for _, isPurged := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ",isPurged=", isPurged), func(t *testing.T) {
@@ -134,6 +138,7 @@ func TestSelfCopyDoesNotUndoAConcurrentWrite(t *testing.T) {
 }
 
 func TestSelfCopySucceedsAfterFaults(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*script){
 		"restart of all nodes": func(s *script) { s.restartTogether(0, 1, 2, 3) },
 		"absent disk":          func(s *script) { s.crash(s.machines[3]) },
@@ -168,6 +173,7 @@ func TestSelfCopySucceedsAfterFaults(t *testing.T) {
 }
 
 func TestStalledReadOutlastsAnOverwrite(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.strict.timeout = 5 * time.Minute
 		s.strict.putContent(scriptKey, bytes.Repeat([]byte{1}, 24<<20))
@@ -181,6 +187,7 @@ func TestStalledReadOutlastsAnOverwrite(t *testing.T) {
 
 // Each node loses its links to two others, which leaves it exactly a quorum, and a different one than its relay's.
 func TestRelayedWritesWithPartialLinks(t *testing.T) {
+	t.Parallel()
 	const nodeCount = 8
 	runScript(t, newQuietScenario(topology{nodeCount: nodeCount, disksPerNode: 1, setSize: nodeCount, parity: 2}), func(s *script) {
 		for node := range layout.NodeIndex(nodeCount) {
@@ -202,6 +209,7 @@ func TestRelayedWritesWithPartialLinks(t *testing.T) {
 
 // The relay has prepared a write on a quorum that the gateway does not reach, and no relay answers any more.
 func TestCommitAfterTheLossOfItsRelay(t *testing.T) {
+	t.Parallel()
 	const nodeCount, relayMethod = 8, 74
 	runScript(t, newQuietScenario(topology{nodeCount: nodeCount, disksPerNode: 1, setSize: nodeCount, parity: 2}), func(s *script) {
 		relayedCount := 0
@@ -217,6 +225,7 @@ func TestCommitAfterTheLossOfItsRelay(t *testing.T) {
 
 // An operator gives up a rotation on a paused node, and repeats it on another one.
 func TestAbandonedRotationKeepsTheLaterSecret(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.addJobKey()
 		id, gateway := s.jobKey.getNewest().ID, s.getProcess(4).gateway

@@ -28,6 +28,7 @@ func (s *script) expireAnOrphanMark() {
 
 // The gateway has not learned the bound on write ids before its first write, and an offline disk fails before the refusals.
 func TestSlowClockWritesAboveTheExpiredWriteID(t *testing.T) {
+	t.Parallel()
 	runForPayloadKinds(t, newAbortingScenario(), func(s *script, content []byte) {
 		s.expireAnOrphanMark()
 		s.crash(s.machines[0])
@@ -38,6 +39,7 @@ func TestSlowClockWritesAboveTheExpiredWriteID(t *testing.T) {
 }
 
 func TestWritesContinueAfterAFutureDateIsCorrected(t *testing.T) {
+	t.Parallel()
 	runScript(t, newAbortingScenario(), func(s *script) {
 		s.skippedTime.Store(int64(365 * day))
 		s.expireAnOrphanMark()
@@ -63,6 +65,7 @@ func TestWritesContinueAfterAFutureDateIsCorrected(t *testing.T) {
 }
 
 func TestWrongClockKeepsUploadsOnFewNodes(t *testing.T) {
+	t.Parallel()
 	for _, hardware := range []topology{{nodeCount: 2, disksPerNode: 2, setSize: 4, parity: 1}, {nodeCount: 3, disksPerNode: 4, setSize: 4, parity: 1}} {
 		t.Run(fmt.Sprint("nodeCount=", hardware.nodeCount), func(t *testing.T) {
 			runScript(t, newQuietScenario(hardware), func(s *script) {
