@@ -19,7 +19,7 @@ import (
 
 // FormatVersion is the version of a disk directory's layout and of its index's keys and values.
 // A disk of an earlier version is migrated when it opens. Its identity is rewritten first, so that older programs refuse it.
-const FormatVersion = 4
+const FormatVersion = 5
 
 // firstFramedVersion introduced the current files of the journal and the payload log. Later versions add only values that earlier programs misread.
 const firstFramedVersion = 3

@@ -14,8 +14,8 @@ import (
 	"shardwalk/internal/testkit/damagefs"
 )
 
-// lastReleasedVersion is the highest format version that release 0.3.0 opens.
-const lastReleasedVersion = 3
+// lastReleasedVersion is the highest format version that release 0.3.2 opens.
+const lastReleasedVersion = 4
 
 func (f *hostFixture) setIdentityVersion(fileSystem vfs.FS, formatVersion int) {
 	old := newIdentity(f.options.ClusterID, layout.DiskID{})
@@ -32,8 +32,14 @@ func (f *hostFixture) requireRefusalByEarlierReleases() {
 }
 
 func TestEarlierReleasesRefuseAConvertedDisk(t *testing.T) {
+	for release, formatVersion := range map[string]int{"0.3.0": 3, "0.3.2": lastReleasedVersion} {
+		checkRefusalAfterConversion(t, release, formatVersion)
+	}
+}
+
+func checkRefusalAfterConversion(t *testing.T, release string, formatVersion int) {
 	for _, isWithheld := range []bool{false, true} {
-		options, memory := loadReleaseDisk(t, "0.3.0", lastReleasedVersion)
+		options, memory := loadReleaseDisk(t, release, formatVersion)
 		synctest.Test(t, func(t *testing.T) {
 			f := &hostFixture{TB: t, options: options}
 			defer f.closeHost()
@@ -49,7 +55,7 @@ func TestEarlierReleasesRefuseAConvertedDisk(t *testing.T) {
 
 // The drive has only the ballast files that an open needs, and freed blocks go to the superuser.
 func TestExhaustedDiskOfVersion3MigratesWithItsLastBallastFiles(t *testing.T) {
-	options, memory := loadReleaseDisk(t, "0.3.0", lastReleasedVersion)
+	options, memory := loadReleaseDisk(t, "0.3.0", 3)
 	survivors := make(chan *vfs.MemFS, 10000)
 	openExhaustedDisk := func(fileSystem vfs.FS, prepare func(*hostFixture)) (content string) {
 		synctest.Test(t, func(t *testing.T) {
@@ -104,8 +110,8 @@ func TestDiskOfVersion3MigratesWithoutRoomInItsJournal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, limited := startSmallDriveFixture(t)
 		time.Sleep(time.Second)
-		f.mutate(func(b *batch) { b.editState().FormatVersion = lastReleasedVersion })
-		f.setIdentityVersion(limited, lastReleasedVersion)
+		f.mutate(func(b *batch) { b.editState().FormatVersion = 3 })
+		f.setIdentityVersion(limited, 3)
 		f.requireSuccess(limited.SetCapacity(smallDriveBytes, -smallDriveBytes))
 		var err error
 		for counter := uint64(0); err == nil; synctest.Wait() {

@@ -64,7 +64,7 @@ func (f *hostFixture) describeContent() string {
 
 func TestMigrationSurvivesACrashAtEveryOperation(t *testing.T) {
 	t.Parallel()
-	for release, formatVersion := range map[string]int{"0.1.0": 1, "0.2.0": 2, "0.2.0+e9d423d": 3, "0.3.0": 3} {
+	for release, formatVersion := range map[string]int{"0.1.0": 1, "0.2.0": 2, "0.2.0+e9d423d": 3, "0.3.0": 3, "0.3.2": 4} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			options, original := loadReleaseDisk(t, release, formatVersion)

@@ -30,8 +30,8 @@ type (
 
 // DiskID identifies a disk position in the cluster.
 type DiskID struct {
-	Set   SetIndex
-	Index DiskIndex
+	Set   SetIndex  `json:"Set"`
+	Index DiskIndex `json:"Index"`
 }
 
 func (id DiskID) String() string { return fmt.Sprintf("set %d disk %d", id.Set, id.Index) }
