@@ -193,10 +193,7 @@ func setChecksumHeaders(header http.Header, checksum object.Checksum) {
 }
 
 // checksumElement is an element such as ChecksumCRC32.
-type checksumElement struct {
-	XMLName xml.Name
-	Value   string `xml:",chardata"`
-}
+type checksumElement = textElement
 
 // newChecksumElement returns nil, which is not encoded, for the zero checksum.
 func newChecksumElement(checksum object.Checksum) *checksumElement {

@@ -21,6 +21,12 @@ type owner struct{ ID, DisplayName string }
 
 func getOwner() owner { return owner{ID: listxml.OwnerName, DisplayName: listxml.OwnerName} }
 
+// textElement is an element whose name varies.
+type textElement struct {
+	XMLName xml.Name
+	Value   string `xml:",chardata"`
+}
+
 // xmlKey is a key in a listing. As in S3, control characters become character references;
 // encoding/xml would replace them with U+FFFD and so name a different key. A response that only
 // echoes a key uses a string, because SDKs reject those references and it has no encoding-type.

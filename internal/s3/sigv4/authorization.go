@@ -106,11 +106,12 @@ func (a *authorization) parseCredential(credential, errorCode string) error {
 func (a *authorization) checkTime(now time.Time, maxSkew time.Duration) error {
 	age := now.Sub(a.signedAt)
 	if a.lifetime > 0 && age > a.lifetime {
-		return ErrExpired
+		return newExpiredError(a.signedAt.Add(a.lifetime), now).WithDetail("X-Amz-Expires", int64(a.lifetime.Seconds()))
 	}
 	if age < -maxSkew || a.lifetime == 0 && age > maxSkew {
 		return newForbidden("RequestTimeTooSkewed", "The request time %s differs from the server time %s by more than %s.",
-			a.timestamp, now.UTC().Format(timestampLayout), maxSkew)
+			a.timestamp, now.UTC().Format(timestampLayout), maxSkew).
+			WithDetail("RequestTime", a.timestamp).WithDetail("ServerTime", now.UTC().Format(time.RFC3339)).WithDetail("MaxAllowedSkewMilliseconds", maxSkew.Milliseconds())
 	}
 	return nil
 }

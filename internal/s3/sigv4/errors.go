@@ -1,10 +1,13 @@
 package sigv4
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"time"
 )
 
 // Error is a rejected request, with the status and code that S3 answers.
@@ -13,15 +16,26 @@ type Error struct {
 	StatusCode int
 	Code       string
 	Message    string
-	// CanonicalRequest and StringToSign are what the server signed. Only SignatureDoesNotMatch has them.
-	CanonicalRequest, StringToSign string
+	// Details are the further elements that S3 has in the error document of this code.
+	Details []Detail
+
+	// origin is the error to which WithDetail first added an element, or nil.
+	origin *Error
 }
+
+// Detail is an element of an error document, such as ActualObjectSize.
+type Detail struct{ Name, Value string }
 
 func (e *Error) Error() string { return e.Code + ": " + e.Message }
 
-// Is makes every SignatureDoesNotMatch, whatever its details, match ErrSignatureMismatch.
-func (e *Error) Is(target error) bool {
-	return target == ErrSignatureMismatch && e.Code == ErrSignatureMismatch.Code
+// Is makes a result of WithDetail match the error that it was made from.
+func (e *Error) Is(target error) bool { return e.origin != nil && target == e.origin }
+
+// WithDetail returns a copy of e with one more element. value is formatted by fmt.Sprint.
+func (e *Error) WithDetail(name string, value any) *Error {
+	detailed := *e
+	detailed.Details, detailed.origin = append(slices.Clip(e.Details), Detail{name, fmt.Sprint(value)}), cmp.Or(e.origin, e)
+	return &detailed
 }
 
 // Rejections whose message has no parameters.
@@ -49,14 +63,22 @@ func newMismatchError(request *http.Request, claimed *authorization) error {
 	if err != nil {
 		return err
 	}
-	mismatch := *ErrSignatureMismatch
-	mismatch.CanonicalRequest = string(canonical)
-	mismatch.StringToSign = string(appendStringToSign(nil, "", claimed.timestamp, claimed.scope, nil, sha256.Sum256(canonical)))
+	stringToSign := string(appendStringToSign(nil, "", claimed.timestamp, claimed.scope, nil, sha256.Sum256(canonical)))
+	mismatch := describeMismatch(claimed.accessKeyID, stringToSign, claimed.signature).WithDetail("CanonicalRequest", string(canonical))
 	for name := range strings.SplitSeq(claimed.signedHeaders, ";") {
 		if request.Header[toHeaderKey(name)] == nil && len(appendHeaderValue(nil, request, name)) == 0 {
 			mismatch.Message = fmt.Sprintf("The request signature does not match: the signed header %.80q did not arrive. Check whether a proxy or load balancer removes it.", name)
 			break
 		}
 	}
-	return &mismatch
+	return mismatch
+}
+
+func describeMismatch(accessKeyID, stringToSign, providedSignature string) *Error {
+	return ErrSignatureMismatch.WithDetail("AWSAccessKeyId", accessKeyID).WithDetail("StringToSign", stringToSign).WithDetail("SignatureProvided", providedSignature)
+}
+
+// newExpiredError returns ErrExpired for a presigned URL that was valid until expiry.
+func newExpiredError(expiry, now time.Time) *Error {
+	return ErrExpired.WithDetail("Expires", expiry.UTC().Format(time.RFC3339)).WithDetail("ServerTime", now.UTC().Format(time.RFC3339))
 }

@@ -114,7 +114,8 @@ func (p *Payload) verifyEnd(err error) error {
 	case p.receivedBytes < p.size:
 		return ErrIncompleteBody
 	case p.digest != nil && !bytes.Equal(p.digest.Sum(nil), p.expectedSum):
-		return ErrPayloadHashMismatch
+		return ErrPayloadHashMismatch.WithDetail("ClientComputedContentSHA256", hex.EncodeToString(p.expectedSum)).
+			WithDetail("S3ComputedContentSHA256", hex.EncodeToString(p.digest.Sum(nil)))
 	}
 	return io.EOF
 }

@@ -165,9 +165,16 @@ func TestMismatchNamesTheRemovedHeader(t *testing.T) {
 	request.Header.Del("X-Amz-Checksum-Mode")
 	_, err := newTestVerifier(exampleTime).Authenticate(request)
 	mismatch, isRejection := errors.AsType[*Error](err)
-	if !isRejection || !strings.Contains(mismatch.Message, `"x-amz-checksum-mode" did not arrive`) ||
-		!strings.HasPrefix(mismatch.CanonicalRequest, "GET\n/bucket/key\n\nhost:example.com\nx-amz-checksum-mode:\n") ||
-		!strings.HasSuffix(mismatch.StringToSign, "/US/s3/aws4_request\n"+HashPayload([]byte(mismatch.CanonicalRequest))) {
+	if !isRejection {
+		t.Fatalf("expected a rejection, actual %v", err)
+	}
+	details := map[string]string{}
+	for _, detail := range mismatch.Details {
+		details[detail.Name] = detail.Value
+	}
+	if !strings.Contains(mismatch.Message, `"x-amz-checksum-mode" did not arrive`) || details["AWSAccessKeyId"] != exampleKeyID ||
+		!strings.HasPrefix(details["CanonicalRequest"], "GET\n/bucket/key\n\nhost:example.com\nx-amz-checksum-mode:\n") ||
+		!strings.HasSuffix(details["StringToSign"], "/US/s3/aws4_request\n"+HashPayload([]byte(details["CanonicalRequest"]))) {
 		t.Fatalf("unexpected error %#v", err)
 	}
 }
