@@ -16,14 +16,15 @@ import (
 
 func newClusterAddCommand() *cobra.Command {
 	var flags changeFlags
-	var hosts, disks []string
+	var hosts, racks, disks []string
 	var cacheDir string
 	command := &cobra.Command{
 		Use:   "add [NAME,...]",
 		Short: "Spread the data over new machines",
 		Long: `Add machines to a running cluster, in three steps:
 
-  1. Run this command with --hosts and --disks. It only appends the machines to the cluster file.
+  1. Run this command with --hosts and --disks, and with --racks if the cluster has racks. It only
+     appends the machines to the cluster file.
   2. Copy that file and the secrets file to them. On each, run "shardwalk init --format" and
      start the server.
   3. Run this command without those flags. It prints a plan, and starts it.
@@ -38,9 +39,9 @@ new machines need a new ca.crt, from "shardwalk certificate".`,
 	command.Flags().StringSliceVar(&hosts, "hosts", nil, "new machines, with ranges such as 'store{49..64}'")
 	command.Flags().StringSliceVar(&disks, "disks", nil, "disk directories of each new machine, with ranges")
 	command.Flags().StringVar(&cacheDir, "cache-dir", "", "directory of each new machine's listing cache (default that of the first node)")
-	command.MarkFlagsRequiredTogether("hosts", "disks")
-	command.MarkFlagsMutuallyExclusive("hosts", "dry-run")
-	command.MarkFlagsMutuallyExclusive("hosts", "json")
+	addRacksFlag(command, &racks)
+	command.MarkFlagsMutuallyExclusive("disks", "dry-run")
+	command.MarkFlagsMutuallyExclusive("disks", "json")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		names, err := parseNodeNames(arguments)
 		path := flags.findClusterFile()
@@ -49,14 +50,16 @@ new machines need a new ca.crt, from "shardwalk certificate".`,
 			return err
 		case path == "":
 			return errors.New("the new nodes are described in the cluster file: pass --cluster FILE")
-		case len(hosts) == 0 && cacheDir == "":
+		case len(hosts)+len(racks)+len(disks) == 0 && cacheDir == "":
 			return flags.addNodes(command, names)
-		case len(hosts) == 0 || len(names) > 0:
-			return errors.New("pass either --hosts and --disks, with an optional --cache-dir, or node names")
+		case len(hosts)+len(racks) == 0 || len(disks) == 0 || len(names) > 0:
+			return errors.New("pass either --hosts and --disks, with optional --racks and --cache-dir, or node names")
 		}
-		if err := appendHosts(path, hosts, disks, cacheDir); err != nil {
+		entries, err := appendHosts(path, hosts, racks, disks, cacheDir)
+		if err != nil {
 			return err
 		}
+		printRackHosts(command.OutOrStdout(), entries)
 		fmt.Fprintf(command.OutOrStdout(), "Added the machines to %s. Copy it and the secrets file to them, run \"shardwalk init --format\" and start the server on each, and then run: shardwalk cluster add --cluster %s\n", path, quoteShellWord(path))
 		cluster, err := config.Load(path)
 		if err == nil && cluster.S3.TLSPrivateAuthority && cluster.S3.TLSCertificateFile == "" {
@@ -68,20 +71,27 @@ new machines need a new ca.crt, from "shardwalk certificate".`,
 }
 
 // appendHosts adds entries with the ports of the first node.
-func appendHosts(path string, hosts, disks []string, cacheDir string) error {
-	file, _, err := config.LoadWithFile(path)
+func appendHosts(path string, hostPatterns, rackValues, disks []string, cacheDir string) ([]config.NodeEntry, error) {
+	file, cluster, err := config.LoadWithFile(path)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	if len(rackValues) == 0 && cluster.ListRacks() != nil {
+		return nil, fmt.Errorf("the nodes of %s have racks: pass --racks for the new machines", path)
+	}
+	hosts, err := listHosts(hostPatterns, rackValues)
+	if err != nil {
+		return nil, err
 	}
 	var entries []config.NodeEntry
 	for _, host := range hosts {
 		first := file.NodeEntries[0]
 		entries = append(entries, config.NodeEntry{
-			Host: host, Disks: disks, CacheDir: cmp.Or(cacheDir, first.CacheDir), IsAdded: true,
+			Host: host.Host, Rack: host.Rack, Disks: disks, CacheDir: cmp.Or(cacheDir, first.CacheDir), IsAdded: true,
 			S3Port: first.S3Port, RPCPort: first.RPCPort, MetricsPort: first.MetricsPort,
 		})
 	}
-	return config.AppendNodeEntries(path, entries)
+	return entries, config.AppendNodeEntries(path, entries)
 }
 
 // addNodes sends the change to one of the added nodes, since only those are sure to have their entries.

@@ -33,12 +33,13 @@ for this run only; DIR/cluster.toml holds permanent ones.`,
 	flags.IntVar(&options.NodeCount, "nodes", 0, fmt.Sprintf("node processes, at most %d (default %d)", devcluster.MaxNodeCount, devcluster.DefaultNodeCount))
 	flags.IntVar(&options.DisksPerNode, "disks-per-node", 0, "disk directories of each node (default 2, or enough to fill whole sets)")
 	flags.IntVar(&options.GatewayCount, "gateways", 0, "additional nodes without disks")
+	flags.IntVar(&options.RackCount, "racks", 0, "put node i in rack i mod this number, also in an existing directory (default no racks)")
 	addCodeFlags(command, &options.SetSize, &parity)
 	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first of 3 ports for each node (default %d)", devcluster.DefaultBasePort))
 	flags.BoolVar(&useTLS, "tls", false, "serve S3 over TLS under a private authority, whose certificate is DIR/dev.crt")
 	getOverrides := addSettingFlags(command, devcluster.GetDefaultSettings())
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if err := checkPositiveFlags(command, "nodes", "disks-per-node", "set-size", "base-port"); err != nil {
+		if err := checkPositiveFlags(command, "nodes", "disks-per-node", "racks", "set-size", "base-port"); err != nil {
 			return err
 		}
 		if flags.Changed("parity") {
@@ -99,6 +100,7 @@ func printDevSummary(output io.Writer, cluster *devcluster.Cluster) {
   AWS_ACCESS_KEY_ID=%[6]s AWS_SECRET_ACCESS_KEY=%[7]s AWS_DEFAULT_REGION=%[9]s aws %[10]s s3 mb s3://example
 `, placement.NodeCount(), placement.GetPlacement().SetCount(), placement.Quorum(), placement.Parity(),
 		endpoint, clusterInfo.AccessKey, clusterInfo.SecretKey, cluster.InfoPath, clusterInfo.Region, awsOptions, quoteShellWord(cluster.ClusterFilePath))
+	printRackTolerance(output, clusterInfo.ListRacks(), placement)
 }
 
 var plainShellWord = regexp.MustCompile(`^[\w./:-]+$`)

@@ -32,11 +32,11 @@ const (
 )
 
 type initOptions struct {
-	clusterPath, cacheDir, nodeName string
-	hosts, gateways, disks          []string
-	setSize, parity, basePort       int
-	domains                         []string
-	format, usesPlainHTTP           bool
+	clusterPath, cacheDir, nodeName        string
+	hosts, gateways, disks                 []string
+	setSize, parity, basePort              int
+	domains, racks                         []string
+	format, usesPlainHTTP, acceptsRackRisk bool
 }
 
 func newInitCommand() *cobra.Command {
@@ -51,15 +51,20 @@ machine alone, and its disks are formatted at once. Otherwise copy both files to
 and run "shardwalk init --format" on each before any server starts. Such a cluster serves TLS
 under a private authority, whose certificate for clients is written as ca.crt.
 
+With --racks, the nodes are ordered so that no rack holds more disks of a set than its parity.
+
 Formatting declares that the disks are complete and empty, so it is only for a new cluster.`,
 		Example: `  shardwalk init --disks '/mnt/disk{1..8}/shardwalk'
   shardwalk init --hosts 'store{01..48}' --disks '/mnt/disk{1..8}/shardwalk'
+  shardwalk init --racks 'a=store{01..12},b=store{13..24},c=store{25..36},d=store{37..48}' --disks '/mnt/disk{1..8}/shardwalk'
   shardwalk init --format`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
 	addClusterFlag(command, &options.clusterPath)
 	flags.StringSliceVar(&options.hosts, "hosts", nil, "storage nodes, with ranges such as 'store{01..48}' (default this machine, on loopback)")
+	addRacksFlag(command, &options.racks)
+	addRackRiskFlag(command, &options.acceptsRackRisk)
 	flags.StringSliceVar(&options.gateways, "gateways", nil, "nodes without disks")
 	flags.StringSliceVar(&options.disks, "disks", nil, "disk directories of each storage node, with ranges")
 	flags.StringVar(&options.cacheDir, "cache-dir", "/var/cache/shardwalk", "directory of each node's listing cache")
@@ -71,7 +76,7 @@ Formatting declares that the disks are complete and empty, so it is only for a n
 	flags.StringVar(&options.nodeName, "node", "", "node to format (default the machine's host name)")
 	command.MarkFlagsOneRequired("disks", "format")
 	command.MarkFlagsMutuallyExclusive("disks", "node")
-	for _, name := range []string{"hosts", "gateways", "disks", "cache-dir", "set-size", "parity", "base-port", "domains", "plain-http"} {
+	for _, name := range []string{"hosts", "racks", rackRiskFlag, "gateways", "disks", "cache-dir", "set-size", "parity", "base-port", "domains", "plain-http"} {
 		command.MarkFlagsMutuallyExclusive("format", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -89,13 +94,14 @@ Formatting declares that the disks are complete and empty, so it is only for a n
 // buildFile returns the cluster file that the flags describe.
 func (o *initOptions) buildFile(hasParity bool) (*config.File, error) {
 	hostPatterns := o.hosts
-	if len(hostPatterns) == 0 {
+	if len(hostPatterns) == 0 && len(o.racks) == 0 {
 		hostPatterns = []string{"127.0.0.1"}
 	}
+	storageHosts, racksErr := listHosts(hostPatterns, o.racks)
 	hosts, hostsErr := config.ExpandAllRanges(hostPatterns)
 	disks, disksErr := config.ExpandAllRanges(o.disks)
 	cacheDir, cacheErr := filepath.Abs(o.cacheDir)
-	if err := errors.Join(hostsErr, disksErr, cacheErr); err != nil {
+	if err := errors.Join(cmp.Or(hostsErr, racksErr), disksErr, cacheErr); err != nil {
 		return nil, err
 	}
 	diskPatterns := make([]string, len(o.disks))
@@ -109,20 +115,25 @@ func (o *initOptions) buildFile(hasParity bool) (*config.File, error) {
 		}
 	}
 	var entries []config.NodeEntry
-	addEntries := func(hostPatterns, diskPatterns []string) {
-		for _, pattern := range hostPatterns {
-			entry := config.NewNodeEntry(pattern, cacheDir, diskPatterns)
-			entry.S3Port, entry.RPCPort, entry.MetricsPort = o.basePort, o.basePort+1, o.basePort+2
-			entries = append(entries, entry)
-		}
+	addEntry := func(hostPattern, rack string, diskPatterns []string) {
+		entry := config.NewNodeEntry(hostPattern, cacheDir, diskPatterns)
+		entry.Rack, entry.S3Port, entry.RPCPort, entry.MetricsPort = rack, o.basePort, o.basePort+1, o.basePort+2
+		entries = append(entries, entry)
 	}
-	addEntries(hostPatterns, diskPatterns)
-	addEntries(o.gateways, nil)
-	setSize := cmp.Or(o.setSize, config.ChooseSetSize(len(hosts), len(disks)))
+	for _, host := range storageHosts {
+		addEntry(host.Host, host.Rack, diskPatterns)
+	}
+	for _, pattern := range o.gateways {
+		addEntry(pattern, "", nil)
+	}
+	file := config.NewFile(cmp.Or(o.setSize, config.ChooseSetSize(max(len(hosts), len(storageHosts)), len(disks))), o.parity, entries)
 	if !hasParity {
-		return config.NewFile(setSize, config.ChooseParity(setSize), entries), nil
+		file.Parity = config.ChooseParity(file.SetSize)
 	}
-	return config.NewFile(setSize, o.parity, entries), nil
+	if len(o.racks) == 0 {
+		return file, nil
+	}
+	return file, orderByRack(file, o.acceptsRackRisk)
 }
 
 func createCluster(output io.Writer, options *initOptions, hasParity bool) error {
@@ -130,7 +141,7 @@ func createCluster(output io.Writer, options *initOptions, hasParity bool) error
 	if err != nil {
 		return err
 	}
-	isLocal := len(options.hosts) == 0
+	isLocal := len(options.hosts) == 0 && len(options.racks) == 0
 	if isLocal && len(options.gateways) > 0 {
 		return errors.New("--gateways needs --hosts, because other machines cannot reach a node on loopback")
 	}
@@ -153,6 +164,8 @@ func createCluster(output io.Writer, options *initOptions, hasParity bool) error
 	if groupSize := len(placement.GetPlacement().Groups()[0].Nodes); groupSize*placement.Parity() < placement.SetSize() {
 		fmt.Fprintln(output, "Note: a node holds more disks of a set than its parity, so the cluster does not tolerate the loss of a node.")
 	}
+	printRackHosts(output, file.NodeEntries)
+	printRackTolerance(output, cluster.ListRacks(), placement)
 	if isLocal {
 		fmt.Fprintf(output, "Formatted %d disks. Start the node with: shardwalk server %s\n", len(cluster.Nodes[0].Disks), clusterFlag)
 	} else {

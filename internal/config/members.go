@@ -37,7 +37,7 @@ func (c *Cluster) GetNode(index layout.NodeIndex) Node {
 	if (c.isRenamed(index, member.Name) || strings.EqualFold(member.Name, listed.Name)) && len(listed.Disks) >= len(member.Drives) {
 		return listed
 	}
-	return Node{Name: member.Name, Host: member.Host, S3Port: member.S3Port, RPCPort: member.RPCPort, Disks: member.Drives, IsAdded: true}
+	return Node{Name: member.Name, Host: member.Host, Rack: member.Rack, S3Port: member.S3Port, RPCPort: member.RPCPort, Disks: member.Drives, IsAdded: true}
 }
 
 // isRenamed reports whether the entry at index is the node that was added as addedName, under a new name such as that of
@@ -92,7 +92,7 @@ func (c *Cluster) ListNodes() []Node {
 
 // GetMember returns the node's description for the placement table.
 func (n *Node) GetMember() layout.Member {
-	return layout.Member{Name: n.Name, Host: n.Host, S3Port: n.S3Port, RPCPort: n.RPCPort, Drives: n.Disks}
+	return layout.Member{Name: n.Name, Host: n.Host, Rack: n.Rack, S3Port: n.S3Port, RPCPort: n.RPCPort, Drives: n.Disks}
 }
 
 // CheckMembership fails if the placement table has another node at index than the cluster file does.

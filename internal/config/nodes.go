@@ -24,7 +24,7 @@ const maxDisksPerNode = 256
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
 
-// NodeEntry is one [[nodes]] table: the ranges in its Name, Host and Disks are not yet expanded.
+// NodeEntry is one [[nodes]] table: the ranges in its Name, Host, Rack and Disks are not yet expanded.
 type NodeEntry Node
 
 // Node describes one node process.
@@ -33,6 +33,8 @@ type Node struct {
 	Name string
 	// Host is the name or IP address at which other nodes and clients reach the node.
 	Host string
+	// Rack names the nodes that can fail together. It is empty in a cluster without racks, and may be for a gateway.
+	Rack string
 	// ListenHost is the address to bind. It defaults to Host if that is an IP address or "localhost",
 	// and otherwise to all interfaces: a machine often resolves its own name to a loopback address.
 	ListenHost  string
@@ -56,6 +58,7 @@ func (e *NodeEntry) getFields() []Field {
 	return []Field{
 		{Key: "host", target: &e.Host},
 		{Key: "name", target: &e.Name},
+		{Key: "rack", target: &e.Rack},
 		{Key: "disks", target: &e.Disks},
 		{Key: "added", target: &e.IsAdded},
 		{Key: "cache_dir", target: &e.CacheDir},
@@ -105,7 +108,7 @@ func expandNodes(entries []NodeEntry, directory string) ([]Node, error) {
 			return nil, &keyError{formatEntryPrefix(index) + invalid.key, invalid.cause}
 		}
 	}
-	return nodes, nil
+	return nodes, checkRacksComplete(entries)
 }
 
 func (e *NodeEntry) expandRanges(directory string) ([]Node, *keyError) {
@@ -119,6 +122,10 @@ func (e *NodeEntry) expandRanges(directory string) ([]Node, *keyError) {
 	}
 	if len(names) != len(hosts) {
 		return nil, &keyError{"name", fmt.Errorf("%d names for %d hosts: use ranges of equal length", len(names), len(hosts))}
+	}
+	racks, err := expandRacks(e.Rack, len(hosts))
+	if err != nil {
+		return nil, &keyError{"rack", err}
 	}
 	disks, err := ExpandAllRanges(e.Disks)
 	if err != nil {
@@ -140,6 +147,7 @@ func (e *NodeEntry) expandRanges(directory string) ([]Node, *keyError) {
 		}
 		node := &nodes[index]
 		*node = Node(*e)
+		node.Rack = racks[index]
 		node.Name, node.Host, node.Disks, node.CacheDir = names[index], host, disks, resolvePath(directory, e.CacheDir)
 	}
 	return nodes, nil

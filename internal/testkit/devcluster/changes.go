@@ -76,6 +76,10 @@ func AppendNodes(dataDir string, count, disksPerNode int) ([]string, error) {
 	if len(cluster.Nodes)+count > MaxNodeCount {
 		return nil, fmt.Errorf("--nodes %d would give the cluster more than %d nodes", count, MaxNodeCount)
 	}
+	racks, err := listRackCycle(dataDir, cluster)
+	if err != nil {
+		return nil, err
+	}
 	var names []string
 	var entries []config.NodeEntry
 	first, port := cluster.Nodes[0], cluster.Nodes[len(cluster.Nodes)-1].MetricsPort+1
@@ -85,7 +89,7 @@ func AppendNodes(dataDir string, count, disksPerNode int) ([]string, error) {
 		}
 		name := fmt.Sprintf("node%0*d", len(first.Name)-len("node"), len(cluster.Nodes)+len(names))
 		entry := config.NewNodeEntry(loopbackHost, name+"/cache", []string{fmt.Sprintf("%s/disk{0..%d}", name, cmp.Or(disksPerNode, len(first.Disks))-1)})
-		entry.Name, entry.IsAdded = name, true
+		entry.Name, entry.Rack, entry.IsAdded = name, racks[(len(cluster.Nodes)+len(names))%len(racks)], true
 		assignPorts(&entry, port)
 		names, entries = append(names, name), append(entries, entry)
 	}

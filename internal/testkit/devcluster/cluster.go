@@ -41,6 +41,8 @@ type Options struct {
 	DisksPerNode int
 	SetSize      int
 	Parity       *int
+	// RackCount puts node i in rack i mod RackCount. It may change between starts.
+	RackCount int
 	// BasePort is the first of the consecutive ports, three for each node. It may change between starts.
 	BasePort int
 	// ReservesPorts replaces a zero BasePort with free ports that stay reserved until Stop, also while a node is
@@ -70,8 +72,8 @@ func (o *Options) normalize() (err error) {
 	if o.GatewayCount < 0 || o.GatewayCount > MaxNodeCount {
 		return fmt.Errorf("--gateways %d is outside 0 to %d", o.GatewayCount, MaxNodeCount)
 	}
-	if min(o.DisksPerNode, o.SetSize, o.getParity(0), o.BasePort) < 0 {
-		return errors.New("--disks-per-node, --set-size, --parity and --base-port must not be negative")
+	if min(o.DisksPerNode, o.RackCount, o.SetSize, o.getParity(0), o.BasePort) < 0 {
+		return errors.New("--disks-per-node, --racks, --set-size, --parity and --base-port must not be negative")
 	}
 	if max(o.SetSize, o.getParity(0)) > layout.MaxSetSize {
 		return fmt.Errorf("--set-size and --parity must not exceed %d; valid layouts include 16 with parity 4, 8 with 2, and 4 with 1", layout.MaxSetSize)
@@ -197,6 +199,7 @@ func (c *Cluster) buildInfo(configuration *config.Cluster) (*Info, error) {
 	for index, member := range configuration.Nodes {
 		described := Node{
 			Name:       member.Name,
+			Rack:       member.Rack,
 			Endpoint:   configuration.GetEndpoint(layout.NodeIndex(index)),
 			MetricsURL: "http://" + member.GetAddress(member.MetricsPort) + "/metrics",
 			CacheDir:   member.CacheDir,

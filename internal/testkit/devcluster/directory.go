@@ -41,6 +41,9 @@ func openDirectory(options *Options) (*config.Cluster, error) {
 	}
 	previousText := string(file.Format())
 	applyNetworkOptions(file, options)
+	if err := applyRackCount(file, options); err != nil {
+		return nil, err
+	}
 	if cluster, err = file.Resolve(options.DataDir); err != nil {
 		return nil, err
 	}
@@ -79,6 +82,9 @@ func formatDirectory(path string, options *Options) (*config.Cluster, error) {
 	file.Settings = GetDefaultSettings()
 	options.BasePort = cmp.Or(options.BasePort, DefaultBasePort)
 	applyNetworkOptions(file, options)
+	if err := applyRackCount(file, options); err != nil {
+		return nil, err
+	}
 	// The cluster file is written last, so a directory that has one is completely formatted.
 	return file.CreateFiles(path, func(cluster *config.Cluster) error {
 		if err := checkStartable(cluster, options); err != nil {

@@ -30,6 +30,8 @@ type Node struct {
 	Name       string `json:"name"`
 	Endpoint   string `json:"endpoint"`
 	MetricsURL string `json:"metrics_url"`
+	// Rack is empty in a cluster without racks.
+	Rack string `json:"rack,omitempty"`
 	// PID is the process that the cluster started. It is not updated when Command is run again.
 	PID int `json:"pid"`
 	// Command restarts the node from any working directory and with any environment.

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/config"
+)
+
+const rackRiskFlag = "accept-rack-risk"
+
+func addRacksFlag(command *cobra.Command, values *[]string) {
+	command.Flags().StringSliceVar(values, "racks", nil,
+		"hosts of each rack, as in 'a=store{01..12},b=store{13..24}'; or the names or the number of racks, which divide --hosts into equal consecutive blocks")
+}
+
+func addRackRiskFlag(command *cobra.Command, isAccepted *bool) {
+	command.Flags().BoolVar(isAccepted, rackRiskFlag, false, "go on if no layout survives the loss of a rack, or of as many racks as now")
+}
+
+// listHosts returns the patterns of --hosts without a rack or, if rackValues has any, single hosts with their racks.
+func listHosts(hostPatterns, rackValues []string) (hosts []config.RackHost, err error) {
+	if len(rackValues) > 0 {
+		return config.AssignRacks(hostPatterns, rackValues)
+	}
+	for _, pattern := range hostPatterns {
+		hosts = append(hosts, config.RackHost{Host: pattern})
+	}
+	return hosts, nil
+}
+
+// orderByRack orders the storage nodes of a new cluster file, which precede its gateways and have one entry each.
+func orderByRack(file *config.File, acceptsRisk bool) error {
+	cluster, err := file.Resolve(".")
+	if err != nil {
+		return err
+	}
+	initial := cluster.Layout.GetInitialPlacement()
+	racks, entries := cluster.ListRacks()[:len(initial.StorageNodes())], slices.Clone(file.NodeEntries)
+	orderedRacks := make(layout.Racks, len(racks))
+	for index, node := range racks.OrderNodes(initial.Table) {
+		file.NodeEntries[index], orderedRacks[index] = entries[node], racks[node]
+	}
+	if exposure := orderedRacks.MeasureTable(initial.Table, file.Parity); exposure.Tolerance == 0 && !acceptsRisk {
+		return fmt.Errorf("rack %s would hold %d of a set's %d disks, and the set survives the loss of only %d: use at least %d racks of equal size, or pass --%s",
+			exposure.Rack, exposure.DiskCount, file.SetSize, file.Parity, (file.SetSize+file.Parity-1)/max(file.Parity, 1), rackRiskFlag)
+	}
+	return nil
+}
+
+// printRackHosts shows how the flags were understood.
+func printRackHosts(output io.Writer, entries []config.NodeEntry) {
+	var racks []string
+	hosts := map[string][]string{}
+	for _, entry := range entries {
+		if entry.Rack != "" && hosts[entry.Rack] == nil {
+			racks = append(racks, entry.Rack)
+		}
+		hosts[entry.Rack] = append(hosts[entry.Rack], entry.Host)
+	}
+	for _, rack := range racks {
+		fmt.Fprintf(output, "Rack %s: %s\n", rack, strings.Join(slices.Sorted(slices.Values(hosts[rack])), ", "))
+	}
+}
+
+func printRackTolerance(output io.Writer, racks layout.Racks, clusterLayout *layout.Layout) {
+	if exposure := racks.MeasureTable(clusterLayout.GetPlacement().Table, clusterLayout.Parity()); exposure != nil {
+		fmt.Fprintf(output, "Racks that may fail: %d\n", exposure.Tolerance)
+	}
+}
