@@ -44,6 +44,10 @@ func (b *batch) writePayload(request *diskapi.PrepareRequest, mayExist bool) (er
 func (b *batch) setPayload(id record.WriteID, payload diskapi.Payload) {
 	location := b.disk.payloads.appendPayload(id, payload)
 	b.appendedBytes, b.maxPayloadBytes = b.appendedBytes+location.getSize(), max(b.maxPayloadBytes, location.getSize())
+	b.setPayloadLocation(id, location)
+}
+
+func (b *batch) setPayloadLocation(id record.WriteID, location payloadLocation) {
 	b.valueBuffer, b.changedPayloads = location.appendTo(b.valueBuffer[:0]), append(b.changedPayloads, id)
 	b.set(b.encodeWriteID(keyspacePayload, id), b.valueBuffer)
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 )
 
@@ -17,8 +16,6 @@ const (
 	idleCollectionDelay = time.Minute
 	// Any new garbage is measured after minMeasureInterval, plus over 1,000 times the scan's time for each record.
 	minMeasureInterval, measureIntervalPerRecord = 10 * time.Second, time.Millisecond
-	// A batch relocates at most this much, which bounds the delay that it adds to client writes.
-	maxRelocatedBytes, maxRelocatedCount = 512 << 10, 256
 )
 
 // payloadCollector frees the space of dropped payloads. A round scans the locations in the index to find each file's
@@ -253,62 +250,4 @@ func (d *Disk) sealPayloadFile(number uint64) error {
 		return convertSpaceError(b.rotatePayloadLog(0))
 	})
 	return err
-}
-
-// relocation is a live payload of a file that is to be deleted.
-type relocation struct {
-	id       record.WriteID
-	location payloadLocation
-	payload  diskapi.Payload
-}
-
-// relocatePayloads moves every payload out of victims, which are sealed. A file with an unreadable payload
-// leaves victims until that payload is rebuilt.
-func (d *Disk) relocatePayloads(victims map[uint64]fileUsage) error {
-	var start []byte
-	for len(victims) > 0 {
-		var relocations []relocation
-		var size uint64
-		err := d.scanLocations(start, func(id record.WriteID, location payloadLocation) bool {
-			if _, isVictim := victims[location.fileNumber]; !isVictim {
-				return true
-			}
-			payload, err := d.payloads.read(location)
-			if err != nil {
-				d.noteFailedRead(id, location.fileNumber, err)
-				delete(victims, location.fileNumber)
-				return true
-			}
-			relocations, size, start = append(relocations, relocation{id, location, payload}), size+location.getSize(), slices.Concat(id[:], []byte{0})
-			return size < maxRelocatedBytes && len(relocations) < maxRelocatedCount
-		})
-		if err != nil || len(relocations) == 0 {
-			return err
-		}
-		if _, err := d.waitForMutation(d.guard.ctx, 0, func(b *batch) error { return b.applyRelocations(relocations) }); err != nil {
-			return err
-		}
-		d.metrics.relocatedBytes.Add(float64(size))
-	}
-	return nil
-}
-
-// applyRelocations appends each payload again, unless it was dropped or replaced since it was read.
-func (b *batch) applyRelocations(relocations []relocation) error {
-	if err := b.checkPayloadSpace(); err != nil {
-		return err
-	}
-	changedEarlier := b.changedPayloads
-	for _, moved := range relocations {
-		value, err := b.get(b.encodeWriteID(keyspacePayload, moved.id))
-		if err != nil {
-			return err
-		}
-		// The reuse of a salvaged payload changes its location's value, and leaves its bytes in the file.
-		current, _ := decodeLocation(value)
-		if current.isSalvaged = moved.location.isSalvaged; current == moved.location && !slices.Contains(changedEarlier, moved.id) {
-			b.setPayload(moved.id, moved.payload)
-		}
-	}
-	return nil
 }

@@ -152,6 +152,13 @@ func (l *payloadLog) appendPayload(id record.WriteID, payload diskapi.Payload) p
 	return location
 }
 
+// truncateBuffer discards the payloads after the first size bytes of the buffer, whose locations nobody may know.
+func (l *payloadLog) truncateBuffer(size int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.buffer = l.buffer[:size]
+}
+
 // flush writes the buffer. After an error the buffer is unchanged, and still serves reads.
 func (l *payloadLog) flush() error {
 	if len(l.buffer) == 0 {

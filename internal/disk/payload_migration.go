@@ -5,7 +5,6 @@ import (
 	"slices"
 	"syscall"
 
-	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 )
 
@@ -51,15 +50,20 @@ func (d *Disk) migrateIndexedPayloads() error {
 
 // movePayloadsToLog moves about maxRelocatedBytes of the payloads of ids, and returns the remaining ids.
 func (b *batch) movePayloadsToLog(ids []record.WriteID) ([]record.WriteID, error) {
-	changedEarlier, err := b.changedPayloads, b.checkPayloadSpace()
-	for size := 0; len(ids) > 0 && size < maxRelocatedBytes && err == nil; ids = ids[1:] {
-		var value []byte
-		if value, err = b.get(b.encodeWriteID(keyspacePayload, ids[0])); value != nil && !isLocation(value) && !slices.Contains(changedEarlier, ids[0]) {
-			var payload diskapi.Payload
-			payload, err = decodePayload(value)
-			b.setPayload(ids[0], payload)
-			size += len(value)
+	var relocations []relocation
+	for size := 0; len(ids) > 0 && size < maxRelocatedBytes; ids = ids[1:] {
+		value, err := b.get(b.encodeWriteID(keyspacePayload, ids[0]))
+		if err != nil {
+			return ids, err
 		}
+		if value == nil || isLocation(value) || slices.Contains(b.changedPayloads, ids[0]) {
+			continue
+		}
+		payload, err := decodePayload(slices.Clone(value))
+		if err != nil {
+			return ids, err
+		}
+		relocations, size = append(relocations, relocation{id: ids[0], payload: payload}), size+len(value)
 	}
-	return ids, err
+	return ids, b.moveSyncedPayloads(relocations)
 }

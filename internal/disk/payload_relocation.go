@@ -1,0 +1,123 @@
+package disk
+
+import (
+	"slices"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+)
+
+const (
+	// A batch relocates at most this much, which bounds the delay that it adds to client writes.
+	maxRelocatedBytes, maxRelocatedCount = 512 << 10, 256
+	// maxSmallRelocatedCount is the number of locations that one small batch may store.
+	maxSmallRelocatedCount = smallBatchSize / 48
+)
+
+// relocation is a live payload of a file that is to be deleted.
+type relocation struct {
+	id       record.WriteID
+	location payloadLocation
+	payload  diskapi.Payload
+}
+
+// relocatePayloads moves every payload out of victims, which are sealed. A file with an unreadable payload
+// leaves victims until that payload is rebuilt.
+func (d *Disk) relocatePayloads(victims map[uint64]fileUsage) error {
+	var start []byte
+	for len(victims) > 0 {
+		var relocations []relocation
+		var size uint64
+		maxCount := maxRelocatedCount
+		if d.space.hasLostReserve() {
+			maxCount = maxSmallRelocatedCount
+		}
+		err := d.scanLocations(start, func(id record.WriteID, location payloadLocation) bool {
+			if _, isVictim := victims[location.fileNumber]; !isVictim {
+				return true
+			}
+			payload, err := d.payloads.read(location)
+			if err != nil {
+				d.noteFailedRead(id, location.fileNumber, err)
+				delete(victims, location.fileNumber)
+				return true
+			}
+			relocations, size, start = append(relocations, relocation{id, location, payload}), size+location.getSize(), slices.Concat(id[:], []byte{0})
+			return size < maxRelocatedBytes && len(relocations) < maxCount
+		})
+		if err != nil || len(relocations) == 0 {
+			return err
+		}
+		_, err = d.waitForMutation(d.guard.ctx, 0, func(b *batch) error {
+			unchanged, err := b.selectUnchangedPayloads(relocations)
+			if err != nil {
+				return err
+			}
+			return b.moveSyncedPayloads(unchanged)
+		})
+		if err != nil {
+			return err
+		}
+		d.metrics.relocatedBytes.Add(float64(size))
+	}
+	return nil
+}
+
+// selectUnchangedPayloads omits the payloads that were dropped or replaced since they were read.
+func (b *batch) selectUnchangedPayloads(relocations []relocation) (unchanged []relocation, _ error) {
+	for _, moved := range relocations {
+		value, err := b.get(b.encodeWriteID(keyspacePayload, moved.id))
+		if err != nil {
+			return nil, err
+		}
+		// The reuse of a salvaged payload changes its location's value, and leaves its bytes in the file.
+		current, _ := decodeLocation(value)
+		if current.isSalvaged = moved.location.isSalvaged; current == moved.location && !slices.Contains(b.changedPayloads, moved.id) {
+			unchanged = append(unchanged, moved)
+		}
+	}
+	return unchanged, nil
+}
+
+// moveSyncedPayloads appends payloads that are durable elsewhere to the log. makeRoom has reserved no journal space for
+// their bytes, so it syncs the log before it stores their locations. If they do not fit, it returns diskapi.ErrFull and moves none.
+func (b *batch) moveSyncedPayloads(relocations []relocation) error {
+	if err := b.checkPayloadSpace(); err != nil || len(relocations) == 0 {
+		return err
+	}
+	log := &b.disk.payloads
+	bufferedSize, locations := len(log.buffer), make([]payloadLocation, len(relocations))
+	for index, moved := range relocations {
+		locations[index] = log.appendPayload(moved.id, moved.payload)
+	}
+	if err := log.flush(); err != nil {
+		log.truncateBuffer(bufferedSize)
+		return convertSpaceError(err)
+	}
+	var err error
+	if log.getActiveFile().size >= log.getTargetFileSize() {
+		err = b.rotatePayloadLog(0)
+	} else {
+		err = b.syncPayloadLog()
+	}
+	// After the flush, only the creation of the next file can lack space, and that follows the sync.
+	if err != nil && !isOutOfSpace(err) {
+		return err
+	}
+	for index, moved := range relocations {
+		b.setPayloadLocation(moved.id, locations[index])
+	}
+	return nil
+}
+
+// applyRelocations appends payloads that only the journal has, like those of a client.
+func (b *batch) applyRelocations(relocations []relocation) error {
+	if err := b.checkPayloadSpace(); err != nil {
+		return err
+	}
+	unchanged, err := b.selectUnchangedPayloads(relocations)
+	for _, moved := range unchanged {
+		b.setPayload(moved.id, moved.payload)
+	}
+	return err
+}
