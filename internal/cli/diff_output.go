@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/system/spool"
 )
 
 // diffOutput writes the changes to standard output, or to lists for rclone. Nothing is visible before publishLists.
@@ -22,7 +23,7 @@ type diffOutput struct {
 
 	// standardOutput writes to spool.
 	standardOutput *bufio.Writer
-	spool          outputSpool
+	spool          spool.File
 	// lists is empty if no flag names a list. files holds each list once, by its absolute path.
 	lists  map[inventory.Change]*bufio.Writer
 	files  map[string]listFile
@@ -48,7 +49,7 @@ func (o *diffOutput) register(command *cobra.Command) {
 
 // openLists removes the lists of an earlier run, which would look like the result of a failed comparison.
 func (o *diffOutput) openLists(inputPaths []string) (err error) {
-	o.standardOutput, o.lists, o.files, o.counts = bufio.NewWriterSize(&o.spool, spoolBufferBytes), map[inventory.Change]*bufio.Writer{}, map[string]listFile{}, map[inventory.Change]int{}
+	o.standardOutput, o.lists, o.files, o.counts = bufio.NewWriter(&o.spool), map[inventory.Change]*bufio.Writer{}, map[string]listFile{}, map[inventory.Change]int{}
 	for change, flagValue := range o.paths {
 		switch *flagValue {
 		case "":
@@ -125,9 +126,9 @@ func (o *diffOutput) formatCounts() string {
 }
 
 func (o *diffOutput) publishLists(standardOutput io.Writer) error {
-	err := o.spool.releaseOutput(standardOutput)
+	err := o.standardOutput.Flush()
 	if err == nil {
-		err = o.standardOutput.Flush()
+		_, err = io.Copy(standardOutput, o.spool.NewReader())
 	}
 	for _, file := range o.files {
 		err = errors.Join(err, file.buffer.Flush())
@@ -145,7 +146,7 @@ func (o *diffOutput) publishLists(standardOutput io.Writer) error {
 
 // discardLists removes the lists that were not published.
 func (o *diffOutput) discardLists() {
-	_ = o.spool.file.Close() // Close accepts nil.
+	o.spool.Close()
 	for _, file := range o.files {
 		_ = file.partial.Discard()
 	}

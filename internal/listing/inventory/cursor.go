@@ -7,8 +7,8 @@ const (
 	cursorBatchCount     = 4
 )
 
-// listingCursor iterates over a listing that another goroutine reads ahead.
-type listingCursor struct {
+// Cursor iterates over a stream that another goroutine reads ahead.
+type Cursor struct {
 	cancel  context.CancelFunc
 	batches chan *entryBatch
 	// err is set before batches is closed.
@@ -20,9 +20,10 @@ type listingCursor struct {
 	entry     Entry
 }
 
-func startCursor(ctx context.Context, listing Listing) *listingCursor {
+// StartCursor starts to read stream. The caller closes the cursor.
+func StartCursor(ctx context.Context, stream EntryStream) *Cursor {
 	ctx, cancel := context.WithCancel(ctx)
-	cursor := &listingCursor{cancel: cancel, batches: make(chan *entryBatch, cursorBatchCount), batch: newEntryBatch()}
+	cursor := &Cursor{cancel: cancel, batches: make(chan *entryBatch, cursorBatchCount), batch: newEntryBatch()}
 	pending := newEntryBatch()
 	sendBatch := func() error {
 		select {
@@ -35,7 +36,7 @@ func startCursor(ctx context.Context, listing Listing) *listingCursor {
 	}
 	go func() {
 		defer close(cursor.batches)
-		cursor.err = listing.visitEntries(ctx, func(entry *Entry) error {
+		cursor.err = stream.VisitEntries(ctx, func(entry *Entry) error {
 			if pending.appendEntry(entry); len(pending.text) < cursorBatchTextBytes {
 				return nil
 			}
@@ -48,16 +49,16 @@ func startCursor(ctx context.Context, listing Listing) *listingCursor {
 	return cursor
 }
 
-// stopReading returns once the goroutine has ended.
-func (c *listingCursor) stopReading() {
+// Close returns once the goroutine has ended.
+func (c *Cursor) Close() {
 	c.cancel()
 	for batch := range c.batches {
 		batch.release()
 	}
 }
 
-// readEntry returns nil at the listing's end. The entry is valid until the next call.
-func (c *listingCursor) readEntry() (*Entry, error) {
+// ReadEntry returns nil at the stream's end. The entry is valid until the next call.
+func (c *Cursor) ReadEntry() (*Entry, error) {
 	for len(c.remainder.rows) == 0 {
 		batch, isOpen := <-c.batches
 		if !isOpen {

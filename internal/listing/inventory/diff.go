@@ -2,10 +2,8 @@ package inventory
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
-	"strings"
 )
 
 // Change is how a key differs between two listings.
@@ -20,20 +18,19 @@ const (
 
 // Listing is one side of a comparison: a *Source or a *ManifestFile.
 type Listing interface {
-	getPrefix() string
-	// visitEntries calls visit in key order, and stops at its first error.
-	visitEntries(ctx context.Context, visit func(*Entry) error) error
-	// getScope returns nil if the scope is unknown. It is available from the first visit on, and verified once visitEntries returns nil.
+	EntryStream
+	// getScope returns nil if the scope is unknown. It is available from the first visit on, and verified once VisitEntries returns nil.
 	getScope() *scopeRecord
 	// getUnverifiedScope also returns a record that turns out to describe other keys, so it is the same at every visit.
 	getUnverifiedScope() *scopeRecord
-	// getKeySpelling is available after visitEntries.
+	// getKeySpelling is available after VisitEntries.
 	getKeySpelling() keySpelling
-	// GetScopeError reports, after visitEntries, a scope record that is invalid or describes other keys.
+	// GetScopeError reports, after VisitEntries, a scope record that is invalid or describes other keys.
 	GetScopeError() error
 }
 
-func (s *Source) getPrefix() string { return s.Prefix }
+// GetPrefix implements EntryStream.
+func (s *Source) GetPrefix() string { return s.Prefix }
 
 func (s *Source) getScope() *scopeRecord {
 	return &scopeRecord{Location: s.Location, bucketOrigin: s.origin, Filter: s.Filter}
@@ -46,7 +43,8 @@ func (s *Source) getKeySpelling() keySpelling { return exactSpelling }
 // GetScopeError returns nil, because a scan that succeeds is complete.
 func (s *Source) GetScopeError() error { return nil }
 
-func (s *Source) visitEntries(ctx context.Context, visit func(*Entry) error) error {
+// VisitEntries implements EntryStream with one pass.
+func (s *Source) VisitEntries(ctx context.Context, visit func(*Entry) error) error {
 	return scan(ctx, s, "", copyEntries, func(run convertedRun[*entryBatch]) error {
 		defer run.value.release()
 		for entry := range run.value.visitEntries {
@@ -99,7 +97,7 @@ func hasChanged(older, newer *Entry, comparesTimes bool) (bool, error) {
 // complete only at its end. The caller must not act on them, or pass them on, before then.
 func Diff(ctx context.Context, older, newer Listing, options DiffOptions, report func(change Change, name []byte) error) error {
 	checker := scopeChecker{older: older, newer: newer, options: options}
-	err := joinListings(ctx, older, newer, func(name []byte, olderEntry, newerEntry *Entry) error {
+	err := Join(ctx, older, newer, func(name []byte, olderEntry, newerEntry *Entry) error {
 		checker.hasNewerKeys = checker.hasNewerKeys || newerEntry != nil
 		checker.noteAmbiguousKey(olderEntry, newerEntry)
 		switch {
@@ -123,48 +121,4 @@ func Diff(ctx context.Context, older, newer Listing, options DiffOptions, report
 		return err
 	}
 	return checker.checkResult()
-}
-
-// getNameOffset returns the index in a listing's keys at which their names start.
-func getNameOffset(listing Listing) int {
-	return strings.LastIndexByte(listing.getPrefix(), '/') + 1
-}
-
-// joinListings visits each name of either listing, in order. The entry of a listing that lacks the name is nil.
-func joinListings(ctx context.Context, older, newer Listing, visit func(name []byte, olderEntry, newerEntry *Entry) error) error {
-	olderPrefix, newerPrefix := older.getPrefix(), newer.getPrefix()
-	olderOffset, newerOffset := getNameOffset(older), getNameOffset(newer)
-	if olderPrefix[olderOffset:] != newerPrefix[newerOffset:] {
-		return fmt.Errorf("prefixes %q and %q differ after their last slash, so no names could match; end both with a slash", olderPrefix, newerPrefix)
-	}
-	olderCursor := startCursor(ctx, older)
-	defer olderCursor.stopReading()
-	olderEntry, olderErr := olderCursor.readEntry()
-	// visitOlder consumes the older entries before name, or all if name is nil. It returns the
-	// older listing's error, which must not be mistaken for its end.
-	visitOlder := func(name []byte) error {
-		for ; olderEntry != nil && (name == nil || bytes.Compare(olderEntry.Key[olderOffset:], name) < 0); olderEntry, olderErr = olderCursor.readEntry() {
-			if err := visit(olderEntry.Key[olderOffset:], olderEntry, nil); err != nil {
-				return err
-			}
-		}
-		return olderErr
-	}
-	var joinErr error
-	err := newer.visitEntries(ctx, func(entry *Entry) error {
-		name := entry.Key[newerOffset:]
-		switch joinErr = visitOlder(name); {
-		case joinErr != nil:
-		case olderEntry == nil || !bytes.Equal(olderEntry.Key[olderOffset:], name):
-			joinErr = visit(name, nil, entry)
-		default:
-			joinErr = visit(name, olderEntry, entry)
-			olderEntry, olderErr = olderCursor.readEntry()
-		}
-		return joinErr
-	})
-	if err != nil {
-		return cmp.Or(joinErr, err)
-	}
-	return visitOlder(nil)
 }

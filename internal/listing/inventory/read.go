@@ -48,7 +48,8 @@ type ManifestFile struct {
 	unverifiedSpelling keySpelling
 }
 
-func (m *ManifestFile) getPrefix() string { return m.Prefix }
+// GetPrefix implements EntryStream.
+func (m *ManifestFile) GetPrefix() string { return m.Prefix }
 
 func (m *ManifestFile) getUnverifiedScope() *scopeRecord { return m.scope }
 
@@ -74,7 +75,8 @@ func (m *ManifestFile) GetScopeError() error {
 	return fmt.Errorf("manifest %s does not match its scope record: %w; list again, or remove %s if the manifest was replaced or edited on purpose", m.Path, m.scopeErr, m.scopeOrigin)
 }
 
-func (m *ManifestFile) visitEntries(ctx context.Context, visit func(*Entry) error) error {
+// VisitEntries implements EntryStream.
+func (m *ManifestFile) VisitEntries(ctx context.Context, visit func(*Entry) error) error {
 	file, err := os.Open(m.Path)
 	if err != nil {
 		return err

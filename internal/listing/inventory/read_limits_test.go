@@ -67,7 +67,7 @@ func TestInvalidManifestIsRefusedInBoundedMemory(t *testing.T) {
 			manifest := saveManifest(t, []byte(testCase.content))
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
-			err := manifest.visitEntries(t.Context(), func(*Entry) error { return nil })
+			err := manifest.VisitEntries(t.Context(), func(*Entry) error { return nil })
 			runtime.ReadMemStats(&after)
 			if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > maxAllocatedBytes {
 				t.Errorf("expected at most %d allocated bytes, actual %d", maxAllocatedBytes, allocatedBytes)

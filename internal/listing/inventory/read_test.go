@@ -15,7 +15,7 @@ func readManifestKeys(t *testing.T, content []byte) (keys []string, err error) {
 	if err := os.WriteFile(manifest.Path, content, fileMode); err != nil {
 		t.Fatal(err)
 	}
-	err = manifest.visitEntries(t.Context(), func(entry *Entry) error {
+	err = manifest.VisitEntries(t.Context(), func(entry *Entry) error {
 		keys = append(keys, string(entry.Key))
 		return nil
 	})

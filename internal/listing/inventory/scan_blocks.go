@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/block"
@@ -17,6 +18,7 @@ func (s *Source) readPass(ctx context.Context, readBlocks func(*blockclient.Pass
 	if s.Concurrency < 1 {
 		return fmt.Errorf("concurrency %d must be at least 1", s.Concurrency)
 	}
+	s.startedAt = time.Now()
 	pass, err := blockclient.New(s.Endpoints).OpenPass(ctx, s.Bucket, s.Prefix)
 	if errors.Is(err, blockclient.ErrUnsupported) {
 		if err := s.setOrigin(s.getEndpointOrigin()); err != nil {

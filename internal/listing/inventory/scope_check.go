@@ -68,7 +68,7 @@ func checkAmbiguousKey(key string, holder, other Listing) error {
 // admitDeletion reports whether a name that the newer listing lacks may be reported as deleted.
 func (c *scopeChecker) admitDeletion(name []byte) bool {
 	if c.deletionCount++; c.deletionErr == nil {
-		c.keyBuffer = append(append(c.keyBuffer[:0], c.newer.getPrefix()[:getNameOffset(c.newer)]...), name...)
+		c.keyBuffer = append(append(c.keyBuffer[:0], c.newer.GetPrefix()[:getNameOffset(c.newer)]...), name...)
 		if err := c.checkCoverage(c.keyBuffer); err != nil {
 			c.deletionErr = fmt.Errorf("key %q of OLD may still exist: %w", c.keyBuffer, err)
 		}

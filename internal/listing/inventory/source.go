@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"shardwalk/internal/listing/blockclient"
 	"shardwalk/internal/s3/s3client"
@@ -47,10 +48,13 @@ type Source struct {
 	Gzip bool
 	// OnProgress, if set, is called after each page or block, from one goroutine.
 	OnProgress func(Progress)
+	// TracksChanges makes a scan follow the writes during it, for GetPassEnd.
+	TracksChanges bool
 
 	// origin is that of the latest scan. resumedOrigin, if set, is the only one that a scan accepts.
 	origin        bucketOrigin
 	resumedOrigin *bucketOrigin
+	startedAt     time.Time
 }
 
 // Progress says how much of a scan has been delivered.
