@@ -92,7 +92,7 @@ func TestForeignDirectoriesAreRefusedAndUnchanged(t *testing.T) {
 		"belongs to another node": func(f *hostFixture) {
 			f.requireSuccess(Format(f.options.FS, "/disk", testClusterID, layout.DiskID{Index: 2}))
 		},
-		"format version 5":        func(f *hostFixture) { f.writeFile("/disk/"+identityFile, []byte(`{"format_version": 5}`)) },
+		"format version 6":        func(f *hostFixture) { f.writeFile("/disk/"+identityFile, []byte(`{"format_version": 6}`)) },
 		`it contains "notes.txt"`: func(f *hostFixture) { f.writeFile("/disk/notes.txt", nil) },
 	} {
 		synctest.Test(t, func(t *testing.T) {

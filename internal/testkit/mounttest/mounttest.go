@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	"shardwalk/internal/testkit/slowtest"
 )
 
 const namespaceVariable = "SHARDWALK_TEST_IN_MOUNT_NAMESPACE"
@@ -24,6 +26,7 @@ func RunInNamespace(t *testing.T, body func(*testing.T)) {
 		body(t)
 		return
 	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runOrSkip(t, "unshare", "--mount", "true")
 	command := exec.CommandContext(t.Context(), "unshare", "--mount", os.Args[0], "-test.v", "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")

@@ -10,9 +10,6 @@ import (
 )
 
 func TestQuickScenario(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the scenario takes about a minute")
-	}
 	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 4, DisksPerNode: 2, SetSize: 4, Parity: new(1)})
 	scenarios, err := SelectScenarios([]string{"quick"})
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 const startTimeout = 2 * time.Minute
@@ -44,9 +45,10 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	return path, nil
 })
 
-// BuildExecutable returns the path of a shardwalk binary built from this checkout.
+// BuildExecutable returns the path of a shardwalk binary built from this checkout. Under -short it skips the test.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
+	slowtest.SkipIfShort(t)
 	path, err := buildExecutable()
 	if err != nil {
 		t.Fatal(err)
