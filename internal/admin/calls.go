@@ -120,11 +120,11 @@ func callAllNodes[Request, Reply any](ctx context.Context, h *Handler, method rp
 
 // gatherStatus asks every node. Concurrent requests share one round of calls.
 func (h *Handler) gatherStatus() *Status {
-	status, _, _ := h.statusRounds.Do("", func() (any, error) { return h.collectStatus(context.Background(), reportRequest{}), nil })
-	return status.(*Status)
+	return h.statusRounds.joinRound(func() *Status { return h.collectStatus(context.Background(), reportRequest{}) })
 }
 
 func (h *Handler) collectStatus(ctx context.Context, request reportRequest) *Status {
+	startTime := time.Now()
 	reports, failures := callAllNodes(ctx, h, statusMethod, request)
 	for index, err := range failures {
 		if err != nil {
@@ -132,7 +132,7 @@ func (h *Handler) collectStatus(ctx context.Context, request reportRequest) *Sta
 		}
 	}
 	status := buildStatus(h.options.Cluster, reports)
-	status.Time, status.Accounts = time.Now().UTC(), summarizeUsage(reports)
+	status.Time, status.Accounts = startTime.UTC(), summarizeUsage(reports)
 	status.Overload, status.KeyTotals = summarizeOverload(status.Accounts), sumUsageByKey(status.Accounts)
 	return status
 }

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/singleflight"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
@@ -100,7 +99,7 @@ type Handler struct {
 	options        Options
 	startTime      time.Time
 	routes         http.ServeMux
-	statusRounds   singleflight.Group
+	statusRounds   sharedRounds
 	statusVerifier *sigv4.Verifier
 }
 

@@ -13,7 +13,11 @@ import (
 	"shardwalk/internal/s3/s3client"
 )
 
-const statusRetryInterval = 200 * time.Millisecond
+const (
+	statusRetryInterval = 200 * time.Millisecond
+	// maxCheckedStatusAge bounds the time from a request to its answer, after which a check cannot rely on that.
+	maxCheckedStatusAge = 10 * time.Second
+)
 
 // statusChecks are the flags with which "status" sets its exit status.
 type statusChecks struct {
@@ -37,7 +41,10 @@ func (c *statusChecks) register(command *cobra.Command) {
 	}
 }
 
-func (c *statusChecks) checkStatus(status *admin.Status) error {
+func (c *statusChecks) checkStatus(status *admin.Status, age time.Duration) error {
+	if age > maxCheckedStatusAge && (c.requiresHealth || len(c.nodesToStop)+len(c.rejoinedNodes) > 0) {
+		return fmt.Errorf("the status took %v to arrive, and may be out of date: run the check again", age.Round(time.Second))
+	}
 	if c.requiresHealth && status.Health != admin.HealthOK {
 		return fmt.Errorf("the cluster is %s", status.Health)
 	}
@@ -47,12 +54,13 @@ func (c *statusChecks) checkStatus(status *admin.Status) error {
 // waitForStatus returns the first status that passes the checks. After the timeout it returns the last one, if any, with the error.
 func (c *statusChecks) waitForStatus(ctx context.Context, client *admin.Client) (*admin.Status, error) {
 	for deadline := time.Now().Add(c.timeout); ; time.Sleep(statusRetryInterval) {
+		requestTime := time.Now()
 		status, err := client.GetStatus(ctx)
 		if err == nil {
 			if err := status.CheckNodeNames(slices.Concat(c.nodesToStop, c.rejoinedNodes)); err != nil {
 				return nil, err
 			}
-			err = c.checkStatus(status)
+			err = c.checkStatus(status, time.Since(requestTime))
 		}
 		if isRefused := s3client.GetStatusCode(err)/100 == 4; err == nil || isRefused || ctx.Err() != nil || time.Now().After(deadline) {
 			return status, err

@@ -5,6 +5,8 @@
 const POLL_INTERVAL_MS = 500;
 // A status takes 1 s, or 3 s while some other node does not answer.
 const STALE_TIMEOUT_MS = 5000;
+// An answer may be as old as its request, so a slower one cannot show that the page is current.
+const MAX_ANSWER_AGE_MS = STALE_TIMEOUT_MS - POLL_INTERVAL_MS;
 const FETCH_TIMEOUT_MS = 15000;
 const MAX_ACCOUNT_ROWS = 25;
 const NODE_NAME = document.body.dataset.node;
@@ -210,18 +212,34 @@ function renderStatus(status) {
   renderNodes(status.nodes);
 }
 
-let staleTimer = setTimeout(reportSilentNode, STALE_TIMEOUT_MS);
+// startStopwatch returns a function that measures the time since this call. The monotonic clock may stop while the
+// computer sleeps, and the wall clock may be set back, so the longer of their times counts.
+function startStopwatch() {
+  const [monotonicStart, wallStart] = [performance.now(), Date.now()];
+  return () => Math.max(performance.now() - monotonicStart, Date.now() - wallStart);
+}
+
+let measureSilence = startStopwatch();
+
+function checkSilence() {
+  if (measureSilence() > STALE_TIMEOUT_MS && getElement("error").hidden) reportSilentNode();
+}
 
 async function pollStatus() {
+  const measureAnswerAge = startStopwatch();
   try {
     const response = await fetch(location.href, { headers: { Accept: "application/json" }, signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
     const body = await response.text();
-    clearTimeout(staleTimer);
-    if (response.ok) {
-      renderStatus(JSON.parse(body));
-      staleTimer = setTimeout(reportSilentNode, STALE_TIMEOUT_MS);
+    const answerAge = measureAnswerAge();
+    if (response.ok) renderStatus(JSON.parse(body));
+    if (!response.ok) {
+      setStaleReason(`${NODE_NAME} (${location.host}) answers with status ${response.status}. ${body.slice(0, 400)}`);
+    } else if (answerAge > MAX_ANSWER_AGE_MS) {
+      setStaleReason(`${NODE_NAME} (${location.host}) took ${Math.round(answerAge / 1000)} s to answer.`);
+    } else {
+      measureSilence = startStopwatch();
+      setStaleReason("");
     }
-    setStaleReason(response.ok ? "" : `${NODE_NAME} (${location.host}) answers with status ${response.status}. ${body.slice(0, 400)}`);
   } catch (error) {
     console.error(error);
     reportSilentNode();
@@ -230,4 +248,7 @@ async function pollStatus() {
 }
 
 getElement("legend").append(...Object.keys(DISK_SYMBOLS).map((state) => createElement("li", {}, createDiskCell(state, state), state)));
+setInterval(checkSilence, POLL_INTERVAL_MS / 2);
+// A browser delays the timers of a hidden tab.
+document.addEventListener("visibilitychange", checkSilence);
 pollStatus();

@@ -1,0 +1,25 @@
+package admin
+
+import (
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+// sharedRounds lets concurrent requests share one round of status calls.
+type sharedRounds struct{ flights singleflight.Group }
+
+// joinRound returns the result of a round that began at most one call's timeout before the request. An earlier one may have outlasted a
+// pause of this node, and would present the state before it as a prompt answer.
+func (s *sharedRounds) joinRound(collect func() *Status) *Status {
+	type round struct {
+		startTime time.Time
+		status    *Status
+	}
+	for requestTime := time.Now(); ; {
+		result, _, _ := s.flights.Do("", func() (any, error) { return round{time.Now(), collect()}, nil })
+		if joined := result.(round); requestTime.Sub(joined.startTime) <= statusMethod.Timeout {
+			return joined.status
+		}
+	}
+}
