@@ -16,9 +16,14 @@ func formatSize(size int64) string { return humanize.IBytes(uint64(size)) }
 
 func printPlan(output io.Writer, plan *planner.Plan) error {
 	table := newTableWriter(output)
-	fmt.Fprintf(table, "Data to move:\t%s in %d sets; an even spread needs at least %s\n", formatSize(plan.MovedBytes), plan.MovedSetCount, formatSize(plan.MinimumBytes))
+	if plan.IsUpperBound {
+		fmt.Fprintf(table, "Data to move:\t%s in %d sets\n", planner.FormatSize(plan.MovedBytes, true), plan.MovedSetCount)
+		fmt.Fprintln(table, "Sizes:\tupper bounds, because every disk that answers still holds keys of an earlier move")
+	} else {
+		fmt.Fprintf(table, "Data to move:\t%s in %d sets; an even spread needs at least %s\n", formatSize(plan.MovedBytes), plan.MovedSetCount, formatSize(plan.MinimumBytes))
+	}
 	if plan.RewrittenBytes > 0 {
-		fmt.Fprintf(table, "Data to rewrite:\t%s within drives, because sets are split\n", formatSize(plan.RewrittenBytes))
+		fmt.Fprintf(table, "Data to rewrite:\t%s within drives, because sets are split\n", planner.FormatSize(plan.RewrittenBytes, plan.IsUpperBound))
 	}
 	fmt.Fprintf(table, "Sets:\t%d now, %d afterwards\n", plan.SetCounts[0], plan.SetCounts[1])
 	fmt.Fprintf(table, "Nodes that may fail:\t%d now, %d afterwards\n", plan.NodeTolerances[0], plan.NodeTolerances[1])

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -58,7 +59,12 @@ func (d *Disk) EstimateStoredShare() (float64, error) {
 	ownCount := len(slices.DeleteFunc(sample, func(change diskapi.Change) bool { return d.isForeign(current.state, change.Key) }))
 	// The sample stands only for the records that DropForeignKeys has yet to visit.
 	visitedFraction := min(float64(progress.ownCount)/float64(current.liveRecords+current.tombstones+1), 1)
-	ownFraction := visitedFraction + (1-visitedFraction)*float64(ownCount+1)/float64(sampledCount+1)
+	sampledFraction := float64(ownCount+1) / float64(sampledCount+1)
+	if sampledCount == sampleSize {
+		// Three standard errors keep a plan's sizes upper bounds.
+		sampledFraction = min(sampledFraction+3*math.Sqrt(sampledFraction*(1-sampledFraction)/sampleSize), 1)
+	}
+	ownFraction := visitedFraction + (1-visitedFraction)*sampledFraction
 	return min(current.state.Handoff.Hashes.GetShare()/ownFraction, 1), err
 }
 

@@ -34,6 +34,38 @@ func TestPlanDuringAHandoffHasSizes(t *testing.T) {
 	})
 }
 
+// measurePlannedBytes returns the stored bytes according to a plan, which must say whether that is an upper bound.
+func (s *moveScript) measurePlannedBytes(t *testing.T, isUpperBound bool) (byteCount int64) {
+	plan, err := s.getProcess(0).Moves.PlanChange(context.Background(), newChange(nil, nil))
+	s.requireNoError(err)
+	if plan.IsUpperBound != isUpperBound || plan.Table.IsPlannedUpperBound != isUpperBound {
+		t.Errorf("the plan has IsUpperBound=%t and its table %t, expected %t", plan.IsUpperBound, plan.Table.IsPlannedUpperBound, isUpperBound)
+	}
+	for _, drive := range plan.Drives {
+		byteCount += drive.BytesBefore
+	}
+	return byteCount
+}
+
+// A replaced disk has all records long before it has their shards.
+func TestPlanIgnoresTheSizeOfAHealingDisk(t *testing.T) {
+	t.Parallel()
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		for number := range 64 {
+			s.strict.putContent(fmt.Sprint("large", number), newShardFileContent())
+		}
+		expectedBytes := s.measurePlannedBytes(t, false)
+		s.setRules(matchAll(rpctest.Hold, diskapi.ReadSegment.ID))
+		s.replaceDisk(3, nil)
+		time.Sleep(5 * time.Second)
+		if actualBytes := s.measurePlannedBytes(t, false); actualBytes < expectedBytes*95/100 {
+			t.Errorf("plannedBytes=%d, expected about %d", actualBytes, expectedBytes)
+		}
+		s.setRules()
+		s.waitUntilReady(s.machines...)
+	})
+}
+
 // The handoff has ended, the copies are down, and the pause keeps the foreign keys on all other disks.
 func TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys(t *testing.T) {
 	t.Parallel()
@@ -41,15 +73,7 @@ func TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys(t *testing.T) {
 		for number := range 64 {
 			s.strict.putContent(fmt.Sprint("large", number), newShardFileContent())
 		}
-		measurePlannedBytes := func() (byteCount int64) {
-			plan, err := s.getProcess(0).Moves.PlanChange(context.Background(), newChange(nil, nil))
-			s.requireNoError(err)
-			for _, drive := range plan.Drives {
-				byteCount += drive.BytesBefore
-			}
-			return byteCount
-		}
-		expectedBytes := measurePlannedBytes()
+		expectedBytes := s.measurePlannedBytes(t, false)
 		s.setRules(matchAll(rpctest.Hold, diskapi.ExportRecords.ID))
 		s.startSplit()
 		s.runUntilSwitch()
@@ -59,8 +83,8 @@ func TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys(t *testing.T) {
 		s.waitUntil("the handoff has ended", func() bool { return len(s.observeTable().Handoffs) == 0 })
 		time.Sleep(time.Second)
 		s.crashMachines(s.machines[5:9]...)
-		if actualBytes := measurePlannedBytes(); actualBytes < expectedBytes/2 || actualBytes > 2*expectedBytes {
-			t.Errorf("plannedBytes=%d, expected about %d", actualBytes, expectedBytes)
+		if actualBytes := s.measurePlannedBytes(t, true); actualBytes < expectedBytes || actualBytes > 2*expectedBytes {
+			t.Errorf("plannedBytes=%d, expected 1 to 2 times %d", actualBytes, expectedBytes)
 		}
 		s.startAll()
 		s.waitUntilReady(s.machines...)

@@ -40,6 +40,8 @@ type cluster struct {
 	maxDisksPerNode int
 	// indexBytes and shardBytes are the size of a disk for each hash.
 	indexBytes, shardBytes float64
+	// isUpperBound is Plan.IsUpperBound.
+	isUpperBound bool
 }
 
 func newCluster(input *Input) (*cluster, error) {
@@ -113,7 +115,7 @@ func (c *cluster) measureDrives() {
 		parentIndexBytes, parentShardBytes = parentIndexBytes+float64(usage.ParentIndexBytes), parentShardBytes+float64(usage.ParentShardBytes)
 		parentShare += usage.ParentShare
 	}
-	if share == 0 {
+	if c.isUpperBound = share == 0 && parentShare > 0; c.isUpperBound {
 		c.indexBytes, c.shardBytes, share = parentIndexBytes, parentShardBytes, parentShare
 	}
 	hashCount := max(share*layout.HashCount, 1)

@@ -45,7 +45,7 @@ func (b *balancer) buildPlan() (*Plan, error) {
 		table.Moves, finalSets = append(table.Moves, layout.Move{Parent: set, Children: children}), append(finalSets, children...)
 	}
 	plan := &Plan{
-		Table: &table, MovedSetCount: len(table.Moves), SetCounts: [2]int{len(table.Sets), len(finalSets)},
+		Table: &table, IsUpperBound: b.isUpperBound, MovedSetCount: len(table.Moves), SetCounts: [2]int{len(table.Sets), len(finalSets)},
 		NodeTolerances: [2]int{b.Parity / countMaxDisksPerNode(storedSets), b.Parity / countMaxDisksPerNode(finalSets)},
 	}
 	for node, count := range countDisks(finalSets) {
@@ -148,12 +148,12 @@ func (b *balancer) measureCopies(plan *Plan) error {
 			}
 		}
 	}
-	table.PlannedBytes = plan.MovedBytes + plan.RewrittenBytes
+	table.PlannedBytes, table.IsPlannedUpperBound = plan.MovedBytes+plan.RewrittenBytes, b.isUpperBound
 	for _, d := range b.drives {
 		if system := d.fileSystem; system != nil && system.totalBytes > 0 && addedBytes[system] > 0 {
 			if spare := max(system.availableBytes-reservedFraction*system.totalBytes, 0); addedBytes[system] > spare {
 				return fmt.Errorf("the file system of drive %d of node %s would receive %s, and %w %s",
-					d.Index, b.GetName(d.Node), humanize.IBytes(uint64(addedBytes[system])), errNoSpace, humanize.IBytes(uint64(spare)))
+					d.Index, b.GetName(d.Node), FormatSize(int64(addedBytes[system]), b.isUpperBound), errNoSpace, humanize.IBytes(uint64(spare)))
 			}
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
+
 	"shardwalk/internal/cluster/layout"
 )
 
@@ -60,6 +62,8 @@ type Input struct {
 // Plan is a table with moves, and their expected effect. Sizes are estimates, and include parity.
 type Plan struct {
 	Table *layout.Table `json:"-"`
+	// IsUpperBound is set if only disks with foreign keys were measured. The data may then be much smaller than the sizes.
+	IsUpperBound bool `json:"sizes_are_upper_bounds"`
 	// MovedBytes go to another drive, and MinimumBytes is the least that any balanced placement would move.
 	MovedBytes   int64 `json:"moved_bytes"`
 	MinimumBytes int64 `json:"minimum_bytes"`
@@ -95,6 +99,14 @@ type DrivePlan struct {
 	CapacityBytes int64  `json:"capacity_bytes"`
 	BytesBefore   int64  `json:"bytes_before"`
 	BytesAfter    int64  `json:"bytes_after"`
+}
+
+// FormatSize formats the size of some data in a plan.
+func FormatSize(byteCount int64, isUpperBound bool) string {
+	if isUpperBound {
+		return "at most " + humanize.IBytes(uint64(byteCount))
+	}
+	return humanize.IBytes(uint64(byteCount))
 }
 
 // NewPlan returns the best plan. An error says why none is safe, and what would be.

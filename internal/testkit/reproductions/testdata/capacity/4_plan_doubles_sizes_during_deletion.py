@@ -1,4 +1,5 @@
-"""A move is paused while it deletes foreign keys, and the added nodes stop. A plan must show the stored bytes.
+"""A move is paused while it deletes foreign keys, and the added nodes stop. A plan must show the stored bytes,
+or more and say that they are an upper bound.
 
 --control leaves the added nodes running.
 """
@@ -23,7 +24,8 @@ def measure_planned_bytes(cluster):
     plan = json.loads(
         cluster.check_command("cluster", "balance", "--dry-run", "--json")
     )
-    return sum(drive["bytes_before"] for drive in plan["drives"])
+    planned_bytes = sum(drive["bytes_before"] for drive in plan["drives"])
+    return planned_bytes, plan["sizes_are_upper_bounds"]
 
 
 def count_deleted_keys(cluster):
@@ -51,15 +53,17 @@ def check_plan(is_control):
             4,
         )
         assert set(statuses) == {200}
-        expected_bytes = measure_planned_bytes(cluster)
+        expected_bytes, _ = measure_planned_bytes(cluster)
         added_nodes = cluster.append_nodes(4, 1)
         cluster.check_command("cluster", "add")
         assert wait_until(lambda: count_deleted_keys(cluster) > 5000, 90)
         cluster.check_command("cluster", "pause")
         if not is_control:
             cluster.stop_nodes(*added_nodes)
-        planned_bytes = measure_planned_bytes(cluster)
-        print(f"{expected_bytes=} {planned_bytes=}")
+        planned_bytes, is_upper_bound = measure_planned_bytes(cluster)
+        print(f"{expected_bytes=} {planned_bytes=} {is_upper_bound=}")
+        if is_upper_bound:
+            return is_control or planned_bytes < expected_bytes
         return not 0.7 * expected_bytes < planned_bytes < 1.3 * expected_bytes
 
 
