@@ -5,10 +5,12 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"shardwalk/internal/cluster/layout"
 )
 
-// maxExpansionCount bounds the strings that one pattern may produce.
-const maxExpansionCount = 10_000
+// maxExpansionCount bounds the strings that one pattern may produce, and the nodes of a cluster file.
+const maxExpansionCount = min(10_000, layout.MaxNodeCount)
 
 var rangePattern = regexp.MustCompile(`^\{\s*(\d{1,9})\s*\.{2,3}\s*(\d{1,9})\s*\}`)
 

@@ -17,6 +17,9 @@ import (
 // MaxSetSize bounds a set so that a DiskMask holds one bit for each of its disks.
 const MaxSetSize = 32
 
+// MaxNodeCount bounds the node indexes. A version counter has 15 bits for one, and their highest value marks a reproposal.
+const MaxNodeCount = 1<<15 - 1
+
 type (
 	// NodeIndex is a node's position in the cluster file.
 	NodeIndex uint16

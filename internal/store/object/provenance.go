@@ -54,3 +54,9 @@ func (s *Store) readReproposedVersion(ctx context.Context, key record.Key, curre
 	stored, err := s.readProvenance(ctx, key, current)
 	return stored.reproposed, err
 }
+
+// readContentCounter implements quorum.Client.ReadContentCounter.
+func (s *Store) readContentCounter(ctx context.Context, key record.Key, current *quorum.ReadResult) (uint64, error) {
+	stored, err := s.readProvenance(ctx, key, current)
+	return stored.getContentCounter(current.Record.Version), err
+}

@@ -148,9 +148,7 @@ func (w *segmentedWrite) tryCommit(ctx context.Context, write *quorum.Write) (*q
 			surplus = min(surplus, w.getSurplus(index, holderCount))
 		}
 		if surplus >= 0 {
-			store.raiseModifiedTime(&w.summary, write)
-			_, err := write.Commit(ctx, w.summary, preparedCount-surplus)
-			return write, err
+			return write, store.commitPrepared(ctx, write, &w.summary, preparedCount-surplus)
 		}
 		write = write.Restart()
 		for index, holderCount := range holderCounts {

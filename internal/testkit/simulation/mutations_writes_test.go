@@ -11,7 +11,7 @@ var _ = registerMutations([]mutation{
 		{"replication/quorum/boots.go", "t.own[disk] < t.latest[disk]", "false"},
 	}},
 	{"a retry takes a new counter", "TestRetriedCommitStaysBelowLaterWrite", []sourceEdit{
-		{"replication/quorum/write.go", "} else if isFirstCommit {", "} else {"},
+		{"replication/quorum/write.go", "case isFirstCommit:", "default:"},
 	}},
 	{"a close is ignored", "TestWriteOfAPausedGatewayStaysBelowLaterWrite", []sourceEdit{
 		{"cluster/presence/presence.go", "return observer.Observe()", "return Status{Silence: observer.Observe().Silence}"},

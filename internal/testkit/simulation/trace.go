@@ -161,6 +161,7 @@ func newMessageFormats() messageFormats {
 	addFormat(formats, "WriteSegment", diskapi.WriteSegment)
 	addFormat(formats, "ReadSegment", diskapi.ReadSegment)
 	addFormat(formats, "Lease", diskapi.Lease)
+	addFormat(formats, "LockKey", diskapi.LockKey)
 	addFormat(formats, "DiscardPrepare", diskapi.DiscardPrepare)
 	addFormat(formats, "Scan", diskapi.Scan)
 	addFormat(formats, "Changes", diskapi.Changes)

@@ -1,0 +1,24 @@
+package object
+
+import (
+	"fmt"
+
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/replication/quorum"
+)
+
+// errCopySourceReplaced rejects one attempt of a conditional copy onto itself, which then reads its source again.
+var errCopySourceReplaced = fmt.Errorf("%w: the object was replaced while it was copied onto itself", quorum.ErrConditionConflict)
+
+// requireVersion returns a condition that also needs the key to have version still.
+//
+// It makes a conditional copy onto itself a conditional write. That cannot be a rewrite, because rewrites of one source
+// share a counter, and all of them succeed even if the first has changed the ETag.
+func requireVersion(condition quorum.Condition, version record.Version) quorum.Condition {
+	return func(source *record.Record) error {
+		if err := condition(source); err != nil || source.Version == version {
+			return err
+		}
+		return errCopySourceReplaced
+	}
+}
