@@ -44,12 +44,19 @@ func (c *Client) UploadPart(ctx context.Context, upload Upload, partNumber int, 
 
 // CompleteMultipartUpload publishes the object and returns its ETag.
 func (c *Client) CompleteMultipartUpload(ctx context.Context, upload Upload, parts []Part) (string, error) {
+	return c.CompleteMultipartUploadIf(ctx, upload, parts, Condition{})
+}
+
+// CompleteMultipartUploadIf is CompleteMultipartUpload under condition.
+func (c *Client) CompleteMultipartUploadIf(ctx context.Context, upload Upload, parts []Part, condition Condition) (string, error) {
+	request := upload.buildRequest(http.MethodPost)
+	request.Header = condition.buildHeader()
 	input := struct {
 		XMLName xml.Name `xml:"CompleteMultipartUpload"`
 		Parts   []Part   `xml:"Part"`
 	}{Parts: parts}
 	var output struct{ ETag string }
-	err := c.exchangeXML(ctx, upload.buildRequest(http.MethodPost), input, &output)
+	err := c.exchangeXML(ctx, request, input, &output)
 	return strings.Trim(output.ETag, `"`), err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/xml"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strings"
@@ -46,7 +47,12 @@ func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
 
 // PutObject stores body under key and returns its ETag.
 func (c *Client) PutObject(ctx context.Context, bucket, key string, body []byte) (string, error) {
-	header, err := c.fetchHeader(ctx, Request{Method: http.MethodPut, Bucket: bucket, Key: key, Body: body})
+	return c.PutObjectIf(ctx, bucket, key, body, Condition{})
+}
+
+// PutObjectIf is PutObject under condition.
+func (c *Client) PutObjectIf(ctx context.Context, bucket, key string, body []byte, condition Condition) (string, error) {
+	header, err := c.fetchHeader(ctx, Request{Method: http.MethodPut, Bucket: bucket, Key: key, Header: condition.buildHeader(), Body: body})
 	return getETag(header), err
 }
 
@@ -92,22 +98,32 @@ func (c *Client) HeadObject(ctx context.Context, bucket, key string) (ObjectInfo
 
 // DeleteObject deletes a key. Deleting an absent key succeeds.
 func (c *Client) DeleteObject(ctx context.Context, bucket, key string) error {
-	_, err := c.fetchHeader(ctx, Request{Method: http.MethodDelete, Bucket: bucket, Key: key})
+	return c.DeleteObjectIf(ctx, bucket, key, Condition{})
+}
+
+// DeleteObjectIf is DeleteObject under condition.
+func (c *Client) DeleteObjectIf(ctx context.Context, bucket, key string, condition Condition) error {
+	_, err := c.fetchHeader(ctx, Request{Method: http.MethodDelete, Bucket: bucket, Key: key, Header: condition.buildHeader()})
 	return err
 }
 
 // DeleteObjects deletes up to 1,000 keys in one request and returns those that
 // the store failed to delete.
 func (c *Client) DeleteObjects(ctx context.Context, bucket string, keys []string) ([]DeleteFailure, error) {
-	type objectIdentifier struct{ Key string }
+	targets := make([]DeleteTarget, len(keys))
+	for index, key := range keys {
+		targets[index].Key = key
+	}
+	return c.DeleteObjectsIf(ctx, bucket, targets)
+}
+
+// DeleteObjectsIf is DeleteObjects with an optional condition for each key.
+func (c *Client) DeleteObjectsIf(ctx context.Context, bucket string, targets []DeleteTarget) ([]DeleteFailure, error) {
 	input := struct {
 		XMLName xml.Name `xml:"Delete"`
 		Quiet   bool
-		Objects []objectIdentifier `xml:"Object"`
-	}{Quiet: true}
-	for _, key := range keys {
-		input.Objects = append(input.Objects, objectIdentifier{key})
-	}
+		Objects []DeleteTarget `xml:"Object"`
+	}{Quiet: true, Objects: targets}
 	var output struct {
 		Failures []DeleteFailure `xml:"Error"`
 	}
@@ -122,7 +138,14 @@ func (c *Client) CopyObject(ctx context.Context, bucket, key, sourceBucket, sour
 
 // CopyObjectWithoutMetadata is CopyObject with empty metadata. The source may be the destination.
 func (c *Client) CopyObjectWithoutMetadata(ctx context.Context, bucket, key, sourceBucket, sourceKey string) (string, error) {
-	return c.copyObject(ctx, bucket, key, sourceBucket, sourceKey, http.Header{"X-Amz-Metadata-Directive": {"REPLACE"}})
+	return c.CopyObjectWithoutMetadataIf(ctx, bucket, key, sourceBucket, sourceKey, Condition{})
+}
+
+// CopyObjectWithoutMetadataIf is CopyObjectWithoutMetadata under a condition on the destination.
+func (c *Client) CopyObjectWithoutMetadataIf(ctx context.Context, bucket, key, sourceBucket, sourceKey string, condition Condition) (string, error) {
+	header := http.Header{"X-Amz-Metadata-Directive": {"REPLACE"}}
+	maps.Copy(header, condition.buildHeader())
+	return c.copyObject(ctx, bucket, key, sourceBucket, sourceKey, header)
 }
 
 func (c *Client) copyObject(ctx context.Context, bucket, key, sourceBucket, sourceKey string, header http.Header) (string, error) {
