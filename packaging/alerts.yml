@@ -60,6 +60,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.path }} on {{ $labels.instance }} has less than 10% free."
+      - alert: ShardwalkStateNotWritable
+        expr: shardwalk_node_state_writable == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The state directory of {{ $labels.instance }} is full or not writable, so a rolled-back drive may go unnoticed."
       - alert: ShardwalkListingFallbacks
         expr: sum(rate(shardwalk_list_fallback_pages_total[10m])) / sum(rate(shardwalk_list_pages_total[10m])) > 0.05
         for: 10m

@@ -69,3 +69,14 @@ tests:
         exp_alerts:
           - exp_labels: {instance: b, path: /d, severity: warning}
             exp_annotations: {summary: "/d on b is healing without progress; shardwalk status has the cause."}
+  - name: a state volume fills up
+    interval: 1m
+    input_series:
+      - {series: 'shardwalk_node_state_writable{instance="a"}', values: 1x9 0x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardwalkStateNotWritable, exp_alerts: []}
+      - eval_time: 20m
+        alertname: ShardwalkStateNotWritable
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The state directory of a is full or not writable, so a rolled-back drive may go unnoticed."}

@@ -32,11 +32,11 @@ const (
 )
 
 type initOptions struct {
-	clusterPath, cacheDir, nodeName        string
-	hosts, gateways, disks                 []string
-	setSize, parity, basePort              int
-	domains, racks                         []string
-	format, usesPlainHTTP, acceptsRackRisk bool
+	clusterPath, cacheDir, stateDir, nodeName string
+	hosts, gateways, disks                    []string
+	setSize, parity, basePort                 int
+	domains, racks                            []string
+	format, usesPlainHTTP, acceptsRackRisk    bool
 }
 
 func newInitCommand() *cobra.Command {
@@ -68,6 +68,7 @@ Formatting declares that the disks are complete and empty, so it is only for a n
 	flags.StringSliceVar(&options.gateways, "gateways", nil, "nodes without disks")
 	flags.StringSliceVar(&options.disks, "disks", nil, "disk directories of each storage node, with ranges")
 	flags.StringVar(&options.cacheDir, "cache-dir", "/var/cache/shardwalk", "directory of each node's listing cache")
+	flags.StringVar(&options.stateDir, "state-dir", "", "directory of each node's state, on none of its drives (default under /var/lib/shardwalk with the package, or else beside the secrets file)")
 	addCodeFlags(command, &options.setSize, &options.parity)
 	flags.IntVar(&options.basePort, "base-port", config.DefaultS3Port, "S3 port; the next two are for RPC and metrics")
 	flags.StringSliceVar(&options.domains, "domains", nil, "other host names at which clients reach the cluster, such as a load balancer's")
@@ -76,7 +77,7 @@ Formatting declares that the disks are complete and empty, so it is only for a n
 	flags.StringVar(&options.nodeName, "node", "", "node to format (default the machine's host name)")
 	command.MarkFlagsOneRequired("disks", "format")
 	command.MarkFlagsMutuallyExclusive("disks", "node")
-	for _, name := range []string{"hosts", "racks", rackRiskFlag, "gateways", "disks", "cache-dir", "set-size", "parity", "base-port", "domains", "plain-http"} {
+	for _, name := range []string{"hosts", "racks", rackRiskFlag, "gateways", "disks", "cache-dir", "state-dir", "set-size", "parity", "base-port", "domains", "plain-http"} {
 		command.MarkFlagsMutuallyExclusive("format", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -104,6 +105,13 @@ func (o *initOptions) buildFile(hasParity bool) (*config.File, error) {
 	if err := errors.Join(cmp.Or(hostsErr, racksErr), disksErr, cacheErr); err != nil {
 		return nil, err
 	}
+	stateDir := o.stateDir
+	if stateDir != "" {
+		var err error
+		if stateDir, err = filepath.Abs(stateDir); err != nil {
+			return nil, err
+		}
+	}
 	diskPatterns := make([]string, len(o.disks))
 	for index, pattern := range o.disks {
 		if pattern == "" {
@@ -117,6 +125,7 @@ func (o *initOptions) buildFile(hasParity bool) (*config.File, error) {
 	var entries []config.NodeEntry
 	addEntry := func(hostPattern, rack string, diskPatterns []string) {
 		entry := config.NewNodeEntry(hostPattern, cacheDir, diskPatterns)
+		entry.StateDir = stateDir
 		entry.Rack, entry.S3Port, entry.RPCPort, entry.MetricsPort = rack, o.basePort, o.basePort+1, o.basePort+2
 		entries = append(entries, entry)
 	}

@@ -1,12 +1,10 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -50,9 +48,6 @@ A setting flag replaces the value in the cluster file.`,
 		if options.Index, err = findLocalNode(options.Cluster, nodeName); err != nil {
 			return err
 		}
-		// systemd sets STATE_DIRECTORY.
-		stateRoot := cmp.Or(os.Getenv("STATE_DIRECTORY"), filepath.Dir(options.Cluster.SecretsFile))
-		options.StateDirectory = filepath.Join(stateRoot, "state", options.Cluster.Nodes[options.Index].Name)
 		if options.Secrets, err = config.LoadSecrets(options.Cluster.SecretsFile); err != nil {
 			return err
 		}

@@ -110,6 +110,7 @@ func TestLoadNamesLineAndFix(t *testing.T) {
 		{"s3_port = 443", "s3_port = 9001", `cluster.toml:12: nodes.1.rpc_port: node "gateway" already uses gateway:9001`},
 		{"s3_port = 443", "s3_port = 70000", "cluster.toml:16: nodes.1.s3_port: port 70000 is outside"},
 		{"s3_port = 443", "port = 443", "cluster.toml:16: nodes.1.port: unknown key: the valid keys here are host, name"},
+		{"cache_dir", "state_dir = '/var/cache/shardwalk/state'\ncache_dir", "cluster.toml:10: nodes.0.state_dir: /var/cache/shardwalk/state is inside /var/cache/shardwalk"},
 		{"/var/cache/shardwalk", "/mnt/disk3", "cluster.toml:10: nodes.0.cache_dir: /mnt/disk3 equals, contains or is inside"},
 		{"/var/cache/shardwalk", "/mnt/disk3/data/cache", "cluster.toml:10: nodes.0.cache_dir:"},
 		{"/data", "/d\xe9ta", "cluster.toml:9: nodes.0.disks: the value is not valid UTF-8"},

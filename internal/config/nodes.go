@@ -42,6 +42,8 @@ type Node struct {
 	RPCPort     int
 	MetricsPort int
 	CacheDir    string
+	// StateDir is the parent of the node's state directory, or empty for a default of Cluster.ListStateRoots.
+	StateDir string
 	// Disks is empty for a gateway-only node.
 	Disks []string
 	// IsAdded marks a storage node that is not one of those with which the cluster was created. It holds no data
@@ -62,6 +64,7 @@ func (e *NodeEntry) getFields() []Field {
 		{Key: "disks", target: &e.Disks},
 		{Key: "added", target: &e.IsAdded},
 		{Key: "cache_dir", target: &e.CacheDir},
+		{Key: "state_dir", target: &e.StateDir},
 		{Key: "listen_host", target: &e.ListenHost},
 		{Key: "s3_port", target: &e.S3Port},
 		{Key: "rpc_port", target: &e.RPCPort},
@@ -149,6 +152,7 @@ func (e *NodeEntry) expandRanges(directory string) ([]Node, *keyError) {
 		*node = Node(*e)
 		node.Rack = racks[index]
 		node.Name, node.Host, node.Disks, node.CacheDir = names[index], host, disks, resolvePath(directory, e.CacheDir)
+		node.StateDir = resolvePath(directory, e.StateDir)
 	}
 	return nodes, nil
 }
@@ -178,6 +182,9 @@ func (c resourceClaims) addNode(node *Node) *keyError {
 	}
 	if err := c.addDirectory(node.CacheDir, node); err != nil {
 		return &keyError{"cache_dir", err}
+	}
+	if err := node.CheckStatePath(node.StateDir); err != nil {
+		return &keyError{"state_dir", err}
 	}
 	return nil
 }

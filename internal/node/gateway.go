@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"shardwalk/internal/config"
+	"shardwalk/internal/node/statedir"
 	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/s3api"
 	"shardwalk/internal/s3/sigv4"
@@ -46,7 +47,7 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 		return nil, err
 	}
 	if options.StateDirectory != "" {
-		keys.OpenRevocationFile(filepath.Join(options.StateDirectory, revocationFileName))
+		keys.OpenRevocationFile(filepath.Join(options.StateDirectory, statedir.RevocationFileName))
 		c.tasks.Go(func() { keys.ReapplyRevocations(c.lifetime) })
 	}
 	gateway := &Gateway{Keys: keys, Credentials: accesskey.NewCache(keys, options.Secrets.RootAccessKey, options.Secrets.RootSecretKey)}

@@ -74,22 +74,6 @@ func (s *Store) OpenRevocationFile(path string) {
 	}
 }
 
-// LacksRevocations reports whether the revocation file with otherContent has a revocation or rotation that the one with content never had.
-func LacksRevocations(content, otherContent []byte) bool {
-	var byID, otherByID map[string]revocation
-	_, _ = json.Unmarshal(content, &byID), json.Unmarshal(otherContent, &otherByID) // OpenRevocationFile ignores such a file too.
-	for id, other := range otherByID {
-		saved := byID[id]
-		// A full list may have dropped any hash.
-		lacksRotation := len(saved.ReplacedSecrets) < maxSavedSecretHashes &&
-			slices.ContainsFunc(other.ReplacedSecrets, func(hash uint64) bool { return !slices.Contains(saved.ReplacedSecrets, hash) })
-		if !saved.IsRevoked && (other.IsRevoked || lacksRotation) {
-			return true
-		}
-	}
-	return false
-}
-
 // ReapplyRevocations returns once the records and the file each have what the other has, or ctx has ended.
 func (s *Store) ReapplyRevocations(ctx context.Context) {
 	for {

@@ -107,9 +107,9 @@ func (f *Fence) admitRequest(method rpc.MethodID, payload []byte) ([]byte, error
 // supersededAdvice is conditional, because the node cannot know which history the operator keeps, or whether the other one still exists.
 const supersededAdvice = `its disks keep their data, which may be the only copy; ` +
 	`only if the other side has the data to keep, and "shardwalk status" there shows a quorum in every set, stop this node, ` +
-	`move the content of its disk and cache directories elsewhere, and start it without formatting; ` +
+	`move the content of its disk directories and the files synced-* and placement-* of its state directory elsewhere, and start it without formatting; ` +
 	`otherwise leave its disks as they are, and follow all steps of "Keep the superseded side" in the operations manual, ` +
-	`since the file placement-*-supersedes-* in its cache directory keeps it out of service after a restart`
+	`since the file placement-*-supersedes-* in its state directory keeps it out of service after a restart`
 
 // markSuperseded makes every later call fail with the reason.
 func (f *Fence) markSuperseded(reason string) {

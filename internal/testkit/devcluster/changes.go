@@ -90,6 +90,7 @@ func AppendNodes(dataDir string, count, disksPerNode int) ([]string, error) {
 		name := fmt.Sprintf("node%0*d", len(first.Name)-len("node"), len(cluster.Nodes)+len(names))
 		entry := config.NewNodeEntry(loopbackHost, name+"/cache", []string{fmt.Sprintf("%s/disk{0..%d}", name, cmp.Or(disksPerNode, len(first.Disks))-1)})
 		entry.Name, entry.Rack, entry.IsAdded = name, racks[(len(cluster.Nodes)+len(names))%len(racks)], true
+		entry.StateDir = stateDirectoryName
 		assignPorts(&entry, port)
 		names, entries = append(names, name), append(entries, entry)
 	}

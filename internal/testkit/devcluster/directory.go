@@ -23,6 +23,7 @@ const (
 	PortsPerNode     = 3
 
 	minDefaultDisksPerNode = 2
+	stateDirectoryName     = "state"
 	loopbackHost           = "127.0.0.1"
 )
 
@@ -73,7 +74,7 @@ func formatDirectory(path string, options *Options) (*config.Cluster, error) {
 	for index := range entries {
 		name := fmt.Sprintf("node%0*d", len(strconv.Itoa(len(entries)-1)), index)
 		entries[index] = config.NewNodeEntry(loopbackHost, name+"/cache", nil)
-		entries[index].Name = name
+		entries[index].Name, entries[index].StateDir = name, stateDirectoryName
 		if entries[index].IsAdded = index >= nodeCount+options.GatewayCount; index < nodeCount || entries[index].IsAdded {
 			entries[index].Disks = []string{fmt.Sprintf("%s/disk{0..%d}", name, disksPerNode-1)}
 		}

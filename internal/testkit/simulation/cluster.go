@@ -27,6 +27,7 @@ import (
 )
 
 const (
+	// cacheDirectory also stands in for the state directory, so that its faults damage the marks and tables too.
 	cacheDirectory = "/cache"
 	// recoveryTimeout bounds each wait for the cluster, in simulated time.
 	recoveryTimeout = 3 * time.Minute
@@ -198,7 +199,7 @@ func (c *cluster) startNode(m *machine, started *process) {
 	var err error
 	started.Core, err = node.NewCore(node.CoreOptions{
 		ClusterID: [16]byte{1}, Layout: c.readClusterFile(m), Node: m.index, Name: m.name, Settings: c.scenario.settings, TokenKey: []byte("token key"),
-		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, SyncMarks: syncMarks, Transport: transport, Mux: mux,
+		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, TableDirectory: cacheDirectory, SyncMarks: syncMarks, Transport: transport, Mux: mux,
 		Now: func() time.Time { return c.readClock(m) }, Logger: logger, SubdirectoryOpenFiles: m.subdirectoryOpenFiles,
 	})
 	c.requireNoError(err)

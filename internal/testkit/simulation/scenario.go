@@ -43,7 +43,7 @@ func selectTopology(seed uint64) topology {
 type scenario struct {
 	// keepsSyncMarks is false by default, as if every mark were lost, so that no other rule can rely on one.
 	keepsSyncMarks bool
-	// hasSyncMarksInCache puts the marks where a real node has them, so that the faults of its cache directory affect them.
+	// hasSyncMarksInCache puts the marks on the machine's storage, so that power losses and the faults of its cache directory affect them.
 	hasSyncMarksInCache bool
 	topology
 	seed          uint64

@@ -1,0 +1,152 @@
+// Package statedir manages the directory in which a node keeps what it must remember outside of its drives: sync
+// marks, placement tables, mount records and revocations. Unlike the cache directory, its loss is no ordinary fault.
+package statedir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/config"
+	"shardwalk/internal/disk/drive"
+)
+
+// RevocationFileName is the file with the revocations and rotations of access keys.
+const RevocationFileName = "revocations.json"
+
+var errLocked = errors.New("another process of this node uses it")
+
+// Directory is the state directory of a running node.
+type Directory struct {
+	Path string
+
+	cluster *config.Cluster
+	index   layout.NodeIndex
+	node    *config.Node
+	logger  *slog.Logger
+	// lock is nil if the directory could not be created.
+	lock *os.File
+}
+
+func newDirectory(cluster *config.Cluster, index layout.NodeIndex, logger *slog.Logger) *Directory {
+	return &Directory{Path: cluster.GetStateDirectory(index), cluster: cluster, index: index, node: &cluster.Nodes[index], logger: logger}
+}
+
+// Open creates and locks a node's state directory, and moves the node's state there from any former location.
+// A full volume is no error. Neither is an unwritable directory of a gateway, which is as safe as a newly installed one.
+func Open(cluster *config.Cluster, index layout.NodeIndex, logger *slog.Logger) (*Directory, error) {
+	d := newDirectory(cluster, index, logger)
+	err := d.node.CheckStatePath(d.Path)
+	if err == nil {
+		if err = d.prepare(); err != nil && len(d.node.Disks) == 0 && !errors.Is(err, errLocked) {
+			logger.Warn("the gateway cannot keep its state; set state_dir in its [[nodes]] entry to a writable directory", "path", d.Path, "error", err)
+			err = nil
+		}
+	}
+	if err != nil {
+		d.Close()
+		return nil, fmt.Errorf("cannot use the state directory %s: %w; set state_dir in the node's [[nodes]] entry to a writable directory that outlasts a reboot, "+
+			"is on none of its drives, and serves no other copy of the cluster", d.Path, err)
+	}
+	return d, nil
+}
+
+func (d *Directory) prepare() error {
+	if err := d.adoptFormerDirectory(); err != nil {
+		return err
+	}
+	err := os.MkdirAll(d.Path, 0o700)
+	if err == nil {
+		err = d.acquireLock()
+	}
+	if err == nil {
+		err = os.NewSyscallError("check write access", unix.Access(d.Path, unix.W_OK|unix.X_OK))
+	}
+	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	if err := d.moveFilesFromCache(); err != nil {
+		return err
+	}
+	d.inheritRevocations()
+	return nil
+}
+
+// acquireLock locks the directory itself, which needs no space.
+func (d *Directory) acquireLock() (err error) {
+	if d.lock, err = os.Open(d.Path); err != nil {
+		return err
+	}
+	if err := syscall.Flock(int(d.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		return errLocked
+	}
+	return nil // A network file system may be unable to lock a directory.
+}
+
+// Close unlocks the directory.
+func (d *Directory) Close() {
+	if d.lock != nil {
+		_ = d.lock.Close() // Nothing was written through it.
+	}
+}
+
+// ClearHistory deletes the sync marks and placement tables of a stopped node, also from their former locations. They
+// describe a later state than that of restored disks. It creates no file, so any user with access may call it.
+func ClearHistory(cluster *config.Cluster, index layout.NodeIndex) error {
+	d := newDirectory(cluster, index, nil)
+	defer d.Close()
+	if err := d.acquireLock(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("clear the state directory %s: %w", d.Path, err)
+	}
+	former, err := d.findFormerDirectory()
+	if err != nil {
+		return err
+	}
+	for _, directory := range []string{d.Path, former, d.node.CacheDir} {
+		names, err := listFiles(directory, d.isHistoryFile)
+		for _, name := range names {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
+		}
+		if err == nil && len(names) > 0 {
+			err = syncDirectory(directory)
+		}
+		if err != nil {
+			return fmt.Errorf("delete the sync marks and placement tables in %s: %w", directory, err)
+		}
+	}
+	return nil
+}
+
+// isHistoryFile reports whether name is that of a sync mark or a placement table of this cluster.
+func (d *Directory) isHistoryFile(name string) bool {
+	return d.isSyncMark(name) || strings.HasPrefix(name, fmt.Sprintf("placement-%x", d.cluster.ClusterID))
+}
+
+func (d *Directory) isSyncMark(name string) bool {
+	return strings.HasPrefix(name, fmt.Sprintf("synced-%x", d.cluster.ClusterID))
+}
+
+// listFiles returns the regular files in directory that isSelected, which may be nil, accepts. A missing directory has none.
+func listFiles(directory string, isSelected func(name string) bool) (names []string, err error) {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if entry.Type().IsRegular() && (isSelected == nil || isSelected(entry.Name())) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func syncDirectory(path string) error { return drive.SyncDirectory(vfs.Default, path) }
