@@ -17,7 +17,7 @@ const (
 	frameChecksumEnd   = len(frameMarker) + 4
 	frameWriteIDEnd    = frameChecksumEnd + len(record.WriteID{})
 	maxFramePrefixSize = uint64(frameWriteIDEnd + 6)
-	// maxFrameSize is far above the largest header and inline shard.
+	// maxFrameSize exceeds the largest header, whose 10,000 parts have SHA-512 checksums, and any inline shard with its header.
 	maxFrameSize = 1 << 20
 )
 

@@ -28,6 +28,8 @@ type Format struct {
 const (
 	// OwnerName is the ID and the display name of the single owner of everything.
 	OwnerName = "shardwalk"
+	// OwnerFields is the content of an element that names that owner.
+	OwnerFields = `<ID>` + OwnerName + `</ID><DisplayName>` + OwnerName + `</DisplayName>`
 	// headroom is left before the entries for the elements that are known only after them.
 	headroom = 2048
 	// bodyCapacity holds a full page of typical keys.
@@ -46,7 +48,7 @@ const (
 	beforeSize    = `"</ETag><Size>`
 	afterSize     = `</Size><StorageClass>STANDARD</StorageClass>`
 	contentsEnd   = afterSize + `</Contents>`
-	ownerElement  = `<Owner><ID>` + OwnerName + `</ID><DisplayName>` + OwnerName + `</DisplayName></Owner>`
+	ownerElement  = `<Owner>` + OwnerFields + `</Owner>`
 )
 
 // Page accumulates one page. It implements page.Sink.
@@ -149,7 +151,11 @@ func (p *Page) AddObject(source *block.Iterator) {
 	}
 	if cap(p.body)-len(p.body) < maxObjectBytes {
 		// append alone would allocate five times the size of a page of long keys.
-		p.body = slices.Grow(p.body, max(maxObjectBytes, fullPageCount*(len(source.Name)+objectMarkupBytes)-len(p.body)))
+		objectBytes := len(source.Name) + objectMarkupBytes
+		if p.format.HasOwner {
+			objectBytes += len(ownerElement)
+		}
+		p.body = slices.Grow(p.body, max(maxObjectBytes, fullPageCount*objectBytes-len(p.body)))
 	}
 	p.body = p.appendObject(p.body, source)
 }

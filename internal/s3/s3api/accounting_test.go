@@ -9,7 +9,7 @@ import (
 )
 
 func TestDeleteWithAnUnknownParameterIsLogged(t *testing.T) {
-	for line, isAudited := range map[string]bool{"DELETE /bucket/key?versionid=1": true, "DELETE /bucket?policy": true, "PUT /bucket?acl": true, "GET /bucket?acl": false} {
+	for line, isAudited := range map[string]bool{"DELETE /bucket/key?versionid=1": true, "DELETE /bucket?policy": true, "PUT /bucket?acl": true, "GET /bucket?future": false} {
 		var log strings.Builder
 		handler, response := newTestHandler(1, nil), httptest.NewRecorder()
 		handler.options.RequestLog = slog.NewTextHandler(&log, nil)

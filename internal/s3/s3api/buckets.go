@@ -77,15 +77,6 @@ func (h *Handler) deleteBucket(r *request) error {
 	return nil
 }
 
-func (h *Handler) getBucketLocation(r *request) error {
-	if _, err := h.options.Buckets.Get(r.ctx, r.bucket); err != nil {
-		return err
-	}
-	return r.writeXML(struct {
-		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ LocationConstraint"`
-	}{})
-}
-
 type bucketList struct {
 	XMLName           xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListAllMyBucketsResult"`
 	Owner             owner
@@ -94,13 +85,17 @@ type bucketList struct {
 	Prefix            string `xml:",omitempty"`
 }
 
-type bucketEntry struct{ Name, CreationDate string }
+type bucketEntry struct {
+	Name, CreationDate string
+	// BucketRegion is set only if the request has one of the operation's parameters, as in S3.
+	BucketRegion string `xml:",omitempty"`
+}
 
 // listBuckets lists the buckets that the access key may read.
 func (h *Handler) listBuckets(r *request) error {
 	pageSize, err := r.parseCount("max-buckets", maxBucketPageSize)
 	if err != nil || pageSize < 1 || pageSize > maxBucketPageSize {
-		return newInvalidArgument("max-buckets must be from 1 to %d.", maxBucketPageSize)
+		return newArgumentError("max-buckets", r.query.Get("max-buckets"), "max-buckets must be from 1 to %d.", maxBucketPageSize)
 	}
 	query := bucket.Query{Prefix: r.query.Get("prefix")}
 	if r.query.Has("continuation-token") {
@@ -116,16 +111,20 @@ func (h *Handler) listBuckets(r *request) error {
 	if err != nil {
 		return err
 	}
+	region := cmp.Or(r.query.Get("bucket-region"), reportedRegion)
 	buckets := slices.DeleteFunc(page.Buckets, func(listed bucket.Bucket) bool {
-		return !r.identity.Permissions.AllowsAnyPrefix(listed.Name, sigv4.ReadOnly)
+		return region != reportedRegion || !r.identity.Permissions.AllowsAnyPrefix(listed.Name, sigv4.ReadOnly)
 	})
+	if !slices.ContainsFunc(r.operation.parameters, r.query.Has) {
+		region = ""
+	}
 	result := bucketList{Owner: getOwner(), Prefix: query.Prefix}
 	if isPaged && len(buckets) > pageSize {
 		buckets = buckets[:pageSize]
 		result.ContinuationToken = encodeBucketToken(buckets[pageSize-1].Name)
 	}
 	for _, listed := range buckets {
-		result.Buckets.Bucket = append(result.Buckets.Bucket, bucketEntry{listed.Name, formatXMLTime(listed.Created)})
+		result.Buckets.Bucket = append(result.Buckets.Bucket, bucketEntry{listed.Name, formatXMLTime(listed.Created), region})
 	}
 	return r.writeXML(result)
 }
@@ -137,7 +136,7 @@ func encodeBucketToken(lastName string) string {
 
 func decodeBucketToken(token string) (lastName string, err error) {
 	if _, lastName, _ = strings.Cut(token, "_"); encodeBucketToken(lastName) != token {
-		return "", newInvalidArgument("The continuation token is corrupted.")
+		return "", newArgumentError("continuation-token", token, "The continuation token is corrupted.")
 	}
 	return lastName, nil
 }

@@ -114,7 +114,8 @@ func parseChecksumClaim(header http.Header) (claim checksumClaim, err error) {
 }
 
 func newBadDigest(algorithmName, claimed, actual string) *apiError {
-	return newBadRequest("BadDigest", "The %s of the content is %s, but the request specifies %.80s.", algorithmName, actual, claimed)
+	return newBadRequest("BadDigest", "The %s of the content is %s, but the request specifies %.80s.", algorithmName, actual, claimed).
+		WithDetail("ExpectedDigest", claimed).WithDetail("CalculatedDigest", actual)
 }
 
 // combineParts returns the checksum of an object from the checksums of its parts.
@@ -185,10 +186,14 @@ func getChecksumType(checksum object.Checksum) string {
 	return fullObjectChecksum
 }
 
-func setChecksumHeaders(header http.Header, checksum object.Checksum) {
-	if checksum.Algorithm != "" {
-		header.Set(checksumHeaderPrefix+checksum.Algorithm, checksum.Value)
-		header.Set(checksumTypeHeader, getChecksumType(checksum))
+// setChecksumHeaders takes the checksum of an object or a part. checksumType is that of the object, or empty if there is none yet.
+func setChecksumHeaders(header http.Header, checksum object.Checksum, checksumType string) {
+	if checksum.Algorithm == "" {
+		return
+	}
+	header.Set(checksumHeaderPrefix+checksum.Algorithm, checksum.Value)
+	if checksumType != "" {
+		header.Set(checksumTypeHeader, checksumType)
 	}
 }
 

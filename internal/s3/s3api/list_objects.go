@@ -43,7 +43,7 @@ var listVariantParsers = map[string]func(*request) (listVariant, error){
 
 func parseVariantV1(*request) (listVariant, error) { //nolint:unparam // It has the type of listVariantParsers.
 	return listVariant{
-		root: "ListBucketResult", afterParameter: "marker",
+		root: "ListBucketResult", format: listxml.Format{HasOwner: true}, afterParameter: "marker",
 		addElements: func(document *listxml.Page, query *listing.Request, page *listing.Page) {
 			// boto3 does not decode the Prefix of this version, but cannot parse a page with a forbidden character.
 			// Other clients decode it, which would change a plus or a percent sign.
@@ -62,11 +62,11 @@ func parseVariantV1(*request) (listVariant, error) { //nolint:unparam // It has 
 
 func parseVariantV2(r *request) (listVariant, error) {
 	if listType := r.query.Get("list-type"); listType != "2" {
-		return listVariant{}, newInvalidArgument("list-type must be 2, not %.80q.", listType)
+		return listVariant{}, newArgumentError("list-type", listType, "list-type must be 2, not %.80q.", listType)
 	}
 	hasOwner, err := strconv.ParseBool(cmp.Or(r.query.Get("fetch-owner"), "false"))
 	if err != nil {
-		return listVariant{}, newInvalidArgument("fetch-owner must be true or false, not %.80q.", r.query.Get("fetch-owner"))
+		return listVariant{}, newArgumentError("fetch-owner", r.query.Get("fetch-owner"), "fetch-owner must be true or false, not %.80q.", r.query.Get("fetch-owner"))
 	}
 	return listVariant{
 		root: "ListBucketResult", format: listxml.Format{HasOwner: hasOwner}, afterParameter: "start-after", usesTokens: true,
@@ -89,7 +89,7 @@ func parseVariantV2(r *request) (listVariant, error) {
 func parseVariantVersions(r *request) (listVariant, error) {
 	versionMarker := r.query.Get("version-id-marker")
 	if versionMarker != "" && (versionMarker != "null" || r.query.Get("key-marker") == "") {
-		return listVariant{}, newInvalidArgument("version-id-marker must be null and needs a key-marker: buckets are not versioned.")
+		return listVariant{}, newArgumentError("version-id-marker", versionMarker, "version-id-marker must be null and needs a key-marker: buckets are not versioned.")
 	}
 	return listVariant{
 		root: "ListVersionsResult", format: listxml.Format{IsVersions: true}, afterParameter: "key-marker",
@@ -120,7 +120,7 @@ func (h *Handler) listObjects(r *request) error {
 	query.ReportProgress = func() { r.keepPageAlive(variant.root) }
 	page, err := h.options.Listing.List(r.ctx, query, document)
 	if errors.Is(err, token.ErrInvalid) {
-		return newInvalidArgument("%v.", err)
+		return newArgumentError("continuation-token", r.query.Get("continuation-token"), "%v.", err)
 	} else if err != nil {
 		return err
 	}
@@ -179,15 +179,17 @@ func parseListRequest(r *request, variant *listVariant) (*listing.Request, error
 		Listing: token.Listing{BucketName: r.bucket, Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter")},
 		After:   r.query.Get(variant.afterParameter), ReturnsToken: variant.usesTokens, AccessKeyID: r.identity.AccessKeyID,
 	}
-	if size := max(len(query.Prefix), len(query.Delimiter), len(query.After)); size > maxListParameterBytes {
-		return nil, newInvalidArgument("prefix, delimiter and %s may have %d bytes each, not %d.", variant.afterParameter, maxListParameterBytes, size)
+	for _, name := range [...]string{"prefix", "delimiter", variant.afterParameter} {
+		if value := r.query.Get(name); len(value) > maxListParameterBytes {
+			return nil, newArgumentError(name, value, "%s may have %d bytes, not %d.", name, maxListParameterBytes, len(value))
+		}
 	}
 	if err := validateDelimiter(query.Delimiter); err != nil {
 		return nil, err
 	}
 	if values := r.query["continuation-token"]; values != nil {
 		if !variant.usesTokens {
-			return nil, newInvalidArgument("continuation-token needs list-type=2.")
+			return nil, newArgumentError("continuation-token", values[0], "continuation-token needs list-type=2.")
 		}
 		query.Token = &values[0]
 	}
@@ -196,7 +198,7 @@ func parseListRequest(r *request, variant *listVariant) (*listing.Request, error
 	case string(listing.SourceWalk):
 		query.ForcesWalk = true
 	default:
-		return nil, newInvalidArgument("%s must be walk, not %.80q.", listModeHeader, mode)
+		return nil, newArgumentError(listModeHeader, mode, "%s must be walk, not %.80q.", listModeHeader, mode)
 	}
 	var countErr, encodingErr error
 	query.MaxEntries, countErr = r.parseCount("max-keys", listing.MaxPageSize)
@@ -208,7 +210,7 @@ func parseListRequest(r *request, variant *listVariant) (*listing.Request, error
 // validateDelimiter refuses a delimiter that could end a common prefix inside a character.
 func validateDelimiter(delimiter string) error {
 	if !utf8.ValidString(delimiter) {
-		return newInvalidArgument("delimiter must be valid UTF-8, not %.80q.", delimiter)
+		return newArgumentError("delimiter", delimiter, "delimiter must be valid UTF-8, not %.80q.", delimiter)
 	}
 	return nil
 }
@@ -216,7 +218,7 @@ func validateDelimiter(delimiter string) error {
 func (h *Handler) listSplitPoints(r *request) error {
 	count, err := r.parseCount("count", 0)
 	if err != nil || count < 1 {
-		return newInvalidArgument("count must be a positive integer, not %.80q.", r.query.Get("count"))
+		return newArgumentError("count", r.query.Get("count"), "count must be a positive integer, not %.80q.", r.query.Get("count"))
 	}
 	keys, err := h.options.Listing.FindSplitPoints(r.ctx, r.bucket, r.query.Get("prefix"), count)
 	if err != nil {

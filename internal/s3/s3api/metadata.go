@@ -49,10 +49,10 @@ func extractMetadata(header http.Header) (object.Metadata, error) {
 		metadata = append(metadata, object.Header{Name: strings.ToLower(name), Value: value})
 	}
 	if userBytes > maxUserMetadataBytes {
-		return nil, newBadRequest("MetadataTooLarge", "The user metadata has %d bytes; the limit is %d.", userBytes, maxUserMetadataBytes)
+		return nil, newSizeLimitError("MetadataTooLarge", "the user metadata", userBytes, maxUserMetadataBytes)
 	}
 	if totalBytes > maxMetadataBytes {
-		return nil, newBadRequest("MetadataTooLarge", "The stored headers have %d bytes; the limit is %d.", totalBytes, maxMetadataBytes)
+		return nil, newSizeLimitError("MetadataTooLarge", "the stored headers", totalBytes, maxMetadataBytes)
 	}
 	return metadata, nil
 }

@@ -21,12 +21,12 @@ func (h *Handler) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	return r.writeUploadResult(&info.Summary, info.Checksum)
+	return r.writeUploadResult(&info.Summary, info.Checksum, getChecksumType(info.Checksum))
 }
 
-func (r *request) writeUploadResult(summary *record.Summary, checksum object.Checksum) error {
+func (r *request) writeUploadResult(summary *record.Summary, checksum object.Checksum, checksumType string) error {
 	setETagHeader(r.header, summary)
-	setChecksumHeaders(r.header, checksum)
+	setChecksumHeaders(r.header, checksum, checksumType)
 	r.writeStatus(http.StatusOK)
 	return nil
 }

@@ -26,7 +26,7 @@ func NewServer(handler http.Handler) *http.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	return &http.Server{
-		Handler: presence.TrackRequests(truncateHTSlibAborts(handler)), Protocols: protocols,
+		Handler: presence.TrackRequests(removeImpliedHeaders(truncateHTSlibAborts(handler))), Protocols: protocols,
 		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, ConnContext: addConnection,
 	}
 }

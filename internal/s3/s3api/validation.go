@@ -14,7 +14,7 @@ const maxKeyBytes = 1024
 func ValidateBucketName(name string) error {
 	if !addressing.IsValidBucketName(name) {
 		return newBadRequest("InvalidBucketName", "The bucket name %.80q is invalid: use 3 to 63 lower-case letters, digits, "+
-			"hyphens and single dots, begin and end with a letter or digit, and do not use an IP address.", name)
+			"hyphens and single dots, begin and end with a letter or digit, and do not use an IP address.", name).WithDetail("BucketName", name)
 	}
 	return nil
 }
@@ -22,10 +22,10 @@ func ValidateBucketName(name string) error {
 // validateNewBucketName refuses a name that cannot be used in a host name. Existing buckets may have one.
 func validateNewBucketName(name string, hosts *addressing.Resolver) error {
 	if strings.Contains(name, ".-") || strings.Contains(name, "-.") || strings.HasPrefix(name, "xn--") {
-		return newBadRequest("InvalidBucketName", `The bucket name %q is invalid: it must not contain ".-" or "-.", or start with "xn--".`, name)
+		return newBadRequest("InvalidBucketName", `The bucket name %q is invalid: it must not contain ".-" or "-.", or start with "xn--".`, name).WithDetail("BucketName", name)
 	}
 	if host := hosts.FindShadowingHost(name); host != "" {
-		return newBadRequest("InvalidBucketName", "The bucket name %q is reserved, because its host name %s conflicts with a name of the cluster.", name, host)
+		return newBadRequest("InvalidBucketName", "The bucket name %q is reserved, because its host name %s conflicts with a name of the cluster.", name, host).WithDetail("BucketName", name)
 	}
 	return nil
 }
@@ -34,13 +34,13 @@ func validateNewBucketName(name string, hosts *addressing.Resolver) error {
 func validateObjectName(key, versionID string) error {
 	switch {
 	case len(key) > maxKeyBytes:
-		return newBadRequest("KeyTooLongError", "The key has %d bytes; the limit is %d.", len(key), maxKeyBytes)
+		return newSizeLimitError("KeyTooLongError", "the key", len(key), maxKeyBytes)
 	case key == "":
 		return newInvalidArgument("The key is empty.")
 	case !utf8.ValidString(key):
 		return newBadRequest("InvalidURI", "The key %q is not valid UTF-8.", key)
 	case versionID != "" && versionID != "null":
-		return newInvalidArgument("The version ID %.80q is invalid: buckets are not versioned.", versionID)
+		return newArgumentError("versionId", versionID, "The version ID %.80q is invalid: buckets are not versioned.", versionID)
 	}
 	return nil
 }
@@ -60,7 +60,7 @@ func checkUnsupportedHeaders(header http.Header, isWrite bool) error {
 	for name, values := range header {
 		if value := values[0]; value != "" &&
 			(strings.Contains(name, "-Server-Side-Encryption") || isWrite && isUnsupportedWriteHeader(name, value)) {
-			return newNotImplemented("The feature that the header %s requests", strings.ToLower(name))
+			return newNotImplemented("The feature that the header %s requests", strings.ToLower(name)).WithDetail("Header", strings.ToLower(name))
 		}
 	}
 	return nil

@@ -21,13 +21,12 @@ const (
 
 // readDocument returns the verified body of a request, which is XML or a frame. workBytes is the memory that the request needs besides.
 func (h *Handler) readDocument(r *request, claim checksumClaim, workBytes int64) ([]byte, error) {
-	errTooLarge := newBadRequest("MaxMessageLengthExceeded", "The body is larger than %d bytes.", maxDocumentBytes)
 	body, err := r.openBody(claim)
 	if err != nil {
 		return nil, err
 	}
 	if body.Size > maxDocumentBytes {
-		return nil, errTooLarge
+		return nil, newMessageLengthError(maxDocumentBytes)
 	}
 	if body.Size < 0 {
 		body.Size = maxDocumentBytes
@@ -43,7 +42,7 @@ func (h *Handler) readDocument(r *request, claim checksumClaim, workBytes int64)
 		return nil, err
 	}
 	if len(content) > maxDocumentBytes {
-		return nil, errTooLarge
+		return nil, newMessageLengthError(maxDocumentBytes)
 	}
 	_, err = body.Finish(md5.Sum(content))
 	return content, err

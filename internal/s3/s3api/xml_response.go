@@ -12,6 +12,7 @@ import (
 
 const (
 	xmlContentType = "application/xml"
+	xmlNamespace   = "http://s3.amazonaws.com/doc/2006-03-01/"
 	// keepAliveInterval is well below the 60 s after which boto3 and the AWS CLI time out.
 	keepAliveInterval = 10 * time.Second
 )

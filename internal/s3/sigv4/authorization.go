@@ -2,8 +2,10 @@ package sigv4
 
 import (
 	"cmp"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -121,7 +123,7 @@ func (a *authorization) checkTime(now time.Time, maxSkew time.Duration) error {
 func (a *authorization) checkSignedHeaders(header http.Header) error {
 	unsignedCount := 0
 	for key := range header {
-		if strings.HasPrefix(key, amzHeaderPrefix) && key != payloadHashHeader {
+		if mustBeSigned(key) {
 			unsignedCount++
 		}
 	}
@@ -138,9 +140,28 @@ func (a *authorization) checkSignedHeaders(header http.Header) error {
 		}
 	}
 	if unsignedCount > 0 || !hasHost {
-		return newForbidden("AccessDenied", "SignedHeaders must include host and every x-amz-* header of the request.")
+		return newForbidden("AccessDenied", "SignedHeaders must include host and every x-amz-* header of the request.").
+			WithDetail("HeadersNotSigned", strings.Join(a.listUnsignedHeaders(header), ", "))
 	}
 	return nil
+}
+
+// listUnsignedHeaders returns the lower-case names of the headers that must be signed and are not.
+func (a *authorization) listUnsignedHeaders(header http.Header) []string {
+	required := map[string]bool{"host": true}
+	for key := range header {
+		if mustBeSigned(key) {
+			required[strings.ToLower(key)] = true
+		}
+	}
+	for name := range strings.SplitSeq(a.signedHeaders, ";") {
+		delete(required, name)
+	}
+	return slices.Sorted(maps.Keys(required))
+}
+
+func mustBeSigned(key string) bool {
+	return strings.HasPrefix(key, amzHeaderPrefix) && key != payloadHashHeader
 }
 
 // copyQueryHeaders copies x-amz-* parameters of a presigned URL into header, since

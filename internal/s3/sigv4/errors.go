@@ -38,6 +38,11 @@ func (e *Error) WithDetail(name string, value any) *Error {
 	return &detailed
 }
 
+// WithArgument is WithDetail for the two elements of InvalidArgument.
+func (e *Error) WithArgument(name, value string) *Error {
+	return e.WithDetail("ArgumentName", name).WithDetail("ArgumentValue", value)
+}
+
 // Rejections whose message has no parameters.
 var (
 	ErrUnknownAccessKey    = newForbidden("InvalidAccessKeyId", "The access key ID does not exist or was revoked.")

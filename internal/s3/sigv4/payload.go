@@ -38,7 +38,7 @@ func (i *Identity) OpenPayload(request *http.Request) (*Payload, error) {
 		expectedSum, err := hex.DecodeString(i.payloadHash)
 		if err != nil || len(expectedSum) != sha256.Size {
 			return nil, newBadRequest("InvalidArgument", "x-amz-content-sha256 must be a hex SHA-256, %s, %s, %s or %s.",
-				UnsignedPayload, signedChunks, signedChunksWithTrailer, unsignedChunksWithTrailer)
+				UnsignedPayload, signedChunks, signedChunksWithTrailer, unsignedChunksWithTrailer).WithArgument("x-amz-content-sha256", i.payloadHash)
 		}
 		payload.digest, payload.expectedSum = sha256.New(), expectedSum
 	}
@@ -48,7 +48,8 @@ func (i *Identity) OpenPayload(request *http.Request) (*Payload, error) {
 	}
 	size, err := strconv.ParseUint(decodedLength, 10, 63)
 	if err != nil {
-		return nil, newBadRequest("InvalidArgument", "x-amz-decoded-content-length %q is not a byte count.", decodedLength)
+		return nil, newBadRequest("InvalidArgument", "x-amz-decoded-content-length %q is not a byte count.", decodedLength).
+			WithArgument("x-amz-decoded-content-length", decodedLength)
 	}
 	// Otherwise framing that x-amz-content-sha256 does not announce would be stored as content.
 	if payload.size >= 0 && payload.size != int64(size) {
@@ -112,7 +113,7 @@ func (p *Payload) verifyEnd(err error) error {
 	case !errors.Is(err, io.EOF):
 		return err
 	case p.receivedBytes < p.size:
-		return ErrIncompleteBody
+		return ErrIncompleteBody.WithDetail("NumberBytesExpected", p.size).WithDetail("NumberBytesProvided", p.receivedBytes)
 	case p.digest != nil && !bytes.Equal(p.digest.Sum(nil), p.expectedSum):
 		return ErrPayloadHashMismatch.WithDetail("ClientComputedContentSHA256", hex.EncodeToString(p.expectedSum)).
 			WithDetail("S3ComputedContentSHA256", hex.EncodeToString(p.digest.Sum(nil)))

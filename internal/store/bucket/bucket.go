@@ -5,6 +5,7 @@ package bucket
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
@@ -18,6 +19,13 @@ var (
 	// ErrConflict means that concurrent requests kept changing the bucket. The client may retry.
 	ErrConflict = errors.New("conflicting operations on the bucket are in progress")
 )
+
+// NotFoundError is an ErrNotFound. Its name tells the source bucket of a copy from the destination.
+type NotFoundError struct{ Name string }
+
+func (e *NotFoundError) Error() string { return fmt.Sprintf("%v: %q", ErrNotFound, e.Name) }
+
+func (e *NotFoundError) Unwrap() error { return ErrNotFound }
 
 // Bucket is one generation of one incarnation of a bucket.
 type Bucket struct {

@@ -15,7 +15,7 @@ type sizedReader struct {
 
 func newSizedReader(body *Body) (*sizedReader, error) {
 	if body.Size > MaxPutSize {
-		return nil, fmt.Errorf("%w: its declared size is %d bytes; use a multipart upload", ErrTooLarge, body.Size)
+		return nil, &SizeError{body.Size}
 	}
 	return &sizedReader{source: body.Reader, declaredSize: body.Size}, nil
 }
@@ -32,7 +32,7 @@ func (r *sizedReader) Read(buffer []byte) (int, error) {
 	case r.declaredSize >= 0 && (r.readSize > r.declaredSize || isEnd && r.readSize < r.declaredSize):
 		return count, fmt.Errorf("%w: read %d bytes, expected %d", ErrBodySize, r.readSize, r.declaredSize)
 	case r.readSize > MaxPutSize:
-		return count, ErrTooLarge
+		return count, &SizeError{r.readSize}
 	}
 	return count, err
 }

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// A header has provenanceFormat only if its provenance is not zero.
-	headerFormat, provenanceFormat = 1, 2
-	headerChecksumSize             = 4
+	// A header has the lowest format that holds its fields. Each format includes those of the lower ones.
+	headerFormat, provenanceFormat, partDigestsFormat = 1, 2, 3
+	headerChecksumSize                                = 4
 )
 
 // payloadHeader is the part of a payload that is the same on every disk. A write id has exactly one header.
@@ -26,6 +26,8 @@ type payloadHeader struct {
 	uploadID string
 	// segments has one element for each PUT or part. The position of an element is the index of its file.
 	segments []segment
+	// partDigests is set for a multipart object with a checksum.
+	partDigests partDigests
 	// origin is set for a part that was copied from the key of its own upload.
 	origin     *partOrigin
 	provenance provenance
@@ -50,7 +52,9 @@ func computeHeaderChecksum(encoded []byte, writeID record.WriteID) uint32 {
 
 func (m *payloadHeader) encode(writeID record.WriteID) []byte {
 	buffer := append(make([]byte, 0, 64), headerFormat)
-	if m.provenance != (provenance{}) {
+	if m.partDigests != "" {
+		buffer = appendString(m.provenance.append(append(buffer[:0], partDigestsFormat)), string(m.partDigests))
+	} else if m.provenance != (provenance{}) {
 		buffer = m.provenance.append(append(buffer[:0], provenanceFormat))
 	}
 	buffer = appendMetadata(append(buffer, byte(m.inlineDataShards)), m.metadata)
@@ -100,10 +104,15 @@ func parseHeader(encoded []byte, writeID record.WriteID, setSize int) (payloadHe
 	}
 	fields := decoder{remaining: encoded[:bodySize]}
 	var m payloadHeader
-	if format := fields.readByte(); format == provenanceFormat {
+	format := fields.readByte()
+	if format < headerFormat || format > partDigestsFormat {
+		return payloadHeader{}, fmt.Errorf("%w: payload header format %d, expected %d to %d", record.ErrMalformed, format, headerFormat, partDigestsFormat)
+	}
+	if format >= provenanceFormat {
 		m.provenance = fields.readProvenance()
-	} else if format != headerFormat {
-		return payloadHeader{}, fmt.Errorf("%w: payload header format %d, expected %d or %d", record.ErrMalformed, format, headerFormat, provenanceFormat)
+	}
+	if format >= partDigestsFormat {
+		m.partDigests = partDigests(fields.readString())
 	}
 	m.inlineDataShards, m.metadata = int(fields.readByte()), fields.readMetadata()
 	m.checksum = Checksum{Algorithm: fields.readString(), Value: fields.readString()}
@@ -126,7 +135,7 @@ func parseHeader(encoded []byte, writeID record.WriteID, setSize int) (payloadHe
 }
 
 func newInfo(summary record.Summary, m *payloadHeader) *Info {
-	return &Info{Summary: summary, Metadata: m.metadata, Checksum: m.checksum, EndMillis: m.provenance.endMillis, segments: m.segments}
+	return &Info{Summary: summary, Metadata: m.metadata, Checksum: m.checksum, EndMillis: m.provenance.endMillis, segments: m.segments, partDigests: m.partDigests}
 }
 
 // GetPartRange returns the range of a part by its position, from 1. An object from Put has one part.

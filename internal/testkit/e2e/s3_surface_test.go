@@ -55,6 +55,9 @@ func TestS3OverHTTP(t *testing.T) {
 		"presigned empty checksum": testPresignedEmptyChecksum, "checksum vectors": testChecksumVectors, "part algorithm": testPartAlgorithm,
 		"virtual hosts": testVirtualHosts, "reserved bucket names": testReservedBucketNames, "unknown upload": testCompletionOfUnknownUpload,
 		"prefix permissions": testPrefixPermissions, "key without delete": testKeyWithoutDelete,
+		"error elements": testErrorElements, "response fields": testResponseFields, "part checksums": testPartChecksums,
+		"only sent headers are stored": testOnlySentHeadersAreStored, "unset settings": testUnsetSettings,
+		"unsigned requests for missing features": testUnsignedRequestsForMissingFeatures,
 	}.runAll(t, devcluster.Options{})
 }
 
