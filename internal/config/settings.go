@@ -51,7 +51,11 @@ type ListingSettings struct {
 	Rewalk           bool
 	ScanAllDisks     bool
 	ReadaheadBlocks  int
+	TokenLifetime    time.Duration
 }
+
+// MinTokenLifetime is the lifetime that G5 promises.
+const MinTokenLifetime = 15 * time.Minute
 
 // StorageSettings is the [storage] table.
 type StorageSettings struct {
@@ -85,7 +89,7 @@ type RuntimeSettings struct {
 func GetDefaultSettings() Settings {
 	return Settings{
 		S3:      S3Settings{MaxClockSkew: 15 * time.Minute, MaxConnections: 4096, MaxRequests: 512, RequestLog: LogDeletes},
-		Listing: ListingSettings{MemoryCacheBytes: 512 * MiB, DiskCacheBytes: 4 * GiB, ReadaheadBlocks: 24},
+		Listing: ListingSettings{MemoryCacheBytes: 512 * MiB, DiskCacheBytes: 4 * GiB, ReadaheadBlocks: 24, TokenLifetime: MinTokenLifetime},
 		Storage: StorageSettings{SmallObjectBytes: 16 * KiB, DiskCacheBytes: 256 * MiB},
 		Maintenance: MaintenanceSettings{
 			PurgeInterval: time.Minute, ScrubInterval: 7 * 24 * time.Hour, OrphanInterval: time.Minute, RetireAfter: time.Hour,
@@ -114,6 +118,7 @@ func (s *Settings) GetFields() []Field {
 		{"listing.rewalk", "refresh a cached block by walking it again instead of revalidating it", &s.Listing.Rewalk},
 		{"listing.scan_all_disks", "scan all disks of a set instead of a quorum with hedging", &s.Listing.ScanAllDisks},
 		{"listing.readahead_blocks", "blocks walked ahead of a lister", &s.Listing.ReadaheadBlocks},
+		{"listing.token_lifetime", "time for which a node, and a proxy that uses it, accepts a continuation token; at least 15m", &s.Listing.TokenLifetime},
 		{"storage.small_object_bytes", "objects up to this size get twice the parity, so their writes never wait for a slow disk", &s.Storage.SmallObjectBytes},
 		{"storage.disk_cache_bytes", "memory for the index block cache that a node's disks share", &s.Storage.DiskCacheBytes},
 		{"storage.direct_writes", "send small writes to each disk directly instead of through a relay in its group", &s.Storage.DirectWrites},
@@ -163,6 +168,8 @@ func (s *Settings) Validate() error {
 		return &keyError{"s3.max_connections", errors.New("expected at least 1")}
 	case s.S3.MaxRequests == 0:
 		return &keyError{"s3.max_requests", errors.New("expected at least 1")}
+	case s.Listing.TokenLifetime < MinTokenLifetime:
+		return &keyError{"listing.token_lifetime", fmt.Errorf("expected at least 15m, which clients may rely on, not %v", s.Listing.TokenLifetime)}
 	case s.Runtime.MemoryLimitBytes != 0 && s.Runtime.MemoryLimitBytes <= cacheBytes:
 		return &keyError{"runtime.memory_limit_bytes", fmt.Errorf(
 			"%s does not exceed listing.memory_cache_bytes plus storage.disk_cache_bytes (%s): raise the limit or shrink a cache",

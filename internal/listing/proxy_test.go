@@ -183,7 +183,7 @@ func TestProxyTokensSurviveRestartsAndExpire(t *testing.T) {
 
 		f.proxy.handler.Close()
 		f.cluster.restartAll()
-		time.Sleep(token.Lifetime - time.Minute)
+		time.Sleep(token.MinLifetime - time.Minute)
 		restarted := f.cluster.newFrontend().startProxy(proxy.DefaultMemoryBytes)
 		pass.request.MaxKeys = 50
 		requireEntries(t, f.computeListing(s3client.ListRequest{}), pass.finish(restarted.selectProxy), "after the restarts")

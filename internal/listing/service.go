@@ -44,7 +44,9 @@ type Options struct {
 	Boundaries *boundary.Index
 	Cache      *listcache.Cache
 	TokenKey   []byte
-	Now        func() time.Time
+	// TokenLifetime is the setting listing.token_lifetime.
+	TokenLifetime time.Duration
+	Now           func() time.Time
 	// CheckClock, which may be nil, fails while Now may be wrong.
 	CheckClock func() error
 	// ForcesWalk serves every page from a fresh walk. It needs no cache memory, and is off because each page
@@ -89,7 +91,7 @@ func New(options Options) *Service {
 	factory := promauto.With(options.Registerer)
 	pages := factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_list_pages_total", Help: "Listing pages served, by source."}, []string{"source"})
 	service := &Service{
-		options: options, tokens: token.NewCodec(options.TokenKey), walkSlots: semaphore.NewWeighted(maxConcurrentWalks),
+		options: options, tokens: token.NewCodec(options.TokenKey, options.TokenLifetime), walkSlots: semaphore.NewWeighted(maxConcurrentWalks),
 		pages:         map[Source]prometheus.Counter{SourceCache: pages.WithLabelValues(string(SourceCache)), SourceWalk: pages.WithLabelValues(string(SourceWalk))},
 		fallbacks:     factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_list_fallbacks_total", Help: "Fallbacks of pages from the cache to a fresh walk, and from a shared walk to their own, by reason."}, []string{"reason"}),
 		fallbackPages: factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_list_fallback_pages_total", Help: "Listing pages served after at least one fallback."}),

@@ -65,10 +65,10 @@ func (g *Grant) Encode(listing Listing, token Token, now time.Time) string {
 	return base64.RawURLEncoding.EncodeToString(append(content, g.computeMAC(content)...))
 }
 
-// Verify returns the token if it was signed under the grant, belongs to listing and has not expired.
-func (g *Grant) Verify(listing Listing, signed Signed, now time.Time) (Token, error) {
+// Verify returns the token if it was signed under the grant, belongs to listing and is within lifetime or MinLifetime.
+func (g *Grant) Verify(listing Listing, signed Signed, now time.Time, lifetime time.Duration) (Token, error) {
 	if id, hasGrant := signed.GetGrantID(); !hasGrant || id != g.GrantID || !hmac.Equal(signed.mac, g.computeMAC(signed.content)) {
 		return Token{}, ErrCorrupted
 	}
-	return decodeFields(listing, signed.content, now)
+	return decodeFields(listing, signed.content, now, lifetime)
 }

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// Lifetime is how long a token stays valid after the page that returned it.
-	Lifetime = 15 * time.Minute
+	// MinLifetime is the least time for which a token stays valid after the page that returned it (G5).
+	// The lifetime is not part of a token: its verifier chooses it.
+	MinLifetime = 15 * time.Minute
 	// clockTolerance is added for the skew between the issuing and the accepting node.
 	clockTolerance = 30 * time.Second
 
@@ -67,12 +68,13 @@ type Token struct {
 
 // Codec signs and verifies tokens. It is safe for concurrent use.
 type Codec struct {
-	macs sync.Pool
+	macs     sync.Pool
+	lifetime time.Duration
 }
 
-// NewCodec returns a codec for the cluster's token key.
-func NewCodec(key []byte) *Codec {
-	return &Codec{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}
+// NewCodec returns a codec for the cluster's token key. It accepts a token for lifetime, and at least for MinLifetime.
+func NewCodec(key []byte, lifetime time.Duration) *Codec {
+	return &Codec{lifetime: lifetime, macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}
 }
 
 func (c *Codec) computeMAC(content []byte) []byte {
@@ -97,7 +99,7 @@ func (c *Codec) Decode(listing Listing, text string, now time.Time) (Token, erro
 	}
 	if id, hasGrant := signed.GetGrantID(); hasGrant {
 		grant := c.IssueGrant(id)
-		return grant.Verify(listing, signed, now)
+		return grant.Verify(listing, signed, now, c.lifetime)
 	}
 	switch content := signed.content; {
 	case !hmac.Equal(signed.mac, c.computeMAC(content)):
@@ -107,7 +109,7 @@ func (c *Codec) Decode(listing Listing, text string, now time.Time) (Token, erro
 	case len(content) < version1HeaderSize:
 		return Token{}, ErrCorrupted
 	}
-	return decodeFields(listing, signed.content, now)
+	return decodeFields(listing, signed.content, now, c.lifetime)
 }
 
 // DecodeByClock is Decode at the time now. In place of ErrExpired it returns any error of checkClock, which may be nil.
@@ -149,12 +151,13 @@ func decodeGrantID(content []byte) GrantID {
 }
 
 // decodeFields takes content whose MAC, version and size have been checked.
-func decodeFields(listing Listing, content []byte, now time.Time) (Token, error) {
+func decodeFields(listing Listing, content []byte, now time.Time, lifetime time.Duration) (Token, error) {
 	if binary.BigEndian.Uint64(content[13:]) != listing.hash() {
 		return Token{}, ErrWrongListing
 	}
-	if age := now.Sub(time.UnixMilli(int64(binary.BigEndian.Uint64(content[29:])))); age > Lifetime+clockTolerance {
-		return Token{}, fmt.Errorf("%w: age=%v, lifetime=%v", ErrExpired, age.Round(time.Second), Lifetime)
+	lifetime = max(lifetime, MinLifetime)
+	if age := now.Sub(time.UnixMilli(int64(binary.BigEndian.Uint64(content[29:])))); age > lifetime && age-lifetime > clockTolerance {
+		return Token{}, fmt.Errorf("%w: age=%v, listing.token_lifetime=%v", ErrExpired, age.Round(time.Second), lifetime)
 	}
 	id, rest := decodeGrantID(content), content[version1HeaderSize:]
 	token := Token{PageCount: binary.BigEndian.Uint32(content[1:]), Bucket: id.Bucket, Epoch: id.Epoch}

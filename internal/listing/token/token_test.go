@@ -3,6 +3,7 @@ package token
 import (
 	"encoding/base64"
 	"errors"
+	"math"
 	"testing"
 	"time"
 )
@@ -14,7 +15,7 @@ var (
 )
 
 func TestDecode(t *testing.T) {
-	codec := NewCodec([]byte("key"))
+	codec := NewCodec([]byte("key"), MinLifetime)
 	text := codec.Encode(testListing, testToken, issueTime)
 	future := []byte{formatVersion + 1, 0}
 	for name, test := range map[string]struct {
@@ -24,15 +25,18 @@ func TestDecode(t *testing.T) {
 		age      time.Duration
 		expected error
 	}{
-		"at the lifetime":   {codec, testListing, text, Lifetime, nil},
-		"clock behind":      {codec, testListing, text, -time.Hour, nil},
-		"expired":           {codec, testListing, text, 16 * time.Minute, ErrExpired},
-		"other cluster":     {NewCodec([]byte("other")), testListing, text, 0, ErrCorrupted},
-		"other bucket":      {codec, Listing{"other", "a/", "/"}, text, 0, ErrWrongListing},
-		"shifted delimiter": {codec, Listing{"bucket", "a", "//"}, text, 0, ErrWrongListing},
-		"empty":             {codec, testListing, "", 0, ErrCorrupted},
-		"line break":        {codec, testListing, text + "\n", 0, ErrCorrupted},
-		"later version":     {codec, testListing, base64.RawURLEncoding.EncodeToString(append(future, codec.computeMAC(future)...)), 0, ErrUnknownVersion},
+		"at the lifetime":         {codec, testListing, text, MinLifetime, nil},
+		"longer lifetime":         {NewCodec([]byte("key"), time.Hour), testListing, text, time.Hour, nil},
+		"after a longer lifetime": {NewCodec([]byte("key"), time.Hour), testListing, text, 61 * time.Minute, ErrExpired},
+		"longest lifetime":        {NewCodec([]byte("key"), math.MaxInt64), testListing, text, time.Hour, nil},
+		"clock behind":            {codec, testListing, text, -time.Hour, nil},
+		"expired":                 {codec, testListing, text, 16 * time.Minute, ErrExpired},
+		"other cluster":           {NewCodec([]byte("other"), MinLifetime), testListing, text, 0, ErrCorrupted},
+		"other bucket":            {codec, Listing{"other", "a/", "/"}, text, 0, ErrWrongListing},
+		"shifted delimiter":       {codec, Listing{"bucket", "a", "//"}, text, 0, ErrWrongListing},
+		"empty":                   {codec, testListing, "", 0, ErrCorrupted},
+		"line break":              {codec, testListing, text + "\n", 0, ErrCorrupted},
+		"later version":           {codec, testListing, base64.RawURLEncoding.EncodeToString(append(future, codec.computeMAC(future)...)), 0, ErrUnknownVersion},
 	} {
 		actual, err := test.codec.Decode(test.listing, test.text, issueTime.Add(test.age))
 		if !errors.Is(err, test.expected) || err == nil && actual != testToken {
@@ -44,13 +48,13 @@ func TestDecode(t *testing.T) {
 func TestVersion1TokenIsAccepted(t *testing.T) {
 	const text = "AQAAAAMAAAAAAAAAB3ANPeQKmB6CAAAAAAAAAGMAAAGjGFxQAGEvYgBVEbvGYBQp2usKpvn9s_8c" // From release 0.1.0.
 	expected := Token{Bucket: 7, Position: "a/b\x00", Epoch: 99, PageCount: 3}
-	if actual, err := NewCodec([]byte("key")).Decode(testListing, text, issueTime); err != nil || actual != expected {
+	if actual, err := NewCodec([]byte("key"), MinLifetime).Decode(testListing, text, issueTime); err != nil || actual != expected {
 		t.Fatalf("expected %+v, actual %+v, %v", expected, actual, err)
 	}
 }
 
 func TestGrantSignsOnlyTokensOfItsBucketAndEpoch(t *testing.T) {
-	codec := NewCodec([]byte("key"))
+	codec := NewCodec([]byte("key"), MinLifetime)
 	grant := codec.IssueGrant(GrantID{testToken.Bucket, testToken.Epoch})
 	if actual, err := codec.Decode(testListing, grant.Encode(testListing, testToken, issueTime), issueTime); err != nil || actual != testToken {
 		t.Fatalf("expected %+v, actual %+v, %v", testToken, actual, err)
@@ -65,7 +69,7 @@ func TestGrantSignsOnlyTokensOfItsBucketAndEpoch(t *testing.T) {
 }
 
 func TestEverySingleCharacterChangeIsRefused(t *testing.T) {
-	codec := NewCodec([]byte("key"))
+	codec := NewCodec([]byte("key"), MinLifetime)
 	// The three lengths leave 0, 2 and 4 unused bits in the last character.
 	for _, position := range []string{"a", "ab", "abc"} {
 		text := codec.Encode(testListing, Token{Position: position}, issueTime)
@@ -85,7 +89,7 @@ func TestEverySingleCharacterChangeIsRefused(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	codec := NewCodec([]byte("key"))
+	codec := NewCodec([]byte("key"), MinLifetime)
 	valid := codec.Encode(testListing, testToken, issueTime)
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, text string) {
