@@ -134,5 +134,8 @@ func (h *Handler) collectStatus(ctx context.Context, request reportRequest) *Sta
 	status := buildStatus(h.options.Cluster, reports)
 	status.Time, status.Accounts = startTime.UTC(), summarizeUsage(reports)
 	status.Overload, status.KeyTotals = summarizeOverload(status.Accounts), sumUsageByKey(status.Accounts)
+	if err := h.options.Moves.CheckCreated(); err != nil {
+		status.Notice = err.Error()
+	}
 	return status
 }

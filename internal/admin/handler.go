@@ -128,6 +128,7 @@ func NewHandler(options Options) *Handler {
 		return struct{}{}, nil
 	})
 	h.addMoveRoutes()
+	h.addRoute("POST "+createPath, h.createCluster)
 	h.addRoute("POST "+faultPath, h.injectFault, "disk", "slowdown", "clock-offset", "partition")
 	h.routes.HandleFunc("GET "+PagePath, h.servePage)
 	h.routes.Handle("GET "+profilePath, http.StripPrefix("/-", http.HandlerFunc(pprof.Index)))

@@ -19,8 +19,8 @@ import (
 const progressLineInterval = 2 * time.Second
 
 func newClusterCommand() *cobra.Command {
-	return newCommandGroup("cluster", "Add and remove machines",
-		newClusterAddCommand(), newClusterRemoveCommand(), newClusterBalanceCommand(), newClusterWaitCommand(),
+	return newCommandGroup("cluster", "Create a cluster, and add and remove machines",
+		newClusterCreateCommand(), newClusterAddCommand(), newClusterRemoveCommand(), newClusterBalanceCommand(), newClusterWaitCommand(),
 		newMoveOperationCommand(admin.PauseMoves, "Stop moving data for now", "The moves are paused."),
 		newMoveOperationCommand(admin.ResumeMoves, "Continue paused moves", "The moves continue."),
 		newMoveOperationCommand(admin.CancelMoves, "Abandon the moves that are not finished",

@@ -43,12 +43,13 @@ func newInitCommand() *cobra.Command {
 	var options initOptions
 	command := &cobra.Command{
 		Use:   "init",
-		Short: "Create a cluster: write its files and format its disks",
-		Long: `Create a cluster.
+		Short: "Write a cluster's files and format its disks",
+		Long: `Write the files of a new cluster, and format its disks.
 
 With --disks, write the cluster file and the secrets file. Without --hosts the cluster is this
 machine alone, and its disks are formatted at once. Otherwise copy both files to every machine,
-and run "shardwalk init --format" on each before any server starts. Such a cluster serves TLS
+and run "shardwalk init --format" on each before any server starts. Then start the servers, and
+run "shardwalk cluster create" once. Such a cluster serves TLS
 under a private authority, whose certificate for clients is written as ca.crt.
 
 With --racks, the nodes are ordered so that no rack holds more disks of a set than its parity.
@@ -87,7 +88,7 @@ Formatting declares that the disks are complete and empty, so it is only for a n
 		if err := checkPositiveFlags(command, "set-size"); err != nil {
 			return err
 		}
-		return createCluster(command.OutOrStdout(), &options, flags.Changed("parity"))
+		return initializeCluster(command.OutOrStdout(), &options, flags.Changed("parity"))
 	}
 	return command
 }
@@ -145,7 +146,7 @@ func (o *initOptions) buildFile(hasParity bool) (*config.File, error) {
 	return file, orderByRack(file, o.acceptsRackRisk)
 }
 
-func createCluster(output io.Writer, options *initOptions, hasParity bool) error {
+func initializeCluster(output io.Writer, options *initOptions, hasParity bool) error {
 	file, err := options.buildFile(hasParity)
 	if err != nil {
 		return err
@@ -178,7 +179,8 @@ func createCluster(output io.Writer, options *initOptions, hasParity bool) error
 	if isLocal {
 		fmt.Fprintf(output, "Formatted %d disks. Start the node with: shardwalk server %s\n", len(cluster.Nodes[0].Disks), clusterFlag)
 	} else {
-		fmt.Fprintf(output, "Copy both files to every machine, then run on each storage node: shardwalk init --format %s\n", clusterFlag)
+		fmt.Fprintf(output, "Copy both files to every machine, then run on each storage node: shardwalk init --format %s\n"+
+			"Then start every server, and run once: shardwalk cluster create %[1]s\n", clusterFlag)
 	}
 	if cluster.S3.TLSPrivateAuthority {
 		path := filepath.Join(filepath.Dir(options.clusterPath), config.AuthorityFileName)
@@ -212,7 +214,8 @@ func formatExistingNode(ctx context.Context, output io.Writer, options *initOpti
 	if err := formatNodeOnce(cluster, index, options.clusterPath, func() error { return node.FormatNode(cluster, index) }); err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "Formatted %d disks of %s as empty disks of a new cluster. Start the servers once every node is formatted.\n",
+	fmt.Fprintf(output, "Formatted %d disks of %s as empty disks of a new cluster. Start the servers once every node is formatted.\n"+
+		"Only if the cluster is new, then run \"shardwalk cluster create\" once.\n",
 		len(cluster.Nodes[index].Disks), cluster.Nodes[index].Name)
 	return nil
 }

@@ -26,7 +26,7 @@ func FormatCluster(cluster *config.Cluster) error {
 	return formatDisks(cluster, cluster.Layout.GetPlacement().StorageNodes(), table)
 }
 
-// FormatNode formats the disks of one node, which gets its incarnation when it first runs.
+// FormatNode formats the disks of one node, which gets its incarnation from "shardwalk cluster create" or from an existing cluster.
 func FormatNode(cluster *config.Cluster, node layout.NodeIndex) error {
 	table, err := rebalance.EncodeFormattedNodeTable(cluster.Layout, node)
 	if err != nil {

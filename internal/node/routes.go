@@ -12,11 +12,15 @@ import (
 type router struct {
 	hosts                   *addressing.Resolver
 	s3Handler, adminHandler http.Handler
+	// checkCreated is rebalance.Service.CheckCreated.
+	checkCreated func() error
 }
 
 func (r *router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if r.isAdminRequest(request) {
 		r.adminHandler.ServeHTTP(writer, request)
+	} else if err := r.checkCreated(); err != nil {
+		admin.RefuseRequest(writer, err)
 	} else {
 		r.s3Handler.ServeHTTP(writer, request)
 	}

@@ -10,8 +10,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/system/atomicfile"
 )
 
@@ -116,7 +119,7 @@ func (d *Directory) adoptFormerDirectory() error {
 		err = d.copyDirectory(former)
 	}
 	if err == nil {
-		err = syncDirectory(filepath.Dir(d.Path))
+		err = drive.SyncDirectory(vfs.Default, filepath.Dir(d.Path))
 	}
 	if err != nil {
 		return fmt.Errorf("move %s there: %w", former, err)

@@ -8,16 +8,13 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
-	"shardwalk/internal/disk/drive"
 )
 
 // RevocationFileName is the file with the revocations and rotations of access keys.
@@ -37,14 +34,10 @@ type Directory struct {
 	lock *os.File
 }
 
-func newDirectory(cluster *config.Cluster, index layout.NodeIndex, logger *slog.Logger) *Directory {
-	return &Directory{Path: cluster.GetStateDirectory(index), cluster: cluster, index: index, node: &cluster.Nodes[index], logger: logger}
-}
-
 // Open creates and locks a node's state directory, and moves the node's state there from any former location.
 // A full volume is no error. Neither is an unwritable directory of a gateway, which is as safe as a newly installed one.
 func Open(cluster *config.Cluster, index layout.NodeIndex, logger *slog.Logger) (*Directory, error) {
-	d := newDirectory(cluster, index, logger)
+	d := &Directory{Path: cluster.GetStateDirectory(index), cluster: cluster, index: index, node: &cluster.Nodes[index], logger: logger}
 	err := d.node.CheckStatePath(d.Path)
 	if err == nil {
 		if err = d.prepare(); err != nil && len(d.node.Disks) == 0 && !errors.Is(err, errLocked) {
@@ -99,33 +92,6 @@ func (d *Directory) Close() {
 	}
 }
 
-// ClearHistory deletes the sync marks and placement tables of a stopped node, also from their former locations. They
-// describe a later state than that of restored disks. It creates no file, so any user with access may call it.
-func ClearHistory(cluster *config.Cluster, index layout.NodeIndex) error {
-	d := newDirectory(cluster, index, nil)
-	defer d.Close()
-	if err := d.acquireLock(); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("clear the state directory %s: %w", d.Path, err)
-	}
-	former, err := d.findFormerDirectory()
-	if err != nil {
-		return err
-	}
-	for _, directory := range []string{d.Path, former, d.node.CacheDir} {
-		names, err := listFiles(directory, d.isHistoryFile)
-		for _, name := range names {
-			err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
-		}
-		if err == nil && len(names) > 0 {
-			err = syncDirectory(directory)
-		}
-		if err != nil {
-			return fmt.Errorf("delete the sync marks and placement tables in %s: %w", directory, err)
-		}
-	}
-	return nil
-}
-
 // isHistoryFile reports whether name is that of a sync mark or a placement table of this cluster.
 func (d *Directory) isHistoryFile(name string) bool {
 	return d.isSyncMark(name) || strings.HasPrefix(name, fmt.Sprintf("placement-%x", d.cluster.ClusterID))
@@ -148,5 +114,3 @@ func listFiles(directory string, isSelected func(name string) bool) (names []str
 	}
 	return names, err
 }
-
-func syncDirectory(path string) error { return drive.SyncDirectory(vfs.Default, path) }

@@ -131,28 +131,10 @@ func TestStateDirectoryInTheCacheDirectoryIsRefused(t *testing.T) {
 	m.assertRefused("is inside " + m.node.CacheDir)
 }
 
-func TestRunningNodeExcludesACopyAndARestore(t *testing.T) {
+func TestRunningNodeExcludesACopyOnItsMachine(t *testing.T) {
 	m := newMachine(t)
 	running, err := m.open(0)
 	m.requireNoError(err)
 	defer running.Close()
 	m.assertRefused(errLocked.Error())
-	if err := ClearHistory(m.cluster, 0); !errors.Is(err, errLocked) {
-		t.Errorf("expected %v, actual %v", errLocked, err)
-	}
-}
-
-func TestClearHistoryKeepsMountRecordsAndRevocations(t *testing.T) {
-	for _, isMigrated := range []bool{false, true} {
-		m := newMachine(t)
-		m.writeFile("state/current", RevocationFileName, "revoked")
-		m.writeFile("state/current", getMountRecordName("/disk"), "/disk")
-		m.writeFile("cache", markName, "mark")
-		m.writeFile("cache", successorName, "table")
-		if isMigrated {
-			m.startNode(0)
-		}
-		m.requireNoError(ClearHistory(m.cluster, 0))
-		m.assertFiles(m.startNode(0), map[string]string{RevocationFileName: "revoked", getMountRecordName("/disk"): "/disk"})
-	}
 }

@@ -20,8 +20,10 @@ const (
 
 // Both errors have the code of diskapi.ErrMoving, so that the caller fetches the newest table and tries again.
 var (
-	errOtherHistory  = &rpc.Error{Code: diskapi.ErrMoving.Code, Message: "the node belongs to another incarnation or placement history of the cluster"}
-	errNoIncarnation = &rpc.Error{Code: diskapi.ErrMoving.Code, Message: "the node is newly formatted, and waits for a quorum of formatted nodes in every set"}
+	errOtherHistory = &rpc.Error{Code: diskapi.ErrMoving.Code, Message: "the node belongs to another incarnation or placement history of the cluster"}
+	// ErrNoCluster is the state of a formatted node until it learns of an incarnation. Clients may see its message.
+	ErrNoCluster = &rpc.Error{Code: diskapi.ErrMoving.Code, Message: `the nodes are newly formatted, and belong to no cluster yet; only if the cluster is new, ` +
+		`run "shardwalk cluster create --cluster FILE" once; if it has had data, start its other nodes instead, and these join it`}
 )
 
 // Fence keeps the nodes of different histories apart (I17). As a transport, it appends the id of the node's history
@@ -56,7 +58,7 @@ func (f *Fence) Context() context.Context { return f.ctx }
 // CheckOpen returns the reason why the node's history allows no client requests, or nil. It names no path.
 func (f *Fence) CheckOpen() error {
 	if f.historyID.Load() == formattedHistoryID {
-		return errNoIncarnation
+		return ErrNoCluster
 	}
 	return f.checkCurrent()
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -24,6 +25,7 @@ import (
 	"shardwalk/internal/node"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -66,6 +68,8 @@ type machine struct {
 	syncMarks disk.SyncMarkDirectory
 	// hasFirstClusterFile hides the gateway and the spare nodes from the node.
 	hasFirstClusterFile bool
+	// createsCluster makes an operator repeat "cluster create" at the node, whether or not the cluster is new.
+	createsCluster bool
 	// addedNodes are marked as added in its cluster file.
 	addedNodes []layout.NodeIndex
 	// subdirectoryOpenFiles is that of node.CoreOptions.
@@ -209,6 +213,18 @@ func (c *cluster) startNode(m *machine, started *process) {
 	started.fileSystem.maxSyncDelay.Store(int64(c.scenario.maxSyncDelay))
 	transport.Serve(mux)
 	started.Start()
+	if m.createsCluster {
+		c.exits.Go(func() { started.createCluster(m.index) })
+	}
+}
+
+// createCluster returns once the node has an incarnation, or has stopped.
+func (p *process) createCluster(index layout.NodeIndex) {
+	for delay := 5*time.Second + time.Duration(index)*100*time.Millisecond + time.Millisecond; timing.Sleep(p.lifetime, delay); delay = 2 * time.Second {
+		if err := p.Moves.CreateCluster(p.lifetime, func(node layout.NodeIndex) string { return fmt.Sprint(node) }); err == nil || errors.Is(err, rebalance.ErrClusterExists) {
+			return
+		}
+	}
 }
 
 func (c *cluster) newProcess(m *machine) *process {

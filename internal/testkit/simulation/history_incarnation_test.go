@@ -2,22 +2,26 @@ package simulation
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/rebalance"
 )
 
 // The tests in this file check that nodes which are formatted again never mix with the cluster that they were in (I17).
 
 // reinstallMachines formats machines one by one, with a cluster file that has no gateway and no added node.
+// Their operator takes the cluster for a new one.
 func (c *cluster) reinstallMachines(machines ...*machine) {
 	c.eraseMachines(machines...)
 	for _, m := range machines {
-		m.hasFirstClusterFile = true
+		m.hasFirstClusterFile, m.createsCluster = true, true
 		table, err := rebalance.EncodeFormattedNodeTable(c.readClusterFile(m), m.index)
 		c.requireNoError(err)
 		c.formatDisks(m, table)
@@ -31,6 +35,36 @@ func separateNodesBelow(boundary layout.NodeIndex) rule {
 		}
 		return rpctest.Deliver
 	}
+}
+
+// After a split, nodes 0 to 3 are formatted with the cluster file from before it, and start before the added nodes.
+func TestFormattingCreatesNoCluster(t *testing.T) {
+	t.Parallel()
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		keys := s.putProbes(s.machines[0])
+		s.startSplit()
+		s.waitUntilMoved()
+		s.crashMachines(s.machines...)
+		s.reinstallMachines(s.machines[:4]...)
+		for _, m := range s.machines[:4] {
+			m.createsCluster = false
+		}
+		s.dropHeldMessages()
+		s.startMachines(s.machines[:4]...)
+		time.Sleep(time.Minute)
+		if _, _, err := s.getProcess(0).s3.GetObject(context.Background(), probeBucket, keys[0]); s3client.GetStatusCode(err) != http.StatusServiceUnavailable {
+			t.Errorf("expected status 503, actual %v", err)
+		}
+		if err := s.getProcess(0).Moves.CheckCreated(); !errors.Is(err, rebalance.ErrNoCluster) || len(s.putProbes(s.machines[0])) > 0 {
+			t.Errorf("expected %v and no acknowledged write, actual %v", rebalance.ErrNoCluster, err)
+		}
+		s.startMachines(s.machines...)
+		time.Sleep(10 * time.Second)
+		s.expectSuperseded(false, s.machines...)
+		if err := s.getProcess(0).Moves.CreateCluster(context.Background(), nil); !errors.Is(err, rebalance.ErrClusterExists) {
+			t.Errorf("expected %v, actual %v", rebalance.ErrClusterExists, err)
+		}
+	})
 }
 
 // Until the move has finished, this is a loss beyond parity. No node may present it as an empty set.

@@ -11,7 +11,6 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/testkit/knownbug"
 )
@@ -80,26 +79,6 @@ func TestKnownBugRestoredRemovedNodesServeClientsInAPartition(t *testing.T) {
 		}
 	})
 	knownbug.ReportOutcome(t, "suspects-3", violation)
-}
-
-// After a split, nodes 0 to 3 are formatted with the cluster file from before it, and start before the added nodes.
-func TestKnownBugOutdatedClusterFileCreatesAnEmptyCluster(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
-		keys := s.putProbes(s.machines[0])
-		s.startSplit()
-		s.waitUntilMoved()
-		s.crashMachines(s.machines...)
-		s.reinstallMachines(s.machines[:4]...)
-		s.dropHeldMessages()
-		s.startMachines(s.machines[:4]...)
-		time.Sleep(20 * time.Second)
-		if err := s.checkProbes(0, keys); s3client.GetErrorCode(err) == "NoSuchBucket" {
-			violation = fmt.Errorf("the formatted nodes acknowledged %d new keys, and %w", len(s.putProbes(s.machines[0])), err)
-		}
-	})
-	knownbug.ReportOutcome(t, "suspects-15", violation)
 }
 
 // As in TestLaterOfTwoRecoveriesOnDisjointNodesWins, but the clocks of the second recovery are an hour behind.

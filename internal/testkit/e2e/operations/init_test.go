@@ -27,6 +27,7 @@ func TestInitSingleMachine(t *testing.T) {
 	waitUntil(t, func() error { return devcluster.CheckReady(t.Context(), http.DefaultClient, cluster.GetEndpoint(0)) })
 	secrets, err := config.LoadSecrets(cluster.SecretsFile)
 	requireNoError(t, err)
+	assertRefused(t, "exists already", "cluster", "create", "--cluster", clusterPath)
 	client := newClient(t, cluster.GetEndpoint(0), secrets.RootAccessKey, secrets.RootSecretKey)
 	requireNoError(t, client.CreateBucket(t.Context(), testBucket))
 	assertContains(t, fmt.Sprint(injectFault(t, client, "clock-offset=1h")), "without --allow-fault-injection")
@@ -39,20 +40,28 @@ func TestInitSingleMachine(t *testing.T) {
 	assertRefused(t, "was formatted before", "init", "--format", "--cluster", clusterPath)
 }
 
+// writeClusterFiles describes one 3+1 set on 4 nodes, and gatewayCount gateways. It formats no disk.
+func writeClusterFiles(t *testing.T, gatewayCount int) (cluster *config.Cluster, clusterPath string) {
+	const storageNodeCount = 4
+	basePort := reserveBasePort(t, storageNodeCount+gatewayCount)
+	var entries []config.NodeEntry
+	for index := range storageNodeCount + gatewayCount {
+		name, port := fmt.Sprint("store", index), basePort+3*index
+		entry := config.NodeEntry{Name: name, Host: "127.0.0.1", S3Port: port, RPCPort: port + 1, MetricsPort: port + 2, CacheDir: name + "/cache"}
+		if index < storageNodeCount {
+			entry.Disks = []string{name + "/disk"}
+		}
+		entries = append(entries, entry)
+	}
+	clusterPath = filepath.Join(t.TempDir(), "cluster.toml")
+	cluster, err := config.NewFile(storageNodeCount, 1, entries).CreateFiles(clusterPath, func(*config.Cluster) error { return nil })
+	requireNoError(t, err)
+	return cluster, clusterPath
+}
+
 func TestInitFormatsEachNodeOfExistingFile(t *testing.T) {
 	t.Parallel()
-	const nodeCount = 4
-	basePort := reserveBasePort(t, nodeCount)
-	var entries []config.NodeEntry
-	for index := range nodeCount {
-		name, port := fmt.Sprint("store", index), basePort+3*index
-		entries = append(entries, config.NodeEntry{
-			Name: name, Host: "127.0.0.1", S3Port: port, RPCPort: port + 1, MetricsPort: port + 2, CacheDir: name + "/cache", Disks: []string{name + "/disk"},
-		})
-	}
-	clusterPath := filepath.Join(t.TempDir(), "cluster.toml")
-	cluster, err := config.NewFile(nodeCount, 1, entries).CreateFiles(clusterPath, func(*config.Cluster) error { return nil })
-	requireNoError(t, err)
+	cluster, clusterPath := writeClusterFiles(t, 0)
 	assertRefused(t, "pass --node NAME", "init", "--format", "--cluster", clusterPath)
 	for _, node := range cluster.Nodes {
 		runShardwalk(t, "init", "--format", "--cluster", clusterPath, "--node", node.Name)
@@ -60,6 +69,7 @@ func TestInitFormatsEachNodeOfExistingFile(t *testing.T) {
 	for _, node := range cluster.Nodes[1:] {
 		startProcess(t, newCommand(t, "server", "--cluster", clusterPath, "--node", node.Name))
 	}
+	assertContains(t, runShardwalk(t, "cluster", "create", "--cluster", clusterPath), "Created the cluster", "store0")
 	waitUntil(t, func() error {
 		return devcluster.CheckReady(t.Context(), http.DefaultClient, cluster.GetEndpoint(layout.NodeIndex(1)))
 	})
@@ -84,6 +94,7 @@ func TestInitWithHostsServesTLS(t *testing.T) {
 	assertContains(t, runShardwalk(t, append(flags, "--cluster", clusterPath)...), "https://127.0.0.1:"+port, "AWS_CA_BUNDLE")
 	runShardwalk(t, "init", "--format", "--cluster", clusterPath)
 	startProcess(t, newCommand(t, "server", "--cluster", clusterPath))
+	runShardwalk(t, "cluster", "create", "--cluster", clusterPath)
 	printedPath := filepath.Join(directory, "printed.crt")
 	requireNoError(t, os.WriteFile(printedPath, []byte(runShardwalk(t, "certificate", "--cluster", clusterPath)), 0o600))
 	for serverName, path := range map[string]string{"": filepath.Join(directory, "etc", "ca.crt"), "results.s3.example.test": printedPath} {

@@ -25,7 +25,8 @@ def run_reinstallation(is_control):
                 path.unlink()
             assert cluster.format_node(index)[0] == 0
         if is_control:
-            cluster.empty_directory(cluster.get_path(GATEWAY, "cache"))
+            cluster.empty_directory(cluster.get_path(GATEWAY, "state"))
+        cluster.needs_creation = True
         cluster.start_nodes(*cluster.nodes)
         is_available = wait_until(lambda: cluster.send_request(0, "GET", "/-/available").status == 200, 45)
         print(cluster.run_command("status")[1])

@@ -71,6 +71,7 @@ class Cluster:
         self.directory = pathlib.Path(tempfile.mkdtemp(prefix="shardwalk-admin-"))
         self.subnet, self.port, self.processes = f"127.{1 + os.getpid() % 250}.{os.getpid() // 250 % 250}", 19000, {}
         self.storage_nodes, self.nodes = list(range(node_count)), list(range(node_count + gateway_count))
+        self.needs_creation = True
         help_text = subprocess.run([binary, "init", "--help"], capture_output=True, text=True, check=True).stdout
         command = [
             binary,
@@ -177,6 +178,11 @@ class Cluster:
                     *self.server_flags,
                 ],
             )
+        if self.needs_creation:
+            # The command waits for a quorum of formatted nodes. Releases up to 0.3.2 refuse it, and need none.
+            self.needs_creation = False
+            arguments = ["cluster", "create", "--wait=10m", "--cluster", self.directory / "cluster.toml"]
+            subprocess.Popen([self.binary, *arguments], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
     def start_proxy(self):
         environment = {
