@@ -7,7 +7,7 @@ import (
 	"shardwalk/internal/proxy/lister"
 )
 
-// reasonOther is any request but a valid listing that is signed with one of the proxy's keys.
+// reasonOther is any request but a valid listing that is signed with one of the proxy's keys, and has no Origin.
 const reasonOther lister.Reason = "other_request"
 
 type metrics struct {

@@ -66,11 +66,12 @@ type Options struct {
 
 // Proxy is an http.Handler for a server from s3api.NewServer.
 type Proxy struct {
-	cancel    context.CancelFunc
-	endpoints *s3client.EndpointGroup
-	cluster   *clusterSettings
-	listings  *lister.Service
-	forwarder *forward.Forwarder
+	cancel      context.CancelFunc
+	endpoints   *s3client.EndpointGroup
+	cluster     *clusterSettings
+	listings    *lister.Service
+	forwarder   *forward.Forwarder
+	corsHeaders corsHeaderCache
 
 	// signersByKey has each key's clients, by endpoint index.
 	signersByKey [][]*s3client.Client
@@ -96,7 +97,7 @@ func New(options Options) (*Proxy, error) {
 	options.MemoryBytes, options.Registry = cmp.Or(options.MemoryBytes, DefaultMemoryBytes), cmp.Or(options.Registry, prometheus.NewRegistry())
 	lifetime, cancel := context.WithCancel(context.Background())
 	p := &Proxy{
-		cancel: cancel, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), logLimiter: rate.NewLimiter(1, 20),
+		cancel: cancel, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), logLimiter: rate.NewLimiter(1, 20), corsHeaders: newCORSHeaderCache(),
 		metrics: newMetrics(options.Registry), metricsHandler: promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{}),
 	}
 	clients, err := p.connect(lifetime, &options)
@@ -180,6 +181,7 @@ func (p *Proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		if writer.Header()[s3api.NoQuorumHeader] != nil {
 			p.listings.RecordQuorumFailure()
 		}
+		p.corsHeaders.recordResponse(request, writer.Header())
 		return
 	}
 	failure, isClientFault := errors.AsType[*sigv4.Error](err)
@@ -193,6 +195,7 @@ func (p *Proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			p.logFailure(request, slog.LevelWarn, "no node answered a request", err)
 		}
 	}
+	p.corsHeaders.addHeaders(request, writer.Header())
 	s3api.WriteError(writer, request, failure)
 }
 

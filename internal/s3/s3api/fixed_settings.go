@@ -45,7 +45,6 @@ var fixedSettings = []fixedSetting{
 
 	{"GetBucketPolicy", bucketResource, "policy", "", "", newUnsetError("NoSuchBucketPolicy", "policy")},
 	{"GetBucketPolicyStatus", bucketResource, "policyStatus", "", "", newUnsetError("NoSuchBucketPolicy", "policy")},
-	{"GetBucketCors", bucketResource, "cors", "", "", newUnsetError("NoSuchCORSConfiguration", "CORS configuration")},
 	{"GetBucketLifecycleConfiguration", bucketResource, "lifecycle", "", "", newUnsetError("NoSuchLifecycleConfiguration", "lifecycle configuration")},
 	{"GetBucketTagging", bucketResource, "tagging", "", "", newUnsetError("NoSuchTagSet", "tags")},
 	{"GetBucketEncryption", bucketResource, "encryption", "", "", newUnsetError("ServerSideEncryptionConfigurationNotFoundError", "server-side encryption configuration")},

@@ -31,9 +31,10 @@ type ListingCall struct {
 	variant listVariant
 }
 
-// Parse returns nil, and leaves both arguments as they were, unless httpRequest is a valid listing.
+// Parse returns nil, and leaves both arguments as they were, unless httpRequest is a valid listing that needs no CORS
+// rules, which only the nodes have.
 func (p *ListingParser) Parse(writer http.ResponseWriter, httpRequest *http.Request) *ListingCall {
-	if httpRequest.Method != http.MethodGet || httpRequest.ContentLength != 0 {
+	if httpRequest.Method != http.MethodGet || httpRequest.ContentLength != 0 || HasOrigin(httpRequest) {
 		return nil
 	}
 	r := &request{ctx: httpRequest.Context(), http: httpRequest}

@@ -134,7 +134,7 @@ func (h *Handler) listObjects(r *request) error {
 		return err
 	}
 	if variant.format.IsCompressed && len(body) >= minCompressedBytes {
-		r.header["Content-Encoding"], r.header["Vary"] = []string{"gzip"}, []string{"Accept-Encoding"}
+		r.header["Content-Encoding"], r.header["Vary"] = []string{"gzip"}, append(r.header["Vary"], "Accept-Encoding")
 		body = h.compressor.Compress(document, body)
 	}
 	return r.writeBody(http.StatusOK, body)

@@ -34,6 +34,8 @@ type Bucket struct {
 	// Generation is positive. It grows with every deletion that is aborted, and after the recovery of any set.
 	Generation uint64
 	Created    time.Time
+	// Settings may be stale in the bucket that WithBucket passes, because a change does not fence the generation.
+	Settings Settings
 
 	state state
 }

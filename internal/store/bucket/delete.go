@@ -38,7 +38,7 @@ func (s *Store) Delete(ctx context.Context, name string) error {
 				return err
 			}
 		}
-		// The successor of an active bucket is a renewal or a deletion. This call can finish another's deletion.
+		// The successor of an active bucket is a renewal, a change of a setting or a deletion. This call can finish another's deletion.
 		if latest.bucket.state != stateDeleting {
 			continue
 		}
@@ -76,8 +76,13 @@ func (s *Store) finishDeletion(ctx context.Context, deleting slot) (bool, error)
 		}
 		return false, err
 	}
-	_, isApplied, err := s.swap(ctx, deleting, deleting.bucket.withState(stateDeleted))
+	deleted := deleting.bucket.withState(stateDeleted)
+	deleted.Settings = ""
+	_, isApplied, err := s.swapUnlessRecovered(ctx, deleting, deleted)
 	s.cache.Delete(deleting.bucket.Name)
+	if isApplied && deleting.bucket.Settings != "" {
+		return true, waitForRecentSettings(ctx)
+	}
 	return isApplied, err
 }
 

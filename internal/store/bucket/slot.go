@@ -20,7 +20,10 @@ import (
 const (
 	decisionTag = "d"
 	proposalTag = "p"
-	valueFormat = 1
+	// settingTag names the check that orders changes of settings. Nothing is stored under it.
+	settingTag = "s"
+	// A value has settingsFormat only if its bucket has settings, which then follow the slotValue.
+	valueFormat, settingsFormat = 1, 2
 	// slotSuffixSize is the length of the separator and the slot number.
 	slotSuffixSize = 1 + 8
 )
@@ -45,18 +48,28 @@ type slotValue struct {
 	Proposer      uint64
 }
 
+func getSlotFormat(settings Settings) uint8 {
+	if settings == "" {
+		return valueFormat
+	}
+	return settingsFormat
+}
+
 func (s slot) encode() []byte {
 	// Append fails only for a type without a fixed size.
-	encoded, _ := binary.Append(nil, binary.BigEndian, slotValue{valueFormat, s.bucket.state, s.bucket.ID, s.bucket.Generation, s.bucket.Created.UnixMilli(), s.proposer})
-	return encoded
+	encoded, _ := binary.Append(nil, binary.BigEndian, slotValue{getSlotFormat(s.bucket.Settings), s.bucket.state, s.bucket.ID, s.bucket.Generation, s.bucket.Created.UnixMilli(), s.proposer})
+	return append(encoded, s.bucket.Settings...)
 }
 
 func decodeSlot(name string, number uint64, encoded []byte) (slot, error) {
 	var value slotValue
-	if size, err := binary.Decode(encoded, binary.BigEndian, &value); err != nil || size != len(encoded) || value.Format != valueFormat || value.State > stateDeleting {
-		return slot{}, fmt.Errorf("%w: bucket %q, slot=%d, value=%x, expected format %d", record.ErrMalformed, name, number, encoded, valueFormat)
+	size, err := binary.Decode(encoded, binary.BigEndian, &value)
+	settings := Settings(encoded[size:])
+	if err != nil || value.Format != getSlotFormat(settings) || !settings.isValid() || value.State > stateDeleting {
+		return slot{}, fmt.Errorf("%w: bucket %q, slot=%d, value=%.64x, expected format %d, or %d with settings of kinds below %d",
+			record.ErrMalformed, name, number, encoded, valueFormat, settingsFormat, settingKindEnd)
 	}
-	bucket := Bucket{Name: name, ID: value.ID, Generation: value.Generation, Created: time.UnixMilli(value.CreatedMillis).UTC(), state: value.State}
+	bucket := Bucket{Name: name, ID: value.ID, Generation: value.Generation, Created: time.UnixMilli(value.CreatedMillis).UTC(), Settings: settings, state: value.State}
 	return slot{number: number, bucket: bucket, proposer: value.Proposer}, nil
 }
 
@@ -68,6 +81,9 @@ func decodeDecision(entry walk.Entry) (slot, error) {
 	}
 	return decodeSlot(text[:nameSize], ^binary.BigEndian.Uint64([]byte(text[nameSize+1:])), entry.Record.Value)
 }
+
+// newestSlotRollup makes the disks skip the older slots of each name, of which every change of a setting leaves one.
+var newestSlotRollup = record.Rollup{Offset: len(record.NewKey(record.SpaceBucket, 0, decisionTag)), Delimiter: []byte{0}}
 
 func newNamePrefix(tag, name string) record.Key {
 	return record.NewKey(record.SpaceBucket, 0, tag+name+"\x00")

@@ -58,6 +58,7 @@ func TestS3OverHTTP(t *testing.T) {
 		"error elements": testErrorElements, "response fields": testResponseFields, "part checksums": testPartChecksums,
 		"only sent headers are stored": testOnlySentHeadersAreStored, "unset settings": testUnsetSettings,
 		"unsigned requests for missing features": testUnsignedRequestsForMissingFeatures,
+		"CORS requests":                          testCORSRequests, "CORS configuration": testCORSConfiguration,
 	}.runAll(t, devcluster.Options{})
 }
 

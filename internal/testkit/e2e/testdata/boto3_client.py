@@ -1,5 +1,6 @@
 """The client workflows on boto3 with default settings. Remote paths have the form s3://bucket/key."""
 
+import json
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -84,6 +85,18 @@ def check_control_key(bucket):
     assert client.head_object(Bucket=bucket, Key=key)["Metadata"] == {"mixed-case": "value"}
     delete_tree(f"s3://{bucket}/control/")
     assert not list_objects(f"s3://{bucket}/control/")
+
+
+def put_cors(bucket: str, rules_path: str) -> None:
+    client.put_bucket_cors(Bucket=bucket, CORSConfiguration=json.loads(Path(rules_path).read_bytes()))
+
+
+def print_cors(bucket: str) -> None:
+    print(client.get_bucket_cors(Bucket=bucket)["CORSRules"])
+
+
+def delete_cors(bucket: str) -> None:
+    client.delete_bucket_cors(Bucket=bucket)
 
 
 globals()[sys.argv[1]](*sys.argv[2:])
