@@ -8,9 +8,11 @@ import (
 
 	"shardwalk/internal/config"
 	"shardwalk/internal/proxy"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func TestLongerTokenLifetimeHoldsOnNodesAndProxies(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const lifetime = 18 * time.Minute

@@ -47,13 +47,13 @@ func (f *s3Fixture) sendPreflight(url, origin, method, headerNames string) rawRe
 
 // describeCORS returns the status and the values of the headers Access-Control-*.
 func describeCORS(response rawResponse) string {
-	text := fmt.Sprint(response.statusCode)
+	fields := []string{fmt.Sprint(response.statusCode)}
 	for _, name := range []string{"Allow-Origin", "Allow-Credentials", "Allow-Methods", "Allow-Headers", "Expose-Headers", "Max-Age"} {
 		if values := response.header["Access-Control-"+name]; values != nil {
-			text += "|" + strings.Join(values, "&")
+			fields = append(fields, strings.Join(values, "&"))
 		}
 	}
-	return text
+	return strings.Join(fields, "|")
 }
 
 func testCORSRequests(f *s3Fixture) {
