@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,17 +16,20 @@ func newDiffCommand() *cobra.Command {
 	var olderConnection s3ConnectionFlags
 	var output diffOutput
 	var options inventory.DiffOptions
+	var prefix string
 	command := &cobra.Command{
 		Use:   "diff OLD NEW",
 		Short: "Print the keys that were added, changed or deleted",
 		Long: `Print the keys that were added, changed or deleted.
 
 OLD and NEW are each s3://BUCKET[/PREFIX] or a manifest that "ls" wrote. A key has changed if its
-size or ETag has. Keys are printed relative to the last slash of PREFIX.
+size or ETag has. Keys are printed relative to the last slash of PREFIX, which for two manifests
+is the one that NEW was listed with. A side whose pass is exact counts as of the end of that pass.
 
 --added, --changed and --deleted write lists for "rclone --files-from". They may name the same
 file. Existing lists are removed first, so none remains after a failure. For two listings of one
-bucket, --changed also lists keys that were written again with the same content.
+bucket, --changed also lists keys that were written again with the same content, or that were
+written less than 30 s before OLD began.
 
 Nothing is printed or written before the comparison is complete. It fails if a key that NEW lacks
 may still exist, because NEW is truncated, filtered, of a narrower prefix, or has no scope record.
@@ -40,6 +44,7 @@ If OLD has no scope record, deletions need as many objects that are unchanged in
 	flags.BoolVar(&options.ComparesTimes, "times", false, "a key has also changed if its modification time has; for two listings of one bucket")
 	flags.BoolVar(&options.AssumesComplete, "assume-complete", false, "report deletions although NEW is a manifest without a scope record, such as one of 0.2.0")
 	flags.BoolVar(&options.AllowsOtherLocation, "allow-other-location", false, "report deletions although a manifest is or may be of another bucket, or NEW is another location and has no keys")
+	flags.StringVar(&prefix, "prefix", "", "for two manifests: compare only the keys under this prefix, and print them relative to it (default the recorded prefix)")
 	output.register(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		defer output.discardLists()
@@ -63,7 +68,12 @@ If OLD has no scope record, deletions need as many objects that are unchanged in
 				return fmt.Errorf("--old-profile %q has no endpoint_url, and AWS_ENDPOINT_URL does not apply to it; pass --old-endpoints", olderConnection.profile)
 			}
 		}
-		manifests := [2]inventory.ManifestFile{{Path: arguments[0]}, {Path: arguments[1]}}
+		hasLocation := slices.ContainsFunc(arguments, isLocation)
+		if hasLocation && flags.Changed("prefix") {
+			return errors.New("--prefix is for two manifests; add the prefix to the s3:// location instead")
+		}
+		options.UsesRecordedPrefix = !hasLocation && !flags.Changed("prefix")
+		manifests := [2]inventory.ManifestFile{{Path: arguments[0], Prefix: prefix}, {Path: arguments[1], Prefix: prefix}}
 		listings := [2]inventory.Listing{&manifests[0], &manifests[1]}
 		for index, argument := range arguments {
 			if isLocation(argument) {
@@ -77,13 +87,19 @@ If OLD has no scope record, deletions need as many objects that are unchanged in
 		}
 		options.OmitsDeletions = !output.reportsChange(inventory.Deleted)
 		// A job that copied an object between two writes has neither listing's content, even if both are equal.
-		options.ReportsRewrites = flags.Changed(string(inventory.Changed)) && !flags.Changed("times")
+		options.ReportsRewrites = flags.Changed(string(inventory.Changed)) && (options.ComparesTimes || !flags.Changed("times"))
 		if err := inventory.Diff(command.Context(), listings[0], listings[1], options, output.writeChange); err != nil {
 			return err
 		}
 		// OLD's record is stale after "mv current.csv previous.csv", and a key that OLD lacks is never reported as deleted.
 		if err := listings[0].GetScopeError(); err != nil {
 			fmt.Fprintln(command.ErrOrStderr(), "warning:", err)
+		}
+		if directory := inventory.GetRecordedDirectory(listings[0], listings[1]); options.UsesRecordedPrefix && directory != "" {
+			fmt.Fprintf(command.ErrOrStderr(), "note: the keys are relative to %q\n", directory)
+		}
+		if end := listings[1].GetPassEnd(); !end.IsExact && output.counts[inventory.Deleted] > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "note: NEW is not exact, so it can lack an object that was renamed during its pass: %s\n", end.Reason)
 		}
 		fmt.Fprintln(command.ErrOrStderr(), output.formatCounts())
 		return output.publishLists(command.OutOrStdout())

@@ -1,16 +1,16 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"shardwalk/internal/listing/blockapi"
 	"shardwalk/internal/s3/s3client/s3test"
-	"shardwalk/internal/testkit/knownbug"
 )
 
 func (f diffFixture) expectFailure(command, expectedMessage string) {
@@ -180,18 +180,70 @@ func TestChangedListHasAKeyThatWasWrittenAgain(t *testing.T) {
 }
 
 // A job that copies the object between the two writes keeps the intermediate content.
-func TestKnownBugDiffMissesAChangeThatIsUndone(t *testing.T) {
+func TestChangedListHasAKeyThatChangedBackWithinASecond(t *testing.T) {
+	f, store := newDiffFixture(t), s3test.NewStore("data")
+	store.Put("data", "key", []byte("original"))
+	_, servers := store.StartEndpoints(t, 1)
+	t.Setenv("AWS_ENDPOINT_URL", servers[0].URL)
+	modifiedTime, err := time.Parse(time.RFC3339, s3test.LastModified)
+	f.requireSuccess(err)
+	// The store gives every write one time. Its clock, and not the client's, dates the pass.
+	for age, expected := range map[time.Duration]string{-time.Hour: "key\n", 0: "key\n", 30 * time.Second: "key\n", 31 * time.Second: ""} {
+		store.SetHooks(s3test.Hooks{Intercept: func(writer http.ResponseWriter, request *http.Request) bool {
+			writer.Header().Set("Date", modifiedTime.Add(age).Format(http.TimeFormat))
+			return request.URL.Query().Has(blockapi.VersionParameter)
+		}})
+		for _, format := range manifestFormats {
+			f.expectOutput("ls s3://data -o old --format "+format, "")
+			store.Put("data", "key", []byte("intermediate"))
+			store.Put("data", "key", []byte("original"))
+			f.expectOutput("ls s3://data -o new", "")
+			for _, arguments := range []string{"old s3://data", "old new", "old new --times"} {
+				f.expectOutput("diff --changed - "+arguments, expected)
+			}
+			f.expectOutput("diff old new --changed - --times=false", "")
+			f.expectOutput("diff old new", "")
+		}
+	}
+}
+
+func TestTwoManifestsNameKeysAsTheirLocationDoes(t *testing.T) {
+	for _, format := range manifestFormats {
+		for prefix, expected := range map[string]string{"2027/": "b.new\n", "2027/b": "b.new\n", "2027": "2027/b.new\n"} {
+			f := newDiffFixture(t)
+			f.expectOutput("ls s3://data -o whole --format "+format, "")
+			f.expectOutput("ls s3://data/"+prefix+" -o old --format "+format, "")
+			_, err := f.client.PutObject(t.Context(), "data", "2027/b.new", nil)
+			f.requireSuccess(err)
+			f.expectOutput("ls s3://data/"+prefix+" -o new --format "+format, "")
+			_, piped, _ := runCommand("ls s3://data/" + prefix)
+			f.writeFile("piped", piped)
+			for _, arguments := range []string{"old s3://data/" + prefix, "old new", "whole new", "old piped", "whole piped --prefix " + prefix} {
+				f.expectOutput("diff --added - "+arguments, expected)
+			}
+			_, piped, _ = runCommand("ls s3://data")
+			f.writeFile("piped", piped)
+			if prefix != "2027" {
+				f.expectFailure("diff --added - old piped", "pass --prefix")
+			}
+			f.expectFailure("diff old s3://data --prefix "+prefix, "--prefix is for two manifests")
+		}
+	}
+}
+
+func TestScopeRecordOfAnEarlierReleaseStillAdmitsDeletions(t *testing.T) {
 	f := newDiffFixture(t)
 	f.expectOutput("ls s3://data -o old", "")
-	for _, content := range []string{"intermediate", "2026/a"} {
-		_, err := f.client.PutObject(t.Context(), "data", "2026/a", []byte(content))
-		f.requireSuccess(err)
+	f.requireSuccess(f.client.DeleteObject(t.Context(), "data", "2026/a"))
+	f.expectOutput("ls s3://data -o new", "")
+	for _, path := range []string{".old.scope", ".new.scope"} {
+		members, _, hasNewMembers := strings.Cut(f.readFile(path), `,"started_at"`)
+		if !hasNewMembers {
+			t.Fatalf("%s lacks started_at", path)
+		}
+		f.writeFile(path, members+"}\n")
 	}
-	var violation error
-	if status, stdout, _ := runCommand("diff --times old s3://data"); status == 0 && stdout == "" {
-		violation = errors.New("diff reports no change of a key that was written twice within the second of its first write")
-	}
-	knownbug.ReportOutcome(t, "W4", violation)
+	f.expectOutput("diff old new --deleted - --changed -", "2026/a\n")
 }
 
 func TestDiffReadsTimesAsOtherToolsSaveThem(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"slices"
 
@@ -71,17 +70,11 @@ func (o *diffOutput) openListFile(change inventory.Change, flagValue string, inp
 		return fmt.Errorf("--%s %s would replace a manifest that is being compared", change, flagValue)
 	}
 	if _, isOpen := o.files[path]; !isOpen {
-		partial, err := inventory.OpenPartialFile(path)
+		partial, err := inventory.RestartPartialFile(path)
 		if err != nil {
 			return err
 		}
 		o.files[path] = listFile{partial, bufio.NewWriter(partial)}
-		if err := partial.Truncate(0); err != nil {
-			return err
-		}
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
 	}
 	o.lists[change] = o.files[path].buffer
 	return nil

@@ -117,9 +117,10 @@ func TestDiffReportsDeletionsInsideTheRecordedScope(t *testing.T) {
 			f.expectOutput(list+" s3://data/2027/ --include *.bam -o new-filtered", "")
 			f.runRedirected(list+" s3://data", "redirected")
 			f.requireSuccess(os.Symlink("new", "link"))
-			for _, arguments := range []string{"old new", "old redirected", "old link", "old s3://data", "old-filtered new-filtered"} {
+			for _, arguments := range []string{"old new", "old redirected", "old link", "old s3://data", "old-filtered new-filtered --prefix="} {
 				f.expectOutput("diff "+arguments, "deleted\t2027/b.bam\n")
 			}
+			f.expectOutput("diff old-filtered new-filtered", "deleted\tb.bam\n")
 			f.requireSuccess(os.Rename("new", "old")) // Any scope file of "old" is now stale.
 			f.expectOutput("diff old s3://data", "")
 		})

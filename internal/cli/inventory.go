@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -52,16 +51,32 @@ func (f *sourceFlags) openSource(ctx context.Context, argument string) (*invento
 	if err != nil {
 		return nil, err
 	}
+	endpoints, err := f.openEndpoints(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return f.newSource(endpoints, location), nil
+}
+
+func (f *sourceFlags) newSource(endpoints *s3client.EndpointGroup, location inventory.Location) *inventory.Source {
+	return &inventory.Source{Location: location, Endpoints: endpoints, Concurrency: f.concurrency, Gzip: f.useGzip}
+}
+
+// openEndpoints finds a local cluster as the admin commands do, but only if nothing else names a store. The caller closes the group.
+func (f *sourceFlags) openEndpoints(ctx context.Context) (*s3client.EndpointGroup, error) {
 	if f.timeout <= 0 {
 		return nil, fmt.Errorf("--request-timeout %s must be positive", f.timeout)
 	}
 	clients, _, err := f.connection.connect(ctx)
+	if path := (&adminFlags{s3ConnectionFlags: f.connection}).findClusterFile(); path != "" && errors.Is(err, errNoEndpoint) {
+		clients, err = newRootClients(path)
+	}
 	if err != nil {
 		return nil, err
 	}
 	endpoints := s3client.NewEndpointGroup(clients)
 	endpoints.AttemptTimeout = f.timeout
-	return &inventory.Source{Location: location, Endpoints: endpoints, Concurrency: f.concurrency, Gzip: f.useGzip}, nil
+	return endpoints, nil
 }
 
 // newSourceCommand returns a command whose argument is an s3:// location.
@@ -131,7 +146,7 @@ A small bucket, or a store without split points, gives fewer ranges than --count
 }
 
 func newLsCommand() *cobra.Command {
-	var formatName, path string
+	var formatName, path, scopePath string
 	var store sourceFlags
 	var filter inventory.Filter
 	var resume bool
@@ -141,7 +156,8 @@ is complete, and --resume continues an interrupted run. In a pipe, only the exit
 complete manifest from a partial one.
 
 "diff" needs a manifest's scope record to report deletions. Parquet has it in its footer. For a
-file NAME in another format, it is written to .NAME.scope in the same directory.`,
+file NAME in another format, it is written to .NAME.scope in the same directory. The record also
+says whether the pass is exact, and then has the keys that changed during it.`,
 		func(command *cobra.Command, source *inventory.Source) error {
 			format, err := inventory.ParseFormat(formatName)
 			if err := errors.Join(err, filter.Validate()); err != nil {
@@ -156,7 +172,14 @@ file NAME in another format, it is written to .NAME.scope in the same directory.
 			if strings.EqualFold(filepath.Ext(path), ".parquet") && !command.Flags().Changed("format") {
 				format = inventory.Parquet
 			}
-			source.Filter = filter
+			source.Filter, source.TracksChanges = filter, scopePath != ""
+			var scopeFile inventory.PartialFile
+			if scopePath != "" {
+				if scopeFile, err = openScopeFile(scopePath, path); err != nil {
+					return err
+				}
+				defer func() { _ = scopeFile.Discard() }()
+			}
 			start, clearBar := time.Now(), func() {}
 			if path != "" || !isTerminal(command.OutOrStdout()) {
 				clearBar = showProgress(command.ErrOrStderr(), source)
@@ -167,51 +190,46 @@ file NAME in another format, it is written to .NAME.scope in the same directory.
 			} else {
 				position, err = inventory.WriteFile(command.Context(), source, format, path, resume)
 			}
-			clearBar()
-			if err == nil && path != "" {
-				fmt.Fprintf(command.ErrOrStderr(), "wrote %s objects to %s in %.1f s; it reflects all writes before %s\n",
-					humanize.Comma(int64(position.ObjectCount)), path, time.Since(start).Seconds(), position.StartedAt.Format(time.RFC3339))
+			if clearBar(); err != nil {
+				return err
 			}
-			return err
+			defer source.GetPassEnd().Close()
+			if path != "" {
+				fmt.Fprintf(command.ErrOrStderr(), "wrote %s objects to %s in %.1f s; it reflects all writes before %s\n%s\n",
+					humanize.Comma(int64(position.ObjectCount)), path, time.Since(start).Seconds(), position.StartedAt.Format(time.RFC3339), formatPassEnd(source.GetPassEnd()))
+			}
+			if scopePath == "" {
+				return nil
+			}
+			if err := source.WriteScope(scopeFile, position); err != nil {
+				return err
+			}
+			return scopeFile.Publish()
 		})
 	command.Flags().StringVar(&formatName, "format", string(inventory.Text), "text (tab-separated), csv, jsonl or parquet, which is the default for an --output that ends in .parquet")
 	command.Flags().StringVarP(&path, "output", "o", "", "file to write (default standard output)")
+	command.Flags().StringVar(&scopePath, "scope", "", "also write the scope record, with the keys that changed during the pass, to this `file`")
 	command.Flags().BoolVar(&resume, "resume", false, "continue an interrupted run with the same --output, if there was one")
 	registerFilterFlags(command.Flags(), &filter)
 	store.registerScanFlags(command.Flags())
 	return command
 }
 
-func newDuCommand() *cobra.Command {
-	var store sourceFlags
-	var depth int
-	var useJSON, exactBytes bool
-	command := newSourceCommand(&store, "du", "Print object counts and bytes by prefix",
-		`Each line holds the objects and bytes under a directory, at any depth. The last line is the total.`,
-		func(command *cobra.Command, source *inventory.Source) error {
-			clearBar := showProgress(command.ErrOrStderr(), source)
-			defer clearBar()
-			output := command.OutOrStdout()
-			return inventory.SumUsage(command.Context(), source, depth, func(usage inventory.Usage) error {
-				if isTerminal(output) {
-					clearBar()
-				}
-				if useJSON {
-					_, err := fmt.Fprintf(output, `{"prefix":%s,"objects":%d,"bytes":%d}`+"\n", inventory.AppendJSON(nil, []byte(usage.Prefix)), usage.ObjectCount, usage.ByteCount)
-					return err
-				}
-				size := humanize.IBytes(uint64(usage.ByteCount))
-				if exactBytes {
-					size = strconv.FormatInt(usage.ByteCount, 10)
-				}
-				location := inventory.Location{Bucket: source.Bucket, Prefix: usage.Prefix}
-				_, err := fmt.Fprintf(output, "%12d  %14s  %s\n", usage.ObjectCount, size, inventory.AppendText(nil, []byte(location.String())))
-				return err
-			})
-		})
-	command.Flags().IntVar(&depth, "depth", 1, "directory levels below the prefix to print; 0 prints the total only")
-	command.Flags().BoolVar(&exactBytes, "bytes", false, "print sizes in bytes")
-	command.Flags().BoolVar(&useJSON, "json", false, "print JSON Lines with prefix, objects and bytes")
-	store.registerScanFlags(command.Flags())
-	return command
+// openScopeFile removes the record of an earlier run, which could match the output of a failed one.
+func openScopeFile(path, manifestPath string) (inventory.PartialFile, error) {
+	resolvedPath, err := inventory.ResolveOutputPath(path)
+	if err != nil {
+		return inventory.PartialFile{}, err
+	}
+	if resolvedManifestPath, _ := inventory.ResolveOutputPath(manifestPath); resolvedManifestPath == resolvedPath {
+		return inventory.PartialFile{}, fmt.Errorf("--scope and --output both name %s", path)
+	}
+	return inventory.RestartPartialFile(resolvedPath)
+}
+
+func formatPassEnd(end *inventory.PassEnd) string {
+	if !end.IsExact {
+		return "the pass is not exact: " + end.Reason
+	}
+	return fmt.Sprintf("the pass is exact, and its scope record has the %s keys that changed during it", humanize.Comma(int64(end.ChangeCount)))
 }

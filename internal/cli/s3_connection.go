@@ -22,6 +22,8 @@ import (
 	"shardwalk/internal/testkit/devcluster"
 )
 
+var errNoEndpoint = errors.New("no endpoint: pass --endpoints or --dev-dir, or set AWS_ENDPOINT_URL")
+
 // s3ConnectionFlags select the endpoints and credentials of a command that is an S3 client.
 type s3ConnectionFlags struct {
 	devDirectory string
@@ -80,7 +82,7 @@ func (f *s3ConnectionFlags) loadAWSConfig(ctx context.Context) (result s3client.
 		patterns = []string{findConfiguredEndpoint(ctx, loaded)}
 	}
 	if patterns[0] == "" {
-		return result, nil, errors.New("no endpoint: pass --endpoints or --dev-dir, or set AWS_ENDPOINT_URL")
+		return result, nil, errNoEndpoint
 	}
 	if endpoints, err = expandURLs(patterns); err != nil {
 		return result, nil, err

@@ -43,6 +43,7 @@ const (
 	OperationRanges   Operation = "ranges"
 	OperationBlock    Operation = "block"
 	OperationChanges  Operation = "changes"
+	OperationWatch    Operation = "watch"
 	OperationSum      Operation = "sum"
 )
 

@@ -34,12 +34,14 @@ var ErrUnsupported = errors.New("the store does not serve the block API")
 // Client calls the block API with one access key. It is safe for concurrent use.
 type Client struct {
 	endpoints *s3client.EndpointGroup
-	// The latencies of the three kinds of calls differ too much for one hedge delay.
-	controlPolicy, blockPolicy, changesPolicy hedge.Policy
-	receivedBytes                             atomic.Int64
+	// The latencies of these kinds of calls differ too much for one hedge delay.
+	controlPolicy, blockPolicy, changesPolicy, watchPolicy hedge.Policy
+	receivedBytes                                          atomic.Int64
 	// lastEndpoint answered the last report or barrier. A node that is asked often keeps its own
 	// report recent, and merges the barriers of its clients. It is nil before the first reply.
 	lastEndpoint atomic.Pointer[int]
+	// firstDate is the Date header of the first successful response, of any store.
+	firstDate atomic.Pointer[string]
 
 	mutex sync.Mutex // guards the fields below
 	// endpointOfNode has the endpoint through which each node last replied. It affects only speed.
@@ -53,12 +55,22 @@ func New(endpoints *s3client.EndpointGroup) *Client {
 	return &Client{
 		endpoints: endpoints, endpointOfNode: map[uint16]int{}, unidentified: rand.Perm(len(endpoints.Clients)),
 		controlPolicy: hedge.Policy{MinDelay: minHedgeDelay}, changesPolicy: hedge.Policy{MinDelay: minHedgeDelay},
-		blockPolicy: hedge.Policy{MinDelay: minBlockHedgeDelay},
+		blockPolicy: hedge.Policy{MinDelay: minBlockHedgeDelay}, watchPolicy: hedge.Policy{MinDelay: watchInterval},
 	}
 }
 
 // GetReceivedBytes returns the size of the bodies of all replies so far.
 func (c *Client) GetReceivedBytes() int64 { return c.receivedBytes.Load() }
+
+// GetFirstResponseTime returns the store's clock at its first successful response, in whole seconds.
+func (c *Client) GetFirstResponseTime() (responseTime time.Time, isKnown bool) {
+	date := c.firstDate.Load()
+	if date == nil {
+		return time.Time{}, false
+	}
+	responseTime, err := http.ParseTime(*date)
+	return responseTime, err == nil
+}
 
 // GetBlockHedgeDelay returns how long a fetch of a block waits for one endpoint. It grows with their latency.
 func (c *Client) GetBlockHedgeDelay() time.Duration { return c.blockPolicy.GetDelay() }
@@ -150,6 +162,9 @@ func (c *Client) fetchFrame(ctx context.Context, endpoint *s3client.Client, requ
 		return nil, err
 	}
 	defer response.Body.Close()
+	if c.firstDate.Load() == nil {
+		c.firstDate.CompareAndSwap(nil, new(response.Header.Get("Date")))
+	}
 	if contentType := response.Header.Get("Content-Type"); contentType != blockapi.ContentType {
 		return nil, fmt.Errorf("%w: %w: its Content-Type is %.80q", ErrUnsupported, s3client.ErrMalformedResponse, contentType)
 	}

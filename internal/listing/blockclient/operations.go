@@ -1,11 +1,13 @@
 package blockclient
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
 
 	"shardwalk/internal/listing/blockapi"
+	"shardwalk/internal/listing/page"
 	"shardwalk/internal/listing/token"
 )
 
@@ -124,15 +126,30 @@ func (c *Client) FetchChanges(ctx context.Context, scope Scope, request *blockap
 		return nil, newMalformedReply("%d queries have %d results", len(request.Queries), len(reply.Results))
 	}
 	for index, result := range reply.Results {
-		query := &request.Queries[index]
-		for rank, change := range result.Changes {
-			if change.Name < query.Start || change.Name >= query.End || rank > 0 && change.Name <= result.Changes[rank-1].Name {
-				return nil, newMalformedReply("the changed name %q is out of order or outside [%q, %q)", change.Name, query.Start, query.End)
-			}
-		}
-		if !slices.IsSorted(result.Unstable) {
-			return nil, newMalformedReply("the unstable names are not ascending")
+		if err := checkChanges(request.Queries[index].Start, request.Queries[index].End, result.Changes, result.Unstable); err != nil {
+			return nil, err
 		}
 	}
 	return reply.Results, nil
+}
+
+// FetchWatch returns the changes under the scope's prefix, as of a time after the call began.
+func (c *Client) FetchWatch(ctx context.Context, scope Scope, request *blockapi.WatchRequest) (*blockapi.WatchReply, error) {
+	reply, end := new(blockapi.WatchReply), page.GetPrefixEnd(scope.Prefix)
+	if _, err := c.send(ctx, &call{Scope: scope, operation: blockapi.OperationWatch, request: request, policy: &c.watchPolicy}, reply); err != nil {
+		return nil, err
+	}
+	return reply, cmp.Or(checkChanges(scope.Prefix, end, reply.Changes, reply.Cursor.Unstable), checkChanges(scope.Prefix, end, reply.Removed, nil))
+}
+
+func checkChanges(start, end string, changes []blockapi.Change, unstable []string) error {
+	for rank, change := range changes {
+		if change.Name < start || change.Name >= end || rank > 0 && change.Name <= changes[rank-1].Name {
+			return newMalformedReply("the changed name %q is out of order or outside [%q, %q)", change.Name, start, end)
+		}
+	}
+	if !slices.IsSorted(unstable) {
+		return newMalformedReply("the unstable names are not ascending")
+	}
+	return nil
 }

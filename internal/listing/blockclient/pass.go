@@ -42,10 +42,7 @@ func (p *Pass) GetSummedEnd() string { return p.summedEnd }
 // OpenPass begins a pass. It fails with ErrUnsupported on a store without the block API.
 func (c *Client) OpenPass(ctx context.Context, bucketName, prefix string) (*Pass, error) {
 	pass := &Pass{client: c, scope: Scope{bucketName, prefix}}
-	err := c.endpoints.Repeat(ctx, func(ctx context.Context) (err error) {
-		pass.grant, err = c.TakeEpoch(ctx, pass.scope)
-		return err
-	})
+	err := pass.takeEpoch(ctx)
 	// Other stores list the bucket, or refuse the unknown parameter in one of several ways.
 	if status := s3client.GetStatusCode(err); status == http.StatusBadRequest || status == http.StatusMethodNotAllowed {
 		return nil, fmt.Errorf("%w: %w", ErrUnsupported, err)
@@ -53,6 +50,16 @@ func (c *Client) OpenPass(ctx context.Context, bucketName, prefix string) (*Pass
 		return nil, err
 	}
 	return pass, nil
+}
+
+func (p *Pass) takeEpoch(ctx context.Context) error {
+	return p.client.endpoints.Repeat(ctx, func(ctx context.Context) error {
+		grant, err := p.client.TakeEpoch(ctx, p.scope)
+		if err == nil {
+			p.grant = grant
+		}
+		return err
+	})
 }
 
 // Scan calls convert, in parallel, for consecutive blocks that cover exactly the keys of pass after the

@@ -9,6 +9,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/listing/block"
 	"shardwalk/internal/listing/blockapi"
 	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/revalidation"
@@ -61,12 +62,17 @@ func (s *Server) encodeResult(query *changefeed.Query, result *changefeed.Result
 	if !result.IsCovered || max(len(result.Changes), len(result.Unstable)) > blockapi.MaxArraySize {
 		return encoded, nil
 	}
-	encoded.Unstable, encoded.Changes = result.Unstable, make([]blockapi.Change, len(result.Changes))
-	for index := range result.Changes {
-		encoded.Changes[index] = blockapi.EncodeChange(&result.Changes[index])
-	}
+	encoded.Unstable, encoded.Changes = result.Unstable, encodeChanges(result.Changes)
 	encoded.Proof, err = s.sealPositions(query.Bucket, query.Start, query.End, result.Positions)
 	return encoded, err
+}
+
+func encodeChanges(changes []block.Change) []blockapi.Change {
+	encoded := make([]blockapi.Change, len(changes))
+	for index := range changes {
+		encoded[index] = blockapi.EncodeChange(&changes[index])
+	}
+	return encoded
 }
 
 // sealPositions returns the proof of a range: its feed positions, and a MAC that also covers the bucket and the range.

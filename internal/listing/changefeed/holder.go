@@ -58,6 +58,8 @@ type Holder struct {
 	isSweeping bool
 	// quorumTime is the start of the last round that found a quorum in every set.
 	quorumTime, sweepTime time.Time
+	// watchTime is when this feed last served a watch, and standbyWatchTime when one whose standby it is did.
+	watchTime, standbyWatchTime time.Time
 }
 
 // newHolder returns the holder of self's group in placement. Background work ends with lifetime.
@@ -71,7 +73,7 @@ func newHolder(lifetime context.Context, client *quorum.Client, self layout.Node
 	holder.polls = coalesce.NewBatcher(pollOverlap, math.MaxInt, holder.runRound)
 	holder.standby = &positionSource{
 		lifetime: lifetime, request: positionRequest{GroupID: holder.group.ID, IsFromHolder: true}, timeout: standbyWait,
-		policy: &hedge.Policy{Transport: client.Transport, MinDelay: pollTimeout / 2},
+		policy: &hedge.Policy{Transport: client.Transport, MinDelay: pollTimeout / 2}, isWatched: holder.servesWatches,
 		selectNodes: func() []layout.NodeIndex {
 			return slices.DeleteFunc(selectHolders(client.Layout, client.Transport, holder.group), func(node layout.NodeIndex) bool { return node == self })
 		},
@@ -82,6 +84,7 @@ func newHolder(lifetime context.Context, client *quorum.Client, self layout.Node
 func (h *Holder) resetLocked() {
 	setSize := h.client.Layout.SetSize()
 	h.log, h.sets, h.quorumTime = newChangeLog(h.client.Layout.Quorum()), map[layout.SetIndex]*setFeed{}, time.Time{}
+	h.log.parity = h.client.Layout.Parity()
 	for _, set := range h.group.Sets {
 		h.sets[set] = &setFeed{disks: make([]diskFeed, setSize)}
 	}
@@ -97,6 +100,9 @@ func (h *Holder) servePosition(request *positionRequest) (*Position, error) {
 		h.standby.startRefresh()
 	}
 	h.mutex.Lock()
+	if request.IsWatched {
+		h.standbyWatchTime = time.Now()
+	}
 	isRecent := time.Since(h.quorumTime) < maxReuseAge
 	h.mutex.Unlock()
 	if !isRecent {
@@ -110,8 +116,7 @@ func (h *Holder) servePosition(request *positionRequest) (*Position, error) {
 	position := h.getPositionLocked()
 	h.mutex.Unlock()
 	if !request.IsFromHolder {
-		standby := h.standby.waitForPosition()
-		position.StandbyNode, position.StandbyFeedID, position.StandbyClock = standby.Node, standby.FeedID, standby.Clock
+		position = position.withStandby(h.standby.waitForPosition())
 	}
 	return &position, nil
 }
@@ -123,41 +128,60 @@ func (h *Holder) serveChanges(request *changesRequest, respond func(*changesRepl
 		respond(nil, fmt.Errorf("%w: a holder needs one position for each query", rpc.ErrBadRequest))
 		return
 	}
+	opensWatch := slices.ContainsFunc(request.Queries, func(query Query) bool { return query.opensWatch() })
+	walkClock, renewal := h.adoptPositions(request.Queries)
 	h.standby.startRefresh()
-	walkClock := h.adoptPositions(request.Queries)
 	if walkClock == 0 {
 		// No round can cover any of the positions, so their caller does not wait for one.
 		respond(&changesReply{Results: make([]Result, len(request.Queries))}, nil)
 		return
 	}
-	h.polls.Add(roundWaiter{walkClock, func(round uint64, err error) {
+	finish := func(round uint64, err error) {
 		if err != nil {
 			respond(nil, err)
-		} else if reply, reads := h.collectChanges(request.Queries, round); len(reads) == 0 {
+		} else if reply, reads := h.collectChanges(request.Queries, round, renewal); len(reads) == 0 {
 			respond(reply, nil)
 		} else {
 			go func() { respond(reply, h.addReadResults(reads, round)) }()
 		}
-	}})
+	}
+	if !opensWatch {
+		h.polls.Add(roundWaiter{walkClock, finish})
+		return
+	}
+	// A new watch gets a standby, like a new block.
+	go func() {
+		h.standby.waitForPosition()
+		h.polls.Add(roundWaiter{walkClock, finish})
+	}()
 }
 
 // adoptPositions moves the positions of queries to this feed if it is their standby. It returns the lowest
-// WalkClock of those that a round can cover, or zero.
-func (h *Holder) adoptPositions(queries []Query) (walkClock uint64) {
+// WalkClock of those that a round can cover, or zero, and the present position.
+func (h *Holder) adoptPositions(queries []Query) (walkClock uint64, present Position) {
+	standby := h.standby.getPosition()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	followedClock, now := h.getFollowedClockLocked(0), time.Now()
 	for _, query := range queries {
 		h.policy.queryTimes[query.Bucket] = now
+		if query.IsWatch {
+			h.watchTime = now
+		}
 		since := &query.Positions[0]
-		if since.FeedID != h.log.id {
+		if query.opensWatch() {
+			walkClock = getEarlierClock(walkClock, math.MaxUint64)
+			continue
+		}
+		// A position without a standby stays, because a zero one would open a watch.
+		if since.FeedID != h.log.id && since.StandbyFeedID != 0 {
 			*since = since.swapFeeds()
 		}
 		if h.log.covers(query.getKeyRange(), since, followedClock) {
 			walkClock = getEarlierClock(walkClock, since.WalkClock)
 		}
 	}
-	return walkClock
+	return walkClock, h.getPositionLocked().withStandby(standby)
 }
 
 // getEarlierClock returns the lower of two clocks, of which zero means none.
@@ -166,15 +190,26 @@ func getEarlierClock(first, second uint64) uint64 {
 }
 
 // collectChanges returns the reply to queries as of round, which lacks the results of the returned reads.
-func (h *Holder) collectChanges(queries []Query, round uint64) (reply *changesReply, reads []*unstableRead) {
+func (h *Holder) collectChanges(queries []Query, round uint64, renewal Position) (reply *changesReply, reads []*unstableRead) {
 	reply = &changesReply{Results: make([]Result, len(queries))}
-	remainingBytes := maxReplyBytes / len(h.placement.Groups())
+	remainingBytes, standby := maxReplyBytes/len(h.placement.Groups()), h.standby.getPosition()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	followedClock := h.getFollowedClockLocked(round)
 	for index := range queries {
-		if query := &queries[index]; h.log.covers(query.getKeyRange(), &query.Positions[0], followedClock) {
-			reads = append(reads, h.collectRangeLocked(query, &reply.Results[index], &remainingBytes)...)
+		query, result := &queries[index], &reply.Results[index]
+		if query.opensWatch() {
+			query.Positions[0] = h.getPositionLocked().withStandby(standby)
+		}
+		if !h.log.covers(query.getKeyRange(), &query.Positions[0], followedClock) {
+			continue
+		}
+		*result = Result{IsCovered: true, Positions: query.Positions, BucketFence: max(h.log.fences[query.Bucket], h.log.fences[record.AllBuckets])}
+		if query.IsWatch {
+			result.Renewal = []Position{renewal}
+			reads = append(reads, h.collectWatchLocked(query, result, &remainingBytes)...)
+		} else {
+			reads = append(reads, h.collectRangeLocked(query, result, &remainingBytes)...)
 		}
 	}
 	return reply, reads
@@ -182,7 +217,6 @@ func (h *Holder) collectChanges(queries []Query, round uint64) (reply *changesRe
 
 // collectRangeLocked fills in result and subtracts its size from remainingBytes, unless the range has too many changes.
 func (h *Holder) collectRangeLocked(query *Query, result *Result, remainingBytes *int) (reads []*unstableRead) {
-	*result = Result{IsCovered: true, Positions: query.Positions, BucketFence: max(h.log.fences[query.Bucket], h.log.fences[record.AllBuckets])}
 	size, keys := 0, query.getKeyRange()
 	h.log.visitChanges(keys.Start, keys.End, query.Positions[0].Clock, func(changed *entry) bool {
 		name := changed.key.Name()

@@ -11,7 +11,7 @@ import (
 
 const (
 	// pollLimit bounds the changes that the disks of one node return together, except that each may return
-	// minDiskPollLimit. A longer backlog is skipped, and the blocks that needed it are walked again.
+	// minDiskPollLimit. Without watches, a longer backlog is skipped, and the blocks that needed it are walked again.
 	pollLimit        = 8192
 	minDiskPollLimit = 1024
 	// filteredLimitFactor raises both while a range is suspended, because its changes count toward them.
@@ -34,6 +34,8 @@ type diskFeed struct {
 	coveredClock uint64
 	// changeCount is the number of changes between the first cursor at coveredClock and cursor.
 	changeCount int
+	// backlogPageCount counts the consecutive replies that ended before the disk's log did.
+	backlogPageCount int
 	// answeredRound and failedRound are the last rounds in which a call got a voting answer, or did not.
 	answeredRound, failedRound uint64
 }
@@ -130,7 +132,7 @@ func (h *Holder) applyResultLocked(id layout.DiskID, sent *diskFeed, result *dis
 	}
 	h.policy.sampleChanges(result.Changes[min(disk.changeCount-sent.changeCount, len(result.Changes)):])
 	err := result.Failure.Err()
-	if sent.coveredClock != 0 && (errors.Is(err, diskapi.ErrCursorInvalid) || err == nil && (result.HasMore || result.Next.BootID != sent.cursor.BootID)) {
+	if sent.coveredClock != 0 && (errors.Is(err, diskapi.ErrCursorInvalid) || err == nil && (result.HasMore && !h.readsBacklogLocked(disk) || result.Next.BootID != sent.cursor.BootID)) {
 		h.stopFollowingLocked(id)
 		return false
 	}
@@ -158,7 +160,12 @@ func (h *Holder) applyResultLocked(id layout.DiskID, sent *diskFeed, result *dis
 			h.log.addReport(id, result.Changes[index].Key, &result.Changes[index].Record, result.ExcludedBound, now)
 		}
 		disk.cursor, disk.changeCount = result.Next, sent.changeCount+len(result.Changes)
+		disk.backlogPageCount++
 	}
+	if result.HasMore {
+		return false
+	}
+	disk.backlogPageCount = 0
 	disk.answeredRound = max(disk.answeredRound, round)
 	return true
 }

@@ -16,6 +16,8 @@ type positionSource struct {
 	lifetime context.Context
 	policy   *hedge.Policy
 	request  positionRequest
+	// isWatched, which may be nil, supplies positionRequest.IsWatched.
+	isWatched func() bool
 	// selectNodes returns the nodes to ask, which may be none.
 	selectNodes func() []layout.NodeIndex
 	// timeout is how long after its start a refresh is waited for.
@@ -49,14 +51,16 @@ func (s *positionSource) startRefresh() {
 
 func (s *positionSource) fetchPosition() Position {
 	if nodes := s.selectNodes(); len(nodes) > 0 {
-		if reply, err := hedge.Call(s.lifetime, s.policy, PositionMethod, nodes, &s.request); err == nil {
+		request := s.request
+		request.IsWatched = s.isWatched != nil && s.isWatched()
+		if reply, err := hedge.Call(s.lifetime, s.policy, PositionMethod, nodes, &request); err == nil {
 			return *reply
 		}
 	}
 	return Position{}
 }
 
-// waitForPosition returns the latest position, or zero if that is old. An old one would be safe, but is rarely covered.
+// waitForPosition is getPosition after the refresh in flight.
 func (s *positionSource) waitForPosition() Position {
 	s.mutex.Lock()
 	pending := s.pending
@@ -64,6 +68,11 @@ func (s *positionSource) waitForPosition() Position {
 	if pending != nil {
 		<-pending.Done()
 	}
+	return s.getPosition()
+}
+
+// getPosition returns the latest position, or zero if that is old. An old one would be safe, but is rarely covered.
+func (s *positionSource) getPosition() Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if time.Since(s.endTime) > maxPositionAge {

@@ -2,9 +2,15 @@ package inventory
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"time"
 )
+
+// clockTolerance is how far a node's clock may be behind the one that dated the start of a pass.
+const clockTolerance = 30 * time.Second
 
 // Change is how a key differs between two listings.
 type Change string
@@ -27,6 +33,9 @@ type Listing interface {
 	getKeySpelling() keySpelling
 	// GetScopeError reports, after VisitEntries, a scope record that is invalid or describes other keys.
 	GetScopeError() error
+	// GetPassEnd is available after VisitEntries, and mayHaveChanges, which is true if it has any, from the first visit on.
+	GetPassEnd() *PassEnd
+	mayHaveChanges() bool
 }
 
 // GetPrefix implements EntryStream.
@@ -37,6 +46,8 @@ func (s *Source) getScope() *scopeRecord {
 }
 
 func (s *Source) getUnverifiedScope() *scopeRecord { return s.getScope() }
+
+func (s *Source) mayHaveChanges() bool { return s.isWatched }
 
 func (s *Source) getKeySpelling() keySpelling { return exactSpelling }
 
@@ -60,7 +71,7 @@ func (s *Source) VisitEntries(ctx context.Context, visit func(*Entry) error) err
 type DiffOptions struct {
 	// ComparesTimes makes another modification time a change.
 	ComparesTimes bool
-	// ReportsRewrites does the same for known times, if both listings are provably of one location.
+	// ReportsRewrites also reports a key that may have been written again, if both listings are provably of one location.
 	ReportsRewrites bool
 	// OmitsDeletions reports no deleted keys, so the newer listing may have any scope.
 	OmitsDeletions bool
@@ -68,6 +79,8 @@ type DiffOptions struct {
 	AssumesComplete bool
 	// AllowsOtherLocation reports deletions even if the locations suggest a wrong argument.
 	AllowsOtherLocation bool
+	// UsesRecordedPrefix makes the names of two manifests, which have no Prefix, relative to that of their scope records.
+	UsesRecordedPrefix bool
 }
 
 // hasChanged ignores an unknown size, because the ETag alone identifies the content. It compares
@@ -90,35 +103,93 @@ func hasChanged(older, newer *Entry, comparesTimes bool) (bool, error) {
 	return comparesTimes && older.ModifiedMillis/1000 != newer.ModifiedMillis/1000, nil
 }
 
-// Diff compares two listings and reports each difference, in key order. Keys are compared and
-// reported by their names: the part after the last slash of their listing's prefix.
+// comparison is the state of one Diff.
+type comparison struct {
+	scopeChecker
+	differences differenceSpool
+	common      commonSpool
+
+	// rewriteRule is nil until both scopes are available.
+	rewriteRule *rewriteRule
+	// row is the name that is being reported. Its reported form omits directory.
+	row        pairRow
+	directory  []byte
+	outsideErr error
+}
+
+// rewriteRule says which keys may have had other content between two listings, although both have the same.
+type rewriteRule struct {
+	isEnabled bool
+	// An object from sinceMillis on may have been written again after the older pass, within the second of its time.
+	sinceMillis int64
+}
+
+// newRewriteRule uses a record even if it turns out to be stale, which can only add keys to the report.
+func (c *comparison) newRewriteRule() *rewriteRule {
+	older, newer := c.older.getUnverifiedScope(), c.newer.getUnverifiedScope()
+	rule := &rewriteRule{sinceMillis: math.MaxInt64}
+	rule.isEnabled = c.options.ReportsRewrites && older != nil && newer != nil && older.Bucket == newer.Bucket &&
+		older.isProvenEqual(newer.bucketOrigin) && c.older.GetPrefix() == c.newer.GetPrefix()
+	if rule.isEnabled && !older.StartedAt.IsZero() {
+		rule.sinceMillis = older.StartedAt.Add(-clockTolerance).UnixMilli()
+	}
+	return rule
+}
+
+// hasChangedTime reports whether the times of a key with the same content make it a change. Each may be unknownValue.
+func (c *comparison) hasChangedTime(olderMillis, newerMillis int64) bool {
+	if c.rewriteRule == nil {
+		c.rewriteRule = c.newRewriteRule()
+	}
+	isOtherSecond := olderMillis != unknownValue && newerMillis != unknownValue && olderMillis/1000 != newerMillis/1000
+	return c.options.ComparesTimes && isOtherSecond || c.rewriteRule.isEnabled && (isOtherSecond || max(olderMillis, newerMillis) >= c.rewriteRule.sinceMillis)
+}
+
+// addPair takes the rows of one name.
+func (c *comparison) addPair(name []byte, older, newer *Entry) error {
+	c.hasNewerKeys = c.hasNewerKeys || newer != nil
+	c.noteAmbiguousKey(older, newer)
+	if older == nil || newer == nil {
+		return c.differences.addPair(name, older, newer)
+	}
+	if c.commonKeyCount++; isSameObject(older, newer) {
+		c.commonObjectCount++
+	}
+	switch isChanged, err := hasChanged(older, newer, c.options.ComparesTimes); {
+	case err != nil:
+		return err
+	case isChanged || c.hasChangedTime(older.ModifiedMillis, newer.ModifiedMillis):
+		return c.differences.addPair(name, older, newer)
+	case c.older.mayHaveChanges() || c.newer.mayHaveChanges():
+		c.common.addEntry(name, older)
+	}
+	return nil
+}
+
+// Diff compares two listings, each as of the end of its pass if that is exact, and reports each difference, in key order.
+// Keys are compared and reported by their names: the part after the last slash of their listing's prefix.
 //
-// The reports are valid only if Diff returns nil, because a manifest is known to be sorted and
-// complete only at its end. The caller must not act on them, or pass them on, before then.
+// The reports are valid only if Diff returns nil, because some checks of the listings' scopes need all of them.
+// The caller must not act on them, or pass them on, before then.
 func Diff(ctx context.Context, older, newer Listing, options DiffOptions, report func(change Change, name []byte) error) error {
-	checker := scopeChecker{older: older, newer: newer, options: options}
-	err := Join(ctx, older, newer, func(name []byte, olderEntry, newerEntry *Entry) error {
-		checker.hasNewerKeys = checker.hasNewerKeys || newerEntry != nil
-		checker.noteAmbiguousKey(olderEntry, newerEntry)
-		switch {
-		case olderEntry == nil:
-			return report(Added, name)
-		case newerEntry != nil:
-			if checker.commonKeyCount++; isSameObject(olderEntry, newerEntry) {
-				checker.commonObjectCount++
-			}
-			comparesTimes := options.ComparesTimes || options.ReportsRewrites && checker.isRewritten(olderEntry, newerEntry)
-			if isChanged, err := hasChanged(olderEntry, newerEntry, comparesTimes); !isChanged {
-				return err
-			}
-			return report(Changed, name)
-		case !options.OmitsDeletions && checker.admitDeletion(name):
-			return report(Deleted, name)
+	c := &comparison{scopeChecker: scopeChecker{older: older, newer: newer, options: options}}
+	defer c.differences.file.Close()
+	defer c.common.file.Close()
+	for _, listing := range [2]Listing{older, newer} {
+		if source, isSource := listing.(*Source); isSource {
+			source.TracksChanges = true
 		}
-		return nil
-	})
-	if err != nil {
+	}
+	if err := Join(ctx, older, newer, c.addPair); err != nil {
 		return err
 	}
-	return checker.checkResult()
+	defer older.GetPassEnd().Close()
+	defer newer.GetPassEnd().Close()
+	if options.UsesRecordedPrefix {
+		c.directory = []byte(GetRecordedDirectory(older, newer))
+	}
+	if err := c.reportChanges(report); err != nil {
+		return err
+	}
+	return cmp.Or(c.checkResult(), c.outsideErr)
 }

@@ -42,10 +42,11 @@ func (f *Filter) selectsEntry(entry *Entry) bool {
 	return entry.Size >= f.MinSize && (f.MaxSize == nil || entry.Size <= *f.MaxSize) &&
 		(f.ModifiedSince.IsZero() || !time.UnixMilli(entry.ModifiedMillis).Before(f.ModifiedSince)) &&
 		(f.ModifiedBefore.IsZero() || time.UnixMilli(entry.ModifiedMillis).Before(f.ModifiedBefore)) &&
-		f.selectsKey(entry.Key)
+		f.SelectsKey(entry.Key)
 }
 
-func (f *Filter) selectsKey(key []byte) bool {
+// SelectsKey applies only the patterns.
+func (f *Filter) SelectsKey(key []byte) bool {
 	return (len(f.Include) == 0 || f.matchesAnyPattern(f.Include, string(key))) && (len(f.Exclude) == 0 || !f.matchesAnyPattern(f.Exclude, string(key)))
 }
 

@@ -43,8 +43,8 @@ func (s *Source) getEndpointOrigin() (origin bucketOrigin) {
 
 // setOrigin runs before a scan delivers its first key.
 func (s *Source) setOrigin(origin bucketOrigin) error {
-	if s.resumedOrigin != nil && !s.resumedOrigin.isProvenEqual(origin) {
-		return fmt.Errorf("%w: it names %s, and this is %s; start again without --resume", errOtherOrigin, s.resumedOrigin.formatDescription(), origin.formatDescription())
+	if s.resumed != nil && !s.resumed.isProvenEqual(origin) {
+		return fmt.Errorf("%w: it names %s, and this is %s; start again without --resume", errOtherOrigin, s.resumed.formatDescription(), origin.formatDescription())
 	}
 	s.origin = origin
 	return nil

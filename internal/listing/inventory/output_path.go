@@ -72,6 +72,21 @@ func OpenPartialFile(path string) (PartialFile, error) {
 	return PartialFile{file, path}, nil
 }
 
+// RestartPartialFile is OpenPartialFile for an empty file. It removes path, so that no earlier result survives a failure.
+func RestartPartialFile(path string) (PartialFile, error) {
+	file, err := OpenPartialFile(path)
+	if err != nil {
+		return PartialFile{}, err
+	}
+	if err = file.Truncate(0); err == nil {
+		err = os.Remove(file.finalPath)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return PartialFile{}, errors.Join(err, file.Discard())
+	}
+	return file, nil
+}
+
 // lockPartialFile fails if the previous holder of the lock has published or removed file since it was opened.
 func lockPartialFile(file *os.File) error {
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {

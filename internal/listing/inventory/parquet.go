@@ -74,7 +74,8 @@ func newParquetWriter(output io.Writer) *parquet.GenericWriter[parquetRow] {
 
 // writeParquet writes the source's manifest and returns the summary of its keys.
 func writeParquet(ctx context.Context, source *Source, output io.Writer) (keys keySummary, err error) {
-	file := newParquetWriter(output)
+	target := &redirectableWriter{output}
+	file := newParquetWriter(target)
 	// The encoders take turns, so the first always has the oldest row group.
 	encoders := make([]*rowGroupEncoder, min(runtime.GOMAXPROCS(0), maxConcurrentRowGroups))
 	for index := range encoders {
@@ -118,6 +119,5 @@ func writeParquet(ctx context.Context, source *Source, output io.Writer) (keys k
 	if err != nil {
 		return keys, err
 	}
-	file.SetKeyValueMetadata(scopeMetadataKey, string(record))
-	return keys, file.Close()
+	return keys, closeParquet(file, target, record, source.end)
 }

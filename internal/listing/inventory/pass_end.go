@@ -1,9 +1,19 @@
 package inventory
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"iter"
 	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"shardwalk/internal/system/spool"
 )
+
+// spoolReadBytes is the buffer of each reader of a spool.
+const spoolReadBytes = 16 << 10
 
 // KeyState is the state of a changed key at the final instant of a pass.
 type KeyState byte
@@ -24,6 +34,40 @@ type KeyChange struct {
 	IsUndecided bool
 }
 
+func (c *KeyChange) appendRecord(buffer []byte) []byte {
+	buffer = msgp.AppendBytes(msgp.AppendBytes(buffer, c.Key), c.ETag)
+	buffer = msgp.AppendInt64(msgp.AppendInt64(buffer, c.Size), c.ModifiedMillis)
+	return msgp.AppendBool(msgp.AppendByte(buffer, byte(c.State)), c.IsUndecided)
+}
+
+// changeReader reads the results of appendRecord.
+type changeReader struct {
+	input  *msgp.Reader
+	change KeyChange
+}
+
+func newChangeReader(input io.Reader) *changeReader {
+	return &changeReader{input: msgp.NewReaderSize(input, spoolReadBytes)}
+}
+
+// readChange returns nil at the end. The change is valid until the next call.
+func (r *changeReader) readChange() (*KeyChange, error) {
+	if _, err := r.input.NextType(); errors.Is(err, io.EOF) {
+		return nil, nil
+	}
+	var errs [6]error
+	var state byte
+	change := &r.change
+	change.Key, errs[0] = r.input.ReadBytes(change.Key)
+	change.ETag, errs[1] = r.input.ReadBytes(change.ETag)
+	change.Size, errs[2] = r.input.ReadInt64()
+	change.ModifiedMillis, errs[3] = r.input.ReadInt64()
+	state, errs[4] = r.input.ReadByte()
+	change.IsUndecided, errs[5] = r.input.ReadBool()
+	change.State = KeyState(state)
+	return change, errors.Join(errs[:]...)
+}
+
 // PassEnd says how a finished scan relates to one instant.
 type PassEnd struct {
 	// IsExact means that the scan's entries, with Changes applied, are the objects at one instant, except for undecided keys.
@@ -31,22 +75,63 @@ type PassEnd struct {
 	// Reason says why the pass is not exact.
 	Reason      string
 	ChangeCount int
-	// StartedAt is when the pass began.
+	// StartedAt is when the pass began, in whole seconds of the store's clock if its first response had a date.
 	StartedAt time.Time
+
+	changes spool.File
+	buffer  []byte
+}
+
+// appendChange takes the changes in ascending order.
+func (e *PassEnd) appendChange(change *KeyChange) error {
+	e.ChangeCount++
+	e.buffer = change.appendRecord(e.buffer[:0])
+	_, err := e.changes.Write(e.buffer)
+	return err
+}
+
+// markInexact discards the changes.
+func (e *PassEnd) markInexact(reason string) {
+	e.Close()
+	e.IsExact, e.Reason, e.ChangeCount = false, reason, 0
 }
 
 // Changes yields the keys that were written during an exact pass, in ascending order. A change is valid until the next one.
 func (e *PassEnd) Changes() iter.Seq2[*KeyChange, error] {
-	return func(func(*KeyChange, error) bool) {}
+	return func(yield func(*KeyChange, error) bool) {
+		for reader := newChangeReader(e.changes.NewReader()); ; {
+			change, err := reader.readChange()
+			if change == nil || !yield(change, err) || err != nil {
+				return
+			}
+		}
+	}
 }
 
 // Close discards the changes.
-func (e *PassEnd) Close() {}
+func (e *PassEnd) Close() { e.changes.Close() }
+
+// nameChanges iterates over the changes under a stream's prefix, by their names.
+type nameChanges struct {
+	reader     *changeReader
+	prefix     []byte
+	nameOffset int
+	// change is nil at the end.
+	change *KeyChange
+}
+
+func (n *nameChanges) readNext() (err error) {
+	for {
+		if n.change, err = n.reader.readChange(); n.change == nil || err != nil || bytes.HasPrefix(n.change.Key, n.prefix) {
+			return err
+		}
+	}
+}
+
+func (n *nameChanges) getName() []byte { return n.change.Key[n.nameOffset:] }
 
 // GetPassEnd returns the end of the latest scan, which must have succeeded. The caller closes it.
-func (s *Source) GetPassEnd() *PassEnd {
-	return &PassEnd{Reason: "the changes during the pass were not tracked", StartedAt: s.startedAt}
-}
+func (s *Source) GetPassEnd() *PassEnd { return s.end }
 
 // GetBucketID returns, once a scan has begun, the id of the bucket, or zero on a store without the block API.
 func (s *Source) GetBucketID() uint64 { return s.origin.BucketID }

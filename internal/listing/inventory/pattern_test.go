@@ -29,7 +29,7 @@ func TestOnlyDoubleStarSpansSegments(t *testing.T) {
 		}
 		for expected, keys := range map[bool]string{true: testCase.matchingKeys, false: testCase.otherKeys} {
 			for key := range strings.FieldsFuncSeq(keys, func(character rune) bool { return character == ' ' }) {
-				if filter.selectsKey([]byte(key)) != expected {
+				if filter.SelectsKey([]byte(key)) != expected {
 					t.Errorf("pattern %q and key %q: expected selection %t", testCase.pattern, key, expected)
 				}
 			}

@@ -44,6 +44,9 @@ type ManifestFile struct {
 	// scopeOrigin names the file or the metadata that holds the record.
 	scopeOrigin string
 	scopeErr    error
+	// end has the changes of scope from the first entry on, and changesErr says why it lacks them.
+	end        *PassEnd
+	changesErr error
 	// unverifiedSpelling applies without a valid scope record.
 	unverifiedSpelling keySpelling
 }
@@ -82,6 +85,7 @@ func (m *ManifestFile) VisitEntries(ctx context.Context, visit func(*Entry) erro
 		return err
 	}
 	defer file.Close()
+	m.end, m.changesErr = new(PassEnd), nil
 	var previousKey, ambiguousKey []byte
 	var keys keySummary
 	prefix := []byte(m.Prefix)
@@ -93,7 +97,7 @@ func (m *ManifestFile) VisitEntries(ctx context.Context, visit func(*Entry) erro
 			return fmt.Errorf(`key %q follows %q, but the keys must be unique and sorted by their bytes, as "ls" writes them; S3 Inventory's files are unsorted`, entry.Key, previousKey)
 		}
 		previousKey = append(previousKey[:0], entry.Key...)
-		keys.addKey(entry.Key)
+		keys.addEntry(entry)
 		// Diff checks the ambiguous keys that it sees, so only those that the prefix hides are left.
 		if m.unverifiedSpelling == mayKeepCSVEscapes && entry.Key[0] == '\'' && !bytes.HasPrefix(entry.Key, prefix) {
 			if decoded, _ := decodeCSV(string(entry.Key)); strings.HasPrefix(decoded, m.Prefix) {
@@ -108,14 +112,38 @@ func (m *ManifestFile) VisitEntries(ctx context.Context, visit func(*Entry) erro
 	if err != nil {
 		return fmt.Errorf("read manifest %s: %w", m.Path, err)
 	}
-	if m.scope != nil && m.scope.keySummary != keys {
+	if m.scope != nil && (m.scope.ObjectCount != keys.ObjectCount || m.scope.KeyDigest != keys.KeyDigest) {
 		m.scopeErr = fmt.Errorf("expected %d keys with digest %d, actual %d with digest %d", m.scope.ObjectCount, m.scope.KeyDigest, keys.ObjectCount, keys.KeyDigest)
 	}
 	if m.getScope() == nil && ambiguousKey != nil {
 		return fmt.Errorf("manifest %s has no valid scope record, and %w", m.Path, newCSVEscapeError(ambiguousKey))
 	}
+	m.verifyPassEnd(keys)
 	return nil
 }
+
+// verifyPassEnd discards the changes unless they belong to the rows, which keys summarizes.
+func (m *ManifestFile) verifyPassEnd(keys keySummary) {
+	switch scope := m.getScope(); {
+	case scope == nil:
+		m.end.markInexact("it has no valid scope record")
+	case !scope.IsExact:
+		m.end.markInexact(cmp.Or(scope.Reason, "an earlier release wrote it"))
+	case m.changesErr != nil:
+		m.end.markInexact(m.changesErr.Error())
+	case m.end.ChangeCount != scope.ChangeCount:
+		m.end.markInexact(fmt.Sprintf("its scope record has %d of %d changed keys", m.end.ChangeCount, scope.ChangeCount))
+	case scope.ChangeCount > 0 && scope.ETagDigest != keys.ETagDigest:
+		m.end.markInexact("its scope record is of a pass with other ETags")
+	default:
+		m.end.IsExact = true
+	}
+}
+
+// GetPassEnd returns, once the manifest has been read, the end of the pass that wrote it. The caller closes it.
+func (m *ManifestFile) GetPassEnd() *PassEnd { return m.end }
+
+func (m *ManifestFile) mayHaveChanges() bool { return m.scope != nil && m.scope.ChangeCount > 0 }
 
 // readEntries loads the scope record, and visits the rows that are neither delete markers nor noncurrent versions.
 func (m *ManifestFile) readEntries(file *os.File, visit func(*Entry) error) error {
@@ -131,7 +159,7 @@ func (m *ManifestFile) readEntries(file *os.File, visit func(*Entry) error) erro
 	}
 	target, _ := filepath.EvalSymlinks(m.Path) // A pipe has no target.
 	m.scopeOrigin = getScopePath(cmp.Or(target, m.Path))
-	m.scope, m.scopeErr = readScopeFile(m.scopeOrigin, file)
+	m.scope, m.scopeErr = readScopeFile(m.scopeOrigin, file, m.end)
 	if !bytes.HasPrefix(start, []byte(gzipMagic)) {
 		return m.readLineFormat(input, visit)
 	}

@@ -36,7 +36,10 @@ func (m *ManifestFile) readParquet(input *os.File, visit func(*Entry) error) err
 	}
 	if record, found := file.LookupMetadata(scopeMetadataKey); found {
 		m.scopeOrigin = "its metadata key " + scopeMetadataKey
-		m.scope, m.scopeErr = decodeScopeRecord(strings.NewReader(record))
+		m.scope, m.scopeErr = decodeScopeRecord(strings.NewReader(record), m.end)
+		if m.scope != nil && m.scope.ChangeCount > 0 {
+			m.changesErr = readParquetChanges(input, file, m.scope, m.end)
+		}
 	}
 	schema, err := newParquetSchema(file.Columns)
 	if err != nil {

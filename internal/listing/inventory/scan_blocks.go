@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,14 @@ func (s *Source) readPass(ctx context.Context, readBlocks func(*blockclient.Pass
 	if s.Concurrency < 1 {
 		return fmt.Errorf("concurrency %d must be at least 1", s.Concurrency)
 	}
-	s.startedAt = time.Now()
-	pass, err := blockclient.New(s.Endpoints).OpenPass(ctx, s.Bucket, s.Prefix)
+	client, startedAt := blockclient.New(s.Endpoints), time.Now()
+	pass, err := client.OpenPass(ctx, s.Bucket, s.Prefix)
+	if s.resumed != nil {
+		startedAt = cmp.Or(s.resumed.StoreStartedAt, s.resumed.StartedAt)
+	} else if storeTime, isKnown := client.GetFirstResponseTime(); isKnown {
+		startedAt = storeTime // The objects' times are from that clock too.
+	}
+	s.end, s.isWatched = &PassEnd{Reason: "the block API did not serve the whole pass", StartedAt: startedAt.UTC().Truncate(time.Second)}, false
 	if errors.Is(err, blockclient.ErrUnsupported) {
 		if err := s.setOrigin(s.getEndpointOrigin()); err != nil {
 			return err
@@ -40,6 +47,35 @@ func (s *Source) readPass(ctx context.Context, readBlocks func(*blockclient.Pass
 	return nil
 }
 
+// watchPass calls readBlocks, and then makes the end of the pass exact if it can. It fails only if the pass does.
+func (s *Source) watchPass(ctx context.Context, pass *blockclient.Pass, readBlocks func() error) error {
+	if s.resumed != nil {
+		s.end.Reason = "the pass was interrupted and resumed"
+		return readBlocks()
+	} else if !s.TracksChanges {
+		s.end.Reason = "the changes during the pass were not tracked"
+		return readBlocks()
+	}
+	sorter := newChangeSorter(&s.Filter)
+	defer sorter.runFile.Close()
+	watch, err := pass.StartWatch(ctx, sorter)
+	if err != nil {
+		return err
+	}
+	defer watch.Close()
+	s.isWatched = true
+	if err := readBlocks(); err != nil {
+		return err
+	}
+	if err = watch.Finish(); err == nil {
+		err = sorter.visitSorted(s.end.appendChange)
+	}
+	if s.end.IsExact, s.end.Reason = true, ""; err != nil {
+		s.end.markInexact(err.Error())
+	}
+	return ctx.Err()
+}
+
 func scanBlocks[Value any](ctx context.Context, source *Source, pass *blockclient.Pass, startAfter string, convert runConverter[Value], consume func(convertedRun[Value]) error) error {
 	var progress Progress
 	return blockclient.Scan(ctx, pass, startAfter, func(objects *block.Block) (convertedRun[Value], error) {
@@ -54,13 +90,15 @@ func scanBlocks[Value any](ctx context.Context, source *Source, pass *blockclien
 	})
 }
 
-// decodeBlock gives times in whole seconds, as a page does.
+// truncateToSecond gives a time the precision that it has in a page.
+func truncateToSecond(unixMillis int64) int64 { return unixMillis / 1000 * 1000 }
+
 func decodeBlock(objects *block.Block) entrySequence {
 	return func(yield func(*Entry) bool) {
 		var iterator block.Iterator
 		var entry Entry
 		for hasEntry := iterator.Seek(objects, ""); hasEntry; hasEntry = iterator.Next() {
-			entry = Entry{iterator.Name, record.AppendETag(entry.ETag[:0], iterator.ETag(), iterator.PartCount()), iterator.Size(), iterator.ModifiedMillis() / 1000 * 1000}
+			entry = Entry{iterator.Name, record.AppendETag(entry.ETag[:0], iterator.ETag(), iterator.PartCount()), iterator.Size(), truncateToSecond(iterator.ModifiedMillis())}
 			if !yield(&entry) {
 				return
 			}

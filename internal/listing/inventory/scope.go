@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -28,15 +30,20 @@ type keySummary struct {
 	ObjectCount int `json:"objects"`
 	// KeyDigest is the sum of the keys' XXH3 hashes, so that runs of keys can be hashed concurrently.
 	KeyDigest uint64 `json:"key_digest,string"`
+	// ETagDigest is the sum of the ETags' XXH3 hashes, each times the odd hash of its key. It tells the rows of one
+	// pass from those of another with the same keys, to which the changes of the first do not apply.
+	ETagDigest uint64 `json:"etag_digest,string,omitzero"`
 }
 
-func (s *keySummary) addKey(key []byte) {
-	s.addSummary(keySummary{1, xxh3.Hash(key)})
+func (s *keySummary) addEntry(entry *Entry) {
+	keyHash := xxh3.Hash(entry.Key)
+	s.addSummary(keySummary{1, keyHash, xxh3.Hash(entry.ETag) * (keyHash | 1)})
 }
 
 func (s *keySummary) addSummary(other keySummary) {
 	s.ObjectCount += other.ObjectCount
 	s.KeyDigest += other.KeyDigest
+	s.ETagDigest += other.ETagDigest
 }
 
 // scopeRecord states what a complete listing covered. It applies to a manifest only if the
@@ -48,16 +55,29 @@ type scopeRecord struct {
 	bucketOrigin
 	Filter Filter `json:"filter,omitzero"`
 	keySummary
+	// The remaining fields are those of PassEnd. Records of release 0.3.2 and before lack them.
+	StartedAt   time.Time `json:"started_at,omitzero"`
+	IsExact     bool      `json:"exact"`
+	Reason      string    `json:"reason,omitempty"`
+	ChangeCount int       `json:"changed_keys,omitzero"`
 }
 
+// encodeScopeRecord returns the record of the latest scan, without its changes.
 func (s *Source) encodeScopeRecord(keys keySummary) ([]byte, error) {
-	return json.Marshal(scopeRecord{scopeRecordVersion, s.Location, s.origin, s.Filter, keys})
+	if s.end.ChangeCount == 0 {
+		keys.ETagDigest = 0 // A resumed manifest may lack that of its first part.
+	}
+	return json.Marshal(scopeRecord{scopeRecordVersion, s.Location, s.origin, s.Filter, keys, s.end.StartedAt, s.end.IsExact, s.end.Reason, s.end.ChangeCount})
 }
 
-// decodeScopeRecord refuses an unknown field, which could narrow the scope.
-func decodeScopeRecord(input io.Reader) (*scopeRecord, error) {
+// decodeScopeRecord refuses an unknown field, which could narrow the scope. It passes the record's changes to end.
+func decodeScopeRecord(input io.Reader, end *PassEnd) (*scopeRecord, error) {
+	members, err := splitScopeDocument(input, end)
+	if err != nil {
+		return nil, err
+	}
 	var record scopeRecord
-	decoder := json.NewDecoder(io.LimitReader(input, maxScopeRecordBytes))
+	decoder := json.NewDecoder(bytes.NewReader(members))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&record); err != nil {
 		return nil, err
@@ -83,19 +103,24 @@ func getScopePath(manifestPath string) string {
 }
 
 func (s *Source) writeScopeFile(manifestPath string, keys keySummary) error {
-	content, err := s.encodeScopeRecord(keys)
-	if err != nil {
-		return err
-	}
 	info, err := os.Stat(manifestPath)
 	if err != nil {
 		return err
 	}
-	return atomicfile.Replace(getScopePath(manifestPath), append(content, '\n'), info.Mode().Perm())
+	return atomicfile.ReplaceWith(getScopePath(manifestPath), info.Mode().Perm(), func(output io.Writer) error { return s.WriteScope(output, Position{keySummary: keys}) })
+}
+
+// WriteScope writes the scope record of the manifest that ended at position, with the keys that changed during its pass.
+func (s *Source) WriteScope(output io.Writer, position Position) error {
+	record, err := s.encodeScopeRecord(position.keySummary)
+	if err != nil {
+		return err
+	}
+	return writeScopeDocument(output, record, s.end)
 }
 
 // readScopeFile returns nil if the manifest has no scope file.
-func readScopeFile(path string, manifest *os.File) (*scopeRecord, error) {
+func readScopeFile(path string, manifest *os.File, end *PassEnd) (*scopeRecord, error) {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -103,7 +128,7 @@ func readScopeFile(path string, manifest *os.File) (*scopeRecord, error) {
 		return nil, err
 	}
 	defer file.Close()
-	record, decodeErr := decodeScopeRecord(file)
+	record, decodeErr := decodeScopeRecord(file, end)
 	info, statErr := file.Stat()
 	manifestInfo, manifestStatErr := manifest.Stat()
 	if err := cmp.Or(decodeErr, statErr, manifestStatErr); err != nil {

@@ -33,16 +33,6 @@ func isSameObject(older, newer *Entry) bool {
 	return !isChanged && err == nil && (older.ModifiedMillis == newer.ModifiedMillis || older.ModifiedMillis%1000 == 0)
 }
 
-// isRewritten reports whether two entries are of one key of one bucket, and have different known times.
-func (c *scopeChecker) isRewritten(older, newer *Entry) bool {
-	if older.ModifiedMillis == newer.ModifiedMillis || older.ModifiedMillis == unknownValue || newer.ModifiedMillis == unknownValue || !bytes.Equal(older.Key, newer.Key) {
-		return false
-	}
-	// A stale record can only add keys to the report.
-	olderScope, newerScope := c.older.getUnverifiedScope(), c.newer.getUnverifiedScope()
-	return olderScope != nil && newerScope != nil && olderScope.Bucket == newerScope.Bucket && olderScope.isProvenEqual(newerScope.bucketOrigin)
-}
-
 // noteAmbiguousKey takes the entries of one name.
 func (c *scopeChecker) noteAmbiguousKey(older, newer *Entry) {
 	// A key with an escape is ambiguous in more cases than one with a line end, so it is kept.
@@ -87,7 +77,7 @@ func (c *scopeChecker) checkCoverage(key []byte) error {
 			"and keep any .NAME.scope file beside it, or pass --assume-complete to report deletions anyway")
 	case !bytes.HasPrefix(key, []byte(scope.Prefix)):
 		restriction = fmt.Sprintf("the prefix %q", scope.Prefix)
-	case !scope.Filter.selectsKey(key):
+	case !scope.Filter.SelectsKey(key):
 		restriction = fmt.Sprintf("the filter --include %q --exclude %q", scope.Filter.Include, scope.Filter.Exclude)
 	case scope.Filter.hasSizeOrTimeBound(): // Even if OLD has the same filter.
 		restriction = "a filter by size or time, which can omit an overwritten object"

@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"shardwalk/internal/listing/blockclient"
 	"shardwalk/internal/s3/s3client"
@@ -51,10 +50,12 @@ type Source struct {
 	// TracksChanges makes a scan follow the writes during it, for GetPassEnd.
 	TracksChanges bool
 
-	// origin is that of the latest scan. resumedOrigin, if set, is the only one that a scan accepts.
-	origin        bucketOrigin
-	resumedOrigin *bucketOrigin
-	startedAt     time.Time
+	// origin and end are those of the latest scan. isWatched is set before its first key if it can become exact.
+	origin    bucketOrigin
+	end       *PassEnd
+	isWatched bool
+	// resumed, if set, is the first part of the scan. No other origin is accepted.
+	resumed *checkpoint
 }
 
 // Progress says how much of a scan has been delivered.
@@ -81,9 +82,11 @@ func scan[Value any](ctx context.Context, source *Source, startAfter string, con
 	convertRun := newRunConverter(&source.Filter, convert)
 	return source.readPass(ctx,
 		func(pass *blockclient.Pass) error {
-			return scanBlocks(ctx, source, pass, startAfter, convertRun, func(run convertedRun[Value]) error {
-				startAfter = run.lastKey
-				return consume(run)
+			return source.watchPass(ctx, pass, func() error {
+				return scanBlocks(ctx, source, pass, startAfter, convertRun, func(run convertedRun[Value]) error {
+					startAfter = run.lastKey
+					return consume(run)
+				})
 			})
 		},
 		func() error { return scanPages(ctx, source, startAfter, convertRun, consume) })
@@ -95,7 +98,7 @@ func newRunConverter[Value any](filter *Filter, convert func(entrySequence) Valu
 		run.value = convert(func(yield func(*Entry) bool) {
 			for lastEntry = range entries {
 				if run.listedCount++; filter.selectsEntry(lastEntry) {
-					run.selected.addKey(lastEntry.Key)
+					run.selected.addEntry(lastEntry)
 					yield(lastEntry)
 				}
 			}

@@ -49,6 +49,8 @@ type checkpoint struct {
 	// Filter is compared in its JSON form, and is absent if it selects all objects.
 	Filter json.RawMessage `json:"filter,omitempty"`
 	Position
+	// StoreStartedAt is PassEnd.StartedAt of the first part. Checkpoints of release 0.3.2 lack it.
+	StoreStartedAt time.Time `json:"store_started_at,omitzero"`
 }
 
 // Write writes the source's manifest to output. After an error the output is incomplete.
@@ -60,6 +62,8 @@ func Write(ctx context.Context, source *Source, format Format, output io.Writer)
 	if isRedirected {
 		_ = removeScopeFile(path)
 	}
+	// Only a scope record can pass on the changes.
+	source.TracksChanges = source.TracksChanges || isRedirected || format == Parquet
 	position, err := writeFrom(ctx, source, format, output, Position{StartedAt: time.Now()}, func(Position) {})
 	if err == nil && isRedirected && format != Parquet {
 		_ = source.writeScopeFile(path, position.keySummary)
@@ -109,7 +113,7 @@ func WriteFile(ctx context.Context, source *Source, format Format, path string, 
 		return Position{}, err
 	}
 	defer file.Close()
-	saved := checkpoint{checkpointVersion, source.Location, bucketOrigin{}, format, bytes.TrimPrefix(filter, []byte("{}")), Position{StartedAt: time.Now()}}
+	saved := checkpoint{checkpointVersion, source.Location, bucketOrigin{}, format, bytes.TrimPrefix(filter, []byte("{}")), Position{StartedAt: time.Now()}, time.Time{}}
 	if resume {
 		err = file.loadCheckpoint(&saved)
 	} else {
@@ -121,9 +125,9 @@ func WriteFile(ctx context.Context, source *Source, format Format, path string, 
 	if err != nil {
 		return Position{}, err
 	}
-	if saved.LastKey != "" {
-		source = new(*source)
-		source.resumedOrigin = &saved.bucketOrigin
+	if source.TracksChanges = true; saved.LastKey != "" {
+		source.resumed = &saved
+		defer func() { source.resumed = nil }()
 	}
 	position, err := file.appendManifest(ctx, source, saved)
 	if errors.Is(err, errOtherOrigin) {
@@ -177,7 +181,7 @@ func (f PartialFile) appendManifest(ctx context.Context, source *Source, saved c
 				return err
 			}
 			if latest != nil {
-				saved.Position, saved.bucketOrigin = *latest, source.origin
+				saved.Position, saved.bucketOrigin, saved.StoreStartedAt = *latest, source.origin, source.end.StartedAt
 				if err := f.saveCheckpoint(saved); err != nil {
 					return err
 				}
@@ -219,7 +223,7 @@ func (f PartialFile) loadCheckpoint(expected *checkpoint) error {
 	case info.Size() < saved.Offset:
 		return fmt.Errorf("%s has %d bytes, but its checkpoint covers %d; start again without --resume", f.Name(), info.Size(), saved.Offset)
 	}
-	expected.Position, expected.bucketOrigin = saved.Position, saved.bucketOrigin
+	expected.Position, expected.bucketOrigin, expected.StoreStartedAt = saved.Position, saved.bucketOrigin, saved.StoreStartedAt
 	return nil
 }
 

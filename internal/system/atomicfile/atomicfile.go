@@ -5,6 +5,7 @@ package atomicfile
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,7 +14,19 @@ import (
 
 // Replace writes content to path, replacing any existing file.
 func Replace(path string, content []byte, mode fs.FileMode) error {
-	return writeAndPublish(path, content, mode, os.Rename)
+	return ReplaceWith(path, mode, newContentWriter(content))
+}
+
+// ReplaceWith is Replace for content that writeContent streams.
+func ReplaceWith(path string, mode fs.FileMode, writeContent func(io.Writer) error) error {
+	return writeAndPublish(path, writeContent, mode, os.Rename)
+}
+
+func newContentWriter(content []byte) func(io.Writer) error {
+	return func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	}
 }
 
 // Update replaces the content of the existing file that path names or links to. It keeps the file's mode, owner and group.
@@ -28,7 +41,7 @@ func Update(path string, content []byte) error {
 		return err
 	}
 	owner := info.Sys().(*syscall.Stat_t)
-	return writeAndPublish(path, content, info.Mode().Perm(), func(temporaryPath, path string) error {
+	return writeAndPublish(path, newContentWriter(content), info.Mode().Perm(), func(temporaryPath, path string) error {
 		err := os.Chown(temporaryPath, int(owner.Uid), int(owner.Gid))
 		if mode := info.Mode(); errors.Is(err, fs.ErrPermission) && mode>>3&0o7 == mode&0o7 {
 			err = os.Chown(temporaryPath, int(owner.Uid), -1)
@@ -42,10 +55,10 @@ func Update(path string, content []byte) error {
 
 // Create writes content to path. It fails with fs.ErrExist if path exists.
 func Create(path string, content []byte, mode fs.FileMode) error {
-	return writeAndPublish(path, content, mode, os.Link)
+	return writeAndPublish(path, newContentWriter(content), mode, os.Link)
 }
 
-func writeAndPublish(path string, content []byte, mode fs.FileMode, publish func(temporaryPath, path string) error) error {
+func writeAndPublish(path string, writeContent func(io.Writer) error, mode fs.FileMode, publish func(temporaryPath, path string) error) error {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
@@ -56,8 +69,7 @@ func writeAndPublish(path string, content []byte, mode fs.FileMode, publish func
 		return err
 	}
 	defer func() { _ = os.Remove(file.Name()) }()
-	_, writeErr := file.Write(content)
-	if err := errors.Join(writeErr, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(writeContent(file), file.Chmod(mode), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := publish(file.Name(), path); err != nil {

@@ -19,7 +19,8 @@ import (
 const Magic = "PAR1"
 
 const (
-	trailerBytes = 8
+	// TrailerBytes follow the footer: its size and Magic.
+	TrailerBytes = 8
 	// maxFooterBytes admits the footer of a manifest with billions of rows.
 	maxFooterBytes = 32 << 20
 )
@@ -56,25 +57,27 @@ type Column struct {
 
 // File is an open Parquet file.
 type File struct {
-	Columns  []Column
-	input    io.ReaderAt
-	metadata fileMetadata
+	Columns []Column
+	// FooterOffset is where the footer starts.
+	FooterOffset int64
+	input        io.ReaderAt
+	metadata     fileMetadata
 }
 
 // Open reads the footer of a file of size bytes.
 func Open(input io.ReaderAt, size int64) (*File, error) {
-	var trailer [trailerBytes]byte
-	if _, err := input.ReadAt(trailer[:], max(size-trailerBytes, 0)); err != nil && !errors.Is(err, io.EOF) {
+	var trailer [TrailerBytes]byte
+	if _, err := input.ReadAt(trailer[:], max(size-TrailerBytes, 0)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	} else if string(trailer[4:]) != Magic {
 		return nil, errors.New("the Parquet file is truncated: it lacks the magic footer")
 	}
 	footerBytes := int64(binary.LittleEndian.Uint32(trailer[:]))
-	if limit := min(size-trailerBytes, maxFooterBytes); footerBytes > limit {
+	if limit := min(size-TrailerBytes, maxFooterBytes); footerBytes > limit {
 		return nil, fmt.Errorf("the Parquet footer declares %d bytes, expected at most %d", footerBytes, limit)
 	}
-	footer, file := make([]byte, footerBytes), &File{input: input}
-	if _, err := input.ReadAt(footer, size-trailerBytes-footerBytes); err != nil {
+	footer, file := make([]byte, footerBytes), &File{input: input, FooterOffset: size - TrailerBytes - footerBytes}
+	if _, err := input.ReadAt(footer, file.FooterOffset); err != nil {
 		return nil, err
 	}
 	_, err := decodeThrift(footer, &file.metadata)

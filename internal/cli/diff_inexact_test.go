@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"shardwalk/internal/s3/s3client/s3test"
+)
+
+// The object moves from the end of the bucket to its start once the first page has been read. Pages cannot show that.
+func TestPassOverPagesSaysThatItIsNotExact(t *testing.T) {
+	f, store := newDiffFixture(t), s3test.NewStore("data")
+	for index := range 1500 {
+		store.Put("data", fmt.Sprintf("filler/%04d", index), nil)
+	}
+	store.Put("data", "source", nil)
+	_, servers := store.StartEndpoints(t, 1)
+	t.Setenv("AWS_ENDPOINT_URL", servers[0].URL)
+	f.expectOutput("ls s3://data -o old", "")
+	if record := f.readFile(".old.scope"); !strings.Contains(record, `"exact":false,"reason":"the block API`) {
+		t.Errorf("the scope record does not say that the pass is not exact: %s", record)
+	}
+	moveObject := sync.OnceFunc(func() {
+		store.Put("data", "destination", nil)
+		store.Delete("data", "source")
+	})
+	store.SetHooks(s3test.Hooks{Intercept: func(_ http.ResponseWriter, request *http.Request) bool {
+		// The store answers from a snapshot that precedes this hook.
+		if request.URL.Query().Has("list-type") {
+			moveObject()
+		}
+		return false
+	}})
+	if status, stdout, stderr := runCommand("diff old s3://data"); status != 0 || stdout != "deleted\tsource\n" || !strings.Contains(stderr, "NEW is not exact") {
+		t.Errorf("expected the deletion with a note, actual status %d, %q and %q", status, stdout, stderr)
+	}
+}
+
+func TestScopeFlagGivesAPipedManifestItsRecord(t *testing.T) {
+	f := newDiffFixture(t)
+	f.expectOutput("ls s3://data -o old", "")
+	f.requireSuccess(f.client.DeleteObject(t.Context(), "data", "2026/a"))
+	_, piped, _ := runCommand("ls s3://data --scope .new.scope")
+	f.writeFile("new", piped)
+	f.expectOutput("diff old new", "deleted\t2026/a\n")
+	f.expectFailure("ls s3://data -o old --scope ./old", "both name")
+	f.expectFailure("ls s3://absent --scope .new.scope", "absent")
+	f.expectRefusal("old new", "no scope record")
+}

@@ -1,0 +1,113 @@
+package changefeed
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/slowtest"
+)
+
+func (f *testFeed) requireWatch(watch Watch) WatchResult {
+	f.t.Helper()
+	result, err := f.client.Watch(f.t.Context(), Query{Bucket: testBucket, End: "\xff"}, watch)
+	if err != nil || !result.IsCovered {
+		f.t.Fatalf("expected a covered result, actual error %v", err)
+	}
+	return result
+}
+
+// The backlog exceeds one reply of a disk, and the changes one result.
+func TestWatchReadsABacklogInParts(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		const keyCount = maxWatchBytes / 1000
+		watch, names, partCount := feed.requireWatch(Watch{}).Next, map[string]bool{}, 0
+		for index := range keyCount {
+			feed.commit(newObjectKey(fmt.Sprintf("%01000d", index)), 1, 0, 1, 2)
+		}
+		feed.commitInGap(newObjectKey("last"), 1, 0, 1, 2)
+		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 3))
+		time.Sleep(10 * time.Second) // The write rate is then too low for a suspension.
+		for isPartial := true; isPartial; partCount++ {
+			result := feed.requireWatch(watch)
+			for _, change := range result.Changes {
+				names[change.Name] = true
+			}
+			watch, isPartial = result.Next, result.IsPartial
+		}
+		if len(names) != keyCount+1 || partCount != 2 {
+			t.Errorf("expected %d changes in 2 parts, actual %d in %d", keyCount+1, len(names), partCount)
+		}
+	})
+}
+
+// The standby has a quorum for the key before it issues its position, so it would never report it.
+func TestWatchIsRenewedOnlyAfterItsUnstableNamesAreSettled(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		opened := feed.requireWatch(Watch{}).Next
+		feed.commit(newObjectKey("key"), 1, 1, 2, 3)
+		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 0))
+		time.Sleep(maxReuseAge)
+		_, err := PositionMethod.Call(t.Context(), feed.cluster.Client, feed.ranked[1], &positionRequest{GroupID: feed.cluster.Layout.GetPlacement().Groups()[0].ID, IsFromHolder: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 3))
+		_, _ = feed.query(opened.Positions) // The holder gets a later position of its standby.
+		time.Sleep(100 * time.Millisecond)
+		first := feed.requireWatch(opened)
+		if len(first.Unstable) != 1 || first.Renewal[0].StandbyClock <= opened.Positions[0].StandbyClock {
+			t.Fatalf("expected an unstable name and a later position of the standby, actual %+v", first)
+		}
+		feed.setHolds(feed.matchRequests(ChangesMethod.ID, 0))
+		if second := feed.requireWatch(first.Next); len(second.Changes) != 1 || !second.IsRepeated {
+			t.Errorf("expected the change from the standby, actual %+v", second)
+		}
+	})
+}
+
+func TestRemovedObjectNeedsReportsOfMoreThanParityDisks(t *testing.T) {
+	type report struct {
+		kind    record.Kind
+		version uint64
+		disks   string
+	}
+	const object, tombstone = record.KindObject, record.KindTombstone
+	for name, testCase := range map[string]struct {
+		before, after   []report
+		expectedVersion uint64
+	}{
+		"written and deleted":          {nil, []report{{object, 1, "012"}, {tombstone, 2, "012"}}, 1},
+		"never stable":                 {nil, []report{{object, 1, "0"}, {tombstone, 2, "0"}, {object, 1, "1"}, {tombstone, 2, "12"}}, 1},
+		"tombstone arrives first":      {nil, []report{{tombstone, 2, "0"}, {object, 1, "12"}}, 1},
+		"after a late report":          {[]report{{object, 1, "012"}, {tombstone, 2, "012"}, {object, 1, "3"}}, []report{{object, 3, "03"}, {tombstone, 4, "013"}}, 3},
+		"written before":               {[]report{{object, 1, "0123"}}, []report{{tombstone, 2, "0123"}}, 0},
+		"deleted again":                {[]report{{object, 1, "0123"}, {tombstone, 2, "0123"}}, []report{{tombstone, 3, "0123"}}, 0},
+		"stored late on a paused disk": {nil, []report{{object, 1, "3"}, {tombstone, 2, "3"}}, 0},
+	} {
+		log, key := newChangeLog(3), newObjectKey("key")
+		log.parity = 1
+		var since uint64
+		for _, reports := range [][]report{testCase.before, testCase.after} {
+			since = log.clock
+			for _, reported := range reports {
+				for _, digit := range reported.disks {
+					index, _ := strconv.Atoi(string(digit))
+					log.addReport(layout.DiskID{Index: layout.DiskIndex(index)}, key, &record.Record{Kind: reported.kind, Version: record.Version{Counter: reported.version}}, 0, time.Time{})
+				}
+			}
+		}
+		var actualVersion uint64
+		if log.mayHaveRemovedObject(log.byKey[key], since) {
+			actualVersion = log.byKey[key].lastObject.record.Version.Counter
+		}
+		if actualVersion != testCase.expectedVersion {
+			t.Errorf("%s: expected the removed version %d, actual %d", name, testCase.expectedVersion, actualVersion)
+		}
+	}
+}
