@@ -17,14 +17,19 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/listing/blockapi"
 	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/inventory"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // passHooks run once each, in the middle of a pass.
 type passHooks struct {
+	// beforeWatch runs before the request that opens the watch.
+	beforeWatch func()
 	// afterFirstBlock runs after a node has answered for the lowest keys, and before the client has that answer.
 	afterFirstBlock func()
 	// afterFinalInstant runs before the first request for the final changes.
@@ -34,11 +39,11 @@ type passHooks struct {
 // hookedTransport runs passHooks.
 type hookedTransport struct {
 	http.RoundTripper
-	afterFirstBlock, afterFinalInstant func()
+	passHooks
 }
 
 func newHookedTransport(inner http.RoundTripper, hooks passHooks) *hookedTransport {
-	return &hookedTransport{inner, newSingleRun(hooks.afterFirstBlock), newSingleRun(hooks.afterFinalInstant)}
+	return &hookedTransport{inner, passHooks{newSingleRun(hooks.beforeWatch), newSingleRun(hooks.afterFirstBlock), newSingleRun(hooks.afterFinalInstant)}}
 }
 
 // newSingleRun is sync.OnceFunc with a wait that lets the virtual clock advance. hook may be nil.
@@ -72,6 +77,8 @@ func (h *hookedTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	switch operation := blockapi.Operation(request.URL.Query().Get(blockapi.OperationParameter)); {
 	case operation == blockapi.OperationWatch && blockapi.DecodeFrame(frame, &watchRequest) == nil && watchRequest.ReportsRemoved:
 		h.afterFinalInstant()
+	case operation == blockapi.OperationWatch:
+		h.beforeWatch()
 	case operation == blockapi.OperationBlock && blockapi.DecodeFrame(frame, &blockRequest) == nil && blockRequest.Start == request.URL.Query().Get("prefix"):
 		defer h.afterFirstBlock()
 	}
@@ -276,6 +283,35 @@ func (f *proxyFixture) newFirstGroupSource(hooks passHooks) *inventory.Source {
 	return f.newSourceThrough(newHookedTransport(f.frontend, hooks), f.frontend.endpoints[:nodeCount/2])
 }
 
+// The other pass leaves blocks that are fresh enough for the first grant.
+func TestExactPassHasAWriteThatPrecedesItsWatch(t *testing.T) {
+	runProxyTest(t, func(_ *testing.T, f *proxyFixture) {
+		f.requirePassEnd(f.newHookedSource(passHooks{beforeWatch: func() {
+			f.requirePassEnd(f.newHookedSource(passHooks{}), true)
+			f.put("d0/k0000")
+		}}), true)
+	})
+}
+
+// One disk misses the writes and another the polls, so no write of their set becomes stable by itself.
+func TestExactPassSettlesUnstableKeys(t *testing.T) {
+	runProxyTest(t, func(_ *testing.T, f *proxyFixture) {
+		nodes := f.cluster.getFeedNodes()
+		f.requirePassEnd(f.newFirstGroupSource(passHooks{afterFirstBlock: func() {
+			f.cluster.network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
+				if message.To == nodes[2] && message.Method == diskapi.Commit.ID || message.To == nodes[3] && message.Method == diskapi.Changes.ID {
+					return rpctest.Drop
+				}
+				return rpctest.Deliver
+			})
+			for index := range 12 {
+				f.put(fmt.Sprint("a", index))
+				f.remove(fmt.Sprintf("d0/k%04d", 7*index))
+			}
+		}}), true)
+	})
+}
+
 func TestPassStaysExactThroughARollingRestart(t *testing.T) {
 	runProxyTest(t, func(_ *testing.T, f *proxyFixture) {
 		f.requirePassEnd(f.newFirstGroupSource(passHooks{afterFirstBlock: func() {
@@ -298,6 +334,7 @@ func TestPassStaysExactIfTheHolderStopsAtItsEnd(t *testing.T) {
 }
 
 func TestPassSucceedsButIsNotExactWithoutItsFeed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
 		source := f.newFirstGroupSource(passHooks{afterFirstBlock: func() { f.restartFeedNodes(0, 1) }})
 		manifest := f.writeManifest(source, inventory.Text)
