@@ -32,11 +32,12 @@ func writeScopeDocument(output io.Writer, record []byte, end *PassEnd) error {
 
 func (c *KeyChange) appendJSON(line []byte) []byte {
 	line = AppendJSON(append(line, `{"key":`...), c.Key)
-	if c.State == KeyPresent {
+	switch c.State {
+	case KeyPresent:
 		line = strconv.AppendInt(append(line, `,"size":`...), c.Size, 10)
 		line = AppendJSON(append(line, `,"etag":`...), c.ETag)
 		line = append(appendTimestamp(append(line, `,"last_modified":"`...), c.ModifiedMillis), '"')
-	} else if c.State == KeyAbsent {
+	case KeyAbsent:
 		line = append(line, `,"deleted":true`...)
 	}
 	if c.IsUndecided {

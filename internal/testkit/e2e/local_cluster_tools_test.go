@@ -26,7 +26,7 @@ func TestListingToolsFindTheLocalClusterAndSumEveryBucket(t *testing.T) {
 	first.expectSuccess(os.Symlink(filepath.Dir(clusterPath), filepath.Join(directory, devcluster.DefaultDataDir)))
 	runTool := func(arguments string, environment ...string) string {
 		command := exec.CommandContext(t.Context(), devtest.BuildExecutable(t), strings.Fields(arguments)...)
-		command.Dir, command.Env, command.Stderr = directory, append(environment, "HOME="+directory), t.Output()
+		command.Dir, command.Env, command.Stderr = directory, append([]string{"HOME=" + directory}, environment...), t.Output()
 		output, err := command.Output()
 		first.expectSuccess(err)
 		return strings.NewReplacer(*first.bucket, "first", *second.bucket, "second").Replace(strings.Join(strings.Fields(string(output)), " "))
