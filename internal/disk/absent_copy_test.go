@@ -11,6 +11,7 @@ import (
 )
 
 func TestUnopenedCopyLacksPayloadsOnlyWithoutItsDirectory(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		table := f.options.Layout.GetPlacement().NewSuccessor()

@@ -88,6 +88,7 @@ func (f *hostFixture) checkStableBoot(openTimeout time.Duration) error {
 }
 
 func TestDamagedAuxiliaryEntryDoesNotKeepADiskOffline(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		inodeNames, blockNames []string
 		keepsRecords           bool
@@ -116,6 +117,7 @@ func TestDamagedAuxiliaryEntryDoesNotKeepADiskOffline(t *testing.T) {
 }
 
 func TestUnreadableIdentityFilesAreRestoredOnlyFromAnIntactIndex(t *testing.T) {
+	t.Parallel()
 	for _, hasIndex := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			f, memory := startVotingFixture(t)
@@ -139,6 +141,7 @@ func TestUnreadableIdentityFilesAreRestoredOnlyFromAnIntactIndex(t *testing.T) {
 }
 
 func TestConversionThatSkippedTheFirstIdentityFileIsNoMixOfCopies(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		f.closeHost()
@@ -151,6 +154,7 @@ func TestConversionThatSkippedTheFirstIdentityFileIsNoMixOfCopies(t *testing.T) 
 }
 
 func TestKnownBugDamagedInodesKeepADiskOffline(t *testing.T) {
+	t.Parallel()
 	for name, inodeNames := range map[string][]string{"index directory": {indexDirectory}, "both identity files": {identityFile, identityBackupFile}} {
 		t.Run(name, func(t *testing.T) {
 			reproduceBug(t, "volumes-3", func(t *testing.T) error {

@@ -17,6 +17,7 @@ import (
 
 // Each slow failure may end a boot, so a scan that starts over must not repeat one.
 func TestSalvageReadsASlowSectorOnlyInItsFirstScan(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		memory, stored := vfs.NewMem(), bytes.Repeat([]byte{1}, 3*payloadSectorSize)
 		created, err := memory.Create("file", vfs.WriteCategoryUnspecified)
@@ -49,6 +50,7 @@ func TestSalvageReadsASlowSectorOnlyInItsFirstScan(t *testing.T) {
 }
 
 func TestSlowFailuresOutlastABootButNotTheirDrive(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		target := payloadRead{fileNumber: 1, byteRange: byteRange{0, 1}}
@@ -71,6 +73,7 @@ func TestSlowFailuresOutlastABootButNotTheirDrive(t *testing.T) {
 }
 
 func TestConcurrentSlowFailuresKeepTheRereadDelay(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var sectors badSectors
 		target := payloadRead{fileNumber: 1, byteRange: byteRange{0, 1}}

@@ -12,6 +12,7 @@ import (
 
 // The two blocks of the last frame are rewritten in turn, so a concurrent read can find both of them torn.
 func TestChangeLogDoesNotNeedTheBlocksBeingRewritten(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		start := f.readChanges(diskapi.Cursor{}, 0).Next

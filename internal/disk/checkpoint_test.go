@@ -15,6 +15,7 @@ import (
 
 // The sectors with the last writes are zeroed. That costs nothing after a clean stop, and is noticed otherwise (I18).
 func TestZeroedJournalEnd(t *testing.T) {
+	t.Parallel()
 	for _, ending := range []string{"stop", "stop without a checkpoint", "idle crash", "crash"} {
 		synctest.Test(t, func(t *testing.T) {
 			f, memory := startVotingFixture(t)
@@ -58,6 +59,7 @@ func (f *hostFixture) zeroJournalEnd(name string) {
 }
 
 func TestDamageOfUnusedBlocksIsHarmlessAfterAStop(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		stored := f.write("before the stop", record.KindObject, 1)

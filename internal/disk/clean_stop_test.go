@@ -14,6 +14,7 @@ import (
 // closeHost omits the writes of a clean stop, so these tests call Host.Close themselves.
 
 func TestCleanStopAbandonsAHungDrive(t *testing.T) {
+	t.Parallel()
 	for _, hungDuration := range []time.Duration{0, 3 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			f, drive := newHangingFixture(t)
@@ -34,6 +35,7 @@ func TestCleanStopAbandonsAHungDrive(t *testing.T) {
 }
 
 func TestCleanStopKeepsTheBallastOfAFullDrive(t *testing.T) {
+	t.Parallel()
 	for _, fullDuration := range []time.Duration{0, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			f, limited := startSmallDriveFixture(t)
@@ -51,6 +53,7 @@ func TestCleanStopKeepsTheBallastOfAFullDrive(t *testing.T) {
 }
 
 func TestCleanStopLeavesAnEmptiedOrReplacedDirectoryAlone(t *testing.T) {
+	t.Parallel()
 	for _, isReplaced := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f, memory := startVotingFixture(t)

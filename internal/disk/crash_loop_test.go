@@ -49,6 +49,7 @@ func (d *failingDrive) injectError(operation errorfs.Op) error {
 
 // Concurrent overwrites keep checkpoints, recycling and the collector busy, across kills and power losses in a row.
 func TestCrashLoopKeepsEveryPayload(t *testing.T) {
+	t.Parallel()
 	for seed := range *crashSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

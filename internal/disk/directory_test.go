@@ -87,6 +87,7 @@ func TestSwappedDirectoriesAreServedByIdentity(t *testing.T) {
 }
 
 func TestForeignDirectoriesAreRefusedAndUnchanged(t *testing.T) {
+	t.Parallel()
 	for expectedMessage, prepare := range map[string]func(*hostFixture){
 		"is a disk of cluster 09": func(f *hostFixture) { f.requireSuccess(Format(f.options.FS, "/disk", [16]byte{9}, layout.DiskID{})) },
 		"belongs to another node": func(f *hostFixture) {
@@ -135,6 +136,7 @@ func TestDamagedIdentityIsRepairedFromItsBackup(t *testing.T) {
 }
 
 func TestDiscardedIndexIsKeptUntilTheDiskIsHealed(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		written, discarded := newWrite("a", record.KindObject, 1), f.getDisk()

@@ -21,6 +21,7 @@ import (
 func skipThrottle(context.Context, int) error { return nil }
 
 func TestFileDeletedUnderARunningDiskCountsAsLost(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"journal", "MANIFEST", tableSuffix} {
 		synctest.Test(t, func(t *testing.T) {
 			f, memory := startVotingFixture(t)
@@ -59,6 +60,7 @@ func newHangingFixture(t *testing.T) (*hostFixture, *hangingDrive) {
 }
 
 func TestHungDriveGoesOfflineAloneAndHoldsLittle(t *testing.T) {
+	t.Parallel()
 	for _, requestsPerSecond := range []int{0, 1000} {
 		synctest.Test(t, func(t *testing.T) {
 			f, drive := newHangingFixture(t)
@@ -94,6 +96,7 @@ func TestHungDriveGoesOfflineAloneAndHoldsLittle(t *testing.T) {
 }
 
 func TestHostStartsHealsAndStopsWithAHungDrive(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, drive := newHangingFixture(t)
 		f.requireSuccess(errors.Join(f.options.FS.RemoveAll("/b"), f.options.FS.MkdirAll("/b", directoryMode)))
@@ -110,6 +113,7 @@ func TestHostStartsHealsAndStopsWithAHungDrive(t *testing.T) {
 }
 
 func TestLackOfFileDescriptorsIsNoDiskFailure(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newHostFixture(t, vfs.NewMem(), "/disk")
 		var openCount atomic.Int64
@@ -133,6 +137,7 @@ func TestLackOfFileDescriptorsIsNoDiskFailure(t *testing.T) {
 }
 
 func TestOnlyAPersistentReadErrorDiscardsTheIndex(t *testing.T) {
+	t.Parallel()
 	for _, failureCount := range []int64{1, 1 << 30} {
 		synctest.Test(t, func(t *testing.T) {
 			f, memory := startVotingFixture(t)

@@ -20,6 +20,7 @@ func (f *hostFixture) newStep(marks []diskapi.OrphanMark) diskapi.AdvanceRequest
 }
 
 func TestLargeRequestsWithoutTheReserveExtendNoJournalFile(t *testing.T) {
+	t.Parallel()
 	const itemCount = 200
 	var items []diskapi.WriteBackItem
 	var changes []diskapi.Change

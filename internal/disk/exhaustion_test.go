@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/testkit/knownbug"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // newIncompressibleName returns size bytes that depend on seed.
@@ -21,6 +22,7 @@ func newIncompressibleName(seed uint64, size int) string {
 }
 
 func TestNearlyEmptyFileSystemKeepsRoomForACompaction(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39})
@@ -35,6 +37,7 @@ func TestNearlyEmptyFileSystemKeepsRoomForACompaction(t *testing.T) {
 }
 
 func TestDiskRefusesReservationsBeforeCommitsWhileAFlushWaitsForSpace(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, limited := startSmallDriveFixture(t)
 		time.Sleep(time.Second)
@@ -79,6 +82,7 @@ func restartExhaustedDisk(t *testing.T, startCount int) (startErr error) {
 }
 
 func TestCatchUpThatDoesNotFitLeavesRoomForAStart(t *testing.T) {
+	t.Parallel()
 	if err := restartExhaustedDisk(t, 1); err != nil {
 		t.Fatal(err)
 	}
@@ -86,6 +90,8 @@ func TestCatchUpThatDoesNotFitLeavesRoomForAStart(t *testing.T) {
 
 // Each start writes a new MANIFEST, which holds two keys of each table, and a journal entry.
 func TestExhaustedDiskOpensAfterRepeatedStarts(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	if err := restartExhaustedDisk(t, 30); err != nil {
 		t.Fatal(err)
 	}
@@ -93,6 +99,7 @@ func TestExhaustedDiskOpensAfterRepeatedStarts(t *testing.T) {
 
 // The negative free space stands for ext4 after the superuser has used its reserved blocks: a freed block helps nobody else.
 func TestDeletesGoOnWithoutFreedBlocks(t *testing.T) {
+	t.Parallel()
 	var err error
 	synctest.Test(t, func(t *testing.T) {
 		f, limited := startSmallDriveFixture(t)

@@ -10,6 +10,7 @@ import (
 
 // An emptied sibling must be able to copy its payloads again, and must not count as complete afterwards.
 func TestTakeoverWithoutSealedStateExportsAsReleased(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		_, err := f.getDisk().mutate(t.Context(), func(b *batch) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The tests in this file change the files of a running disk from outside (I12).
@@ -35,6 +36,7 @@ func TestTruncatedPayloadFileIsNotExtendedOverTheHole(t *testing.T) {
 
 // A start would discard an index without its identity, perhaps on all disks of a set at once.
 func TestDeletedIdentityFilesAreWrittenAgain(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		stored := f.write("a", record.KindObject, 1)
@@ -47,6 +49,7 @@ func TestDeletedIdentityFilesAreWrittenAgain(t *testing.T) {
 
 // The copy keeps every inode, and the journal keeps its size.
 func TestCopyOverARunningDiskEndsItsBoot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	path := t.TempDir()
 	f := newHostFixture(t, vfs.Default, path)

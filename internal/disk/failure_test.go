@@ -18,6 +18,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // runWorkload writes until the first error, through new journal segments and payload files, a checkpoint and a compaction, and returns the acknowledged writes.
@@ -47,6 +48,8 @@ func (f *hostFixture) runWorkload() (acknowledged []testWrite, err error) {
 }
 
 func TestEveryIOFailureIsContained(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	for _, isPermanent := range []bool{false, true} {
 		t.Run(fmt.Sprintf("permanent=%t", isPermanent), func(t *testing.T) {
 			t.Parallel()
@@ -141,6 +144,8 @@ func (f *hostFixture) writeFile(path string, content []byte) {
 
 // After damage to any index file the disk is either blank, with its shard files, or has all its records (I12).
 func TestDamagedIndexIsWholeOrBlank(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const writeCount = 40
 	original, memory := startVotingFixture(t)
 	first := newWrite("01", record.KindObject, 1)
@@ -208,6 +213,7 @@ func TestDamagedIndexIsWholeOrBlank(t *testing.T) {
 }
 
 func TestFullDiskRefusesOnlyPayloads(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		setAvailable := func(size uint64) {

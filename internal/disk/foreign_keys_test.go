@@ -49,6 +49,7 @@ func (f *hostFixture) requireDropDeletesFiles(foreign []testWrite) {
 
 // The first delay ends in the grace period of the uploads, and the others at each phase of the maintenance.
 func TestDropOfForeignKeysWaitsForTheirShardFiles(t *testing.T) {
+	t.Parallel()
 	for step := range 5 {
 		synctest.Test(t, func(t *testing.T) {
 			f, _ := startVotingFixture(t)
@@ -60,6 +61,7 @@ func TestDropOfForeignKeysWaitsForTheirShardFiles(t *testing.T) {
 }
 
 func TestDropOfForeignKeysWaitsForTheFilesOfAnEarlierBoot(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		foreign, errInterrupted := f.splitLargeObjects(), errors.New("interrupted")
@@ -95,6 +97,7 @@ func (f *freeingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestDropOfForeignKeysMeasuresTheFreedSpace(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := &freeingFS{FS: vfs.NewMem()}
 		f := newHostFixture(t, fileSystem, "/disk")
@@ -108,6 +111,7 @@ func TestDropOfForeignKeysMeasuresTheFreedSpace(t *testing.T) {
 
 // A rebuild that a full drive has interrupted leaves its files a deadline of unpreparedTimeout.
 func TestDropOfForeignKeysDoesNotWaitForAnUnfinishedRebuild(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		for number := range uint64(16) {
@@ -125,6 +129,7 @@ func TestDropOfForeignKeysDoesNotWaitForAnUnfinishedRebuild(t *testing.T) {
 }
 
 func TestStoredShareFollowsTheDropOfForeignKeys(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const keyCount = 16 * foreignKeysPerBatch
 		f, _ := startVotingFixture(t)

@@ -28,6 +28,7 @@ func startSmallDriveFixture(t *testing.T) (*hostFixture, *damagefs.FS) {
 
 // Each file of the payload log has little garbage, and the drive fills up only after the collector has seen it.
 func TestDeletesMakeRoomForClients(t *testing.T) {
+	t.Parallel()
 	for name, scenario := range map[string]struct{ deleteInterval, backlogBytes int }{"sparse deletes": {40, 0}, "a repair that never ends": {8, 8 << 20}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -53,6 +54,7 @@ func TestDeletesMakeRoomForClients(t *testing.T) {
 
 // The tables of a migrated disk are mostly payloads. A ballast of twice their size would take all that deletes free.
 func TestIndexedPayloadsDoNotGiveTheFreeSpaceToTheBallast(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startSmallDriveFixture(t)
 		f.fillKeyspace(keyspacePayload, 20<<20)

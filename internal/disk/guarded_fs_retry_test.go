@@ -17,6 +17,7 @@ import (
 
 // The tables of an open index vanish, so that each compaction fails before it creates a file.
 func TestFailedCompactionIsRetriedAfterADelay(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const maxAttemptCount = 1000
 		requireNoError := func(err error) {
@@ -67,6 +68,7 @@ func (f fullCompactionFS) Create(name string, category vfs.DiskWriteCategory) (v
 }
 
 func TestCompactionWithoutSpaceIsRetriedRarely(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newHostFixture(t, fullCompactionFS{vfs.NewMem()}, "/disk")
 		f.openHost()

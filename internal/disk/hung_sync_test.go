@@ -13,6 +13,7 @@ import (
 )
 
 func TestSyncOfAShardFileMayBeSlowButNotEndless(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		resumed := make(chan struct{})
 		f := newHostFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {

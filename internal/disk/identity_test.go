@@ -20,6 +20,7 @@ func (f *hostFixture) damageIdentityFiles(memory *vfs.MemFS) {
 }
 
 func TestDamagedIdentityFilesAreRestoredFromTheIndex(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		stored := f.write("a", record.KindObject, 1)
@@ -36,6 +37,7 @@ func TestDamagedIdentityFilesAreRestoredFromTheIndex(t *testing.T) {
 }
 
 func TestDiskWithDamagedIdentityFilesAndIndexIsWithheldUntilItMayDiscard(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		f.damageIdentityFiles(memory)

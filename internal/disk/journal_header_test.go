@@ -10,6 +10,7 @@ import (
 )
 
 func TestDamagedJournalHeaderCostsNoRecord(t *testing.T) {
+	t.Parallel()
 	for _, stopsCleanly := range []bool{true, false} {
 		t.Run(fmt.Sprint("stopsCleanly=", stopsCleanly), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -35,6 +35,7 @@ func (f *hostFixture) checkReopening(minRecordCount uint64) error {
 }
 
 func TestKnownBugFullVersion1DiskWithoutAManifestStaysOffline(t *testing.T) {
+	t.Parallel()
 	options, memory := loadVersion1Disk(t)
 	reproduceBug(t, "C14", func(t *testing.T) error {
 		f, limited := &hostFixture{TB: t, options: options}, damagefs.New(memory)
@@ -47,6 +48,7 @@ func TestKnownBugFullVersion1DiskWithoutAManifestStaysOffline(t *testing.T) {
 }
 
 func TestKnownBugOneDamagedTableCostsAllRecordsOfItsDisk(t *testing.T) {
+	t.Parallel()
 	reproduceBug(t, "L14", func(t *testing.T) error {
 		f, _ := startVotingFixture(t)
 		f.writeObjects(20, 100)
@@ -61,6 +63,7 @@ func TestKnownBugOneDamagedTableCostsAllRecordsOfItsDisk(t *testing.T) {
 
 // A load balancer passes on a request that was signed 3 minutes ago. The gateway refuses it as overtaken unless the idle time covers that delay.
 func TestKnownBugBusySetReportsANewKeyAsWrittenDuringALongForwardingDelay(t *testing.T) {
+	t.Parallel()
 	reproduceBug(t, "transfers-3", func(*testing.T) error {
 		const delay, keysPerSecond = 3 * time.Minute, 6000
 		if idleTime := measureNewKeyIdleTime(delay, keysPerSecond); presence.SilenceLimit+idleTime <= delay {

@@ -18,6 +18,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/testkit/damagefs"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // runKilledBoots leaves the files of a process that was killed in the last boot, whose journal has addedSegmentCount more
@@ -67,6 +68,7 @@ func (f *backupFixture) requireLastCopy(replacedWrites, writes []testWrite) {
 }
 
 func TestBackupThatWasRefreshedAfterAReplacementAndAKillOpens(t *testing.T) {
+	t.Parallel()
 	for bootCount := 1; bootCount <= 6; bootCount++ {
 		for _, addedSegmentCount := range []int{0, 2} {
 			t.Run(fmt.Sprintf("%d boots, %d segments", bootCount, addedSegmentCount), func(t *testing.T) {
@@ -80,6 +82,7 @@ func TestBackupThatWasRefreshedAfterAReplacementAndAKillOpens(t *testing.T) {
 }
 
 func TestSelectionOfTheLastCopySurvivesACrashAtEveryOperation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, replacedWrites, writes := restoreRefreshedBackup(t, 1, 2)
@@ -100,6 +103,7 @@ func TestSelectionOfTheLastCopySurvivesACrashAtEveryOperation(t *testing.T) {
 
 // Pebble would select the index of the replaced drive.
 func TestTwoCopiesAreRefusedWhileTheManifestTailIsUnreadable(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, replacedWrites, writes := restoreRefreshedBackup(t, 1, 0)
 		damaged := damagefs.New(f.memory)
@@ -112,6 +116,7 @@ func TestTwoCopiesAreRefusedWhileTheManifestTailIsUnreadable(t *testing.T) {
 }
 
 func TestTwoCopiesWithoutAManifestTailAreHealed(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, replacedWrites, _ := restoreRefreshedBackup(t, 1, 0)
 		f.writeFile(f.memory.PathJoin(f.indexPath, manifestTailName), []byte("damage"))
@@ -125,6 +130,7 @@ func TestTwoCopiesWithoutAManifestTailAreHealed(t *testing.T) {
 }
 
 func TestTwoCopiesWithAManifestTailThatStaysUnreadableAreHealed(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, replacedWrites, _ := restoreRefreshedBackup(t, 1, 0)
 		damaged := damagefs.New(f.memory)
@@ -144,6 +150,7 @@ func TestTwoCopiesWithAManifestTailThatStaysUnreadableAreHealed(t *testing.T) {
 
 // The replaced drive ran a release before 0.3.0, which wrote no bound. Pebble would select its index.
 func TestCopiesWithoutAMarkerBoundOrAManifestTailAreWithheld(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _, _ := restoreRefreshedBackup(t, 1, 0)
 		f.removeIndexFiles(f.memory, markerBoundPrefix, manifestTailName)
@@ -158,6 +165,7 @@ func TestCopiesWithoutAMarkerBoundOrAManifestTailAreWithheld(t *testing.T) {
 
 // Releases before 0.3.0 wrote no bound, so only the tail shows that the markers belong to two indexes.
 func TestCopiesWithoutAMarkerBoundWaitForTheManifestTail(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, replacedWrites, writes := restoreRefreshedBackup(t, 1, 0)
 		names, err := f.memory.List(f.indexPath)

@@ -13,6 +13,7 @@ import (
 
 // The power fails at the instant of the acknowledgement, and the record's last copy in the journal is damaged.
 func TestDamageInAnAcknowledgedRecordIsNoTornWrite(t *testing.T) {
+	t.Parallel()
 	for name, store := range map[string]func(*hostFixture, testWrite){
 		"commit": func(f *hostFixture, written testWrite) { f.requireSuccess(f.tryWrite(written)) },
 		"write-back": func(f *hostFixture, written testWrite) {

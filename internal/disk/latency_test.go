@@ -7,6 +7,7 @@ import (
 )
 
 func TestIdleDiskForgetsItsLatency(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var d Disk
 		d.syncLatency.add(16 * time.Second)

@@ -14,6 +14,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func (f *hostFixture) measureTables(space keyspace) uint64 {
@@ -53,6 +54,7 @@ func newSizedWrite(name string, counter uint64, shardSize int) testWrite {
 }
 
 func TestJournalIsKeptOnlyWhileAPeerMayNeedIt(t *testing.T) {
+	t.Parallel()
 	for name, newStep := range map[string]func(head diskapi.Cursor) diskapi.AdvanceRequest{
 		"purges": func(head diskapi.Cursor) diskapi.AdvanceRequest {
 			return diskapi.AdvanceRequest{Floor: head.Sequence / 2}
@@ -95,6 +97,7 @@ func TestJournalIsKeptOnlyWhileAPeerMayNeedIt(t *testing.T) {
 }
 
 func TestIdleDiskReleasesDeletedPayloads(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const objectCount = 1100
 		f, _ := startVotingFixture(t)
@@ -112,6 +115,8 @@ func TestIdleDiskReleasesDeletedPayloads(t *testing.T) {
 }
 
 func TestOverwritesHaveBoundedSpaceAndRelocations(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const objectCount, writeCount, shardSize = 400, 4000, 25 << 10
 		f, memory := startVotingFixture(t)
@@ -136,6 +141,7 @@ func TestOverwritesHaveBoundedSpaceAndRelocations(t *testing.T) {
 }
 
 func TestReadFollowsARelocatedPayload(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		d, kept := f.getDisk(), f.write("kept", record.KindObject, 1)
@@ -170,6 +176,7 @@ func TestRelocationSkipsAPayloadThatItsBatchReplaced(t *testing.T) {
 // Another disk may have taken a delete that this one refuses. Listings and the purge then need its write-back, and
 // only that purge lets the compaction free any space.
 func TestDiskThatAwaitsACompactionTakesWriteBacks(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const keyCount = 40
 		f, memory := startVotingFixture(t)

@@ -15,6 +15,7 @@ import (
 
 // The power fails during each write to the MANIFEST or to the copy of its tail, and destroys the sector being written.
 func TestTornManifestAppendCostsNothing(t *testing.T) {
+	t.Parallel()
 	type tornWrite struct {
 		survivor          *vfs.MemFS
 		path              string

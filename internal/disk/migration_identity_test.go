@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/testkit/damagefs"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // lastReleasedVersion is the highest format version that release 0.3.2 opens.
@@ -32,6 +33,7 @@ func (f *hostFixture) requireRefusalByEarlierReleases() {
 }
 
 func TestEarlierReleasesRefuseAConvertedDisk(t *testing.T) {
+	t.Parallel()
 	for release, formatVersion := range map[string]int{"0.3.0": 3, "0.3.2": lastReleasedVersion} {
 		checkRefusalAfterConversion(t, release, formatVersion)
 	}
@@ -55,6 +57,8 @@ func checkRefusalAfterConversion(t *testing.T, release string, formatVersion int
 
 // The drive has only the ballast files that an open needs, and freed blocks go to the superuser.
 func TestExhaustedDiskOfVersion3MigratesWithItsLastBallastFiles(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	options, memory := loadReleaseDisk(t, "0.3.0", 3)
 	survivors := make(chan *vfs.MemFS, 10000)
 	openExhaustedDisk := func(fileSystem vfs.FS, prepare func(*hostFixture)) (content string) {
@@ -86,6 +90,7 @@ func TestExhaustedDiskOfVersion3MigratesWithItsLastBallastFiles(t *testing.T) {
 
 // A disk that has lost state is not ready while an absent disk may have committed an interrupted write.
 func TestMigrationDoesNotMakeADiskCountAsACopy(t *testing.T) {
+	t.Parallel()
 	for _, isCopied := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f, memory := startVotingFixture(t)
@@ -107,6 +112,7 @@ func TestMigrationDoesNotMakeADiskCountAsACopy(t *testing.T) {
 }
 
 func TestDiskOfVersion3MigratesWithoutRoomInItsJournal(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, limited := startSmallDriveFixture(t)
 		time.Sleep(time.Second)

@@ -15,6 +15,7 @@ import (
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/testkit/damagefs"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // extendVersion1Log leaves size incompressible bytes in the write-ahead log of a version 1 disk.
@@ -29,6 +30,8 @@ func (f *hostFixture) extendVersion1Log(size int) {
 }
 
 func TestDriveWithoutAFreeByteMigrates(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const totalBytes, spareBytes = 256 << 20, 4 << 20
 	for _, scenario := range []struct{ name, release, sparePath string }{
 		{"ballast", "0.1.0", ballastDirectory},

@@ -20,6 +20,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // loadVersion1Disk returns the first disk of the fixture that release 0.1.0 wrote.
@@ -63,6 +64,7 @@ func (f *hostFixture) describeContent() string {
 }
 
 func TestMigrationSurvivesACrashAtEveryOperation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for release, formatVersion := range map[string]int{"0.1.0": 1, "0.2.0": 2, "0.2.0+e9d423d": 3, "0.3.0": 3, "0.3.2": 4} {
 		t.Run(release, func(t *testing.T) {

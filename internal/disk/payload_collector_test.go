@@ -15,10 +15,12 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // A batch has sealed a file of the payload log and waits for the journal, so the index has no location in that file yet.
 func TestCollectorKeepsTheFileOfABatchInFlight(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var delaysNextAppend atomic.Bool
 		f := newHostFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -88,6 +90,8 @@ func (f *hostFixture) requirePayloadLogAtMost(maxSize int64) {
 }
 
 func TestOverwrittenMetadataHasBoundedSpaceOnALargeDisk(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const objectCount, headerSize = 500, 8 << 10
 		f, _ := startVotingFixture(t)
@@ -101,6 +105,7 @@ func TestOverwrittenMetadataHasBoundedSpaceOnALargeDisk(t *testing.T) {
 }
 
 func TestDeletedMetadataIsFreedOnALargeDisk(t *testing.T) {
+	t.Parallel()
 	for name, scenario := range map[string]struct {
 		availableBytes int64
 		delay          time.Duration
@@ -127,6 +132,7 @@ func TestDeletedMetadataIsFreedOnALargeDisk(t *testing.T) {
 
 // A fifth of the log is deleted, which is below both garbage limits.
 func TestEmptyFilesAreFreedWhenDeletesPause(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const objectCount, shardSize = 100, 100 << 10
 		f, _ := startVotingFixture(t)

@@ -32,6 +32,7 @@ func (f *hostFixture) injectErrors(errno syscall.Errno, isFaulty func(errorfs.Op
 }
 
 func TestSalvageKeepsFilesThatItCannotReadYet(t *testing.T) {
+	t.Parallel()
 	for _, failingKind := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileReadAt} {
 		for _, isPermanent := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
@@ -65,6 +66,7 @@ func TestSalvageKeepsFilesThatItCannotReadYet(t *testing.T) {
 }
 
 func TestSalvageDoesNotOpenAnInaccessibleFileForEachSector(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var openCount atomic.Int32
 		f, _ := startVotingFixture(t)
@@ -109,6 +111,7 @@ func TestSalvageIgnoresTheFramesOfAnotherDisk(t *testing.T) {
 
 // In a file of 0.2.0, each element of an array of the 64-bit integer 513 parses as a header.
 func TestRepeatedImitationOfAHeaderDoesNotFillTheIndex(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		f.removeManifest()
@@ -120,6 +123,7 @@ func TestRepeatedImitationOfAHeaderDoesNotFillTheIndex(t *testing.T) {
 }
 
 func TestEmptyPayloadFilesAreCollected(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		f.closeHost()
@@ -135,6 +139,7 @@ func TestEmptyPayloadFilesAreCollected(t *testing.T) {
 
 // ext4 fails every operation on a file whose inode has a wrong checksum, also its removal.
 func TestPayloadFileWithADamagedInodeCostsOnlyItsPayloads(t *testing.T) {
+	t.Parallel()
 	for _, losesIndex := range []bool{false, true} {
 		t.Run(fmt.Sprintf("losesIndex=%t", losesIndex), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { checkDamagedInode(t, losesIndex) })
@@ -173,6 +178,7 @@ func checkDamagedInode(t *testing.T, losesIndex bool) {
 }
 
 func TestDistinctImitationsOfAHeaderLeaveSpaceForHealing(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const totalBytes = 8 << 30
 		f, memory := startVotingFixture(t)
@@ -232,6 +238,7 @@ func TestDamageInAFileOfVersion1CostsOnlyItsBlock(t *testing.T) {
 }
 
 func TestInaccessibleShardFilesDoNotBlockTheEndOfAMove(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		f.closeHost()

@@ -17,6 +17,7 @@ func TestPayloadsThatOnlyTheJournalHasAreNoReadError(t *testing.T) {
 
 // After a kill of 0.2.0, only the journal has the last payloads, without frames.
 func TestUnframedPayloadsOfTheJournalSurviveTheActiveFile(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		written := f.write("a", record.KindObject, 1)

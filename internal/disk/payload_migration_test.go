@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func (f *hostFixture) hasIndexedPayloads() (isFound bool) {
@@ -39,6 +40,7 @@ func (f *hostFixture) readAllPayloads() string {
 }
 
 func TestPayloadMigrationSurvivesACrashAtEveryOperation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for index, release := range []string{"0.1.0", "0.2.0"} {
 		t.Run(release, func(t *testing.T) {
@@ -76,6 +78,7 @@ func TestPayloadMigrationSurvivesACrashAtEveryOperation(t *testing.T) {
 }
 
 func TestPayloadMigrationIsNotRecordedWhileItLacksSpace(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, limited := startSmallDriveFixture(t)
 		f.fillKeyspace(keyspacePayload, 4<<20)

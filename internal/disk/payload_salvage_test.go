@@ -17,6 +17,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // removeManifest stops the disk, and makes its index unusable.
@@ -45,6 +46,7 @@ func (f *hostFixture) countReadablePayloads(writes []testWrite) (count int) {
 }
 
 func TestHealingReusesSalvagedPayloadsAndFreesTheOthers(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const shardSize, keptCount = 100 << 10, 15
 		f, memory := startVotingFixture(t)
@@ -88,6 +90,7 @@ func TestSalvageSkipsOnlyDamagedFrames(t *testing.T) {
 
 // Each crash is followed by the loss of the new index too.
 func TestSalvageSurvivesACrashAtEveryOperation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	original, memory := startVotingFixture(t)
 	writes := original.writeObjects(2, minSyncedPayloadSize)
@@ -124,6 +127,7 @@ func TestSalvageSurvivesACrashAtEveryOperation(t *testing.T) {
 
 // A recovery would delete an object whose payload counted as absent.
 func TestUnfinishedScanReportsNoPayloadAsAbsent(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		writes := f.writeObjects(1, minSyncedPayloadSize)
@@ -143,6 +147,7 @@ func TestUnfinishedScanReportsNoPayloadAsAbsent(t *testing.T) {
 }
 
 func TestPayloadsOfEarlierReleasesSurviveTheirIndex(t *testing.T) {
+	t.Parallel()
 	for index, release := range []string{"0.1.0", "0.2.0"} {
 		for _, isUpgraded := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s isUpgraded=%t", release, isUpgraded), func(t *testing.T) { checkReleasePayloadsAreSalvaged(t, release, index+1, isUpgraded) })
@@ -219,6 +224,7 @@ func TestTornLastSectorOfThePayloadLogIsRestored(t *testing.T) {
 }
 
 func TestCollectorQueuesAnUnreadablePayload(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var failsReads atomic.Bool
 		f := newHostFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -248,6 +254,7 @@ func (f *hostFixture) requireQueuedForRepair(expected testWrite) {
 }
 
 func TestDeletedActivePayloadFileCostsOnlyWhatTheJournalLacks(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		damaged, synced := f.getDisk(), f.writeObjects(1, minSyncedPayloadSize)[0]
@@ -262,6 +269,7 @@ func TestDeletedActivePayloadFileCostsOnlyWhatTheJournalLacks(t *testing.T) {
 
 // No record tells the size of its header. After the restart only an estimate that is too low is left, as on a disk of 0.2.0.
 func TestDeletedMetadataIsFreed(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f, _ := startVotingFixture(t)

@@ -51,6 +51,7 @@ func TestContestedKeysAllocateLinearMemory(t *testing.T) {
 
 // Listings wait for a reproposal, and no purge comes while a disk of the set is down.
 func TestDiskThatAwaitsAPurgeAcceptsAReproposal(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		name := make([]byte, largeBallastSize)

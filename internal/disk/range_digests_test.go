@@ -15,6 +15,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func (f *hostFixture) waitForDigests(d *Disk) {
@@ -89,6 +90,7 @@ func (f *hostFixture) replaceRecords(changes []diskapi.Change) {
 }
 
 func TestRangeDigestsMatchScansUnderRandomOperations(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -220,6 +222,7 @@ func TestRangeDigestsOfAMigratedDisk(t *testing.T) {
 }
 
 func TestSplitDiskReportsNoForeignKeyInADigest(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f, _ := startVotingFixture(t)
 	generator, d := &changeGenerator{Rand: rand.New(rand.NewPCG(1, 0))}, f.getDisk()

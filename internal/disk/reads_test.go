@@ -51,6 +51,7 @@ func (f *hostFixture) holdNextBatch(start func()) {
 }
 
 func TestReadsReportUnsyncedRecords(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		synced, unsynced := f.write("a", record.KindValue, 1), newWrite("b", record.KindValue, 2)
@@ -68,6 +69,7 @@ func TestReadsReportUnsyncedRecords(t *testing.T) {
 }
 
 func TestAbsenceIsPairedWithItsFloor(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		deleted := f.write("a", record.KindTombstone, 5)
@@ -86,6 +88,7 @@ func TestAbsenceIsPairedWithItsFloor(t *testing.T) {
 }
 
 func TestPurgeRemovesTombstonesAndTheirSamples(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const tombstoneCount = 6000
 		f, _ := startVotingFixture(t)
@@ -172,6 +175,7 @@ func TestChangeLogAcrossBootsRestoresAndTrims(t *testing.T) {
 }
 
 func TestSlowdownProlongsScans(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		f.requireSuccess(f.host.SetSlowdown("/disk", 10))

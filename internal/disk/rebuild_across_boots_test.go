@@ -13,6 +13,7 @@ import (
 
 // The first half of a rebuild is lost with its boot. The second half gives the file the right size, with a hole.
 func TestRebuildCountsOnlyTheWritesOfThisBoot(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		written, previous := newWrite("a", record.KindObject, 1), f.getDisk()
@@ -34,6 +35,7 @@ func TestRebuildCountsOnlyTheWritesOfThisBoot(t *testing.T) {
 
 // The disk has closed the idle file when it is deleted or truncated. The next write gives it the right size, with a hole.
 func TestWritesThatAShardFileHasLostDoNotCount(t *testing.T) {
+	t.Parallel()
 	for _, isTruncated := range []bool{false, true} {
 		for _, isRebuild := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {

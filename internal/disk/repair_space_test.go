@@ -28,6 +28,7 @@ func (f *hostFixture) tryRebuild(written testWrite, fileContent string) error {
 }
 
 func TestRepairsGetSpaceBeforeClients(t *testing.T) {
+	t.Parallel()
 	for _, fileContent := range []string{"", "data"} {
 		synctest.Test(t, func(t *testing.T) {
 			const totalBytes = 8 << 30
@@ -64,6 +65,7 @@ func TestRepairsGetSpaceBeforeClients(t *testing.T) {
 
 // Each boot lets repairs take half of the free space, so restarts would leave none.
 func TestRepairsLeaveRoomForACompaction(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const totalBytes, tableBytes = 8 << 30, 12 << 20
 		f, memory := startVotingFixture(t)
@@ -84,6 +86,7 @@ func TestRepairsLeaveRoomForACompaction(t *testing.T) {
 
 // Repairs draw on the ballast, but not on the part with which deletes free space.
 func TestRepairsWithoutAFreeByte(t *testing.T) {
+	t.Parallel()
 	for _, isHeld := range []bool{false, true} {
 		t.Run(fmt.Sprint("isHeld=", isHeld), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 // Pebble opens tables on demand, and an older index of the disk has intact tables of the same names.
 func TestRunningDiskOpensNoTableOfARestoredDirectory(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newBackupFixture(t)
 		f.runBoots(1)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestForgottenWritesStillBoundTheirKey(t *testing.T) {
+	t.Parallel()
 	for _, commitsOthers := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			var table reservationTable
@@ -42,6 +43,7 @@ func TestForgottenWritesStillBoundTheirKey(t *testing.T) {
 }
 
 func TestIdleTimeCountsOnlyOtherRequests(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var table reservationTable
 		table.reset(0)
@@ -68,6 +70,7 @@ func TestReservationInTheBatchThatStartsVoting(t *testing.T) {
 }
 
 func TestOldCountersConflictForEveryKey(t *testing.T) {
+	t.Parallel()
 	for _, interval := range []time.Duration{time.Second, 7 * time.Second, time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			const maxAge = 10 * time.Second
@@ -87,6 +90,7 @@ func TestOldCountersConflictForEveryKey(t *testing.T) {
 }
 
 func TestForgottenWritesDoNotOvertakeOtherKeys(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var table reservationTable
 		table.reset(0)
@@ -114,6 +118,7 @@ func TestForgottenWritesDoNotOvertakeOtherKeys(t *testing.T) {
 
 // An SDK has signed the request 3 minutes ago, and a load balancer passes it on only now. The set takes 3,000 keys a second.
 func TestNewKeyStaysIdleForTheLongestForwardingDelay(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const delay, keysPerSecond = 3 * time.Minute, 3000
 		requireEqual(t, "idle time of a key that was never written", measureNewKeyIdleTime(delay, keysPerSecond), delay)

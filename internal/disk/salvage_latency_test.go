@@ -15,6 +15,7 @@ import (
 )
 
 func TestReadOfASalvagedPayloadDelaysNoOtherWrite(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const readTime = 200 * time.Millisecond
 		f, memory := startVotingFixture(t)

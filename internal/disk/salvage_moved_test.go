@@ -16,6 +16,7 @@ import (
 
 // A subdirectory with a new index looks like the copy of a move, whose collector runs although it does not vote.
 func TestSlowSalvageOfAMovedDiskKeepsItsPayloads(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		table := f.options.Layout.GetPlacement().NewSuccessor()

@@ -50,6 +50,7 @@ func (s slowCreateFS) OpenReadWrite(name string, category vfs.DiskWriteCategory,
 }
 
 func TestConcurrentFirstBlocksShareOneFile(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newHostFixture(t, slowCreateFS{vfs.NewMem()}, "/disk")
 		f.openHost()
@@ -89,6 +90,7 @@ func TestFilesWithHolesAreMissing(t *testing.T) {
 }
 
 func TestSupersededFileOutlivesItsReaderAndNotItsLink(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		original := newWrite("a", record.KindObject, 1)
@@ -111,6 +113,7 @@ func TestSupersededFileOutlivesItsReaderAndNotItsLink(t *testing.T) {
 }
 
 func TestOnlyUnreferencedFilesAreCollected(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f, _ := startVotingFixture(t)

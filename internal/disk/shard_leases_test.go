@@ -10,6 +10,7 @@ import (
 
 // A disk that does not vote collects nothing, like one whose process is paused.
 func TestDiskWaitsForRenewalsAfterAGapInItsCollections(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		deleted := newWrite("a", record.KindObject, 1)

@@ -13,6 +13,7 @@ const leftoverTimeout = 20 * time.Minute
 
 // The rebuild of the missing payload may need the space of the deleted object.
 func TestLeftoversAreDeletedWhileAPayloadIsMissing(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		deleted, missing := newWrite("deleted", record.KindObject, 1), newWrite("missing", record.KindObject, 2)
@@ -31,6 +32,7 @@ func TestLeftoversAreDeletedWhileAPayloadIsMissing(t *testing.T) {
 }
 
 func TestDiskThatHasLostStateKeepsUnreferencedFiles(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		unreferenced := newWrite("a", record.KindObject, 1)

@@ -56,6 +56,7 @@ func (f *writebackFile) Close() error {
 }
 
 func TestFailedWritebackOfAShardFileIsNeverAcknowledged(t *testing.T) {
+	t.Parallel()
 	for _, writebackErr := range []error{syscall.EIO, syscall.ENOSPC} {
 		for _, otherUploadCount := range []uint64{0, MinOpenFilesPerDisk} {
 			for _, delay := range []time.Duration{0, time.Minute} {

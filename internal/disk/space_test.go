@@ -16,6 +16,7 @@ import (
 
 // Another program can fill a small file system between two health checks.
 func TestSmallFileSystemAlwaysKeepsRoomForACompaction(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 64 << 20, AvailBytes: 56 << 20})
@@ -31,6 +32,7 @@ func TestSmallFileSystemAlwaysKeepsRoomForACompaction(t *testing.T) {
 }
 
 func TestDeletesWithoutTheReserveExtendNoJournalFile(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const keyCount = 200
 		f, memory := startVotingFixture(t)

@@ -77,6 +77,7 @@ func (f *hostFixture) requireAllKeysInFilter(expectedKeyCount int) {
 
 // The new keys sort before and after the scan's position.
 func TestStartScanCoversConcurrentChanges(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := startSlowScanFixture(t)
 		d := f.getDisk()
@@ -97,6 +98,7 @@ func TestStartScanCoversConcurrentChanges(t *testing.T) {
 }
 
 func TestInterruptedStartScanPublishesNothing(t *testing.T) {
+	t.Parallel()
 	for name, interruptScan := range map[string]func(*slowScanFixture){
 		"read error":   func(f *slowScanFixture) { f.failsReads.Store(true) },
 		"cancellation": (*slowScanFixture).closeHost,
@@ -119,6 +121,7 @@ func TestInterruptedStartScanPublishesNothing(t *testing.T) {
 }
 
 func TestStartScanCompletesTheFilterAfterTheDigestsExceedTheirMemory(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const keySize = 8 << 10
 		f, _ := startVotingFixture(t)

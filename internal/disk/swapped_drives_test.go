@@ -45,12 +45,14 @@ func replaceOneOfTwoSwappedDrives(t *testing.T, restartsNode bool, stateDirector
 }
 
 func TestBlankDriveLeavesTheIDOfAnAbsentSwappedDrive(t *testing.T) {
+	t.Parallel()
 	if err := replaceOneOfTwoSwappedDrives(t, false, ""); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestBlankDriveLeavesTheIDOfAnAbsentSwappedDriveAfterARestart(t *testing.T) {
+	t.Parallel()
 	if err := replaceOneOfTwoSwappedDrives(t, true, t.TempDir()); err != nil {
 		t.Error(err)
 	}
@@ -83,6 +85,7 @@ func swapAndReplaceInOneStop(t *testing.T, wereSwapped bool, mountDelay time.Dur
 }
 
 func TestBlankDriveWaitsForADriveThatReturnsToItsFirstPath(t *testing.T) {
+	t.Parallel()
 	if errBeforeMount, errAfterMount := swapAndReplaceInOneStop(t, true, 90*time.Second); !errors.Is(errBeforeMount, ErrRefused) || errAfterMount != nil {
 		t.Errorf("expected a refusal that ends with the mount, actual %v before it and %v after it", errBeforeMount, errAfterMount)
 	}
@@ -90,6 +93,7 @@ func TestBlankDriveWaitsForADriveThatReturnsToItsFirstPath(t *testing.T) {
 
 // The absent drive may have failed for good.
 func TestBlankDriveServesWithoutTheAbsentDrive(t *testing.T) {
+	t.Parallel()
 	for wereSwapped, delay := range map[bool]time.Duration{false: 0, true: 3*time.Minute + 5*time.Second} {
 		if err, _ := swapAndReplaceInOneStop(t, wereSwapped, delay); err != nil {
 			t.Errorf("wereSwapped=%t: expected the blank drive to serve after %v, actual %v", wereSwapped, delay, err)
@@ -99,6 +103,7 @@ func TestBlankDriveServesWithoutTheAbsentDrive(t *testing.T) {
 
 // No record shows that the absent drive has another path now.
 func TestKnownBugBlankDriveTakesTheIDOfADriveThatWasSwappedInTheSameStop(t *testing.T) {
+	t.Parallel()
 	_, violation := swapAndReplaceInOneStop(t, false, 6*time.Second)
 	knownbug.ReportOutcome(t, "swaps-1", violation)
 }

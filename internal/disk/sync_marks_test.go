@@ -13,6 +13,7 @@ import (
 
 // The node of a child's disk has no mark of the parent, so the exported state must carry the evidence.
 func TestCopyOfARolledBackDiskIsAnOlderCopy(t *testing.T) {
+	t.Parallel()
 	for _, hasCaughtUp := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f, memory := startVotingFixture(t)
@@ -43,6 +44,7 @@ func TestCopyOfARolledBackDiskIsAnOlderCopy(t *testing.T) {
 }
 
 func TestFormattedDiskIgnoresTheMarkOfItsPredecessor(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		marks := SyncMarkDirectory{FS: vfs.NewMem(), Path: "/cache"}
 		for range 2 {
@@ -66,6 +68,7 @@ func TestFormattedDiskIgnoresTheMarkOfItsPredecessor(t *testing.T) {
 
 // The log of the replacement starts again, so its mark has a lower sequence number than the old drive.
 func TestReplacedDriveWithManyBootsIsAnOlderCopy(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		f.options.SyncMarks = SyncMarkDirectory{FS: vfs.NewMem(), Path: "/cache"}
@@ -90,6 +93,7 @@ func TestReplacedDriveWithManyBootsIsAnOlderCopy(t *testing.T) {
 
 // Each mark names a boot that the disk does not know: one that it has evicted, or one of a discarded index.
 func TestOutdatedMarkIsNoEvidenceOfARollback(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		recovery     uint64
 		boot         uint32

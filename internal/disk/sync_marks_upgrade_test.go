@@ -25,6 +25,7 @@ func (f *hostFixture) writeLegacyMark(path string, cursor diskapi.Cursor) {
 
 // The mark names a boot of a discarded index, and returns after every stop, as if its successor had never been synced.
 func TestMarkWithoutABootNumberCountsOnlyUntilTheFirstVote(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		f.closeHost()
@@ -50,6 +51,7 @@ func TestMarkWithoutABootNumberCountsOnlyUntilTheFirstVote(t *testing.T) {
 }
 
 func TestPowerLossRestoresNoMarkWithoutABootNumber(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		cache, cursor := vfs.NewCrashableMem(), f.getDisk().view.Load().getCursor()

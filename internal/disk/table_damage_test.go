@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // countIntactKeys scans and looks up the keys of an index, and reports whether the index noticed any damage.
@@ -42,6 +44,7 @@ func countIntactKeys(path string, keyCount int) (intactCount int, isDetected boo
 
 // A real file system gets row blocks, which the tests on vfs.MemFS never see, and their footer has no checksum.
 func TestDamagedRowTableIsDetectedOrHarmless(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const keyCount, footerSize = 20, 53
 	path := t.TempDir()
 	f := &hostFixture{TB: t}

@@ -18,6 +18,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // Unless a test sets DiscardsNeedQuorum, only the disk's own evidence keeps its index.
@@ -32,6 +33,7 @@ func (f *hostFixture) requireIntactAfterReopen(stored testWrite) {
 }
 
 func TestReadDuringAnUnmountKeepsTheIndex(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		// Each flush writes a table that Pebble has not opened yet.
@@ -49,6 +51,7 @@ func TestReadDuringAnUnmountKeepsTheIndex(t *testing.T) {
 }
 
 func TestUnmountAtEachOperationOfAnOpenCreatesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for operationCount, isReached := int64(1), true; isReached && !t.Failed(); operationCount++ {
 		synctest.Test(t, func(t *testing.T) {
@@ -79,6 +82,7 @@ func TestUnmountAtEachOperationOfAnOpenCreatesNothing(t *testing.T) {
 }
 
 func TestIntermittentReadErrorsKeepTheIndex(t *testing.T) {
+	t.Parallel()
 	for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENOMEM} {
 		synctest.Test(t, func(t *testing.T) {
 			var isFailing atomic.Bool
@@ -107,6 +111,7 @@ func TestIntermittentReadErrorsKeepTheIndex(t *testing.T) {
 }
 
 func TestIdentityIsRestoredFromTheIndex(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		stored := f.write("a", record.KindObject, 1)
@@ -158,6 +163,7 @@ func TestMigrationSurvivesAFailedCreationOfPebblesLog(t *testing.T) {
 }
 
 func TestSalvageWaitsForATransientReadError(t *testing.T) {
+	t.Parallel()
 	for _, failingKind := range []errorfs.OpKind{errorfs.OpFileReadAt, errorfs.OpStat} {
 		synctest.Test(t, func(t *testing.T) {
 			faultEnd := time.Now().Add(8 * time.Second)
@@ -182,6 +188,8 @@ func TestSalvageWaitsForATransientReadError(t *testing.T) {
 
 // From each file operation of a migration on, one or several fail.
 func TestMigrationSurvivesATransientFaultAtEveryOperation(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	for index, release := range []string{"0.1.0", "0.2.0"} {
 		for _, failureCount := range []int64{1, 20} {
 			t.Run(fmt.Sprint(release, "/", failureCount), func(t *testing.T) {

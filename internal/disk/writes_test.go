@@ -144,6 +144,7 @@ func TestOpenedDiskDoesNotVote(t *testing.T) {
 }
 
 func TestQueueIsBounded(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		f.requireSuccess(f.host.SetSlowdown("/disk", 1000))

@@ -18,6 +18,7 @@ import (
 	"shardwalk/internal/listing/page"
 	"shardwalk/internal/listing/token"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var (
@@ -41,6 +42,7 @@ func requireStatus(t *testing.T, description string, expected int, err error) {
 }
 
 func TestScanAndSumMatchReference(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
 		client := f.frontend.newBlockClient(adminKey)
 		for _, request := range []s3client.ListRequest{{}, {Prefix: "d3/"}, {Prefix: "d", StartAfter: "d4/k0102"}, {Prefix: "absent"}, {Prefix: "d1", StartAfter: "e"}} {
@@ -186,6 +188,7 @@ func TestBlockAPIRefusesUnknownVersionsAndMalformedMessages(t *testing.T) {
 }
 
 func TestForcedWalksDisableTheBlockAPI(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newTestCluster(t, func(settings *config.ListingSettings) { settings.ForceWalk = true })
 		if _, err := cluster.newFrontend().newBlockClient(adminKey).OpenPass(t.Context(), testBucket, ""); !errors.Is(err, blockclient.ErrUnsupported) {

@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 const (
@@ -146,6 +147,7 @@ func TestSavedBlocksServeAfterRestart(t *testing.T) {
 }
 
 func TestTokenLifetime(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithObjects(t, 30, func(t *testing.T, cluster *testCluster, _ *referenceBucket) {
 		pass := cluster.newPass(s3client.ListRequest{MaxKeys: 5})
 		_, err := pass.readPage(0)

@@ -14,6 +14,7 @@ import (
 
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // nameList is one name, or a template and a count.
@@ -72,6 +73,8 @@ var cacheModes = map[string]cacheMode{
 }
 
 func TestListingCases(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	content, err := os.ReadFile("testdata/cases.json")
 	requireNoError(t, err)
 	var file struct{ Cases []listingCase }

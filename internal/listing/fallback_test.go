@@ -14,6 +14,7 @@ import (
 	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func (c *testCluster) countFallbacks(reason string) (count int) {
@@ -88,6 +89,7 @@ func TestOverloadRefusalStartsNoWalk(t *testing.T) {
 
 // The cluster has 9 groups, so its nodes use intermediaries. Those of node 0 are among the first 6 nodes.
 func TestOneOverloadedNodeFailsNoPage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newClusterOfSize(t, 36, nil)
@@ -104,6 +106,7 @@ func TestOneOverloadedNodeFailsNoPage(t *testing.T) {
 }
 
 func TestMarkerPassWalksNoBlockTwiceWhileTheFeedIsDown(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, dropped := range map[string][]rpc.MethodID{
 		"no changes":   {changefeed.ChangesMethod.ID},
 		"no positions": {changefeed.ChangesMethod.ID, changefeed.PositionMethod.ID},

@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/listing/inventory"
 	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // partialBlockTransport answers 501 for every block but the first.
@@ -54,6 +55,7 @@ func TestToolsContinueWithPagesAfterTheirLastBlock(t *testing.T) {
 }
 
 func TestToolsListPagesIfNoOwnerServesBlocks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
 		f.cluster.dropRequests(listcache.FetchMethod.ID)
 		source := &inventory.Source{Location: inventory.Location{Bucket: testBucket}, Endpoints: s3client.NewEndpointGroup(f.frontend.newClients(adminKey)[:1]), Concurrency: 2}

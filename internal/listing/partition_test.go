@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // loseSecondSet stops two of the second set's four nodes.
@@ -25,6 +26,7 @@ func runProxyTestWithAndWithoutLatency(t *testing.T, test func(*testing.T, *prox
 }
 
 func TestNoPassEndsBeyondParity(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runProxyTestWithAndWithoutLatency(t, func(t *testing.T, f *proxyFixture) {
 		passes := map[int]*testPass{}
 		for _, client := range []int{0, f.proxy.index} {

@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var (
@@ -52,6 +53,8 @@ func runSeededHistories(t *testing.T, stream uint64, runHistory func(*testing.T,
 
 // One disk of each set misses writes in turn, so that quorums mix current and stale answers.
 func TestRandomHistoriesMatchSortedMap(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	runSeededHistories(t, 0, runRandomHistory)
 }
 

@@ -16,6 +16,7 @@ import (
 	"shardwalk/internal/proxy"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 const proxyObjectCount = 280
@@ -59,6 +60,8 @@ func (p *testPass) requireStatus(clientIndex, expected int) {
 }
 
 func TestRandomHistoriesThroughProxiesMatchSortedMap(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	runSeededHistories(t, 1, runProxiedHistory)
 }
 
@@ -173,6 +176,7 @@ func TestProxyStaysWithinItsMemory(t *testing.T) {
 }
 
 func TestProxyTokensSurviveRestartsAndExpire(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
 		pass := f.beginPass(f.proxy.index, "")
 		expired, altered := *pass, *pass
@@ -196,6 +200,7 @@ func TestProxyTokensSurviveRestartsAndExpire(t *testing.T) {
 }
 
 func TestProxyStopsServingWhenItsLeaseEnds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		injectFault    func(*proxyFixture)
 		expectedStatus int

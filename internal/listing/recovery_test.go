@@ -67,6 +67,7 @@ func TestPassAfterRecoveryOfHomeSetIsFresh(t *testing.T) {
 
 // A bucket has no samples once its home set has lost all keys, so it is one span of many blocks.
 func TestWorkOfAPassWithoutSamplesIsLinear(t *testing.T) {
+	t.Parallel()
 	const keyCount, pageSize = 1000, 10
 	synctest.Test(t, func(t *testing.T) {
 		// Gateways with so little memory keep no copies of blocks.

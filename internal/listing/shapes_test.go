@@ -13,6 +13,7 @@ import (
 	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // countScannedRecords returns the records that all disks scan during action.
@@ -26,6 +27,7 @@ func (c *testCluster) countScannedRecords(action func()) int {
 }
 
 func TestRepeatedPollScansNoTombstone(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithObjects(t, 0, func(t *testing.T, cluster *testCluster, reference *referenceBucket) {
 		formatKey := func(index int) string { return fmt.Sprintf("queue/%04d", index) }
 		// Disks widen a scan to whole digest ranges, which have random sizes of 64 records on average. The
@@ -106,6 +108,7 @@ func TestConcurrentRequestsShareBarriers(t *testing.T) {
 
 // The cluster has 9 groups, and 6 ranges of 6 neighbors.
 func TestWideClusterSpreadsBlocksAndBarriersOverIntermediaries(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const wideNodeCount, rangeCount = 36, 6

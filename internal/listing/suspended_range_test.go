@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // Writes on both sides of the listed directory make the feed suspend the whole bucket.
 func TestPagesInASuspendedRangeDoNotEachWalkABlock(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
 		countWalks := func(client int) int {
 			earlierCount := f.cluster.sumMetric(walksMetric)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestWalksOfOnePageShareTheQueueTimeout(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		service := &Service{walkSlots: semaphore.NewWeighted(1)}
 		reader, startTime := &pageReader{service: service}, time.Now()
@@ -30,6 +31,7 @@ func TestWalksOfOnePageShareTheQueueTimeout(t *testing.T) {
 }
 
 func TestSlowWalksOfOneKeyDoNotDelayOtherKeys(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		service := &Service{walkSlots: semaphore.NewWeighted(maxConcurrentWalks)}
 		for range 2 { // The second round needs the slots of the first.

@@ -6,6 +6,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // openListener returns a listener that accepts nothing yet, and a table entry with its address.
@@ -32,6 +33,7 @@ func startEndpoint(t *testing.T, node layout.NodeIndex) (*rpc.Endpoint, layout.M
 }
 
 func TestSuccessorIsStoppedIfAnotherKnownProcessHasItsAddress(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	endpoint, atFormerMachine := startEndpoint(t, 0)
 	_, atSuccessor := startEndpoint(t, 0)
 	_, atOtherNode := startEndpoint(t, 1)

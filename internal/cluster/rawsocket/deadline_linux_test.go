@@ -6,9 +6,12 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func TestWriteTimesOutOnlyAfterThePeerStopsReading(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const timeout = 2 * time.Second
 	client, server := openLoopbackPair(t)

@@ -15,6 +15,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/testkit/ports"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // rawMessage is its own encoding.
@@ -178,6 +179,7 @@ func waitUntilMemoryIsReleased(t testing.TB, nodes ...*testNode) {
 }
 
 func TestMessagesOfEverySizeRoundTrip(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	nodes := startCluster(t, 2)
 	for _, size := range []int{0, 1, tlsRecordBytes - frameHeaderBytes, tlsRecordBytes, maxInlineFlushBytes, socketWriteBytes, 1<<20 + 1, MaxMessageBytes} {
 		expectResult(t, startEcho(echoMethod, nodes[0], 0, size), nil)
@@ -188,6 +190,7 @@ func TestMessagesOfEverySizeRoundTrip(t *testing.T) {
 }
 
 func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, batchDelay := range []time.Duration{0, minBatchDelay} {
 		nodes := startCluster(t, 4, func(e *Endpoint) {
 			e.batcher.delay.Store(int64(batchDelay))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func TestKilledPeerFailsCallsAndIsRedialled(t *testing.T) {
@@ -27,6 +28,7 @@ func TestKilledPeerFailsCallsAndIsRedialled(t *testing.T) {
 }
 
 func TestConnectionClosedByALivePeerFailsNoLaterCall(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	nodes := startCluster(t, 2)
 	expectResult(t, startEcho(echoMethod, nodes[0], 1, 1), nil)
 	closeAtPeer := func() {
@@ -84,6 +86,7 @@ func TestOneWayPartitionMakesThePeerSuspectUntilItEnds(t *testing.T) {
 }
 
 func TestSilentConnectionIsClosed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// Nothing accepts from the second listener, as with a paused process.
 	listeners, addresses := openListeners(t, 2)
@@ -97,6 +100,7 @@ func TestSilentConnectionIsClosed(t *testing.T) {
 }
 
 func TestSlowHandlerOutlivesTheSilenceLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	nodes := startCluster(t, 2)
 	pending := startEcho(blockMethod, nodes[0], 1, 1)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 const testIdleTimeout = 20 * time.Millisecond
@@ -26,6 +27,7 @@ func waitUntilDisconnected(t *testing.T, nodes []*testNode) {
 
 // The pauses between calls are about as long as it takes to close a connection, so that calls meet every step of that.
 func TestIdleConnectionsCloseWithoutFailingCalls(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	nodes := startCluster(t, 6, shortenIdleTimeout)
 	var callers sync.WaitGroup
 	for _, caller := range nodes {

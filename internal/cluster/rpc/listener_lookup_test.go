@@ -6,10 +6,13 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The lookup of node 1's own host fails when it starts. No dial to it is answered, so node 0 relies on its label.
 func TestCallerIsAcceptedOnceItsOwnHostResolves(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	listeners, addresses := openListeners(t, 3)
 	callee := startNode(t, Config{Addresses: addresses[:2]}, listeners[0])

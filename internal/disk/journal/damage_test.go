@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/testkit/damagefs"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // A power loss can destroy the whole physical sector that the drive is writing.
@@ -54,6 +55,7 @@ func TestPartialWriteIsNeverTakenForLoss(t *testing.T) {
 
 // Only the last entry before a crash may be lost without an error.
 func TestDamagedEndIsReported(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, kind := range []damagefs.Kind{damagefs.Zero, damagefs.Overwrite, damagefs.Unreadable} {
 		for _, isMarked := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/isMarked=%t", kind, isMarked), func(t *testing.T) {

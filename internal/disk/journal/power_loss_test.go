@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // tearWrite returns the content of a file after a power loss on the way from synced to written. It has any subset of
@@ -33,6 +35,7 @@ func tearWrite(random *rand.Rand, synced, written []byte) []byte {
 
 // The power fails during every few syncs: those of entries, end marks, links, new, recycled and extended files, and Open's own.
 func TestRepeatedPowerLossIsNeverTakenForLoss(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(300) {
 		memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 0))
 		created, err := Create(Directory{memory, "/"}, 0, 0) // A large entry extends so small a file.

@@ -13,6 +13,7 @@ import (
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func TestRevalidationReturnsEachChangeOfTheRangeOnce(t *testing.T) {
@@ -109,6 +110,7 @@ func TestUnknownFeedIsRefusedWithoutPoll(t *testing.T) {
 }
 
 func TestBacklogBeyondPollLimitIsAGap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
 		positions := feed.getPositions()
 		feed.commitInGap(newObjectKey("key"), 1, 0, 1, 2)
@@ -162,6 +164,7 @@ func TestReadThatRacedWithReportSettlesNothing(t *testing.T) {
 
 // A walk from the last positions sees version 2, so a change to version 1 would undo it.
 func TestReadThatRacedWithGapSettlesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
 		positions := feed.getPositions()
 		feed.commit(newObjectKey("key"), 1, 0, 1)
@@ -174,6 +177,7 @@ func TestReadThatRacedWithGapSettlesNothing(t *testing.T) {
 }
 
 func TestReportsFromBeforeGapMakeNoQuorum(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
 		feed.getPositions()
 		feed.commit(newObjectKey("key"), 1, 1, 2)

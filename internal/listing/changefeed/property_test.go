@@ -10,6 +10,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var seedCount = flag.Uint64("seed-count", 20, "number of seeds of TestRandomHistoriesKeepBlocksFresh")
@@ -22,6 +23,7 @@ type cachedKey struct {
 
 // Writes reach the disks one at a time, between gaps, late polls, unresponsive holders, walks and revalidations.
 func TestRandomHistoriesKeepBlocksFresh(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runWithFeed(t, func(_ *testing.T, feed *testFeed) { feed.runRandomHistory(rand.New(rand.NewPCG(seed, 0))) })

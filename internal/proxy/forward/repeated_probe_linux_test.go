@@ -14,6 +14,7 @@ import (
 
 	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/testkit/faults"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // formatRequestWithExpect returns a request whose body does not wait for 100 Continue.
@@ -52,6 +53,7 @@ func TestRepeatedProbeLeavesBothConnectionsUsable(t *testing.T) {
 
 // The client has acknowledged 100 Continue, or a first probe. It then closes, and that close is lost.
 func TestProbeDoesNotCountAnEarlierAcknowledgement(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, test := range map[string]struct{ isProxied, isRepeated bool }{
 		"100 Continue of the node": {false, false}, "100 Continue of the proxy": {true, false},
 		"direct probe": {false, true}, "relayed probe": {true, true},

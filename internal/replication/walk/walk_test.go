@@ -19,6 +19,7 @@ import (
 	"shardwalk/internal/listing/block"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/replication/walk"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 const (
@@ -103,6 +104,7 @@ func (w *testWalker) requireNames(delimiter string, recordCount int, expected ..
 
 // Each write misses one disk, so the disks skip prefixes and end their answers at different keys.
 func TestWalksOfLaggingDisksMatchSortedMap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runWithWalker(t, func(_ *testing.T, walker *testWalker) {

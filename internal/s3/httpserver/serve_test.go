@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3api"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // startHTTP returns the server's address and a function that stops it and returns Serve's result.
@@ -67,6 +68,7 @@ func TestShutdownFinishesActiveRequests(t *testing.T) {
 }
 
 func TestStalledClientsDoNotExcludeOthers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const connectionLimit = 4
 	address, stop := startHTTP(t, connectionLimit, func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(writer, "served")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shardwalk/internal/testkit/knownbug"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // measurePageBesideFlood returns the slowest page of one key beside 200 clients of another, on 10 cores.
@@ -24,6 +25,7 @@ func measurePageBesideFlood(t *testing.T, serviceTime time.Duration, floodMethod
 }
 
 func TestKnownBugFloodDelaysThePagesOfAnotherKey(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const serviceTime = 10 * time.Millisecond
 	for method, target := range map[string]string{http.MethodGet: "/bucket", http.MethodPut: "/bucket/key"} {
 		t.Run(method, func(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"shardwalk/internal/s3/usage"
 	"shardwalk/internal/store/object"
 	"shardwalk/internal/system/timing"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // modelNodeCount is the size of the cluster, whose nodes all behave like the modelNode.
@@ -122,6 +123,7 @@ func (n *modelNode) sendAtRate(requestsPerSecond int, duration time.Duration, me
 }
 
 func TestFloodLeavesCoresForOtherRequests(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const coreCount, serviceTime, peerTime = 4, 4 * time.Millisecond, 40 * time.Millisecond
 	const capacity = float64(coreCount * time.Second / serviceTime)
 	for _, test := range []struct{ floodMethod, accessKeyID, method, target string }{
@@ -153,6 +155,7 @@ func TestFloodLeavesCoresForOtherRequests(t *testing.T) {
 }
 
 func TestListingFloodLeavesCoresForAnotherKey(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, clientCount := range []int{64, 200} {
 		synctest.Test(t, func(t *testing.T) {
 			const coreCount, serviceTime = 2, 400 * time.Microsecond

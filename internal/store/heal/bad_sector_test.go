@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 const badSectorOffset = 10_000
@@ -104,6 +105,7 @@ func (f *badSectorFile) Sync() error {
 
 // The delays are below the timeout of a call, above it, and above the time after which the drive counts as hung.
 func TestBadSectorIsRepairedHoweverSlowlyItFails(t *testing.T) {
+	t.Parallel()
 	for pattern, size := range map[string]int{"shardwalk-shards/*/*": largeSize, "shardwalk-index/payloads-*": 50_000} {
 		for _, readDelay := range []time.Duration{0, 12 * time.Second, 24 * time.Second} {
 			t.Run(fmt.Sprint(size, "_", readDelay), func(t *testing.T) {
@@ -129,6 +131,7 @@ func TestBadSectorIsRepairedHoweverSlowlyItFails(t *testing.T) {
 }
 
 func TestEveryReportOfDamageIsChecked(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		sizes := make([]int, 2*maxDamageReports)
 		for index := range sizes {
@@ -151,6 +154,7 @@ func TestEveryReportOfDamageIsChecked(t *testing.T) {
 }
 
 func TestRebuildResumesSoonAfterTheReadErrorsOfItsSource(t *testing.T) {
+	t.Parallel()
 	faulty, options := newBadSectorOptions(0)
 	runCluster(t, options, func(c *testCluster) {
 		c.putObjects(largeSize)
@@ -168,6 +172,8 @@ func TestRebuildResumesSoonAfterTheReadErrorsOfItsSource(t *testing.T) {
 }
 
 func TestRebuildWithoutASourceDoesNotKeepReadingASlowSector(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	faulty, options := newBadSectorOptions(12 * time.Second)
 	runCluster(t, options, func(c *testCluster) {
 		c.putObjects(largeSize)
@@ -188,6 +194,7 @@ func TestRebuildWithoutASourceDoesNotKeepReadingASlowSector(t *testing.T) {
 }
 
 func TestRestartDoesNotDropABacklogOfDamage(t *testing.T) {
+	t.Parallel()
 	var isSlow atomic.Bool
 	var options testOptions
 	options.WrapFS = func(node *disktest.Node) vfs.FS {

@@ -22,6 +22,7 @@ func (d blockingDisks) LoadScrubState(id layout.DiskID) ([]byte, error) {
 }
 
 func TestNewBootCatchesUpBesideABlockedTaskOfTheOldOne(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.stops[3]()
 		options, disks := c.services[3].options, blockingDisks{c.Nodes[3].Host, make(chan struct{})}

@@ -38,6 +38,7 @@ func (t earlierReleaseTransport) Start(call rpc.Call) {
 
 // A key is deleted after the backup. Disks 0 to 2 are restored, or merely restart, before disk 3 returns.
 func TestDiskJoinsUnlessItMissedARestore(t *testing.T) {
+	t.Parallel()
 	for variant := range 4 {
 		isRestored, hasEarlierRelease := variant%2 == 1, variant >= 2
 		t.Run(fmt.Sprintf("isRestored=%t/hasEarlierRelease=%t", isRestored, hasEarlierRelease), func(t *testing.T) {
@@ -100,6 +101,7 @@ func TestDiskJoinsUnlessItMissedARestore(t *testing.T) {
 
 // The lost disks had higher boot numbers than their replacements, and no purge has followed the recovery.
 func TestGivenUpDiskRevivesNothingAndStopsNoOther(t *testing.T) {
+	t.Parallel()
 	for _, restartsPeers := range []bool{false, true} {
 		t.Run(fmt.Sprint("restartsPeers=", restartsPeers), func(t *testing.T) {
 			runCluster(t, testOptions{settings: Settings{PurgeInterval: time.Hour}}, func(c *testCluster) {
@@ -139,6 +141,7 @@ func TestGivenUpDiskRevivesNothingAndStopsNoOther(t *testing.T) {
 
 // The given-up disk has a deletion of the bucket's name, in a higher slot than the creation after the first recovery.
 func TestSecondRecoveryTakesNoBucketRecordFromAGivenUpDisk(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		ctx := c.t.Context()
 		c.check(c.buckets.Create(ctx, "name"))

@@ -14,6 +14,7 @@ import (
 )
 
 func TestRestartedDiskCopiesOnlyMissedChanges(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValues("old", 50)
 		time.Sleep(5 * time.Second)
@@ -29,6 +30,7 @@ func TestRestartedDiskCopiesOnlyMissedChanges(t *testing.T) {
 }
 
 func TestBlankDiskCopiesEverything(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValues("a", 50)
 		for index := range layout.NodeIndex(4) {
@@ -43,6 +45,7 @@ func TestBlankDiskCopiesEverything(t *testing.T) {
 }
 
 func TestWholeSetRestartsWithParityDisksBlank(t *testing.T) {
+	t.Parallel()
 	options := testOptions{}
 	options.SetSize, options.Parity = 16, 4
 	runCluster(t, options, func(c *testCluster) {
@@ -61,6 +64,7 @@ func TestWholeSetRestartsWithParityDisksBlank(t *testing.T) {
 }
 
 func TestSetBeyondParityNeverVotes(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValue("a", "1")
 		c.wipeNode(0)
@@ -80,6 +84,7 @@ func TestSetBeyondParityNeverVotes(t *testing.T) {
 }
 
 func TestTrimmedLogCausesFullScan(t *testing.T) {
+	t.Parallel()
 	options := testOptions{}
 	options.ChangeLogBytes = 4096
 	runCluster(t, options, func(c *testCluster) {
@@ -93,6 +98,7 @@ func TestTrimmedLogCausesFullScan(t *testing.T) {
 }
 
 func TestCrashDuringCatchUpLeavesNoSource(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		const recordCount = pageSize + 10
 		c.writeValues("a", recordCount)
@@ -125,6 +131,7 @@ func TestCrashDuringCatchUpLeavesNoSource(t *testing.T) {
 }
 
 func TestRestoredDiskDoesNotRevivePurgedKeys(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValues("a", 10)
 		time.Sleep(5 * time.Second)
@@ -142,6 +149,7 @@ func TestRestoredDiskDoesNotRevivePurgedKeys(t *testing.T) {
 }
 
 func TestRestoredPartialWriteBelowFloorIsDropped(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValue("a", "acknowledged")
 		time.Sleep(5 * time.Second)
@@ -162,6 +170,7 @@ func TestRestoredPartialWriteBelowFloorIsDropped(t *testing.T) {
 
 // Disk 0 acknowledges a commit, is wiped, and catches up before the commit reaches two other disks.
 func TestAcknowledgementOfWipedDiskDoesNotCount(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.filterRequests(rpctest.Hold, []rpc.MethodID{diskapi.Commit.ID}, 1, 2, 3)
 		results := make(chan error, 1)
@@ -189,6 +198,7 @@ func TestAcknowledgementOfWipedDiskDoesNotCount(t *testing.T) {
 
 // A source is restored between the registration and the copy, so its answer no longer counts.
 func TestCatchUpRejectsSourceThatRestarted(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		backup := c.copyNode(1)
 		c.writeValue("a", "1")
@@ -217,6 +227,7 @@ func TestCatchUpRejectsSourceThatRestarted(t *testing.T) {
 }
 
 func TestCatchUpCopiesCutoffAndOrphanMarks(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		delayed, markedWrite := newRecord(record.KindValue, "delayed"), newRecord(record.KindValue, "marked")
 		client := setClient{layout: c.Layout, transport: c.Client}

@@ -6,10 +6,13 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // A disk remembers 64 boots, and the cursors of its peers name the last one that voted.
 func TestSetServesAfterManyStartsWithoutAQuorum(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValue("key", "value")
 		time.Sleep(5 * time.Second)
@@ -32,6 +35,7 @@ func TestSetServesAfterManyStartsWithoutAQuorum(t *testing.T) {
 
 // Disk 0 catches up from a boot of disk 3 that never votes, so its cursor names that boot.
 func TestRetiredDiskRestoresServiceAfterManyStarts(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValue("key", "value")
 		time.Sleep(5 * time.Second)

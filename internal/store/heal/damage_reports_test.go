@@ -13,6 +13,7 @@ import (
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/store/object"
 	"shardwalk/internal/testkit/knownbug"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // newSlowPayloadOptions delays the reads of the payload log of node 0 by *delay.
@@ -58,6 +59,7 @@ func (c *testCluster) prepareReports(count int) (sizes []int, sendReports func()
 
 // The rebuild of the first damaged shard ends long before the check of the last report.
 func TestDiskWithDamageAndUncheckedReportsIsNotHealthy(t *testing.T) {
+	t.Parallel()
 	delay, options := newSlowPayloadOptions()
 	runCluster(t, options, func(c *testCluster) {
 		sizes, sendReports := c.prepareReports(200)
@@ -72,6 +74,7 @@ func TestDiskWithDamageAndUncheckedReportsIsNotHealthy(t *testing.T) {
 
 // The scrub that the backlog starts is too slow to find the last shard again.
 func TestBacklogOfDamageIsCheckedAfterARestart(t *testing.T) {
+	t.Parallel()
 	for _, reportCount := range []int{100, maxDamageReports + 100} {
 		delay, options := newSlowPayloadOptions()
 		options.settings.ScrubBytesPerSecond = 1 << 10
@@ -94,6 +97,7 @@ func TestBacklogOfDamageIsCheckedAfterARestart(t *testing.T) {
 }
 
 func TestFalseReportsLeaveADiskHealthy(t *testing.T) {
+	t.Parallel()
 	delay, options := newSlowPayloadOptions()
 	runCluster(t, options, func(c *testCluster) {
 		_, sendReports := c.prepareReports(20)
@@ -110,6 +114,7 @@ func TestFalseReportsLeaveADiskHealthy(t *testing.T) {
 }
 
 func TestKnownBugRestartDropsAFewReportsOfDamage(t *testing.T) {
+	t.Parallel()
 	var violation error
 	delay, options := newSlowPayloadOptions()
 	runCluster(t, options, func(c *testCluster) {
@@ -129,6 +134,7 @@ func TestKnownBugRestartDropsAFewReportsOfDamage(t *testing.T) {
 }
 
 func TestReportWithASlowCheckSurvivesARestart(t *testing.T) {
+	t.Parallel()
 	delay, options := newSlowPayloadOptions()
 	runCluster(t, options, func(c *testCluster) {
 		sizes, sendReports := c.prepareReports(1)
@@ -144,10 +150,12 @@ func TestReportWithASlowCheckSurvivesARestart(t *testing.T) {
 }
 
 func TestReadSucceedsSoonAfterASlowFaultHasPassed(t *testing.T) {
+	t.Parallel()
 	expectReadAfterSlowFault(t, largeSize, "shardwalk-shards/*/*")
 }
 
 func TestInlineReadSucceedsSoonAfterASlowFaultHasPassed(t *testing.T) {
+	t.Parallel()
 	expectReadAfterSlowFault(t, 200_000, "shardwalk-index/payloads-*")
 }
 
@@ -181,6 +189,8 @@ func expectReadAfterSlowFault(t *testing.T, size int, pattern string) {
 }
 
 func TestRetriedReadDoesNotKeepADriveOnASlowSector(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const readDelay, measuredDuration = 8 * time.Second, 5 * time.Minute
 	faulty, options := newBadSectorOptions(readDelay)
 	runCluster(t, options, func(c *testCluster) {

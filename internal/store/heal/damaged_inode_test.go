@@ -34,6 +34,7 @@ func (f damagedInodeFS) Rename(oldPath, newPath string) error {
 }
 
 func TestFileWithADamagedInodeIsBypassed(t *testing.T) {
+	t.Parallel()
 	for name, pattern := range map[string]string{"shard": "shardwalk-shards/*/*", "ballast": "shardwalk-ballast/*", "obsolete_manifest": "shardwalk-index/MANIFEST-*"} {
 		t.Run(name, func(t *testing.T) {
 			var damagedPath atomic.Value

@@ -15,9 +15,12 @@ import (
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/testkit/damagefs"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func TestExhaustedDiskReturnsAfterDeletes(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const deletedSize, nameSize, recordCount = 60 << 20, 2000, 4000
 	for _, deletesRecords := range []bool{false, true} {
 		t.Run(fmt.Sprint("deletesRecords=", deletesRecords), func(t *testing.T) {
@@ -70,6 +73,7 @@ func (r *freedPayloadRecorder) FreeLoggedPayloads(_ layout.DiskID, _ uint64, wri
 }
 
 func TestExhaustedDiskFreesOnlyReplacedPayloads(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.putObjects(100, 200)
 		_, deleted := c.readObjectRecord(200)

@@ -11,12 +11,15 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/testkit/damagefs"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 const smallDriveBytes = 64 << 20
 
 // Another program fills one drive, and the set keeps taking writes. Disk 0 is that of the preferred coordinator.
 func TestExhaustedDiskDoesNotStopItsSet(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	for _, exhausted := range []layout.NodeIndex{0, 3} {
 		t.Run(fmt.Sprint(exhausted), func(t *testing.T) {
 			var limited *damagefs.FS

@@ -22,6 +22,7 @@ import (
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/store/object"
 	"shardwalk/internal/testkit/damagefs"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 const damagedNode = 3
@@ -91,6 +92,8 @@ func (r *damageRun) Write(line []byte) (int, error) {
 
 // Whatever happens to one file, nothing acknowledged is lost or wrong, the damage is reported, and the disk heals (I18).
 func TestDamageOfEachKindOfFile(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	forEachDamage(t, func(t *testing.T, file fileKind, damage damagefs.Kind) {
 		for stateIndex, state := range append(file.listStoppedStates(), "running") {
 			for levelIndex, level := range fillLevels {
@@ -106,6 +109,8 @@ func TestDamageOfEachKindOfFile(t *testing.T) {
 
 // Beyond parity no peer can hide a silent loss. A read then fails, or returns what was acknowledged (G1).
 func TestSameDamageOnAllDisks(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	forEachDamage(t, func(t *testing.T, file fileKind, damage damagefs.Kind) {
 		for _, state := range file.listStoppedStates() {
 			t.Run(state, func(t *testing.T) {

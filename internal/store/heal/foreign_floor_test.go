@@ -13,6 +13,7 @@ import (
 // Disks 0 to 2 return to snapshots of running nodes, so they know the last boot of disk 3. A fast clock has raised
 // its floor above their new writes.
 func TestFloorOfAnUnrestoredDiskDeletesNothing(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValue("restored", "1")
 		time.Sleep(3 * time.Second)

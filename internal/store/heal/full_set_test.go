@@ -3,9 +3,13 @@ package heal
 import (
 	"testing"
 	"time"
+
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func TestDeleteOnAFullSetDoesNotWaitForAnAbsentDisk(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	runCluster(t, testOptions{settings: Settings{PurgeInterval: time.Hour}}, func(c *testCluster) {
 		c.writeValue("a", "1")
 		c.fillWithTombstones()

@@ -18,6 +18,7 @@ import (
 func selectRepairedRecords(counters *metrics) prometheus.Counter { return counters.repairedRecords }
 
 func TestEveryDiskCanBeReplacedInTurn(t *testing.T) {
+	t.Parallel()
 	options := testOptions{}
 	options.SetSize, options.Parity = 8, 2
 	runCluster(t, options, func(c *testCluster) {
@@ -36,6 +37,7 @@ func TestEveryDiskCanBeReplacedInTurn(t *testing.T) {
 }
 
 func TestDiskThatWasAwayIsReadyOnlyOnceHealed(t *testing.T) {
+	t.Parallel()
 	faults := map[string]struct {
 		start, end func(*testCluster, layout.NodeIndex)
 	}{
@@ -64,6 +66,7 @@ func TestDiskThatWasAwayIsReadyOnlyOnceHealed(t *testing.T) {
 }
 
 func TestPartialWriteIsRolledForwardByAnotherCoordinator(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.stopNode(0)
 		c.check(c.commitOnDisk(2, newKey("a"), newRecord(record.KindValue, "partial")))
@@ -73,6 +76,7 @@ func TestPartialWriteIsRolledForwardByAnotherCoordinator(t *testing.T) {
 }
 
 func TestWritesInFlightAreNotRepairedAndReadinessHolds(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.Network.SetConditions(rpctest.Conditions{MinDelay: time.Millisecond, MaxDelay: 60 * time.Millisecond})
 		for size := range 100 {
@@ -90,6 +94,7 @@ func TestWritesInFlightAreNotRepairedAndReadinessHolds(t *testing.T) {
 }
 
 func TestReplacedDiskBecomesReadyUnderWrites(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.putObjects(1, 2, 3)
 		c.Network.SetConditions(rpctest.Conditions{MinDelay: time.Millisecond, MaxDelay: 10 * time.Millisecond})
@@ -106,6 +111,7 @@ func TestReplacedDiskBecomesReadyUnderWrites(t *testing.T) {
 }
 
 func TestIdleSetSendsOnlyHeartbeats(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValues("a", 5)
 		c.deleteKey("a0")
@@ -129,6 +135,7 @@ func TestIdleSetSendsOnlyHeartbeats(t *testing.T) {
 }
 
 func TestUnrecoverableObjectIsReportedAndBlocksNothing(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.putObjects(10, largeSize)
 		c.damageFiles(0, shardDirectory)
@@ -147,6 +154,7 @@ func TestUnrecoverableObjectIsReportedAndBlocksNothing(t *testing.T) {
 
 // Disk 3 has an object's record without its payload, and has not yet received the delete that the others have.
 func TestDeletedObjectIsNotReportedAsUnrecoverable(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.putObjects(10)
 		key, held := c.readObjectRecord(10)

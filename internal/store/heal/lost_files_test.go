@@ -9,6 +9,7 @@ import (
 )
 
 func TestSampleFindsTheLossOfTheNewestShardFiles(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		var sizes []int
 		for index := range initialFileCount + 20 {

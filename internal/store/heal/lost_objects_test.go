@@ -21,6 +21,7 @@ func (c *testCluster) loseLargeObject() {
 }
 
 func TestDeleteOfALostObjectClearsItsCount(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.loseLargeObject()
 		c.check(c.objects.Delete(c.t.Context(), bucketName, fmt.Sprint(largeSize)))
@@ -30,6 +31,7 @@ func TestDeleteOfALostObjectClearsItsCount(t *testing.T) {
 
 // The number of missing payloads is the same before and after.
 func TestPayloadThatFollowsALostObjectIsRebuilt(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.loseLargeObject()
 		key, held := c.readObjectRecord(10)

@@ -18,6 +18,7 @@ import (
 )
 
 func TestPurgeRefusesNoNormalCommit(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.Network.SetConditions(rpctest.Conditions{MaxDelay: 200 * time.Millisecond})
 		for index := range 200 {
@@ -33,6 +34,7 @@ func TestPurgeRefusesNoNormalCommit(t *testing.T) {
 }
 
 func TestPurgeWaitsForAnAbsentDisk(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValue("a", "1")
 		c.stopNode(3)
@@ -48,6 +50,7 @@ func TestPurgeWaitsForAnAbsentDisk(t *testing.T) {
 
 // Each step of the purge in turn misses disk 2, which is then restored from a copy that has the deleted key.
 func TestInterruptedPurgeRevivesNothing(t *testing.T) {
+	t.Parallel()
 	for deliveredCount := range 4 {
 		t.Run(fmt.Sprint(deliveredCount), func(t *testing.T) {
 			runCluster(t, testOptions{}, func(c *testCluster) {
@@ -81,6 +84,7 @@ func TestInterruptedPurgeRevivesNothing(t *testing.T) {
 }
 
 func TestRetiredDiskRejoinsAsIfBlank(t *testing.T) {
+	t.Parallel()
 	for _, keepsRunning := range []bool{false, true} {
 		t.Run(fmt.Sprint("keepsRunning=", keepsRunning), func(t *testing.T) {
 			runCluster(t, testOptions{settings: Settings{RetireAfter: 2 * time.Minute}}, func(c *testCluster) {
@@ -112,6 +116,7 @@ func TestRetiredDiskRejoinsAsIfBlank(t *testing.T) {
 }
 
 func TestRetireDiskOnCommand(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		for _, id := range []layout.DiskID{getDiskID(3), {Set: 1}} {
 			if err := c.services[1].RetireDisk(c.t.Context(), id); !errors.Is(err, ErrRefused) {
@@ -145,6 +150,7 @@ func (c *testCluster) countPayloads(id record.WriteID) (count int) {
 }
 
 func TestOrphanIsDroppedAndStaysRefusedAfterExpiry(t *testing.T) {
+	t.Parallel()
 	var clockOffset atomic.Int64
 	runCluster(t, testOptions{now: func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }}, func(c *testCluster) {
 		orphan := newRecord(record.KindObject, "")
@@ -166,6 +172,7 @@ func TestOrphanIsDroppedAndStaysRefusedAfterExpiry(t *testing.T) {
 }
 
 func TestOrphanIsKeptWhileADiskIsAbsentAndThenRolledForward(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		partial := newRecord(record.KindObject, "")
 		c.prepareOnDisks(newKey("a"), partial.Version.WriteID)
@@ -183,6 +190,7 @@ func TestOrphanIsKeptWhileADiskIsAbsentAndThenRolledForward(t *testing.T) {
 
 // The commit reaches one disk just before that disk's orphan mark.
 func TestCommitThatRacesWithItsOrphanMarkIsRolledForward(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		partial := newRecord(record.KindObject, "")
 		c.prepareOnDisks(newKey("a"), partial.Version.WriteID)
@@ -200,6 +208,7 @@ func TestCommitThatRacesWithItsOrphanMarkIsRolledForward(t *testing.T) {
 }
 
 func TestRestoredRecordOfAbortedWriteIsDropped(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValue("a", "acknowledged")
 		time.Sleep(5 * time.Second)
@@ -238,6 +247,7 @@ func (c *testCluster) fillWithTombstones() {
 }
 
 func TestDeleteOnAFullSetWaitsForAnEarlyPurge(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{settings: Settings{PurgeInterval: time.Hour}}, func(c *testCluster) {
 		c.writeValue("a", "1")
 		c.fillWithTombstones()

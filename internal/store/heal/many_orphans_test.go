@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // leaveOrphans prepares count writes on one disk, as a gateway does that reaches no other. Their names have nameSize bytes.
@@ -39,6 +40,8 @@ func (c *testCluster) hasOrphans(index layout.NodeIndex) bool {
 }
 
 func TestSetWithMoreOrphansThanOneCallListsRetiresADeadDisk(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	runCluster(t, testOptions{settings: Settings{RetireAfter: 10 * time.Second}}, func(c *testCluster) {
 		c.stopNode(3)
 		c.stopNode(2)

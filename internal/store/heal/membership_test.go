@@ -14,6 +14,7 @@ import (
 
 // Each of two coordinators misses another disk of a 3+1 set. If both disks rejoined as if blank, the set would be beyond parity.
 func TestConcurrentRetirementsStayWithinParity(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValue("a", "acknowledged")
 		c.filterRequests(rpctest.Hold, []rpc.MethodID{diskapi.Advance.ID}, 1, 2)

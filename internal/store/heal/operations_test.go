@@ -63,6 +63,7 @@ func (c *testCluster) scrubDisk(index layout.NodeIndex) ScrubStatus {
 }
 
 func TestScrubRepairsDamagedShards(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.putObjects(100, 200, largeSize)
 		c.damageFiles(3, shardDirectory)
@@ -76,6 +77,7 @@ func TestScrubRepairsDamagedShards(t *testing.T) {
 }
 
 func TestScrubOfAReplacedDiskIsNotShownAsRunning(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{settings: Settings{ScrubBytesPerSecond: 16 << 10}}, func(c *testCluster) {
 		c.putObjects(largeSize)
 		c.check(c.services[3].StartScrub(c.t.Context(), getDiskID(3)))
@@ -92,6 +94,7 @@ func TestScrubOfAReplacedDiskIsNotShownAsRunning(t *testing.T) {
 }
 
 func TestPeriodicScrubSurvivesRestarts(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{settings: Settings{ScrubInterval: time.Minute}}, func(c *testCluster) {
 		c.putObjects(100)
 		c.damageInlineShard(3, 100)
@@ -105,6 +108,7 @@ func TestPeriodicScrubSurvivesRestarts(t *testing.T) {
 }
 
 func TestScrubReplacesDamagedIndex(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.putObjects(100, 50_000, largeSize)
 		// The restart writes the memtable to tables, and the first scrub fills the block cache.
@@ -128,6 +132,7 @@ func TestScrubReplacesDamagedIndex(t *testing.T) {
 }
 
 func TestReportedDamageIsRepaired(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.putObjects(100)
 		c.damageInlineShard(0, 100)
@@ -139,6 +144,7 @@ func TestReportedDamageIsRepaired(t *testing.T) {
 }
 
 func TestReplaceDiskNeedsQuorumOfHealthyPeers(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.putObjects(100)
 		c.stopNode(0)
@@ -156,6 +162,7 @@ func TestReplaceDiskNeedsQuorumOfHealthyPeers(t *testing.T) {
 }
 
 func TestRecoverSetReportsExactlyWhatIsLost(t *testing.T) {
+	t.Parallel()
 	options := testOptions{}
 	options.SetSize, options.Parity = 8, 2
 	runCluster(t, options, func(c *testCluster) {
@@ -199,6 +206,7 @@ func TestRecoverSetReportsExactlyWhatIsLost(t *testing.T) {
 }
 
 func TestRepeatedRecoveryClaimsNoMoreThanTheFirst(t *testing.T) {
+	t.Parallel()
 	for survivorCount := range layout.NodeIndex(3) {
 		runCluster(t, testOptions{}, func(c *testCluster) {
 			c.writeValue("a", "1")
@@ -219,6 +227,7 @@ func TestRepeatedRecoveryClaimsNoMoreThanTheFirst(t *testing.T) {
 }
 
 func TestRecoverSetWithoutSurvivors(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.writeValue("a", "1")
 		for index := range layout.NodeIndex(4) {

@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/testkit/damagefs"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // runWithTwoFullDrives runs test once the drives of disks 0 and 1 have only availableBytes left, which is within their reserve.
@@ -40,6 +41,8 @@ func runWithTwoFullDrives(t *testing.T, availableBytes int64, test func(*testClu
 }
 
 func TestOrphanMarksLeaveFullDrivesTheSpaceForDeletes(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	runWithTwoFullDrives(t, 4<<20, func(c *testCluster) {
 		c.leaveOrphans(2, 5000, 4000)
 		time.Sleep(5 * time.Minute)
@@ -54,6 +57,8 @@ func TestOrphanMarksLeaveFullDrivesTheSpaceForDeletes(t *testing.T) {
 
 // Each disk's list fits in a message, and their union does not.
 func TestOrphansOfAllDisksAreRemovedInSeveralSteps(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		const nameSize = 64 << 10
 		for index := range c.services {

@@ -70,6 +70,7 @@ func (f *readFaults) addFiles(c *testCluster, directory, prefix string, errno sy
 
 // None of the callers reports anything, and each reads only one of the damaged payloads.
 func TestFailedReadIsCountedAndRepaired(t *testing.T) {
+	t.Parallel()
 	readers := map[string]func(*testCluster, record.Key, record.WriteID){
 		"quorum read": func(c *testCluster, key record.Key, _ record.WriteID) {
 			_, _ = diskapi.Read.Call(c.t.Context(), c.Client, 0, &diskapi.ReadRequest{Key: key, Detail: diskapi.DetailPayloadHeader})
@@ -102,6 +103,7 @@ func TestFailedReadIsCountedAndRepaired(t *testing.T) {
 }
 
 func TestUnreadableShardFileIsCountedAndRepaired(t *testing.T) {
+	t.Parallel()
 	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EACCES} {
 		t.Run(errno.Error(), func(t *testing.T) {
 			var faults readFaults
@@ -136,6 +138,7 @@ func (c *testCluster) expectRepairOfFirstDisk(sizes ...int) {
 }
 
 func TestSealedPayloadFileCostsOnlyItsPayloads(t *testing.T) {
+	t.Parallel()
 	for _, isDeleted := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isDeleted=%t", isDeleted), func(t *testing.T) {
 			var faults readFaults
@@ -162,6 +165,7 @@ func TestSealedPayloadFileCostsOnlyItsPayloads(t *testing.T) {
 }
 
 func TestRecoveryUsesThePayloadsOfALostIndex(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		const deletedSize = 100_001
 		// Only the journals have the payloads after the last large one.
@@ -193,6 +197,7 @@ func TestRecoveryUsesThePayloadsOfALostIndex(t *testing.T) {
 
 // No read has found the damage, so the replacement is accepted.
 func TestReplacementBesideLatentDamageLosesNothing(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.putObjects(200_000)
 		c.damageInlineShard(0, 200_000)
@@ -203,6 +208,7 @@ func TestReplacementBesideLatentDamageLosesNothing(t *testing.T) {
 }
 
 func TestRecoveryKeepsAnObjectWhoseShardsOnlyFailToRead(t *testing.T) {
+	t.Parallel()
 	var faults readFaults
 	runCluster(t, faults.newOptions(), func(c *testCluster) {
 		sizes := []int{200_000, largeSize}
@@ -224,6 +230,7 @@ func TestRecoveryKeepsAnObjectWhoseShardsOnlyFailToRead(t *testing.T) {
 }
 
 func TestShardBehindADamagedHeaderIsUsed(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.putObjects(200_000)
 		key, held := c.readObjectRecord(200_000)

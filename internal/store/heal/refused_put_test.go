@@ -15,6 +15,7 @@ import (
 )
 
 func TestRefusedPutLeavesNothingToMarkOrRebuild(t *testing.T) {
+	t.Parallel()
 	runWithTwoFullDrives(t, 0, func(c *testCluster) {
 		const size = 100
 		_, err := c.objects.Put(c.t.Context(), bucketName, "refused", nil, object.Body{Reader: bytes.NewReader(generateBody(size)), Size: size})
@@ -29,6 +30,7 @@ func TestRefusedPutLeavesNothingToMarkOrRebuild(t *testing.T) {
 
 // The drives have room for the shard files, and fill up before the prepare.
 func TestRefusedPrepareOfALargePutLeavesNothingToRebuild(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.putObjects(10)
 		c.filterRequests(rpctest.Hold, []rpc.MethodID{diskapi.Prepare.ID})

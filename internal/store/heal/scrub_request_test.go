@@ -24,6 +24,7 @@ func newSlowScrubOptions() testOptions {
 }
 
 func TestScrubRequestDuringAScrubSurvivesARestart(t *testing.T) {
+	t.Parallel()
 	runCluster(t, newSlowScrubOptions(), func(c *testCluster) {
 		sizes := c.startSlowScrub()
 		time.Sleep(40 * time.Second) // The scrub saves its progress.
@@ -41,6 +42,7 @@ func TestScrubRequestDuringAScrubSurvivesARestart(t *testing.T) {
 
 // No read reports the first object.
 func TestDamageBehindARunningScrubRequestsAnother(t *testing.T) {
+	t.Parallel()
 	for _, isBehind := range []bool{false, true} {
 		delay, options := newSlowPayloadOptions()
 		options.settings = newSlowScrubOptions().settings

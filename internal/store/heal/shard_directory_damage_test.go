@@ -78,6 +78,7 @@ func (f *directoryFaults) addSubdirectories(c *testCluster, nodes ...*disktest.N
 }
 
 func TestInaccessibleShardDirectoryCostsOnlyItsShards(t *testing.T) {
+	t.Parallel()
 	for _, errno := range []syscall.Errno{syscall.EACCES, syscall.EIO} {
 		t.Run(errno.Error(), func(t *testing.T) {
 			faults := directoryFaults{errno: errno}
@@ -107,6 +108,7 @@ func TestInaccessibleShardDirectoryCostsOnlyItsShards(t *testing.T) {
 
 // A wrong owner often affects all disks, so no peer could replace a file that a disk discarded.
 func TestShardDirectoriesWithWrongOwnerKeepTheirFiles(t *testing.T) {
+	t.Parallel()
 	for name, isReadable := range map[string]bool{"read-only": true, "inaccessible": false} {
 		t.Run(name, func(t *testing.T) {
 			faults := directoryFaults{errno: syscall.EACCES, isReadable: isReadable}

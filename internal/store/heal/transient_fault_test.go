@@ -19,10 +19,13 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/testkit/damagefs"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // Every file of one kind is absent or unreadable on all disks during one start, for longer than any timeout.
 func TestTransientFaultOnAllDisksLosesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	for _, file := range fileKinds {
 		for _, fault := range []string{"absent", "unreadable"} {
 			for _, state := range file.listStoppedStates() {
@@ -83,6 +86,7 @@ func (r *damageRun) restartWithDamagedLastWrite(damage damagefs.Kind, damagedCou
 }
 
 func TestRecoveryGivesUpOnlyAnUnreadableLastWrite(t *testing.T) {
+	t.Parallel()
 	runWithDamage(t, fillLevels[0], func(r *damageRun) {
 		r.restartWithDamagedLastWrite(damagefs.Unreadable, 2)
 		for _, isDryRun := range []bool{true, false} {
@@ -97,6 +101,8 @@ func TestRecoveryGivesUpOnlyAnUnreadableLastWrite(t *testing.T) {
 }
 
 func TestTransientReadErrorKeepsTheLastJournalBlock(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	runWithDamage(t, fillLevels[0], func(r *damageRun) {
 		r.restartWithDamagedLastWrite(damagefs.Unreadable, len(r.Nodes))
 		time.Sleep(5 * time.Minute)
@@ -112,6 +118,7 @@ func TestTransientReadErrorKeepsTheLastJournalBlock(t *testing.T) {
 
 // Disk 1 cannot become healthy without the shard of disk 0, so the discard must not wait for Q healthy disks.
 func TestDamagedIndexBesideAMissingShardHeals(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.putObjects(largeSize)
 		_, held := c.readObjectRecord(largeSize)
@@ -129,6 +136,7 @@ func TestDamagedIndexBesideAMissingShardHeals(t *testing.T) {
 
 // The dry run reads the salvaged shards of withheld disks, and neither it nor a refused recovery discards anything.
 func TestOnlyAConfirmedRecoveryDiscardsWithheldIndexes(t *testing.T) {
+	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		sizes := []int{100, 220_000, largeSize}
 		c.putObjects(sizes...)
@@ -160,6 +168,7 @@ func TestOnlyAConfirmedRecoveryDiscardsWithheldIndexes(t *testing.T) {
 }
 
 func TestScrubKeepsAnIndexThatIsBrieflyUnreadable(t *testing.T) {
+	t.Parallel()
 	var isUnreadable atomic.Bool
 	options := testOptions{}
 	options.WrapFS = func(node *disktest.Node) vfs.FS {

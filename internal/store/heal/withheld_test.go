@@ -10,10 +10,13 @@ import (
 
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/testkit/damagefs"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // An exhausted disk cannot register a boot, so the withheld disk could not catch up after a discard.
 func TestWithheldDiskKeepsItsIndexUntilAnExhaustedOneHasSpace(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const nameSize, recordCount, indexPath = 2000, 4000, "/disk0/shardwalk-index/"
 	var limited *damagefs.FS
 	var options testOptions

@@ -7,6 +7,7 @@ import (
 )
 
 func TestSmallBufferedUploadIsNewerThanAnObjectThatTheDisksHaveForgotten(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		f.put("key", newData(1))
 		replacedSeconds, body := f.readModifiedSeconds("key"), newBody(newData(2))
@@ -29,6 +30,7 @@ func (c callbackReader) Read([]byte) (int, error) {
 }
 
 func TestSmallSlowUploadIsNewerThanAnObjectThatTheDisksHaveForgotten(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		var replacedSeconds int64
 		body := newBody(newData(2))

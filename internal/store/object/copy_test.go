@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // silentClient is a client behind a load balancer, whose last byte arrived at the given time.
@@ -36,6 +37,7 @@ func (f *fixture) expectHeaderValue(expected string) {
 }
 
 func TestLaterSelfCopyWinsDespiteClockSkew(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		data := newData(300 << 10)
 		f.put("key", data)
@@ -51,6 +53,7 @@ func TestLaterSelfCopyWinsDespiteClockSkew(t *testing.T) {
 }
 
 func TestAbandonedCopyDoesNotReplaceALaterOne(t *testing.T) {
+	t.Parallel()
 	for _, sourceKey := range []string{"key", "other"} {
 		runDefaultFixture(t, func(f *fixture) {
 			f.put("key", newData(10))
@@ -68,6 +71,7 @@ func TestAbandonedCopyDoesNotReplaceALaterOne(t *testing.T) {
 }
 
 func TestLongWriteSucceedsWhetherOrNotItIsOvertaken(t *testing.T) {
+	t.Parallel()
 	for _, isOvertaken := range []bool{false, true} {
 		runDefaultFixture(t, func(f *fixture) {
 			f.put("key", newData(10))
@@ -100,6 +104,7 @@ func (f *fixture) copyOwnParts(ranges ...Range) (string, Completion) {
 }
 
 func TestMultipartSelfCopy(t *testing.T) {
+	t.Parallel()
 	original, newer := newData(MinPartSize+100), newData(10)
 	whole := []Range{{0, MinPartSize}, {MinPartSize, 100}}
 	overwrite := func(f *fixture) { f.put("key", newer) }
@@ -131,6 +136,8 @@ func TestMultipartSelfCopy(t *testing.T) {
 }
 
 func TestReadsOfAContendedKeySucceed(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		f.Network.SetConditions(rpctest.Conditions{MinDelay: 100 * time.Microsecond, MaxDelay: 5 * time.Millisecond})
 		f.put("key", make([]byte, 1024))

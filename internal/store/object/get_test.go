@@ -41,6 +41,7 @@ func (f *fixture) corruptShard(index layout.DiskIndex) {
 }
 
 func TestCorruptShardsAreReportedAndRebuilt(t *testing.T) {
+	t.Parallel()
 	for _, size := range testSizes {
 		var reported atomic.Uint32
 		options := Options{OnDamage: func(disk layout.DiskID, _ record.Key, _ record.Record) { reported.Or(1 << disk.Index) }}
@@ -82,6 +83,7 @@ func TestCorruptShardsAreReportedAndRebuilt(t *testing.T) {
 }
 
 func TestReadDoesNotWaitForStalledDisks(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		data := newData(3_000_000)
 		f.put("key", data)
@@ -96,6 +98,7 @@ func TestReadDoesNotWaitForStalledDisks(t *testing.T) {
 }
 
 func TestRangeReadsOnlyItsBlocks(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		data := newData(3_000_000)
 		f.put("key", data)
@@ -114,6 +117,7 @@ func TestRangeReadsOnlyItsBlocks(t *testing.T) {
 }
 
 func TestReadUsesShardsOfDisksThatMissedTheCommit(t *testing.T) {
+	t.Parallel()
 	for _, size := range testSizes {
 		runFixture(t, disktest.Options{SetSize: 8, Parity: 2}, Options{}, func(f *fixture) {
 			data := newData(size)
@@ -126,6 +130,7 @@ func TestReadUsesShardsOfDisksThatMissedTheCommit(t *testing.T) {
 }
 
 func TestReadsDuringOverwritesReturnWholeVersions(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		versions := [][]byte{newData(100), newData(20_000), newData(20_001), newData(300_000)}
 		f.put("key", versions[0])

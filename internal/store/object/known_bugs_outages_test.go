@@ -13,12 +13,14 @@ import (
 )
 
 func TestKnownBugSecondOutageBeforeAReencodeFailsAnUpload(t *testing.T) {
+	t.Parallel()
 	_, violation := putDuringTwoOutages(t)
 	knownbug.ReportOutcome(t, "objects-4", violation)
 }
 
 // As in TestDownloadOfADeletedObjectOutlastsSuccessivePartitions, but each partition outlasts the lease.
 func TestKnownBugLongPartitionsAbortADownloadOfADeletedObject(t *testing.T) {
+	t.Parallel()
 	downloadObject := func(partitionCount layout.NodeIndex) (violation error) {
 		runSmallFixture(t, func(f *fixture) {
 			data := newData(20 << 20)
@@ -48,6 +50,7 @@ func TestKnownBugLongPartitionsAbortADownloadOfADeletedObject(t *testing.T) {
 
 // The gateway is paused in the middle of the body, so it cannot renew the lease of its upload.
 func TestKnownBugLongPauseOfAGatewayFailsAnUpload(t *testing.T) {
+	t.Parallel()
 	uploadObject := func(pauseDuration time.Duration) (violation error) {
 		runSmallFixture(t, func(f *fixture) {
 			_, violation = f.putWithEvents(newData(12<<20), func() {

@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // freeTimeout is the time after which a disk has deleted the files that nothing needs.
@@ -41,6 +42,8 @@ func (f *fixture) expectShardFileCount(expected int) {
 }
 
 func TestUploadMayTakeAnHourForOneStripe(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	runSmallFixture(t, func(f *fixture) {
 		data := newData(4 << 20)
 		_, err := f.store.Put(f.Context(), testBucket, "key", nil, newHookedBody(data, func() error { time.Sleep(time.Hour); return nil }))
@@ -51,6 +54,7 @@ func TestUploadMayTakeAnHourForOneStripe(t *testing.T) {
 
 // No block is in flight during a restart, so the upload does not notice it.
 func TestRestartedDisksKeepTheFilesOfAnOpenUpload(t *testing.T) {
+	t.Parallel()
 	runSmallFixture(t, func(f *fixture) {
 		data := newData(4 << 20)
 		_, err := f.store.Put(f.Context(), testBucket, "key", nil, newHookedBody(data, func() error {
@@ -69,6 +73,7 @@ func TestRestartedDisksKeepTheFilesOfAnOpenUpload(t *testing.T) {
 }
 
 func TestFailedUploadFreesItsSpace(t *testing.T) {
+	t.Parallel()
 	errBody, data := errors.New("body failed"), newData(4<<20)
 	wrongDigest := newBody(data)
 	wrongDigest.Finish = func([md5.Size]byte) (Checksum, error) { return Checksum{}, errBody }
@@ -84,6 +89,7 @@ func TestFailedUploadFreesItsSpace(t *testing.T) {
 }
 
 func TestDownloadOfADeletedObjectOutlastsSuccessivePartitions(t *testing.T) {
+	t.Parallel()
 	runSmallFixture(t, func(f *fixture) {
 		data := newData(20 << 20)
 		f.put("key", data)

@@ -8,6 +8,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func (f *fixture) readModifiedSeconds(key string) int64 {
@@ -29,6 +30,8 @@ func (f *fixture) copyWithHook(hook hookReader) {
 }
 
 func TestObjectHasTheStartTimeUnlessItReplacesANewerOne(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	newPut := func(size int) func(*fixture, hookReader) {
 		return func(f *fixture, hook hookReader) {
 			info, err := f.store.Put(f.Context(), testBucket, "key", nil, newHookedBody(newData(size), hook))
@@ -67,6 +70,7 @@ func TestObjectHasTheStartTimeUnlessItReplacesANewerOne(t *testing.T) {
 }
 
 func TestCopyIsOlderThanASourceThatWasReplacedDuringIt(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		f.put("source", newData(1<<20))
 		uploadID := f.createUpload("source")
@@ -79,6 +83,7 @@ func TestCopyIsOlderThanASourceThatWasReplacedDuringIt(t *testing.T) {
 }
 
 func TestOverwriteOnASlowerClockIsNotOlder(t *testing.T) {
+	t.Parallel()
 	for skew, expectedOffset := range map[time.Duration]int64{time.Minute + time.Millisecond: 61, time.Hour: 0} {
 		runDefaultFixture(t, func(f *fixture) {
 			ahead, expected := f.newGateway(Options{}), time.Now().Unix()+expectedOffset
@@ -95,6 +100,7 @@ func TestOverwriteOnASlowerClockIsNotOlder(t *testing.T) {
 }
 
 func TestUploadIsNewerThanACopyOfTheObjectThatItReplaces(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		f.put("source", newData(1))
 		uploadID := f.createUpload("source")
@@ -118,6 +124,7 @@ func (f *fixture) restartNodes() {
 }
 
 func TestInheritedTimeRisesWithTheClock(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		ahead := f.newGateway(Options{})
 		ahead.client.Now = func() time.Time { return time.Now().Add(25 * time.Second) }
@@ -134,6 +141,7 @@ func TestInheritedTimeRisesWithTheClock(t *testing.T) {
 }
 
 func TestCompletionIsNewerThanAnObjectThatItCannotRead(t *testing.T) {
+	t.Parallel()
 	newUncommittedPut := func(size int) func(*fixture) {
 		return func(f *fixture) {
 			f.dropRequests(diskapi.Commit.ID, f.Layout.AllDisks())
@@ -167,6 +175,7 @@ func TestCompletionIsNewerThanAnObjectThatItCannotRead(t *testing.T) {
 
 // The concurrent PUT begins in the second of the stored object, and is raised to the next one after its first phase.
 func TestDateOfAConcurrentPutIsNotUnique(t *testing.T) {
+	t.Parallel()
 	for _, isConcurrent := range []bool{false, true} {
 		runDefaultFixture(t, func(f *fixture) {
 			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1500 * time.Millisecond)))

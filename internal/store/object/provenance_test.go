@@ -27,6 +27,7 @@ func (f *fixture) copyOntoItself(headerValue string) error {
 
 // Only disk 0 accepts the commit, and so has its marker. The copy does not reach that disk, and the repeat does.
 func TestCompletionThatASelfCopySkippedIsRepeated(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
 		f.put("key", newData(1))
 		uploadID := f.createUpload("key")
@@ -56,11 +57,13 @@ func TestCompletionThatASelfCopySkippedIsRepeated(t *testing.T) {
 
 // The counter of a rewrite is low, so every purge passes it.
 func TestMultipartSelfCopyOutlastsAPurge(t *testing.T) {
+	t.Parallel()
 	checkSelfCopyDuringPurge(t, 0)
 }
 
 // A disk that the purge has not reached accepts the commit. No read reaches that disk, and it answers each promise first.
 func TestMultipartSelfCopyOutlastsAPartialPurge(t *testing.T) {
+	t.Parallel()
 	for index := range layout.DiskIndex(8) {
 		t.Run(fmt.Sprint("acceptingDisk=", index), func(t *testing.T) { checkSelfCopyDuringPurge(t, layout.DiskMask(0).With(index)) })
 	}
@@ -112,6 +115,7 @@ func checkSelfCopyDuringPurge(t *testing.T, accepting layout.DiskMask) {
 
 // The copy waits for a write that never commits, and a later write begins during that wait.
 func TestSelfCopyThatWaitsForAFailedWriteIsNotRefused(t *testing.T) {
+	t.Parallel()
 	for name, writeLater := range map[string]func(*fixture) error{
 		"copy": func(f *fixture) error { return f.copyOntoItself("later") },
 		"put": func(f *fixture) error {
@@ -140,6 +144,7 @@ func TestSelfCopyThatWaitsForAFailedWriteIsNotRefused(t *testing.T) {
 }
 
 func TestDateIsUniqueUnlessTwoVersionsShareIt(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
 		for index, step := range []struct {
@@ -157,6 +162,7 @@ func TestDateIsUniqueUnlessTwoVersionsShareIt(t *testing.T) {
 }
 
 func TestBufferedUploadHasItsStartTime(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		body, expected := newBody(newData(1<<20)), time.Now().Unix()-60
 		body.Age = time.Minute
@@ -169,6 +175,7 @@ func TestBufferedUploadHasItsStartTime(t *testing.T) {
 
 // The first attempt loses to a write that commits 1 s after its reservation, and so would each further one.
 func TestRestartedSelfCopyWaitsForASlowWrite(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		f.put("key", newData(1))
 		var writers sync.WaitGroup

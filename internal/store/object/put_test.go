@@ -19,12 +19,14 @@ import (
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The sizes of a small inline object, a large inline object and a streamed object.
 var testSizes = []int{1000, 100_000, 4_000_000}
 
 func TestRoundTrip(t *testing.T) {
+	t.Parallel()
 	for _, shape := range []disktest.Options{{SetSize: 1}, {SetSize: 4, Parity: 1}, {SetSize: 16, Parity: 4}} {
 		runFixture(t, shape, Options{SmallObjectBytes: 16 << 10}, func(f *fixture) {
 			random := rand.New(rand.NewPCG(1, 2))
@@ -58,6 +60,7 @@ func TestRoundTrip(t *testing.T) {
 }
 
 func TestFailedBodyCommitsNothing(t *testing.T) {
+	t.Parallel()
 	errBody := errors.New("body failed")
 	runDefaultFixture(t, func(f *fixture) {
 		for _, size := range testSizes {
@@ -95,6 +98,8 @@ func TestFailedBodyCommitsNothing(t *testing.T) {
 
 // Each fault keeps shards from disks 0 and 1. They return, disks 2 and 3 are lost, and the object must survive.
 func TestAcknowledgedWriteSurvivesLossOfOtherDisks(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	faults := map[string]func(f *fixture){
 		"power loss":      func(f *fixture) { f.StopNode(0); f.StopNode(1) },
 		"restart":         func(f *fixture) { f.StopNode(0); f.StopNode(1); f.StartNode(0); f.StartNode(1) },
@@ -125,6 +130,7 @@ func TestAcknowledgedWriteSurvivesLossOfOtherDisks(t *testing.T) {
 
 // Disks 0 and 1 store blocks but never prepare, like disks that are catching up, so the slow disk 2 is needed.
 func TestSlowDiskIsKeptWhileOthersDoNotVote(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		recovery := time.Now().Add(9 * time.Second)
 		f.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
@@ -156,6 +162,7 @@ func (f *fixture) swapFaultyDisks() {
 }
 
 func TestLossBeyondParityIsAnError(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		f.put("key", newData(1000))
 		for _, node := range f.Nodes[:3] {
@@ -171,6 +178,7 @@ func TestLossBeyondParityIsAnError(t *testing.T) {
 }
 
 func TestStaleBucketCacheFollowsRecreation(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1, DisksPerNode: 3}, Options{}, func(f *fixture) {
 		other := f.newGateway(Options{})
 		for _, size := range slices.Repeat(testSizes, 2) {
@@ -190,6 +198,8 @@ func TestStaleBucketCacheFollowsRecreation(t *testing.T) {
 }
 
 func TestAcknowledgedPutIsNeverInADeletedBucket(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1, DisksPerNode: 2}, Options{}, func(f *fixture) {
 		f.Network.SetConditions(rpctest.Conditions{MaxDelay: 2 * time.Millisecond, SpikeProbability: 0.05, MaxSpike: 30 * time.Millisecond})
 		deleter, creator := f.newGateway(Options{}).options.Buckets, f.newGateway(Options{}).options.Buckets
@@ -225,6 +235,7 @@ func TestAcknowledgedPutIsNeverInADeletedBucket(t *testing.T) {
 }
 
 func TestStalledClientsDoNotStarveOthers(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{BufferBytes: 8 << 20}, func(f *fixture) {
 		data := newData(1_000_000)
 		f.put("source", data)
@@ -288,6 +299,8 @@ func (b slowBuffer) Write(data []byte) (int, error) {
 }
 
 func TestSlowDownloadsShareOneBuffer(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	for _, bufferBytes := range []int{4 << 20, 16 << 20} {
 		runFixture(t, disktest.Options{SetSize: 8, Parity: 2}, Options{BufferBytes: bufferBytes}, func(f *fixture) {
 			data, uploadID := newData(7<<20), f.createUpload("key")
@@ -312,6 +325,7 @@ func TestSlowDownloadsShareOneBuffer(t *testing.T) {
 }
 
 func TestUploadThatHasBegunOutlastsASlowOne(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{BufferBytes: 4 << 20}, func(f *fixture) {
 		slow, fast := newData(1<<20), newData(2<<20)
 		var uploads sync.WaitGroup
@@ -330,6 +344,7 @@ func TestUploadThatHasBegunOutlastsASlowOne(t *testing.T) {
 }
 
 func TestConcurrentCopiesDoNotDeadlock(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{BufferBytes: 4 << 20}, func(f *fixture) {
 		data := newData(3_500_000)
 		f.put("source", data)
@@ -353,6 +368,7 @@ func TestConcurrentCopiesDoNotDeadlock(t *testing.T) {
 
 // Two disks lose every block, so each upload is read back and encoded again.
 func TestReencodesStayWithinTheDownloadBudget(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 8, Parity: 2}, Options{BufferBytes: 8 << 20}, func(f *fixture) {
 		downloads := &f.store.downloadBudget
 		var peakCount int

@@ -30,6 +30,7 @@ func putDuringTwoOutages(t *testing.T) (leakedCount int, putErr error) {
 }
 
 func TestRetriedReencodeReleasesItsReader(t *testing.T) {
+	t.Parallel()
 	if leakedCount, _ := putDuringTwoOutages(t); leakedCount > 0 {
 		t.Errorf("the idle download budget has usedCount=%d, expected 0", leakedCount)
 	}

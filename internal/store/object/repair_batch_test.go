@@ -11,6 +11,7 @@ import (
 
 // The clock is simulated, so the bound shows that no call was waited for.
 func TestRebuildFromFetchedPayloads(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{0, 1000} {
 		runDefaultFixture(t, func(f *fixture) {
 			f.put("key", newData(size))

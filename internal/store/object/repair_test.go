@@ -17,6 +17,7 @@ import (
 // A failed write has k - 1 shards on reachable disks, and none on disk 0, which is under repair. P disks are
 // down. Only if disk 0 lost data can the write have had k + P shards, and then P + 1 disks are out.
 func TestRebuildPrepareWaitsOnlyBeyondParity(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{100, 100_000} {
 		runFixture(t, disktest.Options{SetSize: 8, Parity: 2}, Options{}, func(f *fixture) {
 			f.dropRequests(diskapi.Prepare.ID, 0b111)
@@ -44,6 +45,7 @@ func TestRebuildPrepareWaitsOnlyBeyondParity(t *testing.T) {
 
 // Without the target, the set has no spare shard, and one source is unreachable for 1 s in every 4 s.
 func TestLongRebuildOutlastsBriefFaultsOfASource(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
 		f.put("key", newData(16<<20))
 		target, stored := f.readStored()

@@ -14,6 +14,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // serialDrive serves the reads and writes of shard files one at a time, each in accessTime.
@@ -67,6 +68,8 @@ func (f serialFile) WriteAt(data []byte, offset int64) (int, error) {
 
 // The uploads have more bytes in flight than a disk accepts.
 func TestUploadsSlowDownToTheRateOfTheDrives(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const uploadCount, size = 20, 9 << 20
 	shape := disktest.Options{SetSize: 4, Parity: 1, WrapFS: newSerialDrives(10 * time.Millisecond)}
 	runFixture(t, shape, Options{BufferBytes: 1 << 30}, func(f *fixture) {
@@ -100,6 +103,8 @@ func TestUploadsSlowDownToTheRateOfTheDrives(t *testing.T) {
 
 // The readers keep a queue of about 100 ms at each data disk.
 func TestRangeReadsDoNotMultiplyOnSaturatedDrives(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const readerCount, readsPerReader = 72, 40
 	runFixture(t, disktest.Options{SetSize: 8, Parity: 2, WrapFS: newSerialDrives(8 * time.Millisecond)}, Options{BufferBytes: 1 << 30}, func(f *fixture) {
 		data := newData(3 << 20)

@@ -38,6 +38,7 @@ func (f slowSyncFile) Sync() error {
 }
 
 func TestPutWaitsForASyncInProportionToItsSize(t *testing.T) {
+	t.Parallel()
 	shape := disktest.Options{SetSize: 4, Parity: 1, WrapFS: func(node *disktest.Node) vfs.FS { return slowSyncDrive{node.FS, 70 * time.Second} }}
 	runFixture(t, shape, Options{}, func(f *fixture) {
 		data := newData(36 << 20)
@@ -47,6 +48,7 @@ func TestPutWaitsForASyncInProportionToItsSize(t *testing.T) {
 }
 
 func TestPutStopsWaitingForTheSyncOfDisksThatGoOffline(t *testing.T) {
+	t.Parallel()
 	shape := disktest.Options{SetSize: 4, Parity: 1, WrapFS: func(node *disktest.Node) vfs.FS { return slowSyncDrive{node.FS, 100 * time.Second} }}
 	runFixture(t, shape, Options{}, func(f *fixture) {
 		defer time.Sleep(2 * time.Minute) // The syncs end.

@@ -16,6 +16,7 @@ import (
 
 // The store has one buffer, which each slow upload would hold for a minute. From write maxWriteCount on, the spill files are full.
 func TestSlowUploadsDoNotExcludeOthers(t *testing.T) {
+	t.Parallel()
 	const unlimitedCount = 1 << 30
 	for maxWriteCount, slowCount := range map[int32]int{unlimitedCount: 4, 0: 1, 5: 1} {
 		var writeCount atomic.Int32

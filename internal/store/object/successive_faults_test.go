@@ -15,6 +15,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // pacedReader takes 100 ms for each read, so that the disks have answered one stripe before the next.
@@ -38,6 +39,8 @@ func (f *fixture) putWithEvents(data []byte, events ...func()) (*Info, error) {
 
 // Each node stops when the one before it has returned, and the last is still down at the end of the upload.
 func TestUploadOutlastsARollingRestart(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	for _, shape := range []disktest.Options{{SetSize: 4, Parity: 1}, {SetSize: 8, Parity: 2, NodeCount: 4, DisksPerNode: 2}, {SetSize: 8, Parity: 2}} {
 		t.Run(fmt.Sprint(shape.SetSize, shape.NodeCount), func(t *testing.T) {
 			runFixture(t, shape, Options{}, func(f *fixture) {
@@ -60,6 +63,7 @@ func TestUploadOutlastsARollingRestart(t *testing.T) {
 
 // The bytes that disk 0 has missed need disk 1, which is unreachable for 5 s.
 func TestReencodeWaitsForADiskThatItNeeds(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
 		data := newData(1 << 20)
 		body := newHookedBody(data, func() error { f.StopNode(0); return nil })
@@ -76,6 +80,7 @@ func TestReencodeWaitsForADiskThatItNeeds(t *testing.T) {
 }
 
 func TestUploadFailsSoonBeyondParity(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
 		var faultTime time.Time
 		_, err := f.putWithEvents(newData(18<<20), func() { f.StopNode(0) }, func() { f.StopNode(1); faultTime = time.Now() })
@@ -87,6 +92,7 @@ func TestUploadFailsSoonBeyondParity(t *testing.T) {
 
 // The refusal of the full disk 1 arrives before the timeout of disk 0.
 func TestUploadReportsAFullDiskBesideAnUnreachableOne(t *testing.T) {
+	t.Parallel()
 	runSmallFixture(t, func(f *fixture) {
 		f.Nodes[1].FS.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30})
 		f.dropRequests(diskapi.WriteSegment.ID, 0b1)
@@ -97,6 +103,7 @@ func TestUploadReportsAFullDiskBesideAnUnreachableOne(t *testing.T) {
 
 // Disk 1 has not answered the first stripe when disk 0 returns and its own node stops.
 func TestFirstStripeOutlastsTwoSuccessiveFaults(t *testing.T) {
+	t.Parallel()
 	runSmallFixture(t, func(f *fixture) {
 		data := newData(1 << 20)
 		f.StopNode(0)
@@ -116,6 +123,7 @@ func TestFirstStripeOutlastsTwoSuccessiveFaults(t *testing.T) {
 
 // Prepares would keep their files until the outage ends.
 func TestUploadWithoutAQuorumOfDisksLeavesNoFiles(t *testing.T) {
+	t.Parallel()
 	runSmallFixture(t, func(f *fixture) {
 		f.expectAbsent("key") // The gateway caches the bucket.
 		f.Nodes[0].Host.Close()
@@ -131,6 +139,7 @@ func TestUploadWithoutAQuorumOfDisksLeavesNoFiles(t *testing.T) {
 
 // The second fault begins while the client sends the stripe after the one that met the first.
 func TestSlowUploadOutlastsAFaultInEachStripe(t *testing.T) {
+	t.Parallel()
 	runSmallFixture(t, func(f *fixture) {
 		data := newData(6 << 20)
 		info, err := f.putWithEvents(data, func() { f.StopNode(0) }, func() { f.StartNode(0); f.StopNode(1) })

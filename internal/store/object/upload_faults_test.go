@@ -12,6 +12,7 @@ import (
 )
 
 func TestCompletionDoesNotWaitForAnUnreachableHolderOfItsPart(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
 		uploadID, data := f.createUpload("key"), newData(5000)
 		f.StopNode(0)
@@ -29,6 +30,7 @@ func TestCompletionDoesNotWaitForAnUnreachableHolderOfItsPart(t *testing.T) {
 
 // The commit reaches two disks, a PUT replaces it, and a repeat ends the upload before the other disks refuse the commit.
 func TestCompletionThatMayHaveCountedIsNotRefused(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
 		uploadID := f.createUpload("key")
 		completion := f.putParts("key", uploadID, newData(1))

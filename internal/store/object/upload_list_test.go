@@ -12,6 +12,7 @@ import (
 )
 
 func TestListPartsMakesNoCallForEachPart(t *testing.T) {
+	t.Parallel()
 	const partCount = 100
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
 		uploadID := f.createUpload("key")
@@ -27,6 +28,7 @@ func TestListPartsMakesNoCallForEachPart(t *testing.T) {
 }
 
 func TestPartsAreReadByQuorumIfNoDiskSuppliesTheirHeaders(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		uploadID, data := f.createUpload("key"), newData(10)
 		completion := f.putParts("key", uploadID, data)
@@ -38,6 +40,7 @@ func TestPartsAreReadByQuorumIfNoDiskSuppliesTheirHeaders(t *testing.T) {
 }
 
 func TestListUploadsSkipsCommonPrefixes(t *testing.T) {
+	t.Parallel()
 	const uploadCount = 600
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1, DisksPerNode: 2}, Options{}, func(f *fixture) {
 		expected := []string{"p\x00/0/", "p\x00/1/", "p\x00/2/"}

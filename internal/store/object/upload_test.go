@@ -35,6 +35,7 @@ func (f *fixture) complete(key, uploadID string, completion Completion) error {
 }
 
 func TestMultipartUpload(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		metadata := Metadata{{"content-type", "a/b"}}
 		uploadID, err := f.store.CreateUpload(f.Context(), testBucket, "key", UploadOptions{Metadata: metadata, ChecksumAlgorithm: "CRC32"})
@@ -87,6 +88,7 @@ func TestMultipartUpload(t *testing.T) {
 }
 
 func TestCompletionReencodesPartsWithTooFewShards(t *testing.T) {
+	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
 		uploadID, data := f.createUpload("key"), newData(MinPartSize)
 		completion := f.putParts("key", uploadID, data, nil)
@@ -100,6 +102,7 @@ func TestCompletionReencodesPartsWithTooFewShards(t *testing.T) {
 }
 
 func TestUploadRacesLeaveAWholeObjectOrNone(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
 		f.Network.SetConditions(rpctest.Conditions{MaxDelay: 2 * time.Millisecond})
 		data, completedCount := newData(5000), 0
@@ -157,6 +160,7 @@ func (f *fixture) dropPartScans(key, uploadID string) {
 }
 
 func TestExpiry(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
 		f.putParts("deleted", f.createUpload("deleted"), newData(1))
 		f.check(f.store.options.Buckets.Delete(f.Context(), testBucket))
@@ -180,6 +184,7 @@ func TestExpiry(t *testing.T) {
 }
 
 func TestListUploads(t *testing.T) {
+	t.Parallel()
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1, DisksPerNode: 2}, Options{}, func(f *fixture) {
 		keys := []string{"a", "a", "a\x00", "a\x00\x00b", "a\x01", "a/1", "a/2", "a/2", "a0", "b/c/d"}
 		for _, key := range keys {
@@ -219,6 +224,7 @@ func TestListUploads(t *testing.T) {
 }
 
 func TestAbortSucceedsIfACompletionLearnsOfItFirst(t *testing.T) {
+	t.Parallel()
 	for delayedReadIndex := range int64(8) {
 		runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
 			uploadID := f.createUpload("key")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3client/s3test"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func TestProxiedRouteSendsOnlyListingsToTheProxy(t *testing.T) {
@@ -25,6 +26,7 @@ func TestProxiedRouteSendsOnlyListingsToTheProxy(t *testing.T) {
 }
 
 func TestClientWaitsUntilEveryClientOfItsRunHasFinished(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fixture := newFixture(t)
 	var listCount atomic.Int64
 	fixture.store.SetHooks(s3test.Hooks{Intercept: func(_ http.ResponseWriter, request *http.Request) bool {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3client/s3test"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func getTestScenarioOptions() ScenarioOptions {
@@ -31,6 +32,7 @@ func findScenario(name string) Scenario {
 
 // The scenarios that need processes are tested through the command, in package e2e/benchmarks.
 func TestScenariosReportTheirRunsAndRemoveTemporaryBuckets(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, expectedRuns := range map[string][]string{
 		"own-prefixes": {"own prefixes"},
 		"rotate":       {"same node", "rotating"},
@@ -74,6 +76,7 @@ func TestScenariosReportTheirRunsAndRemoveTemporaryBuckets(t *testing.T) {
 }
 
 func TestLoadCurveWritesARowForEachLoad(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	options := getTestScenarioOptions()
 	options.CurvePath = filepath.Join(t.TempDir(), "curve.csv")

@@ -13,6 +13,7 @@ import (
 
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/s3client/s3test"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 const testBucket = "bench"
@@ -97,6 +98,7 @@ func changeFullPages(change func(page *s3test.Page)) s3test.Hooks {
 }
 
 func TestWaveDetectsEachKindOfViolation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	var writtenPaths sync.Map
 	for name, testCase := range map[string]struct {
 		expected ViolationKind

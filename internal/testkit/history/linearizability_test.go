@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var historyCount = flag.Int("histories", 30_000, "number of random histories that TestVerdictsMatchExhaustiveSearch compares")
@@ -101,6 +103,7 @@ func checkOperations(t *testing.T, random *rand.Rand, operations []Operation) bo
 
 // The only permitted difference is a missed violation that consists in the order of a failed delete.
 func TestVerdictsMatchExhaustiveSearch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	illegalCount, missedCount := 0, 0
 	for range *historyCount {

@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var _ = registerMutations([]mutation{
@@ -86,6 +87,7 @@ func (s *script) contestKeyOnEveryDisk(write func(*client) bool) {
 }
 
 func TestPromiseOutlastsItsDisks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, replaceDisks := range map[string]func(*moveScript){
 		"split":     func(s *moveScript) { s.startSplit(); s.waitUntilMoved() },

@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The tests in this file check I11: within parity, a failed write never makes a key unreadable.
@@ -79,6 +80,7 @@ func (c *cluster) destroyDisks(machines ...*machine) {
 
 // At most 3 of 16 disks lack data at any time, and the second replacement waits for readiness.
 func TestConcurrentReplacementsKeepKeyReadable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	hardware := topology{nodeCount: 16, disksPerNode: 1, setSize: 16, parity: 4}
 	runForPayloadKinds(t, newQuietScenario(hardware), func(s *script, content []byte) {
@@ -104,6 +106,7 @@ func TestConcurrentReplacementsKeepKeyReadable(t *testing.T) {
 
 // The copy of disk 0 holds a failed write that the set aborted more than a day before the restore.
 func TestOldCopyDoesNotReviveAbortedWrite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, purgeInterval := range []time.Duration{time.Minute, time.Hour} {
 		settings := newQuietScenario(topology3Plus1)

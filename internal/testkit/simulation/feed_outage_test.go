@@ -13,6 +13,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/listcache"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var _ = registerMutations([]mutation{
@@ -96,6 +97,7 @@ func compareFaultyPass(t *testing.T, hardware topology, injectFault func(s *prox
 }
 
 func TestTokenPassDoesNotWaitForTheFeed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, action := range map[string]rpctest.Action{"dropped": rpctest.Drop, "held": rpctest.Hold} {
 		t.Run("calls "+name, func(t *testing.T) {
@@ -115,6 +117,7 @@ func TestTokenPassDoesNotWaitForTheFeed(t *testing.T) {
 
 // The four nodes are the holder, its standby, and the first two reporters.
 func TestTokenPassSurvivesThePartitionOfFourFeedNodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	compareFaultyPass(t, topology{nodeCount: 16, disksPerNode: 1, setSize: 16, parity: 4}, func(s *proxyScript, holders []layout.NodeIndex) rule {
 		var others []layout.NodeIndex

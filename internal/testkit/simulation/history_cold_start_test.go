@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The tests in this file check that a restored cluster never mixes with the nodes that were not restored (I17).
@@ -44,6 +45,7 @@ func (s *moveScript) expectWorkingCluster(keys []string, leftovers ...*machine) 
 
 // The gateway and node 5 keep the tables of a move that began after the backup.
 func TestRestoredClusterRefusesALaterTable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runAtEachTableStepAfter(t, func(s *moveScript) func() {
 		restoreMachines := s.backUpMachines(s.machines[:4]...)
@@ -56,6 +58,7 @@ func TestRestoredClusterRefusesALaterTable(t *testing.T) {
 }
 
 func TestRestoredClusterRefusesEachKindOfLaterTable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	finishSplit := func(s *moveScript) {
 		s.startSplit()
@@ -109,6 +112,7 @@ func TestRestoredClusterRefusesEachKindOfLaterTable(t *testing.T) {
 
 // Both sides have a quorum in some sets, and only the restored one in all.
 func TestRestoredClusterOutlastsTheReturnOfAllAddedNodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		restoreMachines := s.backUpMachines(s.machines[:4]...)
@@ -194,6 +198,7 @@ func TestRunningGatewayDoesNotHideARestore(t *testing.T) {
 
 // Node 3 and the gateway miss more cold starts than a table lists. A rolling restart adds none.
 func TestColdStartsSupersedeNoNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		const coldStartCount = 70
@@ -223,6 +228,7 @@ func TestColdStartsSupersedeNoNode(t *testing.T) {
 
 // Node 0 proposes the cold start, and is cut off after each number of messages. All nodes then lose power.
 func TestPowerLossAroundTheRecordOfAColdStart(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for messageCount, isRecorded := int32(0), false; !isRecorded && !t.Failed(); messageCount += 4 {
 		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {

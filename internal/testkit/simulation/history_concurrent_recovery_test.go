@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // Each of the four sets has nodes of its own. The commands for the lost ones run on different nodes, at a fixed offset.
 func TestConcurrentRecoveriesOfDifferentSetsSupersedeNoNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, firstLost := range []layout.SetIndex{0, 1} {
 		for _, offset := range []time.Duration{0, 5 * time.Millisecond, 500 * time.Millisecond} {

@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The tests in this file check that nodes which are formatted again never mix with the cluster that they were in (I17).
@@ -69,6 +70,7 @@ func TestFormattingCreatesNoCluster(t *testing.T) {
 
 // Until the move has finished, this is a loss beyond parity. No node may present it as an empty set.
 func TestReinstallationOfTheFirstNodesAtEachStep(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runAtEachTableStep(t, func(s *moveScript) {
 		s.reinstallMachines(s.machines[:4]...)
@@ -222,6 +224,7 @@ func TestNodeThatMissedTheFirstStartIsNoLostDisk(t *testing.T) {
 
 // The proposer, node 0, loses power and stays down. Nodes 1 and 2 restart, and node 3 starts for the first time.
 func TestPowerLossAroundTheDecisionOfTheIncarnation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for messageCount, isDecided := int32(0), false; !isDecided && !t.Failed(); messageCount += 6 {
 		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {

@@ -9,6 +9,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The tests in this file check that a node or a drive which missed a restore deletes nothing and stops nobody (I17).
@@ -28,6 +29,7 @@ func (c *cluster) countRootRecords(m *machine) uint64 {
 // The gateway has the table from after a move, and reaches the restored nodes before they are ready. The set that
 // decides the tables has kept its directories, so it works under that table.
 func TestAdoptedTableDeletesNoRestoredData(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, testCase := range map[string]struct {
 		hardware  topology
@@ -70,6 +72,7 @@ func TestAdoptedTableDeletesNoRestoredData(t *testing.T) {
 }
 
 func TestRestoredClusterRefusesATableAfterManyColdStarts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		restartCluster := func() {
@@ -154,6 +157,7 @@ func TestFormattedNodesWaitForTheAddedOnes(t *testing.T) {
 
 // The original was recovered after the backup. Node 3 is cut off throughout the restore, so its disk goes on voting.
 func TestUnrestoredNodeOfARecoveredClusterStopsNoOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		restored, restoreMachines := s.machines[:3], s.backUpMachines(s.machines[:3]...)

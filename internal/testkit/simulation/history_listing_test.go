@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The tests in this file check that no stamp, epoch or change feed outlives a fall of the version counters (I8).
@@ -113,6 +114,7 @@ func TestListingsAreCurrentAfterARestore(t *testing.T) {
 
 // The only survivor has missed the overwrites, so the tombstones of the lost objects are below the versions that the feed has seen.
 func TestObjectsThatARecoveryDeletesAreNotListed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// At least one of two survivors is not the holder of the feed.
 	for survivor := range 2 {

@@ -23,6 +23,7 @@ import (
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The tests in this file check that a recovery beyond parity never mixes two histories of placement tables (I17).
@@ -203,6 +204,7 @@ func listSetDirectories(machines []*machine) (paths []string) {
 
 // Only the gateway and the added nodes have the move's tables. Node 3 either has version 0 or loses its drive too.
 func TestRecoveryWithoutTheNodesThatHaveTheNewestTable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, erasedCount := range []int{3, 4} {
 		t.Run(fmt.Sprint("erasedCount=", erasedCount), func(t *testing.T) {
@@ -231,6 +233,7 @@ func TestRecoveryWithoutTheNodesThatHaveTheNewestTable(t *testing.T) {
 }
 
 func TestRecoveryWithAllNodesLetsTheMoveFinish(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runAtEachTableStep(t, func(s *moveScript) {
 		s.eraseMachines(s.machines[:3]...)
@@ -451,6 +454,7 @@ func isolateNodeAfter(node layout.NodeIndex, requestCount int32, methods ...rpc.
 
 // The gateway that runs the recovery is cut off. The operator finds the lost drives, and the cluster goes on without it.
 func TestAbandonedRecoverySupersedesNoNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for requestCount, isRecovered := int32(0), false; !isRecovered && !t.Failed(); requestCount += 2 {
 		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {

@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The tests in this file check that nodes with an old table of the right history serve no copy of the cluster (I17).
@@ -49,6 +50,7 @@ func (c *cluster) listProbes(node int) (keys []string) {
 }
 
 func TestRemovedNodesWithAnOldTableAcknowledgeNothingOfTheirOwn(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, isFormattedBy020 := range []bool{false, true} {
 		// Odd seeds have the default incarnation. The delay varies the phase of the calls from the cluster.
@@ -86,6 +88,7 @@ func TestRemovedNodesWithAnOldTableAcknowledgeNothingOfTheirOwn(t *testing.T) {
 // The restored nodes cannot know of the cluster during the partition, and fail to record their cold start, so they rejoin.
 // Until then they must acknowledge no write, and what they cached during the partition must not outlast it.
 func TestRestoredNodesAcknowledgeNoWriteUnderAnUnconfirmedTable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, hasBucket := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasBucket=", hasBucket), func(t *testing.T) {

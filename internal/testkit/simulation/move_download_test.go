@@ -8,10 +8,12 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/store/erasure"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // A download begins before the switch. After the move, two old nodes restart in turn.
 func TestDownloadFollowsAMove(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.strict.putContent(scriptKey, s.newContentOfSize(8*erasure.StripeBufferSize))

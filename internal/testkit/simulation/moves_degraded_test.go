@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/listing/changefeed"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // This file combines a move with one slow, full, hung or absent disk (I16).
@@ -79,6 +80,7 @@ func TestUploadThatBeginsInAHandoffSurvivesANode(t *testing.T) {
 
 // Each node in turn is paused, so that it is once among the group's walkers, feed holders and sources of samples.
 func TestListingsWaitForAHandoffAndNotForAPausedNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for paused := 5; paused < 9; paused++ {
 		for _, delayedCount := range []int{1, 4} {
@@ -140,6 +142,7 @@ func TestHungTargetIsReportedAndOmittedFromTheNextPlan(t *testing.T) {
 
 // The move must not wait for a failure that began before it and has been retired.
 func TestMoveFinishesBesideRetiredDisks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, fail := range map[string]func(*cluster, *machine){"node": (*cluster).crash, "drive": (*cluster).hangFirstDrive} {
 		for _, shape := range []moveShape{{topology{6, 2, 4, 1}, 0, 1}, {topology3Plus1, 1, 1}, {topology3Plus1, 4, 0}} {

@@ -12,9 +12,11 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func TestAddedNodeMayHaveManyDrives(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		added := s.machines[5]

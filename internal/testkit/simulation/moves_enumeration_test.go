@@ -13,6 +13,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // This file enumerates node failures at each step of a move, and requires service while they last (I16).
@@ -71,6 +72,7 @@ func listNodeFailures() []nodeFailure {
 }
 
 func TestFailureAtEachStepOfAMove(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	caseCount := 0
 	for _, shape := range listMoveShapes() {

@@ -16,6 +16,7 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var fileFaultSeedCount = flag.Uint64("file-fault-seeds", uint64(len(moveSteps)*len(fileOperationGroups)), "number of consecutive seeds that TestMoveOutlastsBriefFileFaults runs")
@@ -35,6 +36,7 @@ var fileOperationGroups = map[string][]errorfs.OpKind{
 // One group of file operations fails for a while from one step of a move on. No byte is damaged, so the move must finish
 // without an operator, with every object and its full parity. Consecutive seeds cover each pair of a step and a group.
 func TestMoveOutlastsBriefFileFaults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	groupNames := slices.Sorted(maps.Keys(fileOperationGroups))
 	var failureCount atomic.Int64

@@ -6,6 +6,7 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var _ = registerMutations([]mutation{
@@ -64,6 +65,7 @@ func TestHandoffFinishesOnDrivesThatHaveJustFilledUp(t *testing.T) {
 
 // The new drives fill up during a copy. Clients then write one more object, and delete one that was copied.
 func TestFullCopyAppliesDeletes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.strict.putContent(scriptKey, s.newContentOfSize(3<<20))

@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The variants break the rules by which a handoff keeps the cluster's fault tolerance (I16).
@@ -43,6 +44,7 @@ var _ = registerMutations([]mutation{
 // All nodes of the sibling lose power before their last pass. For two days, the child that stayed takes writes,
 // purges, aborts orphans and expires their marks in the directories from which the sibling has yet to copy.
 func TestSiblingGetsItsRangeAsItWasAtTheSeal(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, restartsSources := range []bool{false, true} {
 		t.Run(fmt.Sprint("restartsSources=", restartsSources), func(t *testing.T) {

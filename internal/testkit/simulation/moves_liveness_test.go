@@ -15,6 +15,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/store/erasure"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 func newThrottledScenario(bytesPerSecond config.ByteSize) scenario {
@@ -36,6 +37,7 @@ func (s *moveScript) writeUntilSwitch(interval, timeout time.Duration, write fun
 
 // The throttle admits 8 records a second, and the client writes 20.
 func TestCopyOvertakesAnIngestOfAscendingKeys(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newThrottledScenario(256*config.KiB), func(s *moveScript) {
 		const initialCount = 300
@@ -52,6 +54,7 @@ func TestCopyOvertakesAnIngestOfAscendingKeys(t *testing.T) {
 
 // The client overwrites keys faster than the throttle admits them, and the source trims its log within one page.
 func TestThrottledCopyOutlastsTheChangeLog(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newThrottledScenario(512*config.KiB), func(s *moveScript) {
 		const keyCount, overwrittenCount = 400, 256
@@ -68,6 +71,7 @@ func TestThrottledCopyOutlastsTheChangeLog(t *testing.T) {
 }
 
 func TestPauseSuspendsTheCopyOfALargeObject(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newThrottledScenario(256*config.KiB), func(s *moveScript) {
 		s.strict.putContent(scriptKey, s.newContentOfSize(12<<20))
@@ -175,6 +179,7 @@ func TestPauseSuspendsTheDeletionOfOldDisks(t *testing.T) {
 
 // The download has not read from the parity disk when the move ends, and then loses a data disk.
 func TestMoveKeepsTheParityOfADownload(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.strict.putContent(scriptKey, s.newContentOfSize(8*erasure.StripeBufferSize))
@@ -193,6 +198,7 @@ func TestMoveKeepsTheParityOfADownload(t *testing.T) {
 }
 
 func TestCopyCollectsItsGarbage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		const overwriteCount, objectSize = 60, 240 << 10
@@ -242,6 +248,7 @@ func (s *moveScript) measureFiles(node int, pathPart string) (byteCount int64) {
 
 // A verification reads 8 objects a second. The parent never had the 600 that are written after the switch.
 func TestVerificationSkipsTheWritesOfTheChild(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	scenario := newQuietScenario(topology3Plus1)
 	scenario.settings.Maintenance.ScrubBytesPerSecond = 64 * config.KiB

@@ -7,6 +7,7 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // Two of a parent's four disks are lost. Small objects have two data shards, so a recovery must keep them all.
@@ -40,6 +41,7 @@ func TestMoveFinishesAfterARecoveryBeyondParity(t *testing.T) {
 
 // A retired disk misses a split, deletes and their purge. It returns with its old table, and has never been sealed.
 func TestRetiredDiskReturnsAfterASplit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRestarted=", isRestarted), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var _ = registerMutations([]mutation{
@@ -19,6 +20,7 @@ var _ = registerMutations([]mutation{
 
 // Requests of every kind wait at one of their steps while their set switches, and continue during a slow handoff.
 func TestRequestsInProgressOutlastASwitch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, step := range map[string]rpc.MethodID{
 		"write shard file": diskapi.WriteSegment.ID, "read shard file": diskapi.ReadSegment.ID, "read record": diskapi.Read.ID,

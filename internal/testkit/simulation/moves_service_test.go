@@ -16,6 +16,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // This file samples what TestFailureAtEachStepOfAMove omits: failed drives, restores, slow handoffs, failures that
@@ -24,6 +25,7 @@ import (
 var serviceSeedCount = flag.Uint64("service-seeds", 4, "number of consecutive seeds that TestServiceDuringMoveSeeds runs")
 
 func TestServiceDuringMoveSeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*serviceSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

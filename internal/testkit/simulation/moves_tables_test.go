@@ -9,6 +9,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The tests in this file check that a decided placement table reaches every node, and outlives its set.
@@ -21,6 +22,7 @@ var _ = registerMutations([]mutation{
 
 // Each subset of the storage nodes misses one announcement. Nodes that only ask each other would never find out.
 func TestEverySubsetOfNodesLearnsAMissedTable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runScript(t, newQuietScenario(topology5Plus2), func(s *script) {
 		for missing := layout.DiskMask(1); missing <= s.layout.AllDisks(); missing++ {

@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/erasure"
 	"shardwalk/internal/store/object"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The parity disk still awaits its handoff when the download loses a data disk.
@@ -34,6 +35,7 @@ func TestDownloadWaitsForAMovingDiskAtAnyStripe(t *testing.T) {
 
 // The client sends nothing from before the switch until long after the handoff.
 func TestStalledUploadOutlastsAMove(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, sentSize := range map[string]int{"no bytes": 0, "part of a stripe": object.MaxInlineSize + 1000, "two stripes": 2*erasure.StripeBufferSize + 1000} {
 		t.Run(name, func(t *testing.T) {

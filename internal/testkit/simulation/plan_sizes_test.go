@@ -10,6 +10,7 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // Every disk either awaits its handoff or has foreign keys. A plan without sizes would pass any check of space.
@@ -68,6 +69,7 @@ func TestPlanIgnoresTheSizeOfAHealingDisk(t *testing.T) {
 
 // The handoff has ended, the copies are down, and the pause keeps the foreign keys on all other disks.
 func TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		for number := range 64 {

@@ -11,10 +11,12 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The new drives store each shard file that is rebuilt from the parent, and fail to read it back.
 func TestUnreadableDrivesAreRebuiltAtABoundedRate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		const maxRebuildCount = 1000

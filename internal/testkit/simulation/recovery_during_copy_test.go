@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // Two old drives fail during a paused move. The first object is in their copies, and the second is not.
@@ -44,6 +45,7 @@ func TestRecoveryKeepsAnObjectThatAMoveHasCopied(t *testing.T) {
 
 // A damaged object keeps the handoff open. Each old disk has all objects, and all new drives are emptied after their release.
 func TestRecoveryWithoutSurvivorsKeepsWhatTheParentHas(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		keys := s.putProbes(s.machines[4])
@@ -70,6 +72,7 @@ func TestRecoveryWithoutSurvivorsKeepsWhatTheParentHas(t *testing.T) {
 
 // The new disks copy again from directories that the sibling has taken over, and get its copy of the later decision.
 func TestRecoveryWithoutSurvivorsRestoresALaterBucket(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		ctx, gateway := context.Background(), s.getProcess(4)

@@ -13,11 +13,13 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // Only the withheld drives have the table, so the history ids change during the command. The starts are staggered by
 // offset, and with them the times at which the drives open.
 func TestFirstRecoveryOfWithheldDrivesSucceeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, offset := range []time.Duration{0, 70 * time.Millisecond, 190 * time.Millisecond, 330 * time.Millisecond, 610 * time.Millisecond} {
 		t.Run(fmt.Sprint("offset=", offset), func(t *testing.T) {
@@ -87,6 +89,7 @@ func TestBranchOfAnAbandonedRecoveryGivesWayAfterARestart(t *testing.T) {
 // Old node 3 dies in a handoff, before or after its child has finished its copy, or after that has begun to serve
 // and is then emptied. The child of node 2 is emptied after its release.
 func TestRecoveryGivesUpADeadSource(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, heldMethod := range map[string]rpc.MethodID{
 		"unfinished": diskapi.ExportState.ID, "finished": diskapi.Release.ID, "emptied": 0,

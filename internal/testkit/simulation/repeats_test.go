@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 const (
@@ -146,6 +147,7 @@ func (r *batchRunner) countCalls(sendBatch func() time.Duration, stallDuration t
 
 // I19. At a round trip of 5 s the relay times out, so a write is also sent directly, and then retried.
 func TestCallsDoNotMultiplyWithLatency(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runBatchTests(t, func(t *testing.T, r *batchRunner) {
 		r.restoreFastNetwork()
@@ -171,6 +173,7 @@ func TestCallsDoNotMultiplyWithLatency(t *testing.T) {
 
 // I7. The nodes include a relay, block owners and walkers. The bounds are in simulated time.
 func TestPausedNodeIsBypassed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runBatchTests(t, func(t *testing.T, r *batchRunner) {
 		r.restoreFastNetwork()

@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The tests in this file check which shards a retirement waits for (I11, I13).
@@ -33,6 +35,7 @@ func TestRetirementDecidesAnInterruptedWrite(t *testing.T) {
 // Disk 3 has dropped its shard of the acknowledged version, and disk 0 is restored from before it.
 // Only the failed overwrite has k shards.
 func TestRetirementKeepsTheOnlyReadableVersion(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runForPayloadKinds(t, newRetiringScenario(4, 1), func(s *script, content []byte) {
 		backup := s.backUp(0)

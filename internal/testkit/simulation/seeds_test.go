@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var (
@@ -16,12 +18,14 @@ var (
 )
 
 func TestSeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runSeeds(t, *seedCount, drawScenario)
 }
 
 // A sync mark can reveal a loss of data that another rule has missed, so the schedules that have both also run without marks.
 func TestSeedsWithoutSyncMarks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		if s := drawScenario(seed); s.hasSyncMarksInCache && slices.ContainsFunc([]string{"wipe", "restore", "corrupt"}, s.hasFault) {
@@ -33,6 +37,7 @@ func TestSeedsWithoutSyncMarks(t *testing.T) {
 
 // TestRetirementSeeds runs random schedules in which disks are retired while others lose data or have undetected flipped bits.
 func TestRetirementSeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runSeeds(t, *retirementSeedCount, func(seed uint64) scenario {
 		s := drawScenario(seed)

@@ -16,6 +16,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/system/timing"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var _ = registerMutations([]mutation{
@@ -80,6 +81,7 @@ func TestAbandonedWriteDoesNotReplaceALaterSelfCopy(t *testing.T) {
 
 // A copy onto itself reserves no counter, so on a set without other writes it lies above every reservation ceiling.
 func TestOldCopyDoesNotReviveAbortedSelfCopy(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// A restart of all nodes at once adds the writes that record a cold start.
 	for _, restarts := range [][][]int{{{0, 1, 2}, {3}}, {{0, 1, 2, 3}}} {
@@ -112,6 +114,7 @@ func matchRequestsFrom(action rpctest.Action, method rpc.MethodID, node layout.N
 }
 
 func TestSelfCopyReplacesAFailedWriteOnAnAbsentDisk(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, write := range listWrites() {
 		for _, restartsDisks := range []bool{false, true} {
@@ -228,6 +231,7 @@ func (s *script) keepBlockCached() (stop func()) {
 // Only disk 1 has a copy onto itself, and only disk 3 the write that it skips. A client that does not reach disk 1
 // observes the key, directly or after healing or catch-ups have spread the skipped write.
 func TestPartialSelfCopyDoesNotUndoAnObservedWrite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// A read of the change feed would resolve the key before the client observes it.
 	runWithoutReads := func(s *script, run func()) {
@@ -337,6 +341,7 @@ var rewriteSeedCount = flag.Uint64("rewrite-seeds", 3, "number of schedules of T
 
 // TestRewriteSeeds runs random schedules in which copies onto themselves often skip a failed write.
 func TestRewriteSeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runSeeds(t, *rewriteSeedCount, func(seed uint64) scenario {
 		s, random := drawScenario(seed), rand.New(rand.NewPCG(seed, 4))

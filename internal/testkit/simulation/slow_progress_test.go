@@ -13,6 +13,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The held commits stand for drives that need stallTime for one sync, on nodes that answer every other call.
@@ -122,6 +123,7 @@ func (o *headerObserver) RoundTrip(request *http.Request) (*http.Response, error
 
 // The delete of an absent key leaves a tombstone too. Slow messages and a page of one key stand for millions of them.
 func TestPageBehindManyTombstonesEndsAndKeepsItsConnectionAlive(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	settings := newQuietScenario(topology3Plus1)
 	settings.sampleSpacing, settings.settings.Maintenance.PurgeInterval = 1024, time.Hour

@@ -16,6 +16,7 @@ import (
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The tests in this file check that no cache of a gateway outlives its bucket.
@@ -68,6 +69,7 @@ func TestSetThatMissedARecoveryLearnsItsFence(t *testing.T) {
 // The home set of a bucket is recovered while the sets with its copies are blank. Those then get their old disks back, and
 // cannot reach a set that has the fence. The gateway learns of the recovery either before its PUT or during it.
 func TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, isGatewayAbsent := range []bool{false, true} {
 		runWorkload(t, new(newQuietScenario(topology{nodeCount: 16, disksPerNode: 1, setSize: 4, parity: 1})), func(w *workload) {

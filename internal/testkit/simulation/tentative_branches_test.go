@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // interruptRecovery ends a recovery of the set with hash 0 on node 2 after only some nodes have received its branch. The exchanges then spread that.
@@ -28,6 +29,7 @@ func (s *script) interruptRecovery(absent ...*machine) {
 // Node 3 misses the switch of a move and keeps running, so the restored nodes 0 to 2 can inherit its cold start.
 // The operator gives up all other nodes, interrupts the recovery, and finds the backups of nodes 0 and 1.
 func TestWritesAfterAnInterruptedRecoverySurviveTheReturnOfAbsentNodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		absent := s.machines[4:]
@@ -57,6 +59,7 @@ func TestWritesAfterAnInterruptedRecoverySurviveTheReturnOfAbsentNodes(t *testin
 
 // The other set keeps its quorum and its running nodes throughout.
 func TestNoWriteIsAcknowledgedUnderATentativeTable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()

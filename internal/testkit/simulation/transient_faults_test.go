@@ -19,6 +19,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/erasure"
 	"shardwalk/internal/store/object"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // This file fails file operations for a while without damaging a byte, on one node or on all. Once the fault has
@@ -141,12 +142,14 @@ func (s *moveScript) startHeldMove(added, removed []*machine) {
 
 // The counts of classes and activities are coprime, so that as many consecutive seeds as their product cover each pair.
 func TestTransientFaultSeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runTransientFaultSeeds(t, false)
 }
 
 // Each fault of one node affects all here, and each fault of all nodes only one.
 func TestTransientFaultSeedsWithInvertedScope(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runTransientFaultSeeds(t, true)
 }

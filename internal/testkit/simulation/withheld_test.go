@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // destroyIndexes deletes the MANIFEST of each index of machines whose path contains pathPart, while their nodes are down.
@@ -46,6 +47,7 @@ func (s *moveScript) recoverWithoutLoss() {
 }
 
 func TestRecoveryOfWithheldDisksAfterAMove(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, pathPart := range map[string]string{"roots": "/disk0/shardwalk-index", "subdirectories": "shardwalk-set-", "both": ""} {
 		t.Run(name, func(t *testing.T) {
@@ -62,6 +64,7 @@ func TestRecoveryOfWithheldDisksAfterAMove(t *testing.T) {
 }
 
 func TestRecoveryOfWithheldDisksAtEachStepOfAMove(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, step := range listMoveSteps() {
 		for name, damage := range map[string]struct{ firstNode, removedCount int }{"sources": {0, 0}, "removed-sources": {0, 4}, "targets": {5, 0}} {

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
+
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var addedNodesPattern = regexp.MustCompile(`add at least (\d+) nodes`)
@@ -68,6 +70,7 @@ func TestGrowthOfAFullClusterIsAcceptedOrAdvised(t *testing.T) {
 }
 
 func TestAdviceForRandomFullClustersIsAccepted(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		g := growthCase{setSize: 4 << random.IntN(2), driveCount: 1 + random.IntN(3), usedFraction: 0.8 + 0.19*random.Float64()}
