@@ -21,6 +21,8 @@ import (
 const (
 	scriptTimeout  = 20 * time.Minute
 	maxOutputBytes = 1000
+
+	exitCodeBugShown, exitCodeInconclusive = 1, 2
 )
 
 func TestReproductions(t *testing.T) {
@@ -42,7 +44,8 @@ func TestReproductions(t *testing.T) {
 	}
 }
 
-// runScript returns the end of the script's output as an error if its bug shows. It skips the test after an inconclusive run.
+// runScript returns the end of the script's output as an error if its bug shows. It skips the test after an inconclusive run,
+// and fails it if the script crashes, times out or cannot start.
 func runScript(t *testing.T, path string) error {
 	sourceDirectory, err := filepath.Abs("../../..")
 	if err != nil {
@@ -57,7 +60,7 @@ func runScript(t *testing.T, path string) error {
 	}
 	// The script's mounts end with its namespace.
 	defer func() { _ = os.RemoveAll(temporaryDirectory) }()
-	const launcher = `chmod 755 "$TMPDIR" && ip link set lo up || exit 2; python3 "$1"`
+	const launcher = `chmod 755 "$TMPDIR" && ip link set lo up || exit 3; python3 "$1"`
 	command := exec.CommandContext(ctx, "unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "--net", "--mount", "bash", "-c", launcher, "-", filepath.Join(sourceDirectory, "internal/testkit/reproductions", path))
 	command.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory, "SHARDWALK_BIN="+devtest.BuildExecutable(t), "SHARDWALK_SOURCE="+sourceDirectory, "AWS_EC2_METADATA_DISABLED=true", "PYTHONDONTWRITEBYTECODE=1")
 	output, err := command.CombinedOutput()
@@ -65,8 +68,12 @@ func runScript(t *testing.T, path string) error {
 		return nil
 	}
 	summary := output[max(0, len(output)-maxOutputBytes):]
-	if command.ProcessState.ExitCode() != 1 || bytes.Contains(output, []byte("Traceback")) || bytes.HasPrefix(output, []byte("unshare:")) {
-		t.Skipf("inconclusive (%v): %s", err, summary)
+	exitCode := command.ProcessState.ExitCode()
+	if exitCode != exitCodeBugShown && exitCode != exitCodeInconclusive || bytes.Contains(output, []byte("Traceback")) || bytes.HasPrefix(output, []byte("unshare:")) {
+		t.Fatalf("the script crashed (%v): %s", err, summary)
+	}
+	if exitCode == exitCodeInconclusive {
+		t.Skipf("inconclusive: %s", summary)
 	}
 	return fmt.Errorf("%s", summary)
 }

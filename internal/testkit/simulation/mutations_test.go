@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -30,9 +31,8 @@ type mutation struct {
 	edits    []sourceEdit
 }
 
-// maxConcurrentBuilds bounds the memory of the linkers and the disk space of the executables. On a small machine, the
-// default of -test.parallel is lower.
-const maxConcurrentBuilds = 8
+// maxConcurrentBuilds bounds the memory of the linkers, up to 1 GiB each, and the disk space of the executables.
+var maxConcurrentBuilds = max(runtime.GOMAXPROCS(0)*3/4, 2)
 
 var mutations []mutation
 
