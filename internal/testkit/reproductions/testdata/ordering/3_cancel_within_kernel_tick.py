@@ -4,6 +4,8 @@ The node is descheduled for about 4 ms, as on a busy machine.
 --control: no close is lost. --late-close: the client cancels after 5 ms. --reused: the connection has served a request before.
 --proxy: the cancelled PUT goes to a proxy, which is descheduled instead. --pause-nodes: with --proxy, the nodes that it may select are descheduled.
 --nat: the source address of the proxy's connections is translated. --balancer: the proxy calls the nodes through HAProxy.
+--local: no packet is lost. The client has the proxy's address, and the proxy is descheduled when that client cancels.
+--signed-connection: the cancelled PUT has a signed Connection header.
 """
 
 import contextlib
@@ -23,6 +25,7 @@ LOSSY_ADDRESS = "127.254.0.1"
 BALANCER_ADDRESS = "127.252.0.1:8080"
 KEY_COUNT = 600
 OLD_INDEX = "proxy" if "--proxy" in sys.argv else 0
+IS_LOCAL = "--local" in sys.argv
 PAUSED_INDEXES = (0, 1, 2, 3) if "--pause-nodes" in sys.argv else (OLD_INDEX,)
 # A client that closes without reading the probe of a proxy sends a reset.
 CLOSE_FLAGS = "(fin | rst)" if OLD_INDEX == "proxy" else "fin"
@@ -35,7 +38,8 @@ add rule ip translation postrouting ip saddr 127.0.0.1 tcp dport {port} snat to 
 
 
 def build_request(cluster, index, key, body):
-    target, headers = cluster.sign_request(index, "PUT", f"/data/{key}")
+    signed_headers = {"connection": "keep-alive"} if "--signed-connection" in sys.argv else None
+    target, headers = cluster.sign_request(index, "PUT", f"/data/{key}", headers=signed_headers)
     lines = [f"PUT {target} HTTP/1.1", *(f"{name}: {value}" for name, value in headers.items()), f"content-length: {len(body)}", "", body]
     return "\r\n".join(lines).encode()
 
@@ -53,7 +57,8 @@ def send_signal(cluster, signal_number):
 
 def cancel_then_overwrite(cluster, key):
     def open_lossy_connection():
-        return socket.create_connection((cluster.get_name(OLD_INDEX), cluster.port), 20, (LOSSY_ADDRESS, 0))
+        source_address = cluster.get_name("proxy") if IS_LOCAL else LOSSY_ADDRESS
+        return socket.create_connection((cluster.get_name(OLD_INDEX), cluster.port), 20, (source_address, 0))
 
     old_request, new_request, reused = build_request(cluster, OLD_INDEX, key, "old"), build_request(cluster, 1, key, "new"), None
     if "--reused" in sys.argv:
@@ -66,11 +71,16 @@ def cancel_then_overwrite(cluster, key):
         connection.sendall(old_request)
         if "--late-close" in sys.argv:
             time.sleep(0.005)
+        if IS_LOCAL:
+            cluster.processes["proxy"].send_signal(signal.SIGSTOP)
+            time.sleep(0.002)
     with socket.create_connection((cluster.get_name(1), cluster.port), 20) as connection:
         connection.sendall(new_request)
         time.sleep(0.002)
         send_signal(cluster, signal.SIGCONT)
         assert read_status(connection) == 200
+    if IS_LOCAL:
+        cluster.processes["proxy"].send_signal(signal.SIGCONT)
 
 
 def start_balancer(cluster):
