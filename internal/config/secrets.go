@@ -20,6 +20,7 @@ const (
 	PurposeToken      KeyPurpose = "shardwalk token v1"
 	PurposeAccessKeys KeyPurpose = "shardwalk access keys v1"
 	PurposeStatus     KeyPurpose = "shardwalk status v1"
+	PurposeTickets    KeyPurpose = "shardwalk tickets v1"
 	PurposeAuthority  KeyPurpose = "shardwalk certificate authority v1"
 )
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/config"
 	"shardwalk/internal/node/statedir"
 	"shardwalk/internal/s3/addressing"
@@ -37,9 +38,11 @@ type Gateway struct {
 	Verifier    *sigv4.Verifier
 	Usage       *usage.Meter
 	Handler     *s3api.Handler
+	// Tickets must wrap the handler that proxies call.
+	Tickets *ticket.Server
 }
 
-// NewGateway returns the S3 API of c. Its background work ends with Close.
+// NewGateway returns the S3 API of c, and must precede the first call that its Mux serves. Its background work ends with Close.
 func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 	records := accesskey.QuorumRecords{Client: c.Client, Walker: c.Walker}
 	keys, err := accesskey.NewStore(records, options.Secrets.DeriveKey(config.PurposeAccessKeys), c.Client.Now, options.Logger)
@@ -65,6 +68,9 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 		Usage: gateway.Usage, RequestLog: requestLog, LogsAllRequests: options.Settings.S3.RequestLog == config.LogAll,
 		MaxConcurrentRequests: options.Settings.S3.MaxRequests, MemoryLimitBytes: int64(options.Settings.Runtime.MemoryLimitBytes),
 		TrustedLoadBalancers: options.Settings.S3.TrustedLoadBalancers, ListNodeEndpoints: options.ListNodeEndpoints, Logger: options.Logger, Registerer: options.Registerer,
+	})
+	gateway.Tickets = ticket.NewServer(c.lifetime, ticket.Options{
+		Key: options.Secrets.DeriveKey(config.PurposeTickets), Node: c.node, Transport: c.Client.Transport, Mux: c.mux, Logger: options.Logger,
 	})
 	return gateway, nil
 }

@@ -6,6 +6,10 @@ import (
 	"time"
 )
 
+type waitingClient struct{}
+
+func (waitingClient) Observe() Status { return Status{} }
+
 func TestDelayIsMeasuredAgainstTheSameClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		clocks := NewClientClocks()
@@ -45,7 +49,7 @@ func TestDelayedRequestIsOvertakenOnlyByWritesAfterItsSigning(t *testing.T) {
 			clocks, signingTime := NewClientClocks(), time.Now().Round(0)
 			clocks.RecordRequest("client", signingTime, time.Now())
 			time.Sleep(test.headerDelay)
-			ctx := WithLatestSigningTime(NewContext(t.Context(), new(proxyConnection)), clocks.RecordRequest("client", signingTime, time.Now()))
+			ctx := WithLatestSigningTime(NewContext(t.Context(), waitingClient{}), clocks.RecordRequest("client", signingTime, time.Now()))
 			time.Sleep(test.bodyDelay + test.nodeDelay)
 			if actual := IncludeForwardingDelay(ctx, Status{Silence: test.nodeDelay}).Silence; actual != test.expectedSilence {
 				t.Errorf("%+v: actual silence %v", test, actual)

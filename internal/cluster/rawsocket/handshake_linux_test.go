@@ -25,7 +25,7 @@ func TestUnconfirmedTimeCoversTheWholeConnection(t *testing.T) {
 		}
 		server := accepted.(*Connection)
 		transferByte(t, client, server, 0)
-		server.BeginRequest(0, false)
+		server.BeginRequest()
 		if expected, actual := time.Since(connectTime), server.Observe().UnconfirmedTime; actual < expected {
 			t.Errorf("expected an UnconfirmedTime of at least %v, actual %v", expected, actual)
 		}

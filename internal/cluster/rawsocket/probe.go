@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/system/timing"
 )
 
@@ -39,12 +38,6 @@ type probeState struct {
 	lastWrite, writeBeforeRead time.Time
 	// confirmedTime is the latest time at which the client cannot yet have abandoned the current request, or zero.
 	confirmedTime time.Time
-	proxyClock    presence.ProxyClock
-	// relayToken is set by EnableProbeRelay, and relayed is its latest use. Both belong to the current request.
-	relayToken string
-	relayed    *relayedProbe
-	// unanswered is the probe whose answer is the next byte of the connection, or nil. It can outlast its request.
-	unanswered *relayedProbe
 }
 
 func (p *probeState) noteRead(data []byte) {
@@ -63,7 +56,6 @@ func (p *probeState) beginRequest() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.confirmLocked(p.writeBeforeRead)
-	p.relayToken, p.relayed = "", nil
 }
 
 func (p *probeState) confirmLocked(instant time.Time) {
@@ -80,16 +72,6 @@ func (p *probeState) getUnconfirmedTime() time.Duration {
 		return math.MaxInt64
 	}
 	return time.Since(p.confirmedTime)
-}
-
-// RecordProxyReceiveTime follows BeginRequest. It passes the time from which Status.UnconfirmedTime counts to a presence.ProxyClock.
-func (c *Connection) RecordProxyReceiveTime(receiveTime time.Duration) (minResponseDelay time.Duration) {
-	c.probe.mutex.Lock()
-	defer c.probe.mutex.Unlock()
-	if c.probe.confirmedTime.IsZero() {
-		return 0
-	}
-	return c.probe.proxyClock.RecordResponse(c.probe.confirmedTime, receiveTime)
 }
 
 // EndInterimResponse follows the first read of a body, before which net/http sends 100 Continue. If it had buffered the
@@ -122,13 +104,8 @@ func (c *Connection) ProbeClient(ctx context.Context) (isOpen bool) {
 
 // RepeatProbe implements presence.ProbeRepeater. The response prefix suffices for three probes, and for two with TLS.
 func (c *Connection) RepeatProbe(ctx context.Context, minSendTime time.Time) (isOpen bool) {
-	var sendTime time.Time
-	if relayed := c.sendRelayedProbe(minSendTime); relayed != nil {
-		sendTime, isOpen = relayed.sendTime, relayed.waitForAnswer(ctx)
-	} else if sendTime, isOpen = c.sendProbe(minSendTime); isOpen {
-		isOpen = c.waitForAcknowledgement(ctx)
-	}
-	if isOpen {
+	sendTime, isSent := c.sendProbe(minSendTime)
+	if isOpen = isSent && c.waitForAcknowledgement(ctx); isOpen {
 		c.probe.mutex.Lock()
 		defer c.probe.mutex.Unlock()
 		c.probe.confirmLocked(sendTime)

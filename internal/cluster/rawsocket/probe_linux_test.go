@@ -77,7 +77,7 @@ func TestUnconfirmedTimeStartsAtThePreviousResponse(t *testing.T) {
 	transferByte(t, server, client, 0)
 	afterResponse := time.Now()
 	transferByte(t, client, server, 50*time.Millisecond)
-	server.BeginRequest(0, false)
+	server.BeginRequest()
 	if minimum, actual, maximum := time.Since(afterResponse), server.Observe().UnconfirmedTime, time.Since(beforeResponse); actual < minimum || actual > maximum {
 		t.Errorf("expected %v to %v, actual %v", minimum, maximum, actual)
 	}

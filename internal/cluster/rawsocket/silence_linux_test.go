@@ -55,19 +55,18 @@ func TestCloseIsObservedBehindUnreadData(t *testing.T) {
 func TestSilenceCountsOnlyDelaysThatHideTheClient(t *testing.T) {
 	const delay = presence.SilenceLimit + 200*time.Millisecond
 	for name, test := range map[string]struct {
-		readDelay, sendDelay                 time.Duration
-		isProxied, endsRequest, expectsDelay bool
+		readDelay, sendDelay      time.Duration
+		endsRequest, expectsDelay bool
 	}{
 		"unread data":                       {readDelay: delay, expectsDelay: true},
 		"unread data of an earlier request": {readDelay: delay, endsRequest: true},
 		"slow client":                       {sendDelay: delay},
-		"paused proxy":                      {sendDelay: delay, isProxied: true, expectsDelay: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			client, server := openLoopbackPair(t)
 			transferByte(t, client, server, test.readDelay)
-			if server.BeginRequest(0, test.isProxied); test.endsRequest {
+			if server.BeginRequest(); test.endsRequest {
 				server.EndRequest()
 			}
 			time.Sleep(test.sendDelay)
@@ -94,7 +93,7 @@ func TestLateHandshakeCountsOnlyForARequestThatWaitedForIt(t *testing.T) {
 		if _, err := io.ReadFull(server, make([]byte, 400)); err != nil {
 			t.Fatal(err)
 		}
-		server.BeginRequest(0, true)
+		server.BeginRequest()
 		silence, hasWaited := server.Observe().Silence, time.Since(startTime) < delay+presence.SilenceLimit
 		if hasWaited && silence < presence.SilenceLimit || idleTime > 0 && silence > time.Since(sendTime)+delay/2 {
 			t.Errorf("idleTime=%v: unexpected silence=%v", idleTime, silence)
@@ -116,33 +115,10 @@ func TestPauseWithinAHandshakeCountsForTheRequestThatWaited(t *testing.T) {
 		if _, err := io.ReadFull(server, make([]byte, 400)); err != nil {
 			t.Fatal(err)
 		}
-		server.BeginRequest(0, false)
+		server.BeginRequest()
 		silence := server.Observe().Silence
 		if time.Since(replyTime) < presence.SilenceLimit && silence < readDelay+presence.SilenceLimit {
 			t.Errorf("readDelay=%v: silence=%v omits the handshake", readDelay, silence)
 		}
-	}
-}
-
-// The client may have closed directly after the proxy's check, so no write that began since then may be replaced.
-func TestLateLastByteOfAProxyLeavesNoTolerance(t *testing.T) {
-	t.Parallel()
-	client, server := openLoopbackPair(t)
-	transferByte(t, client, server, 0)
-	checkTime := time.Now()
-	server.BeginRequest(0, true)
-	_ = server.SetReadDeadline(time.Now().Add(time.Minute)) // It fails only after Close.
-	go func() {
-		for server.silence.getHistory().waitStart.IsZero() && t.Context().Err() == nil {
-			time.Sleep(time.Millisecond)
-		}
-		time.Sleep(presence.SilenceLimit)
-		_, _ = client.Write([]byte{1}) // The read reports a failure.
-	}()
-	if _, err := server.Read(make([]byte, 1)); err != nil {
-		t.Fatal(err)
-	}
-	if expected, actual := time.Since(checkTime)+presence.SilenceLimit, server.Observe().Silence; actual < expected {
-		t.Errorf("expected a silence of at least %v, actual %v", expected, actual)
 	}
 }

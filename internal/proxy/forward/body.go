@@ -9,15 +9,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"shardwalk/internal/cluster/ticket"
 )
 
 const (
-	// A body of up to maxBufferedBodyBytes is read first, so that it can be sent again.
-	maxBufferedBodyBytes = 12 << 10
 	// The rest of a rejected body is discarded within these limits, which cover the parts of all common clients.
 	maxDiscardedBytes = 64 << 20
 	discardTimeout    = 10 * time.Second
 )
+
+var errAttemptEnded = errors.New("the request is no longer being sent on this connection")
 
 // requestBody lends the body of a client's request to one attempt at a time. A transport may still read a body
 // after its RoundTrip has returned, which must not take bytes from the next attempt.
@@ -37,8 +39,9 @@ type requestBody struct {
 	hasStarted, hasEnded bool
 }
 
+// bufferIfSmall reads a small body first, so that it can be sent again.
 func (b *requestBody) bufferIfSmall(size int64) error {
-	if b.isBuffered = 0 <= size && size <= maxBufferedBodyBytes; !b.isBuffered || size == 0 {
+	if b.isBuffered = 0 <= size && size <= ticket.MaxRepeatableBytes; !b.isBuffered || size == 0 {
 		return nil
 	}
 	b.buffered = make([]byte, size)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3/sigv4"
 )
 
@@ -25,7 +26,7 @@ func (failingTransport) RoundTrip(request *http.Request) (*http.Response, error)
 func TestTimeoutWhileABodyIsDiscardedIsNotTheFaultOfItsClient(t *testing.T) {
 	body := io.MultiReader(newSizedBody(1, func(int) error { return nil }), iotest.ErrReader(os.ErrDeadlineExceeded))
 	request := httptest.NewRequest(http.MethodPut, "/bucket/key", body)
-	request.ContentLength = maxBufferedBodyBytes + 1
+	request.ContentLength = ticket.MaxRepeatableBytes + 1
 	err := newTestForwarder(t, failingTransport{}, "http://node.invalid").Forward(httptest.NewRecorder(), request)
 	if errors.Is(err, sigv4.ErrIncompleteBody) || !errors.Is(err, io.ErrClosedPipe) {
 		t.Errorf("expected the error of the node's connection, actual %v", err)
@@ -34,7 +35,7 @@ func TestTimeoutWhileABodyIsDiscardedIsNotTheFaultOfItsClient(t *testing.T) {
 
 func TestStalledClientGetsRequestTimeout(t *testing.T) {
 	for readErr, expectedCode := range map[error]string{os.ErrDeadlineExceeded: "RequestTimeout", io.ErrUnexpectedEOF: "IncompleteBody"} {
-		for _, size := range []int64{1, maxBufferedBodyBytes + 1} {
+		for _, size := range []int64{1, ticket.MaxRepeatableBytes + 1} {
 			request := httptest.NewRequest(http.MethodPut, "/bucket/key", iotest.ErrReader(readErr))
 			request.ContentLength = size
 			err := newTestForwarder(t, failingTransport{}, "http://node.invalid").Forward(httptest.NewRecorder(), request)

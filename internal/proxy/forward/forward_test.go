@@ -14,7 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/ports"
 )
@@ -57,13 +57,17 @@ func startProxy(t *testing.T, endpoints ...string) *httptest.Server {
 }
 
 func startForwardingServer(t *testing.T, forwarder *Forwarder) *httptest.Server {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := httptest.NewServer(newForwardingHandler(forwarder))
+	t.Cleanup(server.Close)
+	return server
+}
+
+func newForwardingHandler(forwarder *Forwarder) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
 		if err := forwarder.Forward(writer, request); err != nil {
 			http.Error(writer, err.Error(), http.StatusBadGateway)
 		}
-	}))
-	t.Cleanup(server.Close)
-	return server
+	}
 }
 
 // exchangeText sends the text of a request, and returns the status and the body of its first response.
@@ -89,16 +93,14 @@ func formatRequest(method string, bodySize int) string {
 
 func TestRequestArrivesAsItWasSigned(t *testing.T) {
 	proxy := startProxy(t, startNode(t, func(writer http.ResponseWriter, request *http.Request) {
-		request.Header.Del(presence.SilenceHeader)
-		request.Header.Del(presence.ReceiveTimeHeader)
-		request.Header.Del(presence.HopHeader)
+		request.Header.Del(ticket.WriteHeader)
 		body, _ := io.ReadAll(request.Body)
 		fmt.Fprintln(writer, request.Host, request.RequestURI, request.Header, request.TransferEncoding, string(body))
 	}))
 	for _, target := range []string{"/bucket/a//b/../c%2Fd%20e+f?b=1;2&a", "/bucket/é|", "//key"} {
 		_, actual, err := exchangeText(t, proxy, "PUT "+target+" HTTP/1.1\r\nHost: bucket.localhost:1\r\nX-Amz-Meta-A: 1\r\nX-Amz-Meta-A: 2\r\n"+
 			"Connection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n4\r\nbody\r\n0\r\n\r\n")
-		if expected := "bucket.localhost:1 " + target + " map[Connection:[" + presence.HopConnection + "] Keep-Alive:[" + presence.HopKeepAlive + "] X-Amz-Meta-A:[1 2]] [chunked] body\n"; err != nil || actual != expected {
+		if expected := "bucket.localhost:1 " + target + " map[X-Amz-Meta-A:[1 2]] [chunked] body\n"; err != nil || actual != expected {
 			t.Errorf("expected %q, actual %q, error %v", expected, actual, err)
 		}
 	}
@@ -123,22 +125,19 @@ func TestRequestsPassOverANodeThatRefusesConnections(t *testing.T) {
 	}
 }
 
-func TestOnlyReadsAreRepeatedAfterANodeReceivedThem(t *testing.T) {
+func TestReadsAreRepeatedAfterANodeReceivedThem(t *testing.T) {
 	for name, fail := range map[string]func(http.ResponseWriter){
 		"closed connection": func(http.ResponseWriter) { panic(http.ErrAbortHandler) },
 		"503":               func(writer http.ResponseWriter) { writer.WriteHeader(http.StatusServiceUnavailable) },
 	} {
-		for _, method := range []string{http.MethodGet, http.MethodDelete} {
-			var requestCount atomic.Int32
-			serve := func(writer http.ResponseWriter, _ *http.Request) {
-				if requestCount.Add(1) == 1 {
-					fail(writer)
-				}
+		var requestCount atomic.Int32
+		serve := func(writer http.ResponseWriter, _ *http.Request) {
+			if requestCount.Add(1) == 1 {
+				fail(writer)
 			}
-			status, _, _ := exchangeText(t, startProxy(t, startNode(t, serve), startNode(t, serve)), formatRequest(method, 0))
-			if isRead := method == http.MethodGet; isRead != (status == http.StatusOK) || isRead != (requestCount.Load() > 1) {
-				t.Errorf("%s after a %s: status %d after %d requests", method, name, status, requestCount.Load())
-			}
+		}
+		if status, _, _ := exchangeText(t, startProxy(t, startNode(t, serve), startNode(t, serve)), formatRequest(http.MethodGet, 0)); status != http.StatusOK {
+			t.Errorf("after a %s: status %d after %d requests", name, status, requestCount.Load())
 		}
 	}
 }
@@ -165,53 +164,6 @@ func TestResponseThatBreaksOffIsNotCompleted(t *testing.T) {
 	}))
 	if status, body, err := exchangeText(t, proxy, formatRequest(http.MethodGet, 0)); err == nil {
 		t.Fatalf("the response is complete: status %d, body %q", status, body)
-	}
-}
-
-// lateObserver shows a waiting client at first, and later afterwards, as if the process had been paused in between.
-type lateObserver struct {
-	callCount atomic.Int32
-	later     presence.Status
-}
-
-func (o *lateObserver) Observe() presence.Status {
-	if o.callCount.Add(1) == 1 {
-		return presence.Status{}
-	}
-	return o.later
-}
-
-func TestPauseBeforeTheLastByteOfAWrite(t *testing.T) {
-	for _, start := range []func(*httptest.Server){(*httptest.Server).Start, (*httptest.Server).StartTLS} {
-		for _, test := range []struct {
-			later    presence.Status
-			bodySize int
-			// expected are the values of presence.SilenceHeader in the requests that arrive whole.
-			expected string
-		}{
-			{presence.Status{IsClosed: true}, 0, ""}, {presence.Status{IsClosed: true}, 1, ""}, {presence.Status{IsClosed: true}, 1 << 20, ""},
-			{presence.Status{Silence: 3 * time.Second}, 0, "3000"}, {presence.Status{Silence: 3 * time.Second}, 100, "3000"},
-		} {
-			arrivals := make(chan string, 8)
-			node := newNode(t, func(_ http.ResponseWriter, request *http.Request) {
-				if _, err := io.Copy(io.Discard, request.Body); err == nil {
-					arrivals <- request.Header.Get(presence.SilenceHeader)
-				}
-			})
-			start(node)
-			forwarder := newTestForwarder(t, NewTransport(node.Client().Transport.(*http.Transport).TLSClientConfig), node.URL)
-			ctx := presence.NewContext(t.Context(), &lateObserver{later: test.later})
-			err := forwarder.Forward(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPut, "/bucket/key", strings.NewReader(strings.Repeat("x", test.bodySize))))
-			node.Close()
-			close(arrivals)
-			var actual strings.Builder
-			for value := range arrivals {
-				actual.WriteString(value)
-			}
-			if actual.String() != test.expected || (err != nil) != test.later.IsClosed {
-				t.Errorf("%s, %+v: actual arrivals %q, error %v", node.URL, test, actual.String(), err)
-			}
-		}
 	}
 }
 
@@ -253,7 +205,7 @@ func TestSilentNodeCostsOneRequestAndIsUsedAgainWhenItReturns(t *testing.T) {
 				}
 				return failureCount
 			}
-			if failureCount := sendRequests(); transport.requestCount.Load() != 1 || (failureCount == 0) != (method == http.MethodGet) {
+			if failureCount := sendRequests(); transport.requestCount.Load() != 1 || failureCount > 0 {
 				t.Errorf("%s: %d failures, and %d requests to the silent node", method, failureCount, transport.requestCount.Load())
 			}
 			transport.isSilent.Store(false)

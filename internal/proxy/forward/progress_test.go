@@ -180,7 +180,8 @@ func TestRequestToAReplacedSilentNodeIsGivenUp(t *testing.T) {
 			"healthy": modelTransport{answersChecks: true},
 		}, "http://paused")
 		time.AfterFunc(3*time.Second, func() { _ = forwarder.endpoints.Clients[0].SetEndpoint("http://healthy") })
-		if err := forwarder.Forward(httptest.NewRecorder(), httptest.NewRequest(http.MethodDelete, "/bucket/key", nil)); !errors.Is(err, errNoResponse) {
+		// The proxy does not repeat an operator request, so the error shows.
+		if err := forwarder.Forward(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/-/admin/scrub", nil)); !errors.Is(err, errNoResponse) {
 			t.Errorf("expected error %v, actual %v", errNoResponse, err)
 		}
 	})

@@ -22,7 +22,8 @@ const (
 )
 
 // Serve serves until ctx ends, then finishes the active requests. It uses TLS if server.TLSConfig is set.
-func Serve(ctx context.Context, server *http.Server, listener net.Listener, connectionLimit int, logger *slog.Logger) error {
+// Each of drains then finishes work that has outlasted its request, within the same timeout.
+func Serve(ctx context.Context, server *http.Server, listener net.Listener, connectionLimit int, logger *slog.Logger, drains ...func(context.Context)) error {
 	limiter := newConnectionLimiter(connectionLimit)
 	server.Handler = limiter.wrapHandler(server.Handler)
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
@@ -54,6 +55,9 @@ func Serve(ctx context.Context, server *http.Server, listener net.Listener, conn
 	if err := server.Shutdown(drainContext); errors.Is(err, context.DeadlineExceeded) {
 		logger.Warn("closing connections with unfinished requests", "timeout", drainTimeout.String())
 		return server.Close()
+	}
+	for _, drain := range drains {
+		drain(drainContext)
 	}
 	return nil
 }

@@ -4,13 +4,16 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+
+	"shardwalk/internal/cluster/ticket"
 )
 
 // truncateHTSlibAborts carries out an abort of htslib, the library of samtools, and then breaks off its response.
 // htslib aborts only after a failure, and reports that upload as a success unless the abort leaves errno set.
 func truncateHTSlibAborts(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodDelete && strings.HasPrefix(request.UserAgent(), "htslib/") && request.URL.Query().Has("uploadId") {
+		// A proxy needs a whole response, and breaks off its own.
+		if request.Header[ticket.WriteHeader] == nil && request.Method == http.MethodDelete && strings.HasPrefix(request.UserAgent(), "htslib/") && request.URL.Query().Has("uploadId") {
 			writer = truncatingWriter{writer}
 			defer resetConnection(writer, request)
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/rawsocket"
+	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3/sigv4"
 )
 
@@ -52,6 +53,8 @@ type clientStream struct {
 	stallTimeout time.Duration
 	// socket is nil for a connection that is not TCP.
 	socket *rawsocket.Connection
+	// session is nil unless the request is a proxy's write.
+	session *ticket.Session
 	// bodySlot, unless it is nil, is suspended from the first Read until the end of the body.
 	bodySlot *slot
 
@@ -73,7 +76,7 @@ type clientStream struct {
 
 func (s *clientStream) initialize(writer http.ResponseWriter, httpRequest *http.Request) {
 	s.body, s.writer, s.controller, s.createdAt = httpRequest.Body, writer, http.NewResponseController(writer), time.Now()
-	s.socket = GetSocket(httpRequest.Context())
+	s.socket, s.session = GetSocket(httpRequest.Context()), ticket.GetSession(httpRequest.Context())
 	s.stallAllowance, s.stallTimeout = evictionStallTime, stallTimeout
 	if httpRequest.ContentLength == 0 && httpRequest.Header[ProxiedHeader] != nil {
 		s.stallTimeout = proxiedStallTimeout
@@ -172,8 +175,11 @@ func (s *clientStream) setStallStart(stallStart time.Time) {
 	s.stallStart = stallStart
 }
 
-// interruptIfStalled interrupts a transfer whose client has used up its allowance, and reports whether it did.
+// interruptIfStalled interrupts a transfer whose client has used up its allowance, or a write whose proxy withholds its ticket, and reports whether it did.
 func (s *clientStream) interruptIfStalled() bool {
+	if s.session != nil && s.session.ExpireIfStalled() {
+		return true
+	}
 	s.stallMutex.Lock()
 	defer s.stallMutex.Unlock()
 	if s.stallStart.IsZero() || time.Since(s.stallStart) < s.stallAllowance ||

@@ -10,10 +10,10 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
-	"shardwalk/internal/cluster/rawsocket"
 	"shardwalk/internal/testkit/devcluster"
 	"shardwalk/internal/testkit/devcluster/devtest"
 	"shardwalk/internal/testkit/ports"
@@ -119,7 +119,9 @@ func TestClientCloseWithTheLastByteReachesTheNodeBehindNginx(t *testing.T) {
 	socket, err := connection.NetConn().(*net.TCPConn).SyscallConn()
 	f.expectSuccess(err)
 	// The cork puts the last byte and the close into one segment.
-	f.expectSuccess(socket.Control(func(descriptor uintptr) { err = rawsocket.SetCorked(descriptor, true) }))
+	f.expectSuccess(socket.Control(func(descriptor uintptr) {
+		err = syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_CORK, 1)
+	}))
 	f.expectSuccess(err)
 	f.sendText(connection, "x")
 	f.expectSuccess(connection.NetConn().Close())

@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/tls"
 	"fmt"
@@ -82,45 +81,24 @@ func testAbandonedWrites(f *s3Fixture, waitForTimeout func(requestCount int)) {
 	}
 }
 
-// Each connection is opened, and perhaps receives all but the last byte of a proxied DELETE, long before a PUT of its key on another node.
-func TestIdleTLSConnectionIsNotTakenForAPausedProxy(t *testing.T) {
+// Each connection is opened long before a PUT of its key on another node.
+func TestIdleTLSConnectionIsNoSilence(t *testing.T) {
 	t.Parallel()
 	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{TLS: new(true)}).Info)
 	f.client = f.newClient(1, f.clusterInfo.AccessKey, f.clusterInfo.SecretKey)
-	exchangeBytes := func(connection net.Conn, data []byte) (statusCode int) {
-		_, err := connection.Write(data)
-		f.expectSuccess(err)
-		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-		f.expectSuccess(err)
-		defer response.Body.Close()
-		return response.StatusCode
-	}
-	tests := map[string]*struct {
-		isReused, isPaused bool
-		connection         net.Conn
-		unsent             bytes.Buffer
-	}{"new": {}, "reused": {isReused: true}, "new-paused": {isPaused: true}, "reused-paused": {isReused: true, isPaused: true}}
-	for key, test := range tests {
-		request := f.newRequest(http.MethodDelete, "/"+key, "", presence.SilenceHeader, "0")
-		f.expectSuccess(request.Write(&test.unsent))
-		test.connection = f.openConnection(request.URL.Host)
-		defer test.connection.Close()
-		if test.isReused {
-			exchangeBytes(test.connection, test.unsent.Bytes())
-		}
-		if test.isPaused {
-			_, err := test.connection.Write(test.unsent.Next(test.unsent.Len() - 1))
-			f.expectSuccess(err)
+	connections := map[string]net.Conn{}
+	for key, isReused := range map[string]bool{"new": false, "reused": true} {
+		request := f.newRequest(http.MethodDelete, "/"+key, "")
+		connections[key] = f.openConnection(request.URL.Host)
+		defer connections[key].Close()
+		if isReused {
+			f.exchangeOnConnection(connections[key], request)
 		}
 	}
 	time.Sleep(6 * presence.SilenceLimit)
-	for key, test := range tests {
+	for key, connection := range connections {
 		f.putObject(key, []byte("new"))
-		if statusCode := exchangeBytes(test.connection, test.unsent.Bytes()); test.isPaused {
-			f.expectContent(key, []byte("new"))
-		} else {
-			f.expectEqual("status of the DELETE of "+key, http.StatusNoContent, statusCode)
-		}
+		f.expectEqual("status of the DELETE of "+key, http.StatusNoContent, f.exchangeOnConnection(connection, f.newRequest(http.MethodDelete, "/"+key, "")))
 	}
 }
 

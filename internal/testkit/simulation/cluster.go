@@ -209,7 +209,7 @@ func (c *cluster) startNode(m *machine, started *process) {
 	c.requireNoError(err)
 	started.gateway, err = started.NewGateway(node.GatewayOptions{Secrets: &secrets, Settings: c.scenario.settings, Logger: logger})
 	c.requireNoError(err)
-	started.handler, started.close = started.gateway.Handler, started.Close
+	started.handler, started.close = started.gateway.Tickets.WrapHandler(started.gateway.Handler), started.Close
 	started.fileSystem.maxSyncDelay.Store(int64(c.scenario.maxSyncDelay))
 	transport.Serve(mux)
 	started.Start()

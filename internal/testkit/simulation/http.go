@@ -33,7 +33,6 @@ type exchange struct {
 	closeConnection context.CancelFunc
 	server          *process
 	sendTime        time.Time
-	proxySilence    time.Duration
 	// hidesClose models a load balancer that keeps its connection to the server open. I10 then holds for a client
 	// that waits for presence.SilenceLimit.
 	hidesClose bool
@@ -51,19 +50,13 @@ type exchange struct {
 
 // RoundTrip implements http.RoundTripper.
 func (p *process) RoundTrip(request *http.Request) (*http.Response, error) {
-	return p.serveRequest(request, time.Now())
-}
-
-func (p *process) serveRequest(request *http.Request, sendTime time.Time) (*http.Response, error) {
 	if p.lifetime.Err() != nil {
 		return nil, errConnectionRefused
 	}
 	e := &exchange{server: p, header: http.Header{}, hasHeader: make(chan struct{}), chunks: make(chan []byte, socketBufferWrites)}
 	e.clientContext, e.closeConnection = context.WithCancel(request.Context())
 	deadline, _ := request.Context().Deadline()
-	e.sendTime, e.hidesClose = sendTime, p.scenario.hidesCloses && time.Until(deadline) > presence.SilenceLimit
-	silenceMillis, _ := strconv.Atoi(request.Header.Get(presence.SilenceHeader)) // Only a proxy sends the header.
-	e.proxySilence = time.Duration(silenceMillis) * time.Millisecond
+	e.sendTime, e.hidesClose = time.Now(), p.scenario.hidesCloses && time.Until(deadline) > presence.SilenceLimit
 	e.response = &http.Response{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, ContentLength: -1, Body: e, Request: request}
 	go e.serve(newServerRequest(request))
 	select {
@@ -123,7 +116,7 @@ func (e *exchange) serve(request *http.Request) {
 // Observe implements presence.Observer.
 func (e *exchange) Observe() presence.Status {
 	age := time.Since(e.sendTime)
-	return presence.Status{IsClosed: !e.hidesClose && e.clientContext.Err() != nil, Silence: e.proxySilence + age, Age: age}
+	return presence.Status{IsClosed: !e.hidesClose && e.clientContext.Err() != nil, Silence: age, Age: age}
 }
 
 func (e *exchange) Header() http.Header { return e.header }

@@ -16,6 +16,12 @@ var _ = registerMutations([]mutation{
 	{"a close is ignored", "TestWriteOfAPausedGatewayStaysBelowLaterWrite", []sourceEdit{
 		{"cluster/presence/presence.go", "return observer.Observe()", "return Status{Silence: observer.Observe().Silence}"},
 	}},
+	{"a proxied write takes no ticket", "TestWriteAbandonedAtAProxyStaysBelowLaterWrite", []sourceEdit{
+		{"replication/quorum/abandonment.go", "status, err = presence.QueryClient(ctx, idleTime)", "status = presence.Status{}"},
+	}},
+	{"a proxied write ignores a new bucket", "TestProxiedPutStaysOutOfABucketThatWasCreatedAgain", []sourceEdit{
+		{"replication/quorum/abandonment.go", "return presence.RunDeferredCheck(ctx)", "return nil"},
+	}},
 	{"silence is ignored", "TestWriteOfAPausedGatewayStaysBelowLaterWrite", []sourceEdit{
 		{"replication/quorum/abandonment.go", "status.Silence < presence.SilenceLimit+idleTime", "true"},
 	}},

@@ -9,16 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/history"
 )
 
 func (c *client) recordWrite(kind history.Kind, method, key string, value history.Value, request history.Request, err error) {
 	operation := history.Operation{Request: request, Kind: kind, Method: method, Bucket: mainBucket, Key: key, Value: value, Unsent: errors.Is(err, errGatewayDown)}
-	if request.Endpoint >= firstProxyIndex {
-		operation.CloseDelay = presence.SilenceLimit // A proxy that is paused or cut off passes the close on late.
-	}
 	c.recorder.AddOperation(operation)
 }
 

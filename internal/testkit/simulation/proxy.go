@@ -56,9 +56,9 @@ type proxyLink struct {
 	nodes   map[string]*machine
 }
 
-// RoundTrip counts a delay of the request as silence at the node, as if all but its last byte had arrived.
+// RoundTrip hides a delay of the request from the node, as a load balancer or a retransmission does.
 func (l *proxyLink) RoundTrip(request *http.Request) (*http.Response, error) {
-	ctx, sendTime := request.Context(), time.Now()
+	ctx := request.Context()
 	if err := l.waitForDelivery(ctx, &l.machine.uplink); err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (l *proxyLink) RoundTrip(request *http.Request) (*http.Response, error) {
 	if target == nil {
 		return nil, errConnectionRefused
 	}
-	response, err := target.serveRequest(request, sendTime)
+	response, err := target.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}

@@ -94,7 +94,7 @@ func (s Scenario) Run(ctx context.Context, dataDirectory string, options Options
 		if run.proxies, err = injector.NewProxies(s.proxyCount); err != nil {
 			return nil, err
 		}
-		clients, options.Load.CloseDelay = slices.Concat(clients, run.proxies.Clients), silenceLimit
+		clients = slices.Concat(clients, run.proxies.Clients)
 	}
 	run.recording = newRecording(options, clients)
 	run.Settings = getCommonSettings()

@@ -1,4 +1,4 @@
-"""The scenario of 6_cancel_through_proxy_at_paused_node.py with HAProxy between the proxy and the nodes, so that no probe is relayed."""
+"""The scenario of 6_cancel_through_proxy_at_paused_node.py with HAProxy between the proxy and the nodes."""
 
 import pathlib
 import runpy

@@ -1,0 +1,111 @@
+package s3api
+
+import (
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/cluster/ticket"
+	"shardwalk/internal/s3/sigv4"
+)
+
+func wrapWithTickets(t *testing.T, handler http.Handler) http.Handler {
+	return ticket.NewServer(t.Context(), ticket.Options{Mux: new(rpc.Mux), Logger: slog.Default()}).WrapHandler(handler)
+}
+
+// startProxiedWrite sends write, which must get a ticket, and returns the function that returns that ticket.
+func startProxiedWrite(t *testing.T, node http.Handler, write *http.Request) (returnTicket func() *httptest.ResponseRecorder) {
+	t.Helper()
+	response := httptest.NewRecorder()
+	ticket.RequestTickets(signRequest(t, write, "admin").Header, 0)
+	node.ServeHTTP(response, write)
+	next, hasTicket := ticket.ParseStep(response.Header())
+	if !hasTicket {
+		t.Fatalf("%s %s got no ticket: %d %s", write.Method, write.URL, response.Code, response.Body)
+	}
+	return func() *httptest.ResponseRecorder {
+		request, response := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
+		request.Header = next.NewReturnHeader(write, presence.Status{})
+		node.ServeHTTP(response, request)
+		return response
+	}
+}
+
+func commitAfterTicket(r *request) error {
+	if status, err := presence.QueryClient(r.ctx, ticket.NoProbe); err != nil {
+		return err
+	} else if status.IsClosed {
+		return errClientClosed
+	}
+	return r.writeBody(http.StatusOK, nil)
+}
+
+func TestOperationWithoutAReservationRunsOnlyAfterItsTicket(t *testing.T) {
+	bodies := make(chan string, 1)
+	handler := newTestHandler(1, func(r *request) error {
+		body, err := io.ReadAll(&r.stream)
+		bodies <- string(body)
+		return err
+	})
+	node := wrapWithTickets(t, handler)
+	for _, tested := range handler.operations {
+		if tested.isRead() || tested.isListing() || slices.Contains(reservingOperations, tested.name) {
+			continue
+		}
+		target := "/bucket"
+		if tested.resource == objectResource {
+			target += "/key"
+		}
+		returnTicket := startProxiedWrite(t, node, httptest.NewRequest(tested.method, target+"?"+tested.selector, strings.NewReader("body")))
+		if len(bodies) > 0 {
+			t.Fatalf("%s ran before its ticket returned", tested.name)
+		}
+		if response := returnTicket(); response.Code != http.StatusOK || <-bodies != "body" {
+			t.Errorf("%s lost its body, or got status %d", tested.name, response.Code)
+		}
+	}
+}
+
+func TestTicketEndsWithItsAccessKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keys := sigv4.StaticKeys{"admin": {Secret: testSecret, Permissions: sigv4.Permissions{Admin: true}}}
+		handler := newTestHandler(1, commitAfterTicket)
+		handler.options.Verifier = sigv4.NewVerifier(sigv4.Options{Keys: expiringKeys{keys}})
+		returnTicket := startProxiedWrite(t, wrapWithTickets(t, handler), httptest.NewRequest(http.MethodDelete, "/bucket/key", nil))
+		clear(keys)
+		time.Sleep(2 * time.Second)
+		if response := returnTicket(); response.Code != http.StatusForbidden {
+			t.Errorf("expected 403, actual %d %s", response.Code, response.Body)
+		}
+	})
+}
+
+func TestWithheldTicketDoesNotExcludeOtherWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := wrapWithTickets(t, newTestHandler(1, commitAfterTicket))
+		returnWithheld := startProxiedWrite(t, node, httptest.NewRequest(http.MethodDelete, "/bucket/key", nil))
+		returnNext := startProxiedWrite(t, node, httptest.NewRequest(http.MethodDelete, "/bucket/key", nil))
+		if next, withheld := returnNext(), returnWithheld(); next.Code != http.StatusOK || withheld.Code != http.StatusServiceUnavailable {
+			t.Errorf("expected 200 and 503, actual %d and %d", next.Code, withheld.Code)
+		}
+	})
+}
+
+func TestWriteOfAnOlderProxyIsRefused(t *testing.T) {
+	handler := newTestHandler(1, commitAfterTicket)
+	for method, expectedText := range map[string]string{http.MethodPut: "Upgrade that proxy", http.MethodDelete: "Upgrade that proxy", http.MethodGet: ""} {
+		request, response := signRequest(t, httptest.NewRequest(method, "/bucket/key", nil), "admin"), httptest.NewRecorder()
+		request.Header.Set(outdatedProxyHeader, "0")
+		if handler.ServeHTTP(response, request); (response.Code == http.StatusOK) != (expectedText == "") || !strings.Contains(response.Body.String(), expectedText) {
+			t.Errorf("%s: status %d, body %s", method, response.Code, response.Body)
+		}
+	}
+}
