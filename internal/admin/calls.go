@@ -9,6 +9,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/store/rebalance"
 	"shardwalk/internal/system/timing"
 	"shardwalk/internal/version"
 )
@@ -132,6 +133,9 @@ func (h *Handler) collectStatus(ctx context.Context, request reportRequest) *Sta
 		}
 	}
 	status := buildStatus(h.options.Cluster, reports)
+	if status.Health == HealthUnavailable && h.options.Moves.AwaitsRestore() {
+		status.Notice = rebalance.RestoreNotice
+	}
 	status.Time, status.Accounts = startTime.UTC(), summarizeUsage(reports)
 	status.Overload, status.KeyTotals = summarizeOverload(status.Accounts), sumUsageByKey(status.Accounts)
 	if err := h.options.Moves.CheckCreated(); err != nil {

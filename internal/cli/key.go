@@ -79,7 +79,7 @@ func listKeys(ctx context.Context, client *admin.Client, _ []string) (any, func(
 				readWrite = "(admin)"
 			}
 			if key.IsDisabled {
-				key.Description = strings.TrimSpace("(disabled by a recovery; rotate or revoke it) " + key.Description)
+				key.Description = strings.TrimSpace("(disabled by a recovery or a restore; rotate or revoke it) " + key.Description)
 			}
 			if key.DeniesDelete {
 				readWrite += " (no delete)"

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -58,8 +59,7 @@ of service until its directories are emptied.`,
 	})
 }
 
-func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletesLost bool) error {
-	buffered := bufio.NewWriter(output)
+func printLostObjects(buffered *bufio.Writer, report *admin.RecoveryReport) {
 	for _, lost := range report.Lost {
 		kind := "object"
 		if !lost.IsObject {
@@ -69,10 +69,15 @@ func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletes
 		fmt.Fprintf(buffered, "lost %s: %s %q, %d bytes", kind, bucketName, lost.Name, lost.Size)
 		if lost.HasReadErrors {
 			fmt.Fprint(buffered, "; some of its shards fail to read and may be intact, so --delete-lost keeps it")
-			deletesLost = false
 		}
 		fmt.Fprintln(buffered)
 	}
+}
+
+func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletesLost bool) error {
+	buffered := bufio.NewWriter(output)
+	printLostObjects(buffered, report)
+	deletesLost = deletesLost && !slices.ContainsFunc(report.Lost, func(lost heal.LostObject) bool { return lost.HasReadErrors })
 	for _, name := range report.RestoredBuckets {
 		fmt.Fprintf(buffered, "bucket %s: its latest creation or deletion is restored from another set\n", name)
 	}

@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newSplitsCommand(), newLsCommand(), newDuCommand(), newDiffCommand())
 	root.AddCommand(newVerifyCommand())
-	root.AddCommand(newStatusCommand(), newTopCommand(), newKeyCommand(), newDiskCommand(), newClusterCommand(), newRecoverCommand())
+	root.AddCommand(newStatusCommand(), newTopCommand(), newKeyCommand(), newDiskCommand(), newClusterCommand(), newRecoverCommand(), newRestoreCommand())
 
 	return root
 }

@@ -2,78 +2,81 @@ package disk
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"shardwalk/internal/disk/drive"
 )
 
-// ownChangeMargin is how long after its last write to the index a killed disk has typically still created or removed shard files.
-const ownChangeMargin = time.Second
+// A copying tool leaves its files in the page cache, and every later write depends on them (I1). So an open syncs what
+// another program may have written. A sync of the whole file system also waits for all other programs, so a restart needs none.
 
-// syncOverwrittenFiles covers the copies that keep the stamp of syncCopiedFiles, such as those of rsync --inplace.
-// It precedes the writable open of the index, which destroys the evidence. names is the content of the index directory.
-func (d *Disk) syncOverwrittenFiles(names []string) error {
-	// Each open replaces the manifest marker, so any return to an earlier boot has to create that file again.
-	if d.fileSystem.IsSimulated() || d.wasOpenedHere(names) && !d.hasChangesAfterLastWrite(names) {
-		// A shard file that was overwritten in place leaves no such sign. Without one, a failure is no reason to stay offline.
-		if !d.IsReopened() && !d.options.isPreview {
-			if err := d.fileSystem.SyncDedicatedFileSystem(); err != nil {
-				d.logger.Warn("cannot sync the drive, so files that another program has just written may not be durable", "error", err)
-			}
-		}
+// maxUnchangedShardCount bounds the files that an open inspects in unchanged directories, where only an overwrite in place can hide.
+const maxUnchangedShardCount = 4096
+
+const fullSyncMessage = "syncing all files, because another program may have written them"
+
+// syncCopiedFiles precedes the writable open of the index, which destroys the evidence. names is the content of the index
+// directory, and isCreated says that this open has created it.
+func (d *Disk) syncCopiedFiles(names []string, isCreated bool) error {
+	if d.fileSystem.IsSimulated() || d.options.isPreview {
 		return nil
 	}
-	return d.syncAllFiles()
+	isOriginal := d.wasOpenedHere(names) || isCreated && d.directory.syncedStamp == d.openingStamp
+	if !isOriginal || d.fileSystem.SyncPaths(d.listChangedPaths(names)) != nil {
+		d.logger.Debug(fullSyncMessage)
+		if err := syncAllFiles(d.fileSystem, d.path); err != nil {
+			return err
+		}
+	}
+	d.directory.syncedStamp = d.openingStamp
+	return nil
 }
 
-// hasChangesAfterLastWrite reports whether an index file or a directory of shard files has changed after the last write to the index.
-func (d *Disk) hasChangesAfterLastWrite(names []string) bool {
-	var lastWriteTime, lastChangeTime time.Time
-	visitEntries := func(directory string, names []string) {
+// listChangedPaths returns the files and directories that have changed since the last write to the index, or more of them than drive.FS.SyncPaths accepts.
+func (d *Disk) listChangedPaths(indexNames []string) (paths []string) {
+	var lastWriteTime time.Time
+	for _, name := range indexNames {
+		// Even a read-only open truncates the lock file.
+		if info, err := d.fileSystem.Stat(d.fileSystem.PathJoin(d.getIndexPath(), name)); err == nil && name != "LOCK" && info.ModTime().After(lastWriteTime) {
+			lastWriteTime = info.ModTime()
+		}
+	}
+	// The users of an entry report its errors.
+	addIfChanged := func(path string) bool {
+		info, err := d.fileSystem.Stat(path)
+		isChanged := err == nil && !getChangeTime(info).Before(lastWriteTime)
+		if isChanged {
+			paths = append(paths, path)
+		}
+		return isChanged
+	}
+	addEntries := func(directory string) (names []string) {
+		names, _ = d.fileSystem.List(directory)
 		for _, name := range names {
-			info, err := d.fileSystem.Stat(d.fileSystem.PathJoin(directory, name))
-			// Even a read-only open truncates the lock file. The users of any other entry report its error.
-			if err != nil || name == "LOCK" {
-				continue
-			}
-			lastChangeTime = slices.MaxFunc([]time.Time{lastChangeTime, getChangeTime(info)}, time.Time.Compare)
-			if directory == d.getIndexPath() && info.ModTime().After(lastWriteTime) {
-				lastWriteTime = info.ModTime()
+			addIfChanged(d.fileSystem.PathJoin(directory, name))
+		}
+		return names
+	}
+	addIfChanged(d.path)
+	addEntries(d.path)
+	addEntries(d.getIndexPath())
+	remainingCount := maxUnchangedShardCount
+	for generation := range d.shards.generation + 1 {
+		root := d.shards.getGenerationPath(generation)
+		names, _ := d.fileSystem.List(root)
+		for _, name := range names {
+			if directory := d.fileSystem.PathJoin(root, name); len(paths) <= drive.MaxSyncedEntryCount && (addIfChanged(directory) || remainingCount > 0) {
+				remainingCount -= len(addEntries(directory))
 			}
 		}
 	}
-	visitEntries(d.getIndexPath(), names)
-	for generation := range d.shards.generation + 1 {
-		directoryNames, _ := d.fileSystem.List(d.shards.getGenerationPath(generation)) // It may be missing.
-		visitEntries(d.shards.getGenerationPath(generation), directoryNames)
-	}
-	return lastChangeTime.Sub(lastWriteTime) > ownChangeMargin
+	return paths
 }
 
-// syncCopiedFiles makes the files of a restored or moved directory durable, because a copying tool leaves them in the
-// page cache, and every later write depends on them (I1). It returns the value for protocolState.SyncedStamp.
-func (d *Disk) syncCopiedFiles(state *protocolState) (stamp int64, _ error) {
-	// rsync skips an unchanged identity file, but replaces the manifest's tail, which the disk only overwrites.
-	stamp = d.openingStamp
-	if tail, err := d.fileSystem.Open(d.fileSystem.PathJoin(d.getIndexPath(), manifestTailName)); err == nil {
-		stamp += drive.GetCreationTime(tail).UnixNano()
-		_ = tail.Close() // The file is read-only.
+// syncAllFiles makes the disk directory at path durable.
+func syncAllFiles(fileSystem *drive.FS, path string) error {
+	if err := fileSystem.SyncEntries(path, identityFile, identityBackupFile, indexDirectory, shardDirectory, quarantineDirectory); err != nil {
+		return fmt.Errorf("sync the files in %s: %w", path, err)
 	}
-	if stamp == state.SyncedStamp {
-		return stamp, nil
-	}
-	return stamp, d.syncAllFiles()
-}
-
-// syncAllFiles syncs at most once in an open.
-func (d *Disk) syncAllFiles() error {
-	if d.hasSyncedAllFiles || d.options.isPreview {
-		return nil
-	}
-	if err := d.fileSystem.SyncEntries(d.path, identityFile, identityBackupFile, indexDirectory, shardDirectory, quarantineDirectory); err != nil {
-		return fmt.Errorf("sync the files in %s: %w", d.path, err)
-	}
-	d.hasSyncedAllFiles = true
 	return nil
 }

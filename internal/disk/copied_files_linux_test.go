@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -68,7 +67,6 @@ func restoreInPlace(f *hostFixture, backupPath, path string) {
 }
 
 func restoreShardFiles(f *hostFixture, backupPath, path string) {
-	time.Sleep(ownChangeMargin + 100*time.Millisecond)
 	restoreSubdirectories(f, backupPath, path, shardDirectory)
 }
 
@@ -120,7 +118,11 @@ func TestRestoredFilesSurviveAPowerLossAfterTheOpen(t *testing.T) {
 }
 
 func TestShardFileRestoredInPlaceSurvivesAPowerLoss(t *testing.T) {
-	mounttest.RunInNamespace(t, func(t *testing.T) { requireEqual(t, "segment", readAfterInPlaceRestore(t, ""), "data") })
+	for name, subdirectory := range map[string]string{"whole_file_system": "", "subdirectory": "disk"} {
+		t.Run(name, func(t *testing.T) {
+			mounttest.RunInNamespace(t, func(t *testing.T) { requireEqual(t, "segment", readAfterInPlaceRestore(t, subdirectory), "data") })
+		})
+	}
 }
 
 // readAfterInPlaceRestore overwrites a shard file of a stopped disk in subdirectory of an ext4, starts the disk, cuts the
@@ -164,5 +166,5 @@ func TestOwnFilesDoNotCountAsCopied(t *testing.T) {
 	names, err := vfs.Default.List(closed.getIndexPath())
 	f.requireSuccess(err)
 	requireEqual(t, "wasOpenedHere", closed.wasOpenedHere(names), true)
-	requireEqual(t, "hasChangesAfterLastWrite", closed.hasChangesAfterLastWrite(names), false)
+	requireEqual(t, "SyncPaths of the changed paths", closed.fileSystem.SyncPaths(closed.listChangedPaths(names)), nil)
 }

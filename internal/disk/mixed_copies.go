@@ -54,7 +54,7 @@ func listSelectedManifests(names []string) (selectedNames []string) {
 
 // isCopyMetadata reports whether name is a file that only tells copies apart, and that an open disk therefore does not need.
 func isCopyMetadata(name string) bool {
-	return name == fileListName || strings.HasPrefix(name, markerBoundPrefix) || strings.HasPrefix(name, openMarkerPrefix)
+	return name == fileListName || strings.HasPrefix(name, markerBoundPrefix) || strings.HasPrefix(name, openMarkerPrefix) || strings.HasPrefix(name, creationStampPrefix)
 }
 
 func newTwoCopiesError(path string) error {
@@ -63,7 +63,7 @@ func newTwoCopiesError(path string) error {
 }
 
 // checkIdentityVersion fails if the index in path has a file of a later format than found. A conversion rewrites the identity before it creates that.
-// Versions 1 and 2 have no file that tells copies apart, so it also checks the times of their markers.
+// Versions 1 and 2 have no file that tells copies apart, so it also checks the times of their markers, and stamps an index with two as a copy.
 func checkIdentityVersion(fileSystem vfs.FS, path string, found *identity) error {
 	laterPrefixByVersion := map[int]string{1: payloadFilePrefix, 2: manifestTailName}
 	if found == nil || laterPrefixByVersion[found.FormatVersion] == "" {
@@ -73,6 +73,9 @@ func checkIdentityVersion(fileSystem vfs.FS, path string, found *identity) error
 	names, _ := fileSystem.List(indexPath) // The open reports this error.
 	if hasMarkerFromBackup(fileSystem, indexPath, names) || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, laterPrefixByVersion[found.FormatVersion]) }) {
 		return newTwoCopiesError(path)
+	}
+	if len(listManifestMarkers(names)) > 1 {
+		return stampAsCopy(fileSystem, indexPath)
 	}
 	return nil
 }
@@ -130,10 +133,11 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 	return names, nil
 }
 
-// wasOpenedHere reports whether a manifest marker among names is the file that an open created, and no copy of it.
+// wasOpenedHere reports whether one of names is a file that an open created, and no copy of it. The manifest marker serves
+// without a creation stamp, but only until Pebble replaces it while the disk runs.
 func (d *Disk) wasOpenedHere(names []string) bool {
 	openTimes := parseFileNumbers(names, openMarkerPrefix)
-	return slices.ContainsFunc(listManifestMarkers(names), func(name string) bool {
+	return len(d.readCreationStamps(names).own) > 0 || slices.ContainsFunc(listManifestMarkers(names), func(name string) bool {
 		creationTime, err := d.readCreationTime(name)
 		return err == nil && slices.Contains(openTimes, creationTime)
 	})
@@ -165,7 +169,8 @@ func readFileTimes(fileSystem vfs.FS, path string) (fileTimes, error) {
 	if err != nil {
 		return fileTimes{}, err
 	}
-	return fileTimes{cmp.Or(drive.GetCreationTime(file), getChangeTime(info)), info.ModTime()}, nil
+	creationTime, err := drive.GetCreationTime(file)
+	return fileTimes{cmp.Or(creationTime, getChangeTime(info)), info.ModTime()}, err
 }
 
 // hasMarkerFromBackup reports whether Pebble created the last manifest marker in this directory, and an earlier one arrived
@@ -193,7 +198,7 @@ func (d *Disk) markOpen() error {
 		return err
 	}
 	creationTime, err := d.readCreationTime(slices.Max(listManifestMarkers(names)))
-	return errors.Join(err, d.setFileNumber(names, markerBoundPrefix, markers[0]), d.setFileNumber(names, openMarkerPrefix, creationTime))
+	return errors.Join(err, d.setFileNumber(names, markerBoundPrefix, markers[0]), d.setFileNumber(names, openMarkerPrefix, creationTime), d.renewCreationStamp())
 }
 
 // setFileNumber renames all empty files among names that start with prefix to the one with number, or creates that.
@@ -208,9 +213,5 @@ func (d *Disk) setFileNumber(names []string, prefix string, number uint64) (err 
 	if len(oldNumbers) > 0 {
 		return err
 	}
-	file, err := d.fileSystem.Create(getPath(number), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return file.Close()
+	return createEmptyFile(d.fileSystem, getPath(number))
 }

@@ -7,13 +7,13 @@ import (
 	"testing"
 )
 
-// releasedProtocolState has a value other than zero for every field that release 0.3.2 stores.
+// releasedProtocolState has a value other than zero for every field that release 0.3.2 stores, except the obsolete SyncedStamp.
 const releasedProtocolState = `{
 	"FormatVersion": 4, "ClusterID": [1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16], "Disk": {"Set": 2, "Index": 3},
 	"KnownBoots": [4,5], "WasComplete": true, "StartedBlank": true, "HasOnlyLoggedPayloads": true, "MayLackPrepares": true,
 	"FloorTarget": 6, "IsRestored": true, "IsRetired": true, "WasSuperseded": true, "Upgrade": 1, "JoinedRecovery": 7,
 	"FinishedRecovery": 8, "VotedBoot": 9, "IsForgotten": true, "HasVotedInVersion4": true, "VotingBootID": 10,
-	"DirectoryStamp": 11, "SyncedStamp": 12, "Floor": 13, "Fence": 14, "ReservationCeiling": 15,
+	"DirectoryStamp": 11, "Floor": 13, "Fence": 14, "ReservationCeiling": 15,
 	"SyncCursors": [{"BootID": 16, "Sequence": 17}], "WriteFenceDigest": 18,
 	"ExpiredWriteID": [16,15,14,13,12,11,10,9,8,7,6,5,4,3,2,1], "BootID": 19, "CursorHolders": 20,
 	"PastBoots": [{"BootID": 21, "LastSequence": 22, "CursorHolders": 23}], "ExportedBoots": {"24": [25,26]},

@@ -39,7 +39,7 @@ func (s *server) CheckAvailable() error {
 		cache.err = s.core.checkQuorums()
 		cache.checkedAt = time.Now()
 	}
-	return cache.err
+	return s.core.addOutageCause(cache.err)
 }
 
 // checkQuorums reads from every set as a request would. It reads the bucket id 0, which no bucket has.

@@ -35,7 +35,7 @@ func (s *server) CheckReady() error {
 	if reasons == nil {
 		return nil
 	}
-	return fmt.Errorf("%s; \"shardwalk status\" has the details", strings.Join(reasons, ", "))
+	return s.core.addOutageCause(fmt.Errorf("%s; \"shardwalk status\" has the details", strings.Join(reasons, ", ")))
 }
 
 // CheckRunning implements admin.Node.

@@ -205,6 +205,25 @@ func (f *FS) Stat(name string) (vfs.FileInfo, error) {
 // Unwrap implements vfs.FS.
 func (f *FS) Unwrap() vfs.FS { return f.FS }
 
+// CreationTimeReader is a simulated file system that records creation times.
+type CreationTimeReader interface {
+	ReadCreationTime(path string) (time.Time, error)
+}
+
+// ReadCreationTime is GetCreationTime for a path.
+func (f *FS) ReadCreationTime(path string) (time.Time, error) {
+	if reader, isReader := f.FS.(CreationTimeReader); isReader {
+		return reader.ReadCreationTime(path)
+	}
+	opened, err := f.Open(path)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer opened.Close()
+	defer f.beginOperation().end()
+	return GetCreationTime(opened)
+}
+
 // Usage describes a file system. The totals are zero for a resource that it does not limit or report.
 type Usage struct {
 	// AvailableBytes excludes the blocks that the file system keeps for the superuser.

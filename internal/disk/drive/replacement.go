@@ -28,8 +28,6 @@ func UnescapeMountPoint(field string) string {
 // Mount is a mounted file system. The zero value is an unknown one.
 type Mount struct {
 	point, device string
-	// isWhole is false for a bind mount of a subdirectory.
-	isWhole bool
 }
 
 // Replaces reports whether m is another device than earlier. The parent file system of an unmounted drive is not.
@@ -60,7 +58,7 @@ func (f *FS) FindRootMount() (found Mount) {
 	for _, mount := range mounts {
 		point := strings.TrimSuffix(UnescapeMountPoint(mount.MountPoint), "/") + "/"
 		if strings.HasPrefix(*root+"/", point) && len(point) >= len(found.point) {
-			found = Mount{point, mount.MajorMinorVer, mount.Root == "/"}
+			found = Mount{point, mount.MajorMinorVer}
 		}
 	}
 	return found

@@ -48,13 +48,20 @@ func EvictCachedPages(file vfs.File) {
 }
 
 // GetCreationTime returns the zero time if the file system does not record one.
-func GetCreationTime(file vfs.File) time.Time {
-	var info unix.Statx_t
+func GetCreationTime(file vfs.File) (time.Time, error) {
 	descriptor := file.Fd()
-	if descriptor == vfs.InvalidFd || unix.Statx(int(descriptor), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &info) != nil || info.Mask&unix.STATX_BTIME == 0 || info.Btime.Sec == 0 {
-		return time.Time{}
+	if descriptor == vfs.InvalidFd {
+		return time.Time{}, nil
 	}
-	return time.Unix(info.Btime.Sec, int64(info.Btime.Nsec))
+	var info unix.Statx_t
+	err := unix.Statx(int(descriptor), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &info)
+	// An old kernel lacks the call, and an old seccomp profile forbids it.
+	if err == unix.ENOSYS || err == unix.EPERM || err == nil && (info.Mask&unix.STATX_BTIME == 0 || info.Btime.Sec == 0) {
+		return time.Time{}, nil
+	} else if err != nil {
+		return time.Time{}, os.NewSyscallError("statx", err)
+	}
+	return time.Unix(info.Btime.Sec, int64(info.Btime.Nsec)), nil
 }
 
 func syncFileSystem(opened *os.File) error {

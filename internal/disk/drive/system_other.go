@@ -24,7 +24,7 @@ func EnableDirectIO(vfs.File, uint32) {}
 func EvictCachedPages(vfs.File) {}
 
 // GetCreationTime returns the zero time, except on Linux.
-func GetCreationTime(vfs.File) time.Time { return time.Time{} }
+func GetCreationTime(vfs.File) (time.Time, error) { return time.Time{}, nil }
 
 func syncFileSystem(*os.File) error {
 	syscall.Sync() //nolint:errcheck // Its signature differs between systems.

@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// maxSyncedEntryCount is the most files and directories that SyncEntries syncs one by one.
-const maxSyncedEntryCount = 256
+// MaxSyncedEntryCount is the most files and directories that SyncEntries syncs one by one.
+const MaxSyncedEntryCount = 256
 
 var errUnsuitableTree = errors.New("the tree has too many entries or a symbolic link")
 
@@ -39,21 +39,13 @@ func (f *FS) SyncEntries(directory string, names ...string) error {
 	return err
 }
 
-// SyncDedicatedFileSystem syncs the file system of Root if Root is all of it, so that no other program's writes can delay that.
-func (f *FS) SyncDedicatedFileSystem() error {
-	if mount := f.FindRootMount(); !mount.isWhole || mount.point != *f.resolvedRoot.Load()+"/" {
-		return nil
-	}
-	return f.runOnOpenFile(f.Root, syncFileSystem)
-}
-
 func (f *FS) syncEachEntry(directory string, names []string) error {
 	paths := []string{directory, filepath.Dir(directory)}
 	addPath := func(path string, entry fs.DirEntry, err error) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
-		if paths = append(paths, path); err == nil && (len(paths) > maxSyncedEntryCount || entry.Type()&fs.ModeSymlink != 0) {
+		if paths = append(paths, path); err == nil && (len(paths) > MaxSyncedEntryCount || entry.Type()&fs.ModeSymlink != 0) {
 			return errUnsuitableTree
 		}
 		return err
@@ -62,6 +54,14 @@ func (f *FS) syncEachEntry(directory string, names []string) error {
 		if err := f.runOnPath(func() error { return filepath.WalkDir(filepath.Join(directory, name), addPath) }); err != nil {
 			return err
 		}
+	}
+	return f.SyncPaths(paths)
+}
+
+// SyncPaths syncs files and directories one by one. It skips missing ones, and fails without a sync if they are too many.
+func (f *FS) SyncPaths(paths []string) error {
+	if len(paths) > MaxSyncedEntryCount {
+		return errUnsuitableTree
 	}
 	for _, path := range paths {
 		// Closing any descriptor of Pebble's empty lock file would release the lock.

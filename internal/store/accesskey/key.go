@@ -29,19 +29,22 @@ type Key struct {
 	ID      string    `json:"access_key"`
 	Secret  string    `json:"secret_key,omitempty"`
 	Created time.Time `json:"created"`
-	// IsDisabled is set from the recovery of the keys' set until the key is rotated. A disabled key is refused like an unknown one.
+	// IsDisabled is set from a restore, or the recovery of the keys' set, until the key is rotated. A disabled key is refused like an unknown one.
 	IsDisabled bool `json:"disabled,omitempty"`
 	// LastUsed is the time of the last authenticated request, or zero if none is known. Only a listing has it.
 	LastUsed time.Time `json:"last_used,omitzero"`
 	Grant
 	// replacedSecrets has the hashSecret of the secrets that the last rotations have replaced.
 	replacedSecrets []uint64
+	// epoch is the result of Store.GetEpoch when the secret was issued.
+	epoch uint64
 }
 
 // storedKey adds the fields of a Key that no client sees.
 type storedKey struct {
 	*Key
 	ReplacedSecrets *[]uint64 `json:"replaced_secrets"`
+	Epoch           *uint64   `json:"epoch"`
 }
 
 // codec converts between a key and its stored value: the format version, then the key's JSON under
@@ -58,7 +61,7 @@ func newCodec(encryptionKey [32]byte) (codec, error) {
 }
 
 func (c codec) encodeKey(key *Key) ([]byte, error) {
-	plaintext, err := json.Marshal(storedKey{key, &key.replacedSecrets})
+	plaintext, err := json.Marshal(storedKey{key, &key.replacedSecrets, &key.epoch})
 	if err != nil {
 		return nil, err
 	}
@@ -74,5 +77,5 @@ func (c codec) decodeKey(id string, value []byte) (*Key, error) {
 		return nil, fmt.Errorf("decrypt access key %s (has cluster_secret changed?): %w", id, err)
 	}
 	key := new(Key)
-	return key, json.Unmarshal(plaintext, &storedKey{key, &key.replacedSecrets})
+	return key, json.Unmarshal(plaintext, &storedKey{key, &key.replacedSecrets, &key.epoch})
 }

@@ -26,6 +26,9 @@ type Records interface {
 
 // Store reads and changes the stored keys, without a cache. It is safe for concurrent use.
 type Store struct {
+	// GetEpoch returns layout.Table.KeyEpoch. A secret of another epoch is disabled. It may be replaced before the first call.
+	GetEpoch func() uint64
+
 	records Records
 	codec   codec
 	now     func() time.Time
@@ -37,7 +40,7 @@ type Store struct {
 // NewStore returns a store that encrypts its records with encryptionKey.
 func NewStore(records Records, encryptionKey [32]byte, now func() time.Time, logger *slog.Logger) (*Store, error) {
 	codec, err := newCodec(encryptionKey)
-	return &Store{records: records, codec: codec, now: now, logger: logger}, err
+	return &Store{GetEpoch: func() uint64 { return 0 }, records: records, codec: codec, now: now, logger: logger}, err
 }
 
 // readKeys returns the keys that are not revoked. An undecodable record disables its own key only.
@@ -52,6 +55,8 @@ func (s *Store) readKeys(ctx context.Context) (map[string]*Key, error) {
 func (s *Store) decodeKeys(values map[string][]byte) map[string]*Key {
 	keys := make(map[string]*Key, len(values))
 	unrevoked, disabled := SelectIDs(values)
+	// A node can read a restored set only under the table of that restore, so the epoch is at least as new as values.
+	epoch := s.GetEpoch()
 	for _, id := range unrevoked {
 		key, err := s.codec.decodeKey(id, values[id])
 		if err != nil {
@@ -59,6 +64,7 @@ func (s *Store) decodeKeys(values map[string][]byte) map[string]*Key {
 			continue
 		}
 		_, key.IsDisabled = slices.BinarySearch(disabled, id)
+		key.IsDisabled = key.IsDisabled || key.epoch != epoch
 		key.LastUsed = parseLastUse(values, id)
 		keys[id] = key
 	}
@@ -95,7 +101,7 @@ func (s *Store) AddKey(ctx context.Context, grant Grant) (*Key, error) {
 	return s.writeWithNewSecret(ctx, &Key{ID: config.GenerateAccessKey(), Created: s.now().UTC().Truncate(time.Second), Grant: grant})
 }
 
-// RotateKey replaces a key's secret, and enables a key that a recovery has disabled.
+// RotateKey replaces a key's secret, and enables a key that a recovery or a restore has disabled.
 func (s *Store) RotateKey(ctx context.Context, id string) (*Key, error) {
 	keys, err := s.readKeys(ctx)
 	if err != nil {
@@ -119,7 +125,7 @@ func (s *Store) RotateKey(ctx context.Context, id string) (*Key, error) {
 }
 
 func (s *Store) writeWithNewSecret(ctx context.Context, key *Key) (*Key, error) {
-	key.Secret, key.LastUsed = config.GenerateSecretKey(), time.Time{}
+	key.Secret, key.LastUsed, key.epoch = config.GenerateSecretKey(), time.Time{}, s.GetEpoch()
 	value, err := s.codec.encodeKey(key)
 	if err != nil {
 		return nil, err

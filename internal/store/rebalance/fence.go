@@ -27,7 +27,7 @@ var (
 )
 
 // Fence keeps the nodes of different histories apart (I17). As a transport, it appends the id of the node's history
-// to every request, and the callee refuses any other than its own. Only the exchange of tables passes.
+// to every request, and the callee refuses any other than its own. Only the exchange of tables and the steps of a restore pass.
 type Fence struct {
 	rpc.Transport
 	// CheckOfferedTable, if set before the first call, can keep the node from adopting a table that a peer offers.
@@ -80,8 +80,12 @@ type maintenanceTransport struct{ *Fence }
 
 func (t maintenanceTransport) Start(call rpc.Call) { t.startCall(call, t.checkCurrent()) }
 
+func isFenced(method rpc.MethodID) bool {
+	return method != exchangeMethod.ID && method != restoreMethod.ID
+}
+
 func (f *Fence) startCall(call rpc.Call, refusal error) {
-	if call.Method != exchangeMethod.ID {
+	if isFenced(call.Method) {
 		if refusal != nil {
 			call.Done(refusal)
 			return
@@ -92,7 +96,7 @@ func (f *Fence) startCall(call rpc.Call, refusal error) {
 }
 
 func (f *Fence) admitRequest(method rpc.MethodID, payload []byte) ([]byte, error) {
-	if method == exchangeMethod.ID {
+	if !isFenced(method) {
 		return payload, nil
 	}
 	if err := f.checkCurrent(); err != nil {

@@ -56,6 +56,9 @@ type Options struct {
 	Settings config.Overrides
 	// Progress receives a line now and then while a slow start lasts.
 	Progress io.Writer
+
+	// skipsReadiness makes Start return once the processes run, without an info file.
+	skipsReadiness bool
 }
 
 func (o *Options) getParity(defaultParity int) int {
@@ -172,6 +175,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 		c.Info.Nodes[index].PID = c.processes[index].command.Process.Pid
+	}
+	if c.options.skipsReadiness {
+		return nil
 	}
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err

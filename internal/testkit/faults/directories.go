@@ -62,11 +62,6 @@ func (i *Injector) WipeDisks(nodes []int) {
 	i.applyToDisks("wipe", nodes, func(_ int, path string) error { return emptyDirectory(path) })
 }
 
-// WipeSet empties every disk directory of one set.
-func (i *Injector) WipeSet(set int) {
-	i.applyToSet("wipe", set, func(_ int, path string) error { return emptyDirectory(path) })
-}
-
 func (i *Injector) getBackupPath(node int, diskPath string) string {
 	return filepath.Join(i.workDirectory, i.Info.Nodes[node].Name+"-"+filepath.Base(diskPath))
 }
@@ -84,14 +79,32 @@ func (i *Injector) restoreDisk(node int, path string) error {
 // BackUpDisks copies the disk directories of stopped nodes.
 func (i *Injector) BackUpDisks(nodes []int) { i.applyToDisks("copy", nodes, i.backUpDisk) }
 
-// BackUpSet copies the disk directories of one set, whose nodes are stopped or paused.
-func (i *Injector) BackUpSet(set int) { i.applyToSet("copy", set, i.backUpDisk) }
-
 // RestoreDisks replaces the disk directories of stopped nodes with their copies, and deletes the copies.
 func (i *Injector) RestoreDisks(nodes []int) { i.applyToDisks("restore", nodes, i.restoreDisk) }
 
-// RestoreSet is RestoreDisks for the disks of one set.
-func (i *Injector) RestoreSet(set int) { i.applyToSet("restore", set, i.restoreDisk) }
+// moveEntries renames the entries of source into target, which it creates. Unlike a copy, that keeps their creation times.
+func moveEntries(source, target string) error {
+	entries, err := os.ReadDir(source)
+	err = errors.Join(err, os.MkdirAll(target, 0o700))
+	for _, entry := range entries {
+		err = errors.Join(err, os.Rename(filepath.Join(source, entry.Name()), filepath.Join(target, entry.Name())))
+	}
+	return err
+}
+
+// WipeSet empties every disk directory of one set, whose nodes are stopped or paused, and keeps the files for ReturnSet.
+func (i *Injector) WipeSet(set int) {
+	i.applyToSet("wipe", set, func(node int, path string) error {
+		return errors.Join(os.RemoveAll(i.getBackupPath(node, path)), moveEntries(path, i.getBackupPath(node, path)))
+	})
+}
+
+// ReturnSet undoes WipeSet, on stopped nodes.
+func (i *Injector) ReturnSet(set int) {
+	i.applyToSet("return", set, func(node int, path string) error {
+		return errors.Join(emptyDirectory(path), moveEntries(i.getBackupPath(node, path), path))
+	})
+}
 
 // SwapDirectories exchanges two disk directories of stopped nodes.
 func (i *Injector) SwapDirectories(first, second string) {

@@ -194,7 +194,7 @@ func (c *cluster) start(m *machine) {
 }
 
 func (c *cluster) startNode(m *machine, started *process) {
-	started.fileSystem = &slowFileSystem{FS: errorfs.Wrap(m.storage, errorfs.InjectorFunc(m.injectFileFault)), seed: c.random.Uint64()}
+	started.fileSystem = &slowFileSystem{FS: errorfs.Wrap(m.storage, errorfs.InjectorFunc(m.injectFileFault)), seed: c.random.Uint64(), hasCreationTimes: c.scenario.hasCreationTimes}
 	transport, mux, logger := c.network.NewEndpoint(m.index), new(rpc.Mux), c.trace.newLogger(m.index)
 	syncMarks := m.syncMarks
 	if c.scenario.hasSyncMarksInCache {

@@ -28,6 +28,8 @@ type slowFileSystem struct {
 	// failsNextSync injects one I/O error.
 	failsNextSync atomic.Bool
 	isFull        atomic.Bool
+	// hasCreationTimes is that of the scenario.
+	hasCreationTimes bool
 	// usage, unless it is nil, is the result of GetDiskUsage.
 	usage atomic.Pointer[vfs.DiskUsage]
 	// isKilled fails every write and sync of a journal, and with it the checkpoint of a clean stop.
@@ -38,6 +40,18 @@ type slowFileSystem struct {
 }
 
 func isOnFirstDrive(path string) bool { return strings.HasPrefix(path, "/disk0/") }
+
+// ReadCreationTime implements drive.CreationTimeReader for empty files, which keep the modification time of their creation.
+func (s *slowFileSystem) ReadCreationTime(path string) (time.Time, error) {
+	if !s.hasCreationTimes {
+		return time.Time{}, nil
+	}
+	info, err := s.Stat(path)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
+}
 
 // GetDiskUsage reports too little space for new payloads while isFull is set. Writes still succeed.
 func (s *slowFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
@@ -52,6 +66,9 @@ func (s *slowFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 func (s *slowFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := s.FS.Create(name, category)
+	if err == nil && s.hasCreationTimes {
+		_, err = file.Write(nil) // Only a write gives a file of vfs.MemFS a time.
+	}
 	return s.wrapLog(name, category, file), err
 }
 

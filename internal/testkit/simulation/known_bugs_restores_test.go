@@ -33,7 +33,8 @@ func (c *cluster) checkProbes(node int, keys []string) error {
 	return fmt.Errorf("node %d cannot read %d of %d acknowledged keys: %w", node, len(failures), len(keys), failures[0])
 }
 
-// The gateway has the table from after a split, and is running before the restored nodes start.
+// The backup is a block snapshot, which no creation stamp reveals. The gateway has the table from after a split,
+// and is running before the restored nodes start.
 func TestKnownBugRestoredNodesAdoptTheTableOfAnUnrestoredGateway(t *testing.T) {
 	t.Parallel()
 	var violation error
@@ -53,7 +54,7 @@ func TestKnownBugRestoredNodesAdoptTheTableOfAnUnrestoredGateway(t *testing.T) {
 	knownbug.ReportOutcome(t, "L1", violation)
 }
 
-// The removed nodes 0 to 3 are restored in a partition. They held the set with hash 0.
+// The removed nodes 0 to 3 are restored from block snapshots in a partition. They held the set with hash 0.
 func TestKnownBugRestoredRemovedNodesServeClientsInAPartition(t *testing.T) {
 	t.Parallel()
 	var violation error

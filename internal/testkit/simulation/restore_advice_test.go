@@ -12,10 +12,10 @@ import (
 	"shardwalk/internal/store/heal"
 )
 
-// Empty cache directories help only against sync marks, and not against disks that their peers know in a later state.
+// A restore helps only against sync marks, and not against disks that their peers know in a later state.
 func TestRefusedRestoreNamesItsCause(t *testing.T) {
 	t.Parallel()
-	for expected, isRollingBackup := range map[string]bool{"copies from different times": true, "empty cache directories": false} {
+	for expected, isRollingBackup := range map[string]bool{"copies from different times": true, "shardwalk restore --confirm": false} {
 		t.Run(expected, func(t *testing.T) {
 			runScript(t, newMarkingScenario(), func(s *script) {
 				var backups []*vfs.MemFS

@@ -45,6 +45,8 @@ type scenario struct {
 	keepsSyncMarks bool
 	// hasSyncMarksInCache puts the marks on the machine's storage, so that power losses and the faults of its cache directory affect them.
 	hasSyncMarksInCache bool
+	// hasCreationTimes is false by default, so that a restored directory looks like a block snapshot and no other rule can rely on its stamp.
+	hasCreationTimes bool
 	topology
 	seed          uint64
 	profile       profile

@@ -95,14 +95,13 @@ func runReplaceEveryDisk(r *scenarioRun) {
 	})
 }
 
-// runWipedSet copies the set first, to show that service returns with the
-// disks. Writes that the set acknowledges after the copy and before it notices
-// the wipe would be missing from the copy, so the load only lists meanwhile.
+// runWipedSet keeps the set's files, to show that service returns with the
+// disks. Writes that the set acknowledges before it notices the wipe could be
+// missing from those files, so the load only lists meanwhile.
 func runWipedSet(r *scenarioRun) {
 	r.expectRefusals("wipe set 0", history.ListingsRefused, outageDuration, func() {
 		defer r.load.SuspendWrites()()
 		r.Pause(r.allNodes)
-		r.BackUpSet(0)
 		r.WipeSet(0)
 		r.Resume(r.allNodes)
 		r.sleep(wipeDetectionTime)
@@ -111,7 +110,7 @@ func runWipedSet(r *scenarioRun) {
 	r.Kill(r.allNodes)
 	r.Start(r.allNodes)
 	r.sleep(outageDuration)
-	r.restartCluster(func() { r.RestoreSet(0) })
+	r.restartCluster(func() { r.ReturnSet(0) })
 }
 
 func runRestoredDisk(r *scenarioRun) {

@@ -103,7 +103,8 @@ func TestWriteFixture(t *testing.T) {
 	requireNoError(t, cluster.Stop())
 	directory := filepath.Dir(cluster.InfoPath)
 	requireNoError(t, os.WriteFile(filepath.Join(directory, fixtureIndexName), content, 0o600))
-	for _, pattern := range []string{"*.pid", "*/*.pid", "*/*.log", "*/*/shardwalk-ballast", "state"} {
+	// With its creation stamps, the extracted fixture would be a copy that awaits a restore.
+	for _, pattern := range []string{"*/*/shardwalk-index/created-*", "*.pid", "*/*.pid", "*/*.log", "*/*/shardwalk-ballast", "state"} {
 		paths, err := fs.Glob(os.DirFS(directory), pattern)
 		requireNoError(t, err)
 		for _, path := range paths {

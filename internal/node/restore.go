@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"shardwalk/internal/store/rebalance"
+)
+
+// errRestartRequested makes Run start the server again.
+var errRestartRequested = errors.New("a restore has replaced the node's placement table")
+
+// waitForRestartRequest returns errRestartRequested, or nil if ctx ends first.
+func (s *server) waitForRestartRequest(ctx context.Context) error {
+	select {
+	case <-s.core.Moves.RestartRequests():
+		return errRestartRequested
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// explainOutage is that of s3api.Options.
+func (c *Core) explainOutage() string {
+	if c.Moves.AwaitsRestore() {
+		return rebalance.RestoreNotice
+	}
+	return ""
+}
+
+// addOutageCause extends the result of a health check, which may be nil. The cause comes first, because clients cut long reasons.
+func (c *Core) addOutageCause(err error) error {
+	if err == nil {
+		return nil
+	} else if cause := c.explainOutage(); cause != "" {
+		return fmt.Errorf("%s; %w", cause, err)
+	}
+	return err
+}

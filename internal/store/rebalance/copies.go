@@ -1,0 +1,100 @@
+package rebalance
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk"
+	"shardwalk/internal/store/heal"
+	"shardwalk/internal/system/timing"
+)
+
+// This file has a node's rules before a restore and after it: whose tables it adopts, and when it names the command (I17).
+
+const (
+	// restoreNoticeLifetime is how long other nodes repeat that a set awaits a restore. Each exchange shortens it by restoreNoticeCost.
+	restoreNoticeLifetime, restoreNoticeCost = 10 * time.Second, time.Second
+	copyCheckInterval                        = time.Second
+)
+
+// RestoreNotice explains a failure while AwaitsRestore is true. It names no node or path.
+const RestoreNotice = `disks of the cluster are copies, which may be outdated; if it was restored from a backup or moved, run "shardwalk restore --confirm"`
+
+// listRoots yields the online root directories by drive.
+func (s *Service) listRoots() iter.Seq2[int, *disk.Disk] {
+	return func(yield func(int, *disk.Disk) bool) {
+		for drive := range s.options.Disks.DriveCount() {
+			if root, err := s.options.Disks.GetRootDisk(drive); err == nil && !yield(drive, root) {
+				return
+			}
+		}
+	}
+}
+
+// inspectRoots reports whether a drive is a copy, and whether one may be a backup of an earlier release.
+func (s *Service) inspectRoots() (hasCopy, hasUpgrade bool) {
+	for _, root := range s.listRoots() {
+		hasCopy, hasUpgrade = hasCopy || root.IsCopy(), hasUpgrade || root.WasUpgraded() && !s.isColdStartConfirmed.Load()
+	}
+	return hasCopy, hasUpgrade
+}
+
+// belongsToOtherRestore reports whether a restore separates the node from the cluster with table. Only a restore changes the
+// RestoreID of a node, unless it has no table or has copies, so a restored cluster and its original never exchange one.
+func (s *Service) belongsToOtherRestore(own, table *layout.Table) bool {
+	if own.RestoreID == table.RestoreID || len(own.History) == 0 {
+		return false
+	}
+	hasCopy, _ := s.inspectRoots()
+	return !hasCopy || !own.Precedes(table.Lineage)
+}
+
+// mayBeOriginalTable reports whether a node with copies must ignore the later table of offer. Gateways and emptied nodes
+// keep the table from after the backup until a restore replaces it. A tentative table belongs to an operator's recovery.
+func (s *Service) mayBeOriginalTable(own, table *layout.Table, offer *tableOffer) bool {
+	if offer.HasData || offer.IsAnnouncement || own.IsTentative || table.IsTentative || len(own.History) == 0 {
+		return false
+	}
+	hasCopy, hasUpgrade := s.inspectRoots()
+	return hasCopy || hasUpgrade
+}
+
+// adoptEmptyRoots ends the copies that hold no disk, and so never catch up, once the node's disks have.
+func (s *Service) adoptEmptyRoots(ctx context.Context) {
+	for hasCopy, _ := s.inspectRoots(); hasCopy && timing.Sleep(ctx, copyCheckInterval); hasCopy, _ = s.inspectRoots() {
+		if !s.IsTableKnown() || !s.options.Heal.IsReady() {
+			continue
+		}
+		for _, root := range s.listRoots() {
+			if root.IsCopy() && !root.GetState().WasComplete {
+				_ = root.AdoptCopy(ctx) // The next check repeats it.
+			}
+		}
+	}
+}
+
+// AwaitsRestore reports whether copied disks may be why a set has no quorum.
+func (s *Service) AwaitsRestore() bool {
+	return s.getRestoreNoticeLifetime() > 0 || slices.ContainsFunc(s.options.Heal.GetStatus(), func(status heal.DiskStatus) bool { return status.IsCopy })
+}
+
+// getRestoreNoticeLifetime returns tableOffer.RestoreNoticeLifetime.
+func (s *Service) getRestoreNoticeLifetime() time.Duration {
+	if slices.ContainsFunc(s.options.Heal.GetStatus(), func(status heal.DiskStatus) bool { return status.AwaitsRestore }) {
+		return restoreNoticeLifetime
+	} else if end := s.restoreNoticeEnd.Load(); end != nil {
+		return max(time.Until(*end), 0)
+	}
+	return 0
+}
+
+func (s *Service) recordRestoreNotice(offer *tableOffer) {
+	if end := time.Now().Add(offer.RestoreNoticeLifetime - restoreNoticeCost); offer.RestoreNoticeLifetime > 0 {
+		if previous := s.restoreNoticeEnd.Load(); previous == nil || previous.Before(end) {
+			s.restoreNoticeEnd.Store(&end)
+		}
+	}
+}

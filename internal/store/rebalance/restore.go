@@ -1,0 +1,194 @@
+package rebalance
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/store/heal"
+	"shardwalk/internal/system/timing"
+)
+
+// This file makes the copied disks of a whole cluster current (I12, I17). One node takes all others through these steps:
+//
+//  1. Survey. The nodes describe their tables and disks, and planRestore accepts or refuses them.
+//  2. Decide. A new table gets a RestoreID, which separates the cluster from its original, and a KeyEpoch.
+//  3. Prepare. Each node syncs its files, removes its sync marks and saves that table.
+//  4. Adopt. The copies count as current. They catch up as after any stop, and heal the missing disks.
+//
+// No copy votes before every node that answers has the table, so an interrupted restore serves no disabled key.
+// No step changes a record, and a repeated restore starts from whatever state it finds.
+
+const (
+	// surveyTimeout is how long a restore waits for nodes and disks that may be starting.
+	surveyTimeout  = 5 * time.Second
+	surveyInterval = 250 * time.Millisecond
+)
+
+// RestoreOptions configure Restore.
+type RestoreOptions struct {
+	// DryRun only reports.
+	DryRun bool
+	// KeepAccessKeys leaves the stored access keys enabled.
+	KeepAccessKeys bool
+	// AssumeCopies treats every set as restored, for copies that keep creation times.
+	AssumeCopies bool
+	// GetName returns a node's name, for messages.
+	GetName func(layout.NodeIndex) string
+}
+
+// RestoreReport says what a restore has found.
+type RestoreReport struct {
+	// Sets are those that consist of copies. It is empty if there is nothing to restore.
+	Sets []RestoredSet `json:"sets"`
+	// AbsentNodes did not answer, or have no drive online.
+	AbsentNodes []string `json:"absent_nodes"`
+	// DisablesAccessKeys is set if the stored access keys are refused until they are rotated.
+	DisablesAccessKeys bool `json:"disables_access_keys"`
+	// IsApplied is false after a dry run.
+	IsApplied bool `json:"is_applied"`
+	// TableNode has the placement table of the copies.
+	TableNode layout.NodeIndex `json:"-"`
+}
+
+// RestoredSet is a set that a restore returns to service.
+type RestoredSet struct {
+	Set layout.SetIndex `json:"set"`
+	// MissingDisks are healed from the others.
+	MissingDisks []MissingDisk `json:"missing_disks"`
+}
+
+// MissingDisk is a disk that contributes nothing to a restore.
+type MissingDisk struct {
+	Index layout.DiskIndex `json:"index"`
+	Node  string           `json:"node"`
+	Cause string           `json:"cause"`
+	// IsOnline is set if the disk is blank or outdated, and not absent.
+	IsOnline bool `json:"is_online"`
+}
+
+// Restore returns the sets that consist of copies to service. It also gives the cluster's table to the nodes that an earlier restore has missed.
+func (s *Service) Restore(ctx context.Context, options RestoreOptions) (*RestoreReport, error) {
+	plan, err := s.surveyUntilComplete(ctx, &options)
+	if err != nil {
+		return nil, err
+	} else if options.DryRun {
+		return &plan.report, nil
+	}
+	prepare := restoreRequest{Step: stepPrepare, Table: plan.encodedTable}
+	// Consensus needs one table on all nodes, and an interrupted restore may have left two.
+	if !plan.needsBranch {
+		err = s.runRestoreStep(ctx, plan, &options, prepare)
+	}
+	if err == nil && plan.needsRestoreID {
+		decide := restoreRequest{Step: stepDecide, Table: plan.encodedTable, IsBranch: plan.needsBranch, KeepsAccessKeys: options.KeepAccessKeys}
+		var decided *nodeSurvey
+		if decided, err = s.callRestoreStep(ctx, plan.report.TableNode, &decide); err == nil {
+			prepare.Table, prepare.IsNewTable, prepare.IsBranch = decided.Table, true, plan.needsBranch
+			err = s.runRestoreStep(ctx, plan, &options, prepare)
+		}
+	}
+	if err == nil && len(plan.report.Sets) > 0 {
+		s.logger.Warn("restoring the cluster from copies", "set_count", len(plan.report.Sets), "absent_nodes", plan.report.AbsentNodes, "disables_access_keys", plan.report.DisablesAccessKeys)
+		err = s.runRestoreStep(ctx, plan, &options, restoreRequest{Step: stepAdopt})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the restore is unfinished, so run it again: %w", err)
+	}
+	plan.report.IsApplied = true
+	return &plan.report, nil
+}
+
+func (s *Service) surveyUntilComplete(ctx context.Context, options *RestoreOptions) (*restorePlan, error) {
+	for deadline := time.Now().Add(surveyTimeout); ; {
+		plan, err := s.surveyNodes(ctx, options)
+		if err == nil && plan.isComplete || time.Now().After(deadline) || !timing.Sleep(ctx, surveyInterval) {
+			return plan, cmp.Or(ctx.Err(), err)
+		}
+	}
+}
+
+func (s *Service) surveyNodes(ctx context.Context, options *RestoreOptions) (*restorePlan, error) {
+	surveys := make([]*nodeSurvey, s.countKnownNodes())
+	var calls errgroup.Group
+	calls.SetLimit(reportConcurrency)
+	for node := range surveys {
+		calls.Go(func() error {
+			if survey, err := s.callRestoreStep(ctx, layout.NodeIndex(node), &restoreRequest{Step: stepSurvey}); err == nil && !survey.IsOffline {
+				surveys[node] = survey
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // No call returns an error.
+	tableNode, err := selectTableNode(surveys, options)
+	if err != nil {
+		return nil, err
+	}
+	source, err := s.callRestoreStep(ctx, tableNode, &restoreRequest{Step: stepSurvey, NeedsTable: true})
+	if err != nil {
+		return nil, fmt.Errorf("read the placement table of node %s: %w", options.GetName(tableNode), err)
+	}
+	table, err := s.decodeTable(source.Table)
+	switch {
+	case err != nil:
+		return nil, err
+	case !table.Equals(surveys[tableNode].Lineage):
+		return nil, errTableChanged
+	case len(table.Nodes) > len(surveys):
+		return nil, fmt.Errorf("%w: node %s knows %d nodes, and the placement table has %d; run the command against a node with the newest cluster file",
+			heal.ErrRefused, options.GetName(s.options.Node), len(surveys), len(table.Nodes))
+	}
+	plan, err := planRestore(table, surveys, s.layout.Parity(), options)
+	if err != nil {
+		return nil, err
+	}
+	plan.encodedTable, plan.report.TableNode = source.Table, tableNode
+	return plan, nil
+}
+
+// runRestoreStep sends template to every node that has answered the survey.
+func (s *Service) runRestoreStep(ctx context.Context, plan *restorePlan, options *RestoreOptions, template restoreRequest) error {
+	var calls errgroup.Group
+	calls.SetLimit(reportConcurrency)
+	failures := make([]error, len(plan.surveys))
+	for node, survey := range plan.surveys {
+		if survey == nil {
+			continue
+		}
+		request := template
+		if request.BootIDs = survey.BootIDs; request.Step == stepAdopt {
+			request.BootIDs = slices.DeleteFunc(slices.Clone(survey.BootIDs), func(bootID uint64) bool { return plan.isLeftToHealing[bootID] })
+		}
+		// A node without data may be restarting, and has nothing to adopt.
+		if request.Step == stepAdopt && !survey.HasData {
+			continue
+		}
+		calls.Go(func() error {
+			if _, err := s.callRestoreStep(ctx, layout.NodeIndex(node), &request); err != nil {
+				failures[node] = fmt.Errorf("node %s: %w", options.GetName(layout.NodeIndex(node)), err)
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // No call returns an error.
+	return errors.Join(failures...)
+}
+
+func (s *Service) callRestoreStep(ctx context.Context, node layout.NodeIndex, request *restoreRequest) (*nodeSurvey, error) {
+	method := restoreMethod
+	if request.Step == stepSurvey {
+		method.Timeout = exchangeMethod.Timeout
+	}
+	reply, err := method.Call(ctx, s.transport, node, &restoreMessage{Value: *request})
+	if err != nil {
+		return nil, err
+	}
+	return &reply.Value, nil
+}

@@ -1,0 +1,292 @@
+package rebalance
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/store/heal"
+)
+
+// This file decides whether the surveyed disks are one backup of the whole cluster.
+
+const (
+	repeatAdvice  = "stop all nodes, restore the same backup into the emptied disk directories of every node, and start them again"
+	recoverAdvice = `"shardwalk recover --set N" shows what a set would keep as it is`
+)
+
+// restorePlan is an accepted survey.
+type restorePlan struct {
+	report RestoreReport
+	// surveys is indexed by node, and has nil for an absent one.
+	surveys      []*nodeSurvey
+	encodedTable []byte
+	// isComplete is set if every node that is not removed has answered, with all its disks online.
+	isComplete bool
+	// needsRestoreID is set if the set with the tables and the access keys is restored, and needsBranch if it has no quorum until then.
+	needsRestoreID, needsBranch bool
+	// isLeftToHealing has the boots of the older copies whose sets have enough current disks.
+	isLeftToHealing map[uint64]bool
+}
+
+// surveyedSet classifies the disks of a set.
+type surveyedSet struct {
+	*layout.Set
+	// usable are complete, and not known to have been replaced. older are those of them that their nodes know as older copies.
+	usable, older []*diskSurvey
+	missing       []MissingDisk
+	// isWaiting is set if the set has no quorum because of its older copies.
+	isWaiting bool
+	// isSuspected is set if its disks may be copies that no creation stamp reveals.
+	isSuspected bool
+	// copiedTable describes the newest table that its copies had, and is nil without one.
+	copiedTable *copiedTable
+}
+
+func newRefusal(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", heal.ErrRefused, fmt.Sprintf(format, arguments...))
+}
+
+func (o *RestoreOptions) joinNames(nodes []layout.NodeIndex) string {
+	var names []string
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
+		names = append(names, o.GetName(node))
+	}
+	return strings.Join(names, ", ")
+}
+
+// selectTableNode returns a node whose table all nodes with data have or may adopt. The table of any other node may be the original's.
+func selectTableNode(surveys []*nodeSurvey, options *RestoreOptions) (selected layout.NodeIndex, _ error) {
+	var strays []layout.NodeIndex
+	var candidates []layout.Lineage
+	for node, candidate := range surveys {
+		if candidate == nil || !candidate.HasData || slices.ContainsFunc(candidates, candidate.Equals) {
+			continue
+		}
+		var others []layout.NodeIndex
+		for other, survey := range surveys {
+			if survey != nil && survey.HasData && !survey.Equals(candidate.Lineage) && !survey.Precedes(candidate.Lineage) {
+				others = append(others, layout.NodeIndex(other))
+			}
+		}
+		if candidates = append(candidates, candidate.Lineage); len(candidates) == 1 || len(others) < len(strays) {
+			selected, strays = layout.NodeIndex(node), others
+		}
+	}
+	if len(candidates) == 0 {
+		return 0, newRefusal(`no node that answers has a disk with data; "shardwalk status" has the state of each`)
+	} else if len(strays) > 0 {
+		return 0, newRefusal("the disks of %s belong to another placement history than those of %s; %s", options.joinNames(strays), options.GetName(selected), repeatAdvice)
+	}
+	return selected, nil
+}
+
+// planRestore takes the table of selectTableNode.
+func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, options *RestoreOptions) (*restorePlan, error) {
+	plan := &restorePlan{surveys: surveys, isComplete: true, isLeftToHealing: map[uint64]bool{}}
+	for node, survey := range surveys {
+		if survey == nil {
+			plan.report.AbsentNodes = append(plan.report.AbsentNodes, options.GetName(layout.NodeIndex(node)))
+			plan.isComplete = plan.isComplete && node < len(table.Nodes) && table.Nodes[node].State == layout.NodeRemoved
+		}
+	}
+	sets := make([]*surveyedSet, len(table.Sets))
+	for index := range table.Sets {
+		sets[index] = classifyDisks(&table.Sets[index], surveys, parity, options)
+	}
+	waiting := slices.DeleteFunc(slices.Clone(sets), func(set *surveyedSet) bool { return !set.isWaiting })
+	newest, err := findCopiedTable(table, waiting, surveys, options)
+	if err != nil {
+		return nil, err
+	}
+	var current []*surveyedSet
+	for _, set := range sets {
+		if err := cmp.Or(set.checkMissingCount(parity), set.checkSameStop(options)); err != nil {
+			return nil, err
+		}
+		plan.isComplete = plan.isComplete && !slices.ContainsFunc(set.missing, func(missing MissingDisk) bool { return !missing.IsOnline })
+		// A backup with creation stamps has them on all sets.
+		if set.isWaiting || options.AssumeCopies || set.isSuspected && (newest == nil || newest.IsRestoring) {
+			plan.report.Sets = append(plan.report.Sets, RestoredSet{set.ID, set.missing})
+		} else {
+			current = append(current, set)
+		}
+		for _, older := range set.older {
+			plan.isLeftToHealing[older.Head.BootID] = !set.isWaiting
+		}
+	}
+	slices.SortFunc(plan.report.Sets, func(a, b RestoredSet) int { return cmp.Compare(a.Set, b.Set) })
+	plan.needsRestoreID, plan.needsBranch = !slices.Contains(current, sets[0]), sets[0].isWaiting
+	plan.report.DisablesAccessKeys = plan.needsRestoreID && !options.KeepAccessKeys
+	if len(current) > 0 && len(waiting) > 0 && plan.isPartial(table, waiting, newest) {
+		var nodes []layout.NodeIndex
+		for _, set := range current {
+			nodes = append(nodes, set.listNodes(set.usable)...)
+		}
+		return nil, newRefusal("set %d was copied at an earlier stop, and set %d was not restored and has a later state; restore the same backup on %s too; otherwise %s",
+			waiting[0].ID, current[0].ID, options.joinNames(nodes), recoverAdvice)
+	}
+	return plan, nil
+}
+
+// isPartial reports whether the waiting sets have an earlier state than when they last ran. Otherwise their disks were only moved.
+func (p *restorePlan) isPartial(table *layout.Table, waiting []*surveyedSet, newest *copiedTable) bool {
+	if slices.ContainsFunc(waiting, func(set *surveyedSet) bool {
+		return slices.ContainsFunc(set.older, func(older *diskSurvey) bool { return older.IsRolledBack })
+	}) {
+		return true
+	} else if newest == nil || newest.IsRestoring {
+		return false
+	}
+	missedCount := table.GetColdStart().Number - newest.ColdStart.Number
+	// A set that decides the tables and works has recorded the start that followed the move.
+	return missedCount > 1 || missedCount == 1 && p.needsBranch
+}
+
+func classifyDisks(set *layout.Set, surveys []*nodeSurvey, parity int, options *RestoreOptions) *surveyedSet {
+	classified := &surveyedSet{Set: set}
+	disks, knownBoots := make([]*diskSurvey, len(set.Disks)), make([]uint32, len(set.Disks))
+	for index, location := range set.Disks {
+		disks[index] = surveys[location.Node].findDisk(layout.DiskID{Set: set.ID, Index: layout.DiskIndex(index)})
+		if disks[index].CopyStatus != nil {
+			for peer, boot := range disks[index].State.KnownBoots {
+				knownBoots[peer] = max(knownBoots[peer], boot)
+			}
+		}
+	}
+	copyCount, suspectedCount := 0, 0
+	for index, surveyed := range disks {
+		if cause := surveyed.explainMissing(knownBoots[index]); cause != "" {
+			classified.missing = append(classified.missing, MissingDisk{surveyed.ID.Index, options.GetName(set.Disks[index].Node), cause, surveyed.CopyStatus != nil})
+			continue
+		}
+		classified.usable = append(classified.usable, surveyed)
+		if surveyed.IsCopy || surveyed.IsRolledBack {
+			classified.older = append(classified.older, surveyed)
+		}
+		if surveyed.MayBeCopy {
+			suspectedCount++
+		}
+		if surveyed.IsCopy {
+			classified.copiedTable = selectNewer(classified.copiedTable, surveyed.CopiedTable)
+		}
+	}
+	for _, surveyed := range disks {
+		if surveyed.CopyStatus != nil && surveyed.IsCopy {
+			copyCount++
+		}
+	}
+	// These are the conditions under which a catch-up fails.
+	classified.isWaiting = copyCount > parity || len(classified.older) > 0 && len(classified.usable)-len(classified.older) <= parity
+	classified.isSuspected = suspectedCount > parity
+	return classified
+}
+
+// findDisk accepts a nil survey.
+func (n *nodeSurvey) findDisk(id layout.DiskID) *diskSurvey {
+	if n == nil {
+		return &diskSurvey{ID: id, Error: "its node does not answer, or has no drive online"}
+	}
+	if index := slices.IndexFunc(n.Disks, func(surveyed *diskSurvey) bool { return surveyed.ID == id }); index >= 0 {
+		return n.Disks[index]
+	}
+	return &diskSurvey{ID: id, Error: "its node has another placement table, and no data"}
+}
+
+// explainMissing returns "" for a usable disk. knownBoot is the highest that its set knows of it.
+func (d *diskSurvey) explainMissing(knownBoot uint32) string {
+	switch {
+	case d.CopyStatus == nil:
+		return d.Error
+	case diskapi.IsRetiredBoot(knownBoot) || d.Integrity == diskapi.IntegrityRetired:
+		return "it was retired"
+	case !d.State.WasComplete:
+		return "it is blank or half filled"
+	case d.Integrity == diskapi.IntegrityRestored:
+		return "it is from an earlier time than the other disks"
+	}
+	return ""
+}
+
+func (s *surveyedSet) listNodes(disks []*diskSurvey) (nodes []layout.NodeIndex) {
+	for _, surveyed := range disks {
+		nodes = append(nodes, s.Disks[surveyed.ID.Index].Node)
+	}
+	return nodes
+}
+
+func (s *surveyedSet) checkMissingCount(parity int) error {
+	if len(s.missing) <= parity {
+		return nil
+	}
+	var causes []string
+	for _, missing := range s.missing {
+		causes = append(causes, fmt.Sprintf("disk %d on %s: %s", missing.Index, missing.Node, missing.Cause))
+	}
+	return newRefusal("set %d lacks %d disks, and its parity is %d (%s); start the absent nodes, or %s; if no backup has those disks, %s",
+		s.ID, len(s.missing), parity, strings.Join(causes, "; "), repeatAdvice, recoverAdvice)
+}
+
+// checkSameStop fails if a disk of a waiting set has seen a later state of another than that has. No stop causes that, however
+// long a disk was absent before it: a disk syncs its boot number and each log entry before a peer learns of them.
+func (s *surveyedSet) checkSameStop(options *RestoreOptions) error {
+	var earlier, later []*diskSurvey
+	for _, checked := range s.usable {
+		index := checked.ID.Index
+		if slices.ContainsFunc(s.usable, func(peer *diskSurvey) bool {
+			cursor := peer.SyncCursors[index]
+			return peer.State.KnownBoots[index] > checked.State.KnownBoots[index] || cursor.BootID == checked.VotedHead.BootID && cursor.Sequence > checked.VotedHead.Sequence
+		}) {
+			earlier = append(earlier, checked)
+		} else {
+			later = append(later, checked)
+		}
+	}
+	if !s.isWaiting || len(earlier) == 0 {
+		return nil
+	}
+	return newRefusal("the disks of set %d are from different stops: those on [%s] have an earlier state than those on [%s]; "+
+		"the restore has missed a node, or the backup was not taken while all nodes were stopped; %s; otherwise %s",
+		s.ID, options.joinNames(s.listNodes(earlier)), options.joinNames(s.listNodes(later)), repeatAdvice, recoverAdvice)
+}
+
+// selectNewer accepts nil tables.
+func selectNewer(a, b *copiedTable) *copiedTable {
+	if a == nil || b != nil && cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.ColdStart.Number, b.ColdStart.Number)) < 0 {
+		return b
+	}
+	return a
+}
+
+// findCopiedTable returns the newest table of the waiting sets' copies, or nil. Each start of the cluster records a cold start,
+// so it fails if those differ. It also fails if the copies have since adopted a table with other sets.
+func findCopiedTable(table *layout.Table, waiting []*surveyedSet, surveys []*nodeSurvey, options *RestoreOptions) (newest *copiedTable, _ error) {
+	var first *surveyedSet
+	for _, set := range waiting {
+		if set.copiedTable == nil {
+			continue
+		}
+		if first = cmp.Or(first, set); set.copiedTable.ColdStart != first.copiedTable.ColdStart {
+			return nil, newRefusal("sets %d and %d are copies from different stops; %s; otherwise %s", first.ID, set.ID, repeatAdvice, recoverAdvice)
+		}
+		newest = selectNewer(newest, set.copiedTable)
+	}
+	var unrestored []layout.NodeIndex
+	for node, survey := range surveys {
+		switch {
+		case survey == nil:
+		case survey.CopiedTable == nil && survey.HasData:
+			unrestored = append(unrestored, layout.NodeIndex(node))
+		case newest != nil && survey.CopiedTable != nil && survey.CopiedTable.ColdStart == newest.ColdStart:
+			newest = selectNewer(newest, survey.CopiedTable) // The node may hold only sets that have been replaced.
+		}
+	}
+	if newest != nil && !newest.IsRestoring && newest.Version != table.Version {
+		return nil, newRefusal("the copies had version %d of the placement table, and have adopted version %d from a node that was not restored [%s]; %s; otherwise %s",
+			newest.Version, table.Version, options.joinNames(unrestored), repeatAdvice, recoverAdvice)
+	}
+	return newest, nil
+}

@@ -1,0 +1,260 @@
+package rebalance
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk"
+)
+
+// This file has each node's part of a restore.
+
+type restoreStep string
+
+const (
+	stepSurvey  restoreStep = "survey"
+	stepDecide  restoreStep = "decide"
+	stepPrepare restoreStep = "prepare"
+	stepAdopt   restoreStep = "adopt"
+)
+
+type restoreRequest struct {
+	Step restoreStep
+	// NeedsTable asks for nodeSurvey.Table.
+	NeedsTable bool `json:",omitempty"`
+	// Table is the predecessor for stepDecide, and the table to adopt for stepPrepare. IsNewTable says that stepDecide has returned it.
+	Table      []byte `json:",omitempty"`
+	IsNewTable bool   `json:",omitempty"`
+	// IsBranch is restorePlan.needsBranch.
+	IsBranch        bool `json:",omitempty"`
+	KeepsAccessKeys bool `json:",omitempty"`
+	// BootIDs select the directories. One that has been opened again since the survey may hold other files.
+	BootIDs []uint64 `json:",omitempty"`
+}
+
+// nodeSurvey is the reply to stepSurvey. That to stepDecide has only Table.
+type nodeSurvey struct {
+	layout.Lineage
+	Table []byte `json:",omitempty"`
+	// IsOffline is set if the node has drives and none is online. HasData is set if a directory is complete or a copy.
+	IsOffline, HasData bool
+	// CopiedTable is the newest of its drives.
+	CopiedTable *copiedTable
+	// BootIDs are those of all its open directories, and Disks are those that serve a set.
+	BootIDs []uint64
+	Disks   []*diskSurvey
+}
+
+// diskSurvey has either CopyStatus or Error.
+type diskSurvey struct {
+	ID layout.DiskID
+	*disk.CopyStatus
+	Error string `json:",omitempty"`
+	// CopiedTable is that of its drive.
+	CopiedTable *copiedTable
+}
+
+// copiedTable describes the table that a drive had when it was copied.
+type copiedTable struct {
+	Version   uint64
+	ColdStart layout.ColdStart
+	// IsRestoring is set if stepPrepare has replaced it, so that an interrupted restore has accepted the copy.
+	IsRestoring bool
+}
+
+type restoreMessage = rpc.JSONMessage[restoreRequest]
+
+// restoreMethod passes the fence. Its timeout covers the sync of a whole backup.
+var restoreMethod = rpc.Method[restoreMessage, rpc.JSONMessage[nodeSurvey]]{ID: 134, Timeout: time.Hour}
+
+func (s *Service) serveRestore(ctx context.Context, message *restoreMessage) (*rpc.JSONMessage[nodeSurvey], error) {
+	reply, request := new(rpc.JSONMessage[nodeSurvey]), &message.Value
+	var err error
+	switch request.Step {
+	case stepSurvey:
+		err = s.surveyNode(&reply.Value, request.NeedsTable)
+	case stepDecide:
+		reply.Value.Table, err = s.decideRestoreTable(ctx, request)
+	case stepPrepare:
+		err = s.prepareRestore(ctx, request)
+	case stepAdopt:
+		err = s.visitBoots(request.BootIDs, func(d *disk.Disk) error { return d.AdoptCopy(ctx) })
+	default:
+		err = fmt.Errorf("%w: unknown step %q of a restore", rpc.ErrBadRequest, request.Step)
+	}
+	return reply, err
+}
+
+// hasData is false on a newly formatted node, whose disks are complete and empty.
+func (s *Service) hasData() bool {
+	for _, d := range s.options.Disks.ListOpenDirectories() {
+		if d.IsCopy() || d.GetState().WasComplete {
+			return len(s.layout.GetPlacement().History) > 0
+		}
+	}
+	return false
+}
+
+func (s *Service) surveyNode(survey *nodeSurvey, needsTable bool) error {
+	table, encoded := s.getEncodedTable()
+	survey.Lineage, survey.HasData, survey.IsOffline = table.Lineage, s.hasData(), s.options.Disks.DriveCount() > 0
+	if needsTable {
+		survey.Table = encoded
+	}
+	for _, d := range s.options.Disks.ListOpenDirectories() {
+		survey.BootIDs, survey.IsOffline = append(survey.BootIDs, d.GetCopyStatus().Head.BootID), false
+	}
+	copiedTables := map[int]*copiedTable{}
+	for drive, root := range s.listRoots() {
+		encoded, err := root.LoadCopiedTable()
+		if err != nil {
+			return err
+		}
+		// A drive of release 0.1.0 has no table.
+		if copied, err := s.decodeTable(encoded); err == nil {
+			branch := copied.GetBranch()
+			copiedTables[drive] = &copiedTable{copied.Version, copied.GetColdStart(), copied.RestoreID != 0 && copied.RestoreID == branch.ID && copied.GetColdStart().Version < branch.FirstVersion}
+			survey.CopiedTable = selectNewer(survey.CopiedTable, copiedTables[drive])
+		}
+	}
+	placement := s.layout.GetPlacement()
+	for _, id := range placement.GetDisks(s.options.Node) {
+		surveyed := &diskSurvey{ID: id, CopiedTable: copiedTables[getDriveIndex(placement, id)]}
+		if d, err := s.options.Disks.GetDisk(id); err != nil {
+			surveyed.Error = cmp.Or(s.options.Disks.DescribeDisk(id).Err, err).Error()
+		} else if survey.HasData || !d.GetState().WasComplete {
+			surveyed.CopyStatus = d.GetCopyStatus()
+		} else {
+			surveyed.Error = "it is newly formatted"
+		}
+		survey.Disks = append(survey.Disks, surveyed)
+	}
+	return nil
+}
+
+// decideRestoreTable returns the table of the restored cluster. Without a quorum to decide it, it begins a branch, which no node has adopted yet.
+func (s *Service) decideRestoreTable(ctx context.Context, request *restoreRequest) ([]byte, error) {
+	id := drawID()
+	setRestoreID := func(next *layout.Table) {
+		if next.RestoreID = id; !request.KeepsAccessKeys {
+			next.KeyEpoch = id
+		}
+	}
+	if !request.IsBranch {
+		err := s.updateTable(ctx, func(next *layout.Table) error {
+			next.Version-- // A cold start takes the slot of the next version.
+			next.AddColdStart(id)
+			setRestoreID(next)
+			return nil
+		})
+		_, encoded := s.getEncodedTable()
+		return encoded, err
+	}
+	base, err := s.decodeTable(request.Table)
+	if err != nil {
+		return nil, err
+	}
+	next, generation := base.NewSuccessor(), max(base.GetBranch().Generation+1, uint64(max(s.options.Client.Now().UnixMilli(), 0)))
+	next.History = append(slices.Clip(next.History), layout.Branch{Generation: generation, ID: id, FirstVersion: next.Version, NodeCount: s.countKnownNodes()})
+	setRestoreID(next)
+	return encodeTable(next)
+}
+
+// visitBoots fails unless all of bootIDs are still open.
+func (s *Service) visitBoots(bootIDs []uint64, visit func(*disk.Disk) error) error {
+	visitCount := 0
+	for _, d := range s.options.Disks.ListOpenDirectories() {
+		if slices.Contains(bootIDs, d.GetCopyStatus().Head.BootID) {
+			if err := visit(d); err != nil {
+				return err
+			}
+			visitCount++
+		}
+	}
+	if visitCount < len(bootIDs) {
+		return errors.New("a disk has restarted since the survey")
+	}
+	return nil
+}
+
+func (s *Service) prepareRestore(ctx context.Context, request *restoreRequest) error {
+	table, err := s.decodeTable(request.Table)
+	if err != nil {
+		return err
+	}
+	hasData := s.hasData()
+	if hasData {
+		err = s.visitBoots(request.BootIDs, func(d *disk.Disk) error {
+			var copied []byte
+			if request.IsBranch {
+				copied = request.Table
+			}
+			if err := d.SyncFiles(ctx); err != nil || !request.IsNewTable {
+				return err
+			}
+			return d.PrepareAdoption(ctx, copied)
+		})
+	}
+	if err == nil && request.IsNewTable {
+		err = s.options.Disks.RemoveSyncMarks()
+	}
+	switch own, _ := s.getEncodedTable(); {
+	case err != nil:
+		return err
+	case !s.isSuperseded() && (own.Equals(table.Lineage) || own.Precedes(table.Lineage)):
+		err = s.adoptRestoreTable(ctx, table, request.Table)
+		// A node that has run throughout would pass its cold start on, and a later backup needs one after the branch.
+		if request.IsBranch && s.isColdStartRecorded.Load() && slices.Contains(listTableNodes(s.layout.GetPlacement()), s.options.Node) {
+			s.needsColdStart.Store(true)
+			s.noteChangedDrive()
+		}
+		return err
+	case !s.isSuperseded() && table.Precedes(own.Lineage) && table.RestoreID == own.RestoreID:
+		return nil
+	case hasData:
+		return errTableChanged
+	}
+	return s.replaceTable(ctx, request.Table)
+}
+
+// adoptRestoreTable is adoptTable, and fails unless every online drive has synced table or a later one.
+func (s *Service) adoptRestoreTable(ctx context.Context, table *layout.Table, encoded []byte) error {
+	if err := s.adoptTable(ctx, table, encoded, true); err != nil || !s.hasData() {
+		return err
+	}
+	for _, root := range s.listRoots() {
+		if err := s.syncDriveTable(ctx, root); err != nil {
+			return fmt.Errorf("save the placement table: %w", err)
+		}
+	}
+	return nil
+}
+
+// replaceTable takes a node without data from another history, such as the original's, to that of encoded.
+// Everything in its memory may stem from the other, so it must restart.
+func (s *Service) replaceTable(ctx context.Context, encoded []byte) (err error) {
+	if s.options.Disks.DriveCount() == 0 {
+		err = s.writeTableFile(s.getTablePath(""), encoded)
+	}
+	for _, d := range s.options.Disks.ListOpenDirectories() {
+		err = errors.Join(err, d.ReplaceHistory(ctx, encoded))
+	}
+	if err != nil {
+		return fmt.Errorf("save the placement table: %w", err)
+	}
+	s.logger.Warn("restarting under the placement table of a restore")
+	select {
+	case s.restartRequests <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// RestartRequests receives a value when the node must load its saved tables again, in a new Service.
+func (s *Service) RestartRequests() <-chan struct{} { return s.restartRequests }
