@@ -10,9 +10,10 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
+	"shardwalk/internal/store/rebalance/planner"
 )
 
-const rackRiskFlag = "accept-rack-risk"
+const rackRiskFlag = planner.RackRiskFlag
 
 func addRacksFlag(command *cobra.Command, values *[]string) {
 	command.Flags().StringSliceVar(values, "racks", nil,
@@ -46,7 +47,7 @@ func orderByRack(file *config.File, acceptsRisk bool) error {
 	for index, node := range racks.OrderNodes(initial.Table) {
 		file.NodeEntries[index], orderedRacks[index] = entries[node], racks[node]
 	}
-	if exposure := orderedRacks.MeasureTable(initial.Table, file.Parity); exposure.Tolerance == 0 && !acceptsRisk {
+	if exposure := orderedRacks.MeasureSets(initial.Sets, file.Parity); exposure.Tolerance == 0 && !acceptsRisk {
 		return fmt.Errorf("rack %s would hold %d of a set's %d disks, and the set survives the loss of only %d: use at least %d racks of equal size, or pass --%s",
 			exposure.Rack, exposure.DiskCount, file.SetSize, file.Parity, (file.SetSize+file.Parity-1)/max(file.Parity, 1), rackRiskFlag)
 	}
@@ -69,7 +70,7 @@ func printRackHosts(output io.Writer, entries []config.NodeEntry) {
 }
 
 func printRackTolerance(output io.Writer, racks layout.Racks, clusterLayout *layout.Layout) {
-	if exposure := racks.MeasureTable(clusterLayout.GetPlacement().Table, clusterLayout.Parity()); exposure != nil {
+	if exposure := racks.MeasureTable(clusterLayout.GetPlacement().Table, clusterLayout.Parity(), nil); exposure != nil {
 		fmt.Fprintf(output, "Racks that may fail: %d\n", exposure.Tolerance)
 	}
 }

@@ -9,22 +9,29 @@ import (
 // swapAttemptsPerNode bounds the search for an order with a given limit.
 const swapAttemptsPerNode = 2000
 
+// InterleaveNodes sorts nodes so that those of each rack have equal distances, and keep their order.
+func (r Racks) InterleaveNodes(nodes []NodeIndex) {
+	rackSizes, ranks := map[string]int{}, map[NodeIndex]int{}
+	for _, node := range nodes {
+		ranks[node] = rackSizes[r.GetRack(node)]
+		rackSizes[r.GetRack(node)]++
+	}
+	slices.SortFunc(nodes, func(a, b NodeIndex) int {
+		return cmp.Or(cmp.Compare((2*ranks[a]+1)*rackSizes[r.GetRack(b)], (2*ranks[b]+1)*rackSizes[r.GetRack(a)]), cmp.Compare(r.GetRack(a), r.GetRack(b)))
+	})
+}
+
 // OrderNodes returns the permutation of the nodes of a new cluster that puts the fewest disks of a set in one rack. Every
 // node of table, which is version 0, up to len(r) must have disks. Element i of the result is the node for index i.
-func (r Racks) OrderNodes(table *Table) []int {
-	rackIDs, rackSizes, ranks := map[string]int{}, map[string]int{}, make([]int, len(r))
-	order := make([]int, len(r))
+func (r Racks) OrderNodes(table *Table) []NodeIndex {
+	order, rackIDs := make([]NodeIndex, len(r)), map[string]int{}
 	for node, rack := range r {
-		if rackSizes[rack] == 0 {
+		if _, isListed := rackIDs[rack]; !isListed {
 			rackIDs[rack] = len(rackIDs)
 		}
-		order[node], ranks[node] = node, rackSizes[rack]
-		rackSizes[rack]++
+		order[node] = NodeIndex(node)
 	}
-	// Equal distances between the nodes of each rack are optimal for racks of equal size, and a good start otherwise.
-	slices.SortStableFunc(order, func(a, b int) int {
-		return cmp.Or(cmp.Compare((2*ranks[a]+1)*rackSizes[r[b]], (2*ranks[b]+1)*rackSizes[r[a]]), rackIDs[r[a]]-rackIDs[r[b]])
-	})
+	r.InterleaveNodes(order) // That is optimal for racks of equal size, and a good start otherwise.
 	search := orderSearch{order: order, setsByIndex: make([][]int, len(r)), counts: make([][]int, len(table.Sets))}
 	for _, rack := range r {
 		search.nodeRacks = append(search.nodeRacks, rackIDs[rack])
@@ -46,7 +53,8 @@ func (r Racks) OrderNodes(table *Table) []int {
 
 // orderSearch is a local search over the orders of the nodes.
 type orderSearch struct {
-	order, nodeRacks []int
+	order     []NodeIndex
+	nodeRacks []int
 	// setsByIndex has the set of each disk of the node at an index of order.
 	setsByIndex [][]int
 	// counts has the number of disks by set and rack.

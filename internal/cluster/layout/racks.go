@@ -44,13 +44,13 @@ type RackExposure struct {
 
 // MeasureSets returns the exposure of sets, or nil unless each of their nodes has a rack.
 func (r Racks) MeasureSets(sets []Set, parity int) *RackExposure {
-	return r.MeasureTable(&Table{Sets: sets}, parity)
+	return r.MeasureTable(&Table{Sets: sets}, parity, nil)
 }
 
 // MeasureTable returns the exposure of the sets that serve, or nil unless each of their nodes has a rack. In a handoff,
 // a disk depends on the racks of its source and its target. A disk that depends on two of the failed racks counts twice, so
-// Tolerance is then a lower bound.
-func (r Racks) MeasureTable(table *Table, parity int) *RackExposure {
+// Tolerance is then a lower bound. failedDisks, which may be nil, has the disks that have failed already.
+func (r Racks) MeasureTable(table *Table, parity int, failedDisks map[SetIndex]DiskMask) *RackExposure {
 	parents := map[SetIndex]*Set{}
 	for index := range table.Handoffs {
 		for _, child := range table.Handoffs[index].Children {
@@ -61,6 +61,9 @@ func (r Racks) MeasureTable(table *Table, parity int) *RackExposure {
 	for _, set := range table.Sets {
 		counts := map[string]int{}
 		for index, location := range set.Disks {
+			if failedDisks[set.ID].Has(DiskIndex(index)) {
+				continue
+			}
 			rack := r.GetRack(location.Node)
 			counts[rack]++
 			if parent := parents[set.ID]; parent != nil && r.GetRack(parent.Disks[index].Node) != rack {
@@ -71,11 +74,14 @@ func (r Racks) MeasureTable(table *Table, parity int) *RackExposure {
 			return nil
 		}
 		racks := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
-		if counts[racks[0]] > exposure.DiskCount {
-			exposure.DiskCount, exposure.Set, exposure.Rack = counts[racks[0]], set.ID, racks[0]
+		failedCount := failedDisks[set.ID].Count()
+		if failedCount > parity {
+			exposure.Tolerance = 0
 		}
-		failedCount := 0
 		for rank, rack := range racks {
+			if counts[rack] > exposure.DiskCount {
+				exposure.DiskCount, exposure.Set, exposure.Rack = counts[rack], set.ID, rack
+			}
 			if failedCount += counts[rack]; failedCount > parity {
 				exposure.Tolerance = min(exposure.Tolerance, rank)
 			}

@@ -7,15 +7,18 @@ import (
 )
 
 // alignDrives returns the drives of a child of parent in a safe order, which changes no load. A drive of the parent
-// keeps its disk index, and any other drive takes an index that its own node gives up, if there is one.
+// keeps its disk index, and any other drive takes an index that its own node gives up, or else its own rack.
 //
-// In a handoff, a disk needs both its source and its target. In this order no node or drive hands one index to
-// another node while it receives a second, so its failure affects no more disks than before or after the move (I16).
-func alignDrives(parent *layout.Set, drives []layout.Drive) []layout.Drive {
+// In a handoff, a disk needs both its source and its target. In this order no rack, node or drive hands one index to
+// another while it receives a second, so its failure affects no more disks than before or after the move (I16).
+func alignDrives(parent *layout.Set, drives []layout.Drive, racks layout.Racks) []layout.Drive {
 	aligned := slices.Clone(drives)
 	for _, isMatch := range []func(source, target layout.Drive) bool{
 		func(source, target layout.Drive) bool { return source == target },
 		func(source, target layout.Drive) bool { return source.Node == target.Node },
+		func(source, target layout.Drive) bool {
+			return racks.GetRack(source.Node) == racks.GetRack(target.Node)
+		},
 	} {
 		for index, source := range parent.Disks {
 			for other := range aligned {
@@ -39,7 +42,7 @@ func AlignMoves(table *layout.Table) (isChanged bool) {
 			for _, location := range child.Disks {
 				drives = append(drives, location.Drive)
 			}
-			aligned := alignDrives(&move.Parent, drives)
+			aligned := alignDrives(&move.Parent, drives, nil)
 			if slices.Equal(aligned, drives) {
 				continue
 			}

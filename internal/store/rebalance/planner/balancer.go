@@ -30,6 +30,8 @@ type balancer struct {
 	// loads is indexed like cluster.drives, and diskCounts and diskLimits by node.
 	loads                  []float64
 	diskCounts, diskLimits []int
+	// nodeGroups, if set, is the result of labelGroups, and keeps disks in their groups.
+	nodeGroups []int
 }
 
 // newBalancer lets each node exceed getDiskLimit by excessPercent, or keep its present number of disks.
@@ -51,7 +53,10 @@ func newBalancer(c *cluster, tolerance float64, excessPercent int) *balancer {
 	return b
 }
 
-func (b *balancer) run(spreadsWholeDisks bool) (*Plan, error) {
+func (b *balancer) run(strategy repairStrategy, spreadsWholeDisks bool) (*Plan, error) {
+	if err := b.repairRacks(strategy); err != nil {
+		return nil, err
+	}
 	for spreadsWholeDisks && b.moveWholeDisk() {
 		continue
 	}
@@ -65,6 +70,9 @@ func (b *balancer) run(spreadsWholeDisks bool) (*Plan, error) {
 				return nil, errTooManyDisks
 			}
 		}
+	}
+	if b.repairsPartly {
+		return b.buildPartialPlan()
 	}
 	return b.buildPlan()
 }
@@ -87,10 +95,13 @@ func (b *balancer) selectOverloaded(isStuck []bool) int {
 	return selected
 }
 
-// selectDestination returns the best drive for disk index of a piece on drives, or -1. Of the drives that are at
+// selectDestination returns the best drive for disk index of a piece, or -1. Of the drives that are at
 // least minDeficit below their target it prefers those whose node has the fewest of the piece's disks. Otherwise,
-// and among equals, it prefers the highest deficit. An offline drive is the last choice, and only for a draining one's disk.
-func (b *balancer) selectDestination(drives []int, index int, minDeficit float64) int {
+// and among equals, it prefers the highest deficit. Another of nodeGroups and then an offline drive are the last choices, and
+// only for a disk that must move, which any on a draining drive does.
+func (b *balancer) selectDestination(p *piece, index int, minDeficit float64, mustMove bool) int {
+	drives, isRackOpen := p.drives, b.listOpenRacks(p, index)
+	mustMove = mustMove || b.drives[drives[index]].isDraining
 	nodeCounts := make([]uint8, len(b.Table.Nodes))
 	for position, drive := range drives {
 		if position != index {
@@ -101,12 +112,15 @@ func (b *balancer) selectDestination(drives []int, index int, minDeficit float64
 	for candidate := range b.drives {
 		d := &b.drives[candidate]
 		count, deficit := int(nodeCounts[d.Node]), -b.getExcess(candidate)
-		if !d.isUsable() || !d.isOnline() && !b.drives[drives[index]].isDraining ||
+		leavesGroup := b.leavesGroup(drives[index], candidate)
+		if !d.isUsable() || (!d.isOnline() || leavesGroup) && !mustMove || !isRackOpen[b.nodeRacks[d.Node]] ||
 			count >= b.maxDisksPerNode || candidate == drives[index] || count > 0 && slices.Contains(drives, candidate) {
 			continue
 		}
 		switch {
 		case !d.isOnline():
+			count = b.setSize + 3
+		case leavesGroup:
 			count = b.setSize + 2
 		case b.diskCounts[d.Node] >= b.diskLimits[d.Node]:
 			count = b.setSize + 1
@@ -118,6 +132,14 @@ func (b *balancer) selectDestination(drives []int, index int, minDeficit float64
 		}
 	}
 	return selected
+}
+
+func (b *balancer) leavesGroup(source, destination int) bool {
+	if b.nodeGroups == nil {
+		return false
+	}
+	sourceGroup, destinationGroup := b.nodeGroups[b.drives[source].Node], b.nodeGroups[b.drives[destination].Node]
+	return sourceGroup != destinationGroup && min(sourceGroup, destinationGroup) >= 0
 }
 
 func (b *balancer) moveDisk(moved *piece, index, destination int) {
@@ -158,7 +180,7 @@ func (b *balancer) relieveDrive(source int) bool {
 func (b *balancer) movePart(moved *piece, first int) bool {
 	source := moved.drives[first]
 	size := min(moved.size, b.getExcess(source))
-	destination := b.selectDestination(moved.drives, first, size)
+	destination := b.selectDestination(moved, first, size, false)
 	if destination < 0 {
 		return false
 	}
@@ -182,7 +204,7 @@ func (b *balancer) movePart(moved *piece, first int) bool {
 		}
 	}
 	for _, index := range others {
-		destination := b.selectDestination(moved.drives, index, size)
+		destination := b.selectDestination(moved, index, size, false)
 		if destination >= 0 && -b.getExcess(destination) >= max(size-b.getSlack(destination), size/2)+loadEpsilon {
 			b.moveDisk(moved, index, destination)
 		} else if destination >= 0 && b.drives[moved.drives[index]].isDraining && b.getExcess(destination)+size <= b.getSlack(destination) {
@@ -218,7 +240,8 @@ func (b *balancer) moveWholeDisk() bool {
 			continue
 		}
 		for index, drive := range candidate.drives {
-			if gain := excesses[b.drives[drive].Node] - excesses[node] - candidate.size; gain > highestGain+loadEpsilon {
+			if gain := excesses[b.drives[drive].Node] - excesses[node] - candidate.size; gain > highestGain+loadEpsilon &&
+				b.listOpenRacks(candidate, index)[b.nodeRacks[node]] {
 				selected, selectedIndex, highestGain = candidate, index, gain
 			}
 		}

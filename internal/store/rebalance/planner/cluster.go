@@ -38,16 +38,23 @@ type cluster struct {
 	driveIndexes map[layout.Drive]int
 	// maxDisksPerNode bounds the disks of one set on one node.
 	maxDisksPerNode int
+	rackLimits
+	// limitedRacks is RackPlan.LimitedRacks. repairsPartly allows a plan that leaves a part of each unsafe set as it is.
+	limitedRacks  []string
+	repairsPartly bool
 	// indexBytes and shardBytes are the size of a disk for each hash.
 	indexBytes, shardBytes float64
 	// isUpperBound is Plan.IsUpperBound.
 	isUpperBound bool
 }
 
-func newCluster(input *Input) (*cluster, error) {
+func newCluster(input *Input, rackTolerance int) (*cluster, error) {
 	c := &cluster{Input: input, setSize: len(input.Table.Sets[0].Disks), driveIndexes: map[layout.Drive]int{}}
 	c.addDrives()
 	c.measureDrives()
+	if err := c.chooseRackLimits(rackTolerance); err != nil {
+		return nil, err
+	}
 	if err := c.chooseMaxDisksPerNode(); err != nil {
 		return nil, err
 	}
@@ -81,12 +88,14 @@ func (c *cluster) addDrives() {
 		}
 	}
 	nodes = slices.Compact(nodes)
-	getGroup := func(id layout.Drive) int {
-		rank, _ := slices.BinarySearch(nodes, id.Node)
-		return min(rank/c.setSize, max(len(nodes)/c.setSize-1, 0))
+	c.Racks.InterleaveNodes(nodes)
+	ranks := map[layout.NodeIndex]int{}
+	for rank, node := range nodes {
+		ranks[node] = rank
 	}
+	getGroup := func(id layout.Drive) int { return min(ranks[id.Node]/c.setSize, max(len(nodes)/c.setSize-1, 0)) }
 	slices.SortStableFunc(empty, func(a, b layout.Drive) int {
-		return cmp.Or(cmp.Compare(getGroup(a), getGroup(b)), cmp.Compare(a.Index, b.Index))
+		return cmp.Or(cmp.Compare(getGroup(a), getGroup(b)), cmp.Compare(a.Index, b.Index), cmp.Compare(ranks[a.Node], ranks[b.Node]))
 	})
 	for _, id := range empty {
 		c.addDrive(id)
@@ -166,11 +175,7 @@ func (c *cluster) chooseMaxDisksPerNode() error {
 	}
 	present := countMaxDisksPerNode(c.Table.Sets)
 	for c.maxDisksPerNode = present; c.maxDisksPerNode <= c.setSize; c.maxDisksPerNode++ {
-		slotCount := 0
-		for _, count := range driveCounts {
-			slotCount += min(count, c.maxDisksPerNode)
-		}
-		if slotCount < c.setSize {
+		if c.countSlots(c.maxDisksPerNode) < c.setSize {
 			continue
 		}
 		if c.maxDisksPerNode > max(present, c.Parity) {
@@ -180,37 +185,4 @@ func (c *cluster) chooseMaxDisksPerNode() error {
 		return nil
 	}
 	return fmt.Errorf("fewer drives would be left than the %d that a set needs", c.setSize)
-}
-
-// assignTargets divides the load in proportion to the capacities. A drive can hold each hash once and a node
-// maxDisksPerNode times, so whatever exceeds that goes to the other drives.
-func (c *cluster) assignTargets() {
-	nodeCapacities := map[layout.NodeIndex]float64{}
-	for _, d := range c.drives {
-		if d.isUsable() {
-			nodeCapacities[d.Node] += d.capacity
-		}
-	}
-	assign := func(loadPerByte float64) (total float64) {
-		for index := range c.drives {
-			if d := &c.drives[index]; d.isUsable() {
-				nodeLimit := float64(c.maxDisksPerNode) * layout.HashCount / nodeCapacities[d.Node]
-				d.target = min(d.capacity*min(loadPerByte, nodeLimit), layout.HashCount)
-				if !d.isOnline() {
-					d.target = min(d.target, d.initialLoad)
-				}
-				total += d.target
-			}
-		}
-		return total
-	}
-	low, high := 1e-20, 1e20
-	for range 100 {
-		if middle := math.Sqrt(low * high); assign(middle) < float64(c.setSize)*layout.HashCount {
-			low = middle
-		} else {
-			high = middle
-		}
-	}
-	assign(high)
 }

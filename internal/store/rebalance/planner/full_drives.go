@@ -77,7 +77,7 @@ func describeGrowthAlternatives(c *cluster, present *Plan, err error) string {
 	template, usages := c.chooseNodeTemplate(emptyNodes)
 	advisedCount := 0
 	for _, count := range c.listTrialCounts(len(emptyNodes)+1, len(emptyNodes)+c.setSize) {
-		plan := planWithFurtherNodes(*c.Input, count-len(emptyNodes), usages)
+		plan := c.planWithFurtherNodes(count-len(emptyNodes), usages)
 		if plan == nil || plan.MovedSetCount == 0 {
 			continue
 		}
@@ -91,7 +91,11 @@ func describeGrowthAlternatives(c *cluster, present *Plan, err error) string {
 	}
 	var alternatives []string
 	if advisedCount > 0 {
-		alternatives = append(alternatives, fmt.Sprintf("add at least %d nodes at once (%d more with drives like those of %s)", advisedCount, advisedCount-len(emptyNodes), c.GetName(template)))
+		description := c.GetName(template)
+		if c.Racks != nil {
+			description += ", in the racks with the fewest nodes"
+		}
+		alternatives = append(alternatives, fmt.Sprintf("add at least %d nodes at once (%d more with drives like those of %s)", advisedCount, advisedCount-len(emptyNodes), description))
 	}
 	if present != nil || errors.Is(err, errNoSpace) {
 		alternatives = append(alternatives, "delete objects first")
@@ -99,24 +103,43 @@ func describeGrowthAlternatives(c *cluster, present *Plan, err error) string {
 	return cmp.Or(strings.Join(alternatives, ", or "), "keep the present nodes")
 }
 
-// planWithFurtherNodes returns the plan for input with nodeCount more nodes, whose drives have usages, or nil if there is none.
-func planWithFurtherNodes(input Input, nodeCount int, usages []DriveUsage) *Plan {
+// planWithFurtherNodes returns the plan with nodeCount more nodes, whose drives have usages, or nil if there is none. Each
+// joins the rack with the fewest nodes.
+func (c *cluster) planWithFurtherNodes(nodeCount int, usages []DriveUsage) *Plan {
 	if len(usages) == 0 {
 		return nil
 	}
+	input := *c.Input
 	table := *input.Table
 	table.Nodes, input.Table, input.Usages = slices.Clone(table.Nodes), &table, maps.Clone(input.Usages)
 	input.GetName = func(layout.NodeIndex) string { return "" } // The further nodes have none.
 	for range nodeCount {
+		input.Racks = appendToSmallestRack(input.Racks, table.Nodes)
 		input.Usages[layout.NodeIndex(len(table.Nodes))] = usages
 		table.Nodes = append(table.Nodes, layout.Member{Drives: make([]string, len(usages)), State: layout.NodeActive})
 	}
-	grown, err := newCluster(&input)
+	grown, err := newCluster(&input, c.rackTolerance)
 	if err != nil {
 		return nil
 	}
 	plan, _, _ := findPlanWithinLimit(grown, 0)
 	return plan
+}
+
+// appendToSmallestRack returns the racks of members and of one more node, or nil if racks is nil.
+func appendToSmallestRack(racks layout.Racks, members []layout.Member) layout.Racks {
+	if racks == nil {
+		return nil
+	}
+	extended, sizes := make(layout.Racks, len(members)+1), map[string]int{}
+	copy(extended, racks)
+	for node, member := range members {
+		if len(member.Drives) > 0 && member.State == layout.NodeActive {
+			sizes[extended[node]]++
+		}
+	}
+	extended[len(members)] = slices.MinFunc(slices.Sorted(maps.Keys(sizes)), func(a, b string) int { return sizes[a] - sizes[b] })
+	return extended
 }
 
 // chooseNodeTemplate returns the last node whose drives are all online, preferably one of emptyNodes, and the usages that its

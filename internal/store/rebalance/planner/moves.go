@@ -47,6 +47,7 @@ func (b *balancer) buildPlan() (*Plan, error) {
 	plan := &Plan{
 		Table: &table, IsUpperBound: b.isUpperBound, MovedSetCount: len(table.Moves), SetCounts: [2]int{len(table.Sets), len(finalSets)},
 		NodeTolerances: [2]int{b.Parity / countMaxDisksPerNode(storedSets), b.Parity / countMaxDisksPerNode(finalSets)},
+		Racks:          b.describeRacks(&table, finalSets),
 	}
 	for node, count := range countDisks(finalSets) {
 		plan.ExcessDiskCount = max(plan.ExcessDiskCount, count-getDiskLimit(table.Nodes[node]))
@@ -60,7 +61,7 @@ func (b *balancer) alignWithParent(p *piece) {
 	for _, index := range p.drives {
 		drives = append(drives, b.drives[index].Drive)
 	}
-	for index, drive := range alignDrives(p.parent, drives) {
+	for index, drive := range alignDrives(p.parent, drives, b.Racks) {
 		p.drives[index] = b.driveIndexes[drive]
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ var tolerances = []float64{0.05, 0.1, 0.2, 0.4, 0.8, 1.6, 0.01}
 const maxDisksPerDrive, minDiskLimit = 6, 24
 
 // excessPercents are the amounts by which a node may exceed that limit, in the order of preference. Sets never merge,
-// so the planner takes a later one if the disks of the draining nodes fit nowhere else.
+// so the planner takes a later one if the disks of the draining nodes fit nowhere else, or no other plan survives the loss of a rack.
 var excessPercents = []int{0, 10, 20, 35, 50, 75, 100, 200, 400, 1000, 10_000}
 
 func getDiskLimit(member layout.Member) int {
@@ -57,6 +58,12 @@ type Input struct {
 	// Usages has the drives of the nodes that answered.
 	Usages  map[layout.NodeIndex][]DriveUsage
 	GetName func(layout.NodeIndex) string
+	// Racks is nil, or has the rack of every node of Table that has drives and is not removed.
+	Racks layout.Racks
+	// AcceptsRackRisk allows a plan that is less safe than the present sets, or leaves them unsafe, if there is no other.
+	AcceptsRackRisk bool
+	// AllowsPartialRepair allows a plan that repairs only as much of the unsafe sets as the drives have room for.
+	AllowsPartialRepair bool
 }
 
 // Plan is a table with moves, and their expected effect. Sizes are estimates, and include parity.
@@ -73,6 +80,8 @@ type Plan struct {
 	// SetCounts and NodeTolerances are the values before and after. A node tolerance is the number of nodes that may fail.
 	SetCounts      [2]int `json:"set_counts"`
 	NodeTolerances [2]int `json:"node_tolerances"`
+	// Racks is absent in a cluster without racks.
+	Racks *RackPlan `json:"racks,omitempty"`
 	// Imbalance is the use of the fullest drive afterwards, by share of its capacity, relative to the mean.
 	Imbalance float64     `json:"imbalance"`
 	Drives    []DrivePlan `json:"drives"`
@@ -90,6 +99,8 @@ type Plan struct {
 
 	// cost sums the shares of the copies. One within a drive counts as localCopyCost.
 	cost float64
+	// groupCount is the number of groups once the racks are repaired, and zero if they need no repair.
+	groupCount int
 }
 
 // DrivePlan is the use of one drive before and after the moves. Drives that share a file system divide its capacity.
@@ -111,12 +122,11 @@ func FormatSize(byteCount int64, isUpperBound bool) string {
 
 // NewPlan returns the best plan. An error says why none is safe, and what would be.
 func NewPlan(input Input) (*Plan, error) {
-	cluster, err := newCluster(&input)
-	var plan *Plan
-	if err == nil {
-		plan, err = findBestPlan(cluster)
-	}
+	cluster, plan, err := findSafestPlan(&input)
+	_, isRackRisk := errors.AsType[*rackRiskError](err)
 	switch isGrowth := cluster != nil && !cluster.hasDrainingDrive(); {
+	case isRackRisk:
+		return nil, fmt.Errorf("%w; %s, or pass --%s", err, describeRackAlternatives(input, err), RackRiskFlag)
 	case err != nil && isGrowth:
 		return nil, fmt.Errorf("%w; %s", err, describeGrowthAlternatives(cluster, nil, err))
 	case err != nil:
@@ -130,7 +140,7 @@ func NewPlan(input Input) (*Plan, error) {
 func findBestPlan(cluster *cluster) (best *Plan, err error) {
 	for _, excessPercent := range excessPercents {
 		var isLimitReached bool
-		if best, isLimitReached, err = findPlanWithinLimit(cluster, excessPercent); err == nil || !isLimitReached || !cluster.hasDrainingDrive() {
+		if best, isLimitReached, err = findPlanWithinLimit(cluster, excessPercent); err == nil || !isLimitReached || !cluster.hasDrainingDrive() && cluster.rackTolerance < 1 {
 			break
 		}
 	}
@@ -160,8 +170,7 @@ func findPlanWithinLimit(cluster *cluster, excessPercent int) (best *Plan, isLim
 	}
 	var oversized []candidate
 	for _, tolerance := range tolerances {
-		for _, spreadsWholeDisks := range []bool{false, true} {
-			plan, err := newBalancer(cluster, tolerance, excessPercent).run(spreadsWholeDisks)
+		for plan, err := range cluster.iterateCandidates(tolerance, excessPercent) {
 			isLimitReached = isLimitReached || errors.Is(err, errTooManyDisks)
 			if err != nil && (firstErr == nil || errors.Is(firstErr, errTooManyDisks)) {
 				firstErr = err
@@ -193,15 +202,34 @@ func findPlanWithinLimit(cluster *cluster, excessPercent int) (best *Plan, isLim
 	return best, isLimitReached, nil
 }
 
+// iterateCandidates yields the result of each way to run the balancer.
+func (c *cluster) iterateCandidates(tolerance float64, excessPercent int) iter.Seq2[*Plan, error] {
+	return func(yield func(*Plan, error) bool) {
+		strategies := c.listRepairStrategies()
+		for _, strategy := range strategies {
+			for _, spreadsWholeDisks := range []bool{false, true} {
+				b := newBalancer(c, tolerance, excessPercent)
+				plan, err := b.run(strategy, spreadsWholeDisks)
+				if plan != nil && len(strategies) > 1 {
+					_, plan.groupCount = b.labelGroups()
+				}
+				if !yield(plan, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // isMoreEvenThan ignores a difference within the preferred tolerance.
 func (p *Plan) isMoreEvenThan(other *Plan) bool { return p.Imbalance+tolerances[0] < other.Imbalance }
 
-// comparePlans prefers the plan that uses more nodes, then one within tolerance, then the one that copies less.
+// comparePlans prefers the plan that uses more nodes, then one within tolerance, then the better repair, then the one that copies less.
 func comparePlans(a, b *Plan, tolerance float64) int {
 	getExcess := func(plan *Plan) float64 {
 		return math.Round(100 * max(plan.Imbalance-1-max(tolerance, tolerances[0]), 0))
 	}
-	return cmp.Or(cmp.Compare(a.UnusedNodeCount, b.UnusedNodeCount), cmp.Compare(getExcess(a), getExcess(b)), cmp.Compare(a.cost*1.01, b.cost))
+	return cmp.Or(cmp.Compare(a.UnusedNodeCount, b.UnusedNodeCount), cmp.Compare(getExcess(a), getExcess(b)), compareRepairs(a, b), cmp.Compare(a.cost*1.01, b.cost))
 }
 
 // describeAlternatives finds the largest number of the draining nodes that could be removed.
@@ -216,11 +244,7 @@ func describeAlternatives(input Input) string {
 	table.Nodes, input.Table = slices.Clone(table.Nodes), &table
 	for count := len(draining) - 1; count > 0; count-- {
 		table.Nodes[draining[count]].State = layout.NodeActive
-		cluster, err := newCluster(&input)
-		if err == nil {
-			_, err = findBestPlan(cluster)
-		}
-		if err == nil {
+		if _, _, err := findSafestPlan(&input); err == nil {
 			var names []string
 			for _, node := range draining[:count] {
 				names = append(names, input.GetName(node))

@@ -19,6 +19,11 @@ type testCluster struct {
 	// capacities has the size of each node's drives, and diskBytes that of a disk with all keys.
 	capacities []uint64
 	diskBytes  float64
+	// hasLargeObjects puts the bytes in shard files, which a split does not rewrite.
+	hasLargeObjects bool
+	// racks and the next fields go into the Input of each plan.
+	racks                                layout.Racks
+	acceptsRackRisk, allowsPartialRepair bool
 }
 
 func newTestCluster(t *testing.T, nodeCount, driveCount, setSize int, usedFraction float64) *testCluster {
@@ -26,7 +31,7 @@ func newTestCluster(t *testing.T, nodeCount, driveCount, setSize int, usedFracti
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &testCluster{t, cluster, slices.Repeat([]uint64{terabyte}, nodeCount), usedFraction * terabyte * float64(cluster.GetPlacement().SetCount())}
+	return &testCluster{t: t, layout: cluster, capacities: slices.Repeat([]uint64{terabyte}, nodeCount), diskBytes: usedFraction * terabyte * float64(cluster.GetPlacement().SetCount())}
 }
 
 func (c *testCluster) addNodes(count, driveCount int, capacity uint64) (*Plan, error) {
@@ -50,6 +55,7 @@ func (c *testCluster) applyPlan(table *layout.Table) (*Plan, error) {
 	input := Input{
 		Table: table, Parity: c.layout.Parity(), Usages: map[layout.NodeIndex][]DriveUsage{},
 		GetName: func(node layout.NodeIndex) string { return fmt.Sprint("node", node) },
+		Racks:   c.racks, AcceptsRackRisk: c.acceptsRackRisk, AllowsPartialRepair: c.allowsPartialRepair,
 	}
 	for node, member := range table.Nodes {
 		input.Usages[layout.NodeIndex(node)] = slices.Repeat([]DriveUsage{{TotalBytes: c.capacities[node], AvailableBytes: c.capacities[node]}}, len(member.Drives))
@@ -57,7 +63,11 @@ func (c *testCluster) applyPlan(table *layout.Table) (*Plan, error) {
 	for _, set := range table.Sets {
 		for _, location := range set.Disks {
 			usage, size := &input.Usages[location.Node][location.Index], set.Range.GetShare()*c.diskBytes
-			usage.Share, usage.IndexBytes = usage.Share+set.Range.GetShare(), usage.IndexBytes+int64(size)
+			if usage.Share += set.Range.GetShare(); c.hasLargeObjects {
+				usage.ShardBytes += int64(size)
+			} else {
+				usage.IndexBytes += int64(size)
+			}
 			usage.AvailableBytes -= min(uint64(size), usage.AvailableBytes)
 		}
 	}
@@ -66,6 +76,7 @@ func (c *testCluster) applyPlan(table *layout.Table) (*Plan, error) {
 		return nil, err
 	}
 	c.checkHandoffTolerance(plan)
+	c.checkRackTolerance(plan)
 	final := plan.Table.NewSuccessor()
 	for _, move := range plan.Table.Moves {
 		final.SwitchMove(move)
