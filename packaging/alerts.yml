@@ -25,6 +25,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} objects of set {{ $labels.set }} cannot be rebuilt; shardwalk status --json names them."
+      # Only a cluster with racks has this metric. Nodes whose cluster files differ may disagree, so the lowest value counts.
+      - alert: ShardwalkNoRackMayFail
+        expr: min(shardwalk_node_rack_tolerance) < 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one rack would stop the cluster; shardwalk cluster balance repairs the layout."
       - alert: ShardwalkNodeDown
         expr: up{job="shardwalk"} == 0
         for: 5m

@@ -80,3 +80,16 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "The state directory of a is full or not writable, so a rolled-back drive may go unnoticed."}
+  - name: one node learns that the layout is unsafe, and a repair ends that
+    interval: 1m
+    input_series:
+      - {series: 'shardwalk_node_rack_tolerance{instance="a"}', values: 1x30}
+      - {series: 'shardwalk_node_rack_tolerance{instance="b"}', values: 1x9 0x9 1x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardwalkNoRackMayFail, exp_alerts: []}
+      - eval_time: 16m
+        alertname: ShardwalkNoRackMayFail
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The loss of one rack would stop the cluster; shardwalk cluster balance repairs the layout."}
+      - {eval_time: 22m, alertname: ShardwalkNoRackMayFail, exp_alerts: []}

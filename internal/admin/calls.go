@@ -27,7 +27,11 @@ type (
 )
 
 // reportRequest selects the optional parts of a nodeReport.
-type reportRequest struct{ IncludesIdleAccounts bool }
+type reportRequest struct {
+	IncludesIdleAccounts bool
+	// RackDigest is the argument of describeRacks.
+	RackDigest uint64
+}
 
 var (
 	statusMethod  = rpc.Method[rpc.JSONMessage[reportRequest], rpc.JSONMessage[nodeReport]]{ID: 100, Timeout: samplingWindow + 2*time.Second}
@@ -44,6 +48,7 @@ func (h *Handler) Register(mux *rpc.Mux) {
 		report, err := h.buildNodeReport(ctx, request.Value)
 		return &rpc.JSONMessage[nodeReport]{Value: report}, err
 	})
+	racksMethod.Handle(mux, h.serveRacks)
 	lastUseMethod.Handle(mux, func(context.Context, *emptyMessage) (*rpc.JSONMessage[map[string]time.Time], error) {
 		return &rpc.JSONMessage[map[string]time.Time]{Value: h.options.Usage.GetLastUses()}, nil
 	})
@@ -85,6 +90,7 @@ func (h *Handler) buildNodeReport(ctx context.Context, request reportRequest) (n
 		Disks:    h.options.Node.GetDiskStatuses(),
 		Listing:  buildListingReport(first, last, window.Seconds()),
 		Accounts: accounts,
+		Racks:    h.describeRacks(request.RackDigest),
 		Moves:    h.options.Moves.GetReport(),
 	}, nil
 }
@@ -126,7 +132,9 @@ func (h *Handler) gatherStatus() *Status {
 
 func (h *Handler) collectStatus(ctx context.Context, request reportRequest) *Status {
 	startTime := time.Now()
+	request.RackDigest = computeRackDigest(h.options.Cluster)
 	reports, failures := callAllNodes(ctx, h, statusMethod, request)
+	reports[h.options.Self].Racks = h.options.Cluster.ListRacks()
 	for index, err := range failures {
 		if err != nil {
 			reports[index].Node.Error = err.Error()

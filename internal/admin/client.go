@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/store/heal"
@@ -28,6 +29,8 @@ type Client struct {
 	S3 *s3client.Client
 	// StatusKey, if set, is used by GetStatus when the node refuses the key of S3.
 	StatusKey StatusKey
+	// Cluster, if set, is the operator's cluster file, whose racks ChangeNodes sends along.
+	Cluster *config.Cluster
 }
 
 // Connect returns a client for the first of candidates that reaches every set, because a node that is cut off or

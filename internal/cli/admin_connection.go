@@ -107,11 +107,11 @@ func (f *adminFlags) connectToAnyNode(ctx context.Context) (*admin.Client, error
 	}
 	client, err := admin.Connect(ctx, candidates)
 	if path := f.findClusterFile(); err == nil && path != "" {
-		_, secrets, err := loadClusterFiles(path)
+		cluster, secrets, err := loadClusterFiles(path)
 		if err != nil {
 			return nil, err
 		}
-		client.StatusKey = admin.DeriveStatusKey(secrets)
+		client.StatusKey, client.Cluster = admin.DeriveStatusKey(secrets), cluster
 	}
 	return client, err
 }

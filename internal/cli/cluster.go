@@ -50,19 +50,20 @@ func parseNodeNames(arguments []string) ([]string, error) {
 // changeFlags are the flags of a command that prints a plan and starts it.
 type changeFlags struct {
 	adminFlags
-	isDryRun bool
+	isDryRun, acceptsRackRisk bool
 }
 
 func (f *changeFlags) registerAll(command *cobra.Command) {
 	f.adminFlags.registerAll(command)
 	command.Flags().BoolVar(&f.isDryRun, "dry-run", false, "print the plan, and move nothing")
+	addRackRiskFlag(command, &f.acceptsRackRisk)
 }
 
 // runChange prints the plan of change, and then starts its moves.
 func (f *changeFlags) runChange(command *cobra.Command, client *admin.Client, change admin.Change) error {
 	defer client.S3.Close()
 	output := command.OutOrStdout()
-	change.IsDryRun = true
+	change.IsDryRun, change.AcceptsRackRisk = true, f.acceptsRackRisk
 	plan, err := client.ChangeNodes(command.Context(), change)
 	if err != nil {
 		return err
@@ -114,7 +115,7 @@ func newClusterBalanceCommand() *cobra.Command {
 	var flags changeFlags
 	command := &cobra.Command{
 		Use:   "balance",
-		Short: "Even out the drives, for example after a cancelled change",
+		Short: "Even out the drives, and repair sets that would not survive the loss of a rack",
 		Args:  cobra.NoArgs,
 		RunE:  flags.removeNodes,
 	}

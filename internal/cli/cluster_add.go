@@ -125,6 +125,7 @@ func (f *changeFlags) addNodes(command *cobra.Command, names []string) error {
 	if err != nil {
 		return fmt.Errorf("start the new nodes with this cluster file first: %w", err)
 	}
+	client.Cluster = cluster
 	return f.runChange(command, client, admin.Change{Added: names})
 }
 

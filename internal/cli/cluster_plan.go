@@ -27,6 +27,7 @@ func printPlan(output io.Writer, plan *planner.Plan) error {
 	}
 	fmt.Fprintf(table, "Sets:\t%d now, %d afterwards\n", plan.SetCounts[0], plan.SetCounts[1])
 	fmt.Fprintf(table, "Nodes that may fail:\t%d now, %d afterwards\n", plan.NodeTolerances[0], plan.NodeTolerances[1])
+	printRackPlan(table, plan.Racks)
 	fmt.Fprintf(table, "Fullest drive:\t%.2f times the mean afterwards, by share of capacity\n", plan.Imbalance)
 	if plan.UnusedNodeCount > 0 && plan.SpaceShortage != "" {
 		fmt.Fprintf(table, "Unused nodes:\t%d get no data\n", plan.UnusedNodeCount)

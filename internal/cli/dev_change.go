@@ -12,12 +12,15 @@ import (
 // bindDevChange gives command the flags that select a running local cluster, and makes it run change.
 func bindDevChange(command *cobra.Command, change func(flags *changeFlags, dataDir string, arguments []string) error) *cobra.Command {
 	var dataDir string
+	var flags changeFlags
+	addRackRiskFlag(command, &flags.acceptsRackRisk)
 	command.Flags().StringVar(&dataDir, "data-dir", devcluster.DefaultDataDir, `directory of the running "shardwalk dev"`)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if err := devcluster.CheckChangeable(dataDir); err != nil {
 			return err
 		}
-		return change(&changeFlags{adminFlags: adminFlags{clusterPath: filepath.Join(dataDir, config.ClusterFileName)}}, dataDir, arguments)
+		flags.clusterPath = filepath.Join(dataDir, config.ClusterFileName)
+		return change(&flags, dataDir, arguments)
 	}
 	return command
 }

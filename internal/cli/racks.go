@@ -3,11 +3,13 @@ package cli
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"shardwalk/internal/admin"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
 	"shardwalk/internal/store/rebalance/planner"
@@ -72,5 +74,32 @@ func printRackHosts(output io.Writer, entries []config.NodeEntry) {
 func printRackTolerance(output io.Writer, racks layout.Racks, clusterLayout *layout.Layout) {
 	if exposure := racks.MeasureTable(clusterLayout.GetPlacement().Table, clusterLayout.Parity(), nil); exposure != nil {
 		fmt.Fprintf(output, "Racks that may fail: %d\n", exposure.Tolerance)
+	}
+}
+
+// printRackPlan adds the lines of a plan about racks. racks may be nil.
+func printRackPlan(table io.Writer, racks *planner.RackPlan) {
+	if racks == nil {
+		return
+	}
+	fmt.Fprintf(table, "Racks that may fail:\t%d now, %d during the move, %d afterwards\n", racks.Before, racks.During, racks.After)
+	if racks.IsPartialRepair {
+		fmt.Fprintf(table, "Partial repair:\t%.0f%% of the data stays unsafe for lack of space; run \"shardwalk cluster balance\" again after this move\n", math.Ceil(100*racks.UnsafeShare))
+	}
+	if len(racks.LimitedRacks) > 0 {
+		fmt.Fprintf(table, "Uneven racks:\t%s cannot take a full share of the data; add nodes to the other racks\n", strings.Join(racks.LimitedRacks, ", "))
+	}
+}
+
+// printRackStatus adds the line of "shardwalk status" about racks. racks may be nil.
+func printRackStatus(table io.Writer, racks *admin.RackStatus) {
+	switch {
+	case racks == nil:
+	case racks.FaultTolerance == nil:
+		fmt.Fprintf(table, "Racks:\tit is unknown how many may fail; %s\n", racks.Detail)
+	case racks.Detail == "":
+		fmt.Fprintf(table, "Racks:\t%d may fail\n", *racks.FaultTolerance)
+	default:
+		fmt.Fprintf(table, "Racks:\t%d may fail; %s\n", *racks.FaultTolerance, racks.Detail)
 	}
 }

@@ -43,6 +43,9 @@ func newStatusCommand() *cobra.Command {
 		if status == nil {
 			return nil, nil, err
 		}
+		if client.Cluster != nil {
+			status.NoteUnappliedRacks(client.Cluster)
+		}
 		return status, func(output io.Writer) error { return printStatus(output, status) }, err
 	})
 }
@@ -103,6 +106,7 @@ func printStatusSummary(table io.Writer, status *admin.Status) {
 	capacity, listing := status.Capacity, status.Listing
 	fmt.Fprintf(table, "Cluster:\t%s; %d x (%d data + %d parity) disks\n", status.Health, len(status.Sets), status.SetSize-status.Parity, status.Parity)
 	fmt.Fprintf(table, "Nodes:\t%d of %d ready; version %s\n", readyCount, len(status.Nodes), strings.Join(slices.Sorted(maps.Keys(versions)), ", "))
+	printRackStatus(table, status.Racks)
 	if status.Notice != "" {
 		fmt.Fprintf(table, "Notice:\t%s\n", status.Notice)
 	}

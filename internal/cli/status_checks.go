@@ -29,8 +29,8 @@ type statusChecks struct {
 func (c *statusChecks) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.BoolVar(&c.requiresHealth, "check", false, "exit with status 1 unless the cluster is healthy")
-	flags.StringSliceVar(&c.nodesToStop, "safe-to-stop", nil, "exit with status 1 unless the sets of these `nodes` have a quorum of healthy disks without them")
-	flags.StringSliceVar(&c.rejoinedNodes, "rejoined", nil, "exit with status 1 unless these `nodes` answer and their working disks vote")
+	flags.StringSliceVar(&c.nodesToStop, "safe-to-stop", nil, "exit with status 1 unless the sets of these `nodes` or racks have a quorum of healthy disks without them")
+	flags.StringSliceVar(&c.rejoinedNodes, "rejoined", nil, "exit with status 1 unless these `nodes` or racks answer and their working disks vote")
 	flags.DurationVar(&c.timeout, "wait", 0, "repeat a failed check for this long")
 	// An unset shell variable must not pass for a successful check.
 	command.PreRunE = func(*cobra.Command, []string) error {

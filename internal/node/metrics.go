@@ -18,6 +18,7 @@ var (
 	// Every node exports the quorum, so a rule can subtract it from a sum over a set's disks.
 	quorumMetric   = prometheus.NewDesc("shardwalk_node_set_quorum", "Voting disks that a set needs.", nil, nil)
 	setCountMetric = prometheus.NewDesc("shardwalk_node_set_count", "Sets in the cluster.", nil, nil)
+	rackMetric     = prometheus.NewDesc("shardwalk_node_rack_tolerance", "Racks that may fail while all disks are healthy. Absent without racks.", nil, nil)
 	diskMetrics    = []struct {
 		description *prometheus.Desc
 		getValue    func(*admin.DiskStatus) float64
@@ -63,6 +64,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(readyMetric, convertBool(c.server.CheckReady() == nil))
 	sendGauge(quorumMetric, float64(cluster.Layout.Quorum()))
 	sendGauge(setCountMetric, float64(len(c.server.core.Client.Layout.GetPlacement().Sets)))
+	if exposure := cluster.ListRacks().MeasureTable(c.server.core.Client.Layout.GetPlacement().Table, cluster.Parity, nil); exposure != nil {
+		sendGauge(rackMetric, float64(exposure.Tolerance))
+	}
 	for _, disk := range c.server.GetDiskStatuses() {
 		for _, metric := range diskMetrics {
 			sendGauge(metric.description, metric.getValue(&disk), strconv.Itoa(int(disk.Set)), strconv.Itoa(int(disk.Index)), disk.Path)

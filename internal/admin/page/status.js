@@ -110,6 +110,14 @@ function renderStorageCards({ sets, parity, capacity }) {
   setText("capacity-detail", `${formatBytes(usedBytes)} of ${formatBytes(capacity.total_bytes)}`);
 }
 
+function renderRackCard(racks) {
+  getElement("racks").hidden = !racks;
+  if (!racks) return;
+  setText("rack-tolerance", racks.fault_tolerance === undefined ? "unknown" : `${racks.fault_tolerance}`);
+  getElement("rack-tolerance").classList.toggle("failing", !racks.fault_tolerance);
+  setText("rack-detail", racks.detail ?? "whichever they are");
+}
+
 function renderListingCards({ health, listing }) {
   const reasons = Object.entries(listing.fallbacks_by_reason).map(([reason, count]) => `${reason} ${formatCount(count)}`);
   const fallbacks = reasons.length > 0 ? `${formatPercent(listing.fallback_rate)} fallbacks (${reasons.join(", ")})` : "no fallbacks";
@@ -170,9 +178,10 @@ function renderAccounts(accounts) {
 }
 
 function renderNodes(nodes) {
+  const describeNode = (node) => (node.rack ? `${node.name} (${node.rack})` : node.name);
   setRows("nodes", 1, nodes.map((node) => node.error
-    ? [node.name, node.endpoint, node.error, "", "", ""]
-    : [node.name, node.endpoint, node.ready ? "ready" : "not ready", node.version, formatUptime(node.uptime_seconds), formatBytes(node.resident_bytes)]));
+    ? [describeNode(node), node.endpoint, node.error, "", "", ""]
+    : [describeNode(node), node.endpoint, node.ready ? "ready" : "not ready", node.version, formatUptime(node.uptime_seconds), formatBytes(node.resident_bytes)]));
 }
 
 function setHealth(text, className) {
@@ -205,6 +214,7 @@ function renderStatus(status) {
     (status.notice ? `; ${status.notice}` : ""));
   setText("updated", `updated ${new Date(status.time).toLocaleTimeString()} by ${NODE_NAME}`);
   renderStorageCards(status);
+  renderRackCard(status.racks);
   renderListingCards(status);
   renderMove(status.move);
   renderSets(status.sets);

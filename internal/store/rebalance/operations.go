@@ -27,6 +27,9 @@ type Change struct {
 	Removed []layout.NodeIndex
 	// GetName returns a node's name, for messages.
 	GetName func(layout.NodeIndex) string
+	// Racks and AcceptsRackRisk are as in planner.Input.
+	Racks           layout.Racks
+	AcceptsRackRisk bool
 }
 
 // PlanChange returns what ApplyChange would do now. An error that wraps heal.ErrRefused says what to do instead.
@@ -208,7 +211,10 @@ func (s *Service) planChange(ctx context.Context, next *layout.Table, change Cha
 			member.State, member.IsLost = layout.NodeDraining, reports[node] == nil
 		}
 	}
-	input := planner.Input{Table: next, Parity: s.layout.Parity(), Usages: map[layout.NodeIndex][]planner.DriveUsage{}, GetName: change.GetName}
+	input := planner.Input{
+		Table: next, Parity: s.layout.Parity(), Usages: map[layout.NodeIndex][]planner.DriveUsage{}, GetName: change.GetName,
+		Racks: change.Racks, AcceptsRackRisk: change.AcceptsRackRisk, AllowsPartialRepair: len(change.Added)+len(change.Removed) == 0,
+	}
 	for node, report := range reports {
 		input.Usages[node] = report.Drives
 	}

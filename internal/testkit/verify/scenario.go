@@ -39,6 +39,8 @@ type Scenario struct {
 	gatewayCount int
 	// hasSpareNodes makes RunOnNewCluster start as many nodes again, which hold no data.
 	hasSpareNodes bool
+	// rackCount is the number of racks in which RunOnNewCluster puts the nodes.
+	rackCount int
 	// proxyCount is the number of proxies that receive a share of the load.
 	proxyCount int
 	// isExplicit excludes the scenario from "all".
@@ -47,7 +49,7 @@ type Scenario struct {
 
 // GetScenarios returns every scenario.
 func GetScenarios() []Scenario {
-	return slices.Concat(getNodeScenarios(), getDiskScenarios(), getListingScenarios(), getProxyScenarios(), getResourceScenarios(), getMoveScenarios())
+	return slices.Concat(getNodeScenarios(), getDiskScenarios(), getListingScenarios(), getProxyScenarios(), getResourceScenarios(), getMoveScenarios(), getRackScenarios())
 }
 
 // SelectScenarios returns the named scenarios. The name "all" stands for every
@@ -243,7 +245,7 @@ func (r *scenarioRun) checkRedundancy(repairedNodes []int) {
 // RunOnNewCluster runs the scenario on a cluster that it creates in
 // cluster.DataDir, with free ports unless cluster.BasePort is set.
 func (s Scenario) RunOnNewCluster(ctx context.Context, cluster devcluster.Options, options Options) (*Result, error) {
-	cluster.GatewayCount, cluster.ReservesPorts = s.gatewayCount, true
+	cluster.GatewayCount, cluster.RackCount, cluster.ReservesPorts = s.gatewayCount, s.rackCount, true
 	if s.hasSpareNodes {
 		cluster.SpareNodeCount = cmp.Or(cluster.NodeCount, devcluster.DefaultNodeCount)
 	}

@@ -125,6 +125,8 @@ func NewPlan(input Input) (*Plan, error) {
 	cluster, plan, err := findSafestPlan(&input)
 	_, isRackRisk := errors.AsType[*rackRiskError](err)
 	switch isGrowth := cluster != nil && !cluster.hasDrainingDrive(); {
+	case errors.Is(err, errUnknownRack):
+		return nil, err
 	case isRackRisk:
 		return nil, fmt.Errorf("%w; %s, or pass --%s", err, describeRackAlternatives(input, err), RackRiskFlag)
 	case err != nil && isGrowth:

@@ -11,6 +11,9 @@ import (
 // RackRiskFlag is the command-line flag that sets Input.AcceptsRackRisk.
 const RackRiskFlag = "accept-rack-risk"
 
+// errUnknownRack follows a change of the table between the gathering of Input.Racks and the plan.
+var errUnknownRack = errors.New("another command has just added nodes: run this one again")
+
 // RackPlan says how many racks may fail under a plan, while all disks are healthy.
 type RackPlan struct {
 	Before int `json:"tolerance_before"`
@@ -39,6 +42,11 @@ func findSafestPlan(input *Input) (*cluster, *Plan, error) {
 	}
 	if input.Racks == nil {
 		return findPlan(ignoredRacks, false)
+	}
+	for node, member := range input.Table.Nodes {
+		if len(member.Drives) > 0 && member.State != layout.NodeRemoved && input.Racks.GetRack(layout.NodeIndex(node)) == "" {
+			return nil, nil, errUnknownRack
+		}
 	}
 	present := input.Racks.MeasureSets(input.Table.Sets, input.Parity)
 	safeTolerance := max(present.Tolerance, 1)
@@ -71,7 +79,7 @@ func (e *rackRiskError) Unwrap() error { return e.cause }
 func (e *rackRiskError) Error() string {
 	switch e.present.Tolerance {
 	case 0:
-		return fmt.Sprintf("the loss of rack %s, which holds %d disks of set %d, would stop the cluster, and no plan repairs that: %v", e.present.Rack, e.present.DiskCount, e.present.Set, e.cause)
+		return fmt.Sprintf("the loss of rack %s, which holds %d disks of set %d, would stop the cluster, and this change cannot repair that: %v", e.present.Rack, e.present.DiskCount, e.present.Set, e.cause)
 	case 1:
 		return fmt.Sprintf("no plan still survives the loss of a rack: %v", e.cause)
 	}

@@ -18,8 +18,9 @@ type repairStrategy struct {
 	keepsGroups bool
 }
 
-// A partial repair moves a multiple of 1/repairFractionCount of each piece.
-const repairFractionCount = 16
+// A partial repair moves a multiple of 1/repairFractionCount of each piece. Each one splits the sets for good, so a
+// fraction below minRepairNumerator, which would need more than 5 rounds, is refused.
+const repairFractionCount, minRepairNumerator = 16, 4
 
 func (c *cluster) needsRepair() bool {
 	return c.rackTolerance == 1 && c.Racks.MeasureSets(c.Table.Sets, c.Parity).Tolerance == 0
@@ -91,7 +92,7 @@ func (b *balancer) labelGroups() (labels []int, groupCount int) {
 // buildPartialPlan is buildPlan for the largest fraction of each moved piece that fits. The rest stays on its parent's drives.
 func (b *balancer) buildPartialPlan() (plan *Plan, err error) {
 	err = errNoSpace
-	for numerator := repairFractionCount; numerator > 0 && errors.Is(err, errNoSpace); numerator-- {
+	for numerator := repairFractionCount; numerator >= minRepairNumerator && errors.Is(err, errNoSpace); numerator-- {
 		partial := newBalancer(b.cluster, b.tolerance, 0)
 		wholes := map[layout.SetIndex]*piece{}
 		for _, whole := range partial.pieces {

@@ -146,7 +146,7 @@ func TestRackRiskNeedsItsFlag(t *testing.T) {
 		toleranceAfter                                 int
 	}{
 		{16, 1, 4, 1, 0.1, "fewer drives would be left", -1},
-		{24, 2, 3, 0, 0.1, "rack0, which holds 6 disks of set 0, would stop the cluster, and no plan repairs that: with at most 4 in each, the racks have drives for only 12", 0},
+		{24, 2, 3, 0, 0.1, "rack0, which holds 6 disks of set 0, would stop the cluster, and this change cannot repair that: with at most 4 in each, the racks have drives for only 12", 0},
 		{16, 4, 8, 1, 0.6, "no plan still survives the loss of 2 racks, only of 1: the file system", 1},
 		{16, 4, 4, 1, 0.75, "no plan still survives the loss of a rack: the file system", 0},
 		{16, 2, 16, 1, 0.1, "no plan still survives the loss of 4 racks, only of 3", 3},

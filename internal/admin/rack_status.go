@@ -1,0 +1,107 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/config"
+)
+
+// RackStatus says how many racks may fail.
+type RackStatus struct {
+	// FaultTolerance is how many racks may fail besides the disks that are not healthy, and LayoutTolerance how many
+	// may once all are. Both are absent while cluster files conflict.
+	FaultTolerance  *int `json:"fault_tolerance,omitempty"`
+	LayoutTolerance *int `json:"layout_tolerance,omitempty"`
+	// Detail is for people. It explains a FaultTolerance that is absent or low.
+	Detail string `json:"detail,omitempty"`
+	// Nodes has the names of each rack's nodes. While cluster files conflict, a node is in several racks.
+	Nodes map[string][]string `json:"nodes"`
+}
+
+// addRacks sets Racks and the racks of Nodes, if a report has any. Sets must be those of table.
+func (s *Status) addRacks(cluster *config.Cluster, table *layout.Table, reports []nodeReport) {
+	var reportedRacks []layout.Racks
+	for _, report := range reports {
+		reportedRacks = append(reportedRacks, report.Racks)
+	}
+	views := listRackViews(cluster, reportedRacks)
+	if len(views) == 0 {
+		return
+	}
+	s.Racks = &RackStatus{Nodes: map[string][]string{}}
+	nodeRacks := map[string]string{}
+	for index, node := range cluster.ListNodes() {
+		for _, view := range views {
+			if rack := view.racks.GetRack(layout.NodeIndex(index)); rack != "" && node.Name != "" {
+				if nodeRacks[node.Name] = rack; !slices.Contains(s.Racks.Nodes[rack], node.Name) {
+					s.Racks.Nodes[rack] = append(s.Racks.Nodes[rack], node.Name)
+				}
+			}
+		}
+	}
+	for index := range s.Nodes {
+		s.Nodes[index].Rack = nodeRacks[s.Nodes[index].Name]
+	}
+	racks, err := mergeRackViews(cluster, table, views, nil)
+	if err != nil {
+		s.Racks.Detail = err.Error()
+		return
+	}
+	failedDisks := map[layout.SetIndex]layout.DiskMask{}
+	for _, set := range s.Sets {
+		for _, disk := range set.Disks {
+			if !disk.countsForTolerance() {
+				failedDisks[set.Index] = failedDisks[set.Index].With(disk.Index)
+			}
+		}
+	}
+	present, complete := racks.MeasureTable(table, s.Parity, failedDisks), racks.MeasureTable(table, s.Parity, nil)
+	s.Racks.FaultTolerance, s.Racks.LayoutTolerance = &present.Tolerance, &complete.Tolerance
+	switch {
+	case complete.Tolerance == 0:
+		advice := `run "shardwalk cluster balance"`
+		if len(table.Moves)+len(table.Handoffs) > 0 {
+			advice = "if that outlasts the move, " + advice
+		}
+		s.Racks.Detail = fmt.Sprintf("rack %s holds %d disks of set %d, which may lose only %d; %s", complete.Rack, complete.DiskCount, complete.Set, s.Parity, advice)
+	case present.Tolerance < complete.Tolerance:
+		s.Racks.Detail = fmt.Sprintf("%d once all disks are healthy", complete.Tolerance)
+	}
+}
+
+// expandRackNames replaces each rack among names by its nodes. A name that a node and a rack share stands for both.
+func (s *Status) expandRackNames(names []string) (nodeNames []string) {
+	for _, name := range names {
+		if s.hasNode(name) {
+			nodeNames = append(nodeNames, name)
+		}
+		if s.Racks == nil {
+			continue
+		}
+		for rack, members := range s.Racks.Nodes {
+			if strings.EqualFold(rack, name) {
+				nodeNames = append(nodeNames, members...)
+			}
+		}
+	}
+	return nodeNames
+}
+
+// NoteUnappliedRacks says so in Racks if cluster, the file of a command, has racks that the running nodes do not know.
+func (s *Status) NoteUnappliedRacks(cluster *config.Cluster) {
+	for _, node := range s.Nodes {
+		index, err := cluster.FindNode(node.Name)
+		if err != nil || len(cluster.Nodes[index].Disks) == 0 || cluster.Nodes[index].Rack == "" || strings.EqualFold(cluster.Nodes[index].Rack, node.Rack) {
+			continue
+		}
+		if s.Racks == nil || s.Racks.FaultTolerance != nil {
+			s.Racks = &RackStatus{Nodes: cmp.Or(s.Racks, new(RackStatus)).Nodes, Detail: fmt.Sprintf("this command's cluster file puts %s in rack %s, but that of the running nodes does not: "+
+				"give every node the newest cluster file, and restart it", node.Name, cluster.Nodes[index].Rack)}
+		}
+		return
+	}
+}
