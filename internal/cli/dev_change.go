@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -42,7 +43,10 @@ func newDevAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return flags.addNodes(command, names)
+		if err := flags.addNodes(command, names); err != nil {
+			return fmt.Errorf("%w; the new nodes run as gateways, so repeat only the plan: shardwalk cluster add --dev-dir %s", err, quoteShellWord(dataDir))
+		}
+		return nil
 	})
 }
 
