@@ -37,6 +37,7 @@ A handler cannot see whether the client sent `Cache-Control: no-cache` or `net/h
   release of Go interns header values, the test fails.
 
 No other stored header is changed by `net/http`: the type is always set, so none is guessed, and the proxy's transport does not decompress.
+Metadata in a presigned query was dropped silently if its name was no valid header name. That is now refused.
 
 ## Left as they are
 

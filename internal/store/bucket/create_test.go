@@ -17,6 +17,16 @@ func (c silentClient) Observe() presence.Status {
 	return presence.Status{Silence: time.Since(time.Time(c)), Age: time.Since(time.Time(c))}
 }
 
+// newPausableGateways creates the bucket "name" on a network with a fixed delay. A pause of node 0 stops the second gateway.
+func newPausableGateways(t *testing.T, cluster *disktest.Cluster, delay time.Duration) (healthy, paused *Store) {
+	t.Helper()
+	cluster.Network.SetConditions(rpctest.Conditions{MinDelay: delay, MaxDelay: delay})
+	healthy, paused = newGateway(cluster, 0), newGateway(cluster, 0)
+	paused.client.Transport, paused.client.Node = cluster.Nodes[0].Transport, 1
+	expectError(t, healthy.Create(t.Context(), "name"), nil)
+	return healthy, paused
+}
+
 // The abandoned request's gateway is paused after each of its round trips in turn.
 func TestAbandonedRequestDoesNotUndoALaterOne(t *testing.T) {
 	type operation = func(*Store, context.Context, string) error
@@ -31,10 +41,7 @@ func TestAbandonedRequestDoesNotUndoALaterOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(t *testing.T, cluster *disktest.Cluster) {
 				const delay = time.Millisecond
-				cluster.Network.SetConditions(rpctest.Conditions{MinDelay: delay, MaxDelay: delay})
-				healthy, paused := newGateway(cluster, 0), newGateway(cluster, 0)
-				paused.client.Transport, paused.client.Node = cluster.Nodes[0].Transport, 1
-				expectError(t, healthy.Create(t.Context(), "name"), nil)
+				healthy, paused := newPausableGateways(t, cluster, delay)
 				expectError(t, test.before(healthy, t.Context(), "name"), nil)
 				for pauseTime := time.Duration(0); pauseTime < 80*delay; pauseTime += 2 * delay {
 					finished := make(chan error)

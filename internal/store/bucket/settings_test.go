@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/presence"
-	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
@@ -100,10 +99,7 @@ func TestAbandonedChangeOfASettingDoesNotUndoALaterRequest(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(t *testing.T, cluster *disktest.Cluster) {
 				const delay = time.Millisecond
-				cluster.Network.SetConditions(rpctest.Conditions{MinDelay: delay, MaxDelay: delay})
-				healthy, paused := newGateway(cluster, 0), newGateway(cluster, 0)
-				paused.client.Transport, paused.client.Node = cluster.Nodes[0].Transport, 1
-				expectError(t, healthy.Create(t.Context(), "name"), nil)
+				healthy, paused := newPausableGateways(t, cluster, delay)
 				for pauseTime := time.Duration(0); pauseTime < 50*delay; pauseTime += 2 * delay {
 					finished := make(chan error)
 					go func() {

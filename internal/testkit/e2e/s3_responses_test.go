@@ -81,6 +81,7 @@ func testErrorElements(f *s3Fixture) {
 		{"PATCH /key", "", nil, 405, "Code=MethodNotAllowed Method=PATCH ResourceType=OBJECT"},
 		{"GET ?max-keys=%3C", "", nil, 400, "Code=InvalidArgument ArgumentName=max-keys ArgumentValue=<"},
 		{"GET ?list-type=2&continuation-token=x", "", nil, 400, "ArgumentName=continuation-token"},
+		{"PUT /key?x-amz-meta-%C3%A9=1", "", nil, 400, "Code=InvalidArgument ArgumentName=x-amz-meta-é"},
 		{"GET /key?versionId=1", "", nil, 400, "ArgumentName=versionId ArgumentValue=1"},
 		{"DELETE /key?uploadId=absent", "", nil, 404, "Code=NoSuchUpload UploadId=absent"},
 		{complete, listParts(partETag, 1, 2), nil, 400, "Code=EntityTooSmall ProposedSize=5 MinSizeAllowed=5242880 PartNumber=1 ETag=" + partETag},
