@@ -7,7 +7,7 @@ every operation with botocore's service model, and the errors with the elements 
 | --- | --- | --- | --- |
 | A Python reader that seeks to the end of an object took it for empty, with no error. | It reads the size from `ActualObjectSize` of the 416. Errors had only `Code`, `Message` and two elements for signatures. | An error carries a list of elements. The store's errors name the key, bucket or part, because a copy has two of each. | `testErrorElements` |
 | `If-Match: W/"<etag>"` got 200. | One comparison served `If-Match` and `If-None-Match`. It also took `W/*` for the wildcard, and split ETags at a quoted comma. | RFC 9110's strong and weak comparisons, for a copy's source too. | `TestETagComparisons` |
-| ListObjects had no `Owner`. | The first version followed ListObjectsV2. | It is always rendered. That adds 69 bytes for each key of a V1 page. | `testResponseFields` |
+| ListObjects had no `Owner`. | The first version followed ListObjectsV2. | It is always rendered. A V1 page of 1,000 keys of 100 bytes grew from 283 to 352 KB. With both builds running at once on four local nodes, it took 318 to 370 µs of CPU against 321 to 361. | `testResponseFields` |
 | A read with `partNumber` had no checksum. | Completion kept only the object's checksum, and a 206 never had one. | Payload header format 3. | `testPartChecksums`, `TestPartChecksumsOfTheLargestHeader` |
 | A PUT with `Pragma: no-cache` was stored with `Cache-Control: no-cache`. | `net/http` adds that header while it parses the request. | See below. | `testOnlySentHeadersAreStored` |
 | `mc stat` printed "Anonymous: Enabled". | mc takes any error but `NoSuchBucketPolicy` for a policy, and the answer was 501. | One table of the settings that cannot be set. | `testUnsetSettings` |
