@@ -23,8 +23,8 @@ import (
 var ErrConditionConflict = errors.New("concurrent writes have preceded the conditional write")
 
 const (
-	// maxPromiseAttempts bounds the counters that one conditional write takes while it has its key's lock.
-	maxPromiseAttempts = 6
+	// maxPromiseAttempts bounds the counters that one conditional write tries. The backoff between them doubles.
+	maxPromiseAttempts = 8
 	// keyLockTimeout outlasts the leases of two holders that have failed.
 	keyLockTimeout = 5 * diskapi.KeyLockLease / 2
 )
@@ -76,84 +76,87 @@ func (c *Client) readSource(ctx context.Context, target Target) (*ReadResult, er
 // reported. That function then has the time of the source, and the write commits the result of update.
 func (w *Write) SetSummaryUpdate(update func() record.Summary) { w.updateSummary = update }
 
-// takeConditionalCounter returns a counter that no other write has, and that marks its version as conditional.
-func (w *Write) takeConditionalCounter() uint64 {
-	return record.GetConditionalCounter(w.takeCounter())
-}
-
-// chooseConditionalCounter returns a counter that a quorum has promised over a source that meets the condition. It
-// exceeds every reservation that the first phase has seen, so the write stays above those abandoned before it (I10).
+// chooseConditionalCounter returns a counter that a quorum has promised over a source that meets the condition, with lock held.
+//
+// Each counter is first reserved and confirmed like that of an ordinary write, which orders the write among abandoned
+// ones (I10). That may wait for a probe or a proxy, so it precedes the lock. No counter is promised twice.
 func (w *Write) chooseConditionalCounter(ctx context.Context, lock *keyLock) (uint64, error) {
-	// This check may wait for a proxy or for a probe, which must precede the deciding read and delay no other write.
-	if err := w.confirmClient(ctx, w.reserved); err != nil {
-		return 0, err
-	}
-	for start := time.Now(); !lock.tryAcquire(ctx); {
-		if time.Since(start) >= keyLockTimeout {
-			return 0, newConflictError("the lock of the key was held for %v", keyLockTimeout)
-		}
-		waitBeforePoll(ctx, start)
-		if err := w.client.CheckCondition(ctx, w.target); err != nil {
+	deadline := time.Now().Add(keyLockTimeout)
+	for attempt := 1; ; attempt++ {
+		counter, err := w.chooseCounter(ctx, w.reserved)
+		if err != nil {
 			return 0, err
 		}
-	}
-	for attempt := range maxPromiseAttempts {
-		start := time.Now()
+		if err := w.waitForKeyLock(ctx, lock, deadline); err != nil {
+			return 0, err
+		}
 		source, err := w.waitForSource(ctx)
 		if err != nil {
 			return 0, err
 		}
-		if w.conditionalCounter > max(source.Record.Version.Counter, w.reserved.keyHighest, w.reserved.commitCutoff) {
-			if isPromised, err := w.promiseSource(ctx, source); err != nil {
-				return 0, err
-			} else if isPromised {
-				w.adoptSource(&source.Record)
-				return w.conditionalCounter, w.confirmClient(ctx, w.reserved)
-			}
-			timing.Sleep(ctx, rand.N(min(time.Since(start)+time.Millisecond, reproposalBackoff)<<attempt))
+		if isPromised, err := w.promiseSource(ctx, source, counter); err != nil {
+			return 0, err
+		} else if isPromised {
+			w.adoptSource(&source.Record)
+			return counter, nil
 		}
-		if err := w.replaceConditionalCounter(ctx, source.Record.Version); err != nil {
+		lock.release()
+		timing.Sleep(ctx, rand.N(time.Millisecond<<attempt))
+		// The write that has preceded the promise has usually ended the condition too.
+		if err := w.client.CheckCondition(ctx, w.target); err != nil {
+			return 0, err
+		} else if attempt == maxPromiseAttempts {
+			return 0, newConflictError("the key changed during %d attempts", attempt)
+		}
+		proposal, err := w.newProposal(ctx, w.takeCounter())
+		if err != nil {
+			return 0, err
+		}
+		if w.reserved, err = w.client.reserve(ctx, nil, 0, w.target, proposal); err != nil {
 			return 0, err
 		}
 	}
-	return 0, newConflictError("the key changed during %d attempts", maxPromiseAttempts)
 }
 
-// waitForSource is readSource after a pending ordinary write has committed. Safety does not need that, but the promise would make that write fail.
+// waitForKeyLock rejects the write as soon as the commit of another holder has ended its condition.
+func (w *Write) waitForKeyLock(ctx context.Context, lock *keyLock, deadline time.Time) error {
+	for start := time.Now(); !lock.tryAcquire(ctx); {
+		if time.Now().After(deadline) {
+			return newConflictError("other writes have held the lock of the key for %v", keyLockTimeout)
+		}
+		waitBeforePoll(ctx, start)
+		if err := w.client.CheckCondition(ctx, w.target); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForSource is readSource after an earlier ordinary write has committed. Safety does not need that, but the promise
+// would make that write fail. A conditional write without the lock is not about to commit.
 func (w *Write) waitForSource(ctx context.Context) (*ReadResult, error) {
+	isPending := w.reserved.hasPendingWrite && record.IsUnconditionalCounter(w.reserved.keyHighest)
 	for start := time.Now(); ; {
 		source, err := w.client.readSource(ctx, w.target)
-		if err != nil || !w.reserved.hasPendingWrite || source.Record.Version.Counter >= w.reserved.keyHighest ||
-			time.Since(start) >= sourceWaitTimeout || !waitBeforePoll(ctx, start) {
+		if err != nil || !isPending || source.Record.Version.Counter >= w.reserved.keyHighest || time.Since(start) >= sourceWaitTimeout || !waitBeforePoll(ctx, start) {
 			return source, err
 		}
 	}
 }
 
-// replaceConditionalCounter takes a counter above source, and only then asks for the pending writes. Those that begin
-// later are usually above the counter, so the promise does not exclude them. A counter is never promised twice.
-func (w *Write) replaceConditionalCounter(ctx context.Context, source record.Version) (err error) {
-	w.client.clock.observeCounter(max(source.Counter, w.reserved.commitCutoff))
-	w.conditionalCounter = w.takeConditionalCounter()
-	w.reserved, err = w.client.reserve(ctx, nil, 0, w.target, diskapi.Proposal{})
-	return err
-}
-
-// promiseSource reports whether a quorum that has nothing above source has promised the write's counter. The argument
-// of acquirePromise then shows that no version between the two is ever confirmed.
-func (w *Write) promiseSource(ctx context.Context, source *ReadResult) (isPromised bool, err error) {
+// promiseSource reports whether a quorum that has nothing above source has promised counter. The argument of
+// acquirePromise then shows that no version between the two is ever confirmed.
+func (w *Write) promiseSource(ctx context.Context, source *ReadResult, counter uint64) (isPromised bool, err error) {
 	version, maxVersion := source.Record.Version, source.Record.Version
+	if counter <= version.Counter {
+		return false, nil
+	}
 	if source.Record.Kind == record.KindAbsent {
 		// Some disks may still have the purged tombstone.
 		maxVersion = record.Version{Counter: source.Floor, WriteID: record.WriteID(bytes.Repeat([]byte{math.MaxUint8}, len(version.WriteID)))}
 	}
-	inspected, err := w.inspectKey(ctx, record.Promise{Counter: w.conditionalCounter, WriteID: version.WriteID}, maxVersion)
-	if err != nil {
-		return false, err
-	}
-	// The promise is the reservation of the counter, so confirmClient needs the idle times of this round.
-	w.reserved = inspected.reservation
-	return inspected.hasPromiseQuorum && inspected.winner == version && w.conditionalCounter > inspected.commitCutoff, nil
+	inspected, err := w.inspectKey(ctx, record.Promise{Counter: counter, WriteID: version.WriteID}, maxVersion)
+	return inspected.hasPromiseQuorum && inspected.winner == version && counter > inspected.commitCutoff, err
 }
 
 // adoptSource notes the record that the write replaces. It may have committed after the first phase, with a later time.
@@ -210,10 +213,10 @@ func (w *Write) hasReplacedSource(ctx context.Context, successor record.Version)
 }
 
 // finishRejectedWrite returns the error of a conditional write that cause rejects, and nil for any other cause.
-func (w *Write) finishRejectedWrite(cause error) error {
+func (w *Write) finishRejectedWrite(ctx context.Context, cause error) error {
 	hasSentCommit := w.request.counter != 0
 	if w.target.Condition != nil && !hasSentCommit && errors.Is(cause, ErrOvertaken) {
-		cause = newConflictError("%v", cause)
+		cause = w.rejectOvertakenWrite(ctx, cause)
 	}
 	if !IsRejected(cause) {
 		return nil
@@ -223,4 +226,16 @@ func (w *Write) finishRejectedWrite(cause error) error {
 		w.discardPrepares()
 	}
 	return cause
+}
+
+// rejectOvertakenWrite prefers the error of the condition, which tells the client more. The write that has overtaken this one may have yet to commit.
+func (w *Write) rejectOvertakenWrite(ctx context.Context, overtaken error) error {
+	for start := time.Now(); ; {
+		err := w.client.CheckCondition(ctx, w.target)
+		if IsRejected(err) {
+			return err
+		} else if err != nil || time.Since(start) >= sourceWaitTimeout || !waitBeforePoll(ctx, start) {
+			return newConflictError("%v", overtaken)
+		}
+	}
 }

@@ -47,5 +47,9 @@ func (c *counterClock) takeTick(key record.Key, now time.Time) uint64 {
 
 // takeCounter returns a counter that no other write of the key has, above every counter that this gateway has seen.
 func (w *Write) takeCounter() uint64 {
-	return record.NewCounter(w.client.clock.takeTick(w.target.Key, w.client.Now()), w.client.Node)
+	counter := record.NewCounter(w.client.clock.takeTick(w.target.Key, w.client.Now()), w.client.Node)
+	if w.target.Condition != nil {
+		return record.GetConditionalCounter(counter)
+	}
+	return counter
 }

@@ -45,4 +45,5 @@ func (l *keyLock) release() {
 		request := &diskapi.LockKeyRequest{Disk: layout.DiskID{Set: target.Set, Index: index}, Key: target.Key, RequestID: l.write.request.id, IsRelease: true}
 		diskapi.LockKey.Start(client.Transport, client.Layout.GetNode(request.Disk), request, func(*diskapi.LockKeyReply, error) {})
 	}
+	l.askedDisks = 0
 }
