@@ -246,7 +246,9 @@ func (c *Client) exchangeXML(ctx context.Context, request Request, input, output
 			return err
 		}
 		digest := md5.Sum(request.Body)
-		request.Header = http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(digest[:])}}
+		header := http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(digest[:])}}
+		maps.Copy(header, request.Header)
+		request.Header = header
 	}
 	response, err := c.Do(ctx, request)
 	if err != nil {

@@ -1,6 +1,9 @@
 package s3client
 
-import "net/http"
+import (
+	"context"
+	"net/http"
+)
 
 // Condition is the precondition of a write. The zero value is none.
 type Condition struct {
@@ -14,6 +17,15 @@ type Condition struct {
 type DeleteTarget struct {
 	Key  string
 	ETag string `xml:",omitempty"`
+}
+
+// DeleteObjectInBatch deletes one key with DeleteObjects, and returns the failure of that key as an Error with status 200.
+func (c *Client) DeleteObjectInBatch(ctx context.Context, bucket string, target DeleteTarget) error {
+	failures, err := c.DeleteObjectsIf(ctx, bucket, []DeleteTarget{target})
+	if err == nil && len(failures) > 0 {
+		return &Error{StatusCode: http.StatusOK, Code: failures[0].Code, Message: failures[0].Message}
+	}
+	return err
 }
 
 func (c Condition) buildHeader() http.Header {
