@@ -17,6 +17,7 @@ func (h *Handler) putObject(r *request) error {
 		return err
 	}
 	body.Age = parseRequestTime(r.http.Header.Get(requestTimeHeader))
+	body.Condition = r.getWriteCondition()
 	info, err := h.options.Objects.Put(r.ctx, r.bucket, r.key, metadata, body)
 	if err != nil {
 		return err
