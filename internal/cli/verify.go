@@ -73,6 +73,7 @@ Scenarios ("all" omits quick and token-real-clock):
 	flags.IntVar(&load.StableKeyCount, "keys", load.StableKeyCount, "objects written before the load starts")
 	flags.IntVar(&load.ClientCount, "clients", load.ClientCount, "clients that read and write")
 	flags.IntVar(&load.OperationsPerSecond, "rate", load.OperationsPerSecond, "reads and writes a second, at most")
+	flags.IntVar(&load.ConditionalClientCount, "conditional-clients", load.ConditionalClientCount, "further clients that race with conditional writes; 0 for a store without those")
 	flags.IntVar(&load.ListerCount, "listers", load.ListerCount, "clients that list")
 	flags.IntVar(&load.PagesPerSecond, "page-rate", load.PagesPerSecond, "pages a second, at most")
 	flags.DurationVar(&load.RequestTimeout, "timeout", load.RequestTimeout, "timeout of one request")

@@ -41,14 +41,15 @@ type Report struct {
 	Violations      []Violation       `json:"violations"`
 	ViolationCounts map[Guarantee]int `json:"violation_counts"`
 
-	KeyCount            int            `json:"key_count"`
-	OperationCount      int            `json:"operation_count"`
-	CompletePassCount   int            `json:"complete_pass_count"`
-	ListedEntryCount    int            `json:"listed_entry_count"`
-	CorruptedTokenCount int            `json:"corrupted_token_count"`
-	PagesBySource       map[string]int `json:"pages_by_source"`
-	Total               Outcomes       `json:"total"`
-	Phases              []PhaseReport  `json:"phases"`
+	KeyCount            int              `json:"key_count"`
+	OperationCount      int              `json:"operation_count"`
+	CompletePassCount   int              `json:"complete_pass_count"`
+	ListedEntryCount    int              `json:"listed_entry_count"`
+	CorruptedTokenCount int              `json:"corrupted_token_count"`
+	PagesBySource       map[string]int   `json:"pages_by_source"`
+	ConditionalWrites   ConditionalTally `json:"conditional_writes"`
+	Total               Outcomes         `json:"total"`
+	Phases              []PhaseReport    `json:"phases"`
 }
 
 // Passed reports whether no check found a violation.

@@ -87,6 +87,10 @@ type Operation struct {
 	CloseDelay time.Duration `json:"close_delay,omitempty"`
 	// IsRewrite marks a Read that also wrote its Value again, as a copy onto itself does. I10 protects it like a Put.
 	IsRewrite bool `json:"is_rewrite,omitempty"`
+	// Source is set for a conditional write. It is the value that the write must replace, and absent for If-None-Match: *.
+	Source *Value `json:"source,omitempty"`
+	// Rejection is 404, 409 or 412 for a conditional write that must never take effect (I25). Its request has succeeded.
+	Rejection int `json:"rejection,omitempty"`
 	// Corruption describes how a successful response differed from the bytes
 	// that were written.
 	Corruption string `json:"corruption,omitempty"`

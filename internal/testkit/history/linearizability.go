@@ -67,6 +67,7 @@ func newPutStep(firstReturn, lastCall time.Duration) step {
 func (c *checker) checkRegister(bucket string, r *register) {
 	observations := mergeObservations(&r.reads, &r.listings)
 	if r.isLinearizable(observations) {
+		c.checkConditions(bucket, r, observations)
 		return
 	}
 	guarantee, subject := G4, "listings"

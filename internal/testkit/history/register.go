@@ -20,6 +20,8 @@ type interval struct{ start, end time.Duration }
 type write struct {
 	interval
 	value Value
+	// operation is nil for the initial state.
+	operation *Operation
 	// orderedAt is a time after which every write that starts is a later one.
 	orderedAt time.Duration
 	// supersededAt is when a later write has certainly replaced this one.
@@ -74,16 +76,19 @@ func (r *register) indexOperations() error {
 	for _, operation := range r.operations {
 		if operation.Kind == Read && operation.Succeeded() {
 			r.reads.add(observation{interval{operation.Call, operation.Return}, operation.Value})
+		} else if value, isKnown := operation.getImpliedRead(); isKnown {
+			r.reads.add(observation{interval{operation.Call, operation.Return}, value})
 		}
 	}
 	r.writes = []write{{interval: interval{-1, -1}, orderedAt: -1}}
 	written := map[Value]bool{}
 	for _, operation := range r.operations {
-		if operation.Kind == Read || operation.Unsent {
+		if operation.Kind == Read || operation.Unsent || operation.Rejection != 0 {
 			continue
 		}
-		next := write{interval: interval{operation.Call, never}}
-		if operation.Succeeded() {
+		next := write{interval: interval{operation.Call, never}, operation: operation}
+		// A conditional delete of an absent key writes nothing, so it supersedes no failed write.
+		if operation.Succeeded() && (operation.Kind == Put || operation.Source == nil) {
 			next.end = operation.Return
 		}
 		switch operation.Kind {
@@ -181,8 +186,12 @@ func (r *register) describeFailedWrite(illegal observation) string {
 }
 
 func describeOperation(operation *Operation) string {
-	return fmt.Sprintf("\n    [%v, %v] endpoint %d %s %s: %v %s", operation.Call,
-		operation.Return, operation.Endpoint, operation.Kind, operation.Method, operation.Value, operation.Error)
+	var condition string
+	if operation.Source != nil {
+		condition = fmt.Sprintf(" if %v, rejection=%d", *operation.Source, operation.Rejection)
+	}
+	return fmt.Sprintf("\n    [%v, %v] endpoint %d %s %s: %v%s %s", operation.Call,
+		operation.Return, operation.Endpoint, operation.Kind, operation.Method, operation.Value, condition, operation.Error)
 }
 
 // observationSet keeps the observations of one key that constrain the order of

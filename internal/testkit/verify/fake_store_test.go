@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strconv"
@@ -23,17 +24,21 @@ import (
 type defect string
 
 const (
-	noDefect             defect = "none"
-	losesWrites          defect = "loses acknowledged writes"
-	corruptsBodies       defect = "corrupts bodies"
-	deletesFullBuckets   defect = "deletes buckets that are not empty"
-	skipsKeys            defect = "skips a key between pages"
-	repeatsKeys          defect = "repeats a key between pages"
-	listsDeletedKeys     defect = "lists deleted keys"
-	listsStaleETags      defect = "lists the first ETag of a key"
-	listsEmptyPrefixes   defect = "lists common prefixes without a live key"
-	refusesValidTokens   defect = "refuses valid tokens"
-	acceptsInvalidTokens defect = "restarts on an invalid token"
+	noDefect              defect = "none"
+	losesWrites           defect = "loses acknowledged writes"
+	corruptsBodies        defect = "corrupts bodies"
+	deletesFullBuckets    defect = "deletes buckets that are not empty"
+	skipsKeys             defect = "skips a key between pages"
+	repeatsKeys           defect = "repeats a key between pages"
+	listsDeletedKeys      defect = "lists deleted keys"
+	listsStaleETags       defect = "lists the first ETag of a key"
+	listsEmptyPrefixes    defect = "lists common prefixes without a live key"
+	refusesValidTokens    defect = "refuses valid tokens"
+	acceptsInvalidTokens  defect = "restarts on an invalid token"
+	ignoresIfMatch        defect = "ignores If-Match"
+	ignoresIfNoneMatch    defect = "ignores If-None-Match"
+	appliesRejectedWrites defect = "applies a write that gets 412"
+	rejectsEveryIfMatch   defect = "answers every If-Match with 412"
 )
 
 type fakeObject struct {
@@ -79,13 +84,18 @@ func (s *fakeStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		s.serveListing(writer, request.URL.Query(), objects)
 	case request.Method == http.MethodPost:
 		var input struct {
-			Keys []string `xml:"Object>Key"`
+			Targets []struct{ Key, ETag string } `xml:"Object"`
 		}
 		if xml.Unmarshal(body, &input) == nil {
-			for _, key := range input.Keys {
-				deleteObject(objects, key)
+			fmt.Fprint(writer, "<DeleteResult>")
+			for _, target := range input.Targets {
+				if s.checkCondition(objects[target.Key], target.ETag, "") == http.StatusPreconditionFailed {
+					fmt.Fprintf(writer, "<Error><Key>%s</Key><Code>PreconditionFailed</Code></Error>", target.Key)
+				} else {
+					deleteObject(objects, target.Key)
+				}
 			}
-			fmt.Fprint(writer, "<DeleteResult/>")
+			fmt.Fprint(writer, "</DeleteResult>")
 		}
 	case s.defect != deletesFullBuckets && slices.ContainsFunc(slices.Collect(maps.Values(objects)), func(o fakeObject) bool { return !o.isDeleted }):
 		s3test.WriteError(writer, http.StatusConflict, "BucketNotEmpty")
@@ -101,10 +111,34 @@ func deleteObject(objects map[string]fakeObject, key string) {
 	}
 }
 
+// checkCondition returns 404 or 412 if current does not meet the condition of a write, and otherwise 200.
+func (s *fakeStore) checkCondition(current fakeObject, ifMatch, ifNoneMatch string) int {
+	switch exists := current.etag != "" && !current.isDeleted; {
+	case ifNoneMatch != "" && exists && s.defect != ignoresIfNoneMatch:
+		return http.StatusPreconditionFailed
+	case ifMatch == "" || s.defect == ignoresIfMatch:
+	case !exists:
+		return http.StatusNotFound
+	case strings.Trim(ifMatch, `"`) != current.etag || s.defect == rejectsEveryIfMatch:
+		return http.StatusPreconditionFailed
+	}
+	return http.StatusOK
+}
+
 func (s *fakeStore) serveObject(writer http.ResponseWriter, request *http.Request, objects map[string]fakeObject, key string, body []byte) {
 	query := request.URL.Query()
 	uploadID := query.Get("uploadId")
 	object, found := objects[key]
+	switch status := s.checkCondition(object, request.Header.Get("If-Match"), request.Header.Get("If-None-Match")); {
+	case status == http.StatusNotFound && request.Method != http.MethodDelete:
+		s3test.WriteError(writer, status, "NoSuchKey")
+		return
+	case status == http.StatusPreconditionFailed:
+		if s3test.WriteError(writer, status, "PreconditionFailed"); s.defect != appliesRejectedWrites {
+			return
+		}
+		writer = httptest.NewRecorder()
+	}
 	putObject := func(body []byte, etag string) {
 		if !found || object.isDeleted {
 			object.firstETag = etag
@@ -122,6 +156,7 @@ func (s *fakeStore) serveObject(writer http.ResponseWriter, request *http.Reques
 		fmt.Fprintf(writer, "<Result><UploadId>%s</UploadId></Result>", uploadID)
 	case query.Has("partNumber"):
 		s.uploads[uploadID] = append(s.uploads[uploadID], body)
+	case uploadID != "" && request.Method == http.MethodDelete:
 	case uploadID != "":
 		parts, digests := s.uploads[uploadID], md5.New()
 		for _, part := range parts {

@@ -40,6 +40,10 @@ func (r *Result) WriteTable(output io.Writer) error {
 	}
 	fmt.Fprintf(output, "Checked %d operations on %d keys, %d complete passes, %d listed entries and %d corrupted tokens. Pages by source: %v.\n",
 		report.OperationCount, report.KeyCount, report.CompletePassCount, report.ListedEntryCount, report.CorruptedTokenCount, report.PagesBySource)
+	if conditional := report.ConditionalWrites; conditional != (history.ConditionalTally{}) {
+		fmt.Fprintf(output, "Conditional writes: %d applied, %d with 404 or 412, %d with 409, %d failed; keys whose search timed out: %d.\n",
+			conditional.Applied, conditional.Mismatched, conditional.Conflicted, conditional.Failed, conditional.UndecidedKeyCount)
+	}
 	for _, measurement := range r.Measurements {
 		fmt.Fprintln(output, "Measured:", measurement)
 	}

@@ -59,6 +59,7 @@ func TestCorrectStorePassesAndIsLeftEmpty(t *testing.T) {
 func TestEachDefectIsDetected(t *testing.T) {
 	for defect, expected := range map[defect]history.Guarantee{
 		losesWrites: history.G1, corruptsBodies: history.G1,
+		ignoresIfMatch: history.G1, ignoresIfNoneMatch: history.G1, appliesRejectedWrites: history.G1, rejectsEveryIfMatch: history.G1,
 		deletesFullBuckets: history.G2, skipsKeys: history.G2,
 		repeatsKeys:      history.G3,
 		listsDeletedKeys: history.G4, listsStaleETags: history.G4, listsEmptyPrefixes: history.G4,

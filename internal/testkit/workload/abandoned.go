@@ -2,7 +2,6 @@ package workload
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"shardwalk/internal/s3/s3client"
@@ -31,14 +30,7 @@ func (w *Workload) PrepareWrite(ctx context.Context, kind int, key string) (writ
 	case 2:
 		write.operation, write.send = prepareDelete(w.bucket, key)
 	case 3:
-		write.operation = &history.Operation{Kind: history.Delete, Method: "DeleteObjects", Bucket: w.bucket, Key: key}
-		write.send = func(ctx context.Context, client *s3client.Client) error {
-			failures, err := client.DeleteObjects(ctx, w.bucket, []string{key})
-			if err == nil && len(failures) > 0 {
-				return fmt.Errorf("%s: %s", failures[0].Code, failures[0].Message)
-			}
-			return err
-		}
+		write.operation, write.send = w.prepareBatchDelete(s3client.DeleteTarget{Key: key})
 	case 4:
 		write.operation, write.send, err = w.prepareCopy(ctx, w.newSourceKey(), key, smallBodySize)
 	default:

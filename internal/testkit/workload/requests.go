@@ -41,9 +41,13 @@ func preparePut(method, bucket, key string, value history.Value,
 }
 
 func (w *Workload) preparePutObject(bucket, key string, size int) (*history.Operation, sendFunc) {
+	return w.preparePutObjectIf(bucket, key, size, s3client.Condition{})
+}
+
+func (w *Workload) preparePutObjectIf(bucket, key string, size int, condition s3client.Condition) (*history.Operation, sendFunc) {
 	body, value := w.contents.createBody(size, computeSinglePartETag)
 	return preparePut("PutObject", bucket, key, value, func(ctx context.Context, client *s3client.Client) (string, error) {
-		return client.PutObject(ctx, bucket, key, body)
+		return client.PutObjectIf(ctx, bucket, key, body, condition)
 	})
 }
 
@@ -93,20 +97,24 @@ func (w *Workload) putMultipart(ctx context.Context, key string, size int) error
 }
 
 func (w *Workload) prepareCompletion(ctx context.Context, key string, size int) (*history.Operation, sendFunc, error) {
+	return w.prepareCompletionIf(ctx, key, size, s3client.Condition{}, new(s3client.Upload))
+}
+
+// prepareCompletionIf stores the upload that it has created in upload.
+func (w *Workload) prepareCompletionIf(ctx context.Context, key string, size int, condition s3client.Condition, upload *s3client.Upload) (*history.Operation, sendFunc, error) {
 	body, value := w.contents.createBody(size, computeMultipartETag)
-	var upload s3client.Upload
 	var parts []s3client.Part
 	operation, complete := preparePut("CompleteMultipartUpload", w.bucket, key, value,
 		func(ctx context.Context, client *s3client.Client) (string, error) {
-			return client.CompleteMultipartUpload(ctx, upload, parts)
+			return client.CompleteMultipartUploadIf(ctx, *upload, parts, condition)
 		})
 	steps := []sendFunc{func(ctx context.Context, client *s3client.Client) (err error) {
-		upload, err = client.CreateMultipartUpload(ctx, w.bucket, key)
+		*upload, err = client.CreateMultipartUpload(ctx, w.bucket, key)
 		return err
 	}}
 	for partBody := range slices.Chunk(body, partSize) {
 		steps = append(steps, func(ctx context.Context, client *s3client.Client) error {
-			part, err := client.UploadPart(ctx, upload, len(parts)+1, partBody)
+			part, err := client.UploadPart(ctx, *upload, len(parts)+1, partBody)
 			parts = append(parts, part)
 			return err
 		})
@@ -169,6 +177,13 @@ func prepareDelete(bucket, key string) (*history.Operation, sendFunc) {
 	return operation, func(ctx context.Context, client *s3client.Client) error { return client.DeleteObject(ctx, bucket, key) }
 }
 
+func (w *Workload) prepareBatchDelete(target s3client.DeleteTarget) (*history.Operation, sendFunc) {
+	operation := &history.Operation{Kind: history.Delete, Method: "DeleteObjects", Bucket: w.bucket, Key: target.Key}
+	return operation, func(ctx context.Context, client *s3client.Client) error {
+		return client.DeleteObjectInBatch(ctx, w.bucket, target)
+	}
+}
+
 func (w *Workload) deleteObject(ctx context.Context, bucket, key string) error {
 	operation, send := prepareDelete(bucket, key)
 	return w.sendOperation(ctx, operation, send)
@@ -198,12 +213,17 @@ func ignoreNotFound(err error) error {
 }
 
 func (w *Workload) headObject(ctx context.Context, key string) error {
+	operation, send := w.prepareHead(key)
+	return w.sendOperation(ctx, operation, send)
+}
+
+func (w *Workload) prepareHead(key string) (*history.Operation, sendFunc) {
 	operation := &history.Operation{Kind: history.Read, Method: "HeadObject", Bucket: w.bucket, Key: key}
-	return w.sendOperation(ctx, operation, func(ctx context.Context, client *s3client.Client) error {
+	return operation, func(ctx context.Context, client *s3client.Client) error {
 		info, err := client.HeadObject(ctx, w.bucket, key)
 		operation.Value = history.Value{ETag: info.ETag, Size: info.Size}
 		return ignoreNotFound(err)
-	})
+	}
 }
 
 // byteRange selects the bytes from first to last, inclusive. A negative first

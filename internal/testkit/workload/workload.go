@@ -36,6 +36,8 @@ type Config struct {
 	ClientCount, OperationsPerSecond int
 	// ListerCount clients list, at most PagesPerSecond pages in all.
 	ListerCount, PagesPerSecond int
+	// ConditionalClientCount further clients race with conditional writes, at a tenth of OperationsPerSecond. It may be zero.
+	ConditionalClientCount int
 	// RequestTimeout limits one request.
 	RequestTimeout time.Duration
 	// RetryTimeout limits the retries of Populate, ReadBack and DeleteBuckets
@@ -49,14 +51,14 @@ type Config struct {
 func GetDefaultConfig() Config {
 	return Config{
 		StableKeyCount: 30000, ClientCount: 24, OperationsPerSecond: 400, ListerCount: 12, PagesPerSecond: 100,
-		RequestTimeout: 30 * time.Second, RetryTimeout: time.Minute,
+		ConditionalClientCount: 6, RequestTimeout: 30 * time.Second, RetryTimeout: time.Minute,
 	}
 }
 
 // Validate checks that every count, rate and timeout is positive.
 func (c Config) Validate() error {
 	if min(c.StableKeyCount, c.ClientCount, c.OperationsPerSecond, c.ListerCount, c.PagesPerSecond) <= 0 ||
-		min(c.RequestTimeout, c.RetryTimeout) <= 0 {
+		min(c.RequestTimeout, c.RetryTimeout) <= 0 || c.ConditionalClientCount < 0 {
 		return fmt.Errorf("every count, rate and timeout of the load must be positive, actual %+v", c)
 	}
 	return nil
@@ -140,6 +142,7 @@ func (w *Workload) Run(ctx context.Context, stop <-chan struct{}) {
 	startClients(w.config.ClientCount, w.config.OperationsPerSecond, (*actor).runObjectRequests)
 	startClients(w.config.ListerCount, w.config.PagesPerSecond, (*actor).runListings)
 	startClients(raceClientCount, max(w.config.OperationsPerSecond/20, 1), (*actor).runBucketRace)
+	startClients(w.config.ConditionalClientCount, max(w.config.OperationsPerSecond/10, 1), (*actor).runConditionalWrites)
 	group.Wait()
 }
 
