@@ -71,9 +71,8 @@ func drawMoveScenario(seed uint64) scenario {
 	return s
 }
 
-// runMoveSeed runs one random schedule with moves, and returns counts of what it covered.
-func runMoveSeed(t *testing.T, seed uint64) (counts map[string]int) {
-	s := drawMoveScenario(seed)
+// runMoveSchedule runs one random schedule with moves, and returns counts of what it covered.
+func runMoveSchedule(t *testing.T, s scenario) (counts map[string]int) {
 	report := runWorkload(t, &s, func(w *workload) {
 		c, faults := w.cluster, newInjector(w.cluster)
 		counts = faults.counts
@@ -96,6 +95,7 @@ func runMoveSeed(t *testing.T, seed uint64) (counts map[string]int) {
 		counts["final-sets"], counts["tables"] = c.layout.GetPlacement().SetCount(), int(c.layout.GetPlacement().Version)
 	})
 	counts["requests"], counts["failed-requests"] = report.OperationCount, report.Total.Writes.Failed+report.Total.Reads.Failed
+	addConditionalCounts(counts, report)
 	return counts
 }
 

@@ -31,7 +31,7 @@ func TestMoveSeeds(t *testing.T) {
 	totals := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*moveSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			for name, count := range runMoveSeed(t, seed) {
+			for name, count := range runMoveSchedule(t, drawMoveScenario(seed)) {
 				totals[name] += count
 			}
 		})

@@ -14,8 +14,14 @@ import (
 )
 
 func (c *client) recordWrite(kind history.Kind, method, key string, value history.Value, request history.Request, err error) {
-	operation := history.Operation{Request: request, Kind: kind, Method: method, Bucket: mainBucket, Key: key, Value: value, Unsent: errors.Is(err, errGatewayDown)}
+	c.recordOperation(history.Operation{Kind: kind, Method: method, Key: key, Value: value}, request, err)
+}
+
+// recordOperation records and returns a write of the main bucket, with the outcome request and err.
+func (c *client) recordOperation(operation history.Operation, request history.Request, err error) history.Operation {
+	operation.Request, operation.Bucket, operation.Unsent = request, mainBucket, errors.Is(err, errGatewayDown)
 	c.recorder.AddOperation(operation)
+	return operation
 }
 
 // sendWrite sends and records a write. It reports whether the write was acknowledged.
@@ -124,16 +130,21 @@ func ignoreNoSuchKey(err error) error {
 	return err
 }
 
-// copyNewObject writes key by a copy of an object that no other client uses.
-func (c *client) copyNewObject(key string) {
+// putCopySource stores an object that no other client uses. Its key in copyBucket is its ETag.
+func (c *client) putCopySource() (value history.Value, isStored bool) {
 	content := c.newContent()
-	value := describeContent(content, false)
+	value = describeContent(content, false)
 	c.valuesByDigest.Store(value.ETag, value)
 	_, err := c.send(c.drawGateway(), "PUT the source of a copy", func(ctx context.Context, gateway *process) error {
 		_, err := gateway.s3.PutObject(ctx, copyBucket, value.ETag, content)
 		return err
 	})
-	if err == nil {
+	return value, err == nil
+}
+
+// copyNewObject writes key by a copy of a new object.
+func (c *client) copyNewObject(key string) {
+	if value, isStored := c.putCopySource(); isStored {
 		c.sendWrite(history.Put, "CopyObject", key, value, func(ctx context.Context, gateway *process) error {
 			_, err := gateway.s3.CopyObject(ctx, mainBucket, key, copyBucket, value.ETag)
 			return err

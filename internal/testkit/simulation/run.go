@@ -50,6 +50,9 @@ func runWorkload(t *testing.T, s *scenario, script func(*workload)) (report *his
 	for _, violation := range report.Violations {
 		t.Errorf("%s: %s", violation.Guarantee, violation.Detail)
 	}
+	if count := report.ConditionalWrites.UndecidedKeyCount; count > 0 {
+		t.Errorf("the search for an order of the conditional writes has timed out for %d keys", count)
+	}
 	if err := w.lifecycle.check(); err != nil {
 		t.Error(err)
 	}
@@ -77,6 +80,7 @@ func runSchedule(t *testing.T, s scenario) (counts map[string]int) {
 	counts["profile-"+s.profile.name]++
 	counts["requests"], counts["listed-entries"] = report.OperationCount, report.ListedEntryCount
 	counts["failed-requests"] = report.Total.Writes.Failed + report.Total.Reads.Failed
+	addConditionalCounts(counts, report)
 	for source, pageCount := range report.PagesBySource {
 		counts["pages-from-"+source] = pageCount
 	}

@@ -68,6 +68,7 @@ func (c *client) abandonUpload(key string) {
 
 // copyOntoItselfInParts is how clients copy a large object. It is not recorded, since it must leave the value as it is.
 func (c *client) copyOntoItselfInParts(key string) {
+	c.keysCopiedInParts.Store(key, nil)
 	_, _ = c.send(c.drawGateway(), fmt.Sprintf("multipart copy of %q onto itself", key), func(ctx context.Context, gateway *process) error {
 		started, err := gateway.s3.CreateMultipartUpload(ctx, mainBucket, key)
 		if err != nil {
