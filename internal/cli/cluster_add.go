@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -87,7 +88,7 @@ func appendHosts(path string, hostPatterns, rackValues, disks []string, cacheDir
 	for _, host := range hosts {
 		first := file.NodeEntries[0]
 		entries = append(entries, config.NodeEntry{
-			Host: host.Host, Rack: host.Rack, Disks: disks, CacheDir: cmp.Or(cacheDir, first.CacheDir), StateDir: first.StateDir, IsAdded: true,
+			Name: strings.ToLower(host.Host), Host: host.Host, Rack: host.Rack, Disks: disks, CacheDir: cmp.Or(cacheDir, first.CacheDir), StateDir: first.StateDir, IsAdded: true,
 			S3Port: first.S3Port, RPCPort: first.RPCPort, MetricsPort: first.MetricsPort,
 		})
 	}

@@ -78,8 +78,7 @@ A setting flag replaces the value in the cluster file.`,
 	return command
 }
 
-// findLocalNode returns the named node. An empty name selects the only node, or the one that is named
-// like this machine, with or without its domain.
+// findLocalNode returns the named node. An empty name selects the only node, or that of this machine.
 func findLocalNode(cluster *config.Cluster, name string) (layout.NodeIndex, error) {
 	if name != "" {
 		return cluster.FindNode(name)
@@ -91,14 +90,21 @@ func findLocalNode(cluster *config.Cluster, name string) (layout.NodeIndex, erro
 	if err != nil {
 		return 0, err
 	}
-	if index, err := cluster.FindNode(hostName); err == nil {
-		return index, nil
-	}
-	shortName, _, _ := strings.Cut(hostName, ".")
+	return findNodeOfMachine(cluster.Nodes, hostName)
+}
+
+// findNodeOfMachine returns the node whose name or host is hostName, or else equals it without the domains.
+func findNodeOfMachine(nodes []config.Node, hostName string) (layout.NodeIndex, error) {
+	removeDomain := func(name string) string { return strings.SplitN(name, ".", 2)[0] }
 	var matches []layout.NodeIndex
-	for index, member := range cluster.Nodes {
-		if memberName, _, _ := strings.Cut(member.Name, "."); strings.EqualFold(memberName, shortName) {
-			matches = append(matches, layout.NodeIndex(index))
+	for _, normalize := range []func(string) string{strings.Clone, removeDomain} {
+		for index, member := range nodes {
+			if local := normalize(hostName); strings.EqualFold(normalize(member.Name), local) || strings.EqualFold(normalize(member.Host), local) {
+				matches = append(matches, layout.NodeIndex(index))
+			}
+		}
+		if len(matches) > 0 {
+			break
 		}
 	}
 	if len(matches) != 1 {

@@ -222,7 +222,8 @@ func (f *File) Format() []byte {
 		fmt.Fprintf(&text, "\n# %s\n%s = %s\n", field.Help, field.Key, field.formatTOML())
 	}
 	text.WriteString("\n# The order of the storage nodes and of their disks is permanent. A range such as {01..48} expands\n" +
-		"# in host, name and disks. A node with disks = [] is a gateway. Add new nodes at the end, those with\n" +
+		"# in host, name and disks. A node with disks = [] is a gateway. A name is permanent, and stays\n" +
+		"# when its host changes. Add new nodes at the end, those with\n" +
 		"# disks with added = true, and keep the entries of removed ones.")
 	for _, entry := range f.NodeEntries {
 		text.WriteString(entry.Format())

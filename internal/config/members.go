@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"shardwalk/internal/cluster/layout"
@@ -13,8 +12,8 @@ import (
 
 // This file joins the cluster file with the placement table, which describes the nodes that were added since.
 
-// ErrFormerName marks the refusal of a machine whose drives show that it ran the node before a rename.
-var ErrFormerName = errors.New("the node has moved to another machine")
+// ErrFormerMachine marks the refusal of a machine whose drives show that it ran the node before its host changed.
+var ErrFormerMachine = errors.New("the node has moved to another machine")
 
 // NewInitialView returns a copy whose Layout has adopted no table.
 func (c *Cluster) NewInitialView() *Cluster {
@@ -34,48 +33,32 @@ func (c *Cluster) GetNode(index layout.NodeIndex) Node {
 	}
 	// An entry with fewer disks is outdated, like that of a gateway that has been added with drives since.
 	member := members[index]
-	if (c.isRenamed(index, member.Name) || strings.EqualFold(member.Name, listed.Name)) && len(listed.Disks) >= len(member.Drives) {
+	if strings.EqualFold(member.Name, listed.Name) && len(listed.Disks) >= len(member.Drives) {
 		return listed
 	}
 	return Node{Name: member.Name, Host: member.Host, Rack: member.Rack, S3Port: member.S3Port, RPCPort: member.RPCPort, Disks: member.Drives, IsAdded: true}
 }
 
-// isRenamed reports whether the entry at index is the node that was added as addedName, under a new name such as that of
-// a changed host. If either name belongs to another node, the entries are out of order instead.
-func (c *Cluster) isRenamed(index layout.NodeIndex, addedName string) bool {
-	return int(index) < len(c.Nodes) && len(c.Nodes[index].Disks) > 0 &&
-		!slices.ContainsFunc(c.Nodes, func(node Node) bool { return strings.EqualFold(node.Name, addedName) }) &&
-		!slices.ContainsFunc(c.Layout.GetPlacement().Nodes, func(member layout.Member) bool { return strings.EqualFold(member.Name, c.Nodes[index].Name) })
-}
-
-// GetFormerAddress returns the RPC address with which a renamed node was added, and "" for any other node. The
-// node still runs there if its entry is in fact that of another machine, which was appended to an outdated file.
-func (c *Cluster) GetFormerAddress(index layout.NodeIndex) string {
-	members := c.Layout.GetPlacement().Nodes
-	if int(index) >= len(members) || members[index].Name == "" || !c.isRenamed(index, members[index].Name) {
-		return ""
-	}
-	return (&Node{Host: members[index].Host}).GetAddress(members[index].RPCPort)
-}
-
-// CheckOfferedTable fails if table is the first from which the node learns that its index was added under another name.
-// A node that was merely renamed has such a table on its drives.
+// CheckOfferedTable fails if table has another node at index, or shows that the node has moved from this machine since its own table.
 func (c *Cluster) CheckOfferedTable(index layout.NodeIndex, table *layout.Table) error {
-	getName := func(members []layout.Member) string {
-		if int(index) >= len(members) {
-			return ""
-		}
-		return members[index].Name
-	}
-	added, listed, saved := getName(table.Nodes), c.Nodes[index].Name, getName(c.Layout.GetPlacement().Nodes)
-	if added == "" || strings.EqualFold(added, listed) || added == saved {
+	if int(index) >= len(table.Nodes) || table.Nodes[index].Name == "" {
 		return nil
-	} else if strings.EqualFold(saved, listed) {
-		return fmt.Errorf("%w, %s; %s takes its place again only while that is stopped, the other nodes have this cluster file, and its sets have a healthy quorum without it",
-			ErrFormerName, added, listed)
 	}
-	return fmt.Errorf("%s is node %d in the cluster file, but the cluster added %s as node %d: start from the newest cluster file, and keep the entries of removed nodes; "+
-		"if this machine replaces that node, set name = %q in its entry", listed, index, added, index, added)
+	listed, added, saved := c.Nodes[index], table.Nodes[index], c.Layout.GetPlacement().Nodes
+	if !strings.EqualFold(added.Name, listed.Name) {
+		return c.describeOtherName(index, added.Name, int(index))
+	}
+	if added.Host != listed.Host && int(index) < len(saved) && saved[index].Host == listed.Host {
+		return fmt.Errorf("%w, %s; %s runs it again only while that is stopped, the other nodes have this cluster file, and its sets have a healthy quorum without it",
+			ErrFormerMachine, added.Host, listed.Host)
+	}
+	return nil
+}
+
+func (c *Cluster) describeOtherName(index layout.NodeIndex, addedName string, addedIndex int) error {
+	return fmt.Errorf("%s is node %d in the cluster file, but the cluster added %s as node %d: start from the newest cluster file, and keep the order of its entries and those of removed nodes; "+
+		"a node's name is permanent, so if hosts have changed, set name in each entry to the one that it had, such as name = %[3]q for node %[4]d",
+		c.Nodes[index].Name, index, addedName, addedIndex)
 }
 
 // GetNodeName returns the name of GetNode.
@@ -99,13 +82,11 @@ func (n *Node) GetMember() layout.Member {
 func (c *Cluster) CheckMembership(index layout.NodeIndex) error {
 	listed, members := c.Nodes[index], c.Layout.GetPlacement().Nodes
 	for position, member := range members {
-		isSameNode := strings.EqualFold(member.Name, listed.Name) || position == int(index) && c.isRenamed(index, member.Name)
+		isSameNode := strings.EqualFold(member.Name, listed.Name)
 		switch {
 		case member.Name == "":
 		case isSameNode != (position == int(index)):
-			return fmt.Errorf("%s is node %d in the cluster file, but the cluster added %s as node %d: restore the order of the [[nodes]] entries, and keep those of removed nodes; "+
-				"if the order is right and a machine has taken the host of an added node, give every node a name that no node has had",
-				listed.Name, index, member.Name, position)
+			return c.describeOtherName(index, member.Name, position)
 		case isSameNode && len(member.Drives) != len(listed.Disks):
 			return fmt.Errorf("%s has %d disks in the cluster file, but was added with %d: restore its entry", listed.Name, len(listed.Disks), len(member.Drives))
 		}

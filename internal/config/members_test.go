@@ -23,20 +23,21 @@ func TestClusterFileAgainstThePlacementTable(t *testing.T) {
 	}
 	table := view.GetPlacement().NewSuccessor()
 	table.Nodes = append(table.Nodes, b.GetMember(), c.GetMember())
-	renamed := &Cluster{Nodes: []Node{a, newNode("x", 1), c}, Layout: view}
-	if renamed.CheckOfferedTable(1, table) == nil || renamed.CheckOfferedTable(2, table) != nil {
-		t.Error("expected only the node with another name to refuse a table that it has not saved")
+	withHost := func(node Node, host string) Node {
+		node.Host = host
+		return node
+	}
+	other, moved := &Cluster{Nodes: []Node{a, newNode("x", 1), c}, Layout: view}, &Cluster{Nodes: []Node{a, withHost(b, "x"), c}, Layout: view}
+	if err := other.CheckOfferedTable(1, table); err == nil || !strings.Contains(err.Error(), `name = "b"`) || errors.Join(other.CheckOfferedTable(2, table), moved.CheckOfferedTable(1, table)) != nil {
+		t.Errorf("expected only the node with another name to refuse the table, and to say which it had; actual %v", err)
 	}
 	if err := view.AdoptTable(table); err != nil {
 		t.Fatal(err)
 	}
-	if former, err := renamed.GetFormerAddress(1), renamed.CheckOfferedTable(1, table); former != "b:0" || err != nil || renamed.GetFormerAddress(2) != "" {
-		t.Errorf("expected the former address b:0 for node 1 only, and no error; actual %q and %v", former, err)
-	}
-	moved := table.NewSuccessor()
-	moved.Nodes[1].Name = "y"
-	if former := (&Cluster{Nodes: []Node{a, b, c}, Layout: view}); !errors.Is(former.CheckOfferedTable(1, moved), ErrFormerName) || errors.Is(renamed.CheckOfferedTable(1, moved), ErrFormerName) {
-		t.Error("expected ErrFormerName only for the machine whose saved table has its name")
+	later := table.NewSuccessor()
+	later.Nodes[1].Host = "y"
+	if former := (&Cluster{Nodes: []Node{a, b, c}, Layout: view}); !errors.Is(former.CheckOfferedTable(1, later), ErrFormerMachine) || moved.CheckOfferedTable(1, later) != nil {
+		t.Error("expected ErrFormerMachine only for the machine whose saved table has its host")
 	}
 	for name, testCase := range map[string]struct {
 		nodes        []Node
@@ -44,8 +45,10 @@ func TestClusterFileAgainstThePlacementTable(t *testing.T) {
 		isValid      bool
 	}{
 		"unchanged":              {[]Node{a, b, c}, "b", true},
-		"new hosts":              {[]Node{a, newNode("x", 1), newNode("y", 1)}, "x", true},
-		"new host, more disks":   {[]Node{a, newNode("x", 2), c}, "x", false},
+		"new hosts":              {[]Node{a, withHost(b, "x"), withHost(c, "y")}, "x", true},
+		"hosts of other nodes":   {[]Node{withHost(a, "b"), withHost(b, "c"), withHost(c, "d")}, "c", true},
+		"new names":              {[]Node{a, newNode("x", 1), newNode("y", 1)}, "b", false},
+		"new host, more disks":   {[]Node{a, withHost(newNode("b", 2), "x"), c}, "x", false},
 		"former gateway":         {[]Node{a, newNode("b", 0)}, "b", false},
 		"deleted entry":          {[]Node{a, c}, "b", false},
 		"inserted entry":         {[]Node{a, newNode("x", 1), b, c}, "b", false},

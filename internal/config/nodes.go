@@ -29,7 +29,8 @@ type NodeEntry Node
 
 // Node describes one node process.
 type Node struct {
-	// Name selects the node on the command line. It defaults to Host.
+	// Name selects the node on the command line. That of an added node is permanent, and identifies it in the placement table.
+	// It defaults to Host in a file that lacks it.
 	Name string
 	// Host is the name or IP address at which other nodes and clients reach the node.
 	Host string
@@ -51,9 +52,9 @@ type Node struct {
 	IsAdded bool
 }
 
-// NewNodeEntry returns an entry with the default ports.
+// NewNodeEntry returns an entry with the default ports. It is named after host, and keeps that name if its host changes.
 func NewNodeEntry(host, cacheDir string, disks []string) NodeEntry {
-	return NodeEntry{Host: host, CacheDir: cacheDir, Disks: disks, S3Port: DefaultS3Port, RPCPort: DefaultRPCPort, MetricsPort: DefaultMetricsPort}
+	return NodeEntry{Name: strings.ToLower(host), Host: host, CacheDir: cacheDir, Disks: disks, S3Port: DefaultS3Port, RPCPort: DefaultRPCPort, MetricsPort: DefaultMetricsPort}
 }
 
 func (e *NodeEntry) getFields() []Field {
@@ -145,7 +146,7 @@ func (e *NodeEntry) expandRanges(directory string) ([]Node, *keyError) {
 		if !namePattern.MatchString(host) && !isIPAddress(host) {
 			return nil, &keyError{"host", fmt.Errorf("%q is not a host name or IP address: omit any scheme and port, and use a range or another [[nodes]] table for several hosts", host)}
 		}
-		if e.Name != "" && !namePattern.MatchString(names[index]) {
+		if !namePattern.MatchString(names[index]) && !isIPAddress(names[index]) {
 			return nil, &keyError{"name", fmt.Errorf("%q is not a node name: use letters, digits, '.', '_' and '-'", names[index])}
 		}
 		node := &nodes[index]

@@ -13,17 +13,17 @@ import (
 	"shardwalk/internal/cluster/rpc"
 )
 
-// This file lets a renamed node return to its former machine. That machine's drives are older copies, and its cluster file
-// may merely be outdated. So they stay closed until the cluster has decided the former name again.
+// This file lets an added node return to its former machine. That machine's drives are older copies, and its cluster file
+// may merely be outdated. So they stay closed until the cluster has decided the former host again.
 
 const (
-	renameTimeout        = 30 * time.Second
+	returnTimeout        = 30 * time.Second
 	successorDialTimeout = time.Second
 )
 
-// restoreFormerName runs the node without drives, until the placement table has the name from its cluster file.
-func restoreFormerName(ctx context.Context, options Options) error {
-	ctx, cancel := context.WithTimeout(ctx, renameTimeout)
+// restoreFormerHost runs the node without drives, until the placement table has the host from its cluster file.
+func restoreFormerHost(ctx context.Context, options Options) error {
+	ctx, cancel := context.WithTimeout(ctx, returnTimeout)
 	defer cancel()
 	member := options.Cluster.Nodes[options.Index]
 	listener, err := net.Listen("tcp", member.GetListenAddress(member.RPCPort))
@@ -46,7 +46,7 @@ func restoreFormerName(ctx context.Context, options Options) error {
 	defer s.core.Close()
 	s.endpoint.Serve(listener, mux)
 	s.core.tasks.Go(func() { _ = s.followMembership(s.core.lifetime) }) // The next start reports a contradiction.
-	return s.core.Moves.RestoreName(ctx, member.GetMember(), func(current layout.Member) error { return s.checkSuccessorStopped(ctx, current) })
+	return s.core.Moves.RestoreHost(ctx, member.GetMember(), func(current layout.Member) error { return s.checkSuccessorStopped(ctx, current) })
 }
 
 // checkSuccessorStopped fails if current, the node's entry in the placement table, may be the program that listens at its address.

@@ -1,20 +1,15 @@
 package rebalance
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"sync"
-	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/rebalance/planner"
-	"shardwalk/internal/system/timing"
 )
 
 // maxProposalCount bounds the attempts of a command whose table keeps losing to those of the coordinator.
@@ -74,94 +69,6 @@ func (s *Service) CancelMoves(ctx context.Context) error {
 		}
 		return nil
 	})
-}
-
-// RecordRename returns once the table has the name and address of renamed for this node, or ctx has ended. The node's
-// drives must have had its entry, so that no machine from an outdated cluster file takes over an index.
-func (s *Service) RecordRename(ctx context.Context, renamed layout.Member) {
-	// A restored copy decides nothing before its cold start.
-	for ; ctx.Err() == nil && s.layout.GetPlacement().Nodes[s.options.Node].Name != renamed.Name; timing.Sleep(ctx, minExchangeInterval) {
-		if s.waitForColdStart(ctx) != nil {
-			continue
-		}
-		_ = s.updateTable(ctx, func(next *layout.Table) error { // The loop repeats it.
-			s.renameMember(next, renamed)
-			return nil
-		})
-	}
-}
-
-func (s *Service) renameMember(next *layout.Table, renamed layout.Member) {
-	member := &next.Nodes[s.options.Node]
-	member.Name, member.Host, member.S3Port, member.RPCPort = renamed.Name, renamed.Host, renamed.S3Port, renamed.RPCPort
-}
-
-// RestoreName replaces Run on a former machine of the node, whose drives are closed. It returns nil once the table has
-// former. checkStopped and checkSuccessorSilent fail while the table's machine runs, so a healthy quorum proves that a set can spare its disks.
-func (s *Service) RestoreName(ctx context.Context, former layout.Member, checkStopped func(layout.Member) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var exchanges sync.WaitGroup
-	defer exchanges.Wait()
-	defer cancel()
-	exchanges.Go(func() { s.runExchanges(ctx) })
-	cause := context.DeadlineExceeded
-	var silenceStartTime time.Time
-	for ; ctx.Err() == nil; timing.Sleep(ctx, exchangeInterval/4) {
-		placement := s.layout.GetPlacement()
-		if name := s.getOwnName(placement.Table); name == "" {
-			continue
-		} else if strings.EqualFold(name, former.Name) {
-			return nil
-		} else if err := checkStopped(placement.Nodes[s.options.Node]); err != nil {
-			return err // Nodes with an outdated cluster file would dial this machine instead of that one.
-		}
-		err := s.waitForColdStart(ctx)
-		for _, set := range listDependentSets(placement, s.options.Node) {
-			if err == nil {
-				err = s.options.Heal.CheckHealthyQuorum(ctx, set)
-			}
-		}
-		if err == nil {
-			// One check proves nothing: the nodes that the successor has called may just have stopped or restarted.
-			checkTime := time.Now()
-			if err = s.checkSuccessorSilent(ctx); err != nil {
-				silenceStartTime = time.Time{}
-			} else if silenceStartTime = cmp.Or(silenceStartTime, checkTime); checkTime.Sub(silenceStartTime) < successorTimeout {
-				continue
-			}
-		}
-		if err == nil {
-			err = s.updateTable(ctx, func(next *layout.Table) error {
-				if next.Version != placement.Version+1 {
-					return errTableChanged // The checks may be outdated.
-				}
-				s.renameMember(next, former)
-				return nil
-			})
-		}
-		if err == nil {
-			return nil
-		} else if ctx.Err() == nil {
-			cause = err
-		}
-	}
-	return cause
-}
-
-// listDependentSets returns the serving sets that have a disk on node, or a source there whose handoff is unfinished.
-func listDependentSets(placement *layout.Placement, node layout.NodeIndex) (sets []layout.SetIndex) {
-	for _, id := range placement.GetDisks(node) {
-		sets = append(sets, id.Set)
-	}
-	for _, handoff := range placement.Handoffs {
-		if slices.ContainsFunc(handoff.Parent.Disks, func(source layout.Location) bool { return source.Node == node }) {
-			for _, child := range handoff.Children {
-				sets = append(sets, child.ID)
-			}
-		}
-	}
-	slices.Sort(sets)
-	return slices.DeleteFunc(slices.Compact(sets), func(set layout.SetIndex) bool { return !placement.IsServing(set) })
 }
 
 // updateTable decides a successor of the newest table, which edit has changed.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -18,13 +17,13 @@ const successorTimeout = 5 * time.Second
 
 var errSuccessorRuns = errors.New("the newer machine is still running and calls other nodes")
 
-// exchangeTimes has, for each added node, the time of the last call from the machine with its name in the table.
+// exchangeTimes has, for each added node, the time of the last call from the machine with its host in the table.
 type exchangeTimes struct {
 	mutex  sync.Mutex
 	byNode map[layout.NodeIndex]time.Time
 }
 
-// recordCaller reports whether the machine with the table's name for the sender's node has called within successorTimeout.
+// recordCaller reports whether the machine with the table's host for the sender's node has called within successorTimeout.
 func (s *Service) recordCaller(offer *tableOffer) (isRunning bool) {
 	members, times := s.layout.GetPlacement().Nodes, &s.exchangeTimes
 	if int(offer.Node) >= len(members) || members[offer.Node].Name == "" {
@@ -32,7 +31,7 @@ func (s *Service) recordCaller(offer *tableOffer) (isRunning bool) {
 	}
 	times.mutex.Lock()
 	defer times.mutex.Unlock()
-	if strings.EqualFold(offer.Name, members[offer.Node].Name) {
+	if offer.Host == members[offer.Node].Host {
 		if times.byNode == nil {
 			times.byNode = map[layout.NodeIndex]time.Time{}
 		}

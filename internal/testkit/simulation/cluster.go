@@ -59,8 +59,8 @@ type process struct {
 
 // machine is a node's hardware. Clients use only process.
 type machine struct {
-	// name is that of its cluster file. Only tests of renames set it.
-	name    string
+	// host is that of its cluster file. Only tests of a change of host set it.
+	host    string
 	index   layout.NodeIndex
 	paths   []string
 	storage *vfs.MemFS
@@ -202,7 +202,7 @@ func (c *cluster) startNode(m *machine, started *process) {
 	}
 	var err error
 	started.Core, err = node.NewCore(node.CoreOptions{
-		ClusterID: [16]byte{1}, Layout: c.readClusterFile(m), Node: m.index, Name: m.name, Settings: c.scenario.settings, TokenKey: []byte("token key"),
+		ClusterID: [16]byte{1}, Layout: c.readClusterFile(m), Node: m.index, Host: m.host, Settings: c.scenario.settings, TokenKey: []byte("token key"),
 		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, TableDirectory: cacheDirectory, SyncMarks: syncMarks, Transport: transport, Mux: mux,
 		Now: func() time.Time { return c.readClock(m) }, Logger: logger, SubdirectoryOpenFiles: m.subdirectoryOpenFiles,
 	})

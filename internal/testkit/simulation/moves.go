@@ -34,7 +34,7 @@ func (c *cluster) observeTable() *layout.Placement {
 func newChange(added, removed []*machine) rebalance.Change {
 	change := rebalance.Change{Added: map[layout.NodeIndex]layout.Member{}, GetName: getNodeName}
 	for _, m := range added {
-		change.Added[m.index] = layout.Member{Name: getNodeName(m.index), Drives: m.paths}
+		change.Added[m.index] = layout.Member{Name: getNodeName(m.index), Host: getNodeName(m.index), Drives: m.paths}
 	}
 	for _, m := range removed {
 		change.Removed = append(change.Removed, m.index)

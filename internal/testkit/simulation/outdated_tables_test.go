@@ -260,24 +260,24 @@ func TestRestartedDisksCommitInAPartialPartition(t *testing.T) {
 	}
 }
 
-func TestRenamesOfAddedNodesReachEveryTable(t *testing.T) {
+func TestNewHostsOfAddedNodesReachEveryTable(t *testing.T) {
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		s.startSplit()
 		s.waitUntilMoved()
 		s.crashMachines(s.machines...)
 		s.startAll()
-		var renames sync.WaitGroup
+		var changes sync.WaitGroup
 		for node := 5; node < len(s.machines); node++ {
-			renames.Go(func() {
-				s.getProcess(node).Moves.RecordRename(context.Background(), layout.Member{Name: fmt.Sprint("renamed", node), Host: "moved"})
+			changes.Go(func() {
+				s.getProcess(node).Moves.RecordHost(context.Background(), layout.Member{Host: fmt.Sprint("moved", node)})
 			})
 		}
-		renames.Wait()
+		changes.Wait()
 		s.waitUntilReady(s.machines...)
 		for node, member := range s.getPlacement(0).Nodes[5:] {
-			if member.Name != fmt.Sprint("renamed", node+5) || member.Host != "moved" || len(member.Drives) == 0 {
-				t.Errorf("node %d: expected its new name and host with its drives, actual %+v", node+5, member)
+			if member.Name != getNodeName(layout.NodeIndex(node+5)) || member.Host != fmt.Sprint("moved", node+5) || len(member.Drives) == 0 {
+				t.Errorf("node %d: expected its new host with its name and drives, actual %+v", node+5, member)
 			}
 		}
 	})

@@ -9,45 +9,45 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 )
 
-// The former machine's dial finds nothing, as in a partition, but the machine with the table's name still calls the other nodes.
-func TestFormerNameIsRefusedWhileTheSuccessorCallsItsPeers(t *testing.T) {
+// The former machine's dial finds nothing, as in a partition, but the machine with the table's host still calls the other nodes.
+func TestFormerHostIsRefusedWhileTheSuccessorCallsItsPeers(t *testing.T) {
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
-		former, m := s.renameAfterSplit(func() {}), s.machines[renamedNode]
-		restoreNameAs := func(name string) error {
+		former, m := s.changeHostAfterSplit(func() {}), s.machines[movedNode]
+		restoreHostAs := func(host string) error {
 			s.crashMachines(m)
-			m.name = name
+			m.host = host
 			s.startAll()
 			ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 			defer cancel()
-			return s.getProcess(renamedNode).Moves.RestoreName(ctx, former, func(layout.Member) error { return nil })
+			return s.getProcess(movedNode).Moves.RestoreHost(ctx, former, func(layout.Member) error { return nil })
 		}
-		if err, actual := restoreNameAs("successor"), s.getPlacement(renamedNode).Nodes[renamedNode].Name; err == nil || actual != "successor" {
-			t.Fatalf("expected an error and the name of the running successor, actual %v and %q", err, actual)
+		if err, actual := restoreHostAs("successor"), s.getPlacement(movedNode).Nodes[movedNode].Host; err == nil || actual != "successor" {
+			t.Fatalf("expected an error and the host of the running successor, actual %v and %q", err, actual)
 		}
-		s.requireNoError(restoreNameAs(""))
+		s.requireNoError(restoreHostAs(""))
 	})
 }
 
 // For a moment no node with a recent call from the successor answers, as in a wide cluster whose usual peer restarts.
-func TestFormerNameIsRefusedAfterABriefSilenceOfTheSuccessor(t *testing.T) {
+func TestFormerHostIsRefusedAfterABriefSilenceOfTheSuccessor(t *testing.T) {
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		const exchangeMethodID = 130
-		former, m := s.renameAfterSplit(func() {}), s.machines[renamedNode]
+		former, m := s.changeHostAfterSplit(func() {}), s.machines[movedNode]
 		s.crashMachines(m)
-		m.name = "successor"
+		m.host = "successor"
 		s.startAll()
 		ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 		defer cancel()
-		moves, result := s.getProcess(renamedNode).Moves, make(chan error, 1)
-		go func() { result <- moves.RestoreName(ctx, former, func(layout.Member) error { return nil }) }()
+		moves, result := s.getProcess(movedNode).Moves, make(chan error, 1)
+		go func() { result <- moves.RestoreHost(ctx, former, func(layout.Member) error { return nil }) }()
 		time.Sleep(15 * time.Second)
 		s.setRules(matchAll(rpctest.Drop, exchangeMethodID))
 		time.Sleep(2 * time.Second)
 		s.setRules()
-		if err, actual := <-result, s.getPlacement(renamedNode).Nodes[renamedNode].Name; err == nil || actual != "successor" {
-			t.Fatalf("expected an error and the name of the running successor, actual %v and %q", err, actual)
+		if err, actual := <-result, s.getPlacement(movedNode).Nodes[movedNode].Host; err == nil || actual != "successor" {
+			t.Fatalf("expected an error and the host of the running successor, actual %v and %q", err, actual)
 		}
 	})
 }
