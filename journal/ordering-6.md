@@ -38,7 +38,7 @@ No probe was relayed there, and 173 of 600 keys were lost. The wrong guess was t
 so the node now relays if that arrives unchanged and without `X-Forwarded-For`. The case `plain across NAT` of `TestProbeOfTheNodeReachesARemoteClient` fails without the fix. The script held in 3 of 3 runs, with 0 of 600.
 A load balancer that copies `Connection` against RFC 9110, and adds no `X-Forwarded-For`, then got the token ([delays-2](delays-2.md)).
 
-## ordering-6c (open): behind a load balancer that parses HTTP
+## ordering-6c: behind a load balancer that parses HTTP
 
 With HAProxy between proxy and nodes, 156 to 189 of 600 keys are lost. `6c_cancel_through_proxy_behind_balancer.py` is an expected failure.
 
@@ -68,3 +68,5 @@ for 100 ms instead of the nodes, it lost 98 and 102 of 200 keys, and the unchang
 
 A fix needs a new exchange through the cluster between the two phases of a write. That was not built.
 By reading, the bug also remains with TLS for a write that the proxy has moved to another connection after its first probe, and for one whose response has begun.
+
+**Fixed** later by [tickets](tickets.md), which also replace the relayed probe.

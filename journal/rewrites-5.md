@@ -40,3 +40,5 @@ But while another client wrote the key every 2.3 s, an upload of 3 s got 503 in 
 
 nginx reports one duration, which is the same for a slow body and for a late last byte. The proxy cannot add the time of its probe, because its header has left by then. Only dropping the tolerance
 of 500 ms would not help, by reading: the other write is seconds older than the request's arrival at the node.
+
+**Fixed** later by [tickets](tickets.md), which also replace the withheld last byte.

@@ -21,9 +21,11 @@ func (t *reservationTable) exportActivity() diskapi.ExportedActivity {
 	exported := diskapi.ExportedActivity{Seed: t.seed, Age: min(now-forgottenBegin, maxExportedAge)}
 	for _, generation := range []map[uint64]keyActivity{t.previous, t.current} {
 		for hash, activity := range generation {
-			if now-activity.latestBegin < exported.Age {
+			hasArrivedRecently := activity.requester != 0 && now-time.Duration(activity.arrivalSeconds)*time.Second < exported.Age
+			if hasArrivedRecently || now-activity.latestBegin < exported.Age {
 				exported.Keys = append(exported.Keys, diskapi.KeyActivity{
 					Hash: hash, LatestRequestID: activity.latestRequestID, LatestAge: now - activity.latestBegin, OtherAge: now - activity.otherBegin,
+					Requester: activity.requester,
 				})
 			}
 		}
@@ -38,6 +40,9 @@ func (t *reservationTable) inheritActivity(parent *diskapi.ExportedActivity) {
 	now := t.getTime()
 	t.seed, t.forgottenBegin = parent.Seed, now-parent.Age
 	for _, key := range parent.Keys {
-		t.previous[key.Hash] = keyActivity{latestRequestID: key.LatestRequestID, latestBegin: now - key.LatestAge, otherBegin: now - key.OtherAge}
+		t.previous[key.Hash] = keyActivity{
+			latestRequestID: key.LatestRequestID, latestBegin: now - key.LatestAge, otherBegin: now - key.OtherAge,
+			requester: key.Requester, arrivalSeconds: roundUpToSeconds(now),
+		}
 	}
 }

@@ -137,3 +137,26 @@ func measureNewKeyIdleTime(duration time.Duration, keysPerSecond int) time.Durat
 	prior := table.reserve("new", diskapi.Proposal{RequestID: 2, AgeMillis: math.MaxUint32}, 0)
 	return time.Duration(table.getIdleMillis(prior)) * time.Millisecond
 }
+
+// The other request began before the disk's memory does, so it leaves the idle time unchanged.
+func TestEarlierRequestMakesItsKeyContendedAcrossAMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var parent, child reservationTable
+		parent.reset(0)
+		time.Sleep(time.Minute)
+		query := diskapi.Proposal{RequestID: 1, AgeMillis: diskapi.QueryAgeMillis}
+		for _, key := range []record.Key{"alone", "contended"} {
+			parent.reserve(key, diskapi.Proposal{RequestID: 1}, 0)
+			parent.reserve(key, diskapi.Proposal{RequestID: 2, AgeMillis: diskapi.QueryAgeMillis}, 0)
+		}
+		parent.reserve("alone", diskapi.Proposal{RequestID: 1}, 0)
+		time.Sleep(time.Minute)
+		parent.reserve("contended", diskapi.Proposal{RequestID: 2, AgeMillis: 600_000}, 0)
+		child.reset(0)
+		child.inheritActivity(new(parent.exportActivity()))
+		for _, table := range []*reservationTable{&parent, &child} {
+			requireEqual(t, "other request of the key with one request", table.reserve("alone", query, 0).hasOtherRequest, false)
+			requireEqual(t, "other request of the contended key", table.reserve("contended", query, 0).hasOtherRequest, true)
+		}
+	})
+}

@@ -152,6 +152,8 @@ type ExportedActivity struct {
 type KeyActivity struct {
 	Hash, LatestRequestID uint64
 	LatestAge, OtherAge   time.Duration
+	// Requester stands for the only request of the key, for none or for several.
+	Requester uint32
 }
 
 // ReleaseRequest ends a child's copy.

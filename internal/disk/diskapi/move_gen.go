@@ -880,12 +880,13 @@ func (z *ExportedPrepare) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KeyActivity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Hash)
 	o = msgp.AppendUint64(o, z.LatestRequestID)
 	o = msgp.AppendDuration(o, z.LatestAge)
 	o = msgp.AppendDuration(o, z.OtherAge)
+	o = msgp.AppendUint32(o, z.Requester)
 	return
 }
 
@@ -897,8 +898,8 @@ func (z *KeyActivity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
@@ -921,13 +922,18 @@ func (z *KeyActivity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "OtherAge")
 		return
 	}
+	z.Requester, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Requester")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *KeyActivity) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size
 	return
 }
 

@@ -9,7 +9,6 @@ import (
 	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3/sigv4"
-	"shardwalk/internal/version"
 )
 
 // outdatedProxyHeader is in every write of a proxy of 0.3.2 or earlier.
@@ -39,7 +38,7 @@ func (c proxiedClient) QueryClient(ctx context.Context, maxUnconfirmedTime time.
 func (r *request) beginProxiedWrite() error {
 	if r.http.Header[outdatedProxyHeader] != nil && !r.operation.isRead() && !r.operation.isListing() {
 		return newBadRequest("InvalidRequest", "This write comes from a `shardwalk proxy` of 0.3.2 or earlier, through which it could replace a later write. "+
-			"Upgrade that proxy to the release of the nodes, %s.", version.Release)
+			"Upgrade that proxy to the release of the nodes.")
 	}
 	if r.stream.session == nil {
 		return nil

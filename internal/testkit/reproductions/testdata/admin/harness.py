@@ -184,14 +184,14 @@ class Cluster:
             arguments = ["cluster", "create", "--wait=10m", "--cluster", self.directory / "cluster.toml"]
             subprocess.Popen([self.binary, *arguments], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
-    def start_proxy(self):
+    def start_proxy(self, endpoints=None):
         environment = {
             "AWS_ACCESS_KEY_ID": self.root_key[0],
             "AWS_SECRET_ACCESS_KEY": self.root_key[1],
             "AWS_EC2_METADATA_DISABLED": "true",
             "HOME": str(self.directory),
         }
-        endpoints = ",".join(f"http://{self.get_name(index)}:{self.port}" for index in self.nodes)
+        endpoints = endpoints or ",".join(f"http://{self.get_name(index)}:{self.port}" for index in self.nodes)
         self.start_process("proxy", ["proxy", "--endpoints", endpoints, "--listen", f"{self.get_name('proxy')}:{self.port}"], environment)
         assert wait_until(lambda: self.send_request("proxy", "GET", "/-/available").status == 200, 20)
 

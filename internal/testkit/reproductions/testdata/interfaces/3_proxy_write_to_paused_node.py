@@ -1,4 +1,4 @@
-"""With the HAProxy example as the proxy's endpoint, a write to a paused node gets no 503. --control gives the proxy the nodes."""
+"""With the HAProxy example as the proxy's endpoint, a write to a paused node must move to another within 20 s. --control gives the proxy the nodes."""
 
 import os
 import signal
@@ -29,11 +29,11 @@ def main():
         assert {status for _, status in map_parallel(time_put, range(200), 32)} == {200}
         pid = cluster.info["nodes"][3]["pid"]
         os.kill(pid, signal.SIGSTOP)
-        failures = [result for result in map_parallel(time_put, range(64), 32) if result[1] != 200]
+        delayed = [result for result in map_parallel(time_put, range(64), 32) if result[0] > 2 or result[1] != 200]
         os.kill(pid, signal.SIGCONT)
-        print("(seconds, status) of the failed PUTs, where status 0 is the client's timeout:", failures)
-        assert failures, "no PUT reached the paused node"
-        return max(failures)[0] > MAX_EXPECTED_SECONDS
+        print("(seconds, status) of the delayed PUTs, where status 0 is the client's timeout:", delayed)
+        assert delayed, "no PUT reached the paused node"
+        return any(seconds > MAX_EXPECTED_SECONDS or status != 200 for seconds, status in delayed)
 
 
 run_main(main)

@@ -1,10 +1,11 @@
-"""A proxy calls the nginx example. The last byte of a PUT is lost once, and the proxy is paused until its kernel has sent it again.
+"""A proxy calls the nginx example. The packet that lets a PUT commit is lost once, and the proxy is paused until its kernel has sent it again.
 
 Meanwhile the client times out and writes its key again. A route's rto_min stands for the congestion that raises the retransmission timeout.
 --control: no pause.
 """
 
 import contextlib
+import re
 import signal
 import subprocess
 import time
@@ -14,13 +15,17 @@ from harness import BINARY, IS_CONTROL, Cluster, run_main, wait_until
 from support import PROXY_ENDPOINT
 
 PATH, ABANDONED_BODY, RETRANSMISSION_SECONDS = "/data/key", b"o" * 300_000, 4
-# The last TLS record has 23 or 30 bytes, behind 52 bytes of IP and TCP headers. The proxy sends its last byte alone.
+# That packet is the ticket, which follows a response. For a proxy of 0.3.2 it is the last byte, which follows a
+# TLS record of 23 or 30 bytes. The IP and TCP headers have 52 bytes.
 RULESET = """table ip test {
 set ending { type inet_service; flags dynamic; }
+set answered { type inet_service; flags dynamic; }
 chain input {
 type filter hook input priority 0
 tcp dport 8443 ip length 74-82 add @ending { tcp sport }
 tcp dport 8443 ip length 53 tcp sport @ending counter drop
+tcp sport 8443 ip length > 100 add @answered { tcp dport }
+tcp dport 8443 ip length > 100 tcp sport @answered counter drop
 }
 }
 """
@@ -45,7 +50,7 @@ def main():
             time.sleep(0.3)
             run_program("nft -f -", RULESET)
             connection.send(ABANDONED_BODY[-100:])
-            wait_until(lambda: "packets 0" not in run_program("nft list ruleset"), 10)
+            wait_until(lambda: re.search("packets [1-9]", run_program("nft list ruleset")), 10)
             if not IS_CONTROL:
                 proxy.send_signal(signal.SIGSTOP)
             time.sleep(1.5)

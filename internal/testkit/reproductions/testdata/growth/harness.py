@@ -1,0 +1,1 @@
+../admin/harness.py
