@@ -19,7 +19,7 @@ const (
 	maxUncoveredAttempts = 8
 	minUncoveredDelay    = 25 * time.Millisecond
 	// endTimeoutCount bounds the wait for the end of a watch, in attempt timeouts.
-	endTimeoutCount = 2
+	endTimeoutCount = 4
 )
 
 var errNotCovered = errors.New("the change feed has a gap, as after the restart of several nodes, a move or a bulk import")

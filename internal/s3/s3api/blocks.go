@@ -28,6 +28,10 @@ func (r *request) parseBlockOperation() (blockapi.Operation, error) {
 	return blockapi.Operation(r.query.Get(blockapi.OperationParameter)), nil
 }
 
+func (r *request) isWatch() bool {
+	return r.operation.selector == blockapi.VersionParameter && blockapi.Operation(r.query.Get(blockapi.OperationParameter)) == blockapi.OperationWatch
+}
+
 // describeCluster serves the one operation of the block API that names no bucket.
 func (h *Handler) describeCluster(r *request) error {
 	operation, err := r.parseBlockOperation()
