@@ -1,14 +1,21 @@
-# W5: `diff` can miss a moved object under both names (no fix is possible)
+# W5: `diff` could miss a moved object under both names
 
 Found by a model that reviewed the listing tools.
 
-An object is copied to a key that a pass has already passed, and deleted under a key that it has not reached. `diff` reports the old name as deleted, and the new one only in the next comparison.
-`TestKnownBugDiffMissesAMovedObjectUnderBothNames` shows it.
+## How it showed
 
-Each line of that report is true, and G3 allows both omissions. A job that deletes by it has no copy of the object until its next run.
+An object is copied to a key that a pass has already passed, and deleted under a key that it has not reached. `diff` reported the old name as deleted, and the new one only in the next comparison.
+Each line of that report is true, and G3 allows both omissions. But a job that deletes by it has no copy of the object until its next run.
 
-- S3 has no rename. The pages are the same as in a run in which the old key is only deleted, so no reader of one pass can tell the two apart.
-- A second pass before each deletion would not do: the object can move again during it.
-- Only a snapshot of the bucket would. That is another guarantee than the brief's, and other stores do not give it.
+## Cause
 
-The manual says not to delete an only backup by these lists, and the project ships no job that does.
+A pass is no snapshot. This entry first said that no fix is possible: the pages are the same as in a run in which the old key is only deleted, and the object can move again during a second pass.
+That holds for pages. It overlooked the change feeds, which name every key that is written during a pass.
+
+## Fix
+
+Over the block API, a pass [ends at one instant](exact-pass.md), and `diff` applies the keys that changed. Over pages the limit remains, and the scope record and `diff` say that the pass is not exact.
+
+## Tests
+
+`TestDiffReportsAnObjectThatIsRenamedDuringItsPassUnderBothNames`, `TestManifestCountsAsOfTheEndOfItsPassOnEitherSide`, `TestExactPassesMatchOneInstantOfTheHistory`, and for pages `TestPassOverPagesSaysThatItIsNotExact`.
