@@ -4,9 +4,9 @@ package reproductions
 
 // openBugIDs have scripts that are expected to show their bug.
 var openBugIDs = []string{
-	"manual-3", "clients-5", "clients-7", "interfaces-2",
-	"sectors-3", "operations-1b", "relays-4", "rejoins-1", "rewrites-4", "stress-6", "stress-7", "suspects-12",
+	"clients-5", "clients-7", "interfaces-2",
+	"sectors-3", "relays-4", "rejoins-1", "rewrites-4", "stress-6", "stress-7", "suspects-12",
 	"delays-3", "delays-4", "delays-4b", "commits-2c",
-	"runbooks-3d", "syncs-2b", "syncs-3b", "syncs-4", "syncs-5b", "syncs-6", "syncs-7", "syncs-8", "syncs-9", "transfers-4", "histories-3",
+	"syncs-2b", "syncs-3b", "syncs-4", "syncs-5b", "syncs-6", "syncs-7", "syncs-8", "syncs-9", "transfers-4",
 	"volumes-3b", "owners-5", "owners-6",
 }

@@ -47,7 +47,6 @@ def check_restore(is_control):
             for index, path in enumerate(paths):
                 run_program("cp", "-a", f"{path}/.", f"{path}.backup")
                 run_program("umount", path)
-                cluster.empty_directory(cluster.get_path(index, "cache"))
                 volumes.append(volume := Volume(path, size="300M", image_class=FaultyImage))
                 run_program("cp", "-a", f"{path}.backup/.", path)
                 run_program("sync", "-f", path)
@@ -62,6 +61,7 @@ def check_restore(is_control):
             for volume in volumes:
                 volume.faulty_image.bad_blocks = set()
             print(*[line[:450] for line in (cluster.directory / "0.log").read_text()[log_offset:].splitlines() if '"INFO"' not in line][:3], sep="\n")
+            print("restore:", *cluster.run_command("restore", "--confirm"))
             is_healthy = wait_until(lambda: cluster.run_command("status", "--check")[0] == 0, 20)
             print(f"{is_healthy=}", cluster.run_command("status")[1], sep="\n")
             if cluster.send_request(0, "HEAD", "/data").status != 200:

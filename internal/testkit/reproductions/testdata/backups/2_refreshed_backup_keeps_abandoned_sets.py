@@ -31,13 +31,14 @@ def check_growth(is_control):
         def restore_backup(name):
             for index in cluster.nodes:
                 cluster.replace_drive(cluster.get_disks(index)[0])
-                cluster.empty_directory(cluster.get_path(index, "cache"))
             (cluster.directory / "cluster.toml").write_text(original_file)
             cluster.nodes, cluster.storage_nodes = list(original_nodes), list(original_nodes)
             for index in original_nodes:
                 cluster.install_files(index)
                 copy_directory(cluster.get_path(index, name), cluster.get_disks(index)[0])
-            start_cluster()
+            cluster.start_nodes(*cluster.nodes)
+            cluster.check_command("restore", "--confirm")
+            cluster.check_command("status", "--check", "--wait", "60s")
 
         def grow_cluster():
             cluster.append_nodes(1, 1)

@@ -26,9 +26,9 @@ def check_restore(is_control):
                 file.write(b"\1")
         for index, path in enumerate(paths):
             cluster.replace_drive(path)
-            cluster.empty_directory(cluster.get_path(index, "cache"))
             subprocess.run(["cp", "-a", f"{path}.backup/.", path], check=True)
         cluster.start_nodes(*cluster.nodes)
+        print("restore:", *cluster.run_command("restore", "--confirm"))
         if not wait_until(lambda: cluster.run_command("status", "--check")[0] == 0, 45):
             print(cluster.run_command("status")[1])
             return True

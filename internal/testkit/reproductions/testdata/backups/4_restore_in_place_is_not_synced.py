@@ -58,13 +58,12 @@ def check_power_loss(is_control):
             assert cluster.send_request(0, "DELETE", f"/data/{key}").status == 204
         assert wait_until(lambda: not any(list(path.glob("shardwalk-shards/*/*")) for path in paths), 120)
         cluster.stop_nodes(*cluster.nodes)
-        for index in cluster.nodes:
-            run_program("find", cluster.get_path(index, "cache"), "-mindepth", "1", "-delete")
         run_program("sync", "-f", *paths)
         restore_time = time.monotonic()
         for path in paths:
             run_program("rsync", "-a", "--delete", *["--inplace"] * (not is_control), f"{path}.backup/", path)
         cluster.start_nodes(*cluster.nodes)
+        cluster.check_command("restore", "--confirm")
         cluster.check_command("status", "--check", "--wait", "60s")
         for key, body in later.items():
             assert cluster.send_request(0, "PUT", f"/data/{key}", body=body).status == 200

@@ -3,6 +3,7 @@
 The cluster becomes healthy. A power loss must then lose no object.
 
 The drives are ext4, which has not written the restored files back yet. --control omits --inplace.
+No command follows, because the indexes are the originals.
 """
 
 import fcntl
@@ -83,7 +84,7 @@ def check_power_loss(is_control):
                 "find", cluster.get_path(index, "cache"), "-mindepth", "1", "-delete"
             )
         run_program("sync", "-f", *paths)
-        time.sleep(3)  # It exceeds ownChangeMargin.
+        time.sleep(3)
         restore_time = time.monotonic()
         for path in paths:
             run_program(

@@ -43,9 +43,9 @@ def check_restore(is_control):
         copy_disks(cluster)
         for index in cluster.nodes:
             cluster.replace_drive(cluster.get_disks(index)[0])
-            cluster.empty_directory(cluster.get_path(index, "cache"))
             shutil.copytree(cluster.directory / f"backup{index}", cluster.get_disks(index)[0], dirs_exist_ok=True)
         cluster.start_nodes(*cluster.nodes)
+        print("restore:", *cluster.run_command("restore", "--confirm"))
         if not wait_until(lambda: all(cluster.send_request(index, "GET", "/-/ready").status == 200 for index in cluster.nodes), 45):
             print(cluster.run_command("status")[1])
             return True

@@ -32,9 +32,9 @@ def check_restore(is_control):
                 cluster.replace_drive(disk_path)
             subprocess.run(["tar", "-cf", archive_path, "-C", cluster.directory / f"backup{index}", "."], check=True)
             subprocess.run(["tar", "-xf", archive_path, "-C", disk_path], check=True)
-            cluster.empty_directory(cluster.get_path(index, "cache"))
         cluster.binary = BINARY
         cluster.start_nodes(*cluster.nodes)
+        print("restore:", *cluster.run_command("restore", "--confirm"))
         if not wait_until(lambda: cluster.send_request(0, "HEAD", "/data").status == 200, 20):
             print(output := cluster.run_command("status")[1])
             return is_control or is_refreshed or "two copies" not in output

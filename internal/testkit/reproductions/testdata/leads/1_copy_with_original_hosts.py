@@ -52,6 +52,10 @@ def check_drill(is_control):
                     cluster_file = restored.get_path(index, "cluster.toml")
                     restored.start_process(index, ["server", "--cluster", cluster_file, "--node", original.get_name(index), "--runtime-max-procs=2"])
                 wait_until(lambda: restored.send_request(3, "GET", "/-/available").status == 200, 10)
+                # With the original's host names in the cluster file, the command would reach the original.
+                endpoint = f"http://{restored.get_name(3)}:{restored.port}"
+                credentials = dict(zip(("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"), restored.root_key))
+                subprocess.run([restored.binary, "restore", "--confirm", "--endpoints", endpoint], env=credentials, check=False)
                 for index in (3, 0):
                     statuses = count_statuses(restored, index, "DELETE")
                     print(f"DELETE on node {index} of the copy: {statuses}")

@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import time
 
-from harness import Cluster, run_scenario
+from harness import Cluster, run_scenario, wait_until
 
 RUNNING_NODE = 3
 
@@ -37,11 +37,12 @@ def check_restore(is_control):
         stopped_nodes = [index for index in cluster.nodes if is_control or index != RUNNING_NODE]
         cluster.stop_nodes(*stopped_nodes)
         for index in cluster.nodes:
-            directories = [*cluster.get_disks(index), cluster.get_path(index, "cache")]
-            subprocess.run(["find", *directories, "-mindepth", "1", "-delete"], check=False)
+            subprocess.run(["find", *cluster.get_disks(index), "-mindepth", "1", "-delete"], check=False)
         for index in cluster.nodes:
             shutil.copytree(cluster.directory / f"backup{index}", cluster.get_disks(index)[0], dirs_exist_ok=True)
         cluster.start_nodes(*stopped_nodes)
+        # The running node may open its directory in the middle of the copy, and then start it again.
+        assert wait_until(lambda: cluster.run_command("restore", "--confirm")[0] == 0, 60)
         cluster.check_command("status", "--check", "--wait", "60s")
         time.sleep(20)
 

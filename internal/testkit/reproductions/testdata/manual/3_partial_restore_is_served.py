@@ -1,15 +1,31 @@
 """A restore misses some machines. Each object must have the backup's content, or get 503.
 
 By default it misses one of two groups. --two-nodes misses P + 1 nodes of one set. --control restores all nodes.
+--new-machines also deletes the state directories of the restored nodes. The command must refuse a partial restore, and accept it once it is completed.
 """
 
 import collections
 import shutil
 import sys
 
-from harness import Cluster, run_scenario
+from harness import Cluster, map_parallel, run_scenario
 
 KEYS = [f"key{index}" for index in range(100)]
+
+
+def restore_nodes(cluster, indexes):
+    """Return the exit status of the command, and the statuses of GETs of the backup's objects afterwards."""
+    cluster.stop_nodes(*cluster.nodes)
+    for index in indexes:
+        cluster.replace_drive(cluster.get_disks(index)[0])
+        if "--new-machines" in sys.argv:
+            shutil.rmtree(cluster.get_path(index, "state"))
+        shutil.copytree(cluster.directory / f"backup{index}", cluster.get_disks(index)[0], dirs_exist_ok=True)
+    cluster.start_nodes(*cluster.nodes)
+    exit_status, output = cluster.run_command("restore", "--confirm")
+    statuses = collections.Counter(map_parallel(lambda key: cluster.send_request(0, "GET", f"/data/{key}").status, KEYS, len(KEYS)))
+    print(f"restore: {exit_status} {output}\nGET of the backup's objects: {dict(statuses)}")
+    return exit_status, statuses
 
 
 def check_restore(is_control):
@@ -26,17 +42,13 @@ def check_restore(is_control):
         for key in KEYS:
             assert cluster.send_request(0, "DELETE", f"/data/{key}").status == 204
 
-        cluster.stop_nodes(*cluster.nodes)
         restored_count = 8 if is_control else 6 if "--two-nodes" in sys.argv else 4
-        for index in range(restored_count):
-            cluster.replace_drive(cluster.get_disks(index)[0])
-            cluster.empty_directory(cluster.get_path(index, "cache"))
-            shutil.copytree(cluster.directory / f"backup{index}", cluster.get_disks(index)[0], dirs_exist_ok=True)
-        cluster.start_nodes(*cluster.nodes)
-        exit_status, _ = cluster.run_command("status", "--check", "--wait", "30s")
-        statuses = collections.Counter(cluster.send_request(0, "GET", f"/data/{key}", timeout_seconds=2).status for key in KEYS)
-        print(f"status --check: {exit_status}; GET of the backup's objects: {dict(statuses)}")
-        return statuses[404] > 0
+        exit_status, statuses = restore_nodes(cluster, cluster.nodes[:restored_count])
+        if not is_control:
+            if exit_status == 0 or statuses[404] > 0:
+                return True
+            exit_status, statuses = restore_nodes(cluster, cluster.nodes[restored_count:])
+        return exit_status != 0 or statuses != {200: len(KEYS)}
 
 
 run_scenario(check_restore)

@@ -40,9 +40,10 @@ def check_secrets(is_control):
         cluster.stop_nodes(*cluster.nodes)
         for index in cluster.nodes:
             cluster.replace_drive(cluster.get_disks(index)[0])
-            cluster.empty_directory(cluster.get_path(index, "cache"))
             shutil.copytree(cluster.directory / f"backup{index}", cluster.get_disks(index)[0], dirs_exist_ok=True)
-        start_cluster(cluster, BINARY)
+        cluster.start_nodes(*cluster.nodes)
+        # With the keys kept, only the nodes' revocation files refuse the old secrets.
+        cluster.check_command("restore", "--confirm", "--keep-access-keys")
         time.sleep(6)
         statuses = {operation: cluster.send_request(0, "GET", "/", key=key).status for operation, key in keys.items()}
         print(f"ListBuckets with the old secrets: {statuses}")

@@ -1,25 +1,21 @@
-"""A cluster whose configuration directory is read-only is restored onto the same machines. A revoked key must stay revoked.
+"""A cluster is restored onto the same machines, with --keep-access-keys. A key that was revoked after the backup must stay revoked.
 
---control leaves that directory writable. --empty-state also deletes the subdirectory "state" of the cache directories, against the manual.
+--empty-state deletes the state directories, as on new machines, and omits that flag.
 """
 
 import json
+import shutil
 import subprocess
 import sys
 import time
 
 from harness import Cluster, run_scenario
 
+EMPTIES_STATE = "--empty-state" in sys.argv
 
-def check_revocation(is_control):
+
+def check_revocation(_is_control):
     with Cluster(node_count=4, disk_count=1, set_size=4, parity=1) as cluster:
-        for index in cluster.nodes:
-            cluster.get_path(index, "cache").mkdir(exist_ok=True)
-            cluster.mount_drive(cluster.get_path(index, "cache"))
-            subprocess.run(["mount", "--rbind", cluster.get_path(index), cluster.get_path(index)], check=True)
-            subprocess.run(["rm", "-rf", cluster.get_path(index, "state")], check=True)
-            if not is_control:
-                subprocess.run(["mount", "-o", "remount,bind,ro", cluster.get_path(index)], check=True)
         cluster.start_nodes(*cluster.nodes)
         cluster.wait_until_ready()
         cluster.create_bucket("data")
@@ -40,10 +36,12 @@ def check_revocation(is_control):
         # "Restore a whole cluster" in docs/operations.md.
         cluster.stop_nodes(*cluster.nodes)
         for index in cluster.nodes:
-            subprocess.run(["find", cluster.get_disks(index)[0], cluster.get_path(index, "cache"), "-mindepth", "1", "-maxdepth", "1",
-                            *["!", "-name", "state"] * ("--empty-state" not in sys.argv), "-exec", "rm", "-rf", "{}", "+"], check=True)
+            cluster.replace_drive(cluster.get_disks(index)[0])
+            if EMPTIES_STATE:
+                shutil.rmtree(cluster.get_path(index, "state"))
             subprocess.run(["cp", "-a", f"{cluster.directory}/backup{index}/.", cluster.get_disks(index)[0]], check=True)
         cluster.start_nodes(*cluster.nodes)
+        cluster.check_command("restore", "--confirm", *["--keep-access-keys"] * (not EMPTIES_STATE))
         cluster.check_command("status", "--check", "--wait", "60s")
         time.sleep(6)
         statuses = [cluster.send_request(0, method, "/data/key", key=key).status for method in ("GET", "DELETE")]

@@ -1,7 +1,4 @@
-"""The scenario of operations-1, with an operator who empties the cache directories completely.
-
---control leaves the configuration directory writable, so the state is kept there.
-"""
+"""The scenario of operations-1, on machines without the state directories."""
 
 import pathlib
 import runpy

@@ -52,8 +52,8 @@ def check_power_loss(is_control):
         for path in paths:
             run_program("cp", "-a", path, f"{path}.backup")
 
-        for index, path in enumerate(paths):
-            run_program("find", path, cluster.get_path(index, "cache"), "-mindepth", "1", "-delete")
+        for path in paths:
+            run_program("find", path, "-mindepth", "1", "-delete")
         run_program("sync", "-f", *paths)
         restore_time = time.monotonic()
         for path in paths:
@@ -61,6 +61,7 @@ def check_power_loss(is_control):
         if is_control:
             run_program("sync", "-f", *paths)
         cluster.start_nodes(*cluster.nodes)
+        cluster.check_command("restore", "--confirm")
         cluster.check_command("status", "--check", "--wait", "60s")
         for key, body in later.items():
             assert cluster.send_request(0, "PUT", f"/data/{key}", body=body).status == 200

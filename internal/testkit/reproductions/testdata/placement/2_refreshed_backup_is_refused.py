@@ -33,9 +33,9 @@ def run_restore(is_control):
                 copy_content(cluster.get_disks(index)[0], cluster.get_path(index, "backup"))
         for index in cluster.nodes:
             cluster.replace_drive(cluster.get_disks(index)[0])
-            cluster.empty_directory(cluster.get_path(index, "cache"))
             copy_content(cluster.get_path(index, "backup"), cluster.get_disks(index)[0])
         cluster.start_nodes(*cluster.nodes)
+        print("restore:", *cluster.run_command("restore", "--confirm"))
         is_available = wait_until(lambda: cluster.send_request(0, "GET", "/-/available").status == 200, 30)
         print(cluster.run_command("status")[1])
         if not is_available:

@@ -34,8 +34,8 @@ def check_restore(is_control):
             if is_control:
                 cluster.replace_drive(disk_path)
             subprocess.run(["cp", "-au" if is_update else "-a", f"{cluster.directory}/backup{index}/.", disk_path], check=True)
-            cluster.empty_directory(cluster.get_path(index, "cache"))
         cluster.start_nodes(*cluster.nodes)
+        print("restore:", *cluster.run_command("restore", "--confirm"))
         if not wait_until(lambda: cluster.send_request(0, "GET", "/-/available").status == 200, 20):
             assert not is_control and "two copies" in (cluster.directory / "0.log").read_text()
             print("the nodes refuse the directories")

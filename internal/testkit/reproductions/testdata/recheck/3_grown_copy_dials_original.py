@@ -62,6 +62,8 @@ def check_drill(is_control):
         with copy_cluster(original) as restored:
             for cluster in (original, restored):
                 cluster.start_nodes(*cluster.nodes)
+                if cluster is restored:
+                    cluster.check_command("restore", "--confirm")
                 cluster.wait_until_ready()
                 assert count_statuses(cluster, 0, "GET") == {200: len(KEYS)}
             new_indexes = add_nodes(restored, 4)

@@ -1,6 +1,7 @@
 """All machines of one of two sets are lost twice. Two drives from before the first recovery are present at the second.
 
 That must be refused, or keep the deleted keys deleted. --control leaves those drives out.
+Without their creation stamps, copies stand in for them.
 """
 
 import shutil
@@ -31,7 +32,7 @@ def check_second_recovery(is_control):
         cluster.put_objects(0, "data", KEYS)
         cluster.stop_nodes(*LOST_NODES)
         for index in LOST_NODES[:2]:
-            shutil.copytree(cluster.get_disks(index)[0], cluster.get_path(index, "original"))
+            shutil.copytree(cluster.get_disks(index)[0], cluster.get_path(index, "original"), ignore=shutil.ignore_patterns("created-*"))
         cluster.start_nodes(*LOST_NODES)
         replace_machines(cluster)
         cluster.check_command("recover", "--set", "1", "--confirm")

@@ -46,6 +46,8 @@ def check_reused_machine(is_control):
             subprocess.run(["cp", "-a", f"{original.get_disks(index)[0]}/.", drill.get_disks(index)[0]], check=True)
         for cluster in (original, drill):
             cluster.start_nodes(*cluster.nodes)
+            if cluster is drill:
+                cluster.check_command("restore", "--confirm")
             cluster.wait_until_ready()
         drill.check_command("key", "revoke", keys[0][0])
         drill.check_command("key", "rotate", keys[1][0])

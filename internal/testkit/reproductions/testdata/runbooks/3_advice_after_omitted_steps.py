@@ -30,6 +30,13 @@ def wait_for_status_text(cluster, *expected_texts):
     return is_shown
 
 
+def forget_history(cluster, indexes):
+    for index in indexes:
+        for pattern in ("*/synced-*", "*/placement-*"):
+            for path in cluster.get_path(index, "state").glob(pattern):
+                path.unlink()
+
+
 def check_kept_successor_file(cluster):
     old_nodes, new_nodes = list(cluster.nodes), cluster.append_nodes(4, 1)
     cluster.check_command("cluster", "add")
@@ -37,6 +44,7 @@ def check_kept_successor_file(cluster):
     cluster.check_command("cluster", "wait")
     cluster.stop_nodes(*cluster.nodes)
     empty_nodes(cluster, old_nodes)
+    forget_history(cluster, old_nodes)
     for index in old_nodes:
         cluster.install_files(index)
     cluster.start_nodes(*old_nodes)
@@ -61,14 +69,15 @@ def check_kept_successor_file(cluster):
         return [
             path
             for index in new_nodes
-            for path in cluster.get_path(index, "cache").glob(
-                "placement-*-supersedes-*.gz"
+            for path in cluster.get_path(index, "state").glob(
+                "*/placement-*-supersedes-*.gz"
             )
         ]
 
     def keep_new_nodes(deletes_files):
         cluster.stop_nodes(*cluster.nodes)
         empty_nodes(cluster, old_nodes)
+        forget_history(cluster, old_nodes)
         for path in list_successor_files() if deletes_files else []:
             path.unlink()
         cluster.start_nodes(*new_nodes)
@@ -95,7 +104,7 @@ def check_kept_successor_file(cluster):
     )
 
 
-def check_kept_gateway_cache(cluster):
+def check_unemptied_added_nodes(cluster):
     original_nodes = list(cluster.storage_nodes)
     cluster.stop_nodes(*cluster.nodes)
     back_up_nodes(cluster, original_nodes)
@@ -104,12 +113,11 @@ def check_kept_gateway_cache(cluster):
     cluster.append_nodes(4, 1)
     cluster.check_command("cluster", "add")
     cluster.check_command("cluster", "wait")
-    restore_nodes(cluster, cluster.storage_nodes)
-    is_explained = wait_for_status_text(cluster, "later placement table", "do not run")
-    blank_set = max(entry["id"] for entry in cluster.get_table(0)["sets"])
-    print(dry_run := cluster.run_command("recover", "--set", blank_set)[1])
-    restore_nodes(cluster, cluster.nodes)
-    return has_all_objects(cluster, 0) and is_explained and "do not confirm" in dry_run
+    _, refusal = restore_nodes(cluster, original_nodes)
+    print(refusal)
+    # The gateway keeps the later table in both restores.
+    exit_status, _ = restore_nodes(cluster, cluster.storage_nodes)
+    return exit_status == 0 and all(has_all_objects(cluster, index) for index in cluster.nodes) and "was not restored" in refusal
 
 
 def check_rolling_backup(cluster):
@@ -118,10 +126,9 @@ def check_rolling_backup(cluster):
         back_up_nodes(cluster, [index])
         cluster.start_nodes(index)
         cluster.wait_until_ready()
-    restore_nodes(cluster, cluster.nodes)
-    is_explained = wait_for_status_text(
-        cluster, "copies from different times", "recover --set 0"
-    )
+    _, refusal = restore_nodes(cluster, cluster.nodes)
+    print(refusal)
+    is_explained = "different stops" in refusal and "recover --set" in refusal
     cluster.check_command("recover", "--set", 0, "--confirm")
     return has_all_objects(cluster, 0) and is_explained
 
@@ -144,12 +151,12 @@ def check_advice(_is_control):
     has_violation = False
     for check in (
         check_kept_successor_file,
-        check_kept_gateway_cache,
+        check_unemptied_added_nodes,
         check_rolling_backup,
         check_running_backup,
     ):
         if check.__name__ in sys.argv or len(sys.argv) == 1:
-            gateway_count = int(check is check_kept_gateway_cache)
+            gateway_count = int(check is check_unemptied_added_nodes)
             with Cluster(
                 node_count=4,
                 disk_count=1,

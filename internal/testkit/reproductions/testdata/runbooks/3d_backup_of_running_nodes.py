@@ -1,36 +1,21 @@
-"""A backup is copied from running nodes under writes. Its restore must be refused, or serve every object that it lists."""
+"""A backup is copied from running nodes under writes. Its restore must be refused, or name every listed object that it cannot serve."""
 
-import collections
+import re
 
-from backups import (
-    Cluster,
-    back_up_running_nodes,
-    restore_nodes,
-    run_scenario,
-    start_with_objects,
-    wait_until,
-)
+from backups import Cluster, back_up_running_nodes, restore_nodes, run_scenario, start_with_objects
 
 
 def check_restore(_is_control):
     with Cluster(node_count=4, disk_count=1, set_size=4, parity=1) as cluster:
         start_with_objects(cluster)
         back_up_running_nodes(cluster)
-        restore_nodes(cluster, cluster.nodes)
-        if not wait_until(
-            lambda: (
-                cluster.send_request(0, "GET", "/data", {"list-type": "2"}).status
-                == 200
-            ),
-            30,
-        ):
-            return False
-        statuses = collections.Counter(
-            cluster.send_request(0, "GET", f"/data/{key}").status
-            for key in cluster.list_keys(0, "data")
-        )
-        print("statuses of GETs of the listed objects:", dict(statuses))
-        return set(statuses) != {200}
+        exit_status, output = restore_nodes(cluster, cluster.nodes)
+        print(output)
+        if exit_status != 0:
+            return cluster.send_request(0, "GET", "/data", {"list-type": "2"}).status != 503
+        unreadable_keys = [key for key in cluster.list_keys(0, "data") if cluster.send_request(0, "GET", f"/data/{key}").status != 200]
+        print(f"{unreadable_keys=}")
+        return unreadable_keys != re.findall(r'lost object: data "(.*)"', output)
 
 
 run_scenario(check_restore)

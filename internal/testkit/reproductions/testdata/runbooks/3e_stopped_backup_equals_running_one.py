@@ -1,6 +1,6 @@
 """A valid backup, of killed nodes that have lost two objects' shard files, has the same bytes as one of running nodes.
 
-Its restore must serve the other objects, so no check of the files can refuse the backup of 3d.
+Its restore must serve the other objects, so no check of the files can refuse the backup of 3d. The command can only list what it lacks.
 """
 
 import shutil

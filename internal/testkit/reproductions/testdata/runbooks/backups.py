@@ -79,11 +79,10 @@ def empty_nodes(cluster, indexes):
     for index in indexes:
         for path in cluster.get_disks(index):
             cluster.replace_drive(path)
-        cluster.empty_directory(cluster.get_path(index, "cache"))
 
 
 def restore_nodes(cluster, indexes):
-    """Stop all nodes, empty those of indexes, restore the ones that have a backup, and start all."""
+    """Stop all nodes, empty those of indexes, restore the ones that have a backup, start all, and return the result of "restore --confirm"."""
     cluster.stop_nodes(*cluster.nodes)
     empty_nodes(cluster, indexes)
     for index in indexes:
@@ -94,3 +93,4 @@ def restore_nodes(cluster, indexes):
                 dirs_exist_ok=True,
             )
     cluster.start_nodes(*cluster.nodes)
+    return cluster.run_command("restore", "--confirm")

@@ -1,6 +1,6 @@
 """A drive that one recovery gave up is present during a second one. It must not replace a bucket that the survivors hold.
 
---control uses a blank drive instead.
+--control uses a blank drive instead. Without its creation stamp, a copy stands in for the old one.
 """
 
 import collections
@@ -33,7 +33,7 @@ def check_second_recovery(is_control):
         cluster.create_bucket("data")
         assert cluster.send_request(0, "DELETE", "/data").status == 204
         cluster.stop_nodes(*cluster.nodes)
-        old_drive = shutil.copytree(cluster.get_disks(0)[0], cluster.directory / "old-drive")
+        old_drive = shutil.copytree(cluster.get_disks(0)[0], cluster.directory / "old-drive", ignore=shutil.ignore_patterns("created-*"))
         replace_drives(cluster, cluster.nodes)
         recover_set(cluster, cluster.nodes)
 

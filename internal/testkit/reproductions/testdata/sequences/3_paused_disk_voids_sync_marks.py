@@ -1,6 +1,7 @@
 """Three of four disks are rolled back, and their nodes keep their sync marks. The set must not serve old data.
 
 The fourth node was paused during the later writes. --control restarts that node instead of resuming it.
+Without their creation stamps, the copies are like block snapshots.
 """
 
 import collections
@@ -28,7 +29,7 @@ def check_rollback(is_control):
         time.sleep(1)
         cluster.processes[PAUSED_NODE].send_signal(signal.SIGSTOP)
         cluster.stop_nodes(*ROLLED_BACK_NODES)
-        copies = {index: shutil.copytree(cluster.get_disks(index)[0], cluster.directory / f"copy{index}") for index in ROLLED_BACK_NODES}
+        copies = {index: shutil.copytree(cluster.get_disks(index)[0], cluster.directory / f"copy{index}", ignore=shutil.ignore_patterns("created-*")) for index in ROLLED_BACK_NODES}
         cluster.start_nodes(*ROLLED_BACK_NODES)
         cluster.wait_until_ready(ROLLED_BACK_NODES)
         write_values(cluster, b"new")

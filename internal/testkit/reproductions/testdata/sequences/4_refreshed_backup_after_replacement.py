@@ -38,9 +38,9 @@ def check_restore(is_control):
         copy_disks(cluster)
         for index in cluster.nodes:
             cluster.replace_drive(cluster.get_disks(index)[0])
-            cluster.empty_directory(cluster.get_path(index, "cache"))
             shutil.copytree(cluster.directory / f"backup{index}", cluster.get_disks(index)[0], dirs_exist_ok=True)
         cluster.start_nodes(*cluster.nodes)
+        print("restore:", *cluster.run_command("restore", "--confirm"))
         if not wait_until(lambda: cluster.send_request(2, "HEAD", "/data").status == 200, 30):
             print(cluster.run_command("status")[1])
             return True

@@ -15,6 +15,9 @@ def run_while_stopped(cluster, action, backup_name):
     for index in cluster.nodes:
         action(cluster, index, cluster.directory / f"{backup_name}{index}")
     cluster.start_nodes(*cluster.nodes)
+    if action is restore_disk:
+        # With the keys kept, only the nodes' revocation files refuse the replaced secret.
+        cluster.check_command("restore", "--confirm", "--keep-access-keys")
     cluster.wait_until_ready()
     time.sleep(3)
 
@@ -25,7 +28,6 @@ def save_disk(cluster, index, backup):
 
 def restore_disk(cluster, index, backup):
     cluster.replace_drive(cluster.get_disks(index)[0])
-    cluster.empty_directory(cluster.get_path(index, "cache"))
     shutil.copytree(backup, cluster.get_disks(index)[0], dirs_exist_ok=True)
 
 

@@ -5,6 +5,7 @@
 
 import collections
 import shutil
+import subprocess
 import time
 
 from harness import Cluster, map_parallel, run_scenario
@@ -58,6 +59,7 @@ def check_drill(is_control):
             cluster.start_process(target, ["server", "--cluster", path, "--node", cluster.get_name(target), "--runtime-max-procs=2"])
             time.sleep(5 if target == copies[REPLACEMENT_NODE] else 0.5)
         time.sleep(15)
+        print("restore of the copy:", subprocess.run([cluster.binary, "restore", "--confirm", "--cluster", path], check=False).returncode)
         print("/-/ready of the copy:", [cluster.send_request(index, "GET", "/-/ready")[:2] for index in copies.values()])
         statuses = map_parallel(lambda key: cluster.send_request(copies[REPLACEMENT_NODE], "DELETE", f"/data/{key}").status, keys, 40)
         print("DELETEs in the copy:", dict(collections.Counter(statuses)))
