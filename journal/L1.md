@@ -11,3 +11,5 @@ Found by reading, in the [review of cold starts](cold-starts.md). Its deletions 
 **Failed attempt.** In a prototype, a node ignored a gateway's later table until it had recorded a cold start. The first run then passed. In the second, 20 of 20 acknowledged objects got 404, where they get 503 today. It was discarded.
 
 **Test.** `TestKnownBugRestoredNodesAdoptTheTableOfAnUnrestoredGateway`.
+
+**Since 0.4.0** nodes with [copied disks](restore-command.md) ignore the table of a gateway or an emptied node, and the command refuses one that they have adopted from a node with data. The case remains for block snapshots.

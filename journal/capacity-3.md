@@ -14,4 +14,4 @@ The rest of [backups-4](backups-4.md).
 
 **Cost.** One `syncfs` for each such drive and start; its duration was not measured.
 
-**What remains (capacity-3b, open).** A disk in a subdirectory of its file system, or on a bind mount of one, still needs a `sync` after such a copy. `TestKnownBugShardFileRestoredInPlaceInASubdirectoryIsNotSynced` shows it.
+**capacity-3b.** A disk in a subdirectory of its file system, or on a bind mount of one, still needed a `sync` after such a copy. [histories-3](histories-3.md) has the scan that replaced this fix in 0.4.0, and its limit.

@@ -12,4 +12,6 @@ The rest of [operator-7](operator-7.md).
 
 **Test.** `TestMarkerTimesShowABackupOfAnEarlierReleaseOverItsOriginal` fails without the fix. The script held in 3 of 3 runs, and in one with 0.1.0. A refreshed backup of each release still opened.
 
-**What remains.** A copy that keeps no modification times, such as `cp -r`, leaves the times of a restored backup, and is not refused: `TestKnownBugBackupOfVersion2OverTheSameVersionIsNotRefused`. A refreshed backup can be refused wrongly if it is restored under a clock that is earlier than its files.
+**What remains.** A copy that keeps no modification times, such as `cp -r`, leaves the times of a restored backup, and is not refused. A refreshed backup can be refused wrongly if it is restored under a clock that is earlier than its files.
+
+**Since 0.4.0** such a directory, with two manifest markers, counts as a [copy](restore-command.md): `TestBackupOfVersion2OverTheSameVersionIsACopy`. It serves nothing until an operator confirms a restore, and that still cannot tell it from a refreshed backup.

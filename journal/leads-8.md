@@ -15,3 +15,7 @@ Found by an independent model that followed other testers' leads.
 **Cost and limits.** `key revoke` and `key rotate` wait up to 2 s for a silent node. A restore onto new machines has no such file, so the manual has a step for it. The first version broke [concurrent rotations](placement-3.md).
 
 **Why the rest cannot be fixed.** New machines get only the backup and the two files. Those are equal whether or not a key was revoked after the backup, and without a revocation the key must work. Disabling all keys whenever the state directories are empty would stop every job after each such restore, and after a restart of containers that keep no state directory.
+
+## Fixed in 0.4.0 for new machines
+
+[`shardwalk restore --confirm`](restore-command.md) disables every stored key, so no state directory is needed: `TestRestoreOntoNewMachinesRevivesNoRevokedKey`, `TestRestoreServesTheBackupAndDisablesAccessKeys` and the script `operations/1b`.

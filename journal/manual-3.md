@@ -1,4 +1,4 @@
-# manual-3: a restore that misses more than `P` machines of a set is served as a mix (open)
+# manual-3: a restore that misses more than `P` machines of a set is served as a mix
 
 Found by an independent model that tested the procedures of the manual.
 
@@ -11,3 +11,8 @@ Found by an independent model that tested the procedures of the manual.
 **Rejected try.** The set with hash 0 could notice that it lacks a table that it has decided. Refusing service then would cover only that set, and would turn a complete restore beside a gateway's old cache file, which gives the right data today, into an outage.
 
 **Test.** The script `manual/3`, which is expected to fail. The manual now states the limit, and has a step that finds the mistake.
+
+## Fixed in 0.4.0
+
+The argument above assumed that a copy has the same bytes as its original. It has other creation times. [A copied disk is now an older copy](restore-command.md), more than `P` answer 503, and `shardwalk restore --confirm` refuses a partial restore.
+`TestRestoreRefusesAnIncompleteBackup` and `TestCopiesBeyondParityAwaitARestore` cover it. Block snapshots remain a documented limit.

@@ -44,3 +44,5 @@ Every file of the two has the same bytes. The second is a valid backup, and must
 The same holds, by reasoning only, for sets from different times: their disks equal those of a cluster whose sets were killed one after the other. A fix needs a record made by the backup itself, which would be a new command. No code was written.
 
 In case b, the sets that are not blank can accept writes, which the repeated restore discards. The manual now says to keep clients away until `status --check` passes.
+
+**Since 0.4.0** every restore needs [a command](restore-command.md), which reads each object and lists those that the backup lacks, before `--confirm` too. That ends runbooks-3d as far as the files allow. The command also replaces the advice of cases b and c.

@@ -15,3 +15,5 @@ Found by an independent model that tested the project's own suspicions.
 **Cost and limits.** A node that starts while no node of that set can confirm its table serves only reads. Those reads can be stale on restored removed nodes.
 
 **Why the rest cannot be fixed.** Take the first four nodes, restored from a backup from before any growth, and alone on their network. In one run the cluster never grew, and this is the manual's restore, which must serve reads and writes. In the other it grew and removed them. Their disks, files and messages are equal in both. Only the first contact differs, after which they stop and keep their data.
+
+**Since 0.4.0** removed nodes whose files were [copied](restore-command.md) answer 503 in a partition too: `TestRestoredRemovedNodesServeNoClientInAPartition`. The case remains for block snapshots.

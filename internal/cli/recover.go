@@ -97,7 +97,7 @@ func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletes
 	fmt.Fprintf(buffered, "Set %d: surviving disks %v, blank disks %v; %d objects intact, %d lost.\n%s\n",
 		report.Set, report.Survivors, report.BlankDisks, report.IntactCount, len(report.Lost), report.Unknown)
 	if !report.IsApplied && len(report.BlankDisks) > 0 {
-		fmt.Fprintln(buffered, "If the disks are blank directly after a restore from a backup, do not confirm: stop all nodes and gateways, and repeat the whole restore.")
+		fmt.Fprintln(buffered, `If the disks are blank directly after a restore from a backup, do not confirm: run "shardwalk restore" instead.`)
 	}
 	switch {
 	case !report.IsApplied:

@@ -47,7 +47,7 @@ type RestoreOptions struct {
 type RestoreReport struct {
 	// Sets are those that consist of copies. It is empty if there is nothing to restore.
 	Sets []RestoredSet `json:"sets"`
-	// AbsentNodes did not answer, or have no drive online.
+	// AbsentNodes did not answer, or are superseded.
 	AbsentNodes []string `json:"absent_nodes"`
 	// DisablesAccessKeys is set if the stored access keys are refused until they are rotated.
 	DisablesAccessKeys bool `json:"disables_access_keys"`
@@ -120,9 +120,7 @@ func (s *Service) surveyNodes(ctx context.Context, options *RestoreOptions) (*re
 	calls.SetLimit(reportConcurrency)
 	for node := range surveys {
 		calls.Go(func() error {
-			if survey, err := s.callRestoreStep(ctx, layout.NodeIndex(node), &restoreRequest{Step: stepSurvey}); err == nil && !survey.IsOffline {
-				surveys[node] = survey
-			}
+			surveys[node], _ = s.callRestoreStep(ctx, layout.NodeIndex(node), &restoreRequest{Step: stepSurvey}) // The node is then absent.
 			return nil
 		})
 	}

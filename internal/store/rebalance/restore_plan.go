@@ -77,11 +77,20 @@ func selectTableNode(surveys []*nodeSurvey, options *RestoreOptions) (selected l
 		}
 	}
 	if len(candidates) == 0 {
-		return 0, newRefusal(`no node that answers has a disk with data; "shardwalk status" has the state of each`)
+		return 0, newRefusal(`no node that answers has a disk with data, and "shardwalk status" has the state of each%s`, describeFirstError(surveys))
 	} else if len(strays) > 0 {
 		return 0, newRefusal("the disks of %s belong to another placement history than those of %s; %s", options.joinNames(strays), options.GetName(selected), repeatAdvice)
 	}
 	return selected, nil
+}
+
+func describeFirstError(surveys []*nodeSurvey) string {
+	for _, survey := range surveys {
+		if survey != nil && len(survey.Disks) > 0 && survey.Disks[0].Error != "" {
+			return "; the first: " + survey.Disks[0].Error
+		}
+	}
+	return ""
 }
 
 // planRestore takes the table of selectTableNode.
@@ -188,7 +197,7 @@ func classifyDisks(set *layout.Set, surveys []*nodeSurvey, parity int, options *
 // findDisk accepts a nil survey.
 func (n *nodeSurvey) findDisk(id layout.DiskID) *diskSurvey {
 	if n == nil {
-		return &diskSurvey{ID: id, Error: "its node does not answer, or has no drive online"}
+		return &diskSurvey{ID: id, Error: "its node does not answer, or is superseded"}
 	}
 	if index := slices.IndexFunc(n.Disks, func(surveyed *diskSurvey) bool { return surveyed.ID == id }); index >= 0 {
 		return n.Disks[index]

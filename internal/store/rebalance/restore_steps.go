@@ -42,8 +42,8 @@ type restoreRequest struct {
 type nodeSurvey struct {
 	layout.Lineage
 	Table []byte `json:",omitempty"`
-	// IsOffline is set if the node has drives and none is online. HasData is set if a directory is complete or a copy.
-	IsOffline, HasData bool
+	// HasData is set if an online directory is complete or a copy.
+	HasData bool
 	// CopiedTable is the newest of its drives.
 	CopiedTable *copiedTable
 	// BootIDs are those of all its open directories, and Disks are those that serve a set.
@@ -102,13 +102,16 @@ func (s *Service) hasData() bool {
 }
 
 func (s *Service) surveyNode(survey *nodeSurvey, needsTable bool) error {
+	if s.options.Disks.DriveCount() > 0 && s.isSuperseded() { // Its disks are closed.
+		return s.options.Fence.checkCurrent()
+	}
 	table, encoded := s.getEncodedTable()
-	survey.Lineage, survey.HasData, survey.IsOffline = table.Lineage, s.hasData(), s.options.Disks.DriveCount() > 0
+	survey.Lineage, survey.HasData = table.Lineage, s.hasData()
 	if needsTable {
 		survey.Table = encoded
 	}
 	for _, d := range s.options.Disks.ListOpenDirectories() {
-		survey.BootIDs, survey.IsOffline = append(survey.BootIDs, d.GetCopyStatus().Head.BootID), false
+		survey.BootIDs = append(survey.BootIDs, d.GetCopyStatus().Head.BootID)
 	}
 	copiedTables := map[int]*copiedTable{}
 	for drive, root := range s.listRoots() {

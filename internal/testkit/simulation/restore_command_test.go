@@ -292,6 +292,25 @@ func TestRestoreAcceptsUpToParityMissingDisks(t *testing.T) {
 	}
 }
 
+// The node's only drive is offline during the restore, so its table is in its memory alone.
+func TestNodeWithAWithheldCopyJoinsTheRestoredCluster(t *testing.T) {
+	t.Parallel()
+	runMoveScript(t, newCopyScenario(topology3Plus1), func(s *moveScript) {
+		keys := s.putNumberedProbes(0, "key", 8)
+		s.copyBack(s.takeBackup(), s.machines[:4]...)
+		for _, path := range listFiles(s.machines[3].storage, "/disk0/shardwalk-index") {
+			if strings.Contains(path, "/journal-") {
+				s.requireNoError(s.machines[3].storage.Remove(path))
+			}
+		}
+		s.startAllAndWait()
+		if report := s.confirmRestore(0); len(report.Sets[0].MissingDisks) != 1 || report.Sets[0].MissingDisks[0].IsOnline {
+			t.Fatalf("expected one offline disk, actual %+v", report)
+		}
+		s.expectExactProbes(keys)
+	})
+}
+
 func TestRestoreRefusesAnIncompleteBackup(t *testing.T) {
 	t.Parallel()
 	const unrestored, blank, earlier, later = 'u', 'b', 'e', 'l'

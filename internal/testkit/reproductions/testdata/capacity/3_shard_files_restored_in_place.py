@@ -79,10 +79,6 @@ def check_power_loss(is_control):
         for path in paths[:2]:
             for shard_path in path.glob("shardwalk-shards/*/*"):
                 os.truncate(shard_path, 4096)
-        for index in cluster.nodes:
-            run_program(
-                "find", cluster.get_path(index, "cache"), "-mindepth", "1", "-delete"
-            )
         run_program("sync", "-f", *paths)
         time.sleep(3)
         restore_time = time.monotonic()
