@@ -19,6 +19,9 @@ The first draft had a flag in the protocol state, and then a flag file; the fore
 `P + 1` intact disks suffice for the records, so at 12+4 up to 11 copies would have healed by themselves. But they may lack the shards of later writes, and healing erases the backup that the operator has just put there.
 So more than `P` copies stop a catch-up, before it chooses a boot number: new numbers would hide which copies are from the same stop.
 
+The first version let the other sets serve meanwhile. The script of manual-3 then showed 404s whenever the bucket's record happened to be in the set that was not restored. They were right, since the deletes were acknowledged, but an operator takes them for the backup.
+So a node that has found no quorum of the set with hash 0 since its start, and knows of a set that awaits a restore, refuses every request.
+
 ## The command
 
 | option | verdict |
@@ -56,5 +59,6 @@ The command gives gateways and emptied nodes the new table, and they restart in 
 
 ## Tests
 
-`restore_command_test.go` in the simulation has a partial restore in 8 shapes, moved disks in 6, an interruption after each of 16 calls with and without a power loss, and a backup from each step of a move. Five broken variants must fail it.
+`restore_command_test.go` in the simulation has a partial restore in 8 shapes, moved disks in 6, an interruption after each of 16 calls with and without a power loss, and a backup from each step of a move. Six broken variants must fail it.
 `creation_stamps_linux_test.go` has the false alarms, on real file systems, and `TestBackupOfEachReleaseRestores` the fixture of every release. That test found that 0.1.0 stored no change time, so its restore left the keys enabled.
+The script `backups/3` found that a node whose only drive was withheld counted as absent, and was then refused for its old restore id. The command now gives its table to every node that answers.

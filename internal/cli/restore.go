@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// nodeStartTimeout is how long a restore waits for the first node to answer, and serviceTimeout for all sets to serve.
-	nodeStartTimeout, serviceTimeout = 15 * time.Second, 10 * time.Minute
+	// These are how long a restore waits for the last node of the cluster file to answer, for any node, and for all sets to serve.
+	lastNodeTimeout, nodeStartTimeout, serviceTimeout = 3 * time.Second, 15 * time.Second, 10 * time.Minute
 	// maxCheckedSets bounds the sets whose objects are read at once, and maxCheckAttempts the reads of each.
 	maxCheckedSets, maxCheckAttempts = 4, 3
 )
@@ -83,16 +83,26 @@ It refuses copies from different stops, and a set that lacks more disks than its
 	return command
 }
 
+// connectToStartingNodes prefers the last of candidates. Nodes are appended to the cluster file, so only that one must know all others.
+func connectToStartingNodes(ctx context.Context, candidates []*s3client.Client) (*admin.Client, error) {
+	for startTime, asked := time.Now(), candidates[len(candidates)-1:]; ; {
+		client, err := admin.Connect(ctx, asked)
+		if err == nil || len(asked) == len(candidates) && time.Since(startTime) > nodeStartTimeout || !timing.Sleep(ctx, statusRetryInterval) {
+			return client, err
+		}
+		if time.Since(startTime) > lastNodeTimeout {
+			asked = candidates
+		}
+	}
+}
+
 func runRestore(command *cobra.Command, flags *adminFlags, options rebalance.RestoreOptions) error {
 	ctx := command.Context()
 	candidates, err := flags.listCandidates(ctx)
 	if err != nil {
 		return err
 	}
-	client, err := admin.Connect(ctx, candidates)
-	for deadline := time.Now().Add(nodeStartTimeout); err != nil && time.Now().Before(deadline) && timing.Sleep(ctx, statusRetryInterval); {
-		client, err = admin.Connect(ctx, candidates)
-	}
+	client, err := connectToStartingNodes(ctx, candidates)
 	if err != nil {
 		return fmt.Errorf("%w; start the nodes first, which answer 503 until they are restored, or pass --data-dir for a local cluster", err)
 	}

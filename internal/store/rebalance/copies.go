@@ -2,12 +2,14 @@ package rebalance
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk"
+	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/system/timing"
 )
@@ -79,6 +81,15 @@ func (s *Service) adoptEmptyRoots(ctx context.Context) {
 // AwaitsRestore reports whether copied disks may be why a set has no quorum.
 func (s *Service) AwaitsRestore() bool {
 	return s.getRestoreNoticeLifetime() > 0 || slices.ContainsFunc(s.options.Heal.GetStatus(), func(status heal.DiskStatus) bool { return status.IsCopy })
+}
+
+// CheckRestored fails if the whole cluster has been stopped, and cannot start because a set awaits a restore. Any other set may
+// have been left out of that restore, and its later state would pass for the backup's.
+func (s *Service) CheckRestored() error {
+	if !s.isColdStartConfirmed.Load() && s.getRestoreNoticeLifetime() > 0 {
+		return fmt.Errorf("%w: a set awaits a restore", quorum.ErrNoQuorum)
+	}
+	return nil
 }
 
 // getRestoreNoticeLifetime returns tableOffer.RestoreNoticeLifetime.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -28,6 +29,9 @@ const restoreStepMethod rpc.MethodID = 134
 var _ = registerMutations([]mutation{
 	{"more than P copies catch up", "TestCopiesBeyondParityAwaitARestore", []sourceEdit{
 		{"store/heal/catchup.go", "if c.recovery == nil && statuses.selectDisks(isCopy).Count()", "if false && statuses.selectDisks(isCopy).Count()"},
+	}},
+	{"a partly restored cluster serves its later sets", "TestPartlyRestoredClusterServesNoObject", []sourceEdit{
+		{"store/rebalance/copies.go", "if !s.isColdStartConfirmed.Load() && s.getRestore", "if false && s.getRestore"},
 	}},
 	{"copies adopt the table of a gateway", "TestRestoreReplacesTheTablesOfGatewaysAndEmptiedNodes", []sourceEdit{
 		{"store/rebalance/copies.go", "return hasCopy || hasUpgrade\n", "return false && (hasCopy || hasUpgrade)\n"},
@@ -353,6 +357,28 @@ func TestRestoreRefusesAnIncompleteBackup(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The bucket's record and some objects are in the set that was not restored.
+func TestPartlyRestoredClusterServesNoObject(t *testing.T) {
+	t.Parallel()
+	runScript(t, newCopyScenario(topologyTwoGroups), func(s *script) {
+		ctx, bucketName := context.Background(), "partial"
+		for s.layout.LocateSet(0, bucketName) == 0 {
+			bucketName += "0"
+		}
+		s.requireNoError(s.getProcess(0).Buckets.Create(ctx, bucketName))
+		key := s.putIntoLastSet(s.getProcess(0), bucketName)
+		backup := s.takeBackup()
+		s.requireNoError(s.getProcess(0).s3.DeleteObject(ctx, bucketName, key))
+		s.copyBack(backup, s.machines[:4]...)
+		s.startAllAndWait()
+		for _, m := range s.machines {
+			if _, _, err := m.process.Load().s3.GetObject(ctx, bucketName, key); s3client.GetStatusCode(err) != http.StatusServiceUnavailable {
+				t.Errorf("node %d: expected status 503, actual error %v", m.index, err)
+			}
+		}
+	})
 }
 
 // Each case is a false alarm: the copies are the current disks.

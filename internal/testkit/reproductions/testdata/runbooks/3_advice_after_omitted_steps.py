@@ -116,7 +116,8 @@ def check_unemptied_added_nodes(cluster):
     _, refusal = restore_nodes(cluster, original_nodes)
     print(refusal)
     # The gateway keeps the later table in both restores.
-    exit_status, _ = restore_nodes(cluster, cluster.storage_nodes)
+    exit_status, output = restore_nodes(cluster, cluster.storage_nodes)
+    print(output)
     return exit_status == 0 and all(has_all_objects(cluster, index) for index in cluster.nodes) and "was not restored" in refusal
 
 
