@@ -63,7 +63,9 @@ Client CPU seconds, median and range of 7 runs in turn with 0.3.2:
 | `diff` of Parquet and the bucket | 0 | 2.08 (1.91 to 2.23) | 2.38 (2.25 to 2.43) |
 | | 3,000 | 1.93 (1.82 to 2.06) | 2.18 (1.86 to 2.39) |
 
-Median wall times rose by at most 0.08 s, of 0.5 to 1.1 s.
+The sorter alone, fed random keys of 100 bytes, had a heap of 22 MiB for 0.9 million changes and 24 MiB for 9 million, whose final merge took 5.6 s.
+
+In the table, median wall times rose by at most 0.08 s, of 0.5 to 1.1 s.
 
 `scripts/measure_exact_passes.py`, one run each. No exact pass contradicted the recorded renames.
 
@@ -76,4 +78,4 @@ Median wall times rose by at most 0.08 s, of 0.5 to 1.1 s.
 | 200, after watches left the listings' queue | 3,000; 93% | 200 of 200 | 31 s | 4,601 |
 
 The two runs with 200 jobs had different background loads, so they do not isolate that change. In its test, a watch waited 2.8 s without it and not at all with it.
-The five passes under faults reported a gap, whose cause I did not trace. 40 million keys, and more than three groups, have not been run.
+The five passes under faults reported a gap, whose cause I did not trace. 40 million keys, and more than three groups, have not been run under load.

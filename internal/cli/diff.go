@@ -94,6 +94,8 @@ If OLD has no scope record, deletions need as many objects that are unchanged in
 		// OLD's record is stale after "mv current.csv previous.csv", and a key that OLD lacks is never reported as deleted.
 		if err := listings[0].GetScopeError(); err != nil {
 			fmt.Fprintln(command.ErrOrStderr(), "warning:", err)
+		} else if manifests[0].HasLostChanges() {
+			fmt.Fprintln(command.ErrOrStderr(), "warning: OLD counts without the keys that changed during its pass:", manifests[0].GetPassEnd().Reason)
 		}
 		if directory := inventory.GetRecordedDirectory(listings[0], listings[1]); options.UsesRecordedPrefix && directory != "" {
 			fmt.Fprintf(command.ErrOrStderr(), "note: the keys are relative to %q\n", directory)

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -219,6 +220,9 @@ func TestChangesOfAnotherPassAreNotApplied(t *testing.T) {
 		f.put("d0/k0000")
 		requireNoError(t, os.Rename(f.writeManifest(f.newHookedSource(passHooks{}), inventory.Text).Path, previous.Path))
 		requireDiff(t, previous, f.newHookedSource(passHooks{}))
+		if !previous.HasLostChanges() {
+			t.Error("the manifest does not report that its changes were ignored")
+		}
 	})
 }
 
@@ -281,6 +285,18 @@ func (f *proxyFixture) restartFeedNodes(ranks ...int) {
 // newFirstGroupSource uses only endpoints that restartFeedNodes leaves alone.
 func (f *proxyFixture) newFirstGroupSource(hooks passHooks) *inventory.Source {
 	return f.newSourceThrough(newHookedTransport(f.frontend, hooks), f.frontend.endpoints[:nodeCount/2])
+}
+
+// With more than 8 groups, a gateway's queries pass through an intermediary.
+func TestExactPassThroughIntermediaries(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newClusterOfSize(t, 40, nil)
+		f := &proxyFixture{referenceBucket: cluster.newReference(), frontend: cluster.newFrontend()}
+		f.putNumbered(50)
+		f.requirePassEnd(f.newHookedSource(passHooks{afterFirstBlock: f.changeBehindThePass}), true)
+	})
 }
 
 // The other pass leaves blocks that are fresh enough for the first grant.

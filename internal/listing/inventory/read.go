@@ -143,6 +143,9 @@ func (m *ManifestFile) verifyPassEnd(keys keySummary) {
 // GetPassEnd returns, once the manifest has been read, the end of the pass that wrote it. The caller closes it.
 func (m *ManifestFile) GetPassEnd() *PassEnd { return m.end }
 
+// HasLostChanges reports, once the manifest has been read, that its scope record counts changes which could not be applied.
+func (m *ManifestFile) HasLostChanges() bool { return m.mayHaveChanges() && !m.end.IsExact }
+
 func (m *ManifestFile) mayHaveChanges() bool { return m.scope != nil && m.scope.ChangeCount > 0 }
 
 // readEntries loads the scope record, and visits the rows that are neither delete markers nor noncurrent versions.
