@@ -19,3 +19,18 @@ Found by an independent model that tested the suspected bugs. It was known as C1
 **An attempt at the rest.** The node could reuse the blocks of obsolete files instead of freeing them. An unprivileged process tried that on an ext4 of 256 MiB that root had filled. It could write 1 MiB to a preallocated file, and overwrite it. After it had shortened the file to 300 KiB, it could write only those, and after a truncation to zero nothing. Pebble needs each table to have its exact size, so every reuse would lose blocks, and the deletes would end a little later. Padded tables would need a new disk format, and were not built.
 
 A second attempt looked for a call that gives a file a new size and keeps its blocks, on an ext4 that root had filled. `FALLOC_FL_ZERO_RANGE` keeps both size and blocks. After `FALLOC_FL_COLLAPSE_RANGE` or a truncation, an immediate preallocation got `ENOSPC`. `EXT4_IOC_MOVE_EXT` into a sparse file moved no block. So only padded tables remain, and every reader of tables would have to learn their true size.
+
+**A third attempt fixed the script.** Both earlier ones tried to live with the deficit. But it is finite, and statfs tells its size: while any space is available, free less available blocks is the superuser's reserve.
+
+| change | script with ext4 filled by root, 40,000 deletes |
+| --- | --- |
+| none | 507 within 6,000 keys |
+| free ballast until the deficit is repaid, if half of the spare ballast suffices | 507 within 6,000 keys in 3 of 3 runs, although the deficit was gone after the first health check |
+| also compute the deficit, instead of probing for it | all deleted in 3 of 3 runs |
+
+The wrong guess was that the deficit caused all of it. The probe frees a small ballast file and looks whether space appears. Once flushes had taken those files it freed nothing,
+and reported a deficit on any exhausted ext4, also one that an ordinary user had filled. The disk then kept the large ballast files that it needed.
+`TestBallastRepaysASmallDeficitOfTheSuperuser` and `TestExhaustionByTheOwnerIsNoDeficitOfTheSuperuser` each fail without their half.
+
+**Still open:** a deficit above half of the ballast, which is at most about 65 MiB, and a disk that opens during a deficit and so does not know the reserve.
+Keeping a ballast as large as the reserve would end the first, at 5% of every drive for operators who have skipped the documented `mkfs.ext4 -m 0`. It was not built.

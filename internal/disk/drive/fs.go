@@ -229,6 +229,8 @@ type Usage struct {
 	// AvailableBytes excludes the blocks that the file system keeps for the superuser.
 	TotalBytes, AvailableBytes   uint64
 	TotalInodes, AvailableInodes uint64
+	// FreeBytes includes those blocks.
+	FreeBytes uint64
 	// HasOnlyReservedBlocks is set if there are free blocks, and this process may use none of them.
 	HasOnlyReservedBlocks bool
 }

@@ -13,7 +13,7 @@ func getSystemUsage(path string) (Usage, error) {
 	err := unix.Statfs(path, &volume)
 	return Usage{
 		TotalBytes: volume.Blocks * uint64(volume.Frsize), AvailableBytes: volume.Bavail * uint64(volume.Frsize),
-		TotalInodes: volume.Files, AvailableInodes: volume.Ffree,
+		TotalInodes: volume.Files, AvailableInodes: volume.Ffree, FreeBytes: volume.Bfree * uint64(volume.Frsize),
 		HasOnlyReservedBlocks: volume.Bavail == 0 && volume.Bfree > 0 && unix.Geteuid() != 0,
 	}, err
 }

@@ -50,7 +50,7 @@ var _ = registerMutations([]mutation{
 		{"store/rebalance/copier.go", "if !p.isSwitchSpread {", "if p.isSwitchSpread {"},
 	}},
 	{"seal is volatile", "TestSealOutlastsARestart", []sourceEdit{
-		{"disk/handoff.go", "IsSealed  bool", "IsSealed  bool `json:\"-\"`"},
+		{"disk/handoff.go", `json:"IsSealed"`, `json:"-"`},
 		{"disk/subdirectories.go", "b.setMetadata(tableMetadataName, encoded)", "b.setMetadata(tableMetadataName, nil)"},
 	}},
 })

@@ -1,0 +1,41 @@
+package disk
+
+import (
+	"path/filepath"
+	"testing"
+)
+
+// runWithSpareBallast runs body on each kind of file system, with the ballast of an index of 6 MiB and no health check.
+// fillAsSuperuser and fillAsOwner use up the blocks that those users may take.
+func runWithSpareBallast(t *testing.T, body func(f *hostFixture, space *spaceMonitor, fillAsSuperuser, fillAsOwner func())) {
+	runOnVolumes(t, 4096, func(f *hostFixture, fill func(int)) {
+		d := f.getDisk()
+		f.closeHost()
+		space := newSpaceMonitor(d.space.fileSystem, d.space.path)
+		f.requireSuccess(space.refresh(minPayloadFileSize, 6<<20))
+		body(f, space, func() { fill(testVolumeBytes) }, func() { fillVolume(f, filepath.Dir(space.path), testVolumeBytes) })
+	})
+}
+
+func TestBallastRepaysASmallDeficitOfTheSuperuser(t *testing.T) {
+	t.Parallel()
+	runWithSpareBallast(t, func(f *hostFixture, space *spaceMonitor, fillAsSuperuser, _ func()) {
+		spareBytes := space.getSpareBallastBytes()
+		fillAsSuperuser()
+		f.requireSuccess(space.refresh(minPayloadFileSize, 6<<20))
+		requireEqual(f, "hasSuperuserDeficit", space.hasSuperuserDeficit(), false)
+		requireEqual(f, "half of the spare ballast is left", space.getSpareBallastBytes() >= spareBytes/2, true)
+	})
+}
+
+func TestExhaustionByTheOwnerIsNoDeficitOfTheSuperuser(t *testing.T) {
+	t.Parallel()
+	runWithSpareBallast(t, func(f *hostFixture, space *spaceMonitor, _, fillAsOwner func()) {
+		// Flushes and compactions take these files, and keep their blocks.
+		for isTaken := true; isTaken; {
+			_, isTaken = space.smallBallast.takeFile(smallBallastCount / 2)
+		}
+		fillAsOwner()
+		requireEqual(f, "hasSuperuserDeficit", space.hasSuperuserDeficit(), false)
+	})
+}
