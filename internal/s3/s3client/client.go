@@ -62,6 +62,7 @@ type Config struct {
 type Client struct {
 	baseURL      *atomic.Pointer[url.URL]
 	signer       *sigv4.Signer
+	accessKey    string
 	sessionToken string
 	transport    http.RoundTripper
 	now          func() time.Time
@@ -94,6 +95,7 @@ func New(config Config) (*Client, error) {
 	client := &Client{
 		baseURL:      new(atomic.Pointer[url.URL]),
 		signer:       sigv4.NewSigner(config.AccessKey, config.SecretKey, config.Region),
+		accessKey:    config.AccessKey,
 		sessionToken: config.SessionToken,
 		transport:    config.Transport,
 		now:          config.Now,
@@ -118,7 +120,7 @@ func NewClients(config Config, endpoints []string) ([]*Client, error) {
 
 // WithEndpoint returns a client for another endpoint that shares the credentials and the connection pool.
 func (c *Client) WithEndpoint(endpoint string) (*Client, error) {
-	other, err := New(Config{Endpoint: endpoint, SessionToken: c.sessionToken, Transport: c.transport, Now: c.now})
+	other, err := New(Config{Endpoint: endpoint, AccessKey: c.accessKey, SessionToken: c.sessionToken, Transport: c.transport, Now: c.now})
 	if err == nil {
 		other.signer = c.signer
 	}
@@ -128,9 +130,12 @@ func (c *Client) WithEndpoint(endpoint string) (*Client, error) {
 // WithKey returns a client that signs with another access key, for the default region, and shares c's connections.
 func (c *Client) WithKey(accessKey, secretKey string) *Client {
 	other := *c
-	other.signer, other.sessionToken = sigv4.NewSigner(accessKey, secretKey, defaultRegion), ""
+	other.signer, other.accessKey, other.sessionToken = sigv4.NewSigner(accessKey, secretKey, defaultRegion), accessKey, ""
 	return &other
 }
+
+// HasSameKey reports whether both clients sign with one access key.
+func (c *Client) HasSameKey(other *Client) bool { return c.accessKey == other.accessKey }
 
 // Endpoint returns the URL that the client sends requests to.
 func (c *Client) Endpoint() string {
@@ -239,11 +244,11 @@ func (c *Client) fetchHeader(ctx context.Context, request Request) (http.Header,
 	return response.Header, nil
 }
 
-// exchangeXML sends input, unless it is nil, and decodes the response into output.
-func (c *Client) exchangeXML(ctx context.Context, request Request, input, output any) (err error) {
+// exchangeXML sends input, unless it is nil, decodes the response into output, and returns its header.
+func (c *Client) exchangeXML(ctx context.Context, request Request, input, output any) (_ http.Header, err error) {
 	if input != nil {
 		if request.Body, err = xml.Marshal(input); err != nil {
-			return err
+			return nil, err
 		}
 		digest := md5.Sum(request.Body)
 		header := http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(digest[:])}}
@@ -252,20 +257,20 @@ func (c *Client) exchangeXML(ctx context.Context, request Request, input, output
 	}
 	response, err := c.Do(ctx, request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	body, err := readBody(response, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// Copies and completions can fail after the status line has said 200.
 	if getRootName(body) == "Error" {
 		responseError := parseError(response, body)
 		responseError.StatusCode = http.StatusInternalServerError
-		return responseError
+		return nil, responseError
 	}
-	return decodeXML(body, output)
+	return response.Header, decodeXML(body, output)
 }
 
 func getRootName(document []byte) string {

@@ -13,7 +13,7 @@ func (c *Client) ListBuckets(ctx context.Context) (names []string, err error) {
 			Names             []string `xml:"Buckets>Bucket>Name"`
 			ContinuationToken string
 		}
-		if err := c.exchangeXML(ctx, Request{Method: http.MethodGet, Query: query}, nil, &page); err != nil {
+		if _, err := c.exchangeXML(ctx, Request{Method: http.MethodGet, Query: query}, nil, &page); err != nil {
 			return nil, err
 		}
 		if names = append(names, page.Names...); page.ContinuationToken == "" {

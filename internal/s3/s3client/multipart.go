@@ -5,7 +5,6 @@ import (
 	"encoding/xml"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 )
 
@@ -26,17 +25,21 @@ func (u Upload) buildRequest(method string) Request {
 
 // CreateMultipartUpload starts a multipart upload.
 func (c *Client) CreateMultipartUpload(ctx context.Context, bucket, key string) (Upload, error) {
+	return c.CreateUploadWithHeader(ctx, bucket, key, nil)
+}
+
+// CreateUploadWithHeader starts a multipart upload of an object with the given headers.
+func (c *Client) CreateUploadWithHeader(ctx context.Context, bucket, key string, header http.Header) (Upload, error) {
 	var output struct {
 		UploadID string `xml:"UploadId"`
 	}
-	err := c.exchangeXML(ctx, Request{Method: http.MethodPost, Bucket: bucket, Key: key, Query: url.Values{"uploads": {""}}}, nil, &output)
+	_, err := c.exchangeXML(ctx, Request{Method: http.MethodPost, Bucket: bucket, Key: key, Query: url.Values{"uploads": {""}}, Header: header}, nil, &output)
 	return Upload{Bucket: bucket, Key: key, ID: output.UploadID}, err
 }
 
 // UploadPart stores one part. Part numbers start at 1.
 func (c *Client) UploadPart(ctx context.Context, upload Upload, partNumber int, body []byte) (Part, error) {
-	request := upload.buildRequest(http.MethodPut)
-	request.Query.Set("partNumber", strconv.Itoa(partNumber))
+	request := upload.BuildPartRequest(partNumber)
 	request.Body = body
 	header, err := c.fetchHeader(ctx, request)
 	return Part{PartNumber: partNumber, ETag: getETag(header)}, err
@@ -49,6 +52,12 @@ func (c *Client) CompleteMultipartUpload(ctx context.Context, upload Upload, par
 
 // CompleteMultipartUploadIf is CompleteMultipartUpload under condition.
 func (c *Client) CompleteMultipartUploadIf(ctx context.Context, upload Upload, parts []Part, condition Condition) (string, error) {
+	etag, _, err := c.CompleteUpload(ctx, upload, parts, condition)
+	return etag, err
+}
+
+// CompleteUpload is CompleteMultipartUploadIf that also returns the response's header.
+func (c *Client) CompleteUpload(ctx context.Context, upload Upload, parts []Part, condition Condition) (string, http.Header, error) {
 	request := upload.buildRequest(http.MethodPost)
 	request.Header = condition.buildHeader()
 	input := struct {
@@ -56,8 +65,8 @@ func (c *Client) CompleteMultipartUploadIf(ctx context.Context, upload Upload, p
 		Parts   []Part   `xml:"Part"`
 	}{Parts: parts}
 	var output struct{ ETag string }
-	err := c.exchangeXML(ctx, request, input, &output)
-	return strings.Trim(output.ETag, `"`), err
+	header, err := c.exchangeXML(ctx, request, input, &output)
+	return strings.Trim(output.ETag, `"`), header, err
 }
 
 // AbortMultipartUpload discards an upload and its parts.

@@ -69,7 +69,7 @@ func (c *Client) OpenObject(ctx context.Context, bucket, key string) (io.ReadClo
 	if err != nil {
 		return nil, ObjectInfo{}, err
 	}
-	return response.Body, parseObjectInfo(response), nil
+	return response.Body, ParseObjectInfo(response), nil
 }
 
 // GetObject returns the whole content of an object.
@@ -83,7 +83,7 @@ func (c *Client) GetObject(ctx context.Context, bucket, key string) ([]byte, Obj
 	if err != nil {
 		return nil, ObjectInfo{}, err
 	}
-	return content, parseObjectInfo(response), nil
+	return content, ParseObjectInfo(response), nil
 }
 
 // HeadObject returns an object's metadata.
@@ -93,7 +93,7 @@ func (c *Client) HeadObject(ctx context.Context, bucket, key string) (ObjectInfo
 		return ObjectInfo{}, err
 	}
 	closeBody(response)
-	return parseObjectInfo(response), nil
+	return ParseObjectInfo(response), nil
 }
 
 // DeleteObject deletes a key. Deleting an absent key succeeds.
@@ -127,7 +127,7 @@ func (c *Client) DeleteObjectsIf(ctx context.Context, bucket string, targets []D
 	var output struct {
 		Failures []DeleteFailure `xml:"Error"`
 	}
-	err := c.exchangeXML(ctx, Request{Method: http.MethodPost, Bucket: bucket, Query: url.Values{"delete": {""}}}, input, &output)
+	_, err := c.exchangeXML(ctx, Request{Method: http.MethodPost, Bucket: bucket, Query: url.Values{"delete": {""}}}, input, &output)
 	return output.Failures, err
 }
 
@@ -149,17 +149,17 @@ func (c *Client) CopyObjectWithoutMetadataIf(ctx context.Context, bucket, key, s
 }
 
 func (c *Client) copyObject(ctx context.Context, bucket, key, sourceBucket, sourceKey string, header http.Header) (string, error) {
-	header.Set("X-Amz-Copy-Source", escapePath("/"+sourceBucket+"/"+sourceKey))
-	var output struct{ ETag string }
-	err := c.exchangeXML(ctx, Request{Method: http.MethodPut, Bucket: bucket, Key: key, Header: header}, nil, &output)
-	return strings.Trim(output.ETag, `"`), err
+	SetCopySource(header, sourceBucket, sourceKey)
+	etag, _, err := c.Write(ctx, Request{Method: http.MethodPut, Bucket: bucket, Key: key, Header: header})
+	return etag, err
 }
 
 func getETag(header http.Header) string {
 	return strings.Trim(header.Get("Etag"), `"`)
 }
 
-func parseObjectInfo(response *http.Response) ObjectInfo {
+// ParseObjectInfo reads the response to a GET or HEAD. Size is that of the returned range.
+func ParseObjectInfo(response *http.Response) ObjectInfo {
 	// An absent or invalid Last-Modified is reported as the zero time.
 	lastModified, _ := http.ParseTime(response.Header.Get("Last-Modified"))
 	return ObjectInfo{Size: response.ContentLength, ETag: getETag(response.Header), LastModified: lastModified, Header: response.Header}

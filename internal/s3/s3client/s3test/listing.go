@@ -13,7 +13,7 @@ import (
 	"github.com/google/btree"
 )
 
-// LastModified is the timestamp of every listed object.
+// LastModified is the timestamp of every listed object, without the hook HasClock.
 const LastModified = "2027-01-08T02:22:56.000Z"
 
 // Page is a page before it is rendered.
@@ -68,7 +68,7 @@ func serveListing(writer http.ResponseWriter, query url.Values, objects *btree.B
 	}
 	for _, object := range page.Objects {
 		fmt.Fprintf(output, "<Contents><Key>%s</Key><LastModified>%s</LastModified><ETag>%s</ETag><Size>%d</Size><StorageClass>STANDARD</StorageClass></Contents>",
-			escape(object.Key), LastModified, object.ETag, object.Size)
+			escape(object.Key), object.formatTime(), object.ETag, object.Size)
 	}
 	for _, prefix := range page.CommonPrefixes {
 		fmt.Fprintf(output, "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>", escape(prefix))

@@ -3,17 +3,14 @@
 package s3test
 
 import (
-	"crypto/md5"
-	"encoding/hex"
 	"encoding/xml"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/google/btree"
 
@@ -26,6 +23,11 @@ type Object struct {
 	ETag string
 	Size int
 	Body []byte `xml:"-"`
+	// Header has the headers that were stored with the object. PartSizes is nil unless it is a multipart object.
+	Header    http.Header `xml:"-"`
+	PartSizes []int       `xml:"-"`
+	// Modified is zero unless the hook HasClock is set.
+	Modified time.Time `xml:"-"`
 }
 
 // Hooks let a test change the store's behavior. Each is optional.
@@ -36,18 +38,25 @@ type Hooks struct {
 	ChangePage func(page *Page)
 	// HasSplitPoints enables Shardwalk's split points request.
 	HasSplitPoints bool
+	// HasClock gives each object the time of its write, instead of LastModified.
+	HasClock bool
+	// IgnoresPartNumber answers a read of a part with the whole object.
+	IgnoresPartNumber bool
+	// ChangeObject may edit an object before it is stored. It must not call the store.
+	ChangeObject func(object *Object)
 }
 
 // Store holds buckets that any number of endpoints serve.
 type Store struct {
-	mutex   sync.Mutex // Guards buckets and hooks.
+	mutex   sync.Mutex // Guards the fields below.
 	buckets map[string]*btree.BTreeG[Object]
 	hooks   Hooks
+	uploads map[string]*upload
 }
 
 // NewStore returns a store with the given empty buckets.
 func NewStore(buckets ...string) *Store {
-	store := &Store{buckets: map[string]*btree.BTreeG[Object]{}}
+	store := &Store{buckets: map[string]*btree.BTreeG[Object]{}, uploads: map[string]*upload{}}
 	for _, bucket := range buckets {
 		store.createBucket(bucket)
 	}
@@ -79,10 +88,24 @@ func (s *Store) SetHooks(hooks Hooks) {
 
 // Put stores an object in an existing bucket.
 func (s *Store) Put(bucket, key string, body []byte) Object {
-	digest := md5.Sum(body)
-	object := Object{Key: key, ETag: `"` + hex.EncodeToString(digest[:]) + `"`, Size: len(body), Body: body}
+	return s.PutObject(bucket, Object{Key: key, Body: body})
+}
+
+// PutObject is Put for an object with headers or parts. It sets Size, ETag and Modified.
+func (s *Store) PutObject(bucket string, object Object) Object {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.putLocked(bucket, object)
+}
+
+func (s *Store) putLocked(bucket string, object Object) Object {
+	object.Size, object.ETag = len(object.Body), computeETag(object.Body, object.PartSizes)
+	if s.hooks.HasClock {
+		object.Modified = time.Now().UTC().Truncate(time.Second)
+	}
+	if s.hooks.ChangeObject != nil {
+		s.hooks.ChangeObject(&object)
+	}
 	s.buckets[bucket].ReplaceOrInsert(object)
 	return object
 }
@@ -92,6 +115,16 @@ func (s *Store) Delete(bucket, key string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.buckets[bucket].Delete(Object{Key: key})
+}
+
+// GetObjects returns the objects of an existing bucket, in key order.
+func (s *Store) GetObjects(bucket string) (all []Object) {
+	objects, _ := s.getSnapshot(bucket)
+	objects.Ascend(func(object Object) bool {
+		all = append(all, object)
+		return true
+	})
+	return all
 }
 
 // CountObjects returns the number of objects in all buckets.
@@ -139,8 +172,10 @@ func (s *Store) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.createBucket(bucket)
 	case objects == nil:
 		WriteError(writer, http.StatusNotFound, "NoSuchBucket")
+	case request.URL.Query().Has("uploads") || request.URL.Query().Has("uploadId"):
+		s.serveUpload(writer, request, bucket, key)
 	case key != "":
-		s.serveObject(writer, request, bucket, key, objects)
+		s.serveObject(writer, request, bucket, key)
 	case request.Method == http.MethodPost:
 		s.serveDeleteObjects(writer, request, bucket)
 	case request.Method == http.MethodDelete && objects.Len() > 0:
@@ -153,25 +188,6 @@ func (s *Store) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		serveSplitPoints(writer, request.URL.Query(), objects)
 	default:
 		serveListing(writer, request.URL.Query(), objects, hooks)
-	}
-}
-
-func (s *Store) serveObject(writer http.ResponseWriter, request *http.Request, bucket, key string, objects *btree.BTreeG[Object]) {
-	object, exists := objects.Get(Object{Key: key})
-	switch {
-	case request.Method == http.MethodPut:
-		if body, err := io.ReadAll(request.Body); err == nil {
-			writer.Header().Set("ETag", s.Put(bucket, key, body).ETag)
-		}
-	case request.Method == http.MethodDelete:
-		s.Delete(bucket, key)
-		writer.WriteHeader(http.StatusNoContent)
-	case !exists:
-		WriteError(writer, http.StatusNotFound, "NoSuchKey")
-	default:
-		writer.Header().Set("ETag", object.ETag)
-		writer.Header().Set("Content-Length", strconv.Itoa(object.Size))
-		_, _ = writer.Write(object.Body)
 	}
 }
 
