@@ -99,12 +99,16 @@ func isTerminal(stream io.Writer) bool {
 	return ok && term.IsTerminal(int(file.Fd()))
 }
 
+func newProgressBar(output io.Writer) *progressbar.ProgressBar {
+	return progressbar.NewOptions(-1, progressbar.OptionSetWriter(output), progressbar.OptionClearOnFinish(), progressbar.OptionSetSpinnerChangeInterval(0))
+}
+
 // showProgress draws the object count on a terminal until the returned function clears it.
 func showProgress(output io.Writer, source *inventory.Source) (clearBar func()) {
 	if !isTerminal(output) {
 		return func() {}
 	}
-	bar := progressbar.NewOptions(-1, progressbar.OptionSetWriter(output), progressbar.OptionClearOnFinish(), progressbar.OptionSetSpinnerChangeInterval(0))
+	bar := newProgressBar(output)
 	var lastDrawn time.Time
 	source.OnProgress = func(progress inventory.Progress) {
 		if time.Since(lastDrawn) >= progressBarInterval {

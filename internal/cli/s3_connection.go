@@ -29,6 +29,8 @@ type s3ConnectionFlags struct {
 	devDirectory string
 	endpoints    []string
 	profile      string
+	// overridesDevEndpoints lets endpoints replace those of devDirectory.
+	overridesDevEndpoints bool
 }
 
 func (f *s3ConnectionFlags) register(flags *pflag.FlagSet) {
@@ -51,12 +53,14 @@ func (f *s3ConnectionFlags) connect(ctx context.Context) (clients []*s3client.Cl
 func (f *s3ConnectionFlags) loadConfig(ctx context.Context) (clientConfig s3client.Config, endpoints []string, clusterInfo *devcluster.Info, err error) {
 	if f.devDirectory == "" {
 		clientConfig, endpoints, err = f.loadAWSConfig(ctx)
-	} else if f.profile != "" || len(f.endpoints) > 0 {
+	} else if f.profile != "" || len(f.endpoints) > 0 && !f.overridesDevEndpoints {
 		err = errors.New("--dev-dir supplies the endpoints and credentials, so it excludes --endpoints and --profile")
 	} else if clusterInfo, err = devcluster.ReadInfo(filepath.Join(f.devDirectory, devcluster.InfoFileName)); err == nil {
 		clientConfig = s3client.Config{AccessKey: clusterInfo.AccessKey, SecretKey: clusterInfo.SecretKey, Region: clusterInfo.Region}
 		endpoints = clusterInfo.GetEndpoints()
-		clientConfig.TLS, err = config.NewClientTLSConfig(clusterInfo.CACertificate)
+		if clientConfig.TLS, err = config.NewClientTLSConfig(clusterInfo.CACertificate); err == nil && f.overridesDevEndpoints {
+			endpoints, err = expandURLs(f.endpoints)
+		}
 	}
 	return clientConfig, endpoints, clusterInfo, err
 }

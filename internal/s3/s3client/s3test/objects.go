@@ -117,7 +117,6 @@ func serveRead(writer http.ResponseWriter, request *http.Request, object Object,
 		}
 	}
 	header := writer.Header()
-	header["Content-Type"] = nil // The server must not guess one.
 	maps.Copy(header, object.Header)
 	header.Set("ETag", object.ETag)
 	header.Set("Content-Length", strconv.Itoa(end-start))

@@ -1,0 +1,195 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"shardwalk/internal/mirror/sorted"
+	"shardwalk/internal/mirror/state"
+	"shardwalk/internal/mirror/storage"
+	"shardwalk/internal/mirror/transfer"
+	"shardwalk/internal/system/timing"
+)
+
+const (
+	// maxVersionCount versions of an object are tried before it counts as changing during the run.
+	maxVersionCount = 3
+	// settleTime is the resolution of an object's time, and a tolerance for the clocks.
+	settleTime = time.Second + 250*time.Millisecond
+	// maxLookUpCount bounds the requests of a run that only compares. Further keys that were written during it count as different.
+	maxLookUpCount = 1000
+)
+
+// applyTasks carries out a plan, except that it only collects the deletes.
+func (r *run) applyTasks(ctx context.Context, tasks sorted.Iterator) error {
+	publisher := r.startPublisher()
+	defer publisher.finish()
+	return r.forEachTask(ctx, tasks, func(next task) {
+		if r.failTask(ctx, next.object.Name, r.applyTask(ctx, next, publisher)); next.action != actionDelete {
+			r.options.Progress.FinishedCount.Add(1)
+		}
+	})
+}
+
+func (r *run) applyTask(ctx context.Context, next task, publisher *publisher) (err error) {
+	if next.action == actionLookUp || next.action == actionLookUpDeleted {
+		if next, err = r.lookUpDestination(ctx, next); err != nil {
+			return err
+		}
+	}
+	switch next.action {
+	case actionNone:
+		return nil
+	case actionRefuse:
+		return errors.New("the key cannot be a file name: other keys need it as a directory")
+	case actionDelete:
+		r.update(func() error {
+			r.summary.KeptCount++
+			return r.extras.Put([]byte(next.object.Name), next.encode())
+		})
+		return nil
+	case actionCompare:
+		if isEqual, err := r.compareObjects(ctx, next); isEqual || err != nil {
+			return err
+		}
+		next.action = actionReplace
+	}
+	if err := r.destination.CheckName(next.object.Name, next.object.Size); err != nil {
+		return err
+	} else if r.options.Mode != Write {
+		r.update(func() error { return r.differences.Put([]byte(next.object.Name), next.encode()) })
+		return nil
+	}
+	return r.copyCurrentVersion(ctx, next, publisher)
+}
+
+// lookUpDestination decides on a name that changed in the source during the listing.
+func (r *run) lookUpDestination(ctx context.Context, next task) (task, error) {
+	name, isDeleted := next.object.Name, next.action == actionLookUpDeleted
+	if isDeleted && (!r.options.Deletes || !r.isDeletable([]byte(name))) {
+		return task{}, nil
+	}
+	var info storage.Info
+	var err error
+	if r.admitLookUp() {
+		info, err = transfer.Fetch(ctx, r.retrier, func() (storage.Info, error) { return r.destination.Stat(ctx, name) })
+	} else if info.Size = storage.SizeOfUnreadable; isDeleted {
+		return task{}, nil
+	}
+	switch isAbsent := errors.Is(err, storage.ErrNotFound); {
+	case err != nil && !isAbsent:
+		return next, err
+	case isDeleted && (isAbsent || info.Size == storage.SizeOfParent):
+		return task{}, nil
+	case isDeleted:
+		return task{action: actionDelete, object: info.Object}, nil
+	case isAbsent:
+		return task{action: actionAdd, object: next.object}, nil
+	}
+	return task{r.equality.selectAction([]byte(name), toEntry(next.object), toEntry(info.Object), state.Record{}, true), next.object, info.Object}, nil
+}
+
+func (r *run) admitLookUp() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lookUpCount++
+	return r.options.Mode == Write || r.lookUpCount <= maxLookUpCount
+}
+
+// waitUntilSettled delays the read of an object that has just been written. A change of its headers within the same
+// second would show in no listing, so the next run would have to ask for them again.
+func (r *run) waitUntilSettled(ctx context.Context, object storage.Object) {
+	if delay := time.Until(time.Unix(object.ModifiedMillis/1000, 0).Add(settleTime)); !r.equality.hasDirectory && r.options.Mode == Write && delay < 2*settleTime {
+		timing.Sleep(ctx, delay)
+	}
+}
+
+// recordLocked gives an object that is not settled a record that matches nothing, so the next run compares it.
+func (r *run) recordLocked(source, destination storage.Object, isSettled bool) {
+	var record state.Record
+	if isSettled {
+		record = state.NewRecord(toEntry(source), toEntry(destination))
+	}
+	r.state.Put([]byte(source.Name), record)
+	r.state.FlushIfDue()
+}
+
+func (r *run) compareObjects(ctx context.Context, next task) (bool, error) {
+	r.waitUntilSettled(ctx, next.object)
+	result, err := r.copier.Compare(ctx, next.object, next.other)
+	if err != nil || !result.IsEqual {
+		return false, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.recordLocked(next.object, next.other, result.IsSettled); r.listingCount == 1 {
+		r.summary.UnchangedCount++
+	}
+	return true, nil
+}
+
+// copyCurrentVersion copies the listed version of an object, or else a later one.
+func (r *run) copyCurrentVersion(ctx context.Context, next task, publisher *publisher) error {
+	r.waitUntilSettled(ctx, next.object)
+	listed := next.object
+	for versionCount, hasChanged := 1, false; ; versionCount++ {
+		result, copyErr := r.copier.Copy(ctx, next.object)
+		if copyErr == nil {
+			// Only a copy between buckets depends on headers.
+			result.IsSettled = result.IsSettled || r.destination.IsDirectory() && !r.source.IsDirectory()
+			result.Replaces = next.action == actionReplace
+			publisher.add(next, result)
+		}
+		if !storage.IsSuperseded(copyErr) {
+			return copyErr
+		}
+		r.unsafeSizes.add(next.object.Size)
+		current, err := transfer.Fetch(ctx, r.retrier, func() (storage.Object, error) { return r.source.FindListed(ctx, listed.Name) })
+		isGone := errors.Is(err, storage.ErrNotFound) || err == nil && current.Size < 0
+		hasChanged = hasChanged || current.Size != listed.Size || current.ETag != listed.ETag || current.ModifiedMillis/1000 != listed.ModifiedMillis/1000
+		switch {
+		case err != nil && !isGone:
+			return err
+		case isGone || versionCount == maxVersionCount && hasChanged:
+			r.skipObject(current, isGone)
+			return nil
+		case versionCount == maxVersionCount:
+			return fmt.Errorf("the source lists the object, but does not return it: %w", copyErr)
+		}
+		if next.object = current; r.destination.CheckName(current.Name, current.Size) != nil {
+			r.skipObject(current, false)
+			return nil
+		}
+	}
+}
+
+func (r *run) skipObject(current storage.Object, isGone bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.summary.SkippedCount++; !isGone {
+		r.unsafeSizes.add(current.Size)
+		r.reportLocked(Event{Kind: Warned, Name: current.Name, Err: errors.New("skipped, because it keeps changing")})
+	}
+}
+
+func (t task) toEvent() Event {
+	event := Event{Kind: Replaced, Name: t.object.Name, Size: max(t.object.Size, 0)}
+	switch t.action {
+	case actionAdd:
+		event.Kind = Added
+	case actionDelete:
+		event.Kind = Deleted
+	}
+	return event
+}
+
+func (r *run) reportDifferences() error { return r.reportTasks(r.differences.Iterate()) }
+
+func (r *run) reportTasks(tasks sorted.Iterator) error {
+	return sorted.Visit(tasks, func(name, encoded []byte) error {
+		r.report(decodeTask(name, encoded).toEvent())
+		return nil
+	})
+}

@@ -1,0 +1,153 @@
+// Package directory is the side of a sync that is a directory tree.
+//
+// Every path is opened one validated segment at a time from the top directory's descriptor, without following
+// symbolic links, so no name can reach a file outside the tree.
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"shardwalk/internal/mirror/storage"
+)
+
+// OwnName is the directory at the top that holds the state and the staged files. It is in no listing.
+const OwnName = ".shardwalk"
+
+// absent is the descriptor of a top directory that does not exist.
+const absent = -1
+
+// Directory implements storage.Destination, whose writes need Prepare.
+type Directory struct {
+	// SkipsTree, if set, selects directories that a listing need not enter. Their names end in a slash.
+	SkipsTree func(name []byte) bool
+
+	system System
+	// path is absolute, and has no symbolic links.
+	path string
+	top  int
+	// stages are the directories of the files that await Publish. Creations in one directory would wait for each other.
+	stages      []int
+	stagedCount atomic.Uint64
+	// foldsNames means that the file system takes names of another case or normalization form for the same.
+	foldsNames bool
+}
+
+// Open returns the directory at path, which need not exist. The caller closes it.
+func Open(system System, path string) (*Directory, error) {
+	realPath, err := resolvePath(path)
+	if err != nil {
+		return nil, err
+	}
+	directory := &Directory{system: system, path: realPath}
+	if err := directory.openTop(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return directory, nil
+}
+
+// resolvePath resolves the symbolic links in the part of path that exists. It does not clean path first, because "link/.." is not ".".
+func resolvePath(path string) (string, error) {
+	if !filepath.IsAbs(path) {
+		workingDirectory, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path = workingDirectory + "/" + path
+	}
+	resolved, err := filepath.EvalSymlinks(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return resolved, err
+	}
+	parent, name := filepath.Split(strings.TrimRight(path, "/"))
+	resolved, err = resolvePath(parent)
+	if name == ".." && err == nil {
+		return filepath.EvalSymlinks(path)
+	}
+	return filepath.Join(resolved, name), err
+}
+
+func (d *Directory) openTop() (err error) {
+	if d.top, err = d.openDirectory(unix.AT_FDCWD, d.path); err != nil {
+		d.top = absent
+	}
+	return d.wrapError("open", "", err)
+}
+
+// Exists reports whether the top directory does.
+func (d *Directory) Exists() bool { return d.top != absent }
+
+func (d *Directory) String() string { return d.path }
+
+// IsDirectory returns true.
+func (d *Directory) IsDirectory() bool { return true }
+
+// Contains reports whether other is d or lies within it, even through another mount.
+func (d *Directory) Contains(other *Directory) bool {
+	own, ownErr := os.Stat(d.path)
+	for path := other.path; ; path = filepath.Dir(path) {
+		if ancestor, err := os.Stat(path); path == d.path || ownErr == nil && err == nil && os.SameFile(own, ancestor) {
+			return true
+		}
+		if path == "/" {
+			return false
+		}
+	}
+}
+
+// Close releases the descriptors.
+func (d *Directory) Close() {
+	for _, stage := range d.stages {
+		d.closeDirectory(stage)
+	}
+	if d.Exists() {
+		_ = d.system.Close(d.top) // It is read-only.
+	}
+}
+
+func (d *Directory) openDirectory(parent int, name string) (int, error) {
+	return d.system.Open(parent, name, unix.O_RDONLY|unix.O_DIRECTORY, 0)
+}
+
+func (d *Directory) closeDirectory(descriptor int) {
+	if descriptor != d.top {
+		_ = d.system.Close(descriptor) // It is read-only.
+	}
+}
+
+func (d *Directory) wrapError(operation, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	wrapped := &fs.PathError{Op: operation, Path: strings.TrimSuffix(d.path+"/"+name, "/"), Err: err}
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		return storage.Classify(wrapped, storage.ErrNoSpace)
+	}
+	return wrapped
+}
+
+// OpenOwn returns OwnName as a root, which the caller closes. With creates set, it creates that and the top directory.
+func (d *Directory) OpenOwn(creates bool) (*os.Root, error) {
+	if creates {
+		if !d.Exists() {
+			if err := errors.Join(os.MkdirAll(d.path, 0o777), d.openTop()); err != nil {
+				return nil, err
+			}
+		}
+		if err := d.system.MakeDirectory(d.top, OwnName); err != nil && !errors.Is(err, fs.ErrExist) {
+			return nil, d.wrapError("create", OwnName, err)
+		}
+	}
+	path := filepath.Join(d.path, OwnName)
+	if info, err := os.Lstat(path); err == nil && !info.IsDir() {
+		return nil, fmt.Errorf("%s must be a directory, and no symbolic link", path)
+	}
+	return os.OpenRoot(path)
+}

@@ -1,0 +1,121 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"shardwalk/internal/mirror/storage"
+)
+
+const otherSpelling = "differs only in letter case or Unicode normalization, which the file system ignores"
+
+// Publish syncs the file system once, so that no power loss can leave a name without its content, and renames the files.
+func (d *Directory) Publish(copies []*storage.Written) {
+	syncErr := d.Sync()
+	slices.SortFunc(copies, func(first, second *storage.Written) int { return strings.Compare(first.Name, second.Name) })
+	parent, openName := d.top, ""
+	defer func() { d.closeDirectory(parent) }()
+	for _, written := range copies {
+		parentName := written.Name[:strings.LastIndexByte(written.Name, '/')+1]
+		if written.Err = syncErr; syncErr == nil {
+			written.Err = d.CheckName(written.Name, written.Size)
+		}
+		if written.Err == nil && parentName != openName {
+			d.closeDirectory(parent)
+			if parent, written.Err = d.makePath(parentName); written.Err != nil {
+				parent, parentName = d.top, ""
+			}
+			openName = parentName
+		}
+		if written.StagedID == 0 { // It is a directory.
+			continue
+		}
+		if written.Err == nil {
+			written.Err = d.renameStaged(parent, written)
+		}
+		if written.Err != nil {
+			d.removeStaged(written.StagedID)
+		}
+	}
+}
+
+// makePath opens the directory name, and creates what is missing of it.
+func (d *Directory) makePath(name string) (int, error) {
+	return d.openPath(name, func(parent int, segment, path string) (int, error) {
+		child, err := d.openDirectory(parent, segment)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			if err = d.system.MakeDirectory(parent, segment); err == nil || errors.Is(err, fs.ErrExist) {
+				child, err = d.openDirectory(parent, segment)
+			}
+			return child, d.wrapError("create", path, err)
+		case errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP):
+			return absent, &storage.BlockedError{Path: path, Reason: "is a file or a symbolic link, not a directory"}
+		case err != nil:
+			return absent, d.wrapError("open", path, err)
+		}
+		isExact, err := d.isSpelledExactly(parent, path)
+		if isExact {
+			return child, nil
+		}
+		if d.closeDirectory(child); err == nil {
+			return absent, &storage.BlockedError{Path: path, Reason: otherSpelling}
+		}
+		return absent, d.wrapError("list", path, err)
+	})
+}
+
+func (d *Directory) renameStaged(parent int, written *storage.Written) error {
+	stage, stagedBase := d.locateStaged(written.StagedID)
+	_, base := splitName(written.Name)
+	var stat unix.Stat_t
+	switch err := d.system.Stat(parent, base, &stat); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return d.wrapError("stat", written.Name, err)
+	case hasType(&stat, unix.S_IFDIR):
+		return &storage.BlockedError{Path: written.Name, Reason: "is a directory"}
+	case !written.Replaces:
+		return &storage.BlockedError{Path: written.Name, Reason: "was created during the sync, or " + otherSpelling}
+	case hasType(&stat, unix.S_IFREG): // A private file stays private.
+		if err := d.system.SetMode(stage, stagedBase, uint32(getPermissions(&stat))); err != nil && !isRefusedAttribute(err) {
+			return d.wrapError("set the mode of", written.Name, err)
+		}
+	}
+	var staged unix.Stat_t
+	if err := d.system.Stat(stage, stagedBase, &staged); err != nil {
+		return d.wrapError("stat", written.Name, err)
+	}
+	if err := d.system.Rename(stage, stagedBase, parent, base); err != nil {
+		return d.wrapError("rename to", written.Name, err)
+	}
+	// The rename has set the change time. If another program has been quicker, the ETag stays empty and matches no file.
+	if d.system.Stat(parent, base, &stat) == nil && stat.Ino == staged.Ino && stat.Mtim == staged.Mtim {
+		written.Object = describeFile(written.Name, &stat).Object
+	}
+	return nil
+}
+
+// Sync implements storage.Destination.
+func (d *Directory) Sync() error { return d.wrapError("sync", "", d.system.SyncAll(d.top)) }
+
+// Delete implements storage.Destination. It removes a symbolic link, not its target.
+func (d *Directory) Delete(_ context.Context, name string) error {
+	flags := 0
+	if strings.HasSuffix(name, "/") {
+		flags = unix.AT_REMOVEDIR
+	}
+	switch err := d.withParent("delete", name, func(parent int, base string) error { return d.system.Unlink(parent, base, flags) }); {
+	case errors.Is(err, storage.ErrNotFound):
+		return nil
+	case errors.Is(err, fs.ErrExist) || errors.Is(err, unix.EISDIR): // ENOTEMPTY matches ErrExist.
+		return storage.Classify(err, storage.ErrChanged)
+	default:
+		return err
+	}
+}

@@ -1,0 +1,161 @@
+package directory
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"shardwalk/internal/mirror/storage"
+)
+
+// clockTolerance covers the coarsest timestamps, and a write that has set the time but is still in progress.
+const clockTolerance = 2 * time.Second
+
+func hasType(stat *unix.Stat_t, fileType int) bool { return int(stat.Mode)&unix.S_IFMT == fileType }
+
+func getPermissions(stat *unix.Stat_t) fs.FileMode { return fs.FileMode(stat.Mode).Perm() }
+
+func getModifiedMillis(stat *unix.Stat_t) int64 { return time.Unix(stat.Mtim.Unix()).UnixMilli() }
+
+// appendETag describes a version of a file. No program can restore the change time. The modification time reveals
+// a write in the very clock tick of Publish, because a copy has the time of its source.
+func appendETag(etag []byte, stat *unix.Stat_t) []byte {
+	const base = 16
+	etag = strconv.AppendUint(etag, stat.Ino, base)
+	etag = strconv.AppendInt(append(etag, '.'), stat.Ctim.Nano(), base)
+	return strconv.AppendInt(append(etag, '.'), stat.Mtim.Nano(), base)
+}
+
+func describeFile(name string, stat *unix.Stat_t) storage.Info {
+	if !hasType(stat, unix.S_IFREG) {
+		return storage.Info{Object: storage.Object{Name: name, Size: storage.SizeOfSpecialFile}}
+	}
+	return storage.Info{
+		Object:      storage.Object{Name: name, Size: stat.Size, ETag: string(appendETag(nil, stat)), ModifiedMillis: getModifiedMillis(stat)},
+		Permissions: getPermissions(stat), IsSettled: time.Since(time.Unix(stat.Ctim.Unix())) > clockTolerance,
+	}
+}
+
+// Stat implements storage.Side. A name that ends in a slash finds only a directory, and any other no directory.
+func (d *Directory) Stat(_ context.Context, name string) (info storage.Info, err error) {
+	err = d.withParent("stat", name, func(parent int, base string) error {
+		var stat unix.Stat_t
+		if err := d.system.Stat(parent, base, &stat); err != nil {
+			return err
+		}
+		isExact, err := d.isSpelledExactly(parent, name)
+		isDirectory := hasType(&stat, unix.S_IFDIR)
+		switch {
+		case err != nil:
+			return err
+		case !isExact || isDirectory != strings.HasSuffix(name, "/"):
+			return unix.ENOENT
+		case !isDirectory:
+			info = describeFile(name, &stat)
+			return nil
+		}
+		info = storage.Info{Object: storage.Object{Name: name}, IsSettled: true}
+		hasEntries, err := d.hasEntry(parent, base, name, func(string) bool { return true })
+		if hasEntries {
+			info.Size = storage.SizeOfParent
+		}
+		return err
+	})
+	return info, err
+}
+
+// FindListed implements storage.Side.
+func (d *Directory) FindListed(ctx context.Context, name string) (storage.Object, error) {
+	info, err := d.Stat(ctx, name)
+	return info.Object, err
+}
+
+// GetPartSize implements storage.Side.
+func (d *Directory) GetPartSize(context.Context, storage.Object, int) (int64, error) {
+	return 0, storage.ErrUnsupported
+}
+
+// Open implements storage.Side.
+func (d *Directory) Open(ctx context.Context, object storage.Object, offset, length int64) (io.ReadCloser, storage.Info, error) {
+	if strings.HasSuffix(object.Name, "/") {
+		return io.NopCloser(strings.NewReader("")), storage.Info{Object: object, IsSettled: true}, nil
+	}
+	reader := &fileReader{ctx: ctx, directory: d, object: object, offset: offset, end: offset + length}
+	err := d.withParent("open", object.Name, func(parent int, base string) (err error) {
+		// The name may be a FIFO by now.
+		reader.descriptor, err = d.system.Open(parent, base, unix.O_RDONLY|unix.O_NONBLOCK, 0)
+		return err
+	})
+	if err != nil {
+		return nil, storage.Info{}, err
+	}
+	info, err := reader.checkVersion()
+	if err != nil {
+		_ = reader.Close() // It is read-only.
+		return nil, info, err
+	}
+	return reader, info, nil
+}
+
+type fileReader struct {
+	ctx       context.Context
+	directory *Directory
+	object    storage.Object
+
+	// mutex guards the fields below. An HTTP transport may read after Close, when the descriptor names another file.
+	mutex       sync.Mutex
+	descriptor  int
+	offset, end int64
+}
+
+func (r *fileReader) checkVersion() (storage.Info, error) {
+	var stat unix.Stat_t
+	if err := r.directory.system.StatOpen(r.descriptor, &stat); err != nil {
+		return storage.Info{}, r.directory.wrapError("stat", r.object.Name, err)
+	}
+	info := describeFile(r.object.Name, &stat)
+	if info.Object != r.object {
+		return info, storage.ErrChanged
+	}
+	return info, nil
+}
+
+func (r *fileReader) Read(buffer []byte) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case r.offset == r.end:
+		return 0, io.EOF
+	case r.descriptor == absent:
+		return 0, fs.ErrClosed
+	case r.ctx.Err() != nil || len(buffer) == 0:
+		return 0, context.Cause(r.ctx)
+	}
+	byteCount, err := r.directory.system.ReadAt(r.descriptor, buffer[:min(int64(len(buffer)), r.end-r.offset)], r.offset)
+	if err != nil {
+		return 0, r.directory.wrapError("read", r.object.Name, err)
+	}
+	if byteCount == 0 || r.offset+int64(byteCount) == r.end {
+		if _, err := r.checkVersion(); err != nil {
+			return 0, err
+		} else if byteCount == 0 {
+			return 0, r.directory.wrapError("read", r.object.Name, io.ErrUnexpectedEOF)
+		}
+	}
+	r.offset += int64(byteCount)
+	return byteCount, nil
+}
+
+func (r *fileReader) Close() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	descriptor := r.descriptor
+	r.descriptor = absent
+	return r.directory.system.Close(descriptor)
+}

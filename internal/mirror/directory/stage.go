@@ -1,0 +1,164 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"shardwalk/internal/mirror/storage"
+)
+
+const (
+	stagingName     = "staging"
+	stageCount      = 8
+	copyBufferBytes = 256 << 10
+)
+
+var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
+
+// Prepare discards what an earlier sync has staged, and allows writes. own is from OpenOwn, and the caller holds its lock.
+func (d *Directory) Prepare(own *os.Root) error {
+	if err := own.RemoveAll(stagingName); err != nil {
+		return err
+	}
+	for index := range stageCount {
+		stage, err := d.makePath(OwnName + "/" + stagingName + "/" + strconv.Itoa(index) + "/")
+		if err != nil {
+			return err
+		}
+		d.stages = append(d.stages, stage)
+	}
+	const probeName = "probe-\u00e9"
+	if err := d.system.MakeDirectory(d.stages[0], probeName); err != nil && !errors.Is(err, unix.EILSEQ) && !errors.Is(err, unix.EINVAL) {
+		return d.wrapError("create", OwnName+"/"+stagingName, err)
+	}
+	for _, spelling := range []string{"PROBE-\u00e9", "probe-e\u0301"} {
+		d.foldsNames = d.foldsNames || d.system.Stat(d.stages[0], spelling, new(unix.Stat_t)) == nil
+	}
+	return nil
+}
+
+// RemoveStaging ends the writes.
+func (d *Directory) RemoveStaging(own *os.Root) {
+	_ = own.RemoveAll(stagingName) // The next Prepare repeats it.
+}
+
+func (d *Directory) locateStaged(id uint64) (stage int, base string) {
+	return d.stages[id%stageCount], strconv.FormatUint(id, 10)
+}
+
+func (d *Directory) removeStaged(id uint64) {
+	stage, base := d.locateStaged(id)
+	_ = d.system.Unlink(stage, base, 0) // RemoveStaging repeats it.
+}
+
+// stagedFile implements storage.Upload.
+type stagedFile struct {
+	directory  *Directory
+	source     storage.Object
+	id         uint64
+	descriptor int
+}
+
+// BeginUpload implements storage.Destination.
+func (d *Directory) BeginUpload(_ context.Context, source storage.Info) (_ storage.Upload, err error) {
+	file := &stagedFile{directory: d, source: source.Object, id: d.stagedCount.Add(1)}
+	stage, base := d.locateStaged(file.id)
+	if file.descriptor, err = d.system.Open(stage, base, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL, uint32(cmp.Or(source.Permissions, fs.FileMode(0o666)))); err != nil {
+		return nil, d.wrapError("create", source.Name, err)
+	}
+	return file, nil
+}
+
+// Put implements storage.Destination.
+func (d *Directory) Put(ctx context.Context, source storage.Info, body storage.Body) (written storage.Written, err error) {
+	if strings.HasSuffix(source.Name, "/") {
+		return storage.Written{Object: storage.Object{Name: source.Name}}, nil
+	}
+	file, err := d.BeginUpload(ctx, source)
+	if err != nil {
+		return written, err
+	}
+	if _, err = file.WritePart(ctx, storage.Part{Size: body.Size}, body); err == nil {
+		written, err = file.Complete(ctx)
+	}
+	if err != nil {
+		file.Abort(ctx)
+	}
+	return written, err
+}
+
+func (f *stagedFile) WritePart(_ context.Context, part storage.Part, body storage.Body) (*storage.Digest, error) {
+	if body.Reader == nil {
+		_, err := f.WriteAt(body.Data, part.Offset)
+		return nil, err
+	}
+	buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
+	defer copyBuffers.Put(buffer)
+	byteCount, err := io.CopyBuffer(io.NewOffsetWriter(f, part.Offset), body.Reader, buffer[:])
+	if err == nil && byteCount != part.Size {
+		err = f.directory.wrapError("write", f.source.Name, io.ErrUnexpectedEOF)
+	}
+	return nil, err
+}
+
+func (f *stagedFile) WriteAt(data []byte, offset int64) (total int, err error) {
+	for total < len(data) && err == nil {
+		var byteCount int
+		byteCount, err = f.directory.system.WriteAt(f.descriptor, data[total:], offset+int64(total))
+		total += byteCount
+	}
+	return total, f.directory.wrapError("write", f.source.Name, err)
+}
+
+func (f *stagedFile) ReadAt(buffer []byte, offset int64) (total int, err error) {
+	for total < len(buffer) && err == nil {
+		var byteCount int
+		if byteCount, err = f.directory.system.ReadAt(f.descriptor, buffer[total:], offset+int64(total)); byteCount == 0 {
+			err = cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+		total += byteCount
+	}
+	return total, f.directory.wrapError("read", f.source.Name, err)
+}
+
+func (f *stagedFile) closeDescriptor() error {
+	descriptor := f.descriptor
+	if f.descriptor = absent; descriptor == absent {
+		return nil
+	}
+	return f.directory.system.Close(descriptor)
+}
+
+// Complete gives the file the time of its source.
+func (f *stagedFile) Complete(context.Context) (storage.Written, error) {
+	d := f.directory
+	if err := f.closeDescriptor(); err != nil {
+		return storage.Written{}, d.wrapError("write", f.source.Name, err)
+	}
+	stage, base := d.locateStaged(f.id)
+	err := d.system.SetTime(stage, base, unix.NsecToTimespec(time.UnixMilli(f.source.ModifiedMillis).UnixNano()))
+	if err != nil && !isRefusedAttribute(err) {
+		return storage.Written{}, d.wrapError("set the time of", f.source.Name, err)
+	}
+	return storage.Written{Object: storage.Object{Name: f.source.Name, Size: f.source.Size}, StagedID: f.id}, nil
+}
+
+// isRefusedAttribute reports whether the file system keeps no times or modes for this user, as some network mounts do.
+func isRefusedAttribute(err error) bool {
+	return errors.Is(err, unix.EPERM) || errors.Is(err, errors.ErrUnsupported)
+}
+
+func (f *stagedFile) Abort(context.Context) {
+	_ = f.closeDescriptor() // The content is discarded.
+	f.directory.removeStaged(f.id)
+}

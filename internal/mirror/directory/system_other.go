@@ -1,0 +1,7 @@
+//go:build !linux
+
+package directory
+
+import "golang.org/x/sys/unix"
+
+func (kernel) SyncAll(int) error { return unix.Sync() }

@@ -1,0 +1,174 @@
+package mirror
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"shardwalk/internal/mirror/directory"
+	"shardwalk/internal/mirror/storage"
+)
+
+func TestKeysThatCannotBeFilesFailAlone(t *testing.T) {
+	runInDirection(t, down, func(f *fixture) {
+		valid := contents{"both/a": "1", "both/b": "1", "both-1": "1", "empty/": "", "d/.shardwalk/x": "1", "..a": "1", strings.Repeat("n", 255): "1", `a\b`: "1"}
+		invalid := []string{
+			"../escape", "d/../../escape", "./a", "d/.", "d/..", "a//b", "/absolute", "/", "nul\x00", strings.Repeat("n", 256), "content/", "both", "",
+			".shardwalk", ".shardwalk/lock",
+		}
+		f.source.write(valid)
+		for _, name := range invalid {
+			f.source.write(contents{name: "1"})
+		}
+		f.destination.write(contents{"extra": "1"})
+		valid["extra"], f.options.Deletes = "1", true
+		for range 2 {
+			f.expectFailure("15 of the keys failed, so nothing is deleted")
+			f.expectEvents(Failed, invalid...)
+			f.destination.expect(valid)
+		}
+		if siblings, _ := os.ReadDir(filepath.Dir(f.destination.path)); len(siblings) != 1 {
+			f.Fatalf("the destination has the siblings %v", siblings)
+		}
+	})
+}
+
+func TestFileNamesThatCannotBeKeysFailAlone(t *testing.T) {
+	runInDirection(t, up, func(f *fixture) {
+		long := strings.Repeat(strings.Repeat("n", 204)+"/", 4) + strings.Repeat("n", 202)
+		f.source.write(contents{"latin\xe9": "1", long: "1", long[1:]: "1"})
+		f.expectFailure("2 of the keys failed")
+		f.destination.expect(contents{long[1:]: "1"})
+	})
+}
+
+func TestOwnDirectoryIsNeitherUploadedNorDeleted(t *testing.T) {
+	runInDirection(t, up, func(f *fixture) {
+		f.source.write(contents{".shardwalk/lock": "1", "a": "1"})
+		f.destination.write(contents{".shardwalk/key": "1"})
+		f.options.Deletes = true
+		f.sync()
+		f.destination.expect(contents{".shardwalk/key": "1", "a": "1"})
+	})
+}
+
+func TestSymbolicLinksInTheDestinationAreNotFollowed(t *testing.T) {
+	runInDirection(t, down, func(f *fixture) {
+		outside, untouched := f.newSide("outside", true), contents{"file": "outside"}
+		outside.write(untouched)
+		f.requireSuccess(os.Symlink(outside.path, f.destination.path+"/.shardwalk"))
+		f.expectFailure("no symbolic link")
+		f.destination.remove(".shardwalk")
+		for name, target := range map[string]string{"directory": outside.path, "extra": outside.path, "file": outside.path + "/file"} {
+			f.requireSuccess(os.Symlink(target, f.destination.path+"/"+name))
+		}
+		f.source.write(contents{"directory/file": "1", "directory/new/file": "1", "file": "1"})
+		f.expectFailure("2 of the keys failed")
+		f.destination.expect(contents{"directory": "-> " + outside.path, "extra": "-> " + outside.path, "file": "1"})
+		f.options.Deletes = true
+		f.sync()
+		f.destination.expect(f.source.read())
+		outside.expect(untouched)
+	})
+}
+
+func TestSpecialFilesInTheSourceAreSkippedAndProtectTheirNames(t *testing.T) {
+	runInDirections(t, []string{up, local}, func(f *fixture) {
+		kept := contents{"a": "1", "fifo": "1", "link/x": "1"}
+		f.destination.write(kept)
+		f.destination.write(contents{"link-1": "1", "link0": "1"})
+		f.source.write(contents{"a": "1"})
+		f.requireSuccess(os.Symlink(f.TempDir(), f.source.path+"/link"))
+		f.requireSuccess(unix.Mkfifo(f.source.path+"/fifo", 0o666))
+		f.options.Deletes = true
+		f.sync()
+		f.expectEvents(Warned, "fifo", "link")
+		f.destination.expect(kept)
+	})
+}
+
+func TestDirectoryMarkersSurviveARoundTrip(t *testing.T) {
+	runInDirection(t, down, func(f *fixture) {
+		objects := contents{"": "", "empty/": "", "marked/": "", "marked/a": "1", "plain/a": "1", "top": "1"}
+		f.source.write(objects)
+		f.options.Deletes = true
+		f.sync()
+		f.destination.expect(contents{"empty/": "", "marked/a": "1", "plain/a": "1", "top": "1"})
+		f.expectIdleSync()
+		f.source, f.destination = f.destination, f.source
+		f.expectIdleSync()
+		f.source, f.destination = f.destination, f.source
+
+		f.source.remove("empty/", "marked/a", "plain/a")
+		f.sync()
+		f.destination.expect(contents{"marked/": "", "top": "1"})
+		f.source.remove("marked/")
+		f.source.write(contents{"marked/b": "1"})
+		f.sync()
+		f.expectEvents(Deleted)
+	})
+}
+
+func TestReplacedFileStaysPrivate(t *testing.T) {
+	runInDirection(t, down, func(f *fixture) {
+		f.destination.write(contents{"a": "1"})
+		f.source.write(contents{"a": "2"})
+		f.requireSuccess(os.Chmod(f.destination.path+"/a", 0o600))
+		f.sync()
+		if info, err := os.Stat(f.destination.path + "/a"); err != nil || info.Mode() != 0o600 {
+			f.Fatalf("actual file %v, error %v", info, err)
+		}
+	})
+}
+
+// foldingSystem ignores letter case and normalization, and preserves the first spelling of a name.
+type foldingSystem struct{ directory.System }
+
+func (s foldingSystem) resolveName(parent int, name string) string {
+	descriptor, _ := s.System.Open(parent, ".", unix.O_RDONLY, 0)
+	file := os.NewFile(uintptr(descriptor), "")
+	defer file.Close()
+	names, _ := file.Readdirnames(0)
+	if index := slices.IndexFunc(names, func(other string) bool { return storage.FoldName(other) == storage.FoldName(name) }); index >= 0 {
+		return names[index]
+	}
+	return name
+}
+
+func (s foldingSystem) Open(parent int, name string, flags int, mode uint32) (int, error) {
+	return s.System.Open(parent, s.resolveName(parent, name), flags, mode)
+}
+
+func (s foldingSystem) Stat(parent int, name string, stat *unix.Stat_t) error {
+	return s.System.Stat(parent, s.resolveName(parent, name), stat)
+}
+
+func (s foldingSystem) Rename(oldParent int, oldName string, newParent int, newName string) error {
+	return s.System.Rename(oldParent, oldName, newParent, s.resolveName(newParent, newName))
+}
+
+func (s foldingSystem) Unlink(parent int, name string, flags int) error {
+	return s.System.Unlink(parent, s.resolveName(parent, name), flags)
+}
+
+func TestNamesThatTheFileSystemTakesForOneDoNotOverwriteEachOther(t *testing.T) {
+	runInDirection(t, down, func(f *fixture) {
+		first, second := contents{"A": "1", "Dir/a": "1", "e\u0301": "1"}, contents{"a": "2", "dir/b": "2", "\u00e9": "2"}
+		f.options.System, f.options.Concurrency = foldingSystem{f.options.System}, 1
+		f.source.write(first)
+		f.source.write(second)
+		f.source.write(contents{".SHARDWALK/lock": "1"})
+		for _, f.options.Deletes = range []bool{false, true} {
+			f.expectFailure("4 of the keys failed")
+			f.destination.expect(first)
+		}
+		f.source.remove(append(slices.Collect(maps.Keys(first)), ".SHARDWALK/lock")...)
+		f.sync()
+		f.destination.expect(second)
+	})
+}

@@ -1,0 +1,94 @@
+package mirror
+
+import (
+	"errors"
+	"time"
+
+	"shardwalk/internal/mirror/storage"
+	"shardwalk/internal/mirror/transfer"
+)
+
+const (
+	// A batch shares one sync of the file system. It ends at maxBatchSize copies or after maxBatchDelay.
+	maxBatchSize  = 8192
+	maxBatchDelay = 500 * time.Millisecond
+)
+
+type pendingCopy struct {
+	task
+	transfer.Result
+}
+
+// publisher gives complete copies their names, in batches, and records them.
+type publisher struct {
+	*run
+	copies chan *pendingCopy
+	isDone chan struct{}
+}
+
+func (r *run) startPublisher() *publisher {
+	p := &publisher{r, make(chan *pendingCopy, maxBatchSize), make(chan struct{})}
+	go func() {
+		defer close(p.isDone)
+		for first := range p.copies {
+			p.publishBatch(p.collectBatch(first))
+		}
+	}()
+	return p
+}
+
+func (p *publisher) add(source task, result transfer.Result) {
+	p.copies <- &pendingCopy{source, result}
+}
+
+// finish publishes the remaining copies, even if the run was interrupted.
+func (p *publisher) finish() {
+	close(p.copies)
+	<-p.isDone
+}
+
+// collectBatch sleeps rather than waits on the channel, because a wake-up for each copy would cost more than its rename.
+func (p *publisher) collectBatch(first *pendingCopy) []*pendingCopy {
+	const pollInterval = 10 * time.Millisecond
+	batch := []*pendingCopy{first}
+	for deadline := time.Now().Add(maxBatchDelay); len(batch) < maxBatchSize; {
+		select {
+		case next, isOpen := <-p.copies:
+			if !isOpen {
+				return batch
+			}
+			batch = append(batch, next)
+		default:
+			if time.Now().After(deadline) {
+				return batch
+			}
+			time.Sleep(pollInterval)
+		}
+	}
+	return batch
+}
+
+func (p *publisher) publishBatch(batch []*pendingCopy) {
+	copies := make([]*storage.Written, len(batch))
+	for index, pending := range batch {
+		copies[index] = &pending.Written
+	}
+	p.destination.Publish(copies)
+	p.update(func() error {
+		for _, pending := range batch {
+			blocker, isBlocked := errors.AsType[*storage.BlockedError](pending.Err)
+			switch {
+			case pending.Err == nil:
+				p.recordLocked(pending.object, pending.Object, pending.IsSettled)
+				p.reportLocked(pending.toEvent())
+			case isBlocked && p.options.Deletes && p.blocked.hasRoom():
+				if err := p.blocked.add(pending.task, blocker); err != nil {
+					return err
+				}
+			default:
+				p.reportLocked(Event{Kind: Failed, Name: pending.Name, Err: pending.Err})
+			}
+		}
+		return nil
+	})
+}

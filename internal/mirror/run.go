@@ -1,0 +1,203 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"shardwalk/internal/mirror/sorted"
+	"shardwalk/internal/mirror/storage"
+	"shardwalk/internal/mirror/transfer"
+)
+
+const (
+	// maxListingCount bounds the listings that look for renamed objects.
+	maxListingCount = 3
+	// maxNoSpaceCount failures end a run. Fewer may mean that only the largest objects do not fit.
+	maxNoSpaceCount = 100
+)
+
+// run is one sync.
+type run struct {
+	*pair
+	equality equality
+	retrier  *transfer.Retrier
+	copier   *transfer.Copier
+	// abort ends the run with an error.
+	abort        context.CancelCauseFunc
+	listingCount int
+
+	// mutex guards the fields below and the state, while tasks run, and orders the events.
+	mutex        sync.Mutex
+	summary      Summary
+	noSpaceCount int
+	lookUpCount  int
+	// extras are the objects that the current listing of the source lacks.
+	extras *sorted.Table
+	// unsafeSizes has the sizes of the source's objects that vanished before they were copied, perhaps to another name.
+	unsafeSizes sizeSet
+	blocked     blockedCopies
+	// differences holds the events of a run that only compares, to report them in order.
+	differences sorted.Table
+}
+
+func newRun(opened *pair) *run {
+	options, hasDirectory := opened.options, opened.source.IsDirectory() || opened.destination.IsDirectory()
+	retrier := transfer.NewRetrier(options.Concurrency, options.RetryTimeout)
+	return &run{
+		pair: opened, retrier: retrier, extras: new(sorted.Table),
+		equality: equality{hasDirectory, options.ComparesHeaders && !hasDirectory, opened.state.GetCreationTime()},
+		copier: transfer.NewCopier(transfer.Config{
+			Source: opened.source, Destination: opened.destination, ServerCopier: opened.serverCopier, Retrier: retrier,
+			BytesPerSecond: options.BytesPerSecond, ByteCount: &options.Progress.ByteCount,
+		}),
+	}
+}
+
+func (r *run) execute(ctx context.Context) error {
+	ctx, r.abort = context.WithCancelCause(ctx)
+	defer func() {
+		r.abort(nil)
+		r.extras.Close()
+		r.blocked.reset()
+		r.differences.Close()
+	}()
+	err := r.copyAndDelete(ctx)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err != nil || r.summary.FailedCount == 0 {
+		return err
+	}
+	err = fmt.Errorf("%d of the keys failed", r.summary.FailedCount)
+	if r.options.Deletes && r.summary.DeletedCount == 0 && r.summary.KeptCount > 0 {
+		return fmt.Errorf("%w, so nothing is deleted", err)
+	}
+	return err
+}
+
+func (r *run) copyAndDelete(ctx context.Context) error {
+	last, err := r.copyUntilSafe(ctx)
+	if err == nil && r.options.Mode != Write {
+		err = r.reportDifferences()
+	}
+	if err == nil && r.options.Deletes && (r.summary.FailedCount == 0 || r.options.Mode == Check) {
+		err = r.deleteExtras(ctx, last)
+	}
+	if ctx.Err() == nil {
+		err = errors.Join(err, r.failBlockedCopies())
+	}
+	return err
+}
+
+// copyUntilSafe lists and copies, and leaves in extras what may be deleted. A listing that is not exact can miss a
+// renamed object under both names. So it lists again, and keeps only what every listing lacks.
+func (r *run) copyUntilSafe(ctx context.Context) (*plan, error) {
+	for {
+		earlierExtras, activityBefore := r.extras, r.summary.CopiedCount+r.summary.SkippedCount
+		r.extras = new(sorted.Table)
+		current, err := r.listAndCopy(ctx)
+		if err == nil && r.listingCount > 1 {
+			err = r.intersectExtras(earlierExtras)
+		}
+		if earlierExtras.Close(); err != nil {
+			return nil, err
+		}
+		isQuiet := r.listingCount > 1 && r.summary.CopiedCount+r.summary.SkippedCount == activityBefore
+		needsEvidence := r.options.Mode == Write && r.summary.FailedCount == 0 && r.options.Deletes && r.summary.KeptCount > 0
+		if !needsEvidence || current.isExact || isQuiet || r.listingCount == maxListingCount {
+			return current, nil
+		}
+		r.equality.comparesHeaders = false
+	}
+}
+
+func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
+	r.listingCount++
+	r.blocked.reset()
+	current := new(plan)
+	defer current.tasks.Close()
+	if err := r.buildPlan(ctx, current); err != nil {
+		return nil, err
+	}
+	if r.summary.KeptCount, r.summary.IsExact = current.extraCount, current.isExact; r.listingCount == 1 {
+		r.summary.UnchangedCount = current.unchangedCount
+	}
+	return current, r.applyTasks(ctx, current.tasks.Iterate())
+}
+
+func (r *run) intersectExtras(earlier *sorted.Table) error {
+	current, earlierCursor := r.extras, sorted.NewCursor(earlier.Iterate())
+	defer current.Close()
+	r.extras = new(sorted.Table)
+	common := sorted.Filter(current.Iterate(), func(name, _ []byte) bool { return earlierCursor.Seek(name) })
+	return errors.Join(sorted.Visit(common, r.extras.Put), earlierCursor.Err())
+}
+
+// forEachTask calls work for each task, in as many goroutines as the concurrency allows.
+func (r *run) forEachTask(ctx context.Context, tasks sorted.Iterator, work func(task)) error {
+	var mutex sync.Mutex // guards tasks
+	takeTask := func() (task, bool) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		name, encoded, hasTask := tasks.Next()
+		if !hasTask || ctx.Err() != nil {
+			return task{}, false
+		}
+		return decodeTask(name, encoded), true
+	}
+	var workers sync.WaitGroup
+	for range r.options.Concurrency {
+		workers.Go(func() {
+			for next, hasTask := takeTask(); hasTask; next, hasTask = takeTask() {
+				work(next)
+			}
+		})
+	}
+	workers.Wait()
+	return errors.Join(context.Cause(ctx), tasks.Err())
+}
+
+// update calls change under the mutex. Its error, which is of a spool, ends the run.
+func (r *run) update(change func() error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := change(); err != nil {
+		r.abort(err)
+	}
+}
+
+func (r *run) report(event Event) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reportLocked(event)
+}
+
+func (r *run) reportLocked(event Event) {
+	switch event.Kind {
+	case Added, Replaced:
+		r.summary.CopiedCount++
+		r.summary.CopiedBytes += event.Size
+	case Deleted:
+		r.summary.DeletedCount++
+		r.summary.KeptCount--
+	case Failed:
+		r.summary.FailedCount++
+		if errors.Is(event.Err, storage.ErrNoSpace) {
+			r.noSpaceCount++
+		}
+		if errors.Is(event.Err, transfer.ErrOutage) || r.noSpaceCount == maxNoSpaceCount {
+			r.abort(event.Err)
+		}
+	}
+	r.options.OnEvent(event)
+}
+
+func (r *run) fail(name string, err error) { r.report(Event{Kind: Failed, Name: name, Err: err}) }
+
+// failTask does not name the tasks that the end of the run has interrupted.
+func (r *run) failTask(ctx context.Context, name string, err error) {
+	if err != nil && ctx.Err() == nil {
+		r.fail(name, err)
+	}
+}

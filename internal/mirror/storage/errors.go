@@ -1,0 +1,51 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+)
+
+// The classes of errors.
+var (
+	// ErrNotFound and ErrChanged mean that the expected version of an object no longer exists.
+	ErrNotFound = errors.New("the object does not exist")
+	ErrChanged  = errors.New("the object has changed")
+	// ErrTransient is a failure of one request, ErrUnavailable one of the store, and ErrSlowDown its overload. A retry may succeed.
+	ErrTransient   = errors.New("the request failed")
+	ErrUnavailable = errors.New("the store is unavailable")
+	ErrSlowDown    = errors.New("the store is overloaded")
+	// ErrCorrupt means that content does not match its digest.
+	ErrCorrupt     = errors.New("the content is corrupt")
+	ErrNoSpace     = errors.New("the destination is full")
+	ErrUnsupported = errors.New("the store does not implement the request")
+)
+
+type classifiedError struct {
+	error
+	class error
+}
+
+func (e classifiedError) Unwrap() []error { return []error{e.class, e.error} }
+
+// Classify returns an error with the message of err that also matches class.
+func Classify(err, class error) error { return classifiedError{err, class} }
+
+// IsSuperseded reports whether err is ErrNotFound or ErrChanged.
+func IsSuperseded(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrChanged) }
+
+// BlockedError means that a file cannot get its name before another entry of the destination is deleted.
+type BlockedError struct {
+	// Path is the name or one of its ancestors. The entry may spell it in another case or normalization form.
+	Path   string
+	Reason string
+}
+
+func (e *BlockedError) Error() string {
+	return fmt.Sprintf("%q in the destination %s", e.Path, e.Reason)
+}
+
+// FoldName returns the same text for all names that a file system may take for one.
+func FoldName(name string) string { return norm.NFD.String(cases.Fold().String(norm.NFD.String(name))) }

@@ -1,0 +1,128 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"shardwalk/internal/mirror/storage"
+	"shardwalk/internal/system/timing"
+)
+
+const (
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = time.Second
+	// maxTransientAttempts take about 6 s.
+	maxTransientAttempts = 15
+	// minUnavailableAttempts let a transfer that outlasts the retry timeout be repeated.
+	minUnavailableAttempts = 4
+	// overloadedConcurrency is the lowest limit to which SlowDown leads.
+	overloadedConcurrency = 2
+)
+
+// ErrOutage means that nothing at all has succeeded for the retry timeout, so the sync should end.
+var ErrOutage = errors.New("no request has succeeded for a long time")
+
+// Retrier limits the operations in progress and repeats those that fail. SlowDown halves the limit, and each round
+// of successes raises it by one. It is safe for concurrent use.
+type Retrier struct {
+	maxLimit int
+	timeout  time.Duration
+
+	mutex   sync.Mutex // guards the fields below
+	hasSlot sync.Cond
+	limit   float64
+	// decreaseCount tells an operation whether the limit has been halved since it began.
+	activeCount, decreaseCount int
+	succeededAt                time.Time
+}
+
+// NewRetrier returns a retrier that waits up to timeout for an unavailable store.
+func NewRetrier(concurrency int, timeout time.Duration) *Retrier {
+	retrier := &Retrier{maxLimit: concurrency, timeout: timeout, limit: float64(concurrency), succeededAt: time.Now()}
+	retrier.hasSlot.L = &retrier.mutex
+	return retrier
+}
+
+// Do calls operation until it succeeds or fails permanently. operation must end when ctx does, and must not call Do.
+func (r *Retrier) Do(ctx context.Context, operation func() error) error {
+	var firstFailedAt time.Time
+	for attemptCount := 1; ; attemptCount++ {
+		decreaseCount := r.acquireSlot()
+		err := context.Cause(ctx)
+		if err == nil {
+			err = operation()
+		}
+		isOverloaded := errors.Is(err, storage.ErrSlowDown)
+		isUnavailable := isOverloaded || errors.Is(err, storage.ErrUnavailable)
+		if !isUnavailable && (!errors.Is(err, storage.ErrTransient) || attemptCount >= maxTransientAttempts) {
+			r.releaseSlot(true)
+			return err
+		}
+		if attemptCount == 1 {
+			firstFailedAt = time.Now()
+		}
+		delay := min(minRetryDelay<<min(attemptCount-1, maxTransientAttempts), maxRetryDelay)
+		delay -= rand.N(delay / 2)
+		if isOverloaded { // The slot stays taken, so that no other operation replaces the refused one at once.
+			r.decreaseLimit(decreaseCount)
+			timing.Sleep(ctx, delay)
+			delay = 0
+		}
+		succeededAt := r.releaseSlot(false)
+		if isUnavailable && attemptCount >= minUnavailableAttempts && time.Since(firstFailedAt) >= r.timeout {
+			if time.Since(succeededAt) >= r.timeout {
+				return fmt.Errorf("%w: %w", ErrOutage, err)
+			} else if !isOverloaded {
+				return err
+			}
+		}
+		timing.Sleep(ctx, delay)
+	}
+}
+
+// Fetch is Do for an operation that has a result.
+func Fetch[Value any](ctx context.Context, retrier *Retrier, operation func() (Value, error)) (value Value, err error) {
+	err = retrier.Do(ctx, func() (err error) {
+		value, err = operation()
+		return err
+	})
+	return value, err
+}
+
+func (r *Retrier) acquireSlot() (decreaseCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for r.activeCount >= int(r.limit) {
+		r.hasSlot.Wait()
+	}
+	r.activeCount++
+	return r.decreaseCount
+}
+
+// releaseSlot returns when an operation last got a final answer.
+func (r *Retrier) releaseSlot(isAnswered bool) time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.activeCount--
+	r.hasSlot.Signal()
+	if isAnswered {
+		previous := int(r.limit)
+		if r.limit, r.succeededAt = min(r.limit+1/r.limit, float64(r.maxLimit)), time.Now(); int(r.limit) > previous {
+			r.hasSlot.Signal()
+		}
+	}
+	return r.succeededAt
+}
+
+func (r *Retrier) decreaseLimit(decreaseCountAtStart int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if decreaseCountAtStart == r.decreaseCount {
+		r.decreaseCount++
+		r.limit = max(r.limit/2, float64(min(overloadedConcurrency, r.maxLimit)))
+	}
+}
