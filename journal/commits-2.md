@@ -15,6 +15,6 @@
 **Rejected tries.** Accepting the machine because its own table has its name would serve old data to a gateway that also has the outdated file. Undoing tables-1 would bring back a silent loss.
 A list of former names in the table would stop a set whose current drives all move back together.
 
-**Tests.** `TestFormerNameNeedsAStoppedSuccessorAndHealthyQuorums` has the last two conditions. Only the script covers the restart, and held in 3 of 3 runs.
+**Tests.** `TestFormerHostNeedsAStoppedSuccessorAndHealthyQuorums` has the last two conditions. The script held in 3 of 3 runs. `TestAddedNodeMovesToAnotherMachineAndReturns`, added later, covers the restart on real processes, and fails without it. Since [owners-5](owners-5.md), these rules compare hosts instead of names.
 
 **Cost and limits.** More than `P` former machines of a set cannot return together: that would be a rollback of the set. They exit after 30 s. Copy the current drives back instead.

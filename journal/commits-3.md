@@ -11,3 +11,5 @@
 **Test.** `TestLateDriveReportsTheEntryOfItsNode` covers that report, through a function that the fix added. Only the script covers the node's use of it, and held in 3 of 3 runs.
 
 **Cost.** None.
+
+**Later.** [owners-5](owners-5.md) replaced that report and its test: a node now waits for a complete disk, whenever it appears, and then records its host. `TestHostIsRecordedOnceALateDriveIsMounted` covers that. `TestAddedNodeMovesToAnotherMachineAndReturns` covers the node's use of it, and fails without that call.

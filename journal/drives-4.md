@@ -10,7 +10,7 @@ Found by an independent model that tested the fixes for storage.
 
 **Tried and rejected.** Restarting the tasks of all drives was rejected, because two copiers could then write to one healthy disk.
 
-**Tests.** `TestNewDriveIsOpenedInPlaceOfAHungOne` now also checks the slot and the signal. Only the script covers the restart of the tasks.
+**Tests.** `TestNewDriveIsOpenedInPlaceOfAHungOne` now also checks the slot and the signal. `TestBlockedTaskStartsAgainOnTheSuccessorOfAHungDrive`, added later, covers the restart of a task, and fails without it. A test with real processes and a frozen drive was tried first, and passed without the fix: a task blocks only if it opens a subdirectory before the top directory is offline too.
 
 **On the real programs.** The script held in 4 of 4 runs.
 

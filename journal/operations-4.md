@@ -17,3 +17,5 @@ A copy instead of a rename would leave a stale directory for a return to the for
 A later check showed that the test fails if no directory is renamed, or if that of a listed node is. Only the scripts cover the call at a node's start.
 
 **What remains** is in [operations-4b](operations-4b.md). In one run, a renamed added node whose only drive was not mounted created nothing under the mount point, and served once it was mounted.
+
+**Later.** The [state directory](state-directory.md) is now named by cluster id and node index after all, and this search runs only in its migration. `TestNodeMovesTheStateOfAnEarlierReleaseAtItsStart` covers the call at a node's start, and fails without it. `TestStateOutlastsAChangeOfNameAndAllPaths` has the two cases that remained.

@@ -18,3 +18,5 @@ The first was changed: it accepts the refusal, and follows its advice. `operatio
 A gateway is never refused. If it returns to a former name, it reads the later revocations from the cluster.
 
 **What remains.** A drill that also has the original's disk paths still takes its directories, as in 0.3.1. The manual asks for another `STATE_DIRECTORY`.
+
+**Later.** The [state directory](state-directory.md) no longer depends on names, so the copy and the refusal are gone. A drill on the original's machines needs its own `state_dir`, which the scripts now give it.

@@ -39,6 +39,16 @@ func (c *Cluster) GetNode(index layout.NodeIndex) Node {
 	return Node{Name: member.Name, Host: member.Host, Rack: member.Rack, S3Port: member.S3Port, RPCPort: member.RPCPort, Disks: member.Drives, IsAdded: true}
 }
 
+// GetFormerAddress returns the RPC address that the placement table has for an added node, if the cluster file has
+// another host for it, and otherwise "". The node runs there if it is the file that is outdated.
+func (c *Cluster) GetFormerAddress(index layout.NodeIndex) string {
+	members := c.Layout.GetPlacement().Nodes
+	if int(index) >= len(members) || members[index].Name == "" || members[index].Host == c.GetNode(index).Host {
+		return ""
+	}
+	return (&Node{Host: members[index].Host}).GetAddress(members[index].RPCPort)
+}
+
 // CheckOfferedTable fails if table has another node at index, or shows that the node has moved from this machine since its own table.
 func (c *Cluster) CheckOfferedTable(index layout.NodeIndex, table *layout.Table) error {
 	if int(index) >= len(table.Nodes) || table.Nodes[index].Name == "" {

@@ -34,6 +34,9 @@ func TestClusterFileAgainstThePlacementTable(t *testing.T) {
 	if err := view.AdoptTable(table); err != nil {
 		t.Fatal(err)
 	}
+	if former := moved.GetFormerAddress(1); former != "b:0" || moved.GetFormerAddress(2) != "" || other.GetFormerAddress(1) != "" {
+		t.Errorf("expected the former address b:0 only for the node with another host, actual %q", former)
+	}
 	later := table.NewSuccessor()
 	later.Nodes[1].Host = "y"
 	if former := (&Cluster{Nodes: []Node{a, b, c}, Layout: view}); !errors.Is(former.CheckOfferedTable(1, later), ErrFormerMachine) || moved.CheckOfferedTable(1, later) != nil {

@@ -21,8 +21,8 @@ import (
 
 const (
 	addressProbeTimeout = 3 * time.Second
-	// otherListenerLabel is the TLS server name of a caller that does not listen at the address that it declares.
-	otherListenerLabel = "other-listener"
+	// These are the labels of a TLS server name: the caller has dialed a former address, or does not listen at the address that it declares.
+	formerAddressLabel, otherListenerLabel = "former-address", "other-listener"
 )
 
 // errProbeFinished ends the handshake of a probe before its own certificate is sent, so the callee starts no probe in return.
@@ -33,12 +33,17 @@ var errOtherProcess = errors.New("another process answers there")
 // checkCaller fails unless caller, whose connection comes from source, is the process that this endpoint would reach by
 // dialing that node. Addresses cannot prove that: two cluster files may name one machine differently, and a copy may keep the names.
 func (e *Endpoint) checkCaller(caller peerIdentity, source net.Addr, serverName string) error {
+	hasDialedFormerAddress := strings.Contains(serverName, formerAddressLabel)
 	callingPeer := e.getPeer(caller.node)
 	expected := callingPeer.getAddress()
 	isUnknown := expected == ""
-	if callingPeer.isVerifiedProcess(caller) {
+	switch {
+	case isUnknown && hasDialedFormerAddress:
+		return fmt.Errorf("%w: node %d at %s is unknown here, and its cluster file has another address for this node: it belongs to a copy of the cluster, or the cluster files differ",
+			errPeerRefused, caller.node, caller.address)
+	case callingPeer.isVerifiedProcess(caller):
 		return nil
-	} else if isUnknown {
+	case isUnknown || !hasDialedFormerAddress && strings.EqualFold(caller.address, callingPeer.getFormerAddress()):
 		expected = caller.address
 	}
 	probed, err := e.probeIdentity(caller.node, expected)
@@ -49,7 +54,7 @@ func (e *Endpoint) checkCaller(caller peerIdentity, source net.Addr, serverName 
 	}
 	// A caller that cannot be dialed, as in a one-way partition, must connect from the expected host. So does a copy behind
 	// the IP address of a stopped original, but it listens elsewhere, and that host refuses the dial.
-	mayBePartitioned := err != nil && !errors.Is(err, syscall.ECONNREFUSED) && serverName != otherListenerLabel
+	mayBePartitioned := err != nil && !errors.Is(err, syscall.ECONNREFUSED) && !strings.Contains(serverName, otherListenerLabel)
 	if err == nil && probed == caller || mayBePartitioned && (isUnknown || hasExpectedHost && e.isAddressOfHost(source, parseHost(expected))) {
 		callingPeer.verifiedProcess.Store(&caller)
 		return nil
@@ -59,11 +64,15 @@ func (e *Endpoint) checkCaller(caller peerIdentity, source net.Addr, serverName 
 }
 
 // newServerName returns the TLS server name of a dial, which checkCaller reads.
-func (e *Endpoint) newServerName() string {
-	if e.identity.listensAtAddress.Load() {
-		return ""
+func (e *Endpoint) newServerName(isFormerAddress bool) string {
+	var labels []string
+	if isFormerAddress {
+		labels = append(labels, formerAddressLabel)
 	}
-	return otherListenerLabel
+	if !e.identity.listensAtAddress.Load() {
+		labels = append(labels, otherListenerLabel)
+	}
+	return strings.Join(labels, ".")
 }
 
 // isListenerAt reports whether address leads to listener without a translation.

@@ -5,6 +5,8 @@ import (
 	"net"
 	"strings"
 	"testing"
+
+	"shardwalk/internal/cluster/layout"
 )
 
 // Node 0 calls node 1, whose cluster file has the address of the first listener for node 0.
@@ -41,6 +43,47 @@ func TestCallerWithAnotherAddress(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The cluster file of node 0 has an unused address for node 1.
+func TestNodeIsReachedAtItsFormerAddress(t *testing.T) {
+	for caller := range layout.NodeIndex(2) {
+		listeners, addresses := openListeners(t, 3)
+		_ = listeners[2].Close()
+		nodes := []*testNode{
+			startNode(t, Config{Addresses: []string{addresses[0], addresses[2]}}, listeners[0]),
+			startNode(t, Config{Node: 1, Addresses: addresses[:2]}, listeners[1]),
+		}
+		nodes[0].SetFormerAddress(1, addresses[1])
+		expectResult(t, startEcho(echoMethod, nodes[caller], 1-caller, 1), nil)
+	}
+}
+
+// Node 1 of a copy calls node 0, which is stopped. Its former address is that of the original's node 0.
+func TestCopyIsRefusedAtAFormerAddress(t *testing.T) {
+	for name, originalNodeCount := range map[string]int{"the copy has added the caller": 1, "the original has the same index": 2} {
+		t.Run(name, func(t *testing.T) {
+			listeners, addresses := openListeners(t, 4)
+			_ = listeners[2].Close()
+			original := startNode(t, Config{Addresses: addresses[:originalNodeCount]}, listeners[0])
+			startNode(t, Config{Node: 1, Addresses: addresses[:2]}, listeners[1])
+			copied := startNode(t, Config{Node: 1, Addresses: addresses[2:]}, listeners[3])
+			copied.SetFormerAddress(0, addresses[0])
+			expectRefusalAsCopy(t, copied, original)
+		})
+	}
+}
+
+// Node 1 of a copy runs on the machine from which the original's node 1 has moved.
+func TestCopyOnAFormerMachineIsRefused(t *testing.T) {
+	listeners, addresses := openListeners(t, 4)
+	_ = listeners[2].Close()
+	original := startNode(t, Config{Addresses: addresses[:2]}, listeners[0])
+	original.SetFormerAddress(1, addresses[3])
+	startNode(t, Config{Node: 1, Addresses: addresses[:2]}, listeners[1])
+	copied := startNode(t, Config{Node: 1, Addresses: addresses[2:]}, listeners[3])
+	copied.SetFormerAddress(0, addresses[0])
+	expectRefusalAsCopy(t, copied, original)
 }
 
 // A copy of node 1 has the original's cluster file, and so declares an address at which it does not listen.

@@ -23,6 +23,8 @@ type peer struct {
 	node     layout.NodeIndex
 	// address is nil for a node that has connected to this one before it joined the cluster.
 	address atomic.Pointer[string]
+	// formerAddress is nil or empty unless SetFormerAddress has set one.
+	formerAddress atomic.Pointer[string]
 	// verifiedProcess is nil or the last caller that checkCaller has accepted under address.
 	verifiedProcess atomic.Pointer[peerIdentity]
 

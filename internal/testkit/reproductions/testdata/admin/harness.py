@@ -38,6 +38,11 @@ def map_parallel(function, values, thread_count=8):
         return list(executor.map(function, values))
 
 
+def expand_range(pattern: str) -> list[str]:
+    match = re.fullmatch(r"(.*)\{(\d+)\.\.(\d+)\}", pattern)
+    return [f"{match[1]}{number}" for number in range(int(match[2]), int(match[3]) + 1)] if match else [pattern]
+
+
 def run_scenario(scenario):
     """Exit with 1 if scenario returns True, with 0 if it returns False, and with 2 after an exception."""
     try:
@@ -108,6 +113,18 @@ class Cluster:
     def get_name(self, index):
         return f"{self.subnet}.{250 if index == 'proxy' else index + 1}"
 
+    def replace_host(self, text: str, source: int, target: int) -> str:
+        """Return the cluster file text with the node of machine source on machine target. The node keeps its name."""
+        return text.replace(f'host = "{self.get_name(source)}"', f'host = "{self.get_name(target)}"')
+
+    def find_node_name(self, cluster_file: pathlib.Path, index: int) -> str:
+        """Return the name of the node that cluster_file puts on machine index. Its default is that machine's host."""
+        host = self.get_name(index)
+        for entry in tomllib.loads(cluster_file.read_text())["nodes"]:
+            if host in (hosts := expand_range(entry["host"])):
+                return expand_range(entry.get("name", entry["host"]))[hosts.index(host)]
+        return host
+
     def get_path(self, index, name=""):
         return self.directory / f"node{index}" / name
 
@@ -173,7 +190,7 @@ class Cluster:
                     "--cluster",
                     self.get_path(index, "cluster.toml"),
                     "--node",
-                    self.get_name(index),
+                    self.find_node_name(self.get_path(index, "cluster.toml"), index),
                     "--runtime-max-procs=2",
                     *self.server_flags,
                 ],

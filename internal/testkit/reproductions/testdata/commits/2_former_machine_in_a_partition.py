@@ -29,24 +29,24 @@ def check_takeover(is_control):
         cluster.check_command("cluster", "add")
         cluster.check_command("cluster", "wait")
         cluster.stop_nodes(FORMER_NODE)
-        shutil.copytree(cluster.get_path(FORMER_NODE), cluster.get_path(NEW_NODE), ignore=shutil.ignore_patterns("state"))
-        text, new_name = (cluster.directory / "cluster.toml").read_text(), cluster.get_name(NEW_NODE)
-        restart_nodes(cluster, text.replace(f'"{cluster.get_name(FORMER_NODE)}"', f'"{new_name}"'), [*OTHER_NODES, NEW_NODE])
-        assert wait_until(lambda: cluster.get_table(0)["nodes"][FORMER_NODE]["name"] == new_name, 20)
+        shutil.copytree(cluster.get_path(FORMER_NODE), cluster.get_path(NEW_NODE), ignore=shutil.ignore_patterns("state", "created-*"))
+        text, new_host = (cluster.directory / "cluster.toml").read_text(), cluster.get_name(NEW_NODE)
+        restart_nodes(cluster, cluster.replace_host(text, FORMER_NODE, NEW_NODE), [*OTHER_NODES, NEW_NODE])
+        assert wait_until(lambda: cluster.get_table(0)["nodes"][FORMER_NODE]["host"] == new_host, 20)
         restart_nodes(cluster, text, OTHER_NODES)
         time.sleep(5)
 
         if not is_control:
-            rule = f"ip daddr {new_name} tcp dport {cluster.port + 1} tcp flags == syn drop"
+            rule = f"ip daddr {new_host} tcp dport {cluster.port + 1} tcp flags == syn drop"
             ruleset = f"table inet firewall {{\nchain input {{\ntype filter hook input priority 0\n{rule}\n}}\n}}\n"
             subprocess.run(["nft", "-f", "-"], input=ruleset, text=True, check=True)
         cluster.install_files(FORMER_NODE)
         cluster.start_nodes(FORMER_NODE)
         wait_until(lambda: cluster.processes[FORMER_NODE].poll() is not None, 40)
-        name = cluster.get_table(0)["nodes"][FORMER_NODE]["name"]
-        print(f"{name=}, exit status of the newer machine: {cluster.processes[NEW_NODE].poll()}")
+        host = cluster.get_table(0)["nodes"][FORMER_NODE]["host"]
+        print(f"{host=}, exit status of the newer machine: {cluster.processes[NEW_NODE].poll()}")
         print((cluster.directory / f"{FORMER_NODE}.log").read_text()[-400:])
-        return name != new_name
+        return host != new_host
 
 
 run_scenario(check_takeover)

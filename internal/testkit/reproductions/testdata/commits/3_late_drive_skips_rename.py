@@ -24,8 +24,8 @@ def check_former_machines(is_control):
         current = [index + 20 for index in former]
         cluster_file = cluster.directory / "cluster.toml"
         for source, target in zip(former, current, strict=True):
-            shutil.copytree(cluster.get_path(source), cluster.get_path(target), ignore=shutil.ignore_patterns("state"))
-            cluster_file.write_text(cluster_file.read_text().replace(f'"{cluster.get_name(source)}"', f'"{cluster.get_name(target)}"'))
+            shutil.copytree(cluster.get_path(source), cluster.get_path(target), ignore=shutil.ignore_patterns("state", "created-*"))
+            cluster_file.write_text(cluster.replace_host(cluster_file.read_text(), source, target))
         cluster.nodes = initial + current
         for index in cluster.nodes:
             cluster.install_files(index)

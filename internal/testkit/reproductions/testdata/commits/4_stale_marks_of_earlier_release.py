@@ -1,6 +1,6 @@
 """A damaged set of release 0.3.0 (SHARDWALK_0_3_0_BIN) is upgraded and recovered. It must return after a power loss.
 
-The cache directories are on ext4, which has not written the new sync marks back yet. --control syncs them first.
+The state directories are on ext4, which has not written the new sync marks back yet. --control syncs them first.
 """
 
 import fcntl
@@ -19,23 +19,23 @@ def run_program(*arguments):
     subprocess.run(arguments, check=True, stdout=subprocess.DEVNULL)
 
 
-def mount_caches(paths):
+def mount_state_volumes(paths):
     for path in paths:
         run_program("mount", "-o", "loop", f"{path}.img", path)
 
 
-def cut_power(cluster, cache_paths):
+def cut_power(cluster, state_paths):
     cluster.stop_nodes(*cluster.nodes, signal_number=signal.SIGKILL)
-    for path in cache_paths:
+    for path in state_paths:
         descriptor = os.open(path, os.O_RDONLY)
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
         os.close(descriptor)
-    run_program("umount", *cache_paths)
+    run_program("umount", *state_paths)
 
 
-def recover_set(cluster, cache_paths):
+def recover_set(cluster, state_paths):
     cluster.stop_nodes(*cluster.nodes)
-    run_program("sync", "-f", *cache_paths)
+    run_program("sync", "-f", *state_paths)
     for index in cluster.nodes:
         for path in cluster.get_disks(index)[0].glob("shardwalk-index/journal-*"):
             os.truncate(path, 0)
@@ -55,26 +55,26 @@ def run_restart(is_control):
         parity=1,
         binary=os.environ["SHARDWALK_0_3_0_BIN"],
     ) as cluster:
-        cache_paths, keys = (
-            [cluster.get_path(index, "cache") for index in cluster.nodes],
+        state_paths, keys = (
+            [cluster.get_path(index, "state") for index in cluster.nodes],
             [f"key{number}" for number in range(50)],
         )
-        for path in cache_paths:
+        for path in state_paths:
             path.mkdir(exist_ok=True)
             run_program("mkfs.ext4", "-q", f"{path}.img", "32M")
-        mount_caches(cache_paths)
+        mount_state_volumes(state_paths)
         cluster.start_nodes(*cluster.nodes)
         cluster.wait_until_ready()
         cluster.create_bucket("earlier")
         time.sleep(1)
-        recover_set(cluster, cache_paths)
+        recover_set(cluster, state_paths)
         cluster.create_bucket("data")
         cluster.put_objects(0, "data", keys)
         time.sleep(3)
         if is_control:
-            run_program("sync", "-f", *cache_paths)
-        cut_power(cluster, cache_paths)
-        mount_caches(cache_paths)
+            run_program("sync", "-f", *state_paths)
+        cut_power(cluster, state_paths)
+        mount_state_volumes(state_paths)
         cluster.start_nodes(*cluster.nodes)
         wait_until(lambda: cluster.send_request(0, "GET", "/-/ready").status == 200, 45)
         print(cluster.run_command("status")[1])

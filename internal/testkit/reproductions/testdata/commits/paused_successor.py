@@ -20,8 +20,8 @@ def restart_nodes(cluster, text, nodes):
     cluster.wait_until_ready(nodes)
 
 
-def get_table_name(cluster):
-    return cluster.get_table(0)["nodes"][FORMER_NODE]["name"]
+def get_table_host(cluster):
+    return cluster.get_table(0)["nodes"][FORMER_NODE]["host"]
 
 
 @contextlib.contextmanager
@@ -35,10 +35,10 @@ def open_renamed_cluster():
         cluster.check_command("cluster", "add")
         cluster.check_command("cluster", "wait")
         cluster.stop_nodes(FORMER_NODE)
-        shutil.copytree(cluster.get_path(FORMER_NODE), cluster.get_path(NEW_NODE), ignore=shutil.ignore_patterns("state"))
-        text, new_name = (cluster.directory / "cluster.toml").read_text(), cluster.get_name(NEW_NODE)
-        restart_nodes(cluster, text.replace(f'"{cluster.get_name(FORMER_NODE)}"', f'"{new_name}"'), [*STORAGE_NODES, GATEWAY, NEW_NODE])
-        assert wait_until(lambda: get_table_name(cluster) == new_name, 20)
+        shutil.copytree(cluster.get_path(FORMER_NODE), cluster.get_path(NEW_NODE), ignore=shutil.ignore_patterns("state", "created-*"))
+        text, new_host = (cluster.directory / "cluster.toml").read_text(), cluster.get_name(NEW_NODE)
+        restart_nodes(cluster, cluster.replace_host(text, FORMER_NODE, NEW_NODE), [*STORAGE_NODES, GATEWAY, NEW_NODE])
+        assert wait_until(lambda: get_table_host(cluster) == new_host, 20)
         restart_nodes(cluster, text, [*STORAGE_NODES, GATEWAY])
         cluster.install_files(FORMER_NODE)
         time.sleep(5)
@@ -64,4 +64,4 @@ def start_former_machine(cluster):
     cluster.start_nodes(FORMER_NODE)
     process = cluster.processes[FORMER_NODE]
     wait_until(lambda: process.poll() is not None or cluster.send_request(FORMER_NODE, "GET", "/-/ready").status == 200, 45)
-    return get_table_name(cluster) == cluster.get_name(FORMER_NODE)
+    return get_table_host(cluster) == cluster.get_name(FORMER_NODE)

@@ -1,10 +1,10 @@
 """Sync marks that are merely out of date must not keep an intact set down (docs/healing.md: they are never synced).
 
 Default: the indexes of a 3+1 set are damaged, `recover --confirm` restores the service, and PUTs are acknowledged.
-Then all machines lose power. Their cache directories are on ext4, which has not written the new marks back yet.
+Then all machines lose power. Their state directories are on ext4, which has not written the new marks back yet.
 --control syncs those file systems before the power loss.
 
---unmounted-cache: no drive is damaged. The cache volumes are unmounted during 70 restarts, and then return.
+--unmounted-state: no drive is damaged. The state volumes are unmounted during 70 restarts, and then return.
 With --control, there are 5 restarts.
 """
 
@@ -25,23 +25,23 @@ def run_program(*arguments):
     subprocess.run(arguments, check=True, stdout=subprocess.DEVNULL)
 
 
-def mount_caches(paths):
+def mount_state_volumes(paths):
     for path in paths:
         run_program("mount", "-o", "loop", f"{path}.img", path)
 
 
-def cut_power(cluster, cache_paths):
+def cut_power(cluster, state_paths):
     cluster.stop_nodes(*cluster.nodes, signal_number=signal.SIGKILL)
-    for path in cache_paths:
+    for path in state_paths:
         descriptor = os.open(path, os.O_RDONLY)
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
         os.close(descriptor)
-    run_program("umount", *cache_paths)
+    run_program("umount", *state_paths)
 
 
-def recover_set(cluster, cache_paths):
+def recover_set(cluster, state_paths):
     cluster.stop_nodes(*cluster.nodes)
-    run_program("sync", "-f", *cache_paths)
+    run_program("sync", "-f", *state_paths)
     for index in cluster.nodes:
         for path in cluster.get_disks(index)[0].glob("shardwalk-index/journal-*"):
             os.truncate(path, 0)
@@ -50,9 +50,9 @@ def recover_set(cluster, cache_paths):
     cluster.wait_until_ready()
 
 
-def restart_without_caches(cluster, cache_paths, restart_count):
+def restart_without_state(cluster, state_paths, restart_count):
     cluster.stop_nodes(*cluster.nodes)
-    run_program("umount", *cache_paths)
+    run_program("umount", *state_paths)
     for _ in range(restart_count):
         cluster.start_nodes(*cluster.nodes)
         assert wait_until(lambda: all(cluster.send_request(index, "GET", "/-/available").status == 200 for index in cluster.nodes), 60)
@@ -61,26 +61,26 @@ def restart_without_caches(cluster, cache_paths, restart_count):
 
 def run_restart(is_control):
     with Cluster(node_count=4, disk_count=1, set_size=4, parity=1) as cluster:
-        cache_paths, keys = [cluster.get_path(index, "cache") for index in cluster.nodes], [f"key{number}" for number in range(50)]
-        for path in cache_paths:
+        state_paths, keys = [cluster.get_path(index, "state") for index in cluster.nodes], [f"key{number}" for number in range(50)]
+        for path in state_paths:
             path.mkdir(exist_ok=True)
             run_program("mkfs.ext4", "-q", f"{path}.img", "32M")
-        mount_caches(cache_paths)
+        mount_state_volumes(state_paths)
         cluster.start_nodes(*cluster.nodes)
         cluster.wait_until_ready()
-        unmounts_caches = "--unmounted-cache" in sys.argv
-        if not unmounts_caches:
-            recover_set(cluster, cache_paths)
+        unmounts_state = "--unmounted-state" in sys.argv
+        if not unmounts_state:
+            recover_set(cluster, state_paths)
         cluster.create_bucket("data")
         cluster.put_objects(0, "data", keys)
-        if unmounts_caches:
-            restart_without_caches(cluster, cache_paths, 5 if is_control else 70)
+        if unmounts_state:
+            restart_without_state(cluster, state_paths, 5 if is_control else 70)
         else:
             time.sleep(3)
             if is_control:
-                run_program("sync", "-f", *cache_paths)
-            cut_power(cluster, cache_paths)
-        mount_caches(cache_paths)
+                run_program("sync", "-f", *state_paths)
+            cut_power(cluster, state_paths)
+        mount_state_volumes(state_paths)
         cluster.start_nodes(*cluster.nodes)
         wait_until(lambda: cluster.send_request(0, "GET", "/-/ready").status == 200, 45)
         print(cluster.run_command("status")[1])

@@ -4,11 +4,10 @@
 """
 
 import json
-import shutil
 import subprocess
 import time
 
-from harness import Cluster, run_scenario
+from harness import Cluster, run_scenario, wait_until
 
 
 def check_revocation(is_control):
@@ -33,8 +32,8 @@ def check_revocation(is_control):
         cluster.get_name = lambda index: f"{cluster.subnet}.{first + index}"
         for index in cluster.nodes:
             cluster.install_files(index)
-            shutil.rmtree(cluster.get_path(index, "cache"))
         cluster.start_nodes(*cluster.nodes)
+        assert wait_until(lambda: cluster.run_command("restore", "--confirm", "--keep-access-keys")[0] == 0, 60)
         cluster.check_command("status", "--check", "--wait", "60s")
         time.sleep(6)
         status = cluster.send_request(0, "GET", "/data/key", key=(created["access_key"], created["secret_key"])).status

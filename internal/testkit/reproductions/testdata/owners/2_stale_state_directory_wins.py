@@ -14,8 +14,8 @@ import time
 from support import (
     Cluster,
     add_key,
+    confirm_restore,
     copy_disks,
-    empty_caches,
     harness,
     install_cluster_file,
     print_state,
@@ -51,8 +51,7 @@ def check_revocation(is_control):
                 shutil.rmtree(path)
         print_state(cluster, "before the restore:")
         copy_disks(cluster, "backup", "disk1")
-        empty_caches(cluster)
-        start_until_healthy(cluster)
+        confirm_restore(cluster)
         time.sleep(6)
         statuses = [cluster.send_request(0, method, "/data/key", key=key).status for method in ("GET", "DELETE")]
         print("GET and DELETE with the revoked key:", statuses)

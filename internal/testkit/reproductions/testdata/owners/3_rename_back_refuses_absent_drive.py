@@ -25,15 +25,15 @@ def check_rename_back(is_control):
         cluster.check_command("cluster", "add")
         cluster.check_command("cluster", "wait")
         cluster.stop_nodes(*cluster.nodes)
-        text, new_name = (cluster.directory / "cluster.toml").read_text(), cluster.get_name(RENAMED_NODE)
+        text, new_host = (cluster.directory / "cluster.toml").read_text(), cluster.get_name(RENAMED_NODE)
         cluster.get_path(RENAMED_NODE).symlink_to(cluster.get_path(ADDED_NODE))
         path, detached_path = cluster.get_disks(ADDED_NODE)[1], cluster.directory / "detached"
         subprocess.run(["mount", "--mkdir", "--bind", path, detached_path], check=True)
         if not is_control:
             subprocess.run(["umount", path], check=True)
-        restart_with_file(cluster, text.replace(f'"{cluster.get_name(ADDED_NODE)}"', f'"{new_name}"'), [*OTHER_NODES, RENAMED_NODE])
+        restart_with_file(cluster, cluster.replace_host(text, ADDED_NODE, RENAMED_NODE), [*OTHER_NODES, RENAMED_NODE])
         cluster.wait_until_ready(OTHER_NODES)
-        assert wait_until(lambda: cluster.get_table(0)["nodes"][ADDED_NODE]["name"] == new_name, 20)
+        assert wait_until(lambda: cluster.get_table(0)["nodes"][ADDED_NODE]["host"] == new_host, 20)
         time.sleep(3)
         cluster.stop_nodes(*list(cluster.processes))
         if not is_control:
@@ -41,7 +41,7 @@ def check_rename_back(is_control):
         restart_with_file(cluster, text, cluster.nodes)
         if wait_for_readiness(cluster, [ADDED_NODE], 45):
             return False
-        print("name in the table:", cluster.get_table(0)["nodes"][ADDED_NODE]["name"], "in the file:", cluster.get_name(ADDED_NODE))
+        print("host in the table:", cluster.get_table(0)["nodes"][ADDED_NODE]["host"], "in the file:", cluster.get_name(ADDED_NODE))
         print(cluster.run_command("status")[1])
         cluster.stop_nodes(ADDED_NODE)
         cluster.start_nodes(ADDED_NODE)

@@ -27,9 +27,9 @@ def check_new_hosts(is_control):
         cluster.check_command("cluster", "wait")
         cluster.stop_nodes(*cluster.nodes)
         cluster_file, offset = cluster.directory / "cluster.toml", 10 if is_control else 1
-        text = cluster_file.read_text().replace("{1..4}", f"{{{1 + offset}..{4 + offset}}}")
+        text = cluster_file.read_text().replace(f'host = "{cluster.subnet}.{{1..4}}"', f'host = "{cluster.subnet}.{{{1 + offset}..{4 + offset}}}"')
         for index in reversed(added):
-            text = text.replace(f'"{cluster.get_name(index)}"', f'"{cluster.get_name(index + offset)}"')
+            text = cluster.replace_host(text, index, index + offset)
         cluster_file.write_text(text)
         cluster.get_name = lambda index: f"{cluster.subnet}.{index + 1 + offset}"
         for index in cluster.nodes:
@@ -37,7 +37,7 @@ def check_new_hosts(is_control):
         cluster.start_nodes(*cluster.nodes)
         for _ in range(3):
             if wait_for_readiness(cluster, cluster.nodes, 15):
-                return False
+                return any(cluster.send_request(0, "GET", f"/data/{key}").body != key.encode() for key in KEYS)
             exited = [index for index in cluster.nodes if cluster.processes[index].poll() is not None]
             print("exited nodes:", exited)
             cluster.start_nodes(*exited)

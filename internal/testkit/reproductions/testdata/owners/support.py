@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import subprocess
 import sys
 import time
@@ -39,9 +38,11 @@ def copy_disks(cluster, source_name, target_name):
         subprocess.run(["cp", "-a", f"{cluster.get_path(index, source_name)}/.", cluster.get_path(index, target_name)], check=True)
 
 
-def empty_caches(cluster, name="cache"):
-    for index in cluster.nodes:
-        shutil.rmtree(cluster.get_path(index, name), ignore_errors=True)
+def confirm_restore(cluster) -> None:
+    """Start the nodes on their copied disks. The keys stay enabled, so only the state directories keep a revocation."""
+    cluster.start_nodes(*cluster.nodes)
+    assert wait_until(lambda: cluster.run_command("restore", "--confirm", "--keep-access-keys")[0] == 0, 60)
+    cluster.check_command("status", "--check", "--wait", "60s")
 
 
 def start_until_healthy(cluster):

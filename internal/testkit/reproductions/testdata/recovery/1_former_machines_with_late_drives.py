@@ -1,6 +1,6 @@
 """Added nodes move to other hosts. The other nodes get the outdated cluster file again, and the former machines boot.
 
-Their drives appear 3 s after the start, and they restart once. They must neither serve nor take their names back,
+Their drives appear 3 s after the start, and they restart once. They must neither serve nor take their nodes back,
 whether the new machines run or not. --control leaves the former machines off.
 """
 
@@ -34,8 +34,8 @@ def check_former_machines(is_control):
         current, cluster_file = [index + 20 for index in former], cluster.directory / "cluster.toml"
         outdated_text = cluster_file.read_text()
         for source, target in zip(former, current, strict=True):
-            shutil.copytree(cluster.get_path(source), cluster.get_path(target), ignore=shutil.ignore_patterns("state"))
-            cluster_file.write_text(cluster_file.read_text().replace(f'"{cluster.get_name(source)}"', f'"{cluster.get_name(target)}"'))
+            shutil.copytree(cluster.get_path(source), cluster.get_path(target), ignore=shutil.ignore_patterns("state", "created-*"))
+            cluster_file.write_text(cluster.replace_host(cluster_file.read_text(), source, target))
         cluster.nodes = initial + current
         for index in cluster.nodes:
             cluster.install_files(index)
@@ -52,7 +52,7 @@ def check_former_machines(is_control):
         former = [] if is_control else former
         for index in former:
             drive = cluster.get_path(index, "disk1")
-            shutil.copytree(drive, cluster.get_path(index, "absent"))
+            shutil.copytree(drive, cluster.get_path(index, "absent"), ignore=shutil.ignore_patterns("created-*"))
             subprocess.run(["umount", drive], check=True)
             drive.rmdir()
             shutil.rmtree(cluster.get_path(index, "state"))
@@ -73,9 +73,9 @@ def check_former_machines(is_control):
         cluster.start_nodes(*former)
         time.sleep(10)
         missing_count += count_missing_keys(cluster, "beside the new machines")
-        names = [node["name"] for node in cluster.get_table(0)["nodes"][len(initial) :]]
-        print("names in the table:", names)
-        return missing_count > 0 or names != [cluster.get_name(index) for index in current]
+        hosts = [node["host"] for node in cluster.get_table(0)["nodes"][len(initial) :]]
+        print("hosts in the table:", hosts)
+        return missing_count > 0 or hosts != [cluster.get_name(index) for index in current]
 
 
 run_scenario(check_former_machines)

@@ -22,7 +22,7 @@ def replace_machines(cluster, restored_nodes=()):
     cluster.stop_nodes(*LOST_NODES)
     for index in LOST_NODES:
         cluster.replace_drive(cluster.get_disks(index)[0])
-        cluster.empty_directory(cluster.get_path(index, "cache"))
+        cluster.empty_directory(cluster.get_path(index, "state"))
     for index in restored_nodes:
         shutil.copytree(cluster.get_path(index, "original"), cluster.get_disks(index)[0], dirs_exist_ok=True)
     cluster.start_nodes(*LOST_NODES)
@@ -52,7 +52,7 @@ def check_second_recovery(is_control):
         cluster.put_objects(0, "data", KEYS)
         cluster.stop_nodes(*LOST_NODES)
         for index in LOST_NODES[:2]:
-            shutil.copytree(cluster.get_disks(index)[0], cluster.get_path(index, "original"))
+            shutil.copytree(cluster.get_disks(index)[0], cluster.get_path(index, "original"), ignore=shutil.ignore_patterns("created-*"))
         cluster.start_nodes(*LOST_NODES)
         replace_machines(cluster)
         if not is_control:

@@ -31,10 +31,10 @@ def check_rollback(is_control):
         cluster.check_command("cluster", "add")
         cluster.check_command("cluster", "wait")
         cluster.stop_nodes(FORMER_NODE)
-        shutil.copytree(cluster.get_path(FORMER_NODE), cluster.get_path(NEW_NODE), ignore=shutil.ignore_patterns("state"))
+        shutil.copytree(cluster.get_path(FORMER_NODE), cluster.get_path(NEW_NODE), ignore=shutil.ignore_patterns("state", "created-*"))
         text = (cluster.directory / "cluster.toml").read_text()
         nodes = [0, 1, 2, 3, NEW_NODE]
-        restart_with_file(cluster, text.replace(f'"{cluster.get_name(FORMER_NODE)}"', f'"{cluster.get_name(NEW_NODE)}"'), nodes)
+        restart_with_file(cluster, cluster.replace_host(text, FORMER_NODE, NEW_NODE), nodes)
         cluster.wait_until_ready(nodes)
         time.sleep(3)
 

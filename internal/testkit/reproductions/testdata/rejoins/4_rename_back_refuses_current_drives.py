@@ -21,7 +21,7 @@ def restart_with_addresses(cluster, initial_text, renamed_nodes, offset):
     for index in renamed_nodes if offset else []:
         if not cluster.get_path(index + offset).exists():
             cluster.get_path(index + offset).symlink_to(cluster.get_path(index))
-        text = text.replace(f'"{cluster.get_name(index)}"', f'"{cluster.get_name(index + offset)}"')
+        text = cluster.replace_host(text, index, index + offset)
     (cluster.directory / "cluster.toml").write_text(text)
     nodes = [index + offset * (index in renamed_nodes) for index in cluster.nodes]
     for index in nodes:

@@ -20,7 +20,7 @@ def replace_machines(cluster, restored_nodes=()):
     cluster.stop_nodes(*LOST_NODES)
     for index in LOST_NODES:
         cluster.replace_drive(cluster.get_disks(index)[0])
-        cluster.empty_directory(cluster.get_path(index, "cache"))
+        cluster.empty_directory(cluster.get_path(index, "state"))
     for index in restored_nodes:
         shutil.copytree(cluster.get_path(index, "original"), cluster.get_disks(index)[0], dirs_exist_ok=True)
     cluster.start_nodes(*LOST_NODES)
@@ -32,7 +32,7 @@ def swap_drives_of_set_0(cluster, are_originals):
     for index in (2, 3):
         drive, original = cluster.get_disks(index)[0], cluster.get_path(index, "original")
         if not are_originals:
-            shutil.copytree(drive, original)
+            shutil.copytree(drive, original, ignore=shutil.ignore_patterns("created-*"))
         cluster.replace_drive(drive)
         if are_originals:
             shutil.copytree(original, drive, dirs_exist_ok=True)
@@ -48,7 +48,7 @@ def check_second_recovery(is_control):
         cluster.put_objects(0, "data", KEYS)
         cluster.stop_nodes(*LOST_NODES)
         for index in LOST_NODES[:2]:
-            shutil.copytree(cluster.get_disks(index)[0], cluster.get_path(index, "original"))
+            shutil.copytree(cluster.get_disks(index)[0], cluster.get_path(index, "original"), ignore=shutil.ignore_patterns("created-*"))
         cluster.start_nodes(*LOST_NODES)
         replace_machines(cluster)
         if not is_control:

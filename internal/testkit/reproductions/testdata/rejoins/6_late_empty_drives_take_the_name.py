@@ -1,4 +1,4 @@
-"""Added nodes start on new hosts, whose empty drives appear 3 s later, and restart once. They must not take the names.
+"""Added nodes start on new hosts, whose empty drives appear 3 s later, and restart once. They must not take the nodes.
 
 The operator then returns to the former machines and cluster file, and all objects must be served. --control has the empty drives present at the start.
 """
@@ -34,7 +34,7 @@ def check_empty_drives(is_control):
         current = [index + 20 for index in former]
         new_text = former_text = (cluster.directory / "cluster.toml").read_text()
         for source, target in zip(former, current, strict=True):
-            new_text = new_text.replace(f'"{cluster.get_name(source)}"', f'"{cluster.get_name(target)}"')
+            new_text = cluster.replace_host(new_text, source, target)
 
         install_file(cluster, new_text, initial + current)
         cluster.start_nodes(*initial)
@@ -51,7 +51,7 @@ def check_empty_drives(is_control):
         cluster.start_nodes(*current)
         time.sleep(5)
         print("exit statuses of the new machines:", [cluster.processes[index].poll() for index in current])
-        print("names in the table:", [node["name"] for node in cluster.get_table(0)["nodes"][len(initial) :]])
+        print("hosts in the table:", [node["host"] for node in cluster.get_table(0)["nodes"][len(initial) :]])
 
         install_file(cluster, former_text, initial + former)
         cluster.start_nodes(*initial, *former)

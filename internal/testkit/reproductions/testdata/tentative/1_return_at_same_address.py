@@ -1,4 +1,4 @@
-"""An added node gets a new `name` on a machine that takes over its address. The operator stops that, and returns to the former machine and file.
+"""An added node moves to a machine that takes over its address under another host name. The operator stops that, and returns to the former machine and file.
 
 The former machine must serve. --control gives the newer machine another address too.
 """
@@ -7,7 +7,7 @@ import shutil
 
 from support import Cluster, print_log_tail, restart_with_file, run_scenario, start_service, wait_for_readiness, wait_until
 
-FORMER_NODE, NEW_NODE, OTHER_NODES, NEW_NAME = 4, 24, [0, 1, 2, 3], "store05b"
+FORMER_NODE, NEW_NODE, OTHER_NODES = 4, 24, [0, 1, 2, 3]
 
 
 def check_return(is_control):
@@ -17,14 +17,15 @@ def check_return(is_control):
         cluster.check_command("cluster", "add")
         cluster.check_command("cluster", "wait")
         cluster.stop_nodes(FORMER_NODE)
-        shutil.copytree(cluster.get_path(FORMER_NODE), cluster.get_path(NEW_NODE), ignore=shutil.ignore_patterns("state"))
+        shutil.copytree(cluster.get_path(FORMER_NODE), cluster.get_path(NEW_NODE), ignore=shutil.ignore_patterns("state", "created-*"))
         text, host_index = (cluster.directory / "cluster.toml").read_text(), NEW_NODE if is_control else FORMER_NODE
-        new_text = text.replace(f'"{cluster.get_name(FORMER_NODE)}"', f'"{cluster.get_name(host_index)}"\nname = "{NEW_NAME}"')
+        new_host = f"::ffff:{cluster.get_name(host_index)}"
+        new_text = text.replace(f'host = "{cluster.get_name(FORMER_NODE)}"', f'host = "{new_host}"')
         restart_with_file(cluster, new_text, OTHER_NODES)
         cluster.install_files(NEW_NODE)
-        cluster.start_process(NEW_NODE, ["server", "--cluster", cluster.get_path(NEW_NODE, "cluster.toml"), "--node", NEW_NAME, "--runtime-max-procs=2"])
+        cluster.start_process(NEW_NODE, ["server", "--cluster", cluster.get_path(NEW_NODE, "cluster.toml"), "--node", cluster.get_name(FORMER_NODE), "--runtime-max-procs=2"])
         cluster.wait_until_ready([*OTHER_NODES, host_index], 30)
-        print("the rename is recorded:", wait_until(lambda: cluster.get_table(0)["nodes"][FORMER_NODE]["name"] == NEW_NAME, 10))
+        assert wait_until(lambda: cluster.get_table(0)["nodes"][FORMER_NODE]["host"] == new_host, 10)
 
         restart_with_file(cluster, text, [*OTHER_NODES, FORMER_NODE])
         for _ in range(2):
