@@ -175,8 +175,11 @@ func (d *Directory) moveFilesFromCache() error {
 				_ = os.Remove(source) // The cache directory may be read-only.
 			}
 		}
+		// A start without such files must not write to the cache volume, which may be frozen.
+		if directory == fallback && len(names) > 0 {
+			_ = os.Remove(fallback) // It may have other entries.
+		}
 	}
-	_ = os.Remove(fallback) // It is normally absent.
 	return nil
 }
 

@@ -8,5 +8,5 @@ var openBugIDs = []string{
 	"sectors-3", "relays-4", "rejoins-1", "rewrites-4", "stress-6", "stress-7", "suspects-12",
 	"delays-3", "delays-4", "delays-4b", "commits-2c",
 	"syncs-2b", "syncs-3b", "syncs-4", "syncs-5b", "syncs-6", "syncs-7", "syncs-8", "syncs-9", "transfers-4",
-	"volumes-3b", "owners-5", "owners-6",
+	"volumes-3b", "owners-6",
 }

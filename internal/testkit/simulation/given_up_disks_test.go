@@ -14,7 +14,7 @@ import (
 	"shardwalk/internal/store/heal"
 )
 
-// All machines of set 1 are lost twice, with their cache directories. Only set 0 knows of the first recovery.
+// All machines of set 1 are lost twice, with their state directories. Only set 0 knows of the first recovery.
 func TestOtherSetsRevealAGivenUpDisk(t *testing.T) {
 	t.Parallel()
 	for name, lostSets := range map[string][]layout.SetIndex{"set 0 serves": {1}, "set 0 is recovered afterwards": {1, 0}} {

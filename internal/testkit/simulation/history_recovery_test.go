@@ -106,7 +106,7 @@ func (c *cluster) startMachines(machines ...*machine) {
 	time.Sleep(time.Second)
 }
 
-// eraseMachines crashes machines, and empties their disk and cache directories.
+// eraseMachines crashes machines, and empties their disk, cache and state directories.
 func (c *cluster) eraseMachines(machines ...*machine) {
 	c.crashMachines(machines...)
 	for _, m := range machines {

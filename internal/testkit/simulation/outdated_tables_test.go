@@ -75,7 +75,7 @@ func TestAbsentNodeWritesIntoNoLostBucket(t *testing.T) {
 	}
 }
 
-// All storage nodes are formatted again, and the gateway has the table of the old cluster in its cache directory.
+// All storage nodes are formatted again, and the gateway has the table of the old cluster in its state directory.
 func TestCachedTableOfAGatewayBlocksNoNewCluster(t *testing.T) {
 	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {

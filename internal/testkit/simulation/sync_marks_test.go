@@ -25,7 +25,7 @@ func newMarkingScenario() scenario {
 }
 
 // runWithAndWithoutMarks runs test with and without sync marks. Unless id is empty, it names the open bug that shows without them.
-// That is a machine that has lost power, or was rolled back together with its cache directory.
+// That is a machine that has lost power, or was rolled back together with its state directory.
 func runWithAndWithoutMarks(t *testing.T, id string, test func(*script) (violation error)) {
 	for _, keepsSyncMarks := range []bool{true, false} {
 		t.Run(fmt.Sprint("keepsSyncMarks=", keepsSyncMarks), func(t *testing.T) {
@@ -136,7 +136,7 @@ func (s *script) rollBackBesideAPausedDisk() {
 	}
 }
 
-// Nothing tells the rollback of one set from a restore that has skipped the step of emptying the cache directories.
+// Nothing tells the rollback of one set from a restore that has not been confirmed.
 func TestSetThatIsRolledBackAsAWholeServesOnlyWithoutItsSyncMarks(t *testing.T) {
 	t.Parallel()
 	runScript(t, newMarkingScenario(), func(s *script) {

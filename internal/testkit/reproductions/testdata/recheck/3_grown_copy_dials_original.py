@@ -38,7 +38,7 @@ def copy_cluster(original):
     shutil.copy(original.directory / "secrets.toml", restored.directory)
     text = (original.directory / "cluster.toml").read_text()
     (restored.directory / "cluster.toml").write_text(
-        text.replace(f"{original.subnet}.", f"{restored.subnet}.")
+        text.replace(f'host = "{original.subnet}.', f'host = "{restored.subnet}.')
     )
     for index in restored.nodes:
         restored.install_files(index)
@@ -68,7 +68,7 @@ def check_drill(is_control):
                 assert count_statuses(cluster, 0, "GET") == {200: len(KEYS)}
             new_indexes = add_nodes(restored, 4)
             restored.check_command(
-                "cluster", "remove", *map(restored.get_name, original.nodes)
+                "cluster", "remove", *map(original.get_name, original.nodes)
             )
             restored.check_command("cluster", "wait")
             if not is_control:

@@ -17,7 +17,7 @@ def replace_machines(cluster, restored_nodes=()):
     cluster.stop_nodes(*LOST_NODES)
     for index in LOST_NODES:
         cluster.replace_drive(cluster.get_disks(index)[0])
-        cluster.empty_directory(cluster.get_path(index, "cache"))
+        cluster.empty_directory(cluster.get_path(index, "state"))
     for index in restored_nodes:
         shutil.copytree(cluster.get_path(index, "original"), cluster.get_disks(index)[0], dirs_exist_ok=True)
     cluster.start_nodes(*LOST_NODES)

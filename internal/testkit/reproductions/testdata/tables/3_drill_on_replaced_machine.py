@@ -15,7 +15,7 @@ REPLACED_NODE, REPLACEMENT_NODE, COPY_OFFSET = 4, 20, 100
 
 def replace_hosts(cluster, text, targets):
     for source, target in targets.items():
-        text = text.replace(f'"{cluster.get_name(source)}"', f'"{cluster.get_name(target)}"')
+        text = cluster.replace_host(text, source, target)
     return text
 
 
@@ -56,7 +56,7 @@ def check_drill(is_control):
 
         for target in sorted(copies.values(), key=lambda index: index != copies[REPLACEMENT_NODE]):
             path = cluster.directory / f"copy{target}" / "cluster.toml"
-            cluster.start_process(target, ["server", "--cluster", path, "--node", cluster.get_name(target), "--runtime-max-procs=2"])
+            cluster.start_process(target, ["server", "--cluster", path, "--node", cluster.find_node_name(path, target), "--runtime-max-procs=2"])
             time.sleep(5 if target == copies[REPLACEMENT_NODE] else 0.5)
         time.sleep(15)
         print("restore of the copy:", subprocess.run([cluster.binary, "restore", "--confirm", "--cluster", path], check=False).returncode)
