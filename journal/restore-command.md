@@ -33,6 +33,8 @@ So a node that has found no quorum of the set with hash 0 since its start, and k
 **Same stop.** Within a set, no peer may know a higher boot or a later cursor of a disk than the disk has. Between sets, the copied tables must have the same last cold start. A drive keeps the table that it was copied with, because its node may adopt another before the command runs.
 If some sets are current, the others were either moved or partly restored. The sync marks decide, and without them the number of cold starts that the copies have missed. One case remains ambiguous, and the manual states it.
 
+**Lost objects.** The command first reused the dry run of `recover`, which needs every disk of a set. An emptied node that had adopted a gateway's table failed that, in the script `backups/5`. The check now needs only a quorum.
+
 **Access keys.** The first plan wrote a disabling record for each key to each disk, with a second path for clusters that serve already. Instead, the table has a key epoch, and a secret is valid only under the epoch of its issue.
 That is atomic with the table, and a node can read the keys only under that table. No copy is adopted before every node that answers has saved it.
 

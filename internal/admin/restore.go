@@ -2,15 +2,17 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/store/rebalance"
 )
 
-const restorePath = "/-/admin/restore"
+const restorePath, checkObjectsPath = "/-/admin/restore", "/-/admin/restore/objects"
 
 // RestoreReport says what a restore has found.
 type RestoreReport struct {
@@ -36,6 +38,19 @@ func (c *Client) Restore(ctx context.Context, options rebalance.RestoreOptions) 
 		"confirm": {strconv.FormatBool(!options.DryRun)}, "keep-access-keys": {strconv.FormatBool(options.KeepAccessKeys)},
 		"assume-copies": {strconv.FormatBool(options.AssumeCopies)},
 	})
+}
+
+func (h *Handler) checkObjects(ctx context.Context, query url.Values) (any, error) {
+	set, err := parseIndex("set", query.Get("set"), int(h.options.Cluster.Layout.GetPlacement().NextSet))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalid, err)
+	}
+	return h.options.Heal.CheckObjects(ctx, layout.SetIndex(set))
+}
+
+// CheckObjects reads every object of a set, and reports only the intact and the lost ones.
+func (c *Client) CheckObjects(ctx context.Context, set layout.SetIndex) (*RecoveryReport, error) {
+	return sendRequest[*RecoveryReport](ctx, c, http.MethodGet, checkObjectsPath, url.Values{"set": {fmt.Sprint(set)}})
 }
 
 // IsInService reports whether every set has a quorum of disks that accept commits, and every node but absentNodes answers.

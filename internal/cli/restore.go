@@ -16,7 +16,6 @@ import (
 	"shardwalk/internal/admin"
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/rebalance"
 	"shardwalk/internal/system/timing"
 	"shardwalk/internal/testkit/devcluster"
@@ -32,7 +31,7 @@ const (
 // restoreResult is the JSON output.
 type restoreResult struct {
 	*admin.RestoreReport
-	// Objects has a report for each of Sets, or nil if an absent disk prevents that.
+	// Objects has a report for each of Sets, or nil after an error.
 	Objects []*admin.RecoveryReport `json:"objects"`
 	// DisabledAccessKeys is empty after a dry run.
 	DisabledAccessKeys []string `json:"disabled_access_keys"`
@@ -148,18 +147,15 @@ func (r *restoreResult) waitForService(ctx context.Context, client *admin.Client
 	return fmt.Errorf(`the copies are adopted, but the cluster is not in service yet; see "shardwalk status", and run the command again: %w`, ctx.Err())
 }
 
-// checkObjects fills Objects, with the dry run of a recovery.
+// checkObjects fills Objects.
 func (r *restoreResult) checkObjects(ctx context.Context, client *admin.Client) error {
 	r.Objects = make([]*admin.RecoveryReport, len(r.Sets))
 	var checks errgroup.Group
 	checks.SetLimit(maxCheckedSets)
 	for index, set := range r.Sets {
-		if slices.ContainsFunc(set.MissingDisks, func(missing rebalance.MissingDisk) bool { return !missing.IsOnline }) {
-			continue
-		}
 		checks.Go(func() (err error) {
 			for attempt := 1; ; attempt++ {
-				if r.Objects[index], err = client.RecoverSet(ctx, int(set.Set), heal.RecoverOptions{DryRun: true, UseGivenUpDisks: true}); err == nil {
+				if r.Objects[index], err = client.CheckObjects(ctx, set.Set); err == nil {
 					return nil
 				} else if attempt == maxCheckAttempts || !timing.Sleep(ctx, time.Second) {
 					return fmt.Errorf("read the objects of set %d: %w", set.Set, err)
@@ -177,7 +173,7 @@ func (r *restoreResult) printText(output io.Writer) error {
 			fmt.Fprintf(buffered, "set %d: disk %d on %s is missing, and is healed from the others: %s\n", set.Set, missing.Index, missing.Node, missing.Cause)
 		}
 		if objects := r.Objects[index]; objects == nil {
-			fmt.Fprintf(buffered, "Set %d: not read; once all its disks are online, \"shardwalk recover --set %[1]d\" lists any lost objects.\n", set.Set)
+			fmt.Fprintf(buffered, "Set %d: not all objects were read; once all its disks are online, \"shardwalk recover --set %[1]d\" lists the lost ones.\n", set.Set)
 		} else {
 			printLostObjects(buffered, objects)
 			lostCount += len(objects.Lost)

@@ -29,6 +29,8 @@ const (
 	// surveyTimeout is how long a restore waits for nodes and disks that may be starting.
 	surveyTimeout  = 5 * time.Second
 	surveyInterval = 250 * time.Millisecond
+	// quorumTimeout is how long it waits for copies that are not recognized, and so catch up by themselves.
+	quorumTimeout = time.Minute
 )
 
 // RestoreOptions configure Restore.

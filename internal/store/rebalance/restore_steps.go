@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk"
+	"shardwalk/internal/system/timing"
 )
 
 // This file has each node's part of a restore.
@@ -143,29 +144,29 @@ func (s *Service) surveyNode(survey *nodeSurvey, needsTable bool) error {
 
 // decideRestoreTable returns the table of the restored cluster. Without a quorum to decide it, it begins a branch, which no node has adopted yet.
 func (s *Service) decideRestoreTable(ctx context.Context, request *restoreRequest) ([]byte, error) {
-	id := drawID()
-	setRestoreID := func(next *layout.Table) {
+	setRestoreID := func(next *layout.Table, id uint64) {
 		if next.RestoreID = id; !request.KeepsAccessKeys {
 			next.KeyEpoch = id
 		}
 	}
-	if !request.IsBranch {
+	for deadline := time.Now().Add(quorumTimeout); !request.IsBranch; {
 		err := s.updateTable(ctx, func(next *layout.Table) error {
 			next.Version-- // A cold start takes the slot of the next version.
-			next.AddColdStart(id)
-			setRestoreID(next)
+			next.AddColdStart(drawID())
+			setRestoreID(next, next.GetColdStart().ID)
 			return nil
 		})
-		_, encoded := s.getEncodedTable()
-		return encoded, err
+		if _, encoded := s.getEncodedTable(); err == nil || time.Now().After(deadline) || !timing.Sleep(ctx, surveyInterval) {
+			return encoded, err
+		}
 	}
 	base, err := s.decodeTable(request.Table)
 	if err != nil {
 		return nil, err
 	}
 	next, generation := base.NewSuccessor(), max(base.GetBranch().Generation+1, uint64(max(s.options.Client.Now().UnixMilli(), 0)))
-	next.History = append(slices.Clip(next.History), layout.Branch{Generation: generation, ID: id, FirstVersion: next.Version, NodeCount: s.countKnownNodes()})
-	setRestoreID(next)
+	next.History = append(slices.Clip(next.History), layout.Branch{Generation: generation, ID: drawID(), FirstVersion: next.Version, NodeCount: s.countKnownNodes()})
+	setRestoreID(next, next.GetBranch().ID)
 	return encodeTable(next)
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -243,6 +244,18 @@ func TestRestoreServesTheBackupAndDisablesAccessKeys(t *testing.T) {
 	}
 }
 
+// The disks catch up by themselves, and the command arrives before that.
+func TestRestoreAwaitsTheQuorumOfUnrecognizedCopies(t *testing.T) {
+	t.Parallel()
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		revoked := s.addAccessKey()
+		s.copyBack(s.takeBackup(), s.getStorageMachines()...)
+		s.startAll()
+		s.confirmRestore(0)
+		s.expectValidKey(revoked, false)
+	})
+}
+
 // A block snapshot keeps every time of every file.
 func TestRestoreOfSnapshotsNeedsTheirAssumption(t *testing.T) {
 	t.Parallel()
@@ -281,6 +294,9 @@ func TestRestoreAcceptsUpToParityMissingDisks(t *testing.T) {
 					s.startAll()
 				}
 				s.startMachines(s.machines[:5]...)
+				if objects, err := s.getHealer(0).CheckObjects(context.Background(), 0); err != nil || objects.IntactCount <= len(keys) || len(objects.Lost) > 0 {
+					t.Fatalf("expected only intact objects, actual %+v and error %v", objects, err)
+				}
 				if report := s.confirmRestore(0); len(report.Sets[0].MissingDisks) != 2 {
 					t.Fatalf("expected 2 missing disks, actual %+v", report)
 				}
@@ -452,6 +468,30 @@ func TestInterruptedRestoreServesNoRevokedKeyAndCanBeRepeated(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestConcurrentRestoresLeaveOneHistory(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, 200 * time.Microsecond, 500 * time.Microsecond, time.Millisecond, 2 * time.Millisecond, 100 * time.Millisecond} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			runScript(t, newCopyScenario(topologyTwoGroups), func(s *script) {
+				keys, revoked := s.putNumberedProbes(0, "key", 8), s.addAccessKey()
+				s.copyBack(s.takeBackup(), s.getStorageMachines()...)
+				s.startAllAndWait()
+				var commands sync.WaitGroup
+				for _, node := range []int{0, 5} {
+					moves := s.getProcess(node).Moves
+					// Either may ask to be repeated.
+					commands.Go(func() { _, _ = moves.Restore(context.Background(), rebalance.RestoreOptions{GetName: getNodeName}) })
+					time.Sleep(delay)
+				}
+				commands.Wait()
+				s.confirmRestore(0)
+				s.expectExactProbes(keys)
+				s.expectValidKey(revoked, false)
+			})
+		})
 	}
 }
 
