@@ -21,6 +21,9 @@ const localCopyCost = 0.2
 // errNoSpace is wrapped by the error of a plan that would overfill a file system. Its text is a part of that message.
 var errNoSpace = errors.New("has room for")
 
+// errOfflineTarget is wrapped by Plan.offlineTargetErr. Its text is a part of that message.
+var errOfflineTarget = errors.New("is offline, and would have to receive data")
+
 // buildPlan turns the pieces into moves, and checks that they fit.
 func (b *balancer) buildPlan() (*Plan, error) {
 	table := *b.Table
@@ -138,14 +141,18 @@ func (b *balancer) measureCopies(plan *Plan) error {
 					continue
 				}
 				hashCount := float64(child.Range.End - child.Range.Start)
+				target := &b.drives[b.driveIndexes[location.Drive]]
 				size, total, cost := hashCount*b.indexBytes, &plan.RewrittenBytes, localCopyCost
 				if location.Drive != move.Parent.Disks[index].Drive {
 					size, total, cost = size+hashCount*b.shardBytes, &plan.MovedBytes, 1
+					if !target.isOnline() && plan.offlineTargetErr == nil {
+						plan.offlineTargetErr = fmt.Errorf("drive %d of node %s %w", target.Index, b.GetName(target.Node), errOfflineTarget)
+					}
 				}
 				*total += int64(size)
 				plan.cost += cost * child.Range.GetShare()
 				table.PlannedShare += child.Range.GetShare()
-				addedBytes[b.drives[b.driveIndexes[location.Drive]].fileSystem] += size
+				addedBytes[target.fileSystem] += size
 			}
 		}
 	}

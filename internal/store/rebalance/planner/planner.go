@@ -101,6 +101,8 @@ type Plan struct {
 	cost float64
 	// groupCount is the number of groups once the racks are repaired, and zero if they need no repair.
 	groupCount int
+	// offlineTargetErr wraps errOfflineTarget if the moves would wait for a drive that is to receive data.
+	offlineTargetErr error
 }
 
 // DrivePlan is the use of one drive before and after the moves. Drives that share a file system divide its capacity.

@@ -21,6 +21,8 @@ type testCluster struct {
 	diskBytes  float64
 	// hasLargeObjects puts the bytes in shard files, which a split does not rewrite.
 	hasLargeObjects bool
+	// downNodes report no usage.
+	downNodes []layout.NodeIndex
 	// racks and the next fields go into the Input of each plan.
 	racks                                layout.Racks
 	acceptsRackRisk, allowsPartialRepair bool
@@ -70,6 +72,9 @@ func (c *testCluster) applyPlan(table *layout.Table) (*Plan, error) {
 			}
 			usage.AvailableBytes -= min(uint64(size), usage.AvailableBytes)
 		}
+	}
+	for _, node := range c.downNodes {
+		delete(input.Usages, node)
 	}
 	plan, err := NewPlan(input)
 	if err != nil {

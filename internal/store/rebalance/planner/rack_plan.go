@@ -30,6 +30,8 @@ type RackPlan struct {
 
 // findSafestPlan returns the best plan that keeps the rack tolerance and makes it at least 1. Only if there is none,
 // and input.AcceptsRackRisk is set, it returns the plan with the highest tolerance. The cluster is nil after some errors.
+//
+// A plan that copies to an offline drive counts only if every other does too: its move may never end, and the space is unchecked.
 func findSafestPlan(input *Input) (*cluster, *Plan, error) {
 	findPlan := func(tolerance int, repairsPartly bool) (*cluster, *Plan, error) {
 		c, err := newCluster(input, tolerance)
@@ -54,14 +56,16 @@ func findSafestPlan(input *Input) (*cluster, *Plan, error) {
 	if errors.Is(err, errNoSpace) && present.Tolerance == 0 && input.AllowsPartialRepair {
 		c, plan, err = findPlan(safeTolerance, true)
 	}
+	safeCluster, safePlan, safeErr := c, plan, err
 	if err == nil {
-		return c, plan, nil
+		safeErr = plan.offlineTargetErr
 	}
-	safeCluster, safeErr := c, err
-	for tolerance := safeTolerance - 1; err != nil && tolerance >= ignoredRacks; tolerance-- {
-		c, plan, err = findPlan(tolerance, false)
+	for tolerance := safeTolerance - 1; (err != nil || plan.offlineTargetErr != nil) && tolerance >= ignoredRacks; tolerance-- {
+		if riskyCluster, riskyPlan, riskyErr := findPlan(tolerance, false); err != nil || riskyErr == nil && riskyPlan.offlineTargetErr == nil {
+			c, plan, err = riskyCluster, riskyPlan, riskyErr
+		}
 	}
-	if err != nil || input.AcceptsRackRisk {
+	if err != nil || plan == safePlan || input.AcceptsRackRisk || plan.Racks.During >= safeTolerance {
 		return c, plan, err
 	}
 	return safeCluster, nil, &rackRiskError{safeErr, present, plan.Racks}
@@ -108,8 +112,12 @@ func describeRackAlternatives(input Input, err error) string {
 	switch isRemoval := slices.ContainsFunc(input.Table.Nodes, func(member layout.Member) bool { return member.State == layout.NodeDraining }); {
 	case errors.Is(err, errNoSpace) && !input.AllowsPartialRepair && input.Racks.MeasureSets(input.Table.Sets, input.Parity).Tolerance == 0:
 		return `repair the layout with "shardwalk cluster balance" first`
+	case errors.Is(err, errOfflineTarget):
+		return "bring that drive online, or add nodes first"
 	case isRemoval:
 		return describeAlternatives(input)
+	case errors.Is(err, errNoSpace) && input.AllowsPartialRepair:
+		return `delete objects, make room with "shardwalk cluster add --` + RackRiskFlag + `"`
 	case errors.Is(err, errNoSpace):
 		return "delete objects, or add nodes to the smaller racks"
 	}

@@ -138,6 +138,19 @@ func TestBalanceRepairsFullDrivesInRounds(t *testing.T) {
 	}
 }
 
+// A plain "cluster add" would refer the operator back to "cluster balance".
+func TestRefusedRepairAdvisesAGrowthThatIsAccepted(t *testing.T) {
+	c := newTestCluster(t, 8, 1, 4, 0.85).assignRacks(8, func(node int) int { return node / 2 })
+	c.hasLargeObjects = true
+	if _, err := c.balanceDrives(); !strings.Contains(fmt.Sprint(err), "shardwalk cluster add --accept-rack-risk") {
+		t.Fatalf("expected the advice to add nodes with the flag, actual error %v", err)
+	}
+	c.acceptsRackRisk = true
+	if _, err := c.assignRacks(4, alternateFourRacks).addNodes(4, 1, terabyte); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestRackRiskNeedsItsFlag(t *testing.T) {
 	for _, test := range []struct {
 		nodeCount, driveCount, rackCount, removedCount int
@@ -160,6 +173,27 @@ func TestRackRiskNeedsItsFlag(t *testing.T) {
 		c.acceptsRackRisk = true
 		if plan, err := c.removeNodes(0, test.removedCount); (err == nil) != (test.toleranceAfter >= 0) || err == nil && plan.Racks.After != test.toleranceAfter {
 			t.Errorf("%+v: with the flag, actual plan %+v, error %v", test, plan, err)
+		}
+	}
+}
+
+// Only the nodes of a lost rack keep a plan safe on paper, but a copy to them never ends.
+func TestRacksForceNoCopyToANodeThatIsDown(t *testing.T) {
+	c := newTestCluster(t, 16, 4, 16, 0.1).assignRacks(16, func(node int) int { return node / 4 })
+	c.downNodes = []layout.NodeIndex{0, 1, 2, 3}
+	if _, err := c.removeNodes(0, 4); !strings.Contains(fmt.Sprint(err), "; add nodes first, or pass --accept-rack-risk") {
+		t.Errorf("expected no advice to remove a part of the lost rack, actual error %v", err)
+	}
+	if _, err := c.removeNodes(0, 3); !strings.Contains(fmt.Sprint(err), "of node node3 is offline") {
+		t.Fatalf("expected a refusal that names node3, actual error %v", err)
+	}
+	c.acceptsRackRisk = true
+	if _, err := c.removeNodes(0, 3); err != nil {
+		t.Fatal(err)
+	}
+	for _, set := range c.layout.GetPlacement().Sets {
+		if count := len(slices.DeleteFunc(slices.Clone(set.Disks), func(disk layout.Location) bool { return disk.Node != 3 })); count > 1 {
+			t.Errorf("node3 holds %d disks of set %d, expected only its former one", count, set.ID)
 		}
 	}
 }
