@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -37,9 +38,8 @@ func (s *Status) addRacks(cluster *config.Cluster, table *layout.Table, reports 
 	for index, node := range cluster.ListNodes() {
 		for _, view := range views {
 			if rack := view.racks.GetRack(layout.NodeIndex(index)); rack != "" && node.Name != "" {
-				if nodeRacks[node.Name] = rack; !slices.Contains(s.Racks.Nodes[rack], node.Name) {
-					s.Racks.Nodes[rack] = append(s.Racks.Nodes[rack], node.Name)
-				}
+				nodeRacks[node.Name] = rack
+				s.Racks.addNode(rack, node.Name)
 			}
 		}
 	}
@@ -91,17 +91,43 @@ func (s *Status) expandRackNames(names []string) (nodeNames []string) {
 	return nodeNames
 }
 
-// NoteUnappliedRacks says so in Racks if cluster, the file of a command, has racks that the running nodes do not know.
-func (s *Status) NoteUnappliedRacks(cluster *config.Cluster) {
+// AddCommandRacks adds the racks of cluster, the file of a command, that the running nodes do not know, and says so in Detail.
+func (s *Status) AddCommandRacks(cluster *config.Cluster) {
 	for _, node := range s.Nodes {
 		index, err := cluster.FindNode(node.Name)
 		if err != nil || len(cluster.Nodes[index].Disks) == 0 || cluster.Nodes[index].Rack == "" || strings.EqualFold(cluster.Nodes[index].Rack, node.Rack) {
 			continue
 		}
+		rack := cluster.Nodes[index].Rack
 		if s.Racks == nil || s.Racks.FaultTolerance != nil {
 			s.Racks = &RackStatus{Nodes: cmp.Or(s.Racks, new(RackStatus)).Nodes, Detail: fmt.Sprintf("this command's cluster file puts %s in rack %s, but that of the running nodes does not: "+
-				"give every node the newest cluster file, and restart it", node.Name, cluster.Nodes[index].Rack)}
+				"give every node the newest cluster file, and restart it", node.Name, rack)}
 		}
-		return
+		s.Racks.addNode(rack, node.Name)
 	}
+}
+
+func (r *RackStatus) addNode(rack, nodeName string) {
+	if r.Nodes == nil {
+		r.Nodes = map[string][]string{}
+	}
+	if !slices.Contains(r.Nodes[rack], nodeName) {
+		r.Nodes[rack] = append(r.Nodes[rack], nodeName)
+	}
+}
+
+// checkRackIsComplete fails if name is a rack, and a node that holds disks is in none.
+func (s *Status) checkRackIsComplete(name string) error {
+	if s.Racks == nil || !containsName(slices.Collect(maps.Keys(s.Racks.Nodes)), name) {
+		return nil
+	}
+	nodesWithRack := slices.Concat(slices.Collect(maps.Values(s.Racks.Nodes))...)
+	for _, set := range s.Sets {
+		for _, disk := range set.Disks {
+			if !slices.Contains(nodesWithRack, disk.Node) {
+				return fmt.Errorf("%s has no rack, so it may be in %s: give it one in the cluster file, or name the nodes instead", disk.Node, name)
+			}
+		}
+	}
+	return nil
 }

@@ -73,6 +73,8 @@ func TestChecksTakeRacks(t *testing.T) {
 		// A renamed rack has both names, and a node whose rack is in doubt counts for both.
 		{[]string{"abcdabcd", "xbcdxbcd"}, nil, "x a", "<nil>"},
 		{[]string{"abcdabcd", "abcdbacd"}, nil, "a", "it is not safe"},
+		{[]string{"abcdabc"}, nil, "d", "n7 has no rack, so it may be in d"},
+		{[]string{"abcdabc"}, nil, "n7", "<nil>"},
 	} {
 		if actual := fmt.Sprint(buildRackStatus(t, test.files, test.downNodes...).CheckSafeToStop(strings.Fields(test.names))); !strings.HasPrefix(actual, test.expected) {
 			t.Errorf("%+v: actual %q", test, actual)
@@ -80,5 +82,28 @@ func TestChecksTakeRacks(t *testing.T) {
 	}
 	if status := buildRackStatus(t, []string{"abcdabcd"}, 4); status.CheckRejoined([]string{"a"}) == nil || status.CheckRejoined([]string{"b"}) != nil {
 		t.Error("expected only rack b to have rejoined")
+	}
+}
+
+// The operator has recorded that n5 moved to rack a, and has not restarted the nodes yet.
+func TestChecksCountTheRacksOfTheCommandsClusterFile(t *testing.T) {
+	var entries []config.NodeEntry
+	for index, rack := range "abcdaacd" {
+		entries = append(entries, config.NewNodeEntry(fmt.Sprint("n", index), "/cache", []string{"/disk"}))
+		entries[index].Rack = string(rack)
+	}
+	cluster, err := config.NewFile(8, 2, entries).Resolve("/")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, files := range [][]string{{"abcdabcd"}, {"Abcdabcd", "xbcdxbcd"}, nil} {
+		status := buildRackStatus(t, files)
+		status.AddCommandRacks(cluster)
+		if err := status.CheckSafeToStop([]string{"a"}); !strings.Contains(fmt.Sprint(err), "would have 5 healthy disks") {
+			t.Errorf("files=%q: expected rack a to have 3 nodes, actual error %v", files, err)
+		}
+		if err := status.CheckSafeToStop([]string{"c"}); err != nil || status.Racks.FaultTolerance != nil {
+			t.Errorf("files=%q: expected rack c to be safe to stop and no tolerance, actual error %v, racks %+v", files, err, status.Racks)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -56,11 +57,9 @@ new machines need a new ca.crt, from "shardwalk certificate".`,
 		case len(hosts)+len(racks) == 0 || len(disks) == 0 || len(names) > 0:
 			return errors.New("pass either --hosts and --disks, with optional --racks and --cache-dir, or node names")
 		}
-		entries, err := appendHosts(path, hosts, racks, disks, cacheDir)
-		if err != nil {
+		if err := appendHosts(command.OutOrStdout(), path, hosts, racks, disks, cacheDir); err != nil {
 			return err
 		}
-		printRackHosts(command.OutOrStdout(), entries)
 		fmt.Fprintf(command.OutOrStdout(), "Added the machines to %s. Copy it and the secrets file to them, run \"shardwalk init --format\" and start the server on each, and then run: shardwalk cluster add --cluster %s\n", path, quoteShellWord(path))
 		cluster, err := config.Load(path)
 		if err == nil && cluster.S3.TLSPrivateAuthority && cluster.S3.TLSCertificateFile == "" {
@@ -71,18 +70,22 @@ new machines need a new ca.crt, from "shardwalk certificate".`,
 	return command
 }
 
-// appendHosts adds entries with the ports of the first node.
-func appendHosts(path string, hostPatterns, rackValues, disks []string, cacheDir string) ([]config.NodeEntry, error) {
+// appendHosts adds entries with the ports of the first node, and prints their racks.
+func appendHosts(output io.Writer, path string, hostPatterns, rackValues, disks []string, cacheDir string) error {
 	file, cluster, err := config.LoadWithFile(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if len(rackValues) == 0 && cluster.ListRacks() != nil {
-		return nil, fmt.Errorf("the nodes of %s have racks: pass --racks for the new machines", path)
+	existingRacks := cluster.ListRacks()
+	if len(rackValues) == 0 && existingRacks != nil {
+		return fmt.Errorf("the nodes of %s have racks: pass --racks for the new machines", path)
 	}
 	hosts, err := listHosts(hostPatterns, rackValues)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	if err := checkRackCount(rackValues, hosts, existingRacks); err != nil {
+		return err
 	}
 	var entries []config.NodeEntry
 	for _, host := range hosts {
@@ -92,7 +95,11 @@ func appendHosts(path string, hostPatterns, rackValues, disks []string, cacheDir
 			S3Port: first.S3Port, RPCPort: first.RPCPort, MetricsPort: first.MetricsPort,
 		})
 	}
-	return entries, config.AppendNodeEntries(path, entries)
+	if err := config.AppendNodeEntries(path, entries); err != nil {
+		return err
+	}
+	printRackHosts(output, entries, existingRacks)
+	return nil
 }
 
 // addNodes sends the change to one of the added nodes, since only those are sure to have their entries.

@@ -174,7 +174,7 @@ func initializeCluster(output io.Writer, options *initOptions, hasParity bool) e
 	if groupSize := len(placement.GetPlacement().Groups()[0].Nodes); groupSize*placement.Parity() < placement.SetSize() {
 		fmt.Fprintln(output, "Note: a node holds more disks of a set than its parity, so the cluster does not tolerate the loss of a node.")
 	}
-	printRackHosts(output, file.NodeEntries)
+	printRackHosts(output, file.NodeEntries, nil)
 	printRackTolerance(output, cluster.ListRacks(), placement)
 	if isLocal {
 		fmt.Fprintf(output, "Formatted %d disks. Start the node with: shardwalk server %s\n", len(cluster.Nodes[0].Disks), clusterFlag)

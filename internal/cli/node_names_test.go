@@ -17,7 +17,7 @@ func TestWrittenNamesOutlastAChangeOfHosts(t *testing.T) {
 	if err := initializeCluster(io.Discard, &options, true); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := appendHosts(path, []string{"store3"}, nil, []string{"/disk"}, ""); err != nil {
+	if err := appendHosts(io.Discard, path, []string{"store3"}, nil, []string{"/disk"}, ""); err != nil {
 		t.Fatal(err)
 	}
 	content, err := os.ReadFile(path)

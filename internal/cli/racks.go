@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -20,6 +22,13 @@ const rackRiskFlag = planner.RackRiskFlag
 func addRacksFlag(command *cobra.Command, values *[]string) {
 	command.Flags().StringSliceVar(values, "racks", nil,
 		"hosts of each rack, as in 'a=store{01..12},b=store{13..24}'; or the names or the number of racks, which divide --hosts into equal consecutive blocks")
+	// An unset shell variable must not pass for a cluster without racks.
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if command.Flags().Changed("racks") && len(*values) == 0 {
+			return errors.New("--racks is empty: name the racks, or omit the flag")
+		}
+		return nil
+	}
 }
 
 func addRackRiskFlag(command *cobra.Command, isAccepted *bool) {
@@ -56,8 +65,36 @@ func orderByRack(file *config.File, acceptsRisk bool) error {
 	return nil
 }
 
-// printRackHosts shows how the flags were understood.
-func printRackHosts(output io.Writer, entries []config.NodeEntry) {
+// listRackNames returns the distinct names in racks, in lower case.
+func listRackNames(racks layout.Racks) []string {
+	var names []string
+	for _, rack := range racks {
+		if name := strings.ToLower(rack); name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// checkRackCount accepts a number in --racks only if the generated racks of hosts are exactly existingRacks. They could
+// otherwise be second names for those, or the number could be meant as a name.
+func checkRackCount(rackValues []string, hosts []config.RackHost, existingRacks layout.Racks) error {
+	if _, err := strconv.Atoi(strings.Join(rackValues, ",")); err == nil && existingRacks != nil {
+		var generated layout.Racks
+		for _, host := range hosts {
+			generated = append(generated, host.Rack)
+		}
+		if existing := listRackNames(existingRacks); !slices.Equal(listRackNames(generated), existing) {
+			return fmt.Errorf("--racks %s stands for %s, but the cluster has the racks %s: name each host's rack, as in --racks %s=%s",
+				rackValues[0], formatSpan(generated[0], generated[len(generated)-1]), strings.Join(existing, ", "), existing[0], hosts[0].Host)
+		}
+	}
+	return nil
+}
+
+// printRackHosts shows how the flags were understood. Unless existingRacks is nil, it marks the other racks, which reveals a misspelled one.
+func printRackHosts(output io.Writer, entries []config.NodeEntry, existingRacks layout.Racks) {
 	var racks []string
 	hosts := map[string][]string{}
 	for _, entry := range entries {
@@ -67,7 +104,11 @@ func printRackHosts(output io.Writer, entries []config.NodeEntry) {
 		hosts[entry.Rack] = append(hosts[entry.Rack], entry.Host)
 	}
 	for _, rack := range racks {
-		fmt.Fprintf(output, "Rack %s: %s\n", rack, strings.Join(slices.Sorted(slices.Values(hosts[rack])), ", "))
+		label := rack
+		if existingRacks != nil && !slices.Contains(listRackNames(existingRacks), strings.ToLower(rack)) {
+			label += " (new)"
+		}
+		fmt.Fprintf(output, "Rack %s: %s\n", label, strings.Join(slices.Sorted(slices.Values(hosts[rack])), ", "))
 	}
 }
 

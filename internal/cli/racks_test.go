@@ -79,3 +79,28 @@ func TestInitAndAddWriteRacks(t *testing.T) {
 		}
 	}
 }
+
+// One rack under two names counts as two, which overstates the safety.
+func TestAddDoesNotInventRacks(t *testing.T) {
+	for _, test := range []struct{ initialRacks, addedRacks, expected string }{
+		{"a,b,c,d", "4", "--racks 4 stands for rack1 to rack4, but the cluster has the racks a, b, c, d"},
+		{"1,2,3,4", "2", "--racks 2 stands for rack1 to rack2"},
+		{"4", "2", "--racks 2 stands for rack1 to rack2"},
+		{"4", "4", "Rack rack1: n1\n"},
+		{"a,b,c,d", "A,bb", "Rack A: n1, n2\nRack bb (new): n3, n4\n"},
+	} {
+		path := filepath.Join(t.TempDir(), config.ClusterFileName)
+		runCommand("init --plain-http --hosts h{1..4} --disks /mnt/d --racks " + test.initialRacks + " --cluster " + path)
+		if _, stdout, stderr := runCommand("cluster add --hosts n{1..4} --disks /mnt/d --racks " + test.addedRacks + " --cluster " + path); !strings.Contains(stdout+stderr, test.expected) {
+			t.Errorf("%+v: actual output %q", test, stdout+stderr)
+		}
+	}
+}
+
+// An unset shell variable must not create a cluster without racks.
+func TestInitRefusesEmptyRacks(t *testing.T) {
+	path := filepath.Join(t.TempDir(), config.ClusterFileName)
+	if status, _, stderr := runCommand("init --plain-http --hosts h{1..4} --disks /mnt/d --racks= --cluster " + path); status == 0 || !strings.Contains(stderr, "--racks is empty") {
+		t.Errorf("expected a refusal, actual exit status %d, %q", status, stderr)
+	}
+}

@@ -43,9 +43,6 @@ func newStatusCommand() *cobra.Command {
 		if status == nil {
 			return nil, nil, err
 		}
-		if client.Cluster != nil {
-			status.NoteUnappliedRacks(client.Cluster)
-		}
 		return status, func(output io.Writer) error { return printStatus(output, status) }, err
 	})
 }

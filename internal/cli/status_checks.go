@@ -57,6 +57,9 @@ func (c *statusChecks) waitForStatus(ctx context.Context, client *admin.Client) 
 		requestTime := time.Now()
 		status, err := client.GetStatus(ctx)
 		if err == nil {
+			if client.Cluster != nil {
+				status.AddCommandRacks(client.Cluster)
+			}
 			if err := status.CheckNodeNames(slices.Concat(c.nodesToStop, c.rejoinedNodes)); err != nil {
 				return nil, err
 			}
