@@ -16,6 +16,9 @@ A disk that restarts reports its uptime as the idle time of every key, and a mov
 **Wrong guess.** The idle times alone seemed enough to continue the history. But a write that its own gateway has delayed is dated back to its beginning, perhaps to before the disk's start, and then changes no idle time.
 A disk therefore also reports whether the key has had any other request, and a move passes on every key with a recent arrival. That takes 8 bytes for each remembered key.
 
+The first version polled once a second and took the first quorum of replies. With restarts 300 ms apart, its test failed in some runs, when two new disks were among three that answered.
+A poll now awaits all disks, and follows the last after 500 ms, or 200 ms around a restart.
+
 **Tests.** `TestLongWriteOutlastsRestartsAndMoves` fails without either part. `TestLongWriteStaysBelowAWriteBeforeRestarts` fails if the history ignores a delayed write, or outlasts a pause of the gateway.
 The script `growth/16` pauses the gateway instead of relying on a busy one. It gets 503 from 0.3.2 with restarts, with `--move` and with `--proxy`, and held in 3 of 3 runs of each.
 

@@ -70,6 +70,7 @@ A stopping node closes its listener, so its tickets must return through another 
 
 - The limit of 15 s for a step first applied to any single endpoint. It cut off requests that wait for a connection of a busy node, so it now applies only while health checks are answered.
 - The first session buffered its whole response. A client could then hold a large one after its admission slot was free, so a step has at most 128 KiB, and the handler waits for the next ticket.
+- One of seven runs of `ordering/6e` ended in a timeout of the script's own `connect`. The probable cause, which was not traced, is a reused source port whose resets the script drops. Each key now has its own port.
 
 ## Tests
 

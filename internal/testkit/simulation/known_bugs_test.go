@@ -96,28 +96,6 @@ func TestKnownBugNodeIsReadyWithoutTheWritesOfAShortPartition(t *testing.T) {
 	knownbug.ReportOutcome(t, "W9", violation)
 }
 
-func TestKnownBugProxiedWriteToAPausedNodeFails(t *testing.T) {
-	t.Parallel()
-	var violation error
-	settings := newQuietScenario(topology3Plus1)
-	settings.proxyCount = 1
-	runScript(t, settings, func(s *script) {
-		s.newStrictClient(s.proxies[0]).putObject(scriptKey)
-		for _, m := range s.getStorageMachines() {
-			s.pause(m)
-			for index := 0; index < 20 && violation == nil; index++ {
-				startTime := time.Now()
-				if _, err := s.proxies[0].process.Load().s3.PutObject(context.Background(), copyBucket, fmt.Sprint(index), []byte("text")); err != nil {
-					violation = fmt.Errorf("with one paused node, a PUT failed after %v: %w", time.Since(startTime), err)
-				}
-			}
-			s.resume(m)
-			time.Sleep(10 * time.Second)
-		}
-	})
-	knownbug.ReportOutcome(t, "A6", violation)
-}
-
 // A delay of every message stands for saturated nodes.
 func TestKnownBugSwitchStallsRequestsOnSlowNodes(t *testing.T) {
 	t.Parallel()

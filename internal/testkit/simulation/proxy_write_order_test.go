@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -54,6 +55,26 @@ func TestProxiedPutStaysOutOfABucketThatWasCreatedAgain(t *testing.T) {
 			s.test.Error("the abandoned PUT is in the new bucket")
 		} else {
 			s.requireNoError(err)
+		}
+	})
+}
+
+func TestProxiedWriteOutlastsAPausedNode(t *testing.T) {
+	t.Parallel()
+	settings := newQuietScenario(topology3Plus1)
+	settings.proxyCount = 1
+	runScript(t, settings, func(s *script) {
+		s.newStrictClient(s.proxies[0]).putObject(scriptKey)
+		for _, m := range s.getStorageMachines() {
+			s.pause(m)
+			for index := range 20 {
+				startTime := time.Now()
+				if _, err := s.proxies[0].process.Load().s3.PutObject(context.Background(), copyBucket, fmt.Sprint(index), []byte("text")); err != nil {
+					t.Errorf("with one paused node, a PUT failed after %v: %v", time.Since(startTime), err)
+				}
+			}
+			s.resume(m)
+			time.Sleep(10 * time.Second)
 		}
 	})
 }

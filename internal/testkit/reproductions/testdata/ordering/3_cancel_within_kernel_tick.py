@@ -24,6 +24,8 @@ from harness import Cluster, run_scenario
 LOSSY_ADDRESS = "127.254.0.1"
 BALANCER_ADDRESS = "127.252.0.1:8080"
 KEY_COUNT = 600
+# A reused port could meet the socket whose close was lost, and its handshake would then need a reset that is lost too.
+FIRST_SOURCE_PORT = 20000
 OLD_INDEX = "proxy" if "--proxy" in sys.argv else 0
 IS_LOCAL = "--local" in sys.argv
 PAUSED_INDEXES = (0, 1, 2, 3) if "--pause-nodes" in sys.argv else (OLD_INDEX,)
@@ -58,7 +60,7 @@ def send_signal(cluster, signal_number):
 def cancel_then_overwrite(cluster, key):
     def open_lossy_connection():
         source_address = cluster.get_name("proxy") if IS_LOCAL else LOSSY_ADDRESS
-        return socket.create_connection((cluster.get_name(OLD_INDEX), cluster.port), 20, (source_address, 0))
+        return socket.create_connection((cluster.get_name(OLD_INDEX), cluster.port), 20, (source_address, FIRST_SOURCE_PORT + key))
 
     old_request, new_request, reused = build_request(cluster, OLD_INDEX, key, "old"), build_request(cluster, 1, key, "new"), None
     if "--reused" in sys.argv:
