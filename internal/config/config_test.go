@@ -103,6 +103,7 @@ func TestLoadNamesLineAndFix(t *testing.T) {
 		{"format_version = 1", "format_version = 2\nnew_key = 1", "cluster.toml:1: format_version: this release reads version 1, not 2"},
 		{`"0102030405060708"`, `"0102"`, "cluster.toml:3: placement_seed: expected the 16 hexadecimal digits"},
 		{"{01..48}", "{01-48}", `cluster.toml:8: nodes.0.host: "store{01-48}" has a malformed range: write it as {first..last}`},
+		{`"gateway"`, `"gateway{1..9999}"`, "nodes.1.host: the cluster has more than 10000 nodes"},
 		{`"gateway"`, `"store07"`, `cluster.toml:13: nodes.1.host: node "store07" is listed twice`},
 		{`"gateway"`, `"http://gateway:9000"`, "cluster.toml:13: nodes.1.host: \"http://gateway:9000\" is not a host name"},
 		{"disks = []", `disks = ["/a"]`, "cluster.toml:14: nodes.1.disks: 1 disks, but earlier nodes have 8"},

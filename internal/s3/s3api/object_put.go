@@ -17,7 +17,7 @@ func (h *Handler) putObject(r *request) error {
 		return err
 	}
 	body.Age = parseRequestTime(r.http.Header.Get(requestTimeHeader))
-	body.Condition = r.getWriteCondition()
+	body.Condition, body.IsSentUnasked = r.getWriteCondition(), r.http.Header["Expect"] == nil
 	info, err := h.options.Objects.Put(r.ctx, r.bucket, r.key, metadata, body)
 	if err != nil {
 		return err

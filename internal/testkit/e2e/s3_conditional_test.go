@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -19,7 +21,7 @@ func TestS3ConditionalWrites(t *testing.T) {
 	s3Scenarios{
 		"conditions": testWriteConditions, "deletes": testConditionalDeletes, "batch deletes": testConditionalBatchDeletes,
 		"self-copies": testConditionalSelfCopies, "completions": testConditionalCompletions, "refusals": testRefusedConditions,
-		"overwrite during the upload": testOverwriteDuringConditionalUpload, "races": testConditionalRaces,
+		"overwrite during the upload": testOverwriteDuringConditionalUpload, "races": testConditionalRaces, "large body without Expect": testRejectionOfALargeBody,
 	}.runAll(t, devcluster.Options{})
 }
 
@@ -259,6 +261,20 @@ func testOverwriteDuringConditionalUpload(f *s3Fixture) {
 		f.expectSuccess(overwriteErr)
 		f.expectContent("key", fast)
 	}
+}
+
+// Like Python's http.client, the client reads its answer only after the body, which is larger than a node or proxy discards.
+func testRejectionOfALargeBody(f *s3Fixture) {
+	f.putObject("key", nil)
+	request := f.newRequest(http.MethodPut, "/key", strings.Repeat("x", 80<<20), "If-None-Match", "*")
+	connection, err := new(net.Dialer).DialContext(f.Context(), "tcp", request.URL.Host)
+	f.expectSuccess(err)
+	defer connection.Close()
+	f.expectSuccess(request.Write(connection))
+	response, err := http.ReadResponse(bufio.NewReader(connection), request)
+	f.expectSuccess(err)
+	defer response.Body.Close()
+	f.expectEqual("status", http.StatusPreconditionFailed, response.StatusCode)
 }
 
 // testConditionalRaces requires that the winner of each race is unique, and that its content is stored. The simulation
