@@ -16,4 +16,4 @@
 
 A machine records its host only once one of its disks is complete. Otherwise four blank machines would make the four with the data former ones, as in rejoins-6.
 
-**Tests.** `TestWrittenNamesOutlastAChangeOfHosts` and `TestClusterFileAgainstThePlacementTable` cover the names. `TestMachinesWithBlankDrivesRecordNoHost` and `TestHostIsRecordedOnceALateDriveIsMounted` fail without the condition on disks. RUNS5
+**Tests.** `TestWrittenNamesOutlastAChangeOfHosts` and `TestClusterFileAgainstThePlacementTable` cover the names. `TestMachinesWithBlankDrivesRecordNoHost` and `TestHostIsRecordedOnceALateDriveIsMounted` fail without the condition on disks. The scripts `owners/5`, `recovery/1`, `tables/1`, `commits/2` and `commits/3` held in 3 of 3 runs.

@@ -36,4 +36,6 @@ A mark's file stays open for a second, so that a write is one system call instea
 - On a volume that is full at the upgrade, the marks are moved at a later start. Any other file that cannot be moved stops that start.
 - The writes of marks, up to 200 a second for each disk, now go to the root file system. Their cost there was not measured.
 
+**Checked on real processes,** once each: clusters of 0.1.0, 0.2.0, 0.3.0 and 0.3.2 were upgraded, with one state volume full, and served their objects. `TestMigrationResumesAfterEveryStep` has the files that a kill leaves after each step.
+
 **A wrong guess.** The first version had a function that cleared marks for an offline restore command. That command runs online, so it was deleted.

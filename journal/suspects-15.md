@@ -27,6 +27,6 @@ That argument holds only while the nodes decide alone. The operator knows which 
 
 The command also asks every storage node of its own cluster file, which may be newer than that of the formatted machines. It refuses if one has a table, and waits for each added one. The nodes' 503 names the command, with the condition that the cluster is new.
 
-**Tests.** `TestFormattingCreatesNoCluster` is the former known-bug test. It gets `NoSuchBucket` when the nodes create by themselves. The older tests of reinstalled machines now run with an operator who wrongly repeats the command. `TestFormattedNodesServeOnlyAfterClusterCreate` has real processes. RUNS15
+**Tests.** `TestFormattingCreatesNoCluster` is the former known-bug test. It gets `NoSuchBucket` when the nodes create by themselves. The older tests of reinstalled machines now run with an operator who wrongly repeats the command. `TestFormattedNodesServeOnlyAfterClusterCreate` has real processes. The script, which now formats with the first cluster file, held in 3 of 3 runs.
 
 **What remains.** An operator who runs the command with the outdated file, while all added nodes are down, still gets an empty cluster. The intact nodes then go out of service, and keep their data.

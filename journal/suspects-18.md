@@ -8,4 +8,4 @@
 
 **Fix.** They are in the [state directory](state-directory.md), with all other evidence. `shardwalk restore` clears them.
 
-**Tests.** `TestRolledBackDrivesAreRecognizedAfterACacheLoss` and `TestCacheDirectoriesHoldOnlyListingBlocks` fail with the marks in the cache directory. The script `suspects/18` omits the creation stamp from its snapshots, so that only the marks reveal them. RUNS18
+**Tests.** `TestRolledBackDrivesAreRecognizedAfterACacheLoss` and `TestCacheDirectoriesHoldOnlyListingBlocks` fail with the marks in the cache directory. The script `suspects/18` omits the creation stamp from its snapshots, so that only the marks reveal them. It showed the bug in 1 of 1 runs of 0.3.2, and held in 3 of 3.
