@@ -71,6 +71,7 @@ func TestBalanceRepairsAClusterThatNamesItsRacksLater(t *testing.T) {
 	}
 	writeRacks(t, path, func(node int) string { return fmt.Sprint("row", node/2) })
 	assertContains(t, runShardwalk(t, "status", "--cluster", path), "unknown how many may fail", "restart it")
+	assertRefused(t, "not safe to stop row0", "status", "--cluster", path, "--safe-to-stop", "row0")
 	assertContains(t, runShardwalk(t, "cluster", "balance", "--cluster", path, "--dry-run"), "0 now, 0 during the move, 1 afterwards")
 	restartNode(3)
 	assertRackMetric(t, cluster.Info.Nodes[3], 0)
