@@ -88,7 +88,7 @@ func (s *Store) SetSetting(ctx context.Context, name string, kind SettingKind, v
 		if err := check.Confirm(ctx); err != nil {
 			return err
 		}
-		if err := s.ConfirmIncarnation(ctx, latest.bucket); err != nil {
+		if err := s.confirmIncarnationNow(ctx, latest.bucket); err != nil {
 			return err
 		}
 		next := latest.bucket

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -88,27 +89,53 @@ func TestConcurrentChangesOfASettingAllSucceed(t *testing.T) {
 	})
 }
 
+// silentProxiedClient is a silentClient behind a proxy that does not see its close.
+type silentProxiedClient struct {
+	silentClient
+	deferredCheck func(context.Context) error
+}
+
+func (c *silentProxiedClient) QueryClient(context.Context, time.Duration) (presence.Status, error) {
+	return c.Observe(), nil
+}
+
+func (c *silentProxiedClient) ExtrapolateStatus() presence.Status { return c.Observe() }
+
+func (c *silentProxiedClient) SwapDeferredCheck(check func(context.Context) error) (previous func(context.Context) error) {
+	previous, c.deferredCheck = c.deferredCheck, check
+	return previous
+}
+
 // The abandoned request's gateway is paused after each of its round trips in turn.
 func TestAbandonedChangeOfASettingDoesNotUndoALaterRequest(t *testing.T) {
-	for name, runLater := range map[string]func(*testing.T, *Store) error{
-		"removal": func(t *testing.T, store *Store) error { return store.SetSetting(t.Context(), "name", SettingCORS, "") },
-		"new bucket": func(t *testing.T, store *Store) error {
-			return errors.Join(store.Delete(t.Context(), "name"), store.Create(t.Context(), "name"))
-		},
+	removeSetting := func(t *testing.T, store *Store) error { return store.SetSetting(t.Context(), "name", SettingCORS, "") }
+	replaceBucket := func(t *testing.T, store *Store) error {
+		return errors.Join(store.Delete(t.Context(), "name"), store.Create(t.Context(), "name"))
+	}
+	for name, test := range map[string]struct {
+		runLater  func(*testing.T, *Store) error
+		isProxied bool
+	}{
+		"removal": {removeSetting, false}, "removal, proxied": {removeSetting, true},
+		"new bucket": {replaceBucket, false}, "new bucket, proxied": {replaceBucket, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(t *testing.T, cluster *disktest.Cluster) {
 				const delay = time.Millisecond
 				healthy, paused := newPausableGateways(t, cluster, delay)
 				for pauseTime := time.Duration(0); pauseTime < 50*delay; pauseTime += 2 * delay {
+					var client presence.Observer = silentClient(time.Now())
+					if test.isProxied {
+						client = &silentProxiedClient{silentClient: silentClient(time.Now())}
+					}
 					finished := make(chan error)
 					go func() {
-						finished <- paused.SetSetting(presence.NewContext(t.Context(), silentClient(time.Now())), "name", SettingCORS, "abandoned")
+						finished <- paused.SetSetting(presence.NewContext(t.Context(), client), "name", SettingCORS, "abandoned")
 					}()
 					time.Sleep(pauseTime)
 					cluster.Network.Pause(0)
 					time.Sleep(time.Second)
-					expectError(t, runLater(t, healthy), nil)
+					expectError(t, test.runLater(t, healthy), nil)
 					cluster.Network.Resume(0)
 					<-finished
 					if current, err := healthy.Get(t.Context(), "name"); err != nil || current.Settings != "" {
