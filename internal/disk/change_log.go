@@ -20,7 +20,27 @@ const (
 	maxTailChanges = 4096
 	// defaultChangeLimit applies to a request without a limit, and bounds the empty entries that one request reads.
 	defaultChangeLimit = 4096
+	// maxReplyValueBytes ends a reply that a count of records would not keep below rpc.MaxMessageBytes, because a
+	// bucket's record can have 64 KiB. It exceeds a page of objects with the longest keys.
+	maxReplyValueBytes = 4 << 20
 )
+
+// changePage collects whole log entries in result, until they hold limit changes or maxReplyValueBytes of values.
+type changePage struct {
+	result            *diskapi.ChangesResult
+	limit, valueBytes int
+}
+
+func (p *changePage) addChanges(changes ...diskapi.Change) {
+	p.result.Changes = append(p.result.Changes, changes...)
+	for index := range changes {
+		p.valueBytes += len(changes[index].Record.Value)
+	}
+}
+
+func (p *changePage) isFull() bool {
+	return len(p.result.Changes) >= p.limit || p.valueBytes >= maxReplyValueBytes
+}
 
 // appendLogEntry gives the batch's changes the next sequence number.
 func (b *batch) appendLogEntry() {
@@ -99,25 +119,26 @@ func (d *Disk) readRecentChanges(cursor diskapi.Cursor, limit int) (result diska
 	if cursor.Sequence < current.getTailSequence() {
 		return result, false, nil
 	}
-	current.appendTailChanges(&result, limit)
+	current.appendTailChanges(&changePage{result: &result, limit: limit})
 	return result, true, nil
 }
 
 // getTailSequence returns the sequence number after which logTail has every entry.
 func (v *view) getTailSequence() uint64 { return v.sequence - uint64(len(v.logTail)) }
 
-// appendTailChanges continues result from logTail, which must have its next entry, until it holds limit changes.
-func (v *view) appendTailChanges(result *diskapi.ChangesResult, limit int) {
+// appendTailChanges continues page from logTail, which must have its next entry, until it is full.
+func (v *view) appendTailChanges(page *changePage) {
+	result := page.result
 	for _, changes := range v.logTail[result.Next.Sequence-v.getTailSequence():] {
-		result.Changes = append(result.Changes, changes...)
-		if result.Next.Sequence++; len(result.Changes) >= limit {
+		page.addChanges(changes...)
+		if result.Next.Sequence++; page.isFull() {
 			break
 		}
 	}
 	result.HasMore = result.Next.Sequence < v.sequence
 }
 
-// readChanges returns whole log entries after cursor, until they hold limit changes.
+// readChanges returns the changePage after cursor.
 func (d *Disk) readChanges(cursor diskapi.Cursor, limit int) (diskapi.ChangesResult, error) {
 	result, isAnswered, err := d.readRecentChanges(cursor, limit)
 	if isAnswered {
@@ -129,13 +150,14 @@ func (d *Disk) readChanges(cursor diskapi.Cursor, limit int) (diskapi.ChangesRes
 	}
 	// The last entries come from memory, because the journal may be rewriting both of their blocks.
 	lastSequence := min(current.getTailSequence(), cursor.Sequence+uint64(limit)+defaultChangeLimit)
-	isDone := func() bool { return result.Next.Sequence == lastSequence || len(result.Changes) >= limit }
+	page := &changePage{result: &result, limit: limit}
+	isDone := func() bool { return result.Next.Sequence == lastSequence || page.isFull() }
 	addChange := func(kind operationKind, key, value []byte) error {
 		if kind != operationStoreRecord && kind != operationLogChange {
 			return nil
 		}
 		stored, err := decodeRecord(value)
-		result.Changes = append(result.Changes, diskapi.Change{Key: record.Key(key), Record: stored})
+		page.addChanges(diskapi.Change{Key: record.Key(key), Record: stored})
 		return err
 	}
 	// The first journal entry with a sequence number is the one with its changes.
@@ -161,8 +183,8 @@ func (d *Disk) readChanges(cursor diskapi.Cursor, limit int) (diskapi.ChangesRes
 		}
 		return result, d.rejectUnreadableLog(current.sequence)
 	}
-	if result.Next.Sequence == current.getTailSequence() && len(result.Changes) < limit {
-		current.appendTailChanges(&result, limit)
+	if result.Next.Sequence == current.getTailSequence() && !page.isFull() {
+		current.appendTailChanges(page)
 	}
 	return result, d.containError(nil)
 }

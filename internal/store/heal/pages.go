@@ -107,7 +107,8 @@ type keySet map[record.Key]struct{}
 
 // lookUpKeys visits keys, in ascending pages.
 func (r *pageReader) lookUpKeys(ctx context.Context, keys keySet, visit func(*page) error) error {
-	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(keys)), pageSize) {
+	for remaining := slices.Sorted(maps.Keys(keys)); len(remaining) > 0; {
+		chunk := remaining[:min(len(remaining), pageSize)]
 		lookups, err := setCall[diskapi.LookupRequest, diskapi.ScanResult]{
 			operation: "lookup", method: diskapi.Lookup, disks: r.disks, required: r.required, essential: r.essential, check: r.checkResult,
 			build: func(id layout.DiskID) *diskapi.LookupRequest { return &diskapi.LookupRequest{Disk: id, Keys: chunk} },
@@ -116,9 +117,15 @@ func (r *pageReader) lookUpKeys(ctx context.Context, keys keySet, visit func(*pa
 			return err
 		}
 		r.disks = lookups.disks
-		if err := visit(&page{replies: *lookups, end: keyspaceEnd}); err != nil {
+		found := &page{replies: *lookups, end: keyspaceEnd}
+		for index := range lookups.disks.All() {
+			found.end = min(found.end, lookups.byDisk[index].Next)
+		}
+		if err := visit(found); err != nil {
 			return err
 		}
+		visitedCount, _ := slices.BinarySearch(chunk, found.end)
+		remaining = remaining[visitedCount:]
 	}
 	return nil
 }
