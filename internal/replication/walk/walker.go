@@ -91,8 +91,13 @@ type Result struct {
 // ScanSet returns the first limit live records of one set in [start, end). Fewer mean that the range has no more.
 // If moves have replaced set, the records come from its descendants.
 func (w *Walker) ScanSet(ctx context.Context, set layout.SetIndex, start, end record.Key, limit int) (Result, error) {
+	return w.ScanSetDelimited(ctx, set, start, end, record.Rollup{}, limit)
+}
+
+// ScanSetDelimited is ScanDelimited for one set.
+func (w *Walker) ScanSetDelimited(ctx context.Context, set layout.SetIndex, start, end record.Key, rollup record.Rollup, limit int) (Result, error) {
 	return quorum.FollowMoves(ctx, w.layout, w.client.Transport, func(placement *layout.Placement) (Result, error) {
-		return w.scanEachSet(ctx, placement.GetDescendants(set), start, end, record.Rollup{}, limit)
+		return w.scanEachSet(ctx, placement.GetDescendants(set), start, end, rollup, limit)
 	})
 }
 

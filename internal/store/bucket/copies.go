@@ -96,9 +96,10 @@ func (s *Store) RepairCopies(ctx context.Context, home layout.SetIndex) error {
 	return err
 }
 
+// readCatalog reads the newest slot of each name, so the result's Names lack the earlier buckets of a name.
 func (s *Store) readCatalog(ctx context.Context, set layout.SetIndex, space record.Space) (*Catalog, error) {
 	start, catalog := record.NewKey(space, 0, decisionTag), NewCatalog()
-	result, err := s.walker.ScanSet(ctx, set, start, record.PrefixEnd(start), math.MaxInt)
+	result, err := s.walker.ScanSetDelimited(ctx, set, start, record.PrefixEnd(start), newestSlotRollup, math.MaxInt)
 	for _, entry := range result.Entries {
 		catalog.AddRecord(entry.Key, entry.Record)
 	}

@@ -5,11 +5,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/replication/quorum"
@@ -145,6 +148,37 @@ func TestAbandonedChangeOfASettingDoesNotUndoALaterRequest(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRepairOfCopiesSkipsOlderSlots(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *disktest.Cluster) {
+		const changeCount = 40
+		ctx, store := t.Context(), newGateway(cluster, 0)
+		expectError(t, store.Create(ctx, "name"), nil)
+		for range changeCount {
+			expectError(t, store.SetSetting(ctx, "name", SettingCORS, strings.Repeat("v", MaxSettingSize)), nil)
+		}
+		latest, err := store.readLatest(ctx, "name")
+		expectError(t, err, nil)
+		latest.number, latest.proposer = latest.number+1, newRandomID()
+		home := store.locateName("name")
+		_, err = store.client.WriteRecord(ctx, quorum.Target{Set: home, Key: newDecisionKey("name", latest.number)}, record.KindValue, latest.encode())
+		expectError(t, err, nil)
+
+		var byteCount atomic.Int64
+		cluster.Network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
+			byteCount.Add(int64(len(message.Payload)))
+			return rpctest.Deliver
+		})
+		expectError(t, store.RepairCopies(ctx, home), nil)
+		if limit := int64(changeCount / 2 * MaxSettingSize); byteCount.Load() > limit {
+			t.Errorf("expected at most %d bytes between nodes, actual %d", limit, byteCount.Load())
+		}
+		copies, err := store.readCatalog(ctx, store.listCopySets(home)[0], record.SpaceBucketCopy)
+		if actual := copies.newest["name"].number; err != nil || actual != latest.number {
+			t.Errorf("expected a copy of slot %d, actual slot %d, error=%v", latest.number, actual, err)
+		}
+	})
 }
 
 func TestInventedNamesDoNotExcludeOtherLookups(t *testing.T) {
