@@ -198,7 +198,12 @@ func setChecksumHeaders(header http.Header, checksum object.Checksum, checksumTy
 }
 
 // checksumElement is an element such as ChecksumCRC32.
-type checksumElement = textElement
+type checksumElement textElement
+
+// MarshalXML implements xml.Marshaler. By default, encoding/xml would add xmlns="", and so take the element out of S3's namespace.
+func (c *checksumElement) MarshalXML(encoder *xml.Encoder, _ xml.StartElement) error {
+	return encoder.EncodeElement(c.Value, xml.StartElement{Name: c.XMLName})
+}
 
 // newChecksumElement returns nil, which is not encoded, for the zero checksum.
 func newChecksumElement(checksum object.Checksum) *checksumElement {

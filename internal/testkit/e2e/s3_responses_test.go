@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -82,6 +83,10 @@ func testErrorElements(f *s3Fixture) {
 		{"GET ?max-keys=%3C", "", nil, 400, "Code=InvalidArgument ArgumentName=max-keys ArgumentValue=<"},
 		{"GET ?list-type=2&continuation-token=x", "", nil, 400, "ArgumentName=continuation-token"},
 		{"PUT /key?x-amz-meta-%C3%A9=1", "", nil, 400, "Code=InvalidArgument ArgumentName=x-amz-meta-é"},
+		{"GET /key?attributes=true", "", nil, 501, "Code=NotImplemented"},
+		{"GET ?metadataTable=true", "", nil, 501, "Code=NotImplemented"},
+		{"GET ?uploadId=" + *upload.id, "", nil, 501, "Code=NotImplemented"},
+		{"POST /key?uploads", "", []string{"X-Amz-Checksum-Type", "FULL_OBJECT"}, 400, "Code=InvalidRequest"},
 		{"GET /key?versionId=1", "", nil, 400, "ArgumentName=versionId ArgumentValue=1"},
 		{"DELETE /key?uploadId=absent", "", nil, 404, "Code=NoSuchUpload UploadId=absent"},
 		{complete, listParts(partETag, 1, 2), nil, 400, "Code=EntityTooSmall ProposedSize=5 MinSizeAllowed=5242880 PartNumber=1 ETag=" + partETag},
@@ -118,6 +123,64 @@ func testResponseFields(f *s3Fixture) {
 			actual = append(actual, aws.ToString(entry.BucketRegion))
 		}
 		f.expectEqual("regions of the buckets in "+region, expected, actual)
+	}
+}
+
+// expectS3Namespace checks that response is a 200 whose document has the element expectedName, and no element outside S3's namespace.
+func (f *s3Fixture) expectS3Namespace(response rawResponse, expectedName string) {
+	f.Helper()
+	if response.statusCode != http.StatusOK || !strings.Contains(response.body, "</"+expectedName+">") {
+		f.Fatalf("expected status 200 and the element %s, actual %d %s", expectedName, response.statusCode, response.body)
+	}
+	decoder := xml.NewDecoder(strings.NewReader(response.body))
+	for token, err := decoder.Token(); !errors.Is(err, io.EOF); token, err = decoder.Token() {
+		f.expectSuccess(err)
+		if element, isStart := token.(xml.StartElement); isStart && element.Name.Space != "http://s3.amazonaws.com/doc/2006-03-01/" {
+			f.Errorf("the element %s has the namespace %q in %s", element.Name.Local, element.Name.Space, response.body)
+		}
+	}
+}
+
+func testResponseNamespaces(f *s3Fixture) {
+	f.putObject("key", []byte("content"))
+	f.putCORSRules()
+	upload := f.createUpload("parts", types.ChecksumAlgorithmCrc32, "")
+	uploadTarget, copyHeader := "/parts?uploadId="+*upload.id, []string{"X-Amz-Copy-Source", *f.bucket + "/key"}
+	completion := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + *upload.putPart(1, []byte("part")).ETag + "</ETag></Part></CompleteMultipartUpload>"
+	for _, test := range []struct {
+		request, body string
+		header        []string
+		expectedName  string
+	}{
+		{"PUT /copy", "", copyHeader, "ChecksumCRC32"},
+		{"PUT " + uploadTarget + "&partNumber=2", "", copyHeader, "ChecksumCRC32"},
+		{"GET " + uploadTarget, "", nil, "ChecksumCRC32"},
+		{"GET ?uploads", "", nil, "Key"},
+		{"POST " + uploadTarget, completion, nil, "ChecksumCRC32"},
+		{"POST /other?uploads", "", nil, "UploadId"},
+		{"GET ?acl", "", nil, "Grantee"},
+		{"GET ?cors", "", nil, "CORSRule"},
+		{"GET ?versions", "", nil, "Owner"},
+		{"POST ?delete", "<Delete><Object><Key>copy</Key></Object></Delete>", nil, "Deleted"},
+	} {
+		method, target, _ := strings.Cut(test.request, " ")
+		f.expectS3Namespace(f.sendRequest(f.newRequest(method, target, test.body, test.header...)), test.expectedName)
+	}
+}
+
+func testCompletionKeepsTheChecksumOfItsUpload(f *s3Fixture) {
+	for uploadType, otherType := range map[types.ChecksumType]types.ChecksumType{
+		types.ChecksumTypeComposite: types.ChecksumTypeFullObject, types.ChecksumTypeFullObject: types.ChecksumTypeComposite,
+	} {
+		upload := f.createUpload("key", types.ChecksumAlgorithmCrc32, uploadType)
+		completion := upload.newCompletion(upload.putPart(1, []byte("part")))
+		completion.ChecksumType = otherType
+		_, err := f.client.CompleteMultipartUpload(f.Context(), completion)
+		f.expectCode(err, "BadDigest")
+		completion.ChecksumType = uploadType
+		completed, err := f.client.CompleteMultipartUpload(f.Context(), completion)
+		f.expectSuccess(err)
+		f.expectEqual("checksum type", uploadType, completed.ChecksumType)
 	}
 }
 

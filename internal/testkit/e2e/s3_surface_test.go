@@ -56,6 +56,7 @@ func TestS3OverHTTP(t *testing.T) {
 		"virtual hosts": testVirtualHosts, "reserved bucket names": testReservedBucketNames, "unknown upload": testCompletionOfUnknownUpload,
 		"prefix permissions": testPrefixPermissions, "key without delete": testKeyWithoutDelete,
 		"error elements": testErrorElements, "response fields": testResponseFields, "part checksums": testPartChecksums,
+		"response namespaces": testResponseNamespaces, "checksum type of a completion": testCompletionKeepsTheChecksumOfItsUpload,
 		"only sent headers are stored": testOnlySentHeadersAreStored, "unset settings": testUnsetSettings,
 		"unsigned requests for missing features": testUnsignedRequestsForMissingFeatures,
 		"CORS requests":                          testCORSRequests, "CORS configuration": testCORSConfiguration,
