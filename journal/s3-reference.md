@@ -50,3 +50,16 @@ Metadata in a presigned query was dropped silently if its name was no valid head
 It advised "compare checksums" for an overwrite of the same size. With a 9 MiB object from the AWS CLI, `rclone sync --checksum` kept the old content, in a bucket
 and in a directory, and `rclone check` exited with 0. `rclone check --download` found it, and `rclone copy --ignore-times` repaired it. `aws s3 sync` to a
 directory kept a file of 100 bytes that was overwritten 2 s later. With `--exact-timestamps` it fetched the file, and nothing on the next run.
+
+## A second comparison
+
+An independent model repeated it on a running cluster, and found four more differences.
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| ListParts, copies and completions had `<ChecksumCRC32 xmlns="">`, which a parser with namespaces does not find. The SDKs ignore namespaces. | `encoding/xml` adds that to an element whose name is a value. | The element encodes itself. | `testResponseNamespaces` |
+| A completion's `x-amz-checksum-type` replaced that of its upload. | The request's value was preferred. | 400 `BadDigest`, as the reference says. | `testCompletionKeepsTheChecksumOfItsUpload` |
+| CreateMultipartUpload ignored a checksum type without an algorithm, and the object had no checksum. | The type was read only with an algorithm. | 400 `InvalidRequest`. | `testErrorElements` |
+| `?attributes=true` returned the object, and `?uploadId=` with an id but no key a listing. | Only a parameter without a value counted as a subresource. | S3's remaining selectors of reads get 501 with any value. | `testErrorElements` |
+
+It left `x-amz-sdk-checksum-algorithm` without a checksum accepted. The reference has 400, but such a request claims no value that could be wrong.
