@@ -93,7 +93,9 @@ func MountExt4(t *testing.T, path string, sizeBytes, inodeCount int) Ext4 {
 // thaws it, so that this happens even if the test is killed.
 func (v Ext4) Freeze(t *testing.T) (thaw func()) {
 	t.Helper()
-	command := exec.Command("sh", "-c", `fsfreeze --freeze "$0" && { trap "" PIPE; echo frozen; read line; fsfreeze --unfreeze "$0"; }`, v.path)
+	// A killed test keeps the pipe open while its write hangs, and it may have mounted another file system on the path.
+	const script = `exec 3<"$0" && fsfreeze --freeze "$0" && { trap "" PIPE; echo frozen; timeout 300 cat; fsfreeze --unfreeze /dev/fd/3; }`
+	command := exec.Command("sh", "-c", script, v.path)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
