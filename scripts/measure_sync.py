@@ -1,0 +1,292 @@
+#!/usr/bin/env python3
+"""Measures `shardwalk sync` beside rclone, s5cmd and mc on the same cores, and checks every result.
+
+It starts two local clusters on the other cores. It needs Linux, GNU time, boto3, and shardwalk and the peers in PATH.
+The result is a Markdown table on standard output. The exit status is 1 if a result of shardwalk is wrong.
+"""
+
+import argparse
+import contextlib
+import hashlib
+import json
+import os
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import boto3
+from botocore.config import Config
+
+MEBIBYTE = 1 << 20
+CHANGED_FRACTION = 0.001
+TOOLS = ("shardwalk", "rclone", "s5cmd", "mc")
+SCENARIOS = ("small", "large", "incremental")
+
+
+@dataclass
+class Cluster:
+    name: str
+    endpoints: list[str]
+    access_key: str
+    secret_key: str
+    client: Any
+
+    def get_flags(self, side: str = "") -> list[str]:
+        return [f"--{side}profile", self.name, f"--{side}endpoints", ",".join(self.endpoints)]
+
+
+@dataclass
+class Bucket:
+    cluster: Cluster
+    name: str
+
+
+Location = Bucket | Path
+
+
+@dataclass
+class Usage:
+    wall_seconds: float
+    cpu_seconds: float
+    peak_mebibytes: float
+    exit_status: int
+
+
+def run_shardwalk(*arguments: str) -> str:
+    return subprocess.run(["shardwalk", *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+@contextlib.contextmanager
+def start_cluster(name: str, directory: Path, base_port: int, node_count: int) -> Iterator[Cluster]:
+    command = ["shardwalk", "dev", "--data-dir", str(directory), "--base-port", str(base_port), "--nodes", str(node_count)]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        try:
+            while not (directory / "dev.json").exists():
+                if process.poll() is not None:
+                    sys.exit(f"the cluster in {directory} did not start")
+                time.sleep(0.1)
+            info = json.loads((directory / "dev.json").read_text())
+            endpoints = [node["endpoint"] for node in info["nodes"]]
+            keys = {"aws_access_key_id": info["access_key"], "aws_secret_access_key": info["secret_key"]}
+            client = boto3.client("s3", endpoint_url=endpoints[0], config=Config(max_pool_connections=32), **keys)
+            with open(os.environ["AWS_SHARED_CREDENTIALS_FILE"], "a", encoding="utf-8") as credentials:
+                credentials.write(f"[{name}]\n" + "".join(f"{key} = {value}\n" for key, value in keys.items()))
+            remote = {"TYPE": "s3", "PROVIDER": "Other", "ENDPOINT": endpoints[0], "NO_CHECK_BUCKET": "true"}
+            remote |= {"ACCESS_KEY_ID": info["access_key"], "SECRET_ACCESS_KEY": info["secret_key"], "LIST_VERSION": "2"}
+            os.environ.update({f"RCLONE_CONFIG_{name.upper()}_{key}": value for key, value in remote.items()})
+            os.environ[f"MC_HOST_{name}"] = endpoints[0].replace("//", f"//{info['access_key']}:{info['secret_key']}@")
+            yield Cluster(name, endpoints, info["access_key"], info["secret_key"], client)
+        finally:
+            process.terminate()
+
+
+def build_command(tool: str, source: Location, destination: Location, is_large: bool) -> list[str] | None:
+    """Returns a sync with deletes, or None if the tool cannot do it. Every tool uses one node of each cluster."""
+    sides = {"source-": source, "destination-": destination}
+    buckets = {side: location for side, location in sides.items() if isinstance(location, Bucket)}
+
+    def format_sides(template: str) -> list[str]:
+        return [template.format(side.cluster.name, side.name) if isinstance(side, Bucket) else f"{side}/" for side in sides.values()]
+
+    if tool == "shardwalk":
+        flags = []
+        for side, bucket in buckets.items():
+            flags += [f"--{side}profile", bucket.cluster.name, f"--{side}endpoints", bucket.cluster.endpoints[0]]
+        return ["shardwalk", "sync", "--delete", *flags, *format_sides("s3://{1}")]
+    if tool == "rclone":
+        tuning = ["--transfers=8", "--s3-chunk-size=16M", "--s3-upload-concurrency=8"] if is_large else ["--transfers=64"]
+        # Without --checksum, rclone sends a HEAD for each object. With it, it would hash every file of a directory.
+        comparison = ["--checksum"] if len(buckets) == 2 else ["--update", "--use-server-modtime"]
+        return ["rclone", "sync", "--checkers=32", "--fast-list", "--s3-no-head", *comparison, *tuning, *format_sides("{}:{}")]
+    if tool == "mc":
+        return ["mc", "mirror", "--quiet", "--overwrite", "--remove", *format_sides("{}/{}")]
+    cluster, *others = (bucket.cluster for bucket in buckets.values())
+    if others and others[0] is not cluster:
+        return None
+    source_url, destination_url = format_sides("s3://{1}/")
+    pattern = source_url + "*" if isinstance(source, Bucket) else source_url
+    connection = ["--profile", cluster.name, "--endpoint-url", cluster.endpoints[0]]
+    return ["s5cmd", "--log=error", "--numworkers=64", *connection, "sync", "--delete", pattern, destination_url]
+
+
+def measure_command(command: list[str], cores: list[int]) -> Usage:
+    # A child of this process would inherit its peak memory, so a small program starts the command.
+    with tempfile.NamedTemporaryFile("r") as report:
+        timed = ["taskset", "--cpu-list", ",".join(map(str, cores)), "time", "--quiet", "--format=%e %U %S %M", "--output", report.name]
+        exit_status = subprocess.run([*timed, *command], stdout=subprocess.DEVNULL, check=False).returncode
+        wall_seconds, user_seconds, system_seconds, peak_kibibytes = map(float, report.read().split())
+    return Usage(wall_seconds, user_seconds + system_seconds, peak_kibibytes / 1024, exit_status)
+
+
+def list_bucket(bucket: Bucket) -> Iterator[dict[str, Any]]:
+    command = ["shardwalk", "ls", f"s3://{bucket.name}", "--format=jsonl", *bucket.cluster.get_flags()]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        yield from map(json.loads, process.stdout)
+    if process.returncode != 0:
+        sys.exit(f"the listing of {bucket.name} failed")
+
+
+def compute_digest(location: Location) -> tuple[int, int]:
+    """Returns the number of objects and the sum of a hash of each one's name and MD5."""
+
+    def list_checksums() -> Iterator[tuple[str, str]]:
+        if isinstance(location, Bucket):
+            for row in list_bucket(location):
+                if "-" in row["etag"]:
+                    body = location.cluster.client.get_object(Bucket=location.name, Key=row["key"])["Body"]
+                    row["etag"] = hashlib.md5(body.read()).hexdigest()
+                yield row["key"], row["etag"]
+            return
+        for parent, _, names in os.walk(location):
+            if ".shardwalk" not in parent:
+                for path in (Path(parent, name) for name in names):
+                    yield str(path.relative_to(location)), hashlib.md5(path.read_bytes()).hexdigest()
+
+    object_count, hash_sum = 0, 0
+    for pair in list_checksums():
+        object_count, hash_sum = object_count + 1, hash_sum + hash(pair)
+    return object_count, hash_sum
+
+
+def change_objects(location: Location, rows: list[dict[str, Any]]) -> None:
+    """Adds, overwrites and deletes equally many objects. An overwrite has another size, so that no peer misses it."""
+
+    def change_object(index: int) -> None:
+        key = rows[index]["key"] + (".new" if index % 3 == 0 else "")
+        content = None if index % 3 == 2 else os.urandom(rows[index]["size"] + 1)
+        if isinstance(location, Path) and content is None:
+            (location / key).unlink()
+        elif isinstance(location, Path):
+            (location / key).write_bytes(content)
+        elif content is None:
+            location.cluster.client.delete_object(Bucket=location.name, Key=key)
+        else:
+            location.cluster.client.put_object(Bucket=location.name, Key=key, Body=content)
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(change_object, range(len(rows))))
+    time.sleep(2)  # A sync by time needs the changes to be older than its copies.
+
+
+class Benchmark:
+    def __init__(self, options: argparse.Namespace, directory: Path, client_cores: list[int], first: Cluster, second: Cluster) -> None:
+        self.options, self.directory, self.client_cores, self.first, self.second = options, directory, client_cores, first, second
+        self.location_count = 0
+        self.is_correct = True
+
+    def create_location(self, cluster: Cluster | None) -> Location:
+        self.location_count += 1
+        name = f"location-{self.location_count}"
+        if cluster is None:
+            (self.directory / name).mkdir()
+            return self.directory / name
+        cluster.client.create_bucket(Bucket=name)
+        return Bucket(cluster, name)
+
+    def discard_location(self, location: Location) -> None:
+        if isinstance(location, Path):
+            shutil.rmtree(location)
+        else:
+            self.run_sync(self.create_location(None), location, "--max-delete=100%")
+
+    def run_sync(self, source: Location, destination: Location, *flags: str) -> None:
+        subprocess.run([*build_command("shardwalk", source, destination, is_large=False), *flags], check=True)
+
+    def load_bucket(self, object_count: int) -> Bucket:
+        bucket = self.create_location(self.first)
+        run_shardwalk("bench", "load", "--bucket", bucket.name, "--objects", str(object_count), *self.first.get_flags())
+        return bucket
+
+    def measure_tool(self, title: str, tool: str, source: Location, destination: Location, expected: tuple[int, int]) -> None:
+        command = build_command(tool, source, destination, is_large="large" in title)
+        if command is None:
+            return
+        usage = measure_command(command, self.client_cores)
+        is_correct = usage.exit_status == 0 and compute_digest(destination) == expected
+        self.is_correct = self.is_correct and (is_correct or tool != "shardwalk")
+        figures = f"{usage.wall_seconds:.2f} | {usage.cpu_seconds:.2f} | {usage.peak_mebibytes:.0f}"
+        print(f"| {title} | {expected[0]} | {tool} | {figures} | {'correct' if is_correct else 'WRONG'} |", flush=True)
+
+    def measure_copies(self, size_name: str, bucket: Bucket, files: Path) -> None:
+        expected = compute_digest(bucket)
+        routes = {"within a cluster": (bucket, self.first), "between clusters": (bucket, self.second)}
+        for route, (source, cluster) in (routes | {"to a directory": (bucket, None), "from a directory": (files, self.first)}).items():
+            for tool in self.options.tools * self.options.repeats:
+                destination = self.create_location(cluster)
+                self.measure_tool(f"copy of {size_name} objects {route}", tool, source, destination, expected)
+                self.discard_location(destination)
+        self.discard_location(bucket)
+        self.discard_location(files)
+
+    def measure_small(self) -> None:
+        bucket, files = self.load_bucket(self.options.copy_objects), self.create_location(None)
+        self.run_sync(bucket, files)
+        shutil.rmtree(files / ".shardwalk")
+        self.measure_copies("small", bucket, files)
+
+    def measure_large(self) -> None:
+        bucket, files = self.create_location(self.first), self.create_location(None)
+        for index in range(self.options.large_objects):
+            path = files / f"sample-{index}.bam"
+            path.write_bytes(os.urandom(self.options.large_mebibytes * MEBIBYTE))
+            self.first.client.upload_file(str(path), bucket.name, path.name)
+        self.measure_copies("large", bucket, files)
+
+    def measure_incremental(self) -> None:
+        bucket = self.load_bucket(self.options.objects)
+        mirror, files = self.create_location(self.first), self.create_location(None)
+        routes = {"within a cluster": (bucket, mirror), "to a directory": (bucket, files), "from a directory": (files, bucket)}
+        for route, (source, destination) in routes.items():
+            if source is files:
+                shutil.rmtree(files / ".shardwalk")  # The peers would upload it.
+            self.measure_tool(f"first sync {route}", "shardwalk", source, destination, compute_digest(source))
+            for tool in self.options.tools * self.options.repeats:
+                change_objects(source, [row for row in list_bucket(bucket) if random.random() < CHANGED_FRACTION])
+                self.measure_tool(f"sync of 0.1% {route}", tool, source, destination, compute_digest(source))
+                self.run_sync(source, destination)  # It records what a peer has copied.
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--objects", type=int, default=2_000_000, help="objects of the incremental syncs")
+    parser.add_argument("--copy-objects", type=int, default=100_000, help="objects of the copies of small objects")
+    parser.add_argument("--large-objects", type=int, default=8, help="objects of the copies of large objects")
+    parser.add_argument("--large-mebibytes", type=int, default=256, help="size of each large object")
+    parser.add_argument("--client-cores", type=int, default=4, help="cores of the measured program")
+    parser.add_argument("--nodes", type=int, default=4, help="nodes of each cluster")
+    parser.add_argument("--base-port", type=int, default=21000, help="first port of the clusters")
+    parser.add_argument("--repeats", type=int, default=1, help="runs of each tool, which alternate")
+    parser.add_argument("--tools", nargs="+", choices=TOOLS, default=list(TOOLS), help="programs to measure")
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="what to measure")
+    options = parser.parse_args()
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) <= options.client_cores:
+        parser.error(f"--client-cores {options.client_cores} leaves none of the {len(cores)} cores to the clusters")
+    os.sched_setaffinity(0, cores[options.client_cores :])
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        for name in [name for name in os.environ if name.startswith(("AWS_", "XDG_"))]:
+            del os.environ[name]
+        os.environ.update(HOME=str(directory), AWS_SHARED_CREDENTIALS_FILE=str(directory / "credentials"))
+        os.environ.update(AWS_REGION="us-east-1", AWS_EC2_METADATA_DISABLED="true", RCLONE_CONFIG=os.devnull)
+        first, second = (
+            stack.enter_context(start_cluster(name, directory / name, options.base_port + index * (3 * options.nodes + 1), options.nodes))
+            for index, name in enumerate(("first", "second"))
+        )
+        benchmark = Benchmark(options, directory, cores[: options.client_cores], first, second)
+        print("| scenario | objects | tool | wall, s | CPU, s | peak memory, MiB | result |\n" + "| --- " * 7 + "|", flush=True)
+        for scenario in options.scenarios:
+            getattr(benchmark, f"measure_{scenario}")()
+    sys.exit(0 if benchmark.is_correct else 1)
+
+
+if __name__ == "__main__":
+    main()
