@@ -125,7 +125,7 @@ func Run(ctx context.Context, source, destination Location, options Options) (*S
 	}
 	run := newRun(opened)
 	err = run.execute(ctx)
-	if finishErr := opened.finish(ctx); err == nil {
+	if finishErr := opened.finish(ctx, run.summary.CopiedCount+run.summary.DeletedCount > 0); err == nil {
 		err = finishErr
 	}
 	return &run.summary, err

@@ -156,7 +156,7 @@ func (p *pair) openBucketRoot(identity string) (*os.Root, error) {
 }
 
 // finish makes the destination and the state durable, whether or not the run has succeeded.
-func (p *pair) finish(ctx context.Context) error {
+func (p *pair) finish(ctx context.Context, hasWritten bool) error {
 	if p.options.Mode != Write {
 		return nil
 	}
@@ -165,8 +165,10 @@ func (p *pair) finish(ctx context.Context) error {
 			p.warn(fmt.Errorf("an incomplete multipart upload remains in %s: %w", destination, err))
 		}
 	}
-	if err := p.destination.Sync(); err != nil {
-		return err
+	if hasWritten {
+		if err := p.destination.Sync(); err != nil {
+			return err
+		}
 	}
 	if err := p.state.Save(); err != nil {
 		return fmt.Errorf("save the state: %w", err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/storage"
@@ -12,8 +13,11 @@ import (
 )
 
 const (
-	// maxListingCount bounds the listings that look for renamed objects.
-	maxListingCount = 3
+	// A source that keeps changing is listed minListingCount times, and up to maxListingCount times within relistingBudget.
+	// Each listing is another chance to find an object that is renamed again and again.
+	minListingCount = 3
+	maxListingCount = 10
+	relistingBudget = 10 * time.Second
 	// maxNoSpaceCount failures end a run. Fewer may mean that only the largest objects do not fit.
 	maxNoSpaceCount = 100
 )
@@ -93,6 +97,7 @@ func (r *run) copyAndDelete(ctx context.Context) error {
 // copyUntilSafe lists and copies, and leaves in extras what may be deleted. A listing that is not exact can miss a
 // renamed object under both names. So it lists again, and keeps only what every listing lacks.
 func (r *run) copyUntilSafe(ctx context.Context) (*plan, error) {
+	var deadline time.Time
 	for {
 		earlierExtras, activityBefore := r.extras, r.summary.CopiedCount+r.summary.SkippedCount
 		r.extras = new(sorted.Table)
@@ -105,10 +110,13 @@ func (r *run) copyUntilSafe(ctx context.Context) (*plan, error) {
 		}
 		isQuiet := r.listingCount > 1 && r.summary.CopiedCount+r.summary.SkippedCount == activityBefore
 		needsEvidence := r.options.Mode == Write && r.summary.FailedCount == 0 && r.options.Deletes && r.summary.KeptCount > 0
-		if !needsEvidence || current.isExact || isQuiet || r.listingCount == maxListingCount {
+		isLast := r.listingCount == maxListingCount || r.listingCount >= minListingCount && time.Now().After(deadline)
+		if !needsEvidence || current.isExact || isQuiet || isLast {
 			return current, nil
 		}
-		r.equality.comparesHeaders = false
+		if r.listingCount == 1 {
+			deadline, r.equality.comparesHeaders = time.Now().Add(relistingBudget), false
+		}
 	}
 }
 

@@ -29,8 +29,16 @@ func (c serverCopier) sendCopy(ctx context.Context, request s3client.Request, so
 }
 
 func (c serverCopier) CopyObject(ctx context.Context, source storage.Object) (storage.Written, bool, error) {
-	startTime := time.Now()
-	etag, header, err := c.sendCopy(ctx, c.destination.buildRequest(http.MethodPut, source.Name), source, source.Size)
+	startTime, request := time.Now(), c.destination.buildRequest(http.MethodPut, source.Name)
+	if c.source.id == 0 { // Another store need not copy every header: MinIO drops Expires.
+		info, err := c.source.Stat(ctx, source.Name)
+		if err != nil {
+			return storage.Written{}, false, err
+		}
+		request.Header = info.Header
+		request.Header.Set("X-Amz-Metadata-Directive", "REPLACE")
+	}
+	etag, header, err := c.sendCopy(ctx, request, source, source.Size)
 	if err != nil {
 		return storage.Written{}, false, err
 	}

@@ -36,6 +36,8 @@ type Directory struct {
 	// stages are the directories of the files that await Publish. Creations in one directory would wait for each other.
 	stages      []int
 	stagedCount atomic.Uint64
+	// isSynced is false until the first Sync, because a run that was killed may have left changes.
+	isSynced atomic.Bool
 	// foldsNames means that the file system takes names of another case or normalization form for the same.
 	foldsNames bool
 }

@@ -16,7 +16,9 @@ const otherSpelling = "differs only in letter case or Unicode normalization, whi
 
 // Publish syncs the file system once, so that no power loss can leave a name without its content, and renames the files.
 func (d *Directory) Publish(copies []*storage.Written) {
+	d.isSynced.Store(false)
 	syncErr := d.Sync()
+	defer d.isSynced.Store(false)
 	slices.SortFunc(copies, func(first, second *storage.Written) int { return strings.Compare(first.Name, second.Name) })
 	parent, openName := d.top, ""
 	defer func() { d.closeDirectory(parent) }()
@@ -101,11 +103,21 @@ func (d *Directory) renameStaged(parent int, written *storage.Written) error {
 	return nil
 }
 
-// Sync implements storage.Destination.
-func (d *Directory) Sync() error { return d.wrapError("sync", "", d.system.SyncAll(d.top)) }
+// Sync implements storage.Destination. It avoids needless calls, because each also waits for the writes of other programs.
+func (d *Directory) Sync() error {
+	if d.isSynced.Swap(true) {
+		return nil
+	}
+	err := d.system.SyncAll(d.top)
+	if err != nil {
+		d.isSynced.Store(false)
+	}
+	return d.wrapError("sync", "", err)
+}
 
 // Delete implements storage.Destination. It removes a symbolic link, not its target.
 func (d *Directory) Delete(_ context.Context, name string) error {
+	defer d.isSynced.Store(false)
 	flags := 0
 	if strings.HasSuffix(name, "/") {
 		flags = unix.AT_REMOVEDIR

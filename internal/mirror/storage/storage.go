@@ -122,7 +122,7 @@ type Destination interface {
 	BeginUpload(ctx context.Context, source Info) (Upload, error)
 	// Publish gives copies their names, and updates their Object and Err. Its calls must not overlap.
 	Publish(copies []*Written)
-	// Sync makes everything that was published or deleted durable.
+	// Sync makes everything that was published or deleted durable. Its calls must not overlap.
 	Sync() error
 	// Delete succeeds for an absent name, and fails with ErrChanged for a directory that has entries.
 	Delete(ctx context.Context, name string) error

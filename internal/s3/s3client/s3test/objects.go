@@ -68,6 +68,9 @@ func (s *Store) readContent(writer http.ResponseWriter, request *http.Request) (
 		bucket, key, _ := strings.Cut(path[1:], "/")
 		source, isFound := s.findObject(writer, request, bucket, key, "X-Amz-Copy-Source-If-Match")
 		start, end := parseRange(request.Header.Get("X-Amz-Copy-Source-Range"), source.Size)
+		if request.Header.Get("X-Amz-Metadata-Directive") == "REPLACE" {
+			source.Header = selectStoredHeaders(request)
+		}
 		return Object{Body: source.Body[start:end], Header: source.Header}, isFound
 	}
 	body, err := io.ReadAll(request.Body)

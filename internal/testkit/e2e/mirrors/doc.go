@@ -1,0 +1,2 @@
+// Package mirrors tests "shardwalk sync" as a process, against real clusters, file systems and other stores.
+package mirrors

@@ -1,0 +1,89 @@
+//go:build linux
+
+package mirrors
+
+import (
+	"encoding/json"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+)
+
+func TestOnlineBackup(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "results", "restored")
+	operator := newUser(cluster)
+	commands, path := operator.readProcedure("Online backup", 3), operator.home+"/backup/results"
+	backUp, verify, restore := commands[0], commands[1], commands[2]
+	cluster.putObjects("results", "", 50)
+	cluster.putVariedObjects("results", 1)
+	operator.runSync(0, backUp...)
+	cluster.putVariedObjects("results", 2)
+	expected := cluster.readDigests("results")
+	requireSuccess(t, cluster.tryDelete("results", "00/00000"))
+	operator.runSync(1, verify...)
+	operator.runSync(0, backUp...)
+	expectDigests(t, expected, readDirectory(t, path))
+	requireSuccess(t, os.RemoveAll(path+"/.shardwalk"))
+	operator.runSync(0, verify...)
+	operator.runSync(0, restore...)
+	expectDigests(t, expected, cluster.readDigests("restored"))
+}
+
+func TestSecondSite(t *testing.T) {
+	t.Parallel()
+	first, second := startCluster(t, "results"), startCluster(t, "results")
+	operator := newUser(first)
+	operator.writeProfile("second-site", second)
+	commands := operator.readProcedure("Second site", 2)
+	first.putObjects("results", "", 50)
+	first.putVariedObjects("results", 1)
+
+	job := operator.newSync(slices.Concat(commands[0], []string{"--every", "100ms"})...)
+	output, err := job.StdoutPipe()
+	requireSuccess(t, err)
+	requireSuccess(t, job.Start())
+	lines := json.NewDecoder(output)
+	// waitForMirror returns after a run that has seen the marker, which is written last.
+	waitForMirror := func(marker string) {
+		requireSuccess(t, first.tryPut("results", marker, []byte("marker"), nil))
+		for hasMarker, runCount := false, 0; runCount < 2; {
+			var line outputLine
+			if requireSuccess(t, lines.Decode(&line)); line.Error != "" {
+				t.Fatalf("a run has failed: %+v", line)
+			}
+			if hasMarker = hasMarker || line.Key == marker; hasMarker && line.Action == "summary" {
+				runCount++
+			}
+		}
+		expectDigests(t, first.describeObjects("results"), second.describeObjects("results"))
+	}
+	waitForMirror("first marker")
+	first.putVariedObjects("results", 2)
+	requireSuccess(t, first.tryDelete("results", "00/00000"))
+	waitForMirror("second marker")
+	requireSuccess(t, job.Process.Signal(syscall.SIGTERM))
+	_ = job.Wait() // The signal may interrupt a run.
+
+	second.putVariedObjects("results", 3)
+	requireSuccess(t, second.tryDelete("results", "01/00001"))
+	operator.runSync(0, commands[1]...)
+	expectDigests(t, second.describeObjects("results"), first.describeObjects("results"))
+}
+
+func TestCopyWithinAClusterKeepsETagsAndHeaders(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "results", "archive")
+	operator := newUser(cluster)
+	for seed := range uint64(2) {
+		cluster.putVariedObjects("results", seed)
+		cluster.putParts("results", "empty last part", nil, seed, 5<<20, 0)
+		operator.runSync(0, "s3://results", "s3://archive")
+		expectDigests(t, cluster.describeObjects("results"), cluster.describeObjects("archive"))
+	}
+	// The bucket's id reveals the overlap through any endpoint.
+	if summary := operator.runSync(1, "s3://results", "s3://results", "--destination-endpoints", cluster.urls[1]); summary.Action != "" {
+		t.Fatalf("the sync has started: %+v", summary)
+	}
+}
