@@ -80,8 +80,8 @@ func TestKillAtAnyPoint(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, "results", "mirror")
 	operator, path := newUser(cluster), t.TempDir()
-	cluster.putObjects("results", "z", 40)
-	cluster.putVariedObjects("results", 1)
+	cluster.putObjects("z", 40)
+	cluster.putVariedObjects(1)
 	var countdown atomic.Int64
 	var process atomic.Pointer[os.Process]
 	kill := func() { _ = process.Load().Kill() } // It may have exited.
@@ -96,11 +96,11 @@ func TestKillAtAnyPoint(t *testing.T) {
 	for _, route := range routes {
 		operator.runSync(0, route.arguments...)
 	}
-	cluster.putVariedObjects("results", 2)
-	cluster.putObjects("results", "a", 40)
+	cluster.putVariedObjects(2)
+	cluster.putObjects("a", 40)
 	for key := range before {
 		if strings.HasPrefix(key, "z") {
-			requireSuccess(t, cluster.tryDelete("results", key))
+			requireSuccess(t, cluster.tryDelete(key))
 		}
 	}
 	after := cluster.readDigests("results")
@@ -133,13 +133,13 @@ func TestFullDisk(t *testing.T) {
 		cluster, path := startCluster(t, "results"), t.TempDir()
 		operator := newUser(cluster)
 		mounttest.MountTmpfs(t, path, 64<<20, 1000)
-		cluster.putObjects("results", "z", 20)
-		cluster.putVariedObjects("results", 1)
+		cluster.putObjects("z", 20)
+		cluster.putVariedObjects(1)
 		operator.runSync(0, "s3://results", path)
 		before := readDirectory(t, path)
-		cluster.putVariedObjects("results", 2)
-		cluster.putObjects("results", "a", 300)
-		requireSuccess(t, cluster.tryDelete("results", "z00/00000"))
+		cluster.putVariedObjects(2)
+		cluster.putObjects("a", 300)
+		requireSuccess(t, cluster.tryDelete("z00/00000"))
 		after := cluster.readDigests("results")
 		// The limits rise from too few inodes for the sync's own directories to too few bytes for the largest object.
 		for _, limits := range []string{"size=31m,nr_inodes=52", "size=31m,nr_inodes=70", "size=30m,nr_inodes=1000", "size=40m"} {
@@ -168,10 +168,10 @@ type movingObject struct {
 func (o *movingObject) rename() error {
 	oldKey := o.key
 	o.key = fmt.Sprintf("%02d/%s-%d", rand.IntN(17), o.kind, rand.Uint64())
-	if err := o.cluster.tryPut("results", o.key, o.content, nil); err != nil || oldKey == "" {
+	if err := o.cluster.tryPut(o.key, o.content, nil); err != nil || oldKey == "" {
 		return err
 	}
-	return o.cluster.tryDelete("results", oldKey)
+	return o.cluster.tryDelete(oldKey)
 }
 
 func putMovingObjects(cluster *store, kind string, count, minSize int) (objects []*movingObject) {
@@ -211,7 +211,7 @@ func TestRenamesWhileNodesFail(t *testing.T) {
 	const minFaultCount, quietRunCount = 4, 3
 	cluster := startCluster(t, "results", "mirror")
 	operator, path := newUser(cluster), t.TempDir()
-	cluster.putObjects("results", "", 3000)
+	cluster.putObjects("", 3000)
 	stable := cluster.readDigests("results")
 	coldObjects, hotObjects := putMovingObjects(cluster, "moving-cold", 32, 10_000), putMovingObjects(cluster, "moving-hot", 8, 20_000)
 	initial, previous := cluster.readDigests("results"), map[string]digests{}

@@ -27,6 +27,9 @@ import (
 	"shardwalk/internal/testkit/devcluster/devtest"
 )
 
+// sourceBucket is the one that the tests write, as in the manual.
+const sourceBucket = "results"
+
 // digests maps names to the MD5 of their content.
 type digests map[string]string
 
@@ -93,32 +96,32 @@ func (s *store) createBuckets(buckets ...string) {
 	}
 }
 
-func (s *store) tryPut(bucket, key string, content []byte, header http.Header) error {
+func (s *store) tryPut(key string, content []byte, header http.Header) error {
 	return s.tryRequest(func(ctx context.Context, client *s3client.Client) error {
-		_, _, err := client.Write(ctx, s3client.Request{Method: http.MethodPut, Bucket: bucket, Key: key, Body: content, Header: header})
+		_, _, err := client.Write(ctx, s3client.Request{Method: http.MethodPut, Bucket: sourceBucket, Key: key, Body: content, Header: header})
 		return err
 	})
 }
 
-func (s *store) tryDelete(bucket, key string) error {
-	return s.tryRequest(func(ctx context.Context, client *s3client.Client) error { return client.DeleteObject(ctx, bucket, key) })
+func (s *store) tryDelete(key string) error {
+	return s.tryRequest(func(ctx context.Context, client *s3client.Client) error { return client.DeleteObject(ctx, sourceBucket, key) })
 }
 
 // putObjects writes objects of distinct content and size.
-func (s *store) putObjects(bucket, prefix string, count int) {
+func (s *store) putObjects(prefix string, count int) {
 	var group errgroup.Group
 	group.SetLimit(32)
 	for index := range count {
 		group.Go(func() error {
-			return s.tryPut(bucket, fmt.Sprintf("%s%02d/%05d", prefix, index%17, index), generateContent(16+index, uint64(index)), nil)
+			return s.tryPut(fmt.Sprintf("%s%02d/%05d", prefix, index%17, index), generateContent(16+index, uint64(index)), nil)
 		})
 	}
 	requireSuccess(s.T, group.Wait())
 }
 
-func (s *store) putParts(bucket, key string, header http.Header, seed uint64, partSizes ...int) {
+func (s *store) putParts(key string, header http.Header, seed uint64, partSizes ...int) {
 	client := s.endpoints.Clients[0]
-	upload, err := client.CreateUploadWithHeader(s.Context(), bucket, key, header)
+	upload, err := client.CreateUploadWithHeader(s.Context(), sourceBucket, key, header)
 	requireSuccess(s.T, err)
 	parts := make([]s3client.Part, len(partSizes))
 	for index, size := range partSizes {
@@ -130,16 +133,16 @@ func (s *store) putParts(bucket, key string, header http.Header, seed uint64, pa
 }
 
 // putVariedObjects writes what a sync could copy inexactly. Another seed gives other content of the same sizes.
-func (s *store) putVariedObjects(bucket string, seed uint64) {
+func (s *store) putVariedObjects(seed uint64) {
 	header := http.Header{
 		"Content-Type": {"text/x-vcf"}, "Content-Encoding": {"gzip"}, "Content-Language": {"de"}, "Cache-Control": {"no-cache"},
 		"Content-Disposition": {`attachment; filename="a b"`}, "Expires": {"Fri, 01 Jan 2038 00:00:00 GMT"}, "X-Amz-Meta-Sample": {fmt.Sprint("s  ", seed)},
 	}
 	for key, size := range map[string]int{"a b+c%20&?#": 3, "日本/語": 1, "empty": 0, "streamed": 1 << 20, "ranges": 17 << 20} {
-		requireSuccess(s.T, s.tryPut(bucket, key, generateContent(size, seed), header))
+		requireSuccess(s.T, s.tryPut(key, generateContent(size, seed), header))
 	}
-	s.putParts(bucket, "uneven parts", header, seed, 5<<20+1, 6<<20, 7)
-	s.putParts(bucket, "one part", header, seed, 9)
+	s.putParts("uneven parts", header, seed, 5<<20+1, 6<<20, 7)
+	s.putParts("one part", header, seed, 9)
 }
 
 func (s *store) listETags(bucket string) (etags digests) {

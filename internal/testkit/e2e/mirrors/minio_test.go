@@ -23,7 +23,7 @@ func startMinIO(t *testing.T) *store {
 	requireSuccess(t, server.Start())
 	t.Cleanup(func() {
 		_ = server.Wait() // The end of the context kills it.
-		reservation.Close()
+		_ = reservation.Close()
 	})
 	s := newStore(t, config, "http://"+address)
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(50 * time.Millisecond) {
@@ -40,11 +40,11 @@ func TestClientMovingInFromMinIO(t *testing.T) {
 	operator := newUser(cluster)
 	operator.writeProfile("old-store", minio)
 	commands := operator.readProcedure("Moving in from another store", 2)
-	minio.putObjects("results", "", 1100)
-	requireSuccess(t, minio.tryPut("results", "marker/", nil, nil))
+	minio.putObjects("", 1100)
+	requireSuccess(t, minio.tryPut("marker/", nil, nil))
 	for seed := range uint64(2) {
-		minio.putVariedObjects("results", seed)
-		requireSuccess(t, minio.tryDelete("results", fmt.Sprintf("%02d/%05[1]d", seed)))
+		minio.putVariedObjects(seed)
+		requireSuccess(t, minio.tryDelete(fmt.Sprintf("%02d/%05[1]d", seed)))
 		operator.runSync(1, commands[1]...)
 		operator.runSync(0, commands[0]...)
 		operator.runSync(0, commands[1]...)

@@ -16,12 +16,12 @@ func TestOnlineBackup(t *testing.T) {
 	operator := newUser(cluster)
 	commands, path := operator.readProcedure("Online backup", 3), operator.home+"/backup/results"
 	backUp, verify, restore := commands[0], commands[1], commands[2]
-	cluster.putObjects("results", "", 50)
-	cluster.putVariedObjects("results", 1)
+	cluster.putObjects("", 50)
+	cluster.putVariedObjects(1)
 	operator.runSync(0, backUp...)
-	cluster.putVariedObjects("results", 2)
+	cluster.putVariedObjects(2)
 	expected := cluster.readDigests("results")
-	requireSuccess(t, cluster.tryDelete("results", "00/00000"))
+	requireSuccess(t, cluster.tryDelete("00/00000"))
 	operator.runSync(1, verify...)
 	operator.runSync(0, backUp...)
 	expectDigests(t, expected, readDirectory(t, path))
@@ -37,8 +37,8 @@ func TestSecondSite(t *testing.T) {
 	operator := newUser(first)
 	operator.writeProfile("second-site", second)
 	commands := operator.readProcedure("Second site", 2)
-	first.putObjects("results", "", 50)
-	first.putVariedObjects("results", 1)
+	first.putObjects("", 50)
+	first.putVariedObjects(1)
 
 	job := operator.newSync(slices.Concat(commands[0], []string{"--every", "100ms"})...)
 	output, err := job.StdoutPipe()
@@ -47,7 +47,7 @@ func TestSecondSite(t *testing.T) {
 	lines := json.NewDecoder(output)
 	// waitForMirror returns after a run that has seen the marker, which is written last.
 	waitForMirror := func(marker string) {
-		requireSuccess(t, first.tryPut("results", marker, []byte("marker"), nil))
+		requireSuccess(t, first.tryPut(marker, []byte("marker"), nil))
 		for hasMarker, runCount := false, 0; runCount < 2; {
 			var line outputLine
 			if requireSuccess(t, lines.Decode(&line)); line.Error != "" {
@@ -60,14 +60,14 @@ func TestSecondSite(t *testing.T) {
 		expectDigests(t, first.describeObjects("results"), second.describeObjects("results"))
 	}
 	waitForMirror("first marker")
-	first.putVariedObjects("results", 2)
-	requireSuccess(t, first.tryDelete("results", "00/00000"))
+	first.putVariedObjects(2)
+	requireSuccess(t, first.tryDelete("00/00000"))
 	waitForMirror("second marker")
 	requireSuccess(t, job.Process.Signal(syscall.SIGTERM))
 	_ = job.Wait() // The signal may interrupt a run.
 
-	second.putVariedObjects("results", 3)
-	requireSuccess(t, second.tryDelete("results", "01/00001"))
+	second.putVariedObjects(3)
+	requireSuccess(t, second.tryDelete("01/00001"))
 	operator.runSync(0, commands[1]...)
 	expectDigests(t, second.describeObjects("results"), first.describeObjects("results"))
 }
@@ -77,8 +77,8 @@ func TestCopyWithinAClusterKeepsETagsAndHeaders(t *testing.T) {
 	cluster := startCluster(t, "results", "archive")
 	operator := newUser(cluster)
 	for seed := range uint64(2) {
-		cluster.putVariedObjects("results", seed)
-		cluster.putParts("results", "empty last part", nil, seed, 5<<20, 0)
+		cluster.putVariedObjects(seed)
+		cluster.putParts("empty last part", nil, seed, 5<<20, 0)
 		operator.runSync(0, "s3://results", "s3://archive")
 		expectDigests(t, cluster.describeObjects("results"), cluster.describeObjects("archive"))
 	}
