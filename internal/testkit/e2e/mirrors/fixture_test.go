@@ -104,7 +104,9 @@ func (s *store) tryPut(key string, content []byte, header http.Header) error {
 }
 
 func (s *store) tryDelete(key string) error {
-	return s.tryRequest(func(ctx context.Context, client *s3client.Client) error { return client.DeleteObject(ctx, sourceBucket, key) })
+	return s.tryRequest(func(ctx context.Context, client *s3client.Client) error {
+		return client.DeleteObject(ctx, sourceBucket, key)
+	})
 }
 
 // putObjects writes objects of distinct content and size.
