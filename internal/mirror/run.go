@@ -63,6 +63,7 @@ func (r *run) execute(ctx context.Context) error {
 	ctx, r.abort = context.WithCancelCause(ctx)
 	defer func() {
 		r.abort(nil)
+		r.copier.Close()
 		r.extras.Close()
 		r.blocked.reset()
 		r.differences.Close()

@@ -63,7 +63,7 @@ func (c *Copier) computeETag(ctx context.Context, side storage.Side, file storag
 	var isFresh atomic.Bool
 	hashOnce := func(ctx context.Context, part storage.Part) (storage.Digest, error) {
 		return Fetch(ctx, c.retrier, func() (storage.Digest, error) {
-			digest, info, err := hashPart(ctx, side, file, part)
+			digest, info, err := c.hashPart(ctx, side, file, part)
 			isFresh.CompareAndSwap(false, !info.IsSettled)
 			return digest, err
 		})

@@ -41,11 +41,12 @@ type Copier struct {
 	isServerCopyRefused atomic.Bool
 	retrier             *Retrier
 	meter               meter
+	hashers             hasherPool
 	// uploadSlots bounds the objects that are copied in parts, so that they finish one after another, and a kill loses few.
 	uploadSlots *semaphore.Weighted
 }
 
-// NewCopier returns a copier.
+// NewCopier returns a copier, which the caller closes.
 func NewCopier(config Config) *Copier {
 	const partsPerUpload, minUploadCount = 4, 4
 	return &Copier{
@@ -54,6 +55,9 @@ func NewCopier(config Config) *Copier {
 		uploadSlots: semaphore.NewWeighted(int64(max(config.Retrier.maxLimit/partsPerUpload, minUploadCount))),
 	}
 }
+
+// Close ends the copier, which must be idle.
+func (c *Copier) Close() { c.hashers.stop() }
 
 // Result is a copy that awaits Publish.
 type Result struct {
@@ -150,7 +154,7 @@ func (c *Copier) streamPart(ctx context.Context, object storage.Object, part sto
 	body := storage.Body{Size: part.Size}
 	// A second read of a file is cheap, and lets the store refuse a body that was damaged in transit.
 	if c.source.IsDirectory() && !c.destination.IsDirectory() {
-		digest, _, err := hashPart(ctx, c.source, object, part)
+		digest, _, err := c.hashPart(ctx, c.source, object, part)
 		if err != nil {
 			return err
 		}

@@ -120,7 +120,7 @@ func (p partCopy) copyPart(ctx context.Context, part storage.Part, needsDigest b
 	}
 	err = p.streamPart(ctx, p.object, part, func(_ storage.Info, reader *checkedReader, body storage.Body) (err error) {
 		if sent = body.MD5; sent == nil && (needsDigest || !p.destination.IsDirectory()) {
-			reader.hash = md5.New()
+			defer p.hashers.attach(reader)()
 		}
 		if stored, err = p.upload.WritePart(ctx, part, body); err == nil && reader.hash != nil {
 			sent = new(reader.getDigest())

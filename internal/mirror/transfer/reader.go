@@ -70,6 +70,13 @@ func (r *checkedReader) getDigest() storage.Digest {
 	return storage.Digest(r.hash.Sum(nil))
 }
 
+// stopReads waits for a read in progress, and fails all later ones.
+func (r *checkedReader) stopReads() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.err = io.ErrClosedPipe
+}
+
 func (r *checkedReader) checkSum() error {
 	if r.expected == nil {
 		return nil
@@ -129,14 +136,14 @@ func discardAll(reader io.Reader) error {
 }
 
 // hashPart returns the MD5 of a part of a file, in one attempt.
-func hashPart(ctx context.Context, side storage.Side, object storage.Object, part storage.Part) (storage.Digest, storage.Info, error) {
+func (c *Copier) hashPart(ctx context.Context, side storage.Side, object storage.Object, part storage.Part) (storage.Digest, storage.Info, error) {
 	content, info, err := side.Open(ctx, object, part.Offset, part.Size)
 	if err != nil {
 		return storage.Digest{}, info, err
 	}
 	defer content.Close()
 	reader := newChecker(content, part.Size, nil)
-	reader.hash = md5.New()
+	defer c.hashers.attach(reader)()
 	err = discardAll(reader)
 	return reader.getDigest(), info, err
 }
