@@ -213,6 +213,17 @@ func TestManifestCountsAsOfTheEndOfItsPassOnEitherSide(t *testing.T) {
 	}
 }
 
+func TestManifestWithoutRowsKeepsItsChanges(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		for _, format := range []inventory.Format{inventory.Text, inventory.CSV, inventory.JSONLines, inventory.Parquet} {
+			prefix := string(format) + "/"
+			idle, written := f.newHookedSource(passHooks{}), f.newHookedSource(passHooks{afterFirstBlock: func() { f.put(prefix + "key") }})
+			idle.Prefix, written.Prefix = prefix, prefix
+			requireDiff(t, f.writeManifest(idle, format), f.writeManifest(written, format), "added "+prefix+"key")
+		}
+	})
+}
+
 // After "mv current previous", the scope file of "previous" is that of an earlier pass over the same keys.
 func TestChangesOfAnotherPassAreNotApplied(t *testing.T) {
 	runProxyTest(t, func(t *testing.T, f *proxyFixture) {

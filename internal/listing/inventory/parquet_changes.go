@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"strconv"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -16,6 +17,10 @@ import (
 // The changes of a pass can outgrow any footer, and every reader loads the footer. So the whole scope document lies
 // directly before it, where no offset points. changesMetadataKey has the document's size.
 const changesMetadataKey = "shardwalk.scope_bytes"
+
+// thriftFieldHeader follows the magic number of a Parquet file, and tells it from a text manifest, which would escape that
+// byte. It also precedes the scope document, which follows the magic number directly in a file without rows.
+const thriftFieldHeader = "\x15"
 
 // redirectableWriter lets closeParquet capture the end of the file.
 type redirectableWriter struct{ io.Writer }
@@ -40,7 +45,7 @@ func closeParquet(file *parquet.GenericWriter[parquetRow], target *redirectableW
 	}
 	trailer := ending.Bytes()[ending.Len()-parquetread.TrailerBytes:]
 	footerOffset := ending.Len() - len(trailer) - int(binary.LittleEndian.Uint32(trailer))
-	_, err := io.Copy(output, io.MultiReader(bytes.NewReader(ending.Next(footerOffset)), document.NewReader(), &ending))
+	_, err := io.Copy(output, io.MultiReader(bytes.NewReader(ending.Next(footerOffset)), strings.NewReader(thriftFieldHeader), document.NewReader(), &ending))
 	return err
 }
 

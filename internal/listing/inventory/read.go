@@ -156,8 +156,7 @@ func (m *ManifestFile) readEntries(file *os.File, visit func(*Entry) error) erro
 		return err
 	}
 	m.unverifiedSpelling = mayKeepCSVEscapes
-	// A Thrift field header follows the magic number. In a text manifest, that byte would be escaped.
-	if string(start) == parquetread.Magic+"\x15" {
+	if string(start) == parquetread.Magic+thriftFieldHeader {
 		return m.readParquet(file, visit)
 	}
 	target, _ := filepath.EvalSymlinks(m.Path) // A pipe has no target.
