@@ -52,8 +52,19 @@ func newRecord(version uint64) record.Record {
 // commit stores a version of key on the disks with the given ranks.
 func (f *testFeed) commit(key record.Key, version uint64, ranks ...int) {
 	f.t.Helper()
+	f.commitRecord(key, newRecord(version), ranks...)
+}
+
+func (f *testFeed) commitRecord(key record.Key, committed record.Record, ranks ...int) {
+	f.t.Helper()
 	for _, rank := range ranks {
-		request := &diskapi.CommitRequest{Disk: f.cluster.Layout.GetDisks(f.ranked[rank])[0], Key: key, Record: newRecord(version)}
+		request := &diskapi.CommitRequest{Disk: f.cluster.Layout.GetDisks(f.ranked[rank])[0], Key: key, Record: committed}
+		if committed.Kind == record.KindObject {
+			prepare := &diskapi.PrepareRequest{Disk: request.Disk, Key: key, WriteID: committed.Version.WriteID, Payload: diskapi.Payload{Header: []byte("header")}}
+			if _, err := diskapi.Prepare.Call(f.t.Context(), f.cluster.Client, f.ranked[rank], prepare); err != nil {
+				f.t.Fatal(err)
+			}
+		}
 		if _, err := diskapi.Commit.Call(f.t.Context(), f.cluster.Client, f.ranked[rank], request); err != nil {
 			f.t.Fatal(err)
 		}

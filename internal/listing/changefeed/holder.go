@@ -222,7 +222,7 @@ func (h *Holder) collectRangeLocked(query *Query, result *Result, remainingBytes
 		name := changed.key.Name()
 		if changed.stableClock != 0 {
 			result.Changes = append(result.Changes, block.Change{Name: name, Record: changed.record})
-		} else if _, isRequested := slices.BinarySearch(query.Resolve, name); isRequested {
+		} else if query.resolvesName(name) {
 			reads = append(reads, h.newReadLocked(changed, result))
 		} else {
 			result.Unstable = append(result.Unstable, name)

@@ -1,7 +1,6 @@
 package changefeed
 
 import (
-	"slices"
 	"sort"
 	"time"
 
@@ -29,6 +28,13 @@ type lastObject struct {
 	holders layout.DiskMask
 	// clock is the last stableClock of the entry that was, or came directly after, an object's.
 	clock uint64
+	// deletionClock is the first stableClock of a tombstone from clock on. It is zero until there is one.
+	deletionClock uint64
+}
+
+// wasStableAfter reports whether the object was the last stable state of its key at some clock after since.
+func (o *lastObject) wasStableAfter(since uint64) bool {
+	return o.clock != 0 && (o.deletionClock == 0 || o.deletionClock > since)
 }
 
 func (o *lastObject) raiseRecord(candidate *record.Record) {
@@ -54,9 +60,11 @@ func (l *changeLog) settleLastObject(stable *entry) {
 	last := &stable.lastObject
 	if stable.record.Kind == record.KindObject {
 		last.raiseRecord(&stable.record)
-		last.clock = stable.stableClock
+		last.clock, last.deletionClock = stable.stableClock, 0
 	} else if last.holders.Count() > l.parity {
-		last.clock = stable.stableClock
+		last.clock, last.deletionClock = stable.stableClock, stable.stableClock
+	} else if last.deletionClock == 0 {
+		last.deletionClock = stable.stableClock
 	}
 	last.holders = 0
 }
@@ -80,7 +88,9 @@ func (h *Holder) collectWatchLocked(query *Query, result *Result, remainingBytes
 			return false
 		}
 		size := len(changed.key) + changeOverhead
-		if query.ReportsRemoved && h.log.mayHaveRemovedObject(changed, since) {
+		// The previous result had no state of an unstable name, so the client may lack an object from before since.
+		hasHiddenObject := query.resolvesName(changed.key.Name()) && changed.lastObject.wasStableAfter(since) && (changed.stableClock == 0 || changed.record.Kind != record.KindObject)
+		if query.ReportsRemoved && (hasHiddenObject || h.log.mayHaveRemovedObject(changed, since)) {
 			result.Removed = append(result.Removed, block.Change{Name: changed.key.Name(), Record: changed.lastObject.record})
 			size *= 2
 		}
@@ -105,7 +115,7 @@ func (h *Holder) collectWatchLocked(query *Query, result *Result, remainingBytes
 		if !admitEntry(changed) {
 			break
 		}
-		if _, isRequested := slices.BinarySearch(query.Resolve, changed.key.Name()); isRequested && len(reads) < maxReads {
+		if query.resolvesName(changed.key.Name()) && len(reads) < maxReads {
 			reads = append(reads, h.newReadLocked(changed, result))
 		} else {
 			result.Unstable = append(result.Unstable, changed.key.Name())

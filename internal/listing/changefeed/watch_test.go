@@ -71,6 +71,31 @@ func TestWatchIsRenewedOnlyAfterItsUnstableNamesAreSettled(t *testing.T) {
 	})
 }
 
+// The deletion is on one disk, so a read can return the object after the first result, which has no state of its key.
+func TestWatchReportsTheRemovedObjectOfAnUnstableName(t *testing.T) {
+	for name, laterRanks := range map[string][]int{"still unstable": nil, "stable": {1, 2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			runWithFeed(t, func(t *testing.T, feed *testFeed) {
+				key, opened := newObjectKey("key"), feed.requireWatch(Watch{}).Next
+				tombstone := record.Record{Kind: record.KindTombstone, Version: record.Version{Counter: 2}}
+				feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 3))
+				feed.commitRecord(key, record.Record{Kind: record.KindObject, Version: record.Version{Counter: 1}}, 0, 1, 2)
+				feed.requireWatch(opened) // Another client's call makes the object stable.
+				feed.commitRecord(key, tombstone, 0)
+				first := feed.requireWatch(opened)
+				if len(first.Changes) != 0 || len(first.Unstable) != 1 {
+					t.Fatalf("expected only an unstable name, actual %+v", first)
+				}
+				feed.commitRecord(key, tombstone, laterRanks...)
+				second, err := feed.client.Watch(t.Context(), Query{Bucket: testBucket, End: "\xff", ReportsRemoved: true}, first.Next)
+				if err != nil || len(second.Removed) != 1 || second.Removed[0].Record.Version.Counter != 1 {
+					t.Errorf("expected the removed version 1, actual %+v (%v)", second.Removed, err)
+				}
+			})
+		})
+	}
+}
+
 func TestRemovedObjectNeedsReportsOfMoreThanParityDisks(t *testing.T) {
 	type report struct {
 		kind    record.Kind
