@@ -72,6 +72,9 @@ If OLD has no scope record, deletions need as many objects that are unchanged in
 		if hasLocation && flags.Changed("prefix") {
 			return errors.New("--prefix is for two manifests; add the prefix to the s3:// location instead")
 		}
+		if _, err := inventory.ParseLocation(prefix); err == nil {
+			return fmt.Errorf("--prefix %s is a location; pass the prefix of the keys, without s3://BUCKET/", prefix)
+		}
 		options.UsesRecordedPrefix = !hasLocation && !flags.Changed("prefix")
 		manifests := [2]inventory.ManifestFile{{Path: arguments[0], Prefix: prefix}, {Path: arguments[1], Prefix: prefix}}
 		listings := [2]inventory.Listing{&manifests[0], &manifests[1]}
@@ -96,6 +99,9 @@ If OLD has no scope record, deletions need as many objects that are unchanged in
 			fmt.Fprintln(command.ErrOrStderr(), "warning:", err)
 		} else if manifests[0].HasLostChanges() {
 			fmt.Fprintln(command.ErrOrStderr(), "warning: OLD counts without the keys that changed during its pass:", manifests[0].GetPassEnd().Reason)
+		} else if !isLocation(arguments[0]) && !manifests[0].HasScope() {
+			// The previous comparison may have reported such a key as added, and this one would miss its deletion.
+			fmt.Fprintln(command.ErrOrStderr(), "warning: OLD has no scope record, so it counts without any keys that changed during its pass; copy and rename a manifest NAME together with .NAME.scope")
 		}
 		if directory := inventory.GetRecordedDirectory(listings[0], listings[1]); options.UsesRecordedPrefix && directory != "" {
 			fmt.Fprintf(command.ErrOrStderr(), "note: the keys are relative to %q\n", directory)

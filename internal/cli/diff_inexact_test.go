@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -49,4 +50,36 @@ func TestScopeFlagGivesAPipedManifestItsRecord(t *testing.T) {
 	f.expectFailure("ls s3://data -o old --scope ./old", "both name")
 	f.expectFailure("ls s3://absent --scope .new.scope", "absent")
 	f.expectRefusal("old new", "no scope record")
+}
+
+func TestScopeFlagDoesNotReplaceTheRedirectedManifest(t *testing.T) {
+	f := newDiffFixture(t)
+	f.runRedirected("ls s3://data --scope manifest", "manifest")
+	if content := f.readFile("manifest"); content != "" {
+		t.Errorf("expected a refusal without output, actual %q", content)
+	}
+}
+
+func TestDiffWarnsIfOldWasRenamedWithoutItsScopeRecord(t *testing.T) {
+	f := newDiffFixture(t)
+	f.expectOutput("ls s3://data -o current", "")
+	f.requireSuccess(os.Rename("current", "previous"))
+	f.expectOutput("ls s3://data -o current", "")
+	for expectsWarning, arguments := range map[bool]string{true: "previous current", false: "current current"} {
+		if status, _, stderr := runCommand("diff " + arguments); status != 0 || strings.Contains(stderr, "OLD has no scope record") != expectsWarning {
+			t.Errorf("diff %s: expectsWarning=%t, actual status %d and %q", arguments, expectsWarning, status, stderr)
+		}
+	}
+}
+
+// Either comparison would find no key, and a job that copies the lists would succeed without a copy.
+func TestDiffRefusesAPrefixThatNewCannotContain(t *testing.T) {
+	f := newDiffFixture(t)
+	f.expectOutput("ls s3://data -o whole", "")
+	f.expectOutput("ls s3://data/2027/ -o part", "")
+	f.expectFailure("diff whole whole --added - --prefix s3://data/2027/", "without s3://BUCKET/")
+	f.expectFailure("diff part part --added - --prefix 2026/", `NEW lists the prefix "2027/"`)
+	for _, prefix := range []string{"", "20", "2027/", "2027/absent"} {
+		f.expectOutput("diff part part --prefix="+prefix, "")
+	}
 }

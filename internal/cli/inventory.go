@@ -179,7 +179,7 @@ says whether the pass is exact, and then has the keys that changed during it.`,
 			source.Filter, source.TracksChanges = filter, scopePath != ""
 			var scopeFile inventory.PartialFile
 			if scopePath != "" {
-				if scopeFile, err = openScopeFile(scopePath, path); err != nil {
+				if scopeFile, err = openScopeFile(scopePath, path, command.OutOrStdout()); err != nil {
 					return err
 				}
 				defer func() { _ = scopeFile.Discard() }()
@@ -220,13 +220,16 @@ says whether the pass is exact, and then has the keys that changed during it.`,
 }
 
 // openScopeFile removes the record of an earlier run, which could match the output of a failed one.
-func openScopeFile(path, manifestPath string) (inventory.PartialFile, error) {
+func openScopeFile(path, manifestPath string, standardOutput io.Writer) (inventory.PartialFile, error) {
 	resolvedPath, err := inventory.ResolveOutputPath(path)
 	if err != nil {
 		return inventory.PartialFile{}, err
 	}
 	if resolvedManifestPath, _ := inventory.ResolveOutputPath(manifestPath); resolvedManifestPath == resolvedPath {
 		return inventory.PartialFile{}, fmt.Errorf("--scope and --output both name %s", path)
+	}
+	if file, isFile := standardOutput.(*os.File); isFile && manifestPath == "" && isSameFile(file.Name(), resolvedPath) {
+		return inventory.PartialFile{}, fmt.Errorf("--scope names %s, to which the manifest is redirected", path)
 	}
 	return inventory.RestartPartialFile(resolvedPath)
 }

@@ -143,6 +143,9 @@ func (m *ManifestFile) verifyPassEnd(keys keySummary) {
 // GetPassEnd returns, once the manifest has been read, the end of the pass that wrote it. The caller closes it.
 func (m *ManifestFile) GetPassEnd() *PassEnd { return m.end }
 
+// HasScope reports, once the manifest has been read, that it has a valid scope record.
+func (m *ManifestFile) HasScope() bool { return m.getScope() != nil }
+
 // HasLostChanges reports, once the manifest has been read, that its scope record counts changes which could not be applied.
 func (m *ManifestFile) HasLostChanges() bool { return m.mayHaveChanges() && !m.end.IsExact }
 

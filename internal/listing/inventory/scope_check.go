@@ -87,6 +87,10 @@ func (c *scopeChecker) checkCoverage(key []byte) error {
 	return fmt.Errorf("NEW was listed with %s; list it without that restriction, or request only --added and --changed", restriction)
 }
 
+func arePrefixesDisjoint(first, second string) bool {
+	return !strings.HasPrefix(first, second) && !strings.HasPrefix(second, first)
+}
+
 // checkResult returns nil if the reports of a comparison that has read both listings are valid.
 func (c *scopeChecker) checkResult() error {
 	older, newer := c.older.getScope(), c.newer.getScope()
@@ -103,6 +107,9 @@ func (c *scopeChecker) checkResult() error {
 		}
 		return nil
 	}
+	if prefix := c.newer.GetPrefix(); arePrefixesDisjoint(prefix, newer.Prefix) {
+		return fmt.Errorf("NEW lists the prefix %q, so it has no keys under the compared prefix %q", newer.Prefix, prefix)
+	}
 	if older == nil {
 		// A few common objects prove nothing: one client may write a marker into two buckets within a second.
 		if c.deletionCount > c.commonObjectCount && !c.options.AllowsOtherLocation {
@@ -115,7 +122,7 @@ func (c *scopeChecker) checkResult() error {
 	_, isNewerManifest := c.newer.(*ManifestFile)
 	// A copy has another location on purpose. But a manifest's bucket is not visible in the command, and a mistyped prefix has no keys.
 	switch hasManifest := isOlderManifest || isNewerManifest; {
-	case hasManifest && !strings.HasPrefix(older.Prefix, newer.Prefix) && !strings.HasPrefix(newer.Prefix, older.Prefix):
+	case hasManifest && arePrefixesDisjoint(older.Prefix, newer.Prefix):
 		return fmt.Errorf("OLD lists the prefix %q and NEW the prefix %q, so no keys could match", older.Prefix, newer.Prefix)
 	case c.deletionCount == 0 || c.options.AllowsOtherLocation:
 	case hasManifest && older.Bucket != newer.Bucket:
