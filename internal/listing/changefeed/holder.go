@@ -220,11 +220,12 @@ func (h *Holder) collectRangeLocked(query *Query, result *Result, remainingBytes
 	size, keys := 0, query.getKeyRange()
 	h.log.visitChanges(keys.Start, keys.End, query.Positions[0].Clock, func(changed *entry) bool {
 		name := changed.key.Name()
-		if changed.stableClock != 0 {
+		switch {
+		case changed.stableClock != 0:
 			result.Changes = append(result.Changes, block.Change{Name: name, Record: changed.record})
-		} else if query.resolvesName(name) {
+		case query.resolvesName(name):
 			reads = append(reads, h.newReadLocked(changed, result))
-		} else {
+		default:
 			result.Unstable = append(result.Unstable, name)
 		}
 		size += len(name) + changeOverhead

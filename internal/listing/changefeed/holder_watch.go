@@ -58,12 +58,13 @@ func (l *changeLog) noteObjectReport(changed *entry, disk layout.DiskIndex, repo
 
 func (l *changeLog) settleLastObject(stable *entry) {
 	last := &stable.lastObject
-	if stable.record.Kind == record.KindObject {
+	switch {
+	case stable.record.Kind == record.KindObject:
 		last.raiseRecord(&stable.record)
 		last.clock, last.deletionClock = stable.stableClock, 0
-	} else if last.holders.Count() > l.parity {
+	case last.holders.Count() > l.parity:
 		last.clock, last.deletionClock = stable.stableClock, stable.stableClock
-	} else if last.deletionClock == 0 {
+	case last.deletionClock == 0:
 		last.deletionClock = stable.stableClock
 	}
 	last.holders = 0
