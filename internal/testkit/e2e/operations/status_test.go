@@ -14,6 +14,8 @@ import (
 
 	"shardwalk/internal/admin"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/testkit/devcluster/devtest"
 )
 
 func injectFault(t *testing.T, client *s3client.Client, query string) error {
@@ -93,7 +95,10 @@ func TestScrubAndReplaceDisk(t *testing.T) {
 
 func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	t.Parallel()
-	cluster, client := startSmallCluster(t)
+	// Only a cluster with racks exports shardwalk_node_rack_tolerance.
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 4, DisksPerNode: 1, SetSize: 4, RackCount: 4})
+	client := newRootClient(t, cluster.Info, 0)
+	requireNoError(t, client.CreateBucket(t.Context(), testBucket))
 	listKeys(t, client, 1)
 	rules, err := os.ReadFile("../../../../packaging/alerts.yml")
 	requireNoError(t, err)
