@@ -19,5 +19,8 @@ With the fix, the same cluster was healthy within 6 s. Both new bounds exceed an
 
 **Tests.** `TestDiskCatchesUpWithLargeValues` and `TestLookupOfLargeValuesVisitsEachKeyOnce` drop messages above 8 MiB, so that 150 records suffice. `TestRepairOfCopiesSkipsOlderSlots` counts bytes.
 
-**Open.** A recovery sends the bucket records that it restores in one message. By the code, it cannot finish if one set has lost over 64 MiB of them,
-which takes about 1,000 buckets with the largest rules. That was not run.
+## Recovery
+
+A recovery sent the bucket records that it restores in one message. With 2,300 buckets with the largest rules on two sets, that had 74 MB, and
+`shardwalk recover --confirm` failed with no way around it. It now sends parts of 4 MiB, and a disk acts only once it has all. The same recovery then took 3 s.
+The test is `TestRecoveryRestoresMoreSettingsThanOneMessageHolds`.

@@ -5,7 +5,7 @@ An independent model read the code and the manual, and then tested local cluster
 ## Found and fixed
 
 - [An abandoned PutBucketCors through a proxy](proxied-setting.md) could reach a later bucket.
-- [Large bucket records](large-record-values.md) kept a restarted node from catching up.
+- [Large bucket records](large-record-values.md) kept a restarted node from catching up, and a set from being recovered.
 - [Four more responses](s3-reference.md#a-second-comparison) differed from S3's.
 
 ## What held

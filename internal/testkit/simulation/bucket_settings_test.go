@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var _ = registerMutations([]mutation{
@@ -48,6 +50,28 @@ func TestRecoveryRestoresBucketSettings(t *testing.T) {
 		// The first write after a recovery renews the generation.
 		c.requireNoError(putText(ctx, gateway, name, "key"))
 		c.expectSetting(8, name, value)
+	})
+}
+
+// The network drops messages above maxMessageBytes, which stands for rpc.MaxMessageBytes.
+func TestRecoveryRestoresMoreSettingsThanOneMessageHolds(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	runWorkload(t, new(newQuietScenario(topologyTwoGroups)), func(w *workload) {
+		const maxMessageBytes = 5 << 20
+		c, ctx, value := w.cluster, context.Background(), newLargestSetting()
+		var names []string
+		for index := range maxMessageBytes/len(value) + 1 {
+			name, buckets := c.findBucketName(fmt.Sprintf("viewed-%d-", index)), c.getProcess(8).Buckets
+			c.requireNoError(errors.Join(buckets.Create(ctx, name), buckets.SetSetting(ctx, name, bucket.SettingCORS, value)))
+			names = append(names, name)
+		}
+		c.destroyDisks(c.getMachinesOfSet(0)...)
+		c.setFilter(matchRequests(rpctest.Drop, diskapi.Recover.ID, func(e rpctest.Envelope) bool { return len(e.Payload) > maxMessageBytes }))
+		c.recoverSet(0, heal.RecoverOptions{})
+		for _, name := range names {
+			c.expectSetting(0, name, value)
+		}
 	})
 }
 
