@@ -21,7 +21,7 @@ An independent model read the code and the manual, and then tested local cluster
 | `Pragma: no-cache` and 416, on a node and through a proxy; `mc stat`, `mc cors`, s3cmd's `info`, `setcors`, `cp`, `mv` and `modify` through a proxy | As documented. |
 | `listing.token_lifetime` of `"7d"`, `3600`, `"1m"` and `"0s"` | Each is refused with its line and the reason. |
 
-Not tested: a browser, an object with 10,000 parts, and a token's expiry by a real clock.
+The existing test in Chromium passes. Not tested: an object with 10,000 parts, and a token's expiry by a real clock.
 
 ## Changed tests
 
