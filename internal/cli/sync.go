@@ -22,6 +22,8 @@ const (
 	syncRetryTimeoutCount = 4
 )
 
+var errSyncInterrupted = errors.New("interrupted; the next run continues")
+
 type syncFlags struct {
 	store sourceFlags
 	// sides are the connections of the source and the destination, as far as they differ from store's.
@@ -164,7 +166,9 @@ func (f *syncFlags) syncOnce(command *cobra.Command, arguments []string) (hasSta
 		if store.connection, err = f.resolveConnection(ctx, index); err == nil {
 			locations[index].Bucket, err = store.openSource(ctx, argument)
 		}
-		if err != nil {
+		if ctx.Err() != nil {
+			return false, errSyncInterrupted
+		} else if err != nil {
 			return false, fmt.Errorf("%s: %w", syncSideNames[index], err)
 		}
 		defer locations[index].Bucket.Endpoints.Close()
@@ -174,20 +178,23 @@ func (f *syncFlags) syncOnce(command *cobra.Command, arguments []string) (hasSta
 	options.OnEvent, options.Progress = output.writeEvent, &output.progress
 	summary, err := mirror.Run(ctx, locations[0], locations[1], options)
 	if ctx.Err() != nil && err != nil {
-		err = errors.New("interrupted; the next run continues")
+		err = errSyncInterrupted
 	}
 	return summary != nil, output.finish(summary, err)
 }
 
-// repeatSync ends at once if the first run cannot start. Otherwise it returns the result of the last run.
+// repeatSync ends at once if the first run cannot start. Otherwise it returns the result of the last run that was not interrupted.
 func (f *syncFlags) repeatSync(command *cobra.Command, arguments []string) error {
+	lastErr := errSyncInterrupted
 	for isFirst := true; ; isFirst = false {
 		startTime := time.Now()
 		hasStarted, err := f.syncOnce(command, arguments)
-		if f.interval == 0 || isFirst && !hasStarted || command.Context().Err() != nil {
+		if errors.Is(err, errSyncInterrupted) {
+			return lastErr
+		} else if f.interval == 0 || isFirst && !hasStarted {
 			return err
 		}
-		if err != nil {
+		if lastErr = err; err != nil {
 			fmt.Fprintln(command.ErrOrStderr(), "shardwalk:", err)
 		}
 		debug.FreeOSMemory()

@@ -20,7 +20,6 @@ import (
 
 	"shardwalk/internal/mirror/directory"
 	"shardwalk/internal/s3/s3client/s3test"
-	"shardwalk/internal/testkit/slowtest"
 )
 
 var bucketDirections = []string{betweenStores, withinStore}
@@ -191,9 +190,8 @@ func TestChangeOfHeadersIsCopiedAfterAKillLostTheRecord(t *testing.T) {
 }
 
 func TestLargeObjectsKeepTheirPartsAndETags(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	const mebibyte = 1 << 20
-	runInDirections(t, []string{down, betweenStores, withinStore}, func(f *fixture) {
+	runWithRealClock(t, []string{down, betweenStores, withinStore}, func(f *fixture) {
 		for seed := range byte(2) {
 			for name, partSizes := range map[string][]int{"uneven": {5*mebibyte + 1, 6 * mebibyte, 7}, "empty-end": {5 * mebibyte, 0}, "one": {9}, "whole": nil} {
 				size := 0
@@ -216,8 +214,27 @@ func TestLargeObjectsKeepTheirPartsAndETags(t *testing.T) {
 	})
 }
 
+func TestHugePartIsDownloadedInRanges(t *testing.T) {
+	runWithRealClock(t, []string{down}, func(f *fixture) {
+		f.source.store.PutObject("source", s3test.Object{Key: "s1/a", Body: []byte(generateContent(70<<20, 0)), PartSizes: []int{5 << 20, 65 << 20}})
+		f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
+			if strings.HasSuffix(request.Header.Get("Range"), fmt.Sprint("-", 70<<20-1)) {
+				return faults["corruption"].request(request, send)
+			}
+			return send()
+		}
+		f.expectFailure("1 of the keys failed")
+		f.destination.expect(contents{})
+		f.intercept = nil
+		if f.sync(); strings.Count(fmt.Sprint(f.objectRequests), "GET") != 6 {
+			f.Fatalf("expected 6 ranges, actual requests %q", f.objectRequests)
+		}
+		f.destination.expect(f.source.read())
+	})
+}
+
 func TestLargeFileIsUploadedInParts(t *testing.T) {
-	runInDirection(t, up, func(f *fixture) {
+	runWithRealClock(t, []string{up}, func(f *fixture) {
 		f.source.write(contents{"large": generateContent(16<<20+1, 0), "streamed.json": generateContent(300<<10, 0)})
 		f.sync()
 		f.destination.expect(f.source.read())
@@ -230,7 +247,7 @@ func TestLargeFileIsUploadedInParts(t *testing.T) {
 }
 
 func TestPartsAreGuessedIfTheStoreHidesThem(t *testing.T) {
-	runInDirection(t, betweenStores, func(f *fixture) {
+	runWithRealClock(t, []string{betweenStores}, func(f *fixture) {
 		f.source.store.SetHooks(s3test.Hooks{IgnoresPartNumber: true})
 		body := []byte(generateContent(9<<20, 0))
 		f.source.store.PutObject("source", s3test.Object{Key: "s1/common", Body: body, PartSizes: []int{8 << 20, 1 << 20}})

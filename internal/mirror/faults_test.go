@@ -19,7 +19,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"shardwalk/internal/mirror/directory"
+	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/s3client/s3test"
+	"shardwalk/internal/system/timing"
 	"shardwalk/internal/testkit/slowtest"
 )
 
@@ -252,7 +254,7 @@ func TestEveryOperationFailsInTurn(t *testing.T) {
 }
 
 func TestContentThatIsAlwaysCorruptIsNeverPublished(t *testing.T) {
-	runInDirections(t, []string{down, betweenStores}, func(f *fixture) {
+	runWithRealClock(t, []string{down, betweenStores}, func(f *fixture) {
 		f.source.write(contents{"small": "1", "streamed": generateContent(300<<10, 0), "ranges": generateContent(16<<20+1, 0)})
 		f.source.store.PutObject("source", s3test.Object{Key: "s1/parts", Body: []byte("one part"), PartSizes: []int{8}})
 		f.source.store.PutObject("source", s3test.Object{Key: "s1/checksum", Body: []byte("123456789"), Header: http.Header{
@@ -303,6 +305,47 @@ func TestFilesAreSyncedBeforeTheirRenameAndBeforeDeletes(t *testing.T) {
 		if actual := strings.Join(slices.Compact(operations), " "); actual != "write sync rename sync unlink sync" {
 			f.Fatalf("actual operations %q", operations)
 		}
+	})
+}
+
+func TestNoFileIsPublishedAfterAFailedSync(t *testing.T) {
+	runInDirection(t, down, func(f *fixture) {
+		f.source.write(contents{"first": "1", "second": "2"})
+		var syncCount atomic.Int64
+		f.options.System = faultySystem{f.options.System, func(operation, _ string) error {
+			// The second file is staged during the sync that reports the loss of its data, and the next sync succeeds.
+			if operation == "sync" && syncCount.Add(1) == 1 {
+				time.Sleep(10 * time.Second)
+				return unix.EIO
+			}
+			return nil
+		}}
+		f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
+			if strings.HasSuffix(request.URL.Path, "/second") {
+				time.Sleep(5 * time.Second)
+			}
+			return send()
+		}
+		f.expectFailure("input/output error")
+		f.destination.expect(contents{})
+	})
+}
+
+func TestTimeoutsOnASlowLinkLowerTheConcurrency(t *testing.T) {
+	runInDirection(t, up, func(f *fixture) {
+		f.source.write(generateObjects("", 200))
+		f.options.Concurrency, f.options.RetryTimeout = 64, 4*s3client.DefaultAttemptTimeout
+		var activeCount atomic.Int64
+		f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
+			activeCount.Add(1)
+			defer activeCount.Add(-1)
+			// The link completes 20 requests in one timeout, and is shared equally.
+			for share := 0.0; share < s3client.DefaultAttemptTimeout.Seconds()/20 && timing.Sleep(request.Context(), time.Second); {
+				share += 1 / float64(activeCount.Load())
+			}
+			return send()
+		}
+		f.sync()
 	})
 }
 

@@ -24,6 +24,7 @@ import (
 	"shardwalk/internal/mirror/directory"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/s3client/s3test"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // contents maps names to bytes. It is the model of a side.
@@ -37,7 +38,7 @@ type testSide struct {
 	endpoint, bucket, prefix string
 }
 
-// fixture is two sides under a fake clock.
+// fixture is two sides, usually under a fake clock.
 type fixture struct {
 	*testing.T
 	source, destination *testSide
@@ -74,13 +75,28 @@ func runInDirection(t *testing.T, direction string, test func(*fixture)) {
 	realTime := time.Now()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(realTime.Add(time.Hour))) // Every file counts as settled.
-		f := &fixture{T: t, options: Options{Concurrency: 4, RetryTimeout: time.Minute, StateDirectory: t.TempDir(), System: unsyncedSystem{directory.Kernel}}}
-		f.source, f.destination = f.newSide("source", direction == up || direction == local), f.newSide("destination", direction == down || direction == local)
-		if direction == withinStore {
-			f.destination.store, f.destination.endpoint = f.source.store, f.source.endpoint
-		}
-		test(f)
+		test(newFixture(t, direction))
 	})
+}
+
+// runWithRealClock is for tests with parts of 5 MiB. Their hashers have a global pool of channels, which synctest forbids.
+func runWithRealClock(t *testing.T, directions []string, test func(*fixture)) {
+	slowtest.SkipIfShort(t)
+	for _, direction := range directions {
+		t.Run(direction, func(t *testing.T) {
+			t.Parallel()
+			test(newFixture(t, direction))
+		})
+	}
+}
+
+func newFixture(t *testing.T, direction string) *fixture {
+	f := &fixture{T: t, options: Options{Concurrency: 4, RetryTimeout: time.Minute, StateDirectory: t.TempDir(), System: unsyncedSystem{directory.Kernel}}}
+	f.source, f.destination = f.newSide("source", direction == up || direction == local), f.newSide("destination", direction == down || direction == local)
+	if direction == withinStore {
+		f.destination.store, f.destination.endpoint = f.source.store, f.source.endpoint
+	}
+	return f
 }
 
 // unsyncedSystem spares the tests the writes of other programs to the same file system.

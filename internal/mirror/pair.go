@@ -74,7 +74,7 @@ func (p *pair) open(ctx context.Context, source, destination Location) (err erro
 	if side, isDirectory := p.destination.(*directory.Directory); isDirectory {
 		return p.openDirectoryState(side)
 	}
-	return p.openBucketState(p.destination.(*bucket.Bucket), sourceIdentity+"\n"+destinationIdentity)
+	return p.openBucketState(ctx, p.destination.(*bucket.Bucket), sourceIdentity+"\n"+destinationIdentity)
 }
 
 func (p *pair) relateSides(ctx context.Context) (overlaps bool, err error) {
@@ -124,10 +124,11 @@ func (p *pair) openDirectoryState(destination *directory.Directory) error {
 	return destination.Prepare(root)
 }
 
-func (p *pair) openBucketState(destination *bucket.Bucket, identity string) error {
+func (p *pair) openBucketState(ctx context.Context, destination *bucket.Bucket, identity string) error {
 	root, err := p.openBucketRoot(identity)
 	if err = p.openState(root, err); err == nil && p.options.Mode == Write {
 		destination.SetJournal(root)
+		p.abortUploads(ctx)
 	}
 	if err != nil && p.options.StateDirectory == "" && !errors.Is(err, state.ErrLocked) {
 		p.warn(fmt.Errorf("continuing without state, because --state-dir is not set and the cache directory is unusable: %w", err))
@@ -155,16 +156,20 @@ func (p *pair) openBucketRoot(identity string) (*os.Root, error) {
 	return os.OpenRoot(path)
 }
 
-// finish makes the destination and the state durable, whether or not the run has succeeded.
-func (p *pair) finish(ctx context.Context, hasWritten bool) error {
-	if p.options.Mode != Write {
-		return nil
-	}
+func (p *pair) abortUploads(ctx context.Context) {
 	if destination, isBucket := p.destination.(*bucket.Bucket); isBucket && ctx.Err() == nil {
 		if err := destination.AbortRecordedUploads(ctx); err != nil {
 			p.warn(fmt.Errorf("an incomplete multipart upload remains in %s: %w", destination, err))
 		}
 	}
+}
+
+// finish makes the destination and the state durable, whether or not the run has succeeded.
+func (p *pair) finish(ctx context.Context, hasWritten bool) error {
+	if p.options.Mode != Write {
+		return nil
+	}
+	p.abortUploads(ctx)
 	if hasWritten {
 		if err := p.destination.Sync(); err != nil {
 			return err

@@ -73,7 +73,10 @@ func (p *publisher) publishBatch(batch []*pendingCopy) {
 	for index, pending := range batch {
 		copies[index] = &pending.Written
 	}
-	p.destination.Publish(copies)
+	if err := p.destination.Publish(copies); err != nil {
+		p.abort(err)
+		return
+	}
 	p.update(func() error {
 		for _, pending := range batch {
 			blocker, isBlocked := errors.AsType[*storage.BlockedError](pending.Err)

@@ -88,6 +88,9 @@ func (c *call) classify(err error) error {
 }
 
 func getErrorClass(err error) error {
+	if errors.Is(err, errTimeout) { // The link may be too slow for this many transfers.
+		return storage.ErrSlowDown
+	}
 	switch s3client.GetErrorCode(err) {
 	case "SlowDown":
 		return storage.ErrSlowDown

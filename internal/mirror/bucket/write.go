@@ -62,7 +62,7 @@ func (b *Bucket) Put(ctx context.Context, source storage.Info, body storage.Body
 }
 
 // Publish does nothing, because a write is visible once it is acknowledged.
-func (b *Bucket) Publish([]*storage.Written) {}
+func (b *Bucket) Publish([]*storage.Written) error { return nil }
 
 // Sync does nothing, because a write is durable once it is acknowledged.
 func (b *Bucket) Sync() error { return nil }

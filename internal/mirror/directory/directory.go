@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +39,10 @@ type Directory struct {
 	stagedCount atomic.Uint64
 	// isSynced is false until the first Sync, because a run that was killed may have left changes.
 	isSynced atomic.Bool
+	// syncMutex guards syncErr, and makes a Sync wait for one in progress.
+	syncMutex sync.Mutex
+	// syncErr is permanent, because the kernel reports a failed write only once, and not which file has lost data.
+	syncErr error
 	// foldsNames means that the file system takes names of another case or normalization form for the same.
 	foldsNames bool
 }

@@ -15,18 +15,18 @@ import (
 const otherSpelling = "differs only in letter case or Unicode normalization, which the file system ignores"
 
 // Publish syncs the file system once, so that no power loss can leave a name without its content, and renames the files.
-func (d *Directory) Publish(copies []*storage.Written) {
+func (d *Directory) Publish(copies []*storage.Written) error {
 	d.isSynced.Store(false)
-	syncErr := d.Sync()
+	if err := d.Sync(); err != nil {
+		return err
+	}
 	defer d.isSynced.Store(false)
 	slices.SortFunc(copies, func(first, second *storage.Written) int { return strings.Compare(first.Name, second.Name) })
 	parent, openName := d.top, ""
 	defer func() { d.closeDirectory(parent) }()
 	for _, written := range copies {
 		parentName := written.Name[:strings.LastIndexByte(written.Name, '/')+1]
-		if written.Err = syncErr; syncErr == nil {
-			written.Err = d.CheckName(written.Name, written.Size)
-		}
+		written.Err = d.CheckName(written.Name, written.Size)
 		if written.Err == nil && parentName != openName {
 			d.closeDirectory(parent)
 			if parent, written.Err = d.makePath(parentName); written.Err != nil {
@@ -44,6 +44,7 @@ func (d *Directory) Publish(copies []*storage.Written) {
 			d.removeStaged(written.StagedID)
 		}
 	}
+	return nil
 }
 
 // makePath opens the directory name, and creates what is missing of it.
@@ -105,14 +106,12 @@ func (d *Directory) renameStaged(parent int, written *storage.Written) error {
 
 // Sync implements storage.Destination. It avoids needless calls, because each also waits for the writes of other programs.
 func (d *Directory) Sync() error {
-	if d.isSynced.Swap(true) {
-		return nil
+	d.syncMutex.Lock()
+	defer d.syncMutex.Unlock()
+	if d.syncErr == nil && !d.isSynced.Swap(true) {
+		d.syncErr = d.wrapError("sync", "", d.system.SyncAll(d.top))
 	}
-	err := d.system.SyncAll(d.top)
-	if err != nil {
-		d.isSynced.Store(false)
-	}
-	return d.wrapError("sync", "", err)
+	return d.syncErr
 }
 
 // Delete implements storage.Destination. It removes a symbolic link, not its target.

@@ -146,7 +146,7 @@ func (f *stagedFile) Complete(context.Context) (storage.Written, error) {
 		return storage.Written{}, d.wrapError("write", f.source.Name, err)
 	}
 	stage, base := d.locateStaged(f.id)
-	err := d.system.SetTime(stage, base, unix.NsecToTimespec(time.UnixMilli(f.source.ModifiedMillis).UnixNano()))
+	err := d.system.SetTime(stage, base, unix.NsecToTimespec(time.UnixMilli(max(f.source.ModifiedMillis, 0)).UnixNano()))
 	if err != nil && !isRefusedAttribute(err) {
 		return storage.Written{}, d.wrapError("set the time of", f.source.Name, err)
 	}

@@ -13,7 +13,7 @@ var (
 	// ErrNotFound and ErrChanged mean that the expected version of an object no longer exists.
 	ErrNotFound = errors.New("the object does not exist")
 	ErrChanged  = errors.New("the object has changed")
-	// ErrTransient is a failure of one request, ErrUnavailable one of the store, and ErrSlowDown its overload. A retry may succeed.
+	// ErrTransient is a failure of one request, ErrUnavailable one of the store, and ErrSlowDown its overload or that of the link. A retry may succeed.
 	ErrTransient   = errors.New("the request failed")
 	ErrUnavailable = errors.New("the store is unavailable")
 	ErrSlowDown    = errors.New("the store is overloaded")

@@ -120,9 +120,10 @@ type Destination interface {
 	Put(ctx context.Context, source Info, body Body) (Written, error)
 	// BeginUpload starts a copy of source in parts.
 	BeginUpload(ctx context.Context, source Info) (Upload, error)
-	// Publish gives copies their names, and updates their Object and Err. Its calls must not overlap.
-	Publish(copies []*Written)
-	// Sync makes everything that was published or deleted durable. Its calls must not overlap.
+	// Publish gives copies their names, and updates their Object and Err. Its calls must not overlap. After its own
+	// error, no copy can be published any more.
+	Publish(copies []*Written) error
+	// Sync makes everything that was published or deleted durable.
 	Sync() error
 	// Delete succeeds for an absent name, and fails with ErrChanged for a directory that has entries.
 	Delete(ctx context.Context, name string) error

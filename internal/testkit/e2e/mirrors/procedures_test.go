@@ -4,6 +4,8 @@ package mirrors
 
 import (
 	"encoding/json"
+	"errors"
+	"io"
 	"os"
 	"slices"
 	"syscall"
@@ -64,7 +66,8 @@ func TestSecondSite(t *testing.T) {
 	requireSuccess(t, first.tryDelete("00/00000"))
 	waitForMirror("second marker")
 	requireSuccess(t, job.Process.Signal(syscall.SIGTERM))
-	_ = job.Wait() // The signal may interrupt a run.
+	_, err = io.Copy(io.Discard, output)
+	requireSuccess(t, errors.Join(err, job.Wait()))
 
 	second.putVariedObjects(3)
 	requireSuccess(t, second.tryDelete("01/00001"))
