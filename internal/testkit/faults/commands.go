@@ -6,6 +6,7 @@ import (
 	"shardwalk/internal/admin"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/accesskey"
+	"shardwalk/internal/store/rebalance"
 )
 
 // RunDiskCommand sends an operator's command, such as "replace", for one disk of owner to receiver. It reports whether
@@ -18,6 +19,15 @@ func (i *Injector) RunDiskCommand(command string, receiver, owner int, diskPath 
 		return err
 	})
 	return err == nil && len(results) == 1 && results[0].Error == ""
+}
+
+// AdoptMovedDisks runs "restore --confirm --keep-access-keys", once all nodes answer.
+func (i *Injector) AdoptMovedDisks() {
+	if i.WaitUntilListening(i.GetNodesExcept()); i.ctx.Err() != nil {
+		return
+	}
+	_, err := (&admin.Client{S3: i.Clients[0]}).Restore(i.ctx, rebalance.RestoreOptions{KeepAccessKeys: true})
+	i.Abort(err)
 }
 
 // Key is an access key.

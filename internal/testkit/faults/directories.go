@@ -229,7 +229,7 @@ func (i *Injector) MountCacheVolumes(nodes []int, sizeBytes int64, isReadOnly bo
 	}
 }
 
-// MountDiskVolumes moves each disk of stopped nodes to a tmpfs volume of sizeBytes.
+// MountDiskVolumes moves each disk of stopped nodes to a tmpfs volume of sizeBytes. They are copies then, until AdoptMovedDisks.
 func (i *Injector) MountDiskVolumes(nodes []int, sizeBytes int64) {
 	i.BackUpDisks(nodes)
 	for _, node := range nodes {

@@ -44,7 +44,13 @@ func getResourceScenarios() []Scenario {
 }
 
 func runFullDisks(r *scenarioRun) {
-	r.restartCluster(func() { r.MountDiskVolumes(r.allNodes, volumeBytes) })
+	r.beginPhase("kill every node", "")
+	r.Kill(r.allNodes)
+	r.MountDiskVolumes(r.allNodes, volumeBytes)
+	r.recoverCluster(func() {
+		r.Start(r.allNodes)
+		r.AdoptMovedDisks()
+	})
 
 	nodes := r.pickTolerableNodes()
 	r.beginPhase(fmt.Sprint("fill the disks of ", nodes), history.Available)
