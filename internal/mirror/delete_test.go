@@ -3,13 +3,17 @@ package mirror
 import (
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/mirror/directory"
 	"shardwalk/internal/mirror/storage"
 )
 
@@ -72,7 +76,7 @@ func TestUnreadableSourceDirectoryPreventsAllDeletes(t *testing.T) {
 		f.destination.write(contents{"locked/a.bam": "1", "extra.bam": "1"})
 		f.options.Deletes, f.options.Include = true, []string{"*.bam"}
 		f.options.System = faultySystem{f.options.System, func(operation, name string) error {
-			if operation == "list" && name == "locked" {
+			if operation == "list" && name == f.source.path+"/locked" {
 				return unix.EACCES
 			}
 			return nil
@@ -111,6 +115,34 @@ func TestRenameThatAListingMissesIsCopiedBeforeTheDelete(t *testing.T) {
 		f.renameDuringListings("z", "a")
 		f.sync()
 		if expected := []Event{{Added, "a", 18, nil}, {Deleted, "z", 18, nil}}; !slices.Equal(f.events, expected) {
+			f.Fatalf("expected %v, actual %v", expected, f.events)
+		}
+	})
+}
+
+// localSystem trusts the times of any file system that the tests run on.
+type localSystem struct{ directory.System }
+
+func (localSystem) IsLocal(int) bool { return true }
+
+func TestRenameDuringTheWalkOfADirectoryIsCopiedBeforeTheDelete(t *testing.T) {
+	runWithRealClock(t, []string{up, local}, func(f *fixture) {
+		objects := contents{"a/stays": "1", "z/stays": "1", "z/old": "the renamed file"}
+		f.source.write(objects)
+		f.destination.write(objects)
+		f.options.Deletes, f.options.System = true, localSystem{f.options.System}
+		for !f.sync().IsExact { // The directories have to age.
+			time.Sleep(100 * time.Millisecond)
+		}
+		var rename sync.Once
+		f.options.System = faultySystem{f.options.System, func(operation, name string) (err error) {
+			if operation == "list" && name == f.source.path+"/z" {
+				rename.Do(func() { err = os.Rename(f.source.path+"/z/old", f.source.path+"/a/new") })
+			}
+			return err
+		}}
+		f.sync()
+		if expected := []Event{{Added, "a/new", 16, nil}, {Deleted, "z/old", 16, nil}}; !slices.Equal(f.events, expected) {
 			f.Fatalf("expected %v, actual %v", expected, f.events)
 		}
 	})

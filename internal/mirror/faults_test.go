@@ -59,7 +59,7 @@ func (s faultySystem) StatOpen(descriptor int, stat *unix.Stat_t) error {
 
 // ReadEntries returns one entry at a time, so that a listing can fail in its middle.
 func (s faultySystem) ReadEntries(file *os.File, _ int) ([]os.DirEntry, error) {
-	if err := s.inject("list", filepath.Base(file.Name())); err != nil {
+	if err := s.inject("list", filepath.Clean(file.Name())); err != nil {
 		return nil, err
 	}
 	return s.System.ReadEntries(file, 1)

@@ -22,6 +22,8 @@ type System interface {
 	MakeDirectory(directory int, name string) error
 	Rename(oldDirectory int, oldName string, newDirectory int, newName string) error
 	Unlink(directory int, name string, flags int) error
+	// IsLocal reports whether the file system of descriptor is known to stamp every change of a directory with this machine's clock.
+	IsLocal(descriptor int) bool
 	// SyncAll makes the whole file system of descriptor durable.
 	SyncAll(descriptor int) error
 }

@@ -5,3 +5,5 @@ package directory
 import "golang.org/x/sys/unix"
 
 func (kernel) SyncAll(int) error { return unix.Sync() }
+
+func (kernel) IsLocal(int) bool { return false }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -38,27 +40,50 @@ type statBatch struct {
 
 // walk lists a tree in the byte order of its names. One goroutine reads directories, and several stat their files.
 type walk struct {
-	*Directory
+	*listing
 	// ordered receives every batch, and unstatted those with bases.
 	ordered, unstatted chan *statBatch
 }
 
-type listing struct{ *Directory }
+// listing is exact if no directory changed between its start and the end of that directory's walk. It then has the names at its start.
+type listing struct {
+	*Directory
+	startTime time.Time
+	isExact   atomic.Bool
+}
 
-// NewListing implements storage.Side. A listing of a directory is never exact.
-func (d *Directory) NewListing(bool) storage.Listing { return listing{d} }
+// NewListing implements storage.Side.
+func (d *Directory) NewListing(tracksChanges bool) storage.Listing {
+	created := &listing{Directory: d, startTime: time.Now()}
+	created.isExact.Store(tracksChanges)
+	return created
+}
 
-func (listing) GetPrefix() string { return "" }
+func (*listing) GetPrefix() string { return "" }
 
-func (listing) GetEnd() storage.ListingEnd { return storage.ListingEnd{Close: func() {}} }
+func (l *listing) GetEnd() storage.ListingEnd {
+	return storage.ListingEnd{IsExact: l.isExact.Load(), Changes: func(func(*inventory.KeyChange, error) bool) {}, Close: func() {}}
+}
 
-func (l listing) VisitEntries(ctx context.Context, visit func(*inventory.Entry) error) error {
+// checkUnchanged takes a directory whose entries have been read, and whose files and subdirectories have been looked up.
+func (l *listing) checkUnchanged(directory *os.File) {
+	if directory == nil || !l.isExact.Load() {
+		return
+	}
+	var stat unix.Stat_t
+	descriptor := int(directory.Fd())
+	if l.system.StatOpen(descriptor, &stat) != nil || l.startTime.Sub(time.Unix(stat.Ctim.Unix())) <= clockTolerance || !l.system.IsLocal(descriptor) {
+		l.isExact.Store(false)
+	}
+}
+
+func (l *listing) VisitEntries(ctx context.Context, visit func(*inventory.Entry) error) error {
 	if !l.Exists() {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	w := walk{l.Directory, make(chan *statBatch, statWindow), make(chan *statBatch, statWindow)}
+	w := walk{l, make(chan *statBatch, statWindow), make(chan *statBatch, statWindow)}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for range max(minStatWorkers, runtime.GOMAXPROCS(0)) {
@@ -83,6 +108,7 @@ func (l listing) VisitEntries(ctx context.Context, visit func(*inventory.Entry) 
 				cancel()
 			}
 		}
+		l.checkUnchanged(batch.finishedParent)
 		_ = batch.finishedParent.Close() // Close accepts nil.
 	}
 	return cmp.Or(visitErr, walkErr)
