@@ -58,8 +58,6 @@ type Holder struct {
 	isSweeping bool
 	// quorumTime is the start of the last round that found a quorum in every set.
 	quorumTime, sweepTime time.Time
-	// watchTime is when this feed last served a watch, and standbyWatchTime when one whose standby it is did.
-	watchTime, standbyWatchTime time.Time
 }
 
 // newHolder returns the holder of self's group in placement. Background work ends with lifetime.
@@ -101,7 +99,7 @@ func (h *Holder) servePosition(request *positionRequest) (*Position, error) {
 	}
 	h.mutex.Lock()
 	if request.IsWatched {
-		h.standbyWatchTime = time.Now()
+		h.policy.standbyWatchTime = time.Now()
 	}
 	isRecent := time.Since(h.quorumTime) < maxReuseAge
 	h.mutex.Unlock()
@@ -166,7 +164,7 @@ func (h *Holder) adoptPositions(queries []Query) (walkClock uint64, present Posi
 	for _, query := range queries {
 		h.policy.queryTimes[query.Bucket] = now
 		if query.IsWatch {
-			h.watchTime = now
+			h.policy.watchTime = now
 		}
 		since := &query.Positions[0]
 		if query.opensWatch() {

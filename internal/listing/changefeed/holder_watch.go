@@ -128,10 +128,10 @@ func (h *Holder) collectWatchLocked(query *Query, result *Result, remainingBytes
 func (h *Holder) servesWatches() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return time.Since(h.watchTime) < watchLifetime
+	return time.Since(h.policy.watchTime) < watchLifetime
 }
 
 // readsBacklogLocked reports whether to continue after a full reply of disk. A gap costs a block a walk, but ends a watch.
 func (h *Holder) readsBacklogLocked(disk *diskFeed) bool {
-	return disk.backlogPageCount < maxBacklogPages && min(time.Since(h.watchTime), time.Since(h.standbyWatchTime)) < watchLifetime
+	return disk.backlogPageCount < maxBacklogPages && h.policy.isWatched(time.Now())
 }

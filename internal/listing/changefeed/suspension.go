@@ -17,6 +17,9 @@ const (
 	// maxWriteRate, so is the busiest prefix of any other.
 	maxUnusedWriteRate = 4000
 	maxWriteRate       = 10_000
+	// A suspension ends the watches of its range. So a watched feed first accepts maxExcessWrites beyond
+	// maxWriteRate, as in a batch delete or its own backlog after a pause (journal/review-pass-0.4.0.md).
+	maxExcessWrites = maxStableEntries / 2
 	// rateWindow is the least time over which the rate is measured.
 	rateWindow = 250 * time.Millisecond
 	// suspensionDuration is the time after which a range is followed, and measured, again.
@@ -43,6 +46,15 @@ type suspensionPolicy struct {
 	changeCount int
 	samples     []record.Key
 	queryTimes  map[record.BucketID]time.Time
+	// watchTime is when this feed last served a watch, and standbyWatchTime when one whose standby it is did.
+	watchTime, standbyWatchTime time.Time
+	// excessWrites is a leaky bucket that drains at maxWriteRate. It is constant until resumeTime, the end of the last suspension of a prefix.
+	excessWrites float64
+	resumeTime   time.Time
+}
+
+func (p *suspensionPolicy) isWatched(now time.Time) bool {
+	return min(now.Sub(p.watchTime), now.Sub(p.standbyWatchTime)) < watchLifetime
 }
 
 func (p *suspensionPolicy) sampleChanges(changes []diskapi.Change) {
@@ -67,23 +79,29 @@ func (p *suspensionPolicy) selectSuspension(now time.Time, setSize int) *suspens
 		}
 	}
 	writeRate := float64(len(samples)*sampleInterval) / float64(setSize) / elapsed.Seconds()
+	if now.After(p.resumeTime) {
+		p.excessWrites = min(max(p.excessWrites+(writeRate-maxWriteRate)*elapsed.Seconds(), 0), maxExcessWrites)
+	}
 	if writeRate <= maxUnusedWriteRate {
 		return nil
 	}
 	slices.Sort(samples)
 	unused := slices.DeleteFunc(slices.Clone(samples), func(key record.Key) bool { return !p.queryTimes[key.Bucket()].IsZero() })
-	if busiest := findBusiestBucket(unused); len(busiest) > len(samples)/maxSuspensions {
+	// A standby gets no queries, so any bucket may be that of a watch.
+	isStandby := now.Sub(p.standbyWatchTime) < watchLifetime
+	if busiest := findBusiestBucket(unused); len(busiest) > len(samples)/maxSuspensions && !isStandby {
 		return &suspension{keys: newPrefixRange(busiest[0][:record.KeyPrefixSize]), endTime: now.Add(suspensionDuration), isUnused: true}
-	} else if writeRate <= maxWriteRate {
+	} else if writeRate <= maxWriteRate || p.isWatched(now) && p.excessWrites < maxExcessWrites {
 		return nil
 	}
+	p.resumeTime = now.Add(suspensionDuration)
 	// The common prefix of the two quartiles has at least half of the bucket's writes.
 	busiest := findBusiestBucket(samples)
 	first, last, size := busiest[len(busiest)/4], busiest[3*len(busiest)/4], 0
 	for size < min(len(first), len(last)) && first[size] == last[size] {
 		size++
 	}
-	return &suspension{keys: newPrefixRange(first[:size]), endTime: now.Add(suspensionDuration)}
+	return &suspension{keys: newPrefixRange(first[:size]), endTime: p.resumeTime}
 }
 
 // findBusiestBucket returns the longest run of sorted keys that have one bucket.

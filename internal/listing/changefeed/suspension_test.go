@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,6 +101,32 @@ func TestPipelineRateSuspendsNothing(t *testing.T) {
 	}
 	if selected := policy.selectSuspension(policy.windowStart.Add(time.Second), setSize); selected != nil {
 		t.Errorf("expected no suspension, actual %+v", selected)
+	}
+}
+
+func TestWatchedFeedSuspendsASustainedImport(t *testing.T) {
+	policy := suspensionPolicy{windowStart: time.Now(), queryTimes: map[record.BucketID]time.Time{}}
+	endWindow := func(writeRate int) *suspension {
+		now := policy.windowStart.Add(time.Second)
+		policy.watchTime, policy.queryTimes[testBucket] = now, now
+		policy.sampleChanges(slices.Repeat([]diskapi.Change{{Key: newObjectKey("key")}}, writeRate))
+		return policy.selectSuspension(now, 1)
+	}
+	const importRate = maxWriteRate + maxExcessWrites*2/5
+	if endWindow(importRate) != nil || endWindow(importRate) != nil || endWindow(importRate) == nil {
+		t.Fatal("expected the suspension in the third window")
+	}
+	for range suspensionDuration / time.Second {
+		endWindow(0)
+	}
+	if endWindow(importRate) == nil {
+		t.Error("the import got a second allowance after its suspension")
+	}
+	for range suspensionDuration/time.Second + maxExcessWrites/maxWriteRate {
+		endWindow(0)
+	}
+	if endWindow(importRate) != nil {
+		t.Error("a burst after idle windows got no allowance")
 	}
 }
 

@@ -71,6 +71,25 @@ func TestWatchIsRenewedOnlyAfterItsUnstableNamesAreSettled(t *testing.T) {
 	})
 }
 
+// A batch delete, or the backlog of a feed that was paused, exceeds every rate for one window.
+func TestWatchSurvivesABurstOnItsHolderAndItsStandby(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		watch := feed.requireWatch(Watch{}).Next
+		for step := range 6 {
+			if step == 2 {
+				feed.importKeys(newObjectKey("burst/"), maxWriteRate/2)
+			}
+			time.Sleep(rateWindow + time.Millisecond)
+			watch = feed.requireWatch(watch).Next
+		}
+		feed.commit(newObjectKey("key"), 1, 0, 1, 2, 3)
+		feed.setHolds(feed.matchRequests(ChangesMethod.ID, 0))
+		if result := feed.requireWatch(watch); len(result.Changes) != 1 || !result.IsRepeated {
+			t.Errorf("expected one change from the standby, actual %d with IsRepeated=%t", len(result.Changes), result.IsRepeated)
+		}
+	})
+}
+
 // The deletion is on one disk, so a read can return the object after the first result, which has no state of its key.
 func TestWatchReportsTheRemovedObjectOfAnUnstableName(t *testing.T) {
 	for name, laterRanks := range map[string][]int{"still unstable": nil, "stable": {1, 2, 3}} {
