@@ -46,7 +46,7 @@ A longer window would also have delayed the suspension for feeds without watches
 | 3+1 at 2,000 writes a second; each node paused for 3 s | 270 of 280 | 341 of 341 |
 | 3 groups at 4,000 offered; pauses and kills (separate runs, in another order) | 319 of 361 | 621 of 621 |
 
-Under sustained deletes of up to 25,000 keys a second the range is still suspended: 251 of 286 passes were exact. The cost of the allowance to other listers during such an import was not measured.
+Under sustained deletes of up to about 25,000 keys a second the range is still suspended: 251 of 286 passes were exact. The cost of the allowance to other listers during such an import was not measured.
 
 ## Changed tests
 

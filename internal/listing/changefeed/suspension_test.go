@@ -113,8 +113,10 @@ func TestWatchedFeedSuspendsASustainedImport(t *testing.T) {
 		return policy.selectSuspension(now, 1)
 	}
 	const importRate = maxWriteRate + maxExcessWrites*2/5
-	if endWindow(importRate) != nil || endWindow(importRate) != nil || endWindow(importRate) == nil {
-		t.Fatal("expected the suspension in the third window")
+	for windowIndex, expected := range []bool{false, false, true} {
+		if isSuspended := endWindow(importRate) != nil; isSuspended != expected {
+			t.Fatalf("window %d: isSuspended=%t", windowIndex, isSuspended)
+		}
 	}
 	for range suspensionDuration / time.Second {
 		endWindow(0)
