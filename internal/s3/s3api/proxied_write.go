@@ -9,10 +9,18 @@ import (
 	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/store/object"
 )
 
 // outdatedProxyHeader is in every write of a proxy of 0.3.2 or earlier.
 const outdatedProxyHeader = "X-Shardwalk-Silence-Ms"
+
+const (
+	// minTicketBytes is the memory of a prepared write without its body.
+	minTicketBytes = 64 << 10
+	// inlineBodyFactor covers the buffer of an inline body, with its parity and the shard that is being sent.
+	inlineBodyFactor = 4
+)
 
 // reservingOperations have no effect before a write of the register has reserved its counter, and has then asked for a ticket.
 var reservingOperations = []string{"PutObject", "CopyObject", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "DeleteObject", deleteObjectsName}
@@ -21,10 +29,13 @@ var reservingOperations = []string{"PutObject", "CopyObject", "UploadPart", "Upl
 type proxiedClient struct {
 	*ticket.Session
 	identity *sigv4.Identity
+	// exchangeSlot precedes each wait for a ticket, on the goroutine that owns the slot.
+	exchangeSlot func()
 }
 
 // QueryClient implements presence.Relay. A ticket is valid only while the access key of its write is (I14).
 func (c proxiedClient) QueryClient(ctx context.Context, maxUnconfirmedTime time.Duration) (presence.Status, error) {
+	c.exchangeSlot()
 	status, err := c.Session.QueryClient(ctx, maxUnconfirmedTime)
 	if errors.Is(err, ticket.ErrUnreadBody) {
 		return status, newBadRequest("InvalidRequest", "The operation takes no body, and %v.", err)
@@ -34,8 +45,44 @@ func (c proxiedClient) QueryClient(ctx context.Context, maxUnconfirmedTime time.
 	return status, c.identity.Revalidate(ctx)
 }
 
+// newProxiedContext returns ctx with a proxiedClient, if r is a proxy's write.
+func (r *request) newProxiedContext(ctx context.Context, exchangeSlot func()) context.Context {
+	if r.stream.session == nil {
+		return ctx
+	}
+	return presence.NewContext(ctx, proxiedClient{r.stream.session, &r.identity, exchangeSlot})
+}
+
+// exchangeSlot releases held and returns a slot of Handler.tickets for byteCount bytes. It returns held if that pool is full.
+//
+// A ticket needs a connection, of the node or of a load balancer. If the writes that wait for held had all of those,
+// neither they nor the ticket could proceed.
+func (h *Handler) exchangeSlot(r *request, held *slot, byteCount int64) *slot {
+	if held.admission == h.tickets || held.admission == h.documents {
+		return held
+	}
+	acquired, err := r.waitForSlot(r.ctx, h.tickets, byteCount, false)
+	if err != nil {
+		return held
+	}
+	held.release()
+	return acquired
+}
+
+// estimatePreparedBytes returns the memory that the write holds while it waits for its ticket.
+func (r *request) estimatePreparedBytes() int64 {
+	switch size := r.http.ContentLength; {
+	case size < 0 || r.http.Header[copySourceHeader] != nil:
+		return minTicketBytes + inlineBodyFactor*object.MaxInlineSize
+	case size > object.MaxInlineSize:
+		return minTicketBytes
+	default:
+		return minTicketBytes + inlineBodyFactor*size
+	}
+}
+
 // beginProxiedWrite precedes an admitted operation. If a proxy may repeat the request, it ensures that a ticket returns before any effect.
-func (r *request) beginProxiedWrite() error {
+func (h *Handler) beginProxiedWrite(r *request) error {
 	if r.http.Header[outdatedProxyHeader] != nil && !r.operation.isRead() && !r.operation.isListing() {
 		return newBadRequest("InvalidRequest", "This write comes from a `shardwalk proxy` of 0.3.2 or earlier, through which it could replace a later write. "+
 			"Upgrade that proxy to the release of the nodes.")
@@ -43,13 +90,24 @@ func (r *request) beginProxiedWrite() error {
 	if r.stream.session == nil {
 		return nil
 	}
-	r.ctx = presence.NewContext(r.ctx, proxiedClient{r.stream.session, &r.identity})
+	r.ctx = r.newProxiedContext(r.ctx, func() {
+		r.stream.bodySlot = nil
+		for index, held := range r.slots {
+			r.slots[index] = h.exchangeSlot(r, held, r.estimatePreparedBytes())
+		}
+	})
 	if size := r.http.ContentLength; slices.Contains(reservingOperations, r.operation.name) || size < 0 || size > ticket.MaxRepeatableBytes {
 		return nil
 	}
 	status, err := presence.QueryClient(r.ctx, ticket.NoProbe)
 	if status.IsClosed {
 		return errClientClosed
+	} else if err != nil || !r.holdsSlot(h.tickets) {
+		return err
 	}
-	return err
+	// All work of the operation is still to come, and the limit of its own pool applies to that.
+	r.releaseSlots()
+	r.isReadmitted = true
+	defer func() { r.isReadmitted = false }()
+	return h.admitRequest(r, r.http.ContentLength)
 }

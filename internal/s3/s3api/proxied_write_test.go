@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"bytes"
 	"io"
 	"log/slog"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/store/object"
 )
 
 func wrapWithTickets(t *testing.T, handler http.Handler) http.Handler {
@@ -88,15 +90,60 @@ func TestTicketEndsWithItsAccessKey(t *testing.T) {
 	})
 }
 
+// Handler.tickets is full, so each write keeps its ordinary slot.
 func TestWithheldTicketDoesNotExcludeOtherWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node := wrapWithTickets(t, newTestHandler(1, commitAfterTicket))
+		handler := newTestHandler(1, commitAfterTicket)
+		if _, err := handler.tickets.acquire(t.Context(), flowID{}, time.Time{}, 2*handler.tickets.capacityBytes, false); err != nil {
+			t.Fatal(err)
+		}
+		node := wrapWithTickets(t, handler)
 		returnWithheld := startProxiedWrite(t, node, httptest.NewRequest(http.MethodDelete, "/bucket/key", nil))
 		returnNext := startProxiedWrite(t, node, httptest.NewRequest(http.MethodDelete, "/bucket/key", nil))
 		if next, withheld := returnNext(), returnWithheld(); next.Code != http.StatusOK || withheld.Code != http.StatusServiceUnavailable {
 			t.Errorf("expected 200 and 503, actual %d and %d", next.Code, withheld.Code)
 		}
 	})
+}
+
+// The writes that wait for a slot may have every connection, so a ticket may return only after all of them.
+func TestWriteThatWaitsForItsTicketDelaysNoOtherWrite(t *testing.T) {
+	for _, size := range []int{0, object.MaxSmallBodySize + 1, object.MaxInlineSize + 1} {
+		synctest.Test(t, func(t *testing.T) {
+			handler := newTestHandler(1, func(r *request) error {
+				if _, err := io.Copy(io.Discard, &r.stream); err != nil {
+					return err
+				}
+				return commitAfterTicket(r)
+			})
+			node, start := wrapWithTickets(t, handler), time.Now()
+			var returnTickets []func() *httptest.ResponseRecorder
+			for range 20 {
+				returnTickets = append(returnTickets, startProxiedWrite(t, node, httptest.NewRequest(http.MethodPut, "/bucket/key", bytes.NewReader(make([]byte, size)))))
+			}
+			for index, returnTicket := range returnTickets {
+				if response := returnTicket(); response.Code != http.StatusOK || time.Since(start) > 0 {
+					t.Fatalf("size=%d: write %d got status %d after %v of simulated time", size, index, response.Code, time.Since(start))
+				}
+			}
+			if actual := handler.tickets.freeBytes; actual != handler.tickets.capacityBytes {
+				t.Errorf("size=%d: only %d bytes of the pool are free after the last write", size, actual)
+			}
+		})
+	}
+}
+
+func TestOperationWithoutAReservationRunsInItsOwnPool(t *testing.T) {
+	var handler *Handler
+	handler = newTestHandler(1, func(r *request) error {
+		if !r.holdsSlot(handler.smallWrites) || r.holdsSlot(handler.tickets) {
+			t.Error("the operation runs outside the limit of the small writes")
+		}
+		return r.writeBody(http.StatusOK, nil)
+	})
+	if response := startProxiedWrite(t, wrapWithTickets(t, handler), httptest.NewRequest(http.MethodPost, "/bucket/key?uploads", nil))(); response.Code != http.StatusOK {
+		t.Errorf("expected 200, actual %d %s", response.Code, response.Body)
+	}
 }
 
 func TestWriteOfAnOlderProxyIsRefused(t *testing.T) {
