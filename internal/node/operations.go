@@ -15,7 +15,7 @@ import (
 
 // CheckReady implements admin.Node. Its error is shown without credentials, so it names no path or key.
 func (s *server) CheckReady() error {
-	if err := cmp.Or(s.core.Fence.CheckOpen(), s.core.Moves.CheckCreated()); err != nil {
+	if err := cmp.Or(s.CheckRunning(), s.core.Fence.CheckOpen(), s.core.Moves.CheckCreated()); err != nil {
 		return err
 	}
 	// A caller that has just emptied a directory must not take the old boot's state for the end of healing.

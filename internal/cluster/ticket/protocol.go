@@ -23,12 +23,13 @@ const (
 	// WriteHeader asks for tickets. It holds the presence.Status.Age of the proxy's client in nanoseconds, and whether that
 	// client is a load balancer. A node without tickets would commit at once, but it refuses any unsigned x-amz-* header.
 	WriteHeader = "X-Amz-Shardwalk-Write"
-	// StepHeader marks each response of a node to a write or a ticket. It is FinalStep, RefusedStep, or a ticket followed
+	// StepHeader marks each response of a node to a write or a ticket, except the 503 of one that has failed to forward a
+	// ticket, which the proxy then repeats. It is FinalStep, RefusedStep, or a ticket followed
 	// by the presence.Status.UnconfirmedTime, in nanoseconds, above which the proxy probes its client.
 	StepHeader = "X-Shardwalk-Step"
 	// FinalStep marks the end of the handler's response.
 	FinalStep = "final"
-	// RefusedStep marks a ticket that is invalid, has expired, or did not reach its gateway. The body has the cause.
+	// RefusedStep marks a ticket that is invalid or has expired. The body has the cause.
 	RefusedStep = "refused"
 	// ReturnHeader holds a returned ticket, the digest of its write's signature, and the status of the proxy's client.
 	ReturnHeader = "X-Shardwalk-Ticket"

@@ -37,6 +37,8 @@ const (
 var (
 	errInvalid = errors.New("the ticket is malformed, or is not one of this cluster for that signature")
 	errExpired = errors.New("the ticket has expired, or its node has restarted")
+	// errNotForwarded leaves the ticket valid: another node may reach its gateway.
+	errNotForwarded = errors.New("forward the ticket")
 )
 
 // ticketID names one step of one write.
@@ -70,8 +72,7 @@ type Server struct {
 	lifetime      context.Context
 	retainedBytes *semaphore.Weighted
 
-	mutex sync.Mutex // guards sessions
-	// sessions has the writes that have issued a ticket.
+	mutex    sync.Mutex // guards sessions
 	sessions map[uint64]*Session
 }
 
@@ -112,7 +113,9 @@ func writeRefusal(writer http.ResponseWriter, cause error) {
 	if errors.Is(cause, errInvalid) {
 		statusCode = http.StatusForbidden
 	}
-	writer.Header().Set(StepHeader, RefusedStep)
+	if !errors.Is(cause, errNotForwarded) {
+		writer.Header().Set(StepHeader, RefusedStep)
+	}
 	http.Error(writer, cause.Error(), statusCode)
 }
 
@@ -151,19 +154,24 @@ func (s *Server) routeTicket(request *http.Request) (step, error) {
 	}
 	reply, err := forwardMethod.Call(request.Context(), s.options.Transport, gateway, &rpc.JSONMessage[returnedTicket]{Value: returned})
 	if err != nil {
-		return step{}, fmt.Errorf("forward the ticket to node %d: %w", gateway, err)
+		return step{}, fmt.Errorf("%w to node %d: %w", errNotForwarded, gateway, err)
 	}
 	return reply.Value, nil
 }
 
 func (s *Server) resumeSession(ctx context.Context, returned returnedTicket) (step, error) {
-	s.mutex.Lock()
-	session := s.sessions[returned.ID.SessionID]
-	s.mutex.Unlock()
+	session := s.getSession(returned.ID.SessionID)
 	if session == nil {
 		return step{}, errExpired
 	}
 	return session.resume(ctx, returned)
+}
+
+// getSession returns nil if no write has id.
+func (s *Server) getSession(id uint64) *Session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sessions[id]
 }
 
 func (s *Server) addSession(session *Session) {
@@ -184,11 +192,12 @@ func (s *Server) listSessions() []*Session {
 	return slices.Collect(maps.Values(s.sessions))
 }
 
-// Drain follows the shutdown of the HTTP server. Until ctx ends, it waits for the writes whose tickets return through other nodes.
+// Drain waits until the writes that are in progress at the call have ended, or until ctx ends.
 func (s *Server) Drain(ctx context.Context) {
-	for sessions := s.listSessions(); len(sessions) > 0 && timing.Sleep(ctx, drainPollInterval); sessions = s.listSessions() {
-		for _, session := range sessions {
+	for sessions := s.listSessions(); len(sessions) > 0 && timing.Sleep(ctx, drainPollInterval); {
+		sessions = slices.DeleteFunc(sessions, func(session *Session) bool {
 			session.ExpireIfStalled()
-		}
+			return s.getSession(session.id) == nil
+		})
 	}
 }

@@ -71,6 +71,7 @@ func (s *Server) startSession(handler http.Handler, writer http.ResponseWriter, 
 	write := request.WithContext(session.ctx)
 	write.Header, write.Body = request.Header.Clone(), &session.body
 	delete(write.Header, WriteHeader)
+	s.addSession(session)
 	go session.runHandler(handler, write)
 	// The handler may be reading the body, so the end of the request only cancels it.
 	defer context.AfterFunc(request.Context(), session.cancel)()
@@ -208,8 +209,5 @@ func (s *Session) buildStepLocked() {
 	s.lastStep.Ticket = Ticket{Token: s.server.formatToken(id, s.signatureDigest), MaxUnconfirmedTime: NoProbe}
 	if s.sentQuery, s.nextQuery = s.nextQuery, nil; s.sentQuery != nil {
 		s.sentQuery.sendTime, s.lastStep.Ticket.MaxUnconfirmedTime = time.Now(), s.sentQuery.maxUnconfirmedTime
-	}
-	if s.stepCount == 1 {
-		s.server.addSession(s)
 	}
 }

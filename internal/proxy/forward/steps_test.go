@@ -22,8 +22,11 @@ import (
 )
 
 // newTicketHandlers returns two nodes that run serve for each write, and forward tickets to each other.
-func newTicketHandlers(t *testing.T, serve http.HandlerFunc) (handlers []http.Handler) {
-	network := rpctest.NewNetwork(1)
+func newTicketHandlers(t *testing.T, serve http.HandlerFunc) []http.Handler {
+	return newTicketHandlersOn(t, rpctest.NewNetwork(1), serve)
+}
+
+func newTicketHandlersOn(t *testing.T, network *rpctest.Network, serve http.HandlerFunc) (handlers []http.Handler) {
 	for node := range layout.NodeIndex(2) {
 		mux, transport := new(rpc.Mux), network.NewEndpoint(node)
 		server := ticket.NewServer(t.Context(), ticket.Options{Node: node, Transport: transport, Mux: mux, Logger: slog.Default()})
@@ -154,6 +157,19 @@ func TestResponseArrivesWholeInSeveralSteps(t *testing.T) {
 	}
 }
 
+// Most operator requests take effect without a ticket.
+func TestOperatorRequestIsNeverSentTwice(t *testing.T) {
+	var requestCount atomic.Int32
+	endpoint := startNode(t, func(http.ResponseWriter, *http.Request) {
+		requestCount.Add(1)
+		panic(http.ErrAbortHandler)
+	})
+	status, _, _ := exchangeText(t, startProxy(t, endpoint, endpoint), "POST /-/admin/keys HTTP/1.1\r\nHost: proxy\r\n\r\n")
+	if status != http.StatusBadGateway || requestCount.Load() != 1 {
+		t.Errorf("status %d after %d requests", status, requestCount.Load())
+	}
+}
+
 func TestRefusalOfAnEarlierReleaseNamesTheUpgrade(t *testing.T) {
 	proxy := startProxy(t, startNode(t, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("X-Amz-Request-Id", "1")
@@ -195,4 +211,54 @@ func TestSmallWriteOutlastsASilentNodeBehindALoadBalancer(t *testing.T) {
 			t.Errorf("%d commits of %d writes, after a delay of %v of simulated time", commitCount.Load(), writeCount.Load(), delay)
 		}
 	})
+}
+
+func TestTicketIsRepeatedIfANodeCannotReachItsGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var commitCount, requestCount atomic.Int32
+		network := rpctest.NewNetwork(1)
+		nodes := newTicketHandlersOn(t, network, newCommittingHandler(&commitCount))
+		network.Block(1, 0)
+		forwarder := newTestForwarder(t, handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != availablePath {
+				nodes[(requestCount.Add(1)-1)%2].ServeHTTP(writer, request)
+			}
+		}), "http://balancer")
+		response := httptest.NewRecorder()
+		err := forwarder.Forward(response, httptest.NewRequest(http.MethodDelete, "/bucket/key", nil))
+		if err != nil || response.Code != http.StatusOK || commitCount.Load() != 1 || requestCount.Load() != 3 {
+			t.Errorf("status %d and %d commits after %d requests, error %v", response.Code, commitCount.Load(), requestCount.Load(), err)
+		}
+	})
+}
+
+// changingClient is a presence.Observer whose status a test replaces.
+type changingClient struct {
+	atomic.Pointer[presence.Status]
+}
+
+func (c *changingClient) Observe() presence.Status { return *c.Load() }
+
+// The client changes after the gateway has received the whole write, as if the proxy had been paused.
+func TestGatewayLearnsTheStatusOfTheClientAtTheTimeOfItsTicket(t *testing.T) {
+	for _, expected := range []presence.Status{{IsClosed: true}, {Silence: 3 * time.Second, UnconfirmedTime: 4 * time.Second}} {
+		for _, size := range []int{0, 1, ticket.MaxRepeatableBytes + 1} {
+			client, statuses := new(changingClient), make(chan presence.Status, 1)
+			client.Store(new(presence.Status))
+			node := newTicketHandlers(t, func(_ http.ResponseWriter, request *http.Request) {
+				_, readErr := io.Copy(io.Discard, request.Body)
+				client.Store(&expected)
+				status, err := presence.QueryClient(request.Context(), ticket.NoProbe)
+				if readErr != nil || err != nil {
+					t.Errorf("size=%d: errors %v and %v", size, readErr, err)
+				}
+				statuses <- status
+			})[0]
+			request := httptest.NewRequestWithContext(presence.NewContext(t.Context(), client), http.MethodPut, "/bucket/key", strings.NewReader(strings.Repeat("x", size)))
+			err := newTestForwarder(t, NewTransport(nil), startNode(t, node.ServeHTTP)).Forward(httptest.NewRecorder(), request)
+			if actual := <-statuses; actual != expected || (err != nil) != expected.IsClosed {
+				t.Errorf("size=%d: expected %+v, actual %+v, error %v", size, expected, actual, err)
+			}
+		}
+	}
 }

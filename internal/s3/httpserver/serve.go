@@ -17,12 +17,16 @@ import (
 const (
 	// drainTimeout bounds the wait for active requests at shutdown.
 	drainTimeout = 20 * time.Second
+	// acceptingDrainTimeout is the part of drainTimeout for which the server may still accept requests.
+	acceptingDrainTimeout = 15 * time.Second
 	// requestGracePeriod is how long a connection that has sent no request may delay a shutdown.
 	requestGracePeriod = 100 * time.Millisecond
 )
 
 // Serve serves until ctx ends, then finishes the active requests. It uses TLS if server.TLSConfig is set.
-// Each of drains then finishes work that has outlasted its request, within the same timeout.
+//
+// Each of drains waits for work that takes several requests. It runs while the server still accepts those, and again
+// after the last request, for the work that has begun in between.
 func Serve(ctx context.Context, server *http.Server, listener net.Listener, connectionLimit int, logger *slog.Logger, drains ...func(context.Context)) error {
 	limiter := newConnectionLimiter(connectionLimit)
 	server.Handler = limiter.wrapHandler(server.Handler)
@@ -42,6 +46,13 @@ func Serve(ctx context.Context, server *http.Server, listener net.Listener, conn
 		return errors.Join(err, server.Close())
 	case <-ctx.Done():
 	}
+	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	acceptingContext, cancelAccepting := context.WithTimeout(drainContext, acceptingDrainTimeout)
+	defer cancelAccepting()
+	for _, drain := range drains {
+		drain(acceptingContext)
+	}
 	close(limiter.stopped)
 	// Shutdown would wait 5 s for the spare connections that clients open and never use.
 	eviction := time.AfterFunc(requestGracePeriod, func() {
@@ -50,8 +61,6 @@ func Serve(ctx context.Context, server *http.Server, listener net.Listener, conn
 		}
 	})
 	defer eviction.Stop()
-	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
-	defer cancel()
 	if err := server.Shutdown(drainContext); errors.Is(err, context.DeadlineExceeded) {
 		logger.Warn("closing connections with unfinished requests", "timeout", drainTimeout.String())
 		return server.Close()

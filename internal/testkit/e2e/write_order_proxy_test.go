@@ -10,7 +10,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -68,10 +67,7 @@ func TestWriteAbandonedAtAProxyDoesNotReplaceALaterOne(t *testing.T) {
 			balancer := newHoldingBalancer(direct)
 			server := httptest.NewServer(balancer)
 			t.Cleanup(server.Close)
-			balancedInfo := *clusterInfo
-			balancedInfo.Nodes = slices.Clone(clusterInfo.Nodes[:1])
-			balancedInfo.Nodes[0].Endpoint = server.URL
-			proxied := direct.withClusterInfo(devtest.StartProxy(t, &balancedInfo).Info)
+			proxied := direct.withProxyOf(server.URL)
 			abandonWrite := func(request *http.Request, writeAgain func()) {
 				balancer.heldHeader.Store(&heldHeader)
 				connection := proxied.openConnection(request.URL.Host)
@@ -84,6 +80,11 @@ func TestWriteAbandonedAtAProxyDoesNotReplaceALaterOne(t *testing.T) {
 
 			requests := proxied.newAbandonedRequests()
 			requests["streamed"] = proxied.newRequest(http.MethodPut, "/streamed", strings.Repeat("old", 100_000))
+			requests["if-none-match"] = proxied.newRequest(http.MethodPut, "/if-none-match", "old", "If-None-Match", "*")
+			// The later write has the same ETag, so the condition alone would not refuse these.
+			for key, method := range map[string]string{"put-if-match": http.MethodPut, "delete-if-match": http.MethodDelete} {
+				requests[key] = proxied.newRequest(method, "/"+key, "", "If-Match", direct.putObject(key, []byte("new")))
+			}
 			direct.putObject("self-copy", []byte("old"))
 			for key, request := range requests {
 				abandonWrite(request, func() { direct.putObject(key, []byte("new")) })
