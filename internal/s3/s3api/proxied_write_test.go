@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -143,6 +144,24 @@ func TestOperationWithoutAReservationRunsInItsOwnPool(t *testing.T) {
 	})
 	if response := startProxiedWrite(t, wrapWithTickets(t, handler), httptest.NewRequest(http.MethodPost, "/bucket/key?uploads", nil))(); response.Code != http.StatusOK {
 		t.Errorf("expected 200, actual %d %s", response.Code, response.Body)
+	}
+}
+
+// The proxy's probes do not pass a load balancer before it, and one behind it hides nothing.
+func TestOnlyALoadBalancerBeforeTheProxyMakesAWriteForwarded(t *testing.T) {
+	node := wrapWithTickets(t, newTestHandler(1, func(r *request) error {
+		return r.writeBody(http.StatusOK, fmt.Append(nil, !presence.GetSigningTime(r.ctx).IsZero()))
+	}))
+	for _, isBeforeProxy := range []bool{false, true} {
+		write, response := signRequest(t, httptest.NewRequest(http.MethodDelete, "/bucket/key", nil), "admin"), httptest.NewRecorder()
+		if isBeforeProxy {
+			write.Header.Add("X-Forwarded-For", "192.0.2.1")
+		}
+		ticket.RequestTickets(write.Header, 0)
+		write.Header.Add("X-Forwarded-For", "192.0.2.2")
+		if node.ServeHTTP(response, write); response.Body.String() != fmt.Sprint(isBeforeProxy) {
+			t.Errorf("isBeforeProxy=%t: status %d, body %s", isBeforeProxy, response.Code, response.Body)
+		}
 	}
 }
 
