@@ -26,18 +26,14 @@ func ProbeClientAfter(ctx context.Context, minSendTime time.Time) (isOpen bool, 
 		status, err := relay.QueryClient(ctx, maxProbeAge)
 		return err == nil && !status.IsClosed && status.UnconfirmedTime <= maxProbeAge, err
 	}
-	if !ProbeClient(ctx) {
-		return false, nil
-	}
-	maxProbeAge, status := time.Since(minSendTime), Observe(ctx)
-	if status.UnconfirmedTime <= maxProbeAge {
-		return true, nil
+	if sendTime, isOpen := ProbeClient(ctx); !isOpen || !sendTime.Before(minSendTime) {
+		return isOpen, nil
 	}
 	finalSilence := SilenceLimit
 	if !GetSigningTime(ctx).IsZero() {
 		finalSilence = MaxCloseDelay
 	}
-	return timing.Sleep(ctx, finalSilence+finalProbeMargin-status.Silence) && RepeatProbe(ctx, minSendTime), nil
+	return timing.Sleep(ctx, finalSilence+finalProbeMargin-Observe(ctx).Silence) && RepeatProbe(ctx, minSendTime), nil
 }
 
 // ObserveAndProbe is the proxy's side of Relay.QueryClient. It returns the status of the client at the time of the call,

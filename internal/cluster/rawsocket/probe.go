@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/system/timing"
 )
 
@@ -96,21 +97,33 @@ func (p *probeState) beginWrite(data []byte) (sentSize int, err error) {
 	return sentSize, nil
 }
 
+// A Connection with other signatures would silently get no probes.
+var _ interface {
+	presence.Prober
+	presence.ProbeRepeater
+} = (*Connection)(nil)
+
 // ProbeClient implements presence.Prober. Once the response has begun, if only by an earlier probe, it sends nothing,
 // and waits for the acknowledgement of that data.
-func (c *Connection) ProbeClient(ctx context.Context) (isOpen bool) {
-	return c.RepeatProbe(ctx, time.Time{})
+func (c *Connection) ProbeClient(ctx context.Context) (sendTime time.Time, isOpen bool) {
+	return c.runProbe(ctx, time.Time{})
 }
 
 // RepeatProbe implements presence.ProbeRepeater. The response prefix suffices for three probes, and for two with TLS.
 func (c *Connection) RepeatProbe(ctx context.Context, minSendTime time.Time) (isOpen bool) {
+	sendTime, isOpen := c.runProbe(ctx, minSendTime)
+	return isOpen && !sendTime.Before(minSendTime)
+}
+
+// runProbe is sendProbe, and waits for the acknowledgement.
+func (c *Connection) runProbe(ctx context.Context, minSendTime time.Time) (sendTime time.Time, isOpen bool) {
 	sendTime, isSent := c.sendProbe(minSendTime)
 	if isOpen = isSent && c.waitForAcknowledgement(ctx); isOpen {
 		c.probe.mutex.Lock()
 		defer c.probe.mutex.Unlock()
 		c.probe.confirmLocked(sendTime)
 	}
-	return isOpen && !sendTime.Before(minSendTime)
+	return sendTime, isOpen
 }
 
 // hasResponseBegunLocked reports whether other data than a probe has been sent since the last read.

@@ -41,7 +41,7 @@ func TestProbeLeavesTheResponseUnchanged(t *testing.T) {
 		// The second part follows the start of the response, so its probe must send nothing.
 		for _, part := range []string{expected[:8], expected[8:]} {
 			for range 2 {
-				if !server.ProbeClient(t.Context()) {
+				if _, isOpen := server.ProbeClient(t.Context()); !isOpen {
 					t.Fatal("the probe of an open connection failed")
 				}
 			}
@@ -64,7 +64,8 @@ func TestProbeDetectsACloseThatHasNotArrived(t *testing.T) {
 		if dropSegments(t, server, droppedFlags); droppedFlags == finFlag {
 			_ = client.Close()
 		}
-		if isClosed, isOpen := server.Observe().IsClosed, server.ProbeClient(t.Context()); isClosed || isOpen {
+		isClosed := server.Observe().IsClosed
+		if _, isOpen := server.ProbeClient(t.Context()); isClosed || isOpen {
 			t.Errorf("droppedFlags=%#x: isClosed=%t before the probe and isOpen=%t after it, expected neither", droppedFlags, isClosed, isOpen)
 		}
 	}

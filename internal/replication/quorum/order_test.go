@@ -183,7 +183,9 @@ func TestForwardedWriteWaitsForALateCloseAfterAPurge(t *testing.T) {
 // resetLoadBalancer has just opened its connection, and its reset is lost.
 type resetLoadBalancer struct{ fakeClient }
 
-func (resetLoadBalancer) ProbeClient(context.Context) bool { return false }
+func (resetLoadBalancer) ProbeClient(context.Context) (sendTime time.Time, isOpen bool) {
+	return time.Now(), false
+}
 
 func TestForwardedWriteProbesANewConnectionAfterALaterWrite(t *testing.T) {
 	// The second write has been at the node for too long to wait for its close.

@@ -24,7 +24,10 @@ func (c *probedClient) Observe() presence.Status {
 	return presence.Status{Silence: time.Since(c.sendTime), Age: time.Since(c.sendTime), UnconfirmedTime: time.Since(c.confirmedTime)}
 }
 
-func (c *probedClient) ProbeClient(ctx context.Context) bool { return c.RepeatProbe(ctx, time.Time{}) }
+func (c *probedClient) ProbeClient(ctx context.Context) (sendTime time.Time, isOpen bool) {
+	isOpen = c.RepeatProbe(ctx, time.Time{})
+	return c.confirmedTime, isOpen
+}
 
 func (c *probedClient) RepeatProbe(_ context.Context, minSendTime time.Time) bool {
 	if c.probeCount > 0 && !c.confirmedTime.Before(minSendTime) {
