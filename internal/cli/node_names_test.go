@@ -45,3 +45,12 @@ func TestMachineFindsItsNodeByNameOrHost(t *testing.T) {
 		}
 	}
 }
+
+func TestMachineWithAGatewayFindsTheNodeThatIsNamedAfterIt(t *testing.T) {
+	nodes := []config.Node{{Name: "gateway", Host: "a.example.test"}, {Name: "a.example.test", Host: "a.example.test"}}
+	for _, hostName := range []string{"a", "a.example.test"} {
+		if index, err := findNodeOfMachine(nodes, hostName); err != nil || index != 1 {
+			t.Errorf("host name %q: expected node 1, actual %d and error %v", hostName, index, err)
+		}
+	}
+}

@@ -94,14 +94,23 @@ func findLocalNode(cluster *config.Cluster, name string) (layout.NodeIndex, erro
 }
 
 // findNodeOfMachine returns the node whose name or host is hostName, or else equals it without the domains.
+// Of the nodes that share a host, it selects the one that is named after it.
 func findNodeOfMachine(nodes []config.Node, hostName string) (layout.NodeIndex, error) {
 	removeDomain := func(name string) string { return strings.SplitN(name, ".", 2)[0] }
 	var matches []layout.NodeIndex
 	for _, normalize := range []func(string) string{strings.Clone, removeDomain} {
+		isLocal := func(name string) bool { return strings.EqualFold(normalize(name), normalize(hostName)) }
+		var exactMatches []layout.NodeIndex
 		for index, member := range nodes {
-			if local := normalize(hostName); strings.EqualFold(normalize(member.Name), local) || strings.EqualFold(normalize(member.Host), local) {
+			if isLocal(member.Name) || isLocal(member.Host) {
 				matches = append(matches, layout.NodeIndex(index))
 			}
+			if isLocal(member.Name) && isLocal(member.Host) {
+				exactMatches = append(exactMatches, layout.NodeIndex(index))
+			}
+		}
+		if len(exactMatches) > 0 {
+			matches = exactMatches
 		}
 		if len(matches) > 0 {
 			break

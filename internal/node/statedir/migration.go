@@ -57,6 +57,9 @@ func (d *Directory) rankDirectory(path string) match {
 		return matchNone
 	}
 	owner, _ := os.ReadFile(filepath.Join(path, ownerFileName)) // Releases up to 0.3.1 wrote none.
+	if hasDiskPath && !strings.HasPrefix(string(owner), fmt.Sprintf("%x ", d.cluster.ClusterID)) {
+		owner = nil // Nodes of two clusters have shared the name, and the other one has started last.
+	}
 	ownerPrefix := fmt.Sprintf("%x %d ", d.cluster.ClusterID, d.index)
 	isOwner, hasName := string(owner) == ownerPrefix+d.node.CacheDir+"\n", name == d.node.Name
 	switch {
@@ -105,7 +108,16 @@ func (d *Directory) findFormerDirectory() (string, error) {
 	return "", nil
 }
 
-// adoptFormerDirectory prefers a rename, which needs no free space.
+// hasOtherMountRecord reports whether directory has the mount record of a disk path that is not this node's.
+func (d *Directory) hasOtherMountRecord(directory string) bool {
+	names, _ := listFiles(directory, func(name string) bool { // An unreadable directory cannot be copied.
+		isOwnRecord := func(diskPath string) bool { return strings.HasPrefix(name, disk.GetMountRecordPath("", diskPath)) }
+		return strings.HasPrefix(name, disk.MountRecordPrefix) && !slices.ContainsFunc(d.node.Disks, isOwnRecord)
+	})
+	return len(names) > 0
+}
+
+// adoptFormerDirectory prefers a rename, which needs no free space. It copies a directory that another node of that name may still need.
 func (d *Directory) adoptFormerDirectory() error {
 	former, err := d.findFormerDirectory()
 	if err != nil || former == "" {
@@ -115,7 +127,8 @@ func (d *Directory) adoptFormerDirectory() error {
 		return err
 	}
 	_ = os.Remove(d.Path) // It is empty or missing.
-	if os.Rename(former, d.Path) != nil {
+	isShared := !currentNamePattern.MatchString(filepath.Base(former)) && d.hasOtherMountRecord(former) && d.copyDirectory(former) == nil
+	if !isShared && os.Rename(former, d.Path) != nil {
 		err = d.copyDirectory(former)
 	}
 	if err == nil {
@@ -124,12 +137,14 @@ func (d *Directory) adoptFormerDirectory() error {
 	if err != nil {
 		return fmt.Errorf("move %s there: %w", former, err)
 	}
-	_ = os.RemoveAll(former) // It may be read-only, and is not read again.
-	d.logger.Info("moved the state directory", "former_path", former, "path", d.Path)
+	if !isShared {
+		_ = os.RemoveAll(former) // It may be read-only, and is not read again.
+	}
+	d.logger.Info("moved the state directory", "former_path", former, "path", d.Path, "keeps_former_path", isShared)
 	return nil
 }
 
-// copyDirectory creates d.Path atomically from a directory on another file system.
+// copyDirectory creates d.Path atomically from the files in source.
 func (d *Directory) copyDirectory(source string) error {
 	// It is nested, so that rankDirectory does not see a partial copy.
 	staging := filepath.Join(d.Path+".tmp", "copy")

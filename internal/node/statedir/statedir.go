@@ -24,6 +24,7 @@ var errLocked = errors.New("another process of this node uses it")
 
 // Directory is the state directory of a running node.
 type Directory struct {
+	// Path is empty for a gateway whose directory belongs to another copy of the cluster.
 	Path string
 
 	cluster *config.Cluster
@@ -42,6 +43,10 @@ func Open(cluster *config.Cluster, index layout.NodeIndex, logger *slog.Logger) 
 	if err == nil {
 		if err = d.prepare(); err != nil && len(d.node.Disks) == 0 && !errors.Is(err, errLocked) {
 			logger.Warn("the gateway cannot keep its state; set state_dir in its [[nodes]] entry to a writable directory", "path", d.Path, "error", err)
+			if errors.Is(err, errOtherCopy) {
+				d.Close()
+				d.Path, d.lock = "", nil
+			}
 			err = nil
 		}
 	}
@@ -67,10 +72,15 @@ func (d *Directory) prepare() error {
 	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return err
 	}
+	usage, err := d.checkLastUsage()
+	if err != nil {
+		return err
+	}
 	if err := d.moveFilesFromCache(); err != nil {
 		return err
 	}
 	d.inheritRevocations()
+	d.saveUsage(usage)
 	return nil
 }
 

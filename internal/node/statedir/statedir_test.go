@@ -77,7 +77,7 @@ func (m *machine) assertRefused(expected ...string) {
 
 func (m *machine) assertFiles(directory string, expected map[string]string) {
 	m.Helper()
-	names, err := listFiles(directory, nil)
+	names, err := listFiles(directory, func(name string) bool { return name != usageFileName })
 	m.requireNoError(err)
 	actual := map[string]string{}
 	for _, name := range names {
