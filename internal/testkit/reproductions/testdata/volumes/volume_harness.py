@@ -112,6 +112,9 @@ class Volume:
         self.faulty_image = image_class and image_class(self.image_path)
         self.mount_volume()
         run_program("cp", "-a", f"{saved_path}/.", drive_path)
+        # The volume stands for the drive itself, so it must not count as a copy.
+        for stamp_path in drive_path.glob("shardwalk-index/created-*"):
+            stamp_path.unlink()
 
     def __enter__(self):
         return self
