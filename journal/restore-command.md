@@ -36,7 +36,7 @@ If some sets are current, the others were either moved or partly restored. The s
 **Lost objects.** The command first reused the dry run of `recover`, which needs every disk of a set. An emptied node that had adopted a gateway's table failed that, in the script `backups/5`. The check now needs only a quorum.
 
 **Access keys.** The first plan wrote a disabling record for each key to each disk, with a second path for clusters that serve already. Instead, the table has a key epoch, and a secret is valid only under the epoch of its issue.
-That is atomic with the table, and a node can read the keys only under that table. No copy is adopted before every node that answers has saved it.
+That is atomic with the table, and a node can read the keys only under that table. No copy is adopted before every surveyed node with data has saved it.
 
 **Separation from the original.** The design called for a new id in the TLS credentials. A replaced machine has only the two files, so it would need a credential that both sides accept; and an interrupted command would leave nodes that it can no longer call.
 Every call but the exchange of tables already carries the history id, which the restore changes. So the table got a restore id, and the exchange refuses a table with another one, unless the node has no table or only copies. Only the command's own method passes, behind the dial-back of [leads-1](leads-1.md).
@@ -49,7 +49,7 @@ Every call but the exchange of tables already carries the history id, which the 
 | a node with a working set | Two copies and two intact disks would never share a history id, so `recover` could not reach them. |
 | **a node with data** | Chosen. A storage node that was not emptied still spreads its table, and the command then refuses and names it. |
 
-The command gives gateways and emptied nodes the new table, and they restart in their process. The first version overwrote the table of all their subdirectories. A later move reuses the original's set ids, and would have found directories that had served other ranges; they now forget their handoffs, or stay refused.
+The command gives gateways and emptied nodes the new table, and they restart in their process. That comes last and after a short delay: at first the restart could cut off the reply, which failed one of five runs of `runbooks/3`. The first version overwrote the table of all their subdirectories. A later move reuses the original's set ids, and would have found directories that had served other ranges; they now forget their handoffs, or stay refused.
 
 ## Older guards
 

@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/system/timing"
 )
+
+// restartDelay lets the node answer the call that has asked for its restart.
+const restartDelay = 500 * time.Millisecond
 
 // errRestartRequested makes Run start the server again.
 var errRestartRequested = errors.New("a restore has replaced the node's placement table")
@@ -15,10 +20,12 @@ var errRestartRequested = errors.New("a restore has replaced the node's placemen
 func (s *server) waitForRestartRequest(ctx context.Context) error {
 	select {
 	case <-s.core.Moves.RestartRequests():
-		return errRestartRequested
+		if timing.Sleep(ctx, restartDelay) {
+			return errRestartRequested
+		}
 	case <-ctx.Done():
-		return nil
 	}
+	return nil
 }
 
 // explainOutage is that of s3api.Options.

@@ -19,10 +19,11 @@ import (
 //
 //  1. Survey. The nodes describe their tables and disks, and planRestore accepts or refuses them.
 //  2. Decide. A new table gets a RestoreID, which separates the cluster from its original, and a KeyEpoch.
-//  3. Prepare. Each node syncs its files, removes its sync marks and saves that table.
+//  3. Prepare. Each node with data syncs its files, removes its sync marks and saves that table.
 //  4. Adopt. The copies count as current. They catch up as after any stop, and heal the missing disks.
+//  5. Gateways and emptied nodes are prepared too, and restart if they had the table of the original.
 //
-// No copy votes before every node that answers has the table, so an interrupted restore serves no disabled key.
+// No copy votes before every surveyed node with data has the table, so an interrupted restore serves no disabled key.
 // No step changes a record, and a repeated restore starts from whatever state it finds.
 
 const (
@@ -86,19 +87,23 @@ func (s *Service) Restore(ctx context.Context, options RestoreOptions) (*Restore
 	prepare := restoreRequest{Step: stepPrepare, Table: plan.encodedTable}
 	// Consensus needs one table on all nodes, and an interrupted restore may have left two.
 	if !plan.needsBranch {
-		err = s.runRestoreStep(ctx, plan, &options, prepare)
+		err = s.runRestoreStep(ctx, plan, &options, prepare, true)
 	}
 	if err == nil && plan.needsRestoreID {
 		decide := restoreRequest{Step: stepDecide, Table: plan.encodedTable, IsBranch: plan.needsBranch, KeepsAccessKeys: options.KeepAccessKeys}
 		var decided *nodeSurvey
 		if decided, err = s.callRestoreStep(ctx, plan.report.TableNode, &decide); err == nil {
 			prepare.Table, prepare.IsNewTable, prepare.IsBranch = decided.Table, true, plan.needsBranch
-			err = s.runRestoreStep(ctx, plan, &options, prepare)
+			err = s.runRestoreStep(ctx, plan, &options, prepare, true)
 		}
 	}
 	if err == nil && len(plan.report.Sets) > 0 {
 		s.logger.Warn("restoring the cluster from copies", "set_count", len(plan.report.Sets), "absent_nodes", plan.report.AbsentNodes, "disables_access_keys", plan.report.DisablesAccessKeys)
-		err = s.runRestoreStep(ctx, plan, &options, restoreRequest{Step: stepAdopt})
+		err = s.runRestoreStep(ctx, plan, &options, restoreRequest{Step: stepAdopt}, true)
+	}
+	// A node without data may have to restart, and this node may be one.
+	if err == nil {
+		err = s.runRestoreStep(ctx, plan, &options, prepare, false)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the restore is unfinished, so run it again: %w", err)
@@ -153,22 +158,18 @@ func (s *Service) surveyNodes(ctx context.Context, options *RestoreOptions) (*re
 	return plan, nil
 }
 
-// runRestoreStep sends template to every node that has answered the survey.
-func (s *Service) runRestoreStep(ctx context.Context, plan *restorePlan, options *RestoreOptions, template restoreRequest) error {
+// runRestoreStep sends template to the surveyed nodes with data if hasData is set, and otherwise to the others.
+func (s *Service) runRestoreStep(ctx context.Context, plan *restorePlan, options *RestoreOptions, template restoreRequest, hasData bool) error {
 	var calls errgroup.Group
 	calls.SetLimit(reportConcurrency)
 	failures := make([]error, len(plan.surveys))
 	for node, survey := range plan.surveys {
-		if survey == nil {
+		if survey == nil || survey.HasData != hasData {
 			continue
 		}
 		request := template
 		if request.BootIDs = survey.BootIDs; request.Step == stepAdopt {
 			request.BootIDs = slices.DeleteFunc(slices.Clone(survey.BootIDs), func(bootID uint64) bool { return plan.isLeftToHealing[bootID] })
-		}
-		// A node without data may be restarting, and has nothing to adopt.
-		if request.Step == stepAdopt && !survey.HasData {
-			continue
 		}
 		calls.Go(func() error {
 			if _, err := s.callRestoreStep(ctx, layout.NodeIndex(node), &request); err != nil {

@@ -249,8 +249,8 @@ func (s *Service) replaceTable(ctx context.Context, encoded []byte) (err error) 
 	for _, d := range s.options.Disks.ListOpenDirectories() {
 		err = errors.Join(err, d.ReplaceHistory(ctx, encoded))
 	}
-	if err != nil {
-		return fmt.Errorf("save the placement table: %w", err)
+	if err = errors.Join(err, s.options.Disks.RemoveSyncMarks()); err != nil {
+		return fmt.Errorf("replace the placement table: %w", err)
 	}
 	s.logger.Warn("restarting under the placement table of a restore")
 	select {

@@ -435,7 +435,7 @@ func TestMovedDisksLoseNothing(t *testing.T) {
 // The first requestCount steps arrive. Then all nodes lose power, or only the command ends.
 func TestInterruptedRestoreServesNoRevokedKeyAndCanBeRepeated(t *testing.T) {
 	t.Parallel()
-	// The survey has 9 calls, the table 2 local ones, and the last two steps 8 and 7.
+	// Local calls pass. The survey has 8 others, the nodes with data get 7 in each of two steps, and the gateway 1.
 	for requestCount := 8; requestCount <= 23; requestCount++ {
 		for _, losesPower := range []bool{false, true} {
 			t.Run(fmt.Sprint(requestCount, "/losesPower=", losesPower), func(t *testing.T) {
