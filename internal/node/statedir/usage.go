@@ -65,7 +65,8 @@ func (d *Directory) checkLastUsage() (usage, error) {
 	cachedNames, _ := listFiles(d.node.CacheDir, d.isHistoryFile)
 	isGateway := len(last.Disks)+len(current.Disks) == 0
 	if hasCommonPath(last.ReplacedDisks, current.Disks) || hasOtherCache && (hasOtherDisks || len(cachedNames) > 0 || isGateway && hasOtherAddress) {
-		return current, fmt.Errorf("%w, with the address %s, cache_dir %s and the disks [%s]; if that was a restore drill, delete the directory; if this node replaces that one, delete only its file %s",
+		return current, fmt.Errorf("%w, with the address %s, cache_dir %s and the disks [%s]; "+
+			"if that copy was a restore drill, delete the directory; if this node replaces it, delete only the file %s there; if this node is a drill, change nothing there",
 			errOtherCopy, last.Address, last.CacheDir, strings.Join(last.Disks, ", "), usageFileName)
 	}
 	if hasOtherDisks {

@@ -3,6 +3,9 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
 )
 
 // This file has the faults that destroy stored data, and their budget.
@@ -27,11 +30,34 @@ func (i *injector) mayDamage(m *machine) bool {
 			delete(i.damageTimes, other)
 			isDamaged = false
 		}
-		if other != m && (isDamaged || i.isCorrupt[other] || countsUnreadyNodes && !other.isReady()) {
+		if other != m && (isDamaged || i.isCorrupt[other] || i.hasRetiredCopy(other) || countsUnreadyNodes && !other.isReady()) {
 			lostCount++
 		}
 	}
 	return lostCount <= i.scenario.getNodeTolerance()
+}
+
+// hasRetiredCopy reports whether m has a disk of a child that may have been retired before its handoff. Such a disk
+// has no data to return with: it starts blank, and the handoff finishes without it.
+func (i *injector) hasRetiredCopy(m *machine) bool {
+	if i.scenario.spareNodeCount == 0 || i.scenario.settings.Maintenance.RetireAfter == neverRetire {
+		return false
+	}
+	placement := i.observeTable()
+	return slices.ContainsFunc(placement.GetDisks(m.index), func(id layout.DiskID) bool {
+		if i.layout.GetInitialPlacement().IsServing(id.Set) {
+			return false
+		} else if own := i.inspect(id); own != nil {
+			return !own.State.WasComplete // Its registration ends its retirement before it has caught up.
+		}
+		for index := range i.layout.AllDisks().Without(id.Index).All() {
+			peer := i.inspect(layout.DiskID{Set: id.Set, Index: index})
+			if peer != nil && len(peer.State.KnownBoots) > 0 && diskapi.IsRetiredBoot(peer.State.KnownBoots[id.Index]) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // hasHealed reports whether the loss of m's data is repaired. A move hands a blank disk over as it is, so the loss may be on any node by now.
