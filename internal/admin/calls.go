@@ -147,7 +147,7 @@ func (h *Handler) collectStatus(ctx context.Context, request reportRequest) *Sta
 	status.Time, status.Accounts = startTime.UTC(), summarizeUsage(reports)
 	status.Overload, status.KeyTotals = summarizeOverload(status.Accounts), sumUsageByKey(status.Accounts)
 	if err := h.options.Moves.CheckCreated(); err != nil {
-		status.Notice = err.Error()
+		status.Health, status.Notice = HealthUnavailable, err.Error()
 	}
 	return status
 }

@@ -223,6 +223,9 @@ func formatExistingNode(ctx context.Context, output io.Writer, options *initOpti
 // formatNodeOnce records the formatting beside the cluster file, where it outlasts the loss of the disks.
 func formatNodeOnce(cluster *config.Cluster, index layout.NodeIndex, clusterPath string, formatDisks func() error) error {
 	name := cluster.Nodes[index].Name
+	if err := cluster.Nodes[index].CheckStatePath(cluster.GetStateDirectory(index)); err != nil {
+		return fmt.Errorf("%w; choose another location with --state-dir, or with state_dir in an existing cluster file", err)
+	}
 	markerPath := filepath.Join(filepath.Dir(clusterPath), fmt.Sprintf("formatted-%x-%s", cluster.ClusterID[:4], name))
 	err := atomicfile.Create(markerPath, []byte(time.Now().UTC().Format(time.RFC3339)+"\n"), 0o644)
 	if errors.Is(err, fs.ErrExist) {

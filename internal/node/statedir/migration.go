@@ -173,21 +173,51 @@ func copyFile(source, target string) error {
 	return atomicfile.Replace(target, content, 0o600)
 }
 
-// moveFilesFromCache leaves on a full volume only the sync marks, without which a node runs whenever it cannot write them.
+func isSourceError(err error, source string) bool {
+	pathErr, isPathErr := errors.AsType[*fs.PathError](err)
+	return isPathErr && pathErr.Path == source
+}
+
+// copySyncMarks copies all marks of the cache directory or, if the directory had none and cannot take them, none.
+// In that case the node keeps using them where they are, until a later start.
+func (d *Directory) copySyncMarks() {
+	if names, _ := listFiles(d.Path, d.isSyncMark); len(names) > 0 {
+		return
+	}
+	names, _ := listFiles(d.node.CacheDir, d.isSyncMark)
+	for index, name := range names {
+		source := filepath.Join(d.node.CacheDir, name)
+		if err := copyFile(source, filepath.Join(d.Path, name)); err != nil && !isSourceError(err, source) {
+			for _, copied := range names[:index] {
+				_ = os.Remove(filepath.Join(d.Path, copied)) // An outdated mark only fails to reveal a loss.
+			}
+			d.SyncMarkPath = d.node.CacheDir
+			d.logger.Warn("the sync marks stay in the cache directory; keep it until the node has restarted with space in its state directory", "path", d.Path, "error", err)
+			return
+		}
+	}
+}
+
+// moveFilesFromCache leaves on a full volume only the sync marks.
 // It skips what it cannot read, because a node must start with a damaged cache directory.
 func (d *Directory) moveFilesFromCache() error {
+	d.copySyncMarks()
+	isMoved := func(name string) bool {
+		return d.isHistoryFile(name) && (d.SyncMarkPath == d.Path || !d.isSyncMark(name))
+	}
 	fallback := filepath.Join(d.node.CacheDir, "state")
-	for directory, isSelected := range map[string]func(string) bool{fallback: nil, d.node.CacheDir: d.isHistoryFile} {
+	for directory, isSelected := range map[string]func(string) bool{fallback: nil, d.node.CacheDir: isMoved} {
 		names, _ := listFiles(directory, isSelected)
 		for _, name := range names {
 			source := filepath.Join(directory, name)
 			err := copyFile(source, filepath.Join(d.Path, name))
-			if pathErr, isPathErr := errors.AsType[*fs.PathError](err); isPathErr && pathErr.Path == source || err != nil && d.isSyncMark(name) {
-				d.logger.Warn("cannot move a file from the cache directory to the state directory", "path", source, "error", err)
-			} else if err != nil {
-				return fmt.Errorf("move %s there: %w", source, err)
-			} else {
+			switch {
+			case err == nil:
 				_ = os.Remove(source) // The cache directory may be read-only.
+			case isSourceError(err, source) || d.isSyncMark(name):
+				d.logger.Warn("cannot move a file from the cache directory to the state directory", "path", source, "error", err)
+			default:
+				return fmt.Errorf("move %s there: %w", source, err)
 			}
 		}
 		// A start without such files must not write to the cache volume, which may be frozen.

@@ -26,6 +26,8 @@ var errLocked = errors.New("another process of this node uses it")
 type Directory struct {
 	// Path is empty for a gateway whose directory belongs to another copy of the cluster.
 	Path string
+	// SyncMarkPath is Path, unless a full volume has kept the marks of an earlier release in the cache directory.
+	SyncMarkPath string
 
 	cluster *config.Cluster
 	index   layout.NodeIndex
@@ -39,6 +41,7 @@ type Directory struct {
 // A full volume is no error. Neither is an unwritable directory of a gateway, which is as safe as a newly installed one.
 func Open(cluster *config.Cluster, index layout.NodeIndex, logger *slog.Logger) (*Directory, error) {
 	d := &Directory{Path: cluster.GetStateDirectory(index), cluster: cluster, index: index, node: &cluster.Nodes[index], logger: logger}
+	d.SyncMarkPath = d.Path
 	err := d.node.CheckStatePath(d.Path)
 	if err == nil {
 		if err = d.prepare(); err != nil && len(d.node.Disks) == 0 && !errors.Is(err, errLocked) {

@@ -65,3 +65,25 @@ func TestFullVolumeIsReportedAndStopsNoNode(t *testing.T) {
 		m.assertFiles(m.startNode(0), map[string]string{RevocationFileName: "revoked", markName: "mark"})
 	})
 }
+
+// The volume has space for the first of two marks.
+func TestSyncMarksStayInUseUntilAFullVolumeTakesThem(t *testing.T) {
+	mounttest.RunInNamespace(t, func(t *testing.T) {
+		m, volume := newMachine(t), t.TempDir()
+		mounttest.MountTmpfs(t, volume, 64<<10, 100)
+		m.node.StateDir = volume
+		m.requireNoError(os.WriteFile(volume+"/filler", make([]byte, 64<<10-os.Getpagesize()), 0o600))
+		for _, content := range []string{"earlier", "later"} {
+			expected := map[string]string{markName: content, markName + "1": content}
+			for name := range expected {
+				m.writeFile("cache", name, content)
+			}
+			opened, err := m.open(0)
+			m.requireNoError(err)
+			opened.Close()
+			m.assertFiles(opened.SyncMarkPath, expected)
+			m.requireNoError(os.RemoveAll(volume + "/filler"))
+		}
+		m.assertFiles(m.node.CacheDir, nil)
+	})
+}

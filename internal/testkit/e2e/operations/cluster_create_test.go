@@ -72,7 +72,9 @@ func TestFormattedNodesServeOnlyAfterClusterCreate(t *testing.T) {
 			}
 		}
 	}
-	assertContains(t, runShardwalk(t, "status", "--cluster", clusterPath), command)
+	assertContains(t, runShardwalk(t, "status", "--cluster", clusterPath), command, "Cluster:   unavailable")
+	assertRefused(t, command, "recover", "--set", "0", "--cluster", clusterPath)
+	assertRefused(t, command, "recover", "--set", "0", "--confirm", "--cluster", clusterPath)
 
 	assertContains(t, runShardwalk(t, "cluster", "create", "--cluster", clusterPath), "Created the cluster.")
 	client := newClient(t, cluster.GetEndpoint(4), secrets.RootAccessKey, secrets.RootSecretKey)
