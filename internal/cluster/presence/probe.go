@@ -22,26 +22,54 @@ const (
 // over SilenceLimit into the silence, and the close of a forwarded request needs no probe after MaxCloseDelay.
 func ProbeClientAfter(ctx context.Context, minSendTime time.Time) (isOpen bool, err error) {
 	if relay, isRelay := getRelay(ctx); isRelay {
-		maxProbeAge := time.Since(minSendTime)
-		status, err := relay.QueryClient(ctx, maxProbeAge)
-		return err == nil && !status.IsClosed && status.UnconfirmedTime <= maxProbeAge, err
+		return probeThroughRelay(ctx, relay, minSendTime)
 	}
 	if sendTime, isOpen := ProbeClient(ctx); !isOpen || !sendTime.Before(minSendTime) {
 		return isOpen, nil
 	}
-	finalSilence := SilenceLimit
-	if !GetSigningTime(ctx).IsZero() {
-		finalSilence = MaxCloseDelay
+	return waitForFinalProbe(ctx, Observe(ctx)) && RepeatProbe(ctx, minSendTime), nil
+}
+
+// getFinalSilence returns the silence after which one probe serves every later check of the request.
+func getFinalSilence(ctx context.Context) time.Duration {
+	if GetSigningTime(ctx).IsZero() {
+		return SilenceLimit
 	}
-	return timing.Sleep(ctx, finalSilence+finalProbeMargin-Observe(ctx).Silence) && RepeatProbe(ctx, minSendTime), nil
+	return MaxCloseDelay
+}
+
+// waitForFinalProbe reports whether ctx is still active.
+func waitForFinalProbe(ctx context.Context, status Status) bool {
+	return timing.Sleep(ctx, getFinalSilence(ctx)+finalProbeMargin-status.Silence)
+}
+
+// probeThroughRelay waits for the final probe itself. The keys of a batch share each query, so a wait at the proxy
+// would delay all of them until other writes can overtake them.
+func probeThroughRelay(ctx context.Context, relay Relay, minSendTime time.Time) (isOpen bool, err error) {
+	for hasWaited := false; ; hasWaited = true {
+		maxProbeAge := time.Since(minSendTime)
+		status, err := relay.QueryClient(ctx, maxProbeAge)
+		if err != nil || status.IsClosed {
+			return false, err
+		}
+		isOpen = status.UnconfirmedTime <= maxProbeAge
+		if isOpen || hasWaited || status.Silence >= getFinalSilence(ctx) || !waitForFinalProbe(ctx, status) {
+			return isOpen, nil
+		}
+	}
 }
 
 // ObserveAndProbe is the proxy's side of Relay.QueryClient. It returns the status of the client at the time of the call,
-// and probes that client if its UnconfirmedTime would exceed maxUnconfirmedTime.
+// and probes that client if its UnconfirmedTime would exceed maxUnconfirmedTime. Before the final silence it repeats no probe.
 func ObserveAndProbe(ctx context.Context, maxUnconfirmedTime time.Duration) Status {
 	observeTime, status := time.Now(), Observe(ctx)
 	if !status.IsClosed && status.UnconfirmedTime > maxUnconfirmedTime {
-		isOpen, _ := ProbeClientAfter(ctx, observeTime.Add(-maxUnconfirmedTime)) // Only a Relay fails, and isOpen is then false.
+		minSendTime, isOpen := observeTime.Add(-maxUnconfirmedTime), false
+		if status.Silence >= getFinalSilence(ctx) {
+			isOpen, _ = ProbeClientAfter(ctx, minSendTime) // Only a Relay fails, and isOpen is then false.
+		} else if sendTime, isAcknowledged := ProbeClient(ctx); isAcknowledged {
+			isOpen = !sendTime.Before(minSendTime)
+		}
 		probed := Observe(ctx)
 		if status.IsClosed = probed.IsClosed; isOpen {
 			status.UnconfirmedTime = min(probed.UnconfirmedTime, maxUnconfirmedTime)
