@@ -21,6 +21,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/sigv4"
@@ -196,6 +197,10 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	if err != nil {
 		writeError(writer, err)
+		return
+	}
+	if request.URL.Path == rotateKeyPath && request.Header[ticket.OutdatedProxyHeader] != nil {
+		writeError(writer, fmt.Errorf("%w: %s", errInvalid, ticket.OutdatedProxyMessage))
 		return
 	}
 	if request.Method == http.MethodPost {

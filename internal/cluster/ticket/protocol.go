@@ -34,6 +34,11 @@ const (
 	// ReturnHeader holds a returned ticket, the digest of its write's signature, and the status of the proxy's client.
 	ReturnHeader = "X-Shardwalk-Ticket"
 
+	// OutdatedProxyHeader is in every write of a proxy of 0.3.2 or earlier. OutdatedProxyMessage is the refusal of such a write.
+	OutdatedProxyHeader  = "X-Shardwalk-Silence-Ms"
+	OutdatedProxyMessage = "This write comes from a `shardwalk proxy` of 0.3.2 or earlier, through which it could replace a later write. " +
+		"Upgrade that proxy to the release of the nodes."
+
 	// PendingStatusCode is the status of a step that precedes the handler's status line.
 	PendingStatusCode = http.StatusAccepted
 	// MaxRepeatableBytes is the largest body that a proxy may send to a second node after the first has read it.

@@ -12,9 +12,6 @@ import (
 	"shardwalk/internal/store/object"
 )
 
-// outdatedProxyHeader is in every write of a proxy of 0.3.2 or earlier.
-const outdatedProxyHeader = "X-Shardwalk-Silence-Ms"
-
 const (
 	// minTicketBytes is the memory of a prepared write without its body.
 	minTicketBytes = 64 << 10
@@ -83,9 +80,8 @@ func (r *request) estimatePreparedBytes() int64 {
 
 // beginProxiedWrite precedes an admitted operation. If a proxy may repeat the request, it ensures that a ticket returns before any effect.
 func (h *Handler) beginProxiedWrite(r *request) error {
-	if r.http.Header[outdatedProxyHeader] != nil && !r.operation.isRead() && !r.operation.isListing() {
-		return newBadRequest("InvalidRequest", "This write comes from a `shardwalk proxy` of 0.3.2 or earlier, through which it could replace a later write. "+
-			"Upgrade that proxy to the release of the nodes.")
+	if r.http.Header[ticket.OutdatedProxyHeader] != nil && !r.operation.isRead() && !r.operation.isListing() {
+		return newBadRequest("InvalidRequest", "%s", ticket.OutdatedProxyMessage)
 	}
 	if r.stream.session == nil {
 		return nil

@@ -169,7 +169,7 @@ func TestWriteOfAnOlderProxyIsRefused(t *testing.T) {
 	handler := newTestHandler(1, commitAfterTicket)
 	for method, expectedText := range map[string]string{http.MethodPut: "Upgrade that proxy", http.MethodDelete: "Upgrade that proxy", http.MethodGet: ""} {
 		request, response := signRequest(t, httptest.NewRequest(method, "/bucket/key", nil), "admin"), httptest.NewRecorder()
-		request.Header.Set(outdatedProxyHeader, "0")
+		request.Header.Set(ticket.OutdatedProxyHeader, "0")
 		if handler.ServeHTTP(response, request); (response.Code == http.StatusOK) != (expectedText == "") || !strings.Contains(response.Body.String(), expectedText) {
 			t.Errorf("%s: status %d, body %s", method, response.Code, response.Body)
 		}

@@ -110,3 +110,14 @@ func TestTicketsReturnAfterMoreWritesThanANodeHasSlots(t *testing.T) {
 		writers.Wait()
 	}
 }
+
+func TestKeyRotationOfAnOlderProxyIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{NodeCount: 1, DisksPerNode: 1}).Info)
+	// The path of an operator request starts where that of an object has its bucket.
+	f.bucket = new("-")
+	response := f.sendRequest(f.newRequest(http.MethodPost, "/admin/keys/rotate?id=absent", "", ticket.OutdatedProxyHeader, "0"))
+	if response.statusCode != http.StatusBadRequest || !strings.Contains(response.body, "Upgrade that proxy") {
+		t.Errorf("status %d, body %s", response.statusCode, response.body)
+	}
+}
