@@ -64,7 +64,7 @@ One run each.
 | `probes/3c`, bursts on a saturated link: 503s | about 1%, by the README | 0 of 2,006 |
 
 A write still gets 503 if its node fails after the ticket has left, or after the transfer of a body above 64 KiB has begun.
-A stopping node closes its listener, so its tickets must return through another node. A proxy with that single endpoint gets 503 for the writes in progress, which 0.3.2 finished.
+At first a stopping node closed its listener before its tickets had returned. [The review](review-tickets-0.4.0.md) ended that, and a collapse under overload.
 
 ## What went wrong on the way
 

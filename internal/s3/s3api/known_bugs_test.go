@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,4 +34,26 @@ func TestKnownBugSlowLogDriveDelaysDeletes(t *testing.T) {
 		time.Sleep(writeTime)
 	})
 	knownbug.ReportOutcome(t, "A13", violation)
+}
+
+// A batch delete keeps its slot of Handler.documents. The next one stands for those that have every connection, behind which the ticket waits.
+func TestKnownBugTicketExpiresBehindBatchesThatWaitForItsMemory(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		var handler *Handler
+		handler = newTestHandler(1, func(r *request) error {
+			r.releaseSlots()
+			if err := r.acquireSlot(handler.documents, handler.documents.capacityBytes, true); err != nil {
+				return err
+			}
+			return commitAfterTicket(r)
+		})
+		node := wrapWithTickets(t, handler)
+		returnFirst := startProxiedWrite(t, node, httptest.NewRequest(http.MethodPost, "/bucket?delete", nil))
+		returnSecond := startProxiedWrite(t, node, httptest.NewRequest(http.MethodPost, "/bucket?delete", nil))
+		if first, second := returnFirst(), returnSecond(); first.Code != http.StatusOK || second.Code != http.StatusOK {
+			violation = fmt.Errorf("two batch deletes got the statuses %d and %d", first.Code, second.Code)
+		}
+	})
+	knownbug.ReportOutcome(t, "tickets-1", violation)
 }
