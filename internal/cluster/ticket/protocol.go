@@ -34,8 +34,9 @@ const (
 	// ReturnHeader holds a returned ticket, the digest of its write's signature, and the status of the proxy's client.
 	ReturnHeader = "X-Shardwalk-Ticket"
 
-	// OutdatedProxyHeader is in every write of a proxy of 0.3.2 or earlier. OutdatedProxyMessage is the refusal of such a write.
-	OutdatedProxyHeader  = "X-Shardwalk-Silence-Ms"
+	// OutdatedProxyHeader is in every write of a proxy of 0.3.2 or earlier.
+	OutdatedProxyHeader = "X-Shardwalk-Silence-Ms"
+	// OutdatedProxyMessage is the refusal of such a write.
 	OutdatedProxyMessage = "This write comes from a `shardwalk proxy` of 0.3.2 or earlier, through which it could replace a later write. " +
 		"Upgrade that proxy to the release of the nodes."
 
