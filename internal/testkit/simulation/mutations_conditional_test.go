@@ -56,7 +56,16 @@ var _ = registerMutations([]mutation{
 		{conditionFile, "counter, err := w.chooseCounter(ctx, w.reserved)", "counter, err := w.chooseCounter(ctx, w.reserved)\nif attempt > 1 { counter, err = w.takeCounter(), nil }"},
 	}},
 	{"a completion ignores its earlier decisions", "TestRepeatedCompletionDoesNotFailOnItsOwnObject", []sourceEdit{
-		{"store/object/upload_complete.go", "quorum.IsRejected(err) && !decider.hasWonSlot", "false"},
+		{"store/object/upload_complete.go", "quorum.IsRejected(err)", "false"},
+	}},
+	{"a rejected completion ignores the slots that it has passed", "TestRepeatedCompletionRecognizesALateCommitOfItsUpload", []sourceEdit{
+		{"store/object/upload_decision.go", "d.slot = 0", ""},
+	}},
+	{"a rejected completion keeps its marker", "TestCompletionThatLosesItsCommitLeavesItsUploadInProgress", []sourceEdit{
+		{"store/object/upload_decision.go", "if d.hasWonSlot {", "if false {"},
+	}},
+	{"a completion recognizes itself by its summary", "TestCompletionThatLosesToTheSameContentIsRejected", []sourceEdit{
+		{"store/object/upload_decision.go", "counter == decided.Version.Counter || record.IsRewriteCounter(counter)", "counter != 0"},
 	}},
 	{"a rejected write keeps its prepares", "TestRejectedWriteLeavesNoOrphan", []sourceEdit{
 		{conditionFile, "!hasSentCommit && w.buildPrepare != nil", "false"},
