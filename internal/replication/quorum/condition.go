@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/system/timing"
@@ -27,6 +28,8 @@ const (
 	maxPromiseAttempts = 8
 	// keyLockTimeout outlasts the leases of two holders that have failed.
 	keyLockTimeout = 5 * diskapi.KeyLockLease / 2
+	// unconditionalWaitTimeout outlasts the second probe, for which a write of a contended key may wait between its phases.
+	unconditionalWaitTimeout = presence.SilenceLimit * 3 / 2
 )
 
 // Condition returns nil if a write may replace source, the confirmed record of its key, which may be absent or a
@@ -135,10 +138,9 @@ func (w *Write) waitForKeyLock(ctx context.Context, lock *keyLock, deadline time
 // waitForSource is readSource after an earlier ordinary write has committed. Safety does not need that, but the promise
 // would make that write fail. A conditional write without the lock is not about to commit.
 func (w *Write) waitForSource(ctx context.Context) (*ReadResult, error) {
-	isPending := w.reserved.hasPendingWrite && record.IsUnconditionalCounter(w.reserved.keyHighest)
 	for start := time.Now(); ; {
 		source, err := w.client.readSource(ctx, w.target)
-		if err != nil || !isPending || source.Record.Version.Counter >= w.reserved.keyHighest || time.Since(start) >= sourceWaitTimeout || !waitBeforePoll(ctx, start) {
+		if err != nil || source.Record.Version.Counter >= w.reserved.pendingUnconditional || time.Since(start) >= unconditionalWaitTimeout || !waitBeforePoll(ctx, start) {
 			return source, err
 		}
 	}

@@ -377,7 +377,7 @@ func TestReaderDoesNotConfirmAWriteThatAConditionalOneExcludes(t *testing.T) {
 		source := s.strict.readPrecondition(scriptKey)
 		rules := s.delayWrite(listWrites()["100 bytes"])
 		s.setRules(append(rules, matchObjectCommits(rpctest.Drop, 4, 1), dropWriteBacks(), matchRequestsTo(rpctest.Drop, diskapi.InspectKey.ID, 3))...)
-		s.tolerant.timeout = 400 * time.Millisecond
+		s.tolerant.timeout = 900 * time.Millisecond // The write first waits for the delayed one for 750 ms.
 		s.expectOutcome(s.tolerant.putObjectIf(scriptKey, source), outcomeUnknown)
 		s.setRules(isolateNodes(1))
 		time.Sleep(10 * time.Millisecond)
@@ -531,6 +531,28 @@ func TestConditionalWritesContinueWithoutAnyNode(t *testing.T) {
 			s.expectOutcome(s.strict.putObjectIf(scriptKey, s.strict.readPrecondition(scriptKey)), applied)
 			s.resume(m)
 			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
+// The reservation of the first conditional write is above that of the PUT, whose commit is as late as after a second probe.
+func TestConditionalWriteWaitsForAnUnconditionalOneBelowAnotherReservation(t *testing.T) {
+	t.Parallel()
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		source := s.strict.readPrecondition(scriptKey)
+		s.setRules(matchObjectCommits(rpctest.Hold, 0), matchRequestsFrom(rpctest.Hold, diskapi.LockKey.ID, 1))
+		resume := s.startWrite(putUnconditionally)
+		var waits []func() bool
+		for _, m := range s.machines[1:3] {
+			contender := s.newStrictClient(m)
+			waits = append(waits, startTask(func() bool { return contender.putObjectIf(scriptKey, source).Rejection == http.StatusPreconditionFailed }))
+		}
+		time.Sleep(presence.SilenceLimit)
+		s.expectOutcome(resume(), applied)
+		for index, wait := range waits {
+			if !wait() {
+				s.test.Errorf("contender %d: expected status 412", index)
+			}
 		}
 	})
 }

@@ -73,6 +73,12 @@ var _ = registerMutations([]mutation{
 	{"a conditional write ignores the time of its source", "TestConditionalWriteIsNewerThanItsSource", []sourceEdit{
 		{conditionFile, "w.summary = w.updateSummary()", ""},
 	}},
+	{"a conditional reservation hides an unconditional one", "TestConditionalWriteWaitsForAnUnconditionalOneBelowAnotherReservation", []sourceEdit{
+		{"disk/reservation_table.go", "activity.unconditionalReserved > activity.committed", "activity.unconditionalReserved == activity.reserved"},
+	}},
+	{"a conditional write does not wait for a second probe", "TestConditionalWriteWaitsForAnUnconditionalOneBelowAnotherReservation", []sourceEdit{
+		{conditionFile, ">= unconditionalWaitTimeout", ">= sourceWaitTimeout"},
+	}},
 	{"conditional writes do not take turns", "TestContendersTakeTurns", []sourceEdit{
 		{"replication/quorum/key_lock.go", "err != nil || reply.IsHeld", "err != nil || reply != nil"},
 	}},
