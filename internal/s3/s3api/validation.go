@@ -68,7 +68,7 @@ func checkUnsupportedHeaders(header http.Header, isWrite bool) error {
 
 func isUnsupportedWriteHeader(name, value string) bool {
 	switch name {
-	case "If-Unmodified-Since", "Content-Range",
+	case "If-Modified-Since", "If-Unmodified-Since", "Content-Range",
 		"X-Amz-Tagging", "X-Amz-Website-Redirect-Location", "X-Amz-Write-Offset-Bytes":
 		return true
 	case "X-Amz-Acl":

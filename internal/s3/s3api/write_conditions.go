@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,6 +20,22 @@ func checkWriteConditionHeaders(selected *operation, header http.Header) error {
 			return newNotImplemented("%s with the header %s", selected.name, strings.ToLower(name))
 		case !slices.ContainsFunc(values, listedETag.MatchString):
 			return newEmptyConditionError(name)
+		case name == "If-None-Match":
+			return checkExcludedETags(values)
+		}
+	}
+	return nil
+}
+
+// wellFormedETag is the wildcard, or an ETag that is not empty and has no asterisk.
+var wellFormedETag = regexp.MustCompile(`^(?:\*|(?:W/)?(?:"[^"*]+"|[\w-]+))$`)
+
+// checkExcludedETags refuses an If-None-Match whose wildcard a client has quoted or a shell has expanded. It would
+// match no object, and so let the write replace any.
+func checkExcludedETags(values []string) error {
+	for _, element := range listedETag.FindAllString(strings.Join(values, ","), -1) {
+		if !wellFormedETag.MatchString(element) {
+			return newArgumentError("If-None-Match", element, "If-None-Match has %.80s, which is neither an ETag nor the single character *. Check its quoting.", element)
 		}
 	}
 	return nil

@@ -226,6 +226,13 @@ func testRefusedConditions(f *s3Fixture) {
 	}{
 		{http.MethodPut, "/key", "If-Match", "", http.StatusBadRequest},
 		{http.MethodPut, "/key", "If-None-Match", ",", http.StatusBadRequest},
+		{http.MethodPut, "/key", "If-None-Match", `"*"`, http.StatusBadRequest},
+		{http.MethodPut, "/key", "If-None-Match", `W/"*"`, http.StatusBadRequest},
+		{http.MethodPut, "/key", "If-None-Match", "'*'", http.StatusBadRequest},
+		{http.MethodPut, "/key", "If-None-Match", `\*`, http.StatusBadRequest},
+		{http.MethodPut, "/key", "If-None-Match", `""`, http.StatusBadRequest},
+		{http.MethodPut, "/key", "If-None-Match", "owner.txt", http.StatusBadRequest},
+		{http.MethodPut, "/key", "If-Modified-Since", "Sat, 01 Jan 2050 00:00:00 GMT", http.StatusNotImplemented},
 		{http.MethodDelete, "/key", "If-Match", "", http.StatusBadRequest},
 		{http.MethodDelete, "/key", "If-None-Match", "*", http.StatusNotImplemented},
 		{http.MethodDelete, "/key", "X-Amz-If-Match-Size", "3", http.StatusNotImplemented},
