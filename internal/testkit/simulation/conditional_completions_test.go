@@ -40,11 +40,12 @@ func TestRepeatedCompletionRecognizesALateCommitOfItsUpload(t *testing.T) {
 				var hasPromised, isHeld atomic.Bool
 				holdRepeat := func(envelope rpctest.Envelope) rpctest.Action {
 					var lock diskapi.LockKeyRequest
-					if envelope.From != 4 || envelope.IsReply {
+					switch {
+					case envelope.From != 4 || envelope.IsReply:
 						return rpctest.Deliver
-					} else if envelope.Method == diskapi.InspectKey.ID {
+					case envelope.Method == diskapi.InspectKey.ID:
 						hasPromised.Store(true)
-					} else if envelope.Method == diskapi.LockKey.ID {
+					case envelope.Method == diskapi.LockKey.ID:
 						_, _ = lock.UnmarshalMsg(envelope.Payload)
 					}
 					isDue := heldMethod == diskapi.LockKey.ID && !lock.IsRelease || matchObjectCommits(rpctest.Hold, 4)(envelope) == rpctest.Hold
@@ -132,5 +133,31 @@ func TestCompletionThatLosesToTheSameContentIsRejected(t *testing.T) {
 		if resume(); s3client.GetStatusCode(lostErr) != http.StatusPreconditionFailed {
 			s.test.Errorf("expected status 412, actual %v", lostErr)
 		}
+	})
+}
+
+// The commit of the completion is on one disk, where the promise of a failed write excludes it. A reader confirms it by a
+// reproposal. That disk is then cut off, and the object is deleted.
+func TestReproposedCompletionTakesEffectOnce(t *testing.T) {
+	t.Parallel()
+	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		s.strict.deleteObject(scriptKey)
+		started := s.strict.startUpload(scriptKey)
+		s.setRules(matchObjectCommits(rpctest.Drop, 0, 3), matchObjectCommits(rpctest.Drop, 4), dropRequestsToLastDisk, dropWriteBacks())
+		first := s.newClient(1, s.machines[0])
+		first.timeout = 100 * time.Millisecond
+		s.expectOutcome(first.completeUploadIf(started, precondition{}), outcomeUnknown)
+		time.Sleep(diskapi.KeyLockLease)
+		s.tolerant.timeout = 400 * time.Millisecond // Disk 3 may be the first to be asked for the lock.
+		s.expectOutcome(s.tolerant.putObjectIf(scriptKey, precondition{}), outcomeUnknown)
+
+		s.setRules(matchRequests(rpctest.Drop, diskapi.Read.ID, func(e rpctest.Envelope) bool { return e.From == 2 && e.To == 1 }))
+		if actual := s.newStrictClient(s.machines[2]).readPrecondition(scriptKey).value; actual != started.value {
+			s.test.Fatalf("expected the reader to confirm %v, actual %v", started.value, actual)
+		}
+		s.setRules(isolateNodes(3))
+		s.strict.deleteObject(scriptKey)
+		s.strict.requireUploadEnded(started)
+		s.strict.getObject(scriptKey)
 	})
 }

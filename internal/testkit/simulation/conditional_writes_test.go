@@ -545,7 +545,9 @@ func TestConditionalWriteWaitsForAnUnconditionalOneBelowAnotherReservation(t *te
 		var waits []func() bool
 		for _, m := range s.machines[1:3] {
 			contender := s.newStrictClient(m)
-			waits = append(waits, startTask(func() bool { return contender.putObjectIf(scriptKey, source).Rejection == http.StatusPreconditionFailed }))
+			waits = append(waits, startTask(func() bool {
+				return contender.putObjectIf(scriptKey, source).Rejection == http.StatusPreconditionFailed
+			}))
 		}
 		time.Sleep(presence.SilenceLimit)
 		s.expectOutcome(resume(), applied)
