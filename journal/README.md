@@ -24,6 +24,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [gzip-pages](gzip-pages.md) | Compress pages in pieces that listers share. |
 | [staggered-starts](staggered-starts.md) | Why staggered listers, and a single one, are further from the ceiling. |
 | [multipart-listings](multipart-listings.md) | One disk supplies the payload headers of all parts. |
+| [token-lifetime](token-lifetime.md) | The lifetime of tokens is a setting. |
 
 ## Proxy and tools
 
@@ -34,6 +35,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [parallel-manifest](parallel-manifest.md) | `ls` lists many small ranges in a sliding window. |
 | [listing-tools](listing-tools.md) | Parquet encoding, escapes in CSV, and lists for rclone. |
 | [manifest-scope](manifest-scope.md) | A manifest records its scope, and `diff` reads it in bounded memory. |
+| [exact-pass](exact-pass.md) | A pass watches the change feed, and ends at one instant. |
 
 ## Writes and objects
 
@@ -46,6 +48,9 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [small-object-k](small-object-k.md) | Objects up to 16 KiB get twice the parity, so that they wait for no slow disk. |
 | [large-objects](large-objects.md) | Stream in stripes, and encode again from the disks if too few keep up. |
 | [bucket-compare-and-swap](bucket-compare-and-swap.md) | Paxos over ordinary records for buckets, cached under fences instead of timeouts. |
+| [tickets](tickets.md) | A proxy's write commits in two requests, which replaces the estimates of its delay. |
+| [conditional-writes](conditional-writes.md) | A conditional write is a promise under an advisory lock. |
+| [bucket-settings](bucket-settings.md) | Settings in the bucket record, how nodes learn of a change, and CORS. |
 
 ## Disks
 
@@ -75,6 +80,8 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [handoff-tolerance](handoff-tolerance.md) | A disk in a handoff depends only on its source and its target; why the simulation missed that. |
 | [table-histories](table-histories.md) | Recoveries and reformatted nodes start a new history of placement tables. |
 | [cold-starts](cold-starts.md) | Each start of the whole cluster is recorded in the table, so that a restored cluster refuses later tables. |
+| [restore-command](restore-command.md) | A file named after its own creation time reveals a copied disk, and only a command makes more than `P` current. |
+| [racks](racks.md) | Where racks are stored, how plans keep them safe, and how a layout is repaired. |
 
 ## Cluster and S3
 
@@ -93,6 +100,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [request-log](request-log.md) | Log deletes synchronously, and count usage in memory. |
 | [host-addressing](host-addressing.md) | Refuse a host name that can be read both ways. |
 | [private-authority](private-authority.md) | Derive a certificate authority from the cluster secret; the check for load balancers. |
+| [state-directory](state-directory.md) | What the cache directory held, and where a node now keeps its state. |
 
 ## Tests and reviews
 
@@ -117,6 +125,9 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [review-self-copy](review-self-copy.md) | Review of promises and reproposals, and of changed fault tests. |
 | [promises-moves-and-repair](promises-moves-and-repair.md) | The promises about moves and repair, checked from outside under combined faults. |
 | [review-limits](review-limits.md) | Review of a request's silence, transfers, memory limits and `diff`. |
+| [review-pass-0.4.0](review-pass-0.4.0.md) | Review of the exact pass, `diff` and `du`. |
+| [review-surface-0.4.0](review-surface-0.4.0.md) | Review of CORS, bucket settings, S3's responses and the token lifetime. |
+| [review-racks-0.4.0](review-racks-0.4.0.md) | Review of racks, plan sizes and the late status. |
 
 ## Measurements
 
@@ -134,7 +145,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 
 ## Bugs
 
-An entry may cover several reports of one cause. The [known issues](../README.md#known-issues) say what is still open.
+An entry may cover several reports of one cause. The [known issues](../docs/known-issues.md) say what is still open.
 
 | entry | subject |
 | --- | --- |
@@ -175,7 +186,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [capacity-1](capacity-1.md) | `cluster wait` stalled on the files of an unfinished rebuild |
 | [capacity-2](capacity-2.md) | `--safe-to-stop` counted on a healing disk for PUTs |
 | [capacity-3](capacity-3.md) | shard files that were restored in place were not synced |
-| [capacity-4](capacity-4.md) | a plan overstated the data during the deletion of foreign keys (open) |
+| [capacity-4](capacity-4.md) | a plan overstated the data during the deletion of foreign keys |
 | [clients-1](clients-1.md) | `mc mv` deletes objects that were never copied |
 | [clients-2](clients-2.md) | DeleteObjects with a raw carriage return deletes another key |
 | [clients-3](clients-3.md) | a sync keeps stale content, because Last-Modified is the end of an upload |
@@ -213,6 +224,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [delays-1](delays-1.md) | a client's overwrite of its own PUT got 503 behind a load balancer |
 | [delays-2](delays-2.md) | the token of a relayed probe reached an nginx that passes on `Connection` |
 | [delays-3](delays-3.md) | behind a load balancer, timeouts of 2 to 2.5 s are unprotected, and a skewed clock causes refusals (open) |
+| [diff-recorded-prefix](diff-recorded-prefix.md) | `diff` of two manifests named keys differently than `diff` with their location |
 | [discards-1](discards-1.md) | partial rebuilds hid intact shard files |
 | [discards-2](discards-2.md) | a rebuild deleted an intact shard file after one failed write |
 | [discards-3](discards-3.md) | intermittent read errors counted as a bad sector |
@@ -236,6 +248,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [formats-2](formats-2.md) | a backup that was refreshed after a replacement and a kill does not restore |
 | [formats-3](formats-3.md) | a backup of 0.2.0 or earlier over later files of that release is not refused |
 | [gaps-1](gaps-1.md) | a re-encode that retried a read leaked its buffer |
+| [growth-16](growth-16.md) | a large PUT got 503 at its end after a rolling restart or a move |
 | [growth-1](growth-1.md) | after a split, any set without a quorum fails every access key |
 | [growth-2](growth-2.md) | an added node accepts another added node's drive |
 | [growth-3](growth-3.md) | `status`, `top` and `disk` panicked after a gateway was added with drives |
@@ -252,7 +265,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [growth-15](growth-15.md) | a throttled copy restarts forever when a page outlasts the change log |
 | [histories-1](histories-1.md) | the proxy answers 400 when a node fails during a slow upload |
 | [histories-2](histories-2.md) | the collector deleted the salvaged payloads of a moved disk |
-| [histories-3](histories-3.md) | a disk with a new index waits for a sync of its whole file system (open) |
+| [histories-3](histories-3.md) | a disk with a new index waits for a sync of its whole file system |
 | [history-1](history-1.md) | a write that the proxy gave up commits after a partition |
 | [history-2](history-2.md) | a completion waits 5 s for an unreachable node |
 | [interfaces-1](interfaces-1.md) | behind the nginx example, an abandoned write with a body replaces a later one |
@@ -269,7 +282,9 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [L12](L12.md) | undetected damage counts against the parity (open) |
 | [L14](L14.md) | one damaged table costs all records of its disk (open) |
 | [L15](L15.md) | a damaged journal header cost an intact index |
+| [large-record-values](large-record-values.md) | a node never caught up after many large CORS changes |
 | [late-bucket-copies](late-bucket-copies.md) | buckets have no copy for minutes after an upgrade |
+| [late-status](late-status.md) | a late answer made the status page healthy during an outage |
 | [leads-1](leads-1.md) | a restored copy joins the original cluster |
 | [leads-1b](leads-1b.md) | a failed lookup at the start lasts for the life of the process |
 | [leads-2](leads-2.md) | after a future date is corrected, every write is refused |
@@ -287,7 +302,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [listing-4](listing-4.md) | each listing walked a whole block during a mass delete |
 | [manual-1](manual-1.md) | a storage node that runs through a restore keeps its cached buckets |
 | [manual-2](manual-2.md) | `recover --delete-lost` deletes objects that a move has copied |
-| [manual-3](manual-3.md) | a restore that misses more than `P` machines of a set is served as a mix (open) |
+| [manual-3](manual-3.md) | a restore that misses more than `P` machines of a set is served as a mix |
 | [manual-4](manual-4.md) | a secret that was replaced before the upgrade returns with a restore |
 | [manual-5](manual-5.md) | `disk retire NODE` races with itself |
 | [manual-6](manual-6.md) | a recovery in a handoff empties a set whose old disks are intact |
@@ -327,7 +342,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [owners-2](owners-2.md) | an outdated or empty state directory hid the node's last one |
 | [owners-3](owners-3.md) | a node that returned to its first name kept refusing a drive |
 | [owners-4](owners-4.md) | a renumbered gateway exited if its state directory was read-only |
-| [owners-5](owners-5.md) | a machine that takes the address of an added node does not start (open) |
+| [owners-5](owners-5.md) | a machine that takes the address of an added node does not start |
 | [owners-6](owners-6.md) | the machine of a drill under an earlier release revokes keys of the original (open) |
 | [pages-1](pages-1.md) | large pages hold their memory while they queue a second time |
 | [pages-2](pages-2.md) | `diff --changed` listed only some rewritten keys |
@@ -339,6 +354,8 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [plans-1](plans-1.md) | a plan during a handoff measured no data |
 | [prepares-1](prepares-1.md) | read errors counted as proof that a write had never committed |
 | [probes-1](probes-1.md) | a distant proxy reset its own writes |
+| [proxied-setting](proxied-setting.md) | an abandoned PutBucketCors set its rules on a later bucket |
+| [rack-checks](rack-checks.md) | checks, plans and flags overstated the safety of racks |
 | [rebuild-restarts](rebuild-restarts.md) | A brief fault restarted the rebuild of a huge object |
 | [recheck-1](recheck-1.md) | a backup of 0.2.0 that is copied over upgraded disks is not refused |
 | [recheck-2](recheck-2.md) | two unrelated rollbacks counted as the restore of a whole set |
@@ -356,6 +373,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [rejoins-6](rejoins-6.md) | machines with late empty drives take the names of added nodes |
 | [relays-1](relays-1.md) | real clients' dates looked like delays |
 | [relays-4](relays-4.md) | behind a load balancer, a known client's write with a short timeout replaces a later one |
+| [relocation-space](relocation-space.md) | the payload collector took a full disk offline |
 | [renames-1](renames-1.md) | a node returned to its former machine while a handoff needed the newer one |
 | [reports-1](reports-1.md) | the slow read error of a small object outlasts its fault |
 | [reports-2](reports-2.md) | a retried GET kept a drive on a slow sector |
@@ -374,6 +392,7 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [runbooks-2](runbooks-2.md) | `--safe-to-stop` approved a stop that ended all PUTs |
 | [runbooks-3](runbooks-3.md) | four mistakes in the manual's procedures ended in misleading advice or none |
 | [S1](S1.md) | the private authority could sign any name |
+| [s3-reference](s3-reference.md) | answers that differed from S3's |
 | [sectors-1](sectors-1.md) | a large PUT waited for hours for hung drives |
 | [sectors-3](sectors-3.md) | a salvage or a rebuild kept reading a slow bad sector |
 | [sectors-5](sectors-5.md) | an existing read-only state directory counted as writable |
@@ -404,6 +423,8 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [stress-5](stress-5.md) | queues were cut too early, and for the wrong key (C4, C6) |
 | [stress-6](stress-6.md) | concurrent batch deletes all timed out, and blamed the disks (C5) |
 | [stress-7](stress-7.md) | fallbacks added walks to a saturated cluster (C3; fixed in part) |
+| [suspects-18](suspects-18.md) | rolled-back drives were served as current after a cache loss |
+| [suspects-19](suspects-19.md) | a backup over later files was accepted once Pebble had rotated its MANIFEST |
 | [suspects-1](suspects-1.md) | a repeated promise deleted a shard of an acknowledged object |
 | [suspects-2](suspects-2.md) | a multipart upload takes effect twice |
 | [suspects-3](suspects-3.md) | restored nodes acknowledge writes that they later drop |
@@ -472,9 +493,10 @@ An entry may cover several reports of one cause. The [known issues](../README.md
 | [volumes-9](volumes-9.md) | `status` showed the scrub of a replaced disk as running |
 | [W3](W3.md) | one common object tied a manifest without a scope record to a bucket |
 | [W4](W4.md) | `diff` missed an object that changed and changed back |
-| [W5](W5.md) | `diff` can miss a moved object under both names (no fix is possible) |
+| [W5](W5.md) | `diff` could miss a moved object under both names |
 | [W7](W7.md) | `recover` cannot list every lost object if at most `P` disks survive (open) |
 | [W9](W9.md) | `/-/ready` misses a short partition, and `status` called healthy disks slow |
+| [watch-hidden-object](watch-hidden-object.md) | an exact pass could lack an object whose deletion had begun |
 | [writes-1](writes-1.md) | `s3cmd del --recursive` reports refused deletes as done |
 | [writes-2](writes-2.md) | samtools exits with 0 after a failed upload |
 | [X1](X1.md) | wrong figures and states on the status page and in `top` |

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests that are expected to fail. The README lists their bugs under "Known issues".
+// Package knownbug marks the tests that are expected to fail. docs/known-issues.md lists their bugs.
 package knownbug
 
 import "testing"
