@@ -254,17 +254,22 @@ class Benchmark:
                 self.run_sync(source, destination)  # It records what a peer has copied.
 
     def measure_jobs(self) -> None:
-        """Runs `sync --check` and `ls` alternately, all at once and under writes, on the clusters' cores."""
+        """Runs `sync --check` and `ls` alternately, all at once and under writes, on what the clusters leave of their cores."""
         bucket, mirror = self.load_bucket(self.options.objects), self.create_location(self.first)
         self.run_sync(bucket, mirror)
-        connection = self.first.get_flags()
+        program, connection = ["nice", "--adjustment=19", "shardwalk"], self.first.get_flags()
+        time.sleep(20)  # The change feeds omit a bulk import for 15 s.
 
         def run_job(index: int) -> tuple[float, bool]:
             start_time, scope_path = time.monotonic(), self.directory / f"scope-{index}"
             if index % 2 == 0:
-                subprocess.run(["shardwalk", "ls", f"s3://{bucket.name}", "--scope", scope_path, *connection], stdout=subprocess.DEVNULL, check=True)
-                return time.monotonic() - start_time, json.loads(scope_path.read_text())["exact"]
-            command = ["shardwalk", "sync", "--check", "--json", f"s3://{bucket.name}", f"s3://{mirror.name}", *connection]
+                command = [*program, "ls", f"s3://{bucket.name}", "--scope", scope_path, *connection]
+                subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+                scope = json.loads(scope_path.read_text())
+                if not scope["exact"]:
+                    print("not exact:", scope["reason"], file=sys.stderr)
+                return time.monotonic() - start_time, scope["exact"]
+            command = [*program, "sync", "--check", "--json", f"s3://{bucket.name}", f"s3://{mirror.name}", *connection]
             summary = json.loads(subprocess.run(command, capture_output=True, check=False).stdout.splitlines()[-1])
             return time.monotonic() - start_time, summary["exact"] and "differ" in summary["error"]
 
