@@ -59,6 +59,16 @@ func TestNodeIsReachedAtItsFormerAddress(t *testing.T) {
 	}
 }
 
+// The former machine of node 1 runs with the new cluster file. An open connection to it would hide the newer machine, which starts later.
+func TestFormerMachineWithTheNewAddressIsNotUsed(t *testing.T) {
+	listeners, addresses := openListeners(t, 3)
+	_ = listeners[1].Close()
+	caller := startNode(t, Config{Addresses: addresses[:2]}, listeners[0])
+	startNode(t, Config{Node: 1, Addresses: addresses[:2]}, listeners[2])
+	caller.SetFormerAddress(1, addresses[2])
+	expectResult(t, startEcho(echoMethod, caller, 1, 1), ErrUnreachable)
+}
+
 // Node 1 of a copy calls node 0, which is stopped. Its former address is that of the original's node 0.
 func TestCopyIsRefusedAtAFormerAddress(t *testing.T) {
 	for name, originalNodeCount := range map[string]int{"the copy has added the caller": 1, "the original has the same index": 2} {
