@@ -19,4 +19,4 @@ A gateway is never refused. If it returns to a former name, it reads the later r
 
 **What remains.** A drill that also has the original's disk paths still takes its directories, as in 0.3.1. The manual asks for another `STATE_DIRECTORY`.
 
-**Later.** The [state directory](state-directory.md) no longer depends on names, so the copy and the refusal are gone. A drill on the original's machines needs its own `state_dir`, which the scripts now give it.
+**Later.** The [state directory](state-directory.md) no longer depends on names, so the copy and the refusal are gone. A drill on the original's machines needs its own `state_dir`, which the scripts now give it. One without it brought this bug back: see [owners-7](owners-7.md).

@@ -31,9 +31,9 @@ A mark's file stays open for a second, so that a write is one system call instea
 
 ## Cost and limits
 
-- A sequential drill on the original's machines without its own `state_dir` overwrites the original's marks, and its revocations apply to the original. Release 0.3.2 refused the original's start in the second case. The manual asked for another state directory then too.
+- At first, a sequential drill on the original's machines without its own `state_dir` overwrote the original's marks, and its revocations applied to the original. [owners-7](owners-7.md) added a narrower refusal than the one that lost above.
 - A machine that is rolled back as a whole, state directory included, still equals one that was switched off.
-- On a volume that is full at the upgrade, the marks are moved at a later start. Any other file that cannot be moved stops that start.
+- On a volume that is full at the upgrade, the marks are moved at a later start ([upgrade-with-full-state-volume](upgrade-with-full-state-volume.md)). Any other file that cannot be moved stops that start.
 - The writes of marks, up to 200 a second for each disk, now go to the root file system. Their cost there was not measured.
 
 **Checked on real processes,** once each: clusters of 0.1.0, 0.2.0, 0.3.0 and 0.3.2 were upgraded, with one state volume full, and served their objects. `TestMigrationResumesAfterEveryStep` has the files that a kill leaves after each step.

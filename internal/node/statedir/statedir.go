@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -70,7 +71,7 @@ func (d *Directory) prepare() error {
 		err = d.acquireLock()
 	}
 	if err == nil {
-		err = os.NewSyscallError("check write access", unix.Access(d.Path, unix.W_OK|unix.X_OK))
+		err = d.checkWritable()
 	}
 	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return err
@@ -84,6 +85,21 @@ func (d *Directory) prepare() error {
 	}
 	d.inheritRevocations()
 	d.saveUsage(usage)
+	return nil
+}
+
+// checkWritable also checks the sync marks, which are written in place and whose errors no disk reports.
+func (d *Directory) checkWritable() error {
+	if err := unix.Access(d.Path, unix.W_OK|unix.X_OK); err != nil {
+		return os.NewSyscallError("check write access", err)
+	}
+	names, _ := listFiles(d.Path, d.isSyncMark) // acquireLock has opened the directory.
+	for _, name := range names {
+		path := filepath.Join(d.Path, name)
+		if err := unix.Access(path, unix.R_OK|unix.W_OK); err != nil {
+			return fmt.Errorf("%s must belong to the user of the node: %w", path, err)
+		}
+	}
 	return nil
 }
 

@@ -87,3 +87,15 @@ func TestSyncMarksStayInUseUntilAFullVolumeTakesThem(t *testing.T) {
 		m.assertFiles(m.node.CacheDir, nil)
 	})
 }
+
+// A start as the superuser leaves such a mark to the service's user.
+func TestUnwritableSyncMarkStopsAStorageNode(t *testing.T) {
+	mounttest.RunInNamespace(t, func(t *testing.T) {
+		m := newMachine(t)
+		directory := m.startNode(0)
+		m.writeFile(directory, markName, "mark")
+		path := directory + "/" + markName
+		mounttest.Mount(t, path, "--bind", "--read-only", path)
+		m.assertRefused(path)
+	})
+}
