@@ -35,7 +35,7 @@ A PUT does not return the object's time. The record has a bound from the respons
 Two listings can both miss an object that is renamed again and again. While a listing finds something to copy, there is now a third, and up to ten if they are quick.
 A local directory needs no second listing if no directory's change time is near the walk, which halves a sync from it that has deletes.
 
-An object that vanishes before its copy protects the destination's objects of its size. A 404 or 412 alone does not prove that it has: a store that normalizes `a//b` gives the same answers for an object that exists.
+An object that vanishes before its copy protects the destination's objects of its size, [unless their content differs](sync-deferred-deletes.md). A 404 or 412 alone does not prove that it has: a store that normalizes `a//b` gives the same answers for an object that exists.
 So a listing of that key decides, and an object that is listed but not served fails the run.
 
 "Deletes come last" can never finish once the file `a` has become the directory `a/`. Such copies are repeated after the deletes of exactly the entries in their way.

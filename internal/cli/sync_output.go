@@ -141,7 +141,7 @@ func (o *syncOutput) finish(summary *mirror.Summary, err error) error {
 			*mirror.Summary
 			Seconds float64 `json:"seconds"`
 			Error   string  `json:"error,omitempty"`
-		}{Action: "summary", Summary: summary, Seconds: time.Since(o.startTime).Round(time.Millisecond).Seconds()}
+		}{Action: "summary", Summary: summary, Seconds: float64(time.Since(o.startTime).Milliseconds()) / 1000}
 		if err != nil {
 			line.Error = err.Error()
 		}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/state"
 	"shardwalk/internal/mirror/storage"
 	"shardwalk/internal/mirror/transfer"
+	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/system/timing"
 )
 
@@ -135,7 +137,7 @@ func (r *run) copyCurrentVersion(ctx context.Context, next task, publisher *publ
 	r.waitUntilSettled(ctx, next.object)
 	listed := next.object
 	for versionCount, hasChanged := 1, false; ; versionCount++ {
-		result, copyErr := r.copier.Copy(ctx, next.object)
+		result, copyErr := r.copyUnderOwnName(ctx, next.object)
 		if copyErr == nil {
 			// Only a copy between buckets depends on headers.
 			result.IsSettled = result.IsSettled || r.destination.IsDirectory() && !r.source.IsDirectory()
@@ -145,7 +147,7 @@ func (r *run) copyCurrentVersion(ctx context.Context, next task, publisher *publ
 		if !storage.IsSuperseded(copyErr) {
 			return copyErr
 		}
-		r.unsafeSizes.add(next.object.Size)
+		r.noteVanished(next.object)
 		current, err := transfer.Fetch(ctx, r.retrier, func() (storage.Object, error) { return r.source.FindListed(ctx, listed.Name) })
 		isGone := errors.Is(err, storage.ErrNotFound) || err == nil && current.Size < 0
 		hasChanged = hasChanged || current.Size != listed.Size || current.ETag != listed.ETag || current.ModifiedMillis/1000 != listed.ModifiedMillis/1000
@@ -165,11 +167,35 @@ func (r *run) copyCurrentVersion(ctx context.Context, next task, publisher *publ
 	}
 }
 
+// copyUnderOwnName fails if the destination takes the name for another one. It does so before the copy if that name has an object.
+func (r *run) copyUnderOwnName(ctx context.Context, object storage.Object) (transfer.Result, error) {
+	if !r.destination.MayRewriteName(object.Name) {
+		return r.copier.Copy(ctx, object)
+	}
+	checkName := func() error {
+		_, err := transfer.Fetch(ctx, r.retrier, func() (storage.Info, error) { return r.destination.Stat(ctx, object.Name) })
+		if errors.Is(err, storage.ErrRewrittenKey) {
+			return errors.New(`the destination stores the key as another one, because it has an empty, "." or ".." segment`)
+		} else if errors.Is(err, storage.ErrNotFound) || s3client.GetStatusCode(err) == http.StatusBadRequest { // The copy's error has the reason.
+			return nil
+		}
+		return err
+	}
+	if err := checkName(); err != nil {
+		return transfer.Result{}, err
+	}
+	result, err := r.copier.Copy(ctx, object)
+	if err == nil {
+		err = checkName()
+	}
+	return result, err
+}
+
 func (r *run) skipObject(current storage.Object, isGone bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.summary.SkippedCount++; !isGone {
-		r.unsafeSizes.add(current.Size)
+		r.noteVanished(current)
 		r.reportLocked(Event{Kind: Warned, Name: current.Name, Err: errors.New("skipped, because it keeps changing")})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"unicode/utf8"
 
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/storage"
@@ -50,7 +51,7 @@ func (r *run) deleteSelected(ctx context.Context, selects func(name []byte) bool
 	defer parents.Close()
 	err := r.forEachTask(ctx, sorted.Filter(r.extras.Iterate(), func(name, _ []byte) bool { return selects(name) }), func(next task) {
 		defer r.options.Progress.FinishedCount.Add(1)
-		if r.unsafeSizes.contains(next.object.Size) {
+		if r.mayBeVanished(ctx, next.object) {
 			return
 		}
 		isDeleted, err := r.deleteIfAbsent(ctx, next.object.Name)
@@ -72,7 +73,9 @@ func (r *run) deleteSelected(ctx context.Context, selects func(name []byte) bool
 // deleteIfAbsent asks the source once more, because the key may have been written again since the listing.
 func (r *run) deleteIfAbsent(ctx context.Context, name string) (isDeleted bool, err error) {
 	_, err = transfer.Fetch(ctx, r.retrier, func() (storage.Info, error) { return r.source.Stat(ctx, name) })
-	if s3client.GetStatusCode(err) == http.StatusBadRequest { // Not every store accepts every key in a URL.
+	if err != nil && !r.source.IsDirectory() && !utf8.ValidString(name) { // It is the name of a file, and no key.
+		err = storage.ErrNotFound
+	} else if s3client.GetStatusCode(err) == http.StatusBadRequest { // Not every store accepts every key in a URL.
 		_, err = transfer.Fetch(ctx, r.retrier, func() (storage.Object, error) { return r.source.FindListed(ctx, name) })
 	}
 	if !errors.Is(err, storage.ErrNotFound) {

@@ -251,11 +251,16 @@ func (l exactListing) GetEnd() storage.ListingEnd {
 }
 
 func (f *fixture) syncExactly() *run {
+	return f.syncFrom(func(source storage.Side) storage.Side { return exactSide{source, f.source, f.source.read()} })
+}
+
+// syncFrom runs a sync from the result of wrapSource.
+func (f *fixture) syncFrom(wrapSource func(storage.Side) storage.Side) *run {
 	opened := &pair{options: f.getOptions(), filter: new(nameFilter)}
 	opened.options.Progress = new(Progress)
 	defer opened.release()
 	f.requireSuccess(opened.open(f.Context(), f.source.getLocation(), f.destination.getLocation()))
-	opened.source = exactSide{opened.source, f.source, f.source.read()}
+	opened.source = wrapSource(opened.source)
 	run := newRun(opened)
 	f.requireSuccess(run.execute(f.Context()))
 	return run

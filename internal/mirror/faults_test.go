@@ -88,8 +88,8 @@ func (s faultySystem) SetMode(parent int, name string, mode uint32) error {
 	return s.run("mode", name, func() error { return s.System.SetMode(parent, name, mode) })
 }
 
-func (s faultySystem) MakeDirectory(parent int, name string) error {
-	return s.run("mkdir", name, func() error { return s.System.MakeDirectory(parent, name) })
+func (s faultySystem) MakeDirectory(parent int, name string, mode uint32) error {
+	return s.run("mkdir", name, func() error { return s.System.MakeDirectory(parent, name, mode) })
 }
 
 func (s faultySystem) Rename(oldParent int, oldName string, newParent int, newName string) error {

@@ -37,3 +37,9 @@ func newNameFilter(include, exclude []string) (*nameFilter, error) {
 }
 
 func (f *nameFilter) excludesTree(name []byte) bool { return !f.trees.SelectsKey(name) }
+
+// excludeTree excludes the directory name, which is no pattern, and everything under it.
+func (f *nameFilter) excludeTree(name string) {
+	pattern := strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`, "]", `\]`, "{", `\{`, "}", `\}`).Replace(name) + "**"
+	f.Exclude, f.trees.Exclude = append(f.Exclude, pattern), append(f.trees.Exclude, pattern)
+}

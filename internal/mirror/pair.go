@@ -86,6 +86,7 @@ func (p *pair) relateSides(ctx context.Context) (overlaps bool, err error) {
 		}
 	case *directory.Directory:
 		if destination, isDirectory := p.destination.(*directory.Directory); isDirectory {
+			source.Peer, destination.Peer = destination, source
 			return source.Contains(destination) || destination.Contains(source), nil
 		}
 	}
@@ -129,6 +130,12 @@ func (p *pair) openBucketState(ctx context.Context, destination *bucket.Bucket, 
 	if err = p.openState(root, err); err == nil && p.options.Mode == Write {
 		destination.SetJournal(root)
 		p.abortUploads(ctx)
+	}
+	if source, isDirectory := p.source.(*directory.Directory); isDirectory && root != nil {
+		// A state that is uploaded changes with each upload, so the sides would never be equal.
+		if name, isInside := source.FindName(root.Name()); isInside {
+			p.filter.excludeTree(name)
+		}
 	}
 	if err != nil && p.options.StateDirectory == "" && !errors.Is(err, state.ErrLocked) {
 		p.warn(fmt.Errorf("continuing without state, because --state-dir is not set and the cache directory is unusable: %w", err))

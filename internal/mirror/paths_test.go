@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -170,5 +171,58 @@ func TestNamesThatTheFileSystemTakesForOneDoNotOverwriteEachOther(t *testing.T) 
 		f.source.remove(append(slices.Collect(maps.Keys(first)), ".SHARDWALK/lock")...)
 		f.sync()
 		f.destination.expect(second)
+	})
+}
+
+func TestCopyOfAPrivateDirectoryIsPrivate(t *testing.T) {
+	runInDirection(t, local, func(f *fixture) {
+		f.source.write(contents{"private/a": "1", "public/a": "1"})
+		f.requireSuccess(errors.Join(os.Chmod(f.source.path, 0o700), os.Chmod(f.source.path+"/private", 0o700)))
+		f.destination.path += "/new"
+		f.sync()
+		for _, name := range []string{"", "/private", "/public"} {
+			expected, expectedErr := os.Stat(f.source.path + name)
+			actual, actualErr := os.Stat(f.destination.path + name)
+			if f.requireSuccess(errors.Join(expectedErr, actualErr)); expected.Mode() != actual.Mode() {
+				f.Errorf("directory %q: expected the mode %v, actual %v", name, expected.Mode(), actual.Mode())
+			}
+		}
+	})
+}
+
+func TestStateWithinTheSourceIsNotUploaded(t *testing.T) {
+	runInDirection(t, up, func(f *fixture) {
+		f.source.write(contents{"a": "1", "[cache]/b": "1"})
+		f.options.StateDirectory = f.source.path + "/[cache]"
+		f.sync()
+		f.expectIdleSync()
+		f.destination.expect(contents{"a": "1", "[cache]/b": "1"})
+	})
+}
+
+// bindingSystem opens target in place of the directory mountPoint, as a bind mount does.
+type bindingSystem struct {
+	directory.System
+	mountPoint, target string
+}
+
+func (s bindingSystem) Open(parent int, name string, flags int, mode uint32) (int, error) {
+	if name == s.mountPoint {
+		name = s.target
+	}
+	return s.System.Open(parent, name, flags, mode)
+}
+
+func TestOverlapThroughABindMountIsRefused(t *testing.T) {
+	runInDirection(t, local, func(f *fixture) {
+		f.destination.write(contents{"inner/a": "1"})
+		mountPoint, err := filepath.EvalSymlinks(f.source.path)
+		f.requireSuccess(err)
+		f.options.Deletes, f.options.System = true, bindingSystem{f.options.System, mountPoint, f.destination.path + "/inner"}
+		f.expectFailure("overlap")
+		f.destination.expect(contents{"inner/a": "1"})
+		f.source, f.destination = f.destination, f.source
+		f.options.Mode = DryRun
+		f.expectFailure("overlap")
 	})
 }

@@ -38,10 +38,9 @@ type run struct {
 	noSpaceCount int
 	lookUpCount  int
 	// extras are the objects that the current listing of the source lacks.
-	extras *sorted.Table
-	// unsafeSizes has the sizes of the source's objects that vanished before they were copied, perhaps to another name.
-	unsafeSizes sizeSet
-	blocked     blockedCopies
+	extras   *sorted.Table
+	vanished vanishedObjects
+	blocked  blockedCopies
 	// differences holds the events of a run that only compares, to report them in order.
 	differences sorted.Table
 }
@@ -131,6 +130,9 @@ func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 	}
 	if r.summary.KeptCount, r.summary.IsExact = current.extraCount, current.isExact; r.listingCount == 1 {
 		r.summary.UnchangedCount = current.unchangedCount
+		if current.sourceCount+r.options.Progress.PlannedCount.Load()+current.unchangedCount == 0 && !r.source.IsDirectory() {
+			r.report(Event{Kind: Warned, Err: fmt.Errorf("the source %s has no objects; a prefix names a directory, not an object or a pattern", r.source)})
+		}
 	}
 	return current, r.applyTasks(ctx, current.tasks.Iterate())
 }
@@ -195,7 +197,7 @@ func (r *run) reportLocked(event Event) {
 		if errors.Is(event.Err, storage.ErrNoSpace) {
 			r.noSpaceCount++
 		}
-		if errors.Is(event.Err, transfer.ErrOutage) || r.noSpaceCount == maxNoSpaceCount {
+		if errors.Is(event.Err, transfer.ErrOutage) || errors.Is(event.Err, storage.ErrFatal) || r.noSpaceCount == maxNoSpaceCount {
 			r.abort(event.Err)
 		}
 	}

@@ -2,9 +2,11 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -52,6 +54,9 @@ func (b *Bucket) String() string { return b.location.String() }
 // IsDirectory returns false.
 func (b *Bucket) IsDirectory() bool { return false }
 
+// HasOnlyMD5ETags is true for a store with the block API. Another store may encrypt objects, which no listing shows.
+func (b *Bucket) HasOnlyMD5ETags() bool { return b.id != 0 && !b.HasOpaqueETags }
+
 func (b *Bucket) getEndpointURLs() (urls []string) {
 	for _, client := range b.location.Endpoints.Clients {
 		urls = append(urls, client.Endpoint())
@@ -87,23 +92,33 @@ func (b *Bucket) Overlaps(ctx context.Context, other *Bucket) (bool, error) {
 		return b.sharesEndpoint(other), nil
 	}
 	// Two URLs may name one store. A sync between equal prefixes of it changes nothing, but one between nested prefixes does.
-	ownSample, err := b.fetchSample(ctx, inner)
-	if err != nil {
-		return false, err
+	// The inner prefix may be empty so far, and an access key may be confined to it.
+	for _, prefix := range []string{inner, outer} {
+		ownSample, ownErr := b.fetchSample(ctx, prefix)
+		otherSample, otherErr := other.fetchSample(ctx, prefix)
+		if err := cmp.Or(ownErr, otherErr); err != nil && s3client.GetStatusCode(err) != http.StatusForbidden {
+			return false, err
+		}
+		// One common object suffices, because others may be written between the requests.
+		if slices.ContainsFunc(ownSample, func(object string) bool { return slices.Contains(otherSample, object) }) {
+			return true, nil
+		}
 	}
-	otherSample, err := other.fetchSample(ctx, inner)
-	return ownSample != "" && ownSample == otherSample, err
+	return false, nil
 }
 
-// fetchSample describes the first objects under prefix, with their times.
-func (b *Bucket) fetchSample(ctx context.Context, prefix string) (sample string, err error) {
-	const sampleSize = 10
+// fetchSample describes each of the first objects under prefix, with its time.
+func (b *Bucket) fetchSample(ctx context.Context, prefix string) (sample []string, err error) {
+	const sampleSize = 100
 	err = b.location.Endpoints.Retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error {
 		page, err := client.ListObjects(ctx, s3client.ListRequest{Bucket: b.location.Bucket, Prefix: prefix, MaxKeys: sampleSize, EncodeURL: true})
-		if err == nil && len(page.Objects) > 0 {
-			sample = fmt.Sprint(page.Objects)
+		if err != nil {
+			return err
 		}
-		return err
+		for _, object := range page.Objects {
+			sample = append(sample, fmt.Sprint(object))
+		}
+		return nil
 	})
 	return sample, err
 }

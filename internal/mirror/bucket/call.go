@@ -98,6 +98,8 @@ func getErrorClass(err error) error {
 		return storage.ErrCorrupt
 	case "RequestTimeout", "IncompleteBody", "OperationAborted", "ConditionalRequestConflict", "RequestTimeTooSkewed":
 		return storage.ErrTransient
+	case "InvalidAccessKeyId", "ExpiredToken", "NoSuchBucket":
+		return storage.ErrFatal
 	case "NoSuchKey":
 		return storage.ErrNotFound
 	case "PreconditionFailed":

@@ -5,12 +5,14 @@ import (
 	"crypto/sha1"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"hash"
 	"hash/crc32"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,6 +31,9 @@ var fullChecksums = []storage.Checksum{
 	{Name: "X-Amz-Checksum-Sha256", NewHash: sha256.New},
 	{Name: "X-Amz-Checksum-Sha1", NewHash: sha1.New},
 }
+
+// invalidKeyCodes say that no key of the store starts with a prefix.
+var invalidKeyCodes = []string{"KeyTooLongError", "XMinioInvalidObjectName", "XMinioInvalidResourceName"}
 
 var checksumModeEnabled = []string{"ENABLED"}
 
@@ -116,17 +121,24 @@ func (b *Bucket) Stat(ctx context.Context, name string) (storage.Info, error) {
 	info, err := b.fetchInfo(ctx, name, request)
 	if err == nil && info.Size < 0 {
 		err = fmt.Errorf("%w: a HEAD has no Content-Length", s3client.ErrMalformedResponse)
+	} else if err == nil && b.MayRewriteName(name) {
+		if _, err = b.FindListed(ctx, name); errors.Is(err, storage.ErrNotFound) {
+			return storage.Info{}, storage.ErrRewrittenKey
+		}
 	}
 	return info, err
 }
 
 // FindListed implements storage.Side.
 func (b *Bucket) FindListed(ctx context.Context, name string) (storage.Object, error) {
-	request := s3client.ListRequest{Bucket: b.location.Bucket, Prefix: b.location.Prefix + name, MaxKeys: 1, EncodeURL: true}
+	// MinIO answers a listing of one key by a lookup, which also finds a key that it has rewritten.
+	request := s3client.ListRequest{Bucket: b.location.Bucket, Prefix: b.location.Prefix + name, MaxKeys: 2, EncodeURL: true}
 	for {
 		call := b.startCall(ctx, 0)
 		page, err := call.client.ListObjects(call.ctx, request)
 		switch err := call.finish(err); {
+		case slices.Contains(invalidKeyCodes, s3client.GetErrorCode(err)):
+			return storage.Object{}, storage.Classify(err, storage.ErrNotFound)
 		case err != nil:
 			return storage.Object{}, err
 		case len(page.Objects) > 0 && string(page.Objects[0].Key) == request.Prefix:

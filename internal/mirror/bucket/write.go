@@ -9,6 +9,7 @@ import (
 	"mime"
 	"net/http"
 	"path"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -27,6 +28,12 @@ func (b *Bucket) CheckName(name string, _ int64) error {
 		return errors.New("a key must be UTF-8")
 	}
 	return nil
+}
+
+// MayRewriteName is true for a key that is no clean relative path, in a store without the block API. MinIO stores "/a" as "a".
+func (b *Bucket) MayRewriteName(name string) bool {
+	key := "/" + strings.TrimSuffix(b.location.Prefix+name, "/")
+	return b.id == 0 && (key == "/" || path.Clean(key) != key)
 }
 
 // sendBody returns the ETag of what it wrote, and the response's header.

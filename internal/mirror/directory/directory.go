@@ -29,6 +29,8 @@ const absent = -1
 type Directory struct {
 	// SkipsTree, if set, selects directories that a listing need not enter. Their names end in a slash.
 	SkipsTree func(name []byte) bool
+	// Peer is the other side, if that is a directory. A listing fails at its top, and new directories get its permissions.
+	Peer *Directory
 
 	system System
 	// path is absolute, and has no symbolic links.
@@ -96,6 +98,9 @@ func (d *Directory) String() string { return d.path }
 // IsDirectory returns true.
 func (d *Directory) IsDirectory() bool { return true }
 
+// HasOnlyMD5ETags returns false.
+func (d *Directory) HasOnlyMD5ETags() bool { return false }
+
 // Contains reports whether other is d or lies within it, even through another mount.
 func (d *Directory) Contains(other *Directory) bool {
 	own, ownErr := os.Stat(d.path)
@@ -107,6 +112,26 @@ func (d *Directory) Contains(other *Directory) bool {
 			return false
 		}
 	}
+}
+
+// checkNotPeer finds an overlap that no path shows, because one side is a bind mount of a subdirectory of the other.
+func (d *Directory) checkNotPeer(descriptor int, name string) error {
+	var own, peer unix.Stat_t
+	if d.Peer == nil || !d.Peer.Exists() {
+		return nil
+	} else if err := errors.Join(d.system.StatOpen(descriptor, &own), d.system.StatOpen(d.Peer.top, &peer)); err != nil {
+		return d.wrapError("stat", name, err)
+	} else if own.Dev == peer.Dev && own.Ino == peer.Ino {
+		return fmt.Errorf("the source and the destination overlap: %s is %s/%s", d.Peer, d, name)
+	}
+	return nil
+}
+
+// FindName returns the name in the tree of the directory at path, if it lies within the tree.
+func (d *Directory) FindName(path string) (name string, isInside bool) {
+	realPath, err := resolvePath(path)
+	name, isInside = strings.CutPrefix(realPath, strings.TrimSuffix(d.path, "/")+"/")
+	return name + "/", isInside && err == nil
 }
 
 // Close releases the descriptors.
@@ -144,11 +169,11 @@ func (d *Directory) wrapError(operation, name string, err error) error {
 func (d *Directory) OpenOwn(creates bool) (*os.Root, error) {
 	if creates {
 		if !d.Exists() {
-			if err := errors.Join(os.MkdirAll(d.path, 0o777), d.openTop()); err != nil {
+			if err := errors.Join(os.MkdirAll(filepath.Dir(d.path), 0o777), os.MkdirAll(d.path, fs.FileMode(d.getNewMode(""))), d.openTop()); err != nil {
 				return nil, err
 			}
 		}
-		if err := d.system.MakeDirectory(d.top, OwnName); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := d.system.MakeDirectory(d.top, OwnName, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, d.wrapError("create", OwnName, err)
 		}
 	}

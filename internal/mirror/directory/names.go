@@ -29,6 +29,9 @@ func (d *Directory) CheckName(name string, size int64) error {
 	return d.checkConfinement(path)
 }
 
+// MayRewriteName returns false, because CheckName and Publish refuse such names.
+func (d *Directory) MayRewriteName(string) bool { return false }
+
 // checkConfinement fails unless path names an entry of the tree outside OwnName, and in only one way.
 func (d *Directory) checkConfinement(path string) error {
 	if first, _, _ := strings.Cut(path, "/"); first == OwnName || d.foldsNames && storage.FoldName(first) == OwnName {

@@ -53,7 +53,7 @@ func (d *Directory) makePath(name string) (int, error) {
 		child, err := d.openDirectory(parent, segment)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
-			if err = d.system.MakeDirectory(parent, segment); err == nil || errors.Is(err, fs.ErrExist) {
+			if err = d.system.MakeDirectory(parent, segment, d.getNewMode(path+"/")); err == nil || errors.Is(err, fs.ErrExist) {
 				child, err = d.openDirectory(parent, segment)
 			}
 			return child, d.wrapError("create", path, err)
@@ -71,6 +71,24 @@ func (d *Directory) makePath(name string) (int, error) {
 		}
 		return absent, d.wrapError("list", path, err)
 	})
+}
+
+// getNewMode returns the mode, before the umask, of the directory name. The copy of a private directory is private, and
+// so is a directory that Peer lacks, such as that of the staged files.
+func (d *Directory) getNewMode(name string) uint32 {
+	if d.Peer == nil {
+		return 0o777
+	}
+	var stat unix.Stat_t // It stays zero after a failure.
+	if name == "" {
+		_ = d.system.StatOpen(d.Peer.top, &stat)
+	} else {
+		_ = d.Peer.withParent("stat", name, func(parent int, base string) error { return d.system.Stat(parent, base, &stat) })
+	}
+	if !hasType(&stat, unix.S_IFDIR) {
+		return 0o700
+	}
+	return uint32(getPermissions(&stat)) | 0o700
 }
 
 func (d *Directory) renameStaged(parent int, written *storage.Written) error {

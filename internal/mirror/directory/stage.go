@@ -38,7 +38,7 @@ func (d *Directory) Prepare(own *os.Root) error {
 		d.stages = append(d.stages, stage)
 	}
 	const probeName = "probe-\u00e9"
-	if err := d.system.MakeDirectory(d.stages[0], probeName); err != nil && !errors.Is(err, unix.EILSEQ) && !errors.Is(err, unix.EINVAL) {
+	if err := d.system.MakeDirectory(d.stages[0], probeName, 0o777); err != nil && !errors.Is(err, unix.EILSEQ) && !errors.Is(err, unix.EINVAL) {
 		return d.wrapError("create", OwnName+"/"+stagingName, err)
 	}
 	for _, spelling := range []string{"PROBE-\u00e9", "probe-e\u0301"} {

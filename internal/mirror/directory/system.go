@@ -19,7 +19,7 @@ type System interface {
 	WriteAt(descriptor int, data []byte, offset int64) (int, error)
 	SetTime(directory int, name string, modified unix.Timespec) error
 	SetMode(directory int, name string, mode uint32) error
-	MakeDirectory(directory int, name string) error
+	MakeDirectory(directory int, name string, mode uint32) error
 	Rename(oldDirectory int, oldName string, newDirectory int, newName string) error
 	Unlink(directory int, name string, flags int) error
 	// IsLocal reports whether the file system of descriptor is known to stamp every change of a directory with this machine's clock.
@@ -90,8 +90,8 @@ func (kernel) SetMode(directory int, name string, mode uint32) error {
 	return retryInterrupted(func() error { return unix.Fchmodat(directory, name, mode, 0) })
 }
 
-func (kernel) MakeDirectory(directory int, name string) error {
-	return retryInterrupted(func() error { return unix.Mkdirat(directory, name, 0o777) })
+func (kernel) MakeDirectory(directory int, name string, mode uint32) error {
+	return retryInterrupted(func() error { return unix.Mkdirat(directory, name, mode) })
 }
 
 func (kernel) Rename(oldDirectory int, oldName string, newDirectory int, newName string) error {

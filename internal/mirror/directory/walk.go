@@ -147,7 +147,7 @@ func (w *walk) walkDirectory(ctx context.Context, parent int, base, name string)
 		w.emitEntry(name, size, "")
 	}
 	defer func() { w.ordered <- &statBatch{finishedParent: file} }()
-	if err := cmp.Or(tableErr, context.Cause(ctx)); err != nil {
+	if err := cmp.Or(tableErr, context.Cause(ctx), w.checkNotPeer(int(file.Fd()), name)); err != nil {
 		return err
 	}
 	return w.walkChildren(ctx, int(file.Fd()), name, children.Iterate())

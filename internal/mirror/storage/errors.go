@@ -13,13 +13,17 @@ var (
 	// ErrNotFound and ErrChanged mean that the expected version of an object no longer exists.
 	ErrNotFound = errors.New("the object does not exist")
 	ErrChanged  = errors.New("the object has changed")
+	// ErrRewrittenKey is an ErrNotFound: a request for the key reaches the object of another key.
+	ErrRewrittenKey = Classify(errors.New("the store takes the key for another one"), ErrNotFound)
 	// ErrTransient is a failure of one request, ErrUnavailable one of the store, and ErrSlowDown its overload or that of the link. A retry may succeed.
 	ErrTransient   = errors.New("the request failed")
 	ErrUnavailable = errors.New("the store is unavailable")
 	ErrSlowDown    = errors.New("the store is overloaded")
 	// ErrCorrupt means that content does not match its digest.
-	ErrCorrupt     = errors.New("the content is corrupt")
-	ErrNoSpace     = errors.New("the destination is full")
+	ErrCorrupt = errors.New("the content is corrupt")
+	ErrNoSpace = errors.New("the destination is full")
+	// ErrFatal means that every later request will fail too.
+	ErrFatal       = errors.New("the access key or the bucket no longer exists")
 	ErrUnsupported = errors.New("the store does not implement the request")
 )
 

@@ -68,6 +68,8 @@ type ListingEnd struct {
 // Side is a source or a destination.
 type Side interface {
 	IsDirectory() bool
+	// HasOnlyMD5ETags reports whether Info.HasMD5ETag is known to hold for every object, without a request.
+	HasOnlyMD5ETags() bool
 	// NewListing returns a pass, which can be exact only if tracksChanges is set.
 	NewListing(tracksChanges bool) Listing
 	// Stat returns the current version. ErrNotFound is proof that there is none.
@@ -116,6 +118,8 @@ type Destination interface {
 	Side
 	// CheckName fails if the destination can never hold an object of this name and size.
 	CheckName(name string, size int64) error
+	// MayRewriteName reports whether a write of name may succeed under another name.
+	MayRewriteName(name string) bool
 	// Put writes a copy of source.
 	Put(ctx context.Context, source Info, body Body) (Written, error)
 	// BeginUpload starts a copy of source in parts.

@@ -111,3 +111,18 @@ func (c *Copier) compareFiles(ctx context.Context, source, destination storage.O
 	destinationETag, isDestinationSettled, destinationErr := c.computeETag(ctx, c.destination, destination, nil)
 	return Comparison{sourceETag == destinationETag, isSourceSettled && isDestinationSettled}, errors.Join(sourceErr, destinationErr)
 }
+
+// FindDestinationDigest returns the MD5 of an object of the destination, or nil if that is unknown or a request fails.
+func (c *Copier) FindDestinationDigest(ctx context.Context, object storage.Object) *storage.Digest {
+	if c.destination.IsDirectory() {
+		if etag, _, err := c.computeETag(ctx, c.destination, object, nil); err == nil {
+			return &etag.Digest
+		}
+		return nil
+	}
+	info := storage.Info{Object: object, HasMD5ETag: true}
+	if _, isValid := storage.ParseETag(object.ETag); !isValid || !c.destination.HasOnlyMD5ETags() {
+		info, _ = Fetch(ctx, c.retrier, func() (storage.Info, error) { return c.destination.Stat(ctx, object.Name) })
+	}
+	return getPlainMD5(info)
+}

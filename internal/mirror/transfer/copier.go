@@ -9,6 +9,7 @@ import (
 	"crypto/md5"
 	"errors"
 	"io"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -71,6 +72,7 @@ func (c *Copier) Copy(ctx context.Context, object storage.Object) (result Result
 	etag, _ := storage.ParseETag(object.ETag)
 	// Only a single PUT reproduces a plain ETag.
 	isWhole := etag.PartCount == 0 && (object.Size <= defaultPartBytes || object.Size <= storage.MaxPutBytes && !c.source.IsDirectory() && !c.destination.IsDirectory())
+	isWhole = isWhole || c.destination.IsDirectory() && strings.HasSuffix(object.Name, "/") // A directory has no parts.
 	for attemptCount := 1; ; attemptCount++ {
 		if isWhole {
 			result, err = Fetch(ctx, c.retrier, func() (Result, error) { return c.copyWhole(ctx, object) })

@@ -59,4 +59,12 @@ func TestClientMovingInFromMinIO(t *testing.T) {
 	if summary := operator.runSync(0, "s3://results", "s3://returned", "--destination-profile", "old-store"); summary.CopiedCount != 0 {
 		t.Fatalf("a second sync has copied: %+v", summary)
 	}
+
+	// MinIO takes the key "/leading-slash" for "leading-slash".
+	requireSuccess(t, cluster.tryPut("leading-slash", []byte("own content"), nil))
+	operator.runSync(0, "s3://results", "s3://returned", "--destination-profile", "old-store")
+	expected := cluster.describeObjects("results")
+	requireSuccess(t, cluster.tryPut("/leading-slash", []byte("other content"), nil))
+	operator.runSync(1, "s3://results", "s3://returned", "--destination-profile", "old-store")
+	expectDigests(t, expected, minio.describeObjects("returned"))
 }

@@ -1,0 +1,35 @@
+# Review of `shardwalk sync`
+
+An independent model tested [the sync](sync.md) from the code and the manual, on local clusters of real processes and on MinIO.
+
+## What held
+
+- About 50 awkward keys, header sets and part layouts kept their bytes, headers and ETags: within a cluster, between two, through a proxy, and from, to and within MinIO. The exceptions are below.
+- Four clients renamed 40 objects and overwrote others with the same size, while nodes were killed and paused and some runs were killed. After each of about 110 runs with `--delete`,
+  to a second cluster and to a directory, every renamed object was in the destination, and none of their files was partial. A last run left equal sides and no open upload.
+- MinIO with SSE-S3 and SSE-KMS on either side: a second run copied nothing, and an overwrite of the same size was copied. A versioned destination worked.
+- A destination without space or inodes, a missing or full `TMPDIR`, unreadable files and directories, and a source without a quorum failed the run and deleted nothing.
+- Lost, damaged, copied and foreign state, another source and changed patterns gave the right bytes.
+- Access keys for one prefix, without deletes and without writes, and about 40 wrong or odd command lines gave clear messages.
+
+## What was found
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| [A bind mount or a second URL hid an overlap, and the source was deleted.](sync-hidden-overlap.md) | See there. | |
+| [The key `/a` overwrote or deleted `a` on MinIO.](sync-rewritten-keys.md) | See there. | |
+| [`--delete` kept most deleted objects of a busy bucket.](sync-deferred-deletes.md) | See there. | |
+| A multipart directory marker `d/` became the file `d/d`. | It is copied whole. | `TestMultipartDirectoryMarkerIsADirectory` |
+| The copy of a directory with mode 0700 had 0755, which exposed its files. | It gets the mode of its source. | `TestCopyOfAPrivateDirectoryIsPrivate` |
+| A state within the source, as in a sync of a home directory, was uploaded, so `--check` never succeeded. | It is excluded. | `TestStateWithinTheSourceIsNotUploaded` |
+| A name that MinIO cannot hold failed every `--delete` from it. | Its refusal of the name proves the absence. | `TestNamesThatTheSourceCannotHaveAreDeleted` |
+| After a revocation, every remaining key failed, one by one. | The run ends. | `TestRevokedAccessKeyOrDeletedBucketEndsTheRun` |
+| An object, a pattern or a mistyped prefix as the source gave a silent success. | A warning. | `TestPrefixWithoutObjectsGivesAWarning` |
+
+The manual now states what remains: MinIO hides `a/b` behind `a`; `--exclude logs` and `logs/*` do not cover `logs/a/b`; and `a` is deleted before its new name `a/b` is copied.
+Not tested: a real power loss, a file system that ignores letter case, Amazon S3, and objects above 70 MiB.
+
+## Changed tests
+
+The sync changed no test of an earlier release. The mock store `s3test` gained headers, parts and conditions, and answers the earlier requests as before.
+Later edits of the sync's own tests moved some from a fake clock to the real one and removed a parameter. None lost an assertion.
