@@ -59,7 +59,7 @@ A contender that began in between made that check need a second probe, which wai
 Skipping the second check if the source is unchanged looked sufficient, but is not: a later copy onto itself cannot see the abandoned write, and takes effect just before it.
 With a reservation, the argument for I10 is that of an ordinary write, and full disks need no rule of their own. The feared waits are avoided by the counter's bit: a conditional write does not wait for a conditional reservation, and a copy onto itself only for 250 ms.
 
-The price is that a disk reports only its highest reservation. A conditional one can hide an ordinary write in progress, which the promise then excludes. With 4 unconditional writers among 12 conditional ones on one key, 0, 3 and 18 of 800 unconditional PUTs got 503 in three runs.
+The price is that a disk reports only its highest reservation. A conditional one can hide an ordinary write in progress, which the promise then excludes. With 4 unconditional writers among 12 conditional ones on one key, 0, 3 and 18 of 800 unconditional PUTs got 503 in three runs. [The review](review-conditional-0.4.0.md#what-did-not) has since made the disks report it.
 
 ## An early 412 that the client never saw
 
