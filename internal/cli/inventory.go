@@ -153,7 +153,7 @@ func newLsCommand() *cobra.Command {
 	var formatName, path, scopePath string
 	var store sourceFlags
 	var filter inventory.Filter
-	var resume bool
+	var resume, appliesChanges bool
 	command := newSourceCommand(&store, "ls", "List a bucket in parallel and write one ordered manifest",
 		`The columns are key, size, etag and last_modified. With --output, the file appears only when it
 is complete, and --resume continues an interrupted run. In a pipe, only the exit status tells a
@@ -170,13 +170,13 @@ says whether the pass is exact, and then has the keys that changed during it.`,
 			if resume && path == "" {
 				return errors.New("--resume needs --output")
 			}
-			if format == inventory.Parquet && path == "" && isTerminal(command.OutOrStdout()) {
-				return errors.New("a Parquet manifest is binary: pass --output, or redirect standard output")
+			if format.IsBinary() && path == "" && isTerminal(command.OutOrStdout()) {
+				return fmt.Errorf("the format %s is binary: pass --output, or redirect standard output", format)
 			}
 			if strings.EqualFold(filepath.Ext(path), ".parquet") && !command.Flags().Changed("format") {
 				format = inventory.Parquet
 			}
-			source.Filter, source.TracksChanges = filter, scopePath != ""
+			source.Filter, source.TracksChanges, source.AppliesChanges = filter, scopePath != "", appliesChanges
 			var scopeFile inventory.PartialFile
 			if scopePath != "" {
 				if scopeFile, err = openScopeFile(scopePath, path, command.OutOrStdout()); err != nil {
@@ -210,10 +210,11 @@ says whether the pass is exact, and then has the keys that changed during it.`,
 			}
 			return scopeFile.Publish()
 		})
-	command.Flags().StringVar(&formatName, "format", string(inventory.Text), "text (tab-separated), csv, jsonl or parquet, which is the default for an --output that ends in .parquet")
+	command.Flags().StringVar(&formatName, "format", string(inventory.Text), "text (tab-separated), csv, jsonl, arrow or parquet, which is the default for an --output that ends in .parquet")
 	command.Flags().StringVarP(&path, "output", "o", "", "file to write (default standard output)")
 	command.Flags().StringVar(&scopePath, "scope", "", "also write the scope record, with the keys that changed during the pass, to this `file`")
 	command.Flags().BoolVar(&resume, "resume", false, "continue an interrupted run with the same --output, if there was one")
+	command.Flags().BoolVar(&appliesChanges, "apply-changes", false, "write the objects as of the end of an exact pass, which holds the rows in TMPDIR until then")
 	registerFilterFlags(command.Flags(), &filter)
 	store.registerScanFlags(command.Flags())
 	return command

@@ -21,6 +21,8 @@ const (
 	JSONLines Format = "jsonl"
 	// Parquet has the column names of Amazon S3 Inventory.
 	Parquet Format = "parquet"
+	// Arrow is the Arrow IPC streaming format, for the Python package.
+	Arrow Format = "arrow"
 )
 
 // lineSyntax is the text before each column and after the last, and the encoder of string columns.
@@ -39,11 +41,14 @@ var lineSyntaxes = map[Format]*lineSyntax{
 // ParseFormat accepts a format's name in any letter case.
 func ParseFormat(name string) (Format, error) {
 	format := Format(strings.ToLower(name))
-	if lineSyntaxes[format] == nil && format != Parquet {
-		return "", fmt.Errorf("format %q must be text, csv, jsonl or parquet", name)
+	if lineSyntaxes[format] == nil && !format.IsBinary() {
+		return "", fmt.Errorf("format %q must be text, csv, jsonl, parquet or arrow", name)
 	}
 	return format, nil
 }
+
+// IsBinary reports whether the format has no lines, and so no position to resume from.
+func (f Format) IsBinary() bool { return f == Parquet || f == Arrow }
 
 var lineBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 

@@ -162,6 +162,9 @@ func (m *ManifestFile) readEntries(file *os.File, visit func(*Entry) error) erro
 	if string(start) == parquetread.Magic+thriftFieldHeader {
 		return m.readParquet(file, visit)
 	}
+	if bytes.HasPrefix(start, []byte(arrowStreamMarker)) {
+		return errors.New("the format arrow is not read; list with --format parquet")
+	}
 	target, _ := filepath.EvalSymlinks(m.Path) // A pipe has no target.
 	m.scopeOrigin = getScopePath(cmp.Or(target, m.Path))
 	m.scope, m.scopeErr = readScopeFile(m.scopeOrigin, file, m.end)

@@ -49,6 +49,9 @@ type Source struct {
 	OnProgress func(Progress)
 	// TracksChanges makes a scan follow the writes during it, for GetPassEnd.
 	TracksChanges bool
+	// AppliesChanges makes the scan of an exact pass deliver the objects at its final instant. It is off because the entries then
+	// wait in TMPDIR until the pass ends. Turn it on for a consumer that ignores the scope record (journal/python-package.md).
+	AppliesChanges bool
 
 	// origin and end are those of the latest scan. isWatched is set before its first key if it can become exact.
 	origin    bucketOrigin
@@ -80,6 +83,14 @@ type runConverter[Value any] func(entrySequence) convertedRun[Value]
 // consume, in key order. convert must read all its entries, once, and keep none.
 func scan[Value any](ctx context.Context, source *Source, startAfter string, convert func(entrySequence) Value, consume func(convertedRun[Value]) error) error {
 	convertRun := newRunConverter(&source.Filter, convert)
+	if source.AppliesChanges {
+		return scanFinalEntries(ctx, source, startAfter, convertRun, consume)
+	}
+	return scanRuns(ctx, source, startAfter, convertRun, consume)
+}
+
+// scanRuns delivers the entries as they are read.
+func scanRuns[Value any](ctx context.Context, source *Source, startAfter string, convertRun runConverter[Value], consume func(convertedRun[Value]) error) error {
 	return source.readPass(ctx,
 		func(pass *blockclient.Pass) error {
 			return source.watchPass(ctx, pass, func() error {

@@ -72,9 +72,13 @@ func Write(ctx context.Context, source *Source, format Format, output io.Writer)
 }
 
 func writeFrom(ctx context.Context, source *Source, format Format, output io.Writer, position Position, onWritten func(Position)) (Position, error) {
-	if format == Parquet { // Its index is at its end, so it has no position to resume from.
+	if format.IsBinary() {
+		writeManifest := writeParquet
+		if format == Arrow {
+			writeManifest = writeArrow
+		}
 		var err error
-		position.keySummary, err = writeParquet(ctx, source, output)
+		position.keySummary, err = writeManifest(ctx, source, output)
 		return position, err
 	}
 	syntax := lineSyntaxes[format]
@@ -101,8 +105,8 @@ func writeFrom(ctx context.Context, source *Source, format Format, output io.Wri
 // only once the manifest is complete and synced. With resume, it continues
 // from the checkpoint of an interrupted call, if there is one.
 func WriteFile(ctx context.Context, source *Source, format Format, path string, resume bool) (Position, error) {
-	if resume && format == Parquet {
-		return Position{}, errors.New("a Parquet manifest cannot be resumed; leave out --resume, or use another format")
+	if resume && format.IsBinary() {
+		return Position{}, errors.New("an Arrow or a Parquet manifest cannot be resumed; leave out --resume, or use another format")
 	}
 	filter, err := json.Marshal(source.Filter)
 	if err != nil {
@@ -133,7 +137,7 @@ func WriteFile(ctx context.Context, source *Source, format Format, path string, 
 	if errors.Is(err, errOtherOrigin) {
 		return position, err
 	}
-	if err != nil && position.ObjectCount == 0 { // There is nothing to resume.
+	if err != nil && (position.ObjectCount == 0 || saved.Format.IsBinary()) { // There is nothing to resume.
 		return position, errors.Join(err, file.removeCheckpoint(), os.Remove(file.Name()))
 	}
 	if err != nil {
