@@ -3,7 +3,7 @@
 
     AWS_ENDPOINT_URL=http://127.0.0.1:9000 python parallel_list.py s3://bucket/prefix > keys.jsonl
 
-boto3 spends about 100 ms of CPU on each page, so processes help and threads do not. Shardwalk
+Even with shardwalk.accelerate, the CPU limits boto3, so processes help and threads do not. Shardwalk
 supplies split points; any other store is listed as one range. The output is JSON Lines, and it is
 complete only if the exit status is 0.
 """
@@ -17,30 +17,37 @@ import os
 import sys
 import urllib.parse
 import xml.etree.ElementTree as ElementTree
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, TextIO
 
 import boto3
 import botocore.exceptions
+import shardwalk
+from botocore.awsrequest import AWSRequest, AWSResponse
+
+if TYPE_CHECKING:
+    from mypy_boto3_s3 import S3Client
 
 # Many more ranges than processes keep every process busy until the end, and each result small.
 RANGES_PER_PROCESS = 32
 
 
 @functools.cache
-def get_client():
+def get_client() -> "S3Client":
     """Return this process's client. The parent never calls this, so no connection is inherited."""
-    return boto3.client("s3")
+    return shardwalk.accelerate(boto3.client("s3"))
 
 
-def get_split_points(bucket, prefix, range_count):
+def get_split_points(bucket: str, prefix: str, range_count: int) -> list[str]:
     """Return at most range_count - 1 ascending keys, or none if the store has no split points."""
     client = boto3.client("s3")
-    bodies = []
+    bodies: list[bytes] = []
 
     # boto3 has no operation for this request, so a ListObjects call is changed before it is signed.
-    def add_parameters(request, **_):
-        request.url += f"&shardwalk-splits=&count={range_count}"
+    def add_parameters(request: AWSRequest, **_: object) -> None:
+        request.url = f"{request.url}&shardwalk-splits=&count={range_count}"
 
-    def keep_body(http_response, **_):
+    def keep_body(http_response: AWSResponse, **_: object) -> None:
         bodies.append(http_response.content)
 
     client.meta.events.register("before-sign.s3.ListObjects", add_parameters)
@@ -52,10 +59,10 @@ def get_split_points(bucket, prefix, range_count):
             return []
         raise
     # A store that ignores the parameter returns a listing, which has no Key directly under its root.
-    return [urllib.parse.unquote(key.text) for key in ElementTree.fromstring(bodies[-1]).findall("{*}Key")]
+    return [urllib.parse.unquote(key.text or "") for key in ElementTree.fromstring(bodies[-1]).findall("{*}Key")]
 
 
-def generate_lines(bucket, prefix, start_after, last_key):
+def generate_lines(bucket: str, prefix: str, start_after: str, last_key: str) -> Iterator[str]:
     """Yield a line for each key above start_after, up to and including last_key. An empty bound is no bound."""
     paginator = get_client().get_paginator("list_objects_v2")
     for page in paginator.paginate(Bucket=bucket, Prefix=prefix, StartAfter=start_after):
@@ -66,17 +73,17 @@ def generate_lines(bucket, prefix, start_after, last_key):
             yield json.dumps({"key": entry["Key"], "size": entry["Size"], "etag": entry["ETag"].strip('"')}) + "\n"
 
 
-def list_range(bucket, prefix, start_after, last_key):
+def list_range(bucket: str, prefix: str, start_after: str, last_key: str) -> str:
     return "".join(generate_lines(bucket, prefix, start_after, last_key))
 
 
-def write_listing(bucket, prefix, process_count, output):
+def write_listing(bucket: str, prefix: str, process_count: int, output: TextIO) -> None:
     points = get_split_points(bucket, prefix, process_count * RANGES_PER_PROCESS)
     if not points:
         output.writelines(generate_lines(bucket, prefix, "", ""))
         return
     with concurrent.futures.ProcessPoolExecutor(process_count) as executor:
-        pending = collections.deque()
+        pending: collections.deque[concurrent.futures.Future[str]] = collections.deque()
         for start_after, last_key in zip([""] + points, points + [""]):
             pending.append(executor.submit(list_range, bucket, prefix, start_after, last_key))
             if len(pending) > 4 * process_count:  # Bounds the results that wait for their turn.
@@ -85,7 +92,7 @@ def write_listing(bucket, prefix, process_count, output):
             output.write(pending.popleft().result())
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("location", help="s3://bucket or s3://bucket/prefix")
     parser.add_argument("--processes", type=int, default=os.cpu_count(), help="default: one for each core")

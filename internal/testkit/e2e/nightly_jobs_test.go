@@ -21,7 +21,7 @@ func (f *s3Fixture) runJob(program string, arguments ...string) string {
 	f.Helper()
 	endpoint, command := f.clusterInfo.Nodes[0].Endpoint, exec.CommandContext(f.Context(), program, arguments...)
 	command.Stderr, command.Env = f.Output(), []string{
-		"PATH=" + filepath.Dir(devtest.BuildExecutable(f.T)) + ":" + os.Getenv("PATH"), "HOME=" + f.TempDir(), "AWS_EC2_METADATA_DISABLED=true",
+		"PATH=" + filepath.Dir(devtest.BuildExecutable(f.T)) + ":" + os.Getenv("PATH"), "HOME=" + f.TempDir(), "AWS_EC2_METADATA_DISABLED=true", pythonPathSetting,
 		"AWS_ENDPOINT_URL=" + endpoint, "AWS_ACCESS_KEY_ID=" + f.clusterInfo.AccessKey, "AWS_SECRET_ACCESS_KEY=" + f.clusterInfo.SecretKey,
 		"RCLONE_CONFIG_STORE_TYPE=s3", "RCLONE_CONFIG_STORE_PROVIDER=Other", "RCLONE_CONFIG_STORE_ENV_AUTH=true", "RCLONE_CONFIG_STORE_ENDPOINT=" + endpoint,
 	}
@@ -80,10 +80,13 @@ func TestClientNightlyJobs(t *testing.T) {
 		for key, size := range map[string]int{"p1/a": 1000, "p1/b/c": 24, "=p2/a": 2048, "loose": 0} {
 			f.putObject(key, generateContent(size))
 		}
-		actual := f.runJob("pyarrow-python", "../../../examples/billing.py", "s3://"+*f.bucket, filepath.Join(t.TempDir(), "manifest"), "--price-per-gib=1048576")
+		manifestPath := filepath.Join(t.TempDir(), "manifest")
+		actual := f.runJob("pyarrow-python", "../../../examples/billing.py", "s3://"+*f.bucket, manifestPath, "--price-per-gib=1048576")
 		f.expectEqual("bill", "project,objects,bytes,charge\n/,1,0,0.00\n/%3Dp2/,1,2048,2.00\n/p1/,2,1024,1.00\n", actual)
-		actual = f.runJob("sh", "-c", `pyarrow-python ../../../examples/billing.py "$0" "$1" --price-per-gib=1; echo $?`, "s3://"+*f.bucket+"/mistyped/", filepath.Join(t.TempDir(), "manifest"))
+		f.expectEqual("bill without a manifest", actual, f.runJob("pyarrow-python", "../../../examples/billing.py", "s3://"+*f.bucket, "--price-per-gib=1048576"))
+		actual = f.runJob("sh", "-c", `pyarrow-python ../../../examples/billing.py "$0" "$1" --price-per-gib=1; echo $?`, "s3://"+*f.bucket+"/mistyped/", manifestPath)
 		f.expectEqual("exit status for a mistyped prefix", "1\n", actual)
+		f.expectEqual("differences from the first manifest", "", f.runJob(devtest.BuildExecutable(t), "diff", "--times", manifestPath, "s3://"+*f.bucket))
 	})
 	t.Run("manifests saved by other tools", func(t *testing.T) {
 		f, path := newS3Fixture(t, clusterInfo), filepath.Join(t.TempDir(), "manifest")

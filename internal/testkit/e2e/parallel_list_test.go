@@ -47,7 +47,7 @@ func TestClientParallelListExample(t *testing.T) {
 		}
 		command := exec.CommandContext(t.Context(), "python", "../../../examples/parallel_list.py", "s3://"+bucket+"/"+prefix, "--processes=2")
 		command.Stderr, command.Env = t.Output(), []string{
-			"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir(), "AWS_EC2_METADATA_DISABLED=true",
+			"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir(), "AWS_EC2_METADATA_DISABLED=true", pythonPathSetting,
 			"AWS_ENDPOINT_URL=" + endpoint, "AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey,
 		}
 		output, err := command.Output()

@@ -4,35 +4,14 @@ package mirrors
 
 import (
 	"fmt"
-	"os/exec"
 	"testing"
-	"time"
 
-	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/ports"
+	"shardwalk/internal/testkit/devcluster/devtest"
 )
 
 func startMinIO(t *testing.T) *store {
-	reservation, err := ports.Reserve(2)
-	requireSuccess(t, err)
-	address, config := fmt.Sprint("127.0.0.1:", reservation.FirstPort), s3client.Config{AccessKey: "test-user", SecretKey: "test-password"}
-	server := exec.CommandContext(t.Context(), "minio", "server", t.TempDir(), "--quiet", "--address", address, "--console-address", fmt.Sprint("127.0.0.1:", reservation.FirstPort+1))
-	server.Stderr, server.Env = t.Output(), []string{
-		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + config.AccessKey, "MINIO_ROOT_PASSWORD=" + config.SecretKey, "MINIO_UPDATE=off", "MINIO_BROWSER=off",
-	}
-	requireSuccess(t, server.Start())
-	t.Cleanup(func() {
-		_ = server.Wait() // The end of the context kills it.
-		_ = reservation.Close()
-	})
-	s := newStore(t, config, "http://"+address)
-	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		if err := s.endpoints.Clients[0].CreateBucket(t.Context(), "results"); err == nil {
-			return s
-		} else if time.Now().After(deadline) {
-			t.Fatalf("MinIO has not started: %v", err)
-		}
-	}
+	config := devtest.StartMinIO(t, "results")
+	return newStore(t, config, config.Endpoint)
 }
 
 func TestClientMovingInFromMinIO(t *testing.T) {

@@ -1,0 +1,117 @@
+"""Lists a bucket as Arrow record batches."""
+
+import os
+import shutil
+from collections.abc import Sequence
+from datetime import UTC, date, datetime, timedelta
+
+import pyarrow.ipc
+
+from shardwalk._process import ListingProcess, ScanError, ScanSummary
+
+TimeBound = datetime | date | timedelta | str
+
+
+class ScanReader(pyarrow.ipc.RecordBatchStreamReader):  # type: ignore[misc]
+    """A `pyarrow.RecordBatchReader` with the columns key, size, etag and last_modified, in key order. It can be read once."""
+
+    def __init__(self, process: ListingProcess) -> None:
+        self._process = process
+        self._export_offset: int | None = None
+        super().__init__(process)
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        # DuckDB exports several streams for one query, but reads from only one.
+        if self._export_offset is None:
+            self._export_offset = self._process.offset
+        self._check_unread(self._export_offset)
+        return super().__arrow_c_stream__(requested_schema)
+
+    def read_all(self) -> pyarrow.Table:
+        """Read the remaining batches."""
+        self._check_unread(self._process.offset if self._export_offset is None else self._export_offset)
+        return super().read_all()
+
+    def _check_unread(self, expected_offset: int) -> None:
+        """Refuse a second query, which would take the remaining rows for all of them."""
+        self._process.raise_failure()
+        if self._process.summary is not None or self._process.offset != expected_offset:
+            raise ScanError("the reader has already been read; call scan again, or keep the table of read_all")
+
+    @property
+    def summary(self) -> ScanSummary:
+        """The description of the listing. It raises `ScanError` unless the reader has been read to its end."""
+        if self._process.summary is None:
+            raise ScanError("summary exists only after the reader has been read to its end without an error")
+        return self._process.summary
+
+    def close(self) -> None:
+        """End the program. If rows are unread, reading then raises `ScanError`."""
+        self._process.close()
+
+
+def scan(
+    location: str,
+    *,
+    endpoints: str | Sequence[str] | None = None,
+    profile: str | None = None,
+    dev_directory: str | os.PathLike[str] | None = None,
+    include: str | Sequence[str] | None = None,
+    exclude: str | Sequence[str] | None = None,
+    modified_since: TimeBound | None = None,
+    modified_before: TimeBound | None = None,
+    min_size: int | str | None = None,
+    max_size: int | str | None = None,
+    request_timeout: timedelta | str | None = None,
+    concurrency: int | None = None,
+    apply_changes: bool = True,
+    program: str | os.PathLike[str] = "shardwalk",
+) -> ScanReader:
+    """List the objects under `location`, which is s3://BUCKET or s3://BUCKET/PREFIX, with the program `shardwalk`.
+
+    The parameters from `endpoints` to `concurrency` are the flags of `shardwalk ls`. A timedelta as a time bound is an age.
+    With `apply_changes`, the rows of an exact pass are the objects at its end. They wait in TMPDIR until then, and so does this call.
+    Without it, each row is delivered as it is read, so an object that is renamed meanwhile can have both names or neither.
+
+    This call, or reading from its result, raises `ScanError` if the listing is incomplete.
+    """
+    options = {
+        "endpoints": endpoints, "profile": profile, "dev-dir": dev_directory, "include": include, "exclude": exclude,
+        "modified-since": modified_since, "modified-before": modified_before, "min-size": min_size, "max-size": max_size,
+        "request-timeout": request_timeout, "concurrency": concurrency,
+    }
+    # The program would take an empty value for the default, and so list another store or every key.
+    for name, value in {"endpoints": endpoints, "profile": profile, "dev_directory": dev_directory, "include": include}.items():
+        if value is not None and (not value or "" in _format_values(name, value)):
+            raise ValueError(f"{name} {value!r} must not be empty; pass None for the default")
+    flags = [f"--{flag}={text}" for flag, value in options.items() for text in _format_values(flag.replace("-", "_"), value)]
+    if (program_path := shutil.which(program)) is None:
+        raise ScanError(f"the program {os.fspath(program)!r} was not found or is not executable; install Shardwalk in PATH, or pass its path as program")
+    process = ListingProcess(os.fspath(program_path), location, flags, bool(apply_changes))
+    try:
+        return ScanReader(process)
+    except BaseException:
+        process.close()
+        raise
+
+
+def _format_values(name: str, value: object) -> list[str]:
+    """Return the value of each occurrence of a flag."""
+    match value:
+        case None:
+            return []
+        case str() | int():
+            return [str(value)]
+        case os.PathLike():
+            return [os.fsdecode(value)]
+        case datetime():
+            if value.utcoffset() is None:
+                raise ValueError(f"{name} {value.isoformat()} must have a time zone")
+            return [value.astimezone(UTC).isoformat()]
+        case date():
+            return [value.isoformat()]
+        case timedelta():
+            return [f"{value.total_seconds():f}s"]
+        case Sequence() if all(isinstance(item, str) for item in value):
+            return list(value)
+    raise TypeError(f"{name} {value!r} has the unsupported type {type(value).__name__}")

@@ -1,0 +1,134 @@
+"""Tests failures and the lifetime of the child process, with a substitute for the program."""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable, Iterator
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import pandas
+import polars
+import pyarrow
+import pyarrow.dataset
+import pytest
+import shardwalk
+
+END_MARKER_BYTES = 8
+BATCH = pyarrow.record_batch({"key": [f"{index:05}" for index in range(20000)]})
+SCOPE = {"objects": 60000, "started_at": "2027-01-31T02:00:00Z", "exact": True}
+CONSUMERS: dict[str, Callable[[Any], int]] = {
+    "iteration": lambda reader: sum(map(len, reader)),
+    "pyarrow": lambda reader: len(reader.read_all()),
+    "dataset": lambda reader: len(pyarrow.dataset.Scanner.from_batches(reader).to_table()),
+    "pandas": lambda reader: len(reader.read_pandas()),
+    "pandas stream": lambda reader: len(pandas.DataFrame.from_arrow(reader)),
+    "polars": lambda reader: len(polars.DataFrame(reader)),
+    "polars from_arrow": lambda reader: len(polars.from_arrow(reader)),
+    "duckdb": lambda reader: int(duckdb.connect().sql("SELECT count(*) FROM reader").fetchall()[0][0]),
+    "duckdb capsule": lambda reader: len(duckdb.connect().from_arrow(reader.__arrow_c_stream__()).fetchall()),
+    "duckdb from_arrow": lambda reader: len(duckdb.connect().from_arrow(reader).fetchall()),
+}
+
+
+class FakeProgram:
+    def __init__(self, directory: Path) -> None:
+        self.directory, self.path = directory, directory / "program"
+        with pyarrow.ipc.new_stream(str(directory / "stream"), BATCH.schema) as writer:
+            for _ in range(3):
+                writer.write_batch(BATCH)
+        (directory / "scope").write_text(json.dumps(SCOPE))
+
+    def write_script(self, omitted_byte_count: int = 0, ending: str = 'cp scope "${3#--scope=}"') -> Path:
+        byte_count = max(0, (self.directory / "stream").stat().st_size - omitted_byte_count)
+        self.path.write_text(f"#!/bin/sh\ncd '{self.directory}'\necho $$ > pid\nhead -c {byte_count} stream\n{ending}\n")
+        self.path.chmod(0o755)
+        return self.path
+
+    def assert_ended(self) -> None:
+        with pytest.raises(ProcessLookupError):
+            os.kill(int((self.directory / "pid").read_text()), 0)
+        assert list(self.directory.glob("shardwalk-scan-*")) == []
+
+
+@pytest.fixture
+def program(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[FakeProgram]:
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    yield FakeProgram(tmp_path)
+
+
+@pytest.mark.parametrize("consumer", CONSUMERS)
+def test_complete_listing_is_read_once(program: FakeProgram, consumer: str) -> None:
+    reader = shardwalk.scan("s3://bucket", program=program.write_script())
+    assert CONSUMERS[consumer](reader) == reader.summary.object_count == 60000
+    program.assert_ended()
+    assert list(reader) == []
+    if consumer not in ("iteration", "dataset", "polars from_arrow"):  # These only ask for the next batch.
+        with pytest.raises(Exception, match="already been read"):
+            CONSUMERS[consumer](reader)
+
+
+@pytest.mark.parametrize("consumer", CONSUMERS)
+@pytest.mark.parametrize("omitted_byte_count", [0, END_MARKER_BYTES, 1000])
+@pytest.mark.parametrize(("ending", "message"), [("echo the cause >&2; exit 1", "the cause"), ("kill -9 $$", "signal 9"), ("exit 0", "no scope record")])
+def test_incomplete_listing_raises(program: FakeProgram, consumer: str, omitted_byte_count: int, ending: str, message: str) -> None:
+    reader = shardwalk.scan("s3://bucket", program=program.write_script(omitted_byte_count, ending))
+    for _ in range(2):
+        with pytest.raises(Exception, match=f"s3://bucket is incomplete: .*{message}"):
+            CONSUMERS[consumer](reader)
+    with pytest.raises(shardwalk.ScanError):
+        _ = reader.summary
+    program.assert_ended()
+
+
+@pytest.mark.parametrize("consumer", CONSUMERS)
+def test_closed_reader_ends_the_program_and_raises(program: FakeProgram, consumer: str) -> None:
+    with shardwalk.scan("s3://bucket", program=program.write_script(ending="exec sleep 600")) as reader:
+        reader.read_next_batch()
+    program.assert_ended()
+    with pytest.raises(Exception, match="the reader was closed"):
+        CONSUMERS[consumer](reader)
+
+
+def test_abandoned_reader_ends_the_program(program: FakeProgram) -> None:
+    for _ in shardwalk.scan("s3://bucket", program=program.write_script(ending="exec sleep 600")):
+        break
+    program.assert_ended()
+
+
+@pytest.mark.parametrize("statement", [
+    "pass",
+    "import duckdb; duckdb.sql('FROM reader LIMIT 1').fetchall()",
+    # The other thread is in the middle of a read when the main thread ends.
+    "import duckdb, shardwalk._process as p, time; p.json.loads = lambda _: time.sleep(0.5); duckdb.sql('FROM reader LIMIT 1').fetchall()",
+    "import os, sys; os.waitpid(os.fork() or sys.exit(), 0); assert len(reader.read_all()) == 60000",
+])
+def test_exit_of_the_interpreter_ends_the_program(program: FakeProgram, statement: str) -> None:
+    script = f"import shardwalk; reader = shardwalk.scan('s3://bucket', program={str(program.write_script())!r})\n{statement}"
+    environment = os.environ | {"PYTHONPATH": str(Path(shardwalk.__file__).parents[1]), "TMPDIR": str(program.directory)}
+    subprocess.run([sys.executable, "-B", "-c", script], env=environment, check=True, timeout=60)
+    program.assert_ended()
+
+
+def test_summary_counts_undecided_keys(program: FakeProgram) -> None:
+    changes = '{"key":"a","undecided":true},\n{"key":",\\"undecided\\":true}","deleted":true},\n{"key":"c","undecided":true}'
+    (program.directory / "scope").write_text(json.dumps(SCOPE)[:-1] + f',"changed_keys":3,"changes":[\n{changes}\n]}}\n')
+    reader = shardwalk.scan("s3://bucket", program=program.write_script())
+    reader.read_all()
+    assert reader.summary == shardwalk.ScanSummary(60000, datetime.fromisoformat("2027-01-31T02:00:00Z"), True, None, 3, 2)
+
+
+def test_missing_program_is_named(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(shardwalk.ScanError, match="'shardwalk' was not found"):
+        shardwalk.scan("s3://bucket")
+
+
+@pytest.mark.parametrize("options", [{"modified_since": datetime(2027, 1, 1)}, {"endpoints": []}, {"include": []}, {"profile": ""}, {"min_size": 1.5}, {"exclude": b"a"}])
+def test_ambiguous_option_is_refused(program: FakeProgram, options: dict[str, Any]) -> None:
+    with pytest.raises((ValueError, TypeError), match=next(iter(options))):
+        shardwalk.scan("s3://bucket", program=program.write_script(), **options)
