@@ -66,7 +66,7 @@ type entrySpool struct {
 const batchLengthBytes = 4
 
 func (s *entrySpool) appendBatch(batch *entryBatch) error {
-	buffer, previousKey := append(s.buffer[:0], make([]byte, batchLengthBytes)...), s.previousKey
+	buffer, previousKey := binary.LittleEndian.AppendUint32(s.buffer[:0], 0), s.previousKey
 	for entry := range batch.visitEntries {
 		sharedLength := record.CountSharedBytes(previousKey, entry.Key)
 		for _, number := range [...]int64{int64(sharedLength), int64(len(entry.Key) - sharedLength), int64(len(entry.ETag)), entry.Size, entry.ModifiedMillis} {
