@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -24,6 +25,9 @@ const (
 
 	exitCodeBugShown, exitCodeInconclusive = 1, 2
 )
+
+// missingReleasePattern matches the crash of a script that lacks the variable for an earlier release's executable.
+var missingReleasePattern = regexp.MustCompile(`(?m)^KeyError: '(SHARDWALK_\w+_BIN)'$`)
 
 func TestReproductions(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*/[0-9]*.py")
@@ -66,6 +70,9 @@ func runScript(t *testing.T, path string) error {
 	output, err := command.CombinedOutput()
 	if err == nil {
 		return nil
+	}
+	if match := missingReleasePattern.FindSubmatch(output); match != nil {
+		t.Skipf("set %s to the executable of the release that the script names", match[1])
 	}
 	summary := output[max(0, len(output)-maxOutputBytes):]
 	exitCode := command.ProcessState.ExitCode()
