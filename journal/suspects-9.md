@@ -34,3 +34,6 @@ and reported a deficit on any exhausted ext4, also one that an ordinary user had
 
 **Still open:** a deficit above half of the ballast, which is at most about 65 MiB, and a disk that opens during a deficit and so does not know the reserve.
 Keeping a ballast as large as the reserve would end the first, at 5% of every drive for operators who have skipped the documented `mkfs.ext4 -m 0`. It was not built.
+
+**The repayment drained the ballast.** An independent model found that the limit of one half applied to each health check by itself. A program of root that kept writing took the blocks of each repayment,
+so three rounds left 3 of 15 MiB, and deficits under 512 KiB could take the last spare file. The limit now covers all repayments until the disk has half of its reserve again (`TestRepeatedDeficitsOfTheSuperuserLeaveHalfOfTheBallast`).

@@ -19,16 +19,22 @@ func (m *spaceMonitor) hasSuperuserDeficit() bool {
 	return m.isDeficitKnown.Load()
 }
 
-// repaySuperuserDeficit frees ballast until freed blocks become available again, if that takes at most half of the spare
-// ballast. During a deficit, no table can exceed one ballast file and a compaction frees nothing, so deletes soon fail.
+// repaySuperuserDeficit frees ballast until freed blocks become available again. During a deficit, no table can exceed one
+// ballast file and a compaction frees nothing, so deletes soon fail. The superuser can take those blocks again, so all
+// repayments together get at most half of the spare ballast.
 func (m *spaceMonitor) repaySuperuserDeficit(usage drive.Usage) {
 	superuserBytes := m.superuserBytes.Load()
-	if usage.FreeBytes+smallBallastSize > superuserBytes || superuserBytes-usage.FreeBytes > m.getSpareBallastBytes()/2 {
+	if usage.FreeBytes+smallBallastSize > superuserBytes {
 		return
 	}
-	for range (superuserBytes-usage.FreeBytes)/largeBallastSize + 1 {
+	fileCount := (superuserBytes-usage.FreeBytes)/largeBallastSize + 1
+	if m.repaidBytes+fileCount*largeBallastSize > (m.repaidBytes+m.getSpareBallastBytes())/2 {
+		return
+	}
+	for range fileCount {
 		if path, isTaken := m.largeBallast.takeFile(int(m.collectorBallastCount.Load())); isTaken {
 			_ = m.fileSystem.Remove(path) // The file is adopted again at the next boot.
+			m.repaidBytes += largeBallastSize
 		}
 	}
 }

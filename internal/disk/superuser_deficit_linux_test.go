@@ -39,3 +39,18 @@ func TestExhaustionByTheOwnerIsNoDeficitOfTheSuperuser(t *testing.T) {
 		requireEqual(f, "hasSuperuserDeficit", space.hasSuperuserDeficit(), false)
 	})
 }
+
+// A program of the superuser that keeps writing takes the blocks of each repayment.
+func TestRepeatedDeficitsOfTheSuperuserLeaveHalfOfTheBallast(t *testing.T) {
+	t.Parallel()
+	runWithSpareBallast(t, func(f *hostFixture, space *spaceMonitor, fillAsSuperuser, _ func()) {
+		spareBytes := space.getSpareBallastBytes()
+		for range 3 {
+			fillAsSuperuser()
+			f.requireSuccess(space.refresh(minPayloadFileSize, 6<<20))
+		}
+		if actual := space.getSpareBallastBytes(); actual < spareBytes/2 {
+			f.Errorf("the spare ballast has %d bytes, expected at least half of %d", actual, spareBytes)
+		}
+	})
+}
