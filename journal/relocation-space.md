@@ -21,3 +21,6 @@ because 256 locations and two copies of the log's last sector can also exceed th
 
 **What remains,** by reading: a client's shard of 12 KiB or more still falls back to the journal if all free space and the ballast vanish between the last health check and its write.
 The disk then goes offline and opens again, and the write is not acknowledged. Avoiding that would cost every such write a preallocation.
+
+**A refusal kept empty files.** An independent model found that a refused relocation ended the round before any file was deleted. Under a user's quota statfs reports free space, so every round chose more live payloads than fit.
+After two thirds of 117 MiB were deleted, the log grew to 121 MiB and stayed there. `emptyPayloadFiles` now lets the round delete the victims that no location names any more (`TestRefusedRelocationDoesNotKeepEmptyPayloadFiles`).

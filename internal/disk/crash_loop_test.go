@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -16,9 +17,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/slowtest"
 )
 
-var crashSeedCount = flag.Uint64("crash-seeds", 4, "number of seeds that TestCrashLoopKeepsEveryPayload runs")
+var crashSeedCount = flag.Uint64("crash-seeds", 4, "number of seeds that each TestCrashLoop test runs")
 
 // failingDrive runs out of space now and then, and stops for good after remainingCount writes.
 type failingDrive struct {
@@ -50,10 +52,53 @@ func (d *failingDrive) injectError(operation errorfs.Op) error {
 // Concurrent overwrites keep checkpoints, recycling and the collector busy, across kills and power losses in a row.
 func TestCrashLoopKeepsEveryPayload(t *testing.T) {
 	t.Parallel()
+	runCrashLoops(t, func(fileSystem vfs.FS) vfs.FS { return fileSystem })
+}
+
+// A write that runs out of space leaves its first bytes in the file, and later payloads overwrite them.
+func TestCrashLoopWithPartialPayloadWrites(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	runCrashLoops(t, func(fileSystem vfs.FS) vfs.FS { return splitWriteFS{fileSystem} })
+}
+
+// splitWriteFS passes each write to the payload log on in four parts, each of which can fail.
+type splitWriteFS struct{ vfs.FS }
+
+func (s splitWriteFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.FS.Create(name, category)
+	return splitPayloadWrites(file, name), err
+}
+
+func (s splitWriteFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := s.FS.OpenReadWrite(name, category, options...)
+	return splitPayloadWrites(file, name), err
+}
+
+func splitPayloadWrites(file vfs.File, name string) vfs.File {
+	if file == nil || !strings.Contains(name, payloadFilePrefix) {
+		return file
+	}
+	return splitWriteFile{file}
+}
+
+type splitWriteFile struct{ vfs.File }
+
+func (f splitWriteFile) WriteAt(data []byte, offset int64) (writtenSize int, _ error) {
+	for part := range slices.Chunk(data, len(data)/4+1) {
+		size, err := f.File.WriteAt(part, offset+int64(writtenSize))
+		if writtenSize += size; err != nil {
+			return writtenSize, err
+		}
+	}
+	return writtenSize, nil
+}
+
+func runCrashLoops(t *testing.T, wrapFS func(vfs.FS) vfs.FS) {
 	for seed := range *crashSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runCrashLoop(t, rand.New(rand.NewPCG(seed, 0))) })
+			synctest.Test(t, func(t *testing.T) { runCrashLoop(t, rand.New(rand.NewPCG(seed, 0)), wrapFS) })
 		})
 	}
 }
@@ -61,7 +106,7 @@ func TestCrashLoopKeepsEveryPayload(t *testing.T) {
 // overwrittenKey has the last acknowledged write of a key, and the last attempted one.
 type overwrittenKey struct{ acknowledged, attempted testWrite }
 
-func runCrashLoop(t *testing.T, random *rand.Rand) {
+func runCrashLoop(t *testing.T, random *rand.Rand, wrapFS func(vfs.FS) vfs.FS) {
 	memory := vfs.NewCrashableMem()
 	f, keys, counter := newHostFixture(t, memory, "/disk"), make([]overwrittenKey, 40), uint64(0)
 	f.options.ChangeLogBytes = 128 << 10
@@ -79,7 +124,7 @@ func runCrashLoop(t *testing.T, random *rand.Rand) {
 		f.closeHost()
 
 		drive := &failingDrive{random: rand.New(rand.NewPCG(random.Uint64(), 0)), remainingCount: random.IntN(1500)}
-		f.options.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(drive.injectError))
+		f.options.FS = wrapFS(errorfs.Wrap(memory, errorfs.InjectorFunc(drive.injectError)))
 		f.openHost()
 		if d := f.host.disks[0].Load(); d != nil && d.VoteWithoutCatchUp(t.Context()) == nil {
 			for ; d.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {

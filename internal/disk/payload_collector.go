@@ -144,7 +144,7 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 			return err
 		}
 	}
-	if err := d.relocatePayloads(victims); err != nil {
+	if err := d.emptyPayloadFiles(victims); err != nil {
 		return err
 	}
 	for _, victim := range victims {

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"slices"
 
 	"shardwalk/internal/disk/diskapi"
@@ -19,6 +20,23 @@ type relocation struct {
 	id       record.WriteID
 	location payloadLocation
 	payload  diskapi.Payload
+}
+
+// emptyPayloadFiles is relocatePayloads, except that a lack of space leaves victims with the files that are empty by then.
+// Their deletion makes room for the rest. It returns diskapi.ErrFull only if there is no such file.
+func (d *Disk) emptyPayloadFiles(victims map[uint64]fileUsage) error {
+	refusal := d.relocatePayloads(victims)
+	if !errors.Is(refusal, diskapi.ErrFull) {
+		return refusal
+	}
+	err := d.scanLocations(nil, func(_ record.WriteID, location payloadLocation) bool {
+		delete(victims, location.fileNumber)
+		return len(victims) > 0
+	})
+	if err == nil && len(victims) == 0 {
+		return refusal
+	}
+	return err
 }
 
 // relocatePayloads moves every payload out of victims, which are sealed. A file with an unreadable payload

@@ -6,7 +6,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/record"
+	"shardwalk/internal/testkit/damagefs"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // relocateAllPayloads seals the active file, and moves the payloads out of every sealed one.
@@ -63,4 +68,47 @@ func TestRelocationThatDoesNotFitLeavesTheDiskOnline(t *testing.T) {
 			})
 		})
 	}
+}
+
+// quotaFS reports free space, although the wrapped file system refuses writes. So does statfs under a user's quota.
+type quotaFS struct{ vfs.FS }
+
+func (quotaFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29}, nil
+}
+
+// The first sixteenth of the log is all garbage. The live payloads of the other victims exceed the ballast.
+func TestRefusedRelocationDoesNotKeepEmptyPayloadFiles(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	synctest.Test(t, func(t *testing.T) {
+		const objectCount = 1200
+		limited := damagefs.New(vfs.NewMem())
+		f := newHostFixture(t, quotaFS{limited}, "/disk")
+		f.openHost()
+		f.startVoting()
+		time.Sleep(time.Second)
+		var kept []testWrite
+		writes := f.writeObjects(objectCount, 100<<10)
+		initialSize := f.getDisk().payloads.getSize()
+		f.requireSuccess(limited.SetCapacity(1<<30, 0))
+		for index, written := range writes {
+			if index >= objectCount/16 && index%3 == 0 {
+				kept = append(kept, written)
+			}
+		}
+		f.mutate(func(b *batch) {
+			for index, written := range writes {
+				if index < objectCount/16 || index%3 != 0 {
+					f.requireSuccess(b.replaceRecord(written.key, record.Record{}))
+				}
+			}
+		})
+		time.Sleep(5 * time.Minute)
+		f.requireSuccess(f.getDisk().guard.getFailure())
+		if size := f.getDisk().payloads.getSize(); size > initialSize/2 {
+			t.Errorf("the payload log has %d bytes, expected at most half of %d", size, initialSize)
+		}
+		requireEqual(t, "readable payloads", f.countReadablePayloads(kept), len(kept))
+	})
 }
