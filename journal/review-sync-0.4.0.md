@@ -9,6 +9,9 @@ An independent model tested [the sync](sync.md) from the code and the manual, on
   to a second cluster and to a directory, every renamed object was in the destination, and none of their files was partial. A last run left equal sides and no open upload.
 - MinIO with SSE-S3 and SSE-KMS on either side: a second run copied nothing, and an overwrite of the same size was copied. A versioned destination worked.
 - A destination without space or inodes, a missing or full `TMPDIR`, unreadable files and directories, and a source without a quorum failed the run and deleted nothing.
+- Six shutdowns of ext4 without a log flush, each during a run, left no partial file, and each of the three complete runs between them gave equal sides.
+- A file of 5 GiB went up, to another bucket with its ETag, and down, with a kill during the upload and the download.
+- 243 random trees whose names changed between files and directories went up, down and to a directory with `--delete`, each in one run. No excluded file changed.
 - Lost, damaged, copied and foreign state, another source and changed patterns gave the right bytes.
 - Access keys for one prefix, without deletes and without writes, and about 40 wrong or odd command lines gave clear messages.
 
@@ -19,6 +22,7 @@ An independent model tested [the sync](sync.md) from the code and the manual, on
 | [A bind mount or a second URL hid an overlap, and the source was deleted.](sync-hidden-overlap.md) | See there. | |
 | [The key `/a` overwrote or deleted `a` on MinIO.](sync-rewritten-keys.md) | See there. | |
 | [`--delete` kept most deleted objects of a busy bucket.](sync-deferred-deletes.md) | See there. | |
+| After a rename of `a` to `a/b`, the file `a` was deleted and `a/b` then downloaded a second time. If that failed, the backup had neither. | The first copy stays staged. | `TestFileIsDeletedOnlyOnceTheCopyThatNeedsItsNameIsStaged` |
 | A multipart directory marker `d/` became the file `d/d`. | It is copied whole. | `TestMultipartDirectoryMarkerIsADirectory` |
 | The copy of a directory with mode 0700 had 0755, which exposed its files. | It gets the mode of its source. | `TestCopyOfAPrivateDirectoryIsPrivate` |
 | A state within the source, as in a sync of a home directory, was uploaded, so `--check` never succeeded. | It is excluded. | `TestStateWithinTheSourceIsNotUploaded` |
@@ -26,8 +30,8 @@ An independent model tested [the sync](sync.md) from the code and the manual, on
 | After a revocation, every remaining key failed, one by one. | The run ends. | `TestRevokedAccessKeyOrDeletedBucketEndsTheRun` |
 | An object, a pattern or a mistyped prefix as the source gave a silent success. | A warning. | `TestPrefixWithoutObjectsGivesAWarning` |
 
-The manual now states what remains: MinIO hides `a/b` behind `a`; `--exclude logs` and `logs/*` do not cover `logs/a/b`; and `a` is deleted before its new name `a/b` is copied.
-Not tested: a real power loss, a file system that ignores letter case, Amazon S3, and objects above 70 MiB.
+The manual now states what remains: MinIO hides `a/b` behind `a`; `--exclude logs` and `logs/*` do not cover `logs/a/b`; and a kill can come between the delete of `a` and the rename to `a/b`.
+Not tested: a file system that ignores letter case, and Amazon S3.
 
 ## Changed tests
 

@@ -4,17 +4,20 @@ import (
 	"errors"
 	"strings"
 
-	"shardwalk/internal/listing/inventory"
+	"github.com/tinylib/msgp/msgp"
+
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/storage"
+	"shardwalk/internal/mirror/transfer"
 )
 
 // maxBlockerCount bounds the memory of blockedCopies. Further blocked copies fail.
 const maxBlockerCount = 500_000
 
 // blockedCopies are the copies that wait for a delete, as when a file of the source has become a directory.
+// They stay staged, so that no failure of the source can come between that delete and their rename.
 type blockedCopies struct {
-	// tasks have the message of their error as the ETag of other.
+	// tasks are encoded by add.
 	tasks sorted.Table
 	// paths has the folded paths of the entries that are in the way.
 	paths map[string]struct{}
@@ -24,12 +27,33 @@ type blockedCopies struct {
 
 func (b *blockedCopies) hasRoom() bool { return !b.isClosed && len(b.paths) < maxBlockerCount }
 
-func (b *blockedCopies) add(blocked task, cause *storage.BlockedError) error {
+func (b *blockedCopies) add(blocked *pendingCopy, cause *storage.BlockedError) error {
 	if b.paths == nil {
 		b.paths = map[string]struct{}{}
 	}
 	b.paths[storage.FoldName(cause.Path)] = struct{}{}
-	return b.tasks.Put([]byte(blocked.object.Name), appendTask(nil, blocked.action, toEntry(blocked.object), &inventory.Entry{ETag: []byte(cause.Error())}))
+	encoded := msgp.AppendString(msgp.AppendBool(msgp.AppendUint64(nil, blocked.StagedID), blocked.IsSettled), cause.Error())
+	return b.tasks.Put([]byte(blocked.object.Name), append(encoded, blocked.encode()...))
+}
+
+// drain passes each copy to take, with its error as Err, and forgets it.
+func (b *blockedCopies) drain(take func(*pendingCopy)) error {
+	defer b.tasks.Close()
+	return sorted.Visit(b.tasks.Iterate(), func(name, encoded []byte) error {
+		stagedID, encoded, idErr := msgp.ReadUint64Bytes(encoded)
+		isSettled, encoded, settledErr := msgp.ReadBoolBytes(encoded)
+		message, encoded, messageErr := msgp.ReadStringBytes(encoded)
+		if err := errors.Join(idErr, settledErr, messageErr); err != nil {
+			return err
+		}
+		source := decodeTask(name, encoded)
+		written := storage.Written{
+			Object:   storage.Object{Name: source.object.Name, Size: source.object.Size},
+			StagedID: stagedID, Replaces: source.action == actionReplace, Err: errors.New(message),
+		}
+		take(&pendingCopy{source, transfer.Result{Written: written, IsSettled: isSettled}})
+		return nil
+	})
 }
 
 // isBlocker reports whether name is an entry that is in the way, or lies under one.
@@ -52,8 +76,19 @@ func (b *blockedCopies) reset() {
 
 // failBlockedCopies reports those that no delete has made room for.
 func (r *run) failBlockedCopies() error {
-	return sorted.Visit(r.blocked.tasks.Iterate(), func(name, encoded []byte) error {
-		r.fail(string(name), errors.New(decodeTask(name, encoded).other.ETag))
-		return nil
-	})
+	return r.blocked.drain(func(blocked *pendingCopy) { r.fail(blocked.Name, blocked.Err) })
+}
+
+// discardBlockedCopies precedes a listing, which plans them again.
+func (r *run) discardBlockedCopies() error {
+	defer r.blocked.reset()
+	return r.blocked.drain(func(blocked *pendingCopy) { r.destination.Discard(blocked.Written) })
+}
+
+// publishBlockedCopies follows the deletes that make room for them.
+func (r *run) publishBlockedCopies() error {
+	r.blocked.isClosed = true
+	publisher := r.startPublisher()
+	defer publisher.finish()
+	return r.blocked.drain(func(blocked *pendingCopy) { publisher.add(blocked.task, blocked.Result) })
 }

@@ -30,12 +30,8 @@ func (r *run) deleteExtras(ctx context.Context, last *plan) error {
 	}
 	r.options.Progress.PlannedCount.Add(deleteCount)
 	if len(r.blocked.paths) > 0 {
-		if err := r.deleteSelected(ctx, r.blocked.isBlocker); err != nil {
-			return err
-		}
-		r.blocked.isClosed = true
-		err := r.applyTasks(ctx, r.blocked.tasks.Iterate())
-		if r.blocked.tasks.Close(); err != nil || r.summary.FailedCount > 0 {
+		// The copies are published even if the run ends after some of the deletes.
+		if err := errors.Join(r.deleteSelected(ctx, r.blocked.isBlocker), r.publishBlockedCopies()); err != nil || r.summary.FailedCount > 0 {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -289,4 +290,27 @@ func TestExactListingAppliesItsChangesAndIsNotRepeated(t *testing.T) {
 			f.expectEvents(Deleted, "m0002", "z")
 		})
 	}
+}
+
+func TestFileIsDeletedOnlyOnceTheCopyThatNeedsItsNameIsStaged(t *testing.T) {
+	runInDirection(t, down, func(f *fixture) {
+		f.source.write(contents{"a/b": "renamed", "c": "renamed too", "d/": ""})
+		f.destination.write(contents{"a": "renamed", "c/d": "renamed too", "d": "1"})
+		f.options.Deletes = true
+		var hasDeleted atomic.Bool
+		f.options.System = faultySystem{f.options.System, func(operation, name string) error {
+			hasDeleted.CompareAndSwap(false, operation == "unlink" && (name == "a" || name == "d"))
+			return nil
+		}}
+		f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
+			if hasDeleted.Load() && request.Method == http.MethodGet {
+				return newErrorResponse(http.StatusForbidden, "AccessDenied")
+			}
+			return send()
+		}
+		f.sync()
+		f.destination.expect(f.source.read())
+		f.intercept = nil
+		f.expectIdleSync()
+	})
 }

@@ -85,10 +85,13 @@ func (p *publisher) publishBatch(batch []*pendingCopy) {
 				p.recordLocked(pending.object, pending.Object, pending.IsSettled)
 				p.reportLocked(pending.toEvent())
 			case isBlocked && p.options.Deletes && p.blocked.hasRoom():
-				if err := p.blocked.add(pending.task, blocker); err != nil {
+				if err := p.blocked.add(pending, blocker); err != nil {
 					return err
 				}
 			default:
+				if isBlocked {
+					p.destination.Discard(pending.Written)
+				}
 				p.reportLocked(Event{Kind: Failed, Name: pending.Name, Err: pending.Err})
 			}
 		}

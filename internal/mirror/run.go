@@ -122,7 +122,9 @@ func (r *run) copyUntilSafe(ctx context.Context) (*plan, error) {
 
 func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 	r.listingCount++
-	r.blocked.reset()
+	if err := r.discardBlockedCopies(); err != nil {
+		return nil, err
+	}
 	current := new(plan)
 	defer current.tasks.Close()
 	if err := r.buildPlan(ctx, current); err != nil {

@@ -71,6 +71,9 @@ func (b *Bucket) Put(ctx context.Context, source storage.Info, body storage.Body
 // Publish does nothing, because a write is visible once it is acknowledged.
 func (b *Bucket) Publish([]*storage.Written) error { return nil }
 
+// Discard does nothing, because no copy is ever blocked.
+func (b *Bucket) Discard(storage.Written) {}
+
 // Sync does nothing, because a write is durable once it is acknowledged.
 func (b *Bucket) Sync() error { return nil }
 

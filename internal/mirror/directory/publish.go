@@ -40,12 +40,15 @@ func (d *Directory) Publish(copies []*storage.Written) error {
 		if written.Err == nil {
 			written.Err = d.renameStaged(parent, written)
 		}
-		if written.Err != nil {
+		if _, isBlocked := errors.AsType[*storage.BlockedError](written.Err); written.Err != nil && !isBlocked {
 			d.removeStaged(written.StagedID)
 		}
 	}
 	return nil
 }
+
+// Discard implements storage.Destination.
+func (d *Directory) Discard(blocked storage.Written) { d.removeStaged(blocked.StagedID) }
 
 // makePath opens the directory name, and creates what is missing of it.
 func (d *Directory) makePath(name string) (int, error) {

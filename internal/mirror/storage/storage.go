@@ -127,6 +127,8 @@ type Destination interface {
 	// Publish gives copies their names, and updates their Object and Err. Its calls must not overlap. After its own
 	// error, no copy can be published any more.
 	Publish(copies []*Written) error
+	// Discard removes a copy that Publish has kept, because its Err is a BlockedError. It may be published again instead.
+	Discard(blocked Written)
 	// Sync makes everything that was published or deleted durable.
 	Sync() error
 	// Delete succeeds for an absent name, and fails with ErrChanged for a directory that has entries.
