@@ -8,6 +8,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -191,6 +192,10 @@ func (r *restoreResult) printText(output io.Writer) error {
 			`Copy the backup again, use another one, or remove them with "shardwalk recover --set N --confirm --delete-lost".`)
 	}
 	switch {
+	case len(r.JoiningNodes) > 0 && r.IsApplied:
+		fmt.Fprintf(buffered, "These nodes have joined the restored cluster: %s.\n", strings.Join(r.JoiningNodes, ", "))
+	case len(r.JoiningNodes) > 0:
+		fmt.Fprintf(buffered, "Nothing was changed. Add --confirm to let these nodes join the restored cluster: %s.\n", strings.Join(r.JoiningNodes, ", "))
 	case len(r.Sets) == 0:
 		fmt.Fprintln(buffered, "No set consists of copies, so there is nothing to restore. For copies that keep the creation times of files, such as block snapshots, add --assume-copies.")
 	case !r.IsApplied && r.DisablesAccessKeys:

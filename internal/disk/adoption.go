@@ -126,9 +126,25 @@ func (d *Disk) PrepareAdoption(ctx context.Context, encodedTable []byte) error {
 	return err
 }
 
-// AdoptCopy makes the disk count as current. It still catches up before it votes (I5).
-func (d *Disk) AdoptCopy(ctx context.Context) error {
+// JoinRestore raises Status.JoinedRecovery to recovery. It fails on a sealed disk, whose children may have its state already.
+func (d *Disk) JoinRestore(ctx context.Context, recovery uint64) error {
 	_, err := d.mutate(ctx, func(b *batch) error {
+		if b.state.Handoff.IsSealed {
+			return errors.New("a set has switched since the survey")
+		}
+		b.editState().JoinedRecovery = max(b.state.JoinedRecovery, recovery)
+		return nil
+	})
+	return err
+}
+
+// AdoptCopy makes the disk count as current. It still catches up before it votes (I5). recovery is zero, or what all
+// surveyed disks of its set have got from JoinRestore. The set then gives up each disk that lacks it (I17).
+func (d *Disk) AdoptCopy(ctx context.Context, recovery uint64) error {
+	_, err := d.mutate(ctx, func(b *batch) error {
+		if recovery > b.state.FinishedRecovery {
+			b.editState().FinishedRecovery = recovery
+		}
 		if b.state.MayBeCopy {
 			b.editState().MayBeCopy = false
 		}

@@ -91,7 +91,7 @@ func TestCopiedDirectoryIsACopyUntilItIsAdopted(t *testing.T) {
 			f.runProgram("cp", "-a", f.path, f.backupPath)
 			restore(f.hostFixture, f.backupPath, f.path)
 			f.requireCopy(true)
-			f.requireSuccess(f.getDisk().AdoptCopy(t.Context()))
+			f.requireSuccess(f.getDisk().AdoptCopy(t.Context(), 0))
 			requireEqual(t, "IsCopy after the adoption", f.getDisk().IsCopy(), false)
 			f.requireCopy(false)
 			f.startVoting()

@@ -44,6 +44,8 @@ type snapshot struct {
 	descriptions map[string]string
 	// readStart is on the monotonic clock.
 	readStart time.Time
+	// epoch is the result of Store.GetEpoch at readStart.
+	epoch uint64
 }
 
 // refresh is one read of the keys. result and err are valid once done is closed.
@@ -66,7 +68,7 @@ func (c *Cache) LookupKey(ctx context.Context, id string) (sigv4.Key, error) {
 	}
 	if cached := c.current.Load(); cached != nil {
 		age := time.Since(cached.readStart)
-		if key, found := cached.keys[id]; found && age < MaxStaleness {
+		if key, found := cached.keys[id]; found && age < MaxStaleness && cached.epoch == c.store.GetEpoch() {
 			if age >= refreshAge {
 				c.requestRefresh()
 			}
@@ -150,7 +152,7 @@ func (c *Cache) Run(ctx context.Context) {
 func (c *Cache) readSnapshot(ctx context.Context) (*snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, MaxStaleness)
 	defer cancel()
-	result := &snapshot{keys: map[string]sigv4.Key{}, descriptions: map[string]string{}, readStart: time.Now()}
+	result := &snapshot{keys: map[string]sigv4.Key{}, descriptions: map[string]string{}, readStart: time.Now(), epoch: c.store.GetEpoch()}
 	keys, err := c.store.readKeys(ctx)
 	for id, key := range keys {
 		result.descriptions[id] = key.Description

@@ -72,7 +72,7 @@ func (s *Service) adoptEmptyRoots(ctx context.Context) {
 		}
 		for _, root := range s.listRoots() {
 			if root.IsCopy() && !root.GetState().WasComplete {
-				_ = root.AdoptCopy(ctx) // The next check repeats it.
+				_ = root.AdoptCopy(ctx, 0) // The next check repeats it.
 			}
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,8 +19,12 @@ import (
 //  1. Survey. The nodes describe their tables and disks, and planRestore accepts or refuses them.
 //  2. Decide. A new table gets a RestoreID, which separates the cluster from its original, and a KeyEpoch.
 //  3. Prepare. Each node with data syncs its files, removes its sync marks and saves that table.
-//  4. Adopt. The copies count as current. They catch up as after any stop, and heal the missing disks.
-//  5. Gateways and emptied nodes are prepared too, and restart if they had the table of the original.
+//  4. Join. The online disks of each restored set store a new recovery version.
+//  5. Adopt. The copies count as current. They catch up as after any stop, and heal the missing disks.
+//  6. Gateways and emptied nodes are prepared too, and restart if they had the table of the original.
+//
+// An absent disk may have writes from after the backup, and nothing shows that if no cold start has followed the backup.
+// It lacks the recovery version, so it rejoins as if blank: it keeps its shards, and passes on no record.
 //
 // No copy votes before every surveyed node with data has the table, so an interrupted restore serves no disabled key.
 // No step changes a record, and a repeated restore starts from whatever state it finds.
@@ -52,6 +55,8 @@ type RestoreReport struct {
 	Sets []RestoredSet `json:"sets"`
 	// AbsentNodes did not answer, or are superseded.
 	AbsentNodes []string `json:"absent_nodes"`
+	// JoiningNodes have missed an earlier restore, and get its placement table. It is empty unless Sets is.
+	JoiningNodes []string `json:"joining_nodes"`
 	// DisablesAccessKeys is set if the stored access keys are refused until they are rotated.
 	DisablesAccessKeys bool `json:"disables_access_keys"`
 	// IsApplied is false after a dry run.
@@ -78,6 +83,13 @@ type MissingDisk struct {
 
 // Restore returns the sets that consist of copies to service. It also gives the cluster's table to the nodes that an earlier restore has missed.
 func (s *Service) Restore(ctx context.Context, options RestoreOptions) (*RestoreReport, error) {
+	// Concurrent restores would decide conflicting tables. The command sends them all to one node.
+	select {
+	case s.restoreSlot <- struct{}{}:
+		defer func() { <-s.restoreSlot }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	plan, err := s.surveyUntilComplete(ctx, &options)
 	if err != nil {
 		return nil, err
@@ -99,7 +111,11 @@ func (s *Service) Restore(ctx context.Context, options RestoreOptions) (*Restore
 	}
 	if err == nil && len(plan.report.Sets) > 0 {
 		s.logger.Warn("restoring the cluster from copies", "set_count", len(plan.report.Sets), "absent_nodes", plan.report.AbsentNodes, "disables_access_keys", plan.report.DisablesAccessKeys)
-		err = s.runRestoreStep(ctx, plan, &options, restoreRequest{Step: stepAdopt}, true)
+		// An emptied node joins too, because it may have caught up since the survey.
+		join := restoreRequest{Step: stepJoin}
+		if err = cmp.Or(s.runRestoreStep(ctx, plan, &options, join, true), s.runRestoreStep(ctx, plan, &options, join, false)); err == nil {
+			err = s.runRestoreStep(ctx, plan, &options, restoreRequest{Step: stepAdopt}, true)
+		}
 	}
 	// A node without data may have to restart, and this node may be one.
 	if err == nil {
@@ -168,8 +184,14 @@ func (s *Service) runRestoreStep(ctx context.Context, plan *restorePlan, options
 			continue
 		}
 		request := template
-		if request.BootIDs = survey.BootIDs; request.Step == stepAdopt {
-			request.BootIDs = slices.DeleteFunc(slices.Clone(survey.BootIDs), func(bootID uint64) bool { return plan.isLeftToHealing[bootID] })
+		request.BootIDs, request.Recoveries = nil, map[uint64]uint64{}
+		for _, bootID := range survey.BootIDs {
+			if recovery := plan.recoveries[bootID]; (request.Step != stepJoin || recovery != 0) && (request.Step != stepAdopt || !plan.isLeftToHealing[bootID]) {
+				request.BootIDs, request.Recoveries[bootID] = append(request.BootIDs, bootID), recovery
+			}
+		}
+		if request.Step == stepJoin && len(request.BootIDs) == 0 {
+			continue
 		}
 		calls.Go(func() error {
 			if _, err := s.callRestoreStep(ctx, layout.NodeIndex(node), &request); err != nil {

@@ -30,11 +30,15 @@ type restorePlan struct {
 	needsRestoreID, needsBranch bool
 	// isLeftToHealing has the boots of the older copies whose sets have enough current disks.
 	isLeftToHealing map[uint64]bool
+	// recoveries has the recovery version of the restore for the boot of each disk that takes part in it.
+	recoveries map[uint64]uint64
 }
 
 // surveyedSet classifies the disks of a set.
 type surveyedSet struct {
 	*layout.Set
+	// online are all disks with a CopyStatus.
+	online []*diskSurvey
 	// usable are complete, and not known to have been replaced. older are those of them that their nodes know as older copies.
 	usable, older []*diskSurvey
 	missing       []MissingDisk
@@ -95,7 +99,7 @@ func describeFirstError(surveys []*nodeSurvey) string {
 
 // planRestore takes the table of selectTableNode.
 func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, options *RestoreOptions) (*restorePlan, error) {
-	plan := &restorePlan{surveys: surveys, isComplete: true, isLeftToHealing: map[uint64]bool{}}
+	plan := &restorePlan{surveys: surveys, isComplete: true, isLeftToHealing: map[uint64]bool{}, recoveries: map[uint64]uint64{}}
 	for node, survey := range surveys {
 		if survey == nil {
 			plan.report.AbsentNodes = append(plan.report.AbsentNodes, options.GetName(layout.NodeIndex(node)))
@@ -120,11 +124,17 @@ func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, options
 		// A backup with creation stamps has them on all sets.
 		if set.isWaiting || options.AssumeCopies || set.isSuspected && (newest == nil || newest.IsRestoring) {
 			plan.report.Sets = append(plan.report.Sets, RestoredSet{set.ID, set.missing})
+			set.assignRecovery(plan.recoveries)
 		} else {
 			current = append(current, set)
 		}
 		for _, older := range set.older {
 			plan.isLeftToHealing[older.Head.BootID] = !set.isWaiting
+		}
+	}
+	for node, survey := range surveys {
+		if len(plan.report.Sets) == 0 && survey != nil && survey.RestoreID != table.RestoreID {
+			plan.report.JoiningNodes = append(plan.report.JoiningNodes, options.GetName(layout.NodeIndex(node)))
 		}
 	}
 	slices.SortFunc(plan.report.Sets, func(a, b RestoredSet) int { return cmp.Compare(a.Set, b.Set) })
@@ -161,6 +171,7 @@ func classifyDisks(set *layout.Set, surveys []*nodeSurvey, parity int, options *
 	for index, location := range set.Disks {
 		disks[index] = surveys[location.Node].findDisk(layout.DiskID{Set: set.ID, Index: layout.DiskIndex(index)})
 		if disks[index].CopyStatus != nil {
+			classified.online = append(classified.online, disks[index])
 			for peer, boot := range disks[index].State.KnownBoots {
 				knownBoots[peer] = max(knownBoots[peer], boot)
 			}
@@ -183,8 +194,8 @@ func classifyDisks(set *layout.Set, surveys []*nodeSurvey, parity int, options *
 			classified.copiedTable = selectNewer(classified.copiedTable, surveyed.CopiedTable)
 		}
 	}
-	for _, surveyed := range disks {
-		if surveyed.CopyStatus != nil && surveyed.IsCopy {
+	for _, surveyed := range classified.online {
+		if surveyed.IsCopy {
 			copyCount++
 		}
 	}
@@ -218,6 +229,22 @@ func (d *diskSurvey) explainMissing(knownBoot uint32) string {
 		return "it is from an earlier time than the other disks"
 	}
 	return ""
+}
+
+// assignRecovery adds the set's next recovery version to recoveries. That of a later actual recovery is a time, and far higher.
+// A disk that has missed an earlier recovery or restore gets none, and so stays given up.
+func (s *surveyedSet) assignRecovery(recoveries map[uint64]uint64) {
+	var joined, finished uint64
+	for _, surveyed := range s.online {
+		if joined = max(joined, surveyed.JoinedRecovery); surveyed.State.WasComplete {
+			finished = max(finished, surveyed.FinishedRecovery)
+		}
+	}
+	for _, surveyed := range s.online {
+		if surveyed.JoinedRecovery >= finished || !surveyed.State.WasComplete {
+			recoveries[surveyed.Head.BootID] = joined + 1
+		}
+	}
 }
 
 func (s *surveyedSet) listNodes(disks []*diskSurvey) (nodes []layout.NodeIndex) {

@@ -22,6 +22,7 @@ const (
 	stepSurvey  restoreStep = "survey"
 	stepDecide  restoreStep = "decide"
 	stepPrepare restoreStep = "prepare"
+	stepJoin    restoreStep = "join"
 	stepAdopt   restoreStep = "adopt"
 )
 
@@ -37,12 +38,15 @@ type restoreRequest struct {
 	KeepsAccessKeys bool `json:",omitempty"`
 	// BootIDs select the directories. One that has been opened again since the survey may hold other files.
 	BootIDs []uint64 `json:",omitempty"`
+	// Recoveries is the node's part of restorePlan.recoveries.
+	Recoveries map[uint64]uint64 `json:",omitempty"`
 }
 
 // nodeSurvey is the reply to stepSurvey. That to stepDecide has only Table.
 type nodeSurvey struct {
 	layout.Lineage
-	Table []byte `json:",omitempty"`
+	RestoreID uint64 `json:",omitempty"`
+	Table     []byte `json:",omitempty"`
 	// HasData is set if an online directory is complete or a copy.
 	HasData bool
 	// CopiedTable is the newest of its drives.
@@ -84,8 +88,10 @@ func (s *Service) serveRestore(ctx context.Context, message *restoreMessage) (*r
 		reply.Value.Table, err = s.decideRestoreTable(ctx, request)
 	case stepPrepare:
 		err = s.prepareRestore(ctx, request)
+	case stepJoin:
+		err = s.visitBoots(request.BootIDs, func(d *disk.Disk, bootID uint64) error { return d.JoinRestore(ctx, request.Recoveries[bootID]) })
 	case stepAdopt:
-		err = s.visitBoots(request.BootIDs, func(d *disk.Disk) error { return d.AdoptCopy(ctx) })
+		err = s.visitBoots(request.BootIDs, func(d *disk.Disk, bootID uint64) error { return d.AdoptCopy(ctx, request.Recoveries[bootID]) })
 	default:
 		err = fmt.Errorf("%w: unknown step %q of a restore", rpc.ErrBadRequest, request.Step)
 	}
@@ -107,7 +113,7 @@ func (s *Service) surveyNode(survey *nodeSurvey, needsTable bool) error {
 		return s.options.Fence.checkCurrent()
 	}
 	table, encoded := s.getEncodedTable()
-	survey.Lineage, survey.HasData = table.Lineage, s.hasData()
+	survey.Lineage, survey.RestoreID, survey.HasData = table.Lineage, table.RestoreID, s.hasData()
 	if needsTable {
 		survey.Table = encoded
 	}
@@ -171,11 +177,11 @@ func (s *Service) decideRestoreTable(ctx context.Context, request *restoreReques
 }
 
 // visitBoots fails unless all of bootIDs are still open.
-func (s *Service) visitBoots(bootIDs []uint64, visit func(*disk.Disk) error) error {
+func (s *Service) visitBoots(bootIDs []uint64, visit func(d *disk.Disk, bootID uint64) error) error {
 	visitCount := 0
 	for _, d := range s.options.Disks.ListOpenDirectories() {
-		if slices.Contains(bootIDs, d.GetCopyStatus().Head.BootID) {
-			if err := visit(d); err != nil {
+		if bootID := d.GetCopyStatus().Head.BootID; slices.Contains(bootIDs, bootID) {
+			if err := visit(d, bootID); err != nil {
 				return err
 			}
 			visitCount++
@@ -194,7 +200,7 @@ func (s *Service) prepareRestore(ctx context.Context, request *restoreRequest) e
 	}
 	hasData := s.hasData()
 	if hasData {
-		err = s.visitBoots(request.BootIDs, func(d *disk.Disk) error {
+		err = s.visitBoots(request.BootIDs, func(d *disk.Disk, _ uint64) error {
 			var copied []byte
 			if request.IsBranch {
 				copied = request.Table

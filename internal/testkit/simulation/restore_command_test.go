@@ -96,13 +96,17 @@ func (s *script) runRestore(node int, options rebalance.RestoreOptions) (*rebala
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	report, err := s.getProcess(node).Moves.Restore(ctx, options)
+	s.restartOnRequest()
+	return report, err
+}
+
+func (s *script) restartOnRequest() {
 	for _, m := range s.machines {
 		if running := m.process.Load(); running != nil && len(running.Moves.RestartRequests()) > 0 {
 			s.stopProcess(m)
 			s.start(m)
 		}
 	}
-	return report, err
 }
 
 func (s *script) confirmRestore(node int) *rebalance.RestoreReport {
@@ -435,8 +439,8 @@ func TestMovedDisksLoseNothing(t *testing.T) {
 // The first requestCount steps arrive. Then all nodes lose power, or only the command ends.
 func TestInterruptedRestoreServesNoRevokedKeyAndCanBeRepeated(t *testing.T) {
 	t.Parallel()
-	// Local calls pass. The survey has 8 others, the nodes with data get 7 in each of two steps, and the gateway 1.
-	for requestCount := 8; requestCount <= 23; requestCount++ {
+	// Local calls pass. The survey has 8 others, the nodes with data get 7 in each of three steps, and the gateway 1.
+	for requestCount := 8; requestCount <= 30; requestCount++ {
 		for _, losesPower := range []bool{false, true} {
 			t.Run(fmt.Sprint(requestCount, "/losesPower=", losesPower), func(t *testing.T) {
 				settings := newCopyScenario(topologyTwoGroups)

@@ -1,0 +1,145 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"shardwalk/internal/store/rebalance"
+)
+
+// The tests in this file check that a disk which has missed a restore adds no record to it (I17), and that the command's result holds when it returns.
+
+var _ = registerMutations([]mutation{
+	{"a restore gives up no absent disk", "TestDiskThatMissedARestoreAddsNoLaterRecord", []sourceEdit{
+		{"disk/adoption.go", "if recovery > b.state.FinishedRecovery {", "if false {"},
+	}},
+	{"a repeated restore accepts a disk that missed the first", "TestDiskThatMissedARestoreAddsNoLaterRecord", []sourceEdit{
+		{"store/rebalance/restore_plan.go", "if surveyed.JoinedRecovery >= finished || !surveyed.State.WasComplete {", "if true || finished == 0 {"},
+	}},
+})
+
+// copyRunningNodes copies the disks of idle nodes. No cold start follows, so the later disks have the same placement table.
+func (s *script) copyRunningNodes() diskBackup {
+	time.Sleep(5 * time.Second)
+	backup := diskBackup{}
+	for _, m := range s.getStorageMachines() {
+		backup[m] = s.copyStorage(m, 0)
+	}
+	return backup
+}
+
+// Node 3 is absent during the restore, and returns with the writes that followed the backup.
+func TestDiskThatMissedARestoreAddsNoLaterRecord(t *testing.T) {
+	t.Parallel()
+	for _, variant := range []string{"original", "restarted original", "later copy", "snapshots"} {
+		t.Run(variant, func(t *testing.T) {
+			settings, options := newCopyScenario(topology3Plus1), rebalance.RestoreOptions{AssumeCopies: variant == "snapshots"}
+			settings.hasCreationTimes = !options.AssumeCopies
+			runScript(t, settings, func(s *script) {
+				keys, absent := s.putNumberedProbes(0, "key", 8), s.machines[3]
+				backup := s.copyRunningNodes()
+				if variant == "restarted original" {
+					for _, m := range s.getStorageMachines() {
+						s.crashMachines(m)
+						s.startMachines(m)
+						s.waitUntilReady(s.machines...)
+					}
+				}
+				s.changeProbes(keys)
+				if variant == "later copy" {
+					s.copyBack(s.copyRunningNodes(), absent)
+				}
+				s.copyBack(backup, s.machines[:3]...)
+				for _, started := range [][]*machine{slices.Delete(slices.Clone(s.machines), 3, 4), {absent}} {
+					s.startMachines(started...)
+					time.Sleep(10 * time.Second)
+					report, err := s.runRestore(0, options)
+					if s.requireNoError(err); variant == "original" && slices.Contains(report.JoiningNodes, getNodeName(3)) != (started[0] == absent) {
+						t.Errorf("expected node 3 to join in the second command, actual %+v", report)
+					}
+					s.waitUntilReady(s.listRunningMachines()...)
+					time.Sleep(5 * time.Second)
+					s.expectExactProbes(keys)
+				}
+				s.eraseMachines(s.machines[1])
+				s.expectExactProbes(keys)
+			})
+		})
+	}
+}
+
+// The last objects have shards only on nodes 1 to 3, so they need those of node 3, which misses the command.
+func TestMovedDiskThatMissedARestoreKeepsItsShards(t *testing.T) {
+	t.Parallel()
+	for _, movedCount := range []int{3, 4} {
+		t.Run(fmt.Sprint("movedCount=", movedCount), func(t *testing.T) {
+			runScript(t, newCopyScenario(topology3Plus1), func(s *script) {
+				s.putNumberedProbes(0, "key", 1)
+				s.crashMachines(s.machines[0])
+				expected := map[string][]byte{}
+				for _, size := range []int{100, 100 << 10, 1 << 20} {
+					key := fmt.Sprint("size-", size)
+					expected[key] = slices.Repeat([]byte{byte(len(expected))}, size)
+					_, err := s.getProcess(1).s3.PutObject(context.Background(), probeBucket, key, expected[key])
+					s.requireNoError(err)
+				}
+				s.copyBack(s.stopAndCopy(), s.machines[:movedCount]...)
+				for _, started := range [][]*machine{slices.Delete(slices.Clone(s.machines), 3, 4), s.machines[3:4]} {
+					s.startMachines(started...)
+					time.Sleep(10 * time.Second)
+					_, err := s.runRestore(0, rebalance.RestoreOptions{KeepAccessKeys: true})
+					s.requireNoError(err)
+					time.Sleep(3 * time.Minute)
+				}
+				s.waitUntilReady(s.machines...)
+				s.eraseMachines(s.machines[1])
+				for key, content := range expected {
+					actual, _, err := s.getProcess(0).s3.GetObject(context.Background(), probeBucket, key)
+					if s.requireNoError(err); !slices.Equal(actual, content) {
+						t.Fatalf("key %s has other content", key)
+					}
+				}
+			})
+		})
+	}
+}
+
+// Snapshots serve before the command, so each node has the key in its cache.
+func TestRestoreDisablesCachedAccessKeysBeforeItReturns(t *testing.T) {
+	t.Parallel()
+	runScript(t, newCopyScenario(topology3Plus1), func(s *script) {
+		key := s.addAccessKey()
+		s.expectValidKey(key, true)
+		_, err := s.runRestore(0, rebalance.RestoreOptions{AssumeCopies: true})
+		s.requireNoError(err)
+		s.expectValidKey(key, false)
+	})
+}
+
+// An operator runs the command on every machine, like the steps before it. Each sends its request to the same node.
+func TestConcurrentRestoresThroughOneNodeAllSucceed(t *testing.T) {
+	t.Parallel()
+	runScript(t, newCopyScenario(topologyTwoGroups), func(s *script) {
+		keys := s.putNumberedProbes(0, "key", 8)
+		s.copyBack(s.takeBackup(), s.getStorageMachines()...)
+		s.startAllAndWait()
+		var commands sync.WaitGroup
+		moves, failures := s.getProcess(7).Moves, make([]error, 4)
+		for index := range failures {
+			commands.Go(func() {
+				_, failures[index] = moves.Restore(context.Background(), rebalance.RestoreOptions{GetName: getNodeName})
+			})
+		}
+		commands.Wait()
+		for _, err := range failures {
+			s.requireNoError(err)
+		}
+		s.restartOnRequest()
+		s.waitUntilReady(s.machines...)
+		s.expectExactProbes(keys)
+	})
+}
