@@ -39,7 +39,7 @@ of service until its directories are emptied.`,
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept the loss and return the set to service")
 	command.Flags().BoolVar(&deletesLost, "delete-lost", false, "also delete the lost objects, so that a sync uploads them again; otherwise they stay listed and fail to read")
 	command.Flags().BoolVar(&keepsAccessKeys, "keep-access-keys", false, "do not disable the access keys whose revocation or rotation may have been lost; repeat those yourself")
-	command.Flags().BoolVar(&usesGivenUpDisks, "use-given-up-disks", false, "accept disks that an earlier recovery gave up, although they revive deleted keys and buckets")
+	command.Flags().BoolVar(&usesGivenUpDisks, "use-given-up-disks", false, "accept disks that an earlier recovery or restore gave up, although they revive deleted keys and buckets")
 	command.Flags().StringSliceVar(&absentPatterns, "without", nil, "nodes that may be absent, with ranges; gives up a placement table that only they have, and the data that it moved")
 	command.MarkFlagsOneRequired("set")
 	return bindAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) (any, func(io.Writer) error, error) {

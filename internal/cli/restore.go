@@ -197,7 +197,8 @@ func (r *restoreResult) printText(output io.Writer) error {
 	case len(r.JoiningNodes) > 0:
 		fmt.Fprintf(buffered, "Nothing was changed. Add --confirm to let these nodes join the restored cluster: %s.\n", strings.Join(r.JoiningNodes, ", "))
 	case len(r.Sets) == 0:
-		fmt.Fprintln(buffered, "No set consists of copies, so there is nothing to restore. For copies that keep the creation times of files, such as block snapshots, add --assume-copies.")
+		fmt.Fprintf(buffered, "No set of the cluster at %s consists of copies, so there is nothing to restore. "+
+			"If it was restored from copies that keep the creation times of files, such as block snapshots, add --assume-copies.\n", r.Endpoint)
 	case !r.IsApplied && r.DisablesAccessKeys:
 		fmt.Fprintln(buffered, "Nothing was changed. Add --confirm to serve these copies, and to disable every access key but the root key.")
 	case !r.IsApplied:

@@ -64,7 +64,7 @@ func (a *assessment) checkEarlierRecoveries(ctx context.Context, recordedVersion
 	if givenUp == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: an earlier recovery gave up the disks %v of set %d, which would revive deleted keys and buckets; move their content elsewhere, "+
+	return fmt.Errorf("%w: an earlier recovery or restore gave up the disks %v of set %d, which would revive deleted keys and buckets; move their content elsewhere, "+
 		"or, to return to their old data, add --use-given-up-disks", ErrRefused, slices.Collect(givenUp.All()), a.client.set)
 }
 

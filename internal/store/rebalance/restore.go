@@ -168,7 +168,7 @@ func (s *Service) surveyNodes(ctx context.Context, options *RestoreOptions) (*re
 	}
 	plan, err := planRestore(table, surveys, s.layout.Parity(), options)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w%s", err, describeOriginalTables(table, surveys, options))
 	}
 	plan.encodedTable, plan.report.TableNode = source.Table, tableNode
 	return plan, nil

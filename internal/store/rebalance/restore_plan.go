@@ -97,6 +97,24 @@ func describeFirstError(surveys []*nodeSurvey) string {
 	return ""
 }
 
+// describeOriginalTables continues recoverAdvice. Copies ignore the later table of a node without data, and only a
+// restore replaces it, so a recovery could not reach both kinds of nodes.
+func describeOriginalTables(table *layout.Table, surveys []*nodeSurvey, options *RestoreOptions) string {
+	var nodes []layout.NodeIndex
+	hasOriginalTable := false
+	for node, survey := range surveys {
+		if survey != nil && !survey.HasData {
+			nodes = append(nodes, layout.NodeIndex(node))
+			hasOriginalTable = hasOriginalTable || !survey.Equals(table.Lineage) && !survey.Precedes(table.Lineage)
+		}
+	}
+	if !hasOriginalTable {
+		return ""
+	}
+	return fmt.Sprintf("; before a recovery, remove the later placement table from the nodes without data [%s]: stop them all, "+
+		"move the content of their online disk directories elsewhere, delete the files placement-* of their state directories, and start them", options.joinNames(nodes))
+}
+
 // planRestore takes the table of selectTableNode.
 func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, options *RestoreOptions) (*restorePlan, error) {
 	plan := &restorePlan{surveys: surveys, isComplete: true, isLeftToHealing: map[uint64]bool{}, recoveries: map[uint64]uint64{}}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/rebalance"
 )
 
@@ -106,6 +107,25 @@ func TestMovedDiskThatMissedARestoreKeepsItsShards(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The gateway has the table from after the backup, and gives it to the two nodes that have no backup.
+func TestRefusedRestoreNamesTheStepsBeforeARecovery(t *testing.T) {
+	t.Parallel()
+	settings := newCopyScenario(topology3Plus1)
+	settings.keepsSyncMarks = true
+	runScript(t, settings, func(s *script) {
+		keys := s.putNumberedProbes(0, "key", 8)
+		s.copyBack(s.takeBackup(), s.machines[:2]...)
+		s.eraseMachines(s.machines[2:4]...)
+		s.startAllAndWait()
+		s.expectRefusedRestore(fmt.Sprintf("nodes without data [%s, %s, %s]", getNodeName(2), getNodeName(3), getNodeName(4)))
+		s.eraseMachines(s.machines[2:]...)
+		s.startAllAndWait()
+		s.recoverSet(0, heal.RecoverOptions{})
+		s.waitUntilReady(s.machines...)
+		s.expectExactProbes(keys)
+	})
 }
 
 // Snapshots serve before the command, so each node has the key in its cache.

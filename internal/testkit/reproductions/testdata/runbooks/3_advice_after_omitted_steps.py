@@ -1,4 +1,4 @@
-"""Four procedures of the manual are run with a mistake. Each must name its cause, and the step that it names must give the right data.
+"""Five procedures of the manual are run with a mistake. Each must name its cause, and the step that it names must give the right data.
 
 The arguments select cases by name. The default is all.
 """
@@ -121,6 +121,27 @@ def check_unemptied_added_nodes(cluster):
     return exit_status == 0 and all(has_all_objects(cluster, index) for index in cluster.nodes) and "was not restored" in refusal
 
 
+def check_missing_backups(cluster):
+    storage_nodes = list(cluster.storage_nodes)
+    cluster.stop_nodes(*cluster.nodes)
+    back_up_nodes(cluster, storage_nodes[:2])
+    cluster.start_nodes(*cluster.nodes)
+    cluster.wait_until_ready()
+    _, refusal = restore_nodes(cluster, storage_nodes)
+    print(refusal)
+    nodes_without_data = cluster.nodes[2:]
+    cluster.stop_nodes(*nodes_without_data)
+    empty_nodes(cluster, nodes_without_data)
+    forget_history(cluster, nodes_without_data)
+    cluster.start_nodes(*nodes_without_data)
+    is_explained = wait_for_status_text(cluster, "later placement table", "do not run")
+    assert wait_until(lambda: cluster.run_command("recover", "--set", 0)[0] == 0, 30)
+    print(dry_run := cluster.run_command("recover", "--set", 0)[1])
+    cluster.check_command("recover", "--set", 0, "--confirm")
+    has_all_keys = sorted(cluster.list_keys(cluster.nodes[-1], "data")) == sorted(BODIES)
+    return has_all_keys and is_explained and "do not confirm" in dry_run and "before a recovery" in refusal
+
+
 def check_rolling_backup(cluster):
     for index in cluster.storage_nodes:
         cluster.stop_nodes(index)
@@ -153,11 +174,12 @@ def check_advice(_is_control):
     for check in (
         check_kept_successor_file,
         check_unemptied_added_nodes,
+        check_missing_backups,
         check_rolling_backup,
         check_running_backup,
     ):
         if check.__name__ in sys.argv or len(sys.argv) == 1:
-            gateway_count = int(check is check_unemptied_added_nodes)
+            gateway_count = int(check in (check_unemptied_added_nodes, check_missing_backups))
             with Cluster(
                 node_count=4,
                 disk_count=1,
