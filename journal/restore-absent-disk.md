@@ -19,9 +19,9 @@ The survey compares the cursors of the disks that answer, but nothing recorded w
 **Fix.** Every online disk of a restored set stores the next recovery version, in a step of its own. Only the adoption marks it as finished, so an interruption gives up no surveyed disk.
 A disk that has missed an earlier one gets no new version; otherwise a repeated `--assume-copies` would accept it. Giving up its records is safe, because an acknowledged write is on `Q` disks and at most `P` are missing.
 
-It costs an absent disk one comparison of all records. After a restore, `recover` with an older backup needs `--use-given-up-disks`, since the sync marks have the version.
+It costs an absent disk one comparison of all records, and its vote until `Q` others have one: if another disk is destroyed first, the set needs `recover`, which loses nothing. After a restore, `recover` with an older backup needs `--use-given-up-disks`, since the sync marks have the version.
 
-**Tests.** `TestDiskThatMissedARestoreAddsNoLaterRecord` failed in all four shapes before the fix, and has two broken variants. `TestMovedDiskThatMissedARestoreKeepsItsShards` covers the false alarm.
+**Tests.** `TestDiskThatMissedARestoreAddsNoLaterRecord` failed in all four shapes before the fix, and has two broken variants. `TestMovedDiskThatMissedARestoreKeepsItsShards` and `TestRecoveryUsesTheShardsOfADiskThatMissedARestore` cover the false alarm.
 
 ## A revoked key worked for 5 s after the command
 

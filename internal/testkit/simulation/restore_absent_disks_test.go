@@ -33,6 +33,25 @@ func (s *script) copyRunningNodes() diskBackup {
 	return backup
 }
 
+// putObjectOfEachSize writes through node 1, and returns a function that reads the objects through node 0.
+func (s *script) putObjectOfEachSize() (expectContents func()) {
+	contents := map[string][]byte{}
+	for index, size := range []int{100, 100 << 10, 1 << 20} {
+		key := fmt.Sprint("size-", size)
+		contents[key] = slices.Repeat([]byte{byte(index + 1)}, size)
+		_, err := s.getProcess(1).s3.PutObject(context.Background(), probeBucket, key, contents[key])
+		s.requireNoError(err)
+	}
+	return func() {
+		for key, expected := range contents {
+			actual, _, err := s.getProcess(0).s3.GetObject(context.Background(), probeBucket, key)
+			if s.requireNoError(err); !slices.Equal(actual, expected) {
+				s.test.Fatalf("key %s: expected the written content, actual %d other bytes", key, len(actual))
+			}
+		}
+	}
+}
+
 // Node 3 is absent during the restore, and returns with the writes that followed the backup.
 func TestDiskThatMissedARestoreAddsNoLaterRecord(t *testing.T) {
 	t.Parallel()
@@ -81,13 +100,7 @@ func TestMovedDiskThatMissedARestoreKeepsItsShards(t *testing.T) {
 			runScript(t, newCopyScenario(topology3Plus1), func(s *script) {
 				s.putNumberedProbes(0, "key", 1)
 				s.crashMachines(s.machines[0])
-				expected := map[string][]byte{}
-				for _, size := range []int{100, 100 << 10, 1 << 20} {
-					key := fmt.Sprint("size-", size)
-					expected[key] = slices.Repeat([]byte{byte(len(expected))}, size)
-					_, err := s.getProcess(1).s3.PutObject(context.Background(), probeBucket, key, expected[key])
-					s.requireNoError(err)
-				}
+				expectContents := s.putObjectOfEachSize()
 				s.copyBack(s.stopAndCopy(), s.machines[:movedCount]...)
 				for _, started := range [][]*machine{slices.Delete(slices.Clone(s.machines), 3, 4), s.machines[3:4]} {
 					s.startMachines(started...)
@@ -98,15 +111,29 @@ func TestMovedDiskThatMissedARestoreKeepsItsShards(t *testing.T) {
 				}
 				s.waitUntilReady(s.machines...)
 				s.eraseMachines(s.machines[1])
-				for key, content := range expected {
-					actual, _, err := s.getProcess(0).s3.GetObject(context.Background(), probeBucket, key)
-					if s.requireNoError(err); !slices.Equal(actual, content) {
-						t.Fatalf("key %s has other content", key)
-					}
-				}
+				expectContents()
 			})
 		})
 	}
+}
+
+// Disk 1 is destroyed before disk 3 returns, so disk 3 cannot catch up, and has the third shard of each object.
+func TestRecoveryUsesTheShardsOfADiskThatMissedARestore(t *testing.T) {
+	t.Parallel()
+	runScript(t, newCopyScenario(topology3Plus1), func(s *script) {
+		s.putNumberedProbes(0, "key", 1)
+		expectContents := s.putObjectOfEachSize()
+		time.Sleep(5 * time.Second)
+		s.copyBack(s.stopAndCopy(), s.getStorageMachines()...)
+		s.startMachines(slices.Delete(slices.Clone(s.machines), 3, 4)...)
+		time.Sleep(10 * time.Second)
+		s.confirmRestore(0)
+		s.eraseMachines(s.machines[1])
+		s.startAllAndWait()
+		s.recoverSet(0, heal.RecoverOptions{})
+		s.waitUntilReady(s.machines...)
+		expectContents()
+	})
 }
 
 // The gateway has the table from after the backup, and gives it to the two nodes that have no backup.
