@@ -17,6 +17,7 @@ from botocore.awsrequest import AWSResponse
 from botocore.config import Config
 from botocore.parsers import RestXMLParser
 from conftest import UNUSUAL_KEYS, Store
+from shardwalk._packing import SEPARATOR, pack_entries
 
 OPERATIONS = ["list_objects_v2", "list_objects", "list_object_versions"]
 NAMESPACE = ' xmlns="http://s3.amazonaws.com/doc/2006-03-01/"'
@@ -132,6 +133,22 @@ class PageGenerator:
         members += [self.generate_element("ChecksumAlgorithm", name) for name in self.random.sample(["CRC32", "SHA256"], self.random.randrange(3))]
         return self.generate_element(choose(["Contents", "Contents", "Version", "DeleteMarker"]), self.join_elements(members))
 
+    def generate_uniform_page(self) -> str:
+        """Return a page whose entries have the same tags, at times with a fragment inserted at any offset."""
+        template = "".join(self.random.sample([
+            "<Key>{text}</Key>", "<LastModified>{time}</LastModified>", "<Size>{size}</Size>", "<ETag>&#34;{size}&quot;</ETag>", "<Unknown>{text}</Unknown>",
+            "<Owner><ID>{size}</ID><DisplayName>{text}</DisplayName></Owner>", "<RestoreStatus></RestoreStatus>", "<StorageClass><A>a</A></StorageClass>",
+            "<ChecksumAlgorithm>{size}</ChecksumAlgorithm>", "<ChecksumAlgorithm>{text}</ChecksumAlgorithm>",
+        ], self.random.randrange(8)))
+        entries = "".join(
+            "<Contents>" + template.format(text=self.generate_text(), time=self.generate_timestamp(), size=self.random.randrange(99)) + "</Contents>"
+            for _ in range(self.random.randrange(1, 5))
+        )
+        page = f"<R{NAMESPACE}><Name>bucket</Name>{entries}<CommonPrefixes><Prefix>{SEPARATOR}</Prefix></CommonPrefixes></R>"
+        offset = self.random.choice([self.random.randrange(len(page)), *(match.end() for match in re.finditer(">", page))])
+        fragments = [*INVALID_VALUES, *MARKUP, SEPARATOR, f"&#{ord(SEPARATOR)};", "&amp", ">", "]]>", "\r", "<Contents>", "</Contents>", "<Contents/>", ENTRY]
+        return page[:offset] + self.random.choice(["", self.random.choice(fragments)]) + page[offset:]
+
     def generate_page(self) -> str:
         members = self.generate_members(
             Name="bucket", Prefix=self.generate_text(), NextMarker=self.generate_text(), NextContinuationToken=self.generate_text(),
@@ -152,11 +169,22 @@ def test_random_pages(clients: ClientPair, operation: str) -> None:
     assert 200 < success_count < 400
 
 
+def test_random_uniform_pages(clients: ClientPair) -> None:
+    packed_count = 0
+    for seed in range(1500):
+        page = PageGenerator(seed).generate_uniform_page()
+        clients.assert_equal_results(page)
+        packed_count += pack_entries(clients.body) is not None
+    assert 500 < packed_count < 1500
+
+
 @pytest.mark.parametrize("status", [200, 204, 404, 503])
 @pytest.mark.parametrize("body", [
     "", " ", "<html><body>gateway</body></html>", "<Error><Code>NoSuchBucket</Code><Message>a&#13;b</Message></Error>", f"<Error>{ENTRY}</Error>",
     f"<Error{NAMESPACE}>{ENTRY}</Error>", f"<R>{ENTRY}", f"<R>{ENTRY}</R><R/>", f"<R>{ENTRY}<MaxKeys>x</MaxKeys></R>", "<R><Contents/><Contents/></R>",
     f"<R><Prefix>a&#13;\r\n</Prefix>{ENTRY}</R>", f'<!DOCTYPE R [<!ENTITY e "{ENTRY.replace(chr(34), "")}">]><R>&e;&e;</R>',
+    f"<R><A>{ENTRY * 2}</A></R>", f"<R><Contents /><?a {ENTRY * 2}?></R>", f"<R><!--{ENTRY * 2}--></R>", f"<R>{('<Contents>' + ENTRY) * 2}</Contents></R>",
+    '<R><Contents shardwalk-row-count="2"><Owner/></Contents></R>', f"<Contents>{ENTRY * 2}</Contents>", ENTRY * 2, ENTRY, "<R></Contents><Contents></R>",
     '<s:R xmlns:s="urn:s"><s:Contents><s:Key>a</s:Key></s:Contents><Contents><Key>b</Key></Contents></s:R>',
 ])
 def test_errors_and_unusual_documents(clients: ClientPair, body: str, status: int) -> None:

@@ -34,6 +34,20 @@ CONSUMERS: dict[str, Callable[[Any], int]] = {
     "duckdb from_arrow": lambda reader: len(duckdb.connect().from_arrow(reader).fetchall()),
 }
 
+EXIT_DURING_BACKGROUND_READ = """
+import threading, time, pyarrow.dataset
+is_reading = threading.Event()
+def delay_last_read(*_):
+    is_reading.set()
+    while threading.main_thread().is_alive():
+        time.sleep(0.01)
+    time.sleep(0.2)
+shardwalk._process._read_summary = delay_last_read
+batches = pyarrow.dataset.Scanner.from_batches(reader).to_reader()
+batches.read_next_batch()
+is_reading.wait()
+"""
+
 
 class FakeProgram:
     def __init__(self, directory: Path) -> None:
@@ -103,8 +117,7 @@ def test_abandoned_reader_ends_the_program(program: FakeProgram) -> None:
 @pytest.mark.parametrize("statement", [
     "pass",
     "import duckdb; duckdb.sql('FROM reader LIMIT 1').fetchall()",
-    # The other thread is in the middle of a read when the main thread ends.
-    "import duckdb, shardwalk._process as p, time; p.json.loads = lambda _: time.sleep(0.5); duckdb.sql('FROM reader LIMIT 1').fetchall()",
+    pytest.param(EXIT_DURING_BACKGROUND_READ, id="background read"),
     "import os, sys; os.waitpid(os.fork() or sys.exit(), 0); assert len(reader.read_all()) == 60000",
 ])
 def test_exit_of_the_interpreter_ends_the_program(program: FakeProgram, statement: str) -> None:

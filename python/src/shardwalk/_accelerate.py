@@ -8,6 +8,7 @@ from botocore.client import BaseClient
 from botocore.model import OperationModel
 
 from shardwalk._columns import ColumnParser
+from shardwalk._packing import pack_entries
 
 _OPERATIONS = ("ListObjects", "ListObjectsV2", "ListObjectVersions")
 
@@ -38,14 +39,16 @@ def _extract_entries(
     if response_dict["status_code"] != 200 or operation_model.output_shape is None:
         return
     parser = ColumnParser(parser_factory.create_parser("rest-xml")._timestamp_parser)
-    try:
-        root = ElementTree.fromstring(response_dict["body"], ElementTree.XMLParser(encoding="utf-8"))
-        if root.tag == "Error":
-            return
-        lists = parser.extract_lists(operation_model.output_shape, root)
-        # ElementTree writes a carriage return literally, which the next parser would turn into a line feed.
-        remainder = ElementTree.tostring(root, encoding="utf-8").replace(b"\r", b"&#13;")
-    except Exception:  # botocore then raises its own error, or returns its own result.
+    body = response_dict["body"]
+    for document in filter(None, [pack_entries(body), body]):
+        try:
+            root = ElementTree.fromstring(document, ElementTree.XMLParser(encoding="utf-8"))
+            if root.tag == "Error":
+                return
+            lists = parser.extract_lists(operation_model.output_shape, root, is_packed=document is not body)
+            # ElementTree writes a carriage return literally, which the next parser would turn into a line feed.
+            response_dict["body"] = ElementTree.tostring(root, encoding="utf-8").replace(b"\r", b"&#13;")
+        except Exception:  # After the last attempt, botocore raises its own error, or returns its own result.
+            continue
+        customized_response_dict.update(lists)
         return
-    response_dict["body"] = remainder
-    customized_response_dict.update(lists)

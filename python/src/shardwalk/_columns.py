@@ -14,6 +14,8 @@ from xml.etree.ElementTree import Element
 from botocore.model import ListShape, Shape, StructureShape
 from botocore.utils import parse_timestamp
 
+from shardwalk._packing import ROW_COUNT_ATTRIBUTE, SEPARATOR
+
 _NAMESPACE = re.compile("{.*}")
 # datetime.fromisoformat and dateutil agree on these.
 _UTC_TIMESTAMP = re.compile(r"[12]\d{3}-\d\d-\d\dT(?:[01]\d|2[0-3]):\d\d:\d\d(?:\.\d{1,6})?Z", re.ASCII)
@@ -48,24 +50,35 @@ class ColumnParser:
     def __init__(self, timestamp_parser: Callable[[str], Any]) -> None:
         self._timestamp_parser = timestamp_parser
 
-    def extract_lists(self, shape: StructureShape, root: Element) -> dict[str, list[Any]]:
+    def extract_lists(self, shape: StructureShape, root: Element, is_packed: bool) -> dict[str, list[Any]]:
         """Return the lists among the members of root, and replace each with one empty element, which keeps its position in the result."""
         children = list(root)
         indexes_by_name = _index_names([child.tag for child in children])
+        packed_row_count = None
+        if is_packed:
+            entries = [children[index] for index in indexes_by_name["Contents"]]
+            if len(entries) != 1 or ROW_COUNT_ATTRIBUTE not in entries[0].attrib:
+                raise UnsupportedElementError("the packed element is not the only Contents element of the root")
+            packed_row_count = int(entries[0].attrib[ROW_COUNT_ATTRIBUTE])
         lists = {}
         for name, member in shape.members.items():
             indexes = indexes_by_name.get(_get_element_name(name, member))
             if indexes and isinstance(member, ListShape) and _is_flattened_list(member):
-                lists[name] = self._parse_column(member.member, [children[index] for index in indexes])
+                lists[name] = self._parse_column(member.member, [children[index] for index in indexes], packed_row_count if name == "Contents" else None)
                 children[indexes[0]].clear()
                 del indexes[1:]
         root[:] = [children[index] for indexes in indexes_by_name.values() for index in indexes]
         return lists
 
-    def _parse_column(self, shape: Shape, elements: Sequence[Element]) -> list[Any]:
+    def _parse_column(self, shape: Shape, elements: Sequence[Element], packed_row_count: int | None) -> list[Any]:
+        """Return a value for each element, or packed_row_count values from a single packed element."""
         if isinstance(shape, StructureShape):
+            if packed_row_count:
+                return list(self._parse_uniform_structures(shape, [child.tag for child in elements[0]], elements, packed_row_count))
             return self._parse_structures(shape, elements)
         texts = [element.text or "" for element in elements]
+        if packed_row_count and len(texts := texts[0].split(SEPARATOR)) != packed_row_count:
+            raise UnsupportedElementError(f"a packed column has {len(texts)} values, expected {packed_row_count}")
         match shape.type_name:
             case "string":
                 return texts
@@ -97,11 +110,13 @@ class ColumnParser:
             indexes_by_tags[tuple([child.tag for child in element[:]])].append(index)
         structures: list[Any] = [None] * len(elements)
         for tags, indexes in indexes_by_tags.items():
-            for index, structure in zip(indexes, self._parse_uniform_structures(shape, tags, [elements[index] for index in indexes])):
+            for index, structure in zip(indexes, self._parse_uniform_structures(shape, tags, [elements[index] for index in indexes], None)):
                 structures[index] = structure
         return structures
 
-    def _parse_uniform_structures(self, shape: StructureShape, tags: Sequence[str], elements: Sequence[Element]) -> Iterable[dict[str, Any]]:
+    def _parse_uniform_structures(
+        self, shape: StructureShape, tags: Sequence[str], elements: Sequence[Element], packed_row_count: int | None
+    ) -> Iterable[dict[str, Any]]:
         """Parse elements whose children have the given tags."""
         indexes_by_name = _index_names(tags)
         columns: dict[str, Iterable[Any]] = {}
@@ -112,11 +127,11 @@ class ColumnParser:
             if not child_columns:
                 continue
             if isinstance(member, ListShape) and _is_flattened_list(member):
-                columns[name] = map(list, zip(*[self._parse_column(member.member, children) for children in child_columns]))
+                columns[name] = map(list, zip(*[self._parse_column(member.member, children, packed_row_count) for children in child_columns]))
             elif len(child_columns) == 1:
-                columns[name] = self._parse_column(member, child_columns[0])
+                columns[name] = self._parse_column(member, child_columns[0], packed_row_count)
             else:
                 raise UnsupportedElementError(f"member {name} occurs {len(child_columns)} times")
         if not columns:
-            return [{} for _ in elements]
+            return [{} for _ in range(packed_row_count or len(elements))]
         return map(dict, map(zip, repeat(tuple(columns)), zip(*columns.values())))
