@@ -24,6 +24,7 @@ def start_as_service_user(cluster):
         "--runtime-log-level=error",
     ]
     process = cluster.processes[0] = subprocess.Popen(command, user=SERVICE_USER_ID, group=SERVICE_USER_ID, extra_groups=[])
+    cluster.start_creation()
     assert wait_until(lambda: process.poll() is not None or cluster.send_request(0, "GET", "/-/ready").status == 200, 60)
     return process.poll() is None
 

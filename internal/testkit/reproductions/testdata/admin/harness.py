@@ -195,6 +195,10 @@ class Cluster:
                     *self.server_flags,
                 ],
             )
+        self.start_creation()
+
+    def start_creation(self) -> None:
+        """Start "cluster create" in the background, once for each cluster."""
         if self.needs_creation:
             # The command waits for a quorum of formatted nodes. Releases up to 0.3.2 refuse it, and need none.
             self.needs_creation = False
