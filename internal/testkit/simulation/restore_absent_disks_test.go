@@ -130,6 +130,10 @@ func TestRecoveryUsesTheShardsOfADiskThatMissedARestore(t *testing.T) {
 		s.confirmRestore(0)
 		s.eraseMachines(s.machines[1])
 		s.startAllAndWait()
+		// The emptied node adopts the first table that it gets. If that is node 3's, the repeated command replaces it.
+		_, err := s.runRestore(0, rebalance.RestoreOptions{})
+		s.requireNoError(err)
+		time.Sleep(10 * time.Second)
 		s.recoverSet(0, heal.RecoverOptions{})
 		s.waitUntilReady(s.machines...)
 		expectContents()
