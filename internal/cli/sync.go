@@ -47,7 +47,11 @@ a directory: p1 means p1/. After exit status 0, every source object that did not
 run is in the destination with the same bytes. An interrupted run leaves nothing partial, and the
 next one continues.
 
-Objects are equal if their size and ETag are. Nothing is deleted without --delete, or after a failure.`,
+Objects are equal if their size and ETag are. Nothing is deleted without --delete, or after a failure.
+
+A pattern that matches a directory covers everything in it. logs matches that name at any depth, and
+logs/ only a directory; a pattern with another slash, such as logs/*, starts at the top. A name is
+selected if it matches any --include and no --exclude, in whichever order they are given.`,
 		Example: `  shardwalk sync ./run-42 s3://results/2027/run-42
   shardwalk sync s3://results /backup/results
   shardwalk sync s3://results s3://results --destination-profile second-site --delete --every 15m`,

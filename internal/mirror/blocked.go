@@ -1,11 +1,16 @@
 package mirror
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/tinylib/msgp/msgp"
 
+	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/mirror/directory"
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/storage"
 	"shardwalk/internal/mirror/transfer"
@@ -19,19 +24,28 @@ const maxBlockerCount = 500_000
 type blockedCopies struct {
 	// tasks are encoded by add.
 	tasks sorted.Table
-	// paths has the folded paths of the entries that are in the way.
+	// paths has the results of foldPath for the entries that are in the way.
 	paths map[string]struct{}
+	// foldsNames is that of the destination.
+	foldsNames bool
 	// isClosed makes further blocked copies fail.
 	isClosed bool
 }
 
 func (b *blockedCopies) hasRoom() bool { return !b.isClosed && len(b.paths) < maxBlockerCount }
 
+func (b *blockedCopies) foldPath(path string) string {
+	if b.foldsNames {
+		return storage.FoldName(path)
+	}
+	return path
+}
+
 func (b *blockedCopies) add(blocked *pendingCopy, cause *storage.BlockedError) error {
 	if b.paths == nil {
-		b.paths = map[string]struct{}{}
+		b.paths, b.foldsNames = map[string]struct{}{}, cause.FoldsNames
 	}
-	b.paths[storage.FoldName(cause.Path)] = struct{}{}
+	b.paths[b.foldPath(cause.Path)] = struct{}{}
 	encoded := msgp.AppendString(msgp.AppendBool(msgp.AppendUint64(nil, blocked.StagedID), blocked.IsSettled), cause.Error())
 	return b.tasks.Put([]byte(blocked.object.Name), append(encoded, blocked.encode()...))
 }
@@ -61,7 +75,7 @@ func (b *blockedCopies) isBlocker(name []byte) bool {
 	if len(b.paths) == 0 {
 		return false
 	}
-	for path := storage.FoldName(string(name)); path != ""; path = path[:max(strings.LastIndexByte(path, '/'), 0)] {
+	for path := b.foldPath(string(name)); path != ""; path = path[:max(strings.LastIndexByte(path, '/'), 0)] {
 		if _, isFound := b.paths[path]; isFound {
 			return true
 		}
@@ -72,6 +86,23 @@ func (b *blockedCopies) isBlocker(name []byte) bool {
 func (b *blockedCopies) reset() {
 	b.tasks.Close()
 	*b = blockedCopies{}
+}
+
+// checkBlockersAreDeletable fails if an entry that is in the way will remain. Deleting the others could remove the old
+// name of an object whose copy then fails.
+func (r *run) checkBlockersAreDeletable(ctx context.Context) error {
+	destination, extras := r.destination.(*directory.Directory), sorted.NewCursor(r.extras.Iterate())
+	destination.SkipsTree = func(name []byte) bool { return r.filter.excludesTree(name) && !r.blocked.isBlocker(name) }
+	err := destination.NewListing(false).VisitEntries(ctx, func(entry *inventory.Entry) error {
+		switch {
+		case !r.blocked.isBlocker(entry.Key):
+		case entry.Size == storage.SizeOfParent && r.filter.selectsName(entry.Key):
+		case !extras.Seek(entry.Key) || r.mayBeVanished(ctx, decodeTask(extras.Key, extras.Value).object):
+			return fmt.Errorf("nothing is deleted, because a copy needs the name or a directory of %q, which the destination keeps", entry.Key)
+		}
+		return nil
+	})
+	return cmp.Or(extras.Err(), err)
 }
 
 // failBlockedCopies reports those that no delete has made room for.

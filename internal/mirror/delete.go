@@ -21,7 +21,7 @@ func (r *run) deleteExtras(ctx context.Context, last *plan) error {
 		return nil
 	})
 	if err == nil && r.options.Mode != Check {
-		err = r.options.DeleteLimit.check(deleteCount, last.sourceCount, last.destinationCount)
+		err = r.options.DeleteLimit.check(deleteCount, last.sourceCount, r.initialDestinationCount)
 	}
 	if err != nil || deleteCount == 0 {
 		return err
@@ -30,6 +30,9 @@ func (r *run) deleteExtras(ctx context.Context, last *plan) error {
 	}
 	r.options.Progress.PlannedCount.Add(deleteCount)
 	if len(r.blocked.paths) > 0 {
+		if err := r.checkBlockersAreDeletable(ctx); err != nil {
+			return err
+		}
 		// The copies are published even if the run ends after some of the deletes.
 		if err := errors.Join(r.deleteSelected(ctx, r.blocked.isBlocker), r.publishBlockedCopies()); err != nil || r.summary.FailedCount > 0 {
 			return err
@@ -90,7 +93,7 @@ func getParentName(name string) string {
 
 // pruneDirectories removes name and its ancestors while they are empty and the source lacks them.
 func (r *run) pruneDirectories(ctx context.Context, name string) error {
-	for ; name != "" && r.filter.SelectsKey([]byte(name)); name = getParentName(name) {
+	for ; name != "" && r.filter.selectsName([]byte(name)); name = getParentName(name) {
 		info, err := r.destination.Stat(ctx, name)
 		if errors.Is(err, storage.ErrNotFound) { // Another worker has removed it, and continues.
 			return nil

@@ -314,3 +314,44 @@ func TestFileIsDeletedOnlyOnceTheCopyThatNeedsItsNameIsStaged(t *testing.T) {
 		f.expectIdleSync()
 	})
 }
+
+func TestNothingIsDeletedForACopyWhoseNameCannotBeFreed(t *testing.T) {
+	for _, excludedName := range []string{"a/x.tmp", "a/logs/x"} {
+		runInDirections(t, []string{down, local}, func(f *fixture) {
+			backup := contents{"a/data": "renamed", excludedName: "1"}
+			f.source.write(contents{"a": "renamed"})
+			f.destination.write(backup)
+			f.options.Deletes, f.options.Exclude = true, []string{"*.tmp", "logs/"}
+			_, err := f.trySync(f.Context())
+			if f.destination.expect(backup); err == nil || !strings.Contains(err.Error(), "nothing is deleted") {
+				f.Fatalf("expected a refusal, actual %v", err)
+			}
+			f.expectEvents(Failed, "a")
+		})
+	}
+}
+
+func TestNameInAnotherCaseDoesNotBlockACopy(t *testing.T) {
+	runInDirection(t, down, func(f *fixture) {
+		f.source.write(contents{"A/b": "1", "a/b": "2"})
+		f.destination.write(contents{"a": "2"})
+		if _, err := os.Stat(f.destination.path + "/A"); err == nil {
+			f.Skip("the file system ignores letter case")
+		}
+		f.options.Deletes = true
+		f.sync()
+		f.destination.expect(f.source.read())
+	})
+}
+
+func TestCopiesDoNotRaiseTheDeleteLimit(t *testing.T) {
+	runInDirection(t, betweenStores, func(f *fixture) {
+		f.source.write(generateObjects("other", 20))
+		f.destination.write(generateObjects("backup", 10))
+		f.options.Deletes = true
+		f.options.DeleteLimit, _ = ParseDeleteLimit("50%")
+		for _, f.options.Mode = range []Mode{DryRun, Write} {
+			f.expectFailure("10 of the destination's 10")
+		}
+	})
+}

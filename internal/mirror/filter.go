@@ -1,45 +1,93 @@
 package mirror
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"shardwalk/internal/listing/inventory"
 )
 
-// nameFilter applies --include and --exclude.
-type nameFilter struct {
-	inventory.Filter
-	// trees has the exclusions that cover everything under each directory that they match.
-	trees inventory.Filter
+// patternSet matches a name if a pattern matches it or a directory above it. Its matching is safe for concurrent use.
+type patternSet struct {
+	// The Include of names matches the name itself, and that of trees every name under a matching directory.
+	names, trees inventory.Filter
+	// lastDirectory caches a result of matchesTree, because consecutive names share their directory.
+	lastDirectory atomic.Pointer[treeMatch]
 }
+
+type treeMatch struct {
+	name    string
+	isMatch bool
+}
+
+func (s *patternSet) addPatterns(patterns []string) error {
+	for _, pattern := range patterns {
+		// An exclusion that silently matches nothing would let its keys be deleted.
+		for _, prefix := range []string{"/", "./", "../", "s3://"} {
+			if strings.HasPrefix(pattern, prefix) {
+				return fmt.Errorf("pattern %q must not start with %q, because it is matched against names relative to SOURCE and DESTINATION", pattern, prefix)
+			}
+		}
+		if err := (&inventory.Filter{Include: []string{pattern}}).Validate(); err != nil {
+			return err
+		}
+		tree, isDirectoryOnly := strings.CutSuffix(pattern, "/")
+		if !isDirectoryOnly {
+			s.names.Include = append(s.names.Include, pattern)
+		}
+		if !strings.Contains(tree, "/") {
+			tree = "**/" + tree
+		}
+		s.trees.Include = append(s.trees.Include, tree+"/**")
+	}
+	return s.trees.Validate()
+}
+
+func (s *patternSet) isEmpty() bool { return len(s.trees.Include) == 0 }
+
+// matchesTree reports whether the set matches everything in the directory name, which is empty or ends in a slash.
+func (s *patternSet) matchesTree(name []byte) bool {
+	if s.isEmpty() {
+		return false
+	}
+	last := s.lastDirectory.Load()
+	if last == nil || last.name != string(name) {
+		last = &treeMatch{string(name), s.trees.SelectsKey(name)}
+		s.lastDirectory.Store(last)
+	}
+	return last.isMatch
+}
+
+func (s *patternSet) matchesName(name []byte) bool {
+	return !s.isEmpty() && s.matchesTree(name[:bytes.LastIndexByte(name, '/')+1]) || len(s.names.Include) > 0 && s.names.SelectsKey(name)
+}
+
+// nameFilter applies --include and --exclude.
+type nameFilter struct{ included, excluded patternSet }
 
 func newNameFilter(include, exclude []string) (*nameFilter, error) {
-	filter := &nameFilter{Filter: inventory.Filter{Include: slices.Clone(include), Exclude: slices.Clone(exclude)}}
-	for _, patterns := range [][]string{filter.Include, filter.Exclude} {
-		for index, pattern := range patterns {
-			// An exclusion that silently matches nothing would let its keys be deleted.
-			if strings.HasPrefix(pattern, "/") || strings.HasPrefix(pattern, "./") {
-				return nil, fmt.Errorf(`pattern %q must not start with "/" or "./", because it is matched against names relative to SOURCE and DESTINATION`, pattern)
-			}
-			if strings.HasSuffix(pattern, "/") {
-				patterns[index] += "**"
-			}
-		}
+	// In rsync and the AWS CLI, an --include can override this exclusion. Here the run would succeed without a copy.
+	if index := slices.IndexFunc(exclude, func(pattern string) bool { return pattern == "*" || pattern == "**" || pattern == "**/*" }); index >= 0 {
+		return nil, fmt.Errorf("--exclude %q excludes every name, whatever --include says; --include alone selects only the names that it matches", exclude[index])
 	}
-	for _, pattern := range filter.Exclude {
-		if strings.HasSuffix(pattern, "/**") {
-			filter.trees.Exclude = append(filter.trees.Exclude, pattern)
-		}
+	filter := new(nameFilter)
+	if err := filter.included.addPatterns(include); err != nil {
+		return nil, err
 	}
-	return filter, filter.Validate()
+	return filter, filter.excluded.addPatterns(exclude)
 }
 
-func (f *nameFilter) excludesTree(name []byte) bool { return !f.trees.SelectsKey(name) }
+func (f *nameFilter) selectsName(name []byte) bool {
+	return (f.included.isEmpty() || f.included.matchesName(name)) && !f.excluded.matchesName(name)
+}
 
-// excludeTree excludes the directory name, which is no pattern, and everything under it.
+func (f *nameFilter) excludesTree(name []byte) bool { return f.excluded.matchesTree(name) }
+
+// excludeTree excludes the directory name, which is no pattern, and everything under it. It precedes all matching.
 func (f *nameFilter) excludeTree(name string) {
 	pattern := strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`, "]", `\]`, "{", `\{`, "}", `\}`).Replace(name) + "**"
-	f.Exclude, f.trees.Exclude = append(f.Exclude, pattern), append(f.trees.Exclude, pattern)
+	f.excluded.trees.Include = append(f.excluded.trees.Include, pattern)
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -224,5 +225,66 @@ func TestOverlapThroughABindMountIsRefused(t *testing.T) {
 		f.source, f.destination = f.destination, f.source
 		f.options.Mode = DryRun
 		f.expectFailure("overlap")
+	})
+}
+
+func TestCopyOfAFileWithoutPermissionsHasNone(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can read such a file")
+	}
+	runInDirection(t, local, func(f *fixture) {
+		f.source.write(contents{"shadow": "1"})
+		f.requireSuccess(os.Chmod(f.source.path+"/shadow", 0))
+		f.sync()
+		info, err := os.Stat(f.destination.path + "/shadow")
+		if f.requireSuccess(err); info.Mode() != 0 {
+			f.Fatalf("expected the mode 0, actual %v", info.Mode())
+		}
+	})
+}
+
+// replaceTopOnce replaces the directory of side by an empty one during the first listing, and returns the moved one.
+func (f *fixture) replaceTopOnce(side *testSide, replace func(moved *testSide)) *testSide {
+	var once sync.Once
+	moved := &testSide{fixture: f, path: side.path + ".old"}
+	f.options.System = faultySystem{f.options.System, func(operation, _ string) error {
+		if operation == "list" {
+			once.Do(func() {
+				if err := errors.Join(os.Rename(side.path, moved.path), os.Mkdir(side.path, 0o777)); err != nil {
+					f.Error(err)
+				}
+				replace(moved)
+			})
+		}
+		return nil
+	}}
+	return moved
+}
+
+func TestReplacedSourceDirectoryCausesNoDelete(t *testing.T) {
+	runInDirections(t, []string{up, local}, func(f *fixture) {
+		files := contents{"a": "1", "b": "1"}
+		f.source.write(files)
+		f.options.Deletes = true
+		f.sync()
+		f.replaceTopOnce(f.source, func(moved *testSide) {
+			f.requireSuccess(os.Rename(moved.path+"/b", f.source.path+"/b"))
+		})
+		_, err := f.trySync(f.Context())
+		if f.destination.expect(files); err == nil || !strings.Contains(err.Error(), "moved, replaced or unmounted") {
+			f.Fatalf("expected a failure, actual %v", err)
+		}
+	})
+}
+
+func TestReplacedDestinationDirectoryFailsTheRun(t *testing.T) {
+	runInDirection(t, down, func(f *fixture) {
+		backup := contents{"a": "old", "extra": "1"}
+		f.source.write(contents{"a": "1"})
+		f.destination.write(backup)
+		f.options.Deletes = true
+		rotated := f.replaceTopOnce(f.destination, func(*testSide) {})
+		f.expectFailure("moved, replaced or unmounted")
+		rotated.expect(backup)
 	})
 }

@@ -85,7 +85,7 @@ func (p *planner) isIgnored(name []byte, source *inventory.Entry) bool {
 
 func (p *planner) applyChange(name []byte, change *inventory.KeyChange) error {
 	switch {
-	case change.State == inventory.KeyAsListed || !p.filter.SelectsKey(name) || p.isIgnored(name, &change.Entry):
+	case change.State == inventory.KeyAsListed || !p.filter.selectsName(name) || p.isIgnored(name, &change.Entry):
 		return nil
 	case change.State == inventory.KeyPresent:
 		return p.addSourceTask(name, actionLookUp, &change.Entry)
@@ -106,7 +106,7 @@ func (p *planner) visitName(name []byte, destination, source *inventory.Entry) e
 	if err := p.resolveEmptyDirectory(name); err != nil {
 		return err
 	}
-	isSelected := p.filter.SelectsKey(name)
+	isSelected := p.filter.selectsName(name)
 	if p.noteUnlisted(name, source, destination, isSelected) || !isSelected {
 		return nil
 	}

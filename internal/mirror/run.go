@@ -31,6 +31,8 @@ type run struct {
 	// abort ends the run with an error.
 	abort        context.CancelCauseFunc
 	listingCount int
+	// initialDestinationCount is that of the first plan, so that the run's own copies do not raise the limit on deletes.
+	initialDestinationCount int64
 
 	// mutex guards the fields below and the state, while tasks run, and orders the events.
 	mutex        sync.Mutex
@@ -131,12 +133,20 @@ func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 		return nil, err
 	}
 	if r.summary.KeptCount, r.summary.IsExact = current.extraCount, current.isExact; r.listingCount == 1 {
-		r.summary.UnchangedCount = current.unchangedCount
-		if current.sourceCount+r.options.Progress.PlannedCount.Load()+current.unchangedCount == 0 && !r.source.IsDirectory() {
-			r.report(Event{Kind: Warned, Err: fmt.Errorf("the source %s has no objects; a prefix names a directory, not an object or a pattern", r.source)})
-		}
+		r.summary.UnchangedCount, r.initialDestinationCount = current.unchangedCount, current.destinationCount
+		r.warnIfNothingIsSelected(current)
 	}
 	return current, r.applyTasks(ctx, current.tasks.Iterate())
+}
+
+func (r *run) warnIfNothingIsSelected(first *plan) {
+	switch {
+	case r.options.Progress.PlannedCount.Load()+first.unchangedCount+r.summary.FailedCount > 0:
+	case first.sourceCount > 0:
+		r.report(Event{Kind: Warned, Err: fmt.Errorf("--include and --exclude select no object of the source %s", r.source)})
+	case !r.source.IsDirectory():
+		r.report(Event{Kind: Warned, Err: fmt.Errorf("the source %s has no objects; a prefix names a directory, not an object or a pattern", r.source)})
+	}
 }
 
 func (r *run) intersectExtras(earlier *sorted.Table) error {

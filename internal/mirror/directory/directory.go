@@ -90,6 +90,29 @@ func (d *Directory) openTop() (err error) {
 	return d.wrapError("open", "", err)
 }
 
+// checkTop fails if the path no longer names the open directory, whose entries then say nothing about this side.
+func (d *Directory) checkTop() error {
+	if !d.Exists() {
+		return nil
+	}
+	var isSame bool
+	current, err := d.openDirectory(unix.AT_FDCWD, d.path)
+	if err == nil {
+		isSame, err = d.isSameDirectory(current, d.top)
+		d.closeDirectory(current)
+	}
+	if !isSame && (err == nil || isMissing(err)) {
+		return storage.Classify(fmt.Errorf("the directory %s was moved, replaced or unmounted during the sync", d), storage.ErrFatal)
+	}
+	return d.wrapError("stat", "", err)
+}
+
+func (d *Directory) isSameDirectory(first, second int) (bool, error) {
+	var firstStat, secondStat unix.Stat_t
+	err := errors.Join(d.system.StatOpen(first, &firstStat), d.system.StatOpen(second, &secondStat))
+	return err == nil && firstStat.Dev == secondStat.Dev && firstStat.Ino == secondStat.Ino, err
+}
+
 // Exists reports whether the top directory does.
 func (d *Directory) Exists() bool { return d.top != absent }
 
@@ -116,12 +139,11 @@ func (d *Directory) Contains(other *Directory) bool {
 
 // checkNotPeer finds an overlap that no path shows, because one side is a bind mount of a subdirectory of the other.
 func (d *Directory) checkNotPeer(descriptor int, name string) error {
-	var own, peer unix.Stat_t
 	if d.Peer == nil || !d.Peer.Exists() {
 		return nil
-	} else if err := errors.Join(d.system.StatOpen(descriptor, &own), d.system.StatOpen(d.Peer.top, &peer)); err != nil {
+	} else if isSame, err := d.isSameDirectory(descriptor, d.Peer.top); err != nil {
 		return d.wrapError("stat", name, err)
-	} else if own.Dev == peer.Dev && own.Ino == peer.Ino {
+	} else if isSame {
 		return fmt.Errorf("the source and the destination overlap: %s is %s/%s", d.Peer, d, name)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -61,7 +62,7 @@ func (d *Directory) makePath(name string) (int, error) {
 			}
 			return child, d.wrapError("create", path, err)
 		case errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP):
-			return absent, &storage.BlockedError{Path: path, Reason: "is a file or a symbolic link, not a directory"}
+			return absent, &storage.BlockedError{Path: path, FoldsNames: d.foldsNames, Reason: "is a file or a symbolic link, not a directory"}
 		case err != nil:
 			return absent, d.wrapError("open", path, err)
 		}
@@ -70,7 +71,7 @@ func (d *Directory) makePath(name string) (int, error) {
 			return child, nil
 		}
 		if d.closeDirectory(child); err == nil {
-			return absent, &storage.BlockedError{Path: path, Reason: otherSpelling}
+			return absent, &storage.BlockedError{Path: path, FoldsNames: d.foldsNames, Reason: otherSpelling}
 		}
 		return absent, d.wrapError("list", path, err)
 	})
@@ -103,9 +104,9 @@ func (d *Directory) renameStaged(parent int, written *storage.Written) error {
 	case err != nil:
 		return d.wrapError("stat", written.Name, err)
 	case hasType(&stat, unix.S_IFDIR):
-		return &storage.BlockedError{Path: written.Name, Reason: "is a directory"}
+		return &storage.BlockedError{Path: written.Name, FoldsNames: d.foldsNames, Reason: "is a directory"}
 	case !written.Replaces:
-		return &storage.BlockedError{Path: written.Name, Reason: "was created during the sync, or " + otherSpelling}
+		return &storage.BlockedError{Path: written.Name, FoldsNames: d.foldsNames, Reason: "was created during the sync, or " + otherSpelling}
 	case hasType(&stat, unix.S_IFREG): // A private file stays private.
 		if err := d.system.SetMode(stage, stagedBase, uint32(getPermissions(&stat))); err != nil && !isRefusedAttribute(err) {
 			return d.wrapError("set the mode of", written.Name, err)
@@ -132,11 +133,14 @@ func (d *Directory) Sync() error {
 	if d.syncErr == nil && !d.isSynced.Swap(true) {
 		d.syncErr = d.wrapError("sync", "", d.system.SyncAll(d.top))
 	}
-	return d.syncErr
+	return cmp.Or(d.syncErr, d.checkTop())
 }
 
 // Delete implements storage.Destination. It removes a symbolic link, not its target.
 func (d *Directory) Delete(_ context.Context, name string) error {
+	if err := d.checkTop(); err != nil {
+		return err
+	}
 	defer d.isSynced.Store(false)
 	flags := 0
 	if strings.HasSuffix(name, "/") {

@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"strconv"
@@ -67,6 +69,9 @@ func (d *Directory) Stat(_ context.Context, name string) (info storage.Info, err
 		}
 		return err
 	})
+	if errors.Is(err, storage.ErrNotFound) {
+		err = cmp.Or(d.checkTop(), err)
+	}
 	return info, err
 }
 

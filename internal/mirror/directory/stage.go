@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"strconv"
 	"strings"
@@ -73,7 +72,11 @@ type stagedFile struct {
 func (d *Directory) BeginUpload(_ context.Context, source storage.Info) (_ storage.Upload, err error) {
 	file := &stagedFile{directory: d, source: source.Object, id: d.stagedCount.Add(1)}
 	stage, base := d.locateStaged(file.id)
-	if file.descriptor, err = d.system.Open(stage, base, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL, uint32(cmp.Or(source.Permissions, fs.FileMode(0o666)))); err != nil {
+	mode := source.Permissions
+	if d.Peer == nil {
+		mode = 0o666
+	}
+	if file.descriptor, err = d.system.Open(stage, base, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL, uint32(mode)); err != nil {
 		return nil, d.wrapError("create", source.Name, err)
 	}
 	return file, nil

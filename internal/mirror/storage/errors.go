@@ -23,7 +23,7 @@ var (
 	ErrCorrupt = errors.New("the content is corrupt")
 	ErrNoSpace = errors.New("the destination is full")
 	// ErrFatal means that every later request will fail too.
-	ErrFatal       = errors.New("the access key or the bucket no longer exists")
+	ErrFatal       = errors.New("the access key, the bucket or the directory no longer exists")
 	ErrUnsupported = errors.New("the store does not implement the request")
 )
 
@@ -42,9 +42,10 @@ func IsSuperseded(err error) bool { return errors.Is(err, ErrNotFound) || errors
 
 // BlockedError means that a file cannot get its name before another entry of the destination is deleted.
 type BlockedError struct {
-	// Path is the name or one of its ancestors. The entry may spell it in another case or normalization form.
-	Path   string
-	Reason string
+	// Path is the name or one of its ancestors. With FoldsNames, the entry may spell it in another case or normalization form.
+	Path       string
+	FoldsNames bool
+	Reason     string
 }
 
 func (e *BlockedError) Error() string {
