@@ -66,3 +66,25 @@ The host withheld much CPU time during the first two pairs, so only the third is
 | DELETE | 17,186; 7,262; 20,741 | 7,026; 18,395; 23,477 | 1.13 |
 
 That commit lacks the additional sync of [suspects-10](suspects-10.md). With syncs of 40 ms, an independent model measured 26% fewer PUTs a second for a single client.
+
+## The first features of 0.4.0
+
+2617c81 has tickets, conditional writes, state directories, bucket settings and watches. It ran alternately with d802bf2 on an otherwise idle machine with 32 AMD EPYC cores, 48 nodes x 8 disks on tmpfs. Every answer was checked.
+
+```sh
+scripts/measure_targets.sh /dev/shm/rig -- "load --objects 1000000 --concurrency 1024" "wave --duration 3s" "wave --cold" "wave --cold --route proxied" \
+  "small-objects --objects 100000 --concurrency 1024" "proxy small-objects --objects 40000 --concurrency 256"
+```
+
+| requests or pages a second | d802bf2 | 2617c81 | ratio of medians |
+| --- | --- | --- | --- |
+| direct wave | 22,719; 25,434; 29,608 | 25,914; 25,074; 30,684 | 1.02 |
+| proxied wave | 20,806; 22,513; 24,954 | 22,999; 23,252; 26,984 | 1.03 |
+| PUT | 16,734; 18,764; 20,149 | 18,843; 19,037; 21,994 | 1.01 |
+| GET | 21,893; 24,359; 28,419 | 24,698; 26,448; 30,767 | 1.09 |
+| DELETE | 17,551; 18,621; 22,217 | 19,909; 20,736; 24,595 | 1.11 |
+| PUT through a proxy | 7,833; 8,178; 9,234 | 7,666; 7,654; 8,721 | 0.94 |
+| DELETE through a proxy | 8,513; 10,059; 11,316 | 9,347; 9,968; 10,342 | 0.99 |
+
+The machine grew faster from run to run, and the newer build always ran second, so no ratio above 1 is a gain: GET did not change, and shows 1.09. Against that, a ticket costs a proxied PUT
+6 to 14% of its rate at 12+4. At 3+1, where the write itself is cheaper, it cost [1.3 times the CPU time](tickets.md).
