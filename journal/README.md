@@ -36,6 +36,8 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [listing-tools](listing-tools.md) | Parquet encoding, escapes in CSV, and lists for rclone. |
 | [manifest-scope](manifest-scope.md) | A manifest records its scope, and `diff` reads it in bounded memory. |
 | [exact-pass](exact-pass.md) | A pass watches the change feed, and ends at one instant. |
+| [sync](sync.md) | `shardwalk sync`: a spooled plan, state in sorted runs, deletes on evidence, and MD5 in vector lanes. |
+| [python-package](python-package.md) | How `accelerate` reached a thirteenth of boto3's time, and why `scan` spools its rows. |
 
 ## Writes and objects
 
@@ -128,6 +130,10 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [review-pass-0.4.0](review-pass-0.4.0.md) | Review of the exact pass, `diff` and `du`. |
 | [review-surface-0.4.0](review-surface-0.4.0.md) | Review of CORS, bucket settings, S3's responses and the token lifetime. |
 | [review-racks-0.4.0](review-racks-0.4.0.md) | Review of racks, plan sizes and the late status. |
+| [review-tickets-0.4.0](review-tickets-0.4.0.md) | Review of tickets and of the idle history: a collapse under overload, and five smaller faults. |
+| [review-state-0.4.0](review-state-0.4.0.md) | Review of the state directory, `cluster create` and permanent names. |
+| [review-conditional-0.4.0](review-conditional-0.4.0.md) | Review of conditional writes, and why they wait 750 ms for an unconditional one. |
+| [review-sync-0.4.0](review-sync-0.4.0.md) | Review of `shardwalk sync`. |
 
 ## Measurements
 
@@ -268,6 +274,7 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [histories-3](histories-3.md) | a disk with a new index waits for a sync of its whole file system |
 | [history-1](history-1.md) | a write that the proxy gave up commits after a partition |
 | [history-2](history-2.md) | a completion waits 5 s for an unreachable node |
+| [ignored-conditions](ignored-conditions.md) | a quoted wildcard or a misspelled element let a write replace any object |
 | [interfaces-1](interfaces-1.md) | behind the nginx example, an abandoned write with a body replaces a later one |
 | [interfaces-2](interfaces-2.md) | a sync by time keeps stale content |
 | [interfaces-4](interfaces-4.md) | a download through the proxy is aborted when it slows down |
@@ -344,6 +351,7 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [owners-4](owners-4.md) | a renumbered gateway exited if its state directory was read-only |
 | [owners-5](owners-5.md) | a machine that takes the address of an added node does not start |
 | [owners-6](owners-6.md) | the machine of a drill under an earlier release revokes keys of the original (open) |
+| [owners-7](owners-7.md) | a drill without its own `state_dir` stopped the original |
 | [pages-1](pages-1.md) | large pages hold their memory while they queue a second time |
 | [pages-2](pages-2.md) | `diff --changed` listed only some rewritten keys |
 | [pages-3](pages-3.md) | on four nodes, a sudden rise of the latency sent every page to a walk |
@@ -361,11 +369,13 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [recheck-2](recheck-2.md) | two unrelated rollbacks counted as the restore of a whole set |
 | [recheck-3](recheck-3.md) | a drill copy took the original cluster out of service |
 | [recheck-4](recheck-4.md) | an exhausted disk did not free deleted small objects |
+| [recover-before-create](recover-before-create.md) | `recover` reported that formatted nodes had lost nothing |
 | [recovery-1](recovery-1.md) | a former machine with a late drive takes its node back |
 | [recovery-3](recovery-3.md) | the first `recover --confirm` after damaged journals answers "set is moving" |
 | [registers-1](registers-1.md) | two concurrent PUTs share a date that counts as unique |
 | [registers-2](registers-2.md) | after a lost SYN-ACK, a proxy's small write is refused as delayed |
 | [registers-3](registers-3.md) | a multipart copy onto itself got 503 when it met a purge |
+| [rejected-completions](rejected-completions.md) | a repeated completion got 412 from its own object, and a rejected one lost its upload |
 | [rejoins-1](rejoins-1.md) | a node behind a rejecting firewall is refused as a copy (open) |
 | [rejoins-2](rejoins-2.md) | rejoins-2 and rejoins-5: other sets lack the record of a recovery |
 | [rejoins-3](rejoins-3.md) | a reused address keeps a node from its former machine |
@@ -441,6 +451,9 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [suspects-15](suspects-15.md) | reformatted machines evict the intact added nodes |
 | [suspects-16](suspects-16.md) | a rolled-back disk was ready without its shard of a failed PUT |
 | [swaps-1](swaps-1.md) | a blank drive took the id of an absent drive that had been swapped |
+| [sync-deferred-deletes](sync-deferred-deletes.md) | `sync --delete` kept most deleted objects of a busy bucket |
+| [sync-hidden-overlap](sync-hidden-overlap.md) | a bind mount or a second URL hid an overlap, and `sync --delete` removed the source |
+| [sync-rewritten-keys](sync-rewritten-keys.md) | the key `/a` overwrote or deleted `a` on MinIO |
 | [syncs-1](syncs-1.md) | samtools still exits with 0 after a failed upload |
 | [syncs-2](syncs-2.md) | clients mishandle a response that the proxy cuts |
 | [syncs-4](syncs-4.md) | more clients that report a failure as a success |
@@ -481,6 +494,7 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [transfers-4](transfers-4.md) | `mc mv` exits with 0 after refused deletes (open) |
 | [transfers-5](transfers-5.md) | `100 Continue` passes for the probe of a client |
 | [transient-faults](transient-faults.md) | Transient faults: the seeded test, and the audit of destructive calls |
+| [upgrade-with-full-state-volume](upgrade-with-full-state-volume.md) | an upgrade with a full state volume served rolled-back drives |
 | [V1](V1.md) | the limiter misses the first bounds on fairness (open) |
 | [V2](V2.md) | an upload counted toward the limit before its body had arrived |
 | [volumes-1](volumes-1.md) | a bad sector that fails slowly was never repaired |
