@@ -25,6 +25,7 @@ def check_changed_list(is_control):
         os.chdir(cluster.directory)
         cluster.start_service()
         cluster.put_objects(0, "data", ["first"])
+        time.sleep(32)  # --changed also lists each key that was modified since 30 s before OLD began.
         run_tool(cluster, "ls s3://data --format csv --output previous.csv")
         write_keys(cluster, b"original")
         run_tool(cluster, "ls s3://data --format csv --output current.csv")
