@@ -1,6 +1,23 @@
 package disk
 
-import "shardwalk/internal/disk/drive"
+import (
+	"time"
+
+	"shardwalk/internal/disk/drive"
+)
+
+// minSteadyCheckCount health checks must find no growth of a deficit before it is repaid. A program that is still
+// filling the file system would take the repayment, also one whose write ext4 is retrying.
+const minSteadyCheckCount = int(5 * time.Second / healthCheckInterval)
+
+// deficitRepayment is the state of repaySuperuserDeficit.
+type deficitRepayment struct {
+	// The last steadyCheckCount checks found a deficit that did not grow, and the last one lastFreeBytes.
+	steadyCheckCount int
+	lastFreeBytes    uint64
+	// repaidBytes is the ballast that was freed since the disk last had half of its reserve.
+	repaidBytes uint64
+}
 
 // hasSuperuserDeficit reports whether the superuser has used blocks that are reserved for it, so that freed ones
 // do not become available. A disk that opened on an exhausted file system does not know the size of that reserve,
@@ -23,18 +40,26 @@ func (m *spaceMonitor) hasSuperuserDeficit() bool {
 // ballast file and a compaction frees nothing, so deletes soon fail. The superuser can take those blocks again, so all
 // repayments together get at most half of the spare ballast.
 func (m *spaceMonitor) repaySuperuserDeficit(usage drive.Usage) {
-	superuserBytes := m.superuserBytes.Load()
-	if usage.FreeBytes+smallBallastSize > superuserBytes {
+	state, superuserBytes := &m.repayment, m.superuserBytes.Load()
+	if !m.hasLostReserve() {
+		state.repaidBytes = 0
+	}
+	hasDeficit := usage.HasOnlyReservedBlocks && usage.FreeBytes+smallBallastSize <= superuserBytes
+	if state.steadyCheckCount++; !hasDeficit || usage.FreeBytes < state.lastFreeBytes {
+		state.steadyCheckCount = 0
+	}
+	if state.lastFreeBytes = usage.FreeBytes; state.steadyCheckCount < minSteadyCheckCount {
 		return
 	}
 	fileCount := (superuserBytes-usage.FreeBytes)/largeBallastSize + 1
-	if m.repaidBytes+fileCount*largeBallastSize > (m.repaidBytes+m.getSpareBallastBytes())/2 {
+	if state.repaidBytes+fileCount*largeBallastSize > (state.repaidBytes+m.getSpareBallastBytes())/2 {
 		return
 	}
 	for range fileCount {
 		if path, isTaken := m.largeBallast.takeFile(int(m.collectorBallastCount.Load())); isTaken {
 			_ = m.fileSystem.Remove(path) // The file is adopted again at the next boot.
-			m.repaidBytes += largeBallastSize
+			state.repaidBytes += largeBallastSize
 		}
 	}
+	state.steadyCheckCount = 0
 }

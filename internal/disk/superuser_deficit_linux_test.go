@@ -12,9 +12,16 @@ func runWithSpareBallast(t *testing.T, body func(f *hostFixture, space *spaceMon
 		d := f.getDisk()
 		f.closeHost()
 		space := newSpaceMonitor(d.space.fileSystem, d.space.path)
-		f.requireSuccess(space.refresh(minPayloadFileSize, 6<<20))
+		f.refreshSpace(space, 1)
 		body(f, space, func() { fill(testVolumeBytes) }, func() { fillVolume(f, filepath.Dir(space.path), testVolumeBytes) })
 	})
+}
+
+// refreshSpace does the work of checkCount health checks.
+func (f *hostFixture) refreshSpace(space *spaceMonitor, checkCount int) {
+	for range checkCount {
+		f.requireSuccess(space.refresh(minPayloadFileSize, 6<<20))
+	}
 }
 
 func TestBallastRepaysASmallDeficitOfTheSuperuser(t *testing.T) {
@@ -22,7 +29,9 @@ func TestBallastRepaysASmallDeficitOfTheSuperuser(t *testing.T) {
 	runWithSpareBallast(t, func(f *hostFixture, space *spaceMonitor, fillAsSuperuser, _ func()) {
 		spareBytes := space.getSpareBallastBytes()
 		fillAsSuperuser()
-		f.requireSuccess(space.refresh(minPayloadFileSize, 6<<20))
+		f.refreshSpace(space, minSteadyCheckCount)
+		requireEqual(f, "spare ballast while the superuser may still write", space.getSpareBallastBytes(), spareBytes)
+		f.refreshSpace(space, 1)
 		requireEqual(f, "hasSuperuserDeficit", space.hasSuperuserDeficit(), false)
 		requireEqual(f, "half of the spare ballast is left", space.getSpareBallastBytes() >= spareBytes/2, true)
 	})
@@ -47,7 +56,7 @@ func TestRepeatedDeficitsOfTheSuperuserLeaveHalfOfTheBallast(t *testing.T) {
 		spareBytes := space.getSpareBallastBytes()
 		for range 3 {
 			fillAsSuperuser()
-			f.requireSuccess(space.refresh(minPayloadFileSize, 6<<20))
+			f.refreshSpace(space, minSteadyCheckCount+1)
 		}
 		if actual := space.getSpareBallastBytes(); actual < spareBytes/2 {
 			f.Errorf("the spare ballast has %d bytes, expected at least half of %d", actual, spareBytes)
