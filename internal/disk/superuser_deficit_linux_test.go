@@ -3,6 +3,8 @@ package disk
 import (
 	"path/filepath"
 	"testing"
+
+	"shardwalk/internal/testkit/knownbug"
 )
 
 // runWithSpareBallast runs body on each kind of file system, with the ballast of an index of 6 MiB and no health check.
@@ -61,5 +63,21 @@ func TestRepeatedDeficitsOfTheSuperuserLeaveHalfOfTheBallast(t *testing.T) {
 		if actual := space.getSpareBallastBytes(); actual < spareBytes/2 {
 			f.Errorf("the spare ballast has %d bytes, expected at least half of %d", actual, spareBytes)
 		}
+	})
+}
+
+// The blocks of the files that an open replaces go to the superuser, so a few opens use up the small ballast files.
+func TestKnownBugRestartsDuringADeficitLeaveTheDiskOffline(t *testing.T) {
+	t.Parallel()
+	runOnVolumes(t, 4096, func(f *hostFixture, fill func(int)) {
+		f.closeHost()
+		fill(testVolumeBytes)
+		var err error
+		for startCount := 0; startCount < 10 && err == nil; startCount++ {
+			f.openHost()
+			err = f.host.GetStatus()[0].Err
+			f.closeHost()
+		}
+		knownbug.ReportOutcome(f, "suspects-9", err)
 	})
 }
