@@ -37,3 +37,9 @@ Keeping a ballast as large as the reserve would end the first, at 5% of every dr
 
 **The repayment drained the ballast.** An independent model found that the limit of one half applied to each health check by itself. A program of root that kept writing took the blocks of each repayment,
 so three rounds left 3 of 15 MiB, and deficits under 512 KiB could take the last spare file. The limit now covers all repayments until the disk has half of its reserve again (`TestRepeatedDeficitsOfTheSuperuserLeaveHalfOfTheBallast`).
+
+That limit alone made the script fail in 4 of 4 runs on a loaded machine, against 1 of 3 without it. The count of ballast files showed why: `dd` was still running at the first repayment and took it, so that the fix had depended on a second one.
+A deficit is now repaid only after it has not grown for 5 s. The script then held in 6 of 6 runs (four of them ended after 9,000 deletes), with one repayment.
+
+**Restarts during a deficit** are still limited. Each open takes four small ballast files, and the blocks of the files that it replaces go to the superuser, so the third or fourth start leaves the disk offline (`TestKnownBugRestartsDuringADeficitLeaveTheDiskOffline`).
+Renaming large ballast files for the MANIFEST and the OPTIONS file gained one start, after which the journal had no space. It was dropped, because it spends the collector's ballast.
