@@ -30,8 +30,22 @@ An independent model tested [the sync](sync.md) from the code and the manual, on
 | After a revocation, every remaining key failed, one by one. | The run ends. | `TestRevokedAccessKeyOrDeletedBucketEndsTheRun` |
 | An object, a pattern or a mistyped prefix as the source gave a silent success. | A warning. | `TestPrefixWithoutObjectsGivesAWarning` |
 
-The manual now states what remains: MinIO hides `a/b` behind `a`; `--exclude logs` and `logs/*` do not cover `logs/a/b`; and a kill can come between the delete of `a` and the rename to `a/b`.
+The manual now states what remains: MinIO hides `a/b` behind `a`, and a kill can come between the delete of `a` and the rename to `a/b`.
 Not tested: a file system that ignores letter case, and Amazon S3.
+
+## Second review
+
+Another model read the code and those fixes afresh, and aimed deterministic faults at the mock store and at real directories.
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| [`--exclude logs` did not protect `logs/a/b`, and `--exclude '*' --include P` copied nothing with status 0.](sync-patterns.md) | See there. | |
+| [A name that could not be freed, a replaced directory and a percentage limit each caused a wrong delete.](sync-wrong-deletes.md) | See there. | |
+| After `Readme` was renamed to `README` in a source that ignores letter case, the last lookup still found the old name. A bucket kept it forever, and every run to such a directory failed. | A name that the lookup finds must also be spelled so in its directories. | `TestRenameToAnotherCaseInASourceThatIgnoresItDeletesTheOldName` |
+| Between directories, the copy of a file with mode 0, as `/etc/shadow` has on some systems, had 0644. | Only an object from a bucket gets the default mode. | `TestCopyOfAFileWithoutPermissionsHasNone` |
+
+On a cluster of 4 processes these held: the patterns, `p1` beside `p10`, overlaps, `--check`, `--dry-run`, `--json`, `--every` with SIGTERM, the progress on a terminal, a full standard output,
+gzip-encoded content, a dangling link or a file as a side, bad flag values, and a user without privileges. Letter case was tested only on a mock file system. No run under load or against MinIO was repeated.
 
 ## Changed tests
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"shardwalk/internal/mirror/directory"
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/storage"
 	"shardwalk/internal/mirror/transfer"
@@ -72,7 +73,9 @@ func (r *run) deleteSelected(ctx context.Context, selects func(name []byte) bool
 // deleteIfAbsent asks the source once more, because the key may have been written again since the listing.
 func (r *run) deleteIfAbsent(ctx context.Context, name string) (isDeleted bool, err error) {
 	_, err = transfer.Fetch(ctx, r.retrier, func() (storage.Info, error) { return r.source.Stat(ctx, name) })
-	if err != nil && !r.source.IsDirectory() && !utf8.ValidString(name) { // It is the name of a file, and no key.
+	if source, isDirectory := r.source.(*directory.Directory); isDirectory && err == nil {
+		err = source.CheckSpelling(name)
+	} else if err != nil && !isDirectory && !utf8.ValidString(name) { // It is the name of a file, and no key.
 		err = storage.ErrNotFound
 	} else if s3client.GetStatusCode(err) == http.StatusBadRequest { // Not every store accepts every key in a URL.
 		_, err = transfer.Fetch(ctx, r.retrier, func() (storage.Object, error) { return r.source.FindListed(ctx, name) })

@@ -288,3 +288,13 @@ func TestReplacedDestinationDirectoryFailsTheRun(t *testing.T) {
 		rotated.expect(backup)
 	})
 }
+
+func TestRenameToAnotherCaseInASourceThatIgnoresItDeletesTheOldName(t *testing.T) {
+	runInDirections(t, []string{up, local}, func(f *fixture) {
+		f.options.System, f.options.Deletes = foldingSystem{f.options.System}, true
+		f.destination.write(contents{"Readme": "1", "Dir/a": "1", "same": "1"})
+		f.source.write(contents{"README": "1", "dir/a": "1", "same": "1"})
+		f.sync()
+		f.destination.expect(f.source.read())
+	})
+}

@@ -131,6 +131,29 @@ func (d *Directory) isSpelledExactly(parent int, path string) (bool, error) {
 	if !d.foldsNames {
 		return true, nil
 	}
+	return d.hasSpelling(parent, path)
+}
+
+// hasSpelling reports whether the listing of parent has the last segment of path.
+func (d *Directory) hasSpelling(parent int, path string) (bool, error) {
 	parentName, base := splitName(path)
 	return d.hasEntry(parent, ".", parentName, func(name string) bool { return name == base })
+}
+
+// CheckSpelling takes a name that Stat has found. It fails with ErrNotFound if a listing spells one of its segments in
+// another case or normalization form. It reads every directory of the path, because a source cannot be probed by a write.
+func (d *Directory) CheckSpelling(name string) error {
+	for path := name; path != ""; path, _ = splitName(path) {
+		err := d.withParent("list", path, func(parent int, _ string) error {
+			isFound, err := d.hasSpelling(parent, path)
+			if err == nil && !isFound {
+				return unix.ENOENT
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
