@@ -18,7 +18,7 @@ const (
 
 // mayDamage reports whether m can lose its data while at most P disks of each set lack theirs.
 func (i *injector) mayDamage(m *machine) bool {
-	// A retired disk does not count, because it returns with its data. A replaced one shows only in readiness.
+	// A retired disk that has been complete does not count, because it returns with its data. A replaced one shows only in readiness.
 	countsUnreadyNodes := i.scenario.hasFault("replace-command")
 	if len(m.paths) == 0 || countsUnreadyNodes && i.activeCommandCount.Load() > 0 {
 		return false
@@ -37,27 +37,49 @@ func (i *injector) mayDamage(m *machine) bool {
 	return lostCount <= i.scenario.getNodeTolerance()
 }
 
-// hasRetiredCopy reports whether m has a disk of a child that may have been retired before its handoff. Such a disk
-// has no data to return with: it starts blank, and the handoff finishes without it.
+// getOrigin identifies the directory of a disk, which a child that takes it over keeps.
+func getOrigin(placement *layout.Placement, id layout.DiskID) layout.DiskID {
+	return layout.DiskID{Set: placement.GetSet(id.Set).Disks[id.Index].Origin, Index: id.Index}
+}
+
+// noteFinishedCopies adds the directories that are complete now to finishedCopies.
+func (i *injector) noteFinishedCopies() {
+	placement := i.observeTable()
+	for _, m := range i.getStorageMachines() {
+		for _, id := range placement.GetDisks(m.index) {
+			if own := i.inspect(id); own != nil && own.State.WasComplete {
+				i.finishedCopies[getOrigin(placement, id)] = true
+			}
+		}
+	}
+}
+
+// hasRetiredCopy reports whether m has a copy that may have been retired before its handoff. Such a disk has no data to
+// return with: it starts blank, and the handoff finishes without it. A directory that has been complete returns with its data.
 func (i *injector) hasRetiredCopy(m *machine) bool {
 	if i.scenario.spareNodeCount == 0 || i.scenario.settings.Maintenance.RetireAfter == neverRetire {
 		return false
 	}
 	placement := i.observeTable()
 	return slices.ContainsFunc(placement.GetDisks(m.index), func(id layout.DiskID) bool {
-		if i.layout.GetInitialPlacement().IsServing(id.Set) {
+		if origin := getOrigin(placement, id); i.layout.GetInitialPlacement().IsServing(origin.Set) || i.finishedCopies[origin] {
 			return false
 		} else if own := i.inspect(id); own != nil {
 			return !own.State.WasComplete // Its registration ends its retirement before it has caught up.
 		}
-		for index := range i.layout.AllDisks().Without(id.Index).All() {
-			peer := i.inspect(layout.DiskID{Set: id.Set, Index: index})
-			if peer != nil && len(peer.State.KnownBoots) > 0 && diskapi.IsRetiredBoot(peer.State.KnownBoots[id.Index]) {
-				return true
-			}
-		}
-		return false
+		return i.isKnownAsRetired(id)
 	})
+}
+
+// isKnownAsRetired reports whether a running peer knows the disk id as retired.
+func (c *cluster) isKnownAsRetired(id layout.DiskID) bool {
+	for index := range c.layout.AllDisks().Without(id.Index).All() {
+		peer := c.inspect(layout.DiskID{Set: id.Set, Index: index})
+		if peer != nil && len(peer.State.KnownBoots) > 0 && diskapi.IsRetiredBoot(peer.State.KnownBoots[id.Index]) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasHealed reports whether the loss of m's data is repaired. A move hands a blank disk over as it is, so the loss may be on any node by now.

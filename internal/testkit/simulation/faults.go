@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
@@ -67,7 +68,9 @@ type injector struct {
 	isCorrupt map[*machine]bool
 	// movedCorruptionCount replaces isCorrupt in a schedule with moves, which may copy flipped bits to any node.
 	movedCorruptionCount int
-	hasSkewedClocks      bool
+	// finishedCopies has the getOrigin of each directory that has been seen complete.
+	finishedCopies  map[layout.DiskID]bool
+	hasSkewedClocks bool
 	// jumpingMachines are those whose clock has jumped.
 	jumpingMachines []*machine
 	// tasks holds the commands in progress. A command stays active until its effect shows in readiness.
@@ -84,7 +87,7 @@ type repair struct {
 func newInjector(c *cluster) *injector {
 	return &injector{
 		cluster: c, backups: map[*machine][]*vfs.MemFS{}, damageTimes: map[*machine]time.Time{},
-		isCorrupt: map[*machine]bool{}, counts: map[string]int{}, messageSignal: make(chan struct{}),
+		isCorrupt: map[*machine]bool{}, finishedCopies: map[layout.DiskID]bool{}, counts: map[string]int{}, messageSignal: make(chan struct{}),
 	}
 }
 

@@ -121,6 +121,7 @@ func (i *injector) injectFaultsDuringMoves() {
 				i.waitForMessage(pick(i.random, diskapi.ExportState.ID, diskapi.ExportChanges.ID, diskapi.Release.ID, diskapi.Release.ID))
 			}
 		}
+		i.noteFinishedCopies()
 		for range 1 + i.random.IntN(3) {
 			kind := pick(i.random, i.scenario.faults...)
 			i.counts[kind.name]++
