@@ -148,3 +148,43 @@ By three more models that wrote none of the changes, up to 5ca8462. Tests that a
 | `TestRestoredFilesSurviveAPowerLossAfterTheOpen` | The same assertions, but the sync of [backups-4](backups-4.md) masks that of `syncCopiedFiles`, whose removal no test detects. A case that replaced only the identity files did not detect it either, and was dropped. |
 | `TestTwoCopiesAreRefusedWhileTheManifestTailIsUnreadable` | The same assertions, with `DiscardsNeedQuorum`, which real nodes always set. |
 | The script `owners/1`, by a further model, up to 3af1623 | **Weaker** than its finder's: it accepts a refused start, and follows its advice. `TestKnownBugReturnToTheFirstNameAndDiskPathsIsRefused` shows that refusal. |
+
+## The late changes of 0.4.0
+
+By a model that wrote none of the changes, for the commits after e2b9d6a up to 3896506. Tests that are not listed are as strict or stricter.
+
+### The loss budget of the move schedules
+
+`mayDamage` was changed after [move seed 2005](review-state-0.4.0.md#move-seed-2005) failed now and then. Without the change, 5 of 175 runs failed. Each set that had no quorum had retired a disk, and then lost a second one.
+
+**The schedule exceeded the fault model.** The guarantees already counted a retired disk as lost until it returns, and a blank one until it has healed. A quorum decided the retirement (I13), and I16 covers only as many failures as the plan reports.
+
+The retirement needs no failed node, however. In the trace that was followed call by call, the copy's last call was pending when a partition of 150 ms dropped its messages. The handoff waited for that call's timeout of 10 s, and `retire_after` was 1 s.
+The move then finished and dropped a healthy source. The default is an hour, and TCP would repeat the message or fail the call, so the product is unchanged. A finish that waits for each retired copy whose nodes answer was rejected: a stuck copy would block the move, with no command to give it up.
+`TestLossBesideARetiredCopyNeedsOnlyARecovery` runs the excluded schedule. The copy has kept its shards, and `recover` restores every object.
+
+**The change excluded too much.** It counted every retired or blank disk of any child, also a finished copy or a directory that was taken over. Those return with their data, so after a move no schedule wiped a node beside one.
+The budget now counts only a directory that has never been seen complete. `TestDiskThatIsRetiredAfterItsHandoffDoesNotCountAsLost` fails under the wider rule. Seed 2005 passed 100 of 100 runs, seed 5 (the only default seed that retires) 40 of 40, and 141 other seeds with retirement once each.
+The injector looks at the disks only before each burst of faults, so a copy that finishes and is retired between two bursts still counts as lost.
+
+### Other tests
+
+| test | result |
+| --- | --- |
+| `TestReaderDoesNotConfirmAWriteThatAConditionalOneExcludes` | As strict. The product's wait and the client's timeout both grew by 500 ms, and the test fails without its reproposal. The variant "a reader ignores promises" is still detected, and so are the six other variants of conditional writes that were run. |
+| `TestWithheldTicketDoesNotExcludeOtherWrites` | As strict. The full pool is the only case in which a write still keeps its slot, and with a free pool the expected 503 would not occur. `TestWriteThatWaitsForItsTicketDelaysNoOtherWrite` covers the former set-up, and allows no delay at all. |
+| `TestRecoveryUsesTheShardsOfADiskThatMissedARestore` | It got a repeated `restore` after it had failed now and then. Without that, 2 of 190 runs failed, both with a refused `recover` and no loss. The manual names the step, but **that refusal does not**: it blames an offline disk. |
+| The script `pages/2` | As strict. The wait ages only the key that must not be listed. |
+| `TestReproductions` | A script that lacks an earlier release's executable is skipped and no longer fails. Four others no longer hide a crash as an inconclusive run. |
+| The scenario `full-disks`, and the volumes of the scripts | As strict. Their set-up copies disks, which now need an adoption. The faults and checks are unchanged. |
+| Four tests of `sync` with large parts | The same assertions under the real clock. Three of them are now also skipped by `-short`. |
+| `TestInterruptedRestoreServesNoRevokedKeyAndCanBeRepeated`, `TestSecondSite`, the billing example, `TestAlertRulesUseExportedMetrics` | Stricter. |
+
+### The fixes of the same period
+
+Those in `ticket`, `presence`, `quorum`, `object`, `node` and `disk` were read, and no regression was found. These suspicions were wrong, by reading alone:
+
+- **A payload scan that a stop cuts short** would report a live file as empty. `readIndex` returns the disk's failure after every scan.
+- **Concurrent deletes of an upload's decisions** would exchange one admission slot twice. Only objects, parts and access keys ask for a ticket, and the deletes of parts have no client.
+- **A proxy and its gateway** would disagree on the final probe's time. Both derive it from the same `X-Forwarded-For`.
+- **A page of changes or lookups that ends at its byte limit** would pass for the last one. No caller infers the end from a count.
