@@ -29,28 +29,17 @@ type WatchResult struct {
 // covers every write that a read which begins after the call can miss.
 func (c *Client) Watch(ctx context.Context, query Query, watch Watch) (WatchResult, error) {
 	query.IsWatch, query.Positions, query.Resolve = true, watch.Positions, watch.Unstable
+	queryFeeds := c.queryWatchedFeeds
 	if watch.Positions == nil {
-		query.Positions = make([]Position, len(c.layout.GetPlacement().Groups()))
+		query.Positions, queryFeeds = make([]Position, len(c.layout.GetPlacement().Groups())), c.Revalidate
 	}
-	results, err := c.Revalidate(ctx, []Query{query})
-	// A holder that has restarted, or has a gap, answers at once, so no hedge has asked its standby.
-	asksStandbys := err == nil && len(results[0].UncoveredGroups) > 0 && watch.Positions != nil
-	if asksStandbys {
-		query.Positions = slices.Clone(query.Positions)
-		for _, group := range results[0].UncoveredGroups {
-			if query.Positions[group].StandbyFeedID == 0 {
-				return WatchResult{}, nil
-			}
-			query.Positions[group] = query.Positions[group].swapFeeds()
-		}
-		results, err = c.Revalidate(ctx, []Query{query})
-	}
+	results, err := queryFeeds(ctx, []Query{query})
 	if err != nil || !results[0].IsCovered {
 		return WatchResult{}, err
 	}
 	result := WatchResult{Result: results[0], Next: watch}
 	result.Next.Positions = result.Positions
-	result.IsRepeated = asksStandbys || watch.Positions != nil && !slices.EqualFunc(watch.Positions, result.Positions, func(a, b Position) bool { return a.FeedID == b.FeedID })
+	result.IsRepeated = watch.Positions != nil && !slices.EqualFunc(watch.Positions, result.Positions, func(a, b Position) bool { return a.FeedID == b.FeedID })
 	if result.IsPartial {
 		return result, nil
 	}
