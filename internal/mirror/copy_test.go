@@ -20,11 +20,13 @@ import (
 
 	"shardwalk/internal/mirror/directory"
 	"shardwalk/internal/s3/s3client/s3test"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var bucketDirections = []string{betweenStores, withinStore}
 
 func TestRandomChangesOfBothSidesConverge(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// In byte order, "a-" and "a.b" lie between the file "a" and what is under the directory "a/".
 	segments := []string{"a", "a-", "a.b", "a0", "b", "é", " +%&?\n"}
 	runInDirections(t, allDirections, func(f *fixture) {

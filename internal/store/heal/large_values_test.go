@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // largeValueCount values exceed maxTestMessageBytes, which stands for rpc.MaxMessageBytes.
@@ -33,6 +34,7 @@ func (c *testCluster) writeLargeValues() keySet {
 }
 
 func TestDiskCatchesUpWithLargeValues(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, isFromJournal := range []bool{false, true} {
 		runCluster(t, testOptions{}, func(c *testCluster) {

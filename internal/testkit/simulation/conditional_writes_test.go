@@ -20,6 +20,7 @@ import (
 	"shardwalk/internal/disk/record"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/history"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The outcomes of a write, besides the status of a rejection.
@@ -115,6 +116,7 @@ func putUnconditionally(c *client) (operation history.Operation) {
 
 // The messages are slow enough for all contenders to overlap.
 func TestLosersOfARaceAreRejected(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const contenderCount = 12
 	for name, write := range listConditionalPuts() {
@@ -472,6 +474,7 @@ func TestRepeatedCompletionDoesNotFailOnItsOwnObject(t *testing.T) {
 
 // The write gets past its prepare before the other one commits. Both a 412 and a 409 follow.
 func TestRejectedWriteLeavesNoOrphan(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, write := range listConditionalPuts() {
 		for _, expected := range []int{http.StatusPreconditionFailed, http.StatusConflict} {

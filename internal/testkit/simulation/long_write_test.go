@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 var _ = registerMutations([]mutation{
@@ -55,6 +56,7 @@ func (s *script) restartInTurn(interval time.Duration) {
 }
 
 func TestLongWriteOutlastsRestartsAndMoves(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disturbances := map[string]func(*moveScript){
 		"quick restarts": func(s *moveScript) { s.restartInTurn(300 * time.Millisecond) },

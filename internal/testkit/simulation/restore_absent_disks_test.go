@@ -10,6 +10,7 @@ import (
 
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The tests in this file check that a disk which has missed a restore adds no record to it (I17), and that the command's result holds when it returns.
@@ -54,6 +55,7 @@ func (s *script) putObjectOfEachSize() (expectContents func()) {
 
 // Node 3 is absent during the restore, and returns with the writes that followed the backup.
 func TestDiskThatMissedARestoreAddsNoLaterRecord(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, variant := range []string{"original", "restarted original", "later copy", "snapshots"} {
 		t.Run(variant, func(t *testing.T) {
@@ -94,6 +96,7 @@ func TestDiskThatMissedARestoreAddsNoLaterRecord(t *testing.T) {
 
 // The last objects have shards only on nodes 1 to 3, so they need those of node 3, which misses the command.
 func TestMovedDiskThatMissedARestoreKeepsItsShards(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, movedCount := range []int{3, 4} {
 		t.Run(fmt.Sprint("movedCount=", movedCount), func(t *testing.T) {

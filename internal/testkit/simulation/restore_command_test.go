@@ -21,6 +21,7 @@ import (
 	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The tests in this file check that a copy of a disk is an older copy, and that only a restore makes more than P current (I12, I17).
@@ -178,6 +179,7 @@ func (s *script) expectValidKey(key *accesskey.Key, isExpected bool) {
 }
 
 func TestCopiesBeyondParityAwaitARestore(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for copyCount := 1; copyCount <= 3; copyCount++ {
 		t.Run(fmt.Sprint("copyCount=", copyCount), func(t *testing.T) {
@@ -204,6 +206,7 @@ func TestCopiesBeyondParityAwaitARestore(t *testing.T) {
 }
 
 func TestRestoreServesTheBackupAndDisablesAccessKeys(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, edit := range map[string]func(*scenario){
 		"new machines":      func(*scenario) {},
@@ -336,6 +339,7 @@ func TestNodeWithAWithheldCopyJoinsTheRestoredCluster(t *testing.T) {
 }
 
 func TestRestoreRefusesAnIncompleteBackup(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const unrestored, blank, earlier, later = 'u', 'b', 'e', 'l'
 	for disks, expectedCause := range map[string]string{
@@ -403,6 +407,7 @@ func TestPartlyRestoredClusterServesNoObject(t *testing.T) {
 
 // Each case is a false alarm: the copies are the current disks.
 func TestMovedDisksLoseNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, moved := range [][2]int{{0, 8}, {0, 4}, {4, 8}, {0, 2}, {6, 8}, {3, 7}} {
 		for _, command := range []string{"restore", "recover"} {
@@ -438,6 +443,7 @@ func TestMovedDisksLoseNothing(t *testing.T) {
 
 // The first requestCount steps arrive. Then all nodes lose power, or only the command ends.
 func TestInterruptedRestoreServesNoRevokedKeyAndCanBeRepeated(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// Local calls pass. The survey has 8 others, the nodes with data get 7 in each of three steps, and the gateway 1.
 	for requestCount := 8; requestCount <= 30; requestCount++ {
@@ -476,6 +482,7 @@ func TestInterruptedRestoreServesNoRevokedKeyAndCanBeRepeated(t *testing.T) {
 }
 
 func TestConcurrentRestoresLeaveOneHistory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, delay := range []time.Duration{0, 200 * time.Microsecond, 500 * time.Microsecond, time.Millisecond, 2 * time.Millisecond, 100 * time.Millisecond} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
@@ -501,6 +508,7 @@ func TestConcurrentRestoresLeaveOneHistory(t *testing.T) {
 
 // The gateway keeps the table from after a split, and gives it to the emptied nodes before the restored ones start.
 func TestRestoreReplacesTheTablesOfGatewaysAndEmptiedNodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	settings := newCopyScenario(topology3Plus1)
 	settings.keepsSyncMarks = true
@@ -544,6 +552,7 @@ func TestRestoreRefusesTheTableOfUnrestoredAddedNodes(t *testing.T) {
 }
 
 func TestBackupFromEachStepOfAMoveRestores(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, step := range listMoveSteps() {
 		for _, isSplit := range []bool{false, true} {
@@ -599,6 +608,7 @@ func TestRestoredRemovedNodesServeNoClientInAPartition(t *testing.T) {
 
 // Nodes 0 to 3 are restored in a partition, from a copy whose table the original still has. Then they meet the original's gateway and spare nodes.
 func TestRestoredClusterAndItsOriginalRefuseEachOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newCopyScenario(topology3Plus1), func(s *moveScript) {
 		restored, others := s.machines[:4], s.machines[4:]
