@@ -92,19 +92,25 @@ func moveEntries(source, target string) error {
 	return err
 }
 
-// WipeSet empties every disk directory of one set, whose nodes are stopped or paused, and keeps the files for ReturnSet.
-func (i *Injector) WipeSet(set int) {
-	i.applyToSet("wipe", set, func(node int, path string) error {
-		return errors.Join(os.RemoveAll(i.getBackupPath(node, path)), moveEntries(path, i.getBackupPath(node, path)))
-	})
+func (i *Injector) detachDisk(node int, path string) error {
+	return errors.Join(os.RemoveAll(i.getBackupPath(node, path)), moveEntries(path, i.getBackupPath(node, path)))
 }
 
-// ReturnSet undoes WipeSet, on stopped nodes.
-func (i *Injector) ReturnSet(set int) {
-	i.applyToSet("return", set, func(node int, path string) error {
-		return errors.Join(emptyDirectory(path), moveEntries(i.getBackupPath(node, path), path))
-	})
+func (i *Injector) returnDisk(node int, path string) error {
+	return errors.Join(emptyDirectory(path), moveEntries(i.getBackupPath(node, path), path))
 }
+
+// DetachDisks empties the disk directories of stopped nodes, and keeps the files for ReturnDisks.
+func (i *Injector) DetachDisks(nodes []int) { i.applyToDisks("detach", nodes, i.detachDisk) }
+
+// ReturnDisks undoes DetachDisks, on stopped nodes. Unlike those of RestoreDisks, the disks are not copies.
+func (i *Injector) ReturnDisks(nodes []int) { i.applyToDisks("return", nodes, i.returnDisk) }
+
+// WipeSet empties every disk directory of one set, whose nodes are stopped or paused, and keeps the files for ReturnSet.
+func (i *Injector) WipeSet(set int) { i.applyToSet("wipe", set, i.detachDisk) }
+
+// ReturnSet undoes WipeSet, on stopped nodes.
+func (i *Injector) ReturnSet(set int) { i.applyToSet("return", set, i.returnDisk) }
 
 // SwapDirectories exchanges two disk directories of stopped nodes.
 func (i *Injector) SwapDirectories(first, second string) {

@@ -85,12 +85,11 @@ func runReplaceEveryDisk(r *scenarioRun) {
 	// The lost disks are replaced by blank ones, which must not form a quorum.
 	r.injectOutage("lose", r.pickIntolerableNodes(), outageDuration, func(nodes []int) {
 		r.Kill(nodes)
-		r.BackUpDisks(nodes)
-		r.WipeDisks(nodes)
+		r.DetachDisks(nodes)
 		r.Start(nodes)
 	}, func(nodes []int) {
 		r.Kill(nodes)
-		r.RestoreDisks(nodes)
+		r.ReturnDisks(nodes)
 		r.Start(nodes)
 	})
 }
