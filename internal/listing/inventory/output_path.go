@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"shardwalk/internal/system/realpath"
 )
 
 const maxLinkDepth = 40
@@ -46,12 +48,9 @@ func ResolveOutputPath(path string) (string, error) {
 }
 
 func resolveDirectory(directory string) (string, error) {
-	if !filepath.IsAbs(directory) {
-		workingDirectory, err := os.Getwd()
-		if err != nil {
-			return "", err
-		}
-		directory = workingDirectory + "/" + directory
+	directory, err := realpath.MakeAbsolute(directory)
+	if err != nil {
+		return "", err
 	}
 	return filepath.EvalSymlinks(directory)
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"shardwalk/internal/mirror/storage"
+	"shardwalk/internal/system/realpath"
 )
 
 // OwnName is the directory at the top that holds the state and the staged files. It is in no listing.
@@ -64,12 +65,9 @@ func Open(system System, path string) (*Directory, error) {
 
 // resolvePath resolves the symbolic links in the part of path that exists. It does not clean path first, because "link/.." is not ".".
 func resolvePath(path string) (string, error) {
-	if !filepath.IsAbs(path) {
-		workingDirectory, err := os.Getwd()
-		if err != nil {
-			return "", err
-		}
-		path = workingDirectory + "/" + path
+	path, err := realpath.MakeAbsolute(path)
+	if err != nil {
+		return "", err
 	}
 	resolved, err := filepath.EvalSymlinks(path)
 	if !errors.Is(err, fs.ErrNotExist) {
