@@ -173,7 +173,7 @@ The injector looks at the disks only before each burst of faults, so a copy that
 | --- | --- |
 | `TestReaderDoesNotConfirmAWriteThatAConditionalOneExcludes` | As strict. The product's wait and the client's timeout both grew by 500 ms, and the test fails without its reproposal. The variant "a reader ignores promises" is still detected, and so are the six other variants of conditional writes that were run. |
 | `TestWithheldTicketDoesNotExcludeOtherWrites` | As strict. The full pool is the only case in which a write still keeps its slot, and with a free pool the expected 503 would not occur. `TestWriteThatWaitsForItsTicketDelaysNoOtherWrite` covers the former set-up, and allows no delay at all. |
-| `TestRecoveryUsesTheShardsOfADiskThatMissedARestore` | It got a repeated `restore` after it had failed now and then. Without that, 2 of 190 runs failed, both with a refused `recover` and no loss. The manual names the step, but **that refusal does not**: it blames an offline disk. |
+| `TestRecoveryUsesTheShardsOfADiskThatMissedARestore` | It got a repeated `restore` after it had failed now and then. Without that, 2 of 190 runs failed, both with a refused `recover` and no loss. The emptied node had adopted the absent copy's table. It cannot tell a restored cluster from a drill (I17), so the step is needed, and the log and the manual name it. **The refusal did not**, and now does. `TestRefusedRecoveryNamesTheRestoreThatAnEmptiedNodeHasMissed` forces that order. |
 | The script `pages/2` | As strict. The wait ages only the key that must not be listed. |
 | `TestReproductions` | A script that lacks an earlier release's executable is skipped and no longer fails. Four others no longer hide a crash as an inconclusive run. |
 | The scenario `full-disks`, and the volumes of the scripts | As strict. Their set-up copies disks, which now need an adoption. The faults and checks are unchanged. |
@@ -182,7 +182,7 @@ The injector looks at the disks only before each burst of faults, so a copy that
 
 ### The fixes of the same period
 
-Those in `ticket`, `presence`, `quorum`, `object`, `node` and `disk` were read, and no regression was found. These suspicions were wrong, by reading alone:
+Those in `ticket`, `presence`, `quorum`, `object`, `node` and `disk` were read, and so was the restore that counts as a recovery. That one [could repeat its version](restore-repeated-version.md), and lost restored objects. These suspicions were wrong, by reading alone:
 
 - **A payload scan that a stop cuts short** would report a live file as empty. `readIndex` returns the disk's failure after every scan.
 - **Concurrent deletes of an upload's decisions** would exchange one admission slot twice. Only objects, parts and access keys ask for a ticket, and the deletes of parts have no client.

@@ -166,7 +166,7 @@ func (s *Service) surveyNodes(ctx context.Context, options *RestoreOptions) (*re
 		return nil, fmt.Errorf("%w: node %s knows %d nodes, and the placement table has %d; run the command against a node with the newest cluster file",
 			heal.ErrRefused, options.GetName(s.options.Node), len(surveys), len(table.Nodes))
 	}
-	plan, err := planRestore(table, surveys, s.layout.Parity(), options)
+	plan, err := planRestore(table, surveys, s.layout.Parity(), s.options.Client.Now(), options)
 	if err != nil {
 		return nil, fmt.Errorf("%w%s", err, describeOriginalTables(table, surveys, options))
 	}

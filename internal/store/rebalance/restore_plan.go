@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
@@ -116,7 +117,7 @@ func describeOriginalTables(table *layout.Table, surveys []*nodeSurvey, options 
 }
 
 // planRestore takes the table of selectTableNode.
-func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, options *RestoreOptions) (*restorePlan, error) {
+func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, now time.Time, options *RestoreOptions) (*restorePlan, error) {
 	plan := &restorePlan{surveys: surveys, isComplete: true, isLeftToHealing: map[uint64]bool{}, recoveries: map[uint64]uint64{}}
 	for node, survey := range surveys {
 		if survey == nil {
@@ -142,7 +143,7 @@ func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, options
 		// A backup with creation stamps has them on all sets.
 		if set.isWaiting || options.AssumeCopies || set.isSuspected && (newest == nil || newest.IsRestoring) {
 			plan.report.Sets = append(plan.report.Sets, RestoredSet{set.ID, set.missing})
-			set.assignRecovery(plan.recoveries)
+			set.assignRecovery(plan.recoveries, now)
 		} else {
 			current = append(current, set)
 		}
@@ -249,9 +250,10 @@ func (d *diskSurvey) explainMissing(knownBoot uint32) string {
 	return ""
 }
 
-// assignRecovery adds the set's next recovery version to recoveries. That of a later actual recovery is a time, and far higher.
+// assignRecovery adds the set's next recovery version to recoveries. It is a time, because it must also exceed the versions
+// of the recoveries and restores after the backup, which only an absent disk may know.
 // A disk that has missed an earlier recovery or restore gets none, and so stays given up.
-func (s *surveyedSet) assignRecovery(recoveries map[uint64]uint64) {
+func (s *surveyedSet) assignRecovery(recoveries map[uint64]uint64, now time.Time) {
 	var joined, finished uint64
 	for _, surveyed := range s.online {
 		if joined = max(joined, surveyed.JoinedRecovery); surveyed.State.WasComplete {
@@ -260,7 +262,7 @@ func (s *surveyedSet) assignRecovery(recoveries map[uint64]uint64) {
 	}
 	for _, surveyed := range s.online {
 		if surveyed.JoinedRecovery >= finished || !surveyed.State.WasComplete {
-			recoveries[surveyed.Head.BootID] = joined + 1
+			recoveries[surveyed.Head.BootID] = max(joined+1, heal.GetRecoveryVersionAt(now))
 		}
 	}
 }

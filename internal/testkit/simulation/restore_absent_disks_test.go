@@ -2,12 +2,15 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/rebalance"
 	"shardwalk/internal/testkit/slowtest"
@@ -18,6 +21,12 @@ import (
 var _ = registerMutations([]mutation{
 	{"a restore gives up no absent disk", "TestDiskThatMissedARestoreAddsNoLaterRecord", []sourceEdit{
 		{"disk/adoption.go", "if recovery > b.state.FinishedRecovery {", "if false {"},
+	}},
+	{"a restore repeats the version of an earlier one", "TestRestoreOutranksTheVersionsAfterItsBackup", []sourceEdit{
+		{"store/rebalance/restore_plan.go", "max(joined+1, heal.GetRecoveryVersionAt(now))", "joined + 1"},
+	}},
+	{"a recovery ignores the version of a restore", "TestRecoveryOutranksARestoreWithAFastClock", []sourceEdit{
+		{"store/heal/recover_metadata.go", ", statuses.byDisk[index].JoinedRecovery)", ")"},
 	}},
 	{"a repeated restore accepts a disk that missed the first", "TestDiskThatMissedARestoreAddsNoLaterRecord", []sourceEdit{
 		{"store/rebalance/restore_plan.go", "if surveyed.JoinedRecovery >= finished || !surveyed.State.WasComplete {", "if true || finished == 0 {"},
@@ -195,5 +204,101 @@ func TestConcurrentRestoresThroughOneNodeAllSucceed(t *testing.T) {
 		s.restartOnRequest()
 		s.waitUntilReady(s.machines...)
 		s.expectExactProbes(keys)
+	})
+}
+
+// Node 3 is absent during the restore. It has the version of a restore or recovery that followed the backup, and the writes after that.
+func TestRestoreOutranksTheVersionsAfterItsBackup(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for _, variant := range []string{"restore", "restore and later copy", "recovery"} {
+		t.Run(variant, func(t *testing.T) {
+			runScript(t, newCopyScenario(topology3Plus1), func(s *script) {
+				keys, absent := s.putNumberedProbes(0, "key", 8), s.machines[3]
+				backup := s.copyRunningNodes()
+				if variant == "recovery" {
+					s.eraseMachines(s.machines[:2]...)
+					s.recoverSet(0, heal.RecoverOptions{})
+					s.waitUntilReady(s.machines...)
+				} else {
+					s.copyBack(backup, s.getStorageMachines()...)
+					s.startAllAndWait()
+					s.confirmRestore(0)
+				}
+				if s.changeProbes(keys); variant == "restore and later copy" {
+					s.copyBack(s.copyRunningNodes(), absent)
+				}
+				s.copyBack(backup, s.machines[:3]...)
+				s.startMachines(slices.Delete(slices.Clone(s.machines), 3, 4)...)
+				time.Sleep(10 * time.Second)
+				s.confirmRestore(0)
+				// Without node 2, no quorum of voting disks can show that the set has forgotten the last boot of disk 3.
+				s.crashMachines(s.machines[2])
+				s.startMachines(absent)
+				time.Sleep(10 * time.Second)
+				_, err := s.runRestore(0, rebalance.RestoreOptions{})
+				s.requireNoError(err)
+				time.Sleep(10 * time.Second)
+				s.startAll()
+				s.waitUntilReady(s.machines...)
+				s.expectExactProbes(keys)
+				s.eraseMachines(s.machines[1])
+				s.expectExactProbes(keys)
+			})
+		})
+	}
+}
+
+// The clock of node 0 is a day ahead during the restore. A recovery with a lower version could give up no disk.
+func TestRecoveryOutranksARestoreWithAFastClock(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	runScript(t, newCopyScenario(topology3Plus1), func(s *script) {
+		s.putNumberedProbes(0, "key", 8)
+		s.copyBack(s.copyRunningNodes(), s.getStorageMachines()...)
+		s.startAllAndWait()
+		s.machines[0].clockOffset.Store(int64(24 * time.Hour))
+		s.confirmRestore(0)
+		s.machines[0].clockOffset.Store(0)
+		restoreVersion := s.inspectDisk(3).FinishedRecovery
+		s.eraseMachines(s.machines[:2]...)
+		s.recoverSet(0, heal.RecoverOptions{})
+		s.waitUntilReady(s.machines...)
+		if actual := s.inspectDisk(0).FinishedRecovery; actual <= restoreVersion {
+			t.Errorf("the recovery has version %d, expected more than the restore's %d", actual, restoreVersion)
+		}
+	})
+}
+
+// The emptied node 1 reaches only node 3, and adopts its table from before the restore.
+func TestRefusedRecoveryNamesTheRestoreThatAnEmptiedNodeHasMissed(t *testing.T) {
+	t.Parallel()
+	runScript(t, newCopyScenario(topology3Plus1), func(s *script) {
+		s.putNumberedProbes(0, "key", 1)
+		expectContents := s.putObjectOfEachSize()
+		s.copyBack(s.copyRunningNodes(), s.getStorageMachines()...)
+		s.startMachines(slices.Delete(slices.Clone(s.machines), 3, 4)...)
+		time.Sleep(10 * time.Second)
+		s.confirmRestore(0)
+		s.eraseMachines(s.machines[1])
+		s.setRules(func(e rpctest.Envelope) rpctest.Action {
+			if (e.From == 1 || e.From == 3) != (e.To == 1 || e.To == 3) {
+				return rpctest.Drop
+			}
+			return rpctest.Deliver
+		})
+		s.startAllAndWait()
+		s.setRules()
+		time.Sleep(10 * time.Second)
+		_, err := s.getProcess(0).Moves.RecoverSet(context.Background(), 0, rebalance.RecoverOptions{GetName: getNodeName})
+		if !errors.Is(err, heal.ErrRefused) || !strings.Contains(err.Error(), "shardwalk restore --confirm") {
+			t.Fatalf("expected a refusal that names the restore command, actual %v", err)
+		}
+		_, err = s.runRestore(0, rebalance.RestoreOptions{})
+		s.requireNoError(err)
+		time.Sleep(10 * time.Second)
+		s.recoverSet(0, heal.RecoverOptions{})
+		s.waitUntilReady(s.machines...)
+		expectContents()
 	})
 }
