@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Print the objects, bytes and charge of each top-level directory of a bucket, as CSV.
 
-The bill is that of one instant, so an object that is renamed during the listing is charged once.
+The bill is that of one instant, so an object that is renamed during the listing is not missed. It is charged
+twice only if that instant lies between its copy and the deletion of its old name.
 The endpoint and credentials come from the AWS environment.
 """
 
@@ -9,6 +10,7 @@ import argparse
 import collections
 import csv
 import decimal
+import re
 import sys
 import urllib.parse
 from collections.abc import Iterable, Iterator
@@ -52,11 +54,17 @@ def save_batches(reader: shardwalk.ScanReader, path: Path) -> Iterator[pyarrow.R
         partial_path.unlink(missing_ok=True)
 
 
+def parse_price(text: str) -> decimal.Decimal:
+    if not re.fullmatch(r"\d*\.?\d+", text.strip()):
+        raise argparse.ArgumentTypeError(f"{text!r} must be a decimal number such as 0.02")
+    return decimal.Decimal(text)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("location", help="s3://BUCKET")
     parser.add_argument("manifest", type=Path, nargs="?", help="Parquet file in which to keep the objects that were charged")
-    parser.add_argument("--price-per-gib", type=decimal.Decimal, required=True)
+    parser.add_argument("--price-per-gib", type=parse_price, required=True)
     arguments = parser.parse_args()
 
     try:
@@ -68,6 +76,8 @@ def main() -> None:
         sys.exit(f"location {arguments.location!r} has no objects, so it may be mistyped")
     if not reader.summary.is_exact:
         print(f"warning: an object that was renamed during the listing may be charged twice or not at all: {reader.summary.reason}", file=sys.stderr)
+    elif undecided_key_count := reader.summary.undecided_key_count:
+        print(f"warning: {undecided_key_count} keys were being written at the end of the listing, and may be charged although they are deleted", file=sys.stderr)
     writer = csv.writer(sys.stdout, lineterminator="\n")
     writer.writerow(["project", "objects", "bytes", "charge"])
     for project in sorted(object_counts):

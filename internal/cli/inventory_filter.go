@@ -19,7 +19,10 @@ func registerFilterFlags(flags *pflag.FlagSet, filter *inventory.Filter) {
 		return err
 	})
 	flags.Func("modified-before", "only objects modified before this `time`", func(text string) (err error) {
-		filter.ModifiedBefore, err = parseTimeBound(text)
+		// The filter takes the zero time for no bound.
+		if filter.ModifiedBefore, err = parseTimeBound(text); err == nil && filter.ModifiedBefore.IsZero() {
+			return errors.New("the time must be later than 0001-01-01T00:00:00Z")
+		}
 		return err
 	})
 	flags.Func("min-size", "only objects of at least this `size`, such as 4096 or 10MiB", func(text string) (err error) {

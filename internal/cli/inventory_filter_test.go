@@ -13,5 +13,7 @@ func TestBoundsIncludeTheObjectsAtTheirLimit(t *testing.T) {
 	f.expectOutput("ls s3://data --modified-since 2027-01-08T02:22:56.5Z", expected)
 	f.expectOutput("ls s3://data --modified-before 2027-01-08T02:22:56.5Z", "")
 	f.expectFailure("ls s3://data --modified-before 6M", "minutes or months")
+	f.expectFailure("ls s3://data --modified-before 0001-01-01", "must be later than")
+	f.expectOutput("ls s3://data --modified-since 0001-01-01", expected)
 	f.expectFailure("ls s3://data --max-size 9EiB", "expected a size")
 }

@@ -19,7 +19,7 @@ import pytest
 import shardwalk
 
 END_MARKER_BYTES = 8
-BATCH = pyarrow.record_batch({"key": [f"{index:05}" for index in range(20000)]})
+BATCH = pyarrow.record_batch({"key": [f"{index:05}" for index in range(20000)], "size": range(20000)})
 SCOPE = {"objects": 60000, "started_at": "2027-01-31T02:00:00Z", "exact": True}
 CONSUMERS: dict[str, Callable[[Any], int]] = {
     "iteration": lambda reader: sum(map(len, reader)),
@@ -86,6 +86,37 @@ def test_complete_listing_is_read_once(program: FakeProgram, consumer: str) -> N
             CONSUMERS[consumer](reader)
 
 
+@pytest.mark.parametrize("consumer", ["pyarrow", "pandas", "pandas stream", "polars", "duckdb", "duckdb capsule"])
+def test_partly_read_listing_is_refused(program: FakeProgram, consumer: str) -> None:
+    with shardwalk.scan("s3://bucket", program=program.write_script()) as reader:
+        reader.read_next_batch()
+        with pytest.raises(Exception, match="already been read"):
+            CONSUMERS[consumer](reader)
+
+
+def test_only_one_exported_stream_gets_rows(program: FakeProgram) -> None:
+    reader = shardwalk.scan("s3://bucket", program=program.write_script())
+    unused, first, second, third = (pyarrow.RecordBatchReader.from_stream(reader) for _ in range(4))
+    unused.close()
+    row_count = len(first.read_next_batch())
+    with pytest.raises(Exception, match="already been read"):
+        second.read_next_batch()
+    assert row_count + len(first.read_all()) == 60000
+    with pytest.raises(Exception, match="already been read"):
+        third.read_all()
+
+
+def test_query_with_two_scans_raises(program: FakeProgram) -> None:
+    with shardwalk.scan("s3://bucket", program=program.write_script()) as reader, pytest.raises(duckdb.Error, match="already been read"):
+        duckdb.connect().register("objects", reader).execute("FROM objects WHERE key < '1' UNION ALL FROM objects WHERE key >= '1'").fetchall()
+
+
+@pytest.mark.parametrize("ending", ["ulimit -f 0", "printf %0200000d 0 >&2"], ids=["no space for files", "longer than the pipe's buffer"])
+def test_message_of_the_program_is_kept(program: FakeProgram, ending: str) -> None:
+    with pytest.raises(shardwalk.ScanError, match="the cause$"):
+        shardwalk.scan("s3://bucket", program=program.write_script(ending=f"{ending}; echo the cause >&2; exit 1")).read_all()
+
+
 @pytest.mark.parametrize("consumer", CONSUMERS)
 @pytest.mark.parametrize("omitted_byte_count", [0, END_MARKER_BYTES, 1000])
 @pytest.mark.parametrize(("ending", "message"), [("echo the cause >&2; exit 1", "the cause"), ("kill -9 $$", "signal 9"), ("exit 0", "no scope record")])
@@ -135,13 +166,30 @@ def test_summary_counts_undecided_keys(program: FakeProgram) -> None:
     assert reader.summary == shardwalk.ScanSummary(60000, datetime.fromisoformat("2027-01-31T02:00:00Z"), True, None, 3, 2)
 
 
+@pytest.mark.parametrize(("scope_ending", "price", "expected_status", "message"), [
+    (',"changed_keys":1,"changes":[\n{"key":"a","undecided":true}\n]}', "0.02", 0, "warning: 1 keys were being written"),
+    ("}", "0,02", 2, "must be a decimal number"),
+    ("}", "nan", 2, "must be a decimal number"),
+])
+def test_messages_of_the_billing_example(program: FakeProgram, scope_ending: str, price: str, expected_status: int, message: str) -> None:
+    (program.directory / "scope").write_text(json.dumps(SCOPE)[:-1] + scope_ending)
+    program.write_script().rename(program.directory / "shardwalk")
+    environment = os.environ | {"PYTHONPATH": str(Path(shardwalk.__file__).parents[1]), "PATH": f"{program.directory}:{os.environ['PATH']}"}
+    command = [sys.executable, "-B", str(Path(__file__).parents[2] / "examples/billing.py"), "s3://bucket", f"--price-per-gib={price}"]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert result.returncode == expected_status and message in result.stderr, result.stderr
+
+
 def test_missing_program_is_named(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("PATH", str(tmp_path))
     with pytest.raises(shardwalk.ScanError, match="'shardwalk' was not found"):
         shardwalk.scan("s3://bucket")
 
 
-@pytest.mark.parametrize("options", [{"modified_since": datetime(2027, 1, 1)}, {"endpoints": []}, {"include": []}, {"profile": ""}, {"min_size": 1.5}, {"exclude": b"a"}])
+@pytest.mark.parametrize("options", [
+    {"modified_since": datetime(2027, 1, 1)}, {"endpoints": []}, {"include": []}, {"profile": ""}, {"min_size": 1.5}, {"exclude": b"a"},
+    {"modified_since": 0}, {"modified_before": 0}, {"max_size": ["1", "2"]}, {"apply_changes": None},
+])
 def test_ambiguous_option_is_refused(program: FakeProgram, options: dict[str, Any]) -> None:
     with pytest.raises((ValueError, TypeError), match=next(iter(options))):
         shardwalk.scan("s3://bucket", program=program.write_script(), **options)

@@ -63,6 +63,11 @@ def _release_process(process: subprocess.Popen[bytes], output: io.BufferedReader
     shutil.rmtree(directory, ignore_errors=True)
 
 
+def _drain_pipe(pipe: "io.BufferedReader[io.FileIO]", content: bytearray) -> None:
+    with pipe:
+        content += pipe.raw.readall()  # The buffer's lock would stay held in a forked process.
+
+
 class _BackgroundReaders:
     """Lets other threads stop reading before the interpreter exits.
 
@@ -112,13 +117,16 @@ class ListingProcess:
         self._directory = Path(tempfile.mkdtemp(prefix="shardwalk-scan-"))
         command = [program, "ls", "--format=arrow", f"--scope={self._directory / 'scope'}", f"--apply-changes={apply_changes}", *flags, "--", location]
         try:
-            with (self._directory / "stderr").open("wb") as error_file:
-                self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=error_file)
+            self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         except BaseException:
             shutil.rmtree(self._directory)
             raise
         self._output = cast(io.BufferedReader, self._process.stdout)
         self._release = weakref.finalize(self, _release_process, self._process, self._output, self._directory, os.getpid())
+        # A file would lose the message that TMPDIR is full, and a pipe without a reader would block the program.
+        self._error_output = bytearray()
+        self._error_reader = threading.Thread(target=_drain_pipe, args=(self._process.stderr, self._error_output), daemon=True)
+        self._error_reader.start()
 
     def read(self, byte_count: int) -> bytes:
         """Return the last bytes only after the program has succeeded, because Arrow takes the end of a file for the end of the stream."""
@@ -165,7 +173,8 @@ class ListingProcess:
             self.summary = _read_summary(scope_path, self._apply_changes)
             self._release()
             return
-        message = (self._directory / "stderr").read_text(encoding="utf-8", errors="replace").strip()
+        self._error_reader.join()
+        message = self._error_output.decode(errors="replace").strip()
         if "unknown flag" in message:
             message += "; scan needs release 0.4.0 or later of the program"
         ending = f"was ended by signal {-status}" if status < 0 else f"exited with status {status} and no scope record"

@@ -2,7 +2,8 @@
 
 import os
 import shutil
-from collections.abc import Sequence
+import threading
+from collections.abc import Iterator, Sequence
 from datetime import UTC, date, datetime, timedelta
 
 import pyarrow.ipc
@@ -11,32 +12,43 @@ from shardwalk._process import ListingProcess, ScanError, ScanSummary
 
 TimeBound = datetime | date | timedelta | str
 
+_LIST_OPTIONS = ("endpoints", "include", "exclude")
+_ALREADY_READ_MESSAGE = "the reader has already been read, in whole or in part; call scan again, or keep the table of read_all"
+
 
 class ScanReader(pyarrow.ipc.RecordBatchStreamReader):  # type: ignore[misc]
     """A `pyarrow.RecordBatchReader` with the columns key, size, etag and last_modified, in key order. It can be read once."""
 
     def __init__(self, process: ListingProcess) -> None:
         self._process = process
-        self._export_offset: int | None = None
+        self._consumer_lock = threading.Lock()
         super().__init__(process)
+        self._first_batch_offset = process.offset
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
-        # DuckDB exports several streams for one query, but reads from only one.
-        if self._export_offset is None:
-            self._export_offset = self._process.offset
-        self._check_unread(self._export_offset)
-        return super().__arrow_c_stream__(requested_schema)
+        # DuckDB exports a stream for the schema and one for each scan in a query, so the rows go to the first stream that is read.
+        self._check_unread()
+        return pyarrow.RecordBatchReader.from_batches(self.schema, self._generate_all_batches()).__arrow_c_stream__(requested_schema)
 
     def read_all(self) -> pyarrow.Table:
-        """Read the remaining batches."""
-        self._check_unread(self._process.offset if self._export_offset is None else self._export_offset)
+        """Read all batches. It raises `ScanError` if one has already been read."""
+        self._acquire_rows()
         return super().read_all()
 
-    def _check_unread(self, expected_offset: int) -> None:
-        """Refuse a second query, which would take the remaining rows for all of them."""
+    def _generate_all_batches(self) -> Iterator[pyarrow.RecordBatch]:
+        self._acquire_rows()
+        yield from iter(self.read_next_batch, None)
+
+    def _acquire_rows(self) -> None:
+        self._check_unread()
+        if not self._consumer_lock.acquire(blocking=False):  # It is never released.
+            raise ScanError(_ALREADY_READ_MESSAGE)
+
+    def _check_unread(self) -> None:
+        """Refuse a second consumer, which would take some of the rows for all of them."""
         self._process.raise_failure()
-        if self._process.summary is not None or self._process.offset != expected_offset:
-            raise ScanError("the reader has already been read; call scan again, or keep the table of read_all")
+        if self._process.offset != self._first_batch_offset:
+            raise ScanError(_ALREADY_READ_MESSAGE)
 
     @property
     def summary(self) -> ScanSummary:
@@ -84,10 +96,16 @@ def scan(
     for name, value in {"endpoints": endpoints, "profile": profile, "dev_directory": dev_directory, "include": include}.items():
         if value is not None and (not value or "" in _format_values(name, value)):
             raise ValueError(f"{name} {value!r} must not be empty; pass None for the default")
+    # The program would take the Unix time 0 for an age.
+    for name, bound in {"modified_since": modified_since, "modified_before": modified_before}.items():
+        if not isinstance(bound, TimeBound | None):
+            raise TypeError(f"{name} {bound!r} must be a datetime, a date, a timedelta or a string")
+    if not isinstance(apply_changes, bool):
+        raise TypeError(f"apply_changes {apply_changes!r} must be True or False")
     flags = [f"--{flag}={text}" for flag, value in options.items() for text in _format_values(flag.replace("-", "_"), value)]
     if (program_path := shutil.which(program)) is None:
         raise ScanError(f"the program {os.fspath(program)!r} was not found or is not executable; install Shardwalk in PATH, or pass its path as program")
-    process = ListingProcess(os.fspath(program_path), location, flags, bool(apply_changes))
+    process = ListingProcess(os.fspath(program_path), location, flags, apply_changes)
     try:
         return ScanReader(process)
     except BaseException:
@@ -112,6 +130,6 @@ def _format_values(name: str, value: object) -> list[str]:
             return [value.isoformat()]
         case timedelta():
             return [f"{value.total_seconds():f}s"]
-        case Sequence() if all(isinstance(item, str) for item in value):
+        case Sequence() if name in _LIST_OPTIONS and all(isinstance(item, str) for item in value):
             return list(value)
     raise TypeError(f"{name} {value!r} has the unsupported type {type(value).__name__}")
