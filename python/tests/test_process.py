@@ -48,6 +48,18 @@ batches.read_next_batch()
 is_reading.wait()
 """
 
+# A scanner's thread may not have made its first read yet, so the exit handler must wait although it has seen no read.
+EXIT_BEFORE_BACKGROUND_READ = """
+import atexit, os, time
+is_waiting = False
+def record_wait(_):
+    global is_waiting
+    is_waiting = True
+time.sleep = record_wait
+atexit._run_exitfuncs()
+os._exit(0 if is_waiting else 1)
+"""
+
 
 class FakeProgram:
     def __init__(self, directory: Path) -> None:
@@ -149,6 +161,7 @@ def test_abandoned_reader_ends_the_program(program: FakeProgram) -> None:
     "pass",
     "import duckdb; duckdb.sql('FROM reader LIMIT 1').fetchall()",
     pytest.param(EXIT_DURING_BACKGROUND_READ, id="background read"),
+    pytest.param(EXIT_BEFORE_BACKGROUND_READ, id="before the first read"),
     "import os, sys; os.waitpid(os.fork() or sys.exit(), 0); assert len(reader.read_all()) == 60000",
 ])
 def test_exit_of_the_interpreter_ends_the_program(program: FakeProgram, statement: str) -> None:

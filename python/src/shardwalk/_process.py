@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import cast
 
 _READER_EXIT_TIMEOUT_SECONDS = 2.0
-_BUFFER_RELEASE_SECONDS = 0.25
+_THREAD_DELAY_SECONDS = 0.25
 
 
 class ScanError(Exception):
@@ -76,6 +76,7 @@ class _BackgroundReaders:
     """
 
     def __init__(self) -> None:
+        self.all_listings: weakref.WeakSet[ListingProcess] = weakref.WeakSet()
         self._listings: dict[int, weakref.ref[ListingProcess]] = {}
         self._last_read_time = -_READER_EXIT_TIMEOUT_SECONDS
 
@@ -89,14 +90,15 @@ class _BackgroundReaders:
             self._listings[key] = weakref.ref(listing, lambda _: self._listings.pop(key, None))
 
     def stop_all(self) -> None:
-        for reference in list(self._listings.values()):
-            if listing := reference():
-                listing.close()
+        if listings := [listing for listing in self.all_listings if listing.summary is None]:
+            while listings:
+                listings.pop().close()
+            time.sleep(_THREAD_DELAY_SECONDS)  # A thread may have been started, and not yet have called read.
         deadline = time.monotonic() + _READER_EXIT_TIMEOUT_SECONDS
         while self._listings and time.monotonic() < deadline:
             time.sleep(0.01)
         if time.monotonic() - self._last_read_time < _READER_EXIT_TIMEOUT_SECONDS:
-            time.sleep(_BUFFER_RELEASE_SECONDS)  # A thread also needs the GIL to release what it has read.
+            time.sleep(_THREAD_DELAY_SECONDS)  # A thread also needs the GIL to release what it has read.
 
 
 _background_readers = _BackgroundReaders()
@@ -127,6 +129,7 @@ class ListingProcess:
         self._error_output = bytearray()
         self._error_reader = threading.Thread(target=_drain_pipe, args=(self._process.stderr, self._error_output), daemon=True)
         self._error_reader.start()
+        _background_readers.all_listings.add(self)
 
     def read(self, byte_count: int) -> bytes:
         """Return the last bytes only after the program has succeeded, because Arrow takes the end of a file for the end of the stream."""
