@@ -22,7 +22,8 @@ The exit handler still relies on delays, so a thread that gets no CPU for 0.25 s
 - Through pandas, Polars and DuckDB, `scan` raised after SIGKILL, SIGTERM, SIGINT and SIGHUP to the program, and with a small or full `TMPDIR`. No process remained, nor after SIGTERM to Python, which leaves one small directory.
 - On 100,000 keys and 4 nodes, scans with one node killed were exact, those that overlapped a second kill were complete and said whether they were exact, and those without any node raised.
 - In 14 scans beside 8 renaming clients, no object was missing, no key was repeated or out of order, and the other keys were unchanged. `parallel_list.py` printed the same keys as `scan`.
+- Beside those clients, `ls --apply-changes` wrote all five formats, and `diff` accepted each but `arrow`, which it refused by name. The rows of the JSON Lines file with the output of `diff` applied were the bucket's final keys.
 
 ## Changed tests
 
-The package's author removed no assertion. The billing test of `nightly_jobs_test.go` still checks the bill, the mistyped prefix and that `diff` reads the saved file.
+The package's author removed no assertion. The billing test of `nightly_jobs_test.go` still checks the bill and the mistyped prefix, and the start of MinIO only moved to `devtest`. The tests are as strict as before.
