@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -363,8 +364,11 @@ func TestPassStaysExactIfTheHolderStopsAtItsEnd(t *testing.T) {
 func TestPassSucceedsButIsNotExactWithoutItsFeed(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
-		source := f.newFirstGroupSource(passHooks{afterFirstBlock: func() { f.restartFeedNodes(0, 1) }})
+		source, readCount := f.newSourceThatLosesWatches(math.MaxInt, func(int) {})
 		manifest := f.writeManifest(source, inventory.Text)
+		if readCount.Load() != 3 {
+			t.Errorf("expected 3 reads of the prefix, actual %d", readCount.Load())
+		}
 		record, err := os.ReadFile(filepath.Join(filepath.Dir(manifest.Path), ".manifest.scope"))
 		if err != nil || !strings.Contains(string(record), `"exact":false,"reason":"the change feed has a gap`) {
 			t.Errorf("the scope record is %s (%v)", record, err)

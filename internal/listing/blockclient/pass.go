@@ -26,6 +26,9 @@ const (
 // Pass reads the objects under a prefix. It reflects every write that was acknowledged before OpenPass was
 // called, with the guarantees of a listing (G2 to G4). It does not expire, and retries through outages.
 type Pass struct {
+	// OnBlock, if set, receives the compact form of each block that Scan fetches, in order, from one goroutine.
+	OnBlock func(start, end string, compact []byte)
+
 	client *Client
 	scope  Scope
 	grant  token.Grant
@@ -75,7 +78,12 @@ func Scan[Value any](ctx context.Context, pass *Pass, after string, convert func
 	}
 	// Blocks wait for their turn in the compact form, because a converted one is several times larger.
 	fetchBlocks := func(ctx context.Context, emit func(fetchedBlock) error) error {
-		return readRanges(ctx, pass, start, scanWindow, emit, pass.fetchBlock)
+		return readRanges(ctx, pass, start, scanWindow, func(fetched fetchedBlock) error {
+			if pass.OnBlock != nil {
+				pass.OnBlock(fetched.start, fetched.End, fetched.Entries)
+			}
+			return emit(fetched)
+		}, pass.fetchBlock)
 	}
 	return runInOrder(ctx, 2*cap(decoders), fetchBlocks, consume, func(_ context.Context, fetched fetchedBlock, emit func(Value) error) error {
 		decoder := <-decoders

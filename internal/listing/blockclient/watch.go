@@ -44,7 +44,7 @@ type Watch struct {
 	err              error
 }
 
-// StartWatch must precede the first read of the pass. It fails only if the pass does: any failure of the
+// StartWatch must precede the first read of the pass, or of its repetition. It fails only if the pass does: any failure of the
 // watch is the result of Finish (I20). The caller closes the watch.
 func (p *Pass) StartWatch(ctx context.Context, sink ChangeSink) (*Watch, error) {
 	watchCtx, cancel := context.WithCancel(ctx)
@@ -56,10 +56,10 @@ func (p *Pass) StartWatch(ctx context.Context, sink ChangeSink) (*Watch, error) 
 		return watch, nil
 	}
 	// A block of the first epoch may be older than the watch.
-	bucketID := p.grant.Bucket
+	earlierGrant := p.grant
 	err := p.takeEpoch(ctx)
-	if err == nil && p.grant.Bucket != bucketID {
-		err = errors.New("the bucket was deleted and created again")
+	if err == nil && p.grant.Bucket != earlierGrant.Bucket {
+		p.grant, err = earlierGrant, errors.New("the bucket was deleted and created again")
 	}
 	if err != nil {
 		cancel()
@@ -85,6 +85,16 @@ func (w *Watch) Finish() error {
 		}
 	}
 	return w.err
+}
+
+// GetFailure returns the error of a watch that has already failed, or nil.
+func (w *Watch) GetFailure() error {
+	select {
+	case <-w.isDone:
+		return w.err
+	default:
+		return nil
+	}
 }
 
 // Close returns once the sink is no longer in use.

@@ -63,12 +63,17 @@ func (s *Source) watchPass(ctx context.Context, pass *blockclient.Pass, readBloc
 		return err
 	}
 	defer watch.Close()
-	s.isWatched = true
+	var listed blockSpool
+	defer listed.file.Close()
+	s.isWatched, pass.OnBlock = true, listed.appendBlock
 	if err := readBlocks(); err != nil {
 		return err
 	}
+	pass.OnBlock = nil
 	if err = watch.Finish(); err == nil {
 		err = sorter.visitSorted(s.end.appendChange)
+	} else {
+		err = s.recoverWatch(ctx, pass, &listed, err)
 	}
 	if s.end.IsExact, s.end.Reason = true, ""; err != nil {
 		s.end.markInexact(err.Error())
