@@ -24,7 +24,7 @@ A watch needed four things that a block does not, because it cannot be walked ag
 
 Resolving unstable keys in a second round of every call would have cost a quorum read for most writes in flight. The next call resolves them instead, 500 ms later, when nearly all are stable.
 
-A pass that loses its watch is not read again. Only a whole new pass would do, since one gap covers every range, and `ls` may have sent its rows down a pipe. The caller can repeat it.
+At first a pass that lost its watch was not read again. Only a whole new pass would do, since one gap covers every range, and `ls` may have sent its rows down a pipe. [It now is](watch-failover.md), and a call no longer races the standby.
 
 ## One instant
 

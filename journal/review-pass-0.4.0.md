@@ -56,5 +56,5 @@ Under sustained deletes of up to about 25,000 keys a second the range is still s
 
 ## Still open
 
-- A pass that overlaps a move is not exact, and is not read again.
+- A pass that overlaps a move is not exact, and is not read again ([changed since](watch-failover.md)).
 - By reading: with a filter by size or time, an undecided key is absent if its object was selected at the final instant, and was both written and replaced by an unselected one within the last two calls.

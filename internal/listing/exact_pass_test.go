@@ -299,7 +299,7 @@ func (f *proxyFixture) newFirstGroupSource(hooks passHooks) *inventory.Source {
 	return f.newSourceThrough(newHookedTransport(f.frontend, hooks), f.frontend.endpoints[:nodeCount/2])
 }
 
-// With more than 8 groups, a gateway's queries pass through an intermediary.
+// With more than 8 groups, a gateway opens a watch through an intermediary.
 func TestExactPassThroughIntermediaries(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
