@@ -134,6 +134,10 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [review-state-0.4.0](review-state-0.4.0.md) | Review of the state directory, `cluster create` and permanent names. |
 | [review-conditional-0.4.0](review-conditional-0.4.0.md) | Review of conditional writes, and why they wait 750 ms for an unconditional one. |
 | [review-sync-0.4.0](review-sync-0.4.0.md) | Review of `shardwalk sync`. |
+| [review-restore-0.4.0](review-restore-0.4.0.md) | The restore procedure and both runbooks with each step left out, and attempts to break the command. |
+| [review-space-0.4.0](review-space-0.4.0.md) | Review of full disks, the format versions and CI. |
+| [review-python-0.4.0](review-python-0.4.0.md) | Review of the Python package and the example jobs. |
+| [parallel-ci](parallel-ci.md) | Overlap the simulation with the real-time tests, and choose the tests of `-short` by measurement. |
 
 ## Measurements
 
@@ -394,6 +398,7 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [requests-5](requests-5.md) | three gaps in the fixes of `diff` and `ls` |
 | [requests-6](requests-6.md) | a `diff` that could not open one list kept another |
 | [restarts-1](restarts-1.md) | two starts after a rename were refused |
+| [restore-absent-disk](restore-absent-disk.md) | a disk that missed a restore deleted restored objects; a revoked key worked for 5 s after the command |
 | [review-changed-tests](review-changed-tests.md) | Review of the tests that changed after e9d423d |
 | [rewrites-1](rewrites-1.md) | six regressions and a gap of the write fixes |
 | [rewrites-2](rewrites-2.md) | behind the nginx example, an upload that outlasts its signature gets 403 |
@@ -403,6 +408,7 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [runbooks-3](runbooks-3.md) | four mistakes in the manual's procedures ended in misleading advice or none |
 | [S1](S1.md) | the private authority could sign any name |
 | [s3-reference](s3-reference.md) | answers that differed from S3's |
+| [scan-shared-streams](scan-shared-streams.md) | two consumers of one `scan` shared its rows |
 | [sectors-1](sectors-1.md) | a large PUT waited for hours for hung drives |
 | [sectors-3](sectors-3.md) | a salvage or a rebuild kept reading a slow bad sector |
 | [sectors-5](sectors-5.md) | an existing read-only state directory counted as writable |
@@ -453,7 +459,9 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [swaps-1](swaps-1.md) | a blank drive took the id of an absent drive that had been swapped |
 | [sync-deferred-deletes](sync-deferred-deletes.md) | `sync --delete` kept most deleted objects of a busy bucket |
 | [sync-hidden-overlap](sync-hidden-overlap.md) | a bind mount or a second URL hid an overlap, and `sync --delete` removed the source |
+| [sync-patterns](sync-patterns.md) | `sync --delete --exclude logs` deleted `logs/a/b` |
 | [sync-rewritten-keys](sync-rewritten-keys.md) | the key `/a` overwrote or deleted `a` on MinIO |
+| [sync-wrong-deletes](sync-wrong-deletes.md) | a name that could not be freed, a replaced directory and a percentage limit each caused a wrong delete |
 | [syncs-1](syncs-1.md) | samtools still exits with 0 after a failed upload |
 | [syncs-2](syncs-2.md) | clients mishandle a response that the proxy cuts |
 | [syncs-4](syncs-4.md) | more clients that report a failure as a success |
