@@ -138,6 +138,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [review-space-0.4.0](review-space-0.4.0.md) | Review of full disks, the format versions and CI. |
 | [review-python-0.4.0](review-python-0.4.0.md) | Review of the Python package and the example jobs. |
 | [parallel-ci](parallel-ci.md) | Overlap the simulation with the real-time tests, and choose the tests of `-short` by measurement. |
+| [review-scripts-0.4.0](review-scripts-0.4.0.md) | Every reproduction script and `verify` scenario on the first features of 0.4.0. |
 
 ## Measurements
 
@@ -399,6 +400,7 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [requests-6](requests-6.md) | a `diff` that could not open one list kept another |
 | [restarts-1](restarts-1.md) | two starts after a rename were refused |
 | [restore-absent-disk](restore-absent-disk.md) | a disk that missed a restore deleted restored objects; a revoked key worked for 5 s after the command |
+| [restore-repeated-version](restore-repeated-version.md) | a second restore of one backup repeated its recovery version, so an absent disk deleted restored objects |
 | [review-changed-tests](review-changed-tests.md) | Review of the tests that changed after e9d423d |
 | [rewrites-1](rewrites-1.md) | six regressions and a gap of the write fixes |
 | [rewrites-2](rewrites-2.md) | behind the nginx example, an upload that outlasts its signature gets 403 |
