@@ -38,6 +38,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [exact-pass](exact-pass.md) | A pass watches the change feed, and ends at one instant. |
 | [sync](sync.md) | `shardwalk sync`: a spooled plan, state in sorted runs, deletes on evidence, and MD5 in vector lanes. |
 | [python-package](python-package.md) | How `accelerate` reached a thirteenth of boto3's time, and why `scan` spools its rows. |
+| [watch-failover](watch-failover.md) | Why watches were lost under overload, and a bounded second read. |
 
 ## Writes and objects
 
