@@ -188,3 +188,24 @@ Those in `ticket`, `presence`, `quorum`, `object`, `node` and `disk` were read, 
 - **Concurrent deletes of an upload's decisions** would exchange one admission slot twice. Only objects, parts and access keys ask for a ticket, and the deletes of parts have no client.
 - **A proxy and its gateway** would disagree on the final probe's time. Both derive it from the same `X-Forwarded-For`.
 - **A page of changes or lookups that ends at its byte limit** would pass for the last one. No caller infers the end from a count.
+
+### The last changes
+
+By a further model, up to 5aa8d0c. It found no loss and no wrong answer, and changed no product code.
+
+| test | result |
+| --- | --- |
+| `TestBallastRepaysASmallDeficitOfTheSuperuser` | Stricter. It keeps both assertions, and fails if a growing deficit is repaid. `TestRepeatedDeficitsOfTheSuperuserLeaveHalfOfTheBallast` still fails if the sum of the repayments is reset at each check. |
+| The script `admin/3`, with `admin/harness.py` | As strict. It shows its bug on 54e775a and e9d423d, and holds now. |
+| The script `pages/2` | As strict: it fails on the same two releases, and holds now. Its rewritten keys are all later than `OLD`'s start, so it does not show that another modification time alone lists a key. |
+| The scenario `replace-every-disk` | As strict, by reading: the blank disks must still refuse requests, and no acknowledged write may be missing after the return. It no longer copies more than parity disks back, which is a restore now. |
+
+**The [repeated read](watch-failover.md)** was read with `diff`, the manifests, `--apply-changes` and the listing of `sync`, and so was the failover. Its tests had used only the source's own changes.
+`TestConsumersApplyTheChangesOfAReread` and `TestRereadKeepsTheKeysThatAreWrittenAroundItsFinalInstant` add the first three, and undecided keys. They passed at once, and fail if the differences override the new watch. `sync` was not run with a lost watch.
+By reading, the blocks yield their space in `TMPDIR` only when their own write fails. So they can make the rows of `--apply-changes` or the lists of `diff` fail for space, with an error.
+
+**The [version of a restore](restore-repeated-version.md)** holds with correct clocks. Its limit also causes an outage. `TestRestoreOutranksTheVersionsAfterItsBackup` was run with a clock that was a day ahead during the first restore.
+In 3 of 3 runs, nodes 2 and 3 then did not become ready. After one more `restore`, disk 2 was given up, and the set still had only two voting disks. No `recover` was tried. Unlike `recover`, `restore` does not take its time from the median clock of the set.
+
+**The superuser's deficit and the payload collector** were read. A sync that fails with `ENOSPC` cannot pass for a refused relocation, because `payloadLog.sync` does not wrap that error.
+A program of root that allocates a block every few seconds prevents every repayment, as the manual implies.
