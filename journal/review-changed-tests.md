@@ -196,13 +196,15 @@ By a further model, up to 5aa8d0c. It found no loss and no wrong answer, and cha
 | test | result |
 | --- | --- |
 | `TestBallastRepaysASmallDeficitOfTheSuperuser` | Stricter. It keeps both assertions, and fails if a growing deficit is repaid. `TestRepeatedDeficitsOfTheSuperuserLeaveHalfOfTheBallast` still fails if the sum of the repayments is reset at each check. |
+| `TestPassSucceedsButIsNotExactWithoutItsFeed` | As strict. It loses the watch in every read, keeps its assertions, and requires exactly three reads. |
 | The script `admin/3`, with `admin/harness.py` | As strict. It shows its bug on 54e775a and e9d423d, and holds now. |
 | The script `pages/2` | As strict: it fails on the same two releases, and holds now. Its rewritten keys are all later than `OLD`'s start, so it does not show that another modification time alone lists a key. |
 | The scenario `replace-every-disk` | As strict, by reading: the blank disks must still refuse requests, and no acknowledged write may be missing after the return. It no longer copies more than parity disks back, which is a restore now. |
 
 **The [repeated read](watch-failover.md)** was read with `diff`, the manifests, `--apply-changes` and the listing of `sync`, and so was the failover. Its tests had used only the source's own changes.
 `TestConsumersApplyTheChangesOfAReread` and `TestRereadKeepsTheKeysThatAreWrittenAroundItsFinalInstant` add the first three, and undecided keys. They passed at once, and fail if the differences override the new watch. `sync` was not run with a lost watch.
-By reading, the blocks yield their space in `TMPDIR` only when their own write fails. So they can make the rows of `--apply-changes` or the lists of `diff` fail for space, with an error.
+`ls --output` of 8,001 long random keys stayed exact with a missing, a full and a 2 MiB `TMPDIR`. But the blocks yield their space only when their own write fails.
+With `TMPDIR` and the 8 MB manifest on one file system of 10 MiB, **`ls` failed with "no space left on device", where d802bf2 succeeds**. By reading, the blocks can take the space of `--apply-changes` and `diff` in the same way. That is still open.
 
 **The [version of a restore](restore-repeated-version.md)** holds with correct clocks. Its limit also causes an outage. `TestRestoreOutranksTheVersionsAfterItsBackup` was run with a clock that was a day ahead during the first restore.
 In 3 of 3 runs, nodes 2 and 3 then did not become ready. After one more `restore`, disk 2 was given up, and the set still had only two voting disks. No `recover` was tried. Unlike `recover`, `restore` does not take its time from the median clock of the set.
