@@ -401,6 +401,7 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [requests-6](requests-6.md) | a `diff` that could not open one list kept another |
 | [restarts-1](restarts-1.md) | two starts after a rename were refused |
 | [restore-absent-disk](restore-absent-disk.md) | a disk that missed a restore deleted restored objects; a revoked key worked for 5 s after the command |
+| [restore-partial-as-move](restore-partial-as-move.md) | a restore of only the sets without hash 0 was accepted as a move (it still is with `--keep-access-keys`) |
 | [restore-repeated-version](restore-repeated-version.md) | a second restore of one backup repeated its recovery version, so an absent disk deleted restored objects |
 | [review-changed-tests](review-changed-tests.md) | Review of the tests that changed after e9d423d |
 | [rewrites-1](rewrites-1.md) | six regressions and a gap of the write fixes |

@@ -31,7 +31,7 @@ So a node that has found no quorum of the set with hash 0 since its start, and k
 | **Online: survey, decide a table, prepare, adopt** | Chosen. It changes no record. It only removes the evidence, and the ordinary catch-up does the rest. |
 
 **Same stop.** Within a set, no peer may know a higher boot or a later cursor of a disk than the disk has. Between sets, the copied tables must have the same last cold start. A drive keeps the table that it was copied with, because its node may adopt another before the command runs.
-If some sets are current, the others were either moved or partly restored. The sync marks decide, and without them the number of cold starts that the copies have missed. One case remains ambiguous, and the manual states it.
+If some sets are current, the others were either moved or partly restored. The sync marks decide, and without them the number of cold starts that the copies have missed. One case remains ambiguous, and [needs a flag](restore-partial-as-move.md).
 
 **Lost objects.** The command first reused the dry run of `recover`, which needs every disk of a set. An emptied node that had adopted a gateway's table failed that, in the script `backups/5`. The check now needs only a quorum.
 

@@ -19,6 +19,12 @@ The first attempt to reproduce it passed: with `Q` other disks voting, the set s
 
 **Fix.** The version is the time of the node that runs the command, and still exceeds that of every surveyed disk. A recovery exceeds the versions of all online disks, in case that clock was ahead.
 
-**Limit.** If that clock is behind the time of the earlier restore or recovery, only the check of the forgotten boot remains.
+**Second fix.** One node's clock thus made a lasting decision, against I13. With that clock a day ahead in the first restore, or a day behind in the second, two of four nodes never became ready.
+The generation of the restore's branch came from one clock too. Each node now reports its clock in the survey, and both values come from the upper median.
+`ReadSetClock`, which `recover` uses, was not reused: the survey already reaches every node, and needs no further call.
 
-**Tests.** `TestRestoreOutranksTheVersionsAfterItsBackup` has a restore, a later copy and a recovery after the backup. `TestRecoveryOutranksARestoreWithAFastClock` covers the clock. Each has a broken variant.
+**Limit.** If the median is behind the time of the earlier restore or recovery, only the check of the forgotten boot remains. That needs wrong clocks on at least half of the surveyed nodes.
+No counter can replace the time, because only the absent disk knows the earlier version.
+
+**Tests.** `TestRestoreOutranksTheVersionsAfterItsBackup` has a restore, a later copy and a recovery after the backup. `TestRecoveryOutranksARestoreWithAFastClock` covers a wrong median; it now sets every clock ahead, since one no longer changes the version.
+`TestOneWrongClockDoesNotReorderRestores` covers one wrong clock, in both directions. Each has a broken variant.

@@ -41,7 +41,7 @@ const (
 type RestoreOptions struct {
 	// DryRun only reports.
 	DryRun bool
-	// KeepAccessKeys leaves the stored access keys enabled.
+	// KeepAccessKeys leaves the stored access keys enabled. It is also required if only sets without hash 0 are copies, as after their move.
 	KeepAccessKeys bool
 	// AssumeCopies treats every set as restored, for copies that keep creation times.
 	AssumeCopies bool
@@ -102,7 +102,7 @@ func (s *Service) Restore(ctx context.Context, options RestoreOptions) (*Restore
 		err = s.runRestoreStep(ctx, plan, &options, prepare, true)
 	}
 	if err == nil && plan.needsRestoreID {
-		decide := restoreRequest{Step: stepDecide, Table: plan.encodedTable, IsBranch: plan.needsBranch, KeepsAccessKeys: options.KeepAccessKeys}
+		decide := restoreRequest{Step: stepDecide, Table: plan.encodedTable, IsBranch: plan.needsBranch, KeepsAccessKeys: options.KeepAccessKeys, UnixMillis: plan.medianTime.UnixMilli()}
 		var decided *nodeSurvey
 		if decided, err = s.callRestoreStep(ctx, plan.report.TableNode, &decide); err == nil {
 			prepare.Table, prepare.IsNewTable, prepare.IsBranch = decided.Table, true, plan.needsBranch
@@ -166,7 +166,7 @@ func (s *Service) surveyNodes(ctx context.Context, options *RestoreOptions) (*re
 		return nil, fmt.Errorf("%w: node %s knows %d nodes, and the placement table has %d; run the command against a node with the newest cluster file",
 			heal.ErrRefused, options.GetName(s.options.Node), len(surveys), len(table.Nodes))
 	}
-	plan, err := planRestore(table, surveys, s.layout.Parity(), s.options.Client.Now(), options)
+	plan, err := planRestore(table, surveys, s.layout.Parity(), options)
 	if err != nil {
 		return nil, fmt.Errorf("%w%s", err, describeOriginalTables(table, surveys, options))
 	}

@@ -33,6 +33,8 @@ type restorePlan struct {
 	isLeftToHealing map[uint64]bool
 	// recoveries has the recovery version of the restore for the boot of each disk that takes part in it.
 	recoveries map[uint64]uint64
+	// medianTime orders the recovery versions and the branch of the restore after those that only an absent node knows.
+	medianTime time.Time
 }
 
 // surveyedSet classifies the disks of a set.
@@ -116,9 +118,22 @@ func describeOriginalTables(table *layout.Table, surveys []*nodeSurvey, options 
 		"move the content of their online disk directories elsewhere, delete the files placement-* of their state directories, and start them", options.joinNames(nodes))
 }
 
+// computeMedianTime returns the upper median of the clocks in surveys, so that one wrong clock does not decide it (I13).
+// At least one survey must not be nil.
+func computeMedianTime(surveys []*nodeSurvey) time.Time {
+	var readings []int64
+	for _, survey := range surveys {
+		if survey != nil {
+			readings = append(readings, survey.UnixMicros)
+		}
+	}
+	slices.Sort(readings)
+	return time.UnixMicro(readings[len(readings)/2])
+}
+
 // planRestore takes the table of selectTableNode.
-func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, now time.Time, options *RestoreOptions) (*restorePlan, error) {
-	plan := &restorePlan{surveys: surveys, isComplete: true, isLeftToHealing: map[uint64]bool{}, recoveries: map[uint64]uint64{}}
+func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, options *RestoreOptions) (*restorePlan, error) {
+	plan := &restorePlan{surveys: surveys, isComplete: true, isLeftToHealing: map[uint64]bool{}, recoveries: map[uint64]uint64{}, medianTime: computeMedianTime(surveys)}
 	for node, survey := range surveys {
 		if survey == nil {
 			plan.report.AbsentNodes = append(plan.report.AbsentNodes, options.GetName(layout.NodeIndex(node)))
@@ -143,7 +158,7 @@ func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, now tim
 		// A backup with creation stamps has them on all sets.
 		if set.isWaiting || options.AssumeCopies || set.isSuspected && (newest == nil || newest.IsRestoring) {
 			plan.report.Sets = append(plan.report.Sets, RestoredSet{set.ID, set.missing})
-			set.assignRecovery(plan.recoveries, now)
+			set.assignRecovery(plan.recoveries, plan.medianTime)
 		} else {
 			current = append(current, set)
 		}
@@ -166,6 +181,11 @@ func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, now tim
 		}
 		return nil, newRefusal("set %d was copied at an earlier stop, and set %d was not restored and has a later state; restore the same backup on %s too; otherwise %s",
 			waiting[0].ID, current[0].ID, options.joinNames(nodes), recoverAdvice)
+	}
+	// No other set records the progress of a set, so only the operator can tell its move from its restore on new machines.
+	if !plan.needsRestoreID && newest != nil && !newest.IsRestoring && !options.KeepAccessKeys {
+		return nil, newRefusal("set %d consists of copies, and set %d was not restored and may have a later state; "+
+			"if the disks were only moved, and have not run since the copy, add --keep-access-keys; otherwise %s", waiting[0].ID, sets[0].ID, repeatAdvice)
 	}
 	return plan, nil
 }

@@ -36,6 +36,8 @@ type restoreRequest struct {
 	// IsBranch is restorePlan.needsBranch.
 	IsBranch        bool `json:",omitempty"`
 	KeepsAccessKeys bool `json:",omitempty"`
+	// UnixMillis is restorePlan.medianTime, for stepDecide.
+	UnixMillis int64 `json:",omitempty"`
 	// BootIDs select the directories. One that has been opened again since the survey may hold other files.
 	BootIDs []uint64 `json:",omitempty"`
 	// Recoveries is the node's part of restorePlan.recoveries.
@@ -47,6 +49,8 @@ type nodeSurvey struct {
 	layout.Lineage
 	RestoreID uint64 `json:",omitempty"`
 	Table     []byte `json:",omitempty"`
+	// UnixMicros is the node's wall clock.
+	UnixMicros int64
 	// HasData is set if an online directory is complete or a copy.
 	HasData bool
 	// CopiedTable is the newest of its drives.
@@ -114,6 +118,7 @@ func (s *Service) surveyNode(survey *nodeSurvey, needsTable bool) error {
 	}
 	table, encoded := s.getEncodedTable()
 	survey.Lineage, survey.RestoreID, survey.HasData = table.Lineage, table.RestoreID, s.hasData()
+	survey.UnixMicros = s.options.Client.Now().UnixMicro()
 	if needsTable {
 		survey.Table = encoded
 	}
@@ -170,7 +175,7 @@ func (s *Service) decideRestoreTable(ctx context.Context, request *restoreReques
 	if err != nil {
 		return nil, err
 	}
-	next, generation := base.NewSuccessor(), max(base.GetBranch().Generation+1, uint64(max(s.options.Client.Now().UnixMilli(), 0)))
+	next, generation := base.NewSuccessor(), max(base.GetBranch().Generation+1, uint64(max(request.UnixMillis, 0)))
 	next.History = append(slices.Clip(next.History), layout.Branch{Generation: generation, ID: drawID(), FirstVersion: next.Version, NodeCount: s.countKnownNodes()})
 	setRestoreID(next, next.GetBranch().ID)
 	return encodeTable(next)

@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/store/rebalance"
 	"shardwalk/internal/testkit/knownbug"
 )
 
@@ -137,4 +138,22 @@ func TestKnownBugTwoDeadSourcesBlockARecovery(t *testing.T) {
 		}
 	})
 	knownbug.ReportOutcome(t, "tables-8", violation)
+}
+
+// KeepAccessKeys declares a move, and no node has evidence against it.
+func TestKnownBugPartialRestoreIsAcceptedAsAMove(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, newCopyScenario(topologyTwoGroups), func(s *script) {
+		s.putNumberedProbes(0, "key", 8)
+		laterKeys := s.restoreSecondSet(s.takeBackup())
+		_, err := s.runRestore(0, rebalance.RestoreOptions{KeepAccessKeys: true})
+		if errors.Is(err, heal.ErrRefused) {
+			return
+		}
+		s.requireNoError(err)
+		s.waitUntilReady(s.machines...)
+		violation = s.checkProbes(0, laterKeys)
+	})
+	knownbug.ReportOutcome(t, "restore-partial-as-move", violation)
 }

@@ -249,7 +249,7 @@ func TestRestoreOutranksTheVersionsAfterItsBackup(t *testing.T) {
 	}
 }
 
-// The clock of node 0 is a day ahead during the restore. A recovery with a lower version could give up no disk.
+// Every clock is a day ahead during the restore. A recovery with a lower version could give up no disk.
 func TestRecoveryOutranksARestoreWithAFastClock(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
@@ -257,9 +257,13 @@ func TestRecoveryOutranksARestoreWithAFastClock(t *testing.T) {
 		s.putNumberedProbes(0, "key", 8)
 		s.copyBack(s.copyRunningNodes(), s.getStorageMachines()...)
 		s.startAllAndWait()
-		s.machines[0].clockOffset.Store(int64(24 * time.Hour))
+		for _, m := range s.machines {
+			m.clockOffset.Store(int64(24 * time.Hour))
+		}
 		s.confirmRestore(0)
-		s.machines[0].clockOffset.Store(0)
+		for _, m := range s.machines {
+			m.clockOffset.Store(0)
+		}
 		restoreVersion := s.inspectDisk(3).FinishedRecovery
 		s.eraseMachines(s.machines[:2]...)
 		s.recoverSet(0, heal.RecoverOptions{})
