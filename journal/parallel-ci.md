@@ -31,3 +31,8 @@ The simulation's 295 top-level tests and about 300 of `disk`, `heal`, `object` a
 The mutations have their own process, because a variant that waits for a build would hold one of `-parallel`'s slots.
 
 **A wrong guess.** Adding JSON tags seemed to change no behavior, and `TestMutationSourcesExist` passed. But one mutation added a tag to such a field, and no longer compiled. Only the full run shows that.
+
+## Result
+
+On 32 Intel Xeon cores, with the tools installed, `.ci/run` took 463 s beside other work, with the new features' tests. The 23 minutes of 0.3.2 are from another machine, so this is no ratio.
+`go test -short ./...` took 118 s on 2 of those cores, once built.

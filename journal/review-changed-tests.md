@@ -211,3 +211,5 @@ In 3 of 3 runs, nodes 2 and 3 then did not become ready. After one more `restore
 
 **The superuser's deficit and the payload collector** were read. A sync that fails with `ENOSPC` cannot pass for a refused relocation, because `payloadLog.sync` does not wrap that error.
 A program of root that allocates a block every few seconds prevents every repayment, as the manual implies.
+
+A second model read f363575. `TestRecoveryOutranksARestoreWithAFastClock` now sets every clock ahead, which is what still raises a restore's version, and keeps its assertion. It is as strict.

@@ -68,7 +68,7 @@ It then opens during the deficit, so it does not know the reserve and repays not
 The lowest disk use of the last 40 rounds was 346 MB above that of the middle 40, against a limit of 264 MB. Other load on the machine fell meanwhile, and the churn rose from
 15,000 to 29,000 requests a minute in the middle third to 33,000 to 40,000. Deleted shard files stay for 20 s, so disk use under load rises with that rate.
 After the run, the tables, journals, payload logs, shard files and ballast took about 450 MB, against 1,366 MB in the last round, and `churn` passed.
-That suggests no leak, but the scenario was not repeated under a steady load, so it has not passed on this release.
+That suggests no leak, and a later run on the code of 813752e passed: the lowest disk use went from 1,228 to 1,220 MB. Other load fell during that run too.
 
 ## What the older proxy scripts no longer reach
 
