@@ -29,6 +29,7 @@ MEBIBYTE = 1 << 20
 CHANGED_FRACTION = 0.001
 TOOLS = ("shardwalk", "rclone", "s5cmd", "mc")
 SCENARIOS = ("small", "large", "incremental", "jobs")
+INCREMENTAL_ROUTES = {"within": "within a cluster", "download": "to a directory", "upload": "from a directory"}
 
 
 @dataclass
@@ -147,8 +148,9 @@ def compute_digest(location: Location) -> tuple[int, int]:
             return
         for parent, _, names in os.walk(location):
             if ".shardwalk" not in parent:
-                for path in (Path(parent, name) for name in names):
-                    yield str(path.relative_to(location)), hashlib.md5(path.read_bytes()).hexdigest()
+                for path in (f"{parent}/{name}" for name in names):
+                    with open(path, "rb", buffering=0) as file:
+                        yield path.removeprefix(f"{location}/"), hashlib.md5(file.read()).hexdigest()
 
     object_count, hash_sum = 0, 0
     for pair in list_checksums():
@@ -243,9 +245,13 @@ class Benchmark:
     def measure_incremental(self) -> None:
         bucket = self.load_bucket(self.options.objects)
         mirror, files = self.create_location(self.first), self.create_location(None)
-        routes = {"within a cluster": (bucket, mirror), "to a directory": (bucket, files), "from a directory": (files, bucket)}
-        for route, (source, destination) in routes.items():
+        sides = {"within": (bucket, mirror), "download": (bucket, files), "upload": (files, bucket)}
+        for route_name, route in INCREMENTAL_ROUTES.items():
+            if route_name not in self.options.routes:
+                continue
+            source, destination = sides[route_name]
             if source is files:
+                self.run_sync(bucket, files)
                 shutil.rmtree(files / ".shardwalk")  # The peers would upload it.
             self.measure_tool(f"first sync {route}", "shardwalk", source, destination, compute_digest(source))
             for tool in self.options.tools * self.options.repeats:
@@ -297,6 +303,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=1, help="runs of each tool, which alternate")
     parser.add_argument("--tools", nargs="+", choices=TOOLS, default=list(TOOLS), help="programs to measure")
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="what to measure")
+    parser.add_argument("--routes", nargs="+", choices=INCREMENTAL_ROUTES, default=list(INCREMENTAL_ROUTES), help="of incremental syncs")
     options = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) <= options.client_cores:
