@@ -115,7 +115,7 @@ On 100,000 objects, 153 jobs were exact, and the slowest took 28.78 s. 46 of the
 | small objects: half the best peer's CPU time | Met on all four routes: 0.23 to 0.26. |
 | large objects: at least the peers' rate | Met from a directory: 1.12. Missed within a cluster (0.81), between clusters (0.80) and to a directory (0.78). On the last two, the client uses twice the CPU time of the fastest peer. |
 | 512 MiB, flat from 2 to 20 million keys | Met at 2 million: at most 256 MiB. No larger bucket was measured on a cluster. |
-| 200 jobs, all exact | Missed: 153, in one run. |
+| 200 jobs, all exact | 153 in one run, before the [fix of watches](watch-failover.md). After it, on c853232, 200 in each of three runs on 100,000 objects: the slowest took 17.1, 9.1 and 10.2 s, and every write was acknowledged. |
 
 ## Not shown
 
