@@ -16,7 +16,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // adminFlags select the cluster and the output format of an admin command.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"shardwalk/internal/testkit/bench"
+	"shardwalk/internal/tools/bench"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"shardwalk/internal/testkit/bench"
-	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/tools/bench"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // The demo's workload is sized to finish in under a minute on 2 cores.

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/bench"
+	"shardwalk/internal/tools/bench"
 )
 
 // The main job's parameters.

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/bench"
-	"shardwalk/internal/testkit/ports"
+	"shardwalk/internal/tools/bench"
+	"shardwalk/internal/tools/ports"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/bench"
+	"shardwalk/internal/tools/bench"
 )
 
 func newBenchScenarioCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/tools/devcluster"
 )
 
 func newDevCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"shardwalk/internal/config"
-	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // bindDevChange gives command the flags that select a running local cluster, and makes it run change.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 )
 
 func newDiffCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/system/spool"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 )
 
 func registerFilterFlags(flags *pflag.FlagSet, filter *inventory.Filter) {

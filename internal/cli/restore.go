@@ -19,7 +19,7 @@ import (
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/rebalance"
 	"shardwalk/internal/system/timing"
-	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/tools/devcluster"
 )
 
 const (

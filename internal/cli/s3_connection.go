@@ -19,7 +19,7 @@ import (
 
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/tools/devcluster"
 )
 
 var errNoEndpoint = errors.New("no endpoint: pass --endpoints or --dev-dir, or set AWS_ENDPOINT_URL")

@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/verify"
-	"shardwalk/internal/testkit/workload"
+	"shardwalk/internal/tools/devcluster"
+	"shardwalk/internal/tools/verify"
+	"shardwalk/internal/tools/workload"
 )
 
 type verifyOptions struct {

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // Each slow failure may end a boot, so a scan that starts over must not repeat one.

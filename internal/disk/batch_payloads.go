@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // A batch with a payload of minSyncedPayloadSize, or with minSyncedBatchSize of payloads, syncs the payload log

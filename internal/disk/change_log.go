@@ -9,7 +9,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/journal"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // The change log is the changes in the journal's entries, so it costs no write of its own.

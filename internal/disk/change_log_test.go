@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 )
 

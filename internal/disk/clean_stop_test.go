@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // closeHost omits the writes of a clean stop, so these tests call Host.Close themselves.

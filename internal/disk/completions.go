@@ -1,6 +1,6 @@
 package disk
 
-import "shardwalk/internal/disk/record"
+import "shardwalk/internal/record"
 
 // markCompletion stores the marker of record.GetCompletionKey if incoming completes a multipart upload. The end of the
 // upload deletes it under a higher version, which is purged only once the floor has passed incoming too.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 const damageBacklogName = "damage"

@@ -2,7 +2,7 @@ package disk
 
 import (
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // A journal entry that does not fit in its segment extends the file, and takes the disk offline if the drive is exhausted.

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // splitLargeObjects stores objects with shard files, lets a child take over half of the hashes, and returns the others.

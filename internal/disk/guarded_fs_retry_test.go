@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // The tables of an open index vanish, so that each compaction fails before it creates a file.

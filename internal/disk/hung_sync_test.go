@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 func TestSyncOfAShardFileMayBeSlowButNotEndless(t *testing.T) {

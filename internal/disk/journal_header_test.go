@@ -5,7 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 const (

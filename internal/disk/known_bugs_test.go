@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/presence"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 	"shardwalk/internal/testkit/knownbug"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 )
 

@@ -19,7 +19,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/journal"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 func TestBackupThatIsExtractedOverItsOriginalIsRefused(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/journal"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // This file encodes a batch as the body of a journal entry: its sequence number, followed by operations.

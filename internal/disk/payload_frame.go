@@ -7,7 +7,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // A frame is a payload with a prefix that identifies it without the index (I18): a marker, a checksum of the rest

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // FreeLoggedPayloads frees the sectors of sealed payload files that hold only the payloads of writeIDs, unless the start

@@ -12,7 +12,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // openPayloadLog removes the files that the index does not list, and restores the buffer from the journal's appends.

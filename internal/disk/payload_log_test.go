@@ -4,7 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 func TestPayloadsThatOnlyTheJournalHasAreNoReadError(t *testing.T) {

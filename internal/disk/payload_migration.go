@@ -5,7 +5,7 @@ import (
 	"slices"
 	"syscall"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // migrationStepBytes of payloads are stored twice before a compaction removes them from the index.

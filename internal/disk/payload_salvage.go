@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // A salvage gives a new index the locations of the payloads that a quarantined index had (I18). It creates no

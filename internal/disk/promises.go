@@ -6,7 +6,7 @@ import (
 	"github.com/google/btree"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // This file keeps each record.Promise. A disk refuses the commit of an excluded version. It still stores one from a

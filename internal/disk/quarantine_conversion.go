@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/journal"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // This file prepares the files of a quarantined index for a payloadScan. The journal has the only copy of the last

@@ -9,7 +9,7 @@ import (
 	"github.com/google/btree"
 	"github.com/zeebo/xxh3"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // A disk cuts its object records into ranges, and keeps a digest of each current as it commits. All disks of a walk

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 func TestForgottenWritesStillBoundTheirKey(t *testing.T) {

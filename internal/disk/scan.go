@@ -7,7 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // In a walk, each disk widens the request to whole ranges (range_digests.go) where it can. One disk reads those, and

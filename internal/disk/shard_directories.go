@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"shardwalk/internal/disk/drive"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // A generation is a tree of 256 subdirectories. If one of them becomes unusable, the next boot writes to a new

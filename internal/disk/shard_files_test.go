@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 func (f *hostFixture) tryWriteSegment(written testWrite, index uint32, offset int64, data string) error {

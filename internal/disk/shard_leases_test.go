@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // A disk that does not vote collects nothing, like one whose process is paused.

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // leftoverTimeout exceeds every delay before the deletion of an unreferenced shard file.

@@ -3,7 +3,7 @@ package disk
 import (
 	"github.com/zeebo/xxh3"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // startRecordScan builds the range digests and the key filter in one background scan (journal/small-writes.md). It runs

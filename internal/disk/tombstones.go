@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/system/timing"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // countWrittenBytes returns the bytes that the process has passed to write calls. A device also gets the file system's metadata.

@@ -11,7 +11,7 @@ import (
 
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // listPermutations returns every order of steps.

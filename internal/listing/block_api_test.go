@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shardwalk/internal/block"
 	"shardwalk/internal/config"
-	"shardwalk/internal/listing/block"
 	"shardwalk/internal/listing/blockapi"
 	"shardwalk/internal/listing/blockclient"
 	"shardwalk/internal/listing/page"

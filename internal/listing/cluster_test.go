@@ -21,9 +21,9 @@ import (
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk"
 	"shardwalk/internal/node"
-	"shardwalk/internal/s3/s3api"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/s3api"
 )
 
 const (

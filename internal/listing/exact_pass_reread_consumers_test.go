@@ -4,7 +4,7 @@ import (
 	"maps"
 	"testing"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/testkit/slowtest"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/testkit/slowtest"
 )
 

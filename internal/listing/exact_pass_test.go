@@ -21,9 +21,9 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/listing/blockapi"
 	"shardwalk/internal/listing/changefeed"
-	"shardwalk/internal/listing/inventory"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/slowtest"
 )

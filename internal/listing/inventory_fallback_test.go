@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/listing/blockapi"
-	"shardwalk/internal/listing/inventory"
 	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/slowtest"

@@ -16,9 +16,9 @@ import (
 
 	"shardwalk/internal/listing/blockclient"
 	"shardwalk/internal/proxy"
-	"shardwalk/internal/s3/s3api"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/s3api"
 )
 
 const (

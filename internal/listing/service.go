@@ -14,11 +14,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
-	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/boundary"
 	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/listing/page"
 	"shardwalk/internal/listing/token"
+	"shardwalk/internal/record"
 	"shardwalk/internal/store/bucket"
 )
 

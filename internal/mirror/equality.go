@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/mirror/state"
 	"shardwalk/internal/mirror/storage"
 )

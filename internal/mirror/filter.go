@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 )
 
 // patternSet matches a name if a pattern matches it or a directory above it. Its matching is safe for concurrent use.

@@ -20,7 +20,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/mirror/directory"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/s3client/s3test"

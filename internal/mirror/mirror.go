@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/mirror/directory"
 )
 

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"slices"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/mirror/directory"
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/state"

@@ -3,7 +3,7 @@ package mirror
 import (
 	"encoding/binary"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/mirror/storage"
 )
 

@@ -10,9 +10,9 @@ import (
 	"shardwalk/internal/config"
 	"shardwalk/internal/node/statedir"
 	"shardwalk/internal/s3/addressing"
-	"shardwalk/internal/s3/s3api"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/s3/usage"
+	"shardwalk/internal/s3api"
 	"shardwalk/internal/store/accesskey"
 )
 

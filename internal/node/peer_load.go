@@ -7,7 +7,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
-	"shardwalk/internal/s3/s3api"
+	"shardwalk/internal/s3api"
 	"shardwalk/internal/system/timing"
 )
 

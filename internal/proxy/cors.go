@@ -7,7 +7,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"shardwalk/internal/s3/s3api"
+	"shardwalk/internal/s3api"
 )
 
 const (

@@ -23,9 +23,9 @@ import (
 	"shardwalk/internal/proxy/forward"
 	"shardwalk/internal/proxy/lister"
 	"shardwalk/internal/s3/listxml"
-	"shardwalk/internal/s3/s3api"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/s3api"
 )
 
 // RouteHeader says, in each response, whether the proxy answered from blocks or forwarded the request.

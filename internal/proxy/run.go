@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"shardwalk/internal/s3/httpserver"
-	"shardwalk/internal/s3/s3api"
+	"shardwalk/internal/s3api"
 	"shardwalk/internal/version"
 )
 

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/testkit/ports"
 	"shardwalk/internal/testkit/slowtest"
+	"shardwalk/internal/tools/ports"
 )
 
 // rawMessage is its own encoding.

@@ -5,7 +5,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported

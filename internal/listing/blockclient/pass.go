@@ -7,11 +7,11 @@ import (
 	"net/http"
 	"runtime"
 
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/blockapi"
 	"shardwalk/internal/listing/page"
 	"shardwalk/internal/listing/token"
+	"shardwalk/internal/record"
 	"shardwalk/internal/s3/s3client"
 )
 

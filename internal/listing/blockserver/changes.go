@@ -8,12 +8,12 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/blockapi"
 	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/revalidation"
 	"shardwalk/internal/listing/token"
+	"shardwalk/internal/record"
 	"shardwalk/internal/store/bucket"
 )
 

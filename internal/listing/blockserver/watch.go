@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/blockapi"
 	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/page"
+	"shardwalk/internal/record"
 	"shardwalk/internal/store/bucket"
 )
 

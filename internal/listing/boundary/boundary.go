@@ -15,12 +15,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shardwalk/internal/block"
 	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 )
 

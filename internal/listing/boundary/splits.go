@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 const (

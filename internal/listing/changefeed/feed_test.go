@@ -11,7 +11,7 @@ import (
 	"shardwalk/internal/disk"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/testkit/slowtest"
 )

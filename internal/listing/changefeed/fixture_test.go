@@ -8,14 +8,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shardwalk/internal/block"
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 )
 

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
+	"shardwalk/internal/block"
 	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 )
 

@@ -4,9 +4,9 @@ import (
 	"sort"
 	"time"
 
+	"shardwalk/internal/block"
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/record"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // A feed receives each write from every disk of its set, so a bulk import would saturate the holder, and delay the

@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shardwalk/internal/block"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/listing/block"
 	"shardwalk/internal/replication/quorum"
 )
 

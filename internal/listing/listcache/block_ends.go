@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sort"
 
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/boundary"
+	"shardwalk/internal/record"
 )
 
 // A span with too few samples consists of many blocks. This file remembers where they end, so that a page does not

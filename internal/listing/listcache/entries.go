@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/revalidation"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/walk"
 )
 

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/revalidation"
+	"shardwalk/internal/record"
 )
 
 const (

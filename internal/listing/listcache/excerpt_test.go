@@ -7,8 +7,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
+	"shardwalk/internal/record"
 )
 
 func buildRollup(isLive map[string]bool, rollup record.Rollup) *block.Block {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/block"
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
 	"shardwalk/internal/listing/changefeed"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/google/btree"
 
-	"shardwalk/internal/disk/record"
 	"shardwalk/internal/listing/boundary"
+	"shardwalk/internal/record"
 )
 
 // blockKey identifies a block. Nodes that disagree on where it ends still share it.

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 )
 
 func newEmptyEntry(start, end string) *entry {

@@ -3,9 +3,9 @@
 package listcache
 
 import (
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/changefeed"
+	"shardwalk/internal/record"
 
 	"github.com/tinylib/msgp/msgp"
 )

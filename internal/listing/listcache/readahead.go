@@ -1,7 +1,7 @@
 package listcache
 
 import (
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/boundary"
 )
 

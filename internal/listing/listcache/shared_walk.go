@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"shardwalk/internal/block"
 	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/rpc"
-	"shardwalk/internal/listing/block"
 	"shardwalk/internal/replication/walk"
 )
 

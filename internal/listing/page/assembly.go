@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
+	"shardwalk/internal/record"
 )
 
 const (

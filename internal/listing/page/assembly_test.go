@@ -8,9 +8,9 @@ import (
 
 	"pgregory.net/rapid"
 
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/token"
+	"shardwalk/internal/record"
 )
 
 type memorySource []*block.Block

@@ -6,9 +6,9 @@ package page
 import (
 	"context"
 
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/token"
+	"shardwalk/internal/record"
 )
 
 // MaxSize is the most entries that a page has.

@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shardwalk/internal/block"
 	"shardwalk/internal/cluster/coalesce"
-	"shardwalk/internal/listing/block"
 	"shardwalk/internal/system/timing"
 )
 

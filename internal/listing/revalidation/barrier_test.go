@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
+	"shardwalk/internal/record"
 )
 
 type testCopy struct{ block *block.Block }

@@ -1,8 +1,8 @@
 package revalidation
 
 import (
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
+	"shardwalk/internal/record"
 )
 
 const (

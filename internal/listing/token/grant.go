@@ -7,7 +7,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // The first byte of the content under the cluster's key says what it is. Low values are token versions.

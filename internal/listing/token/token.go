@@ -15,7 +15,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 const (

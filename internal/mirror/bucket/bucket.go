@@ -12,8 +12,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/listing/blockclient"
-	"shardwalk/internal/listing/inventory"
 	"shardwalk/internal/mirror/storage"
 	"shardwalk/internal/s3/s3client"
 )

@@ -5,7 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 )
 
 const recordBytes = 24

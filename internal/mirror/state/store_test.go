@@ -8,7 +8,7 @@ import (
 	"os"
 	"testing"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 )
 
 func openRoot(t *testing.T) *os.Root {

@@ -11,7 +11,7 @@ import (
 	"iter"
 	"net/http"
 
-	"shardwalk/internal/listing/inventory"
+	"shardwalk/internal/inventory"
 )
 
 // A directory's listing has these values as the Size of an entry that is no object. An empty directory is an

@@ -16,7 +16,7 @@ import (
 
 	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/ports"
+	"shardwalk/internal/tools/ports"
 )
 
 func requireNoError(t *testing.T, err error) {

@@ -18,9 +18,9 @@ import (
 	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/cluster/rawsocket"
 	"shardwalk/internal/cluster/ticket"
-	"shardwalk/internal/s3/s3api"
-	"shardwalk/internal/testkit/faults"
+	"shardwalk/internal/s3api"
 	"shardwalk/internal/testkit/slowtest"
+	"shardwalk/internal/tools/faults"
 )
 
 // newObservingNode returns a node with tickets, whose handler can probe its client.

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"shardwalk/internal/s3/s3api"
+	"shardwalk/internal/s3api"
 )
 
 const (

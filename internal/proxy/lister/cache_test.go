@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/blockclient"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/s3/listxml"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/blockapi"
 )
 

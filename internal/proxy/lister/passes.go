@@ -7,7 +7,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/token"
 )
 

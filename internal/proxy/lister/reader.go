@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/page"
 	"shardwalk/internal/listing/revalidation"
 	"shardwalk/internal/listing/token"

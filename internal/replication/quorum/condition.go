@@ -13,7 +13,7 @@ import (
 
 	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/system/timing"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // counterClock supplies the ticks of a gateway's proposals. It runs on from the highest counter that the gateway

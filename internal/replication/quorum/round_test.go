@@ -9,7 +9,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // scriptedSet has one letter for the behavior of each disk of a 3+1 set: '.' answers after 1 ms, 'f' fails then,

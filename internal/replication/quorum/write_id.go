@@ -3,7 +3,7 @@ package quorum
 import (
 	"time"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // expiredWriteMargin is the least distance of a new write id from diskapi.Status.ExpiredWriteID. That bound is a day

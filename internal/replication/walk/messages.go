@@ -3,10 +3,10 @@ package walk
 import (
 	"time"
 
+	"shardwalk/internal/block"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/record"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported

@@ -5,7 +5,7 @@ package walk
 import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 
 	"github.com/tinylib/msgp/msgp"
 )

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/s3/s3api"
+	"shardwalk/internal/s3api"
 )
 
 func TestFailedHandshakesAreSummarized(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/s3/s3api"
+	"shardwalk/internal/s3api"
 )
 
 func TestHeaderLinesOfAllConnectionsAreBounded(t *testing.T) {

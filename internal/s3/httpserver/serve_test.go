@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/s3/s3api"
+	"shardwalk/internal/s3api"
 	"shardwalk/internal/testkit/slowtest"
 )
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 )
 
 func TestCompressedPagesShareChunks(t *testing.T) {

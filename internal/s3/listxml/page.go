@@ -10,7 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 )
 
 // Format selects the variant of a page.

@@ -13,8 +13,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
+	"shardwalk/internal/record"
 )
 
 func renderBlock(format Format, source *block.Block) *Page {

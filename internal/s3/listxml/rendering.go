@@ -4,7 +4,7 @@ import (
 	"sort"
 	"sync"
 
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 )
 
 const (

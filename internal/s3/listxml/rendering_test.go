@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"shardwalk/internal/disk/record"
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
+	"shardwalk/internal/record"
 )
 
 func buildNumberedBlock(count int, suffix string) *block.Block {

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 )
 
 const upperHex = "0123456789ABCDEF"

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // disabledSuffix follows the id in the name of the record that disables a key until its next rotation.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // Errors that the caller can act on. Any other error means that a set is unavailable.

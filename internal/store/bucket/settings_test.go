@@ -14,7 +14,7 @@ import (
 	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/disktest"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/consensus"
 	"shardwalk/internal/replication/walk"
 )

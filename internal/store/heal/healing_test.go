@@ -12,7 +12,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 func selectRepairedRecords(counters *metrics) prometheus.Counter { return counters.repairedRecords }

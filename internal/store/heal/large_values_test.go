@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/rpc/rpctest"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/testkit/slowtest"
 )

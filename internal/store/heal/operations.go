@@ -7,7 +7,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // ErrRefused marks an operator's command that does not apply to the set's state, or would endanger its data.

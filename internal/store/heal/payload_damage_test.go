@@ -18,7 +18,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // readFaults fails operations on chosen files of node 0, until such a file is removed, replaced or, for reads, written.

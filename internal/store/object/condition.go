@@ -3,7 +3,7 @@ package object
 import (
 	"fmt"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 )
 

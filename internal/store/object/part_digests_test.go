@@ -6,7 +6,7 @@ import (
 	"encoding/base64"
 	"testing"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 func TestPartChecksumsOfTheLargestHeader(t *testing.T) {

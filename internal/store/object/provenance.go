@@ -5,7 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 )
 

@@ -13,7 +13,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 func isCommitOf(envelope rpctest.Envelope, key record.Key) bool {

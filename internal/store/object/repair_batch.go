@@ -5,7 +5,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // PayloadCopies has, by disk index, what the disks of a set returned of one payload, or nil. The copies are not verified.

@@ -6,7 +6,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // The clock is simulated, so the bound shows that no call was waited for.

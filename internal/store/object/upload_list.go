@@ -5,7 +5,7 @@ import (
 	"context"
 	"strings"
 
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/store/bucket"
 )

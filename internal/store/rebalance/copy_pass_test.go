@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 func TestFindDifferences(t *testing.T) {

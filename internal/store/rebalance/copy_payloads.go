@@ -7,7 +7,7 @@ import (
 
 	"shardwalk/internal/disk"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // segmentChunkSize is the size of one read of a shard file.

@@ -14,12 +14,12 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/listing/blockapi"
-	"shardwalk/internal/listing/inventory"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/s3client/s3test"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // newInterceptedSource lists bucket through one endpoint for each function, which returns true if it has answered the request.

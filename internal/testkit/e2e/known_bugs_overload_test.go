@@ -15,9 +15,9 @@ import (
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/system/timing"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
 	"shardwalk/internal/testkit/knownbug"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // These tests compare rates and latencies, so other load on the machine can cause or hide a violation.

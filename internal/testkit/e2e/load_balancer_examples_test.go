@@ -22,9 +22,9 @@ import (
 	"time"
 
 	"shardwalk/internal/config"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
-	"shardwalk/internal/testkit/ports"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
+	"shardwalk/internal/tools/ports"
 )
 
 // nginxMainFile stands for the system's nginx.conf, with all paths relative to the test's directory. Debian's has "gzip on".

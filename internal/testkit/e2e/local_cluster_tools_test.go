@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"shardwalk/internal/s3/s3client/s3test"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 func TestListingToolsFindTheLocalClusterAndSumEveryBucket(t *testing.T) {

@@ -20,8 +20,8 @@ import (
 
 	"shardwalk/internal/config"
 	"shardwalk/internal/listing/blockapi"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // expectPeakMemory allows a quarter above limitMiB, because the limit of the Go runtime is soft.

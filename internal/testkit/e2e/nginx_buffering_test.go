@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
-	"shardwalk/internal/testkit/ports"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
+	"shardwalk/internal/tools/ports"
 )
 
 // nginxFixture runs the nginx example in front of mock nodes, whose requests the test answers one by one.

@@ -15,8 +15,8 @@ import (
 
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/s3client/s3test"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // TestClientParallelListExample runs the boto3 example. The in-memory store

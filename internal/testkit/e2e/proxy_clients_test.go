@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/proxy"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // listCommands print the name of every object under $1.

@@ -6,9 +6,9 @@ import (
 	"syscall"
 	"testing"
 
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
 	"shardwalk/internal/testkit/knownbug"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // To the proxy, a killed node is the same as one that was removed and stopped.

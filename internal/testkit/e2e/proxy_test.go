@@ -18,9 +18,9 @@ import (
 
 	"shardwalk/internal/proxy"
 	"shardwalk/internal/s3/sigv4"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
-	"shardwalk/internal/testkit/ports"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
+	"shardwalk/internal/tools/ports"
 )
 
 // withClusterInfo returns a fixture for the same bucket at other endpoints.

@@ -20,8 +20,8 @@ import (
 
 	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/config"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // withProxyOf returns f behind a new proxy whose only endpoint is endpoint.

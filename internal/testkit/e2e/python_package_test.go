@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // pythonPathSetting lets the examples import the package from the checkout.

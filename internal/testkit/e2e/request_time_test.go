@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 func TestRequestTimeHeaderDatesItsObject(t *testing.T) {

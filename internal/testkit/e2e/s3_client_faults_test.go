@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"shardwalk/internal/store/accesskey"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // These tests show faults of the clients themselves, and the safe commands that docs/s3-compatibility.md names.

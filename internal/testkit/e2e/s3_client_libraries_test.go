@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"shardwalk/internal/store/accesskey"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // replaceEndpoint returns a copy of clusterInfo whose first node has endpoint.

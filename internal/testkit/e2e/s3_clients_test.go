@@ -17,8 +17,8 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 var (

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // TestClientsWithConditionalWrites runs the programs that depend on conditional writes, on a node and through a proxy.

@@ -14,7 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/tools/devcluster"
 )
 
 func TestS3ConditionalWrites(t *testing.T) {

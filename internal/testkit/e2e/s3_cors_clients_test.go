@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 func TestClientCORSCommands(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 
 	"shardwalk/internal/proxy"
 	"shardwalk/internal/store/accesskey"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 const (

@@ -22,7 +22,7 @@ import (
 	"github.com/aws/smithy-go"
 
 	"shardwalk/internal/s3/sigv4"
-	"shardwalk/internal/testkit/devcluster"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // s3Fixture is a new bucket and an SDK client that does not retry.

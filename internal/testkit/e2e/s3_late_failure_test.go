@@ -17,14 +17,14 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // withLateFailure returns a fixture whose endpoint, after each call of arm, answers the next request that isSelected
 // accepts as a node answers a failure after the status line.
 func (f *s3Fixture) withLateFailure() (failing *s3Fixture, arm func(isSelected func(*http.Request) bool) (expectFailure func())) {
-	document, err := os.ReadFile("../../s3/s3api/testdata/late_failure.xml")
+	document, err := os.ReadFile("../../s3api/testdata/late_failure.xml")
 	f.expectSuccess(err)
 	target, err := url.Parse(f.clusterInfo.Nodes[0].Endpoint)
 	f.expectSuccess(err)

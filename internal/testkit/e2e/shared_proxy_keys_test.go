@@ -15,8 +15,8 @@ import (
 	"shardwalk/internal/admin"
 	"shardwalk/internal/proxy"
 	"shardwalk/internal/store/accesskey"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 func TestSharedProxyLimitsAndCountsEachKey(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"shardwalk/internal/config"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // throttledReader returns 8 KiB at every interval until deadline, and then the rest without delay.

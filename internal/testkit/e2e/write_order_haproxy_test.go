@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/presence"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
-	"shardwalk/internal/testkit/ports"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
+	"shardwalk/internal/tools/ports"
 )
 
 // defaultHAProxyFile lacks "option abortonclose", so HAProxy hides from the node that a client has closed its connection.

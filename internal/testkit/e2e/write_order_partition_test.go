@@ -19,10 +19,10 @@ import (
 	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/cluster/rawsocket"
 	"shardwalk/internal/proxy"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
-	"shardwalk/internal/testkit/faults"
+	"shardwalk/internal/testkit/devtest"
 	"shardwalk/internal/testkit/knownbug"
+	"shardwalk/internal/tools/devcluster"
+	"shardwalk/internal/tools/faults"
 )
 
 func TestRetransmittedWritesDoNotReplaceLaterOnes(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
 	"shardwalk/internal/testkit/knownbug"
 )
 

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/history"
+	"shardwalk/internal/tools/history"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/history"
+	"shardwalk/internal/tools/history"
 )
 
 // dropRequestsToLastDisk hides what only disk 3 holds from the gateway without disks.

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/history"
+	"shardwalk/internal/tools/history"
 )
 
 // precondition is a state of a key that a client has read, and under which it then writes. The zero value is an absent key.

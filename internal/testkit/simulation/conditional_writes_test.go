@@ -17,10 +17,10 @@ import (
 	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/history"
 	"shardwalk/internal/testkit/slowtest"
+	"shardwalk/internal/tools/history"
 )
 
 // The outcomes of a write, besides the status of a rejection.

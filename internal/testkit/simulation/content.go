@@ -9,7 +9,7 @@ import (
 
 	"shardwalk/internal/store/erasure"
 	"shardwalk/internal/store/object"
-	"shardwalk/internal/testkit/history"
+	"shardwalk/internal/tools/history"
 )
 
 // isScaledBuild is true in the build whose size limits are a few kilobytes (scale_test.go). Large objects are

@@ -8,10 +8,10 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/history"
 	"shardwalk/internal/testkit/knownbug"
+	"shardwalk/internal/tools/history"
 )
 
 // The commit of an unconditional completion reaches one disk, and the promise of a conditional write excludes it on the others.

@@ -12,7 +12,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/history"
+	"shardwalk/internal/tools/history"
 )
 
 // This file has the requests to a bucket that is created and deleted all the time, and their sequential model.

@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"shardwalk/internal/listing/block"
+	"shardwalk/internal/block"
 	"shardwalk/internal/listing/blockclient"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/history"
-	s3load "shardwalk/internal/testkit/workload"
+	"shardwalk/internal/tools/history"
+	s3load "shardwalk/internal/tools/workload"
 )
 
 // maxPageFailures ends a pass.

@@ -14,7 +14,7 @@ import (
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/rebalance"
-	"shardwalk/internal/testkit/history"
+	"shardwalk/internal/tools/history"
 )
 
 // This file has the random schedules that add and remove nodes.

@@ -2,7 +2,7 @@ package simulation
 
 var _ = registerMutations([]mutation{
 	{"merge ignores the purge floor", "TestPurgedKeyDoesNotReturnFromABackup", []sourceEdit{
-		{"disk/record/merge.go", "winner.Version.Counter <= absentFloor", "false"},
+		{"record/merge.go", "winner.Version.Counter <= absentFloor", "false"},
 		{"store/heal/catchup_copy.go", "if !isAuthorityCounted {", "if true {"},
 	}},
 	{"catch-up has no authority below the floor", "TestRestoredRecordBelowFloor", []sourceEdit{

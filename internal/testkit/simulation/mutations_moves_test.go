@@ -18,7 +18,7 @@ var _ = registerMutations([]mutation{
 		{"disk/copy.go", "*own = inherited", "*own = inherited; own.ReservationCeiling, parent.Highest = 0, 0"},
 	}},
 	{"copy omits bucket fences", "TestChildrenInheritTheStateOfTheirParent", []sourceEdit{
-		{"disk/record/placement.go", "return isEverywhere || hashes.Contains(hash)", "return isEverywhere && hashes.Start == 0 || hashes.Contains(hash)"},
+		{"record/placement.go", "return isEverywhere || hashes.Contains(hash)", "return isEverywhere && hashes.Start == 0 || hashes.Contains(hash)"},
 	}},
 	{"walker uses its own table", "TestStaleGatewayListsAndWritesAcrossASwitch", []sourceEdit{
 		{"replication/walk/objects.go", "for _, set := range request.Sets {", "request.Sets = w.layout.GetPlacement().FindGroup(w.self).Sets\nfor _, set := range request.Sets {"},

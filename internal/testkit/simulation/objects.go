@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/history"
+	"shardwalk/internal/tools/history"
 )
 
 func (c *client) recordWrite(kind history.Kind, method, key string, value history.Value, request history.Request, err error) {

@@ -12,7 +12,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/history"
+	"shardwalk/internal/tools/history"
 )
 
 // An object is written and deleted during an upload of its key. Its tombstone is purged, and the nodes restart.

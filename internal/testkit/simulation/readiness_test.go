@@ -6,7 +6,7 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // The scan with which restarted node 3 confirms the cold start is lost. Its disk catches up, and refuses commits until the next.

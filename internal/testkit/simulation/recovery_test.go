@@ -13,7 +13,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/store/bucket"

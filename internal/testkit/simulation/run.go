@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/testkit/history"
+	"shardwalk/internal/tools/history"
 )
 
 // reportLifetime is how long a report of quorum is valid (I3).

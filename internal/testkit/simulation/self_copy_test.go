@@ -50,7 +50,7 @@ var _ = registerMutations([]mutation{
 		{"listing/changefeed/log.go", "reported.Version.Counter < excludedBound", "false"},
 	}},
 	{"a purged key is not contested", "TestLateSelfCopyDoesNotReviveAPurgedKey", []sourceEdit{
-		{"disk/record/promise.go", "return version.Counter <", "return version.Counter != 0 && version.Counter <"},
+		{"record/promise.go", "return version.Counter <", "return version.Counter != 0 && version.Counter <"},
 	}},
 })
 

@@ -20,7 +20,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/record"
+	"shardwalk/internal/record"
 )
 
 // trace records a run's faults, requests, log lines and messages. Messages are decoded only for a failed run.

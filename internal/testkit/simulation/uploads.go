@@ -14,7 +14,7 @@ import (
 
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/object"
-	"shardwalk/internal/testkit/history"
+	"shardwalk/internal/tools/history"
 )
 
 // maxIdleUploads bounds the uploads that stay open until the end of a schedule.

@@ -12,9 +12,9 @@ import (
 	"strings"
 	"testing"
 
-	"shardwalk/internal/testkit/bench"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/bench"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // runCommand runs shardwalk with nothing of the user's own AWS configuration.

@@ -24,7 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/system/timing"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
 	"shardwalk/internal/testkit/mounttest"
 )
 

@@ -23,8 +23,8 @@ import (
 
 	"shardwalk/internal/mirror"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // sourceBucket is the one that the tests write, as in the manual.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"testing"
 
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
 )
 
 func startMinIO(t *testing.T) *store {

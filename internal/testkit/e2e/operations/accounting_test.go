@@ -17,8 +17,8 @@ import (
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/s3/usage"
 	"shardwalk/internal/store/accesskey"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 func sendSigned(t *testing.T, key accesskey.Key, method, url, body string, header http.Header) {

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"shardwalk/internal/admin"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 func waitForStatusCode(t *testing.T, url string, expected int) {

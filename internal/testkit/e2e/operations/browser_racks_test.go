@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"shardwalk/internal/admin"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 func TestBrowserShowsTheRacksThatMayFail(t *testing.T) {

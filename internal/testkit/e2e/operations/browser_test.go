@@ -18,8 +18,8 @@ import (
 
 	"shardwalk/internal/admin"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // openPage returns the context of a tab that shows link. SHARDWALK_BROWSER selects the Chromium binary.

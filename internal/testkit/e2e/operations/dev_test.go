@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"testing"
 
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
-	"shardwalk/internal/testkit/ports"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
+	"shardwalk/internal/tools/ports"
 )
 
 func startDev(t *testing.T, directory string, flags ...string) (clusterInfo *devcluster.Info, stop func() error) {

@@ -13,9 +13,9 @@ import (
 
 	"shardwalk/internal/admin"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
 	"shardwalk/internal/testkit/mounttest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 func startNodes(t *testing.T, cluster *devcluster.Cluster, indexes ...int) {

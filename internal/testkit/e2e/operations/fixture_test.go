@@ -19,8 +19,8 @@ import (
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/accesskey"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 	"shardwalk/internal/version"
 )
 

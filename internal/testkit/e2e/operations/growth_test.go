@@ -13,8 +13,8 @@ import (
 	"shardwalk/internal/admin"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/rebalance"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // waitForRemoval returns the info file once it marks the first count nodes as removed.

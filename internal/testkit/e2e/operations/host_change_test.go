@@ -11,8 +11,8 @@ import (
 	"shardwalk/internal/admin"
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 // The newer machine has a blank drive, which is mounted after its start.

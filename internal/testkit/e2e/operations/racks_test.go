@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"shardwalk/internal/config"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 func writeRacks(t *testing.T, clusterPath string, getRack func(node int) string) {

@@ -4,8 +4,8 @@ import (
 	"syscall"
 	"testing"
 
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 func TestRecoverNeedsConsentForAbsentNodes(t *testing.T) {

@@ -18,8 +18,8 @@ import (
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/accesskey"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 const restoreCommand = "shardwalk restore --confirm"

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"shardwalk/internal/config"
-	"shardwalk/internal/testkit/devcluster"
-	"shardwalk/internal/testkit/devcluster/devtest"
+	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/tools/devcluster"
 )
 
 func stopNodes(cluster *devcluster.Cluster, indexes ...int) {

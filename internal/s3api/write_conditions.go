@@ -1,0 +1,70 @@
+package s3api
+
+import (
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+
+	"shardwalk/internal/record"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/store/object"
+)
+
+// checkWriteConditionHeaders refuses a condition that the write would ignore, and an empty one, such as an unset variable of a script.
+func checkWriteConditionHeaders(selected *operation, header http.Header) error {
+	for _, name := range [...]string{"If-Match", "If-None-Match"} {
+		switch values := header[name]; {
+		case values == nil || selected.isRead():
+		case !selected.storesObject() && (selected.name != "DeleteObject" || name != "If-Match"):
+			return newNotImplemented("%s with the header %s", selected.name, strings.ToLower(name))
+		case !slices.ContainsFunc(values, listedETag.MatchString):
+			return newEmptyConditionError(name)
+		case name == "If-None-Match":
+			return checkExcludedETags(values)
+		}
+	}
+	return nil
+}
+
+// wellFormedETag is the wildcard, or an ETag that is not empty and has no asterisk.
+var wellFormedETag = regexp.MustCompile(`^(?:\*|(?:W/)?(?:"[^"*]+"|[\w-]+))$`)
+
+// checkExcludedETags refuses an If-None-Match whose wildcard a client has quoted or a shell has expanded. It would
+// match no object, and so let the write replace any.
+func checkExcludedETags(values []string) error {
+	for _, element := range listedETag.FindAllString(strings.Join(values, ","), -1) {
+		if !wellFormedETag.MatchString(element) {
+			return newArgumentError("If-None-Match", element, "If-None-Match has %.80s, which is neither an ETag nor the single character *. Check its quoting.", element)
+		}
+	}
+	return nil
+}
+
+func newEmptyConditionError(name string) error {
+	return newInvalidArgument("%s is empty. Give it an ETag or *, or omit it for an unconditional request.", name)
+}
+
+// getWriteCondition returns nil for an unconditional request.
+func (r *request) getWriteCondition() quorum.Condition {
+	return newWriteCondition(r.http.Header["If-Match"], r.http.Header["If-None-Match"])
+}
+
+// newWriteCondition returns the condition of these values of If-Match and If-None-Match, or nil if both are nil.
+// As on S3, If-Match fails with object.ErrNotFound for an absent key.
+func newWriteCondition(ifMatch, ifNoneMatch []string) quorum.Condition {
+	if ifMatch == nil && ifNoneMatch == nil {
+		return nil
+	}
+	return func(source *record.Record) error {
+		switch exists := source.Kind == record.KindObject; {
+		case ifMatch != nil && !exists:
+			return object.ErrNotFound
+		case ifMatch != nil && !containsETag(ifMatch, &source.Summary, strongComparison):
+			return errPreconditionFailed.WithDetail(conditionElement, "If-Match")
+		case exists && containsETag(ifNoneMatch, &source.Summary, weakComparison):
+			return errPreconditionFailed.WithDetail(conditionElement, "If-None-Match")
+		}
+		return nil
+	}
+}
