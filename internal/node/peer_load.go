@@ -7,28 +7,28 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
-	"shardwalk/internal/s3api"
+	"shardwalk/internal/s3api/admission"
 	"shardwalk/internal/system/timing"
 )
 
 // In each interval, a busy gateway polls polledNodeCount random nodes in each of up to maxPolledGroups groups.
 const polledNodeCount, maxPolledGroups = 3, 4
 
-var loadMethod = rpc.Method[rpc.JSONMessage[struct{}], rpc.JSONMessage[s3api.Load]]{ID: 110, Timeout: time.Second, IsUrgent: true}
+var loadMethod = rpc.Method[rpc.JSONMessage[struct{}], rpc.JSONMessage[admission.Load]]{ID: 110, Timeout: time.Second, IsUrgent: true}
 
 // registerLoad answers the polls of runLimiter.
-func registerLoad(mux *rpc.Mux, limiter *s3api.Limiter) {
+func registerLoad(mux *rpc.Mux, limiter *admission.Limiter) {
 	var meter coreWaitMeter
-	loadMethod.Handle(mux, func(context.Context, *rpc.JSONMessage[struct{}]) (*rpc.JSONMessage[s3api.Load], error) {
+	loadMethod.Handle(mux, func(context.Context, *rpc.JSONMessage[struct{}]) (*rpc.JSONMessage[admission.Load], error) {
 		load := limiter.GetLoad()
-		load.CoreWait = meter.getMeanWait(s3api.LimitInterval)
-		return &rpc.JSONMessage[s3api.Load]{Value: load}, nil
+		load.CoreWait = meter.getMeanWait(admission.LimitInterval)
+		return &rpc.JSONMessage[admission.Load]{Value: load}, nil
 	})
 }
 
 // runLimiter runs until Close.
-func (c *Core) runLimiter(limiter *s3api.Limiter) {
-	for timing.Sleep(c.lifetime, s3api.LimitInterval) {
+func (c *Core) runLimiter(limiter *admission.Limiter) {
+	for timing.Sleep(c.lifetime, admission.LimitInterval) {
 		placement := c.Client.Layout.GetPlacement()
 		if !limiter.AdjustLimits(len(placement.StorageNodes())) {
 			continue
@@ -37,9 +37,9 @@ func (c *Core) runLimiter(limiter *s3api.Limiter) {
 			nodes := placement.Groups()[group].Nodes
 			for range polledNodeCount {
 				start, node := time.Now(), nodes[rand.IntN(len(nodes))]
-				loadMethod.Start(c.Client.Transport, node, new(rpc.JSONMessage[struct{}]), func(reply *rpc.JSONMessage[s3api.Load], err error) {
+				loadMethod.Start(c.Client.Transport, node, new(rpc.JSONMessage[struct{}]), func(reply *rpc.JSONMessage[admission.Load], err error) {
 					if err == nil {
-						limiter.AddReport(s3api.LoadReport{Load: reply.Value, Node: node, Group: group, RoundTrip: time.Since(start)})
+						limiter.AddReport(admission.LoadReport{Load: reply.Value, Node: node, Group: group, RoundTrip: time.Since(start)})
 					}
 				})
 			}

@@ -11,9 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"shardwalk/internal/s3/usage"
+	"shardwalk/internal/s3api/admission"
 )
 
 func newAdmissionRequest(accessKeyID, operationName string) *request {
@@ -23,7 +22,7 @@ func newAdmissionRequest(accessKeyID, operationName string) *request {
 }
 
 // fillPool acquires slots, and never releases them, until one is refused.
-func fillPool(t *testing.T, pool *admission, accessKeyID string, byteCount int64) (heldCount int) {
+func fillPool(t *testing.T, pool *admission.Pool, accessKeyID string, byteCount int64) (heldCount int) {
 	for ; ; heldCount++ {
 		if _, err := newAdmissionRequest(accessKeyID, "").waitForSlot(t.Context(), pool, byteCount, true); err != nil {
 			return heldCount
@@ -35,7 +34,7 @@ func TestLongRequestsOfOneKeyDoNotExcludeOtherKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler := newTestHandler(512, nil)
 		for _, test := range []struct {
-			pool      *admission
+			pool      *admission.Pool
 			byteCount int64
 			capacity  int
 		}{
@@ -44,16 +43,16 @@ func TestLongRequestsOfOneKeyDoNotExcludeOtherKeys(t *testing.T) {
 		} {
 			totalCount := fillPool(t, test.pool, "flood", test.byteCount)
 			if totalCount != test.capacity {
-				t.Errorf("%s: expected %d slots for the only key, actual %d", test.pool.name, test.capacity, totalCount)
+				t.Errorf("%s: expected %d slots for the only key, actual %d", test.pool.Name, test.capacity, totalCount)
 			}
 			for index := range 20 {
 				heldCount := fillPool(t, test.pool, fmt.Sprint("key", index), test.byteCount)
 				if totalCount += heldCount; heldCount == 0 && index < 3 {
-					t.Errorf("%s: key %d has no slot", test.pool.name, index)
+					t.Errorf("%s: key %d has no slot", test.pool.Name, index)
 				}
 			}
 			if totalCount > test.capacity*9/8 {
-				t.Errorf("%s: %d slots are held at a capacity of %d", test.pool.name, totalCount, test.capacity)
+				t.Errorf("%s: %d slots are held at a capacity of %d", test.pool.Name, totalCount, test.capacity)
 			}
 		}
 	})
@@ -65,7 +64,7 @@ func TestSlowListingsDoNotDelayTheFirstListingOfAnotherKey(t *testing.T) {
 		node.handler = newTestHandler(512, func(r *request) error {
 			return node.handler.limitResponse(func(r *request) error {
 				if r.identity.AccessKeyID == "writer" {
-					time.Sleep(2 * queueTimeout)
+					time.Sleep(2 * admission.QueueTimeout)
 				}
 				return r.writeBody(http.StatusOK, nil)
 			})(r)
@@ -79,7 +78,7 @@ func TestSlowListingsDoNotDelayTheFirstListingOfAnotherKey(t *testing.T) {
 }
 
 // runClosedLoop returns the number of refusals that clientCount clients get within 10 s.
-func runClosedLoop(t *testing.T, pool *admission, accessKeyID string, clientCount int, serviceTime time.Duration) int64 {
+func runClosedLoop(t *testing.T, pool *admission.Pool, accessKeyID string, clientCount int, serviceTime time.Duration) int64 {
 	var clients sync.WaitGroup
 	var refusalCount atomic.Int64
 	for range clientCount {
@@ -89,7 +88,7 @@ func runClosedLoop(t *testing.T, pool *admission, accessKeyID string, clientCoun
 				if time.Sleep(serviceTime); errors.Is(err, errSlowDown) {
 					refusalCount.Add(1)
 				} else {
-					held.release()
+					held.Release()
 				}
 			}
 		})
@@ -106,7 +105,7 @@ func TestLongQueueThatDrainsInTimeIsNotCut(t *testing.T) {
 	})
 }
 
-// Each request waits for less than 2 s, which is within queueTimeout but beyond maxRequestWait.
+// Each request waits for less than 2 s, which is within admission.QueueTimeout but beyond maxRequestWait.
 func TestSlowClosedLoopIsNotCut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if refusalCount := runClosedLoop(t, newTestHandler(512, nil).mediumWrites, "writer", 1000, 120*time.Millisecond); refusalCount != 0 {
@@ -129,20 +128,6 @@ func TestCutOfAGrowingClosedLoopEnds(t *testing.T) {
 		}
 		if earlyCount, totalCount := countRefusals(), countRefusals(); earlyCount == 0 || totalCount != earlyCount {
 			t.Errorf("expected refusals only during the growth: earlyCount=%d, totalCount=%d", earlyCount, totalCount)
-		}
-	})
-}
-
-func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const clientCount, refusalsPerSecond, secondCount = 200, 100, 3
-		node := newModelNode(t, 1, 1, 0, 10*time.Millisecond)
-		node.handler.smallWrites.refusals = rate.NewLimiter(refusalsPerSecond, 1)
-		node.startFlood(clientCount, http.MethodPut, "/bucket/key")
-		time.Sleep(secondCount * time.Second)
-		counts := node.handler.options.Usage.GetCounts()[usage.Account{AccessKeyID: "writer", Bucket: "bucket"}]
-		if counts.Refused == 0 || counts.Refused > secondCount*(clientCount+refusalsPerSecond) {
-			t.Errorf("%d requests were refused in %d s", counts.Refused, secondCount)
 		}
 	})
 }
@@ -177,7 +162,7 @@ func TestOldestBatchDeletesCompleteOnASlowCluster(t *testing.T) {
 						group.startDelete(func() error {
 							for ; time.Since(r.stream.createdAt) < deleteObjectsTimeout; time.Sleep(deleteRetryDelay) {
 								if held, err := r.waitForSlot(t.Context(), pool, 0, true); err == nil {
-									defer held.release()
+									defer held.Release()
 									time.Sleep(deleteTime)
 									deletedCount.Add(1)
 									return nil

@@ -64,7 +64,7 @@ func (r *request) openBody(claim checksumClaim) (object.Body, error) {
 	}
 	body := r.newChecksummedBody(payload, payload.Size(), claim.algorithm)
 	computeChecksum := body.Finish
-	body.InterruptIfStalled = r.stream.interruptIfStalled
+	body.InterruptIfStalled = r.stream.InterruptIfStalled
 	body.Finish = func(actualMD5 [md5.Size]byte) (object.Checksum, error) {
 		if claimedMD5 != nil && !bytes.Equal(claimedMD5, actualMD5[:]) {
 			return object.Checksum{}, newBadDigest("MD5", r.http.Header.Get("Content-Md5"), base64.StdEncoding.EncodeToString(actualMD5[:]))

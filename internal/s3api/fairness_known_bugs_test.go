@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shardwalk/internal/s3api/admission"
 	"shardwalk/internal/testkit/knownbug"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -44,7 +45,9 @@ func TestKnownBugModerateWritesWaitOnOverloadedNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const peerTime = 100 * time.Millisecond
 		node := newModelNode(t, 512, 512, 0, peerTime)
-		node.startLimiter(func(report *LoadReport) { report.CoreWait, report.ListingKeyIDs = time.Second, []string{"reader"} })
+		node.startLimiter(func(report *admission.LoadReport) {
+			report.CoreWait, report.ListingKeyIDs = time.Second, []string{"reader"}
+		})
 		latencies := node.sendAtRate(750, 2*time.Second, http.MethodPut, "/bucket/key")
 		if slowest := slices.Max(latencies[http.StatusOK]); len(latencies) != 1 || slowest > peerTime {
 			violation = fmt.Errorf("%d PUTs were refused, and the slowest took %v", len(latencies[http.StatusServiceUnavailable]), slowest)

@@ -13,10 +13,14 @@ import (
 	"time"
 
 	"shardwalk/internal/s3/usage"
+	"shardwalk/internal/s3api/admission"
 	"shardwalk/internal/store/object"
 	"shardwalk/internal/system/timing"
 	"shardwalk/internal/testkit/slowtest"
 )
+
+// These restate the targets of the Limiter.
+const sharedTargetDelay, exclusiveTargetDelay, activityTimeout = 15 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
 
 // modelNodeCount is the size of the cluster, whose nodes all behave like the modelNode.
 const modelNodeCount = 48
@@ -49,12 +53,12 @@ func newModelNode(t *testing.T, slotCount, coreCount int, serviceTime, peerTime 
 }
 
 // startLimiter polls the node as its own peer. editReport may change each answer.
-func (n *modelNode) startLimiter(editReport func(*LoadReport)) {
+func (n *modelNode) startLimiter(editReport func(*admission.LoadReport)) {
 	limiter := n.handler.Limiter
-	n.Cleanup(timing.RunPeriodically(LimitInterval, func() {
+	n.Cleanup(timing.RunPeriodically(admission.LimitInterval, func() {
 		coreWait := time.Duration(n.waitNanoseconds.Swap(0) / max(n.waitCount.Swap(0), 1))
 		if limiter.AdjustLimits(modelNodeCount) {
-			report := LoadReport{Load: limiter.GetLoad()}
+			report := admission.LoadReport{Load: limiter.GetLoad()}
 			report.CoreWait = coreWait
 			editReport(&report)
 			limiter.AddReport(report)
@@ -62,7 +66,7 @@ func (n *modelNode) startLimiter(editReport func(*LoadReport)) {
 	}))
 }
 
-func keepReport(*LoadReport) {}
+func keepReport(*admission.LoadReport) {}
 
 func (n *modelNode) sendRequest(ctx context.Context, accessKeyID, method, target string) (statusCode int, latency time.Duration) {
 	start, response := time.Now(), httptest.NewRecorder()
@@ -222,20 +226,20 @@ func TestFloodYieldsToListingsOnOverloadedPeers(t *testing.T) {
 	const clientCount, peerTime = 100, 100 * time.Millisecond
 	const fullRate = float64(clientCount * time.Second / peerTime)
 	for _, test := range []struct {
-		peer      Load
+		peer      admission.Load
 		isLimited bool
 	}{
-		{Load{CoreWait: sharedTargetDelay, RequestCount: clientCount}, false},
-		{Load{CoreWait: sharedTargetDelay, RequestCount: clientCount, ListingKeyIDs: []string{"writer"}}, true},
-		{Load{CoreWait: sharedTargetDelay, RequestCount: clientCount, OtherKeyIDs: []string{"reader"}}, true},
-		{Load{CoreWait: exclusiveTargetDelay, RequestCount: clientCount}, true},
-		{Load{RequestCount: clientCount, ListingKeyIDs: []string{"reader"}}, false},
+		{admission.Load{CoreWait: sharedTargetDelay, RequestCount: clientCount}, false},
+		{admission.Load{CoreWait: sharedTargetDelay, RequestCount: clientCount, ListingKeyIDs: []string{"writer"}}, true},
+		{admission.Load{CoreWait: sharedTargetDelay, RequestCount: clientCount, OtherKeyIDs: []string{"reader"}}, true},
+		{admission.Load{CoreWait: exclusiveTargetDelay, RequestCount: clientCount}, true},
+		{admission.Load{RequestCount: clientCount, ListingKeyIDs: []string{"reader"}}, false},
 		// The only busy gateway may use the lowest limit of the whole cluster.
-		{Load{CoreWait: sharedTargetDelay, ListingKeyIDs: []string{"reader"}}, false},
+		{admission.Load{CoreWait: sharedTargetDelay, ListingKeyIDs: []string{"reader"}}, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			node := newModelNode(t, 512, clientCount, 0, peerTime)
-			node.startLimiter(func(report *LoadReport) { report.Load = test.peer })
+			node.startLimiter(func(report *admission.LoadReport) { report.Load = test.peer })
 			node.startFlood(clientCount, http.MethodPut, "/bucket/key")
 			time.Sleep(2 * time.Second)
 			if rate := node.measureRate(func() { time.Sleep(time.Second) }); (rate < fullRate/2) != test.isLimited {
@@ -254,7 +258,7 @@ func TestModerateLoadKeepsItsRateOnOverloadedNodes(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const peerTime = 100 * time.Millisecond
 			node := newModelNode(t, 512, 512, 0, peerTime)
-			node.startLimiter(func(report *LoadReport) {
+			node.startLimiter(func(report *admission.LoadReport) {
 				report.CoreWait, report.ListingKeyIDs = time.Second, []string{"reader", "admin"}
 			})
 			latencies := node.sendAtRate(test.requestsPerSecond, 4*time.Second, test.method, test.target)
@@ -269,43 +273,12 @@ func TestModerateWritesKeepTheirRateOnTheOnlyBusyGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const peerTime = 100 * time.Millisecond
 		node := newModelNode(t, 512, 512, 0, peerTime)
-		node.startLimiter(func(report *LoadReport) { report.Load = Load{CoreWait: time.Second, ListingKeyIDs: []string{"reader"}} })
+		node.startLimiter(func(report *admission.LoadReport) {
+			report.Load = admission.Load{CoreWait: time.Second, ListingKeyIDs: []string{"reader"}}
+		})
 		latencies := node.sendAtRate(750, 4*time.Second, http.MethodPut, "/bucket/key")
 		if slowest := slices.Max(latencies[http.StatusOK]); len(latencies) != 1 || slowest > peerTime {
 			t.Errorf("%d statuses, and the slowest request took %v", len(latencies), slowest)
-		}
-	})
-}
-
-func TestWriteLimitFollowsTheMedianDelayBesideListings(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const writeCount, balancedLimit = 400, 100
-		handler := newTestHandler(512, nil)
-		pool := handler.smallWrites
-		// The delay is proportional to the running writes, and ten times as high on one node in three.
-		runIntervals := func(listingKeyIDs []string, delayPerWrite time.Duration) {
-			for range 50 {
-				time.Sleep(LimitInterval)
-				pool.demand.addRequest("writer", time.Now(), writeCount, writeCount)
-				for _, factor := range []int{1, 1, 10} {
-					coreWait := time.Duration(factor*min(pool.limit, writeCount)) * delayPerWrite / coreWaitsPerCall
-					handler.Limiter.AddReport(LoadReport{Load: Load{CoreWait: coreWait, RequestCount: writeCount, ListingKeyIDs: listingKeyIDs}})
-				}
-				handler.Limiter.AdjustLimits(modelNodeCount)
-			}
-		}
-		listers := []string{"reader"}
-		if runIntervals(listers, sharedTargetDelay/balancedLimit); pool.limit < balancedLimit/2 || pool.limit > 2*balancedLimit {
-			t.Errorf("expected a limit near %d, actual %d", balancedLimit, pool.limit)
-		}
-		if runIntervals(listers, sharedTargetDelay); pool.limit != minNodeLimit {
-			t.Errorf("expected the lowest limit %d on saturated nodes, actual %d", minNodeLimit, pool.limit)
-		}
-		if runIntervals(listers, 0); pool.limit < writeCount {
-			t.Errorf("expected no waiting writes on idle cores, actual limit %d", pool.limit)
-		}
-		if runIntervals(nil, sharedTargetDelay/balancedLimit); pool.limit < writeCount {
-			t.Errorf("expected no waiting writes without listings, actual limit %d", pool.limit)
 		}
 	})
 }
@@ -320,7 +293,8 @@ func TestWriteLimitAppliesOnlyToSmallUploads(t *testing.T) {
 				<-t.Context().Done()
 				return r.writeBody(http.StatusOK, nil)
 			})
-			handler.Limiter.applyLimit(limit, handler.Limiter.others...)
+			handler.smallWrites.SetLimit(limit)
+			handler.mediumWrites.SetLimit(limit)
 			for range clientCount {
 				upload := httptest.NewRequest(http.MethodPut, "/bucket/key", nil)
 				upload.ContentLength = size
@@ -329,7 +303,8 @@ func TestWriteLimitAppliesOnlyToSmallUploads(t *testing.T) {
 			if synctest.Wait(); runningCount.Load() != expectedCount {
 				t.Errorf("size=%d: expected %d running uploads, actual %d", size, expectedCount, runningCount.Load())
 			}
-			handler.Limiter.applyLimit(clientCount, handler.Limiter.others...)
+			handler.smallWrites.SetLimit(clientCount)
+			handler.mediumWrites.SetLimit(clientCount)
 			if synctest.Wait(); runningCount.Load() != clientCount {
 				t.Errorf("size=%d: %d uploads run at the limit %d", size, runningCount.Load(), clientCount)
 			}
@@ -341,7 +316,7 @@ func TestStalledRequestsDoNotCountTowardTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler := newTestHandler(512, serveTransfer)
 		server := startPipeServer(t, NewServer(handler))
-		handler.smallWrites.setLimit(2)
+		handler.smallWrites.SetLimit(2)
 		var uploads []net.Conn
 		for range 4 {
 			uploads = append(uploads, server.sendHeader(http.MethodPut, "/bucket/key", 0)) // Its client does not read the response yet.
@@ -361,7 +336,7 @@ func TestStalledRequestsDoNotCountTowardTheLimit(t *testing.T) {
 func TestClosedLoopOnASlowClusterIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newModelNode(t, 512, 512, 0, 200*time.Millisecond)
-		node.startLimiter(func(report *LoadReport) { report.CoreWait = time.Second })
+		node.startLimiter(func(report *admission.LoadReport) { report.CoreWait = time.Second })
 		node.startFlood(350, http.MethodPut, "/bucket/key")
 		if slowest := node.measureSlowest(6, "writer", http.MethodPut, "/bucket/key"); slowest < 2*maxRequestWait {
 			t.Errorf("expected a wait beyond %v, actual %v", 2*maxRequestWait, slowest)
@@ -373,28 +348,13 @@ func TestSlowGatewayKeepsALimitNearThatOfItsPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const peerLimit = 300
 		node := newModelNode(t, 512, 512, 0, 100*time.Millisecond)
-		node.startLimiter(func(report *LoadReport) {
-			report.CoreWait, report.RequestLimits[exclusiveMode] = time.Second, peerLimit
+		node.startLimiter(func(report *admission.LoadReport) {
+			report.CoreWait, report.RequestLimits[0] = time.Second, peerLimit
 		})
 		node.startFlood(350, http.MethodPut, "/bucket/key")
 		time.Sleep(5 * time.Second)
-		if limit := node.handler.Limiter.GetLoad().RequestLimits[exclusiveMode]; limit < peerLimit/3 || limit >= peerLimit {
+		if limit := node.handler.Limiter.GetLoad().RequestLimits[0]; limit < peerLimit/3 || limit >= peerLimit {
 			t.Errorf("the limit is %.0f, and that of the peers %d", limit, peerLimit)
-		}
-	})
-}
-
-func TestLimitFallsWhileAllPollsTimeOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const writeCount = 400
-		handler := newTestHandler(512, nil)
-		for range 30 {
-			time.Sleep(LimitInterval)
-			handler.smallWrites.demand.addRequest("writer", time.Now(), writeCount, writeCount)
-			handler.Limiter.AdjustLimits(modelNodeCount)
-		}
-		if limit := handler.smallWrites.limit; limit != minNodeLimit {
-			t.Errorf("expected the lowest limit %d, actual %d", minNodeLimit, limit)
 		}
 	})
 }

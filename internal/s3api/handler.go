@@ -29,6 +29,7 @@ import (
 	"shardwalk/internal/s3/listxml"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/s3/usage"
+	"shardwalk/internal/s3api/admission"
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/object"
 )
@@ -86,7 +87,7 @@ type Options struct {
 // Handler is the S3 API of one node. It must not be mounted under http.ServeMux, which cleans paths.
 type Handler struct {
 	// Limiter lowers the limits of the pools under overload. Without calls of its methods, only their slots bound them.
-	Limiter *Limiter
+	Limiter *admission.Limiter
 
 	options    Options
 	operations []operation
@@ -96,13 +97,13 @@ type Handler struct {
 	// A request holds a slot of streams if it transfers more than object.MaxInlineSize. Otherwise it holds one of listings, of smallWrites
 	// if it has a body or changes something, or of requests. Streams can wait long for buffers, a client can withhold a body, and writes
 	// come in floods, so in one pool each would exclude listings and small reads.
-	listings, requests, smallWrites, streams *admission
+	listings, requests, smallWrites, streams *admission.Pool
 	// mediumWrites replaces smallWrites above object.MaxSmallBodySize. It has fewer slots, because such a body is held in memory with its parity.
-	mediumWrites *admission
+	mediumWrites *admission.Pool
 	// documents and responses admit by their memory the request bodies that are parsed, and the listings, that exceed slotBytes.
-	documents, responses *admission
+	documents, responses *admission.Pool
 	// tickets admits by their memory the proxied writes that have been prepared. No request waits for it.
-	tickets *admission
+	tickets *admission.Pool
 	// responseSizes maps the hash of a responseClass to its expected size, or to zero if that is at most slotBytes.
 	responseSizes *lru.Cache[uint64, int]
 	clientClocks  *presence.ClientClocks
@@ -117,10 +118,10 @@ func NewHandler(options Options) *Handler {
 	options.Usage = cmp.Or(options.Usage, usage.NewMeter())
 	slotCount := cmp.Or(options.MaxConcurrentRequests, 512)
 	poolBytes := cmp.Or(options.MemoryLimitBytes, 1536<<20) / memoryShare
-	metrics := newMetrics(options.Registerer)
-	newPool := func(options poolOptions) *admission {
-		options.slotCount, options.maxQueueLength = cmp.Or(options.slotCount, slotCount), 4*slotCount
-		return newAdmission(options, metrics)
+	metrics, poolMetrics := newMetrics(options.Registerer), admission.NewMetrics(options.Registerer)
+	newPool := func(options admission.PoolOptions) *admission.Pool {
+		options.SlotCount, options.MaxQueueLength = cmp.Or(options.SlotCount, slotCount), 4*slotCount
+		return admission.NewPool(options, poolMetrics)
 	}
 	handler := &Handler{
 		options:      options,
@@ -128,16 +129,16 @@ func NewHandler(options Options) *Handler {
 		clientClocks: presence.NewClientClocks(),
 		logLimiter:   rate.NewLimiter(10, 100),
 		compressor:   listxml.NewCompressor(),
-		listings:     newPool(poolOptions{name: "listings", activeTime: listingActiveTime}),
-		requests:     newPool(poolOptions{name: "other", activeTime: requestActiveTime, maxWait: maxRequestWait}),
-		smallWrites:  newPool(poolOptions{name: "small_writes", activeTime: requestActiveTime, maxWait: maxRequestWait}),
-		mediumWrites: newPool(poolOptions{name: "medium_writes", activeTime: requestActiveTime, maxWait: maxRequestWait, slotCount: max(slotCount/8, 1)}),
-		streams:      newPool(poolOptions{name: "large_transfers"}),
-		documents:    newPool(poolOptions{name: "large_documents", capacityBytes: poolBytes}),
-		responses:    newPool(poolOptions{name: "large_responses", capacityBytes: poolBytes}),
-		tickets:      newPool(poolOptions{name: "tickets", capacityBytes: poolBytes, slotCount: int(poolBytes / minTicketBytes)}),
+		listings:     newPool(admission.PoolOptions{Name: "listings", ActiveTime: listingActiveTime}),
+		requests:     newPool(admission.PoolOptions{Name: "other", ActiveTime: requestActiveTime, MaxWait: maxRequestWait}),
+		smallWrites:  newPool(admission.PoolOptions{Name: "small_writes", ActiveTime: requestActiveTime, MaxWait: maxRequestWait}),
+		mediumWrites: newPool(admission.PoolOptions{Name: "medium_writes", ActiveTime: requestActiveTime, MaxWait: maxRequestWait, SlotCount: max(slotCount/8, 1)}),
+		streams:      newPool(admission.PoolOptions{Name: "large_transfers"}),
+		documents:    newPool(admission.PoolOptions{Name: "large_documents", CapacityBytes: poolBytes}),
+		responses:    newPool(admission.PoolOptions{Name: "large_responses", CapacityBytes: poolBytes}),
+		tickets:      newPool(admission.PoolOptions{Name: "tickets", CapacityBytes: poolBytes, SlotCount: int(poolBytes / minTicketBytes)}),
 	}
-	handler.Limiter = newLimiter(metrics, handler.listings, handler.requests, handler.smallWrites, handler.mediumWrites)
+	handler.Limiter = admission.NewLimiter(poolMetrics, handler.listings, handler.requests, handler.smallWrites, handler.mediumWrites)
 	handler.responseSizes, _ = lru.New[uint64, int](maxResponseClasses) // It fails only for a size below 1.
 	handler.parsedCORSRules, _ = lru.New[string, []corsRule](maxParsedCORSCount)
 	handler.operations = handler.listOperations()
@@ -220,7 +221,7 @@ func (h *Handler) serve(r *request) error {
 // admitTransfer is admitRequest for a read that has found its object. The part list of a large one must not stay
 // in memory while the request waits, so the operation then starts again.
 func (h *Handler) admitTransfer(r *request, info *object.Info) error {
-	if info.PartCount > maxQueuedPartCount && !r.holdsSlot(h.streams) && h.streams.hasWaiters() {
+	if info.PartCount > maxQueuedPartCount && !r.holdsSlot(h.streams) && h.streams.HasWaiters() {
 		return errTransferNotAdmitted
 	}
 	return h.admitRequest(r, info.Size)
@@ -244,7 +245,7 @@ func (h *Handler) admitRequest(r *request, byteCount int64) error {
 	case r.http.ContentLength > 0 || !r.operation.isRead():
 		pool = h.smallWrites
 	}
-	if len(r.slots) > 0 && (pool != h.streams || r.slots[0].admission == pool) {
+	if len(r.slots) > 0 && (pool != h.streams || r.slots[0].GetPool() == pool) {
 		return nil
 	}
 	r.releaseSlots()

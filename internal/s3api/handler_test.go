@@ -19,6 +19,7 @@ import (
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/s3api/admission"
 	"shardwalk/internal/store/object"
 )
 
@@ -212,7 +213,7 @@ func TestUploadWithPausesIsNotEvicted(t *testing.T) {
 		}()
 		synctest.Wait()
 		server.sendHeader(http.MethodPut, "/bucket/key", object.MaxInlineSize+1)
-		time.Sleep(queueTimeout)
+		time.Sleep(admission.QueueTimeout)
 		server.sendHeader(http.MethodPut, "/bucket/key", object.MaxInlineSize+1)
 		expectResponse(t, upload, http.StatusOK, "")
 	})
@@ -298,7 +299,7 @@ func TestLateInterruptLosesNoResponse(t *testing.T) {
 func TestOverloadQueuesAndThenRejects(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := startPipeServer(t, NewServer(newTestHandler(1, func(r *request) error {
-			time.Sleep(2 * queueTimeout / 5)
+			time.Sleep(2 * admission.QueueTimeout / 5)
 			return r.writeBody(http.StatusOK, nil)
 		})))
 		var connections []net.Conn

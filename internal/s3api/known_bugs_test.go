@@ -43,7 +43,7 @@ func TestKnownBugTicketExpiresBehindBatchesThatWaitForItsMemory(t *testing.T) {
 		var handler *Handler
 		handler = newTestHandler(1, func(r *request) error {
 			r.releaseSlots()
-			if err := r.acquireSlot(handler.documents, handler.documents.capacityBytes, true); err != nil {
+			if err := r.acquireSlot(handler.documents, handler.documents.CapacityBytes, true); err != nil {
 				return err
 			}
 			return commitAfterTicket(r)

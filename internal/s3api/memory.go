@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 
 	"shardwalk/internal/listing/blockapi"
+	"shardwalk/internal/s3api/admission"
 )
 
 const (
@@ -71,10 +72,10 @@ func (b *responseBudget) waitForMemory() error {
 		return nil
 	}
 	h, r := b.handler, b.request
-	var ordinaryPool *admission
+	var ordinaryPool *admission.Pool
 	for _, held := range r.slots {
-		if held.admission != h.documents && held.admission != h.responses {
-			ordinaryPool = held.admission
+		if held.GetPool() != h.documents && held.GetPool() != h.responses {
+			ordinaryPool = held.GetPool()
 		}
 	}
 	r.releaseSlotsExcept(h.documents)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"shardwalk/internal/s3api/admission"
 )
 
 // The queue of listings takes 3 s, and the memory holds two large pages.
@@ -23,16 +25,15 @@ func TestLargePagesWaitOnceInTheQueueOfListings(t *testing.T) {
 				return r.writeBody(http.StatusOK, body)
 			})(r)
 		})}
-		node.handler.responses.capacityBytes = node.handler.responses.freeBytes
-		node.handler.listings.activeTime = serviceTime
-		node.handler.Limiter.listings.setLimit(limit)
+		node.handler.listings.ActiveTime = serviceTime
+		node.handler.listings.SetLimit(limit)
 		node.startFlood(pollerCount, http.MethodGet, "/bucket?max-keys=1")
 		synctest.Wait()
 		var clients sync.WaitGroup
 		for range pageCount {
 			clients.Go(func() {
-				if statusCode, latency := node.sendRequest(t.Context(), "writer", http.MethodGet, "/bucket"); statusCode != http.StatusOK || latency > queueTimeout {
-					t.Errorf("expected status 200 within %v, actual %d after %v", queueTimeout, statusCode, latency)
+				if statusCode, latency := node.sendRequest(t.Context(), "writer", http.MethodGet, "/bucket"); statusCode != http.StatusOK || latency > admission.QueueTimeout {
+					t.Errorf("expected status 200 within %v, actual %d after %v", admission.QueueTimeout, statusCode, latency)
 				}
 			})
 		}

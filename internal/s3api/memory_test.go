@@ -11,13 +11,20 @@ import (
 	"time"
 
 	"shardwalk/internal/record"
+	"shardwalk/internal/s3api/admission"
 	"shardwalk/internal/store/object"
 )
+
+func resizePool(pool *admission.Pool, capacityBytes int64) *admission.Pool {
+	options := pool.PoolOptions
+	options.CapacityBytes = capacityBytes
+	return admission.NewPool(options, admission.NewMetrics(nil))
+}
 
 // newMemoryTestHandler has 512 slots, and poolBytes each for documents and responses.
 func newMemoryTestHandler(poolBytes int64, serve func(*Handler, *request) error) (handler *Handler) {
 	handler = newTestHandler(512, func(r *request) error { return serve(handler, r) })
-	handler.documents.freeBytes, handler.responses.freeBytes = poolBytes, poolBytes
+	handler.documents, handler.responses = resizePool(handler.documents, poolBytes), resizePool(handler.responses, poolBytes)
 	return handler
 }
 
@@ -55,7 +62,7 @@ func TestUnreadResponsesStayWithinTheirMemory(t *testing.T) {
 				}
 			}()
 		}
-		time.Sleep(queueTimeout)
+		time.Sleep(admission.QueueTimeout)
 	})
 }
 
@@ -71,7 +78,7 @@ func TestListingLimitAppliesToLargePages(t *testing.T) {
 				return r.writeBody(http.StatusOK, body)
 			})(r)
 		})}
-		node.handler.Limiter.listings.setLimit(limit)
+		node.handler.listings.SetLimit(limit)
 		var clients sync.WaitGroup
 		for range requestCount {
 			clients.Go(func() { node.sendRequest(t.Context(), "reader", http.MethodGet, "/bucket") })

@@ -10,14 +10,11 @@ import (
 )
 
 type metrics struct {
-	requests                   *prometheus.CounterVec
-	requestSeconds             *prometheus.HistogramVec
-	receivedBytes, sentBytes   prometheus.Counter
-	queuedRequests, queueDelay prometheus.Gauge
-	limits                     *prometheus.GaugeVec
-	rejections                 *prometheus.CounterVec
-	evictions, failedListings  prometheus.Counter
-	listingFailureTime         prometheus.Gauge
+	requests                 *prometheus.CounterVec
+	requestSeconds           *prometheus.HistogramVec
+	receivedBytes, sentBytes prometheus.Counter
+	failedListings           prometheus.Counter
+	listingFailureTime       prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -35,25 +32,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Help:    "Duration of S3 requests, including queueing and the transfer of bodies.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
 		}, []string{"operation"}),
-		queuedRequests: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "shardwalk_s3_queued_requests", Help: "Requests that wait for admission.",
-		}),
-		queueDelay: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "shardwalk_s3_queue_delay_seconds", Help: "Median time that a call to the busiest group spends in queues, or 0 while this node has few requests.",
-		}),
-		limits: factory.NewGaugeVec(prometheus.GaugeOpts{
-			Name: "shardwalk_s3_admission_limit", Help: "Requests that this node lets run at once.",
-		}, []string{"class"}),
-		rejections: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "shardwalk_s3_admission_rejections_total", Help: "Requests that admission control answered with SlowDown.",
-		}, []string{"class"}),
 		listingFailureTime: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "shardwalk_s3_last_failed_listing_timestamp_seconds", Help: "Time of the last listing request that got status 500 or 503.",
 		}),
 		failedListings: newCounter("shardwalk_s3_failed_listings_total", "Listing requests that got status 500 or 503."),
 		receivedBytes:  newCounter("shardwalk_s3_received_bytes_total", "Bytes of request bodies."),
 		sentBytes:      newCounter("shardwalk_s3_sent_bytes_total", "Bytes of response bodies."),
-		evictions:      newCounter("shardwalk_s3_stalled_client_evictions_total", "Requests of stalled clients that were interrupted to admit others."),
 	}
 }
 

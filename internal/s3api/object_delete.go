@@ -234,8 +234,8 @@ func (h *Handler) deleteBatchKey(ctx context.Context, r *request, target deleteT
 	for ctx.Err() == nil {
 		held, err := r.waitForSlot(ctx, h.smallWrites, 0, true)
 		if err == nil {
-			defer func() { held.release() }()
-			held.setHolder(&r.stream) // A proxy may withhold the key's ticket.
+			defer func() { held.Release() }()
+			held.SetHolder(&r.stream) // A proxy may withhold the key's ticket.
 			if err = h.prepareBatchKey(deleteContext, r); err == nil {
 				keyContext := r.newProxiedContext(deleteContext, func() { held = h.exchangeSlot(r, held, deleteBytes) })
 				err = h.deleteKey(keyContext, r.bucket, target.Key, newWriteCondition(target.ETags, nil))

@@ -9,6 +9,7 @@ import (
 	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/s3api/admission"
 	"shardwalk/internal/store/object"
 )
 
@@ -54,15 +55,15 @@ func (r *request) newProxiedContext(ctx context.Context, exchangeSlot func()) co
 //
 // A ticket needs a connection, of the node or of a load balancer. If the writes that wait for held had all of those,
 // neither they nor the ticket could proceed.
-func (h *Handler) exchangeSlot(r *request, held *slot, byteCount int64) *slot {
-	if held.admission == h.tickets || held.admission == h.documents {
+func (h *Handler) exchangeSlot(r *request, held *admission.Slot, byteCount int64) *admission.Slot {
+	if held.GetPool() == h.tickets || held.GetPool() == h.documents {
 		return held
 	}
 	acquired, err := r.waitForSlot(r.ctx, h.tickets, byteCount, false)
 	if err != nil {
 		return held
 	}
-	held.release()
+	held.Release()
 	return acquired
 }
 

@@ -17,6 +17,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/s3api/admission"
 	"shardwalk/internal/store/object"
 )
 
@@ -95,7 +96,7 @@ func TestTicketEndsWithItsAccessKey(t *testing.T) {
 func TestWithheldTicketDoesNotExcludeOtherWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler := newTestHandler(1, commitAfterTicket)
-		if _, err := handler.tickets.acquire(t.Context(), flowID{}, time.Time{}, 2*handler.tickets.capacityBytes, false); err != nil {
+		if _, err := handler.tickets.Acquire(t.Context(), admission.Flow{}, time.Time{}, 2*handler.tickets.CapacityBytes, false); err != nil {
 			t.Fatal(err)
 		}
 		node := wrapWithTickets(t, handler)
@@ -127,7 +128,7 @@ func TestWriteThatWaitsForItsTicketDelaysNoOtherWrite(t *testing.T) {
 					t.Fatalf("size=%d: write %d got status %d after %v of simulated time", size, index, response.Code, time.Since(start))
 				}
 			}
-			if actual := handler.tickets.freeBytes; actual != handler.tickets.capacityBytes {
+			if actual := handler.tickets.GetFreeBytes(); actual != handler.tickets.CapacityBytes {
 				t.Errorf("size=%d: only %d bytes of the pool are free after the last write", size, actual)
 			}
 		})

@@ -16,6 +16,7 @@ import (
 	"shardwalk/internal/cluster/presence"
 	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/s3api/admission"
 )
 
 // minCountedDelay is the wait for admission beyond which a status reports an overload.
@@ -35,7 +36,7 @@ type request struct {
 	operation *operation
 	// isAudited makes an authenticated request appear in the request log, even if its routing failed.
 	isAudited bool
-	slots     []*slot
+	slots     []*admission.Slot
 	// isDelayed is set once the request, or a key of its batch, has waited for a slot for over minCountedDelay.
 	isDelayed atomic.Bool
 	isRefused bool
@@ -83,51 +84,53 @@ func (r *request) parseTarget(hosts *addressing.Resolver) error {
 }
 
 // acquireSlot admits the request with byteCount of the pool's memory. The slot is held until releaseSlots.
-func (r *request) acquireSlot(pool *admission, byteCount int64, mayWait bool) error {
+func (r *request) acquireSlot(pool *admission.Pool, byteCount int64, mayWait bool) error {
 	acquired, err := r.waitForSlot(r.ctx, pool, byteCount, mayWait)
 	if err == nil {
-		acquired.setHolder(&r.stream)
+		acquired.SetHolder(&r.stream)
 		r.slots = append(r.slots, acquired)
 	} else if mayWait && errors.Is(err, errSlowDown) {
 		r.isRefused = true
-		pool.metrics.rejections.WithLabelValues(pool.name).Inc()
 		r.releaseSlots()
-		pool.delayRefusal(r.ctx)
+		pool.DelayRefusal(r.ctx)
 	}
 	return err
 }
 
 // waitForSlot returns a slot that the caller must release. It is safe for concurrent use.
-func (r *request) waitForSlot(ctx context.Context, pool *admission, byteCount int64, mayWait bool) (*slot, error) {
+func (r *request) waitForSlot(ctx context.Context, pool *admission.Pool, byteCount int64, mayWait bool) (*admission.Slot, error) {
 	start := time.Now()
-	flow := flowID{r.identity.AccessKeyID, r.operation.name == deleteObjectsName}
+	flow := admission.Flow{AccessKeyID: r.identity.AccessKeyID, IsBatch: r.operation.name == deleteObjectsName}
 	var batchTime time.Time
-	if flow.isBatch {
+	if flow.IsBatch {
 		batchTime = r.stream.createdAt
 	} else if r.isReadmitted {
-		batchTime = readmissionTime
+		batchTime = admission.ReadmissionTime
 	}
-	acquired, err := pool.acquire(ctx, flow, batchTime, byteCount, mayWait)
-	if err == nil && acquired.assignTime.Sub(start) > minCountedDelay {
+	acquired, err := pool.Acquire(ctx, flow, batchTime, byteCount, mayWait)
+	if errors.Is(err, admission.ErrRefused) {
+		return nil, errSlowDown
+	}
+	if err == nil && time.Since(start) > minCountedDelay {
 		r.isDelayed.Store(true)
 	}
 	return acquired, err
 }
 
-func (r *request) holdsSlot(pool *admission) bool {
-	return slices.ContainsFunc(r.slots, func(held *slot) bool { return held.admission == pool })
+func (r *request) holdsSlot(pool *admission.Pool) bool {
+	return slices.ContainsFunc(r.slots, func(held *admission.Slot) bool { return held.GetPool() == pool })
 }
 
 func (r *request) releaseSlots() { r.releaseSlotsExcept(nil) }
 
-func (r *request) releaseSlotsExcept(pool *admission) {
+func (r *request) releaseSlotsExcept(pool *admission.Pool) {
 	r.stream.bodySlot = nil
 	kept := r.slots[:0]
 	for _, held := range r.slots {
-		if held.admission == pool {
+		if held.GetPool() == pool {
 			kept = append(kept, held)
 		} else {
-			held.release()
+			held.Release()
 		}
 	}
 	r.slots = kept
@@ -158,7 +161,7 @@ func (r *request) clearInterrupt() {
 	if r.stream.clearInterrupt() {
 		r.header.Set("Connection", "close") // The read deadline may have cancelled the connection's context.
 		for _, held := range r.slots {
-			held.setHolder(&r.stream)
+			held.SetHolder(&r.stream)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"shardwalk/internal/cluster/rawsocket"
 	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/s3api/admission"
 )
 
 const (
@@ -44,7 +45,7 @@ const (
 const ProxiedHeader = "X-Shardwalk-Proxied"
 
 // clientStream reads the request body and writes the response body under deadlines.
-// interruptIfStalled may be called concurrently with Read or Write.
+// InterruptIfStalled may be called concurrently with Read or Write.
 type clientStream struct {
 	body         io.ReadCloser
 	writer       http.ResponseWriter
@@ -56,7 +57,7 @@ type clientStream struct {
 	// session is nil unless the request is a proxy's write.
 	session *ticket.Session
 	// bodySlot, unless it is nil, is suspended from the first Read until the end of the body.
-	bodySlot *slot
+	bodySlot *admission.Slot
 
 	// readErr is permanent. After io.EOF the read deadline must stay unset, since net/http
 	// then reads in the background and cancels the request's context if that read fails.
@@ -65,7 +66,7 @@ type clientStream struct {
 	progressBytes             int
 	stallTime, stallAllowance time.Duration
 
-	// stallStart is zero outside a transfer. Its mutex is held during interruptIfStalled, which therefore
+	// stallStart is zero outside a transfer. Its mutex is held during InterruptIfStalled, which therefore
 	// reads stallAllowance only while that cannot change.
 	stallMutex sync.Mutex
 	stallStart time.Time
@@ -112,11 +113,11 @@ func (s *clientStream) Read(buffer []byte) (int, error) {
 		return 0, s.readErr
 	}
 	if s.bodySlot != nil && s.receivedBytes == 0 {
-		s.bodySlot.suspend()
+		s.bodySlot.Suspend()
 	}
 	count, err := s.transfer(s.controller.SetReadDeadline, s.body.Read, buffer)
 	if s.bodySlot != nil && errors.Is(err, io.EOF) {
-		s.bodySlot.resume()
+		s.bodySlot.Resume()
 	}
 	s.receivedBytes += int64(count)
 	switch {
@@ -175,8 +176,8 @@ func (s *clientStream) setStallStart(stallStart time.Time) {
 	s.stallStart = stallStart
 }
 
-// interruptIfStalled interrupts a transfer whose client has used up its allowance, or a write whose proxy withholds its ticket, and reports whether it did.
-func (s *clientStream) interruptIfStalled() bool {
+// InterruptIfStalled interrupts a transfer whose client has used up its allowance, or a write whose proxy withholds its ticket, and reports whether it did.
+func (s *clientStream) InterruptIfStalled() bool {
 	if s.session != nil && s.session.ExpireIfStalled() {
 		return true
 	}

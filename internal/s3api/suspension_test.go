@@ -18,7 +18,7 @@ func TestUploadDoesNotCountTowardTheLimitBeforeItsBodyArrives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler := newTestHandler(512, serveTransfer)
 		server := startPipeServer(t, NewServer(handler))
-		handler.smallWrites.setLimit(1)
+		handler.smallWrites.SetLimit(1)
 		server.sendHeader(http.MethodPut, "/bucket/key", 1)
 		synctest.Wait()
 		startTime := time.Now()
@@ -46,8 +46,8 @@ func newLimitedUploadHandler() *Handler {
 		time.Sleep(uploadServiceTime)
 		return r.writeBody(http.StatusOK, nil)
 	})
-	handler.smallWrites.setLimit(uploadLimit)
-	handler.mediumWrites.setLimit(uploadLimit)
+	handler.smallWrites.SetLimit(uploadLimit)
+	handler.mediumWrites.SetLimit(uploadLimit)
 	return handler
 }
 

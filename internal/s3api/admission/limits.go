@@ -1,4 +1,4 @@
-package s3api
+package admission
 
 import (
 	"math"
@@ -49,9 +49,9 @@ const (
 // page or a heartbeat then waits in schedulers and sockets that know neither keys nor classes. So a busy gateway polls the
 // storage nodes, and lowers the limits of its pools until the polls have the target delay. It is safe for concurrent use.
 type Limiter struct {
-	metrics  *metrics
-	listings *admission
-	others   []*admission
+	metrics  *Metrics
+	listings *Pool
+	others   []*Pool
 
 	mutex sync.Mutex // guards the fields below
 	// listingLimit applies to listings, and requestLimits[mode] to each of others.
@@ -65,10 +65,11 @@ type Limiter struct {
 	unansweredTime time.Duration
 }
 
-func newLimiter(metrics *metrics, listings *admission, others ...*admission) *Limiter {
+// NewLimiter returns a Limiter of the given pools.
+func NewLimiter(metrics *Metrics, listings *Pool, others ...*Pool) *Limiter {
 	return &Limiter{
-		metrics: metrics, listings: listings, others: others, listingLimit: float64(listings.slotCount),
-		requestLimits: [...]float64{exclusiveMode: float64(listings.slotCount), sharedMode: initialSharedLimit},
+		metrics: metrics, listings: listings, others: others, listingLimit: float64(listings.SlotCount),
+		requestLimits: [...]float64{exclusiveMode: float64(listings.SlotCount), sharedMode: initialSharedLimit},
 		cluster:       clusterLoad{baselines: map[layout.NodeIndex]roundTripBaseline{}},
 	}
 }
@@ -160,13 +161,13 @@ func (l *Limiter) adjustListingLimitLocked(peers loadSummary, listingDemand dema
 }
 
 // applyLimit returns limit, or the number of slots if that is lower.
-func (l *Limiter) applyLimit(limit float64, pools ...*admission) float64 {
+func (l *Limiter) applyLimit(limit float64, pools ...*Pool) float64 {
 	for _, pool := range pools {
-		poolLimit := min(int(limit), pool.slotCount)
-		pool.setLimit(poolLimit)
-		l.metrics.limits.WithLabelValues(pool.name).Set(float64(poolLimit))
+		poolLimit := min(int(limit), pool.SlotCount)
+		pool.SetLimit(poolLimit)
+		l.metrics.limits.WithLabelValues(pool.Name).Set(float64(poolLimit))
 	}
-	return min(limit, float64(l.listings.slotCount))
+	return min(limit, float64(l.listings.SlotCount))
 }
 
 // scaleLimit moves limit toward the value at which delay equals target.

@@ -1,4 +1,4 @@
-package s3api
+package admission
 
 import (
 	"slices"
@@ -53,7 +53,7 @@ func (m *demandMeter) addRequest(accessKeyID string, now time.Time, poolCount, f
 }
 
 // takeDemand returns the demand since its previous call.
-func (a *admission) takeDemand() demand {
+func (a *Pool) takeDemand() demand {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	peak := a.demand.peak
@@ -61,7 +61,7 @@ func (a *admission) takeDemand() demand {
 	return peak
 }
 
-func (a *admission) appendActiveKeys(ids []string) []string {
+func (a *Pool) appendActiveKeys(ids []string) []string {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.demand.keys.appendActive(ids)

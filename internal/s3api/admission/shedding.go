@@ -1,4 +1,4 @@
-package s3api
+package admission
 
 import (
 	"context"
@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A flow has a standing queue if its oldest request has waited for maxWait, or for standingQueueAge during a cut. A cut
-	// leaves 1/standingQueueDivisor of maxQueueLength. A longer queue would serve no more requests, and each waiter costs a
+	// A flow has a standing queue if its oldest request has waited for MaxWait, or for standingQueueAge during a cut. A cut
+	// leaves 1/standingQueueDivisor of MaxQueueLength. A longer queue would serve no more requests, and each waiter costs a
 	// connection and its TLS handshake.
 	standingQueueAge, standingQueueDivisor = 250 * time.Millisecond, 4
 	// A cut begins once the flow of a standing queue has grown by 1/growthDivisor. A closed loop does not grow.
@@ -47,14 +47,14 @@ func (c *queueCut) recordShedding(now time.Time) {
 }
 
 // mustCutLocked reports whether queue refuses a request with which its flow would have flowCount running and waiting ones.
-func (a *admission) mustCutLocked(queue *flowQueue, flowCount int, now time.Time) bool {
-	age, isLong := now.Sub(queue.Front().Value.(waiter).arrivalTime), queue.Len() >= a.maxQueueLength/standingQueueDivisor
+func (a *Pool) mustCutLocked(queue *flowQueue, flowCount int, now time.Time) bool {
+	age, isLong := now.Sub(queue.Front().Value.(waiter).arrivalTime), queue.Len() >= a.MaxQueueLength/standingQueueDivisor
 	switch {
-	case a.maxWait == 0:
+	case a.MaxWait == 0:
 		return false
 	case now.Before(queue.cutEnd):
 		return isLong && age > standingQueueAge
-	case !isLong || age <= a.maxWait || now.Sub(queue.cutEnd) < a.maxWait: // After a cut, the refused clients return.
+	case !isLong || age <= a.MaxWait || now.Sub(queue.cutEnd) < a.MaxWait: // After a cut, the refused clients return.
 		queue.peakCount = max(queue.peakCount, flowCount)
 		return false
 	default:
@@ -62,8 +62,9 @@ func (a *admission) mustCutLocked(queue *flowQueue, flowCount int, now time.Time
 	}
 }
 
-// delayRefusal keeps the clients that retry at once from taking the cores of the admitted requests (I19).
-func (a *admission) delayRefusal(ctx context.Context) {
+// DelayRefusal counts a refusal, and keeps the clients that retry at once from taking the cores of the admitted requests (I19).
+func (a *Pool) DelayRefusal(ctx context.Context) {
+	a.metrics.rejections.WithLabelValues(a.Name).Inc()
 	ctx, cancel := context.WithTimeout(ctx, maxRefusalDelay)
 	defer cancel()
 	if a.refusals.Wait(ctx) != nil {

@@ -1,4 +1,4 @@
-package s3api
+package admission
 
 import (
 	"slices"
@@ -10,13 +10,13 @@ import (
 
 // resumption is a suspended slot whose body has arrived.
 type resumption struct {
-	slot    *slot
+	slot    *Slot
 	granted chan struct{}
 }
 
-// suspend does nothing if the slot is suspended already. Only the slot's request may call it.
-func (s *slot) suspend() {
-	a := s.admission
+// Suspend does nothing if the slot is suspended already. Only the slot's request may call it.
+func (s *Slot) Suspend() {
+	a := s.pool
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if !s.isSuspended {
@@ -27,10 +27,10 @@ func (s *slot) suspend() {
 	}
 }
 
-// resume follows suspend, and waits until the pool is below its limit. It never refuses the request, because a
-// retry would send the body again: after queueTimeout the request exceeds the limit.
-func (s *slot) resume() {
-	a, waiting := s.admission, resumption{s, make(chan struct{}, 1)}
+// Resume follows suspend, and waits until the pool is below its limit. It never refuses the request, because a
+// retry would send the body again: after QueueTimeout the request exceeds the limit.
+func (s *Slot) Resume() {
+	a, waiting := s.pool, resumption{s, make(chan struct{}, 1)}
 	a.mutex.Lock()
 	a.resumptions = append(a.resumptions, waiting)
 	a.grantSlotsLocked()
@@ -40,7 +40,7 @@ func (s *slot) resume() {
 	}
 	select {
 	case <-waiting.granted:
-	case <-time.After(queueTimeout):
+	case <-time.After(QueueTimeout):
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		if index := slices.Index(a.resumptions, waiting); index >= 0 {
@@ -49,8 +49,8 @@ func (s *slot) resume() {
 	}
 }
 
-func (s *slot) endSuspensionLocked() {
-	if counts := s.admission.suspendedCounts; s.isSuspended {
+func (s *Slot) endSuspensionLocked() {
+	if counts := s.pool.suspendedCounts; s.isSuspended {
 		s.isSuspended = false
 		if counts[s.flow]--; counts[s.flow] == 0 {
 			delete(counts, s.flow)
@@ -58,7 +58,7 @@ func (s *slot) endSuspensionLocked() {
 	}
 }
 
-func (a *admission) grantResumptionLocked(index int, now time.Time) {
+func (a *Pool) grantResumptionLocked(index int, now time.Time) {
 	next := a.resumptions[index]
 	a.resumptions = slices.Delete(a.resumptions, index, index+1)
 	next.slot.endSuspensionLocked()
@@ -66,13 +66,13 @@ func (a *admission) grantResumptionLocked(index int, now time.Time) {
 	next.granted <- struct{}{}
 }
 
-func (a *admission) countUnsuspendedLocked(flow flowID) int {
+func (a *Pool) countUnsuspendedLocked(flow Flow) int {
 	return a.heldCounts[flow] - a.suspendedCounts[flow]
 }
 
 // grantResumptionsLocked serves the flow with the fewest unsuspended slots first. It returns true once
 // no resumption precedes the next waiter for a slot.
-func (a *admission) grantResumptionsLocked() bool {
+func (a *Pool) grantResumptionsLocked() bool {
 	for len(a.resumptions) > 0 {
 		nextIndex, nextFlow := 0, a.resumptions[0].slot.flow
 		for index, candidate := range a.resumptions {

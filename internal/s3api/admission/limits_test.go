@@ -1,0 +1,86 @@
+package admission
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const modelNodeCount = 48
+
+func newTestLimiter() (*Limiter, *Pool) {
+	metrics, options := NewMetrics(nil), PoolOptions{SlotCount: 512, MaxQueueLength: 2048}
+	pool := NewPool(options, metrics)
+	return NewLimiter(metrics, NewPool(options, metrics), pool), pool
+}
+
+func TestWriteLimitFollowsTheMedianDelayBesideListings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount, balancedLimit = 400, 100
+		limiter, pool := newTestLimiter()
+		// The delay is proportional to the running writes, and ten times as high on one node in three.
+		runIntervals := func(listingKeyIDs []string, delayPerWrite time.Duration) {
+			for range 50 {
+				time.Sleep(LimitInterval)
+				pool.demand.addRequest("writer", time.Now(), writeCount, writeCount)
+				for _, factor := range []int{1, 1, 10} {
+					coreWait := time.Duration(factor*min(pool.limit, writeCount)) * delayPerWrite / coreWaitsPerCall
+					limiter.AddReport(LoadReport{Load: Load{CoreWait: coreWait, RequestCount: writeCount, ListingKeyIDs: listingKeyIDs}})
+				}
+				limiter.AdjustLimits(modelNodeCount)
+			}
+		}
+		listers := []string{"reader"}
+		if runIntervals(listers, sharedTargetDelay/balancedLimit); pool.limit < balancedLimit/2 || pool.limit > 2*balancedLimit {
+			t.Errorf("expected a limit near %d, actual %d", balancedLimit, pool.limit)
+		}
+		if runIntervals(listers, sharedTargetDelay); pool.limit != minNodeLimit {
+			t.Errorf("expected the lowest limit %d on saturated nodes, actual %d", minNodeLimit, pool.limit)
+		}
+		if runIntervals(listers, 0); pool.limit < writeCount {
+			t.Errorf("expected no waiting writes on idle cores, actual limit %d", pool.limit)
+		}
+		if runIntervals(nil, sharedTargetDelay/balancedLimit); pool.limit < writeCount {
+			t.Errorf("expected no waiting writes without listings, actual limit %d", pool.limit)
+		}
+	})
+}
+
+func TestLimitFallsWhileAllPollsTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount = 400
+		limiter, pool := newTestLimiter()
+		for range 30 {
+			time.Sleep(LimitInterval)
+			pool.demand.addRequest("writer", time.Now(), writeCount, writeCount)
+			limiter.AdjustLimits(modelNodeCount)
+		}
+		if limit := pool.limit; limit != minNodeLimit {
+			t.Errorf("expected the lowest limit %d, actual %d", minNodeLimit, limit)
+		}
+	})
+}
+
+func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, refusalsPerSecond, secondCount = 200, 100, 3
+		_, pool := newTestLimiter()
+		pool.refusals = rate.NewLimiter(refusalsPerSecond, 1)
+		var refusalCount atomic.Int64
+		for range clientCount {
+			go func() {
+				for t.Context().Err() == nil {
+					pool.DelayRefusal(t.Context())
+					refusalCount.Add(1)
+				}
+			}()
+		}
+		time.Sleep(secondCount * time.Second)
+		if actual := refusalCount.Load(); actual == 0 || actual > secondCount*(clientCount+refusalsPerSecond) {
+			t.Errorf("%d requests were refused in %d s", actual, secondCount)
+		}
+	})
+}
