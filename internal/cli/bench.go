@@ -36,7 +36,11 @@ func newBenchLoadCommand() *cobra.Command {
 	flags := command.Flags()
 	objectCount := flags.Int("objects", defaultBenchObjectCount, "objects in the dataset")
 	seed := flags.Uint64("seed", 0, "seed of the dataset (default random; required with several clients)")
-	isTiny := flags.Bool("tiny", false, "write objects of about 64 bytes instead of 256 bytes to 4 KiB, so that a small drive holds many")
+	var shape bench.DatasetShape
+	flags.BoolVar(&shape.IsTiny, "tiny", false, "write objects of about 64 bytes instead of 256 bytes to 4 KiB, so that a small drive holds many")
+	flags.BoolVar(&shape.IsFlat, "flat", false, "write keys without a slash, so that the bucket is one directory")
+	flags.BoolVar(&shape.HasLongKeys, "long-keys", false, "pad each key to 1,000 bytes with random digits")
+	isDeletion := flags.Bool("delete", false, "delete the dataset of these flags instead, in key order; --concurrency then counts batches of 250 keys")
 	flags.IntVar(&options.Concurrency, "concurrency", defaultBenchConcurrency, "PUTs in flight on this machine")
 	flags.Float64Var(&options.WritesPerSecond, "writes-per-second", 0, "limit of the PUTs a second, over all client machines (default no limit)")
 	targetFlags.register(flags)
@@ -47,7 +51,9 @@ func newBenchLoadCommand() *cobra.Command {
 			return err
 		}
 		if !flags.Changed("seed") {
-			if options.Share.Count > 1 {
+			if *isDeletion {
+				return errors.New("--delete needs the --seed of the load")
+			} else if options.Share.Count > 1 {
 				return errors.New("--client-count above 1 needs the same --seed on every client")
 			}
 			*seed = bench.NewSeed()
@@ -57,16 +63,16 @@ func newBenchLoadCommand() *cobra.Command {
 			return err
 		}
 		defer target.Close()
-		newDataset := bench.NewDataset
-		if *isTiny {
-			newDataset = bench.NewTinyDataset
-		}
-		dataset, err := newDataset(*seed, *objectCount)
+		dataset, err := bench.NewShapedDataset(*seed, *objectCount, shape)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.ErrOrStderr(), "loading bucket %q with --objects %d --seed %d\n", target.Bucket, *objectCount, *seed)
-		result, err := bench.Load(command.Context(), target, dataset, options)
+		verb, applyDataset := "loading", bench.Load
+		if *isDeletion {
+			verb, applyDataset = "emptying", bench.Delete
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "%s bucket %q with --objects %d --seed %d\n", verb, target.Bucket, *objectCount, *seed)
+		result, err := applyDataset(command.Context(), target, dataset, options)
 		if err != nil {
 			return err
 		}
@@ -125,6 +131,9 @@ func newBenchWaveCommand() *cobra.Command {
 }
 
 func runWave(command *cobra.Command, target *bench.Target, dataset *bench.Dataset, options bench.WaveOptions, withCeiling bool) (*bench.Report, error) {
+	if withCeiling && dataset.Shape.HasLongKeys {
+		return nil, errors.New("--with-ceiling excludes a dataset with --long-keys, because the ceiling's keys are short")
+	}
 	result, err := bench.RunWave(command.Context(), target, dataset, options)
 	if err != nil || !withCeiling {
 		return bench.NewReport(options.Share, result), err

@@ -28,8 +28,8 @@ const (
 	// contentHeader starts every object, so that any object identifies the
 	// dataset. Its version changes whenever the generated keys or bodies do.
 	contentHeader = "shardwalk-bench version=2 seed=%d objects=%d\n"
-	// tinyMark follows the header in a dataset from NewTinyDataset.
-	tinyMark = "tiny\n"
+	// These follow the header, in this order, for the fields of DatasetShape that are set.
+	tinyMark, flatMark, longKeysMark = "tiny\n", "flat\n", "long\n"
 )
 
 // errEmptyBucket means that a bucket holds no object to identify a dataset by.
@@ -60,11 +60,25 @@ type resumableHash interface {
 	encoding.BinaryUnmarshaler
 }
 
-func newContentTable(seed uint64, objectCount int, isTiny bool) *contentTable {
+// shapeField is a field of a DatasetShape, and its mark in the objects.
+type shapeField struct {
+	isSet *bool
+	mark  string
+}
+
+func (s *DatasetShape) listFields() []shapeField {
+	return []shapeField{{&s.IsTiny, tinyMark}, {&s.IsFlat, flatMark}, {&s.HasLongKeys, longKeysMark}}
+}
+
+func newContentTable(seed uint64, objectCount int, shape DatasetShape) *contentTable {
 	table := new(contentTable)
 	random, header := newRandomReader(seed), fmt.Sprintf(contentHeader, seed, objectCount)
-	if isTiny {
-		header += tinyMark
+	for _, field := range shape.listFields() {
+		if *field.isSet {
+			header += field.mark
+		}
+	}
+	if shape.IsTiny {
 		table.tinySize = len(header) + contentIDBytes
 	}
 	for size := cmp.Or(table.tinySize, minObjectBytes); size <= maxObjectBytes; size++ {
@@ -170,5 +184,10 @@ func DiscoverDataset(ctx context.Context, target *Target) (*Dataset, error) {
 	if _, err := fmt.Sscanf(string(body), contentHeader, &seed, &objectCount); err != nil {
 		return nil, fmt.Errorf("bucket %q holds %q, which this version of \"bench load\" did not write; use another --bucket", target.Bucket, key)
 	}
-	return newDataset(seed, objectCount, bytes.HasPrefix(body, fmt.Appendf(nil, contentHeader+tinyMark, seed, objectCount)))
+	var shape DatasetShape
+	marks := bytes.TrimPrefix(body, fmt.Appendf(nil, contentHeader, seed, objectCount))
+	for _, field := range shape.listFields() {
+		marks, *field.isSet = bytes.CutPrefix(marks, []byte(field.mark))
+	}
+	return NewShapedDataset(seed, objectCount, shape)
 }

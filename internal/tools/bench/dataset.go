@@ -19,6 +19,8 @@ const (
 	leafDepth       = 5
 	minLeafFiles    = 20
 	maxLeafFiles    = 200
+	// paddedKeyBytes leaves room for the suffix of a written key.
+	paddedKeyBytes = 1000
 
 	// fileNameTemplate holds the file's ordinal and 8 pseudo-random hex digits.
 	fileNameTemplate = "reads-000-00000000"
@@ -39,6 +41,7 @@ var (
 type Dataset struct {
 	Seed        uint64
 	ObjectCount int
+	Shape       DatasetShape
 
 	leaves   []leaf // In key order.
 	contents *contentTable
@@ -60,21 +63,27 @@ func NewSeed() uint64 {
 	return uint64(rand.Uint32())
 }
 
+// DatasetShape varies a dataset. Its zero value is the dataset of the wave.
+type DatasetShape struct {
+	// IsTiny gives the objects about 64 bytes, so that a small drive holds many records.
+	IsTiny bool
+	// IsFlat replaces each slash by an underscore, so that the bucket is one directory.
+	IsFlat bool
+	// HasLongKeys pads each key to paddedKeyBytes with pseudo-random hex digits.
+	HasLongKeys bool
+}
+
 // NewDataset generates the dataset of objectCount keys for seed.
 func NewDataset(seed uint64, objectCount int) (*Dataset, error) {
-	return newDataset(seed, objectCount, false)
+	return NewShapedDataset(seed, objectCount, DatasetShape{})
 }
 
-// NewTinyDataset is NewDataset with objects of about 64 bytes, so that a small drive holds many records.
-func NewTinyDataset(seed uint64, objectCount int) (*Dataset, error) {
-	return newDataset(seed, objectCount, true)
-}
-
-func newDataset(seed uint64, objectCount int, isTiny bool) (*Dataset, error) {
+// NewShapedDataset is NewDataset for any shape.
+func NewShapedDataset(seed uint64, objectCount int, shape DatasetShape) (*Dataset, error) {
 	if objectCount < 1 || objectCount > MaxObjectCount {
 		return nil, fmt.Errorf("object count %d must be between 1 and %d", objectCount, MaxObjectCount)
 	}
-	dataset := &Dataset{Seed: seed, contents: newContentTable(seed, objectCount, isTiny)}
+	dataset := &Dataset{Seed: seed, Shape: shape, contents: newContentTable(seed, objectCount, shape)}
 	random := rand.New(rand.NewPCG(seed, uint64(objectCount)))
 	for projectIndex, fileCount := range computeProjectSizes(random, objectCount) {
 		dataset.appendProject(random, projectIndex, fileCount)
@@ -111,7 +120,8 @@ func (d *Dataset) appendProject(random *rand.Rand, projectIndex, remaining int) 
 					if remaining > maxLeafFiles {
 						fileCount = min(minLeafFiles+random.IntN(maxLeafFiles-minLeafFiles+1), remaining-minLeafFiles)
 					}
-					d.appendLeaf(leaf{directory: fmt.Sprintf("%slane-%d/", sample, laneIndex), seed: random.Uint64(), fileCount: fileCount})
+					directory := strings.ReplaceAll(fmt.Sprintf("%slane-%d/", sample, laneIndex), "/", d.getSeparator())
+					d.appendLeaf(leaf{directory: directory, seed: random.Uint64(), fileCount: fileCount})
 					if remaining -= fileCount; remaining == 0 {
 						return
 					}
@@ -119,6 +129,14 @@ func (d *Dataset) appendProject(random *rand.Rand, projectIndex, remaining int) 
 			}
 		}
 	}
+}
+
+// getSeparator returns the end of each level of a key.
+func (d *Dataset) getSeparator() string {
+	if d.Shape.IsFlat {
+		return "_"
+	}
+	return "/"
 }
 
 func (d *Dataset) appendLeaf(next leaf) {
@@ -129,7 +147,7 @@ func (d *Dataset) appendLeaf(next leaf) {
 
 // selectLeaves returns the dataset that consists of leaves, which are in key order.
 func (d *Dataset) selectLeaves(leaves []leaf) *Dataset {
-	subset := &Dataset{Seed: d.Seed, contents: d.contents}
+	subset := &Dataset{Seed: d.Seed, Shape: d.Shape, contents: d.contents}
 	for _, selected := range leaves {
 		subset.appendLeaf(selected)
 	}
@@ -159,9 +177,9 @@ func (d *Dataset) findRange(prefix string) indexRange {
 	return indexRange{d.findIndex(prefix), d.findIndex(prefix + "\xff")}
 }
 
-// getDirectory returns the first depth levels of the key at index, with the final slash.
+// getDirectory returns the first depth levels of the key at index, with the final separator.
 func (d *Dataset) getDirectory(index, depth int) string {
-	return strings.Join(strings.SplitAfter(d.getKey(index), "/")[:depth], "")
+	return strings.Join(strings.SplitAfter(d.getKey(index), d.getSeparator())[:depth], "")
 }
 
 // listProjects returns the top-level directories in key order.
@@ -201,6 +219,8 @@ type keyCursor struct {
 
 	leafIndex int
 	leaf      leaf
+	// unpaddedSize is the size of key without the padding of a long key.
+	unpaddedSize int
 }
 
 func (d *Dataset) newCursor(index int) keyCursor {
@@ -233,6 +253,9 @@ func (c *keyCursor) enterLeaf(leafIndex int) {
 	c.leaf = c.dataset.leaves[leafIndex]
 	c.key = append(append(c.key, c.leaf.directory...), fileNameTemplate...)
 	c.key = append(c.key, fileExtensions[c.leaf.seed%uint64(len(fileExtensions))]...)
+	if c.unpaddedSize = len(c.key); c.dataset.Shape.HasLongKeys {
+		c.key = append(c.key, make([]byte, paddedKeyBytes+8-len(c.key))...)[:paddedKeyBytes]
+	}
 	c.generateFileName()
 }
 
@@ -242,6 +265,9 @@ func (c *keyCursor) generateFileName() {
 	name := (*[len(fileNameTemplate)]byte)(c.key[len(c.leaf.directory):])
 	name[ordinalOffset], name[ordinalOffset+1], name[ordinalOffset+2] = byte('0'+ordinal/100), byte('0'+ordinal/10%10), byte('0'+ordinal%10)
 	binary.LittleEndian.PutUint64(name[hashOffset:], formatNibbles(hash))
+	for offset := c.unpaddedSize; offset < len(c.key); offset += 8 {
+		binary.LittleEndian.PutUint64(c.key[offset:offset+8], formatNibbles(mixBits(hash+uint64(offset))))
+	}
 	c.content = content{size: cmp.Or(c.dataset.contents.tinySize, minObjectBytes+int((hash>>32)*contentCount>>32)), id: hash}
 }
 

@@ -94,7 +94,7 @@ type importer struct {
 }
 
 func newImporter(target *Target, options ImportOptions) (*importer, error) {
-	dataset, err := newDataset(NewSeed(), importDatasetSize, options.IsTiny)
+	dataset, err := NewShapedDataset(NewSeed(), importDatasetSize, DatasetShape{IsTiny: options.IsTiny})
 	if err != nil {
 		return nil, err
 	}

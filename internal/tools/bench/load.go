@@ -89,26 +89,48 @@ func prepareBucket(ctx context.Context, target *Target, dataset *Dataset) error 
 		return nil
 	case err != nil:
 		return err
-	case existing.Seed != dataset.Seed || existing.ObjectCount != dataset.ObjectCount:
-		return fmt.Errorf("bucket %q already holds another dataset: use another --bucket, or complete it with --seed %d --objects %d",
-			target.Bucket, existing.Seed, existing.ObjectCount)
+	case existing.Seed != dataset.Seed || existing.ObjectCount != dataset.ObjectCount || existing.Shape != dataset.Shape:
+		return fmt.Errorf("bucket %q already holds another dataset: use another --bucket, or complete it with --seed %d --objects %d and the same shape (%+v)",
+			target.Bucket, existing.Seed, existing.ObjectCount, existing.Shape)
 	}
 	return nil
+}
+
+// Delete removes this client's share of dataset in key order, and keeps the bucket. It deletes only the generated
+// keys, and can be repeated. Concurrency and the result count batches, and WritesPerSecond counts keys.
+func Delete(ctx context.Context, target *Target, dataset *Dataset, options LoadOptions) (*Result, error) {
+	if err := validateWriteRate(options.WritesPerSecond); err != nil {
+		return nil, err
+	}
+	clientCount := options.Share.getCount()
+	return closedLoop{
+		name: "delete", concurrency: options.Concurrency, share: options.Share,
+		requestCount:         divideRoundingUp(divideRoundingUp(dataset.ObjectCount, deleteBatchSize)-options.Share.Index, clientCount),
+		maxRequestsPerSecond: options.WritesPerSecond / float64(clientCount*deleteBatchSize),
+		send: func(ctx context.Context, client *s3client.Client, index int) (int, error) {
+			return 0, deleteBatch(ctx, client, target.Bucket, index*clientCount+options.Share.Index, dataset.ObjectCount, dataset.getKey)
+		},
+	}.run(ctx, target, dataset)
 }
 
 // deleteKeys deletes keyCount keys in batches, unmeasured.
 func deleteKeys(ctx context.Context, target *Target, keyCount int, getKey func(index int) string) error {
 	return runConcurrently(ctx, deleteConcurrency, divideRoundingUp(keyCount, deleteBatchSize), func(ctx context.Context, batchIndex int) error {
-		var keys []string
-		for index := batchIndex * deleteBatchSize; index < min((batchIndex+1)*deleteBatchSize, keyCount); index++ {
-			keys = append(keys, getKey(index))
-		}
 		return target.Retry(ctx, batchIndex, func(ctx context.Context, client *s3client.Client) error {
-			failures, err := client.DeleteObjects(ctx, target.Bucket, keys)
-			if len(failures) > 0 {
-				return &s3client.Error{StatusCode: http.StatusServiceUnavailable, Code: failures[0].Code, Message: fmt.Sprintf("delete %q: %s", failures[0].Key, failures[0].Message)}
-			}
-			return err
+			return deleteBatch(ctx, client, target.Bucket, batchIndex, keyCount, getKey)
 		})
 	})
+}
+
+// deleteBatch deletes one batch of keyCount keys. The failure of any key is a transient error.
+func deleteBatch(ctx context.Context, client *s3client.Client, bucket string, batchIndex, keyCount int, getKey func(index int) string) error {
+	var keys []string
+	for index := batchIndex * deleteBatchSize; index < min((batchIndex+1)*deleteBatchSize, keyCount); index++ {
+		keys = append(keys, getKey(index))
+	}
+	failures, err := client.DeleteObjects(ctx, bucket, keys)
+	if len(failures) > 0 {
+		return &s3client.Error{StatusCode: http.StatusServiceUnavailable, Code: failures[0].Code, Message: fmt.Sprintf("delete %q: %s", failures[0].Key, failures[0].Message)}
+	}
+	return err
 }
