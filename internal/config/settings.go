@@ -68,11 +68,13 @@ type StorageSettings struct {
 
 // MaintenanceSettings is the [maintenance] table.
 type MaintenanceSettings struct {
-	PurgeInterval         time.Duration
-	ScrubInterval         time.Duration
-	OrphanInterval        time.Duration
-	RetireAfter           time.Duration
-	UploadLifetime        time.Duration
+	PurgeInterval  time.Duration
+	ScrubInterval  time.Duration
+	OrphanInterval time.Duration
+	RetireAfter    time.Duration
+	UploadLifetime time.Duration
+	// The limits are zero, for none, because background work yields to clients by itself. Set one for a cost that no
+	// latency shows, such as a metered link or a volume's burst credits (journal/background-scheduler.md).
 	RebuildBytesPerSecond ByteSize
 	ScrubBytesPerSecond   ByteSize
 	MoveBytesPerSecond    ByteSize
@@ -93,8 +95,7 @@ func GetDefaultSettings() Settings {
 		Storage: StorageSettings{SmallObjectBytes: 16 * KiB, DiskCacheBytes: 256 * MiB},
 		Maintenance: MaintenanceSettings{
 			PurgeInterval: time.Minute, ScrubInterval: 7 * 24 * time.Hour, OrphanInterval: time.Minute, RetireAfter: time.Hour,
-			UploadLifetime: 7 * 24 * time.Hour, RebuildBytesPerSecond: 256 * MiB, ScrubBytesPerSecond: 128 * MiB,
-			MoveBytesPerSecond: 128 * MiB,
+			UploadLifetime: 7 * 24 * time.Hour,
 		},
 		Runtime: RuntimeSettings{MemoryLimitBytes: 1536 * MiB, LogLevel: "info"},
 	}
@@ -127,9 +128,9 @@ func (s *Settings) GetFields() []Field {
 		{"maintenance.orphan_interval", "time between clean-ups of shards whose write never committed", &s.Maintenance.OrphanInterval},
 		{"maintenance.retire_after", "time for which a disk may be absent before its set purges without it", &s.Maintenance.RetireAfter},
 		{"maintenance.upload_lifetime", "age at which an incomplete multipart upload is aborted; checked every 10 minutes", &s.Maintenance.UploadLifetime},
-		{"maintenance.rebuild_bytes_per_second", "limit on the object bytes that a node rebuilds", &s.Maintenance.RebuildBytesPerSecond},
-		{"maintenance.scrub_bytes_per_second", "limit on the disk bytes that a node scrubs", &s.Maintenance.ScrubBytesPerSecond},
-		{"maintenance.move_bytes_per_second", "limit on the disk bytes that a node copies or deletes when nodes are added or removed", &s.Maintenance.MoveBytesPerSecond},
+		{"maintenance.rebuild_bytes_per_second", "limit on the object bytes that a node rebuilds; 0 sets none", &s.Maintenance.RebuildBytesPerSecond},
+		{"maintenance.scrub_bytes_per_second", "limit on the disk bytes that a node scrubs; 0 sets none", &s.Maintenance.ScrubBytesPerSecond},
+		{"maintenance.move_bytes_per_second", "limit on the disk bytes that a node copies or deletes when nodes are added or removed; 0 sets none", &s.Maintenance.MoveBytesPerSecond},
 		{"runtime.max_procs", "GOMAXPROCS of a node; 0 uses every core", &s.Runtime.MaxProcs},
 		{"runtime.memory_limit_bytes", "soft memory limit of a node, caches included; 0 sets none", &s.Runtime.MemoryLimitBytes},
 		{"runtime.log_level", "debug, info, warn or error", &s.Runtime.LogLevel},

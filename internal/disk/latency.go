@@ -36,6 +36,7 @@ func (r *recentAverage) add(sample time.Duration) {
 	defer r.mutex.Unlock()
 	r.expireLocked()
 	r.sampleTime = time.Now()
+	r.mean.nanoseconds.CompareAndSwap(0, int64(sample))
 	r.mean.add(sample)
 }
 
@@ -50,6 +51,22 @@ func (r *recentAverage) expireLocked() {
 	if time.Since(r.sampleTime) > maxLatencyAge {
 		r.mean.nanoseconds.Store(0)
 	}
+}
+
+// GetMeanSyncLatency returns the mean of Status.SyncLatency over the disks that have one, or zero.
+func (h *Host) GetMeanSyncLatency() time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var sum time.Duration
+	var count int64
+	for _, held := range h.directories {
+		if held.disk != nil {
+			if latency := held.disk.syncLatency.get(); latency != 0 {
+				sum, count = sum+latency, count+1
+			}
+		}
+	}
+	return sum / time.Duration(max(count, 1))
 }
 
 // finishRead ends a read or scan of the index that began at start.

@@ -6,21 +6,27 @@ import (
 	"syscall"
 	"time"
 
+	"shardwalk/internal/cluster/background"
 	"shardwalk/internal/record"
-	"shardwalk/internal/system/timing"
 )
 
 // tombstonesPerBatch bounds the delay that a purge adds to client writes.
 const tombstonesPerBatch = 64
 
 // dropTombstones removes the tombstones at or below the synced floor, and returns their number.
-// Its pauses add up to at most spread: all disks purge at about the same time, and at full speed they
-// stalled every request for a second (journal/listing-wave.md). A full disk does not pause, because deletes may wait for it.
+// It yields to clients only while it is on schedule to end within spread, so that it keeps up with any rate of deletes.
+// A full disk does not yield, because deletes may wait for it.
 func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, error) {
 	floor, droppedCount := d.view.Load().state.Floor, 0
-	pause := spread / time.Duration(d.view.Load().tombstones/tombstonesPerBatch+1)
+	batchInterval, deadline := spread/time.Duration(d.view.Load().tombstones/tombstonesPerBatch+1), time.Now()
+	pacer := d.options.Background.NewPacer(background.ClassReclaim)
+	defer pacer.Finish()
 	var start []byte
 	for {
+		if !d.space.isFull() {
+			deadline = deadline.Add(batchInterval)
+			pacer.YieldUntil(ctx, deadline)
+		}
 		var keys []record.Key
 		size := 0
 		err := d.scanKeyspace(keyspaceTombstone, start, func(key, _ []byte) bool {
@@ -41,9 +47,6 @@ func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, e
 		droppedCount += len(keys)
 		d.metrics.purgedTombstones.Add(float64(len(keys)))
 		d.droppedTombstones.Add(uint64(len(keys)))
-		if len(keys) == tombstonesPerBatch && !d.space.isFull() {
-			timing.Sleep(ctx, pause)
-		}
 	}
 }
 

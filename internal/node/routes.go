@@ -14,6 +14,7 @@ type router struct {
 	s3Handler, adminHandler http.Handler
 	// checkCreated is rebalance.Service.CheckCreated.
 	checkCreated func() error
+	load         *loadMeter
 }
 
 func (r *router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -22,6 +23,7 @@ func (r *router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	} else if err := r.checkCreated(); err != nil {
 		admin.RefuseRequest(writer, err)
 	} else {
+		r.load.clientCallCount.Add(1)
 		r.s3Handler.ServeHTTP(writer, request)
 	}
 }

@@ -31,7 +31,12 @@ func (c *catchUp) newReader() *pageReader {
 
 // copyAllRecords compares every key with the sources.
 func (c *catchUp) copyAllRecords(ctx context.Context) error {
-	err := c.newReader().scanFrom(ctx, "", func(scanned *page) error { return c.copyPage(ctx, scanned) })
+	err := c.newReader().scanFrom(ctx, "", func(scanned *page) error {
+		if err := c.copyPage(ctx, scanned); err != nil || scanned.end == keyspaceEnd {
+			return err
+		}
+		return c.yieldToClients(ctx)
+	})
 	c.cursors = append(c.cursors[:0], c.own.SyncCursors...)
 	for index := range c.sources.All() {
 		c.cursors[index] = c.registered.byDisk[index].Head
@@ -73,10 +78,12 @@ func (c *catchUp) copyChanges(ctx context.Context) error {
 		}
 		pending = results.disks
 		var newer []diskapi.Change
+		isBehindRegistration := false
 		for index := range results.disks.All() {
 			result := results.byDisk[index]
 			newer = c.selectChanges(newer, result.Changes, recent, undecided)
 			c.cursors[index] = result.Next
+			isBehindRegistration = isBehindRegistration || result.Next.Sequence < c.registered.byDisk[index].Head.Sequence
 			if !result.HasMore {
 				finished, pending = finished.With(index), pending.Without(index)
 			}
@@ -86,6 +93,12 @@ func (c *catchUp) copyChanges(ctx context.Context) error {
 		}
 		if err := c.storeRecords(ctx, newer, false); err != nil {
 			return err
+		}
+		// What clients have written since is copied at full speed, or the copy might never overtake them.
+		if isBehindRegistration {
+			if err := c.yieldToClients(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	if _, hasAuthority := c.findAuthority(finished); finished.Count() < c.getRequiredSourceCount() || !hasAuthority || !c.hasEnoughIntact(finished|c.retired) {

@@ -1,0 +1,210 @@
+// Package background paces the work that no client waits for (I27). That work runs at full speed while it delays no
+// client. Otherwise each class of it keeps a share of the node's time, which never reaches zero.
+package background
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"shardwalk/internal/system/timing"
+)
+
+// Class is a kind of background work. The classes have separate shares, so that none starves another.
+type Class uint8
+
+// The classes.
+const (
+	// ClassRepair restores redundancy: catch-ups and rebuilds.
+	ClassRepair Class = iota
+	// ClassMove copies, verifies and deletes the data of a move.
+	ClassMove
+	// ClassReclaim frees space: purges and expiry.
+	ClassReclaim
+	// ClassScan only reads: scrubs and scans of the index.
+	ClassScan
+	classCount
+)
+
+// classes has the label of each class in metrics, and the factor between the scheduler's level and the share of the class.
+var classes = [classCount]struct {
+	name   string
+	weight float64
+}{ClassRepair: {"repair", 1}, ClassMove: {"move", 2}, ClassReclaim: {"reclaim", 1}, ClassScan: {"scan", 0.5}}
+
+// journal/background-scheduler.md has the measurements behind these.
+const (
+	// adjustInterval is the time between two samples of the load.
+	adjustInterval = 100 * time.Millisecond
+	// targetDelay is below every target of the clients' limiter, so background work yields before any client is limited.
+	targetDelay = 2 * time.Millisecond
+	// In each interval the level is multiplied by one of these factors. It stays within minLevel and maxLevel.
+	decreaseFactor, increaseFactor = 0.5, 1.2
+	minLevel, maxLevel             = 0.05, 256.0
+	// maxUrgency multiplies the share of a repair in a set that can lose no further disk.
+	maxUrgency = 4
+	// maxStepTime bounds what a step is charged. A longer one waits for a hung drive or an absent node, and costs clients nothing.
+	maxStepTime = 500 * time.Millisecond
+)
+
+// Load describes what clients currently experience.
+type Load struct {
+	// HasClients is false if the node has not worked for a client recently. Nothing yields then.
+	HasClients bool
+	// QueueDelay is the time that a call currently waits for cores, sockets and drives.
+	QueueDelay time.Duration
+}
+
+// Work describes the steps of one task.
+type Work struct {
+	Class Class
+	// LostRedundancy is the fraction of its parity that the task's set lacks, from 0 to 1.
+	LostRedundancy float64
+}
+
+// Scheduler paces the background work of one node. It is safe for concurrent use. A nil Scheduler delays nothing.
+//
+// A share is the mean number of steps in progress: at 0.1, a step of 10 ms is followed by a pause of 90 ms.
+type Scheduler struct {
+	getLoad                  func() Load
+	stepSeconds, waitSeconds *prometheus.CounterVec
+
+	mutex sync.Mutex // guards the fields below, and those of queues
+	// level is the share of a class with weight 1 while hasClients is set.
+	level      float64
+	hasClients bool
+	// hasWaited is set if level has delayed a step since adjustTime.
+	hasWaited  bool
+	adjustTime time.Time
+	queues     [classCount]queue
+}
+
+// queue has the state of one class.
+type queue struct {
+	// turn holds a token while a step waits for the debt. The other steps wait for the token, in order.
+	turn chan struct{}
+	// debt is the charged time, in seconds, that the share had not covered at updateTime. A step starts when it is zero.
+	debt       float64
+	updateTime time.Time
+	// meanStepTime is charged when a step starts, so that concurrent steps cannot all start before the first has finished.
+	meanStepTime time.Duration
+}
+
+// NewScheduler returns a scheduler that calls getLoad once in each adjustInterval in which a step starts or waits.
+// getLoad must not block. registerer may be nil.
+func NewScheduler(getLoad func() Load, registerer prometheus.Registerer) *Scheduler {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_background_" + name, Help: help}, []string{"class"})
+	}
+	s := &Scheduler{
+		getLoad: getLoad, level: minLevel,
+		stepSeconds: newCounter("step_seconds_total", "Time that steps of background work have run."),
+		waitSeconds: newCounter("wait_seconds_total", "Time for which background work has yielded to clients."),
+	}
+	for class := range s.queues {
+		s.queues[class] = queue{turn: make(chan struct{}, 1), meanStepTime: targetDelay}
+	}
+	return s
+}
+
+// Step is a unit of work in progress. The zero Step is valid.
+type Step struct {
+	scheduler *Scheduler
+	work      Work
+	startTime time.Time
+	// chargedTime was charged at startTime.
+	chargedTime time.Duration
+}
+
+// StartStep waits until work may take a step, or ctx ends. The caller must hold no lock, and must call Finish.
+// A step should take a few milliseconds, because nothing interrupts it.
+func (s *Scheduler) StartStep(ctx context.Context, work Work) (Step, error) {
+	if s == nil || ctx.Err() != nil {
+		return Step{}, ctx.Err()
+	}
+	turn := s.queues[work.Class].turn
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-ctx.Done():
+		return Step{}, ctx.Err()
+	}
+	for {
+		s.adjustLevel()
+		step, delay := s.tryStart(work)
+		if delay == 0 {
+			return step, nil
+		}
+		delay = min(delay, adjustInterval)
+		if !timing.Sleep(ctx, delay) {
+			return Step{}, ctx.Err()
+		}
+		s.waitSeconds.WithLabelValues(classes[work.Class].name).Add(delay.Seconds())
+	}
+}
+
+// adjustLevel samples the load if that is due.
+func (s *Scheduler) adjustLevel() {
+	s.mutex.Lock()
+	isDue := time.Since(s.adjustTime) >= adjustInterval
+	if isDue {
+		s.adjustTime = time.Now()
+	}
+	s.mutex.Unlock()
+	if !isDue {
+		return
+	}
+	load := s.getLoad()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch s.hasClients = load.HasClients; {
+	case !load.HasClients:
+		s.level = minLevel // The first clients find the node idle.
+	case load.QueueDelay > targetDelay:
+		s.level = max(s.level*decreaseFactor, minLevel)
+	case s.hasWaited: // A low delay says nothing about a level that is not reached.
+		s.level = min(s.level*increaseFactor, maxLevel)
+	}
+	s.hasWaited = false
+}
+
+// tryStart returns a step, or the positive time after which the debt of its class is paid.
+func (s *Scheduler) tryStart(work Work) (Step, time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q, now, share := &s.queues[work.Class], time.Now(), s.level*classes[work.Class].weight
+	q.debt, q.updateTime = max(q.debt-share*now.Sub(q.updateTime).Seconds(), 0), now
+	if !s.hasClients {
+		q.debt = 0
+	}
+	// A timer is too coarse for a shorter pause, so the next step inherits it.
+	if delay := time.Duration(q.debt / share * float64(time.Second)); delay >= time.Millisecond {
+		s.hasWaited = true
+		return Step{}, delay
+	}
+	q.debt += work.computeCharge(q.meanStepTime)
+	return Step{scheduler: s, work: work, startTime: now, chargedTime: q.meanStepTime}, 0
+}
+
+func (w Work) computeCharge(stepTime time.Duration) float64 {
+	return stepTime.Seconds() / (1 + (maxUrgency-1)*min(max(w.LostRedundancy, 0), 1))
+}
+
+// Finish charges the time of the step to its class.
+func (step Step) Finish() {
+	s := step.scheduler
+	if s == nil {
+		return
+	}
+	stepTime := min(time.Since(step.startTime), maxStepTime)
+	s.stepSeconds.WithLabelValues(classes[step.work.Class].name).Add(stepTime.Seconds())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q := &s.queues[step.work.Class]
+	q.debt += step.work.computeCharge(stepTime - step.chargedTime)
+	q.meanStepTime += (stepTime - q.meanStepTime) / 4
+}
