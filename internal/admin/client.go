@@ -116,6 +116,7 @@ func (c *Client) AddKey(ctx context.Context, grant accesskey.Grant) (*accesskey.
 	return sendRequest[*accesskey.Key](ctx, c, http.MethodPost, keysPath, url.Values{
 		"description": {grant.Description}, "admin": {strconv.FormatBool(grant.IsAdmin)},
 		"read-only": grant.ReadOnlyScopes, "read-write": grant.ReadWriteScopes, "no-delete": {strconv.FormatBool(grant.DeniesDelete)},
+		"manage-versions": {strconv.FormatBool(grant.ManagesVersions)},
 	})
 }
 

@@ -117,7 +117,7 @@ func NewHandler(options Options) *Handler {
 	})
 	h.addRoute("GET "+keysPath, h.listKeys)
 	h.addRoute("GET "+usagePath, h.gatherUsage)
-	h.addRoute("POST "+keysPath, h.addKey, "description", "admin", "read-only", "read-write", "no-delete")
+	h.addRoute("POST "+keysPath, h.addKey, "description", "admin", "read-only", "read-write", "no-delete", "manage-versions")
 	h.addRoute("POST "+rotateKeyPath, h.rotateKey, "id")
 	h.addRoute("POST "+revokeKeyPath, h.revokeKey, "id")
 	h.addRoute("POST "+diskPath+string(ScrubDisk), h.startScrub, "node", "disk")

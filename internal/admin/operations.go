@@ -37,6 +37,7 @@ func (h *Handler) addKey(ctx context.Context, query url.Values) (any, error) {
 	key, err := h.options.Keys.AddKey(ctx, accesskey.Grant{
 		Description: query.Get("description"), IsAdmin: query.Get("admin") == "true",
 		ReadOnlyScopes: query["read-only"], ReadWriteScopes: query["read-write"], DeniesDelete: query.Has("no-delete") && query.Get("no-delete") != "false",
+		ManagesVersions: query.Get("manage-versions") == "true",
 	})
 	if err == nil {
 		h.options.Logger.Info("access key added", "id", key.ID, "grant", key.Grant)

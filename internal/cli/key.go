@@ -45,6 +45,7 @@ func newKeyAddCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&grant.ReadOnlyScopes, "read-only", nil, "each BUCKET or BUCKET/PREFIX/ that the key may list and read")
 	command.Flags().StringSliceVar(&grant.ReadWriteScopes, "read-write", nil, "each BUCKET or BUCKET/PREFIX/ in which the key may also write and delete")
 	command.Flags().BoolVar(&grant.DeniesDelete, "no-delete", false, "refuse the key's deletes of objects and buckets; it can still overwrite an object")
+	command.Flags().BoolVar(&grant.ManagesVersions, "manage-versions", false, "also permit deleting versions by id, and changing the versioning and lifecycle of a bucket")
 	command.Flags().BoolVar(&grant.IsAdmin, "admin", false, "permit everything, as the root key does")
 	command.Flags().StringVar(&grant.Description, "description", "", "note that \"key list\" shows")
 	command.MarkFlagsOneRequired("read-only", "read-write", "admin")
@@ -83,6 +84,9 @@ func listKeys(ctx context.Context, client *admin.Client, _ []string) (any, func(
 			}
 			if key.DeniesDelete {
 				readWrite += " (no delete)"
+			}
+			if key.ManagesVersions {
+				readWrite += " (manage versions)"
 			}
 			lastUsed := "-"
 			if !key.LastUsed.IsZero() {

@@ -35,7 +35,10 @@ var (
 	anyDeletePermission = permission{sigv4.ReadWriteDelete, anyExtent}
 )
 
-var accessVerbs = map[sigv4.Access]string{sigv4.ReadOnly: "read", sigv4.ReadWrite: "write", sigv4.ReadWriteDelete: "delete"}
+var accessVerbs = map[sigv4.Access]string{
+	sigv4.ReadOnly: "read", sigv4.ReadWrite: "write", sigv4.ReadWriteDelete: "delete",
+	sigv4.ManageVersions: "delete versions or change versioning or lifecycle (--manage-versions)",
+}
 
 func (r *request) checkPermission(required permission) error {
 	switch {

@@ -17,6 +17,8 @@ const (
 	ReadWrite
 	// ReadWriteDelete also permits deleting.
 	ReadWriteDelete
+	// ManageVersions also permits deleting a version by its id, and changing a bucket's versioning and lifecycle.
+	ManageVersions
 )
 
 // Scope grants access to the keys of a bucket that start with Prefix. An empty Prefix covers the bucket itself too.

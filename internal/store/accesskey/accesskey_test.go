@@ -182,6 +182,8 @@ func TestInvalidGrantsAreRefused(t *testing.T) {
 			{ReadOnlyScopes: []string{"audit/\x1b/"}},
 			{ReadOnlyScopes: []string{"s3://audit/p001/"}},
 			{IsAdmin: true, DeniesDelete: true},
+			{ReadOnlyScopes: []string{"audit"}, ManagesVersions: true},
+			{ReadWriteScopes: []string{"audit"}, DeniesDelete: true, ManagesVersions: true},
 			{IsAdmin: true, Description: "two\nlines"},
 		} {
 			if _, err := f.store.AddKey(t.Context(), grant); !errors.Is(err, ErrInvalid) {

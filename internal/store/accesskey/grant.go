@@ -28,6 +28,8 @@ type Grant struct {
 	ReadWriteScopes []string `json:"read_write,omitempty"`
 	// DeniesDelete removes the deletion of objects and buckets from ReadWriteScopes.
 	DeniesDelete bool `json:"no_delete,omitempty"`
+	// ManagesVersions raises ReadWriteScopes to sigv4.ManageVersions.
+	ManagesVersions bool `json:"manage_versions,omitempty"`
 }
 
 func (g *Grant) validate() error {
@@ -39,6 +41,8 @@ func (g *Grant) validate() error {
 		return fmt.Errorf("%w: name at least one read-only or read-write bucket", ErrInvalid)
 	case g.DeniesDelete && len(g.ReadWriteScopes) == 0:
 		return fmt.Errorf("%w: no-delete applies only to a key with a read-write bucket or prefix", ErrInvalid)
+	case g.ManagesVersions && (len(g.ReadWriteScopes) == 0 || g.DeniesDelete):
+		return fmt.Errorf("%w: manage-versions applies only to a key with a read-write bucket or prefix, and excludes no-delete", ErrInvalid)
 	case len(scopes) > maxScopeCount:
 		return fmt.Errorf("%w: %d buckets and prefixes exceed the limit of %d", ErrInvalid, len(scopes), maxScopeCount)
 	case len(strings.Join(scopes, "")) > maxScopeBytes:
@@ -73,9 +77,12 @@ func (g *Grant) buildPermissions() sigv4.Permissions {
 		}
 	}
 	addScopes(g.ReadOnlyScopes, sigv4.ReadOnly)
-	if g.DeniesDelete {
+	switch {
+	case g.DeniesDelete:
 		addScopes(g.ReadWriteScopes, sigv4.ReadWrite)
-	} else {
+	case g.ManagesVersions:
+		addScopes(g.ReadWriteScopes, sigv4.ManageVersions)
+	default:
 		addScopes(g.ReadWriteScopes, sigv4.ReadWriteDelete)
 	}
 	return permissions
