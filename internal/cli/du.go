@@ -16,9 +16,9 @@ import (
 
 // duOptions are the flags of du.
 type duOptions struct {
-	store               sourceFlags
-	depth               int
-	useJSON, exactBytes bool
+	store                             sourceFlags
+	depth                             int
+	useJSON, exactBytes, sumsVersions bool
 }
 
 func newDuCommand() *cobra.Command {
@@ -43,7 +43,7 @@ Without an argument, it sums every bucket, and the buckets are the first level o
 				return err
 			}
 			defer source.Endpoints.Close()
-			return sumSource(command, source, options.depth, func(usage inventory.Usage) error {
+			return options.sumSource(command, source, options.depth, func(usage inventory.Usage) error {
 				return options.printUsage(command.OutOrStdout(), inventory.Location{Bucket: source.Bucket, Prefix: usage.Prefix}.String(), "", usage)
 			})
 		},
@@ -53,14 +53,19 @@ Without an argument, it sums every bucket, and the buckets are the first level o
 	options.store.registerScanFlags(flags)
 	flags.IntVar(&options.depth, "depth", 1, "directory levels below the prefix to print; 0 prints the total only")
 	flags.BoolVar(&options.exactBytes, "bytes", false, "print sizes in bytes")
+	flags.BoolVar(&options.sumsVersions, "versions", false, "count every version of an object, not only the current one")
 	flags.BoolVar(&options.useJSON, "json", false, "print JSON Lines with prefix, objects and bytes, and without an argument also bucket")
 	return command
 }
 
-func sumSource(command *cobra.Command, source *inventory.Source, depth int, report func(inventory.Usage) error) error {
+func (o *duOptions) sumSource(command *cobra.Command, source *inventory.Source, depth int, report func(inventory.Usage) error) error {
 	clearBar := showProgress(command.ErrOrStderr(), source)
 	defer clearBar()
-	return inventory.SumUsage(command.Context(), source, depth, func(usage inventory.Usage) error {
+	sumUsage := inventory.SumUsage
+	if o.sumsVersions {
+		sumUsage = inventory.SumVersionUsage
+	}
+	return sumUsage(command.Context(), source, depth, func(usage inventory.Usage) error {
 		if isTerminal(command.OutOrStdout()) {
 			clearBar()
 		}
@@ -86,7 +91,7 @@ func (o *duOptions) sumAllBuckets(command *cobra.Command) error {
 	var refusals error
 	for _, bucket := range buckets {
 		source := o.store.newSource(endpoints, inventory.Location{Bucket: bucket})
-		err := sumSource(command, source, max(o.depth-1, 0), func(usage inventory.Usage) error {
+		err := o.sumSource(command, source, max(o.depth-1, 0), func(usage inventory.Usage) error {
 			if usage.Prefix == "" {
 				total.ObjectCount, total.ByteCount = total.ObjectCount+usage.ObjectCount, total.ByteCount+usage.ByteCount
 			}

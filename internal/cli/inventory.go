@@ -153,7 +153,7 @@ func newLsCommand() *cobra.Command {
 	var formatName, path, scopePath string
 	var store sourceFlags
 	var filter inventory.Filter
-	var resume, appliesChanges bool
+	var resume, appliesChanges, listsVersions bool
 	command := newSourceCommand(&store, "ls", "List a bucket in parallel and write one ordered manifest",
 		`The columns are key, size, etag and last_modified. With --output, the file appears only when it
 is complete, and --resume continues an interrupted run. In a pipe, only the exit status tells a
@@ -177,6 +177,9 @@ says whether the pass is exact, and then has the keys that changed during it.`,
 				format = inventory.Parquet
 			}
 			source.Filter, source.TracksChanges, source.AppliesChanges = filter, scopePath != "", appliesChanges
+			if listsVersions {
+				return writeVersionList(command, source, format, path)
+			}
 			var scopeFile inventory.PartialFile
 			if scopePath != "" {
 				if scopeFile, err = openScopeFile(scopePath, path, command.OutOrStdout()); err != nil {
@@ -215,6 +218,10 @@ says whether the pass is exact, and then has the keys that changed during it.`,
 	command.Flags().StringVar(&scopePath, "scope", "", "also write the scope record, with the keys that changed during the pass, to this `file`")
 	command.Flags().BoolVar(&resume, "resume", false, "continue an interrupted run with the same --output, if there was one")
 	command.Flags().BoolVar(&appliesChanges, "apply-changes", false, "write the objects as of the end of an exact pass, which holds the rows in TMPDIR until then")
+	command.Flags().BoolVar(&listsVersions, "versions", false, "list every version and delete marker, with the further columns version_id, is_latest and is_delete_marker")
+	for _, name := range []string{"scope", "resume", "apply-changes"} {
+		command.MarkFlagsMutuallyExclusive("versions", name)
+	}
 	registerFilterFlags(command.Flags(), &filter)
 	store.registerScanFlags(command.Flags())
 	return command

@@ -34,22 +34,32 @@ func registerFilterFlags(flags *pflag.FlagSet, filter *inventory.Filter) {
 		filter.MaxSize = &size
 		return err
 	})
+	registerPatternFlags(flags, filter)
+}
+
+func registerPatternFlags(flags *pflag.FlagSet, filter *inventory.Filter) {
 	flags.StringArrayVar(&filter.Include, "include", nil, "only keys that match this `pattern`, such as '*.bam' or 'p001/**/*.vcf'; may be repeated")
 	flags.StringArrayVar(&filter.Exclude, "exclude", nil, "no keys that match this `pattern`; may be repeated")
 }
 
 // parseTimeBound rounds down to a second, as listings do with the times that it is compared to.
 func parseTimeBound(text string) (time.Time, error) {
+	bound, err := parseTime(text)
+	return bound.Truncate(time.Second), err
+}
+
+// parseTime accepts a date, a time with its zone, or an age.
+func parseTime(text string) (time.Time, error) {
 	text = strings.TrimSpace(text)
 	if age, err := time.ParseDuration(strings.ToLower(text)); err == nil && age >= 0 {
 		if strings.TrimLeft(text, "0123456789.") == "M" {
 			return time.Time{}, errors.New("the unit M could be minutes or months; write m for minutes, or give a date")
 		}
-		return time.Now().Add(-age).UTC().Truncate(time.Second), nil
+		return time.Now().Add(-age).UTC(), nil
 	}
 	for _, layout := range []string{time.DateOnly, time.RFC3339, "2006-01-02 15:04:05Z07:00"} {
 		if bound, err := time.Parse(layout, strings.ToUpper(text)); err == nil {
-			return bound.UTC().Truncate(time.Second), nil
+			return bound.UTC(), nil
 		}
 	}
 	return time.Time{}, errors.New("expected a date such as 2027-01-31, a time with its zone such as 2027-01-31T18:00:00Z, or an age such as 24h")

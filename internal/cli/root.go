@@ -46,7 +46,7 @@ func newRootCommand() *cobra.Command {
 
 	root.AddCommand(newInitCommand(), newCertificateCommand(), newServerCommand(), newProxyCommand(), newDevCommand())
 	root.AddCommand(newBenchCommand())
-	root.AddCommand(newSyncCommand())
+	root.AddCommand(newSyncCommand(), newUndeleteCommand())
 	root.AddCommand(newSplitsCommand(), newLsCommand(), newDuCommand(), newDiffCommand())
 	root.AddCommand(newVerifyCommand())
 	root.AddCommand(newStatusCommand(), newTopCommand(), newKeyCommand(), newDiskCommand(), newClusterCommand(), newRecoverCommand(), newRestoreCommand())

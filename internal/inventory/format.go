@@ -57,14 +57,18 @@ func (s *lineSyntax) formatEntries(entries entrySequence) *[]byte {
 	buffer := lineBufferPool.Get().(*[]byte)
 	lines := (*buffer)[:0]
 	for entry := range entries {
-		lines = s.appendString(append(lines, s.beforeKey...), entry.Key)
-		lines = strconv.AppendInt(append(lines, s.beforeSize...), entry.Size, 10)
-		lines = s.appendString(append(lines, s.beforeETag...), entry.ETag)
-		lines = appendTimestamp(append(lines, s.beforeLastModified...), entry.ModifiedMillis)
-		lines = append(lines, s.end...)
+		lines = append(s.appendColumns(lines, entry), s.end...)
 	}
 	*buffer = lines
 	return buffer
+}
+
+// appendColumns appends the line of entry without its end.
+func (s *lineSyntax) appendColumns(line []byte, entry *Entry) []byte {
+	line = s.appendString(append(line, s.beforeKey...), entry.Key)
+	line = strconv.AppendInt(append(line, s.beforeSize...), entry.Size, 10)
+	line = s.appendString(append(line, s.beforeETag...), entry.ETag)
+	return appendTimestamp(append(line, s.beforeLastModified...), entry.ModifiedMillis)
 }
 
 // appendTimestamp appends a time such as 2027-01-08T02:22:56.000Z. Package time is several times

@@ -52,27 +52,39 @@ func (s *Source) GetRanges(ctx context.Context, rangeCount int) ([]KeyRange, err
 	return ranges, nil
 }
 
-func joinRanges(ranges []KeyRange) (joined []KeyRange) {
-	if len(ranges) == scanRangeCount { // The store has left points out, so the ranges are already larger.
-		return ranges
+// getScanRanges returns ranges that each span joinedCount split points. A store without split points is one range.
+func (s *Source) getScanRanges(ctx context.Context, joinedCount int) (joined []KeyRange, _ error) {
+	ranges, err := s.GetRanges(ctx, scanRangeCount)
+	if s3client.GetStatusCode(err) == http.StatusBadRequest { // Some stores answer an unknown subresource so.
+		return make([]KeyRange, 1), nil
 	}
-	for chunk := range slices.Chunk(ranges, joinedRangeCount) {
+	if err != nil || len(ranges) == scanRangeCount { // The store has left points out, so the ranges are already larger.
+		return ranges, err
+	}
+	for chunk := range slices.Chunk(ranges, joinedCount) {
 		joined = append(joined, KeyRange{chunk[0].StartAfter, chunk[len(chunk)-1].LastKey})
 	}
-	return joined
+	return joined, nil
 }
 
-// scanPages lists key ranges by ListObjectsV2. A store without split points is one range.
+// scanPages lists key ranges by ListObjectsV2.
 func scanPages[Value any](ctx context.Context, source *Source, startAfter string, convert runConverter[Value], consume func(convertedRun[Value]) error) error {
-	ranges, err := source.GetRanges(ctx, scanRangeCount)
-	if s3client.GetStatusCode(err) == http.StatusBadRequest { // Some stores answer an unknown subresource so.
-		ranges = make([]KeyRange, 1)
-	} else if err != nil {
+	ranges, err := source.getScanRanges(ctx, joinedRangeCount)
+	if err != nil {
 		return err
 	}
-	ranges = slices.DeleteFunc(joinRanges(ranges), func(keys KeyRange) bool { return keys.LastKey != "" && keys.LastKey <= startAfter })
+	ranges = slices.DeleteFunc(ranges, func(keys KeyRange) bool { return keys.LastKey != "" && keys.LastKey <= startAfter })
 	ranges[0].StartAfter = startAfter
+	return scanRanges(ctx, source, ranges, source.Concurrency, func(ctx context.Context, rangeIndex int, keys KeyRange, deliver func(convertedRun[Value])) error {
+		return source.listRange(ctx, rangeIndex, keys, func(entries entrySequence) { deliver(convert(entries)) })
+	}, consume)
+}
 
+// rangeLister calls deliver with the pages of one range, in order.
+type rangeLister[Value any] func(ctx context.Context, rangeIndex int, keys KeyRange, deliver func(convertedRun[Value])) error
+
+// scanRanges lists up to concurrency ranges at once, and passes their pages to consume in key order.
+func scanRanges[Value any](ctx context.Context, source *Source, ranges []KeyRange, concurrency int, listRange rangeLister[Value], consume func(convertedRun[Value]) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// A range's channel is closed only after its last page, so a failed range never looks finished.
 	channels := make([]chan convertedRun[Value], len(ranges))
@@ -80,9 +92,9 @@ func scanPages[Value any](ctx context.Context, source *Source, startAfter string
 		pages := make(chan convertedRun[Value], bufferedPageCount)
 		channels[index] = pages
 		group.Go(func() error {
-			err := source.listRange(ctx, index, ranges[index], func(entries entrySequence) {
+			err := listRange(ctx, index, ranges[index], func(page convertedRun[Value]) {
 				select {
-				case pages <- convert(entries):
+				case pages <- page:
 				case <-ctx.Done():
 				}
 			})
@@ -95,7 +107,7 @@ func scanPages[Value any](ctx context.Context, source *Source, startAfter string
 	group.Go(func() error {
 		progress, startedCount, finishedCount := Progress{}, 0, 0
 		for finishedCount < len(ranges) {
-			for ; startedCount < min(finishedCount+source.Concurrency, len(ranges)); startedCount++ {
+			for ; startedCount < min(finishedCount+concurrency, len(ranges)); startedCount++ {
 				startRange(startedCount)
 			}
 			select {

@@ -39,10 +39,10 @@ func SumUsage(ctx context.Context, source *Source, depth int, report func(Usage)
 	}, func() error {
 		return scanPages(ctx, source, getPrecedingKey(summedEnd), sumPage, func(page convertedRun[[]Usage]) error { return totals.addAll(page.value) })
 	})
-	for err == nil && len(totals.open) > 0 {
-		err = totals.closeInnermost()
+	if err != nil {
+		return err
 	}
-	return err
+	return totals.closeAll()
 }
 
 // getPrecedingKey returns the longest proper prefix of bound that is valid UTF-8.
@@ -88,6 +88,13 @@ func (s *usageStack) add(usage Usage) error {
 		s.open[index].ByteCount += usage.ByteCount
 	}
 	return nil
+}
+
+func (s *usageStack) closeAll() (err error) {
+	for err == nil && len(s.open) > 0 {
+		err = s.closeInnermost()
+	}
+	return err
 }
 
 func (s *usageStack) closeInnermost() error {

@@ -49,14 +49,6 @@ func findChecksum(header http.Header) *storage.Checksum {
 	return nil
 }
 
-func isCopiedHeader(name string) bool {
-	switch name {
-	case "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires":
-		return true
-	}
-	return strings.HasPrefix(name, "X-Amz-Meta-")
-}
-
 // isMD5ETag takes the header of the response that had etag. S3 derives no ETag from MD5 under a key of the user or of KMS.
 func (b *Bucket) isMD5ETag(etag string, header http.Header) bool {
 	_, isValid := storage.ParseETag(etag)
@@ -81,7 +73,7 @@ func (b *Bucket) parseInfo(name string, response *http.Response) storage.Info {
 		IsSettled: getStoreTime(parsed.Header).After(parsed.LastModified),
 	}
 	for name := range info.Header {
-		if !isCopiedHeader(name) {
+		if !s3client.IsStoredHeader(name) {
 			delete(info.Header, name)
 		}
 	}
