@@ -88,12 +88,15 @@ func (m Method[Request, Reply]) register(mux *Mux, handler func(context.Context,
 	}
 }
 
+// methodIDCount exceeds every method id.
+const methodIDCount = 141
+
 // Mux routes incoming calls to handlers. All registration precedes the first Dispatch.
 // Method ids 1 to 39 belong to diskapi, 40 to 69 to heal, 70 to 99 to the listing packages, 100 to 119 to admin, 120 to 139 to moves, and 140 to tickets.
 type Mux struct {
 	// Admit, if set, refuses a request or returns the part of its payload that is the message. It must not block.
 	Admit    func(method MethodID, payload []byte) ([]byte, error)
-	handlers [141]func(ctx context.Context, timeout time.Duration, payload []byte, respond func(Message, error))
+	handlers [methodIDCount]func(ctx context.Context, timeout time.Duration, payload []byte, respond func(Message, error))
 }
 
 // Dispatch implements Dispatcher.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"errors"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -13,6 +14,26 @@ type metrics struct {
 	calls, rejectedCalls, refusedHandshakes, suspicions prometheus.Counter
 	sentBytes, receivedBytes, sentFrames, socketWrites  prometheus.Counter
 	failedCalls, repeats                                *prometheus.CounterVec
+	handshakes                                          prometheus.Counter
+	servedCalls, replyBytes                             methodCounters
+}
+
+// methodCounters creates the counter of a method at its first use. It ignores ids that no Mux can register.
+type methodCounters struct {
+	vector   *prometheus.CounterVec
+	counters [methodIDCount]atomic.Pointer[prometheus.Counter]
+}
+
+func (m *methodCounters) add(method MethodID, value int) {
+	if int(method) >= len(m.counters) {
+		return
+	}
+	counter := m.counters[method].Load()
+	if counter == nil {
+		counter = new(m.vector.WithLabelValues(strconv.Itoa(int(method))))
+		m.counters[method].Store(counter)
+	}
+	(*counter).Add(float64(value))
 }
 
 func newMetrics(registerer prometheus.Registerer, endpoint *Endpoint) *metrics {
@@ -29,7 +50,13 @@ func newMetrics(registerer prometheus.Registerer, endpoint *Endpoint) *metrics {
 	registerGauge("serving_bytes", "Memory charged to incoming calls that have not been answered.", func() float64 { return float64(endpoint.serveBudget.usedBytes.Load()) })
 	registerGauge("batch_delay_seconds", "Time for which small frames currently wait to share a socket write.", func() float64 { return endpoint.batcher.getDelay().Seconds() })
 	registerGauge("round_trip_seconds", "Time in which half of the peers answered a ping. It is zero while no call is slow.", func() float64 { return endpoint.roundTrips.getMeasured().Seconds() })
+	newMethodVector := func(name, help string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_rpc_" + name, Help: help}, []string{"method"})
+	}
 	return &metrics{
+		handshakes:        newCounter("handshakes_total", "TLS handshakes that this node has started or accepted."),
+		servedCalls:       methodCounters{vector: newMethodVector("served_calls_total", "Incoming calls from other nodes, by the id of the method.")},
+		replyBytes:        methodCounters{vector: newMethodVector("reply_bytes_total", "Bytes of the replies to other nodes, by the id of the method.")},
 		calls:             newCounter("calls_total", "Outgoing calls, local ones included."),
 		rejectedCalls:     newCounter("rejected_calls_total", "Incoming calls refused, or replies discarded, at a memory limit."),
 		refusedHandshakes: newCounter("refused_handshakes_total", "Handshakes with a peer of another cluster, index or protocol version."),
