@@ -36,17 +36,17 @@ func (r *walkRequest) startsInCommonPrefix() bool {
 // WalkEntries walks from query.Start, on this node and without the cache, until it has the entries that the
 // query asks for or has spent maxWalkTime. The result has only the first object under each common prefix.
 func (c *Cache) WalkEntries(ctx context.Context, query *Query) (walk.Objects, error) {
-	reply, err := c.walkEntries(ctx, *query.getWalkRequest())
+	reply, err := c.sharedWalker.walkEntries(ctx, *query.getWalkRequest())
 	query.recordCount = reply.NextRecordCount
 	return reply.Objects, err
 }
 
-func (c *Cache) walkEntries(ctx context.Context, request walkRequest) (reply walkReply, err error) {
+func (w *sharedWalker) walkEntries(ctx context.Context, request walkRequest) (reply walkReply, err error) {
 	var parts []*block.Block
 	missing, remaining, recordCount := request.getWindow(), request.Range, max(request.EntryCount, min(request.RecordCount, maxWalkRecords))
 	for startTime := time.Now(); len(parts) == 0 || !missing.IsEmpty() && time.Since(startTime) < maxWalkTime; {
 		walkStart := time.Now()
-		objects, err := c.walker.WalkObjects(ctx, remaining, recordCount)
+		objects, err := w.walker.WalkObjects(ctx, remaining, recordCount)
 		if err != nil {
 			return walkReply{}, err
 		}
@@ -58,7 +58,7 @@ func (c *Cache) walkEntries(ctx context.Context, request walkRequest) (reply wal
 		parts, remaining.Start = append(parts, &part), part.End
 		foundCount := previousCount - missing.EntryCount
 		reply.Objects.BucketFence = max(reply.Objects.BucketFence, objects.BucketFence)
-		reply.HasManyTombstones = reply.HasManyTombstones || foundCount == 0 && recordCount > c.blockRecords
+		reply.HasManyTombstones = reply.HasManyTombstones || foundCount == 0 && recordCount > w.blockRecords
 		nextCount := estimateWalkRecords(recordCount, foundCount, missing.EntryCount)
 		if time.Since(walkStart) >= maxWalkTime {
 			nextCount = min(nextCount, max(recordCount/2, slowWalkRecords))

@@ -50,8 +50,8 @@ func (r *walkRequest) getExcerptKind() excerptKind {
 
 // readExcerpt is walkEntries, except that it walks only what a revalidated excerpt lacks, and keeps the result
 // if the feed's positions arrive within timeout.
-func (c *Cache) readExcerpt(ctx context.Context, request walkRequest, timeout time.Duration) (walkReply, error) {
-	held, err := c.refreshExcerpt(ctx, &request)
+func (w *sharedWalker) readExcerpt(ctx context.Context, request walkRequest, timeout time.Duration) (walkReply, error) {
+	held, err := w.refreshExcerpt(ctx, &request)
 	if err != nil {
 		return walkReply{}, err
 	}
@@ -63,11 +63,11 @@ func (c *Cache) readExcerpt(ctx context.Context, request walkRequest, timeout ti
 		}
 		rest.Range.Start = held.Block.End
 	}
-	kept := &entry{Bucket: request.Range.Bucket, HistoryID: c.GetHistoryID(), refreshTime: time.Now(), excerpt: request.getExcerptKind()}
+	kept := &entry{Bucket: request.Range.Bucket, HistoryID: w.GetHistoryID(), refreshTime: time.Now(), excerpt: request.getExcerptKind()}
 	// The positions are taken before any disk is scanned. The walk itself reports a lost quorum.
-	kept.Positions = c.feed.GetPositions(ctx, timeout)
-	c.metrics.sharedWalks.Inc()
-	reply, err := c.walkEntries(ctx, rest)
+	kept.Positions = w.feed.GetPositions(ctx, timeout)
+	w.metrics.sharedWalks.Inc()
+	reply, err := w.walkEntries(ctx, rest)
 	if err != nil {
 		return walkReply{}, err
 	}
@@ -78,28 +78,28 @@ func (c *Cache) readExcerpt(ctx context.Context, request walkRequest, timeout ti
 	}
 	kept.Block = kept.Block.Slice(window.Start, window.End, window.EntryCount+excerptMargin).Compact()
 	if kept.Positions != nil {
-		c.memory.put(kept)
+		w.memory.put(kept)
 	} else if held != nil {
-		c.memory.remove(held.getKey())
+		w.memory.remove(held.getKey())
 	}
 	reply.Objects = kept.getObjects()
 	return reply, nil
 }
 
 // refreshExcerpt returns the excerpt that contains the request's start, as of a time after the call began, or nil.
-func (c *Cache) refreshExcerpt(ctx context.Context, request *walkRequest) (*entry, error) {
+func (w *sharedWalker) refreshExcerpt(ctx context.Context, request *walkRequest) (*entry, error) {
 	start := request.Range.Start
-	held := c.memory.findInScope(scope{request.Range.Bucket, request.getExcerptKind()}, start)
+	held := w.memory.findInScope(scope{request.Range.Bucket, request.getExcerptKind()}, start)
 	// An excerpt from an earlier start may have skipped the rest of the common prefix that contains this one.
 	if held == nil || held.Block.Start != start && request.startsInCommonPrefix() {
 		return nil, nil
 	}
-	refreshed, err := c.barrier.Refresh(ctx, held)
+	refreshed, err := w.barrier.Refresh(ctx, held)
 	if errors.Is(err, revalidation.ErrUnavailable) {
 		return nil, nil
 	}
 	if errors.Is(err, revalidation.ErrNotCovered) || err == nil && !refreshed.Block.Contains(start) {
-		c.memory.remove(held.getKey())
+		w.memory.remove(held.getKey())
 		return nil, nil
 	}
 	return refreshed, err

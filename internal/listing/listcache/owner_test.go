@@ -15,9 +15,9 @@ import (
 func TestQueueBehindFailingWalksIsNoOverload(t *testing.T) {
 	for successCount, expectedErr := range []error{rpc.ErrTimeout, rpc.ErrOverloaded} {
 		synctest.Test(t, func(t *testing.T) {
-			cache := &Cache{lifetime: t.Context(), walks: semaphore.NewWeighted(0)}
-			time.AfterFunc(time.Second, func() { cache.walkedBlockCount.Add(uint64(successCount)) })
-			if _, err := cache.walkBlock(boundary.Span{}); !errors.Is(err, expectedErr) {
+			node := &owner{blockStore: &blockStore{epochs: &epochs{dependencies: &dependencies{lifetime: t.Context()}}}, walks: semaphore.NewWeighted(0)}
+			time.AfterFunc(time.Second, func() { node.walkedBlockCount.Add(uint64(successCount)) })
+			if _, err := node.walkBlock(boundary.Span{}); !errors.Is(err, expectedErr) {
 				t.Errorf("successCount=%d: expected %v, actual %v", successCount, expectedErr, err)
 			}
 		})

@@ -81,9 +81,9 @@ func (c *Cache) requestPrefetch(span boundary.Span, epoch uint64) {
 	if c.prefetches.add(key) > 1 {
 		return
 	}
-	request, nodes := c.newFetchRequest(span, epoch), c.selectIntermediaries(key.key)
+	request, nodes := c.fetcher.newFetchRequest(span, epoch), c.fetcher.selectIntermediaries(key.key)
 	if request.IsForIntermediary = nodes != nil; nodes == nil {
-		nodes = c.selectOwners(key.key)
+		nodes = c.fetcher.selectOwners(key.key)
 	}
 	prefetchMethod.Start(c.client.Transport, nodes[0], request, func(*fetchReply, error) {})
 }

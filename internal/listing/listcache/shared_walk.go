@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"shardwalk/internal/block"
 	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/cluster/hedge"
@@ -15,6 +17,19 @@ import (
 
 // maxSharedAttempts bounds the shared walks that a request waits for if they end before its start.
 const maxSharedAttempts = 2
+
+// sharedWalker runs the fresh walks that concurrent pages share, and keeps the results of repeated ones.
+type sharedWalker struct {
+	*blockStore
+	queues *lru.Cache[walkRequest, *walkQueue]
+	policy *hedge.Policy
+}
+
+func newSharedWalker(store *blockStore, mux *rpc.Mux) *sharedWalker {
+	w := &sharedWalker{blockStore: store, queues: newLRU[walkRequest, *walkQueue](maxWalkQueues), policy: &hedge.Policy{Transport: store.client.Transport, MinDelay: 500 * time.Millisecond}}
+	WalkMethod.Handle(mux, w.serveWalk)
+	return w
+}
 
 // walkQueue holds the requests that can share a walk. Evicting it costs only the sharing.
 type walkQueue struct {
@@ -56,9 +71,9 @@ func (r *walkRequest) getQueueKey() walkRequest {
 // (journal/shared-walks.md).
 func (c *Cache) WalkShared(ctx context.Context, query *Query) (walk.Objects, error) {
 	request := query.getWalkRequest()
-	owners := c.selectOwners(blockKey{scope{bucket: query.Bucket}, request.getQueueKey().Range.Start + query.End})
+	owners := c.fetcher.selectOwners(blockKey{scope{bucket: query.Bucket}, request.getQueueKey().Range.Start + query.End})
 	startTime := time.Now()
-	reply, err := hedge.Call(ctx, c.walkPolicy, WalkMethod, owners, request)
+	reply, err := hedge.Call(ctx, c.sharedWalker.policy, WalkMethod, owners, request)
 	if err != nil {
 		return walk.Objects{}, err
 	}
@@ -70,15 +85,15 @@ func (c *Cache) WalkShared(ctx context.Context, query *Query) (walk.Objects, err
 	return reply.Objects, nil
 }
 
-func (c *Cache) serveWalk(ctx context.Context, request *walkRequest) (*walkReply, error) {
+func (w *sharedWalker) serveWalk(ctx context.Context, request *walkRequest) (*walkReply, error) {
 	if !request.isValid() {
 		return nil, fmt.Errorf("%w: range=%+v, entryCount=%d", rpc.ErrBadRequest, request.Range, request.EntryCount)
 	}
 	start := request.Range.Start
-	queue := getOrAdd(c.walkQueues, request.getQueueKey(), func() *walkQueue { return &walkQueue{lowestStart: block.EndOfBucket} })
+	queue := getOrAdd(w.queues, request.getQueueKey(), func() *walkQueue { return &walkQueue{lowestStart: block.EndOfBucket} })
 	for range maxSharedAttempts {
 		queue.addStart(start)
-		reply, err := queue.gate.Do(ctx, func() (walkReply, error) { return c.runSharedWalk(queue, *request) })
+		reply, err := queue.gate.Do(ctx, func() (walkReply, error) { return w.runSharedWalk(queue, *request) })
 		if err != nil {
 			return nil, err
 		}
@@ -91,19 +106,19 @@ func (c *Cache) serveWalk(ctx context.Context, request *walkRequest) (*walkReply
 }
 
 // runSharedWalk answers the requests of queue, of which request is one. Only a range that is requested again is kept.
-func (c *Cache) runSharedWalk(queue *walkQueue, request walkRequest) (reply walkReply, err error) {
-	ctx, cancel := context.WithTimeout(c.lifetime, WalkMethod.Timeout)
+func (w *sharedWalker) runSharedWalk(queue *walkQueue, request walkRequest) (reply walkReply, err error) {
+	ctx, cancel := context.WithTimeout(w.lifetime, WalkMethod.Timeout)
 	defer cancel()
 	request.Range.Start = min(request.Range.Start, queue.takeLowestStart())
-	if queue.isRepeated && !c.rewalks {
+	if queue.isRepeated && !w.rewalks {
 		timeout := positionTimeout
 		if queue.hasManyTombstones {
 			timeout = maxWalkTime
 		}
-		reply, err = c.readExcerpt(ctx, request, timeout)
+		reply, err = w.readExcerpt(ctx, request, timeout)
 	} else {
-		c.metrics.sharedWalks.Inc()
-		reply, err = c.walkEntries(ctx, request)
+		w.metrics.sharedWalks.Inc()
+		reply, err = w.walkEntries(ctx, request)
 	}
 	reply.HasManyTombstones = reply.HasManyTombstones || queue.hasManyTombstones
 	queue.isRepeated, queue.hasManyTombstones = true, reply.HasManyTombstones

@@ -11,8 +11,8 @@ import (
 
 var _ = registerMutations([]mutation{
 	{"a request shares the barrier in flight", "TestRequestDoesNotShareTheBarrierInFlight", []sourceEdit{
-		{"listing/listcache/barrier.go", "exact, used, err := c.barrier.Read(ctx, held, window, func(name string) *entry { return c.memory.find(span.Bucket, name) })",
-			"shared, err := as.refreshes.Do(ctx, getFlightKey(span), func() (*entry, error) { return c.barrier.Refresh(c.lifetime, held) })\n" +
+		{"listing/listcache/barrier.go", "exact, used, err := s.barrier.Read(ctx, held, window, func(name string) *entry { return s.memory.find(span.Bucket, name) })",
+			"shared, err := as.refreshes.Do(ctx, getFlightKey(span), func() (*entry, error) { return s.barrier.Refresh(s.lifetime, held) })\n" +
 				"if err == nil { held = shared }\nexact, used := held.Block, []*entry{held}"},
 	}},
 	{"a poll answers a later round", "TestPollDoesNotAnswerALaterRound", []sourceEdit{
