@@ -21,6 +21,8 @@ const (
 	SpaceBucketCopy Space = 'c'
 	// SpaceFence holds the bucket fences of NewFenceKey.
 	SpaceFence Space = 'f'
+	// SpaceRetiredID holds the records of GetRetiredIDKey.
+	SpaceRetiredID Space = 'i'
 	// SpaceMarker holds each bucket's listing marker, whose versions are epochs.
 	SpaceMarker Space = 'm'
 	// SpaceObject is the listing index.

@@ -16,12 +16,13 @@ const (
 // HashKey returns the placement hash of key. isEverywhere is set instead for a key of which every set has its own record.
 // A move sends each record to the set of this hash, so a writer must choose a key's set by the same rule.
 func HashKey(cluster *layout.Layout, key Key) (hash uint32, isEverywhere bool) {
-	name := key.Name()
+	bucket, name := key.Bucket(), key.Name()
 	switch key.Space() {
-	case SpaceObject, SpacePromise, SpaceMarker:
+	case SpaceObject, SpacePromise, SpaceMarker, SpaceRetiredID:
+		bucket, name = getHead(bucket, name)
 	case SpaceUpload, SpacePart, SpaceUploadDecision:
 		name, _, _ = strings.Cut(name, NameTerminator)
-		name = strings.ReplaceAll(name, EscapedZero, "\x00")
+		name = UnescapeName(name)
 	case SpaceCompletion:
 		name = name[:max(len(name)-completionSuffixSize, 0)]
 	case SpaceBucket:
@@ -32,7 +33,7 @@ func HashKey(cluster *layout.Layout, key Key) (hash uint32, isEverywhere bool) {
 	default:
 		return 0, false
 	}
-	return uint32(cluster.HashName(uint64(key.Bucket()), name)), false
+	return uint32(cluster.HashName(uint64(bucket), name)), false
 }
 
 // IsInRange reports whether a set with the given hashes stores key.

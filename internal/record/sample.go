@@ -13,8 +13,9 @@ func LocateHomeSet(cluster *layout.Layout, bucket BucketID) layout.SetIndex {
 	return cluster.LocateSet(uint64(bucket), "")
 }
 
-// LocateObject returns the set that holds an object, its multipart uploads and their parts.
+// LocateObject returns the set that holds an object, its entries, its multipart uploads and their parts. name may be that of an entry.
 func LocateObject(cluster *layout.Layout, bucket BucketID, name string) layout.SetIndex {
+	bucket, name = getHead(bucket, name)
 	return cluster.LocateSet(uint64(bucket), name)
 }
 
@@ -33,7 +34,10 @@ func (s Sampler) IsSampled(key Key) bool {
 	if key.Space() != SpaceObject {
 		return false
 	}
-	initial, hash := s.Layout.GetInitialPlacement(), s.Layout.HashName(uint64(key.Bucket()), key.Name())
-	return (hash>>32)*uint64(s.Layout.SampleSpacing())>>32 < uint64(initial.SetCount()) &&
-		initial.LocateHash(uint32(hash)) == s.LocateInitialHomeSet(key.Bucket())
+	initial := s.Layout.GetInitialPlacement()
+	if uint64(s.Rank(key))*uint64(s.Layout.SampleSpacing())>>32 >= uint64(initial.SetCount()) {
+		return false
+	}
+	hash, _ := HashKey(s.Layout, key)
+	return initial.LocateHash(hash) == s.LocateInitialHomeSet(key.Bucket())
 }

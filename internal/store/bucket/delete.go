@@ -26,7 +26,7 @@ func (s *Store) Delete(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		if latest.bucket.state == stateActive {
+		if latest.bucket.state != stateDeleting {
 			if err := check.Confirm(ctx); err != nil {
 				return err
 			}
@@ -65,14 +65,17 @@ func (b Bucket) reactivate() Bucket {
 
 // finishDeletion reports whether this call has deleted the bucket.
 func (s *Store) finishDeletion(ctx context.Context, deleting slot) (bool, error) {
-	err := s.writeFences(ctx, deleting.bucket)
+	err := s.writeFences(ctx, deleting.bucket, func(ctx context.Context, set layout.SetIndex) error {
+		// This fails with quorum.ErrOvertaken if the set may have accepted an upload or a part after the client gave up.
+		return s.newUploadCheck(set, deleting.bucket.ID).ConfirmIdle(ctx, 0)
+	})
 	if err == nil {
 		err = s.checkEmpty(ctx, deleting.bucket)
 	}
 	if err != nil {
 		if errors.Is(err, ErrNotEmpty) || errors.Is(err, quorum.ErrOvertaken) {
 			// If the abort fails, the next request for the bucket repeats it.
-			_ = s.abortDeletion(ctx, deleting)
+			_ = s.abortTransition(ctx, deleting)
 		}
 		return false, err
 	}
@@ -86,25 +89,29 @@ func (s *Store) finishDeletion(ctx context.Context, deleting slot) (bool, error)
 	return isApplied, err
 }
 
-// abortDeletion reactivates the bucket in a generation above the fence, unless its deletion is decided first.
-func (s *Store) abortDeletion(ctx context.Context, deleting slot) error {
-	_, _, err := s.swap(ctx, deleting, deleting.bucket.reactivate())
+// abortTransition reactivates the bucket in a generation above the fence, unless its deletion or enabling is decided first.
+func (s *Store) abortTransition(ctx context.Context, pending slot) error {
+	_, _, err := s.swap(ctx, pending, pending.bucket.reactivate())
 	return err
 }
 
 // writeFences fences every set of one table. The children of a later move inherit the fence from their parent.
-// It fails with quorum.ErrOvertaken if a set may have accepted an upload or a part after the client gave up.
-func (s *Store) writeFences(ctx context.Context, bucket Bucket) error {
+// checkSet, unless it is nil, follows the fences of each set.
+func (s *Store) writeFences(ctx context.Context, bucket Bucket, checkSet func(context.Context, layout.SetIndex) error) error {
 	_, err := quorum.FollowMoves(ctx, s.client.Layout, s.client.Transport, func(placement *layout.Placement) (struct{}, error) {
 		tasks, ctx := errgroup.WithContext(ctx)
 		tasks.SetLimit(maxConcurrentFences)
 		for _, set := range placement.Sets {
 			tasks.Go(func() error {
-				_, err := s.client.WriteRecord(ctx, quorum.Target{Set: set.ID, Key: record.NewFenceKey(bucket.ID, bucket.Generation)}, record.KindValue, nil)
-				if err != nil {
-					return err
+				for _, id := range bucket.listRecordBuckets() {
+					if _, err := s.client.WriteRecord(ctx, quorum.Target{Set: set.ID, Key: record.NewFenceKey(id, bucket.Generation)}, record.KindValue, nil); err != nil {
+						return err
+					}
 				}
-				return s.newUploadCheck(set.ID, bucket.ID).ConfirmIdle(ctx, 0)
+				if checkSet == nil {
+					return nil
+				}
+				return checkSet(ctx, set.ID)
 			})
 		}
 		return struct{}{}, tasks.Wait()
@@ -113,12 +120,15 @@ func (s *Store) writeFences(ctx context.Context, bucket Bucket) error {
 }
 
 func (s *Store) checkEmpty(ctx context.Context, bucket Bucket) error {
-	start := record.NewKey(record.SpaceObject, bucket.ID, "")
-	result, err := s.walker.ScanAllSets(ctx, start, record.PrefixEnd(start), 1)
-	if err == nil && len(result.Entries) != 0 {
-		return fmt.Errorf("%w: %q", ErrNotEmpty, bucket.Name)
+	for _, id := range bucket.listRecordBuckets() {
+		start := record.NewKey(record.SpaceObject, id, "")
+		if result, err := s.walker.ScanAllSets(ctx, start, record.PrefixEnd(start), 1); err != nil {
+			return err
+		} else if len(result.Entries) != 0 {
+			return fmt.Errorf("%w: %q", ErrNotEmpty, bucket.Name)
+		}
 	}
-	return err
+	return nil
 }
 
 // NoteUploadWrite must precede the creation of an upload of key, or of a part. Those do not keep a bucket from being

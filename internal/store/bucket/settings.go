@@ -15,6 +15,8 @@ type SettingKind uint8
 const (
 	// SettingCORS is S3's CORSConfiguration document.
 	SettingCORS SettingKind = iota + 1
+	// SettingVersioning is the result of Bucket.GetVersioningMillis. Only EnableVersioning sets it.
+	SettingVersioning
 	settingKindEnd
 )
 
@@ -92,7 +94,7 @@ func (s *Store) SetSetting(ctx context.Context, name string, kind SettingKind, v
 			return err
 		}
 		next := latest.bucket
-		if next.state == stateDeleting {
+		if next.state != stateActive {
 			next = next.reactivate()
 		}
 		// An unchanged value takes a slot too. A failed change may have left its proposal there, which would take effect later.

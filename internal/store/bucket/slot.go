@@ -65,7 +65,7 @@ func decodeSlot(name string, number uint64, encoded []byte) (slot, error) {
 	var value slotValue
 	size, err := binary.Decode(encoded, binary.BigEndian, &value)
 	settings := Settings(encoded[size:])
-	if err != nil || value.Format != getSlotFormat(settings) || !settings.isValid() || value.State > stateDeleting {
+	if err != nil || value.Format != getSlotFormat(settings) || !settings.isValid() || value.State > stateEnabling {
 		return slot{}, fmt.Errorf("%w: bucket %q, slot=%d, value=%.64x, expected format %d, or %d with settings of kinds below %d",
 			record.ErrMalformed, name, number, encoded, valueFormat, settingsFormat, settingKindEnd)
 	}

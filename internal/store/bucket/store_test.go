@@ -84,7 +84,7 @@ func TestWriterAbortsAnAbandonedDeletion(t *testing.T) {
 		first, err := writeObjectKey(t, writer, record.KindTombstone)
 		expectError(t, err, nil)
 		deleting, _, err := deleter.swap(t.Context(), slot{number: 1}, first.withState(stateDeleting))
-		expectError(t, errors.Join(err, deleter.writeFences(t.Context(), first)), nil)
+		expectError(t, errors.Join(err, deleter.writeFences(t.Context(), first, nil)), nil)
 
 		if used, err := writeObjectKey(t, writer, record.KindValue); err != nil || used.ID != first.ID || used.Generation != 2 {
 			t.Fatalf("expected a write to generation 2 of the same bucket, actual %+v, error=%v", used, err)

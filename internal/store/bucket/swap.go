@@ -44,7 +44,7 @@ func (s *Store) decideSlot(ctx context.Context, own slot, generation uint64) (de
 	if err != nil {
 		return slot{}, err
 	}
-	if decided, err = decodeSlot(own.bucket.Name, own.number, encoded); err == nil && decided.bucket.state != stateDeleting {
+	if decided, err = decodeSlot(own.bucket.Name, own.number, encoded); err == nil && decided.bucket.state < stateDeleting {
 		s.copyDecision(ctx, decided)
 	}
 	decided.recoveryFence = own.recoveryFence

@@ -1,0 +1,85 @@
+package bucket
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"shardwalk/internal/record"
+	"shardwalk/internal/system/timing"
+)
+
+// versioningLead exceeds the amount by which an overwrite raises an object's time above the clock.
+const versioningLead = 2 * time.Second
+
+// GetVersioningMillis returns the enabling time, up to which an object's time shows as the version "null", or zero for
+// an unversioned bucket. Unlike the other settings, it is the same throughout a generation.
+func (b Bucket) GetVersioningMillis() int64 {
+	value := b.Settings.Get(SettingVersioning)
+	if len(value) != 8 {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64([]byte(value)))
+}
+
+// IsVersioned reports whether versioning is enabled.
+func (b Bucket) IsVersioned() bool { return b.GetVersioningMillis() != 0 }
+
+// listRecordBuckets returns the ids under which the bucket has records in record.SpaceObject.
+func (b Bucket) listRecordBuckets() []record.BucketID {
+	if b.IsVersioned() {
+		return []record.BucketID{b.ID, record.GetEntryBucket(b.ID)}
+	}
+	return []record.BucketID{b.ID}
+}
+
+// EnableVersioning enables versioning, which cannot be undone. It aborts a deletion in progress.
+//
+// The unversioned generation is fenced in every set before the versioned one is decided, so no write that keeps no
+// history commits after one that does. The bucket's requests wait in between, as they do during a deletion.
+func (s *Store) EnableVersioning(ctx context.Context, name string, readClock func(context.Context) (time.Time, error)) error {
+	for range maxSettingAttemptCount {
+		latest, err := s.readExisting(ctx, name)
+		if err != nil {
+			return err
+		}
+		switch latest.bucket.state {
+		case stateDeleting:
+			err = s.abortTransition(ctx, latest)
+		case stateActive:
+			if latest.bucket.IsVersioned() {
+				return nil
+			} else if err = s.confirmIncarnationNow(ctx, latest.bucket); err == nil {
+				_, _, err = s.swapUnlessRecovered(ctx, latest, latest.bucket.withState(stateEnabling))
+			}
+		default:
+			if err = s.finishEnabling(ctx, latest, readClock); err != nil {
+				err = errors.Join(err, s.abortTransition(context.WithoutCancel(ctx), latest))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: bucket %q changed %d times while its versioning was enabled", ErrConflict, name, maxSettingAttemptCount)
+}
+
+// finishEnabling proposes the versioned generation. If that is decided, it returns once the enabling time has passed.
+func (s *Store) finishEnabling(ctx context.Context, enabling slot, readClock func(context.Context) (time.Time, error)) error {
+	if err := s.writeFences(ctx, enabling.bucket, nil); err != nil {
+		return err
+	}
+	now, err := readClock(ctx)
+	if err != nil {
+		return err
+	}
+	next := enabling.bucket.reactivate()
+	next.Settings = next.Settings.withValue(SettingVersioning, string(binary.BigEndian.AppendUint64(nil, uint64(max(now.Add(versioningLead).UnixMilli(), 1)))))
+	decided, _, err := s.swapUnlessRecovered(ctx, enabling, next)
+	if err == nil && decided.bucket.IsVersioned() && !timing.Sleep(ctx, max(versioningLead, settingsLifetime)) {
+		return ctx.Err()
+	}
+	return err
+}
