@@ -99,6 +99,8 @@ type hedgedCall struct {
 	sendTime         time.Time
 	isRefused        bool
 	firstErr, newErr error
+	// bypassTime is when the first node was given up as slow or suspect, or zero.
+	bypassTime time.Time
 	// isAdmittedAfterRefusals is the result of Policy.admitAfterRefusals.
 	isAdmittedAfterRefusals bool
 }
@@ -127,6 +129,7 @@ func (g *callGroup[Reply]) takeNextRank(index int, now time.Time, roundTrip time
 		if call.failedCount == call.sentCount || g.isRetried(call.firstErr) && now.Sub(call.sendTime) > g.policy.GetDelay()<<call.hedgeCount {
 			g.failLocked(call)
 		} else if g.hasFallback && (g.isBypassed(call, now, roundTrip) || g.isSlow(call, min(call.hedgeCount, 1), roundTrip)) {
+			call.bypassTime = cmp.Or(call.bypassTime, now)
 			g.failLocked(call)
 		}
 		return 0, false
@@ -142,6 +145,9 @@ func (g *callGroup[Reply]) takeNextRank(index int, now time.Time, roundTrip time
 		call.hedgeCount++
 	default:
 		return 0, false
+	}
+	if call.hedgeCount > 0 {
+		call.bypassTime = cmp.Or(call.bypassTime, now)
 	}
 	position := g.selectRemainingRank(call)
 	rank = call.remainingRanks[position]
@@ -181,6 +187,7 @@ func (g *callGroup[Reply]) findResponsiveRank(call *hedgedCall) int {
 // with roundTrip says nothing about the node.
 func (g *callGroup[Reply]) isBypassed(call *hedgedCall, now time.Time, roundTrip time.Duration) bool {
 	return g.policy.Transport.IsSuspect(call.lastNode) && now.Sub(call.sendTime) >= ComputeLateTime(roundTrip, 0) &&
+		g.policy.Transport.GetRepeatBudget().IsAvailable() &&
 		(g.findResponsiveRank(call) >= 0 || g.hasFallback && len(call.remainingRanks) == 0)
 }
 
@@ -203,6 +210,10 @@ func (g *callGroup[Reply]) recordOutcome(index int, node layout.NodeIndex, sendT
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	call := &g.calls[index]
+	if err == nil && g.wasBypassedNeedlessly(index, sendTime) {
+		g.policy.Transport.GetRepeatBudget().ChargeWaste()
+		g.policy.Transport.CountRepeat(g.method, rpc.CauseWasted)
+	}
 	if g.replies[index] != nil {
 		return
 	}
@@ -240,6 +251,13 @@ func (g *callGroup[Reply]) recordOutcome(index int, node layout.NodeIndex, sendT
 		call.firstErr = err
 	}
 	g.signal()
+}
+
+// wasBypassedNeedlessly judges a successful reply to the call that was sent at sendTime. Its repeat was wasted if it is
+// still unanswered, or has not even halved the latency. The outcome of a fallback is unknown, so only the second test applies to it.
+func (g *callGroup[Reply]) wasBypassedNeedlessly(index int, sendTime time.Time) bool {
+	bypassTime := g.calls[index].bypassTime
+	return sendTime.Before(bypassTime) && (g.replies[index] == nil && g.err == nil || time.Since(bypassTime) < bypassTime.Sub(sendTime))
 }
 
 func (g *callGroup[Reply]) failLocked(call *hedgedCall) {

@@ -131,3 +131,43 @@ func TestPausedNeighborsDelayNoHedge(t *testing.T) {
 		})
 	}
 }
+
+// countRepeatsOfOpenLoop sends 2,000 calls in 10 s. The first node takes latency, and the second otherLatency.
+// Quick replies to other calls keep the policy's delay low, and release each hedge.
+func countRepeatsOfOpenLoop(t *testing.T, latency, otherLatency time.Duration) map[rpc.RepeatCause]int {
+	policy, network := startGroup(t, []behavior{{latency: latency}, {latency: otherLatency}})
+	var calls sync.WaitGroup
+	for range 2000 {
+		calls.Go(func() {
+			if _, err := hedge.Call(t.Context(), policy, diskapi.Reserve, nodes[:2], &diskapi.ReserveRequest{}); err != nil {
+				t.Error(err)
+			}
+		})
+		time.Sleep(5 * time.Millisecond)
+		for range 16 {
+			policy.RecordReply(time.Now())
+		}
+	}
+	calls.Wait()
+	return network.GetRepeatCounts()
+}
+
+// I19. The budget allows 50 wasted repeats a second, and those that start before the first of them is charged.
+func TestWastedRepeatsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxRepeatCount = 700
+		counts := countRepeatsOfOpenLoop(t, 2*shortDelay, 2*shortDelay)
+		if counts[rpc.CauseSlow] > maxRepeatCount || counts[rpc.CauseWasted] == 0 {
+			t.Errorf("repeats=%v, expected at most %d", counts, maxRepeatCount)
+		}
+	})
+}
+
+// I7. The last calls may stay unhedged, because only slow replies follow them.
+func TestRepeatsThatBypassAVerySlowNodeAreNotCharged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if counts := countRepeatsOfOpenLoop(t, 10*shortDelay, 0); counts[rpc.CauseSlow] < 1950 || counts[rpc.CauseWasted] != 0 {
+			t.Errorf("repeats=%v, expected at least 1950 and no wasted one", counts)
+		}
+	})
+}

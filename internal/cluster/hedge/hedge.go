@@ -83,7 +83,7 @@ func (p *Policy) RecordReply(sendTime time.Time) {
 func (p *Policy) AdmitHedge(sendTime time.Time, hedgeCount int, roundTrip time.Duration) bool {
 	now := time.Now()
 	delay := max(p.GetDelay(), time.Duration(float64(p.MinDelay)*float64(roundTrip)/float64(nominalRoundTrip)))
-	if now.Sub(sendTime) < delay<<hedgeCount {
+	if now.Sub(sendTime) < delay<<hedgeCount || !p.Transport.GetRepeatBudget().IsAvailable() {
 		return false
 	}
 	if answered := p.answeredSendTime.Load(); hedgeCount > 0 || answered != nil && !answered.Before(sendTime) {

@@ -67,6 +67,8 @@ type Transport interface {
 	GetRoundTrip() time.Duration
 	// CountRepeat counts a decision about repeating a call of method.
 	CountRepeat(method MethodID, cause RepeatCause)
+	// GetRepeatBudget returns the budget that all optional repeats of this node share.
+	GetRepeatBudget() *RepeatBudget
 }
 
 // RepeatCause is a label of shardwalk_rpc_repeats_total.
@@ -86,6 +88,8 @@ const (
 	CauseRetry RepeatCause = "retry"
 	// CauseRefusal is an ErrOverloaded, which by itself repeats nothing.
 	CauseRefusal RepeatCause = "refusal"
+	// CauseWasted is an earlier repeat that has been charged to the RepeatBudget.
+	CauseWasted RepeatCause = "wasted"
 )
 
 // Dispatcher executes incoming calls. Mux implements it.

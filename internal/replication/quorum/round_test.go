@@ -22,6 +22,8 @@ func (scriptedSet) GetRoundTrip() time.Duration { return 0 }
 
 func (scriptedSet) CountRepeat(rpc.MethodID, rpc.RepeatCause) {}
 
+func (scriptedSet) GetRepeatBudget() *rpc.RepeatBudget { return new(rpc.RepeatBudget) }
+
 func (s scriptedSet) IsSuspect(node layout.NodeIndex) bool { return s[node] == 'u' }
 
 func (s scriptedSet) sendRequest(disk layout.DiskID, done func(*diskapi.StateReply, error)) {

@@ -63,6 +63,9 @@ type Limiter struct {
 	cluster      clusterLoad
 	// unansweredTime adds up the consecutive intervals in which the gateway was busy and had no recent report.
 	unansweredTime time.Duration
+	// queueDelay is the result of GetQueueDelay, which was last called at queryTime.
+	queueDelay time.Duration
+	queryTime  time.Time
 }
 
 // NewLimiter returns a Limiter of the given pools.
@@ -90,6 +93,15 @@ func (l *Limiter) getLoadLocked() Load {
 		load.OtherKeyIDs = pool.appendActiveKeys(load.OtherKeyIDs)
 	}
 	return load
+}
+
+// GetQueueDelay returns the time that a call to the busiest group currently spends in queues, which is near zero
+// on an idle cluster. A call keeps the polls running for a second, so the first result after a pause may be zero.
+func (l *Limiter) GetQueueDelay() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queryTime = time.Now()
+	return l.queueDelay
 }
 
 // AddReport records the answer of a storage node, which may be this node.
@@ -122,7 +134,10 @@ func (l *Limiter) AdjustLimits(nodeCount int) (isBusy bool) {
 	} else if l.unansweredTime += LimitInterval; l.unansweredTime > maxUnansweredTime {
 		l.adjustRequestLimitLocked(loadSummary{queueDelay: l.unansweredTime, meanRequestCount: float64(l.requestCount)}, isShedding, nodeCount)
 	}
-	return isBusy
+	if isKnown || time.Since(l.queryTime) > maxUnansweredTime {
+		l.queueDelay = peers.queueDelay
+	}
+	return isBusy || time.Since(l.queryTime) < maxUnansweredTime
 }
 
 // adjustRequestLimitLocked adjusts the limit of the current mode.

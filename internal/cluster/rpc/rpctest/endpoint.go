@@ -20,6 +20,8 @@ type Endpoint struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 
+	repeatBudget rpc.RepeatBudget
+
 	dispatcher  rpc.Dispatcher
 	isCrashed   bool
 	isPaused    bool
@@ -56,6 +58,9 @@ func (e *Endpoint) CountRepeat(_ rpc.MethodID, cause rpc.RepeatCause) {
 	defer e.network.mutex.Unlock()
 	e.network.repeatCounts[cause]++
 }
+
+// GetRepeatBudget implements rpc.Transport.
+func (e *Endpoint) GetRepeatBudget() *rpc.RepeatBudget { return &e.repeatBudget }
 
 // Serve makes the endpoint reachable.
 func (e *Endpoint) Serve(dispatcher rpc.Dispatcher) {
