@@ -144,20 +144,28 @@ func (s *Service) List(ctx context.Context, request *Request, sink page.Sink) (P
 		return err
 	})
 	if err == nil {
-		if s.pages[listed.Source].Inc(); listed.hasFallenBack {
-			s.fallbackPages.Inc()
-		}
-		s.pageSeconds.Observe(time.Since(startTime).Seconds())
+		s.countPage(&listed, startTime)
 	}
 	return listed, err
+}
+
+func (s *Service) countPage(listed *Page, startTime time.Time) {
+	if s.pages[listed.Source].Inc(); listed.hasFallenBack {
+		s.fallbackPages.Inc()
+	}
+	s.pageSeconds.Observe(time.Since(startTime).Seconds())
+}
+
+// confirmBucket serves a page that scans no disk, so that no fence would reveal a deleted bucket.
+func (s *Service) confirmBucket(ctx context.Context, name string) error {
+	_, err := s.options.Buckets.Get(ctx, name)
+	return err
 }
 
 func (s *Service) listBucket(ctx context.Context, request *Request, current bucket.Bucket, pass token.Token, sink page.Sink) (Page, error) {
 	pass.Bucket = current.ID
 	if request.MaxEntries == 0 || pass.Position >= request.GetEnd() {
-		// No disk is scanned, so no fence would reveal a deleted bucket.
-		_, err := s.options.Buckets.Get(ctx, request.BucketName)
-		return Page{Source: SourceWalk}, err
+		return Page{Source: SourceWalk}, s.confirmBucket(ctx, request.BucketName)
 	}
 	reader, err := s.newPageReader(ctx, request, current, &pass)
 	if err != nil {

@@ -41,6 +41,11 @@ func ParseEntryName(name string) (key string, id VersionID, isEntry bool) {
 	return UnescapeName(name[:len(name)-EntrySuffixSize]), id, isEntry
 }
 
+// MayMatchEntrySyntax reports whether delimiter, which is UTF-8, can match an entry's name where it does not match the entry's key.
+func MayMatchEntrySyntax(delimiter string) bool {
+	return strings.ContainsAny(delimiter, EscapedZero) || strings.Trim(delimiter, "0123456789abcdef"+string(objectVersionKind)+string(deleteMarkerKind)) == ""
+}
+
 // GetEntryPrefix returns the common prefix of the keys of the entries of head.
 func GetEntryPrefix(head Key) Key {
 	return NewKey(SpaceObject, GetEntryBucket(head.Bucket()), EscapeName(head.Name())+EntrySeparator)

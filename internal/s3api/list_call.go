@@ -31,8 +31,8 @@ type ListingCall struct {
 	variant listVariant
 }
 
-// Parse returns nil, and leaves both arguments as they were, unless httpRequest is a valid listing that needs no CORS
-// rules, which only the nodes have.
+// Parse returns nil, and leaves both arguments as they were, unless httpRequest is a valid listing that needs neither
+// CORS rules nor versions, which only the nodes have.
 func (p *ListingParser) Parse(writer http.ResponseWriter, httpRequest *http.Request) *ListingCall {
 	if httpRequest.Method != http.MethodGet || httpRequest.ContentLength != 0 || HasOrigin(httpRequest) {
 		return nil
@@ -52,7 +52,7 @@ func (p *ListingParser) Parse(writer http.ResponseWriter, httpRequest *http.Requ
 		return nil
 	}
 	call := &ListingCall{AccessKeyID: r.identity.AccessKeyID}
-	if call.variant, err = listVariantParsers[selected.name](r); err != nil {
+	if call.variant, err = listVariantParsers[selected.name](r); err != nil || call.variant.listOnNode != nil {
 		return nil
 	}
 	if call.Request, err = parseListRequest(r, &call.variant); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/listing"
 	"shardwalk/internal/listing/token"
+	"shardwalk/internal/record"
 	"shardwalk/internal/s3/listxml"
 )
 
@@ -32,6 +33,8 @@ type listVariant struct {
 	// afterParameter names the exclusive lower bound.
 	afterParameter string
 	usesTokens     bool
+	// listOnNode, if set, replaces listing.Service.List. A proxy cannot serve such a page from blocks.
+	listOnNode func(service *listing.Service, query *listing.Request, document *listxml.Page) (listing.Page, error)
 	// addElements adds the variant's own elements to a finished page.
 	addElements func(document *listxml.Page, query *listing.Request, page *listing.Page)
 }
@@ -88,18 +91,24 @@ func parseVariantV2(r *request) (listVariant, error) {
 
 func parseVariantVersions(r *request) (listVariant, error) {
 	versionMarker := r.query.Get("version-id-marker")
-	if versionMarker != "" && (versionMarker != "null" || r.query.Get("key-marker") == "") {
-		return listVariant{}, newArgumentError("version-id-marker", versionMarker, "version-id-marker must be null and needs a key-marker: buckets are not versioned.")
+	afterVersion, isValid := record.ParseVersionID(cmp.Or(versionMarker, record.NullVersionText))
+	if !isValid || versionMarker != "" && r.query.Get("key-marker") == "" {
+		return listVariant{}, newArgumentError("version-id-marker", versionMarker, "version-id-marker must be a version ID from a listing, and needs a key-marker.")
 	}
+	var listed listing.VersionsPage
 	return listVariant{
-		root: "ListVersionsResult", format: listxml.Format{IsVersions: true}, afterParameter: "key-marker",
+		root: "ListVersionsResult", afterParameter: "key-marker",
+		listOnNode: func(service *listing.Service, query *listing.Request, document *listxml.Page) (_ listing.Page, err error) {
+			listed, err = service.ListVersions(r.ctx, &listing.VersionsRequest{Request: *query, AfterVersion: afterVersion}, document)
+			return listed.Page, err
+		},
 		addElements: func(document *listxml.Page, query *listing.Request, page *listing.Page) {
 			document.AddKeyElement("Prefix", query.Prefix)
 			document.AddKeyElement("KeyMarker", query.After)
 			document.AddElement("VersionIdMarker", versionMarker)
 			if page.IsTruncated {
 				document.AddKeyElement("NextKeyMarker", page.LastEntry)
-				document.AddElement("NextVersionIdMarker", "null")
+				document.AddElement("NextVersionIdMarker", listed.LastVersion.String())
 			}
 		},
 	}, nil
@@ -118,7 +127,12 @@ func (h *Handler) listObjects(r *request) error {
 	defer document.Release()
 	document.LimitSize(r.responseBudget.admitSize)
 	query.ReportProgress = func() { r.keepPageAlive(variant.root) }
-	page, err := h.options.Listing.List(r.ctx, query, document)
+	var page listing.Page
+	if variant.listOnNode != nil {
+		page, err = variant.listOnNode(h.options.Listing, query, document)
+	} else {
+		page, err = h.options.Listing.List(r.ctx, query, document)
+	}
 	if errors.Is(err, token.ErrInvalid) {
 		return newArgumentError("continuation-token", r.query.Get("continuation-token"), "%v.", err)
 	} else if err != nil {

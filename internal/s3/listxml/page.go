@@ -19,8 +19,6 @@ type Format struct {
 	IsURLEncoded bool
 	// HasOwner adds an Owner to each object.
 	HasOwner bool
-	// IsVersions renders objects as the Version entries of ListObjectVersions.
-	IsVersions bool
 	// IsCompressed prepares the page for a Compressor.
 	IsCompressed bool
 }
@@ -51,7 +49,7 @@ const (
 	ownerElement  = `<Owner>` + OwnerFields + `</Owner>`
 )
 
-// Page accumulates one page. It implements page.Sink.
+// Page accumulates one page. It implements page.Sink and page.VersionSink.
 type Page struct {
 	objectRenderer
 	// body holds headroom and the objects. S3 lists common prefixes after them, and the other elements before.
@@ -161,11 +159,7 @@ func (p *Page) AddObject(source *block.Iterator) {
 }
 
 func (r *objectRenderer) appendObject(body []byte, source *block.Iterator) []byte {
-	if r.format.IsVersions {
-		body = append(body, `<Version><Key>`...)
-	} else {
-		body = append(body, contentsStart...)
-	}
+	body = append(body, contentsStart...)
 	switch {
 	case r.format.IsURLEncoded && source.NeedsURLEscape():
 		body = appendURLEncoded(body, source.Name)
@@ -185,15 +179,10 @@ func (r *objectRenderer) appendObject(body []byte, source *block.Iterator) []byt
 		body = appendDecimal(append(body, '-'), uint64(partCount))
 	}
 	body = appendDecimal(append(body, beforeSize...), uint64(source.Size()))
-	switch {
-	case r.format.IsVersions:
-		body = append(body, afterSize+`<VersionId>null</VersionId><IsLatest>true</IsLatest>`+ownerElement+`</Version>`...)
-	case r.format.HasOwner:
-		body = append(body, afterSize+ownerElement+`</Contents>`...)
-	default:
-		body = append(body, contentsEnd...)
+	if r.format.HasOwner {
+		return append(body, afterSize+ownerElement+`</Contents>`...)
 	}
-	return body
+	return append(body, contentsEnd...)
 }
 
 // AddCommonPrefix appends a common prefix.

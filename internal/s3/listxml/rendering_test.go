@@ -24,7 +24,7 @@ func buildNumberedBlock(count int, suffix string) *block.Block {
 func TestPageOfRenderedObjectsEqualsPageThatRendersThem(t *testing.T) {
 	const count = 3000
 	random, source := rand.New(rand.NewPCG(1, 2)), buildNumberedBlock(count, strings.Repeat("a&é", 40))
-	for _, format := range []Format{{}, {IsURLEncoded: true, HasOwner: true}, {IsVersions: true}} {
+	for _, format := range []Format{{}, {IsURLEncoded: true, HasOwner: true}} {
 		rendering := NewRendering(source, format, func(int64) bool { return true })
 		for range 30 {
 			expected, actual, element := NewPage(format), NewPage(format), strings.Repeat("x", random.IntN(2*headroom))

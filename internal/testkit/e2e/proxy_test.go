@@ -61,13 +61,15 @@ func TestProxyPagesEqualThoseOfANode(t *testing.T) {
 	firstPage := direct.sendRequest(direct.newRequest(http.MethodGet, "?list-type=2&max-keys=1", ""))
 	withToken := "?list-type=2&continuation-token=" + url.QueryEscape(tokenPattern.FindStringSubmatch(firstPage.body)[1])
 	for _, target := range []string{
-		"", "?marker=d1&max-keys=5&encoding-type=url", "?delimiter=/&max-keys=2", "?versions&prefix=d2/&max-keys=3", "?list-type=2&start-after=d1&fetch-owner=true",
+		"", "?marker=d1&max-keys=5&encoding-type=url", "?delimiter=/&max-keys=2", "?list-type=2&start-after=d1&fetch-owner=true",
 		// The first of these passes stays in the block, so the second uses shared XML.
 		withToken + "&max-keys=2", withToken + "&max-keys=30", withToken,
 	} {
 		expected, actual := direct.sendRequest(direct.newRequest(http.MethodGet, target, "")), proxied.waitForResponse(target, isFromBlocks)
 		direct.expectEqual(target, tokenPattern.ReplaceAllString(expected.body, ""), tokenPattern.ReplaceAllString(actual.body, ""))
 	}
+	const versions = "?versions&prefix=d2/&max-keys=3"
+	direct.expectEqual(versions, direct.sendRequest(direct.newRequest(http.MethodGet, versions, "")).body, proxied.sendRequest(proxied.newRequest(http.MethodGet, versions, "")).body)
 	presigned, err := http.NewRequest(http.MethodGet, proxied.clusterInfo.Nodes[0].Endpoint+"/"+*direct.bucket+withToken+"&X-Amz-Expires=600", nil)
 	direct.expectSuccess(err)
 	for age, expectedStatus := range map[time.Duration]int{0: http.StatusOK, 11 * time.Minute: http.StatusForbidden} {
