@@ -2,6 +2,7 @@ package admin
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -24,13 +25,15 @@ type ListingStatus struct {
 	PagesPerSecond     float64           `json:"pages_per_second"`
 	// RecentHitRate is the fraction of PagesPerSecond that came from the cache.
 	RecentHitRate float64 `json:"recent_hit_rate"`
+	// FallbacksPerSecond are those of PagesPerSecond that fell back to a walk.
+	FallbacksPerSecond float64 `json:"fallbacks_per_second"`
 	// ProxiedPagesPerSecond are the pages that proxies answered. No other field includes them.
 	ProxiedPagesPerSecond float64 `json:"proxied_pages_per_second"`
 	// FailuresPerSecond are the listing requests that got status 500 or 503. HasRecentFailures is true for
 	// failureMemory after one, because clients back off for longer than the sampling window.
 	FailuresPerSecond float64 `json:"failures_per_second"`
 	HasRecentFailures bool    `json:"recent_failures"`
-	// The latencies are interpolated within histogram buckets. They are zero if no page was served.
+	// The latencies are rounded down by at most 5%. They are zero if no page was served.
 	PageP50Seconds float64 `json:"page_p50_seconds"`
 	PageP99Seconds float64 `json:"page_p99_seconds"`
 }
@@ -40,13 +43,14 @@ type listingReport struct {
 	PagesBySource, FallbacksByReason                       map[string]uint64
 	BlockWalks, BlockRevalidations, FallbackPages          uint64
 	PagesPerSecond, CachePagesPerSecond, FailuresPerSecond float64
+	FallbacksPerSecond                                     float64
 	HasRecentFailures                                      bool
-	// Latencies is cumulative and covers the sampling window.
+	// Latencies covers the sampling window.
 	Latencies []latencyBucket
 }
 
 type latencyBucket struct {
-	UpperBound float64
+	LowerBound float64
 	PageCount  uint64
 }
 
@@ -78,18 +82,19 @@ func (s metricSample) sumByLabel(name, labelName string) map[string]uint64 {
 
 func (s metricSample) sumValues(name string) uint64 { return s.sumByLabel(name, "")[""] }
 
-// sumBuckets maps each upper bound of a histogram to its cumulative count. The last bound also takes
-// the observations above it.
+// sumBuckets maps the lower bound of each bucket of a native histogram to its count.
 func (s metricSample) sumBuckets(name string) map[float64]uint64 {
 	counts := map[float64]uint64{}
 	for _, metric := range s[name] {
-		buckets := metric.GetHistogram().GetBucket()
-		for index, bucket := range buckets {
-			count := bucket.GetCumulativeCount()
-			if index == len(buckets)-1 {
-				count = metric.GetHistogram().GetSampleCount()
+		histogram := metric.GetHistogram()
+		deltas, index, count := histogram.GetPositiveDelta(), int32(0), int64(0)
+		for _, span := range histogram.GetPositiveSpan() {
+			index += span.GetOffset()
+			for range span.GetLength() {
+				count, deltas = count+deltas[0], deltas[1:]
+				counts[math.Exp2(math.Ldexp(float64(index-1), -int(histogram.GetSchema())))] += uint64(count)
+				index++
 			}
-			counts[bucket.GetUpperBound()] += count
 		}
 	}
 	return counts
@@ -97,10 +102,11 @@ func (s metricSample) sumBuckets(name string) map[float64]uint64 {
 
 func buildListingReport(first, last metricSample, windowSeconds float64) listingReport {
 	const pagesMetric, latencyMetric = "shardwalk_list_pages_total", "shardwalk_list_page_seconds"
-	const failuresMetric = "shardwalk_s3_failed_listings_total"
+	const failuresMetric, fallbacksMetric = "shardwalk_s3_failed_listings_total", "shardwalk_list_fallback_pages_total"
 	failedAt := time.Unix(int64(last.sumValues("shardwalk_s3_last_failed_listing_timestamp_seconds")), 0)
 	report := listingReport{
-		FallbackPages:      last.sumValues("shardwalk_list_fallback_pages_total"),
+		FallbackPages:      last.sumValues(fallbacksMetric),
+		FallbacksPerSecond: float64(last.sumValues(fallbacksMetric)-first.sumValues(fallbacksMetric)) / windowSeconds,
 		PagesBySource:      last.sumByLabel(pagesMetric, "source"),
 		FallbacksByReason:  last.sumByLabel("shardwalk_list_fallbacks_total", "reason"),
 		BlockWalks:         last.sumValues("shardwalk_list_block_walks_total"),
@@ -112,7 +118,9 @@ func buildListingReport(first, last metricSample, windowSeconds float64) listing
 	report.CachePagesPerSecond = float64(report.PagesBySource["cache"]-first.sumByLabel(pagesMetric, "source")["cache"]) / windowSeconds
 	firstCounts := first.sumBuckets(latencyMetric)
 	for bound, count := range last.sumBuckets(latencyMetric) {
-		report.Latencies = append(report.Latencies, latencyBucket{bound, count - firstCounts[bound]})
+		if count > firstCounts[bound] {
+			report.Latencies = append(report.Latencies, latencyBucket{bound, count - firstCounts[bound]})
+		}
 	}
 	return report
 }
@@ -131,6 +139,7 @@ func summarizeListing(reports []nodeReport) ListingStatus {
 		status.BlockRevalidations += listing.BlockRevalidations
 		status.PagesPerSecond += listing.PagesPerSecond
 		cachePagesPerSecond += listing.CachePagesPerSecond
+		status.FallbacksPerSecond += listing.FallbacksPerSecond
 		status.FailuresPerSecond += listing.FailuresPerSecond
 		status.HasRecentFailures = status.HasRecentFailures || listing.HasRecentFailures
 		for _, account := range report.Accounts {
@@ -142,7 +151,7 @@ func summarizeListing(reports []nodeReport) ListingStatus {
 			}
 		}
 		for _, bucket := range listing.Latencies {
-			latencies[bucket.UpperBound] += bucket.PageCount
+			latencies[bucket.LowerBound] += bucket.PageCount
 		}
 	}
 	if pageCount := float64(status.CachePages + status.WalkPages); pageCount > 0 {
@@ -155,20 +164,16 @@ func summarizeListing(reports []nodeReport) ListingStatus {
 	return status
 }
 
-// estimateQuantile interpolates as Prometheus's histogram_quantile does.
-func estimateQuantile(cumulativeCounts map[float64]uint64, quantile float64) float64 {
-	bounds := slices.Sorted(maps.Keys(cumulativeCounts))
-	if len(bounds) == 0 {
-		return 0
+// estimateQuantile returns the lower bound of the quantile's bucket, so it never exceeds the slowest page.
+func estimateQuantile(counts map[float64]uint64, quantile float64) float64 {
+	var totalCount, cumulativeCount uint64
+	for _, count := range counts {
+		totalCount += count
 	}
-	rank := quantile * float64(cumulativeCounts[bounds[len(bounds)-1]])
-	var lowerBound, lowerCount float64
-	for _, bound := range bounds {
-		count := float64(cumulativeCounts[bound])
-		if count >= rank && count > lowerCount {
-			return lowerBound + (bound-lowerBound)*(rank-lowerCount)/(count-lowerCount)
+	for _, bound := range slices.Sorted(maps.Keys(counts)) {
+		if cumulativeCount += counts[bound]; float64(cumulativeCount) >= quantile*float64(totalCount) {
+			return bound
 		}
-		lowerBound, lowerCount = bound, count
 	}
 	return 0
 }

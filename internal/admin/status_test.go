@@ -56,7 +56,7 @@ func TestListingRatesCoverOnlyTheWindow(t *testing.T) {
 	factory := promauto.With(registry)
 	pages := factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_list_pages_total"}, []string{"source"})
 	fallbacks := factory.NewCounterVec(prometheus.CounterOpts{Name: "shardwalk_list_fallbacks_total"}, []string{"reason"})
-	latencies := factory.NewHistogram(prometheus.HistogramOpts{Name: "shardwalk_list_page_seconds", Buckets: []float64{0.01, 0.02, 1}})
+	latencies := factory.NewHistogram(prometheus.HistogramOpts{Name: "shardwalk_list_page_seconds", NativeHistogramBucketFactor: 1.05})
 	recordPages := func(source string, count int, seconds float64) {
 		for range count {
 			pages.WithLabelValues(source).Inc()
@@ -66,18 +66,26 @@ func TestListingRatesCoverOnlyTheWindow(t *testing.T) {
 	recordPages("walk", 25, 5)
 	fallbacks.WithLabelValues("timeout").Add(5)
 	fallbacks.WithLabelValues("shared_walk_failed").Add(5) // The same pages fell back again.
-	factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_list_fallback_pages_total"}).Add(5)
+	fallbackPages := factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_list_fallback_pages_total"})
+	fallbackPages.Add(2)
 	first := sampleMetrics(registry)
-	recordPages("cache", 100, 0.015)
+	recordPages("cache", 98, 0.015)
+	recordPages("cache", 2, 0.21)
+	fallbackPages.Add(3)
 	report := nodeReport{Listing: buildListingReport(first, sampleMetrics(registry), 2)}
 
 	status := summarizeListing([]nodeReport{report, {}, report})
 	for name, values := range map[string][2]float64{
 		"hit rate": {0.8, status.HitRate}, "fallback rate": {0.04, status.FallbackRate}, "fallbacks": {10, float64(status.FallbacksByReason["timeout"])},
-		"page rate": {100, status.PagesPerSecond}, "p50": {0.015, status.PageP50Seconds}, "p99": {0.0199, status.PageP99Seconds},
+		"page rate": {100, status.PagesPerSecond}, "fallbacks a second": {3, status.FallbacksPerSecond},
 	} {
 		if math.Abs(values[0]-values[1]) > 1e-9 {
 			t.Errorf("%s: expected %v, actual %v", name, values[0], values[1])
+		}
+	}
+	for latency, actual := range map[float64]float64{0.015: status.PageP50Seconds, 0.21: status.PageP99Seconds} {
+		if actual > latency || actual < 0.95*latency {
+			t.Errorf("expected a quantile at most 5%% below %v, actual %v", latency, actual)
 		}
 	}
 }
@@ -86,10 +94,35 @@ func TestStatusExplainsIsolationAndSwitch(t *testing.T) {
 	failed := NodeStatus{Error: "timeout"}
 	for expected, status := range map[string]*Status{
 		"only 1 of 3 nodes": {Nodes: []NodeStatus{{}, failed, failed}},
-		"after a switch":    {Nodes: make([]NodeStatus, 3), Move: &rebalance.Progress{HealingDisks: 1}},
+		"are switching":     {Nodes: make([]NodeStatus, 3), Sets: []SetStatus{{IsSwitching: true}}},
+		"are healed":        {Nodes: make([]NodeStatus, 3), Sets: []SetStatus{{Disks: []DiskStatus{{State: DiskHealing}}}}},
 	} {
 		if notice := status.composeNotice(); !strings.Contains(notice, expected) {
 			t.Errorf("expected a notice with %q, actual %q", expected, notice)
+		}
+	}
+}
+
+// A node whose table is older or newer than the reporting node's describes disks of other sets.
+func TestSetIsNotUnavailableWhileItSwitches(t *testing.T) {
+	cluster, err := config.NewFile(4, 1, []config.NodeEntry{config.NewNodeEntry("store{1..4}", "/cache", []string{"/disk"})}).Resolve("/")
+	if err != nil {
+		t.Fatal(err)
+	}
+	switched := nodeReport{Moves: &rebalance.Report{TableVersion: 1}}
+	failing := nodeReport{Moves: switched.Moves, Listing: listingReport{HasRecentFailures: true}}
+	unreachable := nodeReport{Node: NodeStatus{Error: "timeout"}}
+	for name, test := range map[string]struct {
+		reports  []nodeReport
+		expected Health
+	}{
+		"all nodes answer": {[]nodeReport{switched, switched, switched, switched}, HealthDegraded},
+		"within parity":    {[]nodeReport{switched, switched, switched, unreachable}, HealthDegraded},
+		"beyond parity":    {[]nodeReport{switched, switched, unreachable, unreachable}, HealthUnavailable},
+		"listings fail":    {[]nodeReport{switched, switched, switched, failing}, HealthUnavailable},
+	} {
+		if status := buildStatus(cluster, test.reports); status.Health != test.expected || status.Sets[0].IsSwitching != (test.expected == HealthDegraded) {
+			t.Errorf("%s: expected %s, actual %s with IsSwitching=%t", name, test.expected, status.Health, status.Sets[0].IsSwitching)
 		}
 	}
 }

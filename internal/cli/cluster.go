@@ -166,7 +166,7 @@ func describeWait(progress *rebalance.Progress, err error) string {
 	case err != nil:
 		return "no node can report the progress: " + joinLines(err.Error())
 	case progress.Stage == rebalance.StageIdle:
-		return fmt.Sprintf("%d moved disks are healing", progress.HealingDisks)
+		return fmt.Sprintf("%d disks are healing", progress.HealingDisks)
 	}
 	return progress.Summary
 }

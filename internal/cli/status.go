@@ -120,6 +120,9 @@ func printStatusSummary(table io.Writer, status *admin.Status) {
 	if listing.PageP99Seconds > 0 {
 		fmt.Fprintf(table, "; p50 %.1f ms, p99 %.1f ms", 1000*listing.PageP50Seconds, 1000*listing.PageP99Seconds)
 	}
+	if listing.FallbacksPerSecond > 0 {
+		fmt.Fprintf(table, "; %.0f fallbacks/s", listing.FallbacksPerSecond)
+	}
 	if listing.ProxiedPagesPerSecond > 0 {
 		fmt.Fprintf(table, "; %.0f pages/s from proxies", listing.ProxiedPagesPerSecond)
 	}

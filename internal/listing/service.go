@@ -97,6 +97,7 @@ func New(options Options) *Service {
 		fallbackPages: factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_list_fallback_pages_total", Help: "Listing pages served after at least one fallback."}),
 		pageSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "shardwalk_list_page_seconds", Help: "Time to assemble a listing page.", Buckets: prometheus.ExponentialBuckets(0.0001, 2, 18),
+			NativeHistogramBucketFactor: 1.05, // The status reads these finer buckets.
 		}),
 	}
 	for _, reason := range fallbackReasons {

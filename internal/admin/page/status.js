@@ -8,6 +8,8 @@ const STALE_TIMEOUT_MS = 5000;
 // An answer may be as old as its request, so a slower one cannot show that the page is current.
 const MAX_ANSWER_AGE_MS = STALE_TIMEOUT_MS - POLL_INTERVAL_MS;
 const FETCH_TIMEOUT_MS = 15000;
+// Clients back off after a refusal, so single samples can miss an overload.
+const OVERLOAD_DISPLAY_MS = 5000;
 const MAX_ACCOUNT_ROWS = 25;
 const NODE_NAME = document.body.dataset.node;
 const CHART_POINT_COUNT = 120;
@@ -103,7 +105,7 @@ function appendChartValue(id, value) {
 
 function renderStorageCards({ sets, parity, capacity }) {
   const weakest = sets.reduce((a, b) => (b.fault_tolerance < a.fault_tolerance ? b : a));
-  setText("tolerance", `${Math.max(weakest.fault_tolerance, 0)} of ${parity} disks`);
+  setText("tolerance", weakest.switching ? "switching" : `${Math.max(weakest.fault_tolerance, 0)} of ${parity} disks`);
   setText("tolerance-detail", weakest.fault_tolerance === parity ? "in every set" : `lowest in set ${weakest.index}`);
   const usedBytes = capacity.total_bytes - capacity.free_bytes;
   setText("capacity", formatPercent(usedBytes / (capacity.total_bytes || 1)));
@@ -121,13 +123,16 @@ function renderRackCard(racks) {
 function renderListingCards({ health, listing }) {
   const reasons = Object.entries(listing.fallbacks_by_reason).map(([reason, count]) => `${reason} ${formatCount(count)}`);
   const fallbacks = reasons.length > 0 ? `${formatPercent(listing.fallback_rate)} fallbacks (${reasons.join(", ")})` : "no fallbacks";
-  setText("hit-rate", listing.pages_per_second > 0 ? formatPercent(listing.recent_hit_rate) : "no pages");
+  const isProxied = listing.proxied_pages_per_second > 0;
+  setText("hit-rate", listing.pages_per_second > 0 ? formatPercent(listing.recent_hit_rate) : isProxied ? "at the proxies" : "no pages");
+  setText("fallback-rate", `${formatCount(listing.fallbacks_per_second)} fallbacks a second`);
+  getElement("fallback-rate").classList.toggle("failing", listing.fallbacks_per_second > 0);
   setText("fallbacks", listing.cache_pages + listing.walk_pages > 0 ? `since the nodes started: ${formatPercent(listing.hit_rate)}, ${fallbacks}` : "");
 
   const pageRate = listing.pages_per_second + listing.proxied_pages_per_second;
   const isFailing = listing.recent_failures || health === "unavailable";
   const details = [
-    listing.proxied_pages_per_second > 0 && `${formatCount(listing.proxied_pages_per_second)} from proxies`,
+    isProxied && `${formatCount(listing.proxied_pages_per_second)} from proxies`,
     listing.failures_per_second > 0 ? `${formatCount(listing.failures_per_second)} failed a second` : listing.recent_failures && "recent listings failed",
   ];
   setText("page-rate", formatCount(pageRate));
@@ -148,7 +153,7 @@ function renderSets(sets) {
     createElement("span", {}, `set ${set.index}`),
     set.health === "unavailable"
       ? createElement("span", { className: "tolerance failing" }, "no quorum")
-      : createElement("span", { className: "tolerance" }, `may lose ${Math.max(set.fault_tolerance, 0)}`),
+      : createElement("span", { className: "tolerance" }, set.switching ? "switching" : `may lose ${Math.max(set.fault_tolerance, 0)}`),
     createElement("div", {}, ...set.disks.map((disk) => createDiskCell(getDisplayState(disk), `${disk.node} ${disk.path}: ${getDisplayState(disk)}`))))));
   const notableDisks = sets.flatMap((set) => set.disks).filter((disk) => disk.state !== "healthy" || disk.detail);
   const hasFailed = (disk) => disk.state === "offline" || disk.state === "unreachable";
@@ -164,11 +169,19 @@ function renderMove(move) {
   getElement("move").hidden = !move;
   setText("move-summary", move?.summary ?? "");
   setText("move-nodes", notes.join(" "));
-  Object.assign(getElement("move-progress"), { hidden: move?.stage === "idle", value: move?.copied_fraction ?? 0 });
+  // Only the copies have a known size. A bar without a value shows that the later stages are still running.
+  const bar = Object.assign(getElement("move-progress"), { hidden: move?.stage === "idle" });
+  if (move?.copied_fraction < 1) bar.value = move.copied_fraction;
+  else bar.removeAttribute("value");
 }
 
+const describeKey = ({ access_key, description }) => (description ? `${description} (${access_key})` : access_key || "(not authenticated)");
+
+// renderAccounts takes the accounts and the totals of the keys, the busiest first.
 function renderAccounts(accounts) {
   getElement("traffic").hidden = accounts.length === 0;
+  const busiestRate = accounts[0]?.last_second.requests;
+  setText("busiest-key", busiestRate > 0 ? `Busiest: ${describeKey(accounts[0])}, with ${formatCount(busiestRate)} requests a second` : "No requests in the last second");
   const rows = accounts.slice(0, MAX_ACCOUNT_ROWS).map(({ access_key, description, bucket, last_second: rate, total }) => [
     access_key || "(not authenticated)", description ?? "", bucket, ...[rate.requests, rate.pages, rate.errors].map(formatCount),
     formatBytes(rate.received_bytes), formatBytes(rate.sent_bytes), formatCount(total.requests), formatCount(total.errors)]);
@@ -201,17 +214,27 @@ function reportSilentNode() {
   setStaleReason(`${NODE_NAME} (${location.host}) does not answer. Run "shardwalk status --link" for a link to another node.`);
 }
 
-function describeOverload(overload) {
-  if (!overload) return "";
-  return `; overloaded by ${overload.description || overload.access_key}: ${formatCount(overload.delayed)} requests/s delayed, ${formatCount(overload.refused)} refused`;
+let measureTimeSinceOverload = () => Infinity;
+
+function renderOverload(overload) {
+  if (overload) {
+    measureTimeSinceOverload = startStopwatch();
+    setText("overload", `The cluster is overloaded by ${describeKey(overload)}: ${formatCount(overload.delayed)} requests a second were delayed, and ${formatCount(overload.refused)} refused.`);
+  }
+  getElement("overload").hidden = measureTimeSinceOverload() > OVERLOAD_DISPLAY_MS;
+}
+
+function describeNodes(nodes) {
+  const runningCount = nodes.filter((node) => !node.error).length;
+  const unreadyCount = runningCount - nodes.filter((node) => node.ready).length;
+  return `${runningCount} of ${nodes.length} nodes ${unreadyCount > 0 ? `running (${unreadyCount} not fully healed)` : "ready"}`;
 }
 
 function renderStatus(status) {
   setHealth(status.health, status.health);
-  const readyCount = status.nodes.filter((node) => node.ready).length;
-  setText("summary", `${readyCount} of ${status.nodes.length} nodes ready, ` +
-    `${status.sets.length} × (${status.set_size - status.parity} data + ${status.parity} parity) disks${describeOverload(status.overload)}` +
+  setText("summary", `${describeNodes(status.nodes)}, ${status.sets.length} × (${status.set_size - status.parity} data + ${status.parity} parity) disks` +
     (status.notice ? `; ${status.notice}` : ""));
+  renderOverload(status.overload);
   setText("updated", `updated ${new Date(status.time).toLocaleTimeString()} by ${NODE_NAME}`);
   renderStorageCards(status);
   renderRackCard(status.racks);
