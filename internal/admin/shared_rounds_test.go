@@ -21,3 +21,18 @@ func TestRequestJoinsOnlyARecentRound(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheStartOfAnOutageIsConfirmed(t *testing.T) {
+	var rounds sharedRounds
+	remaining := []Health{HealthUnavailable, HealthOK, HealthUnavailable, HealthUnavailable, HealthUnavailable, HealthDegraded}
+	collect := func() *Status {
+		status := &Status{Health: remaining[0]}
+		remaining = remaining[1:]
+		return status
+	}
+	for index, expected := range []Health{HealthOK, HealthUnavailable, HealthUnavailable, HealthDegraded} {
+		if actual := rounds.joinRound(collect).Health; actual != expected {
+			t.Errorf("request %d: expected %s, actual %s", index, expected, actual)
+		}
+	}
+}

@@ -156,7 +156,7 @@ func (b *balancer) measureCopies(plan *Plan) error {
 			}
 		}
 	}
-	table.PlannedBytes, table.IsPlannedUpperBound = plan.MovedBytes+plan.RewrittenBytes, b.isUpperBound
+	table.PlannedBytes, table.PlannedRewrittenBytes, table.IsPlannedUpperBound = plan.MovedBytes+plan.RewrittenBytes, plan.RewrittenBytes, b.isUpperBound
 	for _, d := range b.drives {
 		if system := d.fileSystem; system != nil && system.totalBytes > 0 && addedBytes[system] > 0 {
 			if spare := max(system.availableBytes-reservedFraction*system.totalBytes, 0); addedBytes[system] > spare {
