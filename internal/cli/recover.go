@@ -64,6 +64,8 @@ func printLostObjects(buffered *bufio.Writer, report *admin.RecoveryReport) {
 		kind := "object"
 		if !lost.IsObject {
 			kind = "upload part"
+		} else if lost.VersionID != "" {
+			kind = "version " + lost.VersionID
 		}
 		bucketName := cmp.Or(report.BucketNames[lost.BucketID], fmt.Sprintf("(bucket id %d)", lost.BucketID))
 		fmt.Fprintf(buffered, "lost %s: %s %q, %d bytes", kind, bucketName, lost.Name, lost.Size)

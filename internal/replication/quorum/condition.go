@@ -28,6 +28,8 @@ const (
 	maxPromiseAttempts = 8
 	// keyLockTimeout outlasts the leases of two holders that have failed.
 	keyLockTimeout = 5 * diskapi.KeyLockLease / 2
+	// versionLockTimeout is longer, because every write of a versioned key is expected to succeed.
+	versionLockTimeout = 20 * time.Second
 	// unconditionalWaitTimeout outlasts the second probe, for which a write of a contended key may wait between its phases.
 	unconditionalWaitTimeout = presence.SilenceLimit * 3 / 2
 )
@@ -56,51 +58,60 @@ func (c *Client) CheckCondition(ctx context.Context, target Target) error {
 	if target.Condition == nil {
 		return nil
 	}
-	_, err := c.readSource(ctx, target)
+	_, err := c.readSource(ctx, target, diskapi.DetailRecord)
 	return err
 }
 
 // readSource returns the confirmed record of the key if that meets the condition of target.
-func (c *Client) readSource(ctx context.Context, target Target) (*ReadResult, error) {
-	source, err := c.Read(ctx, target.Set, target.Key, diskapi.DetailRecord)
+func (c *Client) readSource(ctx context.Context, target Target, detail diskapi.Detail) (*ReadResult, error) {
+	source, err := c.Read(ctx, target.Set, target.Key, detail)
 	if err != nil {
 		return nil, err
 	}
 	if err := target.checkFence(source.BucketFence); err != nil {
 		return nil, err
 	}
-	if err := target.Condition(&source.Record); err != nil {
+	if err := target.evaluateCondition(&source.Record); err != nil {
 		return nil, rejectionError{err}
 	}
 	return source, nil
 }
 
+func (t Target) evaluateCondition(source *record.Record) error {
+	if t.Condition == nil {
+		return nil
+	}
+	return t.Condition(source)
+}
+
 // SetSummaryUpdate makes a conditional write call update if its source is newer than GetPriorModifiedMillis has
 // reported. That function then has the time of the source, and the write commits the result of update.
+// A write with Target.BeforeCommit always calls it.
 func (w *Write) SetSummaryUpdate(update func() record.Summary) { w.updateSummary = update }
 
 // chooseConditionalCounter returns a counter that a quorum has promised over a source that meets the condition, with lock held.
 //
 // Each counter is first reserved and confirmed like that of an ordinary write, which orders the write among abandoned
-// ones (I10). That may wait for a probe or a proxy, so it precedes the lock. No counter is promised twice.
+// ones (I10). A key that is written continuously allows only one confirmation, so the write queues for the lock before
+// it, and the lock goes by counter. No counter is promised twice.
 func (w *Write) chooseConditionalCounter(ctx context.Context, lock *keyLock) (uint64, error) {
-	deadline := time.Now().Add(keyLockTimeout)
 	for attempt := 1; ; attempt++ {
-		counter, err := w.chooseCounter(ctx, w.reserved)
+		counter, err := w.queueForKeyLock(ctx, lock)
 		if err != nil {
 			return 0, err
 		}
-		if err := w.waitForKeyLock(ctx, lock, deadline); err != nil {
+		if err := w.waitForKeyLock(ctx, lock, counter); err != nil {
 			return 0, err
 		}
 		source, err := w.waitForSource(ctx)
 		if err != nil {
 			return 0, err
 		}
-		if isPromised, err := w.promiseSource(ctx, source, counter); err != nil {
+		succession := &Succession{Source: source, Counter: counter, NewestMillis: source.Record.ModifiedMillis, write: w, lock: lock}
+		if isPromised, err := succession.run(ctx); err != nil {
 			return 0, err
 		} else if isPromised {
-			w.adoptSource(&source.Record)
+			w.adoptSource(succession)
 			return counter, nil
 		}
 		lock.release()
@@ -121,13 +132,40 @@ func (w *Write) chooseConditionalCounter(ctx context.Context, lock *keyLock) (ui
 	}
 }
 
-// waitForKeyLock rejects the write as soon as the commit of another holder has ended its condition.
-func (w *Write) waitForKeyLock(ctx context.Context, lock *keyLock, deadline time.Time) error {
-	for start := time.Now(); !lock.tryAcquire(ctx); {
-		if time.Now().After(deadline) {
-			return newConflictError("other writes have held the lock of the key for %v", keyLockTimeout)
+// queueForKeyLock returns a reserved and confirmed counter under which the write is queued.
+func (w *Write) queueForKeyLock(ctx context.Context, lock *keyLock) (uint64, error) {
+	reserved, err := w.resolveConflicts(ctx, w.reserved, w.reserved.hasConflict())
+	if err != nil {
+		return 0, err
+	}
+	// A write that has been passed keeps the front of the queue until it has a new counter, so that happens only once.
+	if granted := lock.request(ctx, diskapi.LockJoin, reserved.counter); granted > reserved.counter {
+		w.client.ObserveCounter(granted)
+		if reserved, err = w.resolveConflicts(ctx, reserved, true); err != nil {
+			return 0, err
 		}
-		waitBeforePoll(ctx, start)
+		lock.request(ctx, diskapi.LockJoin, reserved.counter)
+	}
+	start := time.Now()
+	err = w.confirmClient(ctx, reserved)
+	if time.Since(start) > keyLockRenewalInterval {
+		lock.isHeld = false // Its lease may have ended.
+	}
+	return reserved.counter, err
+}
+
+// waitForKeyLock rejects the write as soon as the commit of another holder has ended its condition.
+func (w *Write) waitForKeyLock(ctx context.Context, lock *keyLock, counter uint64) error {
+	timeout := keyLockTimeout
+	if w.target.BeforeCommit != nil {
+		timeout = versionLockTimeout
+	}
+	for start := time.Now(); !lock.isHeld; {
+		if lock.request(ctx, diskapi.LockWait, counter); lock.isHeld {
+			break
+		} else if time.Since(start) > timeout {
+			return newConflictError("other writes have held the lock of the key for %v", timeout)
+		}
 		if err := w.client.CheckCondition(ctx, w.target); err != nil {
 			return err
 		}
@@ -138,8 +176,12 @@ func (w *Write) waitForKeyLock(ctx context.Context, lock *keyLock, deadline time
 // waitForSource is readSource after an earlier ordinary write has committed. Safety does not need that, but the promise
 // would make that write fail. A conditional write without the lock is not about to commit.
 func (w *Write) waitForSource(ctx context.Context) (*ReadResult, error) {
+	detail := diskapi.DetailRecord
+	if w.target.BeforeCommit != nil {
+		detail = diskapi.DetailShard
+	}
 	for start := time.Now(); ; {
-		source, err := w.client.readSource(ctx, w.target)
+		source, err := w.client.readSource(ctx, w.target, detail)
 		if err != nil || source.Record.Version.Counter >= w.reserved.pendingUnconditional || time.Since(start) >= unconditionalWaitTimeout || !waitBeforePoll(ctx, start) {
 			return source, err
 		}
@@ -148,7 +190,8 @@ func (w *Write) waitForSource(ctx context.Context) (*ReadResult, error) {
 
 // promiseSource reports whether a quorum that has nothing above source has promised counter. The argument of
 // acquirePromise then shows that no version between the two is ever confirmed.
-func (w *Write) promiseSource(ctx context.Context, source *ReadResult, counter uint64) (isPromised bool, err error) {
+func (w *Write) promiseSource(ctx context.Context, succession *Succession) (isPromised bool, err error) {
+	source, counter := succession.Source, succession.Counter
 	version, maxVersion := source.Record.Version, source.Record.Version
 	if counter <= version.Counter {
 		return false, nil
@@ -158,14 +201,16 @@ func (w *Write) promiseSource(ctx context.Context, source *ReadResult, counter u
 		maxVersion = record.Version{Counter: source.Floor, WriteID: record.WriteID(bytes.Repeat([]byte{math.MaxUint8}, len(version.WriteID)))}
 	}
 	inspected, err := w.inspectKey(ctx, record.Promise{Counter: counter, WriteID: version.WriteID}, maxVersion)
+	succession.NewestMillis = max(succession.NewestMillis, inspected.newestVersionMillis)
 	return inspected.hasPromiseQuorum && inspected.winner == version && counter > inspected.commitCutoff, err
 }
 
 // adoptSource notes the record that the write replaces. It may have committed after the first phase, with a later time.
-func (w *Write) adoptSource(source *record.Record) {
-	w.request.source = source.Version
-	if w.updateSummary != nil && source.ModifiedMillis > w.request.priorModifiedMillis {
-		w.request.priorModifiedMillis = source.ModifiedMillis
+func (w *Write) adoptSource(succession *Succession) {
+	source := &succession.Source.Record
+	w.request.source, w.request.newestVersionMillis = source.Version, succession.NewestMillis
+	if w.updateSummary != nil && (source.ModifiedMillis > w.request.priorModifiedMillis || w.target.BeforeCommit != nil) {
+		w.request.priorModifiedMillis = max(w.request.priorModifiedMillis, source.ModifiedMillis)
 		w.summary = w.updateSummary()
 	}
 }
@@ -197,7 +242,7 @@ func (w *Write) resolveRefusedCommit(ctx context.Context, refusal error) error {
 	if !hasLost {
 		return refusal
 	}
-	return rejectionError{cmp.Or(w.target.Condition(&current.Record), ErrConditionConflict)}
+	return rejectionError{cmp.Or(w.target.evaluateCondition(&current.Record), ErrConditionConflict)}
 }
 
 // hasReplacedSource reports whether successor, which is confirmed and has an even counter, was promised over the source of this write.
@@ -214,18 +259,19 @@ func (w *Write) hasReplacedSource(ctx context.Context, successor record.Version)
 	return err == nil && seen.commitCutoff < w.request.counter
 }
 
-// finishRejectedWrite returns the error of a conditional write that cause rejects, and nil for any other cause.
+// finishRejectedWrite returns the error of a conditional write that cause rejects or ends, and nil for any other cause.
 func (w *Write) finishRejectedWrite(ctx context.Context, cause error) error {
 	hasSentCommit := w.request.counter != 0
 	if w.target.Condition != nil && !hasSentCommit && errors.Is(cause, ErrOvertaken) {
 		cause = w.rejectOvertakenWrite(ctx, cause)
 	}
-	if !IsRejected(cause) {
+	if !IsRejected(cause) && !isFinal(cause) {
 		return nil
 	}
-	// An orphan would cost every disk a mark for a day. After a commit, only the orphan clean-up may drop a shard (I4).
-	if !hasSentCommit && w.buildPrepare != nil {
-		w.discardPrepares()
+	w.Discard() // An orphan would cost every disk a mark for a day.
+	// A client that has set no condition does not expect a conflict, and would not retry it.
+	if w.target.Condition == nil && errors.Is(cause, ErrConditionConflict) {
+		return rejectionError{fmt.Errorf("%w: %v", ErrOvertaken, cause)}
 	}
 	return cause
 }

@@ -48,7 +48,7 @@ func (c *counterClock) takeTick(key record.Key, now time.Time) uint64 {
 // takeCounter returns a counter that no other write of the key has, above every counter that this gateway has seen.
 func (w *Write) takeCounter() uint64 {
 	counter := record.NewCounter(w.client.clock.takeTick(w.target.Key, w.client.Now()), w.client.Node)
-	if w.target.Condition != nil {
+	if w.target.IsConditional() {
 		return record.GetConditionalCounter(counter)
 	}
 	return counter

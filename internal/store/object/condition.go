@@ -14,10 +14,17 @@ var errCopySourceReplaced = fmt.Errorf("%w: the object was replaced while it was
 //
 // It makes a conditional copy onto itself a conditional write. That cannot be a rewrite, because rewrites of one source
 // share a counter, and all of them succeed even if the first has changed the ETag.
+//
+// In a versioned bucket every copy onto itself is such a write, and condition may be nil.
 func requireVersion(condition quorum.Condition, version record.Version) quorum.Condition {
 	return func(source *record.Record) error {
-		if err := condition(source); err != nil || source.Version == version {
-			return err
+		if condition != nil {
+			if err := condition(source); err != nil {
+				return err
+			}
+		}
+		if source.Version == version {
+			return nil
 		}
 		return errCopySourceReplaced
 	}

@@ -59,6 +59,9 @@ func (s *Store) raiseModifiedTime(summary *record.Summary, write *quorum.Write) 
 
 // HasUniqueDate reports whether the second of the object's time tells it from the earlier versions of its key.
 func (i *Info) HasUniqueDate() bool {
+	if !i.VersionID.IsNull() {
+		return i.ModifiedMillis%2 == 0 && i.EndMillis == 0 // See chooseVersionMillis and promoteEntry.
+	}
 	return i.ModifiedMillis%millisPerSecond != sharedSecondMillis
 }
 
@@ -98,6 +101,9 @@ func (s *Store) backdateStaleCopy(ctx context.Context, request *Copy, copied *In
 // noteCopy makes an upload in progress that replaces source newer than its copy, so that a sync copies it again. After
 // an error, that upload has the time that S3 would give it.
 func (s *Store) noteCopy(ctx context.Context, source *Reader) {
+	if record.IsEntryName(source.key.Name()) {
+		return
+	}
 	id, name, nowMillis := source.key.Bucket(), source.key.Name(), s.client.Now().UnixMilli()
 	set := record.LocateObject(s.layout, id, name)
 	// A PUT keeps its key in the memory of the disks. A multipart upload needs a record.

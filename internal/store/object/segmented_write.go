@@ -65,6 +65,8 @@ type segmentedWrite struct {
 	segments []storedSegment
 	// unprepared are the disks that did not confirm the last Prepare.
 	unprepared layout.DiskMask
+	// isLinkOnly makes the write fail with errNeedsReencode where it would encode a segment again.
+	isLinkOnly bool
 }
 
 // commitBody streams source as the only segment, unless an earlier call has done so, and commits it.
@@ -149,6 +151,10 @@ func (w *segmentedWrite) tryCommit(ctx context.Context, write *quorum.Write) (*q
 		}
 		if surplus >= 0 {
 			return write, store.commitPrepared(ctx, write, &w.summary, preparedCount-surplus)
+		}
+		if w.isLinkOnly {
+			write.Discard()
+			return write, errNeedsReencode
 		}
 		write = write.Restart()
 		for index, holderCount := range holderCounts {

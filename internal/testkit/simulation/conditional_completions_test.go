@@ -48,7 +48,7 @@ func TestRepeatedCompletionRecognizesALateCommitOfItsUpload(t *testing.T) {
 					case envelope.Method == diskapi.LockKey.ID:
 						_, _ = lock.UnmarshalMsg(envelope.Payload)
 					}
-					isDue := heldMethod == diskapi.LockKey.ID && !lock.IsRelease || matchObjectCommits(rpctest.Hold, 4)(envelope) == rpctest.Hold
+					isDue := heldMethod == diskapi.LockKey.ID && lock.Action != diskapi.LockRelease || matchObjectCommits(rpctest.Hold, 4)(envelope) == rpctest.Hold
 					if envelope.Method != heldMethod || !isDue || !hasPromised.Load() {
 						return rpctest.Deliver
 					}

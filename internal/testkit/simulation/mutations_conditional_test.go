@@ -12,7 +12,7 @@ var _ = registerMutations([]mutation{
 			"if stored, _ := b.getRecord(request.Key); b.isWriteMarked(version.WriteID) || record.IsConditionalCounter(version.Counter) && record.IsConditionalCounter(stored.Version.Counter) {"},
 	}},
 	{"a conditional write takes the counter of a rewrite", "TestStalledCommitLosesToAnotherConditionalWrite", []sourceEdit{
-		{conditionFile, "if isPromised, err := w.promiseSource", "counter = record.GetRewriteCounter(source.Record.Version.Counter + 2)\nif isPromised, err := w.promiseSource"},
+		{conditionFile, "succession := &Succession", "counter = record.GetRewriteCounter(source.Record.Version.Counter + 2)\nsuccession := &Succession"},
 	}},
 	{"a conditional write stays below its source", "TestConditionalWriteExceedsALaterSource", []sourceEdit{
 		{conditionFile, "		return false, nil", "return true, nil"},
@@ -21,7 +21,7 @@ var _ = registerMutations([]mutation{
 		{conditionFile, "if !hasLost {", "if !hasLost && w.target.Condition(&current.Record) == nil {"},
 	}},
 	{"a completion checks its condition again after the commit", "TestAppliedWriteIsNeitherRejectedNorRepeated", []sourceEdit{
-		{"store/object/upload_complete.go", " || target.Condition != nil && decider.hasWonSlot", ""},
+		{"store/object/upload_complete.go", " || target.IsConditional() && decider.hasWonSlot", ""},
 	}},
 	{"an excluded write takes a new counter", "TestAppliedWriteIsNeitherRejectedNorRepeated", []sourceEdit{
 		{"replication/quorum/retry.go", "	next.failure = cause", "if next.failure = cause; w.target.Condition == nil && errors.Is(cause, diskapi.ErrCommitTooLate) { next.request.counter = 0 }"},
@@ -53,7 +53,7 @@ var _ = registerMutations([]mutation{
 		{conditionFile, "err == nil && contentCounter == counter", "false"}, {conditionFile, "contentCounter < counter", "contentCounter <= counter"},
 	}},
 	{"a new conditional counter is not confirmed", "TestAbandonedConditionalWriteDoesNotReplaceALaterWrite", []sourceEdit{
-		{conditionFile, "counter, err := w.chooseCounter(ctx, w.reserved)", "counter, err := w.chooseCounter(ctx, w.reserved)\nif attempt > 1 { counter, err = w.takeCounter(), nil }"},
+		{conditionFile, "counter, err := w.queueForKeyLock(ctx, lock)", "counter, err := w.queueForKeyLock(ctx, lock)\nif attempt > 1 { counter, err = w.takeCounter(), nil }"},
 	}},
 	{"a completion ignores its earlier decisions", "TestRepeatedCompletionDoesNotFailOnItsOwnObject", []sourceEdit{
 		{"store/object/upload_complete.go", "quorum.IsRejected(err)", "false"},
@@ -68,7 +68,7 @@ var _ = registerMutations([]mutation{
 		{"store/object/upload_decision.go", "counter == decided.Version.Counter || record.IsRewriteCounter(counter)", "counter != 0"},
 	}},
 	{"a rejected write keeps its prepares", "TestRejectedWriteLeavesNoOrphan", []sourceEdit{
-		{conditionFile, "!hasSentCommit && w.buildPrepare != nil", "false"},
+		{conditionFile, "w.Discard()", ""},
 	}},
 	{"a conditional write ignores the time of its source", "TestConditionalWriteIsNewerThanItsSource", []sourceEdit{
 		{conditionFile, "w.summary = w.updateSummary()", ""},

@@ -1,0 +1,308 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/record"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/replication/walk"
+	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/system/timing"
+)
+
+const (
+	// removalTimeout bounds the steps of a removal that other requests or full disks make it repeat. A re-encoding does not count.
+	removalTimeout      = 30 * time.Second
+	removalSpaceBackoff = 200 * time.Millisecond
+	// maxRemovalReencodes bounds the re-encodings of one removal while disks keep failing.
+	maxRemovalReencodes = 3
+	// retiredIDMargin is how much longer than Options.UploadLifetime a retired id is kept. It covers the age that
+	// raiseVersionTime allows a new version.
+	retiredIDMargin = 48 * time.Hour
+)
+
+// errStepOutdated makes a removal read the key again.
+var errStepOutdated = errors.New("another request has changed the versions of the key")
+
+// Removal has the options of RemoveVersion.
+type Removal struct {
+	// Authorize, if set, is called before anything is removed from a versioned bucket. Its error is returned.
+	Authorize func() error
+	// Condition, if set, receives the record of the version, which is absent if there is none. Its error is returned.
+	Condition quorum.Condition
+	// KeepsCurrent makes the removal fail with ErrVersionIsCurrent if the version is the current object, or the newest
+	// marker of a key that has other versions.
+	KeepsCurrent bool
+}
+
+// RemoveVersion removes a version or a delete marker for good. If it was the newest, the one before it becomes current.
+// It succeeds if there is no such version. In an unversioned bucket, the version "null" is the object.
+//
+// Until a removal has succeeded, its version can disappear and return.
+func (s *Store) RemoveVersion(ctx context.Context, bucketName, key string, id record.VersionID, options Removal) error {
+	return s.options.Buckets.WithBucket(ctx, bucketName, func(current bucket.Bucket) error {
+		if !current.IsVersioned() {
+			return s.removeUnversioned(ctx, current, key, id, options)
+		}
+		if options.Authorize != nil {
+			if err := options.Authorize(); err != nil {
+				return err
+			}
+		}
+		removal := versionRemoval{store: s, options: options, bucket: current, head: s.locateObject(current, key), id: id}
+		removal.head.IsRemoval = true
+		// No id is ever reused, so a removal that its client has abandoned cannot undo a later write (I10).
+		return removal.run(presence.NewContext(ctx, nil))
+	})
+}
+
+func (s *Store) removeUnversioned(ctx context.Context, current bucket.Bucket, key string, id record.VersionID, options Removal) error {
+	if id.IsNull() && !options.KeepsCurrent {
+		_, err := s.deleteFromBucket(ctx, current, key, options.Condition)
+		return err
+	}
+	// The read finds out whether versioning has been enabled since the bucket was cached.
+	head, err := s.readRecord(ctx, s.locateObject(current, key), diskapi.DetailRecord)
+	if err == nil && id.IsNull() && head.Record.Kind == record.KindObject {
+		return ErrVersionIsCurrent
+	}
+	return err
+}
+
+// versionRemoval is one call of RemoveVersion in a versioned bucket.
+type versionRemoval struct {
+	store   *Store
+	options Removal
+	bucket  bucket.Bucket
+	head    quorum.Target
+	id      record.VersionID
+
+	deadline      time.Time
+	reencodeCount int
+}
+
+func (r *versionRemoval) run(ctx context.Context) error {
+	if err := r.checkCondition(ctx); err != nil {
+		return err
+	}
+	for r.deadline = time.Now().Add(removalTimeout); ; {
+		err := r.runStep(ctx)
+		isFull := errors.Is(err, diskapi.ErrFull)
+		if !isFull && !errors.Is(err, errStepOutdated) && !errors.Is(err, quorum.ErrSourceChanged) && !errors.Is(err, quorum.ErrOvertaken) {
+			return err
+		}
+		if time.Now().After(r.deadline) || isFull && !timing.Sleep(ctx, removalSpaceBackoff) {
+			return fmt.Errorf("%w: removal of version %v of %v: %w", quorum.ErrNoQuorum, r.id, r.head.Key, err)
+		}
+	}
+}
+
+// checkCondition needs no promise, because a version never changes.
+func (r *versionRemoval) checkCondition(ctx context.Context) error {
+	if r.options.Condition == nil {
+		return nil
+	}
+	stored, err := r.store.readRecord(ctx, r.head, diskapi.DetailRecord)
+	if err == nil && !r.isRemovedVersion(&stored.Record) {
+		stored, err = r.store.readRecord(ctx, locateEntry(r.head, r.id), diskapi.DetailRecord)
+	}
+	if err != nil {
+		return err
+	}
+	return r.options.Condition(&stored.Record)
+}
+
+func (r *versionRemoval) isRemovedVersion(head *record.Record) bool {
+	return head.Kind == record.KindObject && getHeadID(r.bucket, head) == r.id
+}
+
+// runStep returns nil once the version is gone for good, and errStepOutdated if it needs another step.
+func (r *versionRemoval) runStep(ctx context.Context) error {
+	head, err := r.store.readRecord(ctx, r.head, diskapi.DetailRecord)
+	if err != nil {
+		return err
+	}
+	isLive := head.Record.Kind == record.KindObject
+	if isLive && !r.isRemovedVersion(&head.Record) {
+		return r.removeEntry(ctx, &head.Record)
+	}
+	// A writer with a higher promise may have archived the removed head again before it lost, so its entry needs a later tombstone.
+	if err = r.replaceHead(ctx, isLive); err == nil && isLive {
+		return errStepOutdated
+	}
+	return err
+}
+
+// removeEntry removes the version while head is another object.
+func (r *versionRemoval) removeEntry(ctx context.Context, head *record.Record) error {
+	client, entry := r.store.client, locateEntry(r.head, r.id)
+	// The tombstone of an invented id would raise the time of the key's next version.
+	if r.id.Compare(getHeadID(r.bucket, head)) > 0 {
+		if newestMillis, err := client.ReadNewestVersionMillis(ctx, r.head); err != nil || r.id.Millis > newestMillis {
+			return err
+		}
+	}
+	// Every write that may still archive the version has a lower counter than the head.
+	client.ObserveCounter(head.Version.Counter)
+	entry.IsRemoval = true
+	tombstone, err := client.WriteRecord(ctx, entry, record.KindTombstone, nil)
+	if err != nil {
+		return err
+	}
+	// Another removal may have chosen the entry for its promotion. It had its promise before that.
+	settled, err := client.SettleKey(ctx, r.head)
+	if err != nil || settled.Record.Version == head.Version {
+		return err
+	}
+	if settled.Record.Kind != record.KindObject || r.isRemovedVersion(&settled.Record) {
+		return errStepOutdated
+	}
+	stored, err := r.store.readRecord(ctx, entry, diskapi.DetailRecord)
+	if err == nil && stored.Record.Version != tombstone {
+		return errStepOutdated
+	}
+	return err
+}
+
+// successor describes what a key has once the version is removed.
+type successor struct {
+	// entry is the newest remaining entry. Its key is empty if there is none.
+	entry walk.Entry
+	// isNewest is set if the removed version is the key's newest.
+	isNewest bool
+}
+
+func (s successor) isObject() bool { return s.entry.Key != "" && !getEntryID(s.entry).IsMarker }
+
+// findSuccessor is for a head that is the removed version if isLive is set, and otherwise absent.
+func (r *versionRemoval) findSuccessor(ctx context.Context, isLive bool) (next successor, err error) {
+	ownKey, start := record.GetEntryKey(r.head.Key, r.id), record.GetEntryPrefix(r.head.Key)
+	if isLive {
+		start = ownKey
+	}
+	entries, err := r.store.scanEntries(ctx, r.head, start, 2)
+	if err != nil {
+		return next, err
+	}
+	if next.isNewest = isLive; len(entries) != 0 && entries[0].Key == ownKey {
+		next.isNewest, entries = true, entries[1:]
+	}
+	if len(entries) != 0 {
+		next.entry = entries[0]
+	}
+	if r.options.KeepsCurrent && next.isNewest && (!r.id.IsMarker || len(entries) != 0) {
+		return next, ErrVersionIsCurrent
+	}
+	return next, nil
+}
+
+// replaceHead deletes the version's entry under a promise on the head, and commits its successor there. The successor keeps its entry.
+func (r *versionRemoval) replaceHead(ctx context.Context, isLive bool) error {
+	expected, err := r.findSuccessor(ctx, isLive)
+	if err != nil {
+		return err
+	}
+	target := r.head
+	target.Condition = func(source *record.Record) error {
+		if (source.Kind == record.KindObject) != isLive || isLive && !r.isRemovedVersion(source) {
+			return errStepOutdated
+		}
+		return nil
+	}
+	var counter uint64
+	target.BeforeCommit = func(ctx context.Context, succession *quorum.Succession) error {
+		counter = succession.Counter
+		return r.deleteEntryUnderPromise(ctx, succession, expected)
+	}
+	if !expected.isObject() {
+		err = r.store.writeTombstone(ctx, target)
+	} else {
+		err = r.promoteEntry(ctx, target, expected.entry.Key, &counter)
+	}
+	if quorum.IsRejected(err) {
+		return errStepOutdated
+	}
+	return err
+}
+
+// deleteEntryUnderPromise fails with errStepOutdated unless the head that the removal has prepared is still the right one.
+func (r *versionRemoval) deleteEntryUnderPromise(ctx context.Context, succession *quorum.Succession, expected successor) error {
+	isLive := succession.Source.Record.Kind == record.KindObject
+	checkSuccessor := func() (successor, error) {
+		next, err := r.findSuccessor(ctx, isLive)
+		if err == nil && (next.isObject() || expected.isObject()) && next.entry.Key != expected.entry.Key {
+			err = errStepOutdated
+		}
+		return next, err
+	}
+	if err := succession.AcquirePromise(ctx); err != nil {
+		return err
+	}
+	next, err := checkSuccessor()
+	if err != nil || r.id.Millis > succession.NewestMillis {
+		return err
+	}
+	entryKey := record.GetEntryKey(r.head.Key, r.id)
+	// Nothing else would keep the next version's time above this one's once the tombstone is purged.
+	if next.isNewest && !r.id.IsNull() {
+		if _, err := r.store.client.WriteRecord(ctx, succession.NewTarget(record.GetRetiredIDKey(entryKey)), record.KindValue, nil); err != nil {
+			return err
+		}
+	}
+	return r.store.writeTombstone(ctx, succession.NewTarget(entryKey))
+}
+
+// promoteEntry commits the object of an entry to target. counter is set by target.BeforeCommit.
+func (r *versionRemoval) promoteEntry(ctx context.Context, target quorum.Target, entryKey record.Key, counter *uint64) error {
+	store, entry := r.store, quorum.Target{Set: r.head.Set, Key: entryKey, BucketGeneration: r.head.BucketGeneration}
+	stored, err := store.readRecord(ctx, entry, diskapi.DetailShard)
+	if err != nil {
+		return err
+	} else if stored.Record.Kind != record.KindObject {
+		return errStepOutdated
+	}
+	promoted, err := store.fetchPayload(ctx, entry, stored)
+	if err != nil {
+		return err
+	}
+	// Other content was confirmed since the version was first written, so it is no rewrite. A client may have the date of the removed version.
+	promoted.header.provenance = provenance{endMillis: max(store.client.Now().UnixMilli(), r.id.Millis) + millisPerSecond}
+	err = store.copyPayload(ctx, promoted, target, true)
+	if errors.Is(err, errNeedsReencode) && r.reencodeCount < maxRemovalReencodes {
+		// No lock of the head is held here, so writes of the key go on.
+		if err = store.client.ReencodeObject(ctx, entry, &stored.Record); err == nil {
+			r.reencodeCount, r.deadline, err = r.reencodeCount+1, time.Now().Add(removalTimeout), errStepOutdated
+		}
+	}
+	if err == nil && stored.Record.PartCount != 0 {
+		r.deleteCompletionMarkers(ctx, *counter)
+	}
+	return err
+}
+
+// deleteCompletionMarkers deletes the marker that the disks store with any multipart object, which no upload's end would
+// delete for a promotion. After an error it stays, and only takes space.
+func (r *versionRemoval) deleteCompletionMarkers(ctx context.Context, counter uint64) {
+	start, end := record.GetCompletionKey(r.head.Key, record.Version{Counter: counter}), record.GetCompletionKey(r.head.Key, record.Version{Counter: counter + 1})
+	markers, _ := r.store.options.Walker.ScanSet(ctx, r.head.Set, start, end, 1)
+	for _, marker := range markers.Entries {
+		_ = r.store.writeTombstone(ctx, quorum.Target{Set: r.head.Set, Key: marker.Key})
+	}
+}
+
+// expireRetiredIDs deletes the retired ids of a set that are older than any new version can be.
+func (s *Store) expireRetiredIDs(ctx context.Context, set layout.SetIndex, readClock func() (time.Time, error)) error {
+	return s.visitRecords(ctx, set, record.SpaceRetiredID, func(retired walk.Entry) (record.Key, error) {
+		now, err := readClock()
+		if err == nil && now.Sub(time.UnixMilli(getEntryID(retired).Millis)) > s.options.UploadLifetime+retiredIDMargin {
+			err = s.writeTombstone(ctx, quorum.Target{Set: set, Key: retired.Key})
+		}
+		return record.Successor(retired.Key), err
+	})
+}

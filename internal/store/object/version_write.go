@@ -1,0 +1,146 @@
+package object
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"time"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/record"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/store/bucket"
+)
+
+// This file has the writes of a versioned bucket. Each is conditional, and stores its source as an entry under its own
+// promise before it replaces it (I26). docs/versioning-protocol.md has the protocol.
+
+// errNeedsReencode ends the copy of a payload whose shard files are on too few of the available disks for I1.
+var errNeedsReencode = errors.New("the object must be encoded again before its shard files can be linked")
+
+// EnableVersioning enables the versioning of a bucket, which cannot be undone.
+func (s *Store) EnableVersioning(ctx context.Context, bucketName string) error {
+	// Every later version is newer than the enabling time, so one node's clock must not decide it (I13).
+	return s.options.Buckets.EnableVersioning(ctx, bucketName, func(ctx context.Context) (time.Time, error) {
+		return s.readSetClock(ctx, s.layout.LocateSet(0, bucketName))
+	})
+}
+
+// locateWrite returns the target of a write that replaces the object of key. condition may be nil.
+func (s *Store) locateWrite(current bucket.Bucket, key string, condition quorum.Condition) quorum.Target {
+	target := s.locateObject(current, key)
+	target.Condition = condition
+	if enabledMillis := current.GetVersioningMillis(); enabledMillis != 0 {
+		head := target
+		target.BeforeCommit = func(ctx context.Context, succession *quorum.Succession) error {
+			succession.NewestMillis = max(succession.NewestMillis, enabledMillis)
+			return s.archiveSource(ctx, head, enabledMillis, succession)
+		}
+	}
+	return target
+}
+
+// archiveSource stores the source of succession, if that is an object, as an entry.
+func (s *Store) archiveSource(ctx context.Context, head quorum.Target, enabledMillis int64, succession *quorum.Succession) error {
+	source := &succession.Source.Record
+	if source.Kind != record.KindObject {
+		return nil
+	}
+	current, err := s.fetchPayload(ctx, head, succession.Source)
+	if err != nil {
+		return err
+	}
+	entry := succession.NewTarget(record.GetEntryKey(head.Key, record.GetVersionID(&source.Summary, enabledMillis)))
+	if err = s.copyPayload(ctx, current, entry, true); !errors.Is(err, errNeedsReencode) {
+		return err
+	}
+	// That can take minutes, so it holds neither the key's lock nor a promise.
+	succession.ReleaseLock()
+	if err := s.client.ReencodeObject(ctx, head, source); err != nil {
+		return err
+	}
+	return quorum.ErrSourceChanged
+}
+
+// fetchPayload returns the header and the inline shards of the object that read has returned, or quorum.ErrSourceChanged if they are gone.
+func (s *Store) fetchPayload(ctx context.Context, target quorum.Target, read *quorum.ReadResult) (*payload, error) {
+	current := s.newPayload(read.Set, target.Key, &read.Record, true)
+	current.allowsOverwritten = true
+	if current.complete(ctx, read.Payloads, true) == nil {
+		return current, nil
+	}
+	err := s.readPayload(ctx, target, diskapi.DetailShard, func(fetched *payload) error {
+		if current = fetched; fetched.stored.Version != read.Record.Version {
+			return quorum.ErrSourceChanged
+		}
+		return nil
+	})
+	if errors.Is(err, ErrNotFound) {
+		err = quorum.ErrSourceChanged
+	}
+	return current, err
+}
+
+// writeDeleteMarker archives the object of target, adds a marker, and deletes the head.
+func (s *Store) writeDeleteMarker(ctx context.Context, target quorum.Target) (marker record.VersionID, err error) {
+	archive, isMarkerStored := target.BeforeCommit, false
+	target.BeforeCommit = func(ctx context.Context, succession *quorum.Succession) error {
+		if err := archive(ctx, succession); err != nil {
+			return err
+		}
+		if err := succession.AcquirePromise(ctx); err != nil {
+			return err
+		}
+		marker = record.VersionID{Millis: max(s.client.Now().UnixMilli(), succession.NewestMillis+1), Tag: uint32(record.GetCounterTick(succession.Counter)), IsMarker: true}
+		summary := record.Summary{ETag: md5.Sum(nil), ModifiedMillis: marker.Millis}
+		err := s.commitInline(ctx, succession.NewTarget(record.GetEntryKey(target.Key, marker)), &summary, new(payloadHeader), new(bytes.Buffer))
+		isMarkerStored = err == nil
+		return err
+	}
+	if err = s.writeTombstone(ctx, target); err == nil {
+		return marker, nil
+	} else if isMarkerStored {
+		// The request has had an effect, so it is neither rejected nor repeated.
+		err = fmt.Errorf("%w: %v has delete marker %v, but its deletion has failed: %v", quorum.ErrNoQuorum, target.Key, marker, err)
+	}
+	return record.VersionID{}, err
+}
+
+// raiseVersionTime is raiseModifiedTime in a versioned bucket. It follows the promise of write.
+func (s *Store) raiseVersionTime(summary *record.Summary, write *quorum.Write) {
+	priorMillis, mayChange := write.GetPriorModifiedMillis()
+	if !mayChange {
+		return
+	}
+	// A write id is at most an hour behind its set's clock. The time therefore exceeds every retired id that has expired.
+	startMillis := max(summary.ModifiedMillis, write.ID.GetUnixMillis()-s.options.UploadLifetime.Milliseconds())
+	summary.ModifiedMillis = chooseVersionMillis(startMillis, priorMillis, write.GetNewestVersionMillis(), s.client.Now().UnixMilli(), write.GetKeyIdleTime())
+}
+
+// chooseVersionMillis is chooseModifiedMillis for a version, whose time must exceed newestMillis whatever the clocks say.
+// The result is odd if an earlier version may have the same second.
+func chooseVersionMillis(startMillis, priorMillis, newestMillis, nowMillis int64, keyIdleTime time.Duration) int64 {
+	latestMillis := newestMillis
+	if priorMillis-nowMillis <= maxInheritedSkew.Milliseconds() {
+		latestMillis = max(latestMillis, priorMillis)
+	}
+	nextSecond := (latestMillis/millisPerSecond + 1) * millisPerSecond
+	// A series of overwrites must not run ahead of the clock by a second each.
+	if keyIdleTime < time.Second {
+		nextSecond = min(nextSecond, nowMillis)
+	}
+	chosen := max(startMillis, latestMillis+1, nextSecond)
+	if sharesSecond := chosen/millisPerSecond == newestMillis/millisPerSecond; sharesSecond != (chosen%2 == 1) {
+		chosen++
+	}
+	return chosen
+}
+
+// setVersion sets the fields that depend on the object's bucket.
+func (i *Info) setVersion(current bucket.Bucket) {
+	if enabledMillis := current.GetVersioningMillis(); enabledMillis != 0 {
+		i.IsVersioned, i.VersionID = true, record.GetVersionID(&i.Summary, enabledMillis)
+	}
+}
