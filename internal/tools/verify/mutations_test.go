@@ -22,7 +22,7 @@ func TestMutations(t *testing.T) {
 		{"a lease stands in for the barrier", "shared-barrier", history.G4, "listing/listcache/barrier.go",
 			"if epoch != 0 || !held", "if time.Since(held.refreshTime) < 100*time.Millisecond || epoch != 0 || !held"},
 		{"a condition is checked only before the body", "shared-barrier", history.G1, "replication/quorum/write.go",
-			"case isFirstCommit && w.target.Condition != nil:", "case false:"},
+			"case isFirstCommit && w.target.IsConditional():", "case false:"},
 	} {
 		t.Run(variant.name, func(t *testing.T) {
 			sources := overlay.Sources{}
