@@ -26,6 +26,18 @@ func renderBlock(format Format, source *block.Block) *Page {
 	return page
 }
 
+func TestPageWithTheLongestElementsIsNotCopied(t *testing.T) {
+	page, name := NewPage(Format{}), strings.Repeat("k", 1024)
+	defer page.Release()
+	page.AddKeyElement("Prefix", name)
+	page.AddKeyElement("StartAfter", name)
+	page.AddElement("ContinuationToken", name+name)
+	page.AddElement("NextContinuationToken", name+name)
+	if document := page.Finish("ListBucketResult"); &document[len(document)-1] != &page.body[len(page.body)-1] {
+		t.Error("the document does not share the memory of the page's body")
+	}
+}
+
 func TestPageMatchesStandardLibrary(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		name := rapid.StringOfN(rapid.SampledFrom([]rune("az09/ +%<>&\"'\t\r\né日~_.-@[`{")), 1, 40, -1).Draw(t, "name")
@@ -34,7 +46,7 @@ func TestPageMatchesStandardLibrary(t *testing.T) {
 			ModifiedMillis: rapid.Int64Range(0, 1<<43).Draw(t, "modified"), PartCount: rapid.Uint16Range(0, 3).Draw(t, "partCount"),
 		}
 		format := Format{IsURLEncoded: rapid.Bool().Draw(t, "isURLEncoded"), HasOwner: rapid.Bool().Draw(t, "hasOwner")}
-		marker := strings.Repeat(name, rapid.IntRange(0, 200).Draw(t, "markerRepeats"))
+		marker := strings.Repeat(name, rapid.IntRange(0, headroom/10).Draw(t, "markerRepeats"))
 		var builder block.Builder
 		builder.Add([]byte(name), &summary)
 		page := renderBlock(format, builder.Finish("", block.EndOfBucket))
