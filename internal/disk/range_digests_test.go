@@ -14,6 +14,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/rangedigest"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -42,14 +43,14 @@ func (f *hostFixture) requireExactDigest(d *Disk, request diskapi.ScanRequest) {
 	requireEqual(f, "run", string(widened.Run), string(plain.Run))
 }
 
-func listDigestRanges(d *Disk) (ranges []digestRange) {
+// listDigestRanges returns the start and the digest of each range.
+func listDigestRanges(d *Disk) (ranges []string) {
 	d.digests.mutex.Lock()
 	defer d.digests.mutex.Unlock()
-	d.digests.ranges.applyDeferred()
-	d.digests.ranges.Ascend(func(next *digestRange) bool {
-		ranges = append(ranges, *next)
-		return true
-	})
+	for start := objectsStart; start < objectsEnd; {
+		span := d.digests.ranges.FindSpan(rangedigest.Query{Start: start, End: record.Successor(start), RecordCount: 1}, math.MaxInt)
+		ranges, start = append(ranges, fmt.Sprintf("%q: %x", span.Start, span.Encode())), span.End
+	}
 	return ranges
 }
 
@@ -147,8 +148,8 @@ func TestRangeDigestsIncludeChangesDuringTheirBuild(t *testing.T) {
 	generator, d := &changeGenerator{Rand: rand.New(rand.NewPCG(1, 0))}, f.getDisk()
 	f.waitForDigests(d)
 	f.replaceRecords(generator.drawChanges(2000))
-	built := make(chan *rangeTree, 1)
-	var initial *rangeTree
+	built := make(chan *rangedigest.Table, 1)
+	var initial *rangedigest.Table
 	f.mutate(func(*batch) { initial, d.digests.ranges, d.digests.built = d.digests.ranges, nil, built })
 	for range 4 {
 		f.replaceRecords(generator.drawChanges(1000))
@@ -245,12 +246,16 @@ func TestSplitDiskReportsNoForeignKeyInADigest(t *testing.T) {
 	}
 }
 
-func TestDiskScansWhenItsDigestsExceedTheirMemory(t *testing.T) {
+func TestDiskScansWhileItHasNoDigests(t *testing.T) {
 	t.Parallel()
 	f, _ := startVotingFixture(t)
 	d := f.getDisk()
 	f.waitForDigests(d)
-	f.mutate(func(*batch) { d.digests.ranges.byteCount = d.getDigestLimit() + 1 })
+	f.mutate(func(*batch) {
+		d.digests.mutex.Lock()
+		defer d.digests.mutex.Unlock()
+		d.digests.ranges = nil
+	})
 	f.write("key", record.KindValue, 1)
 	request := newFullScan()
 	request.ComparesDigests = true

@@ -1,12 +1,10 @@
 package disk
 
 import (
-	"encoding/binary"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/rangedigest"
 	"shardwalk/internal/record"
 )
 
@@ -14,75 +12,95 @@ import (
 // sends the requested records with the digest of all that it read. The others send the digest that they maintain.
 // Equal digests mean equal records, wherever either disk cut its ranges, so the run is then the answer of both.
 
-// minRangeScanLimit is the limit below which a quorum of plain scans reads fewer records than one widened scan.
-const minRangeScanLimit = meanRangeRecords / 4
+const (
+	// Below a limit of minRangeScanLimit, or a sixteenth of a range, a quorum of plain scans costs less than one widened scan.
+	minRangeScanLimit = 16
+	// maxSpanBytes keeps a large range of long keys out of a reply.
+	maxSpanBytes = 4 * maxRunBytes
+)
 
-// rangeSpan is a sequence of whole ranges.
-type rangeSpan struct {
-	start, end record.Key
-	recordSum
-}
-
-func (s recordSum) encode() string {
-	return string(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(binary.AppendUvarint(make([]byte, 0, 32), uint64(s.count)), s.high), s.low))
-}
-
-// findSpan returns the ranges from the one that contains the request's start up to its end or its limit, and the
-// view that their digest belongs to. The view is nil if the request needs a plain scan.
-func (d *Disk) findSpan(request *diskapi.ScanRequest) (rangeSpan, *view) {
-	if len(request.Delimiter) > 0 || request.Limit < minRangeScanLimit || request.AllowsNonVoting ||
-		request.Start < objectsStart || request.Start >= request.End || request.End > objectsEnd {
-		return rangeSpan{}, nil
+// withRanges calls read with the disk's digests and the view that they belong to, unless they cannot answer request.
+func (d *Disk) withRanges(request *diskapi.ScanRequest, read func(*rangedigest.Table, rangedigest.Query, *view)) {
+	if request.AllowsNonVoting || request.Start < objectsStart || request.Start >= request.End || request.End > objectsEnd {
+		return
 	}
 	d.digests.mutex.Lock()
 	defer d.digests.mutex.Unlock()
-	ranges, current := d.digests.ranges, d.view.Load()
-	if ranges == nil || current.state.Handoff.HasForeignKeys {
-		return rangeSpan{}, nil
+	if ranges, current := d.digests.ranges, d.view.Load(); ranges != nil && !current.state.Handoff.HasForeignKeys {
+		level := max(ranges.GetLevel(), rangedigest.Level(request.DigestLevel))
+		read(ranges, rangedigest.Query{Start: request.Start, End: request.End, RecordCount: request.Limit, Level: level}, current)
 	}
-	ranges.applyDeferred() // None of them starts a range.
-	first := ranges.findRange(request.Start)
-	span, runBytes := rangeSpan{start: first.start, end: objectsEnd}, 0
-	ranges.AscendGreaterOrEqual(first, func(next *digestRange) bool {
-		if next.start >= request.End || span.count >= first.count+request.Limit || runBytes >= maxRunBytes {
-			span.end = next.start
-			return false
+}
+
+// findSpan returns the ranges from the one that contains the request's start up to its end or its limit, and the
+// view that their digest belongs to. The view is nil if the request needs a plain scan. It sets result.DigestLevel.
+func (d *Disk) findSpan(request *diskapi.ScanRequest, result *diskapi.ScanResult) (span rangedigest.Span, spanView *view) {
+	if len(request.Delimiter) > 0 || request.Limit < minRangeScanLimit {
+		return span, nil
+	}
+	d.withRanges(request, func(ranges *rangedigest.Table, query rangedigest.Query, current *view) {
+		if result.DigestLevel = int8(ranges.GetLevel()); request.Limit < query.Level.GetMeanRecordCount()/16 {
+			return
 		}
-		span.recordSum, runBytes = span.add(next.recordSum), runBytes+next.count*len(next.start)
-		return true
+		if span = ranges.FindSpan(query, maxRunBytes); span.KeyBytes <= maxSpanBytes {
+			spanView = current
+		}
 	})
-	return span, current
+	return span, spanView
 }
 
 // readRangeDigest answers a scan from memory, without blocking, and reports whether it could.
-func (d *Disk) readRangeDigest(request *diskapi.ScanRequest) (diskapi.ScanResult, bool) {
-	span, current := d.findSpan(request)
+func (d *Disk) readRangeDigest(request *diskapi.ScanRequest) (result diskapi.ScanResult, isAnswered bool) {
+	span, current := d.findSpan(request, &result)
 	if current == nil || !current.isVoting || d.containError(nil) != nil {
 		return diskapi.ScanResult{}, false
 	}
 	// The digests have no unsynced change.
-	return diskapi.ScanResult{
-		State: current.getState(request.Start), Cursor: current.getCursor(), Next: min(span.end, request.End), Digest: span.encode(), IsFromMemory: true,
-		ContestedKeys: d.getContestedKeys(current, request.Start, min(span.end, request.End)),
-	}, true
+	result.State, result.Cursor, result.Next = current.getState(request.Start), current.getCursor(), min(span.End, request.End)
+	result.Digest, result.IsFromMemory, result.ContestedKeys = span.Encode(), true, d.getContestedKeys(current, request.Start, result.Next)
+	return result, true
+}
+
+// findDeletedSpan answers a ScanRequest with FindsDeletedSpan. A disk without digests knows of no such span.
+func (d *Disk) findDeletedSpan(request *diskapi.ScanRequest) (diskapi.ScanResult, error) {
+	result, current := diskapi.ScanResult{Next: request.Start, IsFromMemory: true}, d.view.Load()
+	d.withRanges(request, func(ranges *rangedigest.Table, query rangedigest.Query, spanView *view) {
+		span := ranges.FindDeletedSpan(query, spanView.state.Floor)
+		result.Next, result.RangeDigest = min(max(span.End, request.Start), request.End), span.Encode()
+		result.DigestLevel, current = int8(ranges.GetLevel()), spanView
+	})
+	result.State, result.Cursor = current.getState(request.Start), current.getCursor()
+	// A promise may exclude a tombstone, so only a merge can decide such a key.
+	for _, contested := range d.getContestedKeys(current, request.Start, result.Next) {
+		result.Next = min(result.Next, contested.Key)
+	}
+	return result, d.containError(current.checkVoting())
 }
 
 // scan answers a ScanRequest from the index. The result's Run is appended to buffer[:0].
 func (d *Disk) scan(request *diskapi.ScanRequest, buffer []byte) (diskapi.ScanResult, error) {
+	if request.FindsDeletedSpan {
+		return d.findDeletedSpan(request)
+	}
 	start := time.Now()
 	result := diskapi.ScanResult{Run: buffer[:0], Next: request.End}
-	bounds, readRun := newRecordBounds(min(request.Start, request.End), request.End), d.readRun
+	readStart, readEnd, readRun := min(request.Start, request.End), request.End, d.readRun
 	if request.ComparesDigests {
-		if span, current := d.findSpan(request); current != nil {
-			bounds, readRun, result.Next = newRecordBounds(span.start, span.end), d.readSpan, min(span.end, request.End)
+		if span, current := d.findSpan(request, &result); current != nil {
+			readStart, readEnd, readRun, result.Next = span.Start, span.End, d.readSpan, min(span.End, request.End)
 		}
 	}
-	err := d.readIndex(bounds, func(index reader) error {
+	err := d.readIndex(newRecordBounds(readStart, readEnd), func(index reader) error {
 		if !request.AllowsNonVoting && !index.view.isVoting {
 			return diskapi.ErrNotVoting
 		}
 		result.State, result.Cursor = index.view.getState(request.Start), index.cursor
-		d.metrics.scannedRecords.Add(float64(readRun(index, request, &result)))
+		recordCount := readRun(index, request, &result)
+		d.metrics.scannedRecords.Add(float64(recordCount))
+		if result.RangeDigest == "" {
+			readEnd = result.Next
+		}
+		d.noteDeletionMarkers(index.Iterator, recordCount, readStart, readEnd)
 		result.ContestedKeys = d.getContestedKeys(index.view, request.Start, result.Next)
 		for _, change := range index.view.unsyncedChanges {
 			if request.Start <= change.Key && change.Key < result.Next {
@@ -123,18 +141,18 @@ func (d *Disk) readRun(index reader, request *diskapi.ScanRequest, result *diska
 // readSpan fills result.Run with the requested ones of all records in the iterator's bounds. It computes
 // result.RangeDigest from the index, so a maintained digest counts only where a real scan confirms it.
 func (d *Disk) readSpan(index reader, request *diskapi.ScanRequest, result *diskapi.ScanResult) (recordCount int) {
-	var sum recordSum
+	var sum rangedigest.Sum
 	writer := record.RunWriter{Run: result.Run}
 	for valid := index.First(); valid; valid = index.Next() {
 		key, value := index.Key()[1:], index.Value()
 		if isHidden(d, index.view, key) {
 			continue
 		}
-		sum = sum.add(sumRecord(xxh3.HashSeed(key, d.digests.seed), value))
+		sum = sum.Add(d.digests.seed.SumRecord(key, value))
 		if (len(writer.Run) > 0 || string(key) >= string(request.Start)) && string(key) < string(request.End) {
 			writer.Add(key, value)
 		}
 	}
-	result.Run, result.RangeDigest = writer.Run, sum.encode()
-	return sum.count
+	result.Run, result.RangeDigest = writer.Run, sum.Encode()
+	return sum.GetRecordCount()
 }

@@ -1,10 +1,39 @@
 package disk
 
 import (
-	"github.com/zeebo/xxh3"
+	"context"
+	"time"
 
+	"shardwalk/internal/cluster/background"
+	"shardwalk/internal/disk/rangedigest"
 	"shardwalk/internal/record"
 )
+
+const (
+	// A scan yields to clients after each recordsPerStep records beyond unpacedRecords. Its result makes their requests
+	// cheaper, so it pauses for at most maxScanPause, which leaves it about a tenth of a core.
+	unpacedRecords, recordsPerStep = 1 << 18, 1 << 13
+	maxScanPause                   = 20 * time.Millisecond
+)
+
+// scanPacer paces a scan of all records.
+type scanPacer struct {
+	*background.Pacer
+	ctx         context.Context
+	recordCount int
+}
+
+func (d *Disk) newScanPacer() *scanPacer {
+	return &scanPacer{Pacer: d.options.Background.NewPacer(background.ClassScan), ctx: d.guard.ctx}
+}
+
+// admitRecord returns false once the disk is offline.
+func (p *scanPacer) admitRecord() bool {
+	if p.recordCount++; p.recordCount >= unpacedRecords && p.recordCount%recordsPerStep == 0 {
+		p.YieldUntil(p.ctx, time.Now().Add(maxScanPause))
+	}
+	return p.ctx.Err() == nil
+}
 
 // startRecordScan builds the range digests and the key filter in one background scan (journal/small-writes.md). It runs
 // before the committer does, so each change is either visible to the scan or a later update, never both.
@@ -13,28 +42,26 @@ func (d *Disk) startRecordScan(b *batch) error {
 	if err != nil {
 		return err
 	}
-	built := make(chan *rangeTree, 1)
-	d.digests.seed, d.digests.built = d.options.Layout.HashName(0, "range digests"), built
+	built := make(chan *rangedigest.Table, 1)
+	d.digests.seed, d.digests.built = rangedigest.Seed(d.options.Layout.HashName(0, "range digests")), built
 	b.filters.building = d.newKeyFilter(b.liveRecords + b.tombstones)
 	filter, builder := b.filters.building, d.newRangeBuilder()
 	d.users.Go(func() {
-		for valid := iterator.First(); valid && (filter != nil || builder.ranges != nil) && d.guard.ctx.Err() == nil; valid = iterator.Next() {
+		pacer := d.newScanPacer()
+		defer pacer.Finish()
+		for valid := iterator.First(); valid && pacer.admitRecord(); valid = iterator.Next() {
 			key := iterator.Key()[1:]
-			if filter != nil {
-				filter.add(xxh3.Hash(key))
-			}
+			filter.AddExisting(key)
 			if record.Space(key[0]) == record.SpaceObject {
-				builder.addRecord(key, iterator.Value())
+				builder.AddRecord(key, iterator.Value())
 			}
 		}
 		// This also fails if the disk went offline during the scan.
 		if d.containError(iterator.Close()) != nil {
 			return
 		}
-		if filter != nil {
-			filter.isComplete.Store(true)
-		}
-		built <- builder.ranges
+		filter.isComplete.Store(true)
+		built <- builder.Finish()
 		d.queue.signal()
 	})
 	return nil

@@ -120,23 +120,30 @@ func TestInterruptedStartScanPublishesNothing(t *testing.T) {
 	}
 }
 
-func TestStartScanCompletesTheFilterAfterTheDigestsExceedTheirMemory(t *testing.T) {
+func TestDigestsBeyondTheirMemoryGetLargerRanges(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const keySize = 8 << 10
 		f, _ := startVotingFixture(t)
 		f.options.CacheBytes = minDigestBytes
+		f.restart()
 		keyCount := 0
 		for index := 0; keyCount < 2*minDigestBytes/keySize; index++ {
-			if name := fmt.Sprintf("%0*d", keySize, index); startsRange(xxh3.HashStringSeed(string(newObjectKey(name)), f.getDisk().digests.seed)) {
+			// Each of these keys starts a range of the lowest level.
+			if name := fmt.Sprintf("%-*d", keySize, index); xxh3.HashStringSeed(string(newObjectKey(name)), uint64(f.getDisk().digests.seed))%64 == 0 {
 				f.write(name, record.KindValue, 1)
 				keyCount++
 			}
 		}
-		f.restart()
-		f.requireAllKeysInFilter(keyCount)
-		synctest.Wait()
-		_, hasDigests := f.getDisk().readRangeDigest(new(newFullScan()))
-		requireEqual(t, "hasDigests", hasDigests, false)
+		for _, phase := range []string{"writes", "start"} {
+			f.requireAllKeysInFilter(keyCount)
+			synctest.Wait()
+			d := f.getDisk()
+			result, hasDigests := d.readRangeDigest(new(newFullScan()))
+			requireEqual(t, "hasDigests after the "+phase, hasDigests, true)
+			requireEqual(t, "the level has risen", result.DigestLevel > 0 && d.digests.ranges.GetMemorySize() <= minDigestBytes, true)
+			f.requireExactDigest(d, diskapi.ScanRequest{Start: newObjectKey("5"), End: newObjectKey("6"), Limit: 1000})
+			f.restart()
+		}
 	})
 }

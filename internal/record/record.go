@@ -97,6 +97,14 @@ func GetEncodedKind(encoded []byte) Kind {
 	return Kind(encoded[0])
 }
 
+// GetEncodedCounter returns the version counter of an encoded record without decoding it, or zero if it has none.
+func GetEncodedCounter(encoded []byte) uint64 {
+	if len(encoded) < headerSize {
+		return 0
+	}
+	return binary.BigEndian.Uint64(encoded[1:])
+}
+
 // Append appends the record's encoding, which is the same on disk and on the wire. An absent record is empty.
 func (r *Record) Append(buffer []byte) []byte {
 	if r.Kind == KindAbsent {

@@ -6,6 +6,8 @@ const (
 	// maxPageBlocks bounds the blocks that a single page, or a page with a delimiter, passes through. Beyond it,
 	// a walk that seeks past common prefixes, or an excerpt that omits deleted keys, is cheaper.
 	maxPageBlocks = 4
+	// maxEmptyPageBlocks is that bound for any page that has no entry yet. A walk skips a deleted prefix at once.
+	maxEmptyPageBlocks = 32
 	// minLargePageSize is the page size from which a request is taken for part of a job that lists everything.
 	minLargePageSize = 100
 
@@ -46,6 +48,7 @@ type routeInputs struct {
 	// skipsManyBlocks is set if the page is expected to pass more than maxPageBlocks, and blockCount is those that it has passed.
 	skipsManyBlocks bool
 	blockCount      int
+	isPageEmpty     bool
 	// hasCopy is set if the gateway has the block, and keepsCopies if it has memory for more.
 	hasCopy, keepsCopies bool
 	// bucketRequests and blockRequests are the gateway's recent ones, this one included.
@@ -57,6 +60,8 @@ func selectRoute(in routeInputs) route {
 	isBusy := in.bucketRequests >= busyBucketRequests && in.pageSize >= minLargePageSize
 	switch {
 	case !in.canProveFreshness, in.skipsManyBlocks, in.blockCount >= maxPageBlocks && (in.hasDelimiter || !in.isLongPass):
+		return routeWalk
+	case in.isPageEmpty && in.blockCount >= maxEmptyPageBlocks:
 		return routeWalk
 	case in.hasCopy && in.keepsCopies:
 		return routeCopy

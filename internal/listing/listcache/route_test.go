@@ -13,6 +13,7 @@ func TestSelectRoute(t *testing.T) {
 		"top-level directory":            {func(in *routeInputs) { in.hasCopy, in.skipsManyBlocks = true, true }, routeWalk},
 		"single page behind tombstones":  {func(in *routeInputs) { in.hasCopy, in.blockCount = true, maxPageBlocks }, routeWalk},
 		"pass through tombstones":        {func(in *routeInputs) { in.isLongPass, in.blockCount = true, maxPageBlocks }, routeSlice},
+		"pass through a deleted prefix":  {func(in *routeInputs) { in.isLongPass, in.isPageEmpty, in.blockCount = true, true, maxEmptyPageBlocks }, routeWalk},
 		"pass that skips blocks":         {func(in *routeInputs) { in.isLongPass, in.hasDelimiter, in.blockCount = true, true, maxPageBlocks }, routeWalk},
 		"frequent requests":              {func(in *routeInputs) { in.bucketRequests = minBucketRequests }, routeOptionalSlice},
 		"directories in random order":    {func(in *routeInputs) { in.bucketRequests = busyBucketRequests }, routeSlice},

@@ -115,7 +115,7 @@ func (r *pageReader) getBlock(ctx context.Context, demand page.Demand) (*heldBlo
 	held, requestCount := blocks.countRequest(target, r.arrivalTime)
 	r.pinned = append(r.pinned, target)
 	r.route.lacksRareBlock = held == nil && demand.BlockCount == 0 && requestCount < minBlockRequests
-	r.route.isOverdue = !r.call.Request.ReturnsToken && time.Since(r.arrivalTime) > maxSilentPageTime
+	r.route.isOverdue = demand.EntryCount > r.route.pageSize && time.Since(r.arrivalTime) > maxEmptyPageTime
 	if r.route.blockCount = demand.BlockCount + 1; r.route.hasDelimiter && !r.route.isLongPass() {
 		r.route.blockCount = demand.BlockCount + blocks.countSlots(r.view.key, demand.Start, demand.End, maxPageBlocks+1)
 	}

@@ -63,12 +63,12 @@ type routeInputs struct {
 	blockCount int
 	// lacksRareBlock is set if the next block is not held, and has had fewer than minBlockRequests.
 	lacksRareBlock bool
-	// isOverdue is set if the page cannot end without an entry, and has taken over maxSilentPageTime.
+	// isOverdue is set if the page has no entry after maxEmptyPageTime.
 	isOverdue bool
 }
 
-// maxSilentPageTime is the time after which a page among tombstones goes to a node, which sends keep-alives.
-const maxSilentPageTime = 10 * time.Second
+// maxEmptyPageTime is the time after which a page among tombstones goes to a node, which skips them or sends keep-alives.
+const maxEmptyPageTime = 3 * time.Second
 
 func newRouteInputs(request *page.Request, bucketRequests int) routeInputs {
 	return routeInputs{

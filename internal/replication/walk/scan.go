@@ -46,7 +46,7 @@ type scanRound struct {
 
 // scanSets returns a quorum of answers for each of sets, in order. request.Disks is ignored.
 func (w *Walker) scanSets(ctx context.Context, sets []layout.SetIndex, request diskapi.ScanRequest) ([]*setScan, error) {
-	request.ComparesDigests = true
+	request.ComparesDigests, request.DigestLevel = true, w.digestLevel.getLevel()
 	round := &scanRound{walker: w, request: request, startTime: time.Now(), finished: make(chan struct{})}
 	// One offset for all sets selects the same nodes in each, and so the fewest calls.
 	offset := w.selectOffset(sets[0])
@@ -118,7 +118,9 @@ func selectSource(selected layout.DiskMask, offset int) layout.DiskIndex {
 func (r *scanRound) sendCalls(calls []scanCall) {
 	for _, call := range calls {
 		request, sendTime := r.request, time.Now()
-		request.Disks, request.SendsDigest = call.disks, call.sendsDigest
+		if request.Disks = call.disks; !request.FindsDeletedSpan {
+			request.SendsDigest = call.sendsDigest
+		}
 		diskapi.Scan.Start(r.walker.client.Transport, call.node, &request, func(reply *diskapi.ScanReply, err error) {
 			if err == nil && len(reply.Results) != len(call.disks) {
 				err = diskapi.ErrOffline
@@ -146,6 +148,7 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 		err := callErr
 		if err == nil {
 			err = reply.Results[resultIndex].Failure.Err()
+			r.walker.digestLevel.recordLevel(reply.Results[resultIndex].DigestLevel)
 		}
 		switch {
 		case err != nil:

@@ -55,7 +55,8 @@ type Walker struct {
 	shared                  sharedScans
 	metrics                 struct{ unmatchedDigests, writeBacks prometheus.Counter }
 	// bypasses has the groups whose disks this node scans itself.
-	bypasses hedge.Bypasses
+	bypasses    hedge.Bypasses
+	digestLevel digestLevel
 }
 
 // NewWalker returns a walker.

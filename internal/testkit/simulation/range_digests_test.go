@@ -13,7 +13,7 @@ var _ = registerMutations([]mutation{
 		{"disk/range_digests.go", "if key.Space() != record.SpaceObject ||", "if current.Kind != record.KindAbsent || key.Space() != record.SpaceObject ||"},
 	}},
 	{"range digests omit the records' content", "TestLaggingSourceMatchesNoRangeDigest", []sourceEdit{
-		{"disk/range_digests.go", "xxh3.Hash128Seed(encoded, keyHash)", "xxh3.Hash128Seed(nil, keyHash)"},
+		{"disk/rangedigest/sum.go", "xxh3.Hash128Seed(encoded, keyHash)", "xxh3.Hash128Seed(nil, keyHash)"},
 	}},
 })
 

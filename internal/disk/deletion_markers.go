@@ -1,0 +1,31 @@
+package disk
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/record"
+)
+
+// A purged tombstone leaves a deletion marker in the index, which every scan steps over until a compaction reaches it.
+// A deleted prefix can leave millions, and still too few of the disk's records for a compaction of all of them.
+
+// A range is compacted if reading it took minMarkerSteps, about 10 ms, beyond maxStepsPerRecord for each record.
+const minMarkerSteps, maxStepsPerRecord = 1 << 16, 8
+
+// noteDeletionMarkers requests a compaction of [start, end) if iterator has passed many markers for its recordCount records there.
+func (d *Disk) noteDeletionMarkers(iterator *pebble.Iterator, recordCount int, start, end record.Key) {
+	if iterator.Stats().ForwardStepCount[pebble.InternalIterCall] > minMarkerSteps+maxStepsPerRecord*recordCount {
+		d.markedRange.Store(&diskapi.KeyRange{Start: start, End: end})
+	}
+}
+
+// compactMarkedRange serves the last request of noteDeletionMarkers. The next scan of another range repeats its request.
+func (d *Disk) compactMarkedRange() error {
+	marked := d.markedRange.Load()
+	if marked == nil || d.space.isFull() {
+		return nil
+	}
+	defer d.markedRange.Store(nil)
+	return d.database.Compact(d.guard.ctx, keyspaceRecord.encodeKey(marked.Start), keyspaceRecord.encodeKey(marked.End), true)
+}

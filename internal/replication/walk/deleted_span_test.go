@@ -1,0 +1,135 @@
+package walk_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/zeebo/xxh3"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/record"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/replication/walk"
+	"shardwalk/internal/testkit/slowtest"
+)
+
+const deletedCount = 6000
+
+func getDeletedName(index int) string { return fmt.Sprintf("%05d", index) }
+
+func (w *testWalker) getDiskID(name string, node layout.NodeIndex) layout.DiskID {
+	return w.cluster.Layout.GetDisks(node)[record.LocateObject(w.cluster.Layout, testBucket, name)]
+}
+
+// commitTombstones stores the same version of each of names on the given nodes.
+func (w *testWalker) commitTombstones(names []string, nodes ...layout.NodeIndex) {
+	w.version++
+	for batch := range slices.Chunk(names, 200) {
+		var calls sync.WaitGroup
+		for _, name := range batch {
+			for _, node := range nodes {
+				calls.Go(func() {
+					if _, err := diskapi.Commit.Call(w.t.Context(), w.cluster.Client, node, &diskapi.CommitRequest{
+						Disk: w.getDiskID(name, node), Key: record.NewKey(record.SpaceObject, testBucket, name),
+						Record: record.Record{Kind: record.KindTombstone, Version: record.Version{Counter: w.version}},
+					}); err != nil {
+						w.t.Error(err)
+					}
+				})
+			}
+		}
+		calls.Wait()
+	}
+}
+
+func (w *testWalker) deleteManyNames() {
+	names := make([]string, deletedCount)
+	for index := range names {
+		names[index] = getDeletedName(index)
+	}
+	w.commitTombstones(names, 0, 1, 2, 3)
+}
+
+func TestWalksSkipADeletedPrefix(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runWithWalker(t, func(t *testing.T, walker *testWalker) {
+		walker.deleteManyNames()
+		expected := []string{getDeletedName(deletedCount / 2), "z"}
+		for _, name := range expected {
+			walker.commit(name, record.KindValue, 0, 1, 2, 3)
+		}
+		for _, delimiter := range []string{"", "/"} {
+			// Scans alone need over 30 walks.
+			if actual, walkCount := walker.listNames(delimiter, 120); !slices.Equal(actual, expected) || walkCount > 10 {
+				t.Errorf("delimiter=%q: %d walks returned %q, expected %q", delimiter, walkCount, actual, expected)
+			}
+		}
+		// Only one disk of the quorum has this object.
+		walker.commit(getDeletedName(deletedCount/4), record.KindValue, 0)
+		walker.excludeFromScans(3)
+		walker.requireNames("", 120, slices.Insert(expected, 0, getDeletedName(deletedCount/4))...)
+	})
+}
+
+// No disk of the quorum has a live record, but the loss of a disk with the tombstone could bring the object back.
+func TestWalksWriteBackAnUnstableTombstoneInADeletedPrefix(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runWithWalker(t, func(t *testing.T, walker *testWalker) {
+		walker.deleteManyNames()
+		name := getDeletedName(deletedCount/2) + "x"
+		walker.commit(name, record.KindValue, 0, 1, 3)
+		walker.commit(name, record.KindTombstone, 0, 1)
+		walker.excludeFromScans(3)
+		walker.requireNames("", 120)
+		synctest.Wait()
+		holderCount := 0
+		for node := range layout.NodeIndex(setSize) {
+			reply, err := diskapi.Read.Call(t.Context(), walker.cluster.Client, node, &diskapi.ReadRequest{Disk: walker.getDiskID(name, node), Key: record.NewKey(record.SpaceObject, testBucket, name)})
+			if err == nil && reply.Record.Kind == record.KindTombstone {
+				holderCount++
+			}
+		}
+		if holderCount < 3 {
+			t.Errorf("%d disks have the tombstone, expected at least 3", holderCount)
+		}
+	})
+}
+
+func TestDisksOfDifferentDigestLevelsMatchFromTheSecondWalkOn(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runWithWalker(t, func(t *testing.T, walker *testWalker) {
+		walker.deleteManyNames()
+		// Each of these starts a range, so that they exceed the digests' memory on node 0.
+		var longNames []string
+		for index, seed := 0, walker.cluster.Layout.HashName(0, "range digests"); len(longNames) < 2400; index++ {
+			if name := fmt.Sprintf("z%-1000d", index); xxh3.HashStringSeed(string(record.NewKey(record.SpaceObject, testBucket, name)), seed)%64 == 0 {
+				longNames = append(longNames, name)
+			}
+		}
+		walker.commitTombstones(longNames, 0)
+		// A member of the group scans by itself, and its own disks are the sources.
+		registry := prometheus.NewRegistry()
+		member := walk.NewWalker(walk.Options{Client: quorum.NewClient(walker.cluster.Layout, walker.cluster.Client, time.Now), Self: 0, Registerer: registry})
+		countUnmatched := func(firstIndex int) float64 {
+			for index := firstIndex; index < firstIndex+20; index++ {
+				if _, err := member.WalkObjects(t.Context(), walk.Range{Bucket: testBucket, Start: getDeletedName(index * 90), End: getDeletedName(index*90 + 80)}, 1000); err != nil {
+					t.Fatal(err)
+				}
+			}
+			families, err := registry.Gather()
+			if err != nil || families[0].GetName() != "shardwalk_walk_unmatched_digests_total" {
+				t.Fatalf("metrics %v, error %v", families, err)
+			}
+			return families[0].GetMetric()[0].GetCounter().GetValue()
+		}
+		if first, second := countUnmatched(0), countUnmatched(20); first > 2*setSize || second != first {
+			t.Errorf("%v digests were unmatched after 20 walks and %v after 40, expected at most those of one walk", first, second)
+		}
+	})
+}
