@@ -106,7 +106,11 @@ func (p *Policy) admitAfterRefusals(now time.Time) bool {
 
 // SelectNodes returns up to count of nodes in the rendezvous order of roleHash, suspect nodes last.
 func SelectNodes(transport rpc.Transport, nodes []layout.NodeIndex, roleHash uint64, count int) []layout.NodeIndex {
-	ranked := layout.RankNodes(nodes, roleHash, count)
+	return MoveSuspectsLast(transport, layout.RankNodes(nodes, roleHash, count))
+}
+
+// MoveSuspectsLast reorders ranked in place, and keeps the order within both parts.
+func MoveSuspectsLast(transport rpc.Transport, ranked []layout.NodeIndex) []layout.NodeIndex {
 	var suspects []layout.NodeIndex
 	ranked = slices.DeleteFunc(ranked, func(node layout.NodeIndex) bool {
 		isSuspect := transport.IsSuspect(node)

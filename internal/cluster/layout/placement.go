@@ -25,6 +25,7 @@ type Placement struct {
 	nodeGroups   []GroupIndex
 	nodeDisks    [][]DiskID
 	storageNodes []NodeIndex
+	columnCount  int
 	superseded   chan struct{}
 }
 
@@ -53,6 +54,7 @@ func newPlacement(table *Table, previousSets []*Set) *Placement {
 			p.addGroup(NodeIndex(node), isGrouped)
 		}
 	}
+	p.columnCount = computeColumnCount(p.groups)
 	return p
 }
 
@@ -143,7 +145,22 @@ func (p *Placement) FindGroup(node NodeIndex) *Group {
 	return &p.groups[p.nodeGroups[node]]
 }
 
-const minWideGroups = 9
+// From minWideGroups groups or minWideNodes nodes on, one node cannot answer the same request of all others.
+const minWideGroups, minWideNodes = 9, 145
 
-// IsWide reports whether the cluster has so many groups that a node should connect to few nodes of each.
-func (p *Placement) IsWide() bool { return len(p.groups) >= minWideGroups }
+// IsWide reports whether the cluster is so large that a node should call only its row and column (I21).
+func (p *Placement) IsWide() bool {
+	return len(p.groups) >= minWideGroups || len(p.Nodes) >= minWideNodes
+}
+
+// ColumnCount returns the median size of the groups, and at least 1.
+func (p *Placement) ColumnCount() int { return p.columnCount }
+
+func computeColumnCount(groups []Group) int {
+	sizes := []int{1}
+	for _, group := range groups {
+		sizes = append(sizes, len(group.Nodes))
+	}
+	slices.Sort(sizes)
+	return sizes[len(sizes)/2]
+}

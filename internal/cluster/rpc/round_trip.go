@@ -18,6 +18,9 @@ const (
 	minConnectedPeers = 3
 	// Probes are half a round trip apart, within these bounds.
 	minProbeInterval, maxProbeInterval = 50 * time.Millisecond, 500 * time.Millisecond
+	// Among more than maxUnpacedPeers, probes are always maxProbeInterval apart. All nodes of such a cluster wait at the
+	// same time, and their pings were up to half of all calls (I24).
+	maxUnpacedPeers = 144
 	// roundTripLifetime is how long a measurement stays valid while nobody asks for it.
 	roundTripLifetime = 2 * maxProbeInterval
 )
@@ -39,6 +42,8 @@ type RoundTripMeter struct {
 	measuredTime, lastProbeTime time.Time
 	// pendingSince is zero, or the start of a later probe that has not ended.
 	pendingSince time.Time
+	// isPaced is set if the cluster had over maxUnpacedPeers at the last probe.
+	isPaced bool
 }
 
 // GetRoundTrip returns the last measurement, or the age of an unanswered probe if that is higher. A sudden
@@ -53,7 +58,11 @@ func (m *RoundTripMeter) GetRoundTrip() time.Duration {
 	if !m.pendingSince.IsZero() {
 		roundTrip = max(roundTrip, now.Sub(m.pendingSince))
 	}
-	isProbeDue := now.Sub(m.lastProbeTime) >= min(max(roundTrip/2, minProbeInterval), maxProbeInterval)
+	interval := maxProbeInterval
+	if !m.isPaced {
+		interval = min(max(roundTrip/2, minProbeInterval), maxProbeInterval)
+	}
+	isProbeDue := now.Sub(m.lastProbeTime) >= interval
 	if isProbeDue {
 		if m.lastProbeTime = now; m.pendingSince.IsZero() {
 			m.pendingSince = now
@@ -78,6 +87,7 @@ func (m *RoundTripMeter) getMeasured() time.Duration {
 
 // startProbe skips suspect peers, so that a node that is cut off from most of its peers measures the rest.
 func (m *RoundTripMeter) startProbe(startTime time.Time) {
+	m.updatePacing()
 	peers, connectedCount := m.samplePeers(m.ConnectedPeers)
 	if connectedCount < minConnectedPeers {
 		m.finishProbe(startTime)
@@ -100,6 +110,16 @@ func (m *RoundTripMeter) startProbe(startTime time.Time) {
 			}
 		})
 	}
+}
+
+func (m *RoundTripMeter) updatePacing() {
+	peerCount := 0
+	for range m.AllPeers {
+		peerCount++
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isPaced = peerCount > maxUnpacedPeers
 }
 
 // samplePeers returns up to maxProbedPeers of the candidates that are not suspect, and the number of all candidates.

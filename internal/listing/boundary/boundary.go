@@ -17,6 +17,7 @@ import (
 
 	"shardwalk/internal/block"
 	"shardwalk/internal/cluster/coalesce"
+	"shardwalk/internal/cluster/grid"
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
@@ -183,14 +184,24 @@ func (i *Index) fetchSamples(ctx context.Context, bucket record.BucketID, name s
 	})
 }
 
+// selectFirstDisk returns, in a wide cluster, a disk of set in the node's column if there is one (I21).
+func (i *Index) selectFirstDisk(set layout.SetIndex) int {
+	placement := i.client.Layout.GetPlacement()
+	if !placement.IsWide() || !placement.IsServing(set) {
+		return rand.IntN(i.client.Layout.SetSize())
+	}
+	column, disks := grid.Router{Self: i.client.Node}.GetColumn(placement), placement.GetSet(set).Disks
+	peer := grid.GetCell(&placement.Groups()[placement.GetGroup(set)], column)
+	if index := slices.IndexFunc(disks, func(location layout.Location) bool { return location.Node == peer }); index >= 0 {
+		return index
+	}
+	return column % len(disks)
+}
+
 // fetchSetSamples asks any one disk of set.
 func (i *Index) fetchSetSamples(ctx context.Context, set layout.SetIndex, bucket record.BucketID, name string, countBefore, countAfter int) ([]diskapi.Sample, error) {
 	cluster := i.client.Layout
-	// In a wide cluster each node keeps to one disk, so that the set's nodes share the connections of all others.
-	offset := rand.IntN(cluster.SetSize())
-	if cluster.IsWide() {
-		offset = int(i.client.Node) % cluster.SetSize()
-	}
+	offset := i.selectFirstDisk(set)
 	selected, _ := i.client.ReadHealth.SelectDisks(set, offset)
 	preceding := selected & (1<<offset - 1)
 	disks := slices.AppendSeq(slices.Collect((selected &^ preceding).All()), preceding.All())

@@ -260,7 +260,7 @@ func TestOnlyCurrentVotingDisksMakeQuorum(t *testing.T) {
 					if _, err := PositionMethod.Call(t.Context(), feed.cluster.Client, feed.ranked[0], &positionRequest{GroupID: feed.cluster.Layout.GetPlacement().Groups()[0].ID}); !errors.Is(err, quorum.ErrNoQuorum) {
 						t.Fatalf("position: expected ErrNoQuorum, actual %v", err)
 					}
-					if _, err := feed.client.refreshReport(routeDefault); !errors.Is(err, quorum.ErrNoQuorum) {
+					if _, err := feed.client.asGateway.refreshReport(); !errors.Is(err, quorum.ErrNoQuorum) {
 						t.Fatalf("report: expected ErrNoQuorum, actual %v", err)
 					}
 				}

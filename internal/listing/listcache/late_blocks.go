@@ -18,7 +18,11 @@ var ErrBlockLate = errors.New("the block has recently timed out")
 
 // EstimatePageTimeout returns how long a page should wait for its blocks at the current round trip. While all calls are
 // slow, a fallback would only add walks (I19). It is zero without a quorum, because unanswered pings raise the round trip too.
+// Reports of progress override that, since an overload also makes nodes suspect.
 func (c *Cache) EstimatePageTimeout() time.Duration {
+	if c.fetcher.progress.IsWithin(progressLifetime) {
+		return FetchMethod.Timeout
+	}
 	for _, group := range c.client.Layout.GetPlacement().Groups() {
 		for _, set := range group.Sets {
 			if !c.client.ReachesQuorum(set) {
@@ -27,6 +31,15 @@ func (c *Cache) EstimatePageTimeout() time.Duration {
 		}
 	}
 	return min(hedge.ComputeLateTime(coldPageRoundTrips*c.client.Transport.GetRoundTrip(), 0), FetchMethod.Timeout)
+}
+
+// EstimateSharedWalkTimeout is EstimatePageTimeout in a wide cluster, where the own walks of all gateways would call
+// every disk for each of them (I23). Otherwise it is zero.
+func (c *Cache) EstimateSharedWalkTimeout() time.Duration {
+	if !c.client.Layout.IsWide() {
+		return 0
+	}
+	return c.EstimatePageTimeout()
 }
 
 // SkipLateBlock makes Get fail at once for the block at which it last failed for query, until that block arrives or

@@ -4,6 +4,7 @@ package listcache
 
 import (
 	"shardwalk/internal/block"
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/record"
 
@@ -132,8 +133,8 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *fetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -144,6 +145,8 @@ func (z *fetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendDuration(o, z.Age)
+	o = msgp.AppendBool(o, z.IsPending)
+	o = msgp.AppendUint16(o, uint16(z.Node))
 	return
 }
 
@@ -155,8 +158,8 @@ func (z *fetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -180,6 +183,20 @@ func (z *fetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Age")
 		return
 	}
+	z.IsPending, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsPending")
+		return
+	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		z.Node = layout.NodeIndex(zb0002)
+	}
 	o = bts
 	return
 }
@@ -192,15 +209,15 @@ func (z *fetchReply) Msgsize() (s int) {
 	} else {
 		s += z.Entry.Msgsize()
 	}
-	s += msgp.DurationSize
+	s += msgp.DurationSize + msgp.BoolSize + msgp.Uint16Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *fetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendString(o, z.Start)
 	o = msgp.AppendString(o, z.End)
@@ -222,6 +239,7 @@ func (z *fetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsOptional)
 	o = msgp.AppendBool(o, z.IsForIntermediary)
+	o = msgp.AppendBool(o, z.AcceptsPending)
 	return
 }
 
@@ -233,8 +251,8 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	{
@@ -317,6 +335,11 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsForIntermediary")
 		return
 	}
+	z.AcceptsPending, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AcceptsPending")
+		return
+	}
 	o = bts
 	return
 }
@@ -329,7 +352,7 @@ func (z *fetchRequest) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Slice.Range.Msgsize() + msgp.IntSize + msgp.IntSize
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

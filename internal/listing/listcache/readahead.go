@@ -62,12 +62,13 @@ func (c *Cache) startFollowingBlocks(plan readahead) {
 			return // The request that needs the block reports the error.
 		}
 		position = span.End
+		canRevalidate := c.canRevalidate(local) && c.revalidatesCopies(plan.epoch)
 		switch {
 		case local.satisfies(plan.epoch):
 		case distance <= copyDepth || local != nil && hasBarrier && distance <= 2*copyDepth:
-			hasBarrier = hasBarrier || c.canRevalidate(local)
+			hasBarrier = hasBarrier || canRevalidate
 			c.asGateway.startRefresh(span, plan.epoch)
-		case !c.canRevalidate(local) || c.barrier.IsUnavailable():
+		case !canRevalidate || c.barrier.IsUnavailable():
 			c.requestPrefetch(span, plan.epoch)
 		}
 	}
@@ -81,9 +82,6 @@ func (c *Cache) requestPrefetch(span boundary.Span, epoch uint64) {
 	if c.prefetches.add(key) > 1 {
 		return
 	}
-	request, nodes := c.fetcher.newFetchRequest(span, epoch), c.fetcher.selectIntermediaries(key.key)
-	if request.IsForIntermediary = nodes != nil; nodes == nil {
-		nodes = c.fetcher.selectOwners(key.key)
-	}
-	prefetchMethod.Start(c.client.Transport, nodes[0], request, func(*fetchReply, error) {})
+	route := c.fetcher.routeFromGateway(span)
+	prefetchMethod.Start(c.client.Transport, route.nodes[0], c.fetcher.newFetchRequest(route, span, epoch), func(*fetchReply, error) {})
 }

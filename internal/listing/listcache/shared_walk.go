@@ -10,6 +10,7 @@ import (
 
 	"shardwalk/internal/block"
 	"shardwalk/internal/cluster/coalesce"
+	"shardwalk/internal/cluster/grid"
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/replication/walk"
@@ -22,13 +23,33 @@ const maxSharedAttempts = 2
 type sharedWalker struct {
 	*blockStore
 	queues *lru.Cache[walkRequest, *walkQueue]
-	policy *hedge.Policy
+	// directPolicy is for a cluster that is not wide, and merged for one that is.
+	directPolicy *hedge.Policy
+	merged       *grid.MergedCall[walkRequest, walkReply]
 }
 
 func newSharedWalker(store *blockStore, mux *rpc.Mux) *sharedWalker {
-	w := &sharedWalker{blockStore: store, queues: newLRU[walkRequest, *walkQueue](maxWalkQueues), policy: &hedge.Policy{Transport: store.client.Transport, MinDelay: 500 * time.Millisecond}}
+	w := &sharedWalker{blockStore: store, queues: newLRU[walkRequest, *walkQueue](maxWalkQueues), directPolicy: &hedge.Policy{Transport: store.client.Transport, MinDelay: directDelay}}
+	method := WalkMethod
+	method.Timeout = FetchMethod.Timeout // At each level, a request may wait for the walk in flight and then for its own.
+	w.merged = grid.NewMergedCall(store.lifetime, store.router, grid.Procedure[walkRequest, walkReply]{
+		Method: method, ForwardID: 84, Locate: func(request *walkRequest) grid.Target { return grid.Target{Hash: w.hashWalk(request)} },
+	})
+	w.merged.RegisterIntermediary(mux)
 	WalkMethod.Handle(mux, w.serveWalk)
 	return w
+}
+
+func (w *sharedWalker) hashWalk(request *walkRequest) uint64 {
+	return w.client.Layout.HashName(uint64(request.Range.Bucket), request.getQueueKey().Range.Start+request.Range.End)
+}
+
+// requestWalk returns a reply that the caller must not modify.
+func (w *sharedWalker) requestWalk(ctx context.Context, request *walkRequest) (*walkReply, error) {
+	if w.client.Layout.IsWide() {
+		return w.merged.Call(ctx, *request)
+	}
+	return hedge.Call(ctx, w.directPolicy, WalkMethod, w.router.SelectOwners(w.hashWalk(request)), request)
 }
 
 // walkQueue holds the requests that can share a walk. Evicting it costs only the sharing.
@@ -70,10 +91,8 @@ func (r *walkRequest) getQueueKey() walkRequest {
 // a time after the call began. It has no Block if the other requests' walks end before the query's start
 // (journal/shared-walks.md).
 func (c *Cache) WalkShared(ctx context.Context, query *Query) (walk.Objects, error) {
-	request := query.getWalkRequest()
-	owners := c.fetcher.selectOwners(blockKey{scope{bucket: query.Bucket}, request.getQueueKey().Range.Start + query.End})
 	startTime := time.Now()
-	reply, err := hedge.Call(ctx, c.sharedWalker.policy, WalkMethod, owners, request)
+	reply, err := c.sharedWalker.requestWalk(ctx, query.getWalkRequest())
 	if err != nil {
 		return walk.Objects{}, err
 	}

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"shardwalk/internal/cluster/grid"
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
@@ -32,21 +33,26 @@ type Client struct {
 	layout    *layout.Layout
 	self      layout.NodeIndex
 	transport rpc.Transport
-	policy    *hedge.Policy
-	writeRate rateMeter
+	// Reads have their own policy, because they wait for no sync.
+	policy, readPolicy *hedge.Policy
+	writeRate          rateMeter
 	// avoidedUntil maps the layout.NodeIndex of a relay that another one has overtaken to a time.Time.
 	avoidedUntil sync.Map
 }
 
 // NewClient returns the client of the gateway self.
 func NewClient(cluster *layout.Layout, self layout.NodeIndex, transport rpc.Transport) *Client {
-	return &Client{layout: cluster, self: self, transport: transport, policy: &hedge.Policy{Transport: transport, MinDelay: minHedgeDelay}}
+	return &Client{
+		layout: cluster, self: self, transport: transport,
+		policy: &hedge.Policy{Transport: transport, MinDelay: minHedgeDelay}, readPolicy: &hedge.Policy{Transport: transport, MinDelay: minHedgeDelay},
+	}
 }
 
 // Route carries the phases of one write to one set. Each phase first tries the relay that answered the one before,
 // which reaches the same disks and delivers the requests in order. One goroutine uses it.
 type Route struct {
 	client *Client
+	policy *hedge.Policy
 	set    layout.SetIndex
 	// nodes are the usable relays, in the order in which they are tried.
 	nodes []layout.NodeIndex
@@ -62,16 +68,20 @@ func (c *Client) SelectRoute(set layout.SetIndex) *Route {
 		return nil
 	}
 	members := placement.Groups()[placement.GetGroup(set)].Nodes
-	if len(members) < minGroupSize {
+	var first int
+	switch {
+	case placement.IsWide():
+		first = grid.Router{Self: c.self}.GetColumn(placement)
+	case len(members) < minGroupSize:
 		return nil
+	default:
+		// If every node of a group is a relay, each is its own, which saves two hops.
+		if first = slices.Index(members, c.self); first < 0 {
+			first = int(c.self)
+		}
+		first %= computeRelayCount(c.writeRate.addEvent(time.Now()), len(members), len(placement.Groups()))
 	}
-	// If every node of a group is a relay, each is its own, which saves two hops.
-	first := slices.Index(members, c.self)
-	if first < 0 {
-		first = int(c.self)
-	}
-	first %= computeRelayCount(c.writeRate.addEvent(time.Now()), len(members), len(placement.Groups()))
-	nodes := make([]layout.NodeIndex, 0, c.layout.Parity()+1)
+	nodes := make([]layout.NodeIndex, 0, min(c.layout.Parity()+1, len(members)))
 	for rank := range cap(nodes) {
 		if node := members[(first+rank)%len(members)]; c.isUsable(node) {
 			nodes = append(nodes, node)
@@ -80,7 +90,24 @@ func (c *Client) SelectRoute(set layout.SetIndex) *Route {
 	if len(nodes) == 0 {
 		return nil
 	}
-	return &Route{client: c, set: set, nodes: nodes}
+	return &Route{client: c, policy: c.policy, set: set, nodes: nodes}
+}
+
+// SelectReadRoute is SelectRoute for a request that waits for no sync. It returns nil unless direct calls would leave
+// the node's row and column in a wide cluster (I21).
+func (c *Client) SelectReadRoute(set layout.SetIndex) *Route {
+	if c == nil {
+		return nil
+	}
+	placement := c.layout.GetPlacement()
+	if !placement.IsWide() || slices.Contains(grid.Router{Self: c.self}.GetRow(placement).Sets, set) {
+		return nil
+	}
+	route := c.SelectRoute(set)
+	if route != nil {
+		route.policy = c.readPolicy
+	}
+	return route
 }
 
 func (c *Client) isUsable(node layout.NodeIndex) bool {
@@ -118,7 +145,7 @@ func Send[Request, Reply any](ctx context.Context, route *Route, method rpc.Meth
 		}
 		request.Requests, request.Sizes = encoded, append(request.Sizes, uint32(size))
 	}
-	reply, err := hedge.CallBeforeFallback(ctx, c.policy, fanOutMethod, route.nodes, request)
+	reply, err := hedge.CallBeforeFallback(ctx, route.policy, fanOutMethod, route.nodes, request)
 	if err != nil {
 		return err
 	}

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"slices"
 	"time"
 
-	"shardwalk/internal/cluster/coalesce"
+	"shardwalk/internal/cluster/grid"
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
@@ -18,109 +18,91 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple sharedScanRequest sharedScanReply
-//msgp:ignore sharedScans sharedScanWaiter
+//msgp:tuple setScanRequest setScanReply
 //msgp:replace layout.SetIndex with:uint16
 //msgp:replace record.Key with:string
 
-const (
-	// delegateDelay is how long a node waits for a delegate that answers pings. It covers the handshakes of a first
-	// scan, during which a second delegate would only add to the set's load.
-	delegateDelay = time.Second
-	delegateCount = 3
-	// A delegate runs about sharedScanOverlap scans of a range at once.
-	sharedScanOverlap = 2
-	maxSharedScans    = 1024
-)
+// startupTime is how long after its start a node takes failed scans for a sign that the other nodes are starting too.
+const startupTime = 30 * time.Second
 
-var sharedScanMethod = rpc.Method[sharedScanRequest, sharedScanReply]{ID: 60, Timeout: 5 * time.Second}
+// setScanMethod asks a node of a set's group to scan the set.
+var setScanMethod = rpc.Method[setScanRequest, setScanReply]{ID: 87, Timeout: 5 * time.Second}
 
-type sharedScanRequest struct {
+type setScanRequest struct {
 	Set        layout.SetIndex
 	Start, End record.Key
 	Limit      int
+	// DelimiterOffset and Delimiter are a record.Rollup.
+	DelimiterOffset int
+	Delimiter       string
 }
 
-type sharedScanReply struct {
+type setScanReply struct {
 	Entries     []diskapi.Change
 	BucketFence uint64
 }
 
-type sharedScanWaiter struct {
-	request sharedScanRequest
-	respond func(*sharedScanReply, error)
-}
-
-// sharedScans is a walker's state as the caller of delegates, and as a delegate.
-type sharedScans struct {
-	policy  *hedge.Policy
-	batcher *coalesce.Batcher[sharedScanWaiter]
-}
-
-func newSharedScans(w *Walker) sharedScans {
-	return sharedScans{
-		policy:  &hedge.Policy{Transport: w.client.Transport, MinDelay: delegateDelay},
-		batcher: coalesce.NewBatcher(sharedScanOverlap, maxSharedScans, w.runSharedScans),
+func (r *setScanReply) getResult() Result {
+	result := Result{Entries: make([]Entry, len(r.Entries)), BucketFence: r.BucketFence}
+	for index, entry := range r.Entries {
+		result.Entries[index] = Entry(entry)
 	}
+	return result
+}
+
+func newSharedScans(client *quorum.Client, router grid.Router) *grid.MergedCall[setScanRequest, setScanReply] {
+	return grid.NewMergedCall(client.Lifetime, router, grid.Procedure[setScanRequest, setScanReply]{
+		Method: setScanMethod, ForwardID: 86,
+		Locate: func(request *setScanRequest) grid.Target {
+			return grid.Target{Hash: client.Layout.HashName(0, string(request.Start)), Set: request.Set, HasSet: true}
+		},
+	})
 }
 
 // ScanShared is ScanSet for a few records that every node needs at the same moment, such as a bucket's or the
-// access keys. In a wide cluster one delegate in each group scans for the whole group, so the set's nodes get
-// connections and calls from each group instead of each node (journal/wide-cluster.md). The result is as fresh as
-// that of ScanSet, because a request shares only a scan that starts after it has arrived.
+// access keys. In a wide cluster it is a grid.MergedCall.
 func (w *Walker) ScanShared(ctx context.Context, set layout.SetIndex, start, end record.Key, limit int) (Result, error) {
-	placement := w.layout.GetPlacement()
-	if !placement.IsWide() {
-		return w.ScanSet(ctx, set, start, end, limit)
-	}
-	group := placement.FindGroup(w.self)
-	if groups := placement.Groups(); group == nil {
-		group = &groups[int(w.self)%len(groups)]
-	}
-	if delegates := hedge.SelectNodes(w.client.Transport, group.Nodes, uint64(set), delegateCount); !w.client.Transport.IsSuspect(delegates[0]) {
-		reply, err := hedge.CallBeforeFallback(ctx, w.shared.policy, sharedScanMethod, delegates, &sharedScanRequest{set, start, end, limit})
-		if errors.Is(err, rpc.ErrOverloaded) {
+	if w.layout.IsWide() {
+		reply, err := w.sharedScans.Call(ctx, setScanRequest{Set: set, Start: start, End: end, Limit: limit})
+		if err == nil {
+			w.startupEnd.Store(nil)
+			return reply.getResult(), nil
+		}
+		// After a restart of the cluster, all nodes would otherwise connect to those of one set.
+		if startupEnd := w.startupEnd.Load(); errors.Is(err, rpc.ErrOverloaded) || startupEnd != nil && time.Now().Before(*startupEnd) {
 			return Result{}, quorum.JoinCause(quorum.ErrNoQuorum, err)
 		}
-		if err == nil {
-			result := Result{Entries: make([]Entry, len(reply.Entries)), BucketFence: reply.BucketFence}
-			for index, entry := range reply.Entries {
-				result.Entries[index] = Entry(entry)
-			}
-			return result, nil
-		}
 	}
-	// This node may reach a quorum that its delegates do not.
+	// In a partial partition, this node may reach a quorum that the owners do not.
 	return w.ScanSet(ctx, set, start, end, limit)
 }
 
-func (w *Walker) receiveSharedScan(request *sharedScanRequest, respond func(*sharedScanReply, error)) {
-	if w.layout.GetPlacement().GetSet(request.Set) == nil {
-		respond(nil, fmt.Errorf("%w: node %d does not know set %d", diskapi.ErrMoving, w.self, request.Set))
-		return
+// scanThroughColumn is scanOneSet, but in a wide cluster it first asks the node of this column in the group of set (I21).
+func (w *Walker) scanThroughColumn(ctx context.Context, placement *layout.Placement, set layout.SetIndex, start, end record.Key, rollup record.Rollup, limit int) (Result, error) {
+	if group := &placement.Groups()[placement.GetGroup(set)]; placement.IsWide() && !slices.Contains(group.Nodes, w.self) && limit <= maxScanLimit {
+		method := setScanMethod
+		method.Lane = rpc.LaneBulk
+		request := &setScanRequest{set, start, end, limit, rollup.Offset, string(rollup.Delimiter)}
+		reply, err := hedge.CallBeforeFallback(ctx, w.setScanPolicy, method, w.router.SelectInGroup(group, w.router.GetColumn(placement)), request)
+		if err == nil {
+			return reply.getResult(), nil
+		} else if isFinalOutcome(ctx, err) {
+			return Result{}, quorum.JoinCause(quorum.ErrNoQuorum, err)
+		}
 	}
-	w.shared.batcher.Add(sharedScanWaiter{*request, respond})
+	return w.scanOneSet(ctx, set, start, end, rollup, limit)
 }
 
-func (w *Walker) runSharedScans(waiters []sharedScanWaiter) {
-	ctx, cancel := context.WithTimeout(context.Background(), sharedScanMethod.Timeout)
-	defer cancel()
-	byRequest := map[sharedScanRequest][]sharedScanWaiter{}
-	for _, waiter := range waiters {
-		byRequest[waiter.request] = append(byRequest[waiter.request], waiter)
+func (w *Walker) serveSetScan(ctx context.Context, request *setScanRequest) (*setScanReply, error) {
+	if w.layout.GetPlacement().GetSet(request.Set) == nil {
+		w.layout.RequestRefresh()
+		return nil, fmt.Errorf("%w: node %d does not know set %d", diskapi.ErrMoving, w.self, request.Set)
 	}
-	var scans sync.WaitGroup
-	for request, sharing := range byRequest {
-		scans.Go(func() {
-			result, err := w.ScanSet(ctx, request.Set, request.Start, request.End, request.Limit)
-			reply := &sharedScanReply{Entries: make([]diskapi.Change, len(result.Entries)), BucketFence: result.BucketFence}
-			for index, entry := range result.Entries {
-				reply.Entries[index] = diskapi.Change(entry)
-			}
-			for _, waiter := range sharing {
-				waiter.respond(reply, err)
-			}
-		})
+	rollup := record.Rollup{Offset: request.DelimiterOffset, Delimiter: []byte(request.Delimiter)}
+	result, err := w.ScanSetDelimited(ctx, request.Set, request.Start, request.End, rollup, request.Limit)
+	reply := &setScanReply{Entries: make([]diskapi.Change, len(result.Entries)), BucketFence: result.BucketFence}
+	for index, entry := range result.Entries {
+		reply.Entries[index] = diskapi.Change(entry)
 	}
-	scans.Wait()
+	return reply, err
 }

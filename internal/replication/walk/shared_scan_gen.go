@@ -11,7 +11,7 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *sharedScanReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *setScanReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
@@ -28,7 +28,7 @@ func (z *sharedScanReply) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *sharedScanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *setScanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -67,7 +67,7 @@ func (z *sharedScanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *sharedScanReply) Msgsize() (s int) {
+func (z *setScanReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
@@ -77,27 +77,29 @@ func (z *sharedScanReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *sharedScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *setScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, uint16(z.Set))
 	o = msgp.AppendString(o, string(z.Start))
 	o = msgp.AppendString(o, string(z.End))
 	o = msgp.AppendInt(o, z.Limit)
+	o = msgp.AppendInt(o, z.DelimiterOffset)
+	o = msgp.AppendString(o, z.Delimiter)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *sharedScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *setScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	{
@@ -132,12 +134,22 @@ func (z *sharedScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Limit")
 		return
 	}
+	z.DelimiterOffset, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "DelimiterOffset")
+		return
+	}
+	z.Delimiter, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Delimiter")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *sharedScanRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(string(z.Start)) + msgp.StringPrefixSize + len(string(z.End)) + msgp.IntSize
+func (z *setScanRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(string(z.Start)) + msgp.StringPrefixSize + len(string(z.End)) + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.Delimiter)
 	return
 }

@@ -9,17 +9,20 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"shardwalk/internal/cluster/grid"
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/system/timing"
 )
 
 const (
@@ -52,8 +55,13 @@ type Walker struct {
 	// pagePolicy and blockPolicy are separate because the latencies of the two kinds of walk differ tenfold.
 	pagePolicy, blockPolicy *hedge.Policy
 	scanPolicy              *hedge.Policy
-	shared                  sharedScans
-	metrics                 struct{ unmatchedDigests, writeBacks prometheus.Counter }
+	setScanPolicy           *hedge.Policy
+	router                  grid.Router
+	sharedScans             *grid.MergedCall[setScanRequest, setScanReply]
+	// startupEnd is nil unless Register has been called and no shared scan has succeeded since.
+	startupEnd atomic.Pointer[time.Time]
+	progress   timing.Mark
+	metrics    struct{ unmatchedDigests, writeBacks prometheus.Counter }
 	// bypasses has the groups whose disks this node scans itself.
 	bypasses    hedge.Bypasses
 	digestLevel digestLevel
@@ -64,12 +72,14 @@ func NewWalker(options Options) *Walker {
 	client := options.Client
 	walker := &Walker{
 		client: client, layout: client.Layout, self: options.Self, scansAllDisks: options.ScansAllDisks,
-		health:      quorum.NewHealth(client.Layout, client.Transport),
-		scanPolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: isolationDelay},
-		pagePolicy:  &hedge.Policy{Transport: client.Transport, MinDelay: 250 * time.Millisecond, RetryError: diskapi.ErrMoving},
-		blockPolicy: &hedge.Policy{Transport: client.Transport, MinDelay: 400 * time.Millisecond, RetryError: diskapi.ErrMoving},
+		health:        quorum.NewHealth(client.Layout, client.Transport),
+		scanPolicy:    &hedge.Policy{Transport: client.Transport, MinDelay: isolationDelay},
+		router:        grid.Router{Layout: client.Layout, Transport: client.Transport, Self: options.Self},
+		setScanPolicy: &hedge.Policy{Transport: client.Transport, MinDelay: grid.OwnerDelay, RetryError: diskapi.ErrMoving},
+		pagePolicy:    &hedge.Policy{Transport: client.Transport, MinDelay: 250 * time.Millisecond, RetryError: diskapi.ErrMoving},
+		blockPolicy:   &hedge.Policy{Transport: client.Transport, MinDelay: 400 * time.Millisecond, RetryError: diskapi.ErrMoving},
 	}
-	walker.shared = newSharedScans(walker)
+	walker.sharedScans = newSharedScans(client, walker.router)
 	factory := promauto.With(options.Registerer)
 	walker.metrics.unmatchedDigests = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_unmatched_digests_total", Help: "Disks that a walk scanned again because their digest matched no other disk's records."})
 	walker.metrics.writeBacks = factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_walk_write_backs_total", Help: "Records that a walk wrote back to a quorum."})
@@ -98,7 +108,9 @@ func (w *Walker) ScanSet(ctx context.Context, set layout.SetIndex, start, end re
 // ScanSetDelimited is ScanDelimited for one set.
 func (w *Walker) ScanSetDelimited(ctx context.Context, set layout.SetIndex, start, end record.Key, rollup record.Rollup, limit int) (Result, error) {
 	return quorum.FollowMoves(ctx, w.layout, w.client.Transport, func(placement *layout.Placement) (Result, error) {
-		return w.scanEachSet(ctx, placement.GetDescendants(set), start, end, rollup, limit)
+		return scanEachSet(ctx, placement.GetDescendants(set), rollup, limit, func(ctx context.Context, set layout.SetIndex) (Result, error) {
+			return w.scanOneSet(ctx, set, start, end, rollup, limit)
+		})
 	})
 }
 
@@ -136,13 +148,15 @@ func (w *Walker) ScanAllSets(ctx context.Context, start, end record.Key, limit i
 // ScanDelimited is ScanAllSets, but returns only the first record under each common prefix. Disks seek past the others.
 func (w *Walker) ScanDelimited(ctx context.Context, start, end record.Key, rollup record.Rollup, limit int) (Result, error) {
 	return quorum.FollowMoves(ctx, w.layout, w.client.Transport, func(placement *layout.Placement) (Result, error) {
-		return w.scanEachSet(ctx, placement.Sets, start, end, rollup, limit)
+		return scanEachSet(ctx, placement.Sets, rollup, limit, func(ctx context.Context, set layout.SetIndex) (Result, error) {
+			return w.scanThroughColumn(ctx, placement, set, start, end, rollup, limit)
+		})
 	})
 }
 
-func (w *Walker) scanEachSet(ctx context.Context, sets []layout.Set, start, end record.Key, rollup record.Rollup, limit int) (Result, error) {
+func scanEachSet(ctx context.Context, sets []layout.Set, rollup record.Rollup, limit int, scan func(context.Context, layout.SetIndex) (Result, error)) (Result, error) {
 	if len(sets) == 1 {
-		return w.scanOneSet(ctx, sets[0].ID, start, end, rollup, limit)
+		return scan(ctx, sets[0].ID)
 	}
 	var mutex sync.Mutex
 	var merged Result
@@ -150,7 +164,7 @@ func (w *Walker) scanEachSet(ctx context.Context, sets []layout.Set, start, end 
 	tasks.SetLimit(maxConcurrentScans)
 	for _, set := range sets {
 		tasks.Go(func() error {
-			result, err := w.scanOneSet(ctx, set.ID, start, end, rollup, limit)
+			result, err := scan(ctx, set.ID)
 			mutex.Lock()
 			defer mutex.Unlock()
 			merged = Result{append(merged.Entries, result.Entries...), max(merged.BucketFence, result.BucketFence)}

@@ -15,14 +15,14 @@ import (
 	"shardwalk/internal/store/bucket"
 )
 
-var wideGroupCount = flag.Int("wide-groups", 0, "run TestFirstUseReachesTheHomeSetOnceForEachGroup with this many groups of 16 nodes")
+var wideGroupCount = flag.Int("wide-groups", 0, "run TestFirstUseReachesTheHomeSetFromOneOwner with this many groups of 16 nodes")
 
 func newWideScenario() scenario {
 	return newQuietScenario(topology{nodeCount: 36, disksPerNode: 1, setSize: 4, parity: 1})
 }
 
 // Every node looks up an access key and a bucket, both in set 0, for several requests at the same moment.
-func TestFirstUseReachesTheHomeSetOnceForEachGroup(t *testing.T) {
+func TestFirstUseReachesTheHomeSetFromOneOwner(t *testing.T) {
 	t.Parallel()
 	const requestsPerNode = 8
 	settings := newWideScenario()
@@ -56,8 +56,8 @@ func TestFirstUseReachesTheHomeSetOnceForEachGroup(t *testing.T) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		t.Logf("%d nodes sent %d scans to the home set", len(callers), scanCount)
-		if groupCount := len(c.layout.GetPlacement().Groups()); len(callers) != groupCount {
-			t.Errorf("expected one caller in each of %d groups", groupCount)
+		if len(callers) == 0 || len(callers) > 2 {
+			t.Error("expected one caller for the access keys, and the same or one other for the bucket")
 		}
 	})
 }

@@ -1,0 +1,265 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/grid"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/listing/listcache"
+	"shardwalk/internal/testkit/slowtest"
+)
+
+// groupWalkMethodID is that of a call to a group walker. One walk makes one for each other group.
+const groupWalkMethodID rpc.MethodID = 70
+
+// callCounter counts the requests between different nodes. It omits pings, because the simulated transport takes every node for connected.
+type callCounter struct {
+	placement *layout.Placement
+
+	mutex sync.Mutex // guards the fields below
+	// offGridMethods has the methods of each pair of nodes that share no row or column.
+	offGridMethods map[[2]layout.NodeIndex]map[rpc.MethodID]bool
+	servedCounts   map[rpc.MethodID]map[layout.NodeIndex]int
+}
+
+func (c *callCounter) isOnGrid(first, second layout.NodeIndex) bool {
+	a, b := grid.Router{Self: first}, grid.Router{Self: second}
+	return a.GetRow(c.placement) == b.GetRow(c.placement) || a.GetColumn(c.placement) == b.GetColumn(c.placement)
+}
+
+func (c *callCounter) countRequest(envelope rpctest.Envelope) rpctest.Action {
+	if envelope.IsReply || envelope.From == envelope.To || envelope.Method == rpc.PingMethod.ID {
+		return rpctest.Deliver
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.servedCounts[envelope.Method] == nil {
+		c.servedCounts[envelope.Method] = map[layout.NodeIndex]int{}
+	}
+	c.servedCounts[envelope.Method][envelope.To]++
+	if pair := [2]layout.NodeIndex{min(envelope.From, envelope.To), max(envelope.From, envelope.To)}; !c.isOnGrid(pair[0], pair[1]) {
+		if c.offGridMethods[pair] == nil {
+			c.offGridMethods[pair] = map[rpc.MethodID]bool{}
+		}
+		c.offGridMethods[pair][envelope.Method] = true
+	}
+	return rpctest.Deliver
+}
+
+// countCalls runs step, whose messages the trace omits. The result no longer changes.
+func (c *cluster) countCalls(step func()) *callCounter {
+	counter := &callCounter{
+		placement: c.layout.GetPlacement(), offGridMethods: map[[2]layout.NodeIndex]map[rpc.MethodID]bool{}, servedCounts: map[rpc.MethodID]map[layout.NodeIndex]int{},
+	}
+	c.network.SetFilter(counter.countRequest)
+	step()
+	c.network.SetFilter(nil)
+	counter.mutex.Lock()
+	defer counter.mutex.Unlock()
+	return &callCounter{placement: counter.placement, offGridMethods: counter.offGridMethods, servedCounts: counter.servedCounts}
+}
+
+// getMaxOffGridPeers returns the most peers of any node outside its row and column, and the pairs by method.
+func (c *callCounter) getMaxOffGridPeers() (maxCount int, pairCounts map[rpc.MethodID]int) {
+	peerCounts, pairCounts := map[layout.NodeIndex]int{}, map[rpc.MethodID]int{}
+	for pair, methods := range c.offGridMethods {
+		for _, node := range pair {
+			peerCounts[node]++
+			maxCount = max(maxCount, peerCounts[node])
+		}
+		for method := range methods {
+			pairCounts[method]++
+		}
+	}
+	return maxCount, pairCounts
+}
+
+func (c *callCounter) getServedCounts(method rpc.MethodID) (total, busiest int) {
+	for _, count := range c.servedCounts[method] {
+		total, busiest = total+count, max(busiest, count)
+	}
+	return total, busiest
+}
+
+func (c *callCounter) String() (text string) {
+	for _, method := range slices.Sorted(maps.Keys(c.servedCounts)) {
+		total, busiest := c.getServedCounts(method)
+		text += fmt.Sprintf(" %d:%d/%d", method, total, busiest)
+	}
+	maxCount, pairCounts := c.getMaxOffGridPeers()
+	return fmt.Sprintf("calls by method, total/busiest node:%s; pairs outside the grid by method: %v, at most %d for a node", text, pairCounts, maxCount)
+}
+
+// gridWorkload sends requests from all running nodes at the same moment.
+type gridWorkload struct {
+	*cluster
+	test *testing.T
+	// keys are those that have been written, in ascending order.
+	keys []string
+}
+
+func getGridKey(node layout.NodeIndex) string { return fmt.Sprintf("key%04d", node) }
+
+func (w *gridWorkload) runOnNodes(machines []*machine, request func(context.Context, layout.NodeIndex, *process) error) {
+	var requests sync.WaitGroup
+	for _, m := range machines {
+		requests.Go(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), strictTimeout)
+			defer cancel()
+			if err := request(ctx, m.index, m.process.Load()); err != nil {
+				w.test.Errorf("node=%d: %v", m.index, err)
+			}
+		})
+	}
+	requests.Wait()
+}
+
+func (w *gridWorkload) putObjects(machines []*machine) {
+	w.runOnNodes(machines, func(ctx context.Context, node layout.NodeIndex, gateway *process) error {
+		_, err := gateway.s3.PutObject(ctx, mainBucket, getGridKey(node), []byte(getGridKey(node)))
+		return err
+	})
+	for _, m := range machines {
+		w.keys = append(w.keys, getGridKey(m.index))
+	}
+	slices.Sort(w.keys)
+	w.keys = slices.Compact(w.keys)
+}
+
+func (w *gridWorkload) readObjects(machines []*machine) {
+	w.runOnNodes(machines, func(ctx context.Context, node layout.NodeIndex, gateway *process) error {
+		key := w.keys[(7*int(node)+1)%len(w.keys)]
+		if node%2 == 0 {
+			_, err := gateway.s3.HeadObject(ctx, mainBucket, key)
+			return err
+		}
+		content, _, err := gateway.s3.GetObject(ctx, mainBucket, key)
+		if err == nil && string(content) != key {
+			err = fmt.Errorf("key=%q: unexpected content %q", key, content)
+		}
+		return err
+	})
+}
+
+// runWave lists the bucket in 4 pages on each node. Only the first page may come from a walk.
+func (w *gridWorkload) runWave(machines []*machine) {
+	w.runOnNodes(machines, func(ctx context.Context, _ layout.NodeIndex, gateway *process) error {
+		var listed []string
+		for request := newListing(len(w.keys)/4 + 1); len(listed) == 0 || request.ContinuationToken != ""; {
+			page, err := gateway.s3.ListObjects(ctx, request)
+			if err != nil {
+				return err
+			}
+			if len(listed) > 0 && page.Source != "cache" || len(page.Objects) == 0 {
+				return fmt.Errorf("after %d keys: source=%q, keyCount=%d", len(listed), page.Source, len(page.Objects))
+			}
+			for _, object := range page.Objects {
+				listed = append(listed, string(object.Key))
+			}
+			request.ContinuationToken = page.NextContinuationToken
+			page.Release()
+		}
+		if !slices.Equal(listed, w.keys) {
+			return fmt.Errorf("expected %d keys, actual %v", len(w.keys), listed)
+		}
+		return nil
+	})
+}
+
+// requireBounds runs step, and checks the peers of each node outside its row and column.
+func (w *gridWorkload) requireBounds(name string, maxOffGridPeers int, step func()) *callCounter {
+	w.test.Helper()
+	startTime := time.Now()
+	counter := w.countCalls(step)
+	w.test.Logf("%s, %v: %v", name, time.Since(startTime), counter)
+	if actual, _ := counter.getMaxOffGridPeers(); actual > maxOffGridPeers {
+		w.test.Errorf("%s: a node has %d peers outside its row and column, expected at most %d", name, actual, maxOffGridPeers)
+	}
+	return counter
+}
+
+// requireWaveBounds checks that no node answers a request of the wave more than a few times for each row or column peer.
+func (w *gridWorkload) requireWaveBounds(counter *callCounter, maxWalkCount int) {
+	w.test.Helper()
+	groupCount, columnCount := len(counter.placement.Groups()), counter.placement.ColumnCount()
+	for method, limit := range map[rpc.MethodID]int{listcache.WalkMethod.ID: 3 * groupCount, listcache.FetchMethod.ID: 4 * (groupCount + columnCount)} {
+		if _, busiest := counter.getServedCounts(method); busiest > limit {
+			w.test.Errorf("method=%d: one node served %d calls, expected at most %d", method, busiest, limit)
+		}
+	}
+	if total, _ := counter.getServedCounts(groupWalkMethodID); total > maxWalkCount*(groupCount-1) {
+		w.test.Errorf("group walkers served %d calls, expected those of at most %d walks", total, maxWalkCount)
+	}
+}
+
+func runGridWorkload(t *testing.T, hardware topology, script func(*gridWorkload)) {
+	runWorkload(t, new(newQuietScenario(hardware)), func(w *workload) {
+		w.cluster.network.SetFilter(nil)
+		script(&gridWorkload{cluster: w.cluster, test: t})
+	})
+}
+
+// I21 and I22. A node has 76 peers in its row and column, so 992 nodes that each called all others would fail every bound.
+func TestPeersAndCallsStayBoundedAmong992Nodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	// Each node exchanges tables with one random node a minute.
+	const randomPeerCount = 8
+	runGridWorkload(t, topology{nodeCount: 992, disksPerNode: 1, setSize: 16, parity: 4}, func(w *gridWorkload) {
+		w.requireBounds("first writes", randomPeerCount, func() { w.putObjects(w.machines) })
+		for _, m := range w.machines {
+			w.stopProcess(m)
+		}
+		w.requireBounds("restart", randomPeerCount, func() {
+			w.startAll()
+			w.waitUntilReady(w.machines...)
+		})
+		w.requireWaveBounds(w.requireBounds("wave", randomPeerCount, func() { w.runWave(w.machines) }), 16)
+		w.requireBounds("HEAD and GET", randomPeerCount, func() { w.readObjects(w.machines) })
+		w.requireBounds("ListBuckets", randomPeerCount, func() {
+			w.runOnNodes(w.machines[100:104], func(ctx context.Context, _ layout.NodeIndex, gateway *process) error {
+				names, err := gateway.s3.ListBuckets(ctx)
+				if err == nil && !slices.Equal(names, []string{copyBucket, mainBucket}) {
+					err = fmt.Errorf("unexpected buckets %q", names)
+				}
+				return err
+			})
+		})
+	})
+}
+
+// With racks in rotation, a rack holds whole columns. Each loses power in turn, so its nodes refuse nothing.
+func TestGridSurvivesTheLossOfEachRack(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const rackCount = 4
+	hardware := topology{nodeCount: 80, disksPerNode: 1, setSize: 8, parity: 2}
+	runGridWorkload(t, hardware, func(w *gridWorkload) {
+		w.putObjects(w.machines)
+		for rack := range rackCount {
+			var survivors []*machine
+			for _, m := range w.machines {
+				if m.process.Load().Listing.DropCache(); int(m.index)%rackCount == rack {
+					w.pause(m)
+				} else {
+					survivors = append(survivors, m)
+				}
+			}
+			w.requireWaveBounds(w.requireBounds(fmt.Sprint("wave without rack ", rack), 100, func() { w.runWave(survivors) }), 16)
+			w.putObjects(survivors)
+			w.readObjects(survivors)
+			for _, m := range w.machines {
+				w.resume(m)
+			}
+			w.waitUntilReady(w.machines...)
+		}
+	})
+}
