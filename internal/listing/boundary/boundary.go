@@ -41,7 +41,7 @@ const (
 
 	samplesBefore = 8 * SamplesPerBlock
 	samplesAfter  = 256 * SamplesPerBlock
-	maxWindows    = 128
+	maxWindows    = 1024
 	windowTimeout = 10 * time.Second
 )
 

@@ -253,7 +253,7 @@ func TestGridSurvivesTheLossOfEachRack(t *testing.T) {
 					survivors = append(survivors, m)
 				}
 			}
-			w.requireWaveBounds(w.requireBounds(fmt.Sprint("wave without rack ", rack), 100, func() { w.runWave(survivors) }), 16)
+			w.requireWaveBounds(w.requireBounds(fmt.Sprint("wave without rack ", rack), 0, func() { w.runWave(survivors) }), 16)
 			w.putObjects(survivors)
 			w.readObjects(survivors)
 			for _, m := range w.machines {
