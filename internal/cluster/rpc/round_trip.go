@@ -20,7 +20,7 @@ const (
 	minProbeInterval, maxProbeInterval = 50 * time.Millisecond, 500 * time.Millisecond
 	// Among more than maxUnpacedPeers, probes are always maxProbeInterval apart. All nodes of such a cluster wait at the
 	// same time, and their pings were up to half of all calls (I24).
-	maxUnpacedPeers = 144
+	maxUnpacedPeers = 64
 	// roundTripLifetime is how long a measurement stays valid while nobody asks for it.
 	roundTripLifetime = 2 * maxProbeInterval
 )

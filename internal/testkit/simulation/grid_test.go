@@ -54,14 +54,14 @@ func (c *callCounter) countRequest(envelope rpctest.Envelope) rpctest.Action {
 	return rpctest.Deliver
 }
 
-// countCalls runs step, whose messages the trace omits. The result no longer changes.
+// countCalls runs step. The result no longer changes.
 func (c *cluster) countCalls(step func()) *callCounter {
 	counter := &callCounter{
 		placement: c.layout.GetPlacement(), offGridMethods: map[[2]layout.NodeIndex]map[rpc.MethodID]bool{}, servedCounts: map[rpc.MethodID]map[layout.NodeIndex]int{},
 	}
-	c.network.SetFilter(counter.countRequest)
+	c.setFilter(counter.countRequest)
 	step()
-	c.network.SetFilter(nil)
+	c.setFilter(nil)
 	counter.mutex.Lock()
 	defer counter.mutex.Unlock()
 	return &callCounter{placement: counter.placement, offGridMethods: counter.offGridMethods, servedCounts: counter.servedCounts}
@@ -201,10 +201,7 @@ func (w *gridWorkload) requireWaveBounds(counter *callCounter, maxWalkCount int)
 }
 
 func runGridWorkload(t *testing.T, hardware topology, script func(*gridWorkload)) {
-	runWorkload(t, new(newQuietScenario(hardware)), func(w *workload) {
-		w.cluster.network.SetFilter(nil)
-		script(&gridWorkload{cluster: w.cluster, test: t})
-	})
+	runWorkload(t, new(newQuietScenario(hardware)), func(w *workload) { script(&gridWorkload{cluster: w.cluster, test: t}) })
 }
 
 // I21 and I22. A node has 76 peers in its row and column, so 992 nodes that each called all others would fail every bound.
