@@ -17,6 +17,8 @@ type Condition struct {
 type DeleteTarget struct {
 	Key  string
 	ETag string `xml:",omitempty"`
+	// VersionID, if set, names the version to remove for good.
+	VersionID string `xml:"VersionId,omitempty"`
 }
 
 // DeleteObjectInBatch deletes one key with DeleteObjects, and returns the failure of that key as an Error with status 200.

@@ -13,6 +13,8 @@ import (
 const (
 	deleteBatchSize   = 250
 	deleteConcurrency = 16
+	// maxListedDeleteCount bounds the keys that are listed before they are deleted.
+	maxListedDeleteCount = 100_000
 )
 
 // LoadOptions describes how Load writes a dataset.
@@ -128,7 +130,10 @@ func deleteBatch(ctx context.Context, client *s3client.Client, bucket string, ba
 	for index := batchIndex * deleteBatchSize; index < min((batchIndex+1)*deleteBatchSize, keyCount); index++ {
 		keys = append(keys, getKey(index))
 	}
-	failures, err := client.DeleteObjects(ctx, bucket, keys)
+	return convertDeleteFailures(client.DeleteObjects(ctx, bucket, keys))
+}
+
+func convertDeleteFailures(failures []s3client.DeleteFailure, err error) error {
 	if len(failures) > 0 {
 		return &s3client.Error{StatusCode: http.StatusServiceUnavailable, Code: failures[0].Code, Message: fmt.Sprintf("delete %q: %s", failures[0].Key, failures[0].Message)}
 	}

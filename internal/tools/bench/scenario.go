@@ -73,6 +73,7 @@ func ListScenarios() []Scenario {
 		{"small-pages", "listings that stop after two pages with max-keys=1, in a temporary bucket", false, runSmallPages},
 		{"small-objects", "PUT, GET, HEAD and DELETE of small objects in a temporary bucket", false, runSmallObjects},
 		{"multipart-listings", "ListParts of 1,000 parts, and ListMultipartUploads of 10 directories, in a temporary bucket", false, runMultipartListings},
+		{"versions", "writes and waves in a temporary bucket with ten old versions and a marker for each key, beside a plain one", false, runVersions},
 		{"large-object", "PUT and GET of one large object in a temporary bucket", false, runLargeObject},
 		{"memory", "resident memory over a looped wave, 30 minutes by default", true, runMemory},
 	}
@@ -155,9 +156,8 @@ func (r *scenarioRun) load(ctx context.Context) error {
 	return result.Validate()
 }
 
-// deletePrefix deletes every key under prefix, and holds at most about maxKeyCount of them in memory.
+// deletePrefix deletes every key under prefix, and holds at most about maxListedDeleteCount of them in memory.
 func deletePrefix(ctx context.Context, target *Target, prefix string) error {
-	const maxKeyCount = 100_000
 	var keys []string
 	deleteListedKeys := func() error {
 		defer func() { keys = keys[:0] }()
@@ -167,7 +167,7 @@ func deletePrefix(ctx context.Context, target *Target, prefix string) error {
 		for _, entry := range page.Objects {
 			keys = append(keys, string(entry.Key))
 		}
-		if len(keys) < maxKeyCount {
+		if len(keys) < maxListedDeleteCount {
 			return nil
 		}
 		return deleteListedKeys()

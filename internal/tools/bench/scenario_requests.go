@@ -140,21 +140,25 @@ func runSmallObjects(ctx context.Context, run *scenarioRun) error {
 			name string
 			send objectRequest
 		}{{"PUT", putDatasetObject}, {"GET", getDatasetObject}, {"HEAD", headDatasetObject}, {"DELETE", deleteDatasetObject}} {
-			order := newLoadOrder(run.dataset, ClientShare{})
-			_, err := run.runLoop(ctx, closedLoop{name: phase.name, requestCount: order.count, send: func(ctx context.Context, client *s3client.Client, index int) (int, error) {
-				object := run.dataset.newCursor(order.getKeyIndex(index))
-				byteCount, err := phase.send(ctx, client, run.target.Bucket, object)
-				if s3client.IsNotFound(err) {
-					err = newViolation(MissingKey, "%s of %q: %v", phase.name, object.key, err)
-				}
-				return byteCount, err
-			}})
-			if err != nil {
+			if _, err := run.sendToEachKey(ctx, phase.name, phase.send); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// sendToEachKey measures one request for each object of the dataset.
+func (r *scenarioRun) sendToEachKey(ctx context.Context, name string, send objectRequest) (*Result, error) {
+	order := newLoadOrder(r.dataset, ClientShare{})
+	return r.runLoop(ctx, closedLoop{name: name, requestCount: order.count, send: func(ctx context.Context, client *s3client.Client, index int) (int, error) {
+		object := r.dataset.newCursor(order.getKeyIndex(index))
+		byteCount, err := send(ctx, client, r.target.Bucket, object)
+		if s3client.IsNotFound(err) {
+			err = newViolation(MissingKey, "%s of %q: %v", name, object.key, err)
+		}
+		return byteCount, err
+	}})
 }
 
 func getDatasetObject(ctx context.Context, client *s3client.Client, bucket string, object keyCursor) (int, error) {
