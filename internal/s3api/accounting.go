@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -59,6 +60,7 @@ func (h *Handler) logRequest(r *request, duration time.Duration) {
 	line := r.newLogRecord("S3 request", r.key, r.statusCode)
 	line.AddAttrs(slog.Int64("received_bytes", r.stream.receivedBytes), slog.Int64("sent_bytes", r.stream.sentBytes), slog.Int64("microseconds", duration.Microseconds()))
 	addOptionalAttribute(&line, "prefix", r.query.Get("prefix"))
+	addOptionalAttribute(&line, "version_id", cmp.Or(r.query.Get(versionIDParameter), r.header.Get(versionIDHeader)))
 	addOptionalAttribute(&line, "copy_source", r.http.Header.Get(copySourceHeader))
 	if r.stream.isInterrupted.Load() {
 		line.AddAttrs(slog.Bool("evicted", true))
@@ -67,7 +69,7 @@ func (h *Handler) logRequest(r *request, duration time.Duration) {
 }
 
 // logBatchDelete writes the line of one key of a DeleteObjects request. err is that key's result.
-func (h *Handler) logBatchDelete(r *request, key string, err error) {
+func (h *Handler) logBatchDelete(r *request, target *deleteTarget, err error) {
 	if h.options.RequestLog == nil {
 		return
 	}
@@ -75,7 +77,9 @@ func (h *Handler) logBatchDelete(r *request, key string, err error) {
 	if err != nil {
 		statusCode = classifyError(r, err).StatusCode
 	}
-	_ = h.options.RequestLog.Handle(r.ctx, r.newLogRecord("S3 batch delete", key, statusCode)) // There is nowhere to report a failure of the log.
+	line := r.newLogRecord("S3 batch delete", target.Key, statusCode)
+	addOptionalAttribute(&line, "version_id", target.VersionID)
+	_ = h.options.RequestLog.Handle(r.ctx, line) // There is nowhere to report a failure of the log.
 }
 
 // newLogRecord omits the query, which may hold a presigned signature.

@@ -189,7 +189,7 @@ func TestBatchKeyIsNotAdmittedAfterTheTimeout(t *testing.T) {
 	r.ctx = t.Context()
 	ctx, cancel := context.WithTimeout(r.ctx, 0)
 	defer cancel()
-	if err := newTestHandler(512, nil).deleteBatchKey(ctx, r, deleteTarget{Key: "key"}); !errors.Is(err, errSlowDown) {
+	if err := newTestHandler(512, nil).deleteBatchKey(ctx, r, &deleteTarget{Key: "key"}); !errors.Is(err, errSlowDown) {
 		t.Errorf("expected SlowDown, actual %v", err)
 	}
 }

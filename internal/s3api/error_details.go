@@ -20,6 +20,9 @@ func (r *request) addErrorDetails(failure *apiError, cause error) *apiError {
 	if tooLarge, isSizeError := errors.AsType[*object.SizeError](cause); isSizeError {
 		return failure.WithDetail("ProposedSize", tooLarge.Size).WithDetail("MaxSizeAllowed", int64(object.MaxPutSize))
 	}
+	if missing, isVersionError := errors.AsType[*object.NoSuchVersionError](cause); isVersionError {
+		return failure.WithDetail("Key", missing.Key).WithDetail("VersionId", missing.VersionID.String())
+	}
 	switch failure.Code {
 	case "NoSuchKey":
 		if missing, isNamed := errors.AsType[*object.NotFoundError](cause); isNamed {

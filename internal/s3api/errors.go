@@ -54,6 +54,7 @@ var storeErrors = []struct {
 	message    string
 }{
 	{object.ErrNotFound, http.StatusNotFound, "NoSuchKey", "The specified key does not exist."},
+	{object.ErrNoSuchVersion, http.StatusNotFound, "NoSuchVersion", "The specified version does not exist."},
 	{bucket.ErrNotFound, http.StatusNotFound, "NoSuchBucket", "The specified bucket does not exist."},
 	{object.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload", "The upload does not exist; it may have been completed, aborted or expired."},
 	{bucket.ErrNotEmpty, http.StatusConflict, "BucketNotEmpty", "The bucket is not empty."},

@@ -31,7 +31,6 @@ var errNoObjectLock = newBadRequest("InvalidRequest", "The bucket has no Object 
 var fixedSettings = []fixedSetting{
 	{"GetBucketLocation", bucketResource, "location", "LocationConstraint", "", nil},
 	{"GetBucketAcl", bucketResource, "acl", "AccessControlPolicy", privateACL, nil},
-	{"GetBucketVersioning", bucketResource, "versioning", "VersioningConfiguration", "", nil},
 	{"GetBucketLogging", bucketResource, "logging", "BucketLoggingStatus", "", nil},
 	{"GetBucketNotificationConfiguration", bucketResource, "notification", "NotificationConfiguration", "", nil},
 	{"GetBucketAccelerateConfiguration", bucketResource, "accelerate", "AccelerateConfiguration", "", nil},
@@ -72,7 +71,7 @@ func (h *Handler) listFixedSettingReads() (reads []operation) {
 			serve: func(r *request) error { return h.getFixedSetting(r, &setting) },
 		}
 		if setting.resource == objectResource {
-			read.parameters, read.permission = []string{"versionId"}, readPermission
+			read.parameters, read.permission = []string{versionIDParameter}, readPermission
 		}
 		reads = append(reads, read)
 	}
@@ -81,7 +80,7 @@ func (h *Handler) listFixedSettingReads() (reads []operation) {
 
 func (h *Handler) getFixedSetting(r *request, setting *fixedSetting) (err error) {
 	if setting.resource == objectResource {
-		_, err = h.options.Objects.Head(r.ctx, r.bucket, r.key)
+		_, err = h.headRequestedVersion(r)
 	} else {
 		_, err = h.options.Buckets.Get(r.ctx, r.bucket)
 	}

@@ -107,9 +107,9 @@ func (h *Handler) uploadPartCopy(r *request) error {
 	if err != nil {
 		return err
 	}
-	reader, err := h.options.Objects.Get(r.ctx, source.bucket, source.key, h.newCopyRangeSelector(r, requested))
+	reader, err := h.options.Objects.GetVersion(r.ctx, source.bucket, source.key, source.version, h.newCopyRangeSelector(r, requested))
 	if err != nil {
-		return err
+		return describeSourceError(err)
 	}
 	defer reader.Close()
 	body := r.newChecksummedBody(reader, reader.Range.Length, algorithm)
@@ -258,6 +258,7 @@ func (h *Handler) completeListedParts(r *request) error {
 	if err != nil {
 		return err
 	}
+	setVersionHeader(r.header, versionIDHeader, info)
 	location := url.URL{Scheme: "http", Host: r.http.Host, Path: r.http.URL.Path}
 	if r.http.TLS != nil {
 		location.Scheme = "https"

@@ -16,7 +16,21 @@ import (
 const copySourceHeader = "X-Amz-Copy-Source"
 
 // copySource is the object that x-amz-copy-source names.
-type copySource struct{ bucket, key string }
+type copySource struct {
+	bucket, key string
+	// version is nil for the current one.
+	version *record.VersionID
+}
+
+var errUnchangedSelfCopy = newBadRequest("InvalidRequest", "A copy of an object onto itself requires x-amz-metadata-directive: REPLACE.")
+
+// describeSourceError returns the response for a source that is a delete marker, or else err.
+func describeSourceError(err error) error {
+	if _, isMarker := errors.AsType[*object.MarkerError](err); isMarker {
+		return newBadRequest("InvalidRequest", "The source of a copy cannot be a delete marker.")
+	}
+	return err
+}
 
 // hasCopySource also looks at the query, from which a presigned request gets its headers only when it is authenticated.
 func (r *request) hasCopySource() bool {
@@ -31,10 +45,10 @@ func (r *request) hasCopySource() bool {
 // resolveCopySource returns the request's source, validated and authorized.
 func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 	header := r.http.Header.Get(copySourceHeader)
-	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
+	escapedPath, versionID, hasVersion := strings.Cut(header, "?versionId=")
 	withPlus, isValid := parseCopySource(escapedPath)
-	if !isValid {
-		return withPlus, newArgumentError("x-amz-copy-source", header, "x-amz-copy-source must be a percent-encoded bucket/key, not %.200q.", header)
+	if !isValid || hasVersion && versionID == "" {
+		return withPlus, newArgumentError("x-amz-copy-source", header, "x-amz-copy-source must be a percent-encoded bucket/key, with an optional ?versionId=ID, not %.200q.", header)
 	}
 	// An unescaped "+" is a space from s5cmd and a plus from a path encoder. Guessing
 	// while both keys exist would make a move delete an object that it never copied.
@@ -45,19 +59,24 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 	} else if !permissions.Allows(withPlus.bucket, withPlus.key, sigv4.ReadOnly) {
 		withPlus = withSpace
 	}
-	err := cmp.Or(r.authorize(withPlus.bucket, withPlus.key, sigv4.ReadOnly), ValidateBucketName(withPlus.bucket), validateObjectName(withPlus.key, versionID))
+	version, versionErr := parseVersionID(versionID)
+	withPlus.version, withSpace.version = version, version
+	err := cmp.Or(r.authorize(withPlus.bucket, withPlus.key, sigv4.ReadOnly), ValidateBucketName(withPlus.bucket), validateObjectName(withPlus.key), versionErr)
 	if err != nil || withPlus == withSpace {
 		return withPlus, err
 	}
-	if _, err := h.options.Objects.Head(r.ctx, withPlus.bucket, withPlus.key); errors.Is(err, object.ErrNotFound) {
+	isAbsent := func(err error) bool {
+		return errors.Is(err, object.ErrNotFound) || errors.Is(err, object.ErrNoSuchVersion)
+	}
+	if _, err := h.options.Objects.HeadVersion(r.ctx, withPlus.bucket, withPlus.key, version); isAbsent(err) {
 		return withSpace, nil
 	} else if err != nil {
-		return withPlus, err
+		return withPlus, describeSourceError(err)
 	}
-	if _, err = h.options.Objects.Head(r.ctx, withPlus.bucket, withSpace.key); errors.Is(err, object.ErrNotFound) {
+	if _, err = h.options.Objects.HeadVersion(r.ctx, withPlus.bucket, withSpace.key, version); isAbsent(err) {
 		return withPlus, nil
 	}
-	return withPlus, cmp.Or[error](err, newArgumentError("x-amz-copy-source", header,
+	return withPlus, cmp.Or[error](describeSourceError(err), newArgumentError("x-amz-copy-source", header,
 		"x-amz-copy-source is ambiguous: both %q and %q exist. Encode a plus as %%2B and a space as %%20.", withPlus.key, withSpace.key))
 }
 
@@ -84,6 +103,7 @@ func (h *Handler) newCopyRangeSelector(r *request, requested *byteRange) func(*o
 		if selected.Length > object.MaxPutSize {
 			return selected, newBadRequest("InvalidRequest", "The copy has %d bytes; the limit for one request is %d.", selected.Length, int64(object.MaxPutSize))
 		}
+		setVersionHeader(r.header, copySourceHeader+"-Version-Id", info)
 		return selected, h.admitTransfer(r, info)
 	}
 }
@@ -117,21 +137,26 @@ func (h *Handler) copyObject(r *request) error {
 	}
 	var metadata object.Metadata
 	directive := cmp.Or(r.http.Header.Get("X-Amz-Metadata-Directive"), "COPY")
+	isSameKey := source.bucket == r.bucket && source.key == r.key
 	switch {
 	case directive == "REPLACE":
 		metadata, err = extractMetadata(r.http.Header)
 	case directive != "COPY":
 		err = newArgumentError("x-amz-metadata-directive", directive, "x-amz-metadata-directive must be COPY or REPLACE, not %.32q.", directive)
-	case source == copySource{r.bucket, r.key}:
-		err = newBadRequest("InvalidRequest", "A copy of an object onto itself requires x-amz-metadata-directive: REPLACE.")
+	case isSameKey && source.version == nil:
+		err = errUnchangedSelfCopy
 	}
 	if err != nil {
 		return err
 	}
 	info, err := h.options.Objects.Copy(r.ctx, r.bucket, r.key, object.Copy{
-		SourceBucket: source.bucket, SourceKey: source.key, SelectRange: h.newCopyRangeSelector(r, nil), Condition: r.getWriteCondition(),
+		SourceBucket: source.bucket, SourceKey: source.key, SourceVersion: source.version,
+		SelectRange: h.newCopyRangeSelector(r, nil), Condition: r.getWriteCondition(),
 		Transfer: func(reader *object.Reader, put func(object.Metadata, object.Body) error) error {
 			if directive == "COPY" {
+				if isSameKey && !reader.Info.IsVersioned {
+					return errUnchangedSelfCopy
+				}
 				metadata = reader.Info.Metadata
 			}
 			algorithm, err := findChecksumAlgorithm(cmp.Or(r.http.Header.Get(checksumAlgorithmHeader), reader.Info.Checksum.Algorithm))
@@ -143,7 +168,8 @@ func (h *Handler) copyObject(r *request) error {
 		},
 	})
 	if err != nil {
-		return err
+		return describeSourceError(err)
 	}
+	setVersionHeader(r.header, versionIDHeader, info)
 	return r.writeCopyResult("CopyObjectResult", &info.Summary, info.Checksum, getChecksumType(info.Checksum))
 }

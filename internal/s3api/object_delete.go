@@ -7,12 +7,14 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/store/bucket"
@@ -39,19 +41,37 @@ const (
 var errBatchTimeout = newError(http.StatusServiceUnavailable, "SlowDown", "The batch timed out during this delete, which may or may not have been applied; retry it.")
 
 func (h *Handler) deleteObject(r *request) error {
-	if err := h.deleteKey(r.ctx, r.bucket, r.key, r.getWriteCondition()); err != nil {
+	target := deleteTarget{Key: r.key, ETags: r.http.Header["If-Match"], version: r.version}
+	if err := h.deleteKey(r.ctx, r, &target); err != nil {
 		return err
+	}
+	if target.marker.IsMarker {
+		setMarkerHeaders(r.header, target.marker)
+	} else if target.isVersioned {
+		r.header.Set(versionIDHeader, r.version.String())
 	}
 	r.writeStatus(http.StatusNoContent)
 	return nil
 }
 
-// deleteKey counts an absent key as deleted, whatever condition says.
-func (h *Handler) deleteKey(ctx context.Context, bucketName, key string, condition quorum.Condition) error {
-	if err := h.options.Objects.DeleteIf(ctx, bucketName, key, condition); !errors.Is(err, object.ErrNotFound) {
-		return err
+// deleteKey sets the results in target. It counts an absent key or version as deleted, whatever the condition says.
+func (h *Handler) deleteKey(ctx context.Context, r *request, target *deleteTarget) (err error) {
+	if condition := newWriteCondition(target.ETags, nil); target.version == nil {
+		target.marker, err = h.options.Objects.DeleteObject(ctx, r.bucket, target.Key, condition)
+	} else {
+		// The version "null" of an unversioned bucket is an ordinary delete, so only the store knows whether this is needed.
+		authorize := func() error {
+			if target.isVersioned = true; target.version.IsMarker {
+				target.marker = *target.version
+			}
+			return r.authorize(r.bucket, target.Key, sigv4.ManageVersions)
+		}
+		err = h.options.Objects.RemoveVersion(ctx, r.bucket, target.Key, *target.version, object.Removal{Condition: condition, Authorize: authorize})
 	}
-	return nil
+	if errors.Is(err, object.ErrNotFound) {
+		return nil
+	}
+	return err
 }
 
 type deleteRequest struct {
@@ -68,6 +88,12 @@ type deleteTarget struct {
 	LastModifiedTime, Size string
 	// Unknown names any other element, which may be a misspelled condition.
 	Unknown xml.Name `xml:",any"`
+
+	// version is VersionID, or nil for a delete of the current version.
+	version *record.VersionID
+	// marker is the delete marker that was added or removed, if any. isVersioned is set by a removal in a versioned bucket.
+	marker      record.VersionID
+	isVersioned bool
 }
 
 // checkCondition refuses an empty ETag, which must not delete whatever object the key has.
@@ -87,8 +113,11 @@ type deleteResult struct {
 type deleteOutcome struct {
 	Key       string
 	VersionID string `xml:"VersionId,omitempty"`
-	Code      string `xml:",omitempty"`
-	Message   string `xml:",omitempty"`
+	// DeleteMarker is set if the delete has added or removed one.
+	DeleteMarker          bool   `xml:",omitempty"`
+	DeleteMarkerVersionID string `xml:"DeleteMarkerVersionId,omitempty"`
+	Code                  string `xml:",omitempty"`
+	Message               string `xml:",omitempty"`
 }
 
 // parseDeleteDocument is parseDocument, except that it keeps the raw carriage returns of keys. XML turns them into line feeds.
@@ -171,6 +200,9 @@ func (h *Handler) deleteObjects(r *request) error {
 	for index, err := range h.deleteConcurrently(r, document.Objects) {
 		outcome := deleteOutcome{Key: document.Objects[index].Key, VersionID: document.Objects[index].VersionID}
 		if err == nil {
+			if marker := document.Objects[index].marker; marker.IsMarker {
+				outcome.DeleteMarker, outcome.DeleteMarkerVersionID = true, marker.String()
+			}
 			if !document.Quiet {
 				result.Deleted = append(result.Deleted, outcome)
 			}
@@ -209,25 +241,51 @@ func (h *Handler) deleteConcurrently(r *request, targets []deleteTarget) []error
 	r.releaseSlotsExcept(h.documents)
 	failures := make([]error, len(targets))
 	group := newDeleteGroup()
-	for index, target := range targets {
-		failures[index] = cmp.Or(validateObjectName(target.Key, target.VersionID), r.authorize(r.bucket, target.Key, sigv4.ReadWriteDelete), target.checkCondition())
-		if failures[index] == nil {
-			group.startDelete(func() error {
-				failures[index] = h.deleteBatchKey(ctx, r, target)
-				h.logBatchDelete(r, target.Key, failures[index])
-				return failures[index]
-			})
-		} else {
-			h.logBatchDelete(r, target.Key, failures[index])
-		}
+	for index := range targets {
+		target := &targets[index]
+		var versionErr error
+		target.version, versionErr = parseVersionID(target.VersionID)
+		failures[index] = cmp.Or(validateObjectName(target.Key), versionErr, r.authorize(r.bucket, target.Key, sigv4.ReadWriteDelete), target.checkCondition())
+	}
+	for _, indexes := range groupTargetsByKey(targets) {
+		group.startDelete(func() (err error) {
+			for _, index := range indexes {
+				if failures[index] == nil {
+					failures[index] = h.deleteBatchKey(ctx, r, &targets[index])
+				}
+				h.logBatchDelete(r, &targets[index], failures[index])
+				err = cmp.Or(err, failures[index])
+			}
+			return err
+		})
 	}
 	group.running.Wait()
 	return failures
 }
 
+// groupTargetsByKey returns the indexes of each key's targets, which run in turn because they would contend. The oldest
+// version goes first, so that none becomes current just before its own removal.
+func groupTargetsByKey(targets []deleteTarget) (groups [][]int) {
+	groupIndexes := make(map[string]int, len(targets))
+	for index, target := range targets {
+		groupIndex, exists := groupIndexes[target.Key]
+		if !exists {
+			groupIndex, groupIndexes[target.Key], groups = len(groups), len(groups), append(groups, nil)
+		}
+		groups[groupIndex] = append(groups[groupIndex], index)
+	}
+	newMarker := &record.VersionID{Millis: math.MaxInt64}
+	for _, indexes := range groups {
+		slices.SortStableFunc(indexes, func(a, b int) int {
+			return cmp.Or(targets[a].version, newMarker).Compare(*cmp.Or(targets[b].version, newMarker))
+		})
+	}
+	return groups
+}
+
 // deleteBatchKey admits each key like a single delete. It outlasts a refusal, because clients do not retry an error inside a 200.
 // ctx must have a deadline, after which no key is admitted.
-func (h *Handler) deleteBatchKey(ctx context.Context, r *request, target deleteTarget) error {
+func (h *Handler) deleteBatchKey(ctx context.Context, r *request, target *deleteTarget) error {
 	deadline, _ := ctx.Deadline()
 	deleteContext, cancel := context.WithDeadline(r.ctx, deadline.Add(deleteGracePeriod))
 	defer cancel()
@@ -238,7 +296,7 @@ func (h *Handler) deleteBatchKey(ctx context.Context, r *request, target deleteT
 			held.SetHolder(&r.stream) // A proxy may withhold the key's ticket.
 			if err = h.prepareBatchKey(deleteContext, r); err == nil {
 				keyContext := r.newProxiedContext(deleteContext, func() { held = h.exchangeSlot(r, held, deleteBytes) })
-				err = h.deleteKey(keyContext, r.bucket, target.Key, newWriteCondition(target.ETags, nil))
+				err = h.deleteKey(keyContext, r, target)
 			}
 			isUnanswered := errors.Is(err, quorum.ErrNoQuorum) || errors.Is(err, context.DeadlineExceeded)
 			if isUnanswered && errors.Is(deleteContext.Err(), context.DeadlineExceeded) {

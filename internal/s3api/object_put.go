@@ -22,6 +22,7 @@ func (h *Handler) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	setVersionHeader(r.header, versionIDHeader, info)
 	return r.writeUploadResult(&info.Summary, info.Checksum, getChecksumType(info.Checksum))
 }
 

@@ -67,7 +67,7 @@ func selectPart(info *object.Info, partNumber int) (selected selection, err erro
 }
 
 func (h *Handler) headObject(r *request) error {
-	info, err := h.options.Objects.Head(r.ctx, r.bucket, r.key)
+	info, err := h.headRequestedVersion(r)
 	if err != nil {
 		return err
 	}
@@ -77,13 +77,13 @@ func (h *Handler) headObject(r *request) error {
 
 func (h *Handler) getObject(r *request) error {
 	var selected selection
-	reader, err := h.options.Objects.Get(r.ctx, r.bucket, r.key, func(info *object.Info) (_ object.Range, err error) {
+	reader, err := h.options.Objects.GetVersion(r.ctx, r.bucket, r.key, r.version, func(info *object.Info) (_ object.Range, err error) {
 		if selected, err = r.selectRange(info); err != nil {
 			return selected.Range, err
 		}
 		return selected.Range, h.admitTransfer(r, info)
 	})
-	if err := r.writeObjectHeader(selected, err); err != nil {
+	if err := r.writeObjectHeader(selected, r.describeReadError(err)); err != nil {
 		return err
 	}
 	defer reader.Close()
@@ -95,6 +95,7 @@ func (r *request) writeObjectHeader(selected selection, readErr error) error {
 	info := selected.info
 	if readErr == nil || errors.Is(readErr, errNotModified) {
 		setETagHeader(r.header, &info.Summary)
+		setVersionHeader(r.header, versionIDHeader, info)
 		r.header["Last-Modified"] = []string{time.UnixMilli(info.ModifiedMillis).UTC().Format(http.TimeFormat)}
 		r.setObjectMetadata(info.Metadata)
 	} else if info != nil && errors.Is(readErr, errUnsatisfiableRange) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/record"
 	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/s3api/admission"
@@ -32,6 +33,8 @@ type request struct {
 	bucket, key string
 	query       url.Values
 	identity    sigv4.Identity
+	// version is the parameter versionId, or nil.
+	version *record.VersionID
 	// operation is unknownOperation until the request has been routed.
 	operation *operation
 	// isAudited makes an authenticated request appear in the request log, even if its routing failed.

@@ -43,7 +43,7 @@ func TestRequestInProgressEndsWithItsAccessKey(t *testing.T) {
 			_, err := h.readDocument(r, checksumClaim{}, 0)
 			return err
 		},
-		"batch key": func(h *Handler, r *request) error { return h.deleteBatchKey(r.ctx, r, deleteTarget{Key: "key"}) },
+		"batch key": func(h *Handler, r *request) error { return h.deleteBatchKey(r.ctx, r, &deleteTarget{Key: "key"}) },
 	}
 	for change, apply := range map[string]func(sigv4.StaticKeys){
 		"none":       func(sigv4.StaticKeys) {},

@@ -44,7 +44,7 @@ var (
 
 // listOperations returns the routing table. The first match wins.
 func (h *Handler) listOperations() []operation {
-	read := []string{"partNumber", "versionId"}
+	read := []string{"partNumber", versionIDParameter}
 	list := func(names ...string) []string { return append(names, "prefix", "delimiter", "encoding-type") }
 	blocks := []string{blockapi.OperationParameter, "prefix"}
 	operations := []operation{
@@ -59,6 +59,7 @@ func (h *Handler) listOperations() []operation {
 		{"GetBucketCors", http.MethodGet, bucketResource, "cors", false, nil, anyReadPermission, h.getBucketCORS},
 		{"PutBucketCors", http.MethodPut, bucketResource, "cors", false, nil, deletePermission, h.putBucketCORS},
 		{"DeleteBucketCors", http.MethodDelete, bucketResource, "cors", false, nil, deletePermission, h.deleteBucketCORS},
+		{"GetBucketVersioning", http.MethodGet, bucketResource, "versioning", false, nil, anyReadPermission, h.getBucketVersioning},
 		{"ListObjects", http.MethodGet, bucketResource, "", false, list("max-keys", "marker"), listPermission, h.limitResponse(h.listObjects)},
 		{"HeadBucket", http.MethodHead, bucketResource, "", false, nil, anyReadPermission, h.headBucket},
 		{"CreateBucket", http.MethodPut, bucketResource, "", false, nil, anyWritePermission, h.createBucket},
@@ -75,7 +76,7 @@ func (h *Handler) listOperations() []operation {
 		{"CreateMultipartUpload", http.MethodPost, objectResource, "uploads", false, nil, writePermission, h.createMultipartUpload},
 		{"CompleteMultipartUpload", http.MethodPost, objectResource, "uploadId", false, nil, writePermission, h.completeMultipartUpload},
 		{"AbortMultipartUpload", http.MethodDelete, objectResource, "uploadId", false, nil, writePermission, h.abortMultipartUpload},
-		{"DeleteObject", http.MethodDelete, objectResource, "", false, []string{"versionId"}, deletePermission, h.deleteObject},
+		{"DeleteObject", http.MethodDelete, objectResource, "", false, []string{versionIDParameter}, deletePermission, h.deleteObject},
 
 		{"ListBuckets", http.MethodGet, serviceResource, "", false, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, anyReadPermission, h.limitResponse(h.listBuckets)},
 	}
@@ -194,7 +195,7 @@ func (o *operation) validate(r *request) error {
 		return newBadRequest("InvalidRequest", "The request has x-amz-copy-source, but names no destination key.")
 	}
 	if o.resource == objectResource {
-		if err := validateObjectName(r.key, r.query.Get("versionId")); err != nil {
+		if err := cmp.Or(validateObjectName(r.key), r.parseVersionParameter()); err != nil {
 			return err
 		}
 	}

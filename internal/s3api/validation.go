@@ -30,8 +30,7 @@ func validateNewBucketName(name string, hosts *addressing.Resolver) error {
 	return nil
 }
 
-// validateObjectName accepts the version ID "null", which S3 gives to objects of unversioned buckets.
-func validateObjectName(key, versionID string) error {
+func validateObjectName(key string) error {
 	switch {
 	case len(key) > maxKeyBytes:
 		return newSizeLimitError("KeyTooLongError", "the key", len(key), maxKeyBytes)
@@ -39,8 +38,6 @@ func validateObjectName(key, versionID string) error {
 		return newInvalidArgument("The key is empty.")
 	case !utf8.ValidString(key):
 		return newBadRequest("InvalidURI", "The key %q is not valid UTF-8.", key)
-	case versionID != "" && versionID != "null":
-		return newArgumentError("versionId", versionID, "The version ID %.80q is invalid: buckets are not versioned.", versionID)
 	}
 	return nil
 }
