@@ -27,7 +27,9 @@ func runVersions(ctx context.Context, run *scenarioRun) error {
 		return run.useTemporaryBucket(ctx, run.ObjectCount, func(versioned *scenarioRun) error {
 			target := versioned.target
 			versioned.dataset = plain.dataset
-			if err := target.Retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error { return client.EnableVersioning(ctx, target.Bucket) }); err != nil {
+			if err := target.Retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error {
+				return client.EnableVersioning(ctx, target.Bucket)
+			}); err != nil {
 				return fmt.Errorf("enable versioning on bucket %q: %w", target.Bucket, err)
 			}
 			return errors.Join(compareVersioned(ctx, plain, versioned), deleteVersions(ctx, target))
