@@ -18,9 +18,15 @@ import (
 const (
 	// maxRereadCount bounds the reads of a prefix that follow the loss of its watch (journal/watch-failover.md).
 	maxRereadCount = 2
-	// maxBlockSpoolBytes holds about 80 million keys.
-	maxBlockSpoolBytes = 2 << 30
+	// unmeasuredSpoolBytes holds about 80 million keys. A larger blockSpool lasts while TMPDIR has as much free space as
+	// the spool takes, because the output and the changes may need that space, and the pass needs them more.
+	unmeasuredSpoolBytes = 2 << 30
 )
+
+// hasSpoolSpace reports whether a blockSpool may have size bytes.
+func hasSpoolSpace(size int64, getFreeBytes func() int64) bool {
+	return size <= unmeasuredSpoolBytes || size <= getFreeBytes()
+}
 
 // blockSpool holds the blocks that a pass has delivered, in their compact form.
 type blockSpool struct {
@@ -35,8 +41,8 @@ func (s *blockSpool) appendBlock(start, end string, compact []byte) {
 		return
 	}
 	s.buffer = msgp.AppendBytes(msgp.AppendString(msgp.AppendString(s.buffer[:0], start), end), compact)
-	if s.file.Size()+int64(len(s.buffer)) > maxBlockSpoolBytes {
-		s.err = fmt.Errorf("its blocks exceed %d bytes", int64(maxBlockSpoolBytes))
+	if size := s.file.Size() + int64(len(s.buffer)); !hasSpoolSpace(size, spool.GetFreeBytes) {
+		s.err = fmt.Errorf("its blocks took %d bytes, over half of the space that TMPDIR had for them", size)
 	} else {
 		_, s.err = s.file.Write(s.buffer)
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // bufferBytes of data need no temporary file.
@@ -48,6 +50,12 @@ func (f *File) flushTail() error {
 	}
 	f.fileSize, f.tail = f.fileSize+int64(len(f.tail)), f.tail[:0]
 	return nil
+}
+
+// GetFreeBytes returns the space that remains in TMPDIR, or zero if that is unknown.
+func GetFreeBytes() int64 {
+	usage, _ := vfs.Default.GetDiskUsage(os.TempDir())
+	return int64(usage.AvailBytes)
 }
 
 // Size returns the number of bytes written.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -152,6 +153,15 @@ func (d *Dataset) selectLeaves(leaves []leaf) *Dataset {
 		subset.appendLeaf(selected)
 	}
 	return subset
+}
+
+// Objects yields each key with its body, in ascending order. A key is valid until the next one.
+func (d *Dataset) Objects() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, body []byte) bool) {
+		for cursor := d.newCursor(0); len(cursor.key) > 0 && yield(cursor.key, d.contents.getBody(cursor.content)); {
+			cursor.advance()
+		}
+	}
 }
 
 // getKey returns the key at index.
