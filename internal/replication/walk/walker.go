@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"shardwalk/internal/cluster/coalesce"
 	"shardwalk/internal/cluster/grid"
 	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
@@ -60,6 +61,7 @@ type Walker struct {
 	sharedScans             *grid.MergedCall[setScanRequest, setScanReply]
 	// startupEnd is nil unless Register has been called and no shared scan has succeeded since.
 	startupEnd atomic.Pointer[time.Time]
+	moveProbes coalesce.Flights[string, Objects]
 	progress   timing.Mark
 	metrics    struct{ unmatchedDigests, writeBacks prometheus.Counter }
 	// bypasses has the groups whose disks this node scans itself.

@@ -6,7 +6,9 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"shardwalk/internal/cluster/grid"
@@ -54,17 +56,13 @@ func (c *callCounter) countRequest(envelope rpctest.Envelope) rpctest.Action {
 	return rpctest.Deliver
 }
 
-// countCalls runs step. The result no longer changes.
-func (c *cluster) countCalls(step func()) *callCounter {
-	counter := &callCounter{
-		placement: c.layout.GetPlacement(), offGridMethods: map[[2]layout.NodeIndex]map[rpc.MethodID]bool{}, servedCounts: map[rpc.MethodID]map[layout.NodeIndex]int{},
-	}
-	c.setFilter(counter.countRequest)
-	step()
-	c.setFilter(nil)
-	counter.mutex.Lock()
-	defer counter.mutex.Unlock()
-	return &callCounter{placement: counter.placement, offGridMethods: counter.offGridMethods, servedCounts: counter.servedCounts}
+// takeCounts returns the counts since its last call.
+func (c *callCounter) takeCounts() *callCounter {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	taken := &callCounter{placement: c.placement, offGridMethods: c.offGridMethods, servedCounts: c.servedCounts}
+	c.offGridMethods, c.servedCounts = map[[2]layout.NodeIndex]map[rpc.MethodID]bool{}, map[rpc.MethodID]map[layout.NodeIndex]int{}
+	return taken
 }
 
 // getMaxOffGridPeers returns the most peers of any node outside its row and column, and the pairs by method.
@@ -101,7 +99,8 @@ func (c *callCounter) String() (text string) {
 // gridWorkload sends requests from all running nodes at the same moment.
 type gridWorkload struct {
 	*cluster
-	test *testing.T
+	test    *testing.T
+	counter *callCounter
 	// keys are those that have been written, in ascending order.
 	keys []string
 }
@@ -178,8 +177,16 @@ func (w *gridWorkload) runWave(machines []*machine) {
 func (w *gridWorkload) requireBounds(name string, maxOffGridPeers int, step func()) *callCounter {
 	w.test.Helper()
 	startTime := time.Now()
-	counter := w.countCalls(step)
-	w.test.Logf("%s, %v: %v", name, time.Since(startTime), counter)
+	w.counter.takeCounts()
+	step()
+	return w.checkPeers(fmt.Sprint(name, " in ", time.Since(startTime)), maxOffGridPeers)
+}
+
+// checkPeers checks and returns the counts since those of the previous step.
+func (w *gridWorkload) checkPeers(name string, maxOffGridPeers int) *callCounter {
+	w.test.Helper()
+	counter := w.counter.takeCounts()
+	w.test.Logf("%s: %v", name, counter)
 	if actual, _ := counter.getMaxOffGridPeers(); actual > maxOffGridPeers {
 		w.test.Errorf("%s: a node has %d peers outside its row and column, expected at most %d", name, actual, maxOffGridPeers)
 	}
@@ -200,25 +207,41 @@ func (w *gridWorkload) requireWaveBounds(counter *callCounter, maxWalkCount int)
 	}
 }
 
+// runGridWorkload counts the calls from the start of the nodes on. The trace has only their times, which the watchdog needs.
 func runGridWorkload(t *testing.T, hardware topology, script func(*gridWorkload)) {
-	runWorkload(t, new(newQuietScenario(hardware)), func(w *workload) { script(&gridWorkload{cluster: w.cluster, test: t}) })
+	settings := newQuietScenario(hardware)
+	var recorded atomic.Pointer[trace]
+	defer startWatchdog(t.Name(), &settings, &recorded)()
+	synctest.Test(t, func(t *testing.T) {
+		recorded.Store(newTrace())
+		c := newCluster(t, &settings, recorded.Load())
+		w := &gridWorkload{cluster: c, test: t, counter: &callCounter{placement: c.layout.GetPlacement()}}
+		w.counter.takeCounts()
+		var lastMillis atomic.Int64
+		c.network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
+			if now := time.Now().UnixMilli(); lastMillis.Swap(now) != now {
+				c.trace.addEvent("messages are omitted")
+			}
+			return w.counter.countRequest(envelope)
+		})
+		c.waitUntilReady(c.machines...)
+		for _, name := range []string{mainBucket, copyBucket} {
+			c.requireNoError(c.getProcess(0).s3.CreateBucket(t.Context(), name))
+		}
+		script(w)
+	})
 }
 
 // I21 and I22. A node has 76 peers in its row and column, so 992 nodes that each called all others would fail every bound.
+// The test needs 3 GB, and so does not run in parallel with others.
 func TestPeersAndCallsStayBoundedAmong992Nodes(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	t.Parallel()
 	// Each node exchanges tables with one random node a minute.
 	const randomPeerCount = 8
 	runGridWorkload(t, topology{nodeCount: 992, disksPerNode: 1, setSize: 16, parity: 4}, func(w *gridWorkload) {
+		// One node of a bucket's home set also scans the two sets that hold the copies of its record.
+		w.checkPeers("start", randomPeerCount+2*w.layout.SetSize())
 		w.requireBounds("first writes", randomPeerCount, func() { w.putObjects(w.machines) })
-		for _, m := range w.machines {
-			w.stopProcess(m)
-		}
-		w.requireBounds("restart", randomPeerCount, func() {
-			w.startAll()
-			w.waitUntilReady(w.machines...)
-		})
 		w.requireWaveBounds(w.requireBounds("wave", randomPeerCount, func() { w.runWave(w.machines) }), 16)
 		w.requireBounds("HEAD and GET", randomPeerCount, func() { w.readObjects(w.machines) })
 		w.requireBounds("ListBuckets", randomPeerCount, func() {
