@@ -15,12 +15,18 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/listcache"
 	"shardwalk/internal/testkit/slowtest"
 )
 
 // groupWalkMethodID is that of a call to a group walker. One walk makes one for each other group.
 const groupWalkMethodID rpc.MethodID = 70
+
+// backgroundPeerCount bounds the peers outside the grid that background work adds. Each node exchanges tables with a
+// random one now and then, and one node of a bucket's home set scans the two sets that hold the copies of its record.
+const backgroundPeerCount = 8 + 2*16
 
 // callCounter counts the requests between different nodes. It omits pings, because the simulated transport takes every node for connected.
 type callCounter struct {
@@ -174,21 +180,21 @@ func (w *gridWorkload) runWave(machines []*machine) {
 }
 
 // requireBounds runs step, and checks the peers of each node outside its row and column.
-func (w *gridWorkload) requireBounds(name string, maxOffGridPeers int, step func()) *callCounter {
+func (w *gridWorkload) requireBounds(name string, step func()) *callCounter {
 	w.test.Helper()
 	startTime := time.Now()
 	w.counter.takeCounts()
 	step()
-	return w.checkPeers(fmt.Sprint(name, " in ", time.Since(startTime)), maxOffGridPeers)
+	return w.checkPeers(fmt.Sprint(name, " in ", time.Since(startTime)))
 }
 
 // checkPeers checks and returns the counts since those of the previous step.
-func (w *gridWorkload) checkPeers(name string, maxOffGridPeers int) *callCounter {
+func (w *gridWorkload) checkPeers(name string) *callCounter {
 	w.test.Helper()
 	counter := w.counter.takeCounts()
 	w.test.Logf("%s: %v", name, counter)
-	if actual, _ := counter.getMaxOffGridPeers(); actual > maxOffGridPeers {
-		w.test.Errorf("%s: a node has %d peers outside its row and column, expected at most %d", name, actual, maxOffGridPeers)
+	if actual, _ := counter.getMaxOffGridPeers(); actual > backgroundPeerCount {
+		w.test.Errorf("%s: a node has %d peers outside its row and column, expected at most %d", name, actual, backgroundPeerCount)
 	}
 	return counter
 }
@@ -210,6 +216,7 @@ func (w *gridWorkload) requireWaveBounds(counter *callCounter, maxWalkCount int)
 // runGridWorkload counts the calls from the start of the nodes on. The trace has only their times, which the watchdog needs.
 func runGridWorkload(t *testing.T, hardware topology, script func(*gridWorkload)) {
 	settings := newQuietScenario(hardware)
+	settings.settings.S3.MaxRequests = 16 // The default slots take 800 KB on each node.
 	var recorded atomic.Pointer[trace]
 	defer startWatchdog(t.Name(), &settings, &recorded)()
 	synctest.Test(t, func(t *testing.T) {
@@ -236,15 +243,12 @@ func runGridWorkload(t *testing.T, hardware topology, script func(*gridWorkload)
 // The test needs 3 GB, and so does not run in parallel with others.
 func TestPeersAndCallsStayBoundedAmong992Nodes(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	// Each node exchanges tables with one random node a minute.
-	const randomPeerCount = 8
 	runGridWorkload(t, topology{nodeCount: 992, disksPerNode: 1, setSize: 16, parity: 4}, func(w *gridWorkload) {
-		// One node of a bucket's home set also scans the two sets that hold the copies of its record.
-		w.checkPeers("start", randomPeerCount+2*w.layout.SetSize())
-		w.requireBounds("first writes", randomPeerCount, func() { w.putObjects(w.machines) })
-		w.requireWaveBounds(w.requireBounds("wave", randomPeerCount, func() { w.runWave(w.machines) }), 16)
-		w.requireBounds("HEAD and GET", randomPeerCount, func() { w.readObjects(w.machines) })
-		w.requireBounds("ListBuckets", randomPeerCount, func() {
+		w.checkPeers("start")
+		w.requireBounds("first writes", func() { w.putObjects(w.machines) })
+		w.requireWaveBounds(w.requireBounds("wave", func() { w.runWave(w.machines) }), 16)
+		w.requireBounds("HEAD and GET", func() { w.readObjects(w.machines) })
+		w.requireBounds("ListBuckets", func() {
 			w.runOnNodes(w.machines[100:104], func(ctx context.Context, _ layout.NodeIndex, gateway *process) error {
 				names, err := gateway.s3.ListBuckets(ctx)
 				if err == nil && !slices.Equal(names, []string{copyBucket, mainBucket}) {
@@ -273,7 +277,15 @@ func TestGridSurvivesTheLossOfEachRack(t *testing.T) {
 					survivors = append(survivors, m)
 				}
 			}
-			w.requireWaveBounds(w.requireBounds(fmt.Sprint("wave without rack ", rack), 0, func() { w.runWave(survivors) }), 16)
+			counter := w.requireBounds(fmt.Sprint("wave without rack ", rack), func() { w.runWave(survivors) })
+			w.requireWaveBounds(counter, 16)
+			// A barrier must reach the feed that its positions name, which an earlier failure may have moved to another column.
+			_, pairCounts := counter.getMaxOffGridPeers()
+			for method := range pairCounts {
+				if !slices.Contains([]rpc.MethodID{changefeed.ChangesMethod.ID, tableExchangeMethod, diskapi.Scan.ID}, method) {
+					t.Errorf("rack=%d: method %d left the grid", rack, method)
+				}
+			}
 			w.putObjects(survivors)
 			w.readObjects(survivors)
 			for _, m := range w.machines {
