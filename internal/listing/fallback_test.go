@@ -143,3 +143,25 @@ func TestMarkerPassWalksNoBlockTwiceWhileTheFeedIsDown(t *testing.T) {
 		}
 	}
 }
+
+// Each pass has a higher epoch, so the block that finally arrives for the first serves no other.
+func TestSkippedBlockIsFetchedAgain(t *testing.T) {
+	runWithObjects(t, 8, func(t *testing.T, cluster *testCluster, reference *referenceBucket) {
+		cluster.network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
+			if message.Method == listcache.FetchMethod.ID {
+				return rpctest.Hold
+			}
+			return rpctest.Deliver
+		})
+		reference.requireExactPass(s3client.ListRequest{MaxKeys: 7}, selectFirstNode)
+		cluster.network.SetFilter(nil)
+		cluster.network.ReleaseHeld()
+		for range 5 {
+			time.Sleep(time.Second)
+			reference.requireExactPass(s3client.ListRequest{MaxKeys: 7}, selectFirstNode)
+		}
+		if count := cluster.countFallbacks("timeout"); count < 1 || count > 2 {
+			t.Errorf("expected the timeout and at most one page that skips its block, actual %d fallbacks", count)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/hedge"
+	"shardwalk/internal/listing/boundary"
 )
 
 // lateBlockLifetime outlasts the fetch that a page has waited for.
@@ -48,6 +49,18 @@ func (c *Cache) SkipLateBlock(query *Query) {
 	if query.failedBlock != nil {
 		c.lateBlocks.Add(*query.failedBlock, time.Now())
 	}
+}
+
+// retryLateBlock fetches a skipped block in the background. Its pages would otherwise keep walking after the overload
+// that made it late has ended (I19).
+func (c *Cache) retryLateBlock(span boundary.Span, epoch uint64) {
+	c.asGateway.refreshes.Start(getFlightKey(span), func() (*entry, error) {
+		refreshed, err := c.refreshCopy(span, epoch)
+		if err == nil {
+			c.lateBlocks.Remove(getSpanKey(span))
+		}
+		return refreshed, err
+	})
 }
 
 func (c *Cache) isBlockLate(key blockKey) bool {
