@@ -16,6 +16,7 @@ import (
 	"shardwalk/internal/record"
 	"shardwalk/internal/replication/walk"
 	"shardwalk/internal/store/rebalance/planner"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The methods of package rebalance.
@@ -37,6 +38,19 @@ func TestMoveSeeds(t *testing.T) {
 		})
 	}
 	t.Log("coverage:", totals)
+}
+
+// TestMoveSeedsWithRetirements retires every disk that is absent for a second.
+func TestMoveSeedsWithRetirements(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*moveSeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := drawMoveScenario(seed)
+			s.settings.Maintenance.RetireAfter = time.Second
+			runMoveSchedule(t, s)
+		})
+	}
 }
 
 // moveScript has the storage nodes 0 to 3, the gateway 4 and the spare nodes 5 to 8. Disk i moves to node 5+i.
