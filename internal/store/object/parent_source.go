@@ -39,6 +39,23 @@ func (s *Store) NeedsParent(ctx context.Context, set layout.SetIndex, stored *re
 	return false
 }
 
+// MaySourceHoldPayload reports whether disk is copied in a handoff, from a source that has an intact payload of stored or does not answer.
+func (s *Store) MaySourceHoldPayload(ctx context.Context, disk layout.DiskID, stored *record.Record) bool {
+	placement := s.layout.GetPlacement()
+	source := &shardSource{store: s, set: disk.Set, stored: *stored, parent: placement.FindCopiedParent(disk.Set)}
+	if source.parent == nil || source.parent.Disks[disk.Index].Origin == placement.GetSet(disk.Set).Disks[disk.Index].Origin {
+		return false
+	}
+	node := source.parent.Disks[disk.Index].Node
+	payload, err := getExportedPayload(diskapi.ExportPayloads.Call(ctx, s.client.Transport, node, source.newParentPayloadRequest(disk.Index)))
+	if err == nil {
+		err = s.VerifyCopy(layout.DiskID{Set: source.parent.ID, Index: disk.Index}, stored, payload, func(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error) {
+			return diskapi.ExportSegment.Call(ctx, s.client.Transport, node, request)
+		})
+	}
+	return !isDamage(err)
+}
+
 // addResult records the result of one read, and reports whether the parent's disk is to be read next.
 func (s *shardSource) addResult(failures *shardFailures, disk layout.DiskIndex, err error) (readsParent bool) {
 	switch {

@@ -13,7 +13,8 @@ import (
 )
 
 // In a handoff, a copy serves only once its source has recorded the release, and only a quorum of its set can retire it.
-// So a recovery lets the copies start without the sources that its operator has given up.
+// So a recovery lets the copies start without the sources that its operator has given up. The coordinator does the same
+// for a copy that is retired already.
 
 // sourceWaiverLifetime is how long a copier acts on a sourceWaiver. A running recovery repeats it.
 const sourceWaiverLifetime = 10 * time.Second

@@ -37,7 +37,7 @@ var _ = registerMutations([]mutation{
 		{"store/rebalance/copy_pass.go", "Cursor: p.progress.Cursor, DelaysLargeWrites", "DelaysLargeWrites"},
 	}},
 	{"source is deleted before its child is healed", "TestSourceSuppliesAnEmptiedChildUntilItIsHealed", []sourceEdit{
-		{"store/rebalance/coordinator.go", "verification.IsVerified && r.isHealed(&child, index)", "r.getPhase(&child, index) != heal.PhaseOffline"},
+		{"store/rebalance/handoff_review.go", "verification.IsVerified && r.isHealed(child, index)", "r.getPhase(child, index) != heal.PhaseOffline"},
 	}},
 })
 

@@ -44,7 +44,7 @@ var _ = registerMutations([]mutation{
 		{"store/rebalance/copier.go", "return p.checkBlankStart()", "return nil"},
 	}},
 	{"handoff ends on a quorum", "TestHandoffWaitsForAnAbsentSource", []sourceEdit{
-		{"store/rebalance/coordinator.go", "for index := range child.Disks {", "for index := range child.Disks[:3] {"},
+		{"store/rebalance/handoff_review.go", "for index := range child.Disks {", "for index := range child.Disks[:3] {"},
 	}},
 	{"copy finishes while the parent has a quorum", "TestCopyWaitsUntilTheParentHasLostItsQuorum", []sourceEdit{
 		{"store/rebalance/copier.go", "if !p.isSwitchSpread {", "if p.isSwitchSpread {"},

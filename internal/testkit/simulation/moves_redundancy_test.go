@@ -1,0 +1,169 @@
+package simulation
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/slowtest"
+)
+
+// This file has the handoffs in which disk 1 of the child, on node 6, lacks shards that its source on node 1 holds (I16).
+
+var _ = registerMutations([]mutation{
+	{"handoff ends before a retired copy is rebuilt", "TestRetiredSourceOutlastsTheRebuildOfItsChild", []sourceEdit{
+		{"store/rebalance/handoff_review.go", "return copied.Error, true", "return copied.Error, false"},
+	}},
+	{"handoff deletes the source of an unfinished copy", "TestSourceOutlastsARetiredTargetWithAnUnfinishedCopy", []sourceEdit{
+		{"store/rebalance/handoff_review.go", " && slices.Contains(source.CopiedBy, child.ID)", ""},
+	}},
+	{"handoff deletes the shards that a full disk lacks", "TestSourceOutlastsAFullDiskThatLacksItsShards", []sourceEdit{
+		{"store/rebalance/handoff_review.go", "!verification.NeedsSource", "true"},
+	}},
+})
+
+// runRetiringScript stores scriptKey with N - P data shards, so that it does not survive the loss of P + 1 shards.
+func runRetiringScript(t *testing.T, body func(*moveScript)) {
+	t.Helper()
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	scenario := newQuietScenario(topology3Plus1)
+	scenario.settings.Maintenance.RetireAfter = time.Second
+	runMoveScript(t, scenario, func(s *moveScript) {
+		time.Sleep(5 * time.Second)
+		s.strict.putContent(scriptKey, newShardFileContent())
+		body(s)
+	})
+}
+
+func (s *moveScript) getChildDisk(index layout.DiskIndex) layout.DiskID {
+	return layout.DiskID{Set: s.observeTable().Sets[0].ID, Index: index}
+}
+
+func (s *moveScript) waitUntilRetired(id layout.DiskID) {
+	s.waitUntil("the disk is retired", func() bool { return s.isKnownAsRetired(id) })
+}
+
+// loseDiskAndRead destroys disk 2 of the child and its source, ends the other faults, and requires every object.
+func (s *moveScript) loseDiskAndRead() {
+	s.eraseMachines(s.machines[2], s.machines[7])
+	s.setRules()
+	s.startAll()
+	s.getProcess(6).fileSystem.isFull.Store(false)
+	s.waitUntilMoved()
+	s.readAndList(s.strict)
+}
+
+// The source is retired before the move, and returns when the child's disk has all records and no shard.
+func TestRetiredSourceOutlastsTheRebuildOfItsChild(t *testing.T) {
+	runRetiringScript(t, func(s *moveScript) {
+		s.crash(s.machines[1])
+		s.waitUntilRetired(layout.DiskID{Index: 1})
+		reads := []rpc.MethodID{diskapi.ReadSegment.ID, diskapi.ExportSegment.ID}
+		s.setRules(func(envelope rpctest.Envelope) rpctest.Action {
+			if envelope.From == 6 && !envelope.IsReply && slices.Contains(reads, envelope.Method) {
+				return rpctest.Drop
+			}
+			return rpctest.Deliver
+		})
+		s.startFullMove()
+		s.waitUntil("the child's disk has all records", func() bool {
+			status := s.inspect(s.getChildDisk(1))
+			return s.getChildDisk(1).Set != 0 && status != nil && status.State.WasComplete
+		})
+		s.startAll()
+		time.Sleep(time.Minute)
+		s.loseDiskAndRead()
+	})
+}
+
+// The source is retired before the move, and returns after the switch. The target has no space for the copy.
+func TestRetiredSourceOutlastsAFullTarget(t *testing.T) {
+	runRetiringScript(t, func(s *moveScript) {
+		s.crash(s.machines[1])
+		s.waitUntilRetired(layout.DiskID{Index: 1})
+		s.startFullMove()
+		s.setRules(matchAll(rpctest.Drop, moveReportMethod))
+		s.fillDrives(6)
+		s.runUntilSwitch()
+		s.startAll()
+		s.setRules()
+		time.Sleep(time.Minute)
+		s.loseDiskAndRead()
+	})
+}
+
+// The source's shard files are unreadable during the copy, and the child's disk has no space to rebuild them.
+func TestSourceOutlastsAFullDiskThatLacksItsShards(t *testing.T) {
+	runRetiringScript(t, func(s *moveScript) {
+		s.failFileOperations(s.machines[1:2], syscall.EIO, isShardFileOpen)
+		s.startFullMove()
+		s.runUntilSwitch()
+		s.fillDrives(6)
+		s.setRules(matchAll(rpctest.Drop, moveReportMethod))
+		s.waitUntilChildrenVote()
+		s.endFileFaults()
+		time.Sleep(10 * time.Second)
+		s.setRules()
+		time.Sleep(time.Minute)
+		t.Logf("%+v\n%+v", s.summarizeProgress(), s.getProcess(6).Heal.GetStatus()) //DEBUG
+		s.loseDiskAndRead()
+	})
+}
+
+// stopTargetInHandoff returns a minute after the target has stopped, just before the end of its copy.
+func (s *moveScript) stopTargetInHandoff() {
+	s.startFullMove()
+	s.runUntilSwitch()
+	s.crash(s.machines[6])
+	s.setRules()
+	s.waitUntilRetired(s.getChildDisk(1))
+	time.Sleep(time.Minute)
+}
+
+func TestSourceOutlastsARetiredTargetWithAnUnfinishedCopy(t *testing.T) {
+	runRetiringScript(t, func(s *moveScript) {
+		s.stopTargetInHandoff()
+		s.loseDiskAndRead()
+	})
+}
+
+func TestRemovalOfADeadTargetFinishesTheHandoff(t *testing.T) {
+	runRetiringScript(t, func(s *moveScript) {
+		s.stopTargetInHandoff()
+		s.expectBlockedHandoff("shardwalk cluster remove")
+		s.changeNodes(s.machines[1:2], s.machines[6:7])
+		s.waitUntilMoved()
+		s.crash(s.machines[5])
+		s.readAndList(s.strict)
+	})
+}
+
+func TestHandoffFinishesWithoutADeadTargetThatHasItsCopy(t *testing.T) {
+	runRetiringScript(t, func(s *moveScript) {
+		s.startFullMove()
+		s.runUntilSwitch()
+		s.setRules(matchAll(rpctest.Drop, moveReportMethod))
+		s.waitUntilChildrenVote()
+		s.crash(s.machines[6])
+		s.setRules()
+		s.waitUntilMoved()
+		s.loseDiskAndRead()
+	})
+}
+
+func TestHandoffFinishesWithADeadSourceAndAFullTarget(t *testing.T) {
+	runRetiringScript(t, func(s *moveScript) {
+		s.crash(s.machines[1])
+		s.waitUntilRetired(layout.DiskID{Index: 1})
+		s.startFullMove()
+		s.fillDrives(6)
+		s.waitUntil("the handoff has ended", func() bool { return s.getChildDisk(1).Set != 0 && len(s.observeTable().Handoffs) == 0 })
+		s.readAndList(s.strict)
+	})
+}
