@@ -2,11 +2,11 @@ package devtest
 
 import (
 	"fmt"
-	"os/exec"
 	"testing"
 	"time"
 
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/subprocess"
 	"shardwalk/internal/tools/ports"
 )
 
@@ -20,7 +20,7 @@ func StartMinIO(t *testing.T, bucket string) s3client.Config {
 	t.Cleanup(func() { _ = reservation.Close() })
 	address := fmt.Sprint("127.0.0.1:", reservation.FirstPort)
 	config := s3client.Config{Endpoint: "http://" + address, AccessKey: "test-user", SecretKey: "test-password"}
-	server := exec.CommandContext(t.Context(), "minio", "server", t.TempDir(), "--quiet", "--address", address, "--console-address", fmt.Sprint("127.0.0.1:", reservation.FirstPort+1))
+	server := subprocess.NewCommand(t, "minio", "server", t.TempDir(), "--quiet", "--address", address, "--console-address", fmt.Sprint("127.0.0.1:", reservation.FirstPort+1))
 	server.Stderr, server.Env = t.Output(), []string{
 		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + config.AccessKey, "MINIO_ROOT_PASSWORD=" + config.SecretKey, "MINIO_UPDATE=off", "MINIO_BROWSER=off",
 	}

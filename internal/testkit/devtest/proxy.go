@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"shardwalk/internal/testkit/subprocess"
 	"shardwalk/internal/tools/devcluster"
 	"shardwalk/internal/tools/ports"
 )
@@ -26,7 +27,7 @@ type Proxy struct {
 
 // NewProxyCommand returns "shardwalk proxy" with the credentials of clusterInfo, and nothing of the user's AWS configuration.
 func NewProxyCommand(t testing.TB, clusterInfo *devcluster.Info, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(t.Context(), BuildExecutable(t), append([]string{"proxy"}, arguments...)...)
+	command := subprocess.NewCommand(t, BuildExecutable(t), append([]string{"proxy"}, arguments...)...)
 	command.Env = []string{
 		"HOME=" + t.TempDir(), "AWS_EC2_METADATA_DISABLED=true", "AWS_CA_BUNDLE=" + clusterInfo.CACertificate,
 		"AWS_ACCESS_KEY_ID=" + clusterInfo.AccessKey, "AWS_SECRET_ACCESS_KEY=" + clusterInfo.SecretKey,

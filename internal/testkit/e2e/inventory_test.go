@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -11,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/testkit/subprocess"
 	"shardwalk/internal/tools/devcluster"
 )
 
@@ -19,7 +19,7 @@ func TestListingToolsAgreeWithPages(t *testing.T) {
 	dataDirectory := t.TempDir()
 	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{DataDir: dataDirectory}).Info)
 	runTool := func(arguments ...string) string {
-		command := exec.CommandContext(t.Context(), devtest.BuildExecutable(t), append(arguments, "--dev-dir", dataDirectory)...)
+		command := subprocess.NewCommand(t, devtest.BuildExecutable(t), append(arguments, "--dev-dir", dataDirectory)...)
 		command.Stderr = t.Output()
 		output, err := command.Output()
 		f.expectSuccess(err)

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -10,6 +9,7 @@ import (
 
 	"shardwalk/internal/s3/s3client/s3test"
 	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/testkit/subprocess"
 	"shardwalk/internal/tools/devcluster"
 )
 
@@ -25,7 +25,7 @@ func TestListingToolsFindTheLocalClusterAndSumEveryBucket(t *testing.T) {
 	clusterPath := info.Nodes[0].Command[slices.Index(info.Nodes[0].Command, "--cluster")+1]
 	first.expectSuccess(os.Symlink(filepath.Dir(clusterPath), filepath.Join(directory, devcluster.DefaultDataDir)))
 	runTool := func(arguments string, environment ...string) string {
-		command := exec.CommandContext(t.Context(), devtest.BuildExecutable(t), strings.Fields(arguments)...)
+		command := subprocess.NewCommand(t, devtest.BuildExecutable(t), strings.Fields(arguments)...)
 		command.Dir, command.Env, command.Stderr = directory, append([]string{"HOME=" + directory}, environment...), t.Output()
 		output, err := command.Output()
 		first.expectSuccess(err)

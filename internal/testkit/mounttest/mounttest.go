@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"shardwalk/internal/testkit/slowtest"
+	"shardwalk/internal/testkit/subprocess"
 )
 
 const namespaceVariable = "SHARDWALK_TEST_IN_MOUNT_NAMESPACE"
@@ -29,7 +30,7 @@ func RunInNamespace(t *testing.T, body func(*testing.T)) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runOrSkip(t, "unshare", "--mount", "true")
-	command := exec.CommandContext(t.Context(), "unshare", "--mount", os.Args[0], "-test.v", "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
+	command := subprocess.NewCommand(t, "unshare", "--mount", os.Args[0], "-test.v", "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
 	command.Env = append(os.Environ(), namespaceVariable+"=1")
 	switch output, err := command.CombinedOutput(); {
 	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()):
@@ -41,7 +42,7 @@ func RunInNamespace(t *testing.T, body func(*testing.T)) {
 
 func runOrSkip(t *testing.T, program string, arguments ...string) {
 	t.Helper()
-	if output, err := exec.Command(program, arguments...).CombinedOutput(); err != nil {
+	if output, err := subprocess.NewCommand(t, program, arguments...).CombinedOutput(); err != nil {
 		t.Skipf("%s %q: %v\n%s", program, arguments, err, output)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -12,6 +11,7 @@ import (
 	"testing"
 
 	"shardwalk/internal/testkit/overlay"
+	"shardwalk/internal/testkit/subprocess"
 )
 
 const internalDirectory = "../.."
@@ -104,7 +104,7 @@ func buildVariant(t *testing.T, sources overlay.Sources, cacheDirectory string) 
 
 // runVariant returns the output of a test binary, whose failure is expected.
 func runVariant(t *testing.T, executable string, arguments ...string) string {
-	command := exec.CommandContext(t.Context(), executable, arguments...)
+	command := subprocess.NewCommand(t, executable, arguments...)
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "TMPDIR="+t.TempDir())
 	output, _ := command.CombinedOutput()
 	return string(output)

@@ -32,6 +32,7 @@ func TestMutations(t *testing.T) {
 			if !*runsMutations {
 				t.Skip("the variant needs a build; pass -mutations")
 			}
+			t.Parallel()
 			result := runOnVariant(t, sources, variant.scenario)
 			t.Log("violations:", result.Report.ViolationCounts)
 			if result.Report.ViolationCounts[variant.expected] == 0 {

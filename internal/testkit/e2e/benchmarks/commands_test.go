@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"testing"
 
 	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/testkit/subprocess"
 	"shardwalk/internal/tools/bench"
 	"shardwalk/internal/tools/devcluster"
 )
@@ -20,7 +20,7 @@ import (
 // runCommand runs shardwalk with nothing of the user's own AWS configuration.
 func runCommand(t *testing.T, environment []string, commandLine string) (stdout string, err error) {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), devtest.BuildExecutable(t), strings.Fields(commandLine)...)
+	command := subprocess.NewCommand(t, devtest.BuildExecutable(t), strings.Fields(commandLine)...)
 	command.Env = append([]string{"HOME=" + t.TempDir(), "AWS_EC2_METADATA_DISABLED=true"}, environment...)
 	var stderr bytes.Buffer
 	command.Stderr = &stderr

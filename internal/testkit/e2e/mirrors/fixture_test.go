@@ -24,6 +24,7 @@ import (
 	"shardwalk/internal/mirror"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/testkit/subprocess"
 	"shardwalk/internal/tools/devcluster"
 )
 
@@ -224,7 +225,7 @@ func (u *user) writeProfile(name string, s *store) {
 }
 
 func (u *user) newSync(arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(u.Context(), devtest.BuildExecutable(u.T), append([]string{"sync", "--json"}, arguments...)...)
+	command := subprocess.NewCommand(u, devtest.BuildExecutable(u.T), append([]string{"sync", "--json"}, arguments...)...)
 	command.Env, command.Stderr = u.environment, u.Output()
 	return command
 }

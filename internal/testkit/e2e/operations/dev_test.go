@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"syscall"
 	"testing"
 
 	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/testkit/subprocess"
 	"shardwalk/internal/tools/devcluster"
 	"shardwalk/internal/tools/ports"
 )
@@ -60,7 +60,7 @@ func TestDevLifecycle(t *testing.T) {
 		return nil
 	})
 	emptyDirectory(t, killed.Disks[0].Path)
-	restarted := exec.CommandContext(t.Context(), killed.Command[0], killed.Command[1:]...)
+	restarted := subprocess.NewCommand(t, killed.Command[0], killed.Command[1:]...)
 	restarted.Env = []string{}
 	startProcess(t, restarted)
 	waitUntil(t, func() error { return devcluster.CheckReady(t.Context(), http.DefaultClient, killed.Endpoint) })

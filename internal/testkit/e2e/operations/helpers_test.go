@@ -17,6 +17,7 @@ import (
 	"shardwalk/internal/admin"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/devtest"
+	"shardwalk/internal/testkit/subprocess"
 	"shardwalk/internal/tools/devcluster"
 )
 
@@ -68,7 +69,7 @@ func requireOutput(t *testing.T, command *exec.Cmd) string {
 // newCommand returns a shardwalk command with an empty environment, so that no cluster of the user is in reach.
 func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), devtest.BuildExecutable(t), arguments...)
+	command := subprocess.NewCommand(t, devtest.BuildExecutable(t), arguments...)
 	command.Env, command.Dir = []string{}, t.TempDir()
 	return command
 }
