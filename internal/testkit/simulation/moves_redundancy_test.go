@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -59,24 +58,39 @@ func (s *moveScript) loseDiskAndRead() {
 	s.readAndList(s.strict)
 }
 
-// The source is retired before the move, and returns when the child's disk has all records and no shard.
+// moveWithoutSource retires the source before a move. It returns when the child's disk has all records and can read no shard file.
+func (s *moveScript) moveWithoutSource() {
+	s.crash(s.machines[1])
+	s.waitUntilRetired(layout.DiskID{Index: 1})
+	reads := []rpc.MethodID{diskapi.ReadSegment.ID, diskapi.ExportSegment.ID}
+	s.setRules(func(envelope rpctest.Envelope) rpctest.Action {
+		if envelope.From == 6 && !envelope.IsReply && slices.Contains(reads, envelope.Method) {
+			return rpctest.Drop
+		}
+		return rpctest.Deliver
+	})
+	s.startFullMove()
+	s.waitUntil("the child's disk has all records", func() bool {
+		status := s.inspect(s.getChildDisk(1))
+		return s.getChildDisk(1).Set != 0 && status != nil && status.State.WasComplete
+	})
+}
+
 func TestRetiredSourceOutlastsTheRebuildOfItsChild(t *testing.T) {
 	runRetiringScript(t, func(s *moveScript) {
-		s.crash(s.machines[1])
-		s.waitUntilRetired(layout.DiskID{Index: 1})
-		reads := []rpc.MethodID{diskapi.ReadSegment.ID, diskapi.ExportSegment.ID}
-		s.setRules(func(envelope rpctest.Envelope) rpctest.Action {
-			if envelope.From == 6 && !envelope.IsReply && slices.Contains(reads, envelope.Method) {
-				return rpctest.Drop
-			}
-			return rpctest.Deliver
-		})
-		s.startFullMove()
-		s.waitUntil("the child's disk has all records", func() bool {
-			status := s.inspect(s.getChildDisk(1))
-			return s.getChildDisk(1).Set != 0 && status != nil && status.State.WasComplete
-		})
+		s.moveWithoutSource()
 		s.startAll()
+		time.Sleep(time.Minute)
+		s.loseDiskAndRead()
+	})
+}
+
+func TestSourceOutlastsAFullDiskThatLacksItsShards(t *testing.T) {
+	runRetiringScript(t, func(s *moveScript) {
+		s.moveWithoutSource()
+		s.startAll()
+		s.fillDrives(6)
+		s.setRules()
 		time.Sleep(time.Minute)
 		s.loseDiskAndRead()
 	})
@@ -94,24 +108,6 @@ func TestRetiredSourceOutlastsAFullTarget(t *testing.T) {
 		s.startAll()
 		s.setRules()
 		time.Sleep(time.Minute)
-		s.loseDiskAndRead()
-	})
-}
-
-// The source's shard files are unreadable during the copy, and the child's disk has no space to rebuild them.
-func TestSourceOutlastsAFullDiskThatLacksItsShards(t *testing.T) {
-	runRetiringScript(t, func(s *moveScript) {
-		s.failFileOperations(s.machines[1:2], syscall.EIO, isShardFileOpen)
-		s.startFullMove()
-		s.runUntilSwitch()
-		s.fillDrives(6)
-		s.setRules(matchAll(rpctest.Drop, moveReportMethod))
-		s.waitUntilChildrenVote()
-		s.endFileFaults()
-		time.Sleep(10 * time.Second)
-		s.setRules()
-		time.Sleep(time.Minute)
-		t.Logf("%+v\n%+v", s.summarizeProgress(), s.getProcess(6).Heal.GetStatus()) //DEBUG
 		s.loseDiskAndRead()
 	})
 }
