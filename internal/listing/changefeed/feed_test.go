@@ -74,8 +74,8 @@ func TestStandbyCoversPositionOfUnresponsiveHolder(t *testing.T) {
 		feed.commit(newObjectKey("first"), 1, 0, 1, 2, 3)
 		positions = feed.requireChanges(positions, map[string]uint64{"first": 1}).Positions
 		feed.setHolds(feed.matchRequests(ChangesMethod.ID, 0))
-		// The key is unstable if disk 0 is in the poll's quorum. requireChanges then has it resolved.
-		feed.commit(newObjectKey("key"), 1, 1, 2, 3)
+		// The key is stable in any quorum of a poll. The next result would repeat one that a read has resolved.
+		feed.commit(newObjectKey("key"), 1, 0, 1, 2, 3)
 		sinceWalk := map[string]uint64{"first": 1, "key": 1}
 		positions = feed.requireChanges(positions, sinceWalk).Positions
 		positions = feed.requireChanges(positions, nil).Positions
