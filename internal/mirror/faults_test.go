@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -384,6 +385,31 @@ func TestOutageEndsTheRunEarly(t *testing.T) {
 				if f.expectFailure(expectedMessage); len(f.events) > 2*maxNoSpaceCount {
 					f.Fatalf("%d objects were tried", len(f.events))
 				}
+			})
+		})
+	}
+}
+
+// No other request is in progress while those of the unavailable keys are repeated.
+func TestUnavailableKeysFailAlone(t *testing.T) {
+	for _, concurrency := range []int{1, 4} {
+		t.Run(fmt.Sprint("concurrency=", concurrency), func(t *testing.T) {
+			runInDirection(t, betweenStores, func(f *fixture) {
+				objects, unavailableNames := generateObjects("", 20), []string{"0001", "0002", "0003", "0004", "0019"}
+				f.source.write(objects)
+				f.options.Concurrency = concurrency
+				f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
+					if slices.Contains(unavailableNames, path.Base(request.URL.Path)) {
+						return newErrorResponse(http.StatusServiceUnavailable, "ServiceUnavailable")
+					}
+					return send()
+				}
+				f.expectFailure("5 of the keys failed")
+				f.expectEvents(Failed, unavailableNames...)
+				for _, name := range unavailableNames {
+					delete(objects, name)
+				}
+				f.destination.expect(objects)
 			})
 		})
 	}

@@ -19,11 +19,13 @@ const (
 	maxTransientAttempts = 15
 	// minUnavailableAttempts let a transfer that outlasts the retry timeout be repeated.
 	minUnavailableAttempts = 4
+	// minOutageFailureCount keeps a few adjacent keys that always fail from passing for an outage at a low concurrency.
+	minOutageFailureCount = 4
 	// overloadedConcurrency is the lowest limit to which SlowDown leads.
 	overloadedConcurrency = 2
 )
 
-// ErrOutage means that nothing at all has succeeded for the retry timeout, so the sync should end.
+// ErrOutage means that nothing at all has succeeded for the retry timeout, whatever its key, so the sync should end.
 var ErrOutage = errors.New("no request has succeeded for a long time")
 
 // Retrier limits the operations in progress and repeats those that fail. SlowDown halves the limit, and each round
@@ -38,6 +40,8 @@ type Retrier struct {
 	// decreaseCount tells an operation whether the limit has been halved since it began.
 	activeCount, decreaseCount int
 	succeededAt                time.Time
+	// failureCount counts the operations that have failed after the timeout since succeededAt.
+	failureCount int
 }
 
 // NewRetrier returns a retrier that waits up to timeout for an unavailable store.
@@ -58,8 +62,9 @@ func (r *Retrier) Do(ctx context.Context, operation func() error) error {
 		}
 		isOverloaded := errors.Is(err, storage.ErrSlowDown)
 		isUnavailable := isOverloaded || errors.Is(err, storage.ErrUnavailable)
-		if !isUnavailable && (!errors.Is(err, storage.ErrTransient) || attemptCount >= maxTransientAttempts) {
-			r.releaseSlot(true)
+		// The cause of ctx may be another operation's ErrOutage, which has a retryable class. No delay would pace its retries.
+		if ctx.Err() != nil || !isUnavailable && (!errors.Is(err, storage.ErrTransient) || attemptCount >= maxTransientAttempts) {
+			r.releaseSlot(ctx.Err() == nil)
 			return err
 		}
 		if attemptCount == 1 {
@@ -74,7 +79,7 @@ func (r *Retrier) Do(ctx context.Context, operation func() error) error {
 		}
 		succeededAt := r.releaseSlot(false)
 		if isUnavailable && attemptCount >= minUnavailableAttempts && time.Since(firstFailedAt) >= r.timeout {
-			if time.Since(succeededAt) >= r.timeout {
+			if time.Since(succeededAt) >= r.timeout && (isOverloaded || r.recordFailure()) {
 				return fmt.Errorf("%w: %w", ErrOutage, err)
 			} else if !isOverloaded {
 				return err
@@ -111,11 +116,21 @@ func (r *Retrier) releaseSlot(isAnswered bool) time.Time {
 	r.hasSlot.Signal()
 	if isAnswered {
 		previous := int(r.limit)
+		r.failureCount = 0
 		if r.limit, r.succeededAt = min(r.limit+1/r.limit, float64(r.maxLimit)), time.Now(); int(r.limit) > previous {
 			r.hasSlot.Signal()
 		}
 	}
 	return r.succeededAt
+}
+
+// recordFailure reports whether more operations have failed than run at once. Up to that number, their keys may be the
+// cause: nothing else was tried meanwhile.
+func (r *Retrier) recordFailure() (isOutage bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.failureCount++
+	return r.failureCount > max(r.maxLimit, minOutageFailureCount)
 }
 
 func (r *Retrier) decreaseLimit(decreaseCountAtStart int) {
