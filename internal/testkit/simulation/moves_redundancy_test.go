@@ -17,6 +17,7 @@ import (
 var _ = registerMutations([]mutation{
 	{"handoff ends before a retired copy is rebuilt", "TestRetiredSourceOutlastsTheRebuildOfItsChild", []sourceEdit{
 		{"store/rebalance/handoff_review.go", "return copied.Error, true", "return copied.Error, false"},
+		{"store/rebalance/handoff_review.go", "if !isSetHealed {", "if true {"},
 	}},
 	{"handoff deletes the source of an unfinished copy", "TestSourceOutlastsARetiredTargetWithAnUnfinishedCopy", []sourceEdit{
 		{"store/rebalance/handoff_review.go", " && slices.Contains(source.CopiedBy, child.ID)", ""},
@@ -40,8 +41,8 @@ func runRetiringScript(t *testing.T, body func(*moveScript)) {
 	})
 }
 
-func (s *moveScript) getChildDisk(index layout.DiskIndex) layout.DiskID {
-	return layout.DiskID{Set: s.observeTable().Sets[0].ID, Index: index}
+func (s *moveScript) getChildDisk() layout.DiskID {
+	return layout.DiskID{Set: s.observeTable().Sets[0].ID, Index: 1}
 }
 
 func (s *moveScript) waitUntilRetired(id layout.DiskID) {
@@ -71,8 +72,8 @@ func (s *moveScript) moveWithoutSource() {
 	})
 	s.startFullMove()
 	s.waitUntil("the child's disk has all records", func() bool {
-		status := s.inspect(s.getChildDisk(1))
-		return s.getChildDisk(1).Set != 0 && status != nil && status.State.WasComplete
+		status := s.inspect(s.getChildDisk())
+		return s.getChildDisk().Set != 0 && status != nil && status.State.WasComplete
 	})
 }
 
@@ -118,7 +119,7 @@ func (s *moveScript) stopTargetInHandoff() {
 	s.runUntilSwitch()
 	s.crash(s.machines[6])
 	s.setRules()
-	s.waitUntilRetired(s.getChildDisk(1))
+	s.waitUntilRetired(s.getChildDisk())
 	time.Sleep(time.Minute)
 }
 
@@ -159,7 +160,7 @@ func TestHandoffFinishesWithADeadSourceAndAFullTarget(t *testing.T) {
 		s.waitUntilRetired(layout.DiskID{Index: 1})
 		s.startFullMove()
 		s.fillDrives(6)
-		s.waitUntil("the handoff has ended", func() bool { return s.getChildDisk(1).Set != 0 && len(s.observeTable().Handoffs) == 0 })
+		s.waitUntil("the handoff has ended", func() bool { return s.getChildDisk().Set != 0 && len(s.observeTable().Handoffs) == 0 })
 		s.readAndList(s.strict)
 	})
 }
