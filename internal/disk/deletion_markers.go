@@ -8,7 +8,8 @@ import (
 )
 
 // A purged tombstone leaves a deletion marker in the index, which every scan steps over until a compaction reaches it.
-// A deleted prefix can leave millions, and still too few of the disk's records for a compaction of all of them.
+// A deleted prefix can leave millions, and still too few of the disk's records for a compaction of all of them. So the
+// range digests report where many records have gone, and a scan reports the markers that an earlier boot has left.
 
 // A range is compacted if reading it took minMarkerSteps, about 10 ms, beyond maxStepsPerRecord for each record.
 const minMarkerSteps, maxStepsPerRecord = 1 << 16, 8
@@ -20,12 +21,16 @@ func (d *Disk) noteDeletionMarkers(iterator *pebble.Iterator, recordCount int, s
 	}
 }
 
-// compactMarkedRange serves the last request of noteDeletionMarkers. The next scan of another range repeats its request.
+// compactMarkedRange serves the last request. The next scan of another range repeats its request.
 func (d *Disk) compactMarkedRange() error {
 	marked := d.markedRange.Load()
 	if marked == nil || d.space.isFull() {
 		return nil
 	}
+	if err := d.acquire(); err != nil {
+		return err
+	}
+	defer d.release()
 	defer d.markedRange.Store(nil)
-	return d.database.Compact(d.guard.ctx, keyspaceRecord.encodeKey(marked.Start), keyspaceRecord.encodeKey(marked.End), true)
+	return d.containError(d.database.Compact(d.guard.ctx, keyspaceRecord.encodeKey(marked.Start), keyspaceRecord.encodeKey(marked.End), true))
 }

@@ -16,7 +16,7 @@ func TestScanOverManyDeletionMarkersCompactsThem(t *testing.T) {
 	// The bubble keeps the maintenance loops from running.
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
-		d, changes := f.getDisk(), newValueChanges("deleted/%06d", minMarkerSteps+1000)
+		d, changes := f.getDisk(), newValueChanges("deleted/%06d", minMarkerSteps*5/4)
 		for range 2 {
 			for batch := range slices.Chunk(changes, 4096) {
 				f.replaceRecords(batch)
@@ -26,6 +26,7 @@ func TestScanOverManyDeletionMarkersCompactsThem(t *testing.T) {
 				changes[index].Record = record.Record{}
 			}
 		}
+		requireEqual(t, "the digests have requested a compaction", d.markedRange.Swap(nil) != nil, true)
 		for _, expectsRequest := range []bool{true, false} {
 			_, err := d.scan(&diskapi.ScanRequest{Start: objectsStart, End: objectsEnd, Limit: 1}, nil)
 			f.requireSuccess(err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/rangedigest"
 	"shardwalk/internal/record"
 )
@@ -65,6 +66,9 @@ func (d *Disk) publishBatch(next *view) (err error) {
 	var newStarts []record.Key
 	if digests.ranges != nil {
 		newStarts = digests.ranges.AddUpdates(digests.updates)
+		if start, end, isFound := digests.ranges.TakeDepletedRange(); isFound {
+			d.markedRange.Store(&diskapi.KeyRange{Start: start, End: end})
+		}
 	}
 	if next != nil {
 		err = d.publishView(next)

@@ -47,6 +47,13 @@ func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, e
 		droppedCount += len(keys)
 		d.metrics.purgedTombstones.Add(float64(len(keys)))
 		d.droppedTombstones.Add(uint64(len(keys)))
+		// A scan steps over markers but skips tombstones, so the purge must not run ahead of their compaction.
+		if d.markedRange.Load() != nil {
+			pacer.Finish()
+			if err := d.compactMarkedRange(); err != nil {
+				return droppedCount, err
+			}
+		}
 	}
 }
 

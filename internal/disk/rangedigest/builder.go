@@ -33,7 +33,7 @@ func NewBuilder(options Options) *Builder {
 // AddRecord retains neither slice.
 func (b *Builder) AddRecord(key, encoded []byte) {
 	keyHash := xxh3.HashSeed(key, uint64(b.table.options.Seed))
-	b.addRange(decodedRange{key, getStartLevel(keyHash), sumRecord(keyHash, encoded)})
+	b.addRange(decodedRange{key, getStartLevel(keyHash), sumRecord(keyHash, encoded), 0})
 	if b.table.byteCount > b.table.options.MaxBytes {
 		b.flushLeaf()
 		*b = *b.table.buildNextLevel()
@@ -50,7 +50,7 @@ func (b *Builder) addRange(added decodedRange) {
 	if len(b.pending) == maxLeafRanges*3/4 {
 		b.flushLeaf()
 	}
-	b.pending = append(b.pending, decodedRange{bytes.Clone(added.start), added.startLevel, added.Sum})
+	b.pending = append(b.pending, decodedRange{bytes.Clone(added.start), added.startLevel, added.Sum, 0})
 }
 
 func (b *Builder) flushLeaf() {

@@ -19,7 +19,9 @@ const (
 type entry struct {
 	Sum
 	sharedSize, suffixSize uint16
-	startLevel             Level
+	// mergeCount counts the ranges that have become part of this one since it was last reported as depleted.
+	mergeCount uint16
+	startLevel Level
 }
 
 // leaf holds at least one range, in two allocations that the garbage collector need not scan.
@@ -33,6 +35,7 @@ type decodedRange struct {
 	start      []byte
 	startLevel Level
 	Sum
+	mergeCount uint16
 }
 
 func encodeLeaf(ranges []decodedRange) leaf {
@@ -40,7 +43,7 @@ func encodeLeaf(ranges []decodedRange) leaf {
 	var previous []byte
 	for index, source := range ranges {
 		sharedSize := record.CountSharedBytes(previous, source.start)
-		encoded.entries[index] = entry{source.Sum, uint16(sharedSize), uint16(len(source.start) - sharedSize), source.startLevel}
+		encoded.entries[index] = entry{source.Sum, uint16(sharedSize), uint16(len(source.start) - sharedSize), source.mergeCount, source.startLevel}
 		previous, suffixBytes = source.start, suffixBytes+len(source.start)-sharedSize
 	}
 	encoded.suffixes = make([]byte, 0, suffixBytes)
@@ -55,7 +58,7 @@ func (l *leaf) decodeRanges() []decodedRange {
 	var start []byte
 	for index, source := range l.entries {
 		start, suffixes = slices.Concat(start[:source.sharedSize], suffixes[:source.suffixSize]), suffixes[source.suffixSize:]
-		ranges[index] = decodedRange{start, source.startLevel, source.Sum}
+		ranges[index] = decodedRange{start, source.startLevel, source.Sum, source.mergeCount}
 	}
 	return ranges
 }

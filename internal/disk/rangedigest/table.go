@@ -10,7 +10,11 @@ import (
 	"shardwalk/internal/record"
 )
 
-const maxDeferredUpdates = 256
+const (
+	maxDeferredUpdates = 256
+	// A range is depleted each time about depletedRecordCount more records have been removed from it.
+	depletedRecordCount = 1 << 16
+)
 
 // Table is a partition of keys into ranges, each with the digest of its records. It is not safe for concurrent use.
 type Table struct {
@@ -22,6 +26,8 @@ type Table struct {
 	// deferred updates wait for a reader, or for one that starts a range. A lone update misses the processor's caches
 	// at every step of its search, and consecutive ones share most of those misses.
 	deferred []Update
+	// depletedKey is empty, or in the last range that was depleted.
+	depletedKey record.Key
 }
 
 // position is that of a range, or with leafIndex == len(leaves) the end of the table.
@@ -131,8 +137,21 @@ func ResetUpdates(updates []Update) []Update {
 
 func (t *Table) mergeWithPrevious(at position) {
 	previous := t.getEntry(t.getPrevious(at))
-	previous.Sum = previous.Add(t.getEntry(at).Sum)
+	previous.Sum, previous.mergeCount = previous.Add(t.getEntry(at).Sum), previous.mergeCount+t.getEntry(at).mergeCount+1
+	if int(previous.mergeCount) >= depletedRecordCount/t.level.GetMeanRecordCount() {
+		previous.mergeCount, t.depletedKey = 0, t.decodeStart(at)
+	}
 	t.replaceLeaves(at.leafIndex, at.leafIndex+1, slices.Delete(t.leaves[at.leafIndex].decodeRanges(), at.entryIndex, at.entryIndex+1))
+}
+
+// TakeDepletedRange returns, once, the last range from which tens of thousands of records have been removed.
+func (t *Table) TakeDepletedRange() (start, end record.Key, isFound bool) {
+	if t.depletedKey == "" {
+		return "", "", false
+	}
+	at, _ := t.findRange(t.depletedKey)
+	t.depletedKey = ""
+	return t.decodeStart(at), t.decodeStart(t.getNext(at)), true
 }
 
 // FindRangeEnd returns the end of the range that contains key.
@@ -146,6 +165,6 @@ func (t *Table) SplitRange(start record.Key, sum Sum) {
 	at, _ := t.findRange(start)
 	ranges := t.leaves[at.leafIndex].decodeRanges()
 	ranges[at.entryIndex].Sum = ranges[at.entryIndex].subtract(sum)
-	added := decodedRange{[]byte(start), getStartLevel(xxh3.HashStringSeed(string(start), uint64(t.options.Seed))), sum}
+	added := decodedRange{[]byte(start), getStartLevel(xxh3.HashStringSeed(string(start), uint64(t.options.Seed))), sum, 0}
 	t.replaceLeaves(at.leafIndex, at.leafIndex+1, slices.Insert(ranges, at.entryIndex+1, added))
 }
