@@ -29,6 +29,10 @@ func registerLoad(mux *rpc.Mux, limiter *admission.Limiter) {
 // runLimiter runs until Close.
 func (c *Core) runLimiter(limiter *admission.Limiter) {
 	for timing.Sleep(c.lifetime, admission.LimitInterval) {
+		// More relays need more socket writes, whose CPU time the listings would lose.
+		if limiter.HasExclusiveBacklog() {
+			c.Client.Relay.RecordBacklog()
+		}
 		placement := c.Client.Layout.GetPlacement()
 		if !limiter.AdjustLimits(len(placement.StorageNodes())) {
 			continue

@@ -26,6 +26,7 @@ import (
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/s3api"
+	"shardwalk/internal/s3api/admission"
 )
 
 // RouteHeader says, in each response, whether the proxy answered from blocks or forwarded the request.
@@ -135,6 +136,11 @@ func (p *Proxy) connect(lifetime context.Context, options *Options) (map[string]
 			p.endpoints = s3client.NewEndpointGroup(signers)
 			p.endpoints.MaxHedges = max(options.MemoryBytes/memoryPerHedge, minHedges)
 			p.forwarder = forward.New(lifetime, p.endpoints, options.Transport, p.reportHealth)
+			// The writes leave a quarter of the connections to the other requests.
+			connectionCount := max(int(options.MemoryBytes/connectionBytes), 4)
+			p.forwarder.SmallWrites = admission.NewPool(admission.PoolOptions{
+				Name: "forwarded_writes", SlotCount: connectionCount / 4, MaxQueueLength: connectionCount / 2, RefusesEarly: true,
+			}, admission.NewMetrics(options.Registry))
 		}
 		p.signersByKey = append(p.signersByKey, signers)
 		clients[key.ID] = blockclient.New(p.endpoints.WithClients(signers))

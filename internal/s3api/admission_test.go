@@ -105,7 +105,7 @@ func TestLongQueueThatDrainsInTimeIsNotCut(t *testing.T) {
 	})
 }
 
-// Each request waits for less than 2 s, which is within admission.QueueTimeout but beyond maxRequestWait.
+// Each request waits for less than 2 s, which is within admission.QueueTimeout.
 func TestSlowClosedLoopIsNotCut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if refusalCount := runClosedLoop(t, newTestHandler(512, nil).mediumWrites, "writer", 1000, 120*time.Millisecond); refusalCount != 0 {
@@ -114,20 +114,16 @@ func TestSlowClosedLoopIsNotCut(t *testing.T) {
 	})
 }
 
-// While its clients are being added, the loop looks like an open one.
-func TestCutOfAGrowingClosedLoopEnds(t *testing.T) {
+func TestGrowingClosedLoopIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newModelNode(t, 64, 1, 11*time.Millisecond, 0)
 		for range 10 {
 			node.startFlood(28, http.MethodPut, "/bucket/key")
 			time.Sleep(2 * time.Second)
 		}
-		countRefusals := func() uint64 {
-			time.Sleep(10 * time.Second)
-			return node.handler.options.Usage.GetCounts()[usage.Account{AccessKeyID: "writer", Bucket: "bucket"}].Refused
-		}
-		if earlyCount, totalCount := countRefusals(), countRefusals(); earlyCount == 0 || totalCount != earlyCount {
-			t.Errorf("expected refusals only during the growth: earlyCount=%d, totalCount=%d", earlyCount, totalCount)
+		time.Sleep(20 * time.Second)
+		if count := node.handler.options.Usage.GetCounts()[usage.Account{AccessKeyID: "writer", Bucket: "bucket"}].Refused; count != 0 {
+			t.Errorf("%d requests were refused", count)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/s3/listxml"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/object"
@@ -128,6 +129,9 @@ type errorDocument struct {
 	LastModified string `xml:",omitempty"`
 }
 
+// slowDownPrefix is the errorDocument of errSlowDown, up to the text of its Resource.
+var slowDownPrefix = xml.Header + "<Error><Code>" + errSlowDown.Code + "</Code><Message>" + errSlowDown.Message + "</Message><Resource>"
+
 // writeError returns an error if the client cannot be answered.
 func (r *request) writeError(failure *apiError) error {
 	defer func() { r.statusCode = failure.StatusCode }()
@@ -140,6 +144,12 @@ func (r *request) writeError(failure *apiError) error {
 	}
 	if failure.StatusCode == http.StatusServiceUnavailable {
 		r.header.Set("Retry-After", "1")
+	}
+	if failure == errSlowDown && !r.isKeptAlive {
+		// encoding/xml would be a tenth of the cost of a refusal.
+		body := append(make([]byte, 0, 512), slowDownPrefix...)
+		body = listxml.AppendEscaped(body, r.http.URL.EscapedPath())
+		return r.writeBody(failure.StatusCode, append(body, "</Resource><RequestId>"+r.id+"</RequestId></Error>"...))
 	}
 	document := errorDocument{Code: failure.Code, Message: failure.Message, Resource: r.http.URL.EscapedPath(), RequestID: r.id}
 	for _, detail := range failure.Details {

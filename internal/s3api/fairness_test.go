@@ -200,7 +200,7 @@ func TestFloodLeavesSlotsForAnotherKey(t *testing.T) {
 }
 
 func TestBurstIsServedAtCapacityAndAnsweredInTime(t *testing.T) {
-	const coreCount, serviceTime, peerTime, duration = 4, 10 * time.Millisecond, 40 * time.Millisecond, 6 * time.Second
+	const coreCount, serviceTime, peerTime, duration = 4, 10 * time.Millisecond, 40 * time.Millisecond, 16 * time.Second
 	const capacity = int(coreCount * time.Second / serviceTime)
 	for _, offeredRate := range []int{capacity * 13 / 10, 3 * capacity} {
 		synctest.Test(t, func(t *testing.T) {
@@ -210,8 +210,8 @@ func TestBurstIsServedAtCapacityAndAnsweredInTime(t *testing.T) {
 			if count := len(latencies[http.StatusOK]); count < capacity*int(duration.Seconds()) || len(latencies[http.StatusServiceUnavailable]) == 0 {
 				t.Errorf("offeredRate=%d: %d writes were acknowledged, and %d refused", offeredRate, count, len(latencies[http.StatusServiceUnavailable]))
 			}
-			for statusCode, values := range latencies {
-				if slowest := slices.Max(values); slowest > 2*time.Second {
+			for statusCode, maxLatency := range map[int]time.Duration{http.StatusOK: admission.QueueTimeout, http.StatusServiceUnavailable: 2 * time.Second} {
+				if slowest := slices.Max(append(latencies[statusCode], 0)); slowest > maxLatency {
 					t.Errorf("offeredRate=%d: a status %d took %v", offeredRate, statusCode, slowest)
 				}
 			}
@@ -324,8 +324,8 @@ func TestStalledRequestsDoNotCountTowardTheLimit(t *testing.T) {
 		synctest.Wait()
 		start := time.Now()
 		expectResponse(t, server.sendSmallUpload(), http.StatusOK, "")
-		if waited := time.Since(start); waited != 2*requestActiveTime {
-			t.Errorf("expected a wait of %v, actual %v", 2*requestActiveTime, waited)
+		if waited := time.Since(start); waited != 0 {
+			t.Errorf("expected no wait, actual %v", waited)
 		}
 		for _, upload := range uploads {
 			expectResponse(t, upload, http.StatusOK, "")
@@ -338,8 +338,8 @@ func TestClosedLoopOnASlowClusterIsNotRefused(t *testing.T) {
 		node := newModelNode(t, 512, 512, 0, 200*time.Millisecond)
 		node.startLimiter(func(report *admission.LoadReport) { report.CoreWait = time.Second })
 		node.startFlood(350, http.MethodPut, "/bucket/key")
-		if slowest := node.measureSlowest(6, "writer", http.MethodPut, "/bucket/key"); slowest < 2*maxRequestWait {
-			t.Errorf("expected a wait beyond %v, actual %v", 2*maxRequestWait, slowest)
+		if slowest := node.measureSlowest(6, "writer", http.MethodPut, "/bucket/key"); slowest < admission.QueueTimeout/2 {
+			t.Errorf("expected a wait beyond %v, actual %v", admission.QueueTimeout/2, slowest)
 		}
 	})
 }

@@ -35,11 +35,9 @@ import (
 )
 
 const (
-	// maxRequestWait leaves a small read or write the time to be answered within 2 s during a burst.
-	maxRequestWait = 1200 * time.Millisecond
 	// A cached page computes for less than listingActiveTime. So even at a limit of 1, a node starts up to
 	// 1,000 listings a second that wait for peers, and those without a token still share their barriers.
-	listingActiveTime, requestActiveTime = time.Millisecond, 500 * time.Millisecond
+	listingActiveTime = time.Millisecond
 	// The list of maxQueuedPartCount parts takes about as much memory as a connection.
 	maxQueuedPartCount = 500
 )
@@ -130,9 +128,9 @@ func NewHandler(options Options) *Handler {
 		logLimiter:   rate.NewLimiter(10, 100),
 		compressor:   listxml.NewCompressor(),
 		listings:     newPool(admission.PoolOptions{Name: "listings", ActiveTime: listingActiveTime}),
-		requests:     newPool(admission.PoolOptions{Name: "other", ActiveTime: requestActiveTime, MaxWait: maxRequestWait}),
-		smallWrites:  newPool(admission.PoolOptions{Name: "small_writes", ActiveTime: requestActiveTime, MaxWait: maxRequestWait}),
-		mediumWrites: newPool(admission.PoolOptions{Name: "medium_writes", ActiveTime: requestActiveTime, MaxWait: maxRequestWait, SlotCount: max(slotCount/8, 1)}),
+		requests:     newPool(admission.PoolOptions{Name: "other", ActiveTime: admission.QueueTimeout, RefusesEarly: true}),
+		smallWrites:  newPool(admission.PoolOptions{Name: "small_writes", ActiveTime: admission.QueueTimeout, RefusesEarly: true}),
+		mediumWrites: newPool(admission.PoolOptions{Name: "medium_writes", ActiveTime: admission.QueueTimeout, RefusesEarly: true, SlotCount: max(slotCount/8, 1)}),
 		streams:      newPool(admission.PoolOptions{Name: "large_transfers"}),
 		documents:    newPool(admission.PoolOptions{Name: "large_documents", CapacityBytes: poolBytes}),
 		responses:    newPool(admission.PoolOptions{Name: "large_responses", CapacityBytes: poolBytes}),
@@ -151,6 +149,9 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	r := newRequest(writer, httpRequest)
 	defer r.releaseSlots()
 	err := h.serve(r)
+	if r.stream.limitedSlot != nil && errors.Is(r.stream.readErr, errSlowDown) {
+		r.recordRefusal(r.stream.limitedSlot.GetPool())
+	}
 	mustAbort := err != nil && h.reportError(r, err)
 	duration := time.Since(start)
 	h.metrics.observe(r, duration)
@@ -178,6 +179,7 @@ func (h *Handler) authenticateRequest(r *request) (*operation, error) {
 		return nil, err
 	}
 	h.options.Usage.RecordUse(r.identity.AccessKeyID, r.stream.createdAt)
+	setConnectionOwner(r.ctx, r.identity.AccessKeyID)
 	h.recordClientClock(r)
 	return selected, routingErr
 }
@@ -250,8 +252,8 @@ func (h *Handler) admitRequest(r *request, byteCount int64) error {
 	}
 	r.releaseSlots()
 	err := r.acquireSlot(pool, 0, true)
-	if err == nil && (pool == h.smallWrites || pool == h.mediumWrites) {
-		r.stream.bodySlot = r.slots[0]
+	if err == nil && pool.RefusesEarly {
+		r.stream.limitedSlot = r.slots[0]
 	}
 	return err
 }

@@ -58,6 +58,7 @@ func (p *ListingParser) Parse(writer http.ResponseWriter, httpRequest *http.Requ
 	if call.Request, err = parseListRequest(r, &call.variant); err != nil {
 		return nil
 	}
+	setConnectionOwner(r.ctx, call.AccessKeyID)
 	call.Format, call.request = call.variant.format, r
 	call.Format.IsCompressed, r.header = false, writer.Header()
 	r.stream.initialize(writer, httpRequest)

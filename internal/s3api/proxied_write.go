@@ -88,7 +88,7 @@ func (h *Handler) beginProxiedWrite(r *request) error {
 		return nil
 	}
 	r.ctx = r.newProxiedContext(r.ctx, func() {
-		r.stream.bodySlot = nil
+		r.stream.limitedSlot = nil
 		for index, held := range r.slots {
 			r.slots[index] = h.exchangeSlot(r, held, r.estimatePreparedBytes())
 		}

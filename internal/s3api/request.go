@@ -93,11 +93,16 @@ func (r *request) acquireSlot(pool *admission.Pool, byteCount int64, mayWait boo
 		acquired.SetHolder(&r.stream)
 		r.slots = append(r.slots, acquired)
 	} else if mayWait && errors.Is(err, errSlowDown) {
-		r.isRefused = true
-		r.releaseSlots()
-		pool.DelayRefusal(r.ctx)
+		r.recordRefusal(pool)
 	}
 	return err
+}
+
+// recordRefusal precedes the SlowDown of a request that pool has refused.
+func (r *request) recordRefusal(pool *admission.Pool) {
+	r.isRefused = true
+	r.releaseSlots()
+	pool.DelayRefusal(r.ctx)
 }
 
 // waitForSlot returns a slot that the caller must release. It is safe for concurrent use.
@@ -127,7 +132,7 @@ func (r *request) holdsSlot(pool *admission.Pool) bool {
 func (r *request) releaseSlots() { r.releaseSlotsExcept(nil) }
 
 func (r *request) releaseSlotsExcept(pool *admission.Pool) {
-	r.stream.bodySlot = nil
+	r.stream.limitedSlot = nil
 	kept := r.slots[:0]
 	for _, held := range r.slots {
 		if held.GetPool() == pool {

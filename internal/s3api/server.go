@@ -34,7 +34,18 @@ func NewServer(handler http.Handler) *http.Server {
 // socketKey is the context key of a request's connection, or of the one below its TLS.
 type socketKey struct{}
 
+// ownerKey is the context key of a request's connection, above its TLS.
+type ownerKey struct{}
+
+// setConnectionOwner tells package httpserver whose signature the connection of ctx has carried.
+func setConnectionOwner(ctx context.Context, accessKeyID string) {
+	if connection, hasOwner := ctx.Value(ownerKey{}).(interface{ SetOwner(string) }); hasOwner {
+		connection.SetOwner(accessKeyID)
+	}
+}
+
 func addConnection(ctx context.Context, connection net.Conn) context.Context {
+	ctx = context.WithValue(ctx, ownerKey{}, connection)
 	connection = rawsocket.UnwrapConnection(connection)
 	observer, _ := connection.(presence.Observer)
 	return context.WithValue(presence.NewContext(ctx, observer), socketKey{}, connection)

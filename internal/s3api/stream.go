@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -56,8 +57,10 @@ type clientStream struct {
 	socket *rawsocket.Connection
 	// session is nil unless the request is a proxy's write.
 	session *ticket.Session
-	// bodySlot, unless it is nil, is suspended from the first Read until the end of the body.
-	bodySlot *admission.Slot
+	// limitedSlot, unless it is nil, is suspended while the request waits for its client: from the first
+	// Read until the end of the body, and during the response. ctx ends the wait to resume it.
+	limitedSlot *admission.Slot
+	ctx         context.Context
 
 	// readErr is permanent. After io.EOF the read deadline must stay unset, since net/http
 	// then reads in the background and cancels the request's context if that read fails.
@@ -77,6 +80,7 @@ type clientStream struct {
 
 func (s *clientStream) initialize(writer http.ResponseWriter, httpRequest *http.Request) {
 	s.body, s.writer, s.controller, s.createdAt = httpRequest.Body, writer, http.NewResponseController(writer), time.Now()
+	s.ctx = httpRequest.Context()
 	s.socket, s.session = GetSocket(httpRequest.Context()), ticket.GetSession(httpRequest.Context())
 	s.stallAllowance, s.stallTimeout = evictionStallTime, stallTimeout
 	if httpRequest.ContentLength == 0 && httpRequest.Header[ProxiedHeader] != nil {
@@ -112,15 +116,15 @@ func (s *clientStream) Read(buffer []byte) (int, error) {
 	if s.readErr != nil {
 		return 0, s.readErr
 	}
-	if s.bodySlot != nil && s.receivedBytes == 0 {
-		s.bodySlot.Suspend()
+	if s.limitedSlot != nil && s.receivedBytes == 0 {
+		s.limitedSlot.Suspend()
 	}
 	count, err := s.transfer(s.controller.SetReadDeadline, s.body.Read, buffer)
-	if s.bodySlot != nil && errors.Is(err, io.EOF) {
-		s.bodySlot.Resume()
-	}
 	s.receivedBytes += int64(count)
 	switch {
+	case errors.Is(err, io.EOF) && s.limitedSlot != nil && s.limitedSlot.Resume(s.ctx) != nil:
+		// Without the last bytes, no reader takes the body for complete.
+		count, s.readErr = 0, errSlowDown
 	case err == nil || errors.Is(err, io.EOF):
 		s.readErr = err
 	case errors.Is(err, os.ErrDeadlineExceeded):
@@ -161,6 +165,9 @@ func (s *clientStream) discardBody(httpRequest *http.Request) {
 
 // startResponse bounds what net/http does on its own: draining the request body and flushing the response.
 func (s *clientStream) startResponse(statusCode int) {
+	if s.limitedSlot != nil {
+		s.limitedSlot.Suspend()
+	}
 	now := time.Now()
 	if s.readErr == nil {
 		_ = s.controller.SetReadDeadline(now.Add(drainTimeout))

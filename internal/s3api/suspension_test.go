@@ -2,6 +2,9 @@ package s3api
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/xml"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shardwalk/internal/s3api/admission"
 	"shardwalk/internal/store/object"
 )
 
@@ -100,4 +104,28 @@ func TestAccessKeysShareTheLimitWhateverTheDelayOfTheirBodies(t *testing.T) {
 			expectUploadRate(t, otherCount, 66, 133)
 		})
 	}
+}
+
+// The body arrives while another request holds the limit for longer than the queue's timeout allows.
+func TestUploadThatIsRefusedAfterItsBodyGetsSlowDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := newTestHandler(512, func(r *request) error {
+			body, err := r.openContent(nil)
+			if err == nil {
+				_, err = io.Copy(io.Discard, body.Reader)
+			}
+			return cmp.Or(err, r.ctx.Err(), errors.New("the body was read to its end"))
+		})
+		pool := handler.smallWrites
+		pool.ActiveTime = time.Hour
+		pool.SetLimit(1)
+		time.AfterFunc(time.Millisecond, func() { _, _ = pool.Acquire(t.Context(), admission.Flow{}, time.Time{}, 0, false) })
+		upload, recorder := httptest.NewRequest(http.MethodPut, "/bucket/key", io.MultiReader(delayReader(time.Second), bytes.NewReader([]byte("body")))), httptest.NewRecorder()
+		upload.ContentLength = 4
+		handler.ServeHTTP(recorder, signRequest(t, upload, "writer"))
+		var document errorDocument
+		if err := xml.Unmarshal(recorder.Body.Bytes(), &document); err != nil || document.Code != "SlowDown" || document.Resource != "/bucket/key" || document.RequestID == "" {
+			t.Errorf("status %d, body %s, error %v", recorder.Code, recorder.Body, err)
+		}
+	})
 }

@@ -35,7 +35,7 @@ type Client struct {
 	transport rpc.Transport
 	// Reads have their own policy, because they wait for no sync.
 	policy, readPolicy *hedge.Policy
-	writeRate          rateMeter
+	demand             demandMeter
 	// avoidedUntil maps the layout.NodeIndex of a relay that another one has overtaken to a time.Time.
 	avoidedUntil sync.Map
 }
@@ -45,6 +45,13 @@ func NewClient(cluster *layout.Layout, self layout.NodeIndex, transport rpc.Tran
 	return &Client{
 		layout: cluster, self: self, transport: transport,
 		policy: &hedge.Policy{Transport: transport, MinDelay: minHedgeDelay}, readPolicy: &hedge.Policy{Transport: transport, MinDelay: minHedgeDelay},
+	}
+}
+
+// RecordBacklog notes that requests wait for admission at this gateway. For backlogLifetime, every node of a group is then a relay.
+func (c *Client) RecordBacklog() {
+	if c != nil {
+		c.demand.backlogTime.Store(new(time.Now()))
 	}
 }
 
@@ -79,7 +86,7 @@ func (c *Client) SelectRoute(set layout.SetIndex) *Route {
 		if first = slices.Index(members, c.self); first < 0 {
 			first = int(c.self)
 		}
-		first %= computeRelayCount(c.writeRate.addEvent(time.Now()), len(members), len(placement.Groups()))
+		first %= c.demand.countRelays(time.Now(), len(members), len(placement.Groups()))
 	}
 	nodes := make([]layout.NodeIndex, 0, min(c.layout.Parity()+1, len(members)))
 	for rank := range cap(nodes) {

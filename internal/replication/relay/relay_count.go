@@ -3,6 +3,7 @@ package relay
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -10,9 +11,27 @@ const (
 	// singleRelayRate is the number of writes a second up to which a group has one relay.
 	singleRelayRate = 1600
 	// groupsPerRelay bounds the groups whose gateways share a relay, and so the connections of that node.
-	groupsPerRelay = 4
-	rateWindow     = 500 * time.Millisecond
+	groupsPerRelay  = 4
+	rateWindow      = 500 * time.Millisecond
+	backlogLifetime = 5 * time.Second
 )
+
+// demandMeter estimates the writes that a gateway is offered. It is safe for concurrent use.
+type demandMeter struct {
+	writeRate rateMeter
+	// backlogTime is when requests last waited for admission, or nil.
+	backlogTime atomic.Pointer[time.Time]
+}
+
+// countRelays records a write, and returns the number of relays for it. With a backlog, the rate says nothing
+// about the demand: a saturated relay lowers it, and would so remain the only one (I19).
+func (m *demandMeter) countRelays(now time.Time, groupSize, groupCount int) int {
+	rate := m.writeRate.addEvent(now)
+	if backlogTime := m.backlogTime.Load(); backlogTime != nil && now.Sub(*backlogTime) < backlogLifetime {
+		return groupSize
+	}
+	return computeRelayCount(rate, groupSize, groupCount)
+}
 
 // computeRelayCount returns the number of a group's nodes over which the gateways spread, as estimated by one that
 // sends gatewayRate writes a second. Fewer relays put more frames into each socket write, which saves CPU on every

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -18,4 +19,18 @@ func TestRelayCountFollowsTheRateAndTheClusterSize(t *testing.T) {
 			t.Errorf("%+v: actual %d relays at the rate %v", step, actual, rate)
 		}
 	}
+}
+
+// I19. A saturated relay lowers the rate of writes, which must not keep their number of relays low.
+func TestBacklogSpreadsTheWritesOverAllRelays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := NewClient(nil, 0, nil)
+		client.RecordBacklog()
+		for _, expected := range []int{16, 1} {
+			if actual := client.demand.countRelays(time.Now(), 16, 1); actual != expected {
+				t.Errorf("expected %d relays, actual %d", expected, actual)
+			}
+			time.Sleep(backlogLifetime)
+		}
+	})
 }

@@ -1,9 +1,11 @@
 package httpserver
 
 import (
+	"cmp"
 	"container/list"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +26,7 @@ const (
 // connectionLimiter bounds an http.Server's connections. At the limit it closes the connection that has been
 // without a request for longest, so idle clients and clients that stall in their headers cannot lock others
 // out. If all connections are busy, the server stops accepting, and asks clients to close theirs in turn.
+// Both affect the owner with the most connections first, so that one access key cannot take those of the others.
 type connectionLimiter struct {
 	// slots has one element for each open connection.
 	slots chan struct{}
@@ -32,12 +35,36 @@ type connectionLimiter struct {
 	// isWaiting is set while an accepted connection waits for a slot.
 	isWaiting  atomic.Bool
 	closeLimit *rate.Limiter
+	// largestOwner is the owner that had the most connections at countTime, which belongs to the accept loop.
+	largestOwner atomic.Value
+	countTime    time.Time
 
 	mutex sync.Mutex // guards the fields below
 	// connections has the admitted connections. The value is nil while a request is active.
 	connections map[net.Conn]*list.Element
 	// inactive holds inactiveConnection values, oldest first.
 	inactive list.List
+}
+
+// connectionKey is the context key of a request's connection.
+type connectionKey struct{}
+
+type ownedConnection interface{ getOwner() string }
+
+// ownership names the access key whose signature a connection has last carried. It is empty until then,
+// so a client that only claims a key costs that key no connection.
+type ownership struct{ owner atomic.Value }
+
+// SetOwner is called by a handler once it has verified a signature. It finds the method on the connection of its ConnContext.
+func (o *ownership) SetOwner(accessKeyID string) {
+	if o.getOwner() != accessKeyID {
+		o.owner.Store(strings.Clone(accessKeyID))
+	}
+}
+
+func (o *ownership) getOwner() string {
+	owner, _ := o.owner.Load().(string)
+	return owner
 }
 
 type inactiveConnection struct {
@@ -86,6 +113,10 @@ func (l *connectionLimiter) acquireSlot() bool {
 	l.isWaiting.Store(true)
 	defer l.isWaiting.Store(false)
 	for {
+		if time.Since(l.countTime) >= minEvictionAge/10 {
+			l.countTime = time.Now()
+			l.largestOwner.Store(l.findLargestOwner())
+		}
 		l.evictOldest(minEvictionAge)
 		select {
 		case l.slots <- struct{}{}:
@@ -97,26 +128,51 @@ func (l *connectionLimiter) acquireSlot() bool {
 	}
 }
 
+func (l *connectionLimiter) findLargestOwner() (largest string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	counts := map[string]int{}
+	for connection := range l.connections {
+		owner := connection.(ownedConnection).getOwner()
+		if counts[owner]++; counts[owner] > counts[largest] {
+			largest = owner
+		}
+	}
+	return largest
+}
+
+func (l *connectionLimiter) belongsToLargestOwner(connection net.Conn) bool {
+	return l.largestOwner.Load() == connection.(ownedConnection).getOwner()
+}
+
 // wrapHandler ends keep-alive while a connection waits. Clients that send one request after another are never
 // idle for minEvictionAge, so they would otherwise exclude all others for as long as they run.
 func (l *connectionLimiter) wrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if l.isWaiting.Load() && l.closeLimit.Allow() {
+		if l.isWaiting.Load() && l.belongsToLargestOwner(request.Context().Value(connectionKey{}).(net.Conn)) && l.closeLimit.Allow() {
 			writer.Header().Set("Connection", "close")
 		}
 		next.ServeHTTP(writer, request)
 	})
 }
 
-// evictOldest closes the oldest inactive connection if it is at least minAge old, and reports whether it did.
+// evictOldest closes a connection that has been inactive for at least minAge, and reports whether there was one.
+// It takes the oldest one of the largest owner, or else the oldest of all.
 func (l *connectionLimiter) evictOldest(minAge time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	front := l.inactive.Front()
-	if front == nil || time.Since(front.Value.(inactiveConnection).since) < minAge {
+	var selected *list.Element
+	for element := l.inactive.Front(); element != nil && time.Since(element.Value.(inactiveConnection).since) >= minAge; element = element.Next() {
+		if l.belongsToLargestOwner(element.Value.(inactiveConnection).connection) {
+			selected = element
+			break
+		}
+		selected = cmp.Or(selected, element)
+	}
+	if selected == nil {
 		return false
 	}
-	oldest := l.inactive.Remove(front).(inactiveConnection).connection
+	oldest := l.inactive.Remove(selected).(inactiveConnection).connection
 	l.connections[oldest] = nil
 	closeSocket(oldest)
 	return true

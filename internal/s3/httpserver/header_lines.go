@@ -45,6 +45,7 @@ func (l *lineLimitListener) Accept() (net.Conn, error) {
 // lineLimitConnection needs no mutex, because net/http changes a connection's state only between its reads.
 type lineLimitConnection struct {
 	net.Conn
+	ownership
 	socket   net.Conn
 	listener *lineLimitListener
 	// lineCount is that of the current request. hasLineText is set once the current line is known not to be empty.

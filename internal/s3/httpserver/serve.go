@@ -30,6 +30,13 @@ const (
 func Serve(ctx context.Context, server *http.Server, listener net.Listener, connectionLimit int, logger *slog.Logger, drains ...func(context.Context)) error {
 	limiter := newConnectionLimiter(connectionLimit)
 	server.Handler = limiter.wrapHandler(server.Handler)
+	addValues := server.ConnContext
+	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		if addValues != nil {
+			ctx = addValues(ctx, connection)
+		}
+		return context.WithValue(ctx, connectionKey{}, connection)
+	}
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
 		connection.(interface{ trackState(http.ConnState) }).trackState(state)
 		limiter.trackState(connection, state)

@@ -7,8 +7,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"shardwalk/internal/s3api"
@@ -119,4 +121,40 @@ func TestBusyClientDoesNotExcludeOthers(t *testing.T) {
 	if err := errors.Join(<-result, stop()); err != nil {
 		t.Error(err)
 	}
+}
+
+// The flood's connections are busy in turn, and those of the other key have been idle for longer.
+func TestLargestOwnerLosesItsConnectionsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 8
+		limiter := newConnectionLimiter(limit)
+		var connections []*lineLimitConnection
+		connect := func(owner string) {
+			socket, _ := net.Pipe()
+			connection := &lineLimitConnection{Conn: socket, socket: socket}
+			limiter.trackState(connection, http.StateNew)
+			connection.SetOwner(owner)
+			connections = append(connections, connection)
+		}
+		for index := range limit {
+			connect([]string{"lister", "flood"}[min(index/2, 1)])
+		}
+		go connect("newcomer")
+		synctest.Wait()
+		handler := limiter.wrapHandler(http.NotFoundHandler())
+		for _, connection := range connections {
+			response := httptest.NewRecorder()
+			handler.ServeHTTP(response, httptest.NewRequestWithContext(context.WithValue(t.Context(), connectionKey{}, connection), http.MethodGet, "/", nil))
+			if isClosed := response.Header().Get("Connection") == "close"; isClosed != (connection.getOwner() == "flood") {
+				t.Errorf("owner=%q: isClosed=%t", connection.getOwner(), isClosed)
+			}
+		}
+		time.Sleep(minEvictionAge + time.Millisecond)
+		for index, connection := range connections {
+			if isClosed := connection.SetDeadline(time.Time{}) != nil; isClosed != (index == 2) {
+				t.Errorf("connection %d of %q: isClosed=%t", index, connection.getOwner(), isClosed)
+			}
+		}
+		close(limiter.stopped)
+	})
 }

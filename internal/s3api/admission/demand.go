@@ -37,8 +37,6 @@ func (k *activeKeys) countActive() int { return len(k.appendActive(nil)) }
 type demand struct {
 	// poolCount and flowCount are the highest numbers of running and waiting requests: of the pool, and of its largest flow.
 	poolCount, flowCount int
-	// isShedding is set if a standing queue refused a request.
-	isShedding bool
 }
 
 // demandMeter records the requests that arrive at a pool.

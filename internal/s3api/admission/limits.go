@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,20 +26,17 @@ const (
 const (
 	exclusiveTargetDelay = 100 * time.Millisecond
 	sharedTargetDelay    = 15 * time.Millisecond
-	// sheddingTargetDelay replaces sharedTargetDelay while the gateway refuses requests. The refusals
-	// then cause much of the delay, and a lower limit would only add to them.
-	sheddingTargetDelay = 50 * time.Millisecond
 )
 
 const (
 	// In each interval, a limit is multiplied by (target / delay) ^ limitGain, within these bounds.
 	limitGain, minLimitFactor, maxLimitFactor = 0.2, 0.7, 1.1
-	// The gateways' lowest limits add up to minClusterLimit, which is 3,000 writes a second at a latency of 170 ms. None is below minNodeLimit.
-	minClusterLimit, minNodeLimit = 512, 24
+	// minNodeLimit is the lowest limit. On 48 nodes it admits 3,000 writes a second up to a latency of 380 ms.
+	minNodeLimit = 24
 	// If no poll is answered for maxUnansweredTime, the peers count as overloaded, and as being as busy as this gateway.
 	maxUnansweredTime = time.Second
-	// initialSharedLimit leaves the cores to the first walks of a wave that starts beside an import.
-	initialSharedLimit = 128.0
+	// A low delay says nothing about a limit that is not reached, so such a limit returns to initialLimit.
+	initialLimit = 64.0
 	// floodListingCount is the number of listings that an access key may have in progress on a node without being limited.
 	floodListingCount = 8
 	// listingTargetWait is the target for the wait for a core while one access key floods a node with listings, and another lists too.
@@ -72,7 +70,7 @@ type Limiter struct {
 func NewLimiter(metrics *Metrics, listings *Pool, others ...*Pool) *Limiter {
 	return &Limiter{
 		metrics: metrics, listings: listings, others: others, listingLimit: float64(listings.SlotCount),
-		requestLimits: [...]float64{exclusiveMode: float64(listings.SlotCount), sharedMode: initialSharedLimit},
+		requestLimits: [...]float64{initialLimit, initialLimit},
 		cluster:       clusterLoad{baselines: map[layout.NodeIndex]roundTripBaseline{}},
 	}
 }
@@ -104,6 +102,13 @@ func (l *Limiter) GetQueueDelay() time.Duration {
 	return l.queueDelay
 }
 
+// HasExclusiveBacklog reports whether small reads or writes wait for admission, although they have the cluster to themselves.
+func (l *Limiter) HasExclusiveBacklog() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.mode == exclusiveMode && slices.ContainsFunc(l.others, (*Pool).HasWaiters)
+}
+
 // AddReport records the answer of a storage node, which may be this node.
 func (l *Limiter) AddReport(report LoadReport) {
 	l.mutex.Lock()
@@ -116,11 +121,10 @@ func (l *Limiter) AddReport(report LoadReport) {
 func (l *Limiter) AdjustLimits(nodeCount int) (isBusy bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	listingDemand, isShedding := l.listings.takeDemand(), false
+	listingDemand := l.listings.takeDemand()
 	l.requestCount = 0
 	for _, pool := range l.others {
-		taken := pool.takeDemand()
-		l.requestCount, isShedding = l.requestCount+taken.poolCount, isShedding || taken.isShedding
+		l.requestCount += pool.takeDemand().poolCount
 	}
 	l.cluster.addKeys(l.getLoadLocked(), time.Now())
 	peers, isKnown := l.cluster.summarize()
@@ -129,10 +133,10 @@ func (l *Limiter) AdjustLimits(nodeCount int) (isBusy bool) {
 	// Late answers are no sign of idle nodes.
 	if isKnown || !isBusy {
 		l.unansweredTime = 0
-		l.adjustRequestLimitLocked(peers, isShedding, nodeCount)
+		l.adjustRequestLimitLocked(peers, nodeCount)
 		l.adjustListingLimitLocked(peers, listingDemand)
 	} else if l.unansweredTime += LimitInterval; l.unansweredTime > maxUnansweredTime {
-		l.adjustRequestLimitLocked(loadSummary{queueDelay: l.unansweredTime, meanRequestCount: float64(l.requestCount)}, isShedding, nodeCount)
+		l.adjustRequestLimitLocked(loadSummary{queueDelay: l.unansweredTime, meanRequestCount: float64(l.requestCount)}, nodeCount)
 	}
 	if isKnown || time.Since(l.queryTime) > maxUnansweredTime {
 		l.queueDelay = peers.queueDelay
@@ -141,13 +145,11 @@ func (l *Limiter) AdjustLimits(nodeCount int) (isBusy bool) {
 }
 
 // adjustRequestLimitLocked adjusts the limit of the current mode.
-func (l *Limiter) adjustRequestLimitLocked(peers loadSummary, isShedding bool, nodeCount int) {
+func (l *Limiter) adjustRequestLimitLocked(peers loadSummary, nodeCount int) {
 	targetDelay := exclusiveTargetDelay
 	l.mode = exclusiveMode
 	if l.cluster.listingKeys.countActive() > 0 || l.cluster.otherKeys.countActive() > 1 {
-		if l.mode, targetDelay = sharedMode, sharedTargetDelay; isShedding {
-			targetDelay = sheddingTargetDelay
-		}
+		l.mode, targetDelay = sharedMode, sharedTargetDelay
 	}
 	limit := l.requestLimits[l.mode]
 	// The limit first moves halfway to that of the peers. Otherwise the limits would drift apart, and a slow
@@ -157,11 +159,9 @@ func (l *Limiter) adjustRequestLimitLocked(peers loadSummary, isShedding bool, n
 	}
 	limit = scaleLimit(limit, peers.queueDelay, targetDelay)
 	ownCount := float64(max(l.requestCount, 1))
-	if l.mode == sharedMode {
-		// A low delay says nothing about a limit that is not reached.
-		limit = min(limit, max(2*ownCount, initialSharedLimit))
-	}
-	clusterShare := minClusterLimit * ownCount / (ownCount + peers.meanRequestCount*float64(nodeCount-1))
+	limit = min(limit, max(2*ownCount, initialLimit))
+	// The lowest limits of all nodes are divided by demand, so that a single busy gateway may use all of them.
+	clusterShare := float64(minNodeLimit*nodeCount) * ownCount / (ownCount + peers.meanRequestCount*float64(nodeCount-1))
 	l.requestLimits[l.mode] = l.applyLimit(max(limit, min(clusterShare, 2*ownCount), minNodeLimit), l.others...)
 }
 

@@ -1,12 +1,9 @@
 package admission
 
 import (
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const modelNodeCount = 48
@@ -60,27 +57,6 @@ func TestLimitFallsWhileAllPollsTimeOut(t *testing.T) {
 		}
 		if limit := pool.limit; limit != minNodeLimit {
 			t.Errorf("expected the lowest limit %d, actual %d", minNodeLimit, limit)
-		}
-	})
-}
-
-func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const clientCount, refusalsPerSecond, secondCount = 200, 100, 3
-		_, pool := newTestLimiter()
-		pool.refusals = rate.NewLimiter(refusalsPerSecond, 1)
-		var refusalCount atomic.Int64
-		for range clientCount {
-			go func() {
-				for t.Context().Err() == nil {
-					pool.DelayRefusal(t.Context())
-					refusalCount.Add(1)
-				}
-			}()
-		}
-		time.Sleep(secondCount * time.Second)
-		if actual := refusalCount.Load(); actual == 0 || actual > secondCount*(clientCount+refusalsPerSecond) {
-			t.Errorf("%d requests were refused in %d s", actual, secondCount)
 		}
 	})
 }
