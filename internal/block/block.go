@@ -68,6 +68,14 @@ func (b *Block) Count() int { return b.count }
 // GetEntryBytes returns the encoded size of the entries.
 func (b *Block) GetEntryBytes() int { return b.size }
 
+// EstimateNameSize returns the size of a name in the middle of the block, or zero if it is empty.
+func (b *Block) EstimateNameSize() int {
+	if b.count == 0 {
+		return 0
+	}
+	return len(b.chunks[len(b.chunks)/2].getFirstName())
+}
+
 // GetMemorySize returns the approximate number of bytes that the block retains.
 func (b *Block) GetMemorySize() int64 {
 	return int64(b.retainedSize + chunkOverhead*cap(b.chunks) + len(b.Start) + len(b.End) + 128)

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"shardwalk/internal/config"
+	"shardwalk/internal/s3api"
+	"shardwalk/internal/system/sendmemory"
 )
 
 // Resident memory that the Go runtime does not count.
@@ -23,8 +25,10 @@ func configureRuntime(settings *config.Settings, diskCount int) {
 	if settings.Runtime.MaxProcs > 0 {
 		runtime.GOMAXPROCS(settings.Runtime.MaxProcs)
 	}
+	renderingBytes := s3api.GetRenderingBytes(int64(settings.Runtime.MemoryLimitBytes))
+	sendmemory.SetLimit(renderingBytes)
 	if limit := settings.Runtime.MemoryLimitBytes; limit > 0 {
-		uncountedBytes := programBytes
+		uncountedBytes := programBytes + config.ByteSize(renderingBytes)
 		// With cgo, Pebble allocates its block cache and memtables outside the Go heap.
 		if info, found := debug.ReadBuildInfo(); found && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
 			uncountedBytes += settings.Storage.DiskCacheBytes + config.ByteSize(diskCount)*memTableBytes

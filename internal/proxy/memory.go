@@ -5,11 +5,15 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
+
+	"shardwalk/internal/system/sendmemory"
 )
 
 const (
 	// The proxy uses one core for every coreBytes of memory, because each core keeps pooled buffers of its own.
 	coreBytes = 14 << 20
+	// 1/sendMemoryShare of the memory is outside the runtime, for the part of the expansions that is sent without a copy.
+	sendMemoryShare = 12
 	// The runtime's limit leaves room for what is allocated in collectionTime, up to 1/maxMarginShare of the memory.
 	collectionTime = 60 * time.Millisecond
 	maxMarginShare = 5
@@ -24,6 +28,8 @@ const (
 // cannot be counted in advance, so it is measured after each garbage collection, and subtracted from the caches.
 func (p *Proxy) limitRuntime(memoryBytes int64) {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), int(memoryBytes/coreBytes)))
+	sendmemory.SetLimit(memoryBytes / sendMemoryShare)
+	memoryBytes -= memoryBytes / sendMemoryShare
 	var marginBytes, previousAllocatedBytes float64
 	var previousTime time.Time
 	var adjustLimits func(scale float64)

@@ -92,6 +92,7 @@ type Handler struct {
 	metrics    *metrics
 	logLimiter *rate.Limiter
 	compressor *listxml.Compressor
+	renderings *listxml.RenderingCache
 	// A request holds a slot of streams if it transfers more than object.MaxInlineSize. Otherwise it holds one of listings, of smallWrites
 	// if it has a body or changes something, or of requests. Streams can wait long for buffers, a client can withhold a body, and writes
 	// come in floods, so in one pool each would exclude listings and small reads.
@@ -115,7 +116,7 @@ func NewHandler(options Options) *Handler {
 	options.Hosts = cmp.Or(options.Hosts, addressing.NewResolver())
 	options.Usage = cmp.Or(options.Usage, usage.NewMeter())
 	slotCount := cmp.Or(options.MaxConcurrentRequests, 512)
-	poolBytes := cmp.Or(options.MemoryLimitBytes, 1536<<20) / memoryShare
+	poolBytes := cmp.Or(options.MemoryLimitBytes, defaultMemoryLimitBytes) / memoryShare
 	metrics, poolMetrics := newMetrics(options.Registerer), admission.NewMetrics(options.Registerer)
 	newPool := func(options admission.PoolOptions) *admission.Pool {
 		options.SlotCount, options.MaxQueueLength = cmp.Or(options.SlotCount, slotCount), 4*slotCount
@@ -127,6 +128,7 @@ func NewHandler(options Options) *Handler {
 		clientClocks: presence.NewClientClocks(),
 		logLimiter:   rate.NewLimiter(10, 100),
 		compressor:   listxml.NewCompressor(),
+		renderings:   listxml.NewRenderingCache(GetRenderingBytes(options.MemoryLimitBytes)),
 		listings:     newPool(admission.PoolOptions{Name: "listings", ActiveTime: listingActiveTime}),
 		requests:     newPool(admission.PoolOptions{Name: "other", ActiveTime: admission.QueueTimeout, RefusesEarly: true}),
 		smallWrites:  newPool(admission.PoolOptions{Name: "small_writes", ActiveTime: admission.QueueTimeout, RefusesEarly: true}),

@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"net/http"
-	"strconv"
 
 	"shardwalk/internal/listing"
 	"shardwalk/internal/s3/addressing"
@@ -70,29 +69,8 @@ func (c *ListingCall) Respond(document *listxml.Page, page *listing.Page) (bodyS
 	r := c.request
 	r.describePage(document, &c.variant, c.Request, page)
 	pieces := document.FinishPieces(c.variant.root)
-	for _, piece := range pieces {
-		bodySize += len(piece)
-	}
 	r.header["X-Amz-Request-Id"] = []string{newRequestID()}
-	r.header["Content-Type"], r.header["Content-Length"] = []string{xmlContentType}, []string{strconv.Itoa(bodySize)}
-	r.writeStatus(http.StatusOK)
-	writePieces := func() error {
-		for _, piece := range pieces {
-			if _, err := r.stream.writer.Write(piece); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	if r.stream.socket == nil {
-		return bodySize, writePieces()
-	}
-	return bodySize, r.stream.socket.Gather(pieces, func() error {
-		if err := writePieces(); err != nil {
-			return err
-		}
-		return r.stream.controller.Flush()
-	})
+	return sumSizes(pieces), r.writeBody(http.StatusOK, pieces...)
 }
 
 // WriteError answers, in the form of S3, a request that a proxy could not pass to a node.

@@ -126,6 +126,10 @@ func (h *Handler) listObjects(r *request) error {
 	document := listxml.NewPage(variant.format)
 	defer document.Release()
 	document.LimitSize(r.responseBudget.admitSize)
+	// Shared XML pays only if the kernel need not copy it, and only a page with a token reads a block that others read too.
+	if query.Token != nil && query.Delimiter == "" && !variant.format.IsCompressed && r.canGather() {
+		document.UseCache(h.renderings)
+	}
 	query.ReportProgress = func() { r.keepPageAlive(variant.root) }
 	var page listing.Page
 	if variant.listOnNode != nil {
@@ -139,19 +143,19 @@ func (h *Handler) listObjects(r *request) error {
 		return err
 	}
 	r.describePage(document, &variant, query, &page)
-	body := document.Finish(variant.root)
-	if err := r.countResponse(len(body) + document.GetDiscardedSize()); err != nil {
+	pieces := document.FinishPieces(variant.root)
+	if err := r.countResponse(sumSizes(pieces) + document.GetDiscardedSize()); err != nil {
 		return err
 	}
 	if r.statusCode != 0 { // keepPageAlive has sent the start of the document.
-		_, err := r.stream.Write(body[len(listxml.AppendDocumentStart(nil, variant.root)):])
-		return err
+		pieces[0] = pieces[0][len(listxml.AppendDocumentStart(nil, variant.root)):]
+		return r.stream.writePieces(pieces)
 	}
-	if variant.format.IsCompressed && len(body) >= minCompressedBytes {
+	if variant.format.IsCompressed && len(pieces[0]) >= minCompressedBytes {
 		r.header["Content-Encoding"], r.header["Vary"] = []string{"gzip"}, append(r.header["Vary"], "Accept-Encoding")
-		body = h.compressor.Compress(document, body)
+		pieces[0] = h.compressor.Compress(document, pieces[0]) // Such a page has one piece.
 	}
-	return r.writeBody(http.StatusOK, body)
+	return r.writeBody(http.StatusOK, pieces...)
 }
 
 // keepPageAlive prevents the read timeout of a client whose page is passing tombstones. A page without a token cannot end

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"errors"
 	"hash/maphash"
 
@@ -20,7 +21,16 @@ const (
 	initialResponseSize = 512 << 10
 	sizeDecayDivisor    = 16
 	maxResponseClasses  = 1024
+
+	defaultMemoryLimitBytes = 1536 << 20
+	// The XML that passes share gets 1/renderingShare of the node's limit, up to maxRenderingBytes.
+	renderingShare, maxRenderingBytes = 12, 128 << 20
 )
+
+// GetRenderingBytes returns the memory for shared XML under Options.MemoryLimitBytes. A node sets it as the limit of sendmemory.
+func GetRenderingBytes(memoryLimitBytes int64) int64 {
+	return min(cmp.Or(memoryLimitBytes, defaultMemoryLimitBytes)/renderingShare, maxRenderingBytes)
+}
 
 var errResponseNotAdmitted = errors.New("the response is larger than expected, and its memory is not available")
 

@@ -181,14 +181,29 @@ func (r *request) writeStatus(statusCode int) {
 	r.stream.startResponse(statusCode)
 }
 
-// writeBody sends a complete response whose body is XML. It does not retain body.
-func (r *request) writeBody(statusCode int, body []byte) error {
-	if err := r.countResponse(len(body)); err != nil {
+// writeBody sends a complete response whose body is XML, and is the concatenation of pieces. It does not retain them.
+func (r *request) writeBody(statusCode int, pieces ...[]byte) error {
+	bodySize := sumSizes(pieces)
+	if err := r.countResponse(bodySize); err != nil {
 		return err
 	}
 	r.header["Content-Type"] = []string{xmlContentType}
-	r.header["Content-Length"] = []string{strconv.Itoa(len(body))}
+	r.header["Content-Length"] = []string{strconv.Itoa(bodySize)}
 	r.writeStatus(statusCode)
-	_, err := r.stream.Write(body)
-	return err
+	if r.canGather() && bodySize >= minGatheredBytes {
+		return r.stream.gatherPieces(pieces)
+	}
+	return r.stream.writePieces(pieces)
+}
+
+// canGather reports whether the pieces of a body reach the socket unchanged.
+func (r *request) canGather() bool {
+	return r.stream.socket != nil && r.http.TLS == nil && r.stream.session == nil
+}
+
+func sumSizes(pieces [][]byte) (size int) {
+	for _, piece := range pieces {
+		size += len(piece)
+	}
+	return size
 }

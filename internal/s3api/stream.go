@@ -32,6 +32,8 @@ const (
 	maxEvictionStallTime = 10 * time.Second
 	// maxWriteBytes divides large writes, so that each gets its own deadline. A listing page is one write.
 	maxWriteBytes = 512 << 10
+	// minGatheredBytes is the size from which a body no longer shares a write with its header in the buffer of net/http.
+	minGatheredBytes = 4 << 10
 	// drainTimeout bounds the time that net/http spends discarding an unread request body.
 	drainTimeout = 2 * time.Second
 
@@ -150,6 +152,36 @@ func (s *clientStream) Write(buffer []byte) (int, error) {
 		}
 	}
 	return total, nil
+}
+
+func (s *clientStream) writePieces(pieces [][]byte) error {
+	for _, piece := range pieces {
+		if _, err := s.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// gatherPieces is writePieces, with the header and a flush, in one write to the socket.
+func (s *clientStream) gatherPieces(pieces [][]byte) error {
+	count, err := s.transfer(s.controller.SetWriteDeadline, func([]byte) (count int, err error) {
+		err = s.socket.Gather(pieces, func() error {
+			for _, piece := range pieces {
+				if _, err := s.writer.Write(piece); err != nil {
+					return err
+				}
+				count += len(piece)
+			}
+			return s.controller.Flush()
+		})
+		return count, err
+	}, nil)
+	if err != nil {
+		return fmt.Errorf("%w: %v", errClientClosed, err)
+	}
+	s.sentBytes += int64(count)
+	return nil
 }
 
 // discardBody consumes the rest of a rejected request's body. Closing a socket with unread

@@ -14,7 +14,8 @@ type gatherState struct {
 }
 
 // Gather sends everything that write passes to the connection with one system call, if the socket has room.
-// The slices in stable, which must not change meanwhile, and their suffixes are not copied first.
+// The slices in stable, which must not change meanwhile, and their suffixes are not copied first. The kernel does
+// not copy them either if they are from sendmemory.
 func (c *Connection) Gather(stable [][]byte, write func() error) error {
 	state := &c.gather
 	state.stable = stable

@@ -1,6 +1,7 @@
 package rawsocket
 
 import (
+	"slices"
 	"syscall"
 	"unsafe"
 
@@ -9,6 +10,10 @@ import (
 
 // writeBuffers writes some of buffers, none of which is empty, to a non-blocking socket. After a failure it returns zero.
 func writeBuffers(descriptor uintptr, buffers [][]byte) (size int) {
+	// Unsent bytes keep their whole huge pages allocated. A stalled client must not collect those of many responses.
+	if slices.ContainsFunc(buffers, canSplice) && isSendQueueEmpty(descriptor) {
+		return spliceBuffers(descriptor, buffers)
+	}
 	var vectors [16]unix.Iovec
 	buffers = buffers[:min(len(buffers), len(vectors))]
 	for index, buffer := range buffers {

@@ -64,6 +64,9 @@ type Page struct {
 	// insertions are in ascending order, and pieces is the result of FinishPieces.
 	insertions []insertion
 	pieces     [][]byte
+	// cache is nil unless UseCache has set it. The page holds a reference to each of cachedRenderings.
+	cache            *RenderingCache
+	cachedRenderings []*cachedRendering
 	// admitSize is nil unless LimitSize has set it. discardedBytes counts the entries that it has refused.
 	admitSize      func(size int) bool
 	discardedBytes int
@@ -98,14 +101,14 @@ func (p *Page) GetDiscardedSize() int { return p.discardedBytes }
 func (p *Page) applySizeLimit() {
 	if size := max(len(p.body)-headroom, 0) + len(p.prefixes); size > bodyCapacity-headroom-maxObjectBytes && p.admitSize != nil && (p.discardedBytes > 0 || !p.admitSize(size)) {
 		p.discardedBytes += size
-		p.body, p.prefixes, p.cuts = p.body[:min(len(p.body), headroom)], p.prefixes[:0], p.cuts[:0]
+		p.body, p.prefixes, p.cuts, p.insertions = p.body[:min(len(p.body), headroom)], p.prefixes[:0], p.cuts[:0], slices.Delete(p.insertions, 0, len(p.insertions))
 	}
 }
 
 // Release makes the page, and the result of Finish, invalid.
 func (p *Page) Release() {
-	p.admitSize = nil
-	if p.Reset(); cap(p.prefixes) <= maxPooledSize {
+	p.Reset()
+	if p.admitSize, p.cache = nil, nil; cap(p.prefixes) <= maxPooledSize {
 		pagePool.Put(p)
 	}
 }
@@ -117,6 +120,11 @@ func (p *Page) Reset() {
 		bodyPool.Put(p.pooledBody)
 	}
 	p.pooledBody, p.body, p.prefixes, p.header, p.cuts = nil, nil, p.prefixes[:0], p.header[:0], p.cuts[:0]
+	for _, entry := range p.cachedRenderings {
+		p.cache.release(entry)
+	}
+	clear(p.cachedRenderings)
+	p.cachedRenderings = p.cachedRenderings[:0]
 	clear(p.insertions)
 	clear(p.pieces)
 	p.insertions, p.pieces, p.discardedBytes = p.insertions[:0], p.pieces[:0], 0
@@ -132,6 +140,9 @@ func (p *Page) acquireBody() {
 
 // AddObjects appends count entries of source, from the entry at firstIndex on.
 func (p *Page) AddObjects(source *block.Block, firstIndex, count int) {
+	if p.cache != nil && p.addCached(source, firstIndex, count) {
+		return
+	}
 	for p.iterator.SeekIndex(source, firstIndex); count > 0; count-- {
 		p.AddObject(&p.iterator)
 		p.iterator.Next()

@@ -5,18 +5,23 @@ import (
 	"sync"
 
 	"shardwalk/internal/block"
+	"shardwalk/internal/system/sendmemory"
 )
 
 const (
 	// maxObjectBytes exceeds the XML of an object whose key has 1,024 control characters.
 	maxObjectBytes = 7 << 10
-	maxSlabs       = 16 << 20 / bodyCapacity
+	// maxRenderingBytes bounds the slabs of one block.
+	maxRenderingBytes = 16 << 20
+	// minSendMemoryBytes is the least XML for which a buffer of sendmemory, which the kernel first fills with zeros, is cheaper than copies.
+	minSendMemoryBytes = sendmemory.BufferBytes / 4
 )
 
 // Rendering is the XML of the objects of one block, for all the pages that contain them. It renders only as
 // far as a page has needed, so that the first of several listers delays the others by one page and not by a
 // block. It is safe for concurrent use.
 type Rendering struct {
+	source       *block.Block
 	reserveBytes func(byteCount int64) bool
 
 	mutex    sync.Mutex // guards the fields below
@@ -24,11 +29,13 @@ type Rendering struct {
 	// iterator is at the first object that has not been rendered.
 	iterator block.Iterator
 	slabs    []slab
+	// slabBytes is the capacity of slabs.
+	slabBytes int
 	// ends has, for each rendered object, the offset of its end in its slab.
 	ends []uint32
 }
 
-// slab is a pooled buffer with the XML of consecutive objects. What it holds never moves or changes.
+// slab is a buffer, from sendmemory or else from bodyPool, with the XML of consecutive objects. What it holds never moves or changes.
 type slab struct {
 	buffer     *[]byte
 	firstIndex int
@@ -36,7 +43,7 @@ type slab struct {
 
 // NewRendering returns a rendering of source, which grows only if reserveBytes agrees. The caller must Release it.
 func NewRendering(source *block.Block, format Format, reserveBytes func(byteCount int64) bool) *Rendering {
-	rendering := &Rendering{reserveBytes: reserveBytes, renderer: objectRenderer{format: format}, ends: make([]uint32, 0, source.Count())}
+	rendering := &Rendering{source: source, reserveBytes: reserveBytes, renderer: objectRenderer{format: format}, ends: make([]uint32, 0, source.Count())}
 	rendering.iterator.Seek(source, "")
 	return rendering
 }
@@ -44,23 +51,48 @@ func NewRendering(source *block.Block, format Format, reserveBytes func(byteCoun
 // Release makes the rendering, and every page that it was added to, invalid.
 func (r *Rendering) Release() {
 	for _, held := range r.slabs {
-		*held.buffer = (*held.buffer)[:headroom]
-		bodyPool.Put(held.buffer)
+		releaseSlab(held.buffer)
 	}
 	r.slabs = nil
+}
+
+// estimateXMLSize returns about the bytes of objectCount objects of source.
+func estimateXMLSize(source *block.Block, objectCount int) int64 {
+	return int64(objectCount) * int64(source.EstimateNameSize()+objectMarkupBytes)
+}
+
+// addSlabLocked reports whether there is memory for another slab.
+func (r *Rendering) addSlabLocked() bool {
+	var buffer *[]byte
+	if estimateXMLSize(r.source, r.source.Count()-len(r.ends)) >= minSendMemoryBytes {
+		buffer = new(sendmemory.Allocate())
+	}
+	if buffer == nil || *buffer == nil {
+		buffer = bodyPool.Get().(*[]byte)
+	}
+	if r.slabBytes+cap(*buffer) > maxRenderingBytes || !r.reserveBytes(int64(cap(*buffer))) {
+		releaseSlab(buffer)
+		return false
+	}
+	*buffer, r.slabs, r.slabBytes = (*buffer)[:0], append(r.slabs, slab{buffer, len(r.ends)}), r.slabBytes+cap(*buffer)
+	return true
+}
+
+func releaseSlab(buffer *[]byte) {
+	if sendmemory.Contains(*buffer) {
+		sendmemory.Free(*buffer)
+		return
+	}
+	*buffer = (*buffer)[:headroom]
+	bodyPool.Put(buffer)
 }
 
 // renderLocked renders the objects before endIndex, and reports whether they fit.
 func (r *Rendering) renderLocked(endIndex int) bool {
 	hasRoom := func(text []byte) bool { return cap(text)-len(text) >= maxObjectBytes }
 	for len(r.ends) < endIndex {
-		if len(r.slabs) == 0 || !hasRoom(*r.slabs[len(r.slabs)-1].buffer) {
-			buffer := bodyPool.Get().(*[]byte)
-			if len(r.slabs) == maxSlabs || !r.reserveBytes(int64(cap(*buffer))) {
-				bodyPool.Put(buffer)
-				return false
-			}
-			*buffer, r.slabs = (*buffer)[:0], append(r.slabs, slab{buffer, len(r.ends)})
+		if (len(r.slabs) == 0 || !hasRoom(*r.slabs[len(r.slabs)-1].buffer)) && !r.addSlabLocked() {
+			return false
 		}
 		buffer := r.slabs[len(r.slabs)-1].buffer
 		text := *buffer

@@ -1,0 +1,124 @@
+package rawsocket
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"net"
+	"testing"
+	"time"
+
+	"shardwalk/internal/system/sendmemory"
+)
+
+func connectOverLoopback(t *testing.T) (sender *Connection, receiver net.Conn) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	if receiver, err = net.Dial("tcp", listener.Addr().String()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = receiver.Close() })
+	accepted, err := Listener{listener}.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = accepted.Close() })
+	deadline := time.Now().Add(time.Minute)
+	_, _ = receiver.SetDeadline(deadline), accepted.SetDeadline(deadline)
+	return accepted.(*Connection), receiver
+}
+
+// allocateRandom returns size random bytes in a buffer of sendmemory, and a copy of them.
+func allocateRandom(t *testing.T, size int, seed byte) (buffer, expected []byte) {
+	t.Helper()
+	sendmemory.SetLimit(sendmemory.BufferBytes)
+	t.Cleanup(func() { sendmemory.SetLimit(0) })
+	expected = make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(expected)
+	if buffer = append(sendmemory.Allocate(), expected...); !canSplice(buffer) {
+		t.Fatalf("a buffer of %d bytes from sendmemory cannot be spliced", size)
+	}
+	return buffer, expected
+}
+
+func gatherPieces(sender *Connection, pieces ...[]byte) error {
+	return sender.Gather(pieces, func() error {
+		for _, piece := range pieces {
+			if _, err := sender.Write(piece); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func expectReceived(t *testing.T, receiver io.Reader, expected ...[]byte) {
+	t.Helper()
+	joined := bytes.Join(expected, nil)
+	actual := make([]byte, len(joined))
+	if size, err := io.ReadFull(receiver, actual); err != nil || !bytes.Equal(actual, joined) {
+		t.Fatalf("received %d bytes that differ from the %d expected ones: error=%v", size, len(joined), err)
+	}
+}
+
+// The receiver's socket refers to the pages of a spliced buffer until it reads them.
+func TestSplicedBytesOutlastTheirBuffers(t *testing.T) {
+	sender, receiver := connectOverLoopback(t)
+	buffer, expected := allocateRandom(t, minSplicedBytes, 0)
+	header := []byte("header")
+	if err := gatherPieces(sender, header, buffer); err != nil {
+		t.Fatal(err)
+	}
+	clear(header)
+	for seed := range byte(8) {
+		sendmemory.Free(buffer)
+		buffer, _ = allocateRandom(t, sendmemory.BufferBytes, seed+1)
+	}
+	sendmemory.Free(buffer)
+	expectReceived(t, receiver, []byte("header"), expected)
+}
+
+func TestSpliceThatExceedsPipeOrSocketSendsEachByteOnce(t *testing.T) {
+	buffer, expected := allocateRandom(t, sendmemory.BufferBytes, 0)
+	defer sendmemory.Free(buffer)
+	// Each connection would also receive what an earlier one has left in a pipe.
+	for _, socketBytes := range []int{16 << 10, 4 << 20, 64 << 10} {
+		for _, size := range []int{minSplicedBytes, pipeBytes - 1, pipeBytes, sendmemory.BufferBytes - 1} {
+			sender, receiver := connectOverLoopback(t)
+			_ = sender.SetWriteBuffer(socketBytes)
+			result := make(chan error, 1)
+			go func() {
+				result <- gatherPieces(sender, []byte("start"), buffer[1:][:size], []byte("middle"), buffer[:minSplicedBytes], []byte("end"))
+			}()
+			expectReceived(t, receiver, []byte("start"), expected[1:][:size], []byte("middle"), expected[:minSplicedBytes], []byte("end"))
+			if err := <-result; err != nil {
+				t.Fatalf("socketBytes=%d, size=%d: %v", socketBytes, size, err)
+			}
+		}
+	}
+}
+
+func TestFailedSpliceLeavesNothingForAnotherConnection(t *testing.T) {
+	buffer, expected := allocateRandom(t, minSplicedBytes, 0)
+	defer sendmemory.Free(buffer)
+	closed, _ := connectOverLoopback(t)
+	if err := closed.CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	_ = closed.raw.Control(func(descriptor uintptr) {
+		if size := spliceBuffers(descriptor, [][]byte{[]byte("secret"), buffer}); size != 0 {
+			t.Errorf("a closed socket accepted %d bytes", size)
+		}
+	})
+	for range cap(idlePipes) {
+		sender, receiver := connectOverLoopback(t)
+		if err := gatherPieces(sender, buffer); err != nil {
+			t.Fatal(err)
+		}
+		expectReceived(t, receiver, expected)
+	}
+}
