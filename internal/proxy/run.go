@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"shardwalk/internal/cluster/rawsocket"
 	"shardwalk/internal/s3/httpserver"
 	"shardwalk/internal/s3api"
 	"shardwalk/internal/version"
@@ -42,7 +43,7 @@ func Run(ctx context.Context, address string, options Options) error {
 		return err
 	}
 	go p.followNodes(p.cluster.lifetime)
-	listener, err := (&net.ListenConfig{Control: configureListener}).Listen(ctx, "tcp", address)
+	listener, err := (&net.ListenConfig{Control: rawsocket.ConfigureLoopback}).Listen(ctx, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("start the proxy: %w", err)
 	}
