@@ -52,6 +52,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.path }} on {{ $labels.instance }} is healing without progress; shardwalk status has the cause."
+      - alert: ShardwalkPurgeOverdue
+        expr: max by (set) (shardwalk_node_disk_purge_overdue_seconds) > 15 * 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Set {{ $labels.set }} does not purge its tombstones, so its disks fill and listings slow down; a purge needs every disk that is not retired."
+      # The time that a scrub runs counts too. That is over a day for a full 16 TB drive.
+      - alert: ShardwalkScrubOverdue
+        expr: shardwalk_node_disk_scrub_overdue_seconds > 7 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The scrub of {{ $labels.path }} on {{ $labels.instance }} is over a week late, so damage may go unnoticed."
       - alert: ShardwalkDiskSlow
         expr: >-
           shardwalk_node_disk_sync_latency_seconds > 0.01

@@ -26,6 +26,25 @@ tests:
         exp_alerts:
           - exp_labels: {set: "0", severity: critical}
             exp_annotations: {summary: "Set 0 has no quorum: its objects and all listings fail."}
+  - name: one set stops purging, and one disk stops scrubbing
+    interval: 1m
+    input_series:
+      - {series: 'shardwalk_node_disk_purge_overdue_seconds{set="0",instance="a",path="/d"}', values: 0+60x70}
+      - {series: 'shardwalk_node_disk_purge_overdue_seconds{set="1",instance="a",path="/e"}', values: 30x70}
+      - {series: 'shardwalk_node_disk_scrub_overdue_seconds{set="0",instance="a",path="/d"}', values: 604800+60x70}
+      - {series: 'shardwalk_node_disk_scrub_overdue_seconds{set="1",instance="a",path="/e"}', values: 86400+60x70}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: ShardwalkPurgeOverdue, exp_alerts: []}
+      - eval_time: 25m
+        alertname: ShardwalkPurgeOverdue
+        exp_alerts:
+          - exp_labels: {set: "0", severity: warning}
+            exp_annotations: {summary: "Set 0 does not purge its tombstones, so its disks fill and listings slow down; a purge needs every disk that is not retired."}
+      - eval_time: 65m
+        alertname: ShardwalkScrubOverdue
+        exp_alerts:
+          - exp_labels: {set: "0", instance: a, path: /d, severity: warning}
+            exp_annotations: {summary: "The scrub of /d on a is over a week late, so damage may go unnoticed."}
   - name: one disk syncs 10 times slower
     interval: 1m
     input_series:

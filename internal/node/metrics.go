@@ -35,6 +35,12 @@ var (
 			func(disk *admin.DiskStatus) float64 { return disk.SyncLatencySeconds }},
 		{describeDiskMetric("missing_objects", "Objects whose shard on this disk is not rebuilt yet."),
 			func(disk *admin.DiskStatus) float64 { return float64(disk.MissingObjects) }},
+		{describeDiskMetric("rebuild_seconds_left", "Estimated time until those objects are rebuilt, or 0 without an estimate."),
+			func(disk *admin.DiskStatus) float64 { return disk.RebuildSecondsLeft }},
+		{describeDiskMetric("purge_overdue_seconds", "Time beyond maintenance.purge_interval for which the disk has had tombstones and finished no purge."),
+			func(disk *admin.DiskStatus) float64 { return disk.PurgeOverdueSeconds }},
+		{describeDiskMetric("scrub_overdue_seconds", "Time beyond maintenance.scrub_interval for which the disk has finished no scrub."),
+			func(disk *admin.DiskStatus) float64 { return disk.ScrubOverdueSeconds }},
 		{describeDiskMetric("unrecoverable_objects", "Objects whose shard on this disk cannot be rebuilt."),
 			func(disk *admin.DiskStatus) float64 { return float64(disk.UnrecoverableObjects) }},
 	}

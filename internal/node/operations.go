@@ -65,6 +65,8 @@ func describeDisk(directory *disk.Status, healing *heal.DiskStatus) admin.DiskSt
 		ReadLatencySeconds: directory.ReadLatency.Seconds(), SyncLatencySeconds: directory.SyncLatency.Seconds(),
 		RecordCount: directory.LiveRecords, TombstoneCount: directory.Tombstones, ReadErrors: directory.ReadErrors,
 		MissingObjects: healing.MissingPayloads, RebuiltObjects: healing.RebuiltPayloads,
+		MissingBytes: healing.MissingBytes, RebuildSecondsLeft: healing.RebuildTimeLeft.Seconds(),
+		PurgeOverdueSeconds: healing.PurgeDelay.Seconds(), ScrubOverdueSeconds: healing.ScrubDelay.Seconds(),
 		UnrecoverableObjects: healing.UnrecoverableCount, UnrecoverableKeys: healing.UnrecoverableKeys, UndecidedObjects: healing.UndecidedCount,
 		RetiredPeers: healing.RetiredPeers, Scrub: healing.Scrub, IsBlank: healing.Phase == heal.PhaseCatchingUp && !healing.WasComplete,
 	}

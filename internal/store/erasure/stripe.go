@@ -99,11 +99,11 @@ func (s Stripe) Reconstruct(blocks Blocks, required layout.DiskMask) error {
 	if missing == 0 {
 		return nil
 	}
-	encoder := s.codec.encoders[s.DataShards]()
-	if missing>>s.DataShards != 0 {
-		return encoder.Reconstruct(blocks)
+	isRequired := make([]bool, len(blocks))
+	for shard := range missing.All() {
+		isRequired[shard] = true
 	}
-	return encoder.ReconstructData(blocks)
+	return s.codec.encoders[s.DataShards]().ReconstructSome(blocks, isRequired)
 }
 
 // SliceData returns the stripe's bytes from start up to end or to the end of their block, whichever is first.

@@ -86,9 +86,13 @@ func (c *testCluster) startService(node *disktest.Node, options *testOptions) {
 	if options.wrapTransport != nil {
 		transport = options.wrapTransport(transport)
 	}
+	client := quorum.NewClient(node.Layout, node.Transport, time.Now)
+	client.Node = node.Index
+	payloads := object.New(object.Options{Quorum: client})
+	payloads.Register(node.Mux)
 	service := New(Options{
 		Layout: node.Layout, Node: node.Index, Transport: transport, Disks: node.Host, Now: options.now, Settings: options.settings,
-		Payloads: object.New(object.Options{Quorum: quorum.NewClient(node.Layout, node.Transport, time.Now)}),
+		Payloads: payloads,
 		Logger:   slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	})
 	service.Register(node.Mux)

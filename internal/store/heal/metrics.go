@@ -9,6 +9,7 @@ type metrics struct {
 	catchUps                                                *prometheus.CounterVec
 	fullSyncs, repairedRecords, purges, abortedWrites       prometheus.Counter
 	retirements, rebuiltPayloads, damagedPayloads, scrubbed prometheus.Counter
+	rebuiltBytes                                            prometheus.Counter
 	unrecoverablePayloads                                   *prometheus.GaugeVec
 }
 
@@ -27,6 +28,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		abortedWrites:   newCounter("aborted_writes_total", "Orphaned writes that this node aborted."),
 		retirements:     newCounter("retirements_total", "Disks that this node retired."),
 		rebuiltPayloads: newCounter("rebuilt_payloads_total", "Payloads rebuilt on this node's disks."),
+		rebuiltBytes:    newCounter("rebuilt_bytes_total", "Total size of the objects of those payloads."),
 		damagedPayloads: newCounter("damaged_payloads_total", "Damaged payloads found on this node's disks."),
 		scrubbed:        newCounter("scrubbed_bytes_total", "Bytes that scrubs verified on this node's disks."),
 		unrecoverablePayloads: factory.NewGaugeVec(prometheus.GaugeOpts{

@@ -239,7 +239,7 @@ func TestShardBehindADamagedHeaderIsUsed(t *testing.T) {
 		payload.Header[0] ^= 1
 		c.stopNode(3)
 		c.filterRequests(rpctest.Drop, []rpc.MethodID{diskapi.ReadPayload.ID}, 0)
-		_, err = c.objects.RebuildPayload(c.t.Context(), 0, key, &held, newMask(0), []*diskapi.Payload{payload})
+		_, err = c.objects.RebuildPayload(c.t.Context(), 0, key, &held, newMask(0), []*diskapi.Payload{payload}, nil)
 		c.check(err)
 	})
 }

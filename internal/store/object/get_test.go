@@ -62,7 +62,7 @@ func TestCorruptShardsAreReportedAndRebuilt(t *testing.T) {
 			f.check(verify(0))
 			f.expectError(verify(1), ErrDamaged)
 			f.expectError(verify(7), ErrDamaged)
-			_, err := f.store.RebuildPayload(f.Context(), target.Set, target.Key, stored, 1<<1|1<<7, nil)
+			_, err := f.store.RebuildPayload(f.Context(), target.Set, target.Key, stored, 1<<1|1<<7, nil, nil)
 			f.check(err)
 			f.check(verify(1))
 			f.check(verify(7))
@@ -76,7 +76,7 @@ func TestCorruptShardsAreReportedAndRebuilt(t *testing.T) {
 			if !bytes.HasPrefix(data, actual) {
 				f.Errorf("size=%d: wrong bytes were returned before the error", size)
 			}
-			_, err = f.store.RebuildPayload(f.Context(), target.Set, target.Key, stored, 1<<2, nil)
+			_, err = f.store.RebuildPayload(f.Context(), target.Set, target.Key, stored, 1<<2, nil, nil)
 			f.expectError(err, ErrUnreadable)
 		})
 	}

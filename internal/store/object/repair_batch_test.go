@@ -27,7 +27,7 @@ func TestRebuildFromFetchedPayloads(t *testing.T) {
 				if size > 0 {
 					f.corruptShard(disk.Index)
 				}
-				_, err := f.store.RebuildPayload(f.Context(), target.Set, target.Key, stored, 1<<disk.Index, copies)
+				_, err := f.store.RebuildPayload(f.Context(), target.Set, target.Key, stored, 1<<disk.Index, copies, nil)
 				f.check(err)
 				f.check(f.store.VerifyPayload(f.Context(), disk, stored, nil))
 			}

@@ -60,7 +60,7 @@ func TestLongRebuildOutlastsBriefFaultsOfASource(t *testing.T) {
 			return rpc.ErrUnreachable
 		}}
 		healer := New(Options{Quorum: quorum.NewClient(f.Layout, transport, time.Now)})
-		_, err := healer.RebuildPayload(f.Context(), target.Set, target.Key, stored, 1, nil)
+		_, err := healer.RebuildPayload(f.Context(), target.Set, target.Key, stored, 1, nil, nil)
 		if f.check(err); failureCount.Load() == 0 {
 			f.Error("expected a failed read")
 		}

@@ -1,0 +1,40 @@
+package diskapi
+
+import (
+	"time"
+
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/record"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+
+//msgp:tuple DecodeBlockRequest DecodeBlockReply
+//msgp:replace layout.DiskID with:wireDiskID
+//msgp:replace layout.DiskMask with:uint32
+//msgp:replace record.Key with:string
+
+// DecodeBlock makes any node read one stripe from the other disks of a set, and return only the block of Target.
+var DecodeBlock = rpc.Method[DecodeBlockRequest, DecodeBlockReply]{ID: 54, Lane: rpc.LaneBulk, Timeout: 5 * time.Second}
+
+// DecodeBlockRequest names the stripe at the data offset Offset of a segment of Record.
+type DecodeBlockRequest struct {
+	Target layout.DiskID
+	Key    record.Key
+	Record record.Record
+	// SegmentSize, DataShards and Seed are from the payload's header.
+	SegmentIndex uint32
+	SegmentSize  int64
+	DataShards   int
+	Seed         uint64
+	Offset       int64
+	// Avoided are the disks to read last, and Reported those whose damage needs no further report.
+	Avoided, Reported layout.DiskMask
+}
+
+// DecodeBlockReply has the block with its checksum, and the new values of the request's masks.
+type DecodeBlockReply struct {
+	Data              Block
+	Avoided, Reported layout.DiskMask
+}
