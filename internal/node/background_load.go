@@ -1,11 +1,16 @@
 package node
 
 import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"shardwalk/internal/cluster/background"
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk"
 	"shardwalk/internal/disk/diskapi"
@@ -14,23 +19,39 @@ import (
 const (
 	// A node has clients for clientTimeout after minClientCallCount calls within that time. Its own periodic reads are fewer.
 	clientTimeout, minClientCallCount = time.Second, 8
+	// Each sample of the load polls pollsPerSample peers. The delay is the median of the last maxPollCount polls, so one slow peer has no effect.
+	pollsPerSample, maxPollCount = 2, 5
 	// The lowest latency within the last one or two baselineWindows counts as that of the idle hardware.
 	baselineWindow = 5 * time.Minute
 	// baselineSlack is the multiple of that latency which is not yet a queue. The latency of a drive or a long link varies.
 	baselineSlack = 2
 )
 
+// clientsMethod returns the callee's hasOwnClients. A node that a move fills has none, and yet competes with those of its sources.
+var clientsMethod = rpc.Method[rpc.JSONMessage[struct{}], rpc.JSONMessage[bool]]{ID: 55, Timeout: time.Second, IsUrgent: true}
+
 // loadMeter measures the load to which background work yields. It is safe for concurrent use.
 type loadMeter struct {
+	node      layout.NodeIndex
+	layout    *layout.Layout
 	transport rpc.Transport
-	disks     *disk.Host
+	// disks is nil until the node serves calls.
+	disks atomic.Pointer[disk.Host]
 	// clientCallCount counts the S3 requests of the node's gateway, and the calls that the requests of any gateway cause.
 	clientCallCount atomic.Int64
 
-	mutex sync.Mutex // guards the fields below
-	// countStartTime is when clientCallCount was last reset, and lastClientTime when it last showed clients.
-	countStartTime, lastClientTime time.Time
-	network, drives                latencyBaseline
+	mutex sync.Mutex // guards the fields below, and those of polls
+	// countStartTime is when clientCallCount was last reset. ownClientTime and peerClientTime are the last signs of clients.
+	countStartTime, ownClientTime, peerClientTime time.Time
+	// polls are the recent ones, oldest first.
+	polls           []*loadPoll
+	network, drives latencyBaseline
+}
+
+// loadPoll is one call of clientsMethod. endTime is zero until it has ended.
+type loadPoll struct {
+	startTime, endTime time.Time
+	hasFailed          bool
 }
 
 // latencyBaseline has the lowest positive latencies of two windows.
@@ -39,23 +60,26 @@ type latencyBaseline struct {
 	windowStart       time.Time
 }
 
-// computeQueueDelay records latency, and returns the part of it that was spent in queues.
-func (b *latencyBaseline) computeQueueDelay(latency time.Duration) time.Duration {
+func (b *latencyBaseline) addSample(latency time.Duration) {
 	if latency == 0 {
-		return 0
-	}
-	if b.current == 0 {
-		b.current = latency
+		return
 	}
 	if time.Since(b.windowStart) > baselineWindow {
-		*b = latencyBaseline{current: latency, previous: b.current, windowStart: time.Now()}
+		*b = latencyBaseline{current: latency, previous: cmp.Or(b.current, latency), windowStart: time.Now()}
 	}
 	b.current = min(b.current, latency)
+}
+
+// computeQueueDelay returns the part of latency that was spent in queues.
+func (b *latencyBaseline) computeQueueDelay(latency time.Duration) time.Duration {
 	return max(latency-baselineSlack*min(b.current, b.previous), 0)
 }
 
-// countClientCalls makes mux count the calls that a client's request causes. A lease stands for a whole transfer.
-func (m *loadMeter) countClientCalls(mux *rpc.Mux) {
+// register answers the polls of peers, and counts the calls that a client's request causes. A lease stands for a whole transfer.
+func (m *loadMeter) register(mux *rpc.Mux) {
+	clientsMethod.HandleInline(mux, func(_ *rpc.JSONMessage[struct{}], respond func(*rpc.JSONMessage[bool], error)) {
+		respond(&rpc.JSONMessage[bool]{Value: m.hasOwnClients()}, nil)
+	})
 	admit := mux.Admit
 	mux.Admit = func(method rpc.MethodID, payload []byte) ([]byte, error) {
 		switch method {
@@ -68,28 +92,90 @@ func (m *loadMeter) countClientCalls(mux *rpc.Mux) {
 	}
 }
 
-func (m *loadMeter) hasClients() bool {
+func (m *loadMeter) hasOwnClients() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	elapsed, callCount := time.Since(m.countStartTime), m.clientCallCount.Load()
 	isBusy := float64(callCount) >= minClientCallCount*max(float64(elapsed)/float64(clientTimeout), 1)
 	if isBusy {
-		m.lastClientTime = time.Now()
+		m.ownClientTime = time.Now()
 	}
 	if isBusy || elapsed > clientTimeout {
 		m.clientCallCount.Add(-callCount)
 		m.countStartTime = time.Now()
 	}
-	return time.Since(m.lastClientTime) < clientTimeout
+	return time.Since(m.ownClientTime) < clientTimeout
 }
 
-// getLoad sends pings only while the node has clients.
+// listPeers returns the nodes that the node's background work calls: those of its sets, and the sources of its moves.
+func (m *loadMeter) listPeers() (peers []layout.NodeIndex) {
+	placement := m.layout.GetPlacement()
+	if group := placement.FindGroup(m.node); group != nil {
+		peers = slices.Clone(group.Nodes)
+	}
+	for _, move := range placement.Moves {
+		for _, child := range move.Children {
+			for index, location := range child.Disks {
+				if location.Node == m.node {
+					peers = append(peers, move.Parent.Disks[index].Node)
+				}
+			}
+		}
+	}
+	return slices.DeleteFunc(peers, func(peer layout.NodeIndex) bool { return peer == m.node || m.transport.IsSuspect(peer) })
+}
+
+func (m *loadMeter) startPoll(peer layout.NodeIndex) {
+	poll := &loadPoll{startTime: time.Now()}
+	m.mutex.Lock()
+	m.polls = append(m.polls[max(len(m.polls)-maxPollCount+1, 0):], poll)
+	m.mutex.Unlock()
+	clientsMethod.Start(m.transport, peer, new(rpc.JSONMessage[struct{}]), func(reply *rpc.JSONMessage[bool], err error) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if poll.endTime, poll.hasFailed = time.Now(), err != nil && !errors.Is(err, rpc.ErrTimeout); err == nil {
+			if m.network.addSample(poll.endTime.Sub(poll.startTime)); reply.Value {
+				m.peerClientTime = poll.endTime
+			}
+		}
+	})
+}
+
+// getLoad describes the polls of its earlier calls, and starts further ones.
 func (m *loadMeter) getLoad() background.Load {
-	if !m.hasClients() {
+	disks := m.disks.Load()
+	if disks == nil {
 		return background.Load{}
 	}
-	roundTrip, syncLatency := m.transport.GetRoundTrip(), m.disks.GetMeanSyncLatency()
+	load := m.summarizePolls(m.hasOwnClients(), disks.GetMeanSyncLatency())
+	if peers := m.listPeers(); len(peers) > 0 {
+		for range pollsPerSample {
+			m.startPoll(peers[rand.IntN(len(peers))])
+		}
+	} else {
+		load.HasClients = m.hasOwnClients()
+	}
+	return load
+}
+
+// summarizePolls assumes clients while no poll is recent, so that work which begins does not start with a burst.
+func (m *loadMeter) summarizePolls(hasOwnClients bool, syncLatency time.Duration) background.Load {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return background.Load{HasClients: true, QueueDelay: max(m.network.computeQueueDelay(roundTrip), m.drives.computeQueueDelay(syncLatency))}
+	var roundTrips []time.Duration
+	isKnown := false
+	for _, poll := range m.polls {
+		endTime := cmp.Or(poll.endTime, time.Now())
+		if time.Since(endTime) < clientTimeout {
+			if isKnown = isKnown || !poll.endTime.IsZero(); !poll.hasFailed {
+				roundTrips = append(roundTrips, endTime.Sub(poll.startTime))
+			}
+		}
+	}
+	m.drives.addSample(syncLatency)
+	load := background.Load{HasClients: hasOwnClients || !isKnown || time.Since(m.peerClientTime) < clientTimeout, QueueDelay: m.drives.computeQueueDelay(syncLatency)}
+	if slices.Sort(roundTrips); len(roundTrips) > 0 {
+		load.QueueDelay = max(load.QueueDelay, m.network.computeQueueDelay(roundTrips[len(roundTrips)/2]))
+	}
+	return load
 }
