@@ -23,8 +23,8 @@ const (
 	pollsPerSample, maxPollCount = 2, 5
 	// The lowest latency within the last one or two baselineWindows counts as that of the idle hardware.
 	baselineWindow = 5 * time.Minute
-	// baselineSlack is the multiple of that latency which is not yet a queue. The latency of a drive or a long link varies.
-	baselineSlack = 2
+	// These multiples of that latency are not yet a queue, because the latency of a long link and of a drive varies.
+	networkSlack, driveSlack = 1.25, 2
 )
 
 // clientsMethod returns the callee's hasOwnClients. A node that a move fills has none, and yet competes with those of its sources.
@@ -71,8 +71,8 @@ func (b *latencyBaseline) addSample(latency time.Duration) {
 }
 
 // computeQueueDelay returns the part of latency that was spent in queues.
-func (b *latencyBaseline) computeQueueDelay(latency time.Duration) time.Duration {
-	return max(latency-baselineSlack*min(b.current, b.previous), 0)
+func (b *latencyBaseline) computeQueueDelay(latency time.Duration, slack float64) time.Duration {
+	return max(latency-time.Duration(slack*float64(min(b.current, b.previous))), 0)
 }
 
 // register answers the polls of peers, and counts the calls that a client's request causes. A lease stands for a whole transfer.
@@ -173,9 +173,9 @@ func (m *loadMeter) summarizePolls(hasOwnClients bool, syncLatency time.Duration
 		}
 	}
 	m.drives.addSample(syncLatency)
-	load := background.Load{HasClients: hasOwnClients || !isKnown || time.Since(m.peerClientTime) < clientTimeout, QueueDelay: m.drives.computeQueueDelay(syncLatency)}
+	load := background.Load{HasClients: hasOwnClients || !isKnown || time.Since(m.peerClientTime) < clientTimeout, QueueDelay: m.drives.computeQueueDelay(syncLatency, driveSlack)}
 	if slices.Sort(roundTrips); len(roundTrips) > 0 {
-		load.QueueDelay = max(load.QueueDelay, m.network.computeQueueDelay(roundTrips[len(roundTrips)/2]))
+		load.QueueDelay = max(load.QueueDelay, m.network.computeQueueDelay(roundTrips[len(roundTrips)/2], networkSlack))
 	}
 	return load
 }

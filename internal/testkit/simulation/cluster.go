@@ -204,7 +204,7 @@ func (c *cluster) startNode(m *machine, started *process) {
 	started.Core, err = node.NewCore(node.CoreOptions{
 		ClusterID: [16]byte{1}, Layout: c.readClusterFile(m), Node: m.index, Host: m.host, Settings: c.scenario.settings, TokenKey: []byte("token key"),
 		FileSystem: started.fileSystem, DiskPaths: m.paths, CacheDirectory: cacheDirectory, TableDirectory: cacheDirectory, SyncMarks: syncMarks, Transport: transport, Mux: mux,
-		Now: func() time.Time { return c.readClock(m) }, Logger: logger, SubdirectoryOpenFiles: m.subdirectoryOpenFiles,
+		Now: func() time.Time { return c.readClock(m) }, Logger: logger, SubdirectoryOpenFiles: m.subdirectoryOpenFiles, PacesBackgroundWork: c.scenario.pacesBackgroundWork,
 	})
 	c.requireNoError(err)
 	started.gateway, err = started.NewGateway(node.GatewayOptions{Secrets: &secrets, Settings: c.scenario.settings, Logger: logger})

@@ -47,6 +47,8 @@ type scenario struct {
 	hasSyncMarksInCache bool
 	// hasCreationTimes is false by default, so that a restored directory looks like a block snapshot and no other rule can rely on its stamp.
 	hasCreationTimes bool
+	// pacesBackgroundWork is false by default, so that the latency of a fault does not slow the healing that a test waits for.
+	pacesBackgroundWork bool
 	topology
 	seed          uint64
 	profile       profile

@@ -1,0 +1,156 @@
+package heal
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/slowtest"
+)
+
+// interceptingTransport lets intercept replace a call. It returns false to send it.
+type interceptingTransport struct {
+	rpc.Transport
+	intercept func(rpc.Call) bool
+}
+
+func (t interceptingTransport) Start(call rpc.Call) {
+	if !t.intercept(call) {
+		t.Transport.Start(call)
+	}
+}
+
+func TestInterruptedPurgeIsRepeatedWithinItsInterval(t *testing.T) {
+	t.Parallel()
+	const failureCount = 3
+	var attemptCount atomic.Int32
+	var isArmed atomic.Bool
+	options := testOptions{wrapTransport: func(transport rpc.Transport) rpc.Transport {
+		return interceptingTransport{transport, func(call rpc.Call) bool {
+			request, isAdvance := call.Request.(*diskapi.AdvanceRequest)
+			if !isAdvance || !isArmed.Load() || request.CommitCutoff == 0 || request.Disk.Index != 1 || attemptCount.Add(1) > failureCount {
+				return false
+			}
+			call.Done(rpc.ErrTimeout)
+			return true
+		}}
+	}}
+	runCluster(t, options, func(c *testCluster) {
+		c.writeValue("key", "value")
+		isArmed.Store(true)
+		c.waitUntil("a purge has begun", 2*time.Minute, func() bool { return attemptCount.Load() > 0 })
+		if time.Sleep(10 * time.Second); attemptCount.Load() != failureCount+1 || c.inspectDisk(1).State.Floor == 0 {
+			t.Errorf("expected %d attempts and a floor, actual %d and floor=%d", failureCount+1, attemptCount.Load(), c.inspectDisk(1).State.Floor)
+		}
+	})
+}
+
+func TestPurgeIsOverdueWhileADiskIsAbsent(t *testing.T) {
+	t.Parallel()
+	runCluster(t, testOptions{}, func(c *testCluster) {
+		expectDelay := func(minDelay, maxDelay time.Duration) {
+			t.Helper()
+			if delay := c.services[0].GetStatus()[0].PurgeDelay; delay < minDelay || delay > maxDelay {
+				t.Errorf("expected a PurgeDelay of %v to %v, actual %v", minDelay, maxDelay, delay)
+			}
+		}
+		c.stopNode(3)
+		time.Sleep(2 * time.Minute)
+		expectDelay(0, 0)
+		c.deleteKey("key")
+		time.Sleep(3 * time.Minute)
+		expectDelay(2*time.Minute, 2*time.Minute+time.Second)
+		c.StartNode(3)
+		c.waitUntilReady()
+		c.waitUntilPurged()
+		time.Sleep(time.Second)
+		expectDelay(0, 0)
+	})
+}
+
+func TestScrubIsOverdueUntilItEnds(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	options := newSlowScrubOptions()
+	options.settings.ScrubInterval = time.Minute
+	runCluster(t, options, func(c *testCluster) {
+		getStatus := func() DiskStatus { return c.services[0].GetStatus()[0] }
+		var sizes []int
+		for index := range 40 {
+			sizes = append(sizes, 100+index)
+		}
+		c.putObjects(sizes...)
+		if time.Sleep(90 * time.Second); getStatus().ScrubDelay.Round(10*time.Second) != 30*time.Second {
+			t.Errorf("expected a ScrubDelay of 30 s, actual %v", getStatus().ScrubDelay)
+		}
+		c.waitUntil("the scrub has ended", time.Minute, func() bool { return !getStatus().Scrub.IsRunning })
+		if time.Sleep(time.Second); getStatus().ScrubDelay != 0 {
+			t.Errorf("expected no ScrubDelay, actual %v", getStatus().ScrubDelay)
+		}
+	})
+}
+
+// By the count of objects, the rebuild is nearly over once it has passed the small ones.
+func TestRebuildTimeLeftFollowsTheBytes(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const smallCount, largeCount = 100, 12
+	runCluster(t, testOptions{settings: Settings{RebuildBytesPerSecond: 256 << 10}}, func(c *testCluster) {
+		var sizes []int
+		for index := range smallCount {
+			sizes = append(sizes, 32<<10+index)
+		}
+		c.putObjects(sizes...)
+		for index := range largeCount {
+			time.Sleep(time.Second) // A rebuild follows the order of the write ids.
+			c.putObjects(2<<20 + index)
+		}
+		c.wipeNode(0)
+		c.StartNode(0)
+		getStatus := func() DiskStatus { return c.services[0].GetStatus()[0] }
+		c.waitUntil("a third of the large objects is rebuilt", time.Minute, func() bool { return getStatus().RebuiltPayloads >= smallCount+largeCount/3 })
+		time.Sleep(time.Second)
+		estimate, startTime := getStatus().RebuildTimeLeft, time.Now()
+		c.waitUntil("the disk is healthy", 2*time.Minute, c.services[0].IsReady)
+		if actual := time.Since(startTime); estimate < actual*2/3 || estimate > actual*3/2 {
+			t.Errorf("expected an estimate near %v, actual %v", actual, estimate)
+		}
+		if status := getStatus(); status.RebuildTimeLeft != 0 || status.MissingBytes != 0 {
+			t.Errorf("expected no time and no bytes left, actual %+v", status)
+		}
+	})
+}
+
+func TestOtherNodesDecodeTheBlocksOfARebuild(t *testing.T) {
+	t.Parallel()
+	const stripeCount, size = 3, 4 << 20
+	for name, action := range map[string]rpctest.Action{"answered": rpctest.Deliver, "lost": rpctest.Drop} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, testOptions{}, func(c *testCluster) {
+				c.putObjects(size)
+				c.wipeNode(0)
+				var decodeCount, ownReadCount atomic.Int32
+				c.Network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
+					switch {
+					case message.IsReply || message.From != 0:
+					case message.Method == diskapi.DecodeBlock.ID:
+						decodeCount.Add(1)
+						return action
+					case message.Method == diskapi.ReadSegment.ID && message.To != 0:
+						ownReadCount.Add(1)
+					}
+					return rpctest.Deliver
+				})
+				c.StartNode(0)
+				c.waitUntilReady()
+				if decodeCount.Load() != stripeCount || (ownReadCount.Load() == 0) != (action == rpctest.Deliver) {
+					t.Errorf("expected %d calls of DecodeBlock and own reads only after their loss, actual %d and %d reads", stripeCount, decodeCount.Load(), ownReadCount.Load())
+				}
+				c.expectIntactPayloads(size)
+			})
+		})
+	}
+}
