@@ -41,7 +41,7 @@ type loadMeter struct {
 	clientCallCount atomic.Int64
 
 	mutex sync.Mutex // guards the fields below, and those of polls
-	// countStartTime is when clientCallCount was last reset. ownClientTime and peerClientTime are the last signs of clients.
+	// countStartTime is when clientCallCount last passed a multiple of minClientCallCount. ownClientTime and peerClientTime are the last signs of clients.
 	countStartTime, ownClientTime, peerClientTime time.Time
 	// polls are the recent ones, oldest first.
 	polls           []*loadPoll
@@ -84,26 +84,31 @@ func (m *loadMeter) register(mux *rpc.Mux) {
 	mux.Admit = func(method rpc.MethodID, payload []byte) ([]byte, error) {
 		switch method {
 		case diskapi.Commit.ID, diskapi.Read.ID:
-			m.clientCallCount.Add(1)
+			m.addClientCalls(1)
 		case diskapi.Lease.ID:
-			m.clientCallCount.Add(minClientCallCount)
+			m.addClientCalls(minClientCallCount)
 		}
 		return admit(method, payload)
 	}
 }
 
+// addClientCalls reads the clock once for each minClientCallCount calls.
+func (m *loadMeter) addClientCalls(count int64) {
+	if m.clientCallCount.Add(count)%minClientCallCount >= count {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Now()
+	if count >= minClientCallCount || now.Sub(m.countStartTime) < clientTimeout {
+		m.ownClientTime = now
+	}
+	m.countStartTime = now
+}
+
 func (m *loadMeter) hasOwnClients() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	elapsed, callCount := time.Since(m.countStartTime), m.clientCallCount.Load()
-	isBusy := float64(callCount) >= minClientCallCount*max(float64(elapsed)/float64(clientTimeout), 1)
-	if isBusy {
-		m.ownClientTime = time.Now()
-	}
-	if isBusy || elapsed > clientTimeout {
-		m.clientCallCount.Add(-callCount)
-		m.countStartTime = time.Now()
-	}
 	return time.Since(m.ownClientTime) < clientTimeout
 }
 

@@ -23,7 +23,7 @@ func (r *router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	} else if err := r.checkCreated(); err != nil {
 		admin.RefuseRequest(writer, err)
 	} else {
-		r.load.clientCallCount.Add(1)
+		r.load.addClientCalls(1)
 		r.s3Handler.ServeHTTP(writer, request)
 	}
 }

@@ -33,7 +33,7 @@ const (
 var classes = [classCount]struct {
 	name   string
 	weight float64
-}{ClassRepair: {"repair", 1}, ClassMove: {"move", 2}, ClassReclaim: {"reclaim", 1}, ClassScan: {"scan", 0.5}}
+}{ClassRepair: {"repair", 6}, ClassMove: {"move", 4}, ClassReclaim: {"reclaim", 1}, ClassScan: {"scan", 0.5}}
 
 // journal/background-scheduler.md has the measurements behind these.
 const (

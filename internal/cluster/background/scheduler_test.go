@@ -51,8 +51,8 @@ func TestShareFollowsTheLoadAndTheRedundancy(t *testing.T) {
 		"a delay without clients":     {Load{QueueDelay: time.Second}, Work{Class: ClassScan}, 8},
 		"clients without a delay":     {Load{HasClients: true}, Work{Class: ClassScan}, 8},
 		"a scan beside clients":       {saturatedLoad, Work{Class: ClassScan}, minLevel / 2},
-		"a repair beside clients":     {saturatedLoad, Work{Class: ClassRepair}, minLevel},
-		"a repair without redundancy": {saturatedLoad, Work{Class: ClassRepair, LostRedundancy: 1}, minLevel * maxUrgency},
+		"a repair beside clients":     {saturatedLoad, Work{Class: ClassRepair}, 6 * minLevel},
+		"a repair without redundancy": {saturatedLoad, Work{Class: ClassRepair, LostRedundancy: 1}, 6 * minLevel * maxUrgency},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -27,7 +27,7 @@ func TestConcurrentRetirementsStayWithinParity(t *testing.T) {
 			observed := statuses
 			observed.disks = observed.disks.Without(absent)
 			current := newMembership(c.services[1].newSetClient(0), &observed)
-			logs, err := openTail(c.t.Context(), current, c.services[1].metrics, false)
+			logs, err := openTail(c.t.Context(), current, c.services[1].metrics, new(syncHistory))
 			c.check(err)
 			retirements.Go(func() { _ = current.retireDisks(c.t.Context(), newMask(absent), logs) }) // Either or both may fail.
 		}

@@ -129,7 +129,7 @@ func (s *Service) RetireDisk(ctx context.Context, id layout.DiskID) error {
 	if err != nil || diskapi.IsRetiredBoot(current.knownBoots[id.Index]) {
 		return err
 	}
-	logs, err := openTail(ctx, current, s.metrics, false)
+	logs, err := openTail(ctx, current, s.metrics, new(syncHistory))
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"shardwalk/internal/cluster/background"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
@@ -56,18 +57,21 @@ type tail struct {
 }
 
 // openTail starts at the oldest cursor that any member has for each other member. If one is missing or
-// rejected, or with isLogBroken, it compares all records instead.
-func openTail(ctx context.Context, current *membership, counters *metrics, isLogBroken bool) (*tail, error) {
+// rejected, or if the last session could not read a log, it compares all records instead.
+func openTail(ctx context.Context, current *membership, counters *metrics, history *syncHistory) (*tail, error) {
 	statuses, err := current.inspectMembers(ctx)
 	if err != nil {
 		return nil, err
 	}
 	opened := &tail{membership: current, metrics: counters, holders: map[changeID]layout.DiskMask{}}
 	opened.synced, err = opened.findOldestCursors(ctx, statuses)
-	if isLogBroken || errors.Is(err, diskapi.ErrCursorInvalid) {
-		counters.fullSyncs.Inc()
-		opened.synced, opened.hasUnstoredProgress = getHeads(current, statuses), true
-		err = current.newReader().scanFrom(ctx, "", func(scanned *page) error { return opened.repairPage(ctx, scanned) })
+	if history.isLogBroken || errors.Is(err, diskapi.ErrCursorInvalid) {
+		progress := history.resumeFullSync(current, getHeads(current, statuses))
+		if progress.nextKey == "" {
+			counters.fullSyncs.Inc()
+		}
+		opened.synced, opened.hasUnstoredProgress = progress.heads, true
+		err = opened.compareAllRecords(ctx, progress, history.scheduler.NewPacer(background.ClassRepair))
 	}
 	opened.read = slices.Clone(opened.synced)
 	return opened, err

@@ -21,7 +21,7 @@ func newPacedScenario() scenario {
 
 // addQueueDelay makes a typical call take far longer than the quickest ones, as on saturated nodes.
 func (s *script) addQueueDelay() {
-	s.network.SetConditions(rpctest.Conditions{MinDelay: 100 * time.Microsecond, MaxDelay: 20 * time.Millisecond, InlineProbability: 0.5})
+	s.network.SetConditions(rpctest.Conditions{MinDelay: 100 * time.Microsecond, MaxDelay: 20 * time.Millisecond})
 }
 
 // startReaders reads key about 20 times a second until stop is called.
@@ -67,6 +67,7 @@ func runWithAndWithoutClients(t *testing.T, objectCount, size int, body func(s *
 				if hasClients {
 					defer s.startReaders(scriptKey)()
 				}
+				time.Sleep(time.Second)
 				body(s, hasClients)
 			})
 		})
@@ -76,7 +77,7 @@ func runWithAndWithoutClients(t *testing.T, objectCount, size int, body func(s *
 func TestRebuildYieldsOnlyToClientsAndEnds(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	const objectCount = 200
+	const objectCount = 300
 	runWithAndWithoutClients(t, objectCount, 20<<10, func(s *moveScript, hasClients bool) {
 		rebuildCount := s.countRequests(diskapi.StorePayload.ID)
 		s.replaceDisk(1, nil)
@@ -92,12 +93,12 @@ func TestRebuildYieldsOnlyToClientsAndEnds(t *testing.T) {
 func TestMoveYieldsToTheClientsOfItsSourcesAndEnds(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	const objectCount, diskCount = 24, 4
-	runWithAndWithoutClients(t, objectCount, 300<<10, func(s *moveScript, hasClients bool) {
+	const objectCount, diskCount = 60, 4
+	runWithAndWithoutClients(t, objectCount, 260<<10, func(s *moveScript, hasClients bool) {
 		readCount := s.countRequests(diskapi.ExportSegment.ID)
 		s.startFullMove()
 		s.waitUntil("the copy has begun", func() bool { return readCount.Load() > 0 })
-		if time.Sleep(2 * time.Second); (readCount.Load() < objectCount*diskCount) != hasClients {
+		if time.Sleep(3 * time.Second); (readCount.Load() < objectCount*diskCount) != hasClients {
 			s.test.Errorf("expected fewer than %d reads only beside clients, actual %d", objectCount*diskCount, readCount.Load())
 		}
 		s.waitUntilMoved()

@@ -1,0 +1,79 @@
+package heal
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"shardwalk/internal/cluster/background"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/record"
+)
+
+const (
+	// maxFullSyncPacing is how long a full sync yields to clients. The change logs must still have its heads at its end.
+	maxFullSyncPacing = time.Minute
+	// maxFullSyncCount bounds the memberships whose progress a coordinator remembers.
+	maxFullSyncCount = 8
+)
+
+// fullSync is the progress of a comparison of all records, which every set needs after a move. It outlives sessions:
+// on busy nodes a late heartbeat ends one every few seconds, and a comparison that started over would keep them busy.
+//
+// Invariant: below nextKey, each member has every change up to heads, or a higher version, or refuses it for good.
+type fullSync struct {
+	*membership
+	heads     []diskapi.Cursor
+	nextKey   record.Key
+	startTime time.Time
+}
+
+// syncHistory is what a session leaves for its successors. The zero value is valid.
+type syncHistory struct {
+	scheduler *background.Scheduler
+	// isLogBroken is set if the last session could not read a change log.
+	isLogBroken bool
+	fullSyncs   []*fullSync
+}
+
+// covers reports whether the invariant holds for current, whose members must be among those of s, in the same starts.
+func (s *fullSync) covers(current *membership) bool {
+	for index := range current.members.All() {
+		if s.bootIDs[index] != current.bootIDs[index] {
+			return false
+		}
+	}
+	return slices.Equal(s.knownBoots, current.knownBoots)
+}
+
+// resumeFullSync returns the progress of current, which continues the furthest one that covers it, or else starts at heads.
+func (h *syncHistory) resumeFullSync(current *membership, heads []diskapi.Cursor) *fullSync {
+	resumed := &fullSync{membership: current, heads: heads, startTime: time.Now()}
+	for _, earlier := range h.fullSyncs {
+		if earlier.covers(current) && earlier.nextKey > resumed.nextKey {
+			resumed.nextKey, resumed.startTime = earlier.nextKey, earlier.startTime
+			for index := range current.members.All() {
+				resumed.heads[index] = earlier.heads[index]
+			}
+		}
+	}
+	h.fullSyncs = slices.DeleteFunc(h.fullSyncs, func(earlier *fullSync) bool { return earlier.isEqual(current) })
+	h.fullSyncs = append(h.fullSyncs[max(len(h.fullSyncs)-maxFullSyncCount+1, 0):], resumed)
+	return resumed
+}
+
+// compareAllRecords finishes progress.
+func (t *tail) compareAllRecords(ctx context.Context, progress *fullSync, pacer *background.Pacer) error {
+	defer pacer.Finish()
+	deadline := progress.startTime.Add(maxFullSyncPacing)
+	pacer.YieldUntil(ctx, deadline)
+	return t.newReader().scanFrom(ctx, progress.nextKey, func(scanned *page) error {
+		if err := t.repairPage(ctx, scanned); err != nil {
+			return err
+		}
+		if progress.nextKey = scanned.end; scanned.end != keyspaceEnd {
+			pacer.YieldUntil(ctx, deadline)
+		}
+		return nil
+	})
+}
