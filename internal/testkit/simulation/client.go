@@ -13,10 +13,13 @@ import (
 
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/tools/history"
+	"shardwalk/internal/tools/versionload"
 )
 
 const (
 	mainBucket = "main"
+	// scriptKey is the key that scripted tests write.
+	scriptKey = "key"
 	// copyBucket holds the sources and destinations of copies. Each of its keys is written once.
 	copyBucket = "copies"
 	// strictTimeout bounds a request that must succeed. It is below the transport's timeouts, so a request
@@ -35,6 +38,7 @@ type workload struct {
 	recorder     history.Recorder
 	lifecycle    lifecycleRecorder
 	idleUploads  idleUploads
+	versions     versionload.Load
 	contentCount atomic.Uint64
 	// valuesByDigest maps the hexadecimal MD5 of each content to the history.Value of its write.
 	valuesByDigest sync.Map

@@ -96,6 +96,7 @@ func runMoveSchedule(t *testing.T, s scenario) (counts map[string]int) {
 	})
 	counts["requests"], counts["failed-requests"] = report.OperationCount, report.Total.Writes.Failed+report.Total.Reads.Failed
 	addConditionalCounts(counts, report)
+	addVersionCounts(counts, report)
 	return counts
 }
 
@@ -205,6 +206,7 @@ func (w *workload) checkMovedData(maxAbsentCount int) {
 	survivor := w.newStrictClient(survivors...)
 	runConcurrently(w.keys, survivor, func(c *client, key string) { c.getObject(key) })
 	survivor.sendLifecycleAction(getKey)
+	survivor.checkVersions()
 	for _, idle := range w.idleUploads.uploads {
 		if !w.hasLifetimePassed(idle.skippedBefore) {
 			survivor.completeUpload(idle)

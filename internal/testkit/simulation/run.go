@@ -35,6 +35,9 @@ func runWorkload(t *testing.T, s *scenario, script func(*workload)) (report *his
 		for _, name := range []string{mainBucket, copyBucket} {
 			w.cluster.requireNoError(gateway.s3.CreateBucket(t.Context(), name))
 		}
+		if s.isVersioned {
+			w.enableVersioning()
+		}
 		if w.cluster.addProxies(); s.proxyCount > 0 {
 			w.busyGateway = w.cluster.proxies[0]
 		}
@@ -81,6 +84,7 @@ func runSchedule(t *testing.T, s scenario) (counts map[string]int) {
 	counts["requests"], counts["listed-entries"] = report.OperationCount, report.ListedEntryCount
 	counts["failed-requests"] = report.Total.Writes.Failed + report.Total.Reads.Failed
 	addConditionalCounts(counts, report)
+	addVersionCounts(counts, report)
 	for source, pageCount := range report.PagesBySource {
 		counts["pages-from-"+source] = pageCount
 	}
@@ -169,6 +173,7 @@ func (w *workload) checkTolerance(faults *injector) {
 	survivor := w.newStrictClient(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(absent, m) })...)
 	runConcurrently(w.keys, survivor, func(c *client, key string) { c.getObject(key) })
 	survivor.sendLifecycleAction(getKey)
+	survivor.checkVersions()
 	for _, idle := range w.idleUploads.uploads {
 		if !w.hasLifetimePassed(idle.skippedBefore) {
 			survivor.completeUpload(idle)

@@ -13,8 +13,6 @@ import (
 	"shardwalk/internal/disk/diskapi"
 )
 
-const scriptKey = "key"
-
 var (
 	topology3Plus1 = topology{nodeCount: 4, disksPerNode: 1, setSize: 4, parity: 1}
 	topology5Plus2 = topology{nodeCount: 7, disksPerNode: 1, setSize: 7, parity: 2}

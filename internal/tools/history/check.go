@@ -41,15 +41,16 @@ type Report struct {
 	Violations      []Violation       `json:"violations"`
 	ViolationCounts map[Guarantee]int `json:"violation_counts"`
 
-	KeyCount            int              `json:"key_count"`
-	OperationCount      int              `json:"operation_count"`
-	CompletePassCount   int              `json:"complete_pass_count"`
-	ListedEntryCount    int              `json:"listed_entry_count"`
-	CorruptedTokenCount int              `json:"corrupted_token_count"`
-	PagesBySource       map[string]int   `json:"pages_by_source"`
-	ConditionalWrites   ConditionalTally `json:"conditional_writes"`
-	Total               Outcomes         `json:"total"`
-	Phases              []PhaseReport    `json:"phases"`
+	KeyCount              int              `json:"key_count"`
+	OperationCount        int              `json:"operation_count"`
+	VersionOperationCount int              `json:"version_operation_count,omitempty"`
+	CompletePassCount     int              `json:"complete_pass_count"`
+	ListedEntryCount      int              `json:"listed_entry_count"`
+	CorruptedTokenCount   int              `json:"corrupted_token_count"`
+	PagesBySource         map[string]int   `json:"pages_by_source"`
+	ConditionalWrites     ConditionalTally `json:"conditional_writes"`
+	Total                 Outcomes         `json:"total"`
+	Phases                []PhaseReport    `json:"phases"`
 }
 
 // Passed reports whether no check found a violation.
@@ -81,9 +82,10 @@ func Check(history *History) (*Report, error) {
 		return nil, err
 	}
 	c := checker{history: history, buckets: buckets, report: &Report{
-		ViolationCounts: map[Guarantee]int{},
-		PagesBySource:   map[string]int{},
-		OperationCount:  len(history.Operations),
+		ViolationCounts:       map[Guarantee]int{},
+		PagesBySource:         map[string]int{},
+		OperationCount:        len(history.Operations),
+		VersionOperationCount: len(history.Versions),
 	}}
 	for _, operation := range history.Operations {
 		if operation.Corruption != "" {
@@ -101,6 +103,7 @@ func Check(history *History) (*Report, error) {
 			c.checkRegister(bucket, register)
 		}
 	}
+	c.checkVersions()
 	c.checkPhases()
 	return c.report, nil
 }

@@ -22,6 +22,8 @@ type History struct {
 	// index, because a run lists the same entries thousands of times.
 	Entries []Entry `json:"entries"`
 	Phases  []Phase `json:"phases"`
+	// Versions are the requests for one versioned bucket.
+	Versions []VersionOperation `json:"versions,omitempty"`
 }
 
 // Value identifies the content of an object. The zero Value means that the

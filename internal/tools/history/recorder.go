@@ -21,6 +21,13 @@ func (r *Recorder) AddOperation(operation Operation) {
 	r.history.Operations = append(r.history.Operations, operation)
 }
 
+// AddVersionOperation records a finished request for one key of the versioned bucket.
+func (r *Recorder) AddVersionOperation(operation VersionOperation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.Versions = append(r.history.Versions, operation)
+}
+
 // AddPass records a pass, complete or not.
 func (r *Recorder) AddPass(pass Pass) {
 	r.mutex.Lock()
@@ -66,6 +73,7 @@ func (r *Recorder) Snapshot() *History {
 		Operations: slices.Clone(r.history.Operations),
 		Passes:     slices.Clone(r.history.Passes),
 		Entries:    slices.Clone(r.history.Entries),
+		Versions:   slices.Clone(r.history.Versions),
 		Phases:     slices.Clone(r.history.Phases),
 	}
 }
