@@ -3,7 +3,6 @@ package history
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -61,9 +60,6 @@ func (o *VersionOperation) String() string {
 func compareVersionIDs(first, second string) int {
 	return strings.Compare(strings.TrimPrefix(first, NullVersion), strings.TrimPrefix(second, NullVersion))
 }
-
-// never is later than every request.
-const never = time.Duration(math.MaxInt64)
 
 // versionLife has what the clients know of one version id.
 type versionLife struct {

@@ -49,7 +49,8 @@ type Scenario struct {
 
 // GetScenarios returns every scenario.
 func GetScenarios() []Scenario {
-	return slices.Concat(getNodeScenarios(), getDiskScenarios(), getListingScenarios(), getProxyScenarios(), getResourceScenarios(), getMoveScenarios(), getRackScenarios())
+	return slices.Concat(getNodeScenarios(), getDiskScenarios(), getListingScenarios(), getProxyScenarios(), getResourceScenarios(), getMoveScenarios(), getRackScenarios(),
+		getVersionScenarios())
 }
 
 // SelectScenarios returns the named scenarios. The name "all" stands for every

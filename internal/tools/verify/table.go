@@ -57,7 +57,7 @@ func (r *Result) WriteTable(output io.Writer) error {
 		fmt.Fprintln(output, "Skipped:", r.SkipReason)
 	}
 	counts := report.ViolationCounts
-	_, err := fmt.Fprintf(output, "%s %s (seed %d); violations: G1 %d, G2 %d, G3 %d, G4 %d, G5 %d, availability %d\n\n", r.GetVerdict(), r.Name, r.Seed,
-		counts[history.G1], counts[history.G2], counts[history.G3], counts[history.G4], counts[history.G5], counts[history.Availability])
+	_, err := fmt.Fprintf(output, "%s %s (seed %d); violations: G1 %d, G2 %d, G3 %d, G4 %d, G5 %d, I26 %d, availability %d\n\n", r.GetVerdict(), r.Name, r.Seed,
+		counts[history.G1], counts[history.G2], counts[history.G3], counts[history.G4], counts[history.G5], counts[history.I26], counts[history.Availability])
 	return err
 }
