@@ -11,7 +11,8 @@ import (
 	"shardwalk/internal/system/timing"
 )
 
-// versioningLead exceeds the amount by which an overwrite raises an object's time above the clock.
+// versioningLead bounds the distance of the enabling time, which is the end of the next second. An overwrite may have
+// raised an object's time that far.
 const versioningLead = 2 * time.Second
 
 // GetVersioningMillis returns the enabling time, up to which an object's time shows as the version "null", or zero for
@@ -76,7 +77,7 @@ func (s *Store) finishEnabling(ctx context.Context, enabling slot, readClock fun
 		return err
 	}
 	next := enabling.bucket.reactivate()
-	next.Settings = next.Settings.withValue(SettingVersioning, string(binary.BigEndian.AppendUint64(nil, uint64(max(now.Add(versioningLead).UnixMilli(), 1)))))
+	next.Settings = next.Settings.withValue(SettingVersioning, string(binary.BigEndian.AppendUint64(nil, uint64(max(now.Add(versioningLead).Truncate(time.Second).UnixMilli()-1, 1)))))
 	decided, _, err := s.swapUnlessRecovered(ctx, enabling, next)
 	if err == nil && decided.bucket.IsVersioned() && !timing.Sleep(ctx, max(versioningLead, settingsLifetime)) {
 		return ctx.Err()
