@@ -15,6 +15,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
+	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/testkit/slowtest"
 	"shardwalk/internal/tools/history"
@@ -51,6 +52,9 @@ var _ = registerMutations([]mutation{
 	}},
 	{"a promotion takes no repair space", "TestFullClusterCanBeEmptiedOfVersions", []sourceEdit{
 		{"replication/quorum/write.go", "w.target.IsReproposal() || w.target.IsRemoval", "w.target.IsReproposal()"},
+	}},
+	{"a repeated completion leaves its first commit possible", "TestRepeatedCompletionAddsOneVersion", []sourceEdit{
+		{"store/object/upload_decision.go", "!d.isVersioned && ", ""},
 	}},
 	{"the key lock ignores counters", "TestConcurrentVersionedWritesAllSucceed", []sourceEdit{
 		{"disk/key_locks.go", "cmp.Compare(first.counter, second.counter)", "cmp.Compare(first.requestID, second.requestID)"},
@@ -200,6 +204,49 @@ func TestStalledPromotionDoesNotReviveARemovedVersion(t *testing.T) {
 		s.versions.Remove(scriptKey, older)
 		s.setRules()
 		wait()
+	})
+}
+
+// The first commit reaches only disk 3. A reader finds it there after the repeat has taken the upload for unfinished.
+func TestRepeatedCompletionAddsOneVersion(t *testing.T) {
+	t.Parallel()
+	runVersionScript(t, newQuietScenario(topology3Plus1), func(s *versionScript) {
+		ctx, cancel := context.WithTimeout(context.Background(), stalledTimeout)
+		defer cancel()
+		upload, err := s.getProcess(0).s3.CreateMultipartUpload(ctx, versionBucket, scriptKey)
+		s.requireNoError(err)
+		content := s.strict.newContent()
+		part, err := s.getProcess(0).s3.UploadPart(ctx, upload, 1, content)
+		s.requireNoError(err)
+		value := describeContent(content, true)
+		value.ETag += "-1"
+		s.recorder.AddVersionOperation(history.VersionOperation{Request: history.Request{Error: "unknown id"}, Kind: history.AddObject, Key: scriptKey, Version: history.Version{Value: value}})
+		complete := func(node int) (wait func() bool) {
+			return startTask(func() bool {
+				_, err := s.getProcess(node).s3.CompleteMultipartUpload(ctx, upload, []s3client.Part{part})
+				return err == nil
+			})
+		}
+		var joinCount atomic.Int64
+		holdSecondAttempt := matchRequests(rpctest.Hold, diskapi.LockKey.ID, func(e rpctest.Envelope) bool {
+			var request diskapi.LockKeyRequest
+			_, err := request.UnmarshalMsg(e.Payload)
+			return err == nil && e.From == 4 && request.Action == diskapi.LockJoin && joinCount.Add(1) > 1
+		})
+		hideDisk := func(e rpctest.Envelope) rpctest.Action {
+			if !e.IsReply && (e.From == 4 && e.To == 3 && e.Method != diskapi.LockKey.ID || e.From == 1 && e.To == 2 && e.Method == diskapi.Read.ID) {
+				return rpctest.Drop
+			}
+			return rpctest.Deliver
+		}
+		s.setRules(matchObjectCommits(rpctest.Hold, 0, 3), hideDisk, holdSecondAttempt)
+		waitForFirst := complete(0)
+		waitForRepeat := complete(4)
+		s.waitUntil("the repeat has begun its second attempt", func() bool { return joinCount.Load() > 1 })
+		s.startOn(1, func(c *versionload.Client) { c.ReadCurrent(scriptKey) })()
+		s.setRules()
+		waitForFirst()
+		waitForRepeat()
 	})
 }
 
