@@ -33,6 +33,8 @@ var (
 	anyReadPermission   = permission{sigv4.ReadOnly, anyExtent}
 	anyWritePermission  = permission{sigv4.ReadWrite, anyExtent}
 	anyDeletePermission = permission{sigv4.ReadWriteDelete, anyExtent}
+
+	manageVersionsPermission = permission{sigv4.ManageVersions, targetExtent}
 )
 
 var accessVerbs = map[sigv4.Access]string{

@@ -56,7 +56,7 @@ func TestEveryOperationEnforcesPermissions(t *testing.T) {
 			accessKeyID, bucket string
 			isAllowed           bool
 		}{
-			{"admin", "other", true}, {"writer", "bucket", true}, {"writer", "other", false}, {"reader", "other", false},
+			{"admin", "other", true}, {"writer", "bucket", tested.name != "PutBucketVersioning"}, {"writer", "other", false}, {"reader", "other", false},
 			{"reader", "bucket", tested.method == http.MethodGet || tested.method == http.MethodHead || tested.name == "BlockAPI"},
 		} {
 			target := "/" + test.bucket

@@ -60,6 +60,7 @@ func (h *Handler) listOperations() []operation {
 		{"PutBucketCors", http.MethodPut, bucketResource, "cors", false, nil, deletePermission, h.putBucketCORS},
 		{"DeleteBucketCors", http.MethodDelete, bucketResource, "cors", false, nil, deletePermission, h.deleteBucketCORS},
 		{"GetBucketVersioning", http.MethodGet, bucketResource, "versioning", false, nil, anyReadPermission, h.getBucketVersioning},
+		{"PutBucketVersioning", http.MethodPut, bucketResource, "versioning", false, nil, manageVersionsPermission, h.putBucketVersioning},
 		{"ListObjects", http.MethodGet, bucketResource, "", false, list("max-keys", "marker"), listPermission, h.limitResponse(h.listObjects)},
 		{"HeadBucket", http.MethodHead, bucketResource, "", false, nil, anyReadPermission, h.headBucket},
 		{"CreateBucket", http.MethodPut, bucketResource, "", false, nil, anyWritePermission, h.createBucket},

@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 
 	"shardwalk/internal/record"
@@ -31,6 +32,49 @@ func (h *Handler) getBucketVersioning(r *request) error {
 		r.header.Set(s3client.VersioningTimeHeader, time.UnixMilli(current.GetVersioningMillis()).UTC().Format(time.RFC3339Nano))
 	}
 	return r.writeXML(result)
+}
+
+func (h *Handler) putBucketVersioning(r *request) error {
+	claim, err := parseChecksumClaim(r.http.Header)
+	if err != nil {
+		return err
+	}
+	content, err := h.readDocument(r, claim, 0)
+	if err != nil {
+		return err
+	}
+	if err := checkVersioningDocument(content); err != nil {
+		return err
+	}
+	if err := h.options.Objects.EnableVersioning(r.ctx, r.bucket); err != nil {
+		return err
+	}
+	r.writeStatus(http.StatusOK)
+	return nil
+}
+
+// checkVersioningDocument accepts only a request to enable versioning for the whole bucket.
+func checkVersioningDocument(content []byte) error {
+	var document struct {
+		XMLName           xml.Name `xml:"VersioningConfiguration"`
+		Status, MfaDelete string
+		// Unknown names any other element, such as MinIO's ExcludedPrefixes.
+		Unknown xml.Name `xml:",any"`
+	}
+	if err := parseDocument(content, &document); err != nil {
+		return err
+	}
+	switch status, mfaDelete := strings.TrimSpace(document.Status), strings.TrimSpace(document.MfaDelete); {
+	case status == "Suspended":
+		return newNotImplemented("Suspending versioning")
+	case mfaDelete == "Enabled":
+		return newNotImplemented("MFA delete")
+	case document.Unknown.Local != "":
+		return newMalformedXML("it has the unknown element %.40q; expected Status or MfaDelete", document.Unknown.Local)
+	case status != "Enabled" || mfaDelete != "" && mfaDelete != "Disabled":
+		return newBadRequest("IllegalVersioningConfigurationException", "Status must be Enabled and MfaDelete, if present, Disabled, not %.40q and %.40q.", status, mfaDelete)
+	}
+	return nil
 }
 
 // parseVersionID returns nil for an empty text, which means the current version.

@@ -94,7 +94,7 @@ func testBadRequests(f *s3Fixture) {
 		{"PUT /key?future=1", "x", "501 NotImplemented", nil},
 		{"DELETE /key?tagging", "", "501 NotImplemented", nil},
 		{"POST /key?restore", "", "501 NotImplemented", nil},
-		{"PUT ?versioning", "", "501 NotImplemented", nil},
+		{"PUT ?logging", "", "501 NotImplemented", nil},
 		{"PUT ?object-lock", "", "501 NotImplemented", nil},
 		{"GET ?future", "", "501 NotImplemented", nil},
 		{"GET /key?attributes", "", "501 NotImplemented", nil},
