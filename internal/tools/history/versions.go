@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// I26: a version stays until its removal is requested, never returns once that is acknowledged, and the newest is current.
+// I26 is that a version stays until its removal is requested, never returns once that is acknowledged, and the newest is current.
 const I26 Guarantee = "I26"
 
 // NullVersion is the id of an object that was written before versioning was enabled.

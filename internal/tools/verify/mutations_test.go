@@ -23,6 +23,8 @@ func TestMutations(t *testing.T) {
 			"if epoch != 0 || !held", "if time.Since(held.refreshTime) < 100*time.Millisecond || epoch != 0 || !held"},
 		{"a condition is checked only before the body", "shared-barrier", history.G1, "replication/quorum/write.go",
 			"case isFirstCommit && w.target.IsConditional():", "case false:"},
+		{"a small version is replaced without its archive", "versions", history.I26, "store/object/version_write.go",
+			"if source.Kind != record.KindObject {", "if source.Kind != record.KindObject || source.Size%4 == 1 {"},
 	} {
 		t.Run(variant.name, func(t *testing.T) {
 			sources := overlay.Sources{}

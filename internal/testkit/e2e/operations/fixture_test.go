@@ -149,7 +149,30 @@ func TestOpenFixtures(t *testing.T) {
 			// Without the first data shard, reads depend on the stored parity.
 			cluster.StopNode(0, syscall.SIGTERM)
 			assertFixtureContent(t, client, &index)
+			deleteAndUndelete(t, newClient(t, client.Endpoint(), cluster.Info.AccessKey, cluster.Info.SecretKey), &index)
+			assertFixtureContent(t, client, &index)
 		})
+	}
+}
+
+// deleteAndUndelete enables versioning, archives each object by a delete, and promotes it again.
+func deleteAndUndelete(t *testing.T, client *s3client.Client, index *fixtureIndex) {
+	t.Helper()
+	requireNoError(t, client.EnableVersioning(t.Context(), testBucket))
+	for key := range index.Objects {
+		requireNoError(t, client.DeleteObject(t.Context(), testBucket, key))
+	}
+	page, err := client.ListVersions(t.Context(), s3client.VersionsRequest{Bucket: testBucket})
+	requireNoError(t, err)
+	if expected := 2 * len(index.Objects); len(page.Versions) != expected {
+		t.Errorf("expected %d versions and markers, actual %+v", expected, page.Versions)
+	}
+	for _, listed := range page.Versions {
+		if listed.IsDeleteMarker {
+			requireNoError(t, client.DeleteVersion(t.Context(), testBucket, listed.Key, listed.ID))
+		} else if listed.ID != "null" {
+			t.Errorf("key %q: expected the version null, actual %s", listed.Key, listed.ID)
+		}
 	}
 }
 
