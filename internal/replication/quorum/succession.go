@@ -14,8 +14,12 @@ import (
 // This file has what a versioned bucket needs of the register: writes of other keys under the promise of a conditional
 // write, and the operations of a removal. docs/versioning-protocol.md has the protocol.
 
-// reencodeLockSuffix follows a key in the name of the lock of its re-encoding. It is not valid UTF-8.
-const reencodeLockSuffix = "\xfe"
+const (
+	// reencodeLockSuffix follows a key in the name of the lock of its re-encoding. It is not valid UTF-8.
+	reencodeLockSuffix = "\xfe"
+	// linkTimeout is how long a write renews its key's lock for each part of its source, whose shard files it links.
+	linkTimeout = time.Millisecond
+)
 
 // errNotPromised ends the writes of a Succession whose promise has failed.
 var errNotPromised = fmt.Errorf("%w before the promise", ErrSourceChanged)
@@ -71,7 +75,10 @@ func (s *Succession) NewTarget(key record.Key) Target {
 func (s *Succession) run(ctx context.Context) (isPromised bool, err error) {
 	if beforeCommit := s.write.target.BeforeCommit; beforeCommit != nil && s.Counter > s.Source.Record.Version.Counter {
 		defer s.write.WatchKey(ctx)()
-		defer s.lock.startRenewal(ctx)()
+		// An unlimited renewal would let a write that waits for one lost reply block the others (I7).
+		renewalContext, cancel := context.WithTimeout(ctx, time.Duration(s.Source.Record.PartCount)*linkTimeout)
+		defer cancel()
+		defer s.lock.startRenewal(renewalContext)()
 		if err := beforeCommit(ctx, s); errors.Is(err, ErrSourceChanged) {
 			return false, s.promiseErr
 		} else if err != nil {

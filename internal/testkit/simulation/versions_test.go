@@ -105,15 +105,6 @@ func (s *versionScript) startOn(node int, send func(*versionload.Client)) (wait 
 
 func putNewContent(c *versionload.Client) { c.Put(scriptKey, c.NewContent(), "") }
 
-// dropLockRenewals lets the key's lock of a stalled write expire.
-func dropLockRenewals() rule {
-	return matchRequests(rpctest.Drop, diskapi.LockKey.ID, func(e rpctest.Envelope) bool {
-		var request diskapi.LockKeyRequest
-		_, err := request.UnmarshalMsg(e.Payload)
-		return err == nil && request.Action == diskapi.LockRenew
-	})
-}
-
 func TestConcurrentVersionedWritesAllSucceed(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
@@ -151,10 +142,11 @@ func TestConcurrentRemovalsAllSucceed(t *testing.T) {
 	}
 }
 
+// The removal must also get the lock of the stalled write.
 func TestStalledArchiveDoesNotReviveARemovedVersion(t *testing.T) {
 	t.Parallel()
 	runVersionScript(t, newQuietScenario(topology3Plus1), func(s *versionScript) {
-		s.setRules(dropLockRenewals(), func(e rpctest.Envelope) rpctest.Action {
+		s.setRules(func(e rpctest.Envelope) rpctest.Action {
 			if e.Method == diskapi.InspectKey.ID && e.IsReply && e.To == 0 {
 				return rpctest.Hold
 			}
