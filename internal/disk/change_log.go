@@ -102,7 +102,7 @@ func (v *view) validateCursor(cursor diskapi.Cursor) error {
 
 // newChangesResult returns the result with no changes yet.
 func (v *view) newChangesResult(cursor diskapi.Cursor) (diskapi.ChangesResult, error) {
-	result := diskapi.ChangesResult{State: v.getState(""), Next: v.getCursor(), ExcludedBound: max(v.highestPromise, v.state.Floor)}
+	result := diskapi.ChangesResult{State: v.getState(""), Next: v.getCursor(), ExcludedBound: max(v.excludedBound, v.state.Floor)}
 	if cursor == (diskapi.Cursor{}) {
 		return result, nil
 	}

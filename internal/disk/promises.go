@@ -49,6 +49,8 @@ func (b *batch) updateContestedKeys(key record.Key, counter uint64) error {
 	current, err := b.getRecord(key)
 	if !promise.Excludes(current.Version) {
 		promise = record.Promise{}
+	} else {
+		b.excludedBound = max(b.excludedBound, current.Version.Counter+1)
 	}
 	contested := diskapi.ContestedKey{Key: key, Promise: promise}
 	if previous, _ := b.contestedKeys.Get(contested); err != nil || promise == previous.Promise {
@@ -64,7 +66,7 @@ func (b *batch) updateContestedKeys(key record.Key, counter uint64) error {
 	return nil
 }
 
-// loadPromises sets highestPromise and contestedKeys from the index.
+// loadPromises sets highestPromise, contestedKeys and excludedBound from the index.
 func (b *batch) loadPromises() (err error) {
 	b.contestedKeys = btree.NewG(8, func(first, second diskapi.ContestedKey) bool { return first.Key < second.Key })
 	scanErr := b.disk.scanKeyspace(keyspaceRecord, []byte{byte(record.SpacePromise)}, func(name, value []byte) bool {
@@ -78,6 +80,7 @@ func (b *batch) loadPromises() (err error) {
 		clear(b.records)
 		return err == nil
 	})
+	b.excludedBound = b.highestPromise // The log may have excluded records of earlier boots that have been replaced.
 	return errors.Join(scanErr, err)
 }
 

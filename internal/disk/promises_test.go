@@ -81,3 +81,33 @@ func TestRepeatedPromiseKeepsThePrepareOfItsSource(t *testing.T) {
 	requireEqual(t, "shard of the source", string(payload.Shard), source.getShard())
 	requireEqual(t, "prepare count", f.countKeys(keyspacePrepare), 1)
 }
+
+// A feed counts no change below the bound, so the promises that exclude no record must leave it alone.
+func TestExcludedBoundCoversOnlyRecordsThatWereContested(t *testing.T) {
+	f, _ := startVotingFixture(t)
+	storeRecord := func(space record.Space, name string, counter uint64, writeID byte) {
+		f.mutate(func(b *batch) {
+			stored := record.Record{Kind: record.KindTombstone, Version: record.Version{Counter: counter, WriteID: record.WriteID{writeID}}}
+			f.requireSuccess(b.replaceRecord(record.NewKey(space, 1, name), stored))
+		})
+	}
+	requireBound := func(step string, expected uint64) {
+		result, err := f.getDisk().readChanges(diskapi.Cursor{}, 1)
+		f.requireSuccess(err)
+		requireEqual(t, "bound after "+step, result.ExcludedBound, expected)
+	}
+	storeRecord(record.SpaceObject, "a", 10, 1)
+	storeRecord(record.SpacePromise, "a", 100, 1)
+	requireBound("a promise to the successor of the record", 0)
+	storeRecord(record.SpaceObject, "a", 20, 2)
+	storeRecord(record.SpaceObject, "a", 30, 3)
+	storeRecord(record.SpaceObject, "a", 100, 4)
+	requireBound("excluded records that were replaced", 31)
+	storeRecord(record.SpaceObject, "b", 40, 5)
+	storeRecord(record.SpacePromise, "b", 110, 6)
+	requireBound("a promise that excludes the record", 41)
+	storeRecord(record.SpaceObject, "b", 110, 7)
+	f.restart()
+	f.startVoting()
+	requireBound("a restart", 110)
+}
