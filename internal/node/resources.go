@@ -14,6 +14,8 @@ const (
 	// openFilesPerPeer covers two lanes, and the time in which a connection is being replaced.
 	openFilesPerPeer = 3
 	minConnections   = 64
+	// A node accepts one S3 connection for every memoryPerConnection bytes of its memory limit.
+	memoryPerConnection = 192 << 10
 )
 
 // openFileBudget divides the process's file descriptors, so that clients cannot take those of the disks and peers.
@@ -55,8 +57,13 @@ func getOpenFileBudget(options *Options) (openFileBudget, error) {
 		return openFileBudget{}, fmt.Errorf("read the limit on open files: %w", err)
 	}
 	cluster := options.Cluster
-	budget, err := divideOpenFileLimit(int(min(limit.Cur, math.MaxInt32)), len(cluster.Nodes), len(cluster.Nodes[options.Index].Disks), cluster.S3.MaxConnections)
-	if err == nil && budget.connections < cluster.S3.MaxConnections {
+	maxConnections := cluster.S3.MaxConnections
+	if coveredCount := max(int(cluster.Runtime.MemoryLimitBytes/memoryPerConnection), minConnections); cluster.Runtime.MemoryLimitBytes > 0 && coveredCount < maxConnections {
+		maxConnections = coveredCount
+		options.Logger.Warn("runtime.memory_limit_bytes allows fewer connections than s3.max_connections; further clients wait", "connections", maxConnections)
+	}
+	budget, err := divideOpenFileLimit(int(min(limit.Cur, math.MaxInt32)), len(cluster.Nodes), len(cluster.Nodes[options.Index].Disks), maxConnections)
+	if err == nil && budget.connections < maxConnections {
 		options.Logger.Warn("the limit on open files allows fewer connections than s3.max_connections; further clients wait",
 			"open_files", limit.Cur, "connections", budget.connections)
 	}

@@ -136,10 +136,10 @@ func (p *Proxy) connect(lifetime context.Context, options *Options) (map[string]
 			p.endpoints = s3client.NewEndpointGroup(signers)
 			p.endpoints.MaxHedges = max(options.MemoryBytes/memoryPerHedge, minHedges)
 			p.forwarder = forward.New(lifetime, p.endpoints, options.Transport, p.reportHealth)
-			// The writes leave a quarter of the connections to the other requests.
+			// With their delayed refusals, the writes take at most 85% of the connections.
 			connectionCount := max(int(options.MemoryBytes/connectionBytes), 4)
 			p.forwarder.SmallWrites = admission.NewPool(admission.PoolOptions{
-				Name: "forwarded_writes", SlotCount: connectionCount / 4, MaxQueueLength: connectionCount / 2, RefusesEarly: true,
+				Name: "forwarded_writes", SlotCount: connectionCount / 4, MaxQueueLength: connectionCount * 2 / 5, RefusesEarly: true,
 			}, admission.NewMetrics(options.Registry))
 		}
 		p.signersByKey = append(p.signersByKey, signers)

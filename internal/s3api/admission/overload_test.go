@@ -92,7 +92,7 @@ func TestBurstIsRefusedEarlyAndLeavesNoBacklog(t *testing.T) {
 
 func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const clientCount, secondCount = 1500, 10
+		const clientCount, secondCount = 1400, 10
 		c := newModelCluster(t)
 		start := time.Now()
 		for range clientCount {

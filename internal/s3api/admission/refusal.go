@@ -16,7 +16,8 @@ const (
 )
 
 // DelayRefusal counts a refusal, and precedes its answer. A refusal costs about a tenth of a write, so clients that retry at once
-// would take the cores of the admitted requests (I19). A refusal beyond the credit therefore waits, if the queue has room for it.
+// would take the cores of the admitted requests (I19). A refusal beyond the credit therefore waits. Each that waits holds
+// a connection, so they are at most half of MaxQueueLength.
 func (a *Pool) DelayRefusal(ctx context.Context) {
 	a.metrics.rejections.WithLabelValues(a.Name).Inc()
 	if !a.beginRefusalDelay() {
@@ -35,7 +36,7 @@ func (a *Pool) beginRefusalDelay() (isDelayed bool) {
 		a.refusalCredit--
 		return false
 	}
-	if a.queueLength+a.delayedCount >= a.MaxQueueLength {
+	if a.delayedCount >= a.MaxQueueLength/2 {
 		return false
 	}
 	a.delayedCount++

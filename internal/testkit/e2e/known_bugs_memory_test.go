@@ -11,11 +11,10 @@ import (
 	"github.com/prometheus/procfs"
 
 	"shardwalk/internal/config"
-	"shardwalk/internal/testkit/knownbug"
 )
 
 // The node's limit is low, so that 4,000 listers of long keys stand for a dense disk under the default one.
-func TestKnownBugNodeExceedsItsMemoryLimit(t *testing.T) {
+func TestNodeKeepsToItsMemoryLimit(t *testing.T) {
 	const limitMiB = 136
 	cluster := startLoggingCluster(t, config.Overrides{"runtime.memory_limit_bytes": fmt.Sprint(limitMiB, "MiB")})
 	f := newS3Fixture(t, cluster.Info)
@@ -29,9 +28,8 @@ func TestKnownBugNodeExceedsItsMemoryLimit(t *testing.T) {
 	f.expectSuccess(err)
 	status, err := process.NewStatus()
 	f.expectSuccess(err)
-	var violation error
 	if peakMiB := status.VmHWM >> 20; peakMiB > limitMiB {
-		violation = fmt.Errorf("the peak resident memory is %d MiB, and the limit %d MiB", peakMiB, limitMiB)
+		t.Errorf("the peak resident memory is %d MiB, and the limit %d MiB", peakMiB, limitMiB)
 	}
-	knownbug.ReportOutcome(t, "C20", violation)
+	t.Logf("peak resident memory: %d MiB", status.VmHWM>>20)
 }

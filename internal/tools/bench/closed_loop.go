@@ -59,7 +59,7 @@ type closedLoop struct {
 	send func(ctx context.Context, client *s3client.Client, index int) (byteCount int, err error)
 }
 
-// run stops with an error at the first request that fails despite retries.
+// run stops with an error at the first request that fails despite retries, unless it is refused while others succeed.
 func (l closedLoop) run(ctx context.Context, target *Target, dataset *Dataset) (*Result, error) {
 	if l.concurrency < 1 {
 		return nil, fmt.Errorf("concurrency %d must be at least 1", l.concurrency)
@@ -77,6 +77,7 @@ func (l closedLoop) run(ctx context.Context, target *Target, dataset *Dataset) (
 	}
 	limiter := newRateLimiter(l.maxRequestsPerSecond)
 	var loopErr error
+	var successCount atomic.Int64
 	err := recorder.measure(ctx, l.share, l.requestCount, func(start time.Time) {
 		defer writer.start(ctx, start)()
 		loopErr = runConcurrently(ctx, l.concurrency, requestCount, func(ctx context.Context, index int) error {
@@ -86,7 +87,17 @@ func (l closedLoop) run(ctx context.Context, target *Target, dataset *Dataset) (
 			if l.duration > 0 && time.Since(start) > l.duration {
 				return errDurationOver
 			}
-			return l.sendRequest(ctx, recorder, index)
+			// A refusal is back pressure for as long as other requests succeed, so the loop ends at any concurrency.
+			for {
+				previousCount := successCount.Load()
+				err := l.sendRequest(ctx, recorder, index)
+				if err == nil {
+					successCount.Add(1)
+				}
+				if s3client.GetErrorCode(err) != "SlowDown" || successCount.Load() == previousCount {
+					return err
+				}
+			}
 		})
 		recorder.recordEnd()
 	})
