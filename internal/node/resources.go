@@ -15,7 +15,7 @@ const (
 	openFilesPerPeer = 3
 	minConnections   = 64
 	// A node accepts one S3 connection for every memoryPerConnection bytes of its memory limit.
-	memoryPerConnection = 192 << 10
+	memoryPerConnection = 384 << 10
 )
 
 // openFileBudget divides the process's file descriptors, so that clients cannot take those of the disks and peers.

@@ -151,6 +151,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	r := newRequest(writer, httpRequest)
 	defer r.releaseSlots()
 	err := h.serve(r)
+	r.proxiedClient.stopCounting()
 	if r.stream.limitedSlot != nil && errors.Is(r.stream.readErr, errSlowDown) {
 		r.recordRefusal(r.stream.limitedSlot.GetPool())
 	}

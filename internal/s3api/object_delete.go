@@ -295,7 +295,8 @@ func (h *Handler) deleteBatchKey(ctx context.Context, r *request, target *delete
 			defer func() { held.Release() }()
 			held.SetHolder(&r.stream) // A proxy may withhold the key's ticket.
 			if err = h.prepareBatchKey(deleteContext, r); err == nil {
-				keyContext := r.newProxiedContext(deleteContext, func() { held = h.exchangeSlot(r, held, deleteBytes) })
+				keyContext, client := h.newProxiedContext(deleteContext, r, func() { held = h.exchangeSlot(r, held, deleteBytes) })
+				defer client.stopCounting()
 				err = h.deleteKey(keyContext, r, target)
 			}
 			isUnanswered := errors.Is(err, quorum.ErrNoQuorum) || errors.Is(err, context.DeadlineExceeded)

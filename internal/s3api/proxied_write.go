@@ -29,10 +29,23 @@ type proxiedClient struct {
 	identity *sigv4.Identity
 	// exchangeSlot precedes each wait for a ticket, on the goroutine that owns the slot.
 	exchangeSlot func()
+	// A write counts toward the limit of writes from the return of its ticket until releaseCount, which is otherwise nil.
+	// It does not wait for that limit, because the ticket says that its client is waiting now (I10).
+	writes       *admission.Pool
+	releaseCount func()
+}
+
+// stopCounting does nothing if c is nil.
+func (c *proxiedClient) stopCounting() {
+	if c != nil && c.releaseCount != nil {
+		c.releaseCount()
+		c.releaseCount = nil
+	}
 }
 
 // QueryClient implements presence.Relay. A ticket is valid only while the access key of its write is (I14).
-func (c proxiedClient) QueryClient(ctx context.Context, maxUnconfirmedTime time.Duration) (presence.Status, error) {
+func (c *proxiedClient) QueryClient(ctx context.Context, maxUnconfirmedTime time.Duration) (presence.Status, error) {
+	c.stopCounting()
 	c.exchangeSlot()
 	status, err := c.Session.QueryClient(ctx, maxUnconfirmedTime)
 	if errors.Is(err, ticket.ErrUnreadBody) {
@@ -40,15 +53,17 @@ func (c proxiedClient) QueryClient(ctx context.Context, maxUnconfirmedTime time.
 	} else if err != nil || status.IsClosed {
 		return status, err
 	}
+	c.releaseCount = c.writes.CountWithoutSlot()
 	return status, c.identity.Revalidate(ctx)
 }
 
-// newProxiedContext returns ctx with a proxiedClient, if r is a proxy's write.
-func (r *request) newProxiedContext(ctx context.Context, exchangeSlot func()) context.Context {
+// newProxiedContext returns ctx with a client whose stopCounting the caller must call, or nil unless r is a proxy's write.
+func (h *Handler) newProxiedContext(ctx context.Context, r *request, exchangeSlot func()) (context.Context, *proxiedClient) {
 	if r.stream.session == nil {
-		return ctx
+		return ctx, nil
 	}
-	return presence.NewContext(ctx, proxiedClient{r.stream.session, &r.identity, exchangeSlot})
+	client := &proxiedClient{Session: r.stream.session, identity: &r.identity, exchangeSlot: exchangeSlot, writes: h.smallWrites}
+	return presence.NewContext(ctx, client), client
 }
 
 // exchangeSlot releases held and returns a slot of Handler.tickets for byteCount bytes. It returns held if that pool is full.
@@ -87,7 +102,7 @@ func (h *Handler) beginProxiedWrite(r *request) error {
 	if r.stream.session == nil {
 		return nil
 	}
-	r.ctx = r.newProxiedContext(r.ctx, func() {
+	r.ctx, r.proxiedClient = h.newProxiedContext(r.ctx, r, func() {
 		r.stream.limitedSlot = nil
 		for index, held := range r.slots {
 			r.slots[index] = h.exchangeSlot(r, held, r.estimatePreparedBytes())
@@ -103,6 +118,7 @@ func (h *Handler) beginProxiedWrite(r *request) error {
 		return err
 	}
 	// All work of the operation is still to come, and the limit of its own pool applies to that.
+	r.proxiedClient.stopCounting()
 	r.releaseSlots()
 	r.isReadmitted = true
 	defer func() { r.isReadmitted = false }()

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
@@ -175,4 +176,30 @@ func TestWriteOfAnOlderProxyIsRefused(t *testing.T) {
 			t.Errorf("%s: status %d, body %s", method, response.Code, response.Body)
 		}
 	}
+}
+
+func TestProxiedCommitCountsTowardTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var handler *Handler
+		isAdmitted := func() bool {
+			slot, err := handler.smallWrites.Acquire(t.Context(), admission.Flow{}, time.Time{}, 0, false)
+			if err == nil {
+				slot.Release()
+			}
+			return err == nil
+		}
+		isAdmittedDuringCommit := true
+		handler = newTestHandler(512, func(r *request) error {
+			_, err := presence.QueryClient(r.ctx, ticket.NoProbe)
+			isAdmittedDuringCommit = isAdmitted()
+			return cmp.Or(err, r.writeBody(http.StatusOK, nil))
+		})
+		handler.smallWrites.SetLimit(1)
+		returnTicket := startProxiedWrite(t, wrapWithTickets(t, handler), httptest.NewRequest(http.MethodDelete, "/bucket/key", nil))
+		isAdmittedBefore := isAdmitted()
+		returnTicket()
+		if synctest.Wait(); !isAdmittedBefore || isAdmittedDuringCommit || !isAdmitted() {
+			t.Errorf("another write was admitted before, during and after the commit: %t, %t, %t", isAdmittedBefore, isAdmittedDuringCommit, isAdmitted())
+		}
+	})
 }

@@ -45,6 +45,8 @@ type request struct {
 	isRefused bool
 	// isReadmitted is set while the request asks again for a slot that it has given up.
 	isReadmitted bool
+	// proxiedClient is nil unless the request is a proxy's write.
+	proxiedClient *proxiedClient
 	// responseBudget is set by Handler.limitResponse.
 	responseBudget *responseBudget
 

@@ -132,6 +132,19 @@ func (a *Pool) SetLimit(limit int) {
 	a.grantSlotsLocked()
 }
 
+// CountWithoutSlot counts work that must not wait toward the limit, until release is called.
+func (a *Pool) CountWithoutSlot() (release func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	element := a.active.PushBack(&Slot{activeTime: time.Now()})
+	return func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.active.Remove(element)
+		a.grantSlotsLocked()
+	}
+}
+
 func (a *Pool) countRunningLocked() int { return len(a.slots) - len(a.free) }
 
 // countRequestsLocked counts the running and the waiting requests.
