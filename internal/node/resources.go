@@ -14,8 +14,8 @@ const (
 	// openFilesPerPeer covers two lanes, and the time in which a connection is being replaced.
 	openFilesPerPeer = 3
 	minConnections   = 64
-	// A node accepts one S3 connection for every memoryPerConnection bytes of its memory limit.
-	memoryPerConnection = 384 << 10
+	// A node accepts one S3 connection for every memoryPerConnection bytes of its memory limit beyond baseMemory.
+	baseMemory, memoryPerConnection = 96 << 20, 96 << 10
 )
 
 // openFileBudget divides the process's file descriptors, so that clients cannot take those of the disks and peers.
@@ -58,7 +58,7 @@ func getOpenFileBudget(options *Options) (openFileBudget, error) {
 	}
 	cluster := options.Cluster
 	maxConnections := cluster.S3.MaxConnections
-	if coveredCount := max(int(cluster.Runtime.MemoryLimitBytes/memoryPerConnection), minConnections); cluster.Runtime.MemoryLimitBytes > 0 && coveredCount < maxConnections {
+	if coveredCount := max((int(cluster.Runtime.MemoryLimitBytes)-baseMemory)/memoryPerConnection, minConnections); cluster.Runtime.MemoryLimitBytes > 0 && coveredCount < maxConnections {
 		maxConnections = coveredCount
 		options.Logger.Warn("runtime.memory_limit_bytes allows fewer connections than s3.max_connections; further clients wait", "connections", maxConnections)
 	}
