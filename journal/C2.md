@@ -13,3 +13,5 @@
 **Still open.** One of those six runs is below half, so `TestKnownBugBurstLowersTheThroughput` stays. The open loop on 48 servers could not be run again. By arithmetic its nodes stay below the paced rate, so this fix would not help it.
 
 **Cost.** A refusal can take 1 s longer.
+
+**Later.** The paced rate now follows the admitted requests ([overload-admission](overload-admission.md)). The same ratio was 1.29, 1.17 and 1.00 on a loaded machine, and the test is now `TestBurstKeepsHalfOfTheThroughput`.

@@ -10,3 +10,6 @@
 
 **Left.** A whole copy onto itself and a completion still locate every part. The 660 MiB of a node with 16.7 million records on a disk were not measured again.
 `TestKnownBugNodeExceedsItsMemoryLimit` shows the same excess on a small scale: 169 to 181 MiB under a limit of 136 MiB, in three runs with 4,000 listers of long keys.
+
+**Later.** The connections of those listers were the excess. A node now accepts one for every 96 KiB of its limit beyond 96 MiB. The peak fell from 207 MiB to 134 and 136,
+and the test is now `TestNodeKeepsToItsMemoryLimit`. The dense disk was not measured again.

@@ -107,15 +107,14 @@ func TestKnownBugVerySlowNodeQueuesInsteadOfRefusing(t *testing.T) {
 	knownbug.ReportOutcome(t, "C1", violation)
 }
 
-func TestKnownBugBurstLowersTheThroughput(t *testing.T) {
+func TestBurstKeepsHalfOfTheThroughput(t *testing.T) {
 	f := newOverloadFixture(t)
 	baseline, _ := measureClosedLoops(128, 3*time.Second, f.putNewKey)
 	actual, _ := measureClosedLoops(3500, 5*time.Second, f.putNewKey)
-	var violation error
-	if t.Logf("PUTs a second: baseline=%.0f actual=%.0f", baseline, actual); actual < baseline/2 {
-		violation = fmt.Errorf("the rate of acknowledged PUTs fell to %.2f of its baseline", actual/baseline)
+	t.Logf("PUTs a second: baseline=%.0f actual=%.0f", baseline, actual)
+	if actual < baseline/2 {
+		t.Errorf("the rate of acknowledged PUTs fell to %.2f of its baseline", actual/baseline)
 	}
-	knownbug.ReportOutcome(t, "C2", violation)
 }
 
 // Node 3 misses the writes of 20 s, and catches up during the last measurement.
