@@ -118,9 +118,9 @@ func (b *batch) rotatePayloadLogTo(number, reusedNumber uint64) error {
 
 // estimatePayloadSize saves a lookup for each overwrite and delete. It omits metadata, which no record tells. The collector corrects the sum.
 func (b *batch) estimatePayloadSize(object *record.Record) uint64 {
-	const headerSize, maxInlineSize = maxFramePrefixSize + 32, 256 << 10
+	const headerSize = maxFramePrefixSize + 32
 	cluster := b.disk.options.Layout
-	if object.Size > maxInlineSize {
+	if object.Size > diskapi.MaxInlineSize {
 		return headerSize
 	}
 	return headerSize + uint64(max(object.Size, 0))/uint64(max(cluster.SetSize()-2*cluster.Parity(), 1))

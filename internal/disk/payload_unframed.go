@@ -73,7 +73,7 @@ func (d *Disk) findUnframedPayload(id record.WriteID) (value []byte, _ error) {
 			return false
 		}
 		// The shard ends at the next candidate, unless that one is spurious or the next header is damaged.
-		const maxShardSize = 256<<10 + 8
+		const maxShardSize = 256<<10 + 8 // The limit of release 0.2.0, not diskapi.MaxInlineSize.
 		maxSize := min(maxShardSize, d.payloads.getSealedSize(location.fileNumber)-location.offset-location.headerSize)
 		for _, sizes := range [][2]uint64{{location.shardSize, min(location.shardSize, maxSize)}, {0, maxSize}} {
 			shardSize, readErr := d.findShardSize(location, seed, sizes[0], sizes[1])

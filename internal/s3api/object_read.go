@@ -3,6 +3,7 @@ package s3api
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -54,6 +55,18 @@ func (r *request) selectRange(info *object.Info) (selection, error) {
 	return selected, nil
 }
 
+// getRangeHint predicts the result of selectRange without the object.
+func (r *request) getRangeHint() object.RangeHint {
+	requested, hasRange := parseByteRange(r.http.Header.Get("Range"))
+	if !hasRange {
+		return object.RangeHint{}
+	} else if requested.first < 0 {
+		return object.RangeHint{Offset: -requested.last, Length: requested.last}
+	}
+	resolved, _ := requested.resolve(math.MaxInt64)
+	return object.RangeHint(resolved)
+}
+
 func selectPart(info *object.Info, partNumber int) (selected selection, err error) {
 	selected = selection{info: info, isPartial: info.Size > 0}
 	if selected.Range, err = info.GetPartRange(partNumber); err != nil {
@@ -77,7 +90,7 @@ func (h *Handler) headObject(r *request) error {
 
 func (h *Handler) getObject(r *request) error {
 	var selected selection
-	reader, err := h.options.Objects.GetVersion(r.ctx, r.bucket, r.key, r.version, func(info *object.Info) (_ object.Range, err error) {
+	reader, err := h.options.Objects.GetWithHint(r.ctx, r.bucket, r.key, r.version, r.getRangeHint(), func(info *object.Info) (_ object.Range, err error) {
 		if selected, err = r.selectRange(info); err != nil {
 			return selected.Range, err
 		}

@@ -41,7 +41,7 @@ func (c *Client) ResolveContestedKey(ctx context.Context, set layout.SetIndex, k
 	rewrite := &Rewrite{isReproposal: true, promiseCutoff: promise.GetCutoff()}
 	start, backoff := time.Now(), reproposalBackoff+rand.N(reproposalBackoff)
 	for attemptCount, hasAwaitedPurge := 0, false; ; waitBeforePoll(ctx, start) {
-		replies, err := c.collectReads(ctx, set, key, diskapi.DetailRecord)
+		replies, err := c.collectReads(ctx, set, key, payloadQuery{detail: diskapi.DetailRecord})
 		if err != nil {
 			return err
 		}

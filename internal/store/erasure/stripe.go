@@ -7,10 +7,11 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
 )
 
 // ChecksumSize is the number of bytes that follow each stored block.
-const ChecksumSize = 8
+const ChecksumSize = diskapi.ChecksumSize
 
 // Stripe is a span of data that is encoded as a unit. Data block i holds the bytes from i * GetBlockSize(),
 // padded with zeros.
@@ -19,6 +20,9 @@ type Stripe struct {
 	// Offset is a multiple of GetStripeSize(). Size is from 1 to GetStripeSize().
 	Offset int64
 	Size   int
+	// Slice, unless it is zero, restricts each block to those bytes in Verify, Reconstruct and SliceData.
+	// The code works on each byte position alone, so slices decode like blocks.
+	Slice diskapi.Slice
 }
 
 // Blocks has a stripe's blocks by shard index, without checksums. A missing block is empty.
@@ -69,10 +73,14 @@ func (s Stripe) AppendStored(buffer []byte, shard layout.DiskIndex, block []byte
 
 // Verify returns the block in stored, or ErrCorrupt.
 func (s Stripe) Verify(shard layout.DiskIndex, stored []byte) ([]byte, error) {
-	if len(stored) != s.GetStoredSize() {
-		return nil, fmt.Errorf("%w: shard=%d, offset=%d: size %d, expected %d", ErrCorrupt, shard, s.GetShardOffset(), len(stored), s.GetStoredSize())
+	size := s.GetBlockSize()
+	if s.Slice != (diskapi.Slice{}) {
+		size = s.Slice.End - s.Slice.Start
 	}
-	block := stored[:s.GetBlockSize()]
+	if len(stored) != size+ChecksumSize {
+		return nil, fmt.Errorf("%w: shard=%d, offset=%d: size %d, expected %d", ErrCorrupt, shard, s.GetShardOffset(), len(stored), size+ChecksumSize)
+	}
+	block := stored[:size]
 	if binary.LittleEndian.Uint64(stored[len(block):]) != s.computeChecksum(shard, block) {
 		return nil, fmt.Errorf("%w: shard=%d, offset=%d: checksum mismatch", ErrCorrupt, shard, s.GetShardOffset())
 	}
@@ -85,7 +93,7 @@ func (s Stripe) computeChecksum(shard layout.DiskIndex, block []byte) uint64 {
 	binary.LittleEndian.PutUint64(address[:], s.Seed)
 	binary.LittleEndian.PutUint64(address[8:], uint64(s.GetShardOffset()))
 	address[16], address[17], address[18] = byte(shard), byte(s.DataShards), byte(s.codec.shardCount)
-	return xxh3.Hash(block) ^ xxh3.Hash(address[:])
+	return s.Slice.ComputeChecksum(block, xxh3.Hash(address[:]))
 }
 
 // Reconstruct fills in the missing blocks of required, which needs any DataShards blocks unless none is missing.
@@ -109,6 +117,6 @@ func (s Stripe) Reconstruct(blocks Blocks, required layout.DiskMask) error {
 // SliceData returns the stripe's bytes from start up to end or to the end of their block, whichever is first.
 func (s Stripe) SliceData(blocks Blocks, start, end int) []byte {
 	blockSize := s.GetBlockSize()
-	data := blocks[start/blockSize][start%blockSize:]
+	data := blocks[start/blockSize][start%blockSize-s.Slice.Start:]
 	return data[:min(len(data), end-start)]
 }

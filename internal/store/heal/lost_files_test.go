@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"shardwalk/internal/store/object"
 )
 
 func TestSampleFindsTheLossOfTheNewestShardFiles(t *testing.T) {
@@ -13,7 +15,7 @@ func TestSampleFindsTheLossOfTheNewestShardFiles(t *testing.T) {
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		var sizes []int
 		for index := range initialFileCount + 20 {
-			sizes = append(sizes, 270_000+index)
+			sizes = append(sizes, object.MaxInlineSize+8000+index)
 		}
 		c.putObjects(sizes[:len(sizes)-1]...)
 		time.Sleep(time.Second)

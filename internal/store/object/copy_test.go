@@ -39,7 +39,7 @@ func (f *fixture) expectHeaderValue(expected string) {
 func TestLaterSelfCopyWinsDespiteClockSkew(t *testing.T) {
 	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
-		data := newData(300 << 10)
+		data := newData(MaxInlineSize + 44<<10)
 		f.put("key", data)
 		for index, skew := range []time.Duration{time.Hour, 0, -time.Hour, 0} {
 			gateway := f.newGateway(Options{})

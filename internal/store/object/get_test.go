@@ -132,7 +132,7 @@ func TestReadUsesShardsOfDisksThatMissedTheCommit(t *testing.T) {
 func TestReadsDuringOverwritesReturnWholeVersions(t *testing.T) {
 	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
-		versions := [][]byte{newData(100), newData(20_000), newData(20_001), newData(300_000)}
+		versions := [][]byte{newData(100), newData(20_000), newData(20_001), newData(300_000), newData(600_000)}
 		f.put("key", versions[0])
 		f.Network.SetConditions(rpctest.Conditions{MaxDelay: 2 * time.Millisecond, SpikeProbability: 0.02, MaxSpike: 100 * time.Millisecond})
 		var clients sync.WaitGroup

@@ -28,9 +28,9 @@ func getHeadID(current bucket.Bucket, head *record.Record) record.VersionID {
 }
 
 // readCurrentVersion calls use with the object of key.
-func (s *Store) readCurrentVersion(ctx context.Context, current bucket.Bucket, key string, detail diskapi.Detail, use func(*payload) error) error {
+func (s *Store) readCurrentVersion(ctx context.Context, current bucket.Bucket, key string, scope readScope, use func(*payload) error) error {
 	head := s.locateObject(current, key)
-	err := s.readPayload(ctx, head, detail, use)
+	err := s.readScopedPayload(ctx, head, scope, use)
 	if !errors.Is(err, ErrNotFound) {
 		return err
 	}
@@ -47,7 +47,7 @@ func (s *Store) readCurrentVersion(ctx context.Context, current bucket.Bucket, k
 }
 
 // readVersion calls use with one version of key. It reads the head first, because a version is archived before it is replaced.
-func (s *Store) readVersion(ctx context.Context, current bucket.Bucket, key string, id record.VersionID, detail diskapi.Detail, use func(*payload) error) error {
+func (s *Store) readVersion(ctx context.Context, current bucket.Bucket, key string, id record.VersionID, scope readScope, use func(*payload) error) error {
 	head, mayHaveEntry := s.locateObject(current, key), current.IsVersioned()
 	stored, err := s.readRecord(ctx, head, diskapi.DetailRecord)
 	if err != nil {
@@ -57,7 +57,7 @@ func (s *Store) readVersion(ctx context.Context, current bucket.Bucket, key stri
 		order := id.Compare(getHeadID(current, &stored.Record))
 		// A failed write may have left an entry that is newer than the head.
 		if mayHaveEntry = mayHaveEntry && order <= 0; order == 0 {
-			err := s.readPayload(ctx, head, detail, func(read *payload) error {
+			err := s.readScopedPayload(ctx, head, scope, func(read *payload) error {
 				if getHeadID(current, &read.stored) != id {
 					return errHeadReplaced
 				}
@@ -69,7 +69,7 @@ func (s *Store) readVersion(ctx context.Context, current bucket.Bucket, key stri
 		}
 	}
 	if mayHaveEntry {
-		err := s.readPayload(ctx, locateEntry(head, id), detail, func(read *payload) error {
+		err := s.readScopedPayload(ctx, locateEntry(head, id), scope, func(read *payload) error {
 			if id.IsMarker {
 				return &MarkerError{Key: key, VersionID: id}
 			}

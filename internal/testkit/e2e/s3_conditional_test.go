@@ -131,7 +131,7 @@ func testWriteConditions(f *s3Fixture) {
 			{present, writeCondition{ifMatch: etag, ifNoneMatch: "*"}, "PreconditionFailed"},
 			{absent, writeCondition{ifMatch: etag, ifNoneMatch: "*"}, "NoSuchKey"},
 		} {
-			key, content := fmt.Sprint(method, "/", index), generateContent([]int{0, 100, 300 << 10}[index%3])
+			key, content := fmt.Sprint(method, "/", index), generateContent([]int{0, 100, 600 << 10}[index%3])
 			if test.state != absent {
 				f.putObject(key, oldContent)
 			}

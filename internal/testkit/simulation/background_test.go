@@ -9,6 +9,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/store/object"
 	"shardwalk/internal/testkit/slowtest"
 )
 
@@ -94,7 +95,7 @@ func TestMoveYieldsToTheClientsOfItsSourcesAndEnds(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const objectCount, diskCount = 60, 4
-	runWithAndWithoutClients(t, objectCount, 260<<10, func(s *moveScript, hasClients bool) {
+	runWithAndWithoutClients(t, objectCount, object.MaxInlineSize+4<<10, func(s *moveScript, hasClients bool) {
 		readCount := s.countRequests(diskapi.ExportSegment.ID)
 		s.startFullMove()
 		s.waitUntil("the copy has begun", func() bool { return readCount.Load() > 0 })

@@ -39,7 +39,7 @@ func listConditionalPuts() map[string]conditionalWrite {
 	return map[string]conditionalWrite{
 		"PUT": (*client).putObjectIf, "copy": (*client).copyNewObjectIf,
 		"large PUT": func(c *client, key string, source precondition) history.Operation {
-			return c.putContentIf(key, c.newContentOfSize(300<<10), source)
+			return c.putContentIf(key, c.newContentOfSize(shardFileObjectSize), source)
 		},
 		"completion": func(c *client, key string, source precondition) history.Operation {
 			return c.completeUploadIf(c.startUpload(key), source)

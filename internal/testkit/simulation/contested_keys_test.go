@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -24,7 +25,7 @@ var _ = registerMutations([]mutation{
 })
 
 // largeWriteName selects the element of listWrites that stores shard files.
-const largeWriteName = "307200 bytes"
+var largeWriteName = fmt.Sprint(shardFileObjectSize, " bytes")
 
 // contestKey leaves a copy onto itself only on disk 1, whose node is isolated, and the write that it skips only on disk 3.
 func (s *script) contestKey(write func(*client) bool) {

@@ -307,7 +307,7 @@ func TestRejoinedDiskIsNotRetiredAgain(t *testing.T) {
 // in turn. The write wins when the disk returns, so it must still have its shards.
 func TestPartialWriteOnAnAbsentDiskKeepsItsShards(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{1, 1000, 300 << 10} {
+	for _, size := range []int{1, 1000, shardFileObjectSize} {
 		t.Run(fmt.Sprint(size, " bytes"), func(t *testing.T) {
 			runScript(t, newQuietScenario(topology5Plus2), func(s *script) {
 				s.setRules(matchRequestsTo(rpctest.Drop, diskapi.Commit.ID, 0, 1, 2, 3, 4, 5))

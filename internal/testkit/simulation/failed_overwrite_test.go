@@ -51,7 +51,7 @@ var _ = registerMutations([]mutation{
 
 // runForPayloadKinds runs test with an object of N - P data shards that is stored inline, and with one in shard files.
 func runForPayloadKinds(t *testing.T, settings scenario, test func(s *script, content []byte)) {
-	for name, size := range map[string]int{"inline": 100 << 10, "shard files": 300 << 10} {
+	for name, size := range map[string]int{"inline": 100 << 10, "shard files": shardFileObjectSize} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, settings, func(s *script) { test(s, bytes.Repeat([]byte{1}, size)) })
 		})

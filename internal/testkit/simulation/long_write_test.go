@@ -29,7 +29,7 @@ var _ = registerMutations([]mutation{
 
 // startLongPut begins a streamed PUT of key, and returns the function that ends it. A simulated connection counts the whole time as silence.
 func (s *script) startLongPut(gateway *machine, bucketName, key string) (finish func() error) {
-	const partSize = 300 << 10
+	const partSize = shardFileObjectSize
 	rest, restWriter := io.Pipe()
 	result := make(chan error, 1)
 	go func() {

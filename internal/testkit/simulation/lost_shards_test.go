@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/store/object"
 )
 
 // The tests in this file take shards from a disk whose index stays intact (I11, I12).
@@ -36,7 +37,10 @@ var _ = registerMutations([]mutation{
 
 const shardDirectory = "/disk0/shardwalk-shards"
 
-func newShardFileContent() []byte { return bytes.Repeat([]byte{1}, 300<<10) }
+// shardFileObjectSize is a size that is not stored inline.
+const shardFileObjectSize = object.MaxInlineSize + 44<<10
+
+func newShardFileContent() []byte { return bytes.Repeat([]byte{1}, shardFileObjectSize) }
 
 func (s *script) deleteShardFiles(node int) {
 	storage := s.machines[node].storage

@@ -68,7 +68,7 @@ func TestUploadThatBeginsInAHandoffSurvivesANode(t *testing.T) {
 		s.startFullMove()
 		holdShards := matchRequestsTo(rpctest.Hold, diskapi.WriteSegment.ID, 6)
 		s.setRules(s.delayHandoffs(1), holdShards)
-		wait := startTask(func() bool { return s.strict.putContent(scriptKey, s.strict.newContentOfSize(300<<10)) })
+		wait := startTask(func() bool { return s.strict.putContent(scriptKey, s.strict.newContentOfSize(shardFileObjectSize)) })
 		s.setRules(holdShards)
 		s.waitUntilChildrenVote()
 		s.crash(s.machines[6])
@@ -128,7 +128,7 @@ func TestHungTargetIsReportedAndOmittedFromTheNextPlan(t *testing.T) {
 		s.startSplit()
 		time.Sleep(2 * time.Second)
 		s.hangFirstDrive(s.machines[6])
-		runConcurrently(s.keys[:8], s.strict, func(c *client, key string) { c.putContent(key, c.newContentOfSize(300<<10)) })
+		runConcurrently(s.keys[:8], s.strict, func(c *client, key string) { c.putContent(key, c.newContentOfSize(shardFileObjectSize)) })
 		s.setRules()
 		time.Sleep(30 * time.Second)
 		if progress, err := s.getProcess(4).Moves.GatherProgress(context.Background(), getNodeName); !strings.Contains(progress.Obstacle, "node6") {
@@ -184,7 +184,7 @@ func TestReadWaitsForTheShardsOfADiskInAHandoff(t *testing.T) {
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
 		time.Sleep(5 * time.Second) // All disks count as healthy, so k is N - P.
-		s.strict.putContent(scriptKey, s.strict.newContentOfSize(300<<10))
+		s.strict.putContent(scriptKey, s.strict.newContentOfSize(shardFileObjectSize))
 		s.startFullMove()
 		s.delayHandoffs(1)
 		for _, path := range listFiles(s.machines[6].storage, "/disk0") {

@@ -89,7 +89,7 @@ func TestMoveOutlastsBriefFileFaults(t *testing.T) {
 func (s *moveScript) runMoveUntilStep(step string, isSplit bool) {
 	putObjects := func(keys []string) {
 		for index, key := range keys {
-			s.strict.putContent(key, s.newContentOfSize([]int{300 << 10, 40 << 10}[index/2]))
+			s.strict.putContent(key, s.newContentOfSize([]int{shardFileObjectSize, 40 << 10}[index/2]))
 		}
 	}
 	putObjects(s.keys[:4])

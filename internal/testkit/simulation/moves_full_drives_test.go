@@ -48,7 +48,7 @@ func TestHandoffFinishesOnDrivesThatHaveJustFilledUp(t *testing.T) {
 		s.runUntilSwitch()
 		s.setRules(matchAll(rpctest.Drop, tableExchangeMethod), matchAll(rpctest.Drop, diskapi.ExportState.ID))
 		s.strict.putObject(s.keys[0])
-		s.strict.putContent(s.keys[1], s.strict.newContentOfSize(300<<10))
+		s.strict.putContent(s.keys[1], s.strict.newContentOfSize(shardFileObjectSize))
 		for _, m := range s.machines[7:] {
 			s.crash(m)
 			s.start(m)
@@ -76,7 +76,7 @@ func TestFullCopyAppliesDeletes(t *testing.T) {
 		for _, m := range s.machines[5:] {
 			s.kill(m)
 		}
-		s.strict.putContent(s.keys[0], s.newContentOfSize(300<<10))
+		s.strict.putContent(s.keys[0], s.newContentOfSize(shardFileObjectSize))
 		s.strict.deleteObject(scriptKey)
 		s.setRules(matchAll(rpctest.Drop, moveReportMethod), separateNodesBelow(5))
 		s.startAll()

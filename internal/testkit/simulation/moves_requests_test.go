@@ -35,7 +35,7 @@ func TestRequestsInProgressOutlastASwitch(t *testing.T) {
 }
 
 func (s *moveScript) sendRequestsAcrossSwitch(step rpc.MethodID, isSplit bool) {
-	const fileObjectSize = 300 << 10
+	const fileObjectSize = shardFileObjectSize
 	time.Sleep(5 * time.Second)
 	for _, key := range []string{s.keys[0], s.keys[1], s.keys[2], s.keys[11]} {
 		s.strict.putContent(key, s.strict.newContentOfSize(fileObjectSize))

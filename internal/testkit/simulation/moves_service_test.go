@@ -89,7 +89,7 @@ func (s *moveScript) drawFailureDuringMove(random *rand.Rand, shape moveShape) {
 	requireService := func() bool {
 		s.requireService(gateways,
 			func(c *client) { c.listObjects(c.drawListing()) },
-			func(c *client) { c.putContent(s.keys[17], c.newContentOfSize(300<<10)) },
+			func(c *client) { c.putContent(s.keys[17], c.newContentOfSize(shardFileObjectSize)) },
 			func(c *client) { c.copyToNewKey(s.keys[20]) })
 		return true
 	}
@@ -98,7 +98,7 @@ func (s *moveScript) drawFailureDuringMove(random *rand.Rand, shape moveShape) {
 
 	s.overwriteKeys()
 	applyToFailed(backUp)
-	s.strict.putContent(s.keys[20], s.strict.newContentOfSize(300<<10))
+	s.strict.putContent(s.keys[20], s.strict.newContentOfSize(shardFileObjectSize))
 	s.setRules(matchAll(rpctest.Hold, diskapi.ExportPayloads.ID))
 	s.changeNodes(members[shape.nodeCount:], members[:shape.removedCount])
 	requireService()

@@ -135,13 +135,13 @@ func TestIntactRetiredDiskRestoresService(t *testing.T) {
 	for _, absence := range []string{"crash", "partition", "partition and restart of the others"} {
 		t.Run(absence, func(t *testing.T) {
 			runScript(t, newRetiringScenario(4, 1), func(s *script) {
-				s.strict.putContent("before", bytes.Repeat([]byte{1}, 300<<10))
+				s.strict.putContent("before", bytes.Repeat([]byte{1}, shardFileObjectSize))
 				time.Sleep(time.Second)
 				if s.network.Partition([]layout.NodeIndex{3}, []layout.NodeIndex{0, 1, 2, 4}); absence == "crash" {
 					s.crash(s.machines[3])
 				}
 				s.waitUntil("disk 3 is retired", func() bool { return s.isRetired(3, 1) })
-				s.strict.putContent("after", bytes.Repeat([]byte{2}, 300<<10))
+				s.strict.putContent("after", bytes.Repeat([]byte{2}, shardFileObjectSize))
 				s.strict.deleteObject(scriptKey)
 				s.waitUntil("the delete is purged", func() bool { return s.inspectDisk(1).TombstoneCount == 0 })
 				s.destroyDisks(s.machines[0])

@@ -16,7 +16,7 @@ const retryTimeout = time.Minute
 // listWrites returns a write of scriptKey for each way to store one.
 func listWrites() map[string]func(*client) bool {
 	writes := map[string]func(*client) bool{"delete": func(c *client) bool { return c.deleteObject(scriptKey) }}
-	for _, size := range []int{100, 200 << 10, 300 << 10} {
+	for _, size := range []int{100, 200 << 10, shardFileObjectSize} {
 		writes[fmt.Sprint(size, " bytes")] = func(c *client) bool { return c.putContent(scriptKey, bytes.Repeat([]byte{'x'}, size)) }
 	}
 	return writes

@@ -66,7 +66,7 @@ func TestRequestsOutlastASlowHandoff(t *testing.T) {
 		for _, send := range []func(*client){
 			func(c *client) { c.getObject(s.keys[0]) },
 			func(c *client) { c.putObject(s.keys[1]) },
-			func(c *client) { c.putContent(s.keys[2], c.newContentOfSize(300<<10)) },
+			func(c *client) { c.putContent(s.keys[2], c.newContentOfSize(shardFileObjectSize)) },
 			func(c *client) { c.deleteObjects(s.keys[3], s.keys[4]) },
 			func(c *client) { c.listObjects(newListing(100)) },
 			func(c *client) {

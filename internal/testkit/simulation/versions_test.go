@@ -329,7 +329,7 @@ func TestLargePromotionRacesWithWritesWhileADiskIsDown(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runVersionScript(t, newQuietScenario(topology3Plus1), func(s *versionScript) {
-		newLargeContent := func() []byte { return s.newContentOfSize(300 << 10) }
+		newLargeContent := func() []byte { return s.newContentOfSize(shardFileObjectSize) }
 		s.put(newLargeContent())
 		newest := s.put(newLargeContent())
 		s.crash(s.machines[3])
@@ -375,7 +375,7 @@ func TestVersionsSurviveAMove(t *testing.T) {
 		for index := range 12 {
 			key := fmt.Sprint("moved/", index)
 			driver.versions.Keys = append(driver.versions.Keys, key)
-			driver.versions.Put(key, s.newContentOfSize([]int{300 << 10, 100, 100}[index%3]), "")
+			driver.versions.Put(key, s.newContentOfSize([]int{shardFileObjectSize, 100, 100}[index%3]), "")
 			driver.versions.Put(key, s.strict.newContent(), "")
 			driver.versions.Delete(key)
 		}

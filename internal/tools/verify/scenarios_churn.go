@@ -10,7 +10,7 @@ import (
 const (
 	// A round writes and deletes these keys: inline objects, and objects in shard files.
 	smallChurnCount, smallChurnSize = 1500, 4000
-	largeChurnCount, largeChurnSize = 150, 400_000
+	largeChurnCount, largeChurnSize = 100, 600_000
 	bytesPerChurnRound              = smallChurnCount*smallChurnSize + largeChurnCount*largeChurnSize
 	// maxGrowthPerRound is a tenth of the bytes that a round writes.
 	maxGrowthPerRound = bytesPerChurnRound / 10

@@ -147,7 +147,7 @@ func runPausedGateway(r *scenarioRun) {
 			writers.Go(func() {
 				var err error
 				for !isPaused.Load() && r.ctx.Err() == nil {
-					err = r.load.PutThrough(r.ctx, gateway[0], getKey(writer), 100+writer%4*100_000)
+					err = r.load.PutThrough(r.ctx, gateway[0], getKey(writer), 100+writer%4*200_000)
 				}
 				if err != nil {
 					failureCount.Add(1)

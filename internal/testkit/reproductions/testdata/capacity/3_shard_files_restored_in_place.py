@@ -63,7 +63,7 @@ def check_power_loss(is_control):
         cluster.create_bucket("data")
         earlier, later = (
             {
-                f"{name}{number}": os.urandom((100, 400000)[number % 2])
+                f"{name}{number}": os.urandom((100, 600000)[number % 2])
                 for number in range(10)
             }
             for name in ("earlier", "later")

@@ -20,7 +20,7 @@ def check_recovery(is_control):
         for number in range(200):
             assert (
                 cluster.send_request(
-                    0, "PUT", f"/data/{number}", body=os.urandom(300_000)
+                    0, "PUT", f"/data/{number}", body=os.urandom(600_000)
                 ).status
                 == 200
             )

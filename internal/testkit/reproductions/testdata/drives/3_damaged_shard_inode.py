@@ -27,7 +27,7 @@ with open_cluster() as cluster:
     run_program("cp", "-a", f"{saved_path}/.", drive_path)
     cluster.start_service()
     for index in range(10):
-        require_condition(cluster.send_request(3, "PUT", f"/data/{index}", os.urandom(500_000)).status == 200, "PUT failed")
+        require_condition(cluster.send_request(3, "PUT", f"/data/{index}", os.urandom(600_000)).status == 200, "PUT failed")
     time.sleep(2)
     cluster.stop_nodes(0)
     shard_path = min(drive_path.glob("shardwalk-shards/*/*"))

@@ -9,7 +9,7 @@ import time
 
 from harness import Cluster, run_scenario, wait_until
 
-BODIES = {f"key{index:03}": os.urandom(300_000) for index in range(40)}
+BODIES = {f"key{index:03}": os.urandom(600_000) for index in range(40)}
 OLD_NODES = range(4)
 
 

@@ -45,7 +45,7 @@ def check_power_loss(is_control):
         cluster.start_nodes(*cluster.nodes)
         cluster.wait_until_ready()
         cluster.create_bucket("data")
-        earlier, later = ({f"{name}{number}": os.urandom((100, 400000)[number % 2]) for number in range(10)} for name in ("earlier", "later"))
+        earlier, later = ({f"{name}{number}": os.urandom((100, 600000)[number % 2]) for number in range(10)} for name in ("earlier", "later"))
         for key, body in earlier.items():
             assert cluster.send_request(0, "PUT", f"/data/{key}", body=body).status == 200
         cluster.stop_nodes(*cluster.nodes)

@@ -14,7 +14,7 @@ from balancer import ENDPOINT, start_load_balancer
 from harness import BINARY, IS_CONTROL, Cluster, run_main, wait_until
 from support import PROXY_ENDPOINT
 
-PATH, ABANDONED_BODY, RETRANSMISSION_SECONDS = "/data/key", b"o" * 300_000, 4
+PATH, ABANDONED_BODY, RETRANSMISSION_SECONDS = "/data/key", b"o" * 600_000, 4
 # That packet is the ticket, which follows a response. For a proxy of 0.3.2 it is the last byte, which follows a
 # TLS record of 23 or 30 bytes. The IP and TCP headers have 52 bytes.
 RULESET = """table ip test {

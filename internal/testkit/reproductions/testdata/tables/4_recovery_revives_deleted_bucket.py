@@ -20,7 +20,7 @@ def check_recovery(is_control):
         for bucket in ["data", *BUCKETS]:
             cluster.create_bucket(bucket)
         for number in range(120):
-            assert cluster.send_request(0, "PUT", f"/data/{number}", body=os.urandom(300_000)).status == 200
+            assert cluster.send_request(0, "PUT", f"/data/{number}", body=os.urandom(600_000)).status == 200
         new_nodes = cluster.append_nodes(4, 1)
         cluster.check_command("cluster", "add")
         assert wait_until(lambda: cluster.get_table(0).get("handoffs"), 60)

@@ -16,7 +16,7 @@ def check_recovery(is_control):
         cluster.wait_until_ready()
         cluster.create_bucket("data")
         for number in range(200):
-            assert cluster.send_request(0, "PUT", f"/data/{number}", body=os.urandom(300_000)).status == 200
+            assert cluster.send_request(0, "PUT", f"/data/{number}", body=os.urandom(600_000)).status == 200
         cluster.append_nodes(4 if is_control else 1, 1)
         cluster.check_command("cluster", "add")
         time.sleep(0.3)

@@ -19,7 +19,7 @@ def check_recovery(is_control):
         cluster.wait_until_ready()
         cluster.create_bucket("data")
         for number in range(60):
-            assert cluster.send_request(0, "PUT", f"/data/{number}", body=os.urandom(300_000)).status == 200
+            assert cluster.send_request(0, "PUT", f"/data/{number}", body=os.urandom(600_000)).status == 200
         new_nodes = cluster.append_nodes(4, 1)
         change = {"add": cluster.join_names(new_nodes), "remove": cluster.join_names(range(4)), "confirm": "true"}
         assert cluster.send_request(new_nodes[0], "POST", "/-/admin/cluster/change", change).status == 200
