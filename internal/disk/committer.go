@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/record"
 )
 
 const (
@@ -26,6 +27,8 @@ type mutation struct {
 	// size is the approximate number of bytes that the mutation retains. It is zero for the disk's own upkeep,
 	// which goes on when the index is full.
 	size int
+	// key, which may be empty, is that of a record that apply reads.
+	key record.Key
 	// runsAlone gives the mutation a batch of its own on a disk without its reserve, because it may fill one.
 	runsAlone bool
 	// isDeferrable is for a change of the protocol state that need not be synced before the next write. It needs no room in the journal.
@@ -261,6 +264,9 @@ func (b *batch) applyMutations(mutations []mutation) error {
 	if roomErr == nil && b.hasDeferredState {
 		b.editState()
 		b.isIsolated, b.hasDeferredState = true, false
+	}
+	if err := b.prefetchRecords(mutations); err != nil {
+		return err
 	}
 	for index := range mutations {
 		applied := &mutations[index]
