@@ -35,7 +35,17 @@ With 500 writes a second, the same run fell to 1,816 pages/s on the versioned bu
 A feed does not count a disk's report of a change that a promise may have excluded. The disk's bound for that was its highest promise, for any key. That was harmless while promises were rare. Every versioned write takes one,
 so nearly every change lay below the bound, in every bucket of the set, and needed a quorum read. A block with over 128 of those is walked again.
 
-The bound now rises only when a record is actually contested, and starts at the highest promise after a restart. On 30,000 keys under 300 writes a second, a wave of 3 s walked 4 blocks instead of 19 and 22, as many as on a plain bucket.
+The bound now rises only when a record is actually contested, and starts at the highest promise after a restart.
+Three cold waves of each kind ran in turn on the same rig, with 100,000 keys without history, 32 listers and 500 writes a second, for 4 s each:
+
+| | block walks | scanned records for each page | pages/s |
+| --- | --- | --- | --- |
+| versioned, before | 20, 31, 24 | 146, 219, 70 | 931, 957, 1,910 |
+| versioned, after | 10, 10, 10 | 58, 20, 60 | 1,336, 2,386, 1,238 |
+| plain, after, with other keys | 13, 14, 13 | 16, 8, 17 | 2,980, 4,446, 2,876 |
+
+The repeated walks are gone. The rates vary too much to show a gain, and the versioned wave still has only 0.43 to 0.54 of the plain one's. The writes' CPU time is the likely cause, but no profile was taken.
+The wave at 3,000 versioned writes a second has not been run on the 48-node rig.
 
 ## undelete
 

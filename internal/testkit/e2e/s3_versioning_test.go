@@ -178,7 +178,7 @@ func testRemovalOrders(f *s3Fixture) {
 		var ids []string
 		contents := map[string]string{}
 		for index := range 5 {
-			content := strings.Repeat(fmt.Sprint(index/2), 1+index/2*150_000)
+			content := strings.Repeat(fmt.Sprint(index/2), 1+index/2*300_000)
 			ids = slices.Insert(ids, 0, f.putVersion(key, content))
 			contents[ids[0]] = content
 		}
