@@ -59,6 +59,7 @@ The first version renewed the lease for as long as an archive ran. Schedule 1203
 
 An archive must satisfy I1, so it may have to encode the object again. Doing that into the entry would hold the key's lock and a promise for minutes, the promise would expire, and only the same node could reuse the work. A promotion would also need the entry's lock and the head's, in the opposite order to a write.
 Instead the object is reproposed in place with no lock of the key, and the request starts over with links. The reproposal has a lock of its own, which nobody holds together with another.
+At first retries waited for it without a limit. In schedules 12038 and 14121 it waited for a lost reply, and its key refused writes for up to 40 s. They now start their own after a time that grows with the size.
 
 ## Cost
 

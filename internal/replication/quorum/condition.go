@@ -178,7 +178,8 @@ func (w *Write) waitForKeyLock(ctx context.Context, lock *keyLock, counter uint6
 func (w *Write) waitForSource(ctx context.Context) (*ReadResult, error) {
 	detail := diskapi.DetailRecord
 	if w.target.BeforeCommit != nil {
-		detail = diskapi.DetailShard
+		// In a versioned bucket, an unconditional reservation is that of a fenced generation.
+		detail, w.reserved.pendingUnconditional = diskapi.DetailShard, 0
 	}
 	for start := time.Now(); ; {
 		source, err := w.client.readSource(ctx, w.target, detail)

@@ -19,6 +19,8 @@ const (
 	reencodeLockSuffix = "\xfe"
 	// linkTimeout is how long a write renews its key's lock for each part of its source, whose shard files it links.
 	linkTimeout = time.Millisecond
+	// Requests wait for another's re-encoding for diskapi.KeyLockLease, and for reencodeTimeoutPerMebibyte of the object.
+	reencodeTimeoutPerMebibyte = 100 * time.Millisecond
 )
 
 // errNotPromised ends the writes of a Succession whose promise has failed.
@@ -135,7 +137,8 @@ func (c *Client) SettleKey(ctx context.Context, target Target) (*ReadResult, err
 }
 
 // ReencodeObject reproposes source, which gives it the shards that I1 requires of the disks that are available now. It returns
-// nil also if the key has another version. The work outlasts ctx, and the callers on all nodes share it.
+// nil also if the key has another version. The work outlasts ctx, and the callers on all nodes share it. If it takes so long that it
+// may be waiting for a lost reply, it goes on alone, and the result is nil too, so that a caller starts another (I7).
 func (c *Client) ReencodeObject(ctx context.Context, target Target, source *record.Record) error {
 	target = Target{Set: target.Set, Key: target.Key, Rewrite: &Rewrite{Source: source.Version, isReproposal: true, takesNewCounter: true}}
 	source = new(*source)
@@ -146,10 +149,20 @@ func (c *Client) ReencodeObject(ctx context.Context, target Target, source *reco
 			lock.request(ctx, diskapi.LockWait, 0)
 		}
 		defer lock.startRenewal(ctx)()
-		if current, err := c.Read(ctx, target.Set, target.Key, diskapi.DetailRecord); err != nil || current.Record.Version != source.Version {
+		result := make(chan error, 1)
+		go func() {
+			current, err := c.Read(ctx, target.Set, target.Key, diskapi.DetailRecord)
+			if err == nil && current.Record.Version == source.Version {
+				err = c.writeReproposal(ctx, target, source)
+			}
+			result <- err
+		}()
+		select {
+		case err := <-result:
 			return 0, err
+		case <-time.After(diskapi.KeyLockLease + time.Duration(source.Size>>20)*reencodeTimeoutPerMebibyte):
+			return 0, nil
 		}
-		return 0, c.writeReproposal(ctx, target, source)
 	})
 	if errors.Is(err, ErrSourceChanged) {
 		return nil

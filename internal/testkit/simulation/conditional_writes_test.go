@@ -233,14 +233,19 @@ func TestConditionalWriteExceedsALaterSource(t *testing.T) {
 // The client gives up behind a load balancer, and then deletes the key, which makes the condition of its old request hold again (I10).
 func TestAbandonedConditionalWriteDoesNotReplaceALaterWrite(t *testing.T) {
 	t.Parallel()
-	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
-		s.strict.deleteObject(scriptKey)
-		resume := s.stallBeforeLock(func(c *client) history.Operation { return c.putObjectIf(scriptKey, precondition{}) })
-		time.Sleep(presence.SilenceLimit)
-		s.strict.deleteObject(scriptKey)
-		s.expectOutcome(resume(), http.StatusConflict)
-		s.readFromEveryQuorum()
-	})
+	for _, isConfirmed := range []bool{false, true} {
+		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+			s.strict.deleteObject(scriptKey)
+			resume := s.stallBeforeLock(func(c *client) history.Operation { return c.putObjectIf(scriptKey, precondition{}) })
+			if isConfirmed {
+				s.setRules(matchRequestsFrom(rpctest.Hold, diskapi.Read.ID, 0))
+			}
+			time.Sleep(presence.SilenceLimit)
+			s.strict.deleteObject(scriptKey)
+			s.expectOutcome(resume(), http.StatusConflict)
+			s.readFromEveryQuorum()
+		})
+	}
 }
 
 // A write has been read and replaced by the time that the disks refuse the rest of its commit.

@@ -15,7 +15,7 @@ var _ = registerMutations([]mutation{
 		{conditionFile, "succession := &Succession", "counter = record.GetRewriteCounter(source.Record.Version.Counter + 2)\nsuccession := &Succession"},
 	}},
 	{"a conditional write stays below its source", "TestConditionalWriteExceedsALaterSource", []sourceEdit{
-		{conditionFile, "		return false, nil", "return true, nil"},
+		{conditionFile, "		return false, nil", "return true, nil"}, {conditionFile, "granted > reserved.counter", "false"},
 	}},
 	{"a condition is checked again after the commit", "TestAppliedWriteIsNeitherRejectedNorRepeated", []sourceEdit{
 		{conditionFile, "if !hasLost {", "if !hasLost && w.target.Condition(&current.Record) == nil {"},

@@ -231,14 +231,15 @@ func TestRepeatedCompletionAddsOneVersion(t *testing.T) {
 			}
 			return rpctest.Deliver
 		}
-		s.setRules(matchObjectCommits(rpctest.Hold, 0, 3), hideDisk, holdSecondAttempt)
+		s.setRules(matchObjectCommits(rpctest.Hold, 0, 3), hideDisk, holdSecondAttempt, matchRequestsFrom(rpctest.Drop, diskapi.WriteBack.ID, 0))
 		waitForFirst := complete(0)
 		waitForRepeat := complete(4)
 		s.waitUntil("the repeat has begun its second attempt", func() bool { return joinCount.Load() > 1 })
 		s.startOn(1, func(c *versionload.Client) { c.ReadCurrent(scriptKey) })()
+		s.setRules(matchObjectCommits(rpctest.Hold, 0, 3))
+		waitForRepeat()
 		s.setRules()
 		waitForFirst()
-		waitForRepeat()
 	})
 }
 
@@ -321,6 +322,21 @@ func TestArchiveOfALargeObjectOutlastsItsClient(t *testing.T) {
 		if wait(); writeCounts[0].Load() == 0 || writeCounts[4].Load() != 0 {
 			s.test.Errorf("expected shard writes only from node 0, actual %d from it and %d from node 4", writeCounts[0].Load(), writeCounts[4].Load())
 		}
+	})
+}
+
+func TestStalledReencodingBlocksNoOtherNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	runVersionScript(t, newQuietScenario(topology3Plus1), func(s *versionScript) {
+		s.put(newShardFileContent())
+		s.crash(s.machines[3])
+		time.Sleep(time.Second)
+		s.setRules(matchRequestsFrom(rpctest.Hold, diskapi.WriteSegment.ID, 0))
+		wait := s.startOn(0, putNewContent)
+		s.versions.Delete(scriptKey)
+		s.setRules()
+		wait()
 	})
 }
 
