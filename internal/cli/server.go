@@ -48,6 +48,7 @@ A setting flag replaces the value in the cluster file.`,
 		if options.Index, err = findLocalNode(options.Cluster, nodeName); err != nil {
 			return err
 		}
+		options.Cluster.ScaleMemory(node.GetMachineMemory(), options.Cluster.Nodes[options.Index].Host)
 		if options.Secrets, err = config.LoadSecrets(options.Cluster.SecretsFile); err != nil {
 			return err
 		}

@@ -113,6 +113,7 @@ func decodeFile(root map[string]any) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
+	file.hasMemorySetting = hasMemoryKey(root)
 	tables, _ := nodeTables.([]any)
 	if len(tables) == 0 {
 		return nil, &keyError{"nodes", errors.New("expected at least one [[nodes]] table, with double brackets")}

@@ -17,6 +17,8 @@ type Settings struct {
 	Storage     StorageSettings
 	Maintenance MaintenanceSettings
 	Runtime     RuntimeSettings
+	// hasMemorySetting is set if the file or a flag has any of memoryKeys.
+	hasMemorySetting bool
 }
 
 // S3Settings is the [s3] table.
@@ -132,7 +134,7 @@ func (s *Settings) GetFields() []Field {
 		{"maintenance.scrub_bytes_per_second", "limit on the disk bytes that a node scrubs; 0 sets none", &s.Maintenance.ScrubBytesPerSecond},
 		{"maintenance.move_bytes_per_second", "limit on the disk bytes that a node copies or deletes when nodes are added or removed; 0 sets none", &s.Maintenance.MoveBytesPerSecond},
 		{"runtime.max_procs", "GOMAXPROCS of a node; 0 uses every core", &s.Runtime.MaxProcs},
-		{"runtime.memory_limit_bytes", "soft memory limit of a node, caches included; 0 sets none", &s.Runtime.MemoryLimitBytes},
+		{"runtime.memory_limit_bytes", "soft memory limit of a node, caches included; 0 sets none; unless this or a memory cache is set, all three grow with the machine's memory", &s.Runtime.MemoryLimitBytes},
 		{"runtime.log_level", "debug, info, warn or error", &s.Runtime.LogLevel},
 	}
 }
@@ -199,6 +201,7 @@ func (s *Settings) ApplyOverrides(overrides Overrides) error {
 	if err := assignFields(values, "", s.GetFields()); err != nil {
 		return err
 	}
+	s.hasMemorySetting = s.hasMemorySetting || hasMemoryKey(values)
 	return s.Validate()
 }
 

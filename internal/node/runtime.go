@@ -1,9 +1,12 @@
 package node
 
 import (
+	"errors"
 	"runtime"
 	"runtime/debug"
 	"slices"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3api"
@@ -19,6 +22,16 @@ const (
 
 // gcPercent trades memory below the limit for a tenth of a busy node's CPU (journal/listing-wave.md).
 const gcPercent = 300
+
+// GetMachineMemory returns the bytes of the machine's memory or of the process's cgroup limit, whichever is less, or zero if either is unknown.
+func GetMachineMemory() uint64 {
+	machineBytes, _ := memlimit.FromSystem() // It is zero after an error.
+	cgroupBytes, err := memlimit.FromCgroup()
+	if errors.Is(err, memlimit.ErrNoLimit) || errors.Is(err, memlimit.ErrNoCgroup) || errors.Is(err, memlimit.ErrCgroupsNotSupported) {
+		return machineBytes
+	}
+	return min(machineBytes, cgroupBytes)
+}
 
 // configureRuntime applies the runtime settings, so that the memory limit holds for the whole process.
 func configureRuntime(settings *config.Settings, diskCount int) {
