@@ -13,6 +13,9 @@ import (
 const (
 	// maxFullSyncPacing is how long a full sync yields to clients. The change logs must still have its heads at its end.
 	maxFullSyncPacing = time.Minute
+	// standbySyncDelay precedes a full sync by any but the preferred coordinator. While a set is handed over or
+	// overloaded, many nodes take over for a moment, and each would start its own.
+	standbySyncDelay = 2 * absenceThreshold
 	// maxFullSyncCount bounds the memberships whose progress a coordinator remembers.
 	maxFullSyncCount = 8
 )
@@ -31,9 +34,19 @@ type fullSync struct {
 // syncHistory is what a session leaves for its successors. The zero value is valid.
 type syncHistory struct {
 	scheduler *background.Scheduler
+	// earliestStart is when the first full sync may begin.
+	earliestStart time.Time
 	// isLogBroken is set if the last session could not read a change log.
 	isLogBroken bool
 	fullSyncs   []*fullSync
+}
+
+func (d *diskSupervisor) newSyncHistory() syncHistory {
+	history := syncHistory{scheduler: d.service.options.Background}
+	if history.scheduler != nil && d.client.getRank(d.id.Index) > 0 {
+		history.earliestStart = time.Now().Add(standbySyncDelay)
+	}
+	return history
 }
 
 // covers reports whether the invariant holds for current, whose members must be among those of s, in the same starts.

@@ -66,6 +66,9 @@ func openTail(ctx context.Context, current *membership, counters *metrics, histo
 	opened := &tail{membership: current, metrics: counters, holders: map[changeID]layout.DiskMask{}}
 	opened.synced, err = opened.findOldestCursors(ctx, statuses)
 	if history.isLogBroken || errors.Is(err, diskapi.ErrCursorInvalid) {
+		if !timing.Sleep(ctx, time.Until(history.earliestStart)) {
+			return nil, ctx.Err()
+		}
 		progress := history.resumeFullSync(current, getHeads(current, statuses))
 		if progress.nextKey == "" {
 			counters.fullSyncs.Inc()
