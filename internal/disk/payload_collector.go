@@ -14,6 +14,9 @@ const (
 	minGarbageBytes = 256 << 10
 	// idleCollectionDelay is the time without new garbage after which less of it is tolerated.
 	idleCollectionDelay = time.Minute
+	// optionalRoundPauseFactor times the duration of its scan follows a round, unless the garbage is over its limit or space is short.
+	// A scan cannot yield to clients (I27), and a rebuild or an import would otherwise keep one running on most nodes.
+	optionalRoundPauseFactor = 100
 	// Any new garbage is measured after minMeasureInterval, plus over 1,000 times the scan's time for each record.
 	minMeasureInterval, measureIntervalPerRecord = 10 * time.Second, time.Millisecond
 )
@@ -34,7 +37,7 @@ type payloadCollector struct {
 	seenGarbage uint64
 	seenAt      time.Time
 	// nextRound keeps the scans of a large index from taking much of the drive's time.
-	nextRound time.Time
+	nextRound, nextOptionalRound time.Time
 	// lastRound is the start of this boot's last round, or zero.
 	lastRound time.Time
 	// reused is the last file that took the blocks of an emptied one, with their size.
@@ -94,6 +97,9 @@ func (c *payloadCollector) collectIfDue() error {
 		if !isOverLimit && !c.isEstimateStale(garbage, logBytes) && garbage < c.roundGarbage+c.computeGarbageStep(logBytes) {
 			return nil
 		}
+		if !isOverLimit && c.disk.options.Background != nil && time.Now().Before(c.nextOptionalRound) && c.disk.space.getClientBudget() > int64(logBytes) {
+			return nil
+		}
 		if err := c.runRound(garbage, limit); err != nil || c.isExhausted {
 			return err
 		}
@@ -124,7 +130,7 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 	if err != nil {
 		return err
 	}
-	c.lastRound, c.nextRound = start, start.Add(8*time.Since(start))
+	c.lastRound, c.nextRound, c.nextOptionalRound = start, start.Add(8*time.Since(start)), start.Add(optionalRoundPauseFactor*time.Since(start))
 	active, relocationBytes := files[len(files)-1].payloadFile, d.space.getRelocationBytes()
 	// While freed blocks go to the superuser, a round writes to a file from the ballast, or to one that the previous round emptied.
 	hasDeficit := d.space.hasSuperuserDeficit()

@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -209,4 +210,31 @@ func TestFullSyncContinuesOnlyForDisksThatItHasCompared(t *testing.T) {
 			t.Errorf("%s: expected isResumed=%t, actual nextKey=%q, heads=%v", name, testCase.isResumed, next.nextKey, next.heads)
 		}
 	}
+}
+
+func TestSlowRebuildDoesNotSearchForDeletedPayloads(t *testing.T) {
+	t.Parallel()
+	const objectCount, size = 20, 32 << 10
+	runCluster(t, testOptions{settings: Settings{RebuildBytesPerSecond: size}}, func(c *testCluster) {
+		for index := range objectCount {
+			c.putObjects(size + index)
+		}
+		c.wipeNode(0)
+		c.StartNode(0)
+		c.waitUntil("the rebuild has begun", time.Minute, func() bool { return c.services[0].GetStatus()[0].RebuiltPayloads > 0 })
+		for index := range objectCount {
+			c.check(c.objects.Delete(c.t.Context(), bucketName, fmt.Sprint(size+index)))
+		}
+		time.Sleep(2 * time.Second)
+		var readCount atomic.Int32
+		c.Network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
+			if !message.IsReply && message.Method == diskapi.ReadPayload.ID {
+				readCount.Add(1)
+			}
+			return rpctest.Deliver
+		})
+		if c.waitUntilReady(); readCount.Load() != 0 {
+			c.t.Errorf("expected no reads of payloads, actual %d", readCount.Load())
+		}
+	})
 }
