@@ -30,7 +30,7 @@ d802bf2 had 580 connections on a node, 1,200 fallbacks and a slowest page of 9.7
 | What is progress? | The advance of that block's walk: a walk in the queue has none. | Any group's answer to any walk of the node within 3 s. Another owner of the column would use the same walkers, so only the owner's own isolation makes a hedge useful. |
 | Are timed fallbacks deleted? | The prototype turned timeouts into refusals, which slowed the recovery from partial partitions. | They stay, and wait up to 15 s while progress is reported or all calls are slow. `late_blocks.go` and `bypassesPeers` act only after a quick own walk, and the tests of partial partitions need them. Only the owner of the reports still probes disks after a timeout. |
 | Are boundaries merged? | Gateways are at different positions, so few requests are equal, and each reply has up to 240 KB. | No. A gateway asks the disk in its column: one hop, and 62 callers for each disk. |
-| Do gateways merge too? | Without that, 4 listers on each of 15 gateways make 60 calls to an intermediary. | Yes. Three gates in sequence can cost several executions' latency, which is tens of milliseconds. |
+| Do gateways merge too? | Each level that merges can double the wait. With 3 first pages on each of 36 simulated nodes and delays of 1 to 20 ms, the slowest took 625 to 646 ms with merging gateways, and the owner got 36 calls. Without, it took 354 to 363 ms and the owner got 18 (three runs each). | Not for shared walks and epochs. Bucket records and access keys, which every request may need, are merged on the gateway too. |
 | How do reads stay on the grid? | Sending the whole read to a node of the group: a second read protocol, with its own write-back. | The write relay forwards them unchanged. It reads 16 disks instead of 12. |
 | How is the round trip measured? | From ordinary replies: they include the handler's time, which is what the measurement must exclude. | Pings, at most 16 a second. With the threshold at 145 nodes, pings were still 70% of the calls of a wave on 72 overloaded nodes, so it is 66. |
 
@@ -51,6 +51,35 @@ Deleting the standby and using the grid at every size were not tried.
 | a bucket's first write | 122 scans of its record, which ran 5 times; 10 relayed calls |
 | a cold wave of 4 pages | 122 shared walks and 198 block fetches; 4 or 5 walks in all |
 | HEAD and GET | 6 relayed calls, 27 reads |
+
+## Real processes on one machine
+
+An idle machine with 32 cores, tmpfs, ce30e5b5 alternately with a0881800, three runs each. The latter has other changes of that day too, and its gateways still merged shared walks and epochs.
+
+256 nodes with one disk each at 12+4, after a restart; 100,000 objects, 1,000 listers, 100 writes a second into another bucket:
+
+| | before | with the grid |
+| --- | --- | --- |
+| slowest pass, s | 7.2, 7.9, 6.4 | 4.8, 4.6, 4.5 |
+| slowest page, s | 5.6, 6.1, 4.6 | 3.1, 2.7, 3.1 |
+| first page p99, s | 5.0, 2.6, 2.7 | 1.3, 2.3, 1.6 |
+| calls for each page | 4.8, 5.2, 4.2 | 1.3, 1.4, 1.4 |
+| block walks, for about 11 blocks | 39, 30, 21 | 16, 18, 20 |
+| fallbacks | 0, 37, 0 | 0, 0, 0 |
+| suspicions | 7,401, 6,587, 5,235 | 2, 2, 8 |
+| connections of the median node | 155, 198, 146 | 67, 67, 63 |
+| first-page calls on the busiest owner | not counted | 114, 106, 104 |
+| a second cold wave, 2% of the nodes killed or paused after 1 s: median pass, s | 4.6, 4.7, 4.3 | 4.6, 4.1, 4.2 |
+| the same: first page p99, s | 0.4, 0.6, 0.3 | 2.2, 1.1, 2.0 |
+
+Every pass completed and was exact. In the second wave, the slowest page of both builds is the client's timeout of 10 s, as listers were on the paused nodes too. The slower first pages there led to the change in the row about gateways above, which was measured only in the simulation.
+
+48 nodes with 8 disks each and 500,000 objects, which do not use the grid:
+
+| | before | after |
+| --- | --- | --- |
+| slowest pass of the wave, s | 5.2, 4.6, 4.2 | 4.7, 4.2, 4.2 |
+| proxied PUTs a second | 9,973, 10,561, 12,024 | 10,901, 12,171, 12,320 |
 
 ## The switch of a move
 

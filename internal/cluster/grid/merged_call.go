@@ -80,10 +80,14 @@ func (c *MergedCall[Request, Reply]) RegisterOwner(mux *rpc.Mux, execute func(co
 
 // Call has the errors of hedge.CallBeforeFallback. The cluster must be wide.
 func (c *MergedCall[Request, Reply]) Call(ctx context.Context, request Request) (*Reply, error) {
-	return c.asGateway.Do(ctx, request, func() (*Reply, error) {
-		intermediaries := c.router.SelectIntermediaries(c.procedure.Locate(&request).Hash)
-		return hedge.CallBeforeFallback(c.lifetime, c.intermediaryPolicy, c.forwardMethod, intermediaries, &request)
-	})
+	return c.asGateway.Do(ctx, request, func() (*Reply, error) { return c.CallIntermediary(c.lifetime, &request) })
+}
+
+// CallIntermediary is Call without the merging on this node. Each level that merges can double the wait, so it suits
+// slow executions of which a node has few in flight.
+func (c *MergedCall[Request, Reply]) CallIntermediary(ctx context.Context, request *Request) (*Reply, error) {
+	intermediaries := c.router.SelectIntermediaries(c.procedure.Locate(request).Hash)
+	return hedge.CallBeforeFallback(ctx, c.intermediaryPolicy, c.forwardMethod, intermediaries, request)
 }
 
 func (c *MergedCall[Request, Reply]) callOwner(request *Request) (*Reply, error) {

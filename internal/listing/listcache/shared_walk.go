@@ -47,7 +47,7 @@ func (w *sharedWalker) hashWalk(request *walkRequest) uint64 {
 // requestWalk returns a reply that the caller must not modify.
 func (w *sharedWalker) requestWalk(ctx context.Context, request *walkRequest) (*walkReply, error) {
 	if w.client.Layout.IsWide() {
-		return w.merged.Call(ctx, *request)
+		return w.merged.CallIntermediary(ctx, request)
 	}
 	return hedge.Call(ctx, w.directPolicy, WalkMethod, w.router.SelectOwners(w.hashWalk(request)), request)
 }
