@@ -52,3 +52,5 @@ and without the changes to comparisons and deleted payloads.
 
 Later runs used 3 cores of a machine whose other cores were busy, once each. With 240 writes a second, pages were at 1.1 during the rebuild of a disk, and at 0.69 to 0.76 during the first 150 s of a move to 8 more nodes.
 Churn at 0.39 of the capacity there still fell to 0.08 within 210 s, with purges late but running. Writes and listers together saturate those cores before any background work begins.
+With all changes, on that machine under a heavier load, the move ran below 0.3 for most of its second half and did not end within 150 s. Pages in the 40 s after 4 nodes had returned were at 0.71, 0.16, 0.25 and 0.38.
+The target of 0.7 is not met for either.
