@@ -12,7 +12,7 @@ Profiles of all 16 nodes, one run each on a noisy machine:
 | state | finding |
 | --- | --- |
 | before the burst | The servers are 85% busy, with writes at 0.3 of the capacity. Little is left to drain a backlog. |
-| 10 to 20 s after it, old code | The write path. Serving pages is 1% or less. |
+| 10 to 20 s after it, old code | The write path. Serving pages is about 1%. |
 | writes counted to their end, every refusal at once | 10,500 attempts a second, and 66% of the CPU time in the HTTP server: about 150 µs for a refusal, against 1,300 µs for a write. Goodput was 0.22. |
 | the same run | The low rate selected one relay. Its process got a sixteenth of the cores, and was bypassed as suspect 1,816 times. |
 
