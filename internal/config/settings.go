@@ -113,7 +113,7 @@ func (s *Settings) GetFields() []Field {
 		{"s3.max_clock_skew", "largest accepted difference between a request's timestamp and the node's clock", &s.S3.MaxClockSkew},
 		{"s3.trusted_load_balancers", "IP addresses of load balancers that buffer uploads and always overwrite X-Shardwalk-Request-Time, as the nginx example does; a signature from there need only have been valid when its upload began", &s.S3.TrustedLoadBalancers},
 		{"s3.max_connections", "open client connections of a node; at most one for every 96 KiB of runtime.memory_limit_bytes beyond 96 MiB; at the limit, those of the access key that has the most are closed first", &s.S3.MaxConnections},
-		{"s3.max_requests", "requests in progress on a node in each of four classes (listings, large transfers, writes up to 32 KiB, the rest), and an eighth as many with a body of 32 to 512 KiB; in each class four times the setting may wait, but only as many small reads or writes of an access key as it completes in 4 s; further ones get 503 SlowDown", &s.S3.MaxRequests},
+		{"s3.max_requests", "requests in progress on a node in each of four classes (listings, large transfers, writes up to 32 KiB, the rest), and an eighth as many with a body of 32 to 512 KiB; in each class four times the setting may wait, but only as many small reads or writes of an access key as it completes in 2 to 4 s; further ones get 503 SlowDown", &s.S3.MaxRequests},
 		{"s3.request_log", "requests that get a log line, at any log level: deletes (bucket changes too), all or none", (*string)(&s.S3.RequestLog)},
 		{"listing.memory_cache_bytes", "memory for a node's listing cache", &s.Listing.MemoryCacheBytes},
 		{"listing.disk_cache_bytes", "space for listing blocks in a node's cache directory", &s.Listing.DiskCacheBytes},
