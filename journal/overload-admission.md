@@ -48,7 +48,7 @@ Of a refusal, `encoding/xml` was about a tenth, and the signature less. The rest
 | 12; 4; 0 | 0.45 | 0.71 |
 
 A short queue drains sooner, so beside listings it holds 2 s. Wrong guess: that a lower limit would restore the pages. It gained little, and on busier cores a limit of 8
-refused the steady writes without any burst. Refusing at once helps because the steady writer runs out of retries sooner, which is no gain.
+refused the steady writes without any burst. Refusing at once probably helps because the steady writer runs out of retries sooner, which is no gain.
 
 | delay of a refusal, s | goodput at 2.5 times the capacity | at 5 times | capacity, PUTs a second |
 | --- | --- | --- | --- |
