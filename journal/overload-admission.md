@@ -71,6 +71,8 @@ The delay stays at 1 s. This client also opens about 2,500 connections a second,
 - **Pages during and after a burst, and beside an import.** In one import, pages in mid-pass took 26 ms against 8, but the mean of all pages was 122 ms against 27.
   So the three pages of a pass that wait for a barrier, a marker write or a report take most of the time. Those calls need a priority over writes, which no limit at the gateway gives them.
   A block that has timed out is also skipped for 15 s, which outlasts the burst.
+- **The collapse remains on slower cores.** One run of the final code on a busy machine, with a third of the capacity above, had pages at 0.13 during the burst and 0.14 from 20 to 30 s after it.
+  About 150 pages in 10 s timed out into walks, and writes were still being refused. It was not profiled. Nothing was run on 16 cores.
 - **An import beyond its queue** is refused in part, and a client with three attempts then loses some PUTs: 17 in the run above, where d802bf2 lost none. `shardwalk bench load` continues while other requests succeed.
 - **[V1](V1.md).** Its second test requires that 750 writes a second never wait under a permanent signal of overload, and `TestFloodYieldsToListingsOnOverloadedPeers` that 1,000 fall below 500 under the same.
   A lowest limit of 20 did not change the first bound.
