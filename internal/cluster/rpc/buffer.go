@@ -40,6 +40,16 @@ func acquireBuffer(capacity int) *buffer {
 	return &buffer{make([]byte, 0, getClassCapacity(shift))}
 }
 
+// AcquireBytes returns size bytes with arbitrary content, from the pools of the transport.
+func AcquireBytes(size int) []byte { return acquireBuffer(size).data[:size] }
+
+// ReleaseBytes recycles data if it has the capacity of a result of AcquireBytes. The caller must hold the only reference.
+func ReleaseBytes(data []byte) {
+	if shift := bits.Len(uint(cap(data))) - 1; shift >= minBufferShift && cap(data) == getClassCapacity(shift) {
+		(&buffer{data}).release()
+	}
+}
+
 func (b *buffer) release() {
 	if shift := bits.Len(uint(cap(b.data))) - 1; shift >= minBufferShift && shift <= maxBufferShift && cap(b.data) >= getClassCapacity(shift) {
 		b.data = b.data[:0]

@@ -113,6 +113,21 @@ func encodeReply(callID uint64, reply Message, err error) *buffer {
 	return encodeTextFrame(frameHeader{kind: frameError, methodOrCode: uint16(wireError.Code), callID: callID}, text)
 }
 
+// encodeReplyParts is encodeReply, except that the buffer of a BulkReply becomes payload, and frame has only the header.
+func encodeReplyParts(callID uint64, reply Message, err error) (frame, payload *buffer) {
+	if bulk, isBulk := reply.(BulkReply); isBulk && err == nil {
+		encoding := bulk.SwapEncoding(nil)
+		if len(encoding) > tlsRecordBytes && len(encoding) <= MaxMessageBytes {
+			frame = acquireBuffer(frameHeaderBytes)
+			frame.data = frame.data[:frameHeaderBytes]
+			frameHeader{kind: frameReply, callID: callID, payloadSize: len(encoding)}.encode(frame.data)
+			return frame, &buffer{encoding}
+		}
+		bulk.SwapEncoding(encoding)
+	}
+	return encodeReply(callID, reply, err), nil
+}
+
 const maxErrorTextBytes = 16 << 10
 
 func encodeTextFrame(header frameHeader, text string) *buffer {
@@ -131,7 +146,7 @@ func (b *buffer) setHeader(header frameHeader) {
 type frameSink interface {
 	// admitFrame runs before any memory is allocated for the payload. If it returns false, the payload is skipped.
 	admitFrame(header frameHeader) bool
-	// handleFrame must not retain payload.
+	// handleFrame must not retain payload, unless frameParser.detachPayload returns true.
 	handleFrame(header frameHeader, payload []byte)
 }
 
@@ -183,9 +198,38 @@ func (p *frameParser) consumePayload(chunk []byte, sink frameSink) {
 		p.payload = acquireBuffer(p.header.payloadSize)
 	}
 	p.payload.data = append(p.payload.data, chunk...)
-	if p.remainingSize == 0 {
-		sink.handleFrame(p.header, p.payload.data)
+	p.finishPayload(sink)
+}
+
+func (p *frameParser) finishPayload(sink frameSink) {
+	if p.remainingSize > 0 {
+		return
+	}
+	if sink.handleFrame(p.header, p.payload.data); p.payload != nil {
 		p.payload.release()
 		p.payload = nil
+	}
+}
+
+// detachPayload, during handleFrame, reports whether the payload has a buffer of its own. The sink then owns it.
+func (p *frameParser) detachPayload() bool {
+	isBuffered := p.payload != nil
+	p.payload = nil
+	return isBuffered
+}
+
+// getMissingPayload returns the space for the rest of an incomplete payload, or nil. A read into it saves the copy of parse.
+func (p *frameParser) getMissingPayload() []byte {
+	if p.payload == nil {
+		return nil
+	}
+	return p.payload.data[len(p.payload.data):p.header.payloadSize]
+}
+
+// extendPayload replaces parse for the first size bytes of the result of getMissingPayload.
+func (p *frameParser) extendPayload(size int, sink frameSink) {
+	p.payload.data, p.remainingSize = p.payload.data[:len(p.payload.data)+size], p.remainingSize-size
+	if p.finishPayload(sink); p.remainingSize == 0 {
+		p.headerSize, p.isAdmitted = 0, false
 	}
 }

@@ -58,8 +58,14 @@ func (r *receiver) consumeInput(opened *stream) error {
 	plaintext := acquireBuffer(tlsRecordBytes)
 	defer plaintext.release()
 	for {
-		size, readErr := opened.tls.Read(plaintext.data[:tlsRecordBytes])
-		if err := r.parser.parse(plaintext.data[:size], r); err != nil {
+		destination, missing := plaintext.data[:tlsRecordBytes], r.parser.getMissingPayload()
+		if missing != nil {
+			destination = missing
+		}
+		size, readErr := opened.tls.Read(destination)
+		if missing != nil {
+			r.parser.extendPayload(size, r)
+		} else if err := r.parser.parse(destination[:size], r); err != nil {
 			c.endpoint.logger.Error("closing an RPC connection", "peer", c.peer.node, "error", err)
 			return err
 		}
@@ -123,6 +129,11 @@ func (r *receiver) handleFrame(header frameHeader, payload []byte) {
 	case frameReply, frameError:
 		if call, found := c.calls.take(header.callID); found {
 			c.endpoint.batcher.recordLatency(r.readTime - call.startTime)
+			if bulk, isBulk := call.reply.(BulkReply); isBulk && header.kind == frameReply && r.parser.detachPayload() {
+				bulk.SwapEncoding(payload)
+				call.done(nil)
+				return
+			}
 			call.complete(header, payload)
 		}
 	case framePing:

@@ -13,15 +13,24 @@ const (
 
 // enqueueFrame takes ownership of a frame that has been charged to sendAccount.
 func (c *connection) enqueueFrame(frame *buffer, isUrgent bool) {
+	c.enqueueFrameParts(frame, nil, isUrgent)
+}
+
+// enqueueFrameParts is enqueueFrame for a frame that continues in payload, unless that is nil.
+func (c *connection) enqueueFrameParts(frame, payload *buffer, isUrgent bool) {
 	c.sendMutex.Lock()
 	if c.isClosed {
 		c.sendMutex.Unlock()
-		c.releaseFrames(frame)
+		if c.releaseFrames(frame); payload != nil {
+			c.releaseFrames(payload)
+		}
 		return
 	}
 	c.queuedBytes += len(frame.data)
 	c.queuedFrameCount++
-	c.appendFrameLocked(frame)
+	if c.appendFrameLocked(frame); payload != nil {
+		c.queue, c.queuedBytes = append(c.queue, payload), c.queuedBytes+len(payload.data)
+	}
 	c.hasUrgentFrame = c.hasUrgentFrame || isUrgent
 	c.frameGaps.recordFrame(c.endpoint.getUptime())
 	c.unlockAndFlush(true)
@@ -130,7 +139,7 @@ func (c *connection) encryptFrames(opened *stream, frames []*buffer) *buffer {
 		for chunk := range slices.Chunk(plaintext, socketWriteBytes) {
 			if unwrittenSize += len(chunk); unwrittenSize > socketWriteBytes {
 				if ciphertext := opened.socket.takeOutput(); ciphertext != nil {
-					c.writeRemainder(opened, ciphertext, ciphertext.data)
+					c.writeRemainder(opened, ciphertext, opened.socket.tryWrite(ciphertext.data))
 				}
 				unwrittenSize = len(chunk)
 			}

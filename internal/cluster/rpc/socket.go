@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	socketReadBytes = 128 << 10
+	// Both sizes exceed the frame of a 128 KiB block, so that it takes one system call and one wake-up, not two.
+	socketReadBytes = 132 << 10
 	// socketWriteBytes is the amount of ciphertext that a blocking writer accumulates for one system call.
-	socketWriteBytes = 128 << 10
+	socketWriteBytes = 129 << 10
 )
 
 // errInputExhausted tells crypto/tls that no more input is available now. It treats a timeout as temporary.

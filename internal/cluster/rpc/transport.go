@@ -27,6 +27,14 @@ type Message interface {
 	UnmarshalMsg(data []byte) ([]byte, error)
 }
 
+// BulkReply is a reply whose encoding is one buffer. A connection takes that buffer from the handler's reply, and gives
+// its own to the caller's, in place of the copies that MarshalMsg and UnmarshalMsg make.
+type BulkReply interface {
+	Message
+	// SwapEncoding replaces the encoding. Each buffer changes its owner, who may pass it to ReleaseBytes.
+	SwapEncoding(encoding []byte) (previous []byte)
+}
+
 // DefaultTimeout applies to a call that sets no Timeout.
 const DefaultTimeout = 30 * time.Second
 

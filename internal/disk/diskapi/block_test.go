@@ -6,7 +6,7 @@ import (
 )
 
 func TestBlockRoundTripReusesNoLiveBuffer(t *testing.T) {
-	for _, size := range []int{0, 1, 4096 + blockSlack, 4097 + blockSlack, 128<<10 + 8, 3 << 20} {
+	for _, size := range []int{0, 1, 4096, 4097, 128<<10 + 8, 3 << 20} {
 		expected := bytes.Repeat([]byte{7}, size)
 		encoded, _ := Block(expected).MarshalMsg(nil)
 		var released, decoded Block
