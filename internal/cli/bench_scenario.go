@@ -27,7 +27,7 @@ func newBenchScenarioCommand() *cobra.Command {
 	flags.BoolVar(&options.Wave.Cold, "cold", false, "drop every node's listing cache before each wave (default true with --dev-dir)")
 	flags.IntVar(&options.Concurrency, "concurrency", defaultBenchConcurrency, "requests in flight for small objects")
 	flags.IntVar(&options.ObjectCount, "objects", defaultBenchObjectCount/10, "objects in a scenario's temporary bucket")
-	flags.Int64Var(&options.LargeObjectBytes, "large-object-bytes", 1<<30, "size of the object of large-object")
+	flags.Int64Var(&options.LargeObjectBytes, "large-object-bytes", 1<<30, "size of the object of large-object and ranged-reads")
 	flags.DurationVar(&options.PurgeWait, "purge-wait", 3*time.Minute, "time that after-delete gives the store to purge tombstones")
 	flags.StringVar(&options.FailingNode, "failing-node", "", "name of the node that node-failure slows, pauses and kills (default: a random one)")
 	registerImportFlags(flags, &options.Import)

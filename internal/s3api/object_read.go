@@ -100,7 +100,7 @@ func (h *Handler) getObject(r *request) error {
 		return err
 	}
 	defer reader.Close()
-	return reader.CopyTo(&r.stream)
+	return reader.CopyTo(r.sendPieces)
 }
 
 // writeObjectHeader starts a successful response, or else sets the headers that belong to readErr and returns it.

@@ -192,7 +192,12 @@ func (r *request) writeBody(statusCode int, pieces ...[]byte) error {
 	r.header["Content-Type"] = []string{xmlContentType}
 	r.header["Content-Length"] = []string{strconv.Itoa(bodySize)}
 	r.writeStatus(statusCode)
-	if r.canGather() && bodySize >= minGatheredBytes {
+	return r.sendPieces(pieces)
+}
+
+// sendPieces continues the body of the response. It does not retain pieces.
+func (r *request) sendPieces(pieces [][]byte) error {
+	if r.canGather() && sumSizes(pieces) >= minGatheredBytes {
 		return r.stream.gatherPieces(pieces)
 	}
 	return r.stream.writePieces(pieces)

@@ -96,7 +96,7 @@ func (f *fixture) readRange(key string, selectRange func(*Info) (Range, error)) 
 	}
 	defer reader.Close()
 	var content bytes.Buffer
-	err = reader.CopyTo(&content)
+	err = copyToWriter(reader, &content)
 	return content.Bytes(), err
 }
 
@@ -174,4 +174,15 @@ func (h hookReader) Read([]byte) (int, error) {
 func newHookedBody(data []byte, hook hookReader) Body {
 	half := len(data) / 2
 	return Body{Reader: io.MultiReader(bytes.NewReader(data[:half]), hook, bytes.NewReader(data[half:])), Size: int64(len(data))}
+}
+
+func copyToWriter(reader *Reader, writer io.Writer) error {
+	return reader.CopyTo(func(pieces [][]byte) error {
+		for _, piece := range pieces {
+			if _, err := writer.Write(piece); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }

@@ -36,7 +36,7 @@ func TestKnownBugLongPartitionsAbortADownloadOfADeletedObject(t *testing.T) {
 				f.Network.Heal()
 			}
 			var actual bytes.Buffer
-			if err := reader.CopyTo(&actual); err != nil {
+			if err := copyToWriter(reader, &actual); err != nil {
 				violation = fmt.Errorf("the download ended after %d of %d bytes: %w", actual.Len(), len(data), err)
 			}
 		})

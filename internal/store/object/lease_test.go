@@ -109,7 +109,7 @@ func TestDownloadOfADeletedObjectOutlastsSuccessivePartitions(t *testing.T) {
 			f.Network.Heal()
 		}
 		var actual bytes.Buffer
-		if err := readers[1].CopyTo(&actual); err != nil || !bytes.Equal(actual.Bytes(), data) {
+		if err := copyToWriter(readers[1], &actual); err != nil || !bytes.Equal(actual.Bytes(), data) {
 			f.Errorf("read %d bytes that differ, error=%v", actual.Len(), err)
 		}
 		time.Sleep(10 * time.Second)

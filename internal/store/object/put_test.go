@@ -259,7 +259,7 @@ func TestStalledClientsDoNotStarveOthers(t *testing.T) {
 				if err == nil {
 					defer reader.Close()
 					startedDownloadCount.Add(1)
-					err = reader.CopyTo(downloadEnd)
+					err = copyToWriter(reader, downloadEnd)
 				}
 				if !errors.Is(err, io.ErrClosedPipe) {
 					f.Errorf("expected a stalled download to last until its client closes, actual error: %v", err)
@@ -314,7 +314,7 @@ func TestSlowDownloadsShareOneBuffer(t *testing.T) {
 				downloads.Go(func() {
 					defer reader.Close()
 					var actual bytes.Buffer
-					if err := reader.CopyTo(slowBuffer{&actual}); err != nil || !bytes.Equal(actual.Bytes(), data[offset:]) {
+					if err := copyToWriter(reader, slowBuffer{&actual}); err != nil || !bytes.Equal(actual.Bytes(), data[offset:]) {
 						f.Errorf("offset=%d: read %d bytes that differ, error=%v", offset, actual.Len(), err)
 					}
 				})

@@ -85,6 +85,9 @@ var tableMeasures = []measure{
 	}),
 	newProxyMeasure("proxy_peak_resident_mib", "peak proxy memory (MiB)", func(_ *Result, total ProxyUsage) float64 { return total.PeakResidentMiB }),
 	serverCPUMeasure,
+	newServerMeasure("rpc_kib_per_request", "between nodes (KiB/request)", func(r *Result) float64 {
+		return divide(r.Server.RPCBytes/1024, float64(r.Latency.Count))
+	}),
 	scannedRecordsMeasure,
 	newServerMeasure("block_walks", "block walks", func(r *Result) float64 { return r.Server.BlockWalks }),
 	newServerMeasure("block_walks_per_request", "block walks/request", func(r *Result) float64 {

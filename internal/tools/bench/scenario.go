@@ -75,6 +75,7 @@ func ListScenarios() []Scenario {
 		{"multipart-listings", "ListParts of 1,000 parts, and ListMultipartUploads of 10 directories, in a temporary bucket", false, runMultipartListings},
 		{"versions", "writes and waves in a temporary bucket with ten old versions and a marker for each key, beside a plain one", false, runVersions},
 		{"large-object", "PUT and GET of one large object in a temporary bucket", false, runLargeObject},
+		{"ranged-reads", "ranges of one multipart object, and PUT, GET and ranges of 257 to 513 KiB, in a temporary bucket", false, runRangedReads},
 		{"memory", "resident memory over a looped wave, 30 minutes by default", true, runMemory},
 	}
 }

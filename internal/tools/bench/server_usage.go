@@ -19,6 +19,7 @@ const (
 	blockWalksMetric     = "shardwalk_list_block_walks_total"
 	revalidationsMetric  = "shardwalk_list_block_revalidations_total"
 	fallbacksMetric      = "shardwalk_list_fallbacks_total"
+	rpcBytesMetric       = "shardwalk_rpc_sent_bytes_total"
 
 	scrapeTimeout = 5 * time.Second
 	// Sampling slows down with the node count, to keep its own cost constant.
@@ -34,6 +35,7 @@ type ServerUsage struct {
 	BlockWalks         float64 `json:"block_walks"`
 	BlockRevalidations float64 `json:"block_revalidations"`
 	Fallbacks          float64 `json:"fallbacks"`
+	RPCBytes           float64 `json:"rpc_bytes"`
 	// ResidentMiB holds, for each sample, the resident memory of the largest node.
 	ResidentMiB []int `json:"largest_node_resident_mib"`
 }
@@ -100,6 +102,7 @@ func (m *serverMonitor) accumulate(previous, current metricValues) {
 		blockWalksMetric:     &m.usage.BlockWalks,
 		revalidationsMetric:  &m.usage.BlockRevalidations,
 		fallbacksMetric:      &m.usage.Fallbacks,
+		rpcBytesMetric:       &m.usage.RPCBytes,
 	} {
 		*total += current[name] - previous[name]
 	}
