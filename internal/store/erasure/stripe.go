@@ -3,6 +3,7 @@ package erasure
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,6 +24,9 @@ type Stripe struct {
 	// Slice, unless it is zero, restricts each block to those bytes in Verify, Reconstruct and SliceData.
 	// The code works on each byte position alone, so slices decode like blocks.
 	Slice diskapi.Slice
+	// FollowingCount adds that many stripes of the same Size for those methods and GetStoredSize. Each element of Blocks
+	// is then a run of one shard's blocks, with the checksums between them. It excludes Slice.
+	FollowingCount int
 }
 
 // Blocks has a stripe's blocks by shard index, without checksums. A missing block is empty.
@@ -32,7 +36,9 @@ type Blocks [][]byte
 func (s Stripe) GetBlockSize() int { return (s.Size + s.DataShards - 1) / s.DataShards }
 
 // GetStoredSize returns the size of each block with its checksum.
-func (s Stripe) GetStoredSize() int { return s.GetBlockSize() + ChecksumSize }
+func (s Stripe) GetStoredSize() int {
+	return (1 + s.FollowingCount) * (s.GetBlockSize() + ChecksumSize)
+}
 
 // GetBufferSize returns the size of the buffer that Encode needs.
 func (s Stripe) GetBufferSize() int { return s.GetBlockSize() * s.codec.shardCount }
@@ -73,18 +79,21 @@ func (s Stripe) AppendStored(buffer []byte, shard layout.DiskIndex, block []byte
 
 // Verify returns the block in stored, or ErrCorrupt.
 func (s Stripe) Verify(shard layout.DiskIndex, stored []byte) ([]byte, error) {
-	size := s.GetBlockSize()
+	size := s.GetStoredSize() - ChecksumSize
 	if s.Slice != (diskapi.Slice{}) {
 		size = s.Slice.End - s.Slice.Start
 	}
 	if len(stored) != size+ChecksumSize {
 		return nil, fmt.Errorf("%w: shard=%d, offset=%d: size %d, expected %d", ErrCorrupt, shard, s.GetShardOffset(), len(stored), size+ChecksumSize)
 	}
-	block := stored[:size]
-	if binary.LittleEndian.Uint64(stored[len(block):]) != s.computeChecksum(shard, block) {
-		return nil, fmt.Errorf("%w: shard=%d, offset=%d: checksum mismatch", ErrCorrupt, shard, s.GetShardOffset())
+	for storedBlock := range slices.Chunk(stored, len(stored)/(1+s.FollowingCount)) {
+		block := storedBlock[:len(storedBlock)-ChecksumSize]
+		if binary.LittleEndian.Uint64(storedBlock[len(block):]) != s.computeChecksum(shard, block) {
+			return nil, fmt.Errorf("%w: shard=%d, offset=%d: checksum mismatch", ErrCorrupt, shard, s.GetShardOffset())
+		}
+		s.Offset += int64(s.Size)
 	}
-	return block, nil
+	return stored[:size], nil
 }
 
 func (s Stripe) computeChecksum(shard layout.DiskIndex, block []byte) uint64 {
@@ -116,7 +125,7 @@ func (s Stripe) Reconstruct(blocks Blocks, required layout.DiskMask) error {
 
 // SliceData returns the stripe's bytes from start up to end or to the end of their block, whichever is first.
 func (s Stripe) SliceData(blocks Blocks, start, end int) []byte {
-	blockSize := s.GetBlockSize()
-	data := blocks[start/blockSize][start%blockSize-s.Slice.Start:]
-	return data[:min(len(data), end-start)]
+	blockSize, stripeIndex, position := s.GetBlockSize(), start/s.Size, start%s.Size
+	data := blocks[position/blockSize][stripeIndex*(blockSize+ChecksumSize)+position%blockSize-s.Slice.Start:]
+	return data[:min(blockSize-position%blockSize, end-start)]
 }

@@ -106,6 +106,37 @@ func TestRangesAtBlockBoundariesDecodeWithoutTheirDisks(t *testing.T) {
 	}
 }
 
+func TestDownloadReadsRunsOfStripesAndDecodesThem(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	var reported atomic.Uint32
+	options := Options{OnDamage: func(disk layout.DiskID, _ record.Key, _ record.Record) { reported.Or(1 << disk.Index) }}
+	runWideFixture(t, options, func(f *fixture) {
+		const stripeSize = 1536 << 10
+		data := newData(9 * stripeSize)
+		f.put("key", data)
+		time.Sleep(time.Second)
+		var callCount atomic.Int32
+		f.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
+			if envelope.Method == diskapi.ReadSegment.ID && !envelope.IsReply {
+				callCount.Add(1)
+			}
+			return rpctest.Deliver
+		})
+		if f.expectContent("key", data); callCount.Load() != 3*12 {
+			f.Errorf("%d calls read 9 stripes, expected 3 to each of 12 disks", callCount.Load())
+		}
+		f.corruptShard(5) // That is the last block of a run.
+		if f.expectContent("key", data); reported.Load() != 1<<5 {
+			f.Errorf("expected a report for disk 5 alone, actual mask %b", reported.Load())
+		}
+		f.dropRequests(diskapi.ReadSegment.ID, 0b1000_0000_0011)
+		for _, offset := range []int{0, 1, stripeSize - 1} {
+			f.expectRange("key", data, offset, len(data)-2*offset)
+		}
+	})
+}
+
 func TestWrongRangeHintAffectsOnlySpeed(t *testing.T) {
 	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
