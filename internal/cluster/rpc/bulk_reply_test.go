@@ -22,7 +22,8 @@ func (r *pooledReply) MarshalMsg(buffer []byte) ([]byte, error) {
 }
 
 func (r *pooledReply) UnmarshalMsg(data []byte) ([]byte, error) {
-	r.data, r.isCopied = append(AcquireBytes(len(data))[:0], data...), true
+	r.data, r.isCopied = AcquireBytes(len(data)), true
+	copy(r.data, data)
 	return nil, nil
 }
 
