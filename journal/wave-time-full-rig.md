@@ -53,6 +53,18 @@ Its four listers got 26 pages a second instead of about 120. A stock client stay
 
 **Import: the slowest server of each set.** All clients finish together, because every PUT needs 12 of 16 disks. The servers that lost most to their hosts answered 300,000 PUTs with 503, which were repeated.
 
+## Also in this run
+
+| | result |
+| --- | --- |
+| ceiling of the direct route, 25 s | 18,352 pages a second. The wave had about 22,000 in its first 4 minutes; the hosts' load varies by more than that difference. |
+| exact `ls` of 40 million keys to Parquet, under 3,000 writes a second, on one client | 25.4 s, 37 s of CPU, 574 MiB |
+| `examples/billing.py` through `scan`, likewise | 53.2 s, 54 s of CPU, 241 MiB |
+| a second import of 40 million objects, after the waves | 20,000 PUTs a second instead of 52,000, so it was stopped after 6 minutes, and **`sync` was not measured** |
+
+In the second import, the four busy servers that were profiled spent 24 to 33% of their CPU time in the garbage collector's workers. One had a live heap of 1.15 GB under the soft limit of 1.5 GiB:
+473 MB of blocks from the waves, and 335 MB of Pebble's. The machines have 16 GB.
+
 ## What follows
 
 | finding | kind | change |
@@ -61,3 +73,4 @@ Its four listers got 26 pages a second instead of about 120. A stock client stay
 | The direct wave is bound by the network: a client receives 2,300 bytes of XML for each key, where a proxy receives 26. Pages are 13% of the servers' CPU time. | network | None on the server. Use the proxy, `ls` or `sync`. |
 | One healing server triples the slowest direct pass. | tail | Healing yields to that node's listers. |
 | Index reads, for the cold walk and for healing, took 36% of the servers' CPU time in the wave directly after the import. | busy | The same scheduler. |
+| A full listing cache leaves the garbage collector too little room. | busy | Derive the memory limit from the machine. |
