@@ -54,3 +54,16 @@ Without writes, a page costs about 0.3 ms more than the ceiling's, of which the 
 ## Work that is still wasted
 
 `own-prefixes` walks 181 blocks, or 1.6 million keys, to list about 520,000, because a prefix of 2,600 keys takes whole blocks. Readahead already stops at the prefix's end. Walking such a prefix page by page would read about 4,000 records for each page instead of 6,000, with more calls, and other listers could not share the result. It was not built.
+
+## Levels
+
+At 42 million records on each of 8 disks, ranges of 64 in a B-tree would take 900 MB of a node, and a disk dropped them at 11 million.
+
+| option | result |
+| --- | --- |
+| More memory | Not enough by itself: any bound is a cliff. |
+| A range size that follows from the record count | Not built. Disks near a threshold would differ for as long as they stay there, and every walk would scan twice. |
+| Shorter separators in place of start keys | Not built. They depend on the neighbors, so a write would move them. |
+| **Front-coded leaves without pointers, and nested levels** | Kept. A disk over its share keeps every second start. It can answer at any higher level, so a walker asks for the highest that it was told in the last minute. |
+
+With 32 MiB for 42 million records, a cold pass scanned 1,530 to 1,890 records for each page, against 1,220 to 1,280 at 2.1 million, and no digest was unmatched. The first figure includes more unused readahead, because its pass was cut short.

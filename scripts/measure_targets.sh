@@ -14,6 +14,7 @@
 #   SHARDWALK                   the executable (default: shardwalk in PATH)
 #   SHARDWALK_SERVER            the executable of the nodes, to time another release with the same client (default: SHARDWALK)
 #   SERVER_CGROUP               the directory of a writable cgroup for Shardwalk's nodes, such as one with a memory limit
+#   READY_TIMEOUT               the seconds for which the store may start (default 180)
 #   STORE                       shardwalk (default), minio or seaweedfs; a peer needs its server in PATH, and root
 #   RIG_NODES, DISKS_PER_NODE   the layout, in sets of 12+4 (default 48 and 8, for 32 cores and 64 GiB)
 set -euo pipefail
@@ -46,10 +47,10 @@ fi
 log_path=$directory/server.log manifest_path=$directory/cluster/dev.json server_pids=() target_flags=()
 
 wait_until() {
-  local deadline=$((SECONDS + 180))
+  local deadline=$((SECONDS + ${READY_TIMEOUT:-180}))
   until "$@"; do
     if ((SECONDS > deadline)) || ! kill -0 "${server_pids[@]}" 2>/dev/null; then
-      echo "$store exited, or was not ready within 180 s. The end of $log_path:" >&2
+      echo "$store exited, or was not ready within ${READY_TIMEOUT:-180} s. The end of $log_path:" >&2
       tail -n 5 "$log_path" >&2
       exit 1
     fi
