@@ -1,6 +1,7 @@
 package object
 
 import (
+	"errors"
 	"fmt"
 
 	"shardwalk/internal/record"
@@ -9,6 +10,14 @@ import (
 
 // errCopySourceReplaced rejects one attempt of a conditional copy onto itself, which then reads its source again.
 var errCopySourceReplaced = fmt.Errorf("%w: the object was replaced while it was copied onto itself", quorum.ErrConditionConflict)
+
+// maskConflict returns an error that clients retry for the conflict of a write without a condition of its client's.
+func maskConflict(err error, clientCondition quorum.Condition) error {
+	if clientCondition == nil && errors.Is(err, quorum.ErrConditionConflict) {
+		return fmt.Errorf("%w: %v", quorum.ErrSourceChanged, err)
+	}
+	return err
+}
 
 // requireVersion returns a condition that also needs the key to have version still.
 //

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,9 +89,23 @@ type versionRemoval struct {
 }
 
 func (r *versionRemoval) run(ctx context.Context) error {
-	if err := r.checkCondition(ctx); err != nil {
+	if r.options.Condition == nil {
+		return r.runSteps(ctx)
+	}
+	version, err := r.readVersionRecord(ctx)
+	if err != nil {
 		return err
 	}
+	// The condition needs no promise, because a version never changes.
+	refusal := r.options.Condition(version)
+	if refusal != nil && version.Kind == record.KindObject {
+		return refusal
+	}
+	// The absence of a version counts as its removal, and may be due to an unfinished one, after which it can still return.
+	return cmp.Or(r.runSteps(ctx), refusal)
+}
+
+func (r *versionRemoval) runSteps(ctx context.Context) error {
 	for r.deadline = time.Now().Add(removalTimeout); ; {
 		err := r.runStep(ctx)
 		isFull := errors.Is(err, diskapi.ErrFull)
@@ -103,19 +118,16 @@ func (r *versionRemoval) run(ctx context.Context) error {
 	}
 }
 
-// checkCondition needs no promise, because a version never changes.
-func (r *versionRemoval) checkCondition(ctx context.Context) error {
-	if r.options.Condition == nil {
-		return nil
-	}
+// readVersionRecord returns the head or the entry of the version.
+func (r *versionRemoval) readVersionRecord(ctx context.Context) (*record.Record, error) {
 	stored, err := r.store.readRecord(ctx, r.head, diskapi.DetailRecord)
 	if err == nil && !r.isRemovedVersion(&stored.Record) {
 		stored, err = r.store.readRecord(ctx, locateEntry(r.head, r.id), diskapi.DetailRecord)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return r.options.Condition(&stored.Record)
+	return &stored.Record, nil
 }
 
 func (r *versionRemoval) isRemovedVersion(head *record.Record) bool {
@@ -132,8 +144,12 @@ func (r *versionRemoval) runStep(ctx context.Context) error {
 	if isLive && !r.isRemovedVersion(&head.Record) {
 		return r.removeEntry(ctx, &head.Record)
 	}
+	expected, err := r.findSuccessor(ctx, isLive)
+	if err != nil {
+		return err
+	}
 	// A writer with a higher promise may have archived the removed head again before it lost, so its entry needs a later tombstone.
-	if err = r.replaceHead(ctx, isLive); err == nil && isLive {
+	if err = r.replaceHead(ctx, isLive, expected); err == nil && (isLive || expected.replacesVersion()) {
 		return errStepOutdated
 	}
 	return err
@@ -180,6 +196,9 @@ type successor struct {
 
 func (s successor) isObject() bool { return s.entry.Key != "" && !getEntryID(s.entry).IsMarker }
 
+// replacesVersion reports whether the promotion of the entry is what removes the version from the client's view.
+func (s successor) replacesVersion() bool { return s.isNewest && s.isObject() }
+
 // findSuccessor is for a head that is the removed version if isLive is set, and otherwise absent.
 func (r *versionRemoval) findSuccessor(ctx context.Context, isLive bool) (next successor, err error) {
 	ownKey, start := record.GetEntryKey(r.head.Key, r.id), record.GetEntryPrefix(r.head.Key)
@@ -202,12 +221,8 @@ func (r *versionRemoval) findSuccessor(ctx context.Context, isLive bool) (next s
 	return next, nil
 }
 
-// replaceHead deletes the version's entry under a promise on the head, and commits its successor there. The successor keeps its entry.
-func (r *versionRemoval) replaceHead(ctx context.Context, isLive bool) error {
-	expected, err := r.findSuccessor(ctx, isLive)
-	if err != nil {
-		return err
-	}
+// replaceHead removes the version under a promise on the head, and commits its successor there. The successor keeps its entry.
+func (r *versionRemoval) replaceHead(ctx context.Context, isLive bool, expected successor) (err error) {
 	target := r.head
 	target.Condition = func(source *record.Record) error {
 		if (source.Kind == record.KindObject) != isLive || isLive && !r.isRemovedVersion(source) {
@@ -236,7 +251,7 @@ func (r *versionRemoval) deleteEntryUnderPromise(ctx context.Context, succession
 	isLive := succession.Source.Record.Kind == record.KindObject
 	checkSuccessor := func() (successor, error) {
 		next, err := r.findSuccessor(ctx, isLive)
-		if err == nil && (next.isObject() || expected.isObject()) && next.entry.Key != expected.entry.Key {
+		if err == nil && (next.isObject() || expected.isObject()) && (next.entry.Key != expected.entry.Key || next.isNewest != expected.isNewest) {
 			err = errStepOutdated
 		}
 		return next, err
@@ -254,6 +269,14 @@ func (r *versionRemoval) deleteEntryUnderPromise(ctx context.Context, succession
 		if _, err := r.store.client.WriteRecord(ctx, succession.NewTarget(record.GetRetiredIDKey(entryKey)), record.KindValue, nil); err != nil {
 			return err
 		}
+	}
+	if err := r.store.deleteHiddenEntries(ctx, r.head, r.bucket.GetVersioningMillis(), succession); err != nil {
+		return err
+	}
+	// The promotion hides the entry, and the next step deletes it. In the opposite order, an interrupted removal of a marker
+	// would leave the key with neither the marker nor an object.
+	if !isLive && next.replacesVersion() {
+		return nil
 	}
 	return r.store.writeTombstone(ctx, succession.NewTarget(entryKey))
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
@@ -53,7 +54,9 @@ func (s *Store) archiveSource(ctx context.Context, head quorum.Target, enabledMi
 		return err
 	}
 	entry := succession.NewTarget(record.GetEntryKey(head.Key, record.GetVersionID(&source.Summary, enabledMillis)))
-	if err = s.copyPayload(ctx, current, entry, true); !errors.Is(err, errNeedsReencode) {
+	if err = s.copyPayload(ctx, current, entry, true); err == nil {
+		return s.deleteHiddenEntries(ctx, head, enabledMillis, succession)
+	} else if !errors.Is(err, errNeedsReencode) {
 		return err
 	}
 	// That can take minutes, so it holds neither the key's lock nor a promise.
@@ -62,6 +65,28 @@ func (s *Store) archiveSource(ctx context.Context, head quorum.Target, enabledMi
 		return err
 	}
 	return quorum.ErrSourceChanged
+}
+
+// deleteHiddenEntries deletes the entries that are newer than the source of succession, if that is an object. It follows the promise.
+// A failed delete or an unfinished removal has left them, and they would take effect once the source is replaced.
+//
+// The promise excludes that delete for good. One with a later promise has a higher counter, so its marker outlasts the tombstone.
+func (s *Store) deleteHiddenEntries(ctx context.Context, head quorum.Target, enabledMillis int64, succession *quorum.Succession) error {
+	source := &succession.Source.Record
+	if source.Kind != record.KindObject || succession.NewestMillis <= max(source.ModifiedMillis, enabledMillis) {
+		return nil
+	}
+	sourceKey := record.GetEntryKey(head.Key, record.GetVersionID(&source.Summary, enabledMillis))
+	hidden, err := s.options.Walker.ScanSet(ctx, succession.Source.Set, record.GetEntryPrefix(head.Key), sourceKey, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	for _, entry := range hidden.Entries {
+		if err := s.writeTombstone(ctx, succession.NewTarget(entry.Key)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fetchPayload returns the header and the inline shards of the object that read has returned, or quorum.ErrSourceChanged if they are gone.

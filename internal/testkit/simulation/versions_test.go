@@ -36,7 +36,7 @@ var _ = registerMutations([]mutation{
 			"uint64(0), w.target.succession.AcquirePromise(ctx); err == nil { counter = w.takeCounter() } else {"},
 	}},
 	{"a removal ends at its promotion", "TestRemovalOutlastsTheArchiveOfALosingWrite", []sourceEdit{
-		{versionRemovalFile, "err == nil && isLive {", "false {"},
+		{versionRemovalFile, "err == nil && (isLive || expected.replacesVersion()) {", "false {"},
 	}},
 	{"a removal ignores a pending promotion", "TestStalledPromotionDoesNotReviveARemovedVersion", []sourceEdit{
 		{"replication/quorum/succession.go", ">= promised.Counter {", ">= promised.Counter&0 {"},
