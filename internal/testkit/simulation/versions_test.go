@@ -161,30 +161,34 @@ func TestStalledArchiveDoesNotReviveARemovedVersion(t *testing.T) {
 }
 
 // The promotion reaches one disk. A write then archives the removed version under a higher promise, and loses to a reader's reproposal.
+// The archive arrives at once, or only after the next write, which would have deleted it.
 func TestRemovalOutlastsTheArchiveOfALosingWrite(t *testing.T) {
 	t.Parallel()
-	runVersionScript(t, newQuietScenario(topology3Plus1), func(s *versionScript) {
-		removed := s.put(s.strict.newContent())
-		holdPromotion, holdWrite := matchObjectCommits(rpctest.Hold, 0, 3), matchObjectCommits(rpctest.Hold, 1)
-		hideDisk := func(e rpctest.Envelope) rpctest.Action {
-			if e.From == 1 && e.To == 3 && (e.Method == diskapi.Read.ID || e.Method == diskapi.InspectKey.ID) && !e.IsReply {
-				return rpctest.Drop
+	for _, holdWrite := range []rule{matchObjectCommits(rpctest.Hold, 1), matchRequestsFrom(rpctest.Hold, diskapi.Commit.ID, 1)} {
+		runVersionScript(t, newQuietScenario(topology3Plus1), func(s *versionScript) {
+			removed := s.put(s.strict.newContent())
+			holdPromotion := matchObjectCommits(rpctest.Hold, 0, 3)
+			hideDisk := func(e rpctest.Envelope) rpctest.Action {
+				if e.From == 1 && e.To == 3 && (e.Method == diskapi.Read.ID || e.Method == diskapi.InspectKey.ID) && !e.IsReply {
+					return rpctest.Drop
+				}
+				return rpctest.Deliver
 			}
-			return rpctest.Deliver
-		}
-		s.setRules(holdPromotion, holdWrite, hideDisk, dropWriteBacks())
-		waitForRemoval := s.startOn(0, func(c *versionload.Client) { c.Remove(scriptKey, removed) })
-		waitForWrite := s.startOn(1, putNewContent)
-		time.Sleep(diskapi.KeyLockLease + 300*time.Millisecond)
-		s.setRules(holdPromotion, holdWrite, matchRequests(rpctest.Drop, diskapi.Read.ID, func(e rpctest.Envelope) bool { return e.From == 4 && e.To == 2 }))
-		if seen := s.versions.ReadCurrent(scriptKey).Seen; !slices.Equal(seen, []history.Version{s.null}) {
-			s.test.Errorf("expected the promoted version %v, actual %v", s.null, seen)
-		}
-		s.setRules()
-		waitForRemoval()
-		waitForWrite()
-		s.put(s.strict.newContent())
-	})
+			s.setRules(holdPromotion, holdWrite, hideDisk, dropWriteBacks())
+			waitForRemoval := s.startOn(0, func(c *versionload.Client) { c.Remove(scriptKey, removed) })
+			waitForWrite := s.startOn(1, putNewContent)
+			time.Sleep(diskapi.KeyLockLease + 300*time.Millisecond)
+			s.setRules(holdPromotion, holdWrite, matchRequests(rpctest.Drop, diskapi.Read.ID, func(e rpctest.Envelope) bool { return e.From == 4 && e.To == 2 }))
+			if seen := s.versions.ReadCurrent(scriptKey).Seen; !slices.Equal(seen, []history.Version{s.null}) {
+				s.test.Errorf("expected the promoted version %v, actual %v", s.null, seen)
+			}
+			s.setRules(holdWrite)
+			waitForRemoval()
+			s.put(s.strict.newContent())
+			s.setRules()
+			waitForWrite()
+		})
+	}
 }
 
 func TestStalledPromotionDoesNotReviveARemovedVersion(t *testing.T) {
