@@ -103,7 +103,9 @@ func TestRetryOfAConditionalRemovalFinishesIt(t *testing.T) {
 			return rpctest.Deliver
 		})
 		promotion := make(chan error, 1)
-		go func() { promotion <- f.newGateway(Options{}).RemoveVersion(f.Context(), testBucket, "key", newest, Removal{}) }()
+		go func() {
+			promotion <- f.newGateway(Options{}).RemoveVersion(f.Context(), testBucket, "key", newest, Removal{})
+		}()
 		time.Sleep(100 * time.Millisecond)
 		var requireObject quorum.Condition = func(version *record.Record) error {
 			return map[bool]error{false: ErrNotFound}[version.Kind == record.KindObject]
