@@ -76,6 +76,19 @@ func TestScrubRepairsDamagedShards(t *testing.T) {
 	})
 }
 
+func TestScrubRepairsTheLargestInlineShard(t *testing.T) {
+	t.Parallel()
+	runCluster(t, testOptions{}, func(c *testCluster) {
+		c.putObjects(diskapi.MaxInlineSize)
+		c.damageInlineShard(1, diskapi.MaxInlineSize)
+		if status := c.scrubDisk(1); status.DamagedCount != 1 {
+			c.t.Fatalf("expected 1 damaged payload, actual %+v", status)
+		}
+		c.waitUntilReady()
+		c.expectIntactPayloads(diskapi.MaxInlineSize)
+	})
+}
+
 func TestScrubOfAReplacedDiskIsNotShownAsRunning(t *testing.T) {
 	t.Parallel()
 	runCluster(t, testOptions{settings: Settings{ScrubBytesPerSecond: 16 << 10}}, func(c *testCluster) {

@@ -137,6 +137,19 @@ func TestDownloadReadsRunsOfStripesAndDecodesThem(t *testing.T) {
 	})
 }
 
+// Disk formats 1 to 4 stored every object of this size in shard files, as a multipart upload still does.
+func TestRangeOfShardFilesBelowTheInlineLimit(t *testing.T) {
+	t.Parallel()
+	runDefaultFixture(t, func(f *fixture) {
+		data, uploadID := newData(MaxInlineSize), f.createUpload("key")
+		f.check(f.complete("key", uploadID, f.putParts("key", uploadID, data)))
+		f.expectContent("key", data)
+		if actual := f.countRangeBytes(data, 100_000, 64<<10); actual > 68<<10 {
+			f.Errorf("a range of 64 KiB moved %d bytes between nodes", actual)
+		}
+	})
+}
+
 func TestWrongRangeHintAffectsOnlySpeed(t *testing.T) {
 	t.Parallel()
 	runDefaultFixture(t, func(f *fixture) {
