@@ -8,7 +8,7 @@ import (
 )
 
 // selectPayload returns what request asks for of the payload of object. The result is empty if the disk lacks it.
-func (d *Disk) selectPayload(iterator *pebble.Iterator, request *diskapi.ReadRequest, object *record.Record) (diskapi.Payload, error) {
+func (d *Disk) selectPayload(iterator *pebble.Iterator, request *diskapi.ReadRequest, object *record.Record, pooled *diskapi.Block) (diskapi.Payload, error) {
 	detail, detailWithoutShard := request.Detail, diskapi.DetailPayloadHeader
 	if detail == diskapi.DetailInlineShard {
 		detail, detailWithoutShard = diskapi.DetailShard, diskapi.DetailRecord
@@ -33,7 +33,7 @@ func (d *Disk) selectPayload(iterator *pebble.Iterator, request *diskapi.ReadReq
 	if detail == diskapi.DetailRecord {
 		return diskapi.Payload{}, nil
 	}
-	payload, _, err := d.lookUpPayload(iterator, object.Version.WriteID, detail)
+	payload, _, err := d.lookUpPayload(iterator, object.Version.WriteID, detail, pooled)
 	if slice, exists := findSlice(len(payload.Shard)); isSliced && exists {
 		payload.Shard = slice.Cut(payload.Shard)
 	} else if isSliced {

@@ -150,7 +150,7 @@ func TestReadFollowsARelocatedPayload(t *testing.T) {
 		f.requireSuccess(d.readIndex(newLookupOptions(), func(index reader) error {
 			f.requireSuccess((&payloadCollector{disk: d}).runRound(index.view.garbageBytes, 0))
 			requireEqual(t, "size of the payload log", d.payloads.getSize() < 1<<10, true)
-			payload, _, err := d.lookUpPayload(index.Iterator, kept.getID(), diskapi.DetailShard)
+			payload, _, err := d.lookUpPayload(index.Iterator, kept.getID(), diskapi.DetailShard, nil)
 			requireEqual(t, "shard", string(payload.Shard), kept.getShard())
 			return err
 		}))

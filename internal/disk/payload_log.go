@@ -259,8 +259,22 @@ func (l *payloadLog) forgetFile(number uint64) {
 
 // read returns a copy of the payload at location.
 func (l *payloadLog) read(location payloadLocation) (diskapi.Payload, error) {
+	return l.readInto(location, nil)
+}
+
+// minPooledPayloadSize is the size from which a pooled buffer costs less than a new one.
+const minPooledPayloadSize = 8 << 10
+
+// readInto is read. Unless pooled is nil, it may store a new Block there, to which the result then refers.
+func (l *payloadLog) readInto(location payloadLocation, pooled *diskapi.Block) (diskapi.Payload, error) {
 	location.offset += location.prefixSize
-	content := make([]byte, location.headerSize+location.shardSize)
+	var content []byte
+	if size := int(location.headerSize + location.shardSize); pooled != nil && size >= minPooledPayloadSize {
+		*pooled = diskapi.NewBlock(size)
+		content = *pooled
+	} else {
+		content = make([]byte, size)
+	}
 	payload := diskapi.Payload{Header: content[:location.headerSize:location.headerSize], Shard: content[location.headerSize:]}
 	l.mutex.Lock()
 	isBuffered := location.fileNumber == l.activeNumber && location.offset >= l.writtenSize && location.offset <= l.getActiveFile().size
