@@ -3,11 +3,16 @@ package object
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 )
@@ -137,5 +142,36 @@ func TestUnconditionalCopyOntoItselfGetsNoConflict(t *testing.T) {
 		if !errors.Is(err, quorum.ErrSourceChanged) || errors.Is(err, quorum.ErrConditionConflict) {
 			f.Fatalf("expected the error of an unversioned bucket, which clients retry, actual %v", err)
 		}
+	})
+}
+
+func TestCopiesOfInlineVersionsShareABudget(t *testing.T) {
+	const keyCount, expectedCopyCount = 8, 2
+	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{BufferBytes: expectedCopyCount * MaxInlineSize * inlineCopyDivisor}, func(f *fixture) {
+		f.enableVersioning()
+		data := newData(MaxInlineSize)
+		for index := range keyCount {
+			f.put(fmt.Sprint(index), data)
+		}
+		var copyCount atomic.Int64
+		f.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
+			if envelope.Method != diskapi.Prepare.ID || envelope.IsReply {
+				return rpctest.Deliver
+			} else if envelope.To == 0 {
+				copyCount.Add(1)
+			}
+			return rpctest.Hold
+		})
+		var deletes errgroup.Group
+		for index := range keyCount {
+			deletes.Go(func() error { return f.store.Delete(f.Context(), testBucket, fmt.Sprint(index)) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		if actual := copyCount.Load(); actual != expectedCopyCount {
+			f.Errorf("expected %d copies in progress, actual %d", expectedCopyCount, actual)
+		}
+		f.Network.SetFilter(nil)
+		f.Network.ReleaseHeld()
+		f.check(deletes.Wait())
 	})
 }

@@ -290,6 +290,11 @@ func (r *versionRemoval) promoteEntry(ctx context.Context, target quorum.Target,
 	} else if stored.Record.Kind != record.KindObject {
 		return errStepOutdated
 	}
+	release, err := store.admitInlineCopy(ctx, stored)
+	if err != nil {
+		return err
+	}
+	defer release()
 	promoted, err := store.fetchPayload(ctx, entry, stored)
 	if err != nil {
 		return err

@@ -49,6 +49,11 @@ func (s *Store) archiveSource(ctx context.Context, head quorum.Target, enabledMi
 	if source.Kind != record.KindObject {
 		return nil
 	}
+	release, err := s.admitInlineCopy(ctx, succession.Source)
+	if err != nil {
+		return err
+	}
+	defer release()
 	current, err := s.fetchPayload(ctx, head, succession.Source)
 	if err != nil {
 		return err
@@ -87,6 +92,24 @@ func (s *Store) deleteHiddenEntries(ctx context.Context, head quorum.Target, ena
 		}
 	}
 	return nil
+}
+
+// admitInlineCopy waits for the memory in which the object of read is encoded again. The request's own slot covers only a
+// small object, because neither its size nor its kind shows what it replaces. While it waits, read has no shards.
+func (s *Store) admitInlineCopy(ctx context.Context, read *quorum.ReadResult) (release func(), _ error) {
+	size := read.Record.Size
+	if size <= MaxSmallBodySize || size > MaxInlineSize {
+		return func() {}, nil
+	}
+	if !s.inlineCopyBytes.TryAcquire(size) {
+		clear(read.Payloads)
+		ctx, cancel := context.WithTimeout(ctx, budgetWaitTimeout)
+		defer cancel()
+		if err := s.inlineCopyBytes.Acquire(ctx, size); err != nil {
+			return nil, fmt.Errorf("%w: copy of a version of %d bytes: %v", ErrBusy, size, err)
+		}
+	}
+	return func() { s.inlineCopyBytes.Release(size) }, nil
 }
 
 // fetchPayload returns the header and the inline shards of the object that read has returned, or quorum.ErrSourceChanged if they are gone.
