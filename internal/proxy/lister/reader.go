@@ -59,8 +59,6 @@ type usedBlock struct {
 	expansion *expansion
 	// isShared is set if another pass will soon need the same XML, and isSpent if none will need the expansion.
 	isShared, isSpent bool
-	// hasRendering is set if the page has taken shared XML from the expansion.
-	hasRendering bool
 }
 
 func (r *pageReader) checkRoute() error {
@@ -198,9 +196,7 @@ func (r *pageReader) recordProgress() {
 				expectedTime = r.arrivalTime.Add(next.delay)
 			}
 			r.service.blocks.expect(used.held.slot, expectedTime)
-			if used.isSpent = !r.isNear(next); used.isSpent && used.hasRendering && index+1 < len(r.used) {
-				go r.service.renderAhead(r.view.key, r.used[index+1].held.GetBlock().End, current.end, r.grant.Epoch, r.call.Format)
-			}
+			used.isSpent = !r.isNear(next)
 		}
 	}
 }
@@ -245,7 +241,6 @@ func (r *pageReader) AddObjects(source *block.Block, firstIndex, count int) {
 	if last := &r.used[len(r.used)-1]; last.expansion != nil {
 		rendering := r.service.expansions.getRendering(last.expansion, r.call.Format, last.isShared)
 		if rendering != nil && r.document.AddRendered(rendering, firstIndex, count) {
-			last.hasRendering = true
 			r.service.metrics.sharedObjects.Add(float64(count))
 			return
 		}
