@@ -147,6 +147,9 @@ func (h *Handler) listObjects(r *request) error {
 	if err := r.countResponse(sumSizes(pieces) + document.GetDiscardedSize()); err != nil {
 		return err
 	}
+	if len(pieces) > 1 {
+		h.metrics.sharedPages.Inc()
+	}
 	if r.statusCode != 0 { // keepPageAlive has sent the start of the document.
 		pieces[0] = pieces[0][len(listxml.AppendDocumentStart(nil, variant.root)):]
 		return r.stream.writePieces(pieces)

@@ -10,11 +10,11 @@ import (
 )
 
 type metrics struct {
-	requests                 *prometheus.CounterVec
-	requestSeconds           *prometheus.HistogramVec
-	receivedBytes, sentBytes prometheus.Counter
-	failedListings           prometheus.Counter
-	listingFailureTime       prometheus.Gauge
+	requests                    *prometheus.CounterVec
+	requestSeconds              *prometheus.HistogramVec
+	receivedBytes, sentBytes    prometheus.Counter
+	failedListings, sharedPages prometheus.Counter
+	listingFailureTime          prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -36,6 +36,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "shardwalk_s3_last_failed_listing_timestamp_seconds", Help: "Time of the last listing request that got status 500 or 503.",
 		}),
 		failedListings: newCounter("shardwalk_s3_failed_listings_total", "Listing requests that got status 500 or 503."),
+		sharedPages:    newCounter("shardwalk_s3_shared_pages_total", "Listing pages with XML that the node rendered once for several passes."),
 		receivedBytes:  newCounter("shardwalk_s3_received_bytes_total", "Bytes of request bodies."),
 		sentBytes:      newCounter("shardwalk_s3_sent_bytes_total", "Bytes of response bodies."),
 	}
