@@ -40,6 +40,7 @@ Deleting the standby and using the grid at every size were not tried.
 
 - I expected the readers of the table to be the only nodes that connect to all others at a restart. The simulation then showed the proposer of the cold start with 915 peers outside its row and column.
 - I expected no call at all outside the grid after the loss of a rack. About half of the runs had barriers there, to feeds that an earlier failure had moved to the next column.
+- I took it for harmless that an owner without a quorum waits for its disks. With the home group split in two, the gateway's hedges and its own attempt outlasted the page's timeout, so each page waited 5 s for its epoch: a pass took 10 minutes. It showed in 2 of 20 runs, because the home set is random. Such an owner now refuses at once. So does an intermediary that is cut off from its column: its gateway waited for two hedge delays at each block, and one pass took 131 s.
 - The first simulation of 992 nodes restarted them all and traced every message. It took 145 CPU seconds and 6 GB. It now counts the first start, and traces only times.
 
 ## Counts in the simulation

@@ -14,6 +14,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/listing/changefeed"
 	"shardwalk/internal/listing/listcache"
+	"shardwalk/internal/record"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -128,5 +129,17 @@ func TestGridServesNoPageBeyondParity(t *testing.T) {
 		time.Sleep(time.Until(expiryTime))
 		_, err = continuing.readPage(9)
 		requireStatus(t, "a page after the expiry of the report", http.StatusServiceUnavailable, err)
+	})
+}
+
+// No owner of the marker reaches a quorum, but node 0 does. If the home set is its own, another one is split.
+func TestGatewayTakesItsEpochWhileTheHomeGroupIsSplit(t *testing.T) {
+	runOnGrid(t, 400, func(t *testing.T, cluster *testCluster, reference *referenceBucket) {
+		current, err := cluster.nodes[0].core.Buckets.Get(t.Context(), testBucket)
+		requireNoError(t, err)
+		placement := cluster.layout.GetPlacement()
+		nodes := placement.Groups()[max(1, placement.GetGroup(record.LocateHomeSet(cluster.layout, current.ID)))].Nodes
+		cluster.network.Partition(nodes[:2], nodes[2:])
+		reference.requirePassWithin(100*time.Second, s3client.ListRequest{MaxKeys: 4})
 	})
 }

@@ -7,6 +7,7 @@
 package grid
 
 import (
+	"fmt"
 	"slices"
 
 	"shardwalk/internal/cluster/hedge"
@@ -113,6 +114,17 @@ func (r Router) SelectOwners(roleHash uint64) []layout.NodeIndex {
 		return hedge.SelectNodes(r.Transport, placement.StorageNodes(), roleHash, r.Layout.Parity()+2)
 	}
 	return hedge.SelectNodes(r.Transport, listColumn(placement, r.getServingColumn(placement, roleHash)), roleHash, ownerCount)
+}
+
+// CheckColumn fails if most of the node's column is suspect. An intermediary calls it first, so that its gateways
+// turn to the next one at once instead of after their hedge delays.
+func (r Router) CheckColumn() error {
+	placement := r.Layout.GetPlacement()
+	nodes := listColumn(placement, r.GetColumn(placement))
+	if nodeCount := len(nodes); 2*len(slices.DeleteFunc(nodes, r.Transport.IsSuspect)) < nodeCount {
+		return fmt.Errorf("%w: node %d suspects most of the %d nodes of its column", rpc.ErrUnreachable, r.Self, nodeCount)
+	}
+	return nil
 }
 
 // ListUsualOwners returns the owner of roleHash for most gateways, followed by nodes that replace it.

@@ -93,6 +93,9 @@ func (c *MergedCall[Request, Reply]) CallIntermediary(ctx context.Context, reque
 func (c *MergedCall[Request, Reply]) callOwner(request *Request) (*Reply, error) {
 	target, placement := c.procedure.Locate(request), c.router.Layout.GetPlacement()
 	if !target.HasSet {
+		if err := c.router.CheckColumn(); err != nil {
+			return nil, err
+		}
 		return hedge.Call(c.lifetime, c.ownerPolicy, c.procedure.Method, c.router.SelectOwners(target.Hash), request)
 	}
 	if placement.GetSet(target.Set) == nil {

@@ -98,6 +98,9 @@ func (w *Walker) serveSetScan(ctx context.Context, request *setScanRequest) (*se
 		w.layout.RequestRefresh()
 		return nil, fmt.Errorf("%w: node %d does not know set %d", diskapi.ErrMoving, w.self, request.Set)
 	}
+	if err := w.client.CheckReachable(request.Set); err != nil {
+		return nil, err
+	}
 	rollup := record.Rollup{Offset: request.DelimiterOffset, Delimiter: []byte(request.Delimiter)}
 	result, err := w.ScanSetDelimited(ctx, request.Set, request.Start, request.End, rollup, request.Limit)
 	reply := &setScanReply{Entries: make([]diskapi.Change, len(result.Entries)), BucketFence: result.BucketFence}

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shardwalk/internal/block"
 	"shardwalk/internal/cluster/grid"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
@@ -200,10 +201,18 @@ func (w *gridWorkload) checkPeers(name string) *callCounter {
 }
 
 // requireWaveBounds checks that no node answers a request of the wave more than a few times for each row or column peer.
-func (w *gridWorkload) requireWaveBounds(counter *callCounter, maxWalkCount int) {
+func (w *gridWorkload) requireWaveBounds(gateway *process, counter *callCounter) {
 	w.test.Helper()
 	groupCount, columnCount := len(counter.placement.Groups()), counter.placement.ColumnCount()
-	for method, limit := range map[rpc.MethodID]int{listcache.WalkMethod.ID: 3 * groupCount, listcache.FetchMethod.ID: 4 * (groupCount + columnCount)} {
+	// The blocks depend on the bucket's random id, and several may have one owner.
+	ctx, cancel := context.WithTimeout(w.test.Context(), strictTimeout)
+	defer cancel()
+	current, err := gateway.Buckets.Get(ctx, mainBucket)
+	w.requireNoError(err)
+	spans, err := gateway.Cache.ListSpans(ctx, current.ID, "", block.EndOfBucket, len(w.keys))
+	w.requireNoError(err)
+	maxWalkCount := 12 + 4*len(spans)
+	for method, limit := range map[rpc.MethodID]int{listcache.WalkMethod.ID: 3 * groupCount, listcache.FetchMethod.ID: 4 * len(spans) * (groupCount + columnCount)} {
 		if _, busiest := counter.getServedCounts(method); busiest > limit {
 			w.test.Errorf("method=%d: one node served %d calls, expected at most %d", method, busiest, limit)
 		}
@@ -246,7 +255,7 @@ func TestPeersAndCallsStayBoundedAmong992Nodes(t *testing.T) {
 	runGridWorkload(t, topology{nodeCount: 992, disksPerNode: 1, setSize: 16, parity: 4}, func(w *gridWorkload) {
 		w.checkPeers("start")
 		w.requireBounds("first writes", func() { w.putObjects(w.machines) })
-		w.requireWaveBounds(w.requireBounds("wave", func() { w.runWave(w.machines) }), 16)
+		w.requireWaveBounds(w.getProcess(0), w.requireBounds("wave", func() { w.runWave(w.machines) }))
 		w.requireBounds("HEAD and GET", func() { w.readObjects(w.machines) })
 		w.requireBounds("ListBuckets", func() {
 			w.runOnNodes(w.machines[100:104], func(ctx context.Context, _ layout.NodeIndex, gateway *process) error {
@@ -278,7 +287,7 @@ func TestGridSurvivesTheLossOfEachRack(t *testing.T) {
 				}
 			}
 			counter := w.requireBounds(fmt.Sprint("wave without rack ", rack), func() { w.runWave(survivors) })
-			w.requireWaveBounds(counter, 16)
+			w.requireWaveBounds(survivors[0].process.Load(), counter)
 			// A barrier must reach the feed that its positions name, which an earlier failure may have moved to another column.
 			_, pairCounts := counter.getMaxOffGridPeers()
 			for method := range pairCounts {
