@@ -197,6 +197,22 @@ func TestForcedWalksDisableTheBlockAPI(t *testing.T) {
 	})
 }
 
+// A proxy from before 0.4.0 sends a report without a body, and with a lease would answer ListObjectVersions from the current objects.
+func TestOutdatedProxyGetsNoReportOfAVersionedBucket(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		client, blocks := f.frontend.newClients(adminKey)[0], f.frontend.newBlockClient(adminKey)
+		query := url.Values{blockapi.VersionParameter: {blockapi.Version}, blockapi.OperationParameter: {string(blockapi.OperationReport)}}
+		outdated := s3client.Request{Method: http.MethodGet, Bucket: testBucket, Query: query}
+		_, err := client.Fetch(t.Context(), outdated)
+		requireNoError(t, err)
+		requireNoError(t, client.EnableVersioning(t.Context(), testBucket))
+		_, err = client.Fetch(t.Context(), outdated)
+		requireStatus(t, "report without a body", http.StatusNotImplemented, err)
+		_, err = blocks.FetchReport(t.Context(), testBucket, nil)
+		requireNoError(t, errors.Join(err, blocks.ConfirmQuorum(t.Context(), testBucket)))
+	})
+}
+
 // The holder of a grant signs its own tokens, so the MAC does not vouch for a token's position.
 func TestTokenWithAPositionBeforeItsPrefixIsRefused(t *testing.T) {
 	runProxyTest(t, func(t *testing.T, f *proxyFixture) {

@@ -74,7 +74,7 @@ func (h *Handler) serveBlockCall(r *request, call *blockserver.Call) error {
 	switch reply, err := h.options.Blocks.Serve(r.ctx, call); {
 	case errors.Is(err, blockapi.ErrInvalidMessage) || errors.Is(err, token.ErrInvalid):
 		return newInvalidArgument("%v.", err)
-	case errors.Is(err, blockserver.ErrDisabled):
+	case errors.Is(err, blockserver.ErrDisabled) || errors.Is(err, blockserver.ErrOutdatedProxy):
 		return newError(http.StatusNotImplemented, "NotImplemented", "%v.", err)
 	case err != nil:
 		return err

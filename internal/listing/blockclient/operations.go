@@ -30,7 +30,10 @@ func (c *Client) FetchDescription(ctx context.Context) (*blockapi.Description, e
 // FetchReport returns a report on the bucket. At most one node receives header, which may be nil.
 func (c *Client) FetchReport(ctx context.Context, bucketName string, header http.Header) (*blockapi.Report, error) {
 	reply := new(blockapi.Report)
-	_, err := c.send(ctx, &call{Scope: Scope{BucketName: bucketName}, operation: blockapi.OperationReport, header: header, policy: &c.controlPolicy}, reply)
+	_, err := c.send(ctx, &call{
+		Scope: Scope{BucketName: bucketName}, operation: blockapi.OperationReport, header: header, policy: &c.controlPolicy,
+		request: &blockapi.ReportRequest{ForwardsVersions: true},
+	}, reply)
 	return reply, err
 }
 
