@@ -144,6 +144,7 @@ func (h *Handler) collectStatus(ctx context.Context, request reportRequest) *Sta
 	if status.Health == HealthUnavailable && h.options.Moves.AwaitsRestore() {
 		status.Notice = rebalance.RestoreNotice
 	}
+	status.IsLifecyclePaused = h.options.Cluster.Layout.GetPlacement().IsLifecyclePaused
 	status.Time, status.Accounts = startTime.UTC(), summarizeUsage(reports)
 	status.Overload, status.KeyTotals = summarizeOverload(status.Accounts), sumUsageByKey(status.Accounts)
 	if err := h.options.Moves.CheckCreated(); err != nil {

@@ -130,6 +130,7 @@ func NewHandler(options Options) *Handler {
 		options.Node.DropListingCache()
 		return struct{}{}, nil
 	})
+	h.addRoute("POST "+resumeLifecyclePath, h.resumeLifecycle)
 	h.addMoveRoutes()
 	h.addRoute("POST "+createPath, h.createCluster)
 	h.addRoute("POST "+faultPath, h.injectFault, "disk", "slowdown", "clock-offset", "partition")

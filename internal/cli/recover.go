@@ -29,6 +29,7 @@ must be online, so first provide an empty directory for each destroyed one. Leav
 
 Without --confirm nothing changes. With it, the set returns to service with what its surviving disks
 hold. That cannot be undone: bring back any disk that may still work before you confirm.
+It also pauses lifecycle expiry until "shardwalk lifecycle resume".
 
 Every node of the cluster must answer, removed ones included, because any may have the newest placement
 table. Name those that cannot with --without. If one of them returns with a later table, it stays out

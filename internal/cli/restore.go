@@ -204,6 +204,7 @@ func (r *restoreResult) printText(output io.Writer) error {
 	case !r.IsApplied:
 		fmt.Fprintln(buffered, "Nothing was changed. Add --confirm to serve these copies.")
 	default:
+		fmt.Fprintf(buffered, "Lifecycle expiry is %s.\n", lifecyclePauseNotice)
 		fmt.Fprintln(buffered, "The cluster is restored.")
 	}
 	return buffered.Flush()

@@ -49,7 +49,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newSyncCommand(), newUndeleteCommand())
 	root.AddCommand(newSplitsCommand(), newLsCommand(), newDuCommand(), newDiffCommand())
 	root.AddCommand(newVerifyCommand())
-	root.AddCommand(newStatusCommand(), newTopCommand(), newKeyCommand(), newDiskCommand(), newClusterCommand(), newRecoverCommand(), newRestoreCommand())
+	root.AddCommand(newStatusCommand(), newTopCommand(), newKeyCommand(), newDiskCommand(), newClusterCommand(), newRecoverCommand(), newRestoreCommand(), newLifecycleCommand())
 
 	return root
 }

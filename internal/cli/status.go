@@ -109,6 +109,9 @@ func printStatusSummary(table io.Writer, status *admin.Status) {
 	}
 	fmt.Fprintf(table, "Capacity:\t%s free of %s, raw\n", humanize.IBytes(capacity.FreeBytes), humanize.IBytes(capacity.TotalBytes))
 	printMoveProgress(table, status.Move)
+	if status.IsLifecyclePaused {
+		fmt.Fprintf(table, "Lifecycle:\t%s\n", lifecyclePauseNotice)
+	}
 	if overload := status.Overload; overload != nil {
 		fmt.Fprintf(table, "Overload:\t%d requests/s delayed, %d refused; mostly of the access key %s", overload.DelayedCount, overload.RefusedCount, overload.AccessKeyID)
 		if overload.Description != "" {

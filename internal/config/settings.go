@@ -70,11 +70,12 @@ type StorageSettings struct {
 
 // MaintenanceSettings is the [maintenance] table.
 type MaintenanceSettings struct {
-	PurgeInterval  time.Duration
-	ScrubInterval  time.Duration
-	OrphanInterval time.Duration
-	RetireAfter    time.Duration
-	UploadLifetime time.Duration
+	PurgeInterval     time.Duration
+	ScrubInterval     time.Duration
+	OrphanInterval    time.Duration
+	RetireAfter       time.Duration
+	UploadLifetime    time.Duration
+	LifecycleInterval time.Duration
 	// The limits are zero, for none, because background work yields to clients by itself. Set one for a cost that no
 	// latency shows, such as a metered link or a volume's burst credits (journal/background-scheduler.md).
 	RebuildBytesPerSecond ByteSize
@@ -97,7 +98,7 @@ func GetDefaultSettings() Settings {
 		Storage: StorageSettings{SmallObjectBytes: 16 * KiB, DiskCacheBytes: 256 * MiB},
 		Maintenance: MaintenanceSettings{
 			PurgeInterval: time.Minute, ScrubInterval: 7 * 24 * time.Hour, OrphanInterval: time.Minute, RetireAfter: time.Hour,
-			UploadLifetime: 7 * 24 * time.Hour,
+			UploadLifetime: 7 * 24 * time.Hour, LifecycleInterval: 24 * time.Hour,
 		},
 		Runtime: RuntimeSettings{MemoryLimitBytes: 1536 * MiB, LogLevel: "info"},
 	}
@@ -130,6 +131,7 @@ func (s *Settings) GetFields() []Field {
 		{"maintenance.orphan_interval", "time between clean-ups of shards whose write never committed", &s.Maintenance.OrphanInterval},
 		{"maintenance.retire_after", "time for which a disk may be absent before its set purges without it", &s.Maintenance.RetireAfter},
 		{"maintenance.upload_lifetime", "age at which an incomplete multipart upload is aborted; checked every 10 minutes", &s.Maintenance.UploadLifetime},
+		{"maintenance.lifecycle_interval", "time between scans for what lifecycle rules expire; after a start, a failure or a pause it is at most an hour", &s.Maintenance.LifecycleInterval},
 		{"maintenance.rebuild_bytes_per_second", "limit on the object bytes that a node rebuilds; 0 sets none", &s.Maintenance.RebuildBytesPerSecond},
 		{"maintenance.scrub_bytes_per_second", "limit on the disk bytes that a node scrubs; 0 sets none", &s.Maintenance.ScrubBytesPerSecond},
 		{"maintenance.move_bytes_per_second", "limit on the disk bytes that a node copies or deletes when nodes are added or removed; 0 sets none", &s.Maintenance.MoveBytesPerSecond},

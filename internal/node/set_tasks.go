@@ -71,6 +71,17 @@ func (c *Core) repairBucketCopies(ctx context.Context) (failures error) {
 	return failures
 }
 
+// listAssignedSets returns the sets in which this node has the first disk on a reachable node.
+func (c *Core) listAssignedSets() (sets []layout.SetIndex) {
+	placement := c.Client.Layout.GetPlacement()
+	for _, disk := range placement.GetDisks(c.node) {
+		if placement.IsServing(disk.Set) && c.isFirstReachable(disk) {
+			sets = append(sets, disk.Set)
+		}
+	}
+	return sets
+}
+
 func (c *Core) isFirstReachable(disk layout.DiskID) bool {
 	for index := range disk.Index {
 		if !c.Client.Transport.IsSuspect(c.Client.Layout.GetNode(layout.DiskID{Set: disk.Set, Index: index})) {

@@ -44,7 +44,6 @@ var fixedSettings = []fixedSetting{
 
 	{"GetBucketPolicy", bucketResource, "policy", "", "", newUnsetError("NoSuchBucketPolicy", "policy")},
 	{"GetBucketPolicyStatus", bucketResource, "policyStatus", "", "", newUnsetError("NoSuchBucketPolicy", "policy")},
-	{"GetBucketLifecycleConfiguration", bucketResource, "lifecycle", "", "", newUnsetError("NoSuchLifecycleConfiguration", "lifecycle configuration")},
 	{"GetBucketTagging", bucketResource, "tagging", "", "", newUnsetError("NoSuchTagSet", "tags")},
 	{"GetBucketEncryption", bucketResource, "encryption", "", "", newUnsetError("ServerSideEncryptionConfigurationNotFoundError", "server-side encryption configuration")},
 	{"GetObjectLockConfiguration", bucketResource, "object-lock", "", "", newUnsetError("ObjectLockConfigurationNotFoundError", "Object Lock configuration")},

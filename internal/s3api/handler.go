@@ -61,6 +61,8 @@ type Options struct {
 	TrustedLoadBalancers []string
 	// ListNodeEndpoints, if set, returns blockapi.Description.NodeEndpoints.
 	ListNodeEndpoints func() []string
+	// CheckLifecycleSupport, which may be nil, fails if the cluster could not apply lifecycle rules.
+	CheckLifecycleSupport func() error
 	// CheckService, if set, can fail each valid request before it is served.
 	CheckService func() error
 	// ExplainOutage, if set, returns the cause to name in a ServiceUnavailable, or "".

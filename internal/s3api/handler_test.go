@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -56,7 +57,7 @@ func TestEveryOperationEnforcesPermissions(t *testing.T) {
 			accessKeyID, bucket string
 			isAllowed           bool
 		}{
-			{"admin", "other", true}, {"writer", "bucket", tested.name != "PutBucketVersioning"}, {"writer", "other", false}, {"reader", "other", false},
+			{"admin", "other", true}, {"writer", "bucket", !slices.Contains([]string{"PutBucketVersioning", "PutBucketLifecycleConfiguration", "DeleteBucketLifecycle"}, tested.name)}, {"writer", "other", false}, {"reader", "other", false},
 			{"reader", "bucket", tested.method == http.MethodGet || tested.method == http.MethodHead || tested.name == "BlockAPI"},
 		} {
 			target := "/" + test.bucket

@@ -31,7 +31,7 @@ func (e *NotFoundError) Unwrap() error { return ErrNotFound }
 type Bucket struct {
 	Name string
 	ID   record.BucketID
-	// Generation is positive. It grows with every deletion that is aborted, with the enabling of versioning, and after the recovery of any set.
+	// Generation is positive. It grows with every deletion that is aborted, with the enabling of versioning, with each change of the lifecycle rules, and after the recovery of any set.
 	Generation uint64
 	Created    time.Time
 	// Settings may be stale in the bucket that WithBucket passes, because a change does not fence the generation.

@@ -17,6 +17,8 @@ const (
 	SettingCORS SettingKind = iota + 1
 	// SettingVersioning is the result of Bucket.GetVersioningMillis. Only EnableVersioning sets it.
 	SettingVersioning
+	// SettingLifecycle is S3's LifecycleConfiguration document. It is the same throughout a generation.
+	SettingLifecycle
 	settingKindEnd
 )
 
@@ -75,7 +77,8 @@ func (s Settings) withValue(changed SettingKind, value string) Settings {
 func (s Settings) isValid() bool { return s.withValue(0, "") == s }
 
 // SetSetting replaces one setting of a bucket, or removes it if value is empty. It aborts a deletion in progress.
-// Once it has succeeded, GetRecentSettings reflects the change on every node. After an error, it may still take effect.
+// Once it has succeeded, GetRecentSettings reflects the change on every node, or for SettingLifecycle, the earlier generations
+// are fenced in every set. After an error, it may still take effect.
 func (s *Store) SetSetting(ctx context.Context, name string, kind SettingKind, value string) error {
 	if len(value) > MaxSettingSize {
 		return fmt.Errorf("setting %d of bucket %q has %d bytes; the limit is %d", kind, name, len(value), MaxSettingSize)
@@ -94,13 +97,16 @@ func (s *Store) SetSetting(ctx context.Context, name string, kind SettingKind, v
 			return err
 		}
 		next := latest.bucket
-		if next.state != stateActive {
+		if next.state != stateActive || kind == SettingLifecycle {
 			next = next.reactivate()
 		}
 		// An unchanged value takes a slot too. A failed change may have left its proposal there, which would take effect later.
 		next.Settings = next.Settings.withValue(kind, value)
 		if _, isApplied, err := s.swapUnlessRecovered(ctx, latest, next); err != nil {
 			return err
+		} else if isApplied && kind == SettingLifecycle {
+			// No deletion by the earlier rules commits after this, however long its node was paused (I28).
+			return s.writeFences(ctx, latest.bucket, nil)
 		} else if isApplied {
 			return waitForRecentSettings(ctx)
 		}

@@ -84,6 +84,11 @@ type versionRemoval struct {
 	head    quorum.Target
 	id      record.VersionID
 
+	// confirm, if set, is called between the reservation and the commit of the deletion of the entry. Its error is returned.
+	// entryVersion is then the only record of the entry that the removal deletes.
+	confirm      func(context.Context) error
+	entryVersion record.Version
+
 	deadline      time.Time
 	reencodeCount int
 }
@@ -167,6 +172,10 @@ func (r *versionRemoval) removeEntry(ctx context.Context, head *record.Record) e
 	// Every write that may still archive the version has a lower counter than the head.
 	client.ObserveCounter(head.Version.Counter)
 	entry.IsRemoval = true
+	if r.confirm != nil {
+		entry.Condition = requireExaminedVersion(r.entryVersion)
+		entry.BeforeCommit = func(ctx context.Context, _ *quorum.Succession) error { return r.confirm(ctx) }
+	}
 	tombstone, err := client.WriteRecord(ctx, entry, record.KindTombstone, nil)
 	if err != nil {
 		return err
@@ -262,6 +271,11 @@ func (r *versionRemoval) deleteEntryUnderPromise(ctx context.Context, succession
 	next, err := checkSuccessor()
 	if err != nil || r.id.Millis > succession.NewestMillis {
 		return err
+	}
+	if r.confirm != nil {
+		if err := r.confirm(ctx); err != nil {
+			return err
+		}
 	}
 	entryKey := record.GetEntryKey(r.head.Key, r.id)
 	// Nothing else would keep the next version's time above this one's once the tombstone is purged.

@@ -156,6 +156,7 @@ func (s *Service) surveyNode(survey *nodeSurvey, needsTable bool) error {
 // decideRestoreTable returns the table of the restored cluster. Without a quorum to decide it, it begins a branch, which no node has adopted yet.
 func (s *Service) decideRestoreTable(ctx context.Context, request *restoreRequest) ([]byte, error) {
 	setRestoreID := func(next *layout.Table, id uint64) {
+		next.IsLifecyclePaused = true
 		if next.RestoreID = id; !request.KeepsAccessKeys {
 			next.KeyEpoch = id
 		}

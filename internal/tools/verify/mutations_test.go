@@ -2,6 +2,7 @@ package verify
 
 import (
 	"flag"
+	"strings"
 	"testing"
 
 	"shardwalk/internal/testkit/overlay"
@@ -9,6 +10,9 @@ import (
 	"shardwalk/internal/tools/history"
 	"shardwalk/internal/tools/workload"
 )
+
+// earlyExpiry ends a scenario with an error, because no history records it.
+const earlyExpiry history.Guarantee = "I28"
 
 var runsMutations = flag.Bool("mutations", false, "build broken variants of the server, and check that a scenario catches each")
 
@@ -25,6 +29,7 @@ func TestMutations(t *testing.T) {
 			"case isFirstCommit && w.target.IsConditional():", "case false:"},
 		{"a small version is replaced without its archive", "versions", history.I26, "store/object/version_write.go",
 			"if source.Kind != record.KindObject {", "if source.Kind != record.KindObject || source.Size%4 == 1 {"},
+		{"a slow gateway dates its objects", "lifecycle", earlyExpiry, "replication/quorum/set_clock.go", "return medianMillis", "return 0"},
 	} {
 		t.Run(variant.name, func(t *testing.T) {
 			sources := overlay.Sources{}
@@ -37,7 +42,7 @@ func TestMutations(t *testing.T) {
 			t.Parallel()
 			result := runOnVariant(t, sources, variant.scenario)
 			t.Log("violations:", result.Report.ViolationCounts)
-			if result.Report.ViolationCounts[variant.expected] == 0 {
+			if result.Report.ViolationCounts[variant.expected] == 0 && !strings.Contains(result.Error, string(variant.expected)+": 0 objects remain") {
 				t.Errorf("expected a violation of %s, actual:\n%s", variant.expected, formatTable(t, result))
 			}
 		})

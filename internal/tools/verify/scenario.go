@@ -50,7 +50,7 @@ type Scenario struct {
 // GetScenarios returns every scenario.
 func GetScenarios() []Scenario {
 	return slices.Concat(getNodeScenarios(), getDiskScenarios(), getListingScenarios(), getProxyScenarios(), getResourceScenarios(), getMoveScenarios(), getRackScenarios(),
-		getVersionScenarios())
+		getVersionScenarios(), getLifecycleScenarios())
 }
 
 // SelectScenarios returns the named scenarios. The name "all" stands for every

@@ -87,6 +87,19 @@ def check_control_key(bucket):
     assert not list_objects(f"s3://{bucket}/control/")
 
 
+def put_lifecycle(bucket: str, rules_path: str) -> None:
+    configuration = json.loads(Path(rules_path).read_bytes())
+    client.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration=configuration)
+
+
+def print_lifecycle(bucket: str) -> None:
+    print(client.get_bucket_lifecycle_configuration(Bucket=bucket)["Rules"])
+
+
+def delete_lifecycle(bucket: str) -> None:
+    client.delete_bucket_lifecycle(Bucket=bucket)
+
+
 def put_cors(bucket: str, rules_path: str) -> None:
     client.put_bucket_cors(Bucket=bucket, CORSConfiguration=json.loads(Path(rules_path).read_bytes()))
 

@@ -1,0 +1,51 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"errors"
+	"net/http"
+
+	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/store/lifecycle"
+)
+
+func (h *Handler) putBucketLifecycle(r *request) error {
+	claim, err := parseChecksumClaim(r.http.Header)
+	if err != nil {
+		return err
+	}
+	content, err := h.readDocument(r, claim, 0)
+	if err != nil {
+		return err
+	}
+	document, err := lifecycle.NormalizeDocument(content)
+	if err == nil && h.options.CheckLifecycleSupport != nil {
+		err = h.options.CheckLifecycleSupport()
+	}
+	const format = "No rule was stored: %v."
+	switch {
+	case err == nil:
+		return h.setBucketSetting(r, bucket.SettingLifecycle, document, http.StatusOK)
+	case errors.Is(err, lifecycle.ErrUnsupported):
+		return newError(http.StatusNotImplemented, "NotImplemented", format, err)
+	case errors.Is(err, lifecycle.ErrMalformed):
+		return newBadRequest("MalformedXML", format, err)
+	}
+	return newBadRequest("InvalidArgument", format, err)
+}
+
+func (h *Handler) deleteBucketLifecycle(r *request) error {
+	return h.setBucketSetting(r, bucket.SettingLifecycle, "", http.StatusNoContent)
+}
+
+func (h *Handler) getBucketLifecycle(r *request) error {
+	current, err := h.options.Buckets.Get(r.ctx, r.bucket)
+	if err != nil {
+		return err
+	}
+	document := current.Settings.Get(bucket.SettingLifecycle)
+	if document == "" {
+		return newUnsetError("NoSuchLifecycleConfiguration", "lifecycle configuration").WithDetail("BucketName", r.bucket)
+	}
+	return r.writeBody(http.StatusOK, []byte(xml.Header+document))
+}

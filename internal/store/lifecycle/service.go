@@ -1,0 +1,133 @@
+package lifecycle
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"shardwalk/internal/cluster/background"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/store/bucket"
+	"shardwalk/internal/store/heal"
+	"shardwalk/internal/store/object"
+	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/system/timing"
+)
+
+// maxRetryDelay bounds the time until the next scan after a start, a failure or a pause.
+const maxRetryDelay = time.Hour
+
+// ErrPaused means that a restore or a recovery has paused expiry.
+var ErrPaused = errors.New("lifecycle expiry is paused")
+
+// Options configure a Service. Background and Registerer may be nil.
+type Options struct {
+	Layout     *layout.Layout
+	Buckets    *bucket.Store
+	Objects    *object.Store
+	Heal       *heal.Service
+	Moves      *rebalance.Service
+	Background *background.Scheduler
+	Interval   time.Duration
+	// ListSets returns the sets that this node scans. It is harmless if two nodes scan the same set.
+	ListSets   func() []layout.SetIndex
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Service applies the rules of all buckets to the sets of one node. It is safe for concurrent use.
+type Service struct {
+	options                     Options
+	expiredCounts, expiredBytes *prometheus.CounterVec
+	examinedCount, failureCount prometheus.Counter
+	lastScanTime                prometheus.Gauge
+}
+
+// New returns a service. It starts no goroutines.
+func New(options Options) *Service {
+	const prefix = "shardwalk_lifecycle_"
+	factory := promauto.With(options.Registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "paused", Help: "1 from a restore or a recovery until an operator resumes expiry."}, func() float64 {
+		if options.Layout.GetPlacement().IsLifecyclePaused {
+			return 1
+		}
+		return 0
+	})
+	return &Service{
+		options:       options,
+		expiredCounts: factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "expired_total", Help: "Objects, versions, markers and uploads that rules have expired."}, []string{"action"}),
+		expiredBytes:  factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "expired_bytes_total", Help: "Size of the objects and versions that rules have expired."}, []string{"action"}),
+		examinedCount: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "examined_total", Help: "Records that lifecycle scans have read."}),
+		failureCount:  factory.NewCounter(prometheus.CounterOpts{Name: prefix + "failures_total", Help: "Lifecycle scans and deletions that have failed."}),
+		lastScanTime:  factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "last_scan_timestamp_seconds", Help: "End of the node's last complete lifecycle scan, or 0."}),
+	}
+}
+
+// Run scans until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	retryDelay := min(s.options.Interval, maxRetryDelay)
+	for delay := retryDelay; timing.Sleep(ctx, delay); {
+		delay = retryDelay
+		// A node without sets may be assigned some soon, by a move or the failure of another.
+		if sets := s.options.ListSets(); len(sets) == 0 {
+			continue
+		} else if err := s.ScanSets(ctx, sets); err == nil {
+			delay = s.options.Interval
+			s.lastScanTime.SetToCurrentTime()
+		} else if ctx.Err() == nil && !errors.Is(err, ErrPaused) {
+			s.failureCount.Inc()
+			s.options.Logger.Warn("lifecycle scan failed", "retry_delay", retryDelay, "error", err)
+		}
+	}
+}
+
+// ScanSets expires what is due in sets. It carries on after an error, and returns the first. The failure of a single
+// deletion is only logged.
+func (s *Service) ScanSets(ctx context.Context, sets []layout.SetIndex) (firstErr error) {
+	if s.options.Layout.GetPlacement().IsLifecyclePaused {
+		return ErrPaused
+	}
+	listed, err := s.options.Buckets.List(ctx, bucket.Query{})
+	if err != nil {
+		return err
+	}
+	for _, current := range listed.Buckets {
+		if current.Settings.Get(bucket.SettingLifecycle) == "" {
+			continue
+		}
+		for _, set := range sets {
+			if err := s.scanBucket(ctx, current.Name, set); err != nil && firstErr == nil {
+				firstErr = fmt.Errorf("bucket %q, set %d: %w", current.Name, set, err)
+			}
+		}
+	}
+	return firstErr
+}
+
+// CheckClockCount fails with ErrUnsupported if some set is on a single node, whose clock nothing could contradict (I13).
+func (s *Service) CheckClockCount() error {
+	for _, set := range s.options.Layout.GetPlacement().Sets {
+		if !slices.ContainsFunc(set.Disks, func(disk layout.Location) bool { return disk.Node != set.Disks[0].Node }) {
+			return fmt.Errorf("%w: set %d is on 1 node, and expiry needs the clocks of at least 2", ErrUnsupported, set.ID)
+		}
+	}
+	return nil
+}
+
+// readClock returns a time that at least two nodes of set have reached, and at least half of those that answer.
+func (s *Service) readClock(ctx context.Context, set layout.SetIndex) (time.Time, error) {
+	if err := s.CheckClockCount(); err != nil {
+		return time.Time{}, err
+	}
+	lower, _, err := s.options.Heal.ReadClockMedians(ctx, set)
+	if err == nil && lower.IsZero() {
+		err = errors.New("only 1 node has reported its clock, expected at least 2")
+	}
+	return lower, err
+}

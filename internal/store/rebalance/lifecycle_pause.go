@@ -1,0 +1,27 @@
+package rebalance
+
+import (
+	"context"
+
+	"shardwalk/internal/cluster/layout"
+)
+
+// ReadLifecyclePause returns layout.Table.IsLifecyclePaused of the newest decided table. The node's own table may precede a recovery.
+func (s *Service) ReadLifecyclePause(ctx context.Context) (isPaused bool, err error) {
+	if err := s.CheckRestored(); err != nil {
+		return false, err
+	}
+	placement, err := s.fetchDecidedTable(ctx)
+	return err == nil && placement.IsLifecyclePaused, err
+}
+
+// ResumeLifecycle ends the pause of a restore or a recovery, and reports whether there was one.
+func (s *Service) ResumeLifecycle(ctx context.Context) (wasPaused bool, err error) {
+	if isPaused, err := s.ReadLifecyclePause(ctx); !isPaused {
+		return false, err
+	}
+	return true, s.updateTable(ctx, func(next *layout.Table) error {
+		next.IsLifecyclePaused = false
+		return nil
+	})
+}
