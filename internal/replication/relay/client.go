@@ -74,7 +74,8 @@ func (c *Client) SelectRoute(set layout.SetIndex) *Route {
 	if !placement.IsServing(set) {
 		return nil
 	}
-	members := placement.Groups()[placement.GetGroup(set)].Nodes
+	group := &placement.Groups()[placement.GetGroup(set)]
+	members := group.Nodes
 	var first int
 	switch {
 	case placement.IsWide():
@@ -82,6 +83,7 @@ func (c *Client) SelectRoute(set layout.SetIndex) *Route {
 	case len(members) < minGroupSize:
 		return nil
 	default:
+		members = orderRelays(group)
 		// If every node of a group is a relay, each is its own, which saves two hops.
 		if first = slices.Index(members, c.self); first < 0 {
 			first = int(c.self)
@@ -98,6 +100,14 @@ func (c *Client) SelectRoute(set layout.SetIndex) *Route {
 		return nil
 	}
 	return &Route{client: c, policy: c.policy, set: set, nodes: nodes}
+}
+
+// orderRelays returns the nodes of group, with the holder and the standby of its change feed last. A relay is
+// the busiest node of its group, and each barrier of a listing would wait behind the writes that it forwards.
+func orderRelays(group *layout.Group) []layout.NodeIndex {
+	holders := layout.RankNodes(group.Nodes, group.ID, 2)
+	others := slices.DeleteFunc(slices.Clone(group.Nodes), func(node layout.NodeIndex) bool { return slices.Contains(holders, node) })
+	return append(others, holders[1], holders[0])
 }
 
 // SelectReadRoute is SelectRoute for a request that waits for no sync. It returns nil unless direct calls would leave

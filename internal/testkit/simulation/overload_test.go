@@ -1,0 +1,46 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/listing/changefeed"
+)
+
+// I19. Each barrier would otherwise wait behind the writes of all gateways.
+func TestHolderOfTheFeedRelaysNoWrites(t *testing.T) {
+	t.Parallel()
+	const nodeCount, relayMethod = 8, 74
+	runScript(t, newQuietScenario(topology{nodeCount: nodeCount, disksPerNode: 1, setSize: nodeCount, parity: 2}), func(s *script) {
+		var relayedCounts, feedCallCounts [nodeCount + 1]atomic.Int64
+		s.setRules(func(envelope rpctest.Envelope) rpctest.Action {
+			switch {
+			case envelope.IsReply:
+			case envelope.Method == relayMethod:
+				relayedCounts[envelope.To].Add(1)
+			case envelope.Method == changefeed.ChangesMethod.ID || envelope.Method == changefeed.PositionMethod.ID:
+				feedCallCounts[envelope.To].Add(1)
+			}
+			return rpctest.Deliver
+		})
+		for index := range 8 {
+			s.strict.putContent(scriptKey, fmt.Append(nil, index))
+			s.strict.listObjects(newListing(1))
+		}
+		var relays, holders []int
+		for node := range nodeCount {
+			if relayedCounts[node].Load() > 0 {
+				relays = append(relays, node)
+			}
+			if feedCallCounts[node].Load() > 0 {
+				holders = append(holders, node)
+			}
+		}
+		if len(relays) != 1 || len(holders) != 2 || slices.Contains(holders, relays[0]) {
+			t.Errorf("expected one relay and two other holders, actual relays=%v, holders=%v", relays, holders)
+		}
+	})
+}
