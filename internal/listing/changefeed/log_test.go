@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,5 +32,36 @@ func TestEvictionBoundsTheBytesOfLongKeys(t *testing.T) {
 	}
 	if coveredCount := int(log.clock - log.evictedClock); coveredCount != log.ordered.Len() {
 		t.Errorf("the log covers %d changes, and has %d", coveredCount, log.ordered.Len())
+	}
+}
+
+// A range under churn collects up to maxStableEntries old entries, which each barrier would otherwise pass.
+func TestRangeScanIsBoundedByTheRecentChanges(t *testing.T) {
+	const recentCount = 4 * maxScannedRecentEntries
+	for oldCount, expectsRangeScan := range map[int]bool{0: true, recentCount / rangeScanCost: true, 20 * recentCount: false} {
+		log, reported := newChangeLog(1), newRecord(1)
+		addKeys := func(format string, count int) {
+			for index := range count {
+				log.addReport(layout.DiskID{}, newObjectKey(fmt.Sprintf(format, index)), &reported, 0, time.Time{})
+			}
+		}
+		addKeys("inside/%d-old", oldCount)
+		since := log.clock
+		addKeys("inside/%d-new", recentCount/2)
+		addKeys("outside/%d", recentCount/2)
+		start, end := newObjectKey("inside/"), newObjectKey("inside0")
+		if _, isComplete := log.scanRange(start, end, since, recentCount); isComplete != expectsRangeScan {
+			t.Errorf("oldCount=%d: expected isComplete=%t", oldCount, expectsRangeScan)
+		}
+		visitCount := 0
+		log.visitChanges(start, end, since, func(changed *entry) bool {
+			if visitCount++; !strings.HasSuffix(changed.key.Name(), "-new") {
+				t.Errorf("oldCount=%d: visited %v", oldCount, changed.key)
+			}
+			return true
+		})
+		if visitCount != recentCount/2 {
+			t.Errorf("oldCount=%d: expected %d changes, actual %d", oldCount, recentCount/2, visitCount)
+		}
 	}
 }
