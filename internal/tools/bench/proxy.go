@@ -17,6 +17,9 @@ type Proxy struct {
 	Stop func() (peakResidentMiB float64)
 }
 
+// share returns the proxy for a run that must not stop it.
+func (p *Proxy) share(context.Context) (*Proxy, error) { return &Proxy{Client: p.Client}, nil }
+
 // ProxyUsage is what one proxy used in a run.
 type ProxyUsage struct {
 	CPUSeconds      float64 `json:"cpu_seconds"`

@@ -39,7 +39,7 @@ func (r *scenarioRun) runConcurrentWaves(ctx context.Context, buckets []*scenari
 			return err
 		}
 		defer func() { r.report.addFigure("peak memory of the shared proxy (MiB)", proxy.Stop()) }()
-		shared.StartProxy = func(context.Context) (*Proxy, error) { return &Proxy{Client: proxy.Client}, nil }
+		shared.StartProxy = proxy.share
 	}
 	results := make([]*Result, len(buckets))
 	err := runConcurrently(ctx, len(buckets), len(buckets), func(ctx context.Context, index int) (err error) {

@@ -16,7 +16,10 @@ import (
 	"shardwalk/internal/system/timing"
 )
 
-const maxSettleTime = 5 * time.Second
+const (
+	maxSettleTime     = 5 * time.Second
+	lockoutLoadFactor = 1.5
+)
 
 // The rates of the open loops, as multiples of the write capacity.
 var (
@@ -167,6 +170,33 @@ func runBurstScenario(ctx context.Context, run *overloadRun) error {
 		}
 	}
 	return nil
+}
+
+// runLockout sends an open loop through a proxy of its own, and then through the listers' proxy.
+func runLockout(ctx context.Context, scenario *scenarioRun) error {
+	if scenario.Wave.StartProxy == nil {
+		return errors.New("the lockout scenario needs --route proxied")
+	}
+	return withOverloadReferences(func(ctx context.Context, run *overloadRun) error {
+		writes := run.getOpenLoop(lockoutLoadFactor)
+		writes.Name, writes.StartProxy = "writes at another proxy", run.Wave.StartProxy
+		_, separate, err := run.runBesideWave(ctx, run.otherBucket, writes, nil)
+		if err != nil {
+			return err
+		}
+		timing.Sleep(ctx, run.settleTime)
+		proxy, err := run.Wave.StartProxy(ctx)
+		if err != nil {
+			return err
+		}
+		defer proxy.Stop()
+		writes.Name, writes.StartProxy = "writes at the same proxy", proxy.share
+		_, shared, err := run.runBesideWave(ctx, run.otherBucket, writes, func(options *WaveOptions) { options.StartProxy = proxy.share })
+		if err == nil {
+			run.report.addRatio(shared, separate, rateMeasure)
+		}
+		return err
+	})(ctx, scenario)
 }
 
 // runLoadCurve writes each row as soon as it is measured, so that a failed step keeps the earlier ones.

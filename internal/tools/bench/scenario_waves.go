@@ -99,12 +99,15 @@ func runMemory(ctx context.Context, run *scenarioRun) error {
 	if err != nil {
 		return err
 	}
-	// The first quarter is left out because the caches are still filling.
-	samples := result.Server.ResidentMiB
+	addGrowthFigure(run.report, "peak node memory", result.Server.ResidentMiB)
+	return nil
+}
+
+// addGrowthFigure leaves out the first quarter of the samples, in which caches and logs are still filling.
+func addGrowthFigure[Sample int | int64](report *Report, name string, samples []Sample) {
 	quarter := len(samples) / 4
 	second, last := slices.Max(samples[quarter:2*quarter+1]), slices.Max(samples[len(samples)-1-quarter:])
-	run.report.addFigure("peak node memory: last quarter / second quarter", divide(float64(last), float64(second)))
-	return nil
+	report.addFigure(name+": last quarter / second quarter", divide(float64(last), float64(second)))
 }
 
 // runAfterDelete deletes one contiguous range, the worst case: a single page must skip all of it.
