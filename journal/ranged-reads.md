@@ -58,5 +58,5 @@ the quorum, the gateway reads again. That is likely for a long range, so slices 
 
 - **"Inline makes every read cheaper."** A whole GET of 512 KiB took 0.90 to 1.21 at first: shard files used pooled buffers, and
   inline shards were allocated twice. Pooling on the disk took 1.01 and 1.08 to 0.91 and 0.95. The gateway still allocates.
-- **"The limit is in three files."** About 40 tests, scripts and scenarios used 260 to 500 KiB to get shard files. Of the four packages
+- **"The limit is in three files."** About 40 tests, scripts and scenarios used 260 to 500 KiB to get shard files. Of the five packages
   that ran before they were changed, only one such test failed. The others would have silently tested inline objects.
