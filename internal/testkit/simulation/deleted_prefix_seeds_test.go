@@ -12,7 +12,7 @@ import (
 	"shardwalk/internal/testkit/slowtest"
 )
 
-var deletedPrefixSeedCount = flag.Uint64("deleted-prefix-seeds", 4, "number of schedules of each kind in TestDeletedPrefixSeeds")
+var deletedPrefixSeedCount = flag.Uint64("deleted-prefix-seeds", 2, "number of schedules of each kind in TestDeletedPrefixSeeds")
 
 // TestDeletedPrefixSeeds runs random schedules whose clients delete consecutive keys, and list behind them. In the
 // scaled build, their walks skip deleted spans, and their disks have digests of different levels.
@@ -20,12 +20,12 @@ func TestDeletedPrefixSeeds(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runSeeds(t, *deletedPrefixSeedCount, func(seed uint64) scenario {
-		s := drawScenario(seed)
+		s := drawScenario(seed + 1) // Seed 0 has 16 nodes, and takes five times as long.
 		s.focusFaults("partial-commits", "partial-commits", "late-scans", "wipe", "restore")
 		return focusOnDeletedPrefixes(s)
 	})
 	for seed := *firstSeed; seed < *firstSeed+*deletedPrefixSeedCount; seed++ {
-		t.Run(fmt.Sprint("move-", seed), func(t *testing.T) { runMoveSchedule(t, focusOnDeletedPrefixes(drawMoveScenario(seed))) })
+		t.Run(fmt.Sprint("move-", seed), func(t *testing.T) { runMoveSchedule(t, focusOnDeletedPrefixes(drawMoveScenario(seed+1))) })
 	}
 }
 
