@@ -63,18 +63,31 @@ func newSharedScans(client *quorum.Client, router grid.Router) *grid.MergedCall[
 // access keys. In a wide cluster it is a grid.MergedCall.
 func (w *Walker) ScanShared(ctx context.Context, set layout.SetIndex, start, end record.Key, limit int) (Result, error) {
 	if w.layout.IsWide() {
-		reply, err := w.sharedScans.Call(ctx, setScanRequest{Set: set, Start: start, End: end, Limit: limit})
+		reply, err := w.callSharedScan(ctx, setScanRequest{Set: set, Start: start, End: end, Limit: limit})
 		if err == nil {
 			w.startupEnd.Store(nil)
 			return reply.getResult(), nil
 		}
 		// After a restart of the cluster, all nodes would otherwise connect to those of one set.
-		if startupEnd := w.startupEnd.Load(); errors.Is(err, rpc.ErrOverloaded) || startupEnd != nil && time.Now().Before(*startupEnd) {
+		if errors.Is(err, rpc.ErrOverloaded) || w.isStarting() {
 			return Result{}, quorum.JoinCause(quorum.ErrNoQuorum, err)
 		}
 	}
 	// In a partial partition, this node may reach a quorum that the owners do not.
 	return w.ScanSet(ctx, set, start, end, limit)
+}
+
+func (w *Walker) isStarting() bool {
+	startupEnd := w.startupEnd.Load()
+	return startupEnd != nil && time.Now().Before(*startupEnd)
+}
+
+// callSharedScan waits for a newer placement table while the node has no fallback. It may not know the cluster's history yet.
+func (w *Walker) callSharedScan(ctx context.Context, request setScanRequest) (*setScanReply, error) {
+	if !w.isStarting() {
+		return w.sharedScans.Call(ctx, request)
+	}
+	return quorum.FollowMoves(ctx, w.layout, w.client.Transport, func(*layout.Placement) (*setScanReply, error) { return w.sharedScans.Call(ctx, request) })
 }
 
 // scanThroughColumn is scanOneSet, but in a wide cluster it first asks the node of this column in the group of set (I21).

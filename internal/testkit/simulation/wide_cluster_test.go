@@ -6,6 +6,7 @@ import (
 	"flag"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
@@ -86,5 +87,25 @@ func TestBucketLookupSurvivesItsDelegate(t *testing.T) {
 			c.expectError(err, bucket.ErrNotFound)
 			cancel()
 		}
+	})
+}
+
+// A gateway without disks is ready before it has learned the history of a new cluster, whose nodes refuse its calls until then.
+func TestFirstRequestOfAGatewayFetchesTheHistory(t *testing.T) {
+	t.Parallel()
+	const tableExchangeMethod = 130
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, new(newWideScenario()), newTrace())
+		gateway := c.machines[len(c.machines)-1]
+		c.waitUntilReady(gateway)
+		c.setFilter(matchRequests(rpctest.Drop, tableExchangeMethod, func(e rpctest.Envelope) bool { return e.From == gateway.index || e.To == gateway.index }))
+		c.waitUntilReady(c.machines...)
+		c.requireNoError(c.getProcess(0).Buckets.Create(t.Context(), mainBucket))
+		c.setFilter(nil)
+		running := gateway.process.Load()
+		if history := running.Client.Layout.GetPlacement().History; len(history) > 0 {
+			t.Fatalf("the gateway has the history %v before its first request, expected none", history)
+		}
+		c.requireNoError(running.Buckets.WithBucket(t.Context(), mainBucket, func(bucket.Bucket) error { return nil }))
 	})
 }
