@@ -265,3 +265,38 @@ func TestDiskScansWhileItHasNoDigests(t *testing.T) {
 	_, result := f.scanNames(request)
 	requireEqual(t, "digest", result.Digest, record.Run(source.Run).ComputeDigest())
 }
+
+func TestDeletedSpanEndsBeforeEachKeyThatNeedsAMerge(t *testing.T) {
+	t.Parallel()
+	f, _ := startVotingFixture(t)
+	d := f.getDisk()
+	f.waitForDigests(d)
+	getKey := func(index int) record.Key { return newObjectKey(fmt.Sprintf("%04d", index)) }
+	storeRecord := func(b *batch, key record.Key, kind record.Kind, counter uint64) {
+		f.requireSuccess(b.replaceRecord(key, record.Record{Kind: kind, Version: record.Version{Counter: counter, WriteID: record.WriteID{byte(counter)}}}))
+	}
+	f.mutate(func(b *batch) {
+		for index := range 4000 {
+			storeRecord(b, getKey(index), record.KindTombstone, 10)
+		}
+	})
+	requireEnd := func(step string, minKey, maxKey record.Key) {
+		result, err := d.scan(&diskapi.ScanRequest{Start: getKey(0), End: getKey(4000), Limit: 1 << 20, FindsDeletedSpan: true}, nil)
+		if f.requireSuccess(err); result.Next < minKey || result.Next > maxKey {
+			t.Errorf("%s: the span ends at %v, expected %v to %v", step, result.Next, minKey, maxKey)
+		}
+	}
+	requireEnd("only tombstones", getKey(4000), getKey(4000))
+	f.mutate(func(b *batch) { storeRecord(b, getKey(3000), record.KindValue, 20) })
+	requireEnd("a live record", getKey(1), getKey(3000))
+	f.mutate(func(b *batch) {
+		storeRecord(b, record.NewKey(record.SpacePromise, getKey(1).Bucket(), getKey(1).Name()), record.KindTombstone, 100)
+	})
+	requireEnd("a tombstone that a promise excludes", getKey(1), getKey(1))
+	f.mutate(func(*batch) {
+		d.digests.mutex.Lock()
+		defer d.digests.mutex.Unlock()
+		d.digests.ranges = nil
+	})
+	requireEnd("no digests", getKey(0), getKey(0))
+}

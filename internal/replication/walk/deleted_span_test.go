@@ -53,7 +53,7 @@ func (w *testWalker) deleteManyNames() {
 	for index := range names {
 		names[index] = getDeletedName(index)
 	}
-	w.commitTombstones(names, 0, 1, 2, 3)
+	w.commitTombstones(names, []layout.NodeIndex{0, 1, 2, 3, 4, 5}[:w.cluster.Layout.SetSize()]...)
 }
 
 func TestWalksSkipADeletedPrefix(t *testing.T) {
@@ -80,25 +80,31 @@ func TestWalksSkipADeletedPrefix(t *testing.T) {
 // No disk of the quorum has a live record, but the loss of a disk with the tombstone could bring the object back.
 func TestWalksWriteBackAnUnstableTombstoneInADeletedPrefix(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	runWithWalker(t, func(t *testing.T, walker *testWalker) {
-		walker.deleteManyNames()
-		name := getDeletedName(deletedCount/2) + "x"
-		walker.commit(name, record.KindValue, 0, 1, 3)
-		walker.commit(name, record.KindTombstone, 0, 1)
-		walker.excludeFromScans(3)
-		walker.requireNames("", 120)
-		synctest.Wait()
-		holderCount := 0
-		for node := range layout.NodeIndex(setSize) {
-			reply, err := diskapi.Read.Call(t.Context(), walker.cluster.Client, node, &diskapi.ReadRequest{Disk: walker.getDiskID(name, node), Key: record.NewKey(record.SpaceObject, testBucket, name)})
-			if err == nil && reply.Record.Kind == record.KindTombstone {
-				holderCount++
-			}
-		}
-		if holderCount < 3 {
-			t.Errorf("%d disks have the tombstone, expected at least 3", holderCount)
-		}
-	})
+	t.Parallel()
+	// At 3+1, the disks with equal digests are Q-P but fewer than 2P+1. At 5+1, those that never had the object are 2P+1 but fewer than Q-P.
+	for _, nodeCount := range []int{4, 6} {
+		t.Run(fmt.Sprint("nodeCount=", nodeCount), func(t *testing.T) {
+			runWithSetSize(t, nodeCount, func(t *testing.T, walker *testWalker) {
+				walker.deleteManyNames()
+				name := getDeletedName(deletedCount/2) + "x"
+				walker.commit(name, record.KindValue, 0, 1, 3)
+				walker.commit(name, record.KindTombstone, 0, 1)
+				walker.excludeFromScans(3)
+				walker.requireNames("", 120)
+				synctest.Wait()
+				holderCount := 0
+				for node := range layout.NodeIndex(nodeCount) {
+					reply, err := diskapi.Read.Call(t.Context(), walker.cluster.Client, node, &diskapi.ReadRequest{Disk: walker.getDiskID(name, node), Key: record.NewKey(record.SpaceObject, testBucket, name)})
+					if err == nil && reply.Record.Kind == record.KindTombstone {
+						holderCount++
+					}
+				}
+				if holderCount < 3 {
+					t.Errorf("%d disks have the tombstone, expected at least 3", holderCount)
+				}
+			})
+		})
+	}
 }
 
 func TestDisksOfDifferentDigestLevelsMatchFromTheSecondWalkOn(t *testing.T) {

@@ -36,13 +36,18 @@ type testWalker struct {
 }
 
 func runWithWalker(t *testing.T, test func(*testing.T, *testWalker)) {
+	runWithSetSize(t, setSize, test)
+}
+
+// runWithSetSize is runWithWalker with nodeCount nodes, and sets of that size.
+func runWithSetSize(t *testing.T, nodeCount int, test func(*testing.T, *testWalker)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // Calls in flight reach their timeouts.
-		cluster := disktest.NewCluster(t, disktest.Options{SetSize: setSize, Parity: 1, DisksPerNode: 2, OnStart: func(node *disktest.Node) {
+		cluster := disktest.NewCluster(t, disktest.Options{SetSize: nodeCount, Parity: 1, DisksPerNode: 2, OnStart: func(node *disktest.Node) {
 			walk.NewWalker(walk.Options{Client: quorum.NewClient(node.Layout, node.Transport, time.Now), Self: node.Index}).Register(node.Mux)
 		}})
-		walker := walk.NewWalker(walk.Options{Client: quorum.NewClient(cluster.Layout, cluster.Client, time.Now), Self: setSize})
+		walker := walk.NewWalker(walk.Options{Client: quorum.NewClient(cluster.Layout, cluster.Client, time.Now), Self: layout.NodeIndex(nodeCount)})
 		test(t, &testWalker{Walker: walker, t: t, cluster: cluster})
 	})
 }
