@@ -48,6 +48,8 @@ const (
 	maxUrgency = 4
 	// maxStepTime bounds what a step is charged. A longer one waits for a hung drive or an absent node, and costs clients nothing.
 	maxStepTime = 500 * time.Millisecond
+	// maxDebt bounds a pause. Hundreds of steps may have begun at a high level, and have waited for the same peer.
+	maxDebt = 2 * maxStepTime
 )
 
 // Load describes what clients currently experience.
@@ -205,6 +207,6 @@ func (step Step) Finish() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	q := &s.queues[step.work.Class]
-	q.debt += step.work.computeCharge(stepTime - step.chargedTime)
+	q.debt = min(q.debt+step.work.computeCharge(stepTime-step.chargedTime), maxDebt.Seconds())
 	q.meanStepTime += (stepTime - q.meanStepTime) / 4
 }

@@ -114,3 +114,24 @@ func TestByteLimitAppliesWithoutAScheduler(t *testing.T) {
 		}
 	})
 }
+
+// The steps begin on an idle node. Then clients arrive, and all steps wait for the same slow peer.
+func TestConcurrentSlowStepsDoNotSuspendTheirClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var load Load
+		s := NewScheduler(func() Load { return load }, nil)
+		steps := make([]Step, 512)
+		for index := range steps {
+			steps[index], _ = s.StartStep(t.Context(), Work{})
+		}
+		load = saturatedLoad
+		time.Sleep(maxStepTime)
+		for _, step := range steps {
+			step.Finish()
+		}
+		startTime := time.Now()
+		if _, err := s.StartStep(t.Context(), Work{}); err != nil || time.Since(startTime) > 4*time.Second {
+			t.Errorf("expected a step within 4 s, actual err=%v after %v", err, time.Since(startTime))
+		}
+	})
+}

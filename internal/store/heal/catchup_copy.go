@@ -31,8 +31,13 @@ func (c *catchUp) newReader() *pageReader {
 
 // copyAllRecords compares every key with the sources.
 func (c *catchUp) copyAllRecords(ctx context.Context) error {
+	var initialHighest uint64
+	for index := range c.sources.All() {
+		initialHighest = max(initialHighest, c.registered.byDisk[index].State.Highest)
+	}
 	err := c.newReader().scanFrom(ctx, "", func(scanned *page) error {
-		if err := c.copyPage(ctx, scanned); err != nil || scanned.end == keyspaceEnd {
+		// A page that clients have written since the registration is free, so that the scan overtakes any writer.
+		if err := c.copyPage(ctx, scanned); err != nil || scanned.end == keyspaceEnd || !scanned.hasRecordUpTo(initialHighest) {
 			return err
 		}
 		return c.yieldToClients(ctx)

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"shardwalk/internal/cluster/background"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
@@ -48,6 +49,8 @@ type testOptions struct {
 	now func() time.Time
 	// wrapTransport, if set, returns the transport of a healing service.
 	wrapTransport func(rpc.Transport) rpc.Transport
+	// newScheduler, if set, returns the scheduler of a healing service.
+	newScheduler func() *background.Scheduler
 }
 
 // runCluster runs test on a fake clock, once all nodes are ready. The default set is 3+1.
@@ -90,10 +93,14 @@ func (c *testCluster) startService(node *disktest.Node, options *testOptions) {
 	client.Node = node.Index
 	payloads := object.New(object.Options{Quorum: client})
 	payloads.Register(node.Mux)
+	var scheduler *background.Scheduler
+	if options.newScheduler != nil {
+		scheduler = options.newScheduler()
+	}
 	service := New(Options{
 		Layout: node.Layout, Node: node.Index, Transport: transport, Disks: node.Host, Now: options.now, Settings: options.settings,
-		Payloads: payloads,
-		Logger:   slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelDebug})),
+		Payloads: payloads, Background: scheduler,
+		Logger: slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	})
 	service.Register(node.Mux)
 	ctx, cancel := context.WithCancel(context.Background())

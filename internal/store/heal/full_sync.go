@@ -49,6 +49,14 @@ func (d *diskSupervisor) newSyncHistory() syncHistory {
 	return history
 }
 
+// newPacer returns nil after a log was unreadable. Clients may have overrun it during the pauses of a full sync, and would do so again.
+func (h *syncHistory) newPacer() *background.Pacer {
+	if h.isLogBroken {
+		return nil
+	}
+	return h.scheduler.NewPacer(background.ClassRepair)
+}
+
 // covers reports whether the invariant holds for current, whose members must be among those of s, in the same starts.
 func (s *fullSync) covers(current *membership) bool {
 	for index := range current.members.All() {

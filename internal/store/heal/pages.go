@@ -37,6 +37,18 @@ func (p *page) forEachKey(visit func(key []byte, answers []record.Answer)) error
 	return merger.Err()
 }
 
+// hasRecordUpTo reports whether any disk has a record in the page whose counter is at most maxCounter.
+func (p *page) hasRecordUpTo(maxCounter uint64) bool {
+	for index := range p.disks.All() {
+		for reader := record.NewRunReader(p.byDisk[index].Run); reader.Next() && string(reader.Key) < string(p.end); {
+			if reader.Record.Version.Counter <= maxCounter {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // pageReader reads records from several disks of a set. A disk that misses one page is not asked again.
 type pageReader struct {
 	client setClient

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"shardwalk/internal/cluster/background"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
@@ -74,7 +73,7 @@ func openTail(ctx context.Context, current *membership, counters *metrics, histo
 			counters.fullSyncs.Inc()
 		}
 		opened.synced, opened.hasUnstoredProgress = progress.heads, true
-		err = opened.compareAllRecords(ctx, progress, history.scheduler.NewPacer(background.ClassRepair))
+		err = opened.compareAllRecords(ctx, progress, history.newPacer())
 	}
 	opened.read = slices.Clone(opened.synced)
 	return opened, err

@@ -1,17 +1,49 @@
 package simulation
 
 import (
+	"context"
+	"flag"
 	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"shardwalk/internal/cluster/background"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/object"
 	"shardwalk/internal/testkit/slowtest"
 )
+
+var pacedSeedCount = flag.Uint64("paced-seeds", 8, "number of schedules of TestPacedSeeds, and four times that of TestPacedMoveSeeds")
+
+// TestPacedSeeds runs the random schedules with the scheduler of background work, as every real node does.
+func TestPacedSeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	runSeeds(t, *pacedSeedCount, func(seed uint64) scenario {
+		s := drawScenario(seed)
+		s.pacesBackgroundWork = true
+		return s
+	})
+}
+
+// TestPacedMoveSeeds also drops the limit on a move's bytes, which is the default. Odd seeds retire absent disks.
+func TestPacedMoveSeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*pacedSeedCount/4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := drawMoveScenario(seed)
+			s.pacesBackgroundWork, s.settings.Maintenance.MoveBytesPerSecond = true, 0
+			if seed%2 == 1 {
+				s.settings.Maintenance.RetireAfter = time.Second
+			}
+			runMoveSchedule(t, s)
+		})
+	}
+}
 
 // newPacedScenario returns a scenario in which background work yields (I27).
 func newPacedScenario() scenario {
@@ -103,5 +135,54 @@ func TestMoveYieldsToTheClientsOfItsSourcesAndEnds(t *testing.T) {
 			s.test.Errorf("expected fewer than %d reads only beside clients, actual %d", objectCount*diskCount, readCount.Load())
 		}
 		s.waitUntilMoved()
+	})
+}
+
+// startOtherCopies stands for the copies to the other drives of a node. A further copy then gets a step about every 10 s.
+func (s *script) startOtherCopies(ctx context.Context, node int) {
+	for range 4 {
+		pacer := s.getProcess(node).Background.NewPacer(background.ClassMove)
+		go func() {
+			for pacer.Yield(ctx) == nil {
+				time.Sleep(500 * time.Millisecond)
+			}
+		}()
+	}
+}
+
+func TestPacedMoveOvertakesAnImportOfAscendingKeys(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const roundCount, writesPerRound = 100, 48
+	runMoveScript(t, newPacedScenario(), func(s *moveScript) {
+		importKeys := func(round int) {
+			keys := make([]string, writesPerRound)
+			for index := range keys {
+				keys[index] = fmt.Sprintf("~%03d/%02d", round, index)
+			}
+			runConcurrently(keys, s.strict, func(c *client, key string) { c.putContent(key, s.newContentOfSize(10)) })
+		}
+		for round := range 6 {
+			importKeys(round)
+		}
+		s.strict.putObject(scriptKey)
+		ctx, cancel := context.WithCancel(context.Background())
+		defer time.Sleep(time.Second)
+		defer cancel()
+		defer s.startReaders(scriptKey)()
+		s.startOtherCopies(ctx, 5)
+		time.Sleep(2 * time.Second)
+		s.addQueueDelay()
+		time.Sleep(5 * time.Second)
+		s.startFullMove()
+		for round := 6; s.observeTable().Sets[0].ID == 0; round++ {
+			if round == roundCount {
+				s.test.Errorf("expected a switch within %d rounds of writes", roundCount)
+				return
+			}
+			nextRound := time.After(time.Second)
+			importKeys(round)
+			<-nextRound
+		}
 	})
 }
