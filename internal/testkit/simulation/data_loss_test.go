@@ -13,17 +13,28 @@ import (
 	"shardwalk/internal/testkit/slowtest"
 )
 
-// Node 5 cannot fetch the end of its copy, so its set retires it and finishes the handoff. Then it cannot register.
+// finishHandoffWithoutCopy isolates node 5 before the end of its copy. The handoff ends without that copy only while
+// its source, node 0, is offline too. Node 0 then returns.
+func (s *moveScript) finishHandoffWithoutCopy() {
+	s.startSplit()
+	s.runUntilSwitch()
+	s.setRules(isolateNodes(5))
+	s.waitUntil("the copy is retired", func() bool { return s.isKnownAsRetired(s.observeTable().GetDisks(5)[0]) })
+	s.setRules(isolateNodes(0, 5))
+	s.waitUntil("the handoff is finished", func() bool { return len(s.observeTable().Handoffs) == 0 })
+	s.setRules(isolateNodes(5))
+	time.Sleep(15 * time.Second) // Node 0 learns of its retirement, and its peers of its return.
+	s.waitUntilReady(s.machines[:4]...)
+}
+
+// The handoff finishes without the copy on node 5, which then cannot register.
 func TestRetiredCopyCountsAsLostUntilItHasHealed(t *testing.T) {
 	t.Parallel()
 	scenario := newQuietScenario(topology3Plus1)
 	scenario.settings.Maintenance.RetireAfter = time.Second
 	runMoveScript(t, scenario, func(s *moveScript) {
 		faults := newInjector(s.cluster)
-		s.startSplit()
-		s.runUntilSwitch()
-		s.setRules(isolateNodes(5))
-		s.waitUntil("the handoff is finished", func() bool { return len(s.observeTable().Handoffs) == 0 })
+		s.finishHandoffWithoutCopy()
 		if faults.mayDamage(s.machines[6]) {
 			t.Error("node 6 may lose its data beside a retired copy")
 		}
@@ -77,10 +88,7 @@ func TestLossBesideARetiredCopyNeedsOnlyARecovery(t *testing.T) {
 	scenario := newQuietScenario(topology3Plus1)
 	scenario.settings.Maintenance.RetireAfter = time.Second
 	runMoveScript(t, scenario, func(s *moveScript) {
-		s.startSplit()
-		s.runUntilSwitch()
-		s.setRules(isolateNodes(5))
-		s.waitUntil("the handoff is finished", func() bool { return len(s.observeTable().Handoffs) == 0 })
+		s.finishHandoffWithoutCopy()
 		s.eraseMachines(s.machines[6])
 		s.setRules()
 		s.startAll()

@@ -63,7 +63,7 @@ func (s *moveScript) loseDiskAndRead() {
 func (s *moveScript) moveWithoutSource() {
 	s.crash(s.machines[1])
 	s.waitUntilRetired(layout.DiskID{Index: 1})
-	reads := []rpc.MethodID{diskapi.ReadSegment.ID, diskapi.ExportSegment.ID}
+	reads := []rpc.MethodID{diskapi.ReadSegment.ID, diskapi.ExportSegment.ID, diskapi.DecodeBlock.ID}
 	s.setRules(func(envelope rpctest.Envelope) rpctest.Action {
 		if envelope.From == 6 && !envelope.IsReply && slices.Contains(reads, envelope.Method) {
 			return rpctest.Drop
