@@ -109,6 +109,7 @@ func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletes
 		fmt.Fprintln(buffered, "The set is in service, and lists no lost object.")
 	default:
 		fmt.Fprintln(buffered, "The set is in service. The lost objects stay listed and fail to read until you overwrite them or add --delete-lost.")
+		fmt.Fprintln(buffered, "In a versioned bucket, remove a lost version by its id instead: an overwrite would have to keep it, and fails.")
 	}
 	return buffered.Flush()
 }

@@ -111,12 +111,23 @@ func TestConcurrentVersionedWritesAllSucceed(t *testing.T) {
 	settings := newQuietScenario(topology5Plus2)
 	settings.conditions.MaxDelay = 3 * time.Millisecond
 	runVersionScript(t, settings, func(s *versionScript) {
-		runConcurrently(make([]string, 32), s.newStrictClient(s.machines...), func(c *client, _ string) {
+		const writerCount, writeCount = 32, 3 * 32
+		var attemptCount atomic.Int64
+		s.setRules(matchRequests(rpctest.Deliver, diskapi.LockKey.ID, func(e rpctest.Envelope) bool {
+			var request diskapi.LockKeyRequest
+			_, err := request.UnmarshalMsg(e.Payload)
+			return err == nil && request.Action == diskapi.LockRelease && attemptCount.Add(1) > 0
+		}))
+		runConcurrently(make([]string, writerCount), s.newStrictClient(s.machines...), func(c *client, _ string) {
 			writer := c.newVersionClient()
 			writer.Put(scriptKey, c.newContent(), "")
 			writer.Delete(scriptKey)
 			writer.Upload(scriptKey, c.newContent())
 		})
+		// A write that gets the lock after a higher counter releases it and starts over.
+		if actual := attemptCount.Load(); actual > writeCount*5/4 {
+			s.test.Errorf("expected about one release of the lock for each of %d writes, actual %d", writeCount, actual)
+		}
 	})
 }
 
