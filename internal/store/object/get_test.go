@@ -32,8 +32,15 @@ func (f *fixture) corruptShard(index layout.DiskIndex) {
 	}
 	decoded, err := decodeHeader(copied.Header, stored, f.Layout.SetSize())
 	f.check(err)
-	file := diskapi.SegmentID{WriteID: writeID}
-	offset := f.store.getCode(decoded.segments[0]).GetShardSize(stored.Size) - 20
+	f.corruptShardFile(index, f.store.getCode(decoded.segments[0]).GetShardSize(stored.Size)-20)
+}
+
+// corruptShardFile flips a bit at offset of the first shard file of "key" on one disk.
+func (f *fixture) corruptShardFile(index layout.DiskIndex, offset int64) {
+	f.Helper()
+	target, stored := f.readStored()
+	disk, file := layout.DiskID{Set: target.Set, Index: index}, diskapi.SegmentID{WriteID: stored.Version.WriteID}
+	node := f.Layout.GetNode(disk)
 	reply, err := diskapi.ReadSegment.Call(f.Context(), f.Client, node, &diskapi.ReadSegmentRequest{Disk: disk, Segment: file, Offset: offset, Size: 1})
 	f.check(err)
 	_, err = diskapi.WriteSegment.Call(f.Context(), f.Client, node, &diskapi.WriteSegmentRequest{Disk: disk, Key: target.Key, Segment: file, Offset: offset, Data: []byte{reply.Data[0] ^ 1}})

@@ -137,6 +137,32 @@ func TestDownloadReadsRunsOfStripesAndDecodesThem(t *testing.T) {
 	})
 }
 
+// Each stripe has P damaged blocks, and each run of stripes has more.
+func TestDownloadDecodesEachStripeOfAnUnreadableRun(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	for _, shape := range []disktest.Options{{SetSize: 8, Parity: 2}, {SetSize: 16, Parity: 4}} {
+		runFixture(t, shape, Options{}, func(f *fixture) {
+			const stripeSize, stripeCount = 1536 << 10, 7
+			data := newData(stripeCount * stripeSize)
+			time.Sleep(5 * time.Second) // All disks count as healthy, so k is N - P.
+			f.put("key", data)
+			time.Sleep(time.Second)
+			storedSize := stripeSize/(shape.SetSize-shape.Parity) + diskapi.ChecksumSize
+			for block := range stripeCount * shape.Parity {
+				f.corruptShardFile(layout.DiskIndex(block%shape.SetSize), int64(block/shape.Parity*storedSize))
+			}
+			f.expectContent("key", data)
+			f.expectRange("key", data, stripeSize, len(data)-stripeSize-1)
+			f.corruptShardFile(layout.DiskIndex(shape.SetSize-1), int64(2*storedSize))
+			actual, err := f.readRange("key", nil)
+			if f.expectError(err, ErrShardsLost); len(actual) > 2*stripeSize || !bytes.HasPrefix(data, actual) {
+				f.Errorf("read %d bytes, expected a prefix of the %d before the unreadable stripe", len(actual), 2*stripeSize)
+			}
+		})
+	}
+}
+
 // Disk formats 1 to 4 stored every object of this size in shard files, as a multipart upload still does.
 func TestRangeOfShardFilesBelowTheInlineLimit(t *testing.T) {
 	t.Parallel()
