@@ -59,7 +59,10 @@ func TestDisksWithoutTheirLogsFormNoQuorum(t *testing.T) {
 	for _, node := range cluster.Info.Nodes[:2] {
 		paths, err := filepath.Glob(filepath.Join(node.Disks[0].Path, "*", "*.log"))
 		requireNoError(t, err)
-		for _, path := range paths {
+		// A heartbeat before the kill writes the shards to the payload log, from which a recovery would salvage them.
+		payloadPaths, err := filepath.Glob(filepath.Join(node.Disks[0].Path, "*", "payloads-*.dat"))
+		requireNoError(t, err)
+		for _, path := range append(paths, payloadPaths...) {
 			requireNoError(t, os.Remove(path))
 		}
 	}
