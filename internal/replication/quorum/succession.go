@@ -68,6 +68,9 @@ func (s *Succession) AcquirePromise(ctx context.Context) error {
 // ReleaseLock lets other writes of the key go on. Target.BeforeCommit must then fail.
 func (s *Succession) ReleaseLock() { s.lock.release() }
 
+// GetSetClockMillis is Write.GetSetClockMillis of the conditional write.
+func (s *Succession) GetSetClockMillis() int64 { return s.write.GetSetClockMillis() }
+
 // NewTarget returns the target of a write of key that commits under Counter, and only after the promise. key must be in the set of the source.
 func (s *Succession) NewTarget(key record.Key) Target {
 	return Target{Set: s.Source.Set, Key: key, BucketGeneration: s.write.target.BucketGeneration, succession: s}

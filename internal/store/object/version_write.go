@@ -141,7 +141,8 @@ func (s *Store) writeDeleteMarker(ctx context.Context, target quorum.Target) (ma
 		if err := succession.AcquirePromise(ctx); err != nil {
 			return err
 		}
-		marker = record.VersionID{Millis: max(s.client.Now().UnixMilli(), succession.NewestMillis+1), Tag: uint32(record.GetCounterTick(succession.Counter)), IsMarker: true}
+		markerMillis := max(s.client.Now().UnixMilli(), succession.GetSetClockMillis(), succession.NewestMillis+1)
+		marker = record.VersionID{Millis: markerMillis, Tag: uint32(record.GetCounterTick(succession.Counter)), IsMarker: true}
 		summary := record.Summary{ETag: md5.Sum(nil), ModifiedMillis: marker.Millis}
 		err := s.commitInline(ctx, succession.NewTarget(record.GetEntryKey(target.Key, marker)), &summary, new(payloadHeader), new(bytes.Buffer))
 		isMarkerStored = err == nil

@@ -276,6 +276,22 @@ func TestRemovedIDIsNotReusedAfterAFastClock(t *testing.T) {
 	})
 }
 
+// undelete selects markers by their time.
+func TestSlowGatewayDatesAMarkerByItsSet(t *testing.T) {
+	t.Parallel()
+	runVersionScript(t, newQuietScenario(topology3Plus1), func(s *versionScript) {
+		s.skippedTime.Add(int64(time.Hour))
+		expectedMillis := s.getProcess(1).Client.Now().UnixMilli()
+		s.machines[0].clockOffset.Store(int64(-30 * time.Minute))
+		var marker history.Version
+		s.startOn(0, func(c *versionload.Client) { marker = c.Delete(scriptKey).Version })()
+		s.machines[0].clockOffset.Store(0)
+		if id, _ := record.ParseVersionID(marker.ID); id.Millis < expectedMillis {
+			s.test.Errorf("marker %q: expected a time of at least %d, actual %d", marker.ID, expectedMillis, id.Millis)
+		}
+	})
+}
+
 func TestRetiredIDsExpire(t *testing.T) {
 	t.Parallel()
 	runVersionScript(t, newQuietScenario(topology3Plus1), func(s *versionScript) {
