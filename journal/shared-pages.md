@@ -27,6 +27,7 @@ kernel then copied from main memory. Without that copy, the node touches the XML
 
 - Headers and other pooled bytes are copied into the pipe. A pipe that is not empty is closed, so its bytes cannot reach another connection.
 - A socket with unacknowledged bytes gets a copy. A stalled client on another machine therefore keeps the huge pages of one response at most.
+- That is up to 4 MiB for each connection, so [all sockets copy while 16 are stalled](review-listing-0.4.0.md#stalled-clients-kept-huge-pages).
 - The mappings have a limit, which is subtracted from that of the Go runtime. Beyond it, and for the last 512 KiB of a block, XML is shared and copied.
 - A proxy knows where its passes are. A node does not, so it keeps an entry for each block whose XML would fit, and renders only while 40% of the pages repeat another's objects.
   In cold waves, 94 to 99% of the objects came from shared XML, and 24 to 31% were rendered. In waves that looped for a minute, 74 to 82% were shared.

@@ -31,7 +31,7 @@ func (c *Connection) Gather(stable [][]byte, write func() error) error {
 func (c *Connection) sendBuffers(buffers [][]byte) error {
 	size := 0
 	_ = c.raw.Write(func(descriptor uintptr) bool { // The write of the remainder reports any error.
-		size = writeBuffers(descriptor, buffers)
+		size = c.writeBuffers(descriptor, buffers)
 		return true
 	})
 	for len(buffers) > 0 && size >= len(buffers[0]) {

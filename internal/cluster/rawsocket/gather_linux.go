@@ -9,10 +9,11 @@ import (
 )
 
 // writeBuffers writes some of buffers, none of which is empty, to a non-blocking socket. After a failure it returns zero.
-func writeBuffers(descriptor uintptr, buffers [][]byte) (size int) {
-	// Unsent bytes keep their whole huge pages allocated. A stalled client must not collect those of many responses.
-	if slices.ContainsFunc(buffers, canSplice) && isSendQueueEmpty(descriptor) {
-		return spliceBuffers(descriptor, buffers)
+func (c *Connection) writeBuffers(descriptor uintptr, buffers [][]byte) (size int) {
+	if slices.ContainsFunc(buffers, canSplice) {
+		if size, isSpliced := c.trySplice(descriptor, buffers); isSpliced {
+			return size
+		}
 	}
 	var vectors [16]unix.Iovec
 	buffers = buffers[:min(len(buffers), len(vectors))]

@@ -2,5 +2,7 @@
 
 package rawsocket
 
+type spliceTracker struct{}
+
 // writeBuffers writes nothing, which leaves all of the buffers to package net.
-func writeBuffers(uintptr, [][]byte) (size int) { return 0 }
+func (*Connection) writeBuffers(uintptr, [][]byte) (size int) { return 0 }

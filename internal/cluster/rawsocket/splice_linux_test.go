@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -120,5 +121,45 @@ func TestFailedSpliceLeavesNothingForAnotherConnection(t *testing.T) {
 			t.Fatal(err)
 		}
 		expectReceived(t, receiver, expected)
+	}
+}
+
+func TestStalledSocketsSuspendSplicing(t *testing.T) {
+	buffer, expected := allocateRandom(t, pipeBytes, 0)
+	defer sendmemory.Free(buffer)
+	var stalledCount atomic.Int32
+	// The receiver's window is smaller than what the sender's socket accepts.
+	spliceToNewSocket := func() (sender *Connection, receiver net.Conn, size int) {
+		sender, receiver = connectOverLoopback(t)
+		sender.spliced.stalledCount = &stalledCount
+		_, _ = sender.SetWriteBuffer(pipeBytes), receiver.(*net.TCPConn).SetReadBuffer(32<<10)
+		_ = sender.raw.Control(func(descriptor uintptr) { size, _ = sender.trySplice(descriptor, [][]byte{buffer}) })
+		return sender, receiver, size
+	}
+	waitForCount := func(step string, expectedCount int32) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); stalledCount.Load() != expectedCount; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("after %s, %d sockets are stalled, expected %d", step, stalledCount.Load(), expectedCount)
+			}
+		}
+	}
+	for range maxStalledCount - 3 {
+		spliceToNewSocket()
+	}
+	_, slowReceiver, slowSize := spliceToNewSocket()
+	_, resetReceiver, _ := spliceToNewSocket()
+	closedSender, _, _ := spliceToNewSocket()
+	_ = closedSender.Close()
+	waitForCount("the splices", maxStalledCount)
+	if _, _, size := spliceToNewSocket(); size != 0 {
+		t.Errorf("%d bytes were spliced while %d sockets were stalled", size, maxStalledCount)
+	}
+	expectReceived(t, slowReceiver, expected[:slowSize])
+	waitForCount("a read", maxStalledCount-1)
+	_ = resetReceiver.Close()
+	waitForCount("a reset", maxStalledCount-2)
+	if _, _, size := spliceToNewSocket(); size == 0 {
+		t.Error("nothing was spliced after the stalls had ended")
 	}
 }
