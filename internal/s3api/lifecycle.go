@@ -3,11 +3,16 @@ package s3api
 import (
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/lifecycle"
 )
+
+// The AWS provider of OpenTofu sends transitionSizeHeader with every configuration, and polls until a GET returns the same value.
+// It concerns only transitions, so only the default of S3 is accepted.
+const transitionSizeHeader, defaultTransitionSize = "X-Amz-Transition-Default-Minimum-Object-Size", "all_storage_classes_128K"
 
 func (h *Handler) putBucketLifecycle(r *request) error {
 	claim, err := parseChecksumClaim(r.http.Header)
@@ -19,6 +24,9 @@ func (h *Handler) putBucketLifecycle(r *request) error {
 		return err
 	}
 	document, err := lifecycle.NormalizeDocument(content)
+	if size := r.http.Header.Get(transitionSizeHeader); err == nil && size != "" && size != defaultTransitionSize {
+		err = fmt.Errorf("%w: %s is %.40q, expected %s", lifecycle.ErrUnsupported, transitionSizeHeader, size, defaultTransitionSize)
+	}
 	if err == nil && h.options.CheckLifecycleSupport != nil {
 		err = h.options.CheckLifecycleSupport()
 	}
@@ -47,5 +55,6 @@ func (h *Handler) getBucketLifecycle(r *request) error {
 	if document == "" {
 		return newUnsetError("NoSuchLifecycleConfiguration", "lifecycle configuration").WithDetail("BucketName", r.bucket)
 	}
+	r.header.Set(transitionSizeHeader, defaultTransitionSize)
 	return r.writeBody(http.StatusOK, []byte(xml.Header+document))
 }

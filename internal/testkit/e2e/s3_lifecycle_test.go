@@ -19,6 +19,7 @@ var frequentLifecycleScans = config.Overrides{"maintenance.lifecycle_interval": 
 func (f *s3Fixture) putLifecycleRules(rules ...types.LifecycleRule) error {
 	_, err := f.client.PutBucketLifecycleConfiguration(f.Context(), &s3.PutBucketLifecycleConfigurationInput{
 		Bucket: f.bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: rules},
+		TransitionDefaultMinimumObjectSize: types.TransitionDefaultMinimumObjectSizeAllStorageClasses128k,
 	})
 	return err
 }
@@ -43,12 +44,19 @@ func TestLifecycleConfiguration(t *testing.T) {
 		f.expectSuccess(f.putLifecycleRules(rules...))
 		f.expectCode(f.putLifecycleRules(rules[1], tagged), "NotImplemented")
 		f.expectCode(f.putLifecycleRules(rules[1], rules[1]), "InvalidArgument")
+		_, err := f.client.PutBucketLifecycleConfiguration(f.Context(), &s3.PutBucketLifecycleConfigurationInput{
+			Bucket: f.bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: rules[:1]},
+			TransitionDefaultMinimumObjectSize: types.TransitionDefaultMinimumObjectSizeVariesByStorageClass,
+		})
+		f.expectCode(err, "NotImplemented")
 		f.expectStatus(http.StatusBadRequest, http.MethodPut, "?lifecycle")
 		pipeline := f.withNewKey(accesskey.Grant{ReadWriteScopes: []string{*f.bucket}})
 		pipeline.expectCode(pipeline.putLifecycleRules(rules[1]), "AccessDenied")
 		pipeline.expectStatus(http.StatusForbidden, http.MethodDelete, "?lifecycle")
 		stored, err := pipeline.client.GetBucketLifecycleConfiguration(f.Context(), &s3.GetBucketLifecycleConfigurationInput{Bucket: f.bucket})
 		f.expectSuccess(err)
+		// The AWS provider of OpenTofu polls until both the rules and this value equal what it has sent.
+		f.expectEqual("the transition size", types.TransitionDefaultMinimumObjectSizeAllStorageClasses128k, stored.TransitionDefaultMinimumObjectSize)
 		expected, _ := json.Marshal(rules)
 		actual, _ := json.Marshal(stored.Rules)
 		f.expectEqual("the stored rules", string(expected), string(actual))
