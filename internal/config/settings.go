@@ -131,7 +131,7 @@ func (s *Settings) GetFields() []Field {
 		{"maintenance.orphan_interval", "time between clean-ups of shards whose write never committed", &s.Maintenance.OrphanInterval},
 		{"maintenance.retire_after", "time for which a disk may be absent before its set purges without it", &s.Maintenance.RetireAfter},
 		{"maintenance.upload_lifetime", "age at which an incomplete multipart upload is aborted; checked every 10 minutes", &s.Maintenance.UploadLifetime},
-		{"maintenance.lifecycle_interval", "time between scans for what lifecycle rules expire; after a start, a failure or a pause it is at most an hour", &s.Maintenance.LifecycleInterval},
+		{"maintenance.lifecycle_interval", "time between scans for what lifecycle rules expire; after a start, a failure, a pause or a change of the rules it is at most an hour", &s.Maintenance.LifecycleInterval},
 		{"maintenance.rebuild_bytes_per_second", "limit on the object bytes that a node rebuilds; 0 sets none", &s.Maintenance.RebuildBytesPerSecond},
 		{"maintenance.scrub_bytes_per_second", "limit on the disk bytes that a node scrubs; 0 sets none", &s.Maintenance.ScrubBytesPerSecond},
 		{"maintenance.move_bytes_per_second", "limit on the disk bytes that a node copies or deletes when nodes are added or removed; 0 sets none", &s.Maintenance.MoveBytesPerSecond},

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,10 +33,12 @@ type bucketScan struct {
 	bucket bucket.Bucket
 	rules  Rules
 	set    layout.SetIndex
+
+	hasFailedDeletion atomic.Bool
 }
 
 // scanBucket starts again if the rules change meanwhile.
-func (s *Service) scanBucket(ctx context.Context, name string, set layout.SetIndex) error {
+func (s *Service) scanBucket(ctx context.Context, name string, set layout.SetIndex) (hasFailedDeletion bool, _ error) {
 	err := s.options.Buckets.WithBucket(ctx, name, func(current bucket.Bucket) (err error) {
 		scan := bucketScan{Service: s, bucket: current, set: set}
 		document := current.Settings.Get(bucket.SettingLifecycle)
@@ -55,12 +58,13 @@ func (s *Service) scanBucket(ctx context.Context, name string, set layout.SetInd
 				}
 			}
 		}
+		hasFailedDeletion = scan.hasFailedDeletion.Load()
 		return nil
 	})
 	if errors.Is(err, bucket.ErrNotFound) {
-		return nil
+		return false, nil
 	}
-	return err
+	return hasFailedDeletion, err
 }
 
 // confirmRules reads the bucket again. A change that has failed may have taken effect without its fences.
@@ -234,19 +238,24 @@ func (b *batch) expireRecord(ctx context.Context, kind action, rule *Rule, exami
 	case err == nil:
 		b.expiredCounts.WithLabelValues(string(kind)).Inc()
 		b.expiredBytes.WithLabelValues(string(kind)).Add(float64(examined.Size))
-		// The record of a deletion does not depend on the log level.
-		line := slog.NewRecord(time.Now(), slog.LevelInfo, "lifecycle expired", 0)
-		line.Add(attributes...)
-		_ = b.options.Logger.Handler().Handle(ctx, line) // Nothing could report the failure of the log.
+		b.logDeletion(ctx, slog.LevelInfo, "lifecycle expired", attributes)
 		return true, nil
 	case errors.Is(err, object.ErrNotExpired):
 		return false, nil
 	case !errors.Is(err, diskapi.ErrBucketFenced) || errors.Is(err, quorum.ErrNoQuorum):
 		b.failureCount.Inc()
-		b.options.Logger.Warn("lifecycle deletion failed, and may still take effect", append(attributes, "error", err)...)
+		b.hasFailedDeletion.Store(true)
+		b.logDeletion(ctx, slog.LevelWarn, "lifecycle deletion failed, and may still take effect", append(attributes, "error", err))
 	}
 	if errors.Is(err, diskapi.ErrBucketFenced) {
 		return false, err
 	}
 	return false, ctx.Err()
+}
+
+// logDeletion ignores the configured log level, so that the log has every key that expiry may have deleted.
+func (s *Service) logDeletion(ctx context.Context, level slog.Level, message string, attributes []any) {
+	line := slog.NewRecord(time.Now(), level, message, 0)
+	line.Add(attributes...)
+	_ = s.options.Logger.Handler().Handle(ctx, line) // Nothing could report the failure of the log.
 }

@@ -1,10 +1,12 @@
 package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 
 	"shardwalk/internal/cluster/background"
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/record"
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/object"
@@ -20,8 +23,8 @@ import (
 	"shardwalk/internal/system/timing"
 )
 
-// maxRetryDelay bounds the time until the next scan after a start, a failure or a pause.
-const maxRetryDelay = time.Hour
+// maxPollInterval bounds the time until the next scan after a start, a failure, a pause, or a change of rules or sets.
+const maxPollInterval = time.Hour
 
 // ErrPaused means that a restore or a recovery has paused expiry.
 var ErrPaused = errors.New("lifecycle expiry is paused")
@@ -65,31 +68,40 @@ func New(options Options) *Service {
 		expiredBytes:  factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "expired_bytes_total", Help: "Size of the objects and versions that rules have expired."}, []string{"action"}),
 		examinedCount: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "examined_total", Help: "Records that lifecycle scans have read."}),
 		failureCount:  factory.NewCounter(prometheus.CounterOpts{Name: prefix + "failures_total", Help: "Lifecycle scans and deletions that have failed."}),
-		lastScanTime:  factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "last_scan_timestamp_seconds", Help: "End of the node's last complete lifecycle scan, or 0."}),
+		lastScanTime:  factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "last_scan_timestamp_seconds", Help: "Last time at which the node had finished every lifecycle scan that was due, or 0."}),
 	}
 }
 
+func (s *Service) getPollInterval() time.Duration { return min(s.options.Interval, maxPollInterval) }
+
 // Run scans until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	retryDelay := min(s.options.Interval, maxRetryDelay)
-	for delay := retryDelay; timing.Sleep(ctx, delay); {
-		delay = retryDelay
+	for recent := (RecentScans{}); timing.Sleep(ctx, s.getPollInterval()); {
 		// A node without sets may be assigned some soon, by a move or the failure of another.
 		if sets := s.options.ListSets(); len(sets) == 0 {
 			continue
-		} else if err := s.ScanSets(ctx, sets); err == nil {
-			delay = s.options.Interval
+		} else if err := s.ScanSets(ctx, sets, recent); err == nil {
 			s.lastScanTime.SetToCurrentTime()
 		} else if ctx.Err() == nil && !errors.Is(err, ErrPaused) {
 			s.failureCount.Inc()
-			s.options.Logger.Warn("lifecycle scan failed", "retry_delay", retryDelay, "error", err)
+			s.options.Logger.Warn("lifecycle scan failed", "retry_delay", s.getPollInterval(), "error", err)
 		}
 	}
 }
 
-// ScanSets expires what is due in sets. It carries on after an error, and returns the first. The failure of a single
-// deletion is only logged.
-func (s *Service) ScanSets(ctx context.Context, sets []layout.SetIndex) (firstErr error) {
+// RecentScans has the start times of scans in which nothing has failed. It is not safe for concurrent use.
+type RecentScans map[scanKey]time.Time
+
+// scanKey changes with the rules of its bucket, because they start a new generation.
+type scanKey struct {
+	bucket     record.BucketID
+	generation uint64
+	set        layout.SetIndex
+}
+
+// ScanSets expires what is due in sets, and updates recent. It skips a scan of recent whose interval lasts until the next poll.
+// It carries on after an error, and returns the first. The failure of a single deletion is only logged.
+func (s *Service) ScanSets(ctx context.Context, sets []layout.SetIndex, recent RecentScans) (firstErr error) {
 	if s.options.Layout.GetPlacement().IsLifecyclePaused {
 		return ErrPaused
 	}
@@ -97,13 +109,22 @@ func (s *Service) ScanSets(ctx context.Context, sets []layout.SetIndex) (firstEr
 	if err != nil {
 		return err
 	}
+	maps.DeleteFunc(recent, func(_ scanKey, startTime time.Time) bool {
+		return time.Since(startTime)+s.getPollInterval() >= s.options.Interval
+	})
 	for _, current := range listed.Buckets {
 		if current.Settings.Get(bucket.SettingLifecycle) == "" {
 			continue
 		}
 		for _, set := range sets {
-			if err := s.scanBucket(ctx, current.Name, set); err != nil && firstErr == nil {
-				firstErr = fmt.Errorf("bucket %q, set %d: %w", current.Name, set, err)
+			key, startTime := scanKey{current.ID, current.Generation, set}, time.Now()
+			if _, isRecent := recent[key]; isRecent {
+				continue
+			}
+			if hasFailedDeletion, err := s.scanBucket(ctx, current.Name, set); err != nil {
+				firstErr = cmp.Or(firstErr, fmt.Errorf("bucket %q, set %d: %w", current.Name, set, err))
+			} else if !hasFailedDeletion {
+				recent[key] = startTime
 			}
 		}
 	}

@@ -139,7 +139,7 @@ func (s *expiryScript) scanOn(node int) error {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
 	defer cancel()
-	return s.getProcess(node).Lifecycle.ScanSets(ctx, sets)
+	return s.getProcess(node).Lifecycle.ScanSets(ctx, sets, lifecycle.RecentScans{})
 }
 
 func (s *expiryScript) runScan() { s.requireNoError(s.scanOn(len(s.machines) - 1)) }
