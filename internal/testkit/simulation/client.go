@@ -42,6 +42,8 @@ type workload struct {
 	contentCount atomic.Uint64
 	// valuesByDigest maps the hexadecimal MD5 of each content to the history.Value of its write.
 	valuesByDigest sync.Map
+	// contentsByETag maps the ETag of each such value to its bytes, in a scenario with ranged reads.
+	contentsByETag sync.Map
 	// keysCopiedInParts has the keys that a multipart upload may have copied onto themselves.
 	keysCopiedInParts sync.Map
 }

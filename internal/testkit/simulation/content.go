@@ -72,6 +72,9 @@ func describeParts(parts ...[]byte) (value history.Value) {
 // registerContent records that content is about to be written as value.
 func (w *workload) registerContent(content []byte, value history.Value) {
 	w.valuesByDigest.Store(describeContent(content, false).ETag, value)
+	if w.cluster.scenario.hasRangedReads {
+		w.contentsByETag.Store(value.ETag, content)
+	}
 }
 
 // registerSinglePartCopy records that the content whose MD5 is hexDigest is about to become the only part of an object.

@@ -46,7 +46,7 @@ func (c *client) putObject(key string) bool { return c.putContent(key, c.newCont
 
 func (c *client) putContent(key string, content []byte) bool {
 	value := describeContent(content, false)
-	c.valuesByDigest.Store(value.ETag, value)
+	c.registerContent(content, value)
 	return c.sendWrite(history.Put, "PUT", key, value, func(ctx context.Context, gateway *process) error {
 		_, err := gateway.s3.PutObject(ctx, mainBucket, key, content)
 		return err
@@ -134,7 +134,7 @@ func ignoreNoSuchKey(err error) error {
 func (c *client) putCopySource() (value history.Value, isStored bool) {
 	content := c.newContent()
 	value = describeContent(content, false)
-	c.valuesByDigest.Store(value.ETag, value)
+	c.registerContent(content, value)
 	_, err := c.send(c.drawGateway(), "PUT the source of a copy", func(ctx context.Context, gateway *process) error {
 		_, err := gateway.s3.PutObject(ctx, copyBucket, value.ETag, content)
 		return err

@@ -65,7 +65,9 @@ type scenario struct {
 	// proxyMemoryBytes is zero for the default.
 	proxyMemoryBytes             int64
 	hidesCloses, hasLargeObjects bool
-	isVersioned                  bool
+	// hasRangedReads is set by addRangedReads.
+	hasRangedReads bool
+	isVersioned    bool
 
 	// duration is the length of the phase with faults. The intervals are means.
 	duration, faultInterval, requestInterval time.Duration
