@@ -66,7 +66,13 @@ type Route struct {
 }
 
 // SelectRoute returns the route to set, or nil if it has no usable relay.
-func (c *Client) SelectRoute(set layout.SetIndex) *Route {
+func (c *Client) SelectRoute(set layout.SetIndex) *Route { return c.selectRoute(set, false) }
+
+// SelectUrgentRoute is SelectRoute for a rare write that a listing waits for. It starts as if every node were
+// a relay, so that the write does not queue behind those of the clients.
+func (c *Client) SelectUrgentRoute(set layout.SetIndex) *Route { return c.selectRoute(set, true) }
+
+func (c *Client) selectRoute(set layout.SetIndex, isUrgent bool) *Route {
 	if c == nil {
 		return nil
 	}
@@ -88,7 +94,9 @@ func (c *Client) SelectRoute(set layout.SetIndex) *Route {
 		if first = slices.Index(members, c.self); first < 0 {
 			first = int(c.self)
 		}
-		first %= c.demand.countRelays(time.Now(), len(members), len(placement.Groups()))
+		if !isUrgent {
+			first %= c.demand.countRelays(time.Now(), len(members), len(placement.Groups()))
+		}
 	}
 	nodes := make([]layout.NodeIndex, 0, min(c.layout.Parity()+1, len(members)))
 	for rank := range cap(nodes) {
