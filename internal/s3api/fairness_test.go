@@ -210,7 +210,8 @@ func TestBurstIsServedAtCapacityAndAnsweredInTime(t *testing.T) {
 			if count := len(latencies[http.StatusOK]); count < capacity*int(duration.Seconds()) || len(latencies[http.StatusServiceUnavailable]) == 0 {
 				t.Errorf("offeredRate=%d: %d writes were acknowledged, and %d refused", offeredRate, count, len(latencies[http.StatusServiceUnavailable]))
 			}
-			for statusCode, maxLatency := range map[int]time.Duration{http.StatusOK: admission.QueueTimeout, http.StatusServiceUnavailable: 2 * time.Second} {
+			// A queue holds the work of 4 s, so that a closed loop such as that of TestImportBesideListingsIsNotRefused fits.
+			for statusCode, maxLatency := range map[int]time.Duration{http.StatusOK: 4300 * time.Millisecond, http.StatusServiceUnavailable: 2 * time.Second} {
 				if slowest := slices.Max(append(latencies[statusCode], 0)); slowest > maxLatency {
 					t.Errorf("offeredRate=%d: a status %d took %v", offeredRate, statusCode, slowest)
 				}
@@ -340,6 +341,21 @@ func TestClosedLoopOnASlowClusterIsNotRefused(t *testing.T) {
 		node.startFlood(350, http.MethodPut, "/bucket/key")
 		if slowest := node.measureSlowest(6, "writer", http.MethodPut, "/bucket/key"); slowest < admission.QueueTimeout/2 {
 			t.Errorf("expected a wait beyond %v, actual %v", admission.QueueTimeout/2, slowest)
+		}
+	})
+}
+
+// The importer's requests wait for 3 s, because the limit has yielded to the listings.
+func TestImportBesideListingsIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newModelNode(t, 512, 512, 0, 200*time.Millisecond)
+		node.startLimiter(func(report *admission.LoadReport) {
+			report.CoreWait, report.ListingKeyIDs = time.Second, []string{"reader"}
+		})
+		node.startFlood(350, http.MethodPut, "/bucket/key")
+		time.Sleep(20 * time.Second)
+		if counts := node.handler.options.Usage.GetCounts()[usage.Account{AccessKeyID: "writer", Bucket: "bucket"}]; counts.Delayed == 0 || counts.Refused != 0 {
+			t.Errorf("expected delays and no refusal, actual %+v", counts)
 		}
 	})
 }

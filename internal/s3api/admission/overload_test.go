@@ -122,17 +122,15 @@ func TestBriefStallRefusesNothing(t *testing.T) {
 	})
 }
 
-func TestBacklogIsHalvedBesideOtherClients(t *testing.T) {
-	for isShared, expected := range map[bool]int{false: 4 * modelCapacity, true: 2 * modelCapacity} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newModelCluster(t)
-			c.pool.setShared(isShared)
-			c.sendAtRate(5*modelCapacity, 9*time.Second, time.Second/modelCapacity)
-			servedCount := c.servedCount.Load()
-			c.clients.Wait()
-			if actual := int(c.servedCount.Load()-servedCount) - modelLimit; actual < expected-5 || actual > expected+5 {
-				t.Errorf("isShared=%t: expected a backlog of about %d, actual %d", isShared, expected, actual)
-			}
-		})
-	}
+func TestBacklogHoldsTheWorkOfTheExpectedWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const expected = 4 * modelCapacity
+		c := newModelCluster(t)
+		c.sendAtRate(5*modelCapacity, 9*time.Second, time.Second/modelCapacity)
+		servedCount := c.servedCount.Load()
+		c.clients.Wait()
+		if actual := int(c.servedCount.Load()-servedCount) - modelLimit; actual < expected-5 || actual > expected+5 {
+			t.Errorf("expected a backlog of about %d, actual %d", expected, actual)
+		}
+	})
 }

@@ -60,13 +60,9 @@ func (q *flowQueue) insertWaiter(added *waiter) *list.Element {
 
 // estimateMaxLength returns the number of waiters that the flow's recent rate admits within maxExpectedWait. It measures
 // that rate for half of this time, because a shorter window would take a brief stall for an overload.
-// With isShared it returns half, because the other requests pay for a backlog until it has drained.
-func (q *flowQueue) estimateMaxLength(isShared bool) int {
+func (q *flowQueue) estimateMaxLength() int {
 	if elapsed := time.Since(q.windowStart); elapsed >= maxExpectedWait/2 {
 		q.maxLength = int(time.Duration(q.releaseCount)*maxExpectedWait/elapsed) + 1
-		if isShared {
-			q.maxLength = (q.maxLength + 1) / 2
-		}
 		q.windowStart, q.releaseCount = time.Now(), 0
 	}
 	return q.maxLength
