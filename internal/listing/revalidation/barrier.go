@@ -56,6 +56,8 @@ type Result[C Copy] struct {
 	// Unstable are the ascending names with a write in progress. For all other names, Refreshed is exact as of
 	// a time after the Exchange began.
 	Unstable []string
+	// IsUncovered is set if Refreshed is zero although the feed has answered, as after its restart.
+	IsUncovered bool
 }
 
 // Exchange makes one call to the cluster, under its own timeout, and returns one result for each query.
@@ -188,7 +190,7 @@ func (b *Barrier[C]) withTimeout(ctx context.Context) (context.Context, context.
 	return timing.WithExtensibleTimeout(ctx, time.Now(), MinTimeout, b.getTimeout)
 }
 
-// probeFeed tests whether the feed has recovered. Only a refreshed copy shows that: one that was made during
+// probeFeed tests whether the feed has recovered. Not every result shows that: a copy that was made during
 // the outage is reported as not covered without a call to the feed.
 func (b *Barrier[C]) probeFeed(queries []Query[C]) {
 	defer b.isProbing.Store(false)
@@ -198,7 +200,7 @@ func (b *Barrier[C]) probeFeed(queries []Query[C]) {
 	// The exchange has its own timeout, before which no other probe starts.
 	if results, err := b.barriers.Do(context.Background(), queries); err != nil || timeoutCtx.Err() != nil {
 		b.failureTime.Store(new(time.Now()))
-	} else if slices.ContainsFunc(results, func(result Result[C]) bool { return result.Refreshed != none }) {
+	} else if slices.ContainsFunc(results, func(result Result[C]) bool { return result.Refreshed != none || result.IsUncovered }) {
 		b.failureTime.Store(nil)
 	}
 }

@@ -217,6 +217,25 @@ func TestProbeWithAnUncoveredCopyEndsNoOutage(t *testing.T) {
 	})
 }
 
+func TestAnswerOfARestartedFeedEndsTheOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var callCount atomic.Int32
+		barrier := NewBarrier(func([]Query[*testCopy]) ([]Result[*testCopy], error) {
+			if callCount.Add(1) == 1 {
+				return nil, errors.New("the feed is down")
+			}
+			return []Result[*testCopy]{{IsUncovered: true}}, nil
+		}, getLongTimeout)
+		held := newTestCluster(1).copies[0]
+		for index, expected := range []error{ErrUnavailable, ErrUnavailable, ErrNotCovered} {
+			if _, err := barrier.Refresh(t.Context(), held); !errors.Is(err, expected) {
+				t.Errorf("call %d: expected %v, actual %v", index, expected, err)
+			}
+			synctest.Wait()
+		}
+	})
+}
+
 func TestTimeoutThatRisesDuringABarrierAppliesToIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, startTime := newTestCluster(1), time.Now()
