@@ -44,3 +44,28 @@ func TestHolderOfTheFeedRelaysNoWrites(t *testing.T) {
 		}
 	})
 }
+
+// I19. The second page of each pass would otherwise wait behind the writes of all gateways.
+func TestMarkerAvoidsTheRelayOfTheWrites(t *testing.T) {
+	t.Parallel()
+	const nodeCount, relayMethod = 8, 74
+	runScript(t, newQuietScenario(topology{nodeCount: nodeCount, disksPerNode: 1, setSize: nodeCount, parity: 2}), func(s *script) {
+		var relayedCount atomic.Int64
+		// Node 0 holds the feed, so it is the last to become a relay.
+		holder := s.newStrictClient(s.machines[0])
+		s.setRules(matchRequests(rpctest.Deliver, relayMethod, func(envelope rpctest.Envelope) bool {
+			if envelope.From != envelope.To {
+				relayedCount.Add(1)
+			}
+			return false
+		}))
+		for index := range 8 {
+			holder.putContent(fmt.Sprint(scriptKey, index), fmt.Append(nil, index))
+		}
+		writeCallCount := relayedCount.Swap(0)
+		holder.listObjects(newListing(1))
+		if writeCallCount == 0 || relayedCount.Load() != 0 {
+			t.Errorf("another node relayed %d calls of writes, and %d of the pass", writeCallCount, relayedCount.Load())
+		}
+	})
+}
