@@ -56,6 +56,6 @@ func (c *Client) CheckObjects(ctx context.Context, set layout.SetIndex) (*Recove
 // IsInService reports whether every set has a quorum of disks that accept commits, and every node but absentNodes answers.
 func (s *Status) IsInService(absentNodes []string) bool {
 	return !slices.ContainsFunc(s.Sets, func(set SetStatus) bool {
-		return set.Health == HealthUnavailable || slices.ContainsFunc(set.Disks, func(disk DiskStatus) bool { return disk.RefusesCommits })
+		return set.Health == HealthUnavailable || set.IsSwitching || slices.ContainsFunc(set.Disks, func(disk DiskStatus) bool { return disk.RefusesCommits })
 	}) && !slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.Error != "" && !slices.Contains(absentNodes, node.Name) })
 }

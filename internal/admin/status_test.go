@@ -109,7 +109,8 @@ func TestSetIsNotUnavailableWhileItSwitches(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	switched := nodeReport{Moves: &rebalance.Report{TableVersion: 1}}
+	switched := nodeReport{Moves: &rebalance.Report{TableVersion: 1, HasRecentSwitch: true}}
+	stuck := nodeReport{Moves: &rebalance.Report{TableVersion: 1}}
 	failing := nodeReport{Moves: switched.Moves, Listing: listingReport{HasRecentFailures: true}}
 	unreachable := nodeReport{Node: NodeStatus{Error: "timeout"}}
 	for name, test := range map[string]struct {
@@ -119,10 +120,13 @@ func TestSetIsNotUnavailableWhileItSwitches(t *testing.T) {
 		"all nodes answer": {[]nodeReport{switched, switched, switched, switched}, HealthDegraded},
 		"within parity":    {[]nodeReport{switched, switched, switched, unreachable}, HealthDegraded},
 		"beyond parity":    {[]nodeReport{switched, switched, unreachable, unreachable}, HealthUnavailable},
+		"no recent switch": {[]nodeReport{stuck, stuck, stuck, stuck}, HealthUnavailable},
 		"listings fail":    {[]nodeReport{switched, switched, switched, failing}, HealthUnavailable},
 	} {
 		if status := buildStatus(cluster, test.reports); status.Health != test.expected || status.Sets[0].IsSwitching != (test.expected == HealthDegraded) {
 			t.Errorf("%s: expected %s, actual %s with IsSwitching=%t", name, test.expected, status.Health, status.Sets[0].IsSwitching)
+		} else if status.IsInService(nil) {
+			t.Errorf("%s: expected that a set without a quorum is not in service", name)
 		}
 	}
 }

@@ -16,6 +16,8 @@ const (
 	handoffTimeout = 10 * time.Second
 	// extendedHandoffTimeout replaces it while the handoffs are only slow. It is below the 60 s after which clients time out.
 	extendedHandoffTimeout = 4 * handoffTimeout
+	// MaxSwitchTime is how long after a switch a request may still be waiting for it.
+	MaxSwitchTime = extendedHandoffTimeout
 	// The delay between two attempts is the time waited so far, within these bounds. Attempts compete with the handoff for CPU.
 	minHandoffDelay, maxHandoffDelay = 40 * time.Millisecond, 300 * time.Millisecond
 )

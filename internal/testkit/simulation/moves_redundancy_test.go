@@ -164,3 +164,23 @@ func TestHandoffFinishesWithADeadSourceAndAFullTarget(t *testing.T) {
 		s.readAndList(s.strict)
 	})
 }
+
+// A status shows a set without a quorum as switching only while some node reports a recent switch.
+func TestSwitchOfABlockedHandoffIsRecentOnlyAtFirst(t *testing.T) {
+	runRetiringScript(t, func(s *moveScript) {
+		expectRecentSwitch := func(expected bool) {
+			t.Helper()
+			if actual := s.getProcess(0).Moves.GetReport().HasRecentSwitch; actual != expected {
+				t.Errorf("expected HasRecentSwitch=%t, actual %t", expected, actual)
+			}
+		}
+		s.startFullMove()
+		expectRecentSwitch(false)
+		s.runUntilSwitch()
+		expectRecentSwitch(true)
+		s.crash(s.machines[6])
+		s.setRules()
+		s.expectBlockedHandoff("")
+		expectRecentSwitch(false)
+	})
+}
