@@ -110,6 +110,12 @@ func TestSetIsNotUnavailableWhileItSwitches(t *testing.T) {
 		t.Fatal(err)
 	}
 	switched := nodeReport{Moves: &rebalance.Report{TableVersion: 1, HasRecentSwitch: true}}
+	newOfflineReports := func(awaitsHandoff bool) (reports []nodeReport) {
+		for index := range cluster.Layout.AllDisks().All() {
+			reports = append(reports, nodeReport{Moves: switched.Moves, Disks: []DiskStatus{{Index: index, State: DiskOffline, AwaitsHandoff: awaitsHandoff}}})
+		}
+		return reports
+	}
 	stuck := nodeReport{Moves: &rebalance.Report{TableVersion: 1}}
 	failing := nodeReport{Moves: switched.Moves, Listing: listingReport{HasRecentFailures: true}}
 	unreachable := nodeReport{Node: NodeStatus{Error: "timeout"}}
@@ -120,6 +126,8 @@ func TestSetIsNotUnavailableWhileItSwitches(t *testing.T) {
 		"all nodes answer": {[]nodeReport{switched, switched, switched, switched}, HealthDegraded},
 		"within parity":    {[]nodeReport{switched, switched, switched, unreachable}, HealthDegraded},
 		"beyond parity":    {[]nodeReport{switched, switched, unreachable, unreachable}, HealthUnavailable},
+		"before a handoff": {newOfflineReports(true), HealthDegraded},
+		"failed drives":    {newOfflineReports(false), HealthUnavailable},
 		"no recent switch": {[]nodeReport{stuck, stuck, stuck, stuck}, HealthUnavailable},
 		"listings fail":    {[]nodeReport{switched, switched, switched, failing}, HealthUnavailable},
 	} {

@@ -184,3 +184,18 @@ func TestSwitchOfABlockedHandoffIsRecentOnlyAtFirst(t *testing.T) {
 		expectRecentSwitch(false)
 	})
 }
+
+func TestCopyAwaitsItsHandoffUntilItsSourceHasTheRelease(t *testing.T) {
+	t.Parallel()
+	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
+		s.setRules(matchAll(rpctest.Hold, diskapi.Release.ID))
+		s.startFullMove()
+		awaitsHandoff := func() bool {
+			statuses := s.getHealer(6).GetStatus()
+			return len(statuses) == 1 && statuses[0].AwaitsHandoff
+		}
+		s.waitUntil("the copy awaits its handoff", awaitsHandoff)
+		s.setRules()
+		s.waitUntil("the copy serves", func() bool { return !awaitsHandoff() })
+	})
+}
