@@ -1,7 +1,9 @@
 package listing_test
 
 import (
+	"fmt"
 	"net/http"
+	"net/url"
 	"testing"
 	"time"
 
@@ -139,5 +141,28 @@ func TestGatewayBypassesFailingPeersUntilTheyRecover(t *testing.T) {
 		if count := cluster.countFallbacks("shared_walk_failed") - earlierCount; count != 0 {
 			t.Errorf("%d pages bypassed the peers after their recovery", count)
 		}
+	})
+}
+
+// Such pages read no block. The bucket's record is in the first set, which keeps its quorum.
+func TestPagesThatCannotHoldAKeyFailBeyondParity(t *testing.T) {
+	runWithObjects(t, 20, func(t *testing.T, cluster *testCluster, _ *referenceBucket) {
+		bucketName := "empty0"
+		for suffix := 1; cluster.layout.LocateSet(0, bucketName) != 0; suffix++ {
+			bucketName = fmt.Sprint("empty", suffix)
+		}
+		requireNoError(t, cluster.nodes[0].client.CreateBucket(t.Context(), bucketName))
+		requireStatuses := func(expected int) {
+			for _, query := range []string{"list-type=2&max-keys=0", "list-type=2&prefix=a&start-after=b", "prefix=a&marker=b", "versions=&prefix=a&key-marker=b"} {
+				values, _ := url.ParseQuery(query)
+				_, err := cluster.nodes[0].client.Fetch(t.Context(), s3client.Request{Method: http.MethodGet, Bucket: bucketName, Query: values})
+				if actual := s3client.GetStatusCode(err); actual != expected || expected == 0 && err != nil {
+					t.Errorf("query=%s: expected status %d, actual %d: error=%v", query, expected, actual, err)
+				}
+			}
+		}
+		requireStatuses(0)
+		cluster.loseSecondSet()
+		requireStatuses(http.StatusServiceUnavailable)
 	})
 }

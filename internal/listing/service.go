@@ -19,6 +19,7 @@ import (
 	"shardwalk/internal/listing/page"
 	"shardwalk/internal/listing/token"
 	"shardwalk/internal/record"
+	"shardwalk/internal/replication/walk"
 	"shardwalk/internal/store/bucket"
 )
 
@@ -157,16 +158,26 @@ func (s *Service) countPage(listed *Page, startTime time.Time) {
 	s.pageSeconds.Observe(time.Since(startTime).Seconds())
 }
 
-// confirmBucket serves a page that scans no disk, so that no fence would reveal a deleted bucket.
-func (s *Service) confirmBucket(ctx context.Context, name string) error {
-	_, err := s.options.Buckets.Get(ctx, name)
+// confirmEmptyPage serves a page that can hold no key. It scans no disk, so nothing else would reveal a deleted bucket or
+// a set without a quorum (I3).
+func (s *Service) confirmEmptyPage(ctx context.Context, request *Request, current bucket.Bucket) error {
+	if _, err := s.options.Buckets.Get(ctx, request.BucketName); err != nil {
+		return err
+	}
+	reader := &pageReader{service: s, bucket: current, accessKeyID: request.AccessKeyID, startTime: time.Now()}
+	err := reader.confirmQuorum(ctx)
+	if err != nil && !isFinalError(ctx, err) {
+		// In a partial partition, this node may reach quorums that the nodes that it has asked do not.
+		reader.query.Range, reader.query.EntryCount = walk.Range{Bucket: current.ID, End: record.Successor("")}, 1
+		_, err = reader.walkFresh(ctx)
+	}
 	return err
 }
 
 func (s *Service) listBucket(ctx context.Context, request *Request, current bucket.Bucket, pass token.Token, sink page.Sink) (Page, error) {
 	pass.Bucket = current.ID
 	if request.MaxEntries == 0 || pass.Position >= request.GetEnd() {
-		return Page{Source: SourceWalk}, s.confirmBucket(ctx, request.BucketName)
+		return Page{Source: SourceWalk}, s.confirmEmptyPage(ctx, request, current)
 	}
 	reader, err := s.newPageReader(ctx, request, current, &pass)
 	if err != nil {

@@ -38,7 +38,7 @@ func (s *Service) ListVersions(ctx context.Context, request *VersionsRequest, si
 func (s *Service) listBucketVersions(ctx context.Context, request *VersionsRequest, current bucket.Bucket, sink page.VersionSink) (VersionsPage, error) {
 	passes := getVersionPasses(request, current)
 	if request.MaxEntries == 0 || passes[0].Position >= request.GetEnd() {
-		return VersionsPage{Page: Page{Source: SourceWalk}}, s.confirmBucket(ctx, request.BucketName)
+		return VersionsPage{Page: Page{Source: SourceWalk}}, s.confirmEmptyPage(ctx, &request.Request, current)
 	}
 	readers := make([]*pageReader, len(passes))
 	for index, sourceRequest := range []*Request{&request.Request, request.GetEntryRequest()}[:len(passes)] {
