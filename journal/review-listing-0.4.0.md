@@ -38,7 +38,7 @@ It now fetches the table and repeats them. The scaled build found it (seeds 127,
 | The same, with coarse digests, a saturated filter, parallel lookups and moves | `TestDeletedPrefixSeeds` in the scaled build, which did not reach these rules before | No violation in over 500 schedules. |
 | The memory limit follows the machine unless a setting is given | 4 nodes on one host, with and without each kind of flag | As documented. |
 
-Random schedules do not catch a skip that ignores the digests (0 of 60), so that rule needs its directed tests. Those lacked two cases, which they now have:
+Random schedules catch a skip that passes a live key (19 of 72 with two sets), but not one that ignores the digests (0 of 60), so that rule needs its directed tests. Those lacked two cases, which they now have:
 `Q - P` equal digests, which exceeds `2P + 1` only from 5+1 on, and a key that a promise contests.
 
 Only read, not run: a spool above 2 GiB, a cgroup's limit, and listers with different access keys. The key of shared XML is a block and a format, and authorization precedes it.
