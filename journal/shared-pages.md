@@ -93,6 +93,24 @@ Wrong guess: that the cores of a client machine are idle because its listers wai
 | 64 | 237 and 337, 226 and 325, 226 and 322 | 1.09, 1.11, 1.05 |
 | 200, one run | 248 and 341 | 1.13 |
 
+## Result
+
+The local rig with 2 million objects, on an idle 32-core AMD EPYC virtual machine. Each build loaded its own cluster. They then ran in turn, in three orders, each from a restart, with the newest as the client.
+The newest has the release's other changes too. No run had an error or a violation.
+
+```sh
+SHARDWALK_SERVER=BUILD scripts/measure_targets.sh DIRECTORY -- "wave --duration 4s" "wave --cold --with-ceiling"
+```
+
+| | slowest pass, s | over the ceiling's | page p99, ms | write p99, ms | node CPU, ms a page |
+| --- | --- | --- | --- | --- | --- |
+| 6308f90 | 14.1, 14.1, 13.8 | 1.66, 1.62, 1.63 | 33, 33, 33 | 144, 149, 144 | 0.82, 0.82, 0.80 |
+| d802bf2 | 13.0, 12.9, 13.4 | 1.53, 1.48, 1.58 | 39, 40, 44 | 139, 132, 139 | 0.71, 0.71, 0.74 |
+| **db4904f3** | 10.3, 10.5, 10.8 | **1.21, 1.21, 1.28** | 34, 33, 35 | 109, 110, 117 | 0.53, 0.55, 0.57 |
+| the ceiling, once in each round | 8.49, 8.71, 8.46 | | 16, 16, 15 | | 0.23, 0.24, 0.23 |
+
+The ceiling keeps the system's BBR, so a part of the ratio's gain is Reno's. Staggered starts, TLS and a real disk were not timed.
+
 ## What stands in the way
 
 **Direct: the writes.** No part of one is large. In a profile of 16 nodes whose cores were saturated by writes, the committers took 18% of the nodes' time, the readers of RPC connections 15%,
