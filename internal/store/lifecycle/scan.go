@@ -22,6 +22,9 @@ import (
 
 const pageSize, maxConcurrentDeletions = 1000, 16
 
+// errNoSpaceForMarkers skips the remaining current objects of a scan, which would all fail before any version frees space.
+var errNoSpaceForMarkers = errors.New("the set has no space for delete markers")
+
 // scannedActions has the actions that apply to each kind of record.
 var scannedActions = [...][]action{
 	object.ExaminedObject: {expireCurrent}, object.ExaminedEntry: {removeNoncurrent, removeMarker}, object.ExaminedUpload: {abortUpload},
@@ -53,7 +56,9 @@ func (s *Service) scanBucket(ctx context.Context, name string, set layout.SetInd
 				continue
 			}
 			for _, prefix := range scan.rules.listPrefixes(actions...) {
-				if err := scan.scanPrefix(ctx, kind, prefix); err != nil {
+				if err := scan.scanPrefix(ctx, kind, prefix); errors.Is(err, errNoSpaceForMarkers) {
+					break
+				} else if err != nil {
 					return err
 				}
 			}
@@ -249,6 +254,8 @@ func (b *batch) expireRecord(ctx context.Context, kind action, rule *Rule, exami
 	}
 	if errors.Is(err, diskapi.ErrBucketFenced) {
 		return false, err
+	} else if errors.Is(err, diskapi.ErrFull) && kind == expireCurrent && b.bucket.IsVersioned() {
+		return false, errNoSpaceForMarkers
 	}
 	return false, ctx.Err()
 }

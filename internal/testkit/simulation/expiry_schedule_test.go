@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -81,6 +82,9 @@ func TestExpiryFreesFullDrives(t *testing.T) {
 	for _, isVersioned := range []bool{false, true} {
 		runExpiryScript(t, topology3Plus1, isVersioned, func(s *expiryScript) {
 			ids := []record.VersionID{s.putVersion(scriptKey), s.putVersion(scriptKey)}
+			for index := range 40 {
+				s.putVersion(fmt.Sprintf("~%02d", index))
+			}
 			for node := range s.machines {
 				s.getProcess(node).fileSystem.isFull.Store(true)
 			}
@@ -90,6 +94,9 @@ func TestExpiryFreesFullDrives(t *testing.T) {
 			s.runScan()
 			if s.expectObject(scriptKey, isVersioned); isVersioned {
 				s.expectVersions(scriptKey, ids, ids[1])
+			}
+			if s.hasLogLine("key=~39") == isVersioned {
+				t.Errorf("isVersioned=%t: expected an attempt to expire the last key only if no marker is needed", isVersioned)
 			}
 			for node := range s.machines {
 				s.getProcess(node).fileSystem.isFull.Store(false)
