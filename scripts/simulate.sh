@@ -3,12 +3,13 @@
 # Usage: scripts/simulate.sh OUTPUT_DIRECTORY [FIRST_SEED [SEED_COUNT [PROCESS_COUNT]]]
 # The logs, and the trace of each failed schedule, stay in OUTPUT_DIRECTORY, which must not exist.
 # Three of four batches of seeds run in the scaled build, and one of nine adds and removes nodes (docs/simulation.md).
+# With TEST_PREFIX=TestWide, all schedules run on a grid.
 set -euo pipefail
 
 mkdir "${1:?usage: $0 OUTPUT_DIRECTORY [FIRST_SEED [SEED_COUNT [PROCESS_COUNT]]]}"
 output_directory=$(cd "$1" && pwd)
 first_seed=${2:-0} seed_count=${3:-100000} process_count=${4:-$(nproc)}
-batch_size=100 end_seed=$((first_seed + seed_count))
+test_prefix=${TEST_PREFIX:-Test} batch_size=100 end_seed=$((first_seed + seed_count))
 
 cd "$(dirname "$0")/.."
 export CGO_ENABLED=0
@@ -23,14 +24,14 @@ export GOMAXPROCS=1 GOGC=400 TMPDIR=$output_directory
 for ((seed = first_seed; seed < end_seed; seed += batch_size)); do
   build=scaled
   ((seed / batch_size % 4 > 0)) || build=ordinary
-  test_name=TestSeeds count=$((end_seed - seed < batch_size ? end_seed - seed : batch_size))
-  ((seed / batch_size % 9 != 8)) || test_name=TestMoveSeeds
-  echo "./$build.test -test.run='^$test_name$' -test.v -seed=$seed -seeds=$count -move-seeds=$count >$seed-$build.log 2>&1 || true"
+  test_name=${test_prefix}Seeds count=$((end_seed - seed < batch_size ? end_seed - seed : batch_size))
+  ((seed / batch_size % 9 != 8)) || test_name=${test_prefix}MoveSeeds
+  echo "./$build.test -test.run='^$test_name$' -test.v -seed=$seed -seeds=$count -move-seeds=$count -wide-seeds=$count -wide-move-seeds=$count >$seed-$build.log 2>&1 || true"
 done | xargs -P "$process_count" -I{} sh -c {}
 
 awk -v expected_count="$seed_count" '
-  /--- PASS: Test(Move)?Seeds\// { passed_count++ }
-  /--- FAIL: Test(Move)?Seeds\/|^panic:|^fatal error:/ { print FILENAME ": " $0 }
+  /--- PASS: Test(Wide)?(Move)?Seeds\// { passed_count++ }
+  /--- FAIL: Test(Wide)?(Move)?Seeds\/|^panic:|^fatal error:/ { print FILENAME ": " $0 }
   /coverage: map\[/ {
     gsub(/.*\[|\]/, "")
     for (field = 1; field <= NF; field++) { split($field, pair, ":"); totals[pair[1]] += pair[2] }
