@@ -58,9 +58,13 @@ func (i *injector) blockGridLinks(m *machine) {
 	getColumn := func(node layout.NodeIndex) int { return grid.Router{Self: node}.GetColumn(placement) }
 	getRow := func(node layout.NodeIndex) *layout.Group { return grid.Router{Self: node}.GetRow(placement) }
 	isInScope := pick(i.random,
-		func(from, to layout.NodeIndex) bool { return getColumn(from) == getColumn(m.index) && getColumn(to) == getColumn(from) },
+		func(from, to layout.NodeIndex) bool {
+			return getColumn(from) == getColumn(m.index) && getColumn(to) == getColumn(from)
+		},
 		func(from, to layout.NodeIndex) bool { return getColumn(to) == getColumn(from) },
-		func(from, to layout.NodeIndex) bool { return getRow(from) == getRow(m.index) && getRow(to) != getRow(from) },
+		func(from, to layout.NodeIndex) bool {
+			return getRow(from) == getRow(m.index) && getRow(to) != getRow(from)
+		},
 	)
 	i.blockWhere(func(from, to layout.NodeIndex) bool { return isInScope(from, to) && i.random.IntN(100) < percent })
 }
