@@ -8,7 +8,8 @@ import (
 )
 
 // maxStalledTicks is the number of seconds for which the process may run while simulated time stands still.
-const maxStalledTicks = 120
+// Each nodesPerExtraTick nodes add one, because all nodes start at the same instant: on a saturated machine, 992 took over 120.
+const maxStalledTicks, nodesPerExtraTick = 120, 2
 
 // startWatchdog ends the process, with a trace and all stacks, if simulated time stops. That happens when a goroutine
 // loops without a delay or waits for a mutex whose holder sleeps, and no timeout inside the bubble can then expire.
@@ -18,7 +19,7 @@ func startWatchdog(testName string, s *scenario, current *atomic.Pointer[trace])
 	stopped := make(chan struct{})
 	go func() {
 		var lastTime time.Duration
-		for stalledTicks := 0; stalledTicks < maxStalledTicks; stalledTicks++ {
+		for stalledTicks := 0; stalledTicks < maxStalledTicks+s.nodeCount/nodesPerExtraTick; stalledTicks++ {
 			select {
 			case <-stopped:
 				return
