@@ -10,7 +10,7 @@ The reviewer did not write the code. All runs were on a saturated machine with 3
 | revoked keys and deleted buckets, through proxies | `proxy-keys`, `proxy-buckets` on 36 nodes | passed |
 | no page beyond parity | `beyond-parity` on 36 nodes | [one page was served](empty-pages-beyond-parity.md); fixed |
 | the same across the threshold of 9 groups | `versions-moves`, which goes from 6 groups to 12 and back | passed |
-| the same with stopped columns, cut rows and columns, and late merged calls | about 270 schedules of `TestWideSeeds` and 80 of `TestWideMoveSeeds`, most with 2 groups in the scaled build | no loss and no wrong answer; two kinds of 503, below |
+| the same with stopped columns, cut rows and columns, and late merged calls | about 470 schedules of `TestWideSeeds` and 80 of `TestWideMoveSeeds`, most with 2 groups in the scaled build | no loss and no wrong answer; three kinds of 503, below |
 | a node that reaches all disks serves | about 230 partitions of `TestNodeWithAllLinksServesDuringPartitionsOfTheGrid`, with listings | one page timed out, below |
 | each bucket and upload is listed once | a node scans a child set that it knows only as planned, and so returns its parent's records | the callers drop repeated keys; `TestWideScansRepeatNothingWhileOnlyTheGatewayKnowsASplit` now checks that for uploads |
 
@@ -21,6 +21,8 @@ The reviewer did not write the code. All runs were on a saturated machine with 3
   A node without a quorum keeps answering "pending", because any group's answer counts as progress, also if the walk then fails. Those replies extend the page's timeouts for the block and for the shared walk.
   Ignoring progress after a failed walk would also ignore it in an overload, so that change needs a measurement on many machines.
 - **Open: in its first 30 s, a node does not scan for a bucket's record itself** until one shared scan has succeeded. In a partial partition its requests then get 503. The guarantees now say so.
+- **Open: a copy onto itself gets 503 without a fault in its set,** in 2 of 29 runs of `TestWideSeeds -seed 1`. A purge raised the commit cutoff above its version. Its retry then took 4 s, and the clean-up, which
+  runs every 200 ms in that schedule, aborted its prepares. The gateway was in the set's own group. Nothing was lost. The test runs only seed 0 by default until that is fixed.
 - One versioned completion failed with 503 at the end of seed 1022 in the scaled build, with one disk of its set down. A clean-up had passed it. No connection with the grid was found.
 
 ## Changed tests
@@ -30,3 +32,4 @@ The reviewer did not write the code. All runs were on a saturated machine with 3
   Among the 80 nodes of the test of racks, 63 peers are possible and 18 were seen, so there the list of permitted methods is the effective check.
 - The closest bound is that of shared walks in the test of racks: 30, where 136 waves had 18, and 2 had 27.
 - `TestBucketLookupSurvivesItsDelegate` aims at nodes that no longer have a role. `TestNodeWithAllLinksServesDuringPartitionsOfTheGrid` cuts off the present ones.
+- The test of 992 nodes failed in 1 of 2 runs: starting them took over 2 minutes, at one simulated instant, and the watchdog ended the process. Its limit now grows with the number of nodes.
