@@ -25,6 +25,11 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [staggered-starts](staggered-starts.md) | Why staggered listers, and a single one, are further from the ceiling. |
 | [multipart-listings](multipart-listings.md) | One disk supplies the payload headers of all parts. |
 | [token-lifetime](token-lifetime.md) | The lifetime of tokens is a setting. |
+| [grid](grid.md) | One rule of routing for 1,000 nodes, and owners that report progress. |
+| [shared-pages](shared-pages.md) | XML that listers share, sent with `vmsplice`; what failed for writes, HTTP and the proxy. |
+| [deleted-prefixes](deleted-prefixes.md) | Skip tombstones by range digests, and compact a purge's markers. |
+| [long-keys](long-keys.md) | What keys of 1,000 random bytes cost. |
+| [version-listing](version-listing.md) | Merge heads and entries; promises that made feeds walk again; `undelete`. |
 
 ## Proxy and tools
 
@@ -54,6 +59,10 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [tickets](tickets.md) | A proxy's write commits in two requests, which replaces the estimates of its delay. |
 | [conditional-writes](conditional-writes.md) | A conditional write is a promise under an advisory lock. |
 | [bucket-settings](bucket-settings.md) | Settings in the bucket record, how nodes learn of a change, and CORS. |
+| [versioning](versioning.md) | Heads and entries, ids that are never reused, the ordered key lock, and large archives. |
+| [lifecycle](lifecycle.md) | Fenced rules, the time of a record, and a strict parser. |
+| [ranged-reads](ranged-reads.md) | The header cache, slices of blocks, and inline objects of 512 KiB. |
+| [download-cpu](download-cpu.md) | Fewer copies and calls in large downloads. |
 
 ## Disks
 
@@ -70,6 +79,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [journal-damage](journal-damage.md) | A journal that proves its end, and never rewrites the only copy of an entry. |
 | [payload-salvage](payload-salvage.md) | Payloads outlive their index; failed reads; the space of deleted metadata. |
 | [repair-space](repair-space.md) | Space for repairs and migrations, and what damaging each kind of file found. |
+| [encryption-at-rest](encryption-at-rest.md) | The test of the advice on LUKS. |
 
 ## Healing and growth
 
@@ -85,6 +95,8 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [cold-starts](cold-starts.md) | Each start of the whole cluster is recorded in the table, so that a restored cluster refuses later tables. |
 | [restore-command](restore-command.md) | A file named after its own creation time reveals a copied disk, and only a command makes more than `P` current. |
 | [racks](racks.md) | Where racks are stored, how plans keep them safe, and how a layout is repaired. |
+| [background-scheduler](background-scheduler.md) | Pace background work by the clients; late purges; the rebuild of large objects. |
+| [background-starvation](background-starvation.md) | Five ways in which paced moves, catch-ups and repairs never ended. |
 
 ## Cluster and S3
 
@@ -104,6 +116,9 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [host-addressing](host-addressing.md) | Refuse a host name that can be read both ways. |
 | [private-authority](private-authority.md) | Derive a certificate authority from the cluster secret; the check for load balancers. |
 | [state-directory](state-directory.md) | What the cache directory held, and where a node now keeps its state. |
+| [overload-admission](overload-admission.md) | Count a write until it ends, and refuse by the expected wait. |
+| [repeat-budget](repeat-budget.md) | A budget for repeats that a failed peer does not use up. |
+| [status-page](status-page.md) | A status page that does not raise false alarms. |
 
 ## Tests and reviews
 
@@ -140,6 +155,13 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [review-python-0.4.0](review-python-0.4.0.md) | Review of the Python package and the example jobs. |
 | [parallel-ci](parallel-ci.md) | Overlap the simulation with the real-time tests, and choose the tests of `-short` by measurement. |
 | [review-scripts-0.4.0](review-scripts-0.4.0.md) | Every reproduction script and `verify` scenario on the first features of 0.4.0. |
+| [hung-tests](hung-tests.md) | A retry loop without a delay, and the audit of tests that can hang. |
+| [review-versioning-0.4.0](review-versioning-0.4.0.md) | Review of versioning and `undelete`. |
+| [review-lifecycle-0.4.0](review-lifecycle-0.4.0.md) | Review of lifecycle rules and expiry. |
+| [review-listing-0.4.0](review-listing-0.4.0.md) | Review of skipped prefixes, digests and shared XML. |
+| [review-background-0.4.0](review-background-0.4.0.md) | Review of background work, handoffs and the status page. |
+| [review-grid-0.4.0](review-grid-0.4.0.md) | Review of the grid. |
+| [review-ranges-0.4.0](review-ranges-0.4.0.md) | Review of ranges, downloads and inline objects. |
 
 ## Measurements
 
@@ -154,6 +176,9 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [full-rig](full-rig.md) | 40 million objects on 48 machines, listed directly. |
 | [full-rig-proxied](full-rig-proxied.md) | The same size, listed through proxies. |
 | [wide-rig](wide-rig.md) | 2 million objects on hundreds of machines. |
+| [wave-time-full-rig](wave-time-full-rig.md) | Where the wave's time goes on 48 machines: phases, limits and the tail. |
+| [wave-time-wide-rig](wave-time-wide-rig.md) | The same for the grid, on 480 machines. |
+| [hundred-million-keys](hundred-million-keys.md) | `ls` and pages in a flat prefix of 100 million keys, and a `sync` of 40 million. |
 
 ## Bugs
 
@@ -233,6 +258,7 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [counters-1](counters-1.md) | six finds in plans, status and proxied writes |
 | [counters-4](counters-4.md) | `cluster wait` returned before moved shard files were deleted |
 | [counters-6](counters-6.md) | after a late response, a proxy's next write on that connection gets 503 |
+| [damaged-runs](damaged-runs.md) | a download failed although every stripe could be decoded |
 | [delays-1](delays-1.md) | a client's overwrite of its own PUT got 503 behind a load balancer |
 | [delays-2](delays-2.md) | the token of a relayed probe reached an nginx that passes on `Connection` |
 | [delays-3](delays-3.md) | behind a load balancer, timeouts of 2 to 2.5 s are unprotected, and a skewed clock causes refusals (open) |
@@ -253,6 +279,7 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [dry-run-in-handoff](dry-run-in-handoff.md) | the dry run of `recover` is refused while a copy awaits its release |
 | [durability-1](durability-1.md) | outdated sync marks kept an intact set down |
 | [durability-2](durability-2.md) | an unmount during an open made the node panic |
+| [empty-pages-beyond-parity](empty-pages-beyond-parity.md) | a listing of a set beyond its parity returned empty pages |
 | [evicted-boots](evicted-boots.md) | Evicted boots: an intact disk counted as an older copy, and an older copy as intact |
 | [file-group](file-group.md) | `cluster add --hosts` is refused for an owner outside the group of the cluster file |
 | [flakes-1](flakes-1.md) | listeners use Multipath TCP where the kernel has it |
@@ -275,6 +302,7 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [growth-12](growth-12.md) | a crash loop of the old nodes destroyed a set in its handoff |
 | [growth-14](growth-14.md) | a move deletes the parity shards of a download in progress |
 | [growth-15](growth-15.md) | a throttled copy restarts forever when a page outlasts the change log |
+| [handoffs-1](handoffs-1.md) | a handoff deleted a source whose shards its child's disk lacked |
 | [histories-1](histories-1.md) | the proxy answers 400 when a node fails during a slow upload |
 | [histories-2](histories-2.md) | the collector deleted the salvaged payloads of a moved disk |
 | [histories-3](histories-3.md) | a disk with a new index waits for a sync of its whole file system |
@@ -509,6 +537,8 @@ An entry may cover several reports of one cause. The [known issues](../docs/know
 | [upgrade-with-full-state-volume](upgrade-with-full-state-volume.md) | an upgrade with a full state volume served rolled-back drives |
 | [V1](V1.md) | the limiter misses the first bounds on fairness (open) |
 | [V2](V2.md) | an upload counted toward the limit before its body had arrived |
+| [version-leftovers](version-leftovers.md) | interrupted requests left wrong entries in a key's history |
+| [version-listing-old-proxy](version-listing-old-proxy.md) | an older proxy listed no history |
 | [volumes-1](volumes-1.md) | a bad sector that fails slowly was never repaired |
 | [volumes-3](volumes-3.md) | damage in an auxiliary file keeps an intact disk offline |
 | [volumes-4](volumes-4.md) | a quarantined file delays every start by 30 s |
