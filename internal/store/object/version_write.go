@@ -75,7 +75,8 @@ func (s *Store) archiveSource(ctx context.Context, head quorum.Target, enabledMi
 // deleteHiddenEntries deletes the entries that are newer than the source of succession, if that is an object. It follows the promise.
 // A failed delete or an unfinished removal has left them, and they would take effect once the source is replaced.
 //
-// The promise excludes that delete for good. One with a later promise has a higher counter, so its marker outlasts the tombstone.
+// A delete with a later promise has a higher counter, so its marker outlasts the tombstone. An earlier one is excluded only by
+// the commit of the head: if a reader reproposes it before that, it takes effect without its marker (known bug versions-marker-1).
 func (s *Store) deleteHiddenEntries(ctx context.Context, head quorum.Target, enabledMillis int64, succession *quorum.Succession) error {
 	source := &succession.Source.Record
 	if source.Kind != record.KindObject || succession.NewestMillis <= max(source.ModifiedMillis, enabledMillis) {

@@ -175,7 +175,13 @@ func TestStalledArchiveDoesNotReviveARemovedVersion(t *testing.T) {
 // The archive arrives at once, or only after the next write, which would have deleted it.
 func TestRemovalOutlastsTheArchiveOfALosingWrite(t *testing.T) {
 	t.Parallel()
-	for _, holdWrite := range []rule{matchObjectCommits(rpctest.Hold, 1), matchRequestsFrom(rpctest.Hold, diskapi.Commit.ID, 1)} {
+	holdHead, holdArchive := matchObjectCommits(rpctest.Hold, 1), matchRequestsFrom(rpctest.Hold, diskapi.Commit.ID, 1)
+	for _, test := range []struct {
+		holdWrite rule
+		// endsBeforeNextWrite releases the losing write together with the removal.
+		endsBeforeNextWrite bool
+	}{{holdHead, true}, {holdHead, false}, {holdArchive, false}} {
+		holdWrite := test.holdWrite
 		runVersionScript(t, newQuietScenario(topology3Plus1), func(s *versionScript) {
 			removed := s.put(s.strict.newContent())
 			holdPromotion := matchObjectCommits(rpctest.Hold, 0, 3)
@@ -192,6 +198,13 @@ func TestRemovalOutlastsTheArchiveOfALosingWrite(t *testing.T) {
 			s.setRules(holdPromotion, holdWrite, matchRequests(rpctest.Drop, diskapi.Read.ID, func(e rpctest.Envelope) bool { return e.From == 4 && e.To == 2 }))
 			if seen := s.versions.ReadCurrent(scriptKey).Seen; !slices.Equal(seen, []history.Version{s.null}) {
 				s.test.Errorf("expected the promoted version %v, actual %v", s.null, seen)
+			}
+			if test.endsBeforeNextWrite {
+				s.setRules()
+				waitForRemoval()
+				waitForWrite()
+				s.put(s.strict.newContent())
+				return
 			}
 			s.setRules(holdWrite)
 			waitForRemoval()

@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/knownbug"
+	"shardwalk/internal/tools/history"
+	"shardwalk/internal/tools/versionload"
+)
+
+// The tombstone of a DELETE reaches one disk. A write then finds the marker hidden, and loses to a reader's reproposal of that tombstone.
+func TestLosingWriteKeepsTheMarkerOfAWinningDelete(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runVersionScript(t, newQuietScenario(topology3Plus1), func(s *versionScript) {
+		s.put(s.strict.newContent())
+		holdDelete, holdWrite := matchObjectCommits(rpctest.Hold, 0, 3), matchObjectCommits(rpctest.Hold, 1)
+		hideDisk := func(e rpctest.Envelope) rpctest.Action {
+			if e.From == 1 && e.To == 3 && (e.Method == diskapi.Read.ID || e.Method == diskapi.InspectKey.ID) && !e.IsReply {
+				return rpctest.Drop
+			}
+			return rpctest.Deliver
+		}
+		s.setRules(holdDelete, holdWrite, hideDisk, dropWriteBacks())
+		waitForDelete := s.startOn(0, func(c *versionload.Client) { c.Delete(scriptKey) })
+		waitForWrite := s.startOn(1, putNewContent)
+		time.Sleep(diskapi.KeyLockLease + 300*time.Millisecond)
+		s.setRules(holdDelete, holdWrite, matchRequests(rpctest.Drop, diskapi.Read.ID, func(e rpctest.Envelope) bool { return e.From == 4 && e.To == 2 }))
+		if seen := s.versions.ReadCurrent(scriptKey).Seen; len(seen) != 0 {
+			s.test.Errorf("expected that the DELETE has taken effect, actual %v", seen)
+		}
+		s.setRules(holdWrite)
+		waitForDelete()
+		s.setRules()
+		waitForWrite()
+		listed := s.versions.List()[scriptKey]
+		if !slices.ContainsFunc(listed, func(version history.Version) bool { return version.Value == history.Value{} }) {
+			violation = fmt.Errorf("expected a delete marker, actual versions %v", listed)
+		}
+	})
+	knownbug.ReportOutcome(t, "versions-marker-1", violation)
+}
