@@ -161,6 +161,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [review-listing-0.4.0](review-listing-0.4.0.md) | Review of skipped prefixes, digests and shared XML. |
 | [review-background-0.4.0](review-background-0.4.0.md) | Review of background work, handoffs and the status page. |
 | [review-grid-0.4.0](review-grid-0.4.0.md) | Review of the grid. |
+| [review-testers-0.4.0](review-testers-0.4.0.md) | Review of the reviews' fixes and changed tests. |
 | [review-ranges-0.4.0](review-ranges-0.4.0.md) | Review of ranges, downloads and inline objects. |
 
 ## Measurements

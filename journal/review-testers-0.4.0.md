@@ -3,7 +3,9 @@
 The reviews of versioning, background work, listings, ranges, lifecycle and the grid changed product code and existing tests. Another reviewer read those changes.
 Only the runs named below were made; everything else is a result of reading.
 
-## Open: a DELETE takes effect without its marker
+## A DELETE took effect without its marker
+
+It was [fixed](version-leftovers.md#a-failed-delete-took-effect-after-a-later-write) after this review.
 
 The id is `versions-marker-1`. No version is lost.
 

@@ -24,7 +24,9 @@ Removing that write then deleted the object instead of restoring it, although G1
 Whatever replaces a live head now deletes the entries above it, under its promise. The promise's replies show whether there can be any, so an ordinary write needs no further call.
 A marker whose commit is still on its way, or is on too few disks for that quorum, escapes. Closing that would need a promise on the range of a key's entries.
 
-The fix has [an open bug](review-testers-0.4.0.md#open-a-delete-takes-effect-without-its-marker) of its own: the DELETE can still win after its marker is deleted.
+The first form of this fix had [a bug of its own](review-testers-0.4.0.md#a-delete-took-effect-without-its-marker), versions-marker-1: a promise does not exclude an earlier DELETE, so a reader could complete it after its marker was deleted.
+A write that finds a hidden marker above its source's counter now first reproposes the source above that marker, and starts over. Either the DELETE wins and keeps its marker, or it can no longer win.
+That write therefore needs the space for a reproposal, and a readable object. Test: `TestLosingWriteKeepsTheMarkerOfAWinningDelete`.
 
 The fix masked a broken variant, "a removal ends at its promotion", so its test now also delays the archive until after the next write.
 

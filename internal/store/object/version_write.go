@@ -2,6 +2,7 @@ package object
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -76,7 +77,7 @@ func (s *Store) archiveSource(ctx context.Context, head quorum.Target, enabledMi
 // A failed delete or an unfinished removal has left them, and they would take effect once the source is replaced.
 //
 // A delete with a later promise has a higher counter, so its marker outlasts the tombstone. An earlier one is excluded only by
-// the commit of the head: if a reader reproposes it before that, it takes effect without its marker (known bug versions-marker-1).
+// a head above its counter, so the source is reproposed there first. The error is then quorum.ErrSourceChanged.
 func (s *Store) deleteHiddenEntries(ctx context.Context, head quorum.Target, enabledMillis int64, succession *quorum.Succession) error {
 	source := &succession.Source.Record
 	if source.Kind != record.KindObject || succession.NewestMillis <= max(source.ModifiedMillis, enabledMillis) {
@@ -88,6 +89,11 @@ func (s *Store) deleteHiddenEntries(ctx context.Context, head quorum.Target, ena
 		return err
 	}
 	for _, entry := range hidden.Entries {
+		// A marker has the counter of its delete, whose tombstone a reader may still find on some disk.
+		if counter := entry.Record.Version.Counter; getEntryID(entry).IsMarker && counter > source.Version.Counter {
+			succession.ReleaseLock()
+			return cmp.Or(s.client.ExcludeCounter(ctx, succession.Source.Set, head.Key, source, counter), quorum.ErrSourceChanged)
+		}
 		if err := s.writeTombstone(ctx, succession.NewTarget(entry.Key)); err != nil {
 			return err
 		}

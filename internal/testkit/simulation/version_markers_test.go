@@ -1,14 +1,12 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/testkit/knownbug"
 	"shardwalk/internal/tools/history"
 	"shardwalk/internal/tools/versionload"
 )
@@ -16,7 +14,6 @@ import (
 // The tombstone of a DELETE reaches one disk. A write then finds the marker hidden, and loses to a reader's reproposal of that tombstone.
 func TestLosingWriteKeepsTheMarkerOfAWinningDelete(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runVersionScript(t, newQuietScenario(topology3Plus1), func(s *versionScript) {
 		s.put(s.strict.newContent())
 		holdDelete, holdWrite := matchObjectCommits(rpctest.Hold, 0, 3), matchObjectCommits(rpctest.Hold, 1)
@@ -40,8 +37,7 @@ func TestLosingWriteKeepsTheMarkerOfAWinningDelete(t *testing.T) {
 		waitForWrite()
 		listed := s.versions.List()[scriptKey]
 		if !slices.ContainsFunc(listed, func(version history.Version) bool { return version.Value == history.Value{} }) {
-			violation = fmt.Errorf("expected a delete marker, actual versions %v", listed)
+			s.test.Errorf("expected a delete marker, actual versions %v", listed)
 		}
 	})
-	knownbug.ReportOutcome(t, "versions-marker-1", violation)
 }
