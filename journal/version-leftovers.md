@@ -26,7 +26,7 @@ A marker whose commit is still on its way, or is on too few disks for that quoru
 
 The first form of this fix had [a bug of its own](review-testers-0.4.0.md#a-delete-took-effect-without-its-marker), versions-marker-1: a promise does not exclude an earlier DELETE, so a reader could complete it after its marker was deleted.
 A write that finds a hidden marker above its source's counter now first reproposes the source above that marker, and starts over. Either the DELETE wins and keeps its marker, or it can no longer win.
-That write therefore needs the space for a reproposal, and a readable object. Test: `TestLosingWriteKeepsTheMarkerOfAWinningDelete`.
+That write therefore needs the space for a reproposal, and a readable object. It keeps the key's lock: a review showed that otherwise all queued writes repropose at once, and refuse each other. Test: `TestLosingWriteKeepsTheMarkerOfAWinningDelete`.
 
 The fix masked a broken variant, "a removal ends at its promotion", so its test now also delays the archive until after the next write.
 

@@ -90,9 +90,9 @@ func (s *Store) deleteHiddenEntries(ctx context.Context, head quorum.Target, ena
 	}
 	for _, entry := range hidden.Entries {
 		// A marker has the counter of its delete, whose tombstone a reader may still find on some disk.
-		if counter := entry.Record.Version.Counter; getEntryID(entry).IsMarker && counter > source.Version.Counter {
-			succession.ReleaseLock()
-			return cmp.Or(s.client.ExcludeCounter(ctx, succession.Source.Set, head.Key, source, counter), quorum.ErrSourceChanged)
+		if counter := entry.Record.Version.Counter; getEntryID(entry).IsMarker && counter > source.Version.Counter && counter < succession.Counter {
+			// The key stays locked, so that other writes do not repropose it at the same time.
+			return cmp.Or(s.client.ExcludeCounter(ctx, succession.Source.Set, head.Key, source, succession.Counter), quorum.ErrSourceChanged)
 		}
 		if err := s.writeTombstone(ctx, succession.NewTarget(entry.Key)); err != nil {
 			return err

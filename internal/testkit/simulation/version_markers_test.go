@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -39,5 +40,27 @@ func TestLosingWriteKeepsTheMarkerOfAWinningDelete(t *testing.T) {
 		if !slices.ContainsFunc(listed, func(version history.Version) bool { return version.Value == history.Value{} }) {
 			s.test.Errorf("expected a delete marker, actual versions %v", listed)
 		}
+	})
+}
+
+// Each write finds the hidden marker, and only the holder of the key's lock may repropose the object.
+func TestConcurrentWritesSucceedAfterAFailedDelete(t *testing.T) {
+	t.Parallel()
+	settings := newQuietScenario(topology5Plus2)
+	settings.conditions.MaxDelay = 3 * time.Millisecond
+	runVersionScript(t, settings, func(s *versionScript) {
+		s.put(s.strict.newContent())
+		s.setRules(matchObjectCommits(rpctest.Drop, 0))
+		s.startOn(0, func(c *versionload.Client) { c.Delete(scriptKey) })()
+		s.setRules()
+		time.Sleep(15 * time.Second)
+		var writers sync.WaitGroup
+		for node := 1; node < 7; node++ {
+			client := s.newStrictClient(s.machines[node])
+			client.timeout = 30 * time.Second
+			versions := client.newVersionClient()
+			writers.Go(func() { putNewContent(versions) })
+		}
+		writers.Wait()
 	})
 }

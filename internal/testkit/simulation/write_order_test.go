@@ -193,7 +193,7 @@ func TestRelayedWritesWithPartialLinks(t *testing.T) {
 		for node := range layout.NodeIndex(nodeCount) {
 			s.network.Block(node, (node+1)%nodeCount)
 		}
-		s.network.Block(nodeCount, 0)
+		s.network.Block(nodeCount, 1) // Node 1 is the first relay.
 		s.network.Block(4, nodeCount)
 		for range 5 {
 			for _, gateway := range s.machines {
