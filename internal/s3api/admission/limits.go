@@ -151,6 +151,9 @@ func (l *Limiter) adjustRequestLimitLocked(peers loadSummary, nodeCount int) {
 	if l.cluster.listingKeys.countActive() > 0 || l.cluster.otherKeys.countActive() > 1 {
 		l.mode, targetDelay = sharedMode, sharedTargetDelay
 	}
+	for _, pool := range l.others {
+		pool.setShared(l.mode == sharedMode)
+	}
 	limit := l.requestLimits[l.mode]
 	// The limit first moves halfway to that of the peers. Otherwise the limits would drift apart, and a slow
 	// gateway, which measures a high delay to every peer, would hold up each client that uses the nodes in turn.

@@ -122,15 +122,41 @@ func TestBriefStallRefusesNothing(t *testing.T) {
 	})
 }
 
-func TestBacklogHoldsTheWorkOfTheExpectedWait(t *testing.T) {
+// A fifth of the burst is admitted.
+func TestBacklogOfABurstIsShortBesideOtherClients(t *testing.T) {
+	for isShared, expected := range map[bool]int{false: 4 * modelCapacity, true: 4 * modelCapacity / 5} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newModelCluster(t)
+			c.pool.setShared(isShared)
+			c.sendAtRate(5*modelCapacity, 9*time.Second, time.Second/modelCapacity)
+			servedCount := c.servedCount.Load()
+			c.clients.Wait()
+			if actual := int(c.servedCount.Load()-servedCount) - modelLimit; actual < expected-5 || actual > expected+5 {
+				t.Errorf("isShared=%t: expected a backlog of about %d, actual %d", isShared, expected, actual)
+			}
+		})
+	}
+}
+
+// The requests of the loop wait for 2.3 s, and its clients retry at once.
+func TestRefusalsOfAClosedLoopEndAfterAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const expected = 4 * modelCapacity
-		c := newModelCluster(t)
-		c.sendAtRate(5*modelCapacity, 9*time.Second, time.Second/modelCapacity)
-		servedCount := c.servedCount.Load()
-		c.clients.Wait()
-		if actual := int(c.servedCount.Load()-servedCount) - modelLimit; actual < expected-5 || actual > expected+5 {
-			t.Errorf("expected a backlog of about %d, actual %d", expected, actual)
+		c, start := newModelCluster(t), time.Now()
+		c.pool.setShared(true)
+		c.clients.Go(func() { c.sendUpload(Flow{}, 3*time.Second) })
+		synctest.Wait()
+		for range modelCapacity * 5 / 2 {
+			c.clients.Go(func() {
+				for time.Since(start) < 40*time.Second {
+					c.sendUpload(Flow{}, time.Second/modelCapacity)
+					time.Sleep(time.Millisecond)
+				}
+			})
+		}
+		time.Sleep(30 * time.Second)
+		earlyCount := c.refusedCount.Load()
+		if c.clients.Wait(); c.refusedCount.Load() != earlyCount {
+			t.Errorf("%d requests were refused in the first 30 s, and %d in all", earlyCount, c.refusedCount.Load())
 		}
 	})
 }

@@ -63,6 +63,8 @@ type Pool struct {
 	isExpiryScheduled, isEvictionScheduled bool
 	// refusalCredit is the number of refusals that may be answered at once.
 	refusalCredit float64
+	// isShared is set while the Limiter is in sharedMode.
+	isShared bool
 	// delayedCount counts the refusals that wait in DelayRefusal.
 	delayedCount int
 	demand       demandMeter
@@ -130,6 +132,12 @@ func (a *Pool) SetLimit(limit int) {
 	defer a.mutex.Unlock()
 	a.limit = limit
 	a.grantSlotsLocked()
+}
+
+func (a *Pool) setShared(isShared bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isShared = isShared
 }
 
 // CountWithoutSlot counts work that must not wait toward the limit, until release is called.
@@ -223,7 +231,8 @@ func (a *Pool) unlockAndWait(ctx context.Context, flow Flow, added *waiter) (*Sl
 // refuseExcessLocked follows an arrival at the queue of state.
 func (a *Pool) refuseExcessLocked(state *flowState) {
 	// The keys of a batch have their own timeout, and would only return.
-	for a.RefusesEarly && !state.flow.IsBatch && state.queue.Len() > state.queue.estimateMaxLength() {
+	for a.RefusesEarly && !state.flow.IsBatch && state.queue.Len() > state.queue.estimateMaxLength(a.isShared) {
+		state.queue.refusalCount++
 		a.dequeueLocked(state, state.queue.Back(), nil)
 	}
 	if a.queueLength > a.MaxQueueLength {

@@ -30,9 +30,10 @@ type waiter struct {
 // flowQueue holds the *waiter values of one flow: the suspended ones, and then the others in the order of their batchTime and their arrival.
 type flowQueue struct {
 	list.List
-	// releaseCount counts the flow's requests that have ended since windowStart. The queue has not been empty in that time.
-	windowStart  time.Time
-	releaseCount int
+	// releaseCount counts the flow's requests that have ended since windowStart, and refusalCount those beyond maxLength.
+	// The queue has not been empty in that time.
+	windowStart                time.Time
+	releaseCount, refusalCount int
 	// maxLength is the result of the previous window.
 	maxLength int
 }
@@ -42,7 +43,7 @@ func getWaiter(element *list.Element) *waiter { return element.Value.(*waiter) }
 // insertWaiter puts the keys of older batches first. If all batches advanced together, all could reach their timeout.
 func (q *flowQueue) insertWaiter(added *waiter) *list.Element {
 	if q.Len() == 0 {
-		q.windowStart, q.releaseCount, q.maxLength = time.Now(), 0, math.MaxInt
+		q.windowStart, q.releaseCount, q.refusalCount, q.maxLength = time.Now(), 0, 0, math.MaxInt
 	}
 	isLater := func(element *list.Element) bool {
 		other := getWaiter(element)
@@ -60,10 +61,14 @@ func (q *flowQueue) insertWaiter(added *waiter) *list.Element {
 
 // estimateMaxLength returns the number of waiters that the flow's recent rate admits within maxExpectedWait. It measures
 // that rate for half of this time, because a shorter window would take a brief stall for an overload.
-func (q *flowQueue) estimateMaxLength() int {
+// With isShared, the result shrinks by the fraction that was refused, because the other requests pay for a backlog until it has drained.
+func (q *flowQueue) estimateMaxLength(isShared bool) int {
 	if elapsed := time.Since(q.windowStart); elapsed >= maxExpectedWait/2 {
-		q.maxLength = int(time.Duration(q.releaseCount)*maxExpectedWait/elapsed) + 1
-		q.windowStart, q.releaseCount = time.Now(), 0
+		length := int(time.Duration(q.releaseCount) * maxExpectedWait / elapsed)
+		if isShared && q.refusalCount > 0 {
+			length = length * q.releaseCount / (q.releaseCount + q.refusalCount)
+		}
+		q.windowStart, q.releaseCount, q.refusalCount, q.maxLength = time.Now(), 0, 0, length+1
 	}
 	return q.maxLength
 }
