@@ -68,6 +68,8 @@ The delay stays at 1 s. This client also opens about 2,500 connections a second,
 
 ## Not solved
 
+[A later entry](overload-listings.md) replaces the queue of 2 s, and has newer figures for the first three items.
+
 - **Pages during and after a burst, and beside an import.** In one import, pages in mid-pass took 26 ms against 8, but the mean of all pages was 122 ms against 27.
   So the three pages of a pass that wait for a barrier, a marker write or a report take most of the time. Those calls need a priority over writes, which no limit at the gateway gives them.
   A block that has timed out is also skipped for 15 s, which outlasts the burst.
