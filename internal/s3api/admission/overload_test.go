@@ -28,9 +28,9 @@ func newModelCluster(t *testing.T) *modelCluster {
 }
 
 // sendUpload takes serviceTime of the cluster's only core.
-func (c *modelCluster) sendUpload(flow Flow, serviceTime time.Duration) {
+func (c *modelCluster) sendUpload(serviceTime time.Duration) {
 	start := time.Now()
-	slot, err := c.pool.Acquire(c.Context(), flow, time.Time{}, 0, true)
+	slot, err := c.pool.Acquire(c.Context(), Flow{}, time.Time{}, 0, true)
 	if err == nil {
 		defer slot.Release()
 		slot.Suspend()
@@ -56,7 +56,7 @@ func (c *modelCluster) sendUpload(flow Flow, serviceTime time.Duration) {
 
 func (c *modelCluster) sendAtRate(rate int, duration, serviceTime time.Duration) {
 	for start := time.Now(); time.Since(start) < duration; time.Sleep(time.Second / time.Duration(rate)) {
-		c.clients.Go(func() { c.sendUpload(Flow{}, serviceTime) })
+		c.clients.Go(func() { c.sendUpload(serviceTime) })
 	}
 }
 
@@ -98,7 +98,7 @@ func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
 		for range clientCount {
 			c.clients.Go(func() {
 				for time.Since(start) < secondCount*time.Second {
-					c.sendUpload(Flow{}, time.Second/modelCapacity)
+					c.sendUpload(time.Second/modelCapacity)
 					time.Sleep(time.Millisecond)
 				}
 			})
@@ -114,7 +114,7 @@ func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
 func TestBriefStallRefusesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newModelCluster(t)
-		c.clients.Go(func() { c.sendUpload(Flow{}, maxExpectedWait/2-100*time.Millisecond) })
+		c.clients.Go(func() { c.sendUpload(maxExpectedWait/2-100*time.Millisecond) })
 		c.sendAtRate(modelCapacity/2, 10*time.Second, time.Second/modelCapacity)
 		if c.clients.Wait(); c.refusedCount.Load() > 0 {
 			t.Errorf("%d requests were refused", c.refusedCount.Load())
@@ -143,12 +143,12 @@ func TestRefusalsOfAClosedLoopEndAfterAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, start := newModelCluster(t), time.Now()
 		c.pool.setShared(true)
-		c.clients.Go(func() { c.sendUpload(Flow{}, 3*time.Second) })
+		c.clients.Go(func() { c.sendUpload(3*time.Second) })
 		synctest.Wait()
 		for range modelCapacity * 5 / 2 {
 			c.clients.Go(func() {
 				for time.Since(start) < 40*time.Second {
-					c.sendUpload(Flow{}, time.Second/modelCapacity)
+					c.sendUpload(time.Second/modelCapacity)
 					time.Sleep(time.Millisecond)
 				}
 			})
