@@ -117,6 +117,7 @@ figures of their time; the [manual](../README.md#documentation) describes the pr
 | [private-authority](private-authority.md) | Derive a certificate authority from the cluster secret; the check for load balancers. |
 | [state-directory](state-directory.md) | What the cache directory held, and where a node now keeps its state. |
 | [overload-admission](overload-admission.md) | Count a write until it ends, and refuse by the expected wait. |
+| [overload-listings](overload-listings.md) | Listings beside an overload of writes: relays, markers, barrier timeouts and the length of queues. |
 | [repeat-budget](repeat-budget.md) | A budget for repeats that a failed peer does not use up. |
 | [status-page](status-page.md) | A status page that does not raise false alarms. |
 
