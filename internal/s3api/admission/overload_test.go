@@ -98,7 +98,7 @@ func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
 		for range clientCount {
 			c.clients.Go(func() {
 				for time.Since(start) < secondCount*time.Second {
-					c.sendUpload(time.Second/modelCapacity)
+					c.sendUpload(time.Second / modelCapacity)
 					time.Sleep(time.Millisecond)
 				}
 			})
@@ -114,7 +114,7 @@ func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
 func TestBriefStallRefusesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newModelCluster(t)
-		c.clients.Go(func() { c.sendUpload(maxExpectedWait/2-100*time.Millisecond) })
+		c.clients.Go(func() { c.sendUpload(maxExpectedWait/2 - 100*time.Millisecond) })
 		c.sendAtRate(modelCapacity/2, 10*time.Second, time.Second/modelCapacity)
 		if c.clients.Wait(); c.refusedCount.Load() > 0 {
 			t.Errorf("%d requests were refused", c.refusedCount.Load())
@@ -143,12 +143,12 @@ func TestRefusalsOfAClosedLoopEndAfterAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, start := newModelCluster(t), time.Now()
 		c.pool.setShared(true)
-		c.clients.Go(func() { c.sendUpload(3*time.Second) })
+		c.clients.Go(func() { c.sendUpload(3 * time.Second) })
 		synctest.Wait()
 		for range modelCapacity * 5 / 2 {
 			c.clients.Go(func() {
 				for time.Since(start) < 40*time.Second {
-					c.sendUpload(time.Second/modelCapacity)
+					c.sendUpload(time.Second / modelCapacity)
 					time.Sleep(time.Millisecond)
 				}
 			})
