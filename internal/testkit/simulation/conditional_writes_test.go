@@ -198,8 +198,15 @@ func TestOneOfTwoCreatorsOfTheSameContentSucceeds(t *testing.T) {
 }
 
 // The failed write has the higher counter, and is only on a disk that the acknowledged one does not reach.
+// The schedule is repeated, because only about a quarter of its runs show a missing promise.
 func TestFailedConditionalWriteDoesNotReplaceTheWinner(t *testing.T) {
 	t.Parallel()
+	for range 50 {
+		runFailedWriteBesideAWinner(t)
+	}
+}
+
+func runFailedWriteBesideAWinner(t *testing.T) {
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		source := s.strict.readPrecondition(scriptKey)
 		partition := []rule{dropWriteBacks(), matchObjectCommits(rpctest.Drop, 4, 3), func(e rpctest.Envelope) rpctest.Action {
