@@ -24,6 +24,21 @@ The pass reported 222,300 changed keys. The extrapolation assumes that the disks
 
 The writers ran for 190 s, and 98.7% of their writes were acknowledged. None failed in the first 80 s, which contain the `ls`. After that, about 2.5% got `SlowDown`, almost half of them from one node. The cause was not traced.
 
+## The deletion
+
+The prefix was then deleted in ascending order, in batches, in 25 minutes. That kept the slowest servers saturated. One client asked for six kinds of first page in a loop.
+
+| | slowest page | target |
+| --- | --- | --- |
+| during the deletion | **51 s**; 53 of the first 114 took over 10 s, and some ended empty and truncated | 10 s |
+| 40 to 100 s after it | 1.6 s | 10 s |
+| from 105 s after it | 0.06 s | 10 s |
+
+The round that spans the end of the deletion had the 51 s page, so the first 40 s after it have no figure of their own.
+
+Halfway through, the purge was overdue by up to 335 s on the slowest servers, and disks of one set had from 117,000 to 465,000 tombstones. A walk [skips](deleted-prefixes.md) a span only where three disks of a 3+1 set have equal digests.
+Our reading is that disks that purge at different paces seldom do, so that pages scanned. That is not confirmed, and 12+4 was not run.
+
 ## `sync`
 
 Two buckets of the same cluster had the same 40 million objects. Before each run, the source gained 32,000 and the destination 8,000 others: 0.1% differed, and none was an overwrite. The client had 4 cores, and nothing else wrote.

@@ -24,3 +24,9 @@ The lost code may have had such a change. That is a guess: nothing shows that th
 | Test binaries as children: mount namespaces and broken variants | They had no timeout, so a hang there would show only as a parent that waits. `subprocess.NewCommand` sends SIGQUIT before the parent's deadline, and bounds the wait for pipes. |
 
 The slow tests in bubbles were not repeated, and only the simulation has a watchdog for a stopped clock.
+
+## Two tests that depended on timing
+
+- `TestDisksWithoutTheirLogsFormNoQuorum` failed whenever a heartbeat fell between its PUTs and its kill. That wrote the shards to the payload log, and the recovery rightly found the objects intact. It now deletes those files too.
+- `TestFailedConditionalWriteDoesNotReplaceTheWinner` caught its broken variant in 27 of 100 runs. Wrong guess: that the new order of relays let the winner reach the hidden disk; cutting every relay off from it changed nothing.
+  The cause is unknown. The test now runs its schedule 50 times.
