@@ -1,1 +1,0 @@
-../suspects/harness.py

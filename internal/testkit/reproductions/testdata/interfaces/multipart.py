@@ -1,1 +1,0 @@
-../requests/multipart.py

@@ -1,1 +1,0 @@
-../admin/harness.py

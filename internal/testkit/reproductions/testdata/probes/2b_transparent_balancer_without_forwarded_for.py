@@ -1,8 +1,0 @@
-"""The scenario of 2_token_reaches_transparent_balancer.py with a load balancer that adds no X-Forwarded-For."""
-
-import pathlib
-import runpy
-import sys
-
-sys.argv.append("--no-forwarded-for")
-runpy.run_path(str(pathlib.Path(__file__).with_name("2_token_reaches_transparent_balancer.py")))

@@ -1,1 +1,0 @@
-../syncs/harness.py

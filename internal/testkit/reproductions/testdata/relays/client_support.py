@@ -1,1 +1,0 @@
-../syncs/client_support.py

@@ -1,1 +1,0 @@
-../syncs/support.py

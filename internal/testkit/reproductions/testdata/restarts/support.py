@@ -1,1 +1,0 @@
-../owners/support.py

@@ -1,1 +1,0 @@
-../tools/balancer.py

@@ -1,8 +1,0 @@
-"""The scenario of 3_duckdb_repeats_keys.py without a proxy, which would repeat the page."""
-
-import pathlib
-import runpy
-import sys
-
-sys.argv.append("--direct")
-runpy.run_path(str(pathlib.Path(__file__).with_name("3_duckdb_repeats_keys.py")))

@@ -1,1 +1,0 @@
-../volumes/volume_harness.py

@@ -1,0 +1,88 @@
+"""A damaged set of release 0.3.0 (SHARDWALK_0_3_0_BIN) is upgraded and recovered. It must return after a power loss.
+
+The state directories are on ext4, which has not written the new sync marks back yet. --control syncs them first.
+"""
+
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+import time
+
+from harness.mounted_cluster import BINARY, Cluster, run_scenario, wait_until
+
+EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
+
+
+def run_program(*arguments):
+    subprocess.run(arguments, check=True, stdout=subprocess.DEVNULL)
+
+
+def mount_state_volumes(paths):
+    for path in paths:
+        run_program("mount", "-o", "loop", f"{path}.img", path)
+
+
+def cut_power(cluster, state_paths):
+    cluster.stop_nodes(*cluster.nodes, signal_number=signal.SIGKILL)
+    for path in state_paths:
+        descriptor = os.open(path, os.O_RDONLY)
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+        os.close(descriptor)
+    run_program("umount", *state_paths)
+
+
+def recover_set(cluster, state_paths):
+    cluster.stop_nodes(*cluster.nodes)
+    run_program("sync", "-f", *state_paths)
+    for index in cluster.nodes:
+        for path in cluster.get_disks(index)[0].glob("shardwalk-index/journal-*"):
+            os.truncate(path, 0)
+    cluster.binary = BINARY
+    cluster.start_nodes(*cluster.nodes)
+    assert wait_until(lambda: cluster.run_command("recover", "--set", "0", "--confirm")[0] == 0, 90)
+    cluster.wait_until_ready()
+
+
+def run_restart(is_control):
+    with Cluster(
+        node_count=4,
+        disk_count=1,
+        set_size=4,
+        parity=1,
+        binary=os.environ["SHARDWALK_0_3_0_BIN"],
+    ) as cluster:
+        state_paths, keys = (
+            [cluster.get_path(index, "state") for index in cluster.nodes],
+            [f"key{number}" for number in range(50)],
+        )
+        for path in state_paths:
+            path.mkdir(exist_ok=True)
+            run_program("mkfs.ext4", "-q", f"{path}.img", "32M")
+        mount_state_volumes(state_paths)
+        cluster.start_nodes(*cluster.nodes)
+        cluster.wait_until_ready()
+        cluster.create_bucket("earlier")
+        time.sleep(1)
+        recover_set(cluster, state_paths)
+        cluster.create_bucket("data")
+        cluster.put_objects(0, "data", keys)
+        time.sleep(3)
+        if is_control:
+            run_program("sync", "-f", *state_paths)
+        cut_power(cluster, state_paths)
+        mount_state_volumes(state_paths)
+        cluster.start_nodes(*cluster.nodes)
+        wait_until(lambda: cluster.send_request(0, "GET", "/-/ready").status == 200, 45)
+        print(cluster.run_command("status")[1])
+        if (status := cluster.send_request(0, "GET", f"/data/{keys[0]}").status) != 200:
+            print(
+                f"GET {status=}; recover:",
+                *cluster.run_command("recover", "--set", "0", timeout_seconds=40),
+            )
+            return True
+        return any(cluster.send_request(0, "GET", f"/data/{key}").body != key.encode() for key in keys)
+
+
+run_scenario(run_restart)

@@ -1,0 +1,8 @@
+"""The scenario of probes-3_remote_writes_reset_on_saturated_link.py with bursts from clients with the proxy's address, to which no probe is relayed."""
+
+import pathlib
+import runpy
+import sys
+
+sys.argv += ["--bursts", "--local"]
+runpy.run_path(str(pathlib.Path(__file__).with_name("probes-3_remote_writes_reset_on_saturated_link.py")))
