@@ -2,7 +2,7 @@
 # Runs many simulation schedules in parallel processes, and prints the failed seeds and the total coverage.
 # Usage: scripts/simulate.sh OUTPUT_DIRECTORY [FIRST_SEED [SEED_COUNT [PROCESS_COUNT]]]
 # The logs, and the trace of each failed schedule, stay in OUTPUT_DIRECTORY, which must not exist.
-# Three of four batches of seeds run in the scaled build, and one of nine adds and removes nodes (docs/simulation.md).
+# Three of four batches of seeds run in the scaled build, and one of nine adds and removes nodes (docs/design/simulation.md).
 # With TEST_PREFIX=TestWide, all schedules run on a grid.
 set -euo pipefail
 

@@ -13,7 +13,7 @@ const internalPrefix = "shardwalk/internal/"
 
 // readPackageRows maps each name in the architecture's table of packages to the index of its row.
 func readPackageRows(t *testing.T) map[string]int {
-	manual, err := os.ReadFile("../../docs/architecture.md")
+	manual, err := os.ReadFile("../../docs/design/architecture.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -35,7 +35,7 @@ func TestImportsPointDownTheArchitectureTable(t *testing.T) {
 				return index
 			}
 		}
-		t.Fatalf("docs/architecture.md has no row for %s", packagePath)
+		t.Fatalf("docs/design/architecture.md has no row for %s", packagePath)
 		return 0
 	}
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, internalPrefix+"...").Output()
@@ -47,7 +47,7 @@ func TestImportsPointDownTheArchitectureTable(t *testing.T) {
 		importerRow := findRow(paths[0])
 		for _, imported := range paths[1:] {
 			if strings.HasPrefix(imported, internalPrefix) && findRow(imported) < importerRow {
-				t.Errorf("%s imports %s, which is above it in docs/architecture.md", paths[0], imported)
+				t.Errorf("%s imports %s, which is above it in docs/design/architecture.md", paths[0], imported)
 			}
 		}
 	}

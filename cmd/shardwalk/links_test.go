@@ -48,22 +48,38 @@ func checkLink(documentPath, link string) error {
 	return fmt.Errorf("%s has no heading with the anchor %q", targetPath, target.Fragment)
 }
 
-func TestRelativeLinksResolve(t *testing.T) {
-	for _, pattern := range []string{"../../*.md", "../../docs/*.md"} {
-		documentPaths, err := filepath.Glob(pattern)
-		if err != nil || len(documentPaths) == 0 {
+// findDocuments returns the Markdown files that match one of the patterns, which are relative to the repository's root.
+func findDocuments(t *testing.T, patterns ...string) (documentPaths []string) {
+	for _, pattern := range patterns {
+		matches, err := filepath.Glob(filepath.Join("../..", pattern))
+		if err != nil || len(matches) == 0 {
 			t.Fatalf("no file matches %s: %v", pattern, err)
 		}
-		for _, documentPath := range documentPaths {
-			prose, err := readProse(documentPath)
-			if err != nil {
-				t.Fatal(err)
+		documentPaths = append(documentPaths, matches...)
+	}
+	return documentPaths
+}
+
+func TestRelativeLinksResolve(t *testing.T) {
+	for _, documentPath := range findDocuments(t, "*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md", "journal/*/*/*.md") {
+		prose, err := readProse(documentPath)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, link := range linkPattern.FindAllStringSubmatch(prose, -1) {
+			if err := checkLink(documentPath, link[1]); err != nil {
+				t.Errorf("%s links to %s: %v", documentPath, link[1], err)
 			}
-			for _, link := range linkPattern.FindAllStringSubmatch(prose, -1) {
-				if err := checkLink(documentPath, link[1]); err != nil {
-					t.Errorf("%s links to %s: %v", documentPath, link[1], err)
-				}
-			}
+		}
+	}
+}
+
+func TestJournalEntriesAreIndexed(t *testing.T) {
+	for _, entryPath := range findDocuments(t, "journal/*.md", "journal/*/*.md", "journal/*/*/*.md") {
+		directory, name := filepath.Split(entryPath)
+		index, err := os.ReadFile(filepath.Join(directory, "README.md"))
+		if name != "README.md" && !strings.Contains(string(index), "]("+name+")") {
+			t.Errorf("%sREADME.md has no link to %s (read error: %v)", directory, name, err)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"shardwalk/internal/record"
 )
 
-// The compact form stores the fields of the entries in columns, for the block API (docs/block-api.md).
+// The compact form stores the fields of the entries in columns, for the block API (docs/reference/block-api.md).
 // ETags do not compress, so they stay out of the zstd frames, which halves the time to decode.
 
 // compactHeader starts the compact form. The ETags, the packed numbers, the shapes and the text follow.

@@ -155,14 +155,14 @@ func TestLayoutChecksumDetectsPlacementChanges(t *testing.T) {
 
 // The table of settings in the manual must match GetFields.
 func TestSettingsAreDocumented(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/configuration.md")
+	manual, err := os.ReadFile("../../docs/reference/configuration.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	settings := GetDefaultSettings()
 	for _, field := range settings.GetFields() {
 		if row := fmt.Sprintf("| `%s` | `%s` |", field.Key, field.formatTOML()); !strings.Contains(string(manual), row) {
-			t.Errorf("docs/configuration.md lacks the row: %s %s |", row, field.Help)
+			t.Errorf("docs/reference/configuration.md lacks the row: %s %s |", row, field.Help)
 		}
 	}
 }

@@ -24,7 +24,7 @@ func hasMemoryKey(table map[string]any) bool {
 
 // ScaleMemory raises the default memory limit and caches to fit a machine with machineBytes that runs the node with
 // the given host name, unless the operator has set any of the three. The caches grow more slowly than the limit,
-// because a limit near the live heap costs a third of the CPU in garbage collection (journal/density.md).
+// because a limit near the live heap costs a third of the CPU in garbage collection (journal/decisions/disks/density.md).
 func (c *Cluster) ScaleMemory(machineBytes uint64, host string) {
 	if c.hasMemorySetting {
 		return

@@ -38,7 +38,7 @@ type S3Settings struct {
 type RequestLog string
 
 // The values of RequestLog. LogAll shows who read or overwrote an object. It is not the default because it writes
-// a line for each page and each read (journal/request-log.md).
+// a line for each page and each read (journal/decisions/cluster/request-log.md).
 const (
 	LogNone    RequestLog = "none"
 	LogDeletes RequestLog = "deletes"
@@ -64,7 +64,7 @@ type StorageSettings struct {
 	SmallObjectBytes ByteSize
 	DiskCacheBytes   ByteSize
 	// DirectWrites saves a small write two network hops in each phase. It is off because relayed writes cost
-	// less CPU under load. Turn it on where writes are few and their latency matters most (journal/write-relay.md).
+	// less CPU under load. Turn it on where writes are few and their latency matters most (journal/decisions/writes/write-relay.md).
 	DirectWrites bool
 }
 
@@ -77,7 +77,7 @@ type MaintenanceSettings struct {
 	UploadLifetime    time.Duration
 	LifecycleInterval time.Duration
 	// The limits are zero, for none, because background work yields to clients by itself. Set one for a cost that no
-	// latency shows, such as a metered link or a volume's burst credits (journal/background-scheduler.md).
+	// latency shows, such as a metered link or a volume's burst credits (journal/decisions/overload/background-scheduler.md).
 	RebuildBytesPerSecond ByteSize
 	ScrubBytesPerSecond   ByteSize
 	MoveBytesPerSecond    ByteSize

@@ -10,7 +10,7 @@ import (
 	"shardwalk/internal/record"
 )
 
-// keyspace is the first byte of an index key. Its values are part of the disk format (docs/formats.md).
+// keyspace is the first byte of an index key. Its values are part of the disk format (docs/reference/formats.md).
 type keyspace byte
 
 const (

@@ -14,7 +14,7 @@ import (
 const sequenceSize = 8
 
 // operationKind is the first byte of an operation, which continues with a key and a value. Its values are part of
-// the disk format (docs/formats.md).
+// the disk format (docs/reference/formats.md).
 type operationKind byte
 
 const (

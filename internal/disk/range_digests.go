@@ -12,7 +12,7 @@ import (
 )
 
 // A disk cuts its object records into ranges, and keeps a digest of each current as it commits. All disks of a walk
-// but one then answer without reading their index (journal/range-digests.md). The digests are in memory only, and
+// but one then answer without reading their index (journal/decisions/listing/range-digests.md). The digests are in memory only, and
 // every start computes them from the index, so no crash or migration can leave a stale one.
 
 const (

@@ -16,7 +16,7 @@ const (
 )
 
 // prefetchRecords caches the records that mutations will read. With an index larger than memory, a committer that read
-// them one after another would commit one overwrite or delete for each round trip to the drive (journal/density.md).
+// them one after another would commit one overwrite or delete for each round trip to the drive (journal/decisions/disks/density.md).
 func (b *batch) prefetchRecords(mutations []mutation) error {
 	var keys []record.Key
 	for index, isSlow := 0, false; index < len(mutations) && len(mutations) > 2; index++ {

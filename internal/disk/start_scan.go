@@ -35,7 +35,7 @@ func (p *scanPacer) admitRecord() bool {
 	return p.ctx.Err() == nil
 }
 
-// startRecordScan builds the range digests and the key filter in one background scan (journal/small-writes.md). It runs
+// startRecordScan builds the range digests and the key filter in one background scan (journal/decisions/writes/small-writes.md). It runs
 // before the committer does, so each change is either visible to the scan or a later update, never both.
 func (d *Disk) startRecordScan(b *batch) error {
 	iterator, err := d.database.NewIter(keyspaceRecord.getBounds())

@@ -23,7 +23,7 @@ const (
 
 // syncPacer keeps syncs from using up the cores of a busy node. A sync costs a few microseconds of CPU time on
 // some devices and hundreds on others, such as a virtual disk that many threads share. Its duration says nothing
-// about that: a pause after a slow but cheap sync would only add latency (journal/write-journal.md).
+// about that: a pause after a slow but cheap sync would only add latency (journal/decisions/disks/write-journal.md).
 type syncPacer struct {
 	cost, lateness movingAverage
 	syncCount      int

@@ -13,7 +13,7 @@ import (
 )
 
 // The keys that change during a pass are known only at its end, when the join has passed them. So a comparison
-// keeps a fingerprint of every entry that it has seen, and reports only afterwards (journal/exact-pass.md).
+// keeps a fingerprint of every entry that it has seen, and reports only afterwards (journal/decisions/tools/exact-pass.md).
 
 const (
 	// hashBytes of a name's hash tell it from the others of its chunk, and as many of an ETag's hash from another ETag.

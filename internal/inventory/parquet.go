@@ -19,7 +19,7 @@ const (
 )
 
 // parquetRow has the names and types of the columns of Amazon S3 Inventory. Front coding takes
-// most of what a compressor would find, at half of the CPU time (journal/listing-tools.md).
+// most of what a compressor would find, at half of the CPU time (journal/decisions/tools/listing-tools.md).
 type parquetRow struct {
 	Bucket         string `parquet:"bucket,dict"`
 	Key            string `parquet:"key,delta"`

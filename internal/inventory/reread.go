@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxRereadCount bounds the reads of a prefix that follow the loss of its watch (journal/watch-failover.md).
+	// maxRereadCount bounds the reads of a prefix that follow the loss of its watch (journal/decisions/tools/watch-failover.md).
 	maxRereadCount = 2
 	// unmeasuredSpoolBytes holds about 80 million keys. A larger blockSpool lasts while TMPDIR has as much free space as
 	// the spool takes, because the output and the changes may need that space, and the pass needs them more.

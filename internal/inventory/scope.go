@@ -95,7 +95,7 @@ func decodeScopeRecord(input io.Reader, end *PassEnd) (*scopeRecord, error) {
 }
 
 // getScopePath returns the path of the file with the scope record of a manifest in a line format.
-// Any line or column in the manifest itself would break its other readers (journal/manifest-scope.md).
+// Any line or column in the manifest itself would break its other readers (journal/decisions/tools/manifest-scope.md).
 // The leading dot keeps the file out of their globs.
 func getScopePath(manifestPath string) string {
 	directory, name := filepath.Split(manifestPath)

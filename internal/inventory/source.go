@@ -43,14 +43,14 @@ type Source struct {
 	// Concurrency and Gzip apply to stores without the block API. Concurrency is the number of ranges that are listed or buffered at once.
 	Concurrency int
 	// Gzip accepts compressed pages. It is off because it costs CPU at both ends. Turn it on
-	// if the network limits the client (journal/full-rig.md).
+	// if the network limits the client (journal/measurements/full-rig.md).
 	Gzip bool
 	// OnProgress, if set, is called after each page or block, from one goroutine.
 	OnProgress func(Progress)
 	// TracksChanges makes a scan follow the writes during it, for GetPassEnd.
 	TracksChanges bool
 	// AppliesChanges makes the scan of an exact pass deliver the objects at its final instant. It is off because the entries then
-	// wait in TMPDIR until the pass ends. Turn it on for a consumer that ignores the scope record (journal/python-package.md).
+	// wait in TMPDIR until the pass ends. Turn it on for a consumer that ignores the scope record (journal/decisions/tools/python-package.md).
 	AppliesChanges bool
 
 	// origin and end are those of the latest scan. isWatched is set before its first key if it can become exact.

@@ -51,7 +51,7 @@ type Options struct {
 	// CheckClock, which may be nil, fails while Now may be wrong.
 	CheckClock func() error
 	// ForcesWalk serves every page from a fresh walk. It needs no cache memory, and is off because each page
-	// then costs tens of times more. Turn it on to rule out the cache in a diagnosis (journal/listing-wave.md).
+	// then costs tens of times more. Turn it on to rule out the cache in a diagnosis (journal/decisions/listing/listing-wave.md).
 	ForcesWalk bool
 	Registerer prometheus.Registerer
 }

@@ -1,7 +1,7 @@
 package node
 
 // In a build with cgo, Pebble allocates with malloc. glibc gives each thread its own arena, and their free
-// space grows beyond the memory limit, since goroutines change threads (journal/disk-engine.md).
+// space grows beyond the memory limit, since goroutines change threads (journal/decisions/disks/disk-engine.md).
 // The constructor runs before the Go runtime creates its threads.
 
 /*

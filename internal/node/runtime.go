@@ -20,7 +20,7 @@ const (
 	memTableBytes = 8 * config.MiB
 )
 
-// gcPercent trades memory below the limit for a tenth of a busy node's CPU (journal/listing-wave.md).
+// gcPercent trades memory below the limit for a tenth of a busy node's CPU (journal/decisions/listing/listing-wave.md).
 const gcPercent = 300
 
 // GetMachineMemory returns the bytes of the machine's memory or of the process's cgroup limit, whichever is less, or zero if either is unknown.

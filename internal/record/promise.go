@@ -2,7 +2,7 @@ package record
 
 // Promise is a disk's commitment to a rewrite that skips counters, or to a conditional write: the disk confirms no version of the key that the
 // write would replace, except its source. To confirm a version is to count toward its acknowledgement, or toward a
-// read or listing that returns it. docs/write-order.md has the protocol.
+// read or listing that returns it. docs/design/write-order.md has the protocol.
 //
 // A promise is stored as the version of a tombstone under GetPromiseKey, so catch-up, healing and moves carry it, and
 // the purge that decides the write removes it. Counter is that of the write. WriteID is that of its source or,

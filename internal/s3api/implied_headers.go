@@ -15,7 +15,7 @@ var impliedCacheControl = func() *byte {
 }()
 
 // removeImpliedHeaders gives handler the header that the client sent. The added Cache-Control would otherwise be
-// stored with an object, or forwarded by a proxy. net/http has no option for that (journal/s3-reference.md).
+// stored with an object, or forwarded by a proxy. net/http has no option for that (journal/bugs/cluster/s3-reference.md).
 func removeImpliedHeaders(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if values := request.Header["Cache-Control"]; len(values) == 1 && unsafe.StringData(values[0]) == impliedCacheControl {

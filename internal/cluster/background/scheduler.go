@@ -35,7 +35,7 @@ var classes = [classCount]struct {
 	weight float64
 }{ClassRepair: {"repair", 6}, ClassMove: {"move", 4}, ClassReclaim: {"reclaim", 1}, ClassScan: {"scan", 0.5}}
 
-// journal/background-scheduler.md has the measurements behind these.
+// journal/decisions/overload/background-scheduler.md has the measurements behind these.
 const (
 	// adjustInterval is the time between two samples of the load.
 	adjustInterval = 100 * time.Millisecond

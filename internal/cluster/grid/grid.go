@@ -3,7 +3,7 @@
 // A wide cluster is a grid (I21). A row is a group, and a column has the nodes with the same index in their groups.
 // A request that gateways have in common goes to an intermediary in the gateway's row, and from there to an owner in
 // the intermediary's column. A failed intermediary is replaced by the next in its row, which uses its own column, so
-// the loss of a rack that holds whole columns needs no new connection (journal/grid.md).
+// the loss of a rack that holds whole columns needs no new connection (journal/decisions/listing/grid.md).
 package grid
 
 import (

@@ -9,7 +9,7 @@ import (
 )
 
 // Unacknowledged spliced bytes keep their whole huge pages allocated, also after sendmemory.Free, and no limit of the
-// process or of TCP counts those. So all sockets copy while maxStalledCount of them are stalled (journal/shared-pages.md).
+// process or of TCP counts those. So all sockets copy while maxStalledCount of them are stalled (journal/decisions/listing/shared-pages.md).
 const (
 	maxStalledCount = 16
 	// A socket is stalled if the peer has not acknowledged its spliced bytes within one or two stallCheckIntervals.

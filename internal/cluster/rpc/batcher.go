@@ -27,7 +27,7 @@ const (
 // of the receiver, which are most of a call's cost. It does so only while calls are frequent and
 // already slow, because they queue for a CPU or a disk: the delay is a fraction of the median
 // latency of recent calls. Each request carries its caller's level of delay, so that a node that mostly
-// serves calls, as behind a relay, batches its replies too. See journal/transport.md.
+// serves calls, as behind a relay, batches its replies too. See journal/decisions/cluster/transport.md.
 type batcher struct {
 	delay atomic.Int64
 	// latencyCounts counts recent calls by the highest level of delay that their latency justifies.

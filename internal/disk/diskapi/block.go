@@ -7,7 +7,7 @@ import (
 )
 
 // Block is a span of a shard file in a pooled buffer. Allocating one for each call made the garbage collector
-// take half of a large download's CPU time (journal/large-objects.md).
+// take half of a large download's CPU time (journal/decisions/writes/large-objects.md).
 type Block []byte
 
 // NewBlock returns a block of size bytes with arbitrary content.

@@ -12,7 +12,7 @@ import (
 // Every block of a file starts with an intact header at all times, even before its first use, so a block
 // without one is damaged, and cannot pass for the end of the log.
 
-// These values are part of the disk format (docs/formats.md).
+// These values are part of the disk format (docs/reference/formats.md).
 const (
 	// blockSize is that of a physical sector, all of which a power loss during a write can destroy.
 	blockSize = 4096

@@ -1,6 +1,6 @@
 // Package rangedigest cuts a sorted set of records into ranges, and keeps a digest of each in bounded memory. Where a
 // range starts depends only on the keys, the seed and the level, so tables with the same records cut them alike.
-// It performs no I/O (journal/range-digests.md).
+// It performs no I/O (journal/decisions/listing/range-digests.md).
 package rangedigest
 
 import (

@@ -1,7 +1,7 @@
 // Package parquetread reads the top-level columns of a Parquet file in bounded memory, whatever the file declares.
 //
 // parquet-go's reader allocates the lengths that a footer, a page header, a compressed block or an
-// encoded run declares, and Go cannot recover from a failed allocation (journal/manifest-scope.md).
+// encoded run declares, and Go cannot recover from a failed allocation (journal/decisions/tools/manifest-scope.md).
 // This reader holds one page and one dictionary for each column, and decodes one value at a time.
 package parquetread
 

@@ -1,5 +1,5 @@
 // Package blockapi defines the messages of the block API, the signed extension of the S3 port through which
-// proxies and listing tools read whole blocks (docs/block-api.md). It performs no I/O.
+// proxies and listing tools read whole blocks (docs/reference/block-api.md). It performs no I/O.
 package blockapi
 
 import (

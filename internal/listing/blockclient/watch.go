@@ -32,7 +32,7 @@ type ChangeSink interface {
 	AddFinalChanges(changes []blockapi.Change) error
 }
 
-// Watch follows the writes under the prefix of a pass. docs/block-api.md has the argument that it ends at one instant.
+// Watch follows the writes under the prefix of a pass. docs/reference/block-api.md has the argument that it ends at one instant.
 type Watch struct {
 	pass   *Pass
 	sink   ChangeSink

@@ -28,7 +28,7 @@ import (
 const (
 	// A sample is a boundary if its rank is the lowest within neighborCount samples on each side. Blocks then
 	// have 2*neighborCount+1 samples on average and rarely three times that, whereas the gaps between
-	// independently chosen boundaries would be exponentially distributed (journal/block-size.md).
+	// independently chosen boundaries would be exponentially distributed (journal/decisions/listing/block-size.md).
 	neighborCount = 4
 	// SamplesPerBlock is the mean number of samples in a block.
 	SamplesPerBlock = 2*neighborCount + 1

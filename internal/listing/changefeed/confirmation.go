@@ -9,7 +9,7 @@ import (
 )
 
 // confirmationIntervalFactor is the time after a check until the next is due, in multiples of its duration. A check for
-// every page would make a pass beside an import ten times as long (journal/suspects-12.md).
+// every page would make a pass beside an import ten times as long (journal/bugs/listing/suspects-12.md).
 const confirmationIntervalFactor = 20
 
 // Confirmations shares the checks of quorum that must begin after their request arrived, and knows when every page

@@ -30,7 +30,7 @@ const (
 	// size of a change without its name. Ranges beyond the bound count as not covered.
 	maxReplyBytes  = 12 << 20
 	changeOverhead = 64
-	// pollOverlap is the number of rounds in flight under load (journal/barrier.md).
+	// pollOverlap is the number of rounds in flight under load (journal/decisions/listing/barrier.md).
 	pollOverlap = 2
 	// sweepAge is the age at which an unstable entry is taken for an abandoned write and resolved.
 	sweepAge = 2 * time.Second

@@ -10,7 +10,7 @@ import (
 
 // A feed receives each write from every disk of its set, so a bulk import would saturate the holder, and delay the
 // revalidations of all other ranges. The holder therefore suspends the range of such a load: the disks
-// omit its changes, and the blocks that overlap it are walked again (journal/import-beside-wave.md).
+// omit its changes, and the blocks that overlap it are walked again (journal/decisions/listing/import-beside-wave.md).
 
 const (
 	// Above maxUnusedWriteRate writes a second in a group, a bucket without recent queries is suspended. Above
@@ -18,7 +18,7 @@ const (
 	maxUnusedWriteRate = 4000
 	maxWriteRate       = 10_000
 	// A suspension ends the watches of its range. So a watched feed first accepts maxExcessWrites beyond
-	// maxWriteRate, as in a batch delete or its own backlog after a pause (journal/review-pass-0.4.0.md).
+	// maxWriteRate, as in a batch delete or its own backlog after a pause (journal/reviews/review-pass-0.4.0.md).
 	maxExcessWrites = maxStableEntries / 2
 	// rateWindow is the least time over which the rate is measured.
 	rateWindow = 250 * time.Millisecond

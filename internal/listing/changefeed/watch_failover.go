@@ -18,7 +18,7 @@ const watchFailoverDelay = pollTimeout
 
 // queryWatchedFeeds is Revalidate for the query of an open watch. A block accepts the first reply of any node, since
 // "not covered" costs it one walk. That reply would end a watch, so only the feeds in its positions may give it
-// (journal/watch-failover.md).
+// (journal/decisions/tools/watch-failover.md).
 func (c *Client) queryWatchedFeeds(ctx context.Context, queries []Query) ([]Result, error) {
 	return quorum.FollowMoves(ctx, c.layout, c.transport, func(placement *layout.Placement) ([]Result, error) {
 		calls := planCalls(placement.Groups(), queries)

@@ -89,7 +89,7 @@ func (r *walkRequest) getQueueKey() walkRequest {
 
 // WalkShared is WalkEntries, run by one node for the concurrent requests of all gateways. The result reflects
 // a time after the call began. It has no Block if the other requests' walks end before the query's start
-// (journal/shared-walks.md).
+// (journal/decisions/listing/shared-walks.md).
 func (c *Cache) WalkShared(ctx context.Context, query *Query) (walk.Objects, error) {
 	startTime := time.Now()
 	reply, err := c.sharedWalker.requestWalk(ctx, query.getWalkRequest())

@@ -20,7 +20,7 @@ import (
 const (
 	// MaxQueries bounds the queries of one barrier.
 	MaxQueries = 256
-	// barrierOverlap is the number of barriers in flight under load (journal/barrier.md).
+	// barrierOverlap is the number of barriers in flight under load (journal/decisions/listing/barrier.md).
 	barrierOverlap = 3
 	// MinTimeout is the least wait for a barrier. It leaves time to bypass a paused intermediary and a paused holder.
 	MinTimeout = 500 * time.Millisecond

@@ -31,7 +31,7 @@ const (
 
 // blockCache holds the blocks of all views up to a size. It evicts the block whose next use is expected
 // last. Evicting the least recently used would discard each block just before the next lister reaches it,
-// whenever the listers are further apart than the cache is large (journal/proxy-speed.md).
+// whenever the listers are further apart than the cache is large (journal/decisions/tools/proxy-speed.md).
 type blockCache struct {
 	// excessBytes is by how much pinned blocks keep the cache above its capacity.
 	excessBytes atomic.Int64

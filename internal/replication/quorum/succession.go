@@ -12,7 +12,7 @@ import (
 )
 
 // This file has what a versioned bucket needs of the register: writes of other keys under the promise of a conditional
-// write, and the operations of a removal. docs/versioning-protocol.md has the protocol.
+// write, and the operations of a removal. docs/design/versioning-protocol.md has the protocol.
 
 const (
 	// reencodeLockSuffix follows a key in the name of the lock of its re-encoding. It is not valid UTF-8.

@@ -1,6 +1,6 @@
 // Package relay sends the N requests of a small write through one node of the set's group. Socket writes
 // and thread wake-ups are most of a call's cost, and a gateway's calls to all disks are too sparse to share them.
-// At a relay the calls of many writes do (journal/write-relay.md).
+// At a relay the calls of many writes do (journal/decisions/writes/write-relay.md).
 //
 // A relay keeps no state and decides nothing. If it fails or is slow, the gateway sends the same requests
 // through another one or directly, so only idempotent requests may be relayed.

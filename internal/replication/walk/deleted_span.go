@@ -17,7 +17,7 @@ const (
 )
 
 // skipDeleted returns a key, from request.Start to request.End, before which sets have no live record, and the highest
-// fence that their disks reported. It reads only range digests, so a deleted prefix costs no scan (journal/deleted-prefixes.md).
+// fence that their disks reported. It reads only range digests, so a deleted prefix costs no scan (journal/decisions/listing/deleted-prefixes.md).
 func (w *Walker) skipDeleted(ctx context.Context, sets []layout.SetIndex, request diskapi.ScanRequest) (next record.Key, bucketFence uint64, err error) {
 	request.FindsDeletedSpan, next = true, request.End
 	for request.Limit = maxSkippedRecords; len(sets) > 0; request.Limit /= skipDivisor {

@@ -272,7 +272,7 @@ func (r *scanRound) failLocked(scan *setScan) {
 }
 
 // askSpares asks one more disk for each that a set still lacks. Asking all the others would add a third to
-// the load just when a saturated machine makes every call late (journal/walk-hedging.md). For the same reason
+// the load just when a saturated machine makes every call late (journal/decisions/listing/walk-hedging.md). For the same reason
 // the spares send digests, except for one that replaces a late source, or where digests have differed already.
 // A spare may be slow too, so this is repeated whenever the round's age has doubled.
 func (r *scanRound) askSpares() {

@@ -41,7 +41,7 @@ type Options struct {
 	Self layout.NodeIndex
 	// ScansAllDisks asks all N disks and merges the first Q answers, where the default asks Q and hedges.
 	// It removes the hedge delay when a disk first turns slow, and is off because it reads a third more
-	// records. Turn it on if fresh walks are rare and their latency matters most (journal/walk-hedging.md).
+	// records. Turn it on if fresh walks are rare and their latency matters most (journal/decisions/listing/walk-hedging.md).
 	ScansAllDisks bool
 	Registerer    prometheus.Registerer
 }

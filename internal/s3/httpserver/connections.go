@@ -19,7 +19,7 @@ const (
 	// minEvictionAge protects a connection whose client is about to send a request.
 	minEvictionAge = time.Second
 	// maxClosesPerSecond bounds the busy connections that are closed for waiting ones. Their clients dial again, and
-	// a TLS handshake for every request would take the cores that could end the overload (journal/admission.md).
+	// a TLS handshake for every request would take the cores that could end the overload (journal/decisions/overload/admission.md).
 	maxClosesPerSecond = 100
 )
 

@@ -25,7 +25,7 @@ const (
 
 // Compressor encodes pages with gzip. It compresses a run of objects once for all the pages that contain it:
 // deflate blocks that end on a byte boundary and refer to no earlier data can be concatenated
-// (journal/gzip-pages.md). It is safe for concurrent use.
+// (journal/decisions/listing/gzip-pages.md). It is safe for concurrent use.
 type Compressor struct {
 	// chunks maps a 128-bit hash of a chunk's XML, under a secret seed, to its deflate blocks.
 	chunks *lru.Cache[xxh3.Uint128, []byte]

@@ -29,7 +29,7 @@ const (
 	// OwnerFields is the content of an element that names that owner.
 	OwnerFields = `<ID>` + OwnerName + `</ID><DisplayName>` + OwnerName + `</DisplayName>`
 	// headroom is left before the entries for the elements that are known only after them. It holds two tokens, a
-	// prefix and a marker of the longest keys. Finish must copy a page whose elements exceed it (journal/long-keys.md).
+	// prefix and a marker of the longest keys. Finish must copy a page whose elements exceed it (journal/decisions/listing/long-keys.md).
 	headroom = 8 << 10
 	// bodyCapacity holds a full page of typical keys.
 	bodyCapacity = 320 << 10

@@ -22,7 +22,7 @@ const (
 	loadModeCount
 )
 
-// The targets for the queue delay of a call between nodes. journal/admission.md has the measurements behind them.
+// The targets for the queue delay of a call between nodes. journal/decisions/overload/admission.md has the measurements behind them.
 const (
 	exclusiveTargetDelay = 100 * time.Millisecond
 	sharedTargetDelay    = 15 * time.Millisecond

@@ -1,5 +1,5 @@
 // Package admission bounds the requests that a gateway runs. Its pools are fair between access keys, and its Limiter
-// lowers their limits while the nodes are overloaded (I19). docs/overload.md describes the design.
+// lowers their limits while the nodes are overloaded (I19). docs/design/overload.md describes the design.
 package admission
 
 import (

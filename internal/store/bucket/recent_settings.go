@@ -15,7 +15,7 @@ import (
 
 const (
 	// settingsLifetime is how long a read of a bucket's settings is used, from its start. A change waits that long before
-	// it is acknowledged, so no node has to be told, and no clocks are compared (journal/bucket-settings.md).
+	// it is acknowledged, so no node has to be told, and no clocks are compared (journal/decisions/writes/bucket-settings.md).
 	settingsLifetime    = time.Second
 	settingsReadTimeout = 5 * time.Second
 	maxRecentCount      = 1024

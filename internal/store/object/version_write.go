@@ -17,7 +17,7 @@ import (
 )
 
 // This file has the writes of a versioned bucket. Each is conditional, and stores its source as an entry under its own
-// promise before it replaces it (I26). docs/versioning-protocol.md has the protocol.
+// promise before it replaces it (I26). docs/design/versioning-protocol.md has the protocol.
 
 // errNeedsReencode ends the copy of a payload whose shard files are on too few of the available disks for I1.
 var errNeedsReencode = errors.New("the object must be encoded again before its shard files can be linked")

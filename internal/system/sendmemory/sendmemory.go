@@ -1,6 +1,6 @@
 // Package sendmemory allocates buffers that a socket can send without a copy. The kernel refers to their pages until
 // the receiver has read them, which may be long after the send has returned. No page is therefore ever reused: each
-// buffer is a new mapping, its holder only appends to it, and Free unmaps it (journal/shared-pages.md).
+// buffer is a new mapping, its holder only appends to it, and Free unmaps it (journal/decisions/listing/shared-pages.md).
 package sendmemory
 
 import (

@@ -17,7 +17,7 @@ import (
 
 var (
 	gridPartitionSeedCount = flag.Uint64("grid-partition-seeds", 5, "number of partitions of TestNodeWithAllLinksServesDuringPartitionsOfTheGrid")
-	// Pages are off by default because of a known issue: while every group is split, one can exceed clientTimeout (journal/review-grid-0.4.0.md).
+	// Pages are off by default because of a known issue: while every group is split, one can exceed clientTimeout (journal/reviews/review-grid-0.4.0.md).
 	listsDuringGridPartitions = flag.Bool("grid-partition-listings", false, "also list objects in TestNodeWithAllLinksServesDuringPartitionsOfTheGrid")
 )
 

@@ -77,7 +77,7 @@ type scenario struct {
 	requests []requestKind
 }
 
-// shortPercent of the schedules are shortened (journal/simulation.md), but none of the defaultSeedCount that every test run has.
+// shortPercent of the schedules are shortened (journal/decisions/tests/simulation.md), but none of the defaultSeedCount that every test run has.
 const shortPercent, defaultSeedCount = 75, 40
 
 // smallKeyCount keys fill about three blocks.

@@ -16,7 +16,7 @@ const (
 
 // connectionPacer limits the rate at which an open loop opens connections. net/http dials for every request
 // that finds no idle connection, and a TLS handshake costs the client ten PUTs, so without a limit a short
-// delay makes the client fall behind for seconds (journal/import-benchmark.md).
+// delay makes the client fall behind for seconds (journal/measurements/import-benchmark.md).
 type connectionPacer struct {
 	// idleTokens has, for each endpoint, one token for each connection without a request.
 	idleTokens []chan struct{}

@@ -59,7 +59,7 @@ func runColdStart(ctx context.Context, run *scenarioRun) error {
 	run.Wave.Stagger = cmp.Or(stagger, simultaneous.Passes.GetQuantile(0.5)/2)
 	staggered, _, err := run.runBesideCeiling(ctx, "staggered")
 	if err == nil {
-		// Fewer passes overlap on the faster server, which inflates the ratio to the staggered ceiling (journal/staggered-starts.md).
+		// Fewer passes overlap on the faster server, which inflates the ratio to the staggered ceiling (journal/decisions/listing/staggered-starts.md).
 		run.report.addRatio(staggered, simultaneousCeiling, slowestPassMeasure, p99Measure)
 	}
 	return err

@@ -9,7 +9,7 @@ import (
 // Guarantee names the promise that a Violation breaks.
 type Guarantee string
 
-// The guarantees of docs/guarantees.md.
+// The guarantees of docs/user/guarantees.md.
 const (
 	// G1: each key is a durable, linearizable register, and a set beyond
 	// parity answers with errors.

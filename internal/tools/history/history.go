@@ -1,5 +1,5 @@
 // Package history records what S3 clients sent and received, and checks the
-// record against the guarantees G1 to G5 of docs/guarantees.md.
+// record against the guarantees G1 to G5 of docs/user/guarantees.md.
 //
 // The package performs no I/O and reads no clock. A reported violation holds
 // for every order in which concurrent requests could have taken effect, and

@@ -1,5 +1,5 @@
 // Package verify checks an S3 store against the guarantees G1 to G5 of
-// docs/guarantees.md, from outside.
+// docs/user/guarantees.md, from outside.
 //
 // It records the requests and responses of a mixed load (package workload) and
 // checks the record (package history). On a local cluster it also runs named
@@ -26,7 +26,7 @@ import (
 const timelineInterval = 10 * time.Second
 
 // silenceLimit is the time after which an abandoned write cannot replace a newer one, even if its node never sees the
-// close of the connection (docs/guarantees.md). Only a direct loopback connection delivers the close at once.
+// close of the connection (docs/user/guarantees.md). Only a direct loopback connection delivers the close at once.
 const silenceLimit = 500 * time.Millisecond
 
 // Options configures a run.

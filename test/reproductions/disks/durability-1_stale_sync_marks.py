@@ -1,4 +1,4 @@
-"""Sync marks that are merely out of date must not keep an intact set down (docs/healing.md: they are never synced).
+"""Sync marks that are merely out of date must not keep an intact set down (docs/design/healing.md: they are never synced).
 
 Default: the indexes of a 3+1 set are damaged, `recover --confirm` restores the service, and PUTs are acknowledged.
 Then all machines lose power. Their state directories are on ext4, which has not written the new marks back yet.

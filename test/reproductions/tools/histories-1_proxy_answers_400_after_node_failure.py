@@ -1,4 +1,4 @@
-"""If a node fails during a proxied upload, the proxy must answer 503, so that the client retries (docs/proxy.md, Failures).
+"""If a node fails during a proxied upload, the proxy must answer 503, so that the client retries (docs/user/proxy.md, Failures).
 
 boto3 uploads 6 MiB through a proxy at a steady 384 KiB/s. The node that receives the upload is killed after 2 s.
 --control uploads at 1.5 MiB/s, so that the rest of the body arrives within 10 s of the same kill.

@@ -252,7 +252,7 @@ func (u *user) runSync(expectedStatus int, arguments ...string) (summary outputL
 
 // readProcedure returns the arguments of each sync command in a section of the manual, with /backup replaced.
 func (u *user) readProcedure(heading string, expectedCount int) (commands [][]string) {
-	manual, err := os.ReadFile("../../../../docs/sync.md")
+	manual, err := os.ReadFile("../../../../docs/user/sync.md")
 	requireSuccess(u.T, err)
 	_, section, _ := strings.Cut(string(manual), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")

@@ -1,0 +1,40 @@
+# Bugs: the proxy and the tools
+
+| entry | subject |
+| --- | --- |
+| [A6](A6.md) | a write that the proxy has sent to a paused node gets 503 |
+| [connectors-3](connectors-3.md) | `**` did not always span segments |
+| [connectors-4](connectors-4.md) | `diff` reported deletions against another store's bucket of the same name |
+| [connectors-5](connectors-5.md) | `diff` misspelled the keys of a converted manifest |
+| [connectors-7](connectors-7.md) | a slow download through the proxy was aborted |
+| [connectors-8](connectors-8.md) | an overlapping run emptied a published manifest |
+| [connectors-9](connectors-9.md) | `ls` failed while `listing.force_walk` differed between nodes |
+| [connectors-10](connectors-10.md) | the proxy aborted transfers from a node at its connection limit |
+| [connectors-11](connectors-11.md) | `ls --resume` joined the keys of two buckets |
+| [connectors-12](connectors-12.md) | an output replaced the symbolic link that named it |
+| [diff-recorded-prefix](diff-recorded-prefix.md) | `diff` of two manifests named keys differently than `diff` with their location |
+| [histories-1](histories-1.md) | the proxy answers 400 when a node fails during a slow upload |
+| [interfaces-4](interfaces-4.md) | a download through the proxy is aborted when it slows down |
+| [interfaces-5](interfaces-5.md) | `diff` refused saved manifests for their times |
+| [pages-2](pages-2.md) | `diff --changed` listed only some rewritten keys |
+| [requests-2](requests-2.md) | one node with a slow link delayed `ls` by 40 s |
+| [requests-5](requests-5.md) | three gaps in the fixes of `diff` and `ls` |
+| [requests-6](requests-6.md) | a `diff` that could not open one list kept another |
+| [scan-shared-streams](scan-shared-streams.md) | two consumers of one `scan` shared its rows |
+| [sequences-1](sequences-1.md) | `ls` and `du` failed on a gateway that served plain pages |
+| [sync-deferred-deletes](sync-deferred-deletes.md) | `sync --delete` kept most deleted objects of a busy bucket |
+| [sync-hidden-overlap](sync-hidden-overlap.md) | a bind mount or a second URL hid an overlap, and `sync --delete` removed the source |
+| [sync-patterns](sync-patterns.md) | `sync --delete --exclude logs` deleted `logs/a/b` |
+| [sync-rewritten-keys](sync-rewritten-keys.md) | the key `/a` overwrote or deleted `a` on MinIO |
+| [sync-wrong-deletes](sync-wrong-deletes.md) | a name that could not be freed, a replaced directory and a percentage limit each caused a wrong delete |
+| [tools-1](tools-1.md) | `ls` jobs on a saturated link timed out together |
+| [tools-2](tools-2.md) | hedged reads took the proxy above `--memory` |
+| [tools-5](tools-5.md) | two gaps in the guard of `diff` listed every key as deleted |
+| [tools-6](tools-6.md) | `ls` omitted objects at a fractional bound |
+| [tools-7](tools-7.md) | a proxy panics after a cold start |
+| [tools-8](tools-8.md) | `ls` waited for a paused node after the others had answered 501 |
+| [W3](W3.md) | one common object tied a manifest without a scope record to a bucket |
+| [W4](W4.md) | `diff` missed an object that changed and changed back |
+| [W5](W5.md) | `diff` could miss a moved object under both names |
+| [X3](X3.md) | a proxy answers 503 for good once its endpoints are removed |
+| [X7](X7.md) | a failed `diff` left the lists of an earlier run |

@@ -1,0 +1,16 @@
+# Decisions: the cluster and S3
+
+| entry | subject |
+| --- | --- |
+| [transport](transport.md) | A transport with adaptive batching instead of gRPC or `net/http`. |
+| [wide-cluster](wide-cluster.md) | Delegates for first use, and closing idle connections, at 1,000 nodes. |
+| [scheduler-threads](scheduler-threads.md) | Two scheduler threads for each node that shares a machine. |
+| [deleted-socket-and-malloc-modes](deleted-socket-and-malloc-modes.md) | Raw S3 writes are deleted; the single malloc arena stays. |
+| [node-lifecycle](node-lifecycle.md) | Stopping a node, its memory limit, and the detection of slow disks. |
+| [cluster-file](cluster-file.md) | Errors with line numbers, and guards against edits and formatting that hide data. |
+| [access-keys](access-keys.md) | All keys in one set, cached as one table. |
+| [request-log](request-log.md) | Log deletes synchronously, and count usage in memory. |
+| [host-addressing](host-addressing.md) | Refuse a host name that can be read both ways. |
+| [private-authority](private-authority.md) | Derive a certificate authority from the cluster secret; the check for load balancers. |
+| [state-directory](state-directory.md) | What the cache directory held, and where a node now keeps its state. |
+| [status-page](status-page.md) | A status page that does not raise false alarms. |

@@ -1,0 +1,9 @@
+# Decisions: healing and growth
+
+| entry | subject |
+| --- | --- |
+| [catch-up](catch-up.md) | Boot numbers, cursors and floors, so that a restart costs only what the disk missed. |
+| [healing-coordinator](healing-coordinator.md) | One coordinator follows a set's change logs, purges and cleans up. |
+| [growth](growth.md) | Decide a move's switch first, and let each disk hand off by itself. |
+| [handoff-tolerance](handoff-tolerance.md) | A disk in a handoff depends only on its source and its target; why the simulation missed that. |
+| [racks](racks.md) | Where racks are stored, how plans keep them safe, and how a layout is repaired. |
