@@ -39,7 +39,7 @@ func (d *Disk) WasUpgraded() bool { return d.wasUpgraded }
 // GetCopyStatus returns the synced state.
 func (d *Disk) GetCopyStatus() *CopyStatus {
 	current := d.view.Load()
-	status := &CopyStatus{Status: *current.getRecoveryStatus(), VotedHead: current.getCursor(), MayBeCopy: current.state.MayBeCopy}
+	status := &CopyStatus{Status: *current.getHealingStatus(), VotedHead: current.getCursor(), MayBeCopy: current.state.MayBeCopy}
 	for _, boot := range current.state.PastBoots {
 		if boot.BootID == current.state.VotingBootID {
 			status.VotedHead = diskapi.Cursor{BootID: boot.BootID, Sequence: boot.LastSequence}
@@ -139,7 +139,7 @@ func (d *Disk) JoinRestore(ctx context.Context, recovery uint64) error {
 }
 
 // AdoptCopy makes the disk count as current. It still catches up before it votes (I5). recovery is zero, or what all
-// surveyed disks of its set have got from JoinRestore. The set then gives up each disk that lacks it (I17).
+// surveyed disks of its set have got from JoinRestore. The set then excludes each disk that lacks it (I17).
 func (d *Disk) AdoptCopy(ctx context.Context, recovery uint64) error {
 	_, err := d.mutate(ctx, func(b *batch) error {
 		if recovery > b.state.FinishedRecovery {

@@ -11,7 +11,7 @@ import (
 )
 
 // ballast is a supply of empty files of one preallocated size, for the time when another program has filled the
-// file system. A file is given up only when a write needs it, or that program would take its space too. If possible
+// file system. A file is deleted only when a write needs it, or that program would take its space too. If possible
 // it is renamed to the file that needs the space: on ext4, freed blocks first refill those reserved for the superuser.
 type ballast struct {
 	fileSystem vfs.FS

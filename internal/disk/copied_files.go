@@ -18,7 +18,7 @@ const fullSyncMessage = "syncing all files, because another program may have wri
 // syncCopiedFiles precedes the writable open of the index, which destroys the evidence. names is the content of the index
 // directory, and isCreated says that this open has created it.
 func (d *Disk) syncCopiedFiles(names []string, isCreated bool) error {
-	if d.fileSystem.IsSimulated() || d.options.isPreview {
+	if d.fileSystem.IsSimulated() || d.options.isDryRun {
 		return nil
 	}
 	isOriginal := d.wasOpenedHere(names) || isCreated && d.directory.syncedStamp == d.openingStamp

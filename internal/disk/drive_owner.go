@@ -57,7 +57,7 @@ func (h *Host) recordOwner(root *Disk) error {
 	if errors.Is(err, ErrRefused) {
 		root.Reopen(err)
 	}
-	if !needsOwnerFile || h.options.isPreview || root.verifyDirectory() != nil {
+	if !needsOwnerFile || h.options.isDryRun || root.verifyDirectory() != nil {
 		return err
 	}
 	file, err := root.fileSystem.Create(root.fileSystem.PathJoin(root.path, h.getOwnerFileName()), vfs.WriteCategoryUnspecified)

@@ -14,7 +14,7 @@ func TestTakeoverWithoutSealedStateExportsAsReleased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		_, err := f.getDisk().mutate(t.Context(), func(b *batch) error {
-			b.editState().Handoff = handoffState{Set: 1, HasForeignKeys: true} // Release 0.2.0 stored only this.
+			b.editState().Handoff = handoffState{Set: 1, HasOutOfRangeKeys: true} // Release 0.2.0 stored only this.
 			return nil
 		})
 		f.requireSuccess(err)

@@ -36,14 +36,14 @@ func TestDamagedIdentityFilesAreRestoredFromTheIndex(t *testing.T) {
 	})
 }
 
-func TestDiskWithDamagedIdentityFilesAndIndexIsWithheldUntilItMayDiscard(t *testing.T) {
+func TestDiskWithDamagedIdentityFilesAndIndexIsFaultedUntilItMayDiscard(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		f.damageIdentityFiles(memory)
 		f.removeManifest()
 		f.options.DiscardsNeedQuorum = true
-		f.requireError(f.checkReopening(0), errWithheld)
+		f.requireError(f.checkReopening(0), errFaulted)
 		f.closeHost()
 		f.options.DiscardsNeedQuorum = false
 		f.requireSuccess(f.checkReopening(0))

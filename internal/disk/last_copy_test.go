@@ -140,7 +140,7 @@ func TestTwoCopiesWithAManifestTailThatStaysUnreadableAreHealed(t *testing.T) {
 		defer f.closeHost()
 		f.host.SetQuorumCheck(func(context.Context, layout.SetIndex) error { return nil })
 		time.Sleep(readErrorTimeout - time.Second)
-		f.requireError(f.host.GetStatus()[0].Err, errWithheld)
+		f.requireError(f.host.GetStatus()[0].Err, errFaulted)
 		time.Sleep(2 * readErrorTimeout)
 		requireEqual(f, "WasComplete", f.getDisk().GetState().WasComplete, false)
 		f.startVoting()
@@ -149,7 +149,7 @@ func TestTwoCopiesWithAManifestTailThatStaysUnreadableAreHealed(t *testing.T) {
 }
 
 // The replaced drive ran a release before 0.3.0, which wrote no bound. Pebble would select its index.
-func TestCopiesWithoutAMarkerBoundOrAManifestTailAreWithheld(t *testing.T) {
+func TestCopiesWithoutAMarkerBoundOrAManifestTailAreFaulted(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _, _ := restoreRefreshedBackup(t, 1, 0)
@@ -157,8 +157,8 @@ func TestCopiesWithoutAMarkerBoundOrAManifestTailAreWithheld(t *testing.T) {
 		f.options.DiscardsNeedQuorum = true
 		f.openHost()
 		defer f.closeHost()
-		if err := f.host.GetStatus()[0].Err; !errors.Is(err, errWithheld) || !strings.Contains(err.Error(), "two copies") {
-			t.Errorf("expected the disk to be withheld before it opens either index, actual %v", err)
+		if err := f.host.GetStatus()[0].Err; !errors.Is(err, errFaulted) || !strings.Contains(err.Error(), "two copies") {
+			t.Errorf("expected the disk to be faulted before it opens either index, actual %v", err)
 		}
 	})
 }

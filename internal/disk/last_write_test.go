@@ -31,7 +31,7 @@ func TestDamageInAnAcknowledgedRecordIsNoTornWrite(t *testing.T) {
 				path := f.listIndexFiles("journal")[0]
 				f.requireSuccess(damagefs.New(survivor).Apply(damagefs.FlipBit, path, int64(bytes.LastIndex(f.readFile(path), []byte(written.key))), 1))
 				f.openHost()
-				f.requireError(f.host.GetStatus()[0].Err, errWithheld)
+				f.requireError(f.host.GetStatus()[0].Err, errFaulted)
 			})
 		})
 	}

@@ -40,16 +40,16 @@ func TestEarlierReleasesRefuseAConvertedDisk(t *testing.T) {
 }
 
 func checkRefusalAfterConversion(t *testing.T, release string, formatVersion int) {
-	for _, isWithheld := range []bool{false, true} {
+	for _, isFaulted := range []bool{false, true} {
 		options, memory := loadReleaseDisk(t, release, formatVersion)
 		synctest.Test(t, func(t *testing.T) {
 			f := &hostFixture{TB: t, options: options}
 			defer f.closeHost()
-			if f.options.FS, f.options.DiscardsNeedQuorum = memory, true; isWithheld {
+			if f.options.FS, f.options.DiscardsNeedQuorum = memory, true; isFaulted {
 				f.removeManifest()
 			}
 			f.openHost()
-			requireEqual(t, "the disk is withheld", errors.Is(f.host.GetStatus()[0].Err, errWithheld), isWithheld)
+			requireEqual(t, "the disk is faulted", errors.Is(f.host.GetStatus()[0].Err, errFaulted), isFaulted)
 			f.requireRefusalByEarlierReleases()
 		})
 	}

@@ -110,7 +110,7 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 		// A read error that lasts counts as damage.
 		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is unreadable: %w", ErrRefused, d.path, manifestTailName, tailErr)
 	case tailName == "" && tailErr == nil && (hasTwoIndexes || len(markers) > 1 && len(openTimes) > 0 && !wasOpenedHere):
-		// Without a bound, a copy of a crashed disk looks the same. The disk is withheld until its set can heal it.
+		// Without a bound, a copy of a crashed disk looks the same. The disk is faulted until its set can heal it.
 		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is missing or damaged", errCorrupt, d.path, manifestTailName)
 	case tailErr != nil && len(markers) > 1 && !wasOpenedHere:
 		// Without a bound, only the tail tells two indexes from a crash.

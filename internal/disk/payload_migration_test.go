@@ -107,7 +107,7 @@ func TestCopyDoesNotInheritThePayloadMigrationState(t *testing.T) {
 		f.mutate(func(b *batch) { b.editState().HasOnlyLoggedPayloads = expected })
 		parent := f.getDisk().view.Load().state.clone()
 		parent.HasOnlyLoggedPayloads = !expected
-		f.requireSuccess(NewCopy(f.getDisk()).Finish(t.Context(), &diskapi.ExportStateReply{ProtocolState: parent.encode()}))
+		f.requireSuccess(NewChildCopy(f.getDisk()).Finish(t.Context(), &diskapi.ExportStateReply{ProtocolState: parent.encode()}))
 		requireEqual(t, "HasOnlyLoggedPayloads", f.getDisk().view.Load().state.HasOnlyLoggedPayloads, expected)
 	}
 }

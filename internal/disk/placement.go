@@ -107,9 +107,9 @@ func (d *Disk) getServedSet(state *protocolState) layout.SetIndex {
 // an upload cannot resend its bytes, and without that disk it would tolerate one failure less until its end.
 func routeCall[Reply any](h *Host, method rpc.MethodID, id layout.DiskID, respond func(*Reply, error)) (*Disk, func(*Reply, error), error) {
 	d, err := h.GetDisk(id)
-	if err != nil && slices.Contains(previewMethods, method) {
-		if preview := h.getPreview(id); preview != nil {
-			return preview, respond, nil
+	if err != nil && slices.Contains(dryRunMethods, method) {
+		if dryRunDisk := h.getDryRunDisk(id); dryRunDisk != nil {
+			return dryRunDisk, respond, nil
 		}
 	}
 	if method != diskapi.ReadSegment.ID && method != diskapi.WriteSegment.ID && method != diskapi.Lease.ID {

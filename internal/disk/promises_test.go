@@ -14,7 +14,7 @@ import (
 	"shardwalk/internal/record"
 )
 
-// A move drops the records of foreign keys before their promises, and a catch-up may copy promises before records.
+// A move drops the records of out-of-range keys before their promises, and a catch-up may copy promises before records.
 // Either makes every recently copied key contested at once.
 func TestContestedKeysAllocateLinearMemory(t *testing.T) {
 	const keyCount, maxBytesPerKey = 4000, 32 << 10

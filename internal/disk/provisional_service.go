@@ -78,10 +78,10 @@ func (h *Host) findFinishedCopy(id layout.DiskID) *Disk {
 	return nil
 }
 
-// inspectFinishedCopy makes the copy its own preview, so that a dry run needs no answer from a withheld source.
+// inspectFinishedCopy makes the copy its own dry-run disk, so that a dry run needs no answer from a faulted source.
 func (d *Disk) inspectFinishedCopy() *diskapi.Status {
 	d.provisional.isInspected.Store(true)
-	status := d.view.Load().getRecoveryStatus()
-	status.WithheldCause = "it has copied all of its source, and starts once that answers"
+	status := d.view.Load().getHealingStatus()
+	status.FaultCause = "it has copied all of its source, and starts once that answers"
 	return status
 }

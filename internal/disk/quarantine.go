@@ -51,7 +51,7 @@ func (d *Disk) trimQuarantine(parent string) (payloadFiles []quarantinedFile, _ 
 		path := d.fileSystem.PathJoin(directory, name)
 		info, err := d.fileSystem.Stat(path)
 		if err != nil {
-			info, err = d.fileSystem.Stat(path) // Only a persistent error gives a file up.
+			info, err = d.fileSystem.Stat(path) // Only a persistent error discards a file.
 		}
 		if err != nil {
 			if err := d.checkInaccessibleEntry(err); err != nil {

@@ -222,7 +222,7 @@ func TestRangeDigestsOfAMigratedDisk(t *testing.T) {
 	f.requireExactDigest(d, request)
 }
 
-func TestSplitDiskReportsNoForeignKeyInADigest(t *testing.T) {
+func TestSplitDiskReportsNoOutOfRangeKeyInADigest(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f, _ := startVotingFixture(t)
@@ -234,9 +234,9 @@ func TestSplitDiskReportsNoForeignKeyInADigest(t *testing.T) {
 	parent, err := d.scan(&request, nil)
 	f.requireSuccess(errors.Join(err, d.Seal(t.Context(), 0), d.StartServing(t.Context(), &layout.Set{ID: 1, Range: layout.HashRange{End: 1 << 31}})))
 	_, isAnswered := d.readRangeDigest(&request)
-	requireEqual(t, "isAnswered with foreign keys", isAnswered, false)
+	requireEqual(t, "isAnswered with out-of-range keys", isAnswered, false)
 	hidden, err := d.scan(&request, nil)
-	f.requireSuccess(errors.Join(err, d.EndHandoff(t.Context(), 1), d.DropForeignKeys(t.Context(), func(int, int) error { return nil })))
+	f.requireSuccess(errors.Join(err, d.EndHandoff(t.Context(), 1), d.DropOutOfRangeKeys(t.Context(), func(int, int) error { return nil })))
 	dropped, err := d.scan(&request, nil)
 	f.requireSuccess(err)
 	requireEqual(t, "run after the drop", string(dropped.Run), string(hidden.Run))

@@ -14,11 +14,11 @@ func (t *reservationTable) exportActivity() diskapi.ExportedActivity {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := t.getTime()
-	forgottenBegin := t.forgottenBegin
-	for _, generation := range t.forgottenGenerations {
-		forgottenBegin = max(forgottenBegin, generation.latestBegin)
+	evictedBegin := t.evictedBegin
+	for _, generation := range t.evictedGenerations {
+		evictedBegin = max(evictedBegin, generation.latestBegin)
 	}
-	exported := diskapi.ExportedActivity{Seed: t.seed, Age: min(now-forgottenBegin, maxExportedAge)}
+	exported := diskapi.ExportedActivity{Seed: t.seed, Age: min(now-evictedBegin, maxExportedAge)}
 	for _, generation := range []map[uint64]keyActivity{t.previous, t.current} {
 		for hash, activity := range generation {
 			hasArrivedRecently := activity.requester != 0 && now-time.Duration(activity.arrivalSeconds)*time.Second < exported.Age
@@ -38,7 +38,7 @@ func (t *reservationTable) inheritActivity(parent *diskapi.ExportedActivity) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := t.getTime()
-	t.seed, t.forgottenBegin = parent.Seed, now-parent.Age
+	t.seed, t.evictedBegin = parent.Seed, now-parent.Age
 	for _, key := range parent.Keys {
 		t.previous[key.Hash] = keyActivity{
 			latestRequestID: key.LatestRequestID, latestBegin: now - key.LatestAge, otherBegin: now - key.OtherAge,

@@ -11,7 +11,7 @@ import (
 	"shardwalk/internal/record"
 )
 
-func TestForgottenWritesStillBoundTheirKey(t *testing.T) {
+func TestEvictedWritesStillBoundTheirKey(t *testing.T) {
 	t.Parallel()
 	for _, commitsOthers := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
@@ -36,7 +36,7 @@ func TestForgottenWritesStillBoundTheirKey(t *testing.T) {
 			requireEqual(t, "unrelated key has no reservation", unrelatedBound == 10, commitsOthers)
 			prior := table.reserve("committed", diskapi.Proposal{RequestID: 3}, 0)
 			requireEqual(t, "highest counter", prior.highest, 300)
-			requireEqual(t, "idle time of the forgotten key", table.getIdleMillis(prior), 1000)
+			requireEqual(t, "idle time of the evicted key", table.getIdleMillis(prior), 1000)
 			requireEqual(t, "idle time of the watched key", table.getIdleMillis(table.reserve("watched", diskapi.Proposal{RequestID: 4}, 0)), 61_000)
 		})
 	}
@@ -89,7 +89,7 @@ func TestOldCountersConflictForEveryKey(t *testing.T) {
 	}
 }
 
-func TestForgottenWritesDoNotOvertakeOtherKeys(t *testing.T) {
+func TestEvictedWritesDoNotOvertakeOtherKeys(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var table reservationTable
@@ -106,12 +106,12 @@ func TestForgottenWritesDoNotOvertakeOtherKeys(t *testing.T) {
 		writeKeys("first", 5)
 		time.Sleep(time.Second)
 		requireEqual(t, "idle time of a key that was never written", getIdleMillis("a"), 3_601_000)
-		requireEqual(t, "idle time of a forgotten key", getIdleMillis("first0"), 1000)
+		requireEqual(t, "idle time of a evicted key", getIdleMillis("first0"), 1000)
 		requireEqual(t, "idle time that a handoff passes on for every key", table.exportActivity().Age, time.Second)
 		time.Sleep(generationRetention)
 		requireEqual(t, "idle time of a key whose hash has expired", getIdleMillis("first1"), 301_000)
-		writeKeys("second", maxForgottenGenerations+4)
-		requireEqual(t, "number of forgotten generations", len(table.forgottenGenerations), maxForgottenGenerations)
+		writeKeys("second", maxEvictedGenerations+4)
+		requireEqual(t, "number of evicted generations", len(table.evictedGenerations), maxEvictedGenerations)
 		requireEqual(t, "idle time of a key whose hash was evicted", getIdleMillis("second0"), 0)
 	})
 }

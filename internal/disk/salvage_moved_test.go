@@ -37,7 +37,7 @@ func TestSlowSalvageOfAMovedDiskKeepsItsPayloads(t *testing.T) {
 			written := newSizedWrite(fmt.Sprint(counter), 1+counter, 100<<10)
 			prepare := written.newPrepare()
 			copied := CopiedWrite{Change: diskapi.Change{Key: prepare.Key, Record: written.record}, ExportedPayload: diskapi.ExportedPayload{Payload: prepare.Payload}}
-			f.requireSuccess(NewCopy(moved).StoreWrites(t.Context(), []CopiedWrite{copied}))
+			f.requireSuccess(NewChildCopy(moved).StoreWrites(t.Context(), []CopiedWrite{copied}))
 			writes = append(writes, written)
 		}
 		f.closeHost()

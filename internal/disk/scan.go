@@ -26,7 +26,7 @@ func (d *Disk) withRanges(request *diskapi.ScanRequest, read func(*rangedigest.T
 	}
 	d.digests.mutex.Lock()
 	defer d.digests.mutex.Unlock()
-	if ranges, current := d.digests.ranges, d.view.Load(); ranges != nil && !current.state.Handoff.HasForeignKeys {
+	if ranges, current := d.digests.ranges, d.view.Load(); ranges != nil && !current.state.Handoff.HasOutOfRangeKeys {
 		level := max(ranges.GetLevel(), rangedigest.Level(request.DigestLevel))
 		read(ranges, rangedigest.Query{Start: request.Start, End: request.End, RecordCount: request.Limit, Level: level}, current)
 	}

@@ -83,7 +83,7 @@ func TestStartScanCoversConcurrentChanges(t *testing.T) {
 		d := f.getDisk()
 		for _, prefix := range []string{"!", "~"} {
 			f.requireSuccess(f.host.StoreCatchUpRecords(t.Context(), layout.DiskID{}, d.view.Load().state.BootID, newValueChanges(prefix+"catch-up %d", 1), false))
-			f.requireSuccess(NewCopy(d).StoreWrites(t.Context(), []CopiedWrite{{Change: newValueChanges(prefix+"copy %d", 1)[0]}}))
+			f.requireSuccess(NewChildCopy(d).StoreWrites(t.Context(), []CopiedWrite{{Change: newValueChanges(prefix+"copy %d", 1)[0]}}))
 		}
 		f.startVoting()
 		for _, prefix := range []string{"!", "~"} {

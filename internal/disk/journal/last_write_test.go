@@ -31,15 +31,15 @@ func TestRecoveryGivesUpOnlyTheLastFrame(t *testing.T) {
 			requireNoError(t, err)
 			content[bytes.Index(content, []byte("damaged"))] ^= 1
 
-			isGivenUp, err := GiveUpLastWrite(w.directory, w.start)
+			isDiscarded, err := DiscardLastWrite(w.directory, w.start)
 			requireNoError(t, err)
 			hasEarlierEntry := false
 			_, _, err = Open(w.directory, w.start, func(entry Entry) error {
 				hasEarlierEntry = hasEarlierEntry || string(entry.Body) == "earlier"
 				return nil
 			})
-			if isGivenUp == hasLaterFrame || hasLaterFrame && !errors.Is(err, ErrLost) || !hasLaterFrame && (err != nil || !hasEarlierEntry) {
-				t.Errorf("entryCount=%d, hasLaterFrame=%t: isGivenUp=%t, hasEarlierEntry=%t, error %v", entryCount, hasLaterFrame, isGivenUp, hasEarlierEntry, err)
+			if isDiscarded == hasLaterFrame || hasLaterFrame && !errors.Is(err, ErrLost) || !hasLaterFrame && (err != nil || !hasEarlierEntry) {
+				t.Errorf("entryCount=%d, hasLaterFrame=%t: isDiscarded=%t, hasEarlierEntry=%t, error %v", entryCount, hasLaterFrame, isDiscarded, hasEarlierEntry, err)
 			}
 		}
 	}

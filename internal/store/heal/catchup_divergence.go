@@ -76,7 +76,7 @@ func selectForgotten(statuses *replies[diskapi.Status]) (byRecovery, byRestore l
 		return status.Upgrade == diskapi.UpgradeCaughtUp && status.State.WasComplete
 	})
 	suspects := statuses.selectDisks(func(status *diskapi.Status) bool {
-		return status.IsForgotten || status.Upgrade == diskapi.UpgradeNotStarted
+		return status.IsDiverged || status.Upgrade == diskapi.UpgradeNotStarted
 	})
 	for index := range suspects.All() {
 		state := &statuses.byDisk[index].State
@@ -119,13 +119,13 @@ func (c *catchUp) excludeDivergent(ctx context.Context, statuses *replies[diskap
 		if c.recovery == nil && (statuses.selectDisks(isVoting)&^givenUp).Count() < c.required {
 			return errGivenUp
 		}
-		return errors.Join(errGivenUp, c.disks.MarkGivenUp(ctx, c.id, c.own.Head.BootID))
+		return errors.Join(errGivenUp, c.disks.MarkExcluded(ctx, c.id, c.own.Head.BootID))
 	case unrestored.Has(c.id.Index):
 		return errDivergent
 	case c.recovery == nil && c.own.State.WasComplete && !statuses.disks.Has(c.id.Index):
 		return errOwnDiskUnchecked // The registration of a new boot would erase the evidence.
 	case c.isForgottenByQuorum(statuses):
-		return errors.Join(errDivergent, c.disks.MarkForgotten(ctx, c.id, c.own.Head.BootID))
+		return errors.Join(errDivergent, c.disks.MarkDiverged(ctx, c.id, c.own.Head.BootID))
 	case givenUp|unrestored != 0:
 		c.candidates &^= givenUp | unrestored
 		return errCandidatesChanged

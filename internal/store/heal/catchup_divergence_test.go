@@ -170,7 +170,7 @@ func TestSecondRecoveryTakesNoBucketRecordFromAGivenUpDisk(t *testing.T) {
 				c.t.Errorf("isDryRun=%t: expected no restored bucket, actual %v", isDryRun, report.RestoredBuckets)
 			}
 			if isDryRun {
-				c.check(c.Nodes[0].Host.MarkGivenUp(ctx, getDiskID(0), c.inspectDisk(0).Head.BootID))
+				c.check(c.Nodes[0].Host.MarkExcluded(ctx, getDiskID(0), c.inspectDisk(0).Head.BootID))
 			}
 		}
 		_, err = c.buckets.Get(ctx, "name")

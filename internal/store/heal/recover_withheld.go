@@ -42,11 +42,11 @@ func (c setClient) withInspectMethod(method rpc.Method[diskapi.DiskRequest, disk
 	return c
 }
 
-func isWithheld(status *diskapi.Status) bool { return status.WithheldCause != "" }
+func isWithheld(status *diskapi.Status) bool { return status.FaultCause != "" }
 
 func (a *assessment) listWithheldDisks() (withheld []WithheldDisk) {
 	for index := range a.statuses.selectDisks(isWithheld).All() {
-		withheld = append(withheld, WithheldDisk{Index: int(index), Cause: a.statuses.byDisk[index].WithheldCause, KeepsRecords: a.survivors.Has(index)})
+		withheld = append(withheld, WithheldDisk{Index: int(index), Cause: a.statuses.byDisk[index].FaultCause, KeepsRecords: a.survivors.Has(index)})
 	}
 	return withheld
 }

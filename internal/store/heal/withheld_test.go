@@ -48,7 +48,7 @@ func TestWithheldDiskKeepsItsIndexUntilAnExhaustedOneHasSpace(t *testing.T) {
 			}
 		}
 		c.StartNode(0)
-		if time.Sleep(20 * time.Second); !c.Nodes[0].Host.IsDriveWithheld(0) {
+		if time.Sleep(20 * time.Second); !c.Nodes[0].Host.IsDriveFaulted(0) {
 			c.t.Fatal("expected disk 0 to be withheld")
 		}
 		c.check(limited.SetCapacity(2*smallDriveBytes, smallDriveBytes))

@@ -67,7 +67,7 @@ func writeDenseDisk(ctx context.Context, host *disk.Host, cluster *layout.Layout
 	if err != nil {
 		return err
 	}
-	target := disk.NewCopy(opened)
+	target := disk.NewChildCopy(opened)
 	loaded, _, err := target.ListRecords(record.Key(rune(record.SpaceObject)), record.Key(rune(record.SpaceObject+1)))
 	if err != nil || len(loaded) == 0 {
 		return errors.Join(err, fmt.Errorf("%s has no object from which to take the bucket's id", id))

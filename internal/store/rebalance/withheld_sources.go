@@ -19,11 +19,11 @@ import (
 
 // findWithheldCause returns "" unless the disk id answers that it is withheld.
 func (s *Service) findWithheldCause(ctx context.Context, id layout.DiskID) string {
-	status, err := diskapi.InspectWithheld.Call(ctx, s.transport, s.layout.GetNode(id), &diskapi.DiskRequest{Disk: id})
+	status, err := diskapi.InspectFaulted.Call(ctx, s.transport, s.layout.GetNode(id), &diskapi.DiskRequest{Disk: id})
 	if err != nil {
 		return ""
 	}
-	return status.WithheldCause
+	return status.FaultCause
 }
 
 // checkWithheldSource returns fetchErr. If its cause is a withheld source, the copy answers as blank, so that a recovery can assess its set.

@@ -22,10 +22,10 @@ var _ = registerMutations([]mutation{
 	}},
 	{"only tombstones raise the floor", "TestOldCopyDoesNotReviveAbortedWrite", []sourceEdit{
 		{"store/heal/maintenance.go", " || status.State.Floor < floor", ""},
-		{"disk/recovery_state.go", "b.state.Floor < b.state.FloorTarget", "false"},
+		{"disk/catch_up_state.go", "b.state.Floor < b.state.FloorTarget", "false"},
 	}},
 	{"orphan marks expire above the floor", "TestOldCopyDoesNotReviveAbortedWrite", []sourceEdit{
-		{"disk/recovery_state.go", "b.state.Floor < b.state.FloorTarget", "false"},
+		{"disk/catch_up_state.go", "b.state.Floor < b.state.FloorTarget", "false"},
 	}},
 	{"a restart drops a write that won despite its abort", "TestCopyThatReturnsDuringAnAbort", []sourceEdit{
 		{"store/heal/catchup_copy.go", "holders.Count() > c.client.layout.Parity()", "false"},
@@ -35,13 +35,13 @@ var _ = registerMutations([]mutation{
 		{"store/heal/catchup_copy.go", "holders.Count() > c.client.layout.Parity()", "false"},
 	}},
 	{"a recent copy counts as restarted", "TestRecentCopyWaitsForTheAbsentDisk", []sourceEdit{
-		{"disk/recovery_catch_up.go", "stamp != own.DirectoryStamp", "false"},
+		{"disk/catch_up.go", "stamp != own.DirectoryStamp", "false"},
 	}},
 	{"a read logs the hole of a rebuild", "TestRebuildIsNotReportedAsCorruption", []sourceEdit{
 		{"store/object/shard_source.go", "s.avoided.Or(1 << result.disk)", `if errors.Is(err, erasure.ErrCorrupt) { s.store.options.Logger.Warn("corrupt shard") }`},
 	}},
 	{"a scrub logs the hole of a rebuild", "TestRebuildIsNotReportedAsCorruption", []sourceEdit{
-		{"disk/recovery_repair.go", "isMarked = !wasMissing", "isMarked = !wasMissing || true"},
+		{"disk/repair.go", "isMarked = !wasMissing", "isMarked = !wasMissing || true"},
 		{"store/heal/rebuild.go", "isMissing || err != nil", "isMissing && err != nil"},
 	}},
 	{"a restarted disk waits for undecided writes", "TestRestartedNodeIsReadyWhileParityDisksAreDown", []sourceEdit{

@@ -19,7 +19,7 @@ import (
 
 var _ = registerMutations([]mutation{
 	{"deleted shard files await the scrub", "TestDeletedShardFilesAreRebuilt", []sourceEdit{
-		{"disk/recovery_repair.go", "if !d.shards.hasFiles(", "if false && !d.shards.hasFiles("},
+		{"disk/repair.go", "if !d.shards.hasFiles(", "if false && !d.shards.hasFiles("},
 	}},
 	{"a disk without its file is a witness", "TestDeletedShardFileIsNoEvidenceAgainstAFailedWrite", []sourceEdit{
 		{"store/heal/rebuild_prepares.go", "witnesses&write.unprepared", "witnesses"},
@@ -31,7 +31,7 @@ var _ = registerMutations([]mutation{
 		{"store/heal/catchup_copy.go", "!c.registered.byDisk[index].WasSuperseded", "false"},
 	}},
 	{"the mark of an abort drops the shard", "TestInterruptedAbortKeepsTheShards", []sourceEdit{
-		{"disk/recovery_state.go", "mark = writeAborted", "mark, _ = writeAborted, b.dropPrepare(added.WriteID)"},
+		{"disk/catch_up_state.go", "mark = writeAborted", "mark, _ = writeAborted, b.dropPrepare(added.WriteID)"},
 	}},
 })
 

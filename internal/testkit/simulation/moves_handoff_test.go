@@ -25,10 +25,10 @@ var _ = registerMutations([]mutation{
 		{"disk/batch.go", " || b.retainsSiblings()", ""},
 	}},
 	{"child aborts the prepares of its sibling", "TestSiblingGetsItsRangeAsItWasAtTheSeal", []sourceEdit{
-		{"disk/recovery_state.go", " && !isHidden(d, &b.view, prepared.key)", ""},
+		{"disk/catch_up_state.go", " && !isHidden(d, &b.view, prepared.key)", ""},
 	}},
 	{"child expires the orphan marks of its sibling", "TestSiblingGetsItsRangeAsItWasAtTheSeal", []sourceEdit{
-		{"disk/recovery_state.go", " || b.retainsSiblings()", ""},
+		{"disk/catch_up_state.go", " || b.retainsSiblings()", ""},
 	}},
 	{"released source completes a copy", "TestReleasedSourceCompletesNoCopy", []sourceEdit{
 		{"store/rebalance/copier.go", "isCurrent && state.IsReleased", "false"},

@@ -12,7 +12,7 @@ import (
 
 var _ = registerMutations([]mutation{
 	{"second move reveals foreign keys", "TestForeignKeysStayHiddenInASecondMove", []sourceEdit{
-		{"disk/handoff.go", "state.Handoff.HasForeignKeys || isNarrowed", "isNarrowed"},
+		{"disk/handoff.go", "state.Handoff.HasOutOfRangeKeys || isNarrowed", "isNarrowed"},
 	}},
 	{"copy omits the recent writes of its source", "TestAbandonedWriteStaysBelowALaterOneAcrossASwitch", []sourceEdit{
 		{"disk/reservation_handoff.go", "range parent.Keys {", "range parent.Keys[:0] {"},

@@ -43,7 +43,7 @@ var _ = registerMutations([]mutation{
 		{"replication/quorum/read.go", "reply.Promise.Excludes(winner.Version)", "false"},
 	}},
 	{"catch-up omits promises", "TestPromiseOfAConditionalWriteOutlastsItsDisks", []sourceEdit{
-		{"disk/recovery_catch_up.go", "err = b.replaceRecord(change.Key, change.Record)", "if change.Key.Space() != record.SpacePromise { err = b.replaceRecord(change.Key, change.Record) }"},
+		{"disk/catch_up.go", "err = b.replaceRecord(change.Key, change.Record)", "if change.Key.Space() != record.SpacePromise { err = b.replaceRecord(change.Key, change.Record) }"},
 		{"disk/writes.go", "	version := item.Record.Version\n", "version := item.Record.Version\nif item.Key.Space() == record.SpacePromise { return true, nil }\n"},
 	}},
 	{"a loss is proved across a purge", "TestCreateBeforeAPurgeIsNotRejected", []sourceEdit{

@@ -22,7 +22,7 @@ var _ = registerMutations([]mutation{
 		{"store/heal/absence.go", "t.absentFor[index] = 0", ""},
 	}},
 	{"a repeated damage report restarts the rebuild", "TestLostObjectCausesNoMessageStorm", []sourceEdit{
-		{"disk/recovery_repair.go", "isMarked = !wasMissing", "isMarked = !wasMissing || true"},
+		{"disk/repair.go", "isMarked = !wasMissing", "isMarked = !wasMissing || true"},
 		{"store/heal/rebuild.go", "isMissing || err != nil", "isMissing && err != nil"},
 		{"store/heal/damage_reports.go", "err == nil && !isMissing", "err == nil || !isMissing"},
 		{"store/heal/rebuild.go", "rate.Every(heartbeatInterval)", "rate.Inf"},
@@ -31,7 +31,7 @@ var _ = registerMutations([]mutation{
 		{"store/heal/rebuild.go", "pass.err = d.rebuildPrepares(ctx)", ""},
 	}},
 	{"a restored disk counts as restarted", "TestRestoredDiskWaitsForTheShardsOfAPartialWrite", []sourceEdit{
-		{"disk/recovery_catch_up.go", "v.validateCursor(cursor) != nil", "false"},
-		{"disk/recovery_catch_up.go", "stamp != own.DirectoryStamp", "false"},
+		{"disk/catch_up.go", "v.validateCursor(cursor) != nil", "false"},
+		{"disk/catch_up.go", "stamp != own.DirectoryStamp", "false"},
 	}},
 })

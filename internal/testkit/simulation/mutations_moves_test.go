@@ -12,10 +12,10 @@ var _ = registerMutations([]mutation{
 		{"store/rebalance/copy_pass.go", "copyOrphanMarks(ctx, state.OrphanMarkDigest)", "copyOrphanMarks(ctx, 0)"},
 	}},
 	{"copy omits the floor", "TestChildrenInheritTheStateOfTheirParent", []sourceEdit{
-		{"disk/copy.go", "*own = inherited", "*own = inherited; own.Floor, own.CommitCutoff = 0, 0"},
+		{"disk/child_copy.go", "*own = inherited", "*own = inherited; own.Floor, own.CommitCutoff = 0, 0"},
 	}},
 	{"copy omits the highest counter", "TestChildrenInheritTheStateOfTheirParent", []sourceEdit{
-		{"disk/copy.go", "*own = inherited", "*own = inherited; own.ReservationCeiling, parent.Highest = 0, 0"},
+		{"disk/child_copy.go", "*own = inherited", "*own = inherited; own.ReservationCeiling, parent.Highest = 0, 0"},
 	}},
 	{"copy omits bucket fences", "TestChildrenInheritTheStateOfTheirParent", []sourceEdit{
 		{"record/placement.go", "return isEverywhere || hashes.Contains(hash)", "return isEverywhere && hashes.Start == 0 || hashes.Contains(hash)"},
@@ -24,7 +24,7 @@ var _ = registerMutations([]mutation{
 		{"replication/walk/objects.go", "for _, set := range request.Sets {", "request.Sets = w.layout.GetPlacement().FindGroup(w.self).Sets\nfor _, set := range request.Sets {"},
 	}},
 	{"child shows the keys of its sibling", "TestKeysOfASiblingStayHidden", []sourceEdit{
-		{"disk/handoff.go", "return current.state.Handoff.HasForeignKeys &&", "return false &&"},
+		{"disk/handoff.go", "return current.state.Handoff.HasOutOfRangeKeys &&", "return false &&"},
 	}},
 	{"child takes over without keeping the state of its parent", "TestLastWritesOfTheParentReachItsChildren", []sourceEdit{
 		{"disk/handoff.go", "isNarrowed && previous.Handoff.IsSealed", "false"},

@@ -30,7 +30,7 @@ var _ = registerMutations([]mutation{
 		{"store/heal/removal.go", "return reply.IsHealthy", "return true"},
 	}},
 	{"a retired disk counts as blank", "TestIntactRetiredDiskRestoresService", []sourceEdit{
-		{"disk/recovery_state.go", "case v.state.IsRetired:", "case false:"},
+		{"disk/catch_up_state.go", "case v.state.IsRetired:", "case false:"},
 	}},
 	{"one clock expires uploads", "TestWrongClockKeepsUploads", []sourceEdit{
 		{"store/object/upload_expiry.go", "s.options.ReadSetClock == nil", "true"},
@@ -40,7 +40,7 @@ var _ = registerMutations([]mutation{
 		{"replication/quorum/reserve.go", "c.observeExpiredWrite(reply.ExpiredWriteMillis)", ""},
 	}},
 	{"older copies count as intact", "TestOlderCopiesFormNoQuorum", []sourceEdit{
-		{"disk/recovery_state.go", "case v.state.IsRestored:", "case false:"},
+		{"disk/catch_up_state.go", "case v.state.IsRestored:", "case false:"},
 	}},
 })
 

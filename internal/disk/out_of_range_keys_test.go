@@ -16,19 +16,19 @@ import (
 )
 
 // splitLargeObjects stores objects with shard files, lets a child take over half of the hashes, and returns the others.
-func (f *hostFixture) splitLargeObjects() (foreign []testWrite) {
+func (f *hostFixture) splitLargeObjects() (outOfRange []testWrite) {
 	child := &layout.Set{ID: 1, Range: layout.HashRange{End: layout.HashCount / 2}}
 	for number := range uint64(64) {
 		written := newWrite(fmt.Sprint(number), record.KindObject, number+1)
 		f.requireSuccess(f.tryWriteLargeObject(written))
 		if !record.IsInRange(f.options.Layout, child.Range, newObjectKey(fmt.Sprint(number))) {
-			foreign = append(foreign, written)
+			outOfRange = append(outOfRange, written)
 		}
 	}
 	d := f.getDisk()
 	f.requireSuccess(errors.Join(d.Seal(f.Context(), 0), d.StartServing(f.Context(), child), d.EndHandoff(f.Context(), child.ID)))
-	requireEqual(f, "some objects are foreign", len(foreign) > 0, true)
-	return foreign
+	requireEqual(f, "some objects are out of range", len(outOfRange) > 0, true)
+	return outOfRange
 }
 
 // getChildDisk returns the disk that splitLargeObjects has narrowed. The host's table does not list its set.
@@ -38,34 +38,34 @@ func (f *hostFixture) getChildDisk() *Disk {
 	return d
 }
 
-func (f *hostFixture) requireDropDeletesFiles(foreign []testWrite) {
+func (f *hostFixture) requireDropDeletesFiles(outOfRange []testWrite) {
 	d := f.getChildDisk()
-	f.requireSuccess(d.DropForeignKeys(f.Context(), func(int, int) error { return nil }))
-	for _, dropped := range foreign {
+	f.requireSuccess(d.DropOutOfRangeKeys(f.Context(), func(int, int) error { return nil }))
+	for _, dropped := range outOfRange {
 		_, err := d.fileSystem.Stat(d.shards.getPath(0, dropped.getID(), 0))
-		requireEqual(f, "the file of a foreign key exists", err == nil, false)
+		requireEqual(f, "the file of an out-of-range key exists", err == nil, false)
 	}
 }
 
 // The first delay ends in the grace period of the uploads, and the others at each phase of the maintenance.
-func TestDropOfForeignKeysWaitsForTheirShardFiles(t *testing.T) {
+func TestDropOfOutOfRangeKeysWaitsForTheirShardFiles(t *testing.T) {
 	t.Parallel()
 	for step := range 5 {
 		synctest.Test(t, func(t *testing.T) {
 			f, _ := startVotingFixture(t)
-			foreign := f.splitLargeObjects()
+			outOfRange := f.splitLargeObjects()
 			time.Sleep(time.Duration(step) * (time.Minute + healthCheckInterval))
-			f.requireDropDeletesFiles(foreign)
+			f.requireDropDeletesFiles(outOfRange)
 		})
 	}
 }
 
-func TestDropOfForeignKeysWaitsForTheFilesOfAnEarlierBoot(t *testing.T) {
+func TestDropOfOutOfRangeKeysWaitsForTheFilesOfAnEarlierBoot(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
-		foreign, errInterrupted := f.splitLargeObjects(), errors.New("interrupted")
-		f.requireError(f.getChildDisk().DropForeignKeys(t.Context(), func(deletedCount, _ int) error {
+		outOfRange, errInterrupted := f.splitLargeObjects(), errors.New("interrupted")
+		f.requireError(f.getChildDisk().DropOutOfRangeKeys(t.Context(), func(deletedCount, _ int) error {
 			if deletedCount == 0 {
 				return errInterrupted
 			}
@@ -74,7 +74,7 @@ func TestDropOfForeignKeysWaitsForTheFilesOfAnEarlierBoot(t *testing.T) {
 		f.closeHost()
 		f.openHost()
 		f.requireSuccess(f.getChildDisk().VoteWithoutCatchUp(t.Context()))
-		f.requireDropDeletesFiles(foreign)
+		f.requireDropDeletesFiles(outOfRange)
 	})
 }
 
@@ -96,7 +96,7 @@ func (f *freeingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1<<29 + f.removedCount.Load()<<20}, nil
 }
 
-func TestDropOfForeignKeysMeasuresTheFreedSpace(t *testing.T) {
+func TestDropOfOutOfRangeKeysMeasuresTheFreedSpace(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := &freeingFS{FS: vfs.NewMem()}
@@ -110,7 +110,7 @@ func TestDropOfForeignKeysMeasuresTheFreedSpace(t *testing.T) {
 }
 
 // A rebuild that a full drive has interrupted leaves its files a deadline of unpreparedTimeout.
-func TestDropOfForeignKeysDoesNotWaitForAnUnfinishedRebuild(t *testing.T) {
+func TestDropOfOutOfRangeKeysDoesNotWaitForAnUnfinishedRebuild(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startVotingFixture(t)
@@ -120,18 +120,18 @@ func TestDropOfForeignKeysDoesNotWaitForAnUnfinishedRebuild(t *testing.T) {
 			f.getDisk().shards.pin(missing.getID(), nil)
 			f.getDisk().shards.unpin(missing.getID(), unpreparedTimeout)
 		}
-		foreign := f.splitLargeObjects()
+		outOfRange := f.splitLargeObjects()
 		d, startTime := f.getChildDisk(), time.Now()
 		d.lastSegmentUse.Store(&startTime)
-		f.requireDropDeletesFiles(foreign)
+		f.requireDropDeletesFiles(outOfRange)
 		requireEqual(t, "the drop took less than 2 grace periods", time.Since(startTime) < 2*supersededGracePeriod, true)
 	})
 }
 
-func TestStoredShareFollowsTheDropOfForeignKeys(t *testing.T) {
+func TestStoredShareFollowsTheDropOfOutOfRangeKeys(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const keyCount = 16 * foreignKeysPerBatch
+		const keyCount = 16 * outOfRangeKeysPerBatch
 		f, _ := startVotingFixture(t)
 		f.mutate(func(b *batch) {
 			for number := range uint64(keyCount) {
@@ -142,7 +142,7 @@ func TestStoredShareFollowsTheDropOfForeignKeys(t *testing.T) {
 		f.splitLargeObjects()
 		d := f.getChildDisk()
 		initialCount := d.GetHandoffStatus().RecordCount
-		f.requireSuccess(d.DropForeignKeys(t.Context(), func(int, int) error {
+		f.requireSuccess(d.DropOutOfRangeKeys(t.Context(), func(int, int) error {
 			expected := float64(d.GetHandoffStatus().RecordCount) / float64(initialCount)
 			if actual, err := d.EstimateStoredShare(); err != nil || actual < 0.85*expected || actual > 1.15*expected {
 				t.Errorf("expected a share near %.2f, actual %.2f, error %v", expected, actual, err)

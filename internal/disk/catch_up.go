@@ -26,7 +26,7 @@ func (h *Host) Inspect(id layout.DiskID) (*diskapi.Status, error) {
 }
 
 func (d *Disk) inspectRecovery() *diskapi.Status {
-	status, refusedAt := d.view.Load().getRecoveryStatus(), d.lastSpaceRefusal.Load()
+	status, refusedAt := d.view.Load().getHealingStatus(), d.lastSpaceRefusal.Load()
 	status.MissingPayloadBytes = int64(status.MissingPayloadCount) * d.space.meanMissingObjectSize.Load()
 	status.RefusesDeletes = d.space.refusesRecords.Load() || d.space.blocksReproposal() || refusedAt != nil && time.Since(*refusedAt) < time.Second
 	return status
@@ -97,16 +97,16 @@ func (h *Host) MarkRetired(ctx context.Context, id layout.DiskID, bootID uint64)
 	return h.markIncomplete(ctx, id, bootID, "it was retired", func(state *protocolState) { state.IsRetired = true })
 }
 
-// MarkForgotten sets Status.IsForgotten.
-func (h *Host) MarkForgotten(ctx context.Context, id layout.DiskID, bootID uint64) error {
+// MarkDiverged sets Status.IsDiverged.
+func (h *Host) MarkDiverged(ctx context.Context, id layout.DiskID, bootID uint64) error {
 	return h.mutateBeforeVoting(ctx, id, bootID, func(b *batch) error {
-		b.editState().IsForgotten = true
+		b.editState().IsDiverged = true
 		return nil
 	})
 }
 
-// MarkGivenUp is MarkRetired for a disk that a recovery has replaced. It counts as blank, and forgets the boots of the lost disks.
-func (h *Host) MarkGivenUp(ctx context.Context, id layout.DiskID, bootID uint64) error {
+// MarkExcluded is MarkRetired for a disk that a recovery has replaced. It counts as blank, and forgets the boots of the lost disks.
+func (h *Host) MarkExcluded(ctx context.Context, id layout.DiskID, bootID uint64) error {
 	return h.markIncomplete(ctx, id, bootID, "its set was recovered without it", func(state *protocolState) {
 		state.IsRetired = false
 		clear(state.KnownBoots)
@@ -150,7 +150,7 @@ func (h *Host) storeCatchUpPart(ctx context.Context, id layout.DiskID, bootID ui
 		}
 		for _, change := range changes {
 			// A source's change log may reach back to before it took over its parent's directory.
-			if b.disk.isForeign(b.state, change.Key) {
+			if b.disk.isOutOfRange(b.state, change.Key) {
 				continue
 			}
 			hasVersion, err := b.hasVersion(change.Key, change.Record.Version)
@@ -182,7 +182,7 @@ func (h *Host) FinishCatchUp(ctx context.Context, state *diskapi.AdvanceRequest,
 		own.HasLostState = own.HasLostState || !own.WasComplete || b.isRolledBack || stamp != own.DirectoryStamp || slices.ContainsFunc(peerCursors, b.isBeyondLog)
 		own.WasComplete, own.IsRestored, own.IsRetired, own.WasSuperseded = true, false, false, false
 		own.VotingBootID, own.DirectoryStamp, own.Upgrade = own.BootID, stamp, diskapi.UpgradeCaughtUp
-		own.VotedBoot, own.IsForgotten = own.KnownBoots[state.Disk.Index], false
+		own.VotedBoot, own.IsDiverged = own.KnownBoots[state.Disk.Index], false
 		own.HasVotedInVersion4 = true
 		own.JoinedRecovery, own.FinishedRecovery = max(own.JoinedRecovery, state.Recovery), max(own.FinishedRecovery, state.Recovery)
 		// The records are synced, so the disk is current even if this batch is lost.

@@ -16,9 +16,9 @@ import (
 	"shardwalk/internal/record"
 )
 
-// This file serves the recovery methods of diskapi. Package heal has the protocols that use them.
+// This file serves the healing methods of diskapi. Package heal has the protocols that use them.
 
-func (h *Host) registerRecovery(mux *rpc.Mux) {
+func (h *Host) registerHealing(mux *rpc.Mux) {
 	handleAsync(h, mux, diskapi.Inspect, func(r *diskapi.DiskRequest) layout.DiskID { return r.Disk },
 		func(d *Disk, _ *diskapi.DiskRequest, respond func(*diskapi.Status, error)) {
 			respond(d.inspectRecovery(), nil)
@@ -31,14 +31,14 @@ func (h *Host) registerRecovery(mux *rpc.Mux) {
 	handleBlocking(h, mux, diskapi.Reopen, func(r *diskapi.ReopenRequest) layout.DiskID { return r.Disk }, (*Disk).reopenBoot)
 }
 
-func (v *view) getRecoveryStatus() *diskapi.Status {
+func (v *view) getHealingStatus() *diskapi.Status {
 	status := &diskapi.Status{
 		State: v.getState(""), Head: v.getCursor(), CommitCutoff: v.state.CommitCutoff, SyncCursors: v.state.SyncCursors,
 		ReservationCeiling: v.state.ReservationCeiling, OrphanMarkDigest: v.state.OrphanMarkDigest, ExpiredWriteID: v.state.ExpiredWriteID,
 		TombstoneCount: v.tombstones, MissingPayloadCount: v.missingPayloadCount, FloorTarget: v.state.FloorTarget,
 		Integrity: v.getIntegrity(), IsRolledBack: v.isRolledBack, IsCopy: v.isCopy() && v.state.WasComplete, MayLackPrepares: !v.hasRebuiltPrepares, HasLostState: v.state.HasLostState,
 		Upgrade: v.state.Upgrade, JoinedRecovery: v.state.JoinedRecovery, FinishedRecovery: v.state.FinishedRecovery, MarkedRecovery: v.markedRecovery,
-		VotedBoot: v.state.VotedBoot, IsForgotten: v.state.IsForgotten,
+		VotedBoot: v.state.VotedBoot, IsDiverged: v.state.IsDiverged,
 		WasSuperseded: v.state.WasSuperseded, PrepareSequence: v.prepareSequence, MissingPayloadChangeCount: v.missingPayloadChangeCount,
 	}
 	if status.SyncCursors == nil {
@@ -74,7 +74,7 @@ func (d *Disk) mutateState(apply func(*batch) error) (*diskapi.Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	return synced.getRecoveryStatus(), nil
+	return synced.getHealingStatus(), nil
 }
 
 func (d *Disk) registerBoot(request *diskapi.RegisterRequest) (*diskapi.Status, error) {
@@ -153,7 +153,7 @@ func (b *batch) applyStep(step *diskapi.AdvanceRequest) error {
 	if step.FloorTarget > b.state.FloorTarget {
 		b.editState().FloorTarget, b.highest = step.FloorTarget, max(b.highest, step.FloorTarget)
 	}
-	stored := b.getRecoveryStatus().SyncCursors
+	stored := b.getHealingStatus().SyncCursors
 	cursors := slices.Clone(stored)
 	for index, cursor := range step.SyncCursors {
 		if cursor != (diskapi.Cursor{}) && index != int(b.disk.id.Index) {

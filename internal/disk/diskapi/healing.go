@@ -18,7 +18,7 @@ import (
 //msgp:replace record.Key with:string
 //msgp:replace record.WriteID with:wireWriteID
 
-// The recovery methods that a disk serves. Any online disk answers, except where noted.
+// The healing methods that a disk serves. Any online disk answers, except where noted.
 var (
 	// Inspect returns a disk's Status.
 	Inspect = rpc.Method[DiskRequest, Status]{ID: 40, Timeout: callTimeout}
@@ -37,7 +37,7 @@ var (
 	Reopen = rpc.Method[ReopenRequest, EmptyReply]{ID: 46, Timeout: callTimeout}
 )
 
-// The recovery methods that the healing service of a disk's node serves.
+// The healing methods that the healing service of a disk's node serves.
 var (
 	// Heartbeat is the periodic Inspect of a set's coordinator.
 	Heartbeat = rpc.Method[HeartbeatRequest, HeartbeatReply]{ID: 50, Timeout: callTimeout}
@@ -59,7 +59,7 @@ func IsRetiredBoot(boot uint32) bool { return boot%2 == 1 }
 // DiskRequest names a disk.
 type DiskRequest struct{ Disk layout.DiskID }
 
-// Status is a disk's recovery state.
+// Status is a disk's catch-up and repair state.
 type Status struct {
 	State State
 	// Head has the id of the disk's current start and its last synced change.
@@ -107,13 +107,13 @@ type Status struct {
 	MarkedRecovery uint64
 	// VotedBoot is the disk's boot number at the end of its last catch-up.
 	VotedBoot uint32
-	// IsForgotten is set until the disk votes again, once a voting quorum of its peers did not know VotedBoot.
-	IsForgotten bool
+	// IsDiverged is set until the disk votes again, once a voting quorum of its peers did not know VotedBoot.
+	IsDiverged bool
 	// RefusesDeletes is set by Inspect and Heartbeat if the disk lacks the space for records, or has just lacked it for a
 	// reservation or a reproposal. Each of those waits for a purge.
 	RefusesDeletes bool
-	// WithheldCause is set by InspectWithheld and InspectPreview for a disk that is withheld.
-	WithheldCause string
+	// FaultCause is set by InspectFaulted and InspectDryRun for a disk that is faulted.
+	FaultCause string
 }
 
 // UpgradeStep is how far any catch-up of a disk has come since the disk last ran a release that does not record this.

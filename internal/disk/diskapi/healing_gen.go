@@ -1107,9 +1107,9 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.FinishedRecovery)
 	o = msgp.AppendUint64(o, z.MarkedRecovery)
 	o = msgp.AppendUint32(o, z.VotedBoot)
-	o = msgp.AppendBool(o, z.IsForgotten)
+	o = msgp.AppendBool(o, z.IsDiverged)
 	o = msgp.AppendBool(o, z.RefusesDeletes)
-	o = msgp.AppendString(o, z.WithheldCause)
+	o = msgp.AppendString(o, z.FaultCause)
 	return
 }
 
@@ -1266,7 +1266,7 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "VotedBoot")
 		return
 	}
-	z.IsForgotten, bts, err = msgp.ReadBoolBytes(bts)
+	z.IsDiverged, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsForgotten")
 		return
@@ -1276,9 +1276,9 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "RefusesDeletes")
 		return
 	}
-	z.WithheldCause, bts, err = msgp.ReadStringBytes(bts)
+	z.FaultCause, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "WithheldCause")
+		err = msgp.WrapError(err, "FaultCause")
 		return
 	}
 	o = bts
@@ -1291,7 +1291,7 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.SyncCursors {
 		s += z.SyncCursors[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.WithheldCause)
+	s += msgp.Uint64Size + msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.FaultCause)
 	return
 }
 

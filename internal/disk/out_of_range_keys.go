@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	foreignKeysPerBatch = 256
+	outOfRangeKeysPerBatch = 256
 	// reclaimedGarbageDivisor bounds the part of the payload log that may be garbage after a move.
 	reclaimedGarbageDivisor = 20
 )
@@ -32,7 +32,7 @@ func (d *Disk) EndHandoff(ctx context.Context, child layout.SetIndex) error {
 			handoff.Released, handoff.SealedState = nil, nil
 		}
 		for id, prepared := range b.prepares {
-			if d.isForeign(b.state, prepared.key) {
+			if d.isOutOfRange(b.state, prepared.key) {
 				if err := b.dropPrepare(id); err != nil {
 					return err
 				}
@@ -43,21 +43,21 @@ func (d *Disk) EndHandoff(ctx context.Context, child layout.SetIndex) error {
 	return err
 }
 
-// dropProgress says that the disk has no foreign key before next, and ownCount records.
+// dropProgress says that the disk has no out-of-range key before next, and ownCount records.
 type dropProgress struct {
 	next     record.Key
 	ownCount int
 }
 
-// EstimateStoredShare returns the share of all keys that the disk stores, its foreign keys included, from a sample of its objects.
+// EstimateStoredShare returns the share of all keys that the disk stores, its out-of-range keys included, from a sample of its objects.
 func (d *Disk) EstimateStoredShare() (float64, error) {
 	const sampleSize = 1024
 	current, progress := d.view.Load(), cmp.Or(d.dropProgress.Load(), &dropProgress{})
 	start := max(record.Key(record.SpaceObject), progress.next)
 	sample, _, err := d.listRecords(start, record.Key(record.SpaceObject+1), sampleSize, func(record.Key) bool { return true })
 	sampledCount := len(sample)
-	ownCount := len(slices.DeleteFunc(sample, func(change diskapi.Change) bool { return d.isForeign(current.state, change.Key) }))
-	// The sample stands only for the records that DropForeignKeys has yet to visit.
+	ownCount := len(slices.DeleteFunc(sample, func(change diskapi.Change) bool { return d.isOutOfRange(current.state, change.Key) }))
+	// The sample stands only for the records that DropOutOfRangeKeys has yet to visit.
 	visitedFraction := min(float64(progress.ownCount)/float64(current.liveRecords+current.tombstones+1), 1)
 	sampledFraction := float64(ownCount+1) / float64(sampledCount+1)
 	if sampledCount == sampleSize {
@@ -68,45 +68,45 @@ func (d *Disk) EstimateStoredShare() (float64, error) {
 	return min(current.state.Handoff.Hashes.GetShare()/ownFraction, 1), err
 }
 
-// DropForeignKeys deletes the hidden records and their payloads, without logging that, and returns once their space
+// DropOutOfRangeKeys deletes the hidden records and their payloads, without logging that, and returns once their space
 // is free. It fails before EndHandoff. It calls throttle before each step with the number of keys that it deletes and that it rewrites.
-func (d *Disk) DropForeignKeys(ctx context.Context, throttle func(deletedCount, rewrittenCount int) error) error {
+func (d *Disk) DropOutOfRangeKeys(ctx context.Context, throttle func(deletedCount, rewrittenCount int) error) error {
 	current := d.view.Load()
 	state := current.state
 	if current.retainsSiblings() {
 		return fmt.Errorf("%w: the siblings of set %d may still copy their keys", diskapi.ErrMoving, state.Handoff.Set)
 	}
 	for start, ownCount := record.Key(""), 0; start != diskapi.KeyspaceEnd; {
-		foreign, next, err := d.listRecords(start, diskapi.KeyspaceEnd, foreignKeysPerBatch, func(key record.Key) bool {
-			isForeign := d.isForeign(state, key)
-			if !isForeign {
+		outOfRange, next, err := d.listRecords(start, diskapi.KeyspaceEnd, outOfRangeKeysPerBatch, func(key record.Key) bool {
+			isOutOfRange := d.isOutOfRange(state, key)
+			if !isOutOfRange {
 				ownCount++
 			}
-			return isForeign
+			return isOutOfRange
 		})
-		if err = errors.Join(err, throttle(len(foreign), 0)); err != nil {
+		if err = errors.Join(err, throttle(len(outOfRange), 0)); err != nil {
 			return err
 		}
 		start = next
 		if _, err := d.waitForMutation(ctx, 0, func(b *batch) (err error) {
-			for index := 0; index < len(foreign) && err == nil; index++ {
-				err = b.replaceRecord(foreign[index].Key, record.Record{})
+			for index := 0; index < len(outOfRange) && err == nil; index++ {
+				err = b.replaceRecord(outOfRange[index].Key, record.Record{})
 			}
 			return err
 		}); err != nil {
 			return err
 		}
 		d.dropProgress.Store(&dropProgress{next, ownCount})
-		d.droppedTombstones.Add(uint64(len(foreign)))
-		d.shards.expireUnlessStreaming(foreign)
+		d.droppedTombstones.Add(uint64(len(outOfRange)))
+		d.shards.expireUnlessStreaming(outOfRange)
 	}
 	if err := errors.Join(throttle(0, int(d.view.Load().liveRecords)), d.reclaimSpace(ctx)); err != nil {
 		return err
 	}
-	d.dropProgress.Store(nil) // The next split has other foreign keys.
+	d.dropProgress.Store(nil) // The next split has other out-of-range keys.
 	_, err := d.mutate(ctx, func(b *batch) error {
 		if b.state.Handoff.Set == state.Handoff.Set {
-			b.editState().Handoff.HasForeignKeys = false
+			b.editState().Handoff.HasOutOfRangeKeys = false
 		}
 		return nil
 	})
@@ -139,7 +139,7 @@ func (s *shardStore) extendReclaimLocked(unreferenced *candidate) {
 	}
 }
 
-// isReclaimed reports whether the files of dropped foreign keys, also those of an earlier boot, have been collected.
+// isReclaimed reports whether the files of dropped out-of-range keys, also those of an earlier boot, have been collected.
 // It does not wait for a file that a download has used since, because that could go on without a limit.
 func (s *shardStore) isReclaimed() bool {
 	s.mutex.Lock()

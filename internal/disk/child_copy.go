@@ -15,16 +15,16 @@ import (
 
 const copyProgressName = "copy"
 
-// Copy fills one boot of a new directory with a part of a parent's disk. Its changes fail once the copy is
+// ChildCopy fills one boot of a new directory with a part of a parent's disk. Its changes fail once the copy is
 // finished or the directory serves. One goroutine uses it. Like a task, it keeps the disk open while it uses shard files.
-type Copy struct {
+type ChildCopy struct {
 	disk *Disk
 	// UsesReserve stores payloads even while the disk counts as full.
 	UsesReserve bool
 }
 
-// NewCopy returns the means to fill d.
-func NewCopy(d *Disk) Copy { return Copy{disk: d} }
+// NewChildCopy returns the means to fill d.
+func NewChildCopy(d *Disk) ChildCopy { return ChildCopy{disk: d} }
 
 // CopyProgress says how far a copy has come.
 type CopyProgress struct {
@@ -42,7 +42,7 @@ type CopiedWrite struct {
 	diskapi.ExportedPayload
 }
 
-func (c Copy) mutate(ctx context.Context, size int, apply func(*batch) error) error {
+func (c ChildCopy) mutate(ctx context.Context, size int, apply func(*batch) error) error {
 	_, err := c.disk.waitForMutation(ctx, size, func(b *batch) error {
 		if handoff := &b.state.Handoff; handoff.Set != 0 || handoff.IsCopied || handoff.IsSealed {
 			return fmt.Errorf("%w: the copy to %s has ended", diskapi.ErrBootChanged, c.disk.id)
@@ -53,7 +53,7 @@ func (c Copy) mutate(ctx context.Context, size int, apply func(*batch) error) er
 }
 
 // LoadProgress returns the value of the last StoreProgress, or the zero value.
-func (c Copy) LoadProgress() (progress CopyProgress, err error) {
+func (c ChildCopy) LoadProgress() (progress CopyProgress, err error) {
 	encoded, err := c.disk.getMetadata(copyProgressName)
 	if err != nil || encoded == nil {
 		return progress, err
@@ -68,7 +68,7 @@ func (d *Disk) isIndexedCopy(state *protocolState) bool {
 }
 
 // CollectShardFiles deletes the shard files that the copy no longer needs. Once the directory serves, that is left to its maintenance.
-func (c Copy) CollectShardFiles() error {
+func (c ChildCopy) CollectShardFiles() error {
 	if c.disk.view.Load().state.Handoff.Set != 0 {
 		return nil
 	}
@@ -80,7 +80,7 @@ func (c Copy) CollectShardFiles() error {
 }
 
 // StoreProgress syncs progress.
-func (c Copy) StoreProgress(ctx context.Context, progress CopyProgress) error {
+func (c ChildCopy) StoreProgress(ctx context.Context, progress CopyProgress) error {
 	encoded, err := json.Marshal(progress)
 	if err != nil {
 		return err
@@ -92,12 +92,12 @@ func (c Copy) StoreProgress(ctx context.Context, progress CopyProgress) error {
 }
 
 // ListRecords returns the records from start to next, which is at most end.
-func (c Copy) ListRecords(start, end record.Key) (records []diskapi.Change, next record.Key, err error) {
+func (c ChildCopy) ListRecords(start, end record.Key) (records []diskapi.Change, next record.Key, err error) {
 	return c.disk.listRecords(start, end, math.MaxInt, func(record.Key) bool { return true })
 }
 
 // ListMissingPayloads is that of Host.
-func (c Copy) ListMissingPayloads(after record.WriteID, limit int) ([]diskapi.Change, error) {
+func (c ChildCopy) ListMissingPayloads(after record.WriteID, limit int) ([]diskapi.Change, error) {
 	if c.disk.view.Load().missingPayloadCount == 0 {
 		return nil, nil
 	}
@@ -105,13 +105,13 @@ func (c Copy) ListMissingPayloads(after record.WriteID, limit int) ([]diskapi.Ch
 }
 
 // HasShardFiles reports whether the copy holds a whole payload with shard files under the write id.
-func (c Copy) HasShardFiles(id record.WriteID) (bool, error) {
+func (c ChildCopy) HasShardFiles(id record.WriteID) (bool, error) {
 	found, err := c.disk.lookUpReferences(id)
 	return len(found.segments) > 0 && !found.isMissing, err
 }
 
 // WriteSegment writes a part of a shard file, and releases data. StoreWrites syncs the file.
-func (c Copy) WriteSegment(segment diskapi.SegmentID, offset int64, data diskapi.Block) error {
+func (c ChildCopy) WriteSegment(segment diskapi.SegmentID, offset int64, data diskapi.Block) error {
 	if err := c.disk.acquire(); err != nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func (c Copy) WriteSegment(segment diskapi.SegmentID, offset int64, data diskapi
 }
 
 // ReadSegment reads a part of a shard file.
-func (c Copy) ReadSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error) {
+func (c ChildCopy) ReadSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error) {
 	if err := c.disk.acquire(); err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func (c Copy) ReadSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSeg
 
 // LinkSegment makes a shard file a hard link to that of the disk parent of the node h, and reports whether that
 // worked. It does if both are on one file system. StoreWrites syncs the link.
-func (c Copy) LinkSegment(h *Host, parent layout.DiskID, segment diskapi.SegmentID) bool {
+func (c ChildCopy) LinkSegment(h *Host, parent layout.DiskID, segment diskapi.SegmentID) bool {
 	if err := c.disk.acquire(); err != nil {
 		return false
 	}
@@ -149,7 +149,7 @@ func (c Copy) LinkSegment(h *Host, parent layout.DiskID, segment diskapi.Segment
 }
 
 // StoreWrites syncs writes, whatever versions the disk has. Their shard files must have been written or linked.
-func (c Copy) StoreWrites(ctx context.Context, writes []CopiedWrite) error {
+func (c ChildCopy) StoreWrites(ctx context.Context, writes []CopiedWrite) error {
 	if err := c.disk.acquire(); err != nil {
 		return err
 	}
@@ -206,7 +206,7 @@ func (b *batch) storeCopiedWrite(write *CopiedWrite) error {
 }
 
 // RetainPrepares drops the prepares that are not among those of the parent, and returns those that the copy lacks.
-func (c Copy) RetainPrepares(ctx context.Context, prepares []diskapi.ExportedPrepare) ([]CopiedWrite, error) {
+func (c ChildCopy) RetainPrepares(ctx context.Context, prepares []diskapi.ExportedPrepare) ([]CopiedWrite, error) {
 	var lacking []CopiedWrite
 	err := c.mutate(ctx, 0, func(b *batch) error {
 		isListed := make(map[record.WriteID]bool, len(prepares))
@@ -233,7 +233,7 @@ func (c Copy) RetainPrepares(ctx context.Context, prepares []diskapi.ExportedPre
 }
 
 // AddOrphanMarks syncs marks of the parent.
-func (c Copy) AddOrphanMarks(ctx context.Context, marks []diskapi.OrphanMark) error {
+func (c ChildCopy) AddOrphanMarks(ctx context.Context, marks []diskapi.OrphanMark) error {
 	return c.mutate(ctx, 0, func(b *batch) error {
 		b.isIsolated = true
 		for _, mark := range marks {
@@ -245,7 +245,7 @@ func (c Copy) AddOrphanMarks(ctx context.Context, marks []diskapi.OrphanMark) er
 
 // Finish adopts the protocol state of the sealed parent, whose records, prepares and marks the copy must have.
 // The child inherits every field but those that describe the directory and its change log.
-func (c Copy) Finish(ctx context.Context, parent *diskapi.ExportStateReply) error {
+func (c ChildCopy) Finish(ctx context.Context, parent *diskapi.ExportStateReply) error {
 	var inherited protocolState
 	if err := json.Unmarshal(parent.ProtocolState, &inherited); err != nil {
 		return fmt.Errorf("%w: the parent's protocol state: %v", rpc.ErrBadRequest, err)
