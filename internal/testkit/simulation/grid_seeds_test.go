@@ -14,8 +14,7 @@ import (
 )
 
 var (
-	// Seed 1 fails in about 1 of 15 runs, with a known 503 for a copy onto itself (journal/reviews/review-grid-0.4.0.md).
-	wideSeedCount     = flag.Uint64("wide-seeds", 1, "number of schedules of TestWideSeeds")
+	wideSeedCount     = flag.Uint64("wide-seeds", 3, "number of schedules of TestWideSeeds")
 	wideMoveSeedCount = flag.Uint64("wide-move-seeds", 1, "number of schedules of TestWideMoveSeeds")
 )
 

@@ -15,8 +15,10 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/record"
 	"shardwalk/internal/system/timing"
 	"shardwalk/internal/testkit/slowtest"
+	"shardwalk/internal/tools/history"
 )
 
 var _ = registerMutations([]mutation{
@@ -317,6 +319,28 @@ func TestLateSelfCopyDoesNotReviveAPurgedKey(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A purge refuses the commit of a copy onto itself. Its cutoff is the counter of a conditional write of another key.
+func TestSelfCopyDoesNotWaitForThePurgeCutoff(t *testing.T) {
+	t.Parallel()
+	settings := newPurgingScenario()
+	settings.settings.Maintenance.OrphanInterval = 1500 * time.Millisecond
+	runScript(t, settings, func(s *script) {
+		resume := s.stallCommit(func(c *client) history.Operation { return c.copyFrom(scriptKey, mainBucket, scriptKey) })
+		floor := s.inspectDisk(0).State.Floor
+		s.expectOutcome(s.strict.putObjectIf("other", precondition{}), applied)
+		s.waitUntil("the floor is the counter of the conditional write", func() bool {
+			state := s.inspectDisk(0).State
+			return state.Floor > floor && state.Floor == state.Highest && record.IsConditionalCounter(state.Floor)
+		})
+		resumeTime := time.Now()
+		s.expectOutcome(resume(), applied)
+		if elapsed := time.Since(resumeTime); elapsed > 100*time.Millisecond {
+			s.test.Errorf("expected a retry without a wait, actual %v of simulated time", elapsed)
+		}
+		s.readFromEveryQuorum()
+	})
 }
 
 // The restarts leave different reservation ceilings, so concurrent copies may choose different counters.
