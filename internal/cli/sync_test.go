@@ -34,7 +34,7 @@ func TestSyncOutput(t *testing.T) {
 	f.expectSync("s3://data/2026 out --check --delete=false", 0, "", "2 unchanged")
 	f.expectSync("s3://data/2026 out --delete --max-delete 0", 1, "", "exceeds --max-delete 0")
 	f.expectSync("s3://data/2026 out --delete --json", 0, `{"action":"delete","key":"c\u000a","size":0,"reason":"extra"}
-{"action":"summary","unchanged":2,"copied":0,"copied_bytes":0,"deleted":1,"kept":0,"skipped":0,"failed":0,"exact":false,"seconds":`, "deleted 1")
+{"action":"summary","unchanged":2,"copied":0,"copied_bytes":0,"deleted":1,"kept":0,"skipped":0,"failed":0,"exact":false,"inexact_reason":"the block API did not serve the whole pass","seconds":`, "deleted 1")
 
 	_, err := f.client.PutObject(t.Context(), "data", "2026/x//\x1b", nil)
 	f.requireSuccess(err)

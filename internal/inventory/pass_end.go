@@ -80,6 +80,8 @@ type PassEnd struct {
 
 	changes spool.File
 	buffer  []byte
+	// listed is nil unless the scan has kept its blocks.
+	listed *blockSpool
 }
 
 // appendChange takes the changes in ascending order.
@@ -108,8 +110,21 @@ func (e *PassEnd) Changes() iter.Seq2[*KeyChange, error] {
 	}
 }
 
-// Close discards the changes.
-func (e *PassEnd) Close() { e.changes.Close() }
+// NewListedCursor returns nil unless the scan had KeepsListedEntries, was exact, and had the space for its blocks.
+func (e *PassEnd) NewListedCursor() *ListedCursor {
+	if e.listed == nil {
+		return nil
+	}
+	return &ListedCursor{blocks: e.listed.newReader()}
+}
+
+// Close discards the changes and the listed entries.
+func (e *PassEnd) Close() {
+	if e.changes.Close(); e.listed != nil {
+		e.listed.file.Close()
+		e.listed = nil
+	}
+}
 
 // nameChanges iterates over the changes under a stream's prefix, by their names.
 type nameChanges struct {

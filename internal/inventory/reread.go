@@ -3,75 +3,15 @@ package inventory
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
-
-	"github.com/tinylib/msgp/msgp"
 
 	"shardwalk/internal/block"
 	"shardwalk/internal/listing/blockclient"
-	"shardwalk/internal/system/spool"
 )
 
-const (
-	// maxRereadCount bounds the reads of a prefix that follow the loss of its watch (journal/decisions/tools/watch-failover.md).
-	maxRereadCount = 2
-	// unmeasuredSpoolBytes holds about 80 million keys. A larger blockSpool lasts while TMPDIR has as much free space as
-	// the spool takes, because the output and the changes may need that space, and the pass needs them more.
-	unmeasuredSpoolBytes = 2 << 30
-)
-
-// hasSpoolSpace reports whether a blockSpool may have size bytes.
-func hasSpoolSpace(size int64, getFreeBytes func() int64) bool {
-	return size <= unmeasuredSpoolBytes || size <= getFreeBytes()
-}
-
-// blockSpool holds the blocks that a pass has delivered, in their compact form.
-type blockSpool struct {
-	file   spool.File
-	buffer []byte
-	// err is the first failure of a write. The spool is then empty, which matters only if the watch is lost.
-	err error
-}
-
-func (s *blockSpool) appendBlock(start, end string, compact []byte) {
-	if s.err != nil {
-		return
-	}
-	s.buffer = msgp.AppendBytes(msgp.AppendString(msgp.AppendString(s.buffer[:0], start), end), compact)
-	if size := s.file.Size() + int64(len(s.buffer)); !hasSpoolSpace(size, spool.GetFreeBytes) {
-		s.err = fmt.Errorf("its blocks took %d bytes, over half of the space that TMPDIR had for them", size)
-	} else {
-		_, s.err = s.file.Write(s.buffer)
-	}
-	if s.err != nil {
-		s.file.Close()
-	}
-}
-
-func (s *blockSpool) visitBlocks(visit func(*block.Block) error) error {
-	var decoder block.Decoder
-	for input := msgp.NewReaderSize(s.file.NewReader(), spoolReadBytes); ; {
-		start, startErr := input.ReadString()
-		if errors.Is(startErr, io.EOF) {
-			return nil
-		}
-		end, endErr := input.ReadString()
-		compact, compactErr := input.ReadBytes(nil)
-		if err := errors.Join(startErr, endErr, compactErr); err != nil {
-			return err
-		}
-		objects, err := decoder.Decode(start, end, compact)
-		if err != nil {
-			return err
-		}
-		if err := visit(objects); err != nil {
-			return err
-		}
-	}
-}
+// maxRereadCount bounds the reads of a prefix that follow the loss of its watch (journal/decisions/tools/watch-failover.md).
+const maxRereadCount = 2
 
 // entryVisitor is an EntryStream of whole keys.
 type entryVisitor func(visit func(*Entry) error) error

@@ -77,6 +77,8 @@ func (s *Source) watchPass(ctx context.Context, pass *blockclient.Pass, readBloc
 	}
 	if s.end.IsExact, s.end.Reason = true, ""; err != nil {
 		s.end.markInexact(err.Error())
+	} else if s.KeepsListedEntries && listed.err == nil {
+		s.end.listed, listed = new(listed), blockSpool{}
 	}
 	return ctx.Err()
 }
@@ -103,10 +105,14 @@ func decodeBlock(objects *block.Block) entrySequence {
 		var iterator block.Iterator
 		var entry Entry
 		for hasEntry := iterator.Seek(objects, ""); hasEntry; hasEntry = iterator.Next() {
-			entry = Entry{iterator.Name, record.AppendETag(entry.ETag[:0], iterator.ETag(), iterator.PartCount()), iterator.Size(), truncateToSecond(iterator.ModifiedMillis())}
-			if !yield(&entry) {
+			if entry.setFromBlock(&iterator); !yield(&entry) {
 				return
 			}
 		}
 	}
+}
+
+// setFromBlock reuses the storage of the ETag. The key is valid until iterator moves.
+func (e *Entry) setFromBlock(iterator *block.Iterator) {
+	*e = Entry{iterator.Name, record.AppendETag(e.ETag[:0], iterator.ETag(), iterator.PartCount()), iterator.Size(), truncateToSecond(iterator.ModifiedMillis())}
 }

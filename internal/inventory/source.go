@@ -49,6 +49,8 @@ type Source struct {
 	OnProgress func(Progress)
 	// TracksChanges makes a scan follow the writes during it, for GetPassEnd.
 	TracksChanges bool
+	// KeepsListedEntries keeps the blocks of an exact pass in TMPDIR until its PassEnd is closed, for NewListedCursor.
+	KeepsListedEntries bool
 	// AppliesChanges makes the scan of an exact pass deliver the objects at its final instant. It is off because the entries then
 	// wait in TMPDIR until the pass ends. Turn it on for a consumer that ignores the scope record (journal/decisions/tools/python-package.md).
 	AppliesChanges bool

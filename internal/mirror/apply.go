@@ -20,8 +20,6 @@ const (
 	maxVersionCount = 3
 	// settleTime is the resolution of an object's time, and a tolerance for the clocks.
 	settleTime = time.Second + 250*time.Millisecond
-	// maxLookUpCount bounds the requests of a run that only compares. Further keys that were written during it count as different.
-	maxLookUpCount = 1000
 )
 
 // applyTasks carries out a plan, except that it only collects the deletes.
@@ -67,39 +65,6 @@ func (r *run) applyTask(ctx context.Context, next task, publisher *publisher) (e
 	return r.copyCurrentVersion(ctx, next, publisher)
 }
 
-// lookUpDestination decides on a name that changed in the source during the listing.
-func (r *run) lookUpDestination(ctx context.Context, next task) (task, error) {
-	name, isDeleted := next.object.Name, next.action == actionLookUpDeleted
-	if isDeleted && (!r.options.Deletes || !r.isDeletable([]byte(name))) {
-		return task{}, nil
-	}
-	var info storage.Info
-	var err error
-	if r.admitLookUp() {
-		info, err = transfer.Fetch(ctx, r.retrier, func() (storage.Info, error) { return r.destination.Stat(ctx, name) })
-	} else if info.Size = storage.SizeOfUnreadable; isDeleted {
-		return task{}, nil
-	}
-	switch isAbsent := errors.Is(err, storage.ErrNotFound); {
-	case err != nil && !isAbsent:
-		return next, err
-	case isDeleted && (isAbsent || info.Size == storage.SizeOfParent):
-		return task{}, nil
-	case isDeleted:
-		return task{action: actionDelete, object: info.Object}, nil
-	case isAbsent:
-		return task{action: actionAdd, object: next.object}, nil
-	}
-	return task{r.equality.selectAction([]byte(name), toEntry(next.object), toEntry(info.Object), state.Record{}, true), next.object, info.Object}, nil
-}
-
-func (r *run) admitLookUp() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.lookUpCount++
-	return r.options.Mode == Write || r.lookUpCount <= maxLookUpCount
-}
-
 // waitUntilSettled delays the read of an object that has just been written. A change of its headers within the same
 // second would show in no listing, so the next run would have to ask for them again.
 func (r *run) waitUntilSettled(ctx context.Context, object storage.Object) {
@@ -126,10 +91,15 @@ func (r *run) compareObjects(ctx context.Context, next task) (bool, error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.recordLocked(next.object, next.other, result.IsSettled); r.listingCount == 1 {
+	r.recordLocked(next.object, next.other, result.IsSettled)
+	r.countUnchangedLocked()
+	return true, nil
+}
+
+func (r *run) countUnchangedLocked() {
+	if r.listingCount == 1 {
 		r.summary.UnchangedCount++
 	}
-	return true, nil
 }
 
 // copyCurrentVersion copies the listed version of an object, or else a later one.

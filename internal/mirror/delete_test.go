@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"os"
@@ -224,22 +225,36 @@ type exactSide struct {
 	storage.Side
 	side   *testSide
 	before contents
+	// rewritten has names that are reported as changed although their final state is that of before.
+	rewritten          contents
+	keepsListedEntries bool
 }
 
 type exactListing struct {
 	storage.Listing
 	exactSide
+	listed map[string]*inventory.Entry
 }
 
-func (s exactSide) NewListing(bool) storage.Listing { return exactListing{s.Side.NewListing(false), s} }
+func (s exactSide) NewListing(bool) storage.Listing {
+	return exactListing{s.Side.NewListing(false), s, map[string]*inventory.Entry{}}
+}
+
+func (l exactListing) VisitEntries(ctx context.Context, visit func(*inventory.Entry) error) error {
+	return l.Listing.VisitEntries(ctx, func(entry *inventory.Entry) error {
+		l.listed[string(entry.Key)] = &inventory.Entry{Size: entry.Size, ETag: slices.Clone(entry.ETag), ModifiedMillis: entry.ModifiedMillis}
+		return visit(entry)
+	})
+}
 
 func (l exactListing) GetEnd() storage.ListingEnd {
 	after, all := l.side.read(), maps.Clone(l.before)
 	maps.Copy(all, after)
-	return storage.ListingEnd{IsExact: true, Close: func() {}, Changes: func(yield func(*inventory.KeyChange, error) bool) {
+	maps.Copy(all, l.rewritten)
+	end := storage.ListingEnd{IsExact: true, Close: func() {}, Changes: func(yield func(*inventory.KeyChange, error) bool) {
 		for _, name := range slices.Sorted(maps.Keys(all)) {
 			change := &inventory.KeyChange{State: inventory.KeyAbsent}
-			if l.before[name] == after[name] {
+			if _, isRewritten := l.rewritten[name]; !isRewritten && l.before[name] == after[name] {
 				continue
 			} else if object, err := l.FindListed(l.side.Context(), name); err == nil {
 				change = &inventory.KeyChange{Entry: *toEntry(object), State: inventory.KeyPresent}
@@ -249,10 +264,16 @@ func (l exactListing) GetEnd() storage.ListingEnd {
 			}
 		}
 	}}
+	if l.keepsListedEntries {
+		end.FindListedEntry = func(key []byte) (*inventory.Entry, error) { return l.listed[string(key)], nil }
+	}
+	return end
 }
 
 func (f *fixture) syncExactly() *run {
-	return f.syncFrom(func(source storage.Side) storage.Side { return exactSide{source, f.source, f.source.read()} })
+	return f.syncFrom(func(source storage.Side) storage.Side {
+		return exactSide{Side: source, side: f.source, before: f.source.read()}
+	})
 }
 
 // syncFrom runs a sync from the result of wrapSource.

@@ -48,7 +48,7 @@ func TestDeleteOfAKeyThatTheDestinationRewritesSparesTheOtherKey(t *testing.T) {
 		f.cleanKeys()
 		f.syncFrom(func(source storage.Side) storage.Side {
 			defer f.source.remove("/a") // It is among the changes of the listing.
-			return exactSide{source, f.source, f.source.read()}
+			return exactSide{Side: source, side: f.source, before: f.source.read()}
 		})
 		f.destination.expect(contents{"a": "1"})
 	})

@@ -104,6 +104,8 @@ type Summary struct {
 	FailedCount  int64 `json:"failed"`
 	// IsExact is that of the source's last listing.
 	IsExact bool `json:"exact"`
+	// InexactReason is empty for a directory.
+	InexactReason string `json:"inexact_reason,omitempty"`
 }
 
 // Run syncs once. The summary is nil if the locations could not be opened, and the error is nil only if the run kept its promise.

@@ -15,8 +15,10 @@ import (
 
 // plan is the result of one listing of both sides.
 type plan struct {
-	tasks   sorted.Table
-	isExact bool
+	// changeTasks are of the keys that were written during an exact listing, and override tasks.
+	tasks, changeTasks sorted.Table
+	isExact            bool
+	inexactReason      string
 	// sourceCount also counts excluded objects, but no directories. destinationCount is what could be deleted at most.
 	sourceCount, destinationCount int64
 	unchangedCount, extraCount    int64
@@ -52,20 +54,11 @@ func (r *run) buildPlan(ctx context.Context, result *plan) error {
 	end := source.GetEnd()
 	defer end.Close()
 	p.records.Finish()
+	result.isExact, result.inexactReason = end.IsExact, end.InexactReason
 	if err := p.resolveEmptyDirectory(nil); err != nil || !end.IsExact {
 		return err
 	}
-	// A key that was renamed to an earlier name may be only here.
-	for change, err := range end.Changes {
-		if err == nil {
-			err = p.applyChange(change.Key[len(source.GetPrefix()):], change)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	result.isExact = true
-	return nil
+	return p.applyChanges(end, len(source.GetPrefix()))
 }
 
 func (p *planner) addTask(name []byte, action action, entries ...*inventory.Entry) error {
@@ -81,16 +74,6 @@ func (p *planner) addSourceTask(name []byte, action action, entries ...*inventor
 // isIgnored reports whether source marks the prefix itself, for which the destination has no key.
 func (p *planner) isIgnored(name []byte, source *inventory.Entry) bool {
 	return len(name) == 0 && source.Size == 0 && p.destination.CheckName("", 0) != nil
-}
-
-func (p *planner) applyChange(name []byte, change *inventory.KeyChange) error {
-	switch {
-	case change.State == inventory.KeyAsListed || !p.filter.selectsName(name) || p.isIgnored(name, &change.Entry):
-		return nil
-	case change.State == inventory.KeyPresent:
-		return p.addSourceTask(name, actionLookUp, &change.Entry)
-	}
-	return p.addSourceTask(name, actionLookUpDeleted)
 }
 
 func (p *planner) visitName(name []byte, destination, source *inventory.Entry) error {
@@ -129,10 +112,10 @@ func (p *planner) visitName(name []byte, destination, source *inventory.Entry) e
 	case actionNone:
 		p.plan.unchangedCount++
 		return nil
-	case actionCompare:
+	case actionCompare, actionReplace:
 		return p.addSourceTask(name, action, source, destination)
 	default:
-		if action == actionAdd && p.destination.IsDirectory() && !isDirectoryName(name) {
+		if p.destination.IsDirectory() && !isDirectoryName(name) {
 			p.ancestors = append(p.ancestors, ancestor{name: bytes.Clone(name)})
 		}
 		return p.addSourceTask(name, action, source)

@@ -129,14 +129,16 @@ func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 	}
 	current := new(plan)
 	defer current.tasks.Close()
+	defer current.changeTasks.Close()
 	if err := r.buildPlan(ctx, current); err != nil {
 		return nil, err
 	}
-	if r.summary.KeptCount, r.summary.IsExact = current.extraCount, current.isExact; r.listingCount == 1 {
+	r.summary.IsExact, r.summary.InexactReason = current.isExact, current.inexactReason
+	if r.summary.KeptCount = current.extraCount; r.listingCount == 1 {
 		r.summary.UnchangedCount, r.initialDestinationCount = current.unchangedCount, current.destinationCount
 		r.warnIfNothingIsSelected(current)
 	}
-	return current, r.applyTasks(ctx, current.tasks.Iterate())
+	return current, r.applyTasks(ctx, sorted.Overlay(current.tasks.Iterate(), current.changeTasks.Iterate()))
 }
 
 func (r *run) warnIfNothingIsSelected(first *plan) {

@@ -22,15 +22,27 @@ const (
 	actionRefuse
 	// actionDelete makes the name a candidate for deletion.
 	actionDelete
-	// actionLookUp and actionLookUpDeleted are for a name that changed during the listing, whose destination entry is unknown.
+	// actionLookUp and actionLookUpDeleted are for a name that changed during the listing, and that the destination may have.
 	actionLookUp
 	actionLookUpDeleted
 )
 
-// task is a name of the plan. object is the source's, except with actionDelete. other is the destination's, for actionCompare.
+// task is a name of the plan. object is the source's, except with actionDelete. other is the destination's,
+// for actionCompare and actionReplace, and the expected one for a lookup.
 type task struct {
 	action        action
 	object, other storage.Object
+}
+
+// getDestination takes a task of the join. It returns nil if the destination's listing lacked the name.
+func (t task) getDestination() *storage.Object {
+	switch t.action {
+	case actionDelete:
+		return &t.object
+	case actionCompare, actionReplace:
+		return &t.other
+	}
+	return nil
 }
 
 func toEntry(object storage.Object) *inventory.Entry {

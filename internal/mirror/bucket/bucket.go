@@ -128,11 +128,15 @@ type listing struct{ *inventory.Source }
 // NewListing implements storage.Side.
 func (b *Bucket) NewListing(tracksChanges bool) storage.Listing {
 	source := b.location
-	source.TracksChanges = tracksChanges
+	source.TracksChanges, source.KeepsListedEntries = tracksChanges, tracksChanges
 	return listing{&source}
 }
 
 func (l listing) GetEnd() storage.ListingEnd {
 	end := l.GetPassEnd()
-	return storage.ListingEnd{IsExact: end.IsExact, Changes: end.Changes(), Close: end.Close}
+	result := storage.ListingEnd{IsExact: end.IsExact, InexactReason: end.Reason, Changes: end.Changes(), Close: end.Close}
+	if listed := end.NewListedCursor(); listed != nil {
+		result.FindListedEntry = listed.FindEntry
+	}
+	return result
 }

@@ -60,9 +60,12 @@ type Listing interface {
 // ListingEnd says how a listing relates to one instant.
 type ListingEnd struct {
 	// IsExact means that the entries, with Changes applied, include every object that existed at one instant.
-	IsExact bool
-	Changes iter.Seq2[*inventory.KeyChange, error]
-	Close   func()
+	IsExact       bool
+	InexactReason string
+	Changes       iter.Seq2[*inventory.KeyChange, error]
+	// FindListedEntry, unless it is nil, returns the entry that the listing had for key, or nil. The keys of its calls must ascend.
+	FindListedEntry func(key []byte) (*inventory.Entry, error)
+	Close           func()
 }
 
 // Side is a source or a destination.
