@@ -28,7 +28,7 @@ from botocore.config import Config
 MEBIBYTE = 1 << 20
 CHANGED_FRACTION = 0.001
 TOOLS = ("shardwalk", "rclone", "s5cmd", "mc")
-SCENARIOS = ("small", "large", "incremental", "jobs")
+SCENARIOS = ("small", "large", "incremental")
 INCREMENTAL_ROUTES = {"within": "within a cluster", "download": "to a directory", "upload": "from a directory"}
 
 
@@ -259,44 +259,13 @@ class Benchmark:
                 self.measure_tool(f"sync of 0.1% {route}", tool, source, destination, compute_digest(source))
                 self.run_sync(source, destination)  # It records what a peer has copied.
 
-    def measure_jobs(self) -> None:
-        """Runs `sync --check` and `ls` alternately, all at once and under writes, on what the clusters leave of their cores."""
-        bucket, mirror = self.load_bucket(self.options.objects), self.create_location(self.first)
-        self.run_sync(bucket, mirror)
-        program, connection = ["nice", "--adjustment=19", "shardwalk"], self.first.get_flags()
-        time.sleep(20)  # The change feeds omit a bulk import for 15 s.
-
-        def run_job(index: int) -> tuple[float, bool]:
-            start_time, scope_path = time.monotonic(), self.directory / f"scope-{index}"
-            if index % 2 == 0:
-                command = [*program, "ls", f"s3://{bucket.name}", "--scope", scope_path, *connection]
-                subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
-                scope = json.loads(scope_path.read_text())
-                if not scope["exact"]:
-                    print("not exact:", scope["reason"], file=sys.stderr)
-                return time.monotonic() - start_time, scope["exact"]
-            command = [*program, "sync", "--check", "--json", f"s3://{bucket.name}", f"s3://{mirror.name}", *connection]
-            summary = json.loads(subprocess.run(command, capture_output=True, check=False).stdout.splitlines()[-1])
-            return time.monotonic() - start_time, summary["exact"] and "differ" in summary["error"]
-
-        wave = ["bench", "wave", "--bucket", bucket.name, "--listers=1", "--min-pause=1s", "--max-pause=1s", "--writes-per-second=3000"]
-        with subprocess.Popen(["shardwalk", *wave, "--duration", self.options.write_duration, *connection], stdout=sys.stderr) as writer:
-            time.sleep(5)  # The writer starts.
-            with ThreadPoolExecutor(self.options.jobs) as pool:
-                seconds, exact_flags = zip(*pool.map(run_job, range(self.options.jobs)))
-            remark = "" if writer.poll() is None else "; the writes ended early, so raise --write-duration"
-        title = f"slowest of {self.options.jobs} jobs under 3,000 writes a second"
-        print(f"| {title} | {self.options.objects} | shardwalk | {max(seconds):.2f} | | | {sum(exact_flags)} exact{remark} |", flush=True)
-
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--objects", type=int, default=2_000_000, help="objects of the incremental syncs and the jobs")
+    parser.add_argument("--objects", type=int, default=2_000_000, help="objects of the incremental syncs")
     parser.add_argument("--copy-objects", type=int, default=100_000, help="objects of the copies of small objects")
     parser.add_argument("--large-objects", type=int, default=8, help="objects of the copies of large objects")
     parser.add_argument("--large-mebibytes", type=int, default=256, help="size of each large object")
-    parser.add_argument("--jobs", type=int, default=200, help="jobs at once")
-    parser.add_argument("--write-duration", default="120s", help="of the writes beside the jobs, which they must outlast")
     parser.add_argument("--client-cores", type=int, default=4, help="cores of the measured program")
     parser.add_argument("--nodes", type=int, default=4, help="nodes of each cluster")
     parser.add_argument("--base-port", type=int, default=21000, help="first port of the clusters")
