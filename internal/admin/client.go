@@ -149,6 +149,6 @@ func (c *Client) RecoverSet(ctx context.Context, set int, options heal.RecoverOp
 	return sendRequest[*RecoveryReport](ctx, c, http.MethodPost, recoverPath, url.Values{
 		"set": {strconv.Itoa(set)}, "confirm": {strconv.FormatBool(!options.DryRun)}, "delete-lost": {strconv.FormatBool(options.DeleteLost)},
 		"keep-access-keys": {strconv.FormatBool(options.KeepAccessKeys)}, "without": {strings.Join(absentNodes, ",")},
-		"use-given-up-disks": {strconv.FormatBool(options.UseGivenUpDisks)},
+		"use-given-up-disks": {strconv.FormatBool(options.UsesExcludedDisks)},
 	})
 }

@@ -23,7 +23,7 @@ func (h *Handler) recoverSet(ctx context.Context, query url.Values) (any, error)
 	}
 	options := rebalance.RecoverOptions{GetName: h.getNodeLabel, RecoverOptions: heal.RecoverOptions{
 		DryRun: query.Get("confirm") != "true", DeleteLost: query.Get("delete-lost") == "true", KeepAccessKeys: query.Get("keep-access-keys") == "true",
-		UseGivenUpDisks: query.Get("use-given-up-disks") == "true",
+		UsesExcludedDisks: query.Get("use-given-up-disks") == "true",
 	}}
 	for name := range strings.FieldsFuncSeq(query.Get("without"), func(char rune) bool { return char == ',' }) {
 		index, err := h.options.Cluster.FindNode(name)

@@ -19,13 +19,13 @@ import (
 func newRecoverCommand() *cobra.Command {
 	var set int
 	var absentPatterns []string
-	var isConfirmed, deletesLost, keepsAccessKeys, usesGivenUpDisks bool
+	var isConfirmed, deletesLost, keepsAccessKeys, usesExcludedDisks bool
 	command := &cobra.Command{
 		Use:   "recover --set INDEX",
 		Short: "Report what a set beyond parity has lost, and return it to service",
 		Long: `Report what a set has lost after more disks than its parity were destroyed. Every disk of the set
 must be online, so first provide an empty directory for each destroyed one. Leave a disk that
-"shardwalk status" calls withheld as it is: the recovery gives up its damaged index and keeps its shards.
+"shardwalk status" calls faulted as it is: the recovery discards its damaged index and keeps its shards.
 
 Without --confirm nothing changes. With it, the set returns to service with what its surviving disks
 hold. That cannot be undone: bring back any disk that may still work before you confirm.
@@ -40,7 +40,7 @@ of service until its directories are emptied.`,
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept the loss and return the set to service")
 	command.Flags().BoolVar(&deletesLost, "delete-lost", false, "also delete the lost objects, so that a sync uploads them again; otherwise they stay listed and fail to read")
 	command.Flags().BoolVar(&keepsAccessKeys, "keep-access-keys", false, "do not disable the access keys whose revocation or rotation may have been lost; repeat those yourself")
-	command.Flags().BoolVar(&usesGivenUpDisks, "use-given-up-disks", false, "accept disks that an earlier recovery or restore gave up, although they revive deleted keys and buckets")
+	command.Flags().BoolVar(&usesExcludedDisks, "use-given-up-disks", false, "accept disks that an earlier recovery or restore gave up, although they revive deleted keys and buckets")
 	command.Flags().StringSliceVar(&absentPatterns, "without", nil, "nodes that may be absent, with ranges; gives up a placement table that only they have, and the data that it moved")
 	command.MarkFlagsOneRequired("set")
 	return bindAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) (any, func(io.Writer) error, error) {
@@ -51,7 +51,7 @@ of service until its directories are emptied.`,
 		if err != nil {
 			return nil, nil, err
 		}
-		options := heal.RecoverOptions{DryRun: !isConfirmed, DeleteLost: deletesLost, KeepAccessKeys: keepsAccessKeys, UseGivenUpDisks: usesGivenUpDisks}
+		options := heal.RecoverOptions{DryRun: !isConfirmed, DeleteLost: deletesLost, KeepAccessKeys: keepsAccessKeys, UsesExcludedDisks: usesExcludedDisks}
 		report, err := client.RecoverSet(ctx, set, options, absentNodes...)
 		if err != nil {
 			return nil, nil, err
@@ -87,12 +87,12 @@ func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletes
 	for _, id := range report.DisabledAccessKeys {
 		fmt.Fprintf(buffered, "access key %s: disabled by the recovery, which may have lost its revocation or rotation; rotate it to enable it, or revoke it\n", id)
 	}
-	for _, withheld := range report.WithheldDisks {
+	for _, faulted := range report.FaultedDisks {
 		loss := "its records, and keeps its shards"
-		if withheld.KeepsRecords {
+		if faulted.KeepsRecords {
 			loss = "at most its last write"
 		}
-		fmt.Fprintf(buffered, "disk %d: the recovery gives up %s; it may be intact, so first rule out a transient fault: %s\n", withheld.Index, loss, withheld.Cause)
+		fmt.Fprintf(buffered, "disk %d: the recovery gives up %s; it may be intact, so first rule out a transient fault: %s\n", faulted.Index, loss, faulted.Cause)
 	}
 	for _, name := range report.AbsentNodes {
 		fmt.Fprintf(buffered, "node %s: did not confirm the placement table, so a recovery needs --without\n", name)

@@ -106,7 +106,7 @@ func TestEvictedWritesDoNotOvertakeOtherKeys(t *testing.T) {
 		writeKeys("first", 5)
 		time.Sleep(time.Second)
 		requireEqual(t, "idle time of a key that was never written", getIdleMillis("a"), 3_601_000)
-		requireEqual(t, "idle time of a evicted key", getIdleMillis("first0"), 1000)
+		requireEqual(t, "idle time of an evicted key", getIdleMillis("first0"), 1000)
 		requireEqual(t, "idle time that a handoff passes on for every key", table.exportActivity().Age, time.Second)
 		time.Sleep(generationRetention)
 		requireEqual(t, "idle time of a key whose hash has expired", getIdleMillis("first1"), 301_000)

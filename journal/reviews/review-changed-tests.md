@@ -111,7 +111,7 @@ By a model that wrote none of the changes, mostly by reading.
 | `TestInterruptedBranchGivesWayToAColdStart` | Stricter than its expected failure. It fails with `YieldsTo` disabled. `TestBranchThatRacesWithAColdStartSplitsNoCluster` only logs the command's result, and so did not notice the new error of a lost race. |
 | The scripts `leads/1` and `commits/1`, and the list of open bugs | Stricter. Only unit tests still cover a copy that calls from an unrelated address. |
 | `TestDamagedLastWriteOnAllDisksNeedsARecovery`, `TestForeignDirectoriesAreRefusedAndUnchanged`, `TestMigrationSurvivesACrashAtEveryOperation`, `TestClusterFileAgainstThePlacementTable` | As strict, or more cases. |
-| `TestOtherSetsRevealAGivenUpDisk`, the script `formats/1` | New, but weak. The first missed [rejoins-2 and rejoins-5](../bugs/restore/rejoins-2.md), which have tests now. The script is skipped without `SHARDWALK_0_3_0_BIN`. |
+| `TestOtherSetsRevealAnExcludedDisk`, the script `formats/1` | New, but weak. The first missed [rejoins-2 and rejoins-5](../bugs/restore/rejoins-2.md), which have tests now. The script is skipped without `SHARDWALK_0_3_0_BIN`. |
 | the changes for disk version 4 and for refreshed backups, in `internal/disk` | As strict or stricter. The removed expected failure of sequences-4 has a stricter successor. |
 | `TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket`, the test of swaps-1b, `TestMultipartSelfCopyOutlastsAPurge`, the variant "a repeated damage report restarts the rebuild" | As strict or stricter. |
 | The variants that also remove the coordinator's record of a recovery | One did not need that edit, which was taken back. "a recovery fences only its own set" does, so no variant shows that the command's own fence is needed. |

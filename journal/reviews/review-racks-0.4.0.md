@@ -28,5 +28,5 @@ Not tested: a network partition between racks during a move.
 
 ## Changed tests
 
-None was deleted, and none is weaker than its rule requires. The planner's fixture only gained checks. `TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys` raised its lower limit from half to the whole size, and requires the mark.
+None was deleted, and none is weaker than its rule requires. The planner's fixture only gained checks. `TestPlanHasSizesWhileEveryReachableDiskHasOutOfRangeKeys` raised its lower limit from half to the whole size, and requires the mark.
 The script `capacity/4`, formerly an expected failure, has no upper limit for a plan that says "at most", but now fails below the true size. That test keeps the upper limit of twice the size.

@@ -22,7 +22,7 @@ They made 19.1 million object requests and 1.1 billion messages. Proxies answere
 | 11479, 11488 | The same. | A flipped bit in an old segment. A read of one entry accepted the cursor, a longer read refused it, and healing started over for ever. 1003386 and 1003575 had this refusal too, from one of the two causes. | An unreadable entry trims the log, and a refusal leads to the full comparison. `TestDamageInAnOldJournalEntryOnlyTrimsTheChangeLog` |
 | 11996 | **A node panicked.** | A request in the batch with which a disk begins to vote used the reservations before their reset. | `TestReservationInTheBatchThatStartsVoting` |
 | 111927 | A PUT got 503 from a healthy set. | Its counter was above the cutoff, but below the value that the next purge had already chosen. | `TestOldCountersConflictForEveryKey` |
-| 113340, 1009753, 1016024, 1016072, 1017828, 1018747, 1020536 | **A key was listed twice, once stale.** | The child of a split moved again before it had deleted its sibling's keys, and forgot to hide them. | `TestForeignKeysStayHiddenInASecondMove` |
+| 113340, 1009753, 1016024, 1016072, 1017828, 1018747, 1020536 | **A key was listed twice, once stale.** | The child of a split moved again before it had deleted its sibling's keys, and forgot to hide them. | `TestOutOfRangeKeysStayHiddenInASecondMove` |
 | 1033199 | **`NoSuchBucket` for a bucket that exists.** | A delegate with an older table scanned no set for a child that it knew only as planned, and returned nothing. | `TestEveryKnownSetHasServingSets` |
 | 1076918 | **A ready disk lacked a shard,** so a key was unreadable with one node paused. | A rebuild outlasted the restore of its running disk. Its later stripes gave the file the right size, with holes. | Only the writes of the current boot count. `TestRebuildCountsOnlyTheWritesOfThisBoot`; two attempts at a script did not reproduce it. |
 | 154182 | A key was listed twice. | The harness was wrong: the bucket had one key left, so its last check repeated a complete listing as a second page. | It now writes two keys first. |

@@ -14,7 +14,7 @@ import (
 
 var (
 	errDivergent        = errors.New("disk has a later state than the backup from which its set was restored; move its content elsewhere, and it is healed")
-	errGivenUp          = errors.New("disk was given up by a recovery, and rejoins as if blank once the other disks have a quorum")
+	errExcluded         = errors.New("disk was excluded by a recovery, and rejoins as if blank once the other disks have a quorum")
 	errOwnDiskUnchecked = errors.New("disk has not answered its own catch-up")
 	// errCandidatesChanged means that the selection of sources must be repeated.
 	errCandidatesChanged = errors.New("a disk that missed a recovery or a restore is no longer a candidate")
@@ -37,13 +37,13 @@ func hasFinishedRecovery(statuses *replies[diskapi.Status], minVersion uint64) b
 	return statuses.selectDisks(func(peer *diskapi.Status) bool { return peer.State.WasComplete && peer.FinishedRecovery >= minVersion }) != 0
 }
 
-// isGivenUp is hasMissedRecovery for a disk that does not count as blank yet.
-func isGivenUp(checked *diskapi.Status, statuses *replies[diskapi.Status]) bool {
+// isExcluded is hasMissedRecovery for a disk that does not count as blank yet.
+func isExcluded(checked *diskapi.Status, statuses *replies[diskapi.Status]) bool {
 	return checked.Integrity != diskapi.IntegrityBlank && hasMissedRecovery(checked, statuses)
 }
 
-func selectGivenUp(statuses *replies[diskapi.Status]) layout.DiskMask {
-	return statuses.selectDisks(func(status *diskapi.Status) bool { return isGivenUp(status, statuses) })
+func selectExcluded(statuses *replies[diskapi.Status]) layout.DiskMask {
+	return statuses.selectDisks(func(status *diskapi.Status) bool { return isExcluded(status, statuses) })
 }
 
 // checkEarlierRecoveries fails if a survivor has missed a recovery of which only the sync marks remain, or the record
@@ -53,24 +53,24 @@ func (a *assessment) checkEarlierRecoveries(ctx context.Context, recordedVersion
 	for index := range (a.statuses.disks &^ a.statuses.selectDisks(isVoting)).All() { // A voting disk has replaced its mark.
 		latest = max(latest, a.statuses.byDisk[index].MarkedRecovery)
 	}
-	givenUp := a.survivors & a.statuses.selectDisks(func(status *diskapi.Status) bool { return !isVoting(status) && status.JoinedRecovery < latest })
+	excluded := a.survivors & a.statuses.selectDisks(func(status *diskapi.Status) bool { return !isVoting(status) && status.JoinedRecovery < latest })
 	for index := range a.survivors.All() {
 		// A disk with the fence has caught up since: the operator has put all the old drives back.
 		if status := a.statuses.byDisk[index]; !isVoting(status) && status.JoinedRecovery < recordedVersion &&
 			a.client.readRecoveryFence(ctx, []layout.DiskID{a.client.getDiskID(index)}) < recordedVersion {
-			givenUp = givenUp.With(index)
+			excluded = excluded.With(index)
 		}
 	}
-	if givenUp == 0 {
+	if excluded == 0 {
 		return nil
 	}
 	return fmt.Errorf("%w: an earlier recovery or restore gave up the disks %v of set %d, which would revive deleted keys and buckets; move their content elsewhere, "+
-		"or, to return to their old data, add --use-given-up-disks", ErrRefused, slices.Collect(givenUp.All()), a.client.set)
+		"or, to return to their old data, add --use-given-up-disks", ErrRefused, slices.Collect(excluded.All()), a.client.set)
 }
 
-// selectForgotten returns the disks whose last boot or floor their set has lost, in a recovery or in a restore. It
+// selectDiverged returns the disks whose last boot or floor their set has lost, in a recovery or in a restore. It
 // considers those that know so already, and those of earlier releases, which acknowledged writes under the table of a backup.
-func selectForgotten(statuses *replies[diskapi.Status]) (byRecovery, byRestore layout.DiskMask) {
+func selectDiverged(statuses *replies[diskapi.Status]) (byRecovery, byRestore layout.DiskMask) {
 	// The catch-up of a witness came after everything that such a disk has done. A quorum knew its boot by then, and had a commit cutoff at its floor.
 	witnesses := statuses.selectDisks(func(status *diskapi.Status) bool {
 		return status.Upgrade == diskapi.UpgradeCaughtUp && status.State.WasComplete
@@ -98,9 +98,9 @@ func knowsFloor(status *diskapi.Status, floor uint64) bool {
 	return max(status.CommitCutoff, status.FloorTarget, status.State.Floor) >= floor
 }
 
-// isForgottenByQuorum reports whether Q voting disks lack the disk's floor, or the boot with which it last voted, although Q had
+// hasDivergedFromQuorum reports whether Q voting disks lack the disk's floor, or the boot with which it last voted, although Q had
 // stored both. The placement table does not show such a restore if the set has adopted the original's from some node.
-func (c *catchUp) isForgottenByQuorum(statuses *replies[diskapi.Status]) bool {
+func (c *catchUp) hasDivergedFromQuorum(statuses *replies[diskapi.Status]) bool {
 	return c.own.State.WasComplete && statuses.selectDisks(func(peer *diskapi.Status) bool {
 		return peer.State.IsVoting && (peer.State.KnownBoots[c.id.Index] < c.own.VotedBoot || !knowsFloor(peer, c.own.State.Floor))
 	}).Count() >= c.client.layout.Quorum()
@@ -108,26 +108,26 @@ func (c *catchUp) isForgottenByQuorum(statuses *replies[diskapi.Status]) bool {
 
 // excludeDivergent removes from the candidates the disks that statuses prove to have missed a recovery or a restore.
 func (c *catchUp) excludeDivergent(ctx context.Context, statuses *replies[diskapi.Status]) error {
-	var givenUp, unrestored layout.DiskMask
+	var excluded, unrestored layout.DiskMask
 	if c.recovery == nil { // The operator has accepted its survivors.
-		givenUp, unrestored = selectForgotten(statuses)
-		givenUp |= selectGivenUp(statuses)
+		excluded, unrestored = selectDiverged(statuses)
+		excluded |= selectExcluded(statuses)
 	}
 	switch {
-	case givenUp.Has(c.id.Index) || isGivenUp(c.own, statuses):
+	case excluded.Has(c.id.Index) || isExcluded(c.own, statuses):
 		// Until the set works without this disk, the operator may still go back to all the old ones.
-		if c.recovery == nil && (statuses.selectDisks(isVoting)&^givenUp).Count() < c.required {
-			return errGivenUp
+		if c.recovery == nil && (statuses.selectDisks(isVoting)&^excluded).Count() < c.required {
+			return errExcluded
 		}
-		return errors.Join(errGivenUp, c.disks.MarkExcluded(ctx, c.id, c.own.Head.BootID))
+		return errors.Join(errExcluded, c.disks.MarkExcluded(ctx, c.id, c.own.Head.BootID))
 	case unrestored.Has(c.id.Index):
 		return errDivergent
 	case c.recovery == nil && c.own.State.WasComplete && !statuses.disks.Has(c.id.Index):
 		return errOwnDiskUnchecked // The registration of a new boot would erase the evidence.
-	case c.isForgottenByQuorum(statuses):
+	case c.hasDivergedFromQuorum(statuses):
 		return errors.Join(errDivergent, c.disks.MarkDiverged(ctx, c.id, c.own.Head.BootID))
-	case givenUp|unrestored != 0:
-		c.candidates &^= givenUp | unrestored
+	case excluded|unrestored != 0:
+		c.candidates &^= excluded | unrestored
 		return errCandidatesChanged
 	}
 	return nil

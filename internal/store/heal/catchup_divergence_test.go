@@ -100,7 +100,7 @@ func TestDiskJoinsUnlessItMissedARestore(t *testing.T) {
 }
 
 // The lost disks had higher boot numbers than their replacements, and no purge has followed the recovery.
-func TestGivenUpDiskRevivesNothingAndStopsNoOther(t *testing.T) {
+func TestExcludedDiskRevivesNothingAndStopsNoOther(t *testing.T) {
 	t.Parallel()
 	for _, restartsPeers := range []bool{false, true} {
 		t.Run(fmt.Sprint("restartsPeers=", restartsPeers), func(t *testing.T) {
@@ -140,7 +140,7 @@ func TestGivenUpDiskRevivesNothingAndStopsNoOther(t *testing.T) {
 }
 
 // The given-up disk has a deletion of the bucket's name, in a higher slot than the creation after the first recovery.
-func TestSecondRecoveryTakesNoBucketRecordFromAGivenUpDisk(t *testing.T) {
+func TestSecondRecoveryTakesNoBucketRecordFromAnExcludedDisk(t *testing.T) {
 	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		ctx := c.t.Context()

@@ -13,7 +13,7 @@ import (
 )
 
 // All disks are lost twice, with their nodes' sync marks. A disk from before the first recovery is present at the second.
-func TestKnownBugSecondRecoveryTrustsAGivenUpDisk(t *testing.T) {
+func TestKnownBugSecondRecoveryTrustsAnExcludedDisk(t *testing.T) {
 	t.Parallel()
 	var violation error
 	runCluster(t, testOptions{}, func(c *testCluster) {

@@ -91,8 +91,8 @@ func TestRecoveryGivesUpOnlyAnUnreadableLastWrite(t *testing.T) {
 		r.restartWithDamagedLastWrite(damagefs.Unreadable, 2)
 		for _, isDryRun := range []bool{true, false} {
 			report, err := r.services[3].RecoverSet(r.t.Context(), 0, RecoverOptions{DryRun: isDryRun})
-			if r.check(err); len(report.Survivors) != 4 || len(report.Lost) != 0 || len(report.WithheldDisks) != 2 || !report.WithheldDisks[0].KeepsRecords {
-				r.t.Fatalf("isDryRun=%t: expected 4 survivors, 2 of them withheld, actual report %+v", isDryRun, report)
+			if r.check(err); len(report.Survivors) != 4 || len(report.Lost) != 0 || len(report.FaultedDisks) != 2 || !report.FaultedDisks[0].KeepsRecords {
+				r.t.Fatalf("isDryRun=%t: expected 4 survivors, 2 of them faulted, actual report %+v", isDryRun, report)
 			}
 		}
 		r.waitUntilReady()
@@ -134,8 +134,8 @@ func TestDamagedIndexBesideAMissingShardHeals(t *testing.T) {
 	})
 }
 
-// The dry run reads the salvaged shards of withheld disks, and neither it nor a refused recovery discards anything.
-func TestOnlyAConfirmedRecoveryDiscardsWithheldIndexes(t *testing.T) {
+// The dry run reads the salvaged shards of faulted disks, and neither it nor a refused recovery discards anything.
+func TestOnlyAConfirmedRecoveryDiscardsFaultedIndexes(t *testing.T) {
 	t.Parallel()
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		sizes := []int{100, 220_000, largeSize}
@@ -158,8 +158,8 @@ func TestOnlyAConfirmedRecoveryDiscardsWithheldIndexes(t *testing.T) {
 				c.t.Fatalf("the index was discarded before the recovery with options %+v", options)
 			}
 			report, err := c.services[3].RecoverSet(c.t.Context(), 0, options)
-			if !errors.Is(err, options.Refusal) || report.IntactCount != len(sizes) || len(report.WithheldDisks) != 3 || len(report.BlankDisks) != 3 {
-				c.t.Fatalf("options %+v: expected %d intact objects and 3 withheld disks, actual report %+v, error %v", options, len(sizes), report, err)
+			if !errors.Is(err, options.Refusal) || report.IntactCount != len(sizes) || len(report.FaultedDisks) != 3 || len(report.BlankDisks) != 3 {
+				c.t.Fatalf("options %+v: expected %d intact objects and 3 faulted disks, actual report %+v, error %v", options, len(sizes), report, err)
 			}
 		}
 		c.waitUntilReady()

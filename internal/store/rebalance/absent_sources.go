@@ -13,7 +13,7 @@ import (
 )
 
 // In a handoff, a copy serves only once its source has recorded the release, and only a quorum of its set can retire it.
-// So a recovery lets the copies start without the sources that its operator has given up. The coordinator does the same
+// So a recovery lets the copies start without the sources that its operator has excluded. The coordinator does the same
 // for a copy that is retired already.
 
 // sourceWaiverLifetime is how long a copier acts on a sourceWaiver. A running recovery repeats it.
@@ -21,7 +21,7 @@ const sourceWaiverLifetime = 10 * time.Second
 
 var errUnreleasedCopy = errors.New("a recovery has given up its source, so it catches up under a new boot number")
 
-// sourceWaiver tells the copier of Disk that its source is given up. Unless IsConfirmed, the copy only answers the assessment.
+// sourceWaiver tells the copier of Disk that its source is excluded. Unless IsConfirmed, the copy only answers the assessment.
 type sourceWaiver struct {
 	Disk        layout.DiskID
 	IsConfirmed bool
@@ -63,7 +63,7 @@ func (p *copyPass) startWithoutSource(ctx context.Context, isConfirmed bool) err
 			return nil
 		}
 	case !isConfirmed:
-		return nil // A finished copy is its own preview.
+		return nil // A finished copy is its own dry-run disk.
 	case !p.hasReopenedTarget:
 		// If the disk is emptied before the release, its next copy has the source's boot number. That must be outdated.
 		p.hasReopenedTarget = true

@@ -58,7 +58,7 @@ func (r handoffReview) checkDisk(move *layout.Move, child *layout.Set, index int
 		} else if !disk.IsFull {
 			return "", true
 		}
-		return "its drive is full, and it lacks shards of its source; free space on that drive", !r.isGivenUp(move, child, index)
+		return "its drive is full, and it lacks shards of its source; free space on that drive", !r.isExcluded(move, child, index)
 	case !r.isRetired(child, index) && !isExhausted:
 		return cmp.Or(verification.Error, copied.getError()), true
 	case !isCopied:
@@ -68,11 +68,11 @@ func (r handoffReview) checkDisk(move *layout.Move, child *layout.Set, index int
 	case !isExhausted && source != nil && slices.Contains(source.CopiedBy, child.ID):
 		return "", false
 	}
-	return cmp.Or(copied.getError(), "its drive is full"), !r.isGivenUp(move, child, index)
+	return cmp.Or(copied.getError(), "its drive is full"), !r.isExcluded(move, child, index)
 }
 
-// isGivenUp reports whether the handoff may end although a disk of child cannot store the shards of its source.
-func (r handoffReview) isGivenUp(move *layout.Move, child *layout.Set, index int) bool {
+// isExcluded reports whether the handoff may end although a disk of child cannot store the shards of its source.
+func (r handoffReview) isExcluded(move *layout.Move, child *layout.Set, index int) bool {
 	return r.table.Nodes[child.Disks[index].Node].State == layout.NodeDraining ||
 		slices.Contains(r.lostSources, layout.DiskID{Set: move.Parent.ID, Index: layout.DiskIndex(index)})
 }

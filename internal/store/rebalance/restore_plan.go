@@ -272,7 +272,7 @@ func (d *diskSurvey) explainMissing(knownBoot uint32) string {
 
 // assignRecovery adds the set's next recovery version to recoveries. It is a time, because it must also exceed the versions
 // of the recoveries and restores after the backup, which only an absent disk may know.
-// A disk that has missed an earlier recovery or restore gets none, and so stays given up.
+// A disk that has missed an earlier recovery or restore gets none, and so stays excluded.
 func (s *surveyedSet) assignRecovery(recoveries map[uint64]uint64, now time.Time) {
 	var joined, finished uint64
 	for _, surveyed := range s.online {

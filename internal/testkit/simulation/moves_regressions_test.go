@@ -11,7 +11,7 @@ import (
 )
 
 var _ = registerMutations([]mutation{
-	{"second move reveals foreign keys", "TestForeignKeysStayHiddenInASecondMove", []sourceEdit{
+	{"second move reveals out-of-range keys", "TestOutOfRangeKeysStayHiddenInASecondMove", []sourceEdit{
 		{"disk/handoff.go", "state.Handoff.HasOutOfRangeKeys || isNarrowed", "isNarrowed"},
 	}},
 	{"copy omits the recent writes of its source", "TestAbandonedWriteStaysBelowALaterOneAcrossASwitch", []sourceEdit{
@@ -19,8 +19,8 @@ var _ = registerMutations([]mutation{
 	}},
 })
 
-// A child of a split moves one disk, with an unchanged range, before its other disks have deleted their foreign keys.
-func TestForeignKeysStayHiddenInASecondMove(t *testing.T) {
+// A child of a split moves one disk, with an unchanged range, before its other disks have deleted their out-of-range keys.
+func TestOutOfRangeKeysStayHiddenInASecondMove(t *testing.T) {
 	t.Parallel()
 	scenario := newQuietScenario(topology3Plus1)
 	scenario.spareNodeCount, scenario.settings.Maintenance.MoveBytesPerSecond = 5, 32*config.KiB

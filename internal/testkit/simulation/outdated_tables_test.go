@@ -141,7 +141,7 @@ func TestBranchThatRacesWithAColdStartSplitsNoCluster(t *testing.T) {
 }
 
 // All drives are lost twice. One from before the first recovery is present at the second, and only the sync marks show that.
-func TestSecondRecoveryRefusesAGivenUpDisk(t *testing.T) {
+func TestSecondRecoveryRefusesAnExcludedDisk(t *testing.T) {
 	t.Parallel()
 	runScript(t, newMarkingScenario(), func(s *script) {
 		time.Sleep(5 * time.Second)

@@ -13,7 +13,7 @@ import (
 	"shardwalk/internal/testkit/slowtest"
 )
 
-// Every disk either awaits its handoff or has foreign keys. A plan without sizes would pass any check of space.
+// Every disk either awaits its handoff or has out-of-range keys. A plan without sizes would pass any check of space.
 func TestPlanDuringAHandoffHasSizes(t *testing.T) {
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {
@@ -67,8 +67,8 @@ func TestPlanIgnoresTheSizeOfAHealingDisk(t *testing.T) {
 	})
 }
 
-// The handoff has ended, the copies are down, and the pause keeps the foreign keys on all other disks.
-func TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys(t *testing.T) {
+// The handoff has ended, the copies are down, and the pause keeps the out-of-range keys on all other disks.
+func TestPlanHasSizesWhileEveryReachableDiskHasOutOfRangeKeys(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runMoveScript(t, newQuietScenario(topology3Plus1), func(s *moveScript) {

@@ -16,9 +16,9 @@ import (
 	"shardwalk/internal/testkit/slowtest"
 )
 
-// Only the withheld drives have the table, so the history ids change during the command. The starts are staggered by
+// Only the faulted drives have the table, so the history ids change during the command. The starts are staggered by
 // offset, and with them the times at which the drives open.
-func TestFirstRecoveryOfWithheldDrivesSucceeds(t *testing.T) {
+func TestFirstRecoveryOfFaultedDrivesSucceeds(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, offset := range []time.Duration{0, 70 * time.Millisecond, 190 * time.Millisecond, 330 * time.Millisecond, 610 * time.Millisecond} {

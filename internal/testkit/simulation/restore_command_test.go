@@ -320,7 +320,7 @@ func TestRestoreAcceptsUpToParityMissingDisks(t *testing.T) {
 }
 
 // The node's only drive is offline during the restore, so its table is in its memory alone.
-func TestNodeWithAWithheldCopyJoinsTheRestoredCluster(t *testing.T) {
+func TestNodeWithAFaultedCopyJoinsTheRestoredCluster(t *testing.T) {
 	t.Parallel()
 	runMoveScript(t, newCopyScenario(topology3Plus1), func(s *moveScript) {
 		keys := s.putNumberedProbes(0, "key", 8)

@@ -32,4 +32,4 @@ The script then held in 2 of 3 runs, on a machine with over 100 runnable threads
 
 ## Beside a withheld disk
 
-A model that read the code suspected a deadlock: at 3+1, a withheld disk waits for a quorum, and an exhausted one for deletes. That state exists, with two disks out at a parity of one. A discard would not end it, because the exhausted disk has no room to register the blank one's boot. The set returns without a command once that drive has space (`TestWithheldDiskKeepsItsIndexUntilAnExhaustedOneHasSpace`), so nothing was changed.
+A model that read the code suspected a deadlock: at 3+1, a withheld disk waits for a quorum, and an exhausted one for deletes. That state exists, with two disks out at a parity of one. A discard would not end it, because the exhausted disk has no room to register the blank one's boot. The set returns without a command once that drive has space (`TestFaultedDiskKeepsItsIndexUntilAnExhaustedOneHasSpace`), so nothing was changed.

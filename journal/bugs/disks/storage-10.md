@@ -14,9 +14,9 @@ Beyond parity, `recover` must report before it changes anything. It reads each w
 - A gate of Q *healthy* disks deadlocks, because a peer's rebuild may need a shard that only the salvage of the withheld disk supplies.
 - Renaming a quarantined index back is unsafe: the blank open has rewritten its journal and moved its payload files.
 - The prototype refused the dry run of `recover` while disks were withheld, and discarded before the command's other refusals.
-- My first version refused every recovery of a set that had been moved, and of a child whose sources were withheld. `TestRecoveryOfWithheldDisksAfterAMove` and `TestRecoveryOfWithheldDisksAtEachStepOfAMove` found both.
+- My first version refused every recovery of a set that had been moved, and of a child whose sources were withheld. `TestRecoveryOfFaultedDisksAfterAMove` and `TestRecoveryOfFaultedDisksAtEachStepOfAMove` found both.
 - Retrying with a writable open replaced the MANIFEST every 2 s, which also broke the preview that had linked to it.
 
-**Tests.** `TestReadDuringAnUnmountKeepsTheIndex`, `TestTransientFaultOnAllDisksLosesNothing`, `TestOnlyAConfirmedRecoveryDiscardsWithheldIndexes` and `TestDamagedIndexBesideAMissingShardHeals`. The script that showed the bug held in 3 of 3 runs on the fix.
+**Tests.** `TestReadDuringAnUnmountKeepsTheIndex`, `TestTransientFaultOnAllDisksLosesNothing`, `TestOnlyAConfirmedRecoveryDiscardsFaultedIndexes` and `TestDamagedIndexBesideAMissingShardHeals`. The script that showed the bug held in 3 of 3 runs on the fix.
 
 **Cost.** Real damage starts to heal 5 or 30 s later. Each open reads the MANIFEST and the journal's unflushed segments twice, and all tables after a corruption or a read error. A preview holds its disk's journal and list of payloads in memory. Three RPC methods are new.

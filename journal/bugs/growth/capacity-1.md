@@ -12,4 +12,4 @@ The fix of [counters-4](counters-4.md) caused it.
 
 **Wrong guess.** The first test gave a complete object that deadline, and passed without the fix: dropping a record resets the deadline of the files that it lists.
 
-**Tests.** `TestDropOfForeignKeysDoesNotWaitForAnUnfinishedRebuild` fails without the fix. The script showed the bug in 1 of 1 runs before, and held in 3 of 3.
+**Tests.** `TestDropOfOutOfRangeKeysDoesNotWaitForAnUnfinishedRebuild` fails without the fix. The script showed the bug in 1 of 1 runs before, and held in 3 of 3.

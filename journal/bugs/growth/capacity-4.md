@@ -12,7 +12,7 @@ The rest of [plans-1](plans-1.md).
 
 **Rejected.** Using that sample for all records would understate the data once files are gone, and a plan could then overfill a drive.
 
-**Tests.** `TestStoredShareFollowsTheDropOfForeignKeys` fails without the fix. The script measured 1.98 times the stored bytes in one run before, and 1.28 to 1.35 times in three afterwards. It allowed 1.3, and was expected to fail.
+**Tests.** `TestStoredShareFollowsTheDropOfOutOfRangeKeys` fails without the fix. The script measured 1.98 times the stored bytes in one run before, and 1.28 to 1.35 times in three afterwards. It allowed 1.3, and was expected to fail.
 
 **What remained.** By reading, the estimate is still too high by the deleted bytes that are not collected yet, and after a restart until the deletion has reached its former position.
 
@@ -25,7 +25,7 @@ The sample of 1,024 objects could also err downwards, by 3% for one standard err
 
 **Rejected.** The disk's bytes over its own share is a bound without any sample, but overstates by the factor of the split, and would refuse plans that fit.
 
-**Tests.** `TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys` requires the mark and a size that is not too low, and `TestPlanMarksUpperBounds` the text. The script `capacity/4` now requires the same, and holds.
+**Tests.** `TestPlanHasSizesWhileEveryReachableDiskHasOutOfRangeKeys` requires the mark and a size that is not too low, and `TestPlanMarksUpperBounds` the text. The script `capacity/4` now requires the same, and holds.
 
 ## A healing disk made the size too low
 

@@ -14,7 +14,7 @@ That was not enough. A `cluster balance` directly after the wait still found "ro
 
 **Rejected.** Waiting until each file is gone. A download renews its lease, so one slow client could hold up the move without a limit.
 
-**Tests.** `TestDropOfForeignKeysWaitsForTheirShardFiles`, `TestDropOfForeignKeysWaitsForTheFilesOfAnEarlierBoot`, `TestDropOfForeignKeysMeasuresTheFreedSpace` and `TestPlanSeesSpaceThatWasJustFreed` fail without the fix. The script held in 3 of 3 runs.
+**Tests.** `TestDropOfOutOfRangeKeysWaitsForTheirShardFiles`, `TestDropOfOutOfRangeKeysWaitsForTheFilesOfAnEarlierBoot`, `TestDropOfOutOfRangeKeysMeasuresTheFreedSpace` and `TestPlanSeesSpaceThatWasJustFreed` fail without the fix. The script held in 3 of 3 runs.
 
 **Cost.** The wait ends later by up to one tick of 1.6 s and the time of the deletions. After a restart it also includes the search for leftovers and their grace period of 20 s.
 

@@ -18,6 +18,6 @@ The size was still 0 if the handoff had ended, every copy was unreachable, and n
 
 **Rejected.** Refusing the plan would block the removal of the unreachable nodes. Using the child's share would overstate the data by the factor of the split.
 
-**Test.** `TestPlanHasSizesWhileEveryReachableDiskHasForeignKeys` fails without the fix.
+**Test.** `TestPlanHasSizesWhileEveryReachableDiskHasOutOfRangeKeys` fails without the fix.
 
 **Cost.** A plan reads those records. [capacity-4](capacity-4.md) corrects the estimate of a disk that has begun to delete.

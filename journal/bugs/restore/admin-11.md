@@ -12,7 +12,7 @@ A second recovery may have lost every disk that knows of the first. So each sync
 
 **Rejected and failed tries.** One field would not do: a survivor that keeps voting finishes no catch-up, and marking survivors alone would condemn the old drives after an abandoned recovery.
 
-**Tests.** `TestGivenUpDiskRevivesNothingAndStopsNoOther` and `TestSecondRecoveryRefusesAGivenUpDisk` fail without their fixes. Both scripts held in 3 of 3 runs.
+**Tests.** `TestExcludedDiskRevivesNothingAndStopsNoOther` and `TestSecondRecoveryRefusesAnExcludedDisk` fail without their fixes. Both scripts held in 3 of 3 runs.
 
 **Cost and limits.** Two more fields in a disk's state. If all of a set's old drives are put back together, they serve their old state.
 
@@ -26,7 +26,7 @@ Emptying the cache directories no longer lifts the refusal, so `--use-given-up-d
 
 **Rejected tries.** The first fence cannot be the evidence: it precedes the registration, so the repetition of an interrupted command would refuse its own survivors. The placement table cannot take a record while the set with hash 0 awaits its own recovery.
 
-**Tests.** `TestOtherSetsRevealAGivenUpDisk` fails without the check. `TestRecoveryAcceptsDisksThatHaveServedSinceTheLastOne` guards against a wrong refusal. The script `recovery/2` showed the bug before the fix, and held in 3 of 3 runs.
+**Tests.** `TestOtherSetsRevealAnExcludedDisk` fails without the check. `TestRecoveryAcceptsDisksThatHaveServedSinceTheLastOne` guards against a wrong refusal. The script `recovery/2` showed the bug before the fix, and held in 3 of 3 runs.
 
 **Cost and limits.** One more write to each set. The set's coordinator [repeats it](rejoins-2.md) after an interruption. It is missing if the first command ran on an earlier release.
-If every set and cache directory is lost, no disk knows of the first recovery, so the run equals a first one with that survivor, and no fix is possible: `TestKnownBugSecondRecoveryTrustsAGivenUpDisk`.
+If every set and cache directory is lost, no disk knows of the first recovery, so the run equals a first one with that survivor, and no fix is possible: `TestKnownBugSecondRecoveryTrustsAnExcludedDisk`.

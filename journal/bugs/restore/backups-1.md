@@ -17,7 +17,7 @@ The developers named two further cases by reading, and a later model ran them.
 
 | case | symptom | fix | test that fails without it |
 | --- | --- | --- | --- |
-| The tail is missing or damaged, and the older copy has no bound. | With the tail deleted on all disks, the cluster was healthy on the replaced drives' indexes, and lacked 300 of 600 keys. | A copied directory with two markers, the marker of an open and no tail is withheld. | `TestCopiesWithoutAMarkerBoundOrAManifestTailAreWithheld`, which checks the reason, and the script `backups/1b` |
+| The tail is missing or damaged, and the older copy has no bound. | With the tail deleted on all disks, the cluster was healthy on the replaced drives' indexes, and lacked 300 of 600 keys. | A copied directory with two markers, the marker of an open and no tail is withheld. | `TestCopiesWithoutAMarkerBoundOrAManifestTailAreFaulted`, which checks the reason, and the script `backups/1b` |
 | The tail stays unreadable. | The disk was refused for good. | The refusal includes the read error, so after 30 s it counts as damage. | `TestTwoCopiesWithAManifestTailThatStaysUnreadableAreHealed` |
 
 `TestTwoCopiesAreRefusedWhileTheManifestTailIsUnreadable` now sets `DiscardsNeedQuorum`, as a node does. Without it, a disk discards its index at the first repeated read error.

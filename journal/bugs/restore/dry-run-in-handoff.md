@@ -8,6 +8,6 @@ Found by the model that wrote the recovery of withheld disks, whose test accepte
 
 **Fix.** Once a recovery has inspected it, the copy serves the reads of a preview. It does not vote, and no catch-up can register with it.
 
-**Tests.** `TestRecoveryOfWithheldDisksAtEachStepOfAMove` no longer accepts the refusal. Two of its cases fail without the fix. No script reaches this window.
+**Tests.** `TestRecoveryOfFaultedDisksAtEachStepOfAMove` no longer accepts the refusal. Two of its cases fail without the fix. No script reaches this window.
 
 **Cost.** None.

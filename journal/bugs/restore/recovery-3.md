@@ -9,6 +9,6 @@ Noticed by an independent model that tested the latest commits, whose script rep
 **Fix.** The command repeats such a call within its timeout, also where a cold start changes the id during the recovery.
 A drive's later table is now published before the drive counts as online. It used to follow up to 250 ms later, and by reading, a recovery could have begun a new incarnation in between.
 
-**Tests.** `TestFirstRecoveryOfWithheldDrivesSucceeds` failed for 3 of its 5 start offsets without the fix. The script `commits/1` now requires the first command to succeed, and held in 24 of 24 runs.
+**Tests.** `TestFirstRecoveryOfFaultedDrivesSucceeds` failed for 3 of its 5 start offsets without the fix. The script `commits/1` now requires the first command to succeed, and held in 24 of 24 runs.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by an independent model that tested sequences of faults and commands.
 
 **Fix.** The survey skips each disk that has missed a finished recovery, also one that already counts as blank.
 
-**Tests.** `TestSecondRecoveryTakesNoBucketRecordFromAGivenUpDisk` fails without the fix. The script held in 3 of 3 runs.
+**Tests.** `TestSecondRecoveryTakesNoBucketRecordFromAnExcludedDisk` fails without the fix. The script held in 3 of 3 runs.
 
 **Cost and limits.** [admin-11](admin-11.md) has the case in which no disk remains that knows of the first recovery.

@@ -41,7 +41,7 @@ def start_with_slow_syncs(cluster, index, disk_directories):
 
 
 def run_recover(cluster, set_id, *flags):
-    """Return the number of lost objects. The command is refused until the withheld disks answer."""
+    """Return the number of lost objects. The command is refused until the faulted disks answer."""
     results = []
 
     def try_recover():

@@ -69,7 +69,7 @@ type Input struct {
 // Plan is a table with moves, and their expected effect. Sizes are estimates, and include parity.
 type Plan struct {
 	Table *layout.Table `json:"-"`
-	// IsUpperBound is set if only disks with foreign keys were measured. The data may then be much smaller than the sizes.
+	// IsUpperBound is set if only disks with out-of-range keys were measured. The data may then be much smaller than the sizes.
 	IsUpperBound bool `json:"sizes_are_upper_bounds"`
 	// MovedBytes go to another drive, and MinimumBytes is the least that any balanced placement would move.
 	MovedBytes   int64 `json:"moved_bytes"`

@@ -15,7 +15,7 @@ import (
 )
 
 // All machines of set 1 are lost twice, with their state directories. Only set 0 knows of the first recovery.
-func TestOtherSetsRevealAGivenUpDisk(t *testing.T) {
+func TestOtherSetsRevealAnExcludedDisk(t *testing.T) {
 	t.Parallel()
 	for name, lostSets := range map[string][]layout.SetIndex{"set 0 serves": {1}, "set 0 is recovered afterwards": {1, 0}} {
 		t.Run(name, func(t *testing.T) {
@@ -32,7 +32,7 @@ func TestOtherSetsRevealAGivenUpDisk(t *testing.T) {
 				s.startAll()
 				time.Sleep(5 * time.Second)
 				s.expectError(s.recoverWithout(0, 1), heal.ErrRefused)
-				if report := s.recoverSet(1, heal.RecoverOptions{UseGivenUpDisks: true}); len(report.Survivors) != 1 {
+				if report := s.recoverSet(1, heal.RecoverOptions{UsesExcludedDisks: true}); len(report.Survivors) != 1 {
 					t.Errorf("expected one survivor, actual %v", report.Survivors)
 				}
 				s.expectProbes(0, s.putProbes(s.machines...))
@@ -41,8 +41,8 @@ func TestOtherSetsRevealAGivenUpDisk(t *testing.T) {
 	}
 }
 
-// expectGivenUpDiskIsRefused loses the machines of set 1 again. restoreOriginal puts back disk 0 from before its recovery.
-func (s *script) expectGivenUpDiskIsRefused(restoreOriginal func()) {
+// expectExcludedDiskIsRefused loses the machines of set 1 again. restoreOriginal puts back disk 0 from before its recovery.
+func (s *script) expectExcludedDiskIsRefused(restoreOriginal func()) {
 	s.waitUntilReady(s.machines...)
 	time.Sleep(5 * time.Second)
 	s.eraseMachines(s.getMachinesOfSet(1)...)
@@ -70,7 +70,7 @@ func TestInterruptedRecoveryIsRecordedInOtherSets(t *testing.T) {
 		}))
 		_, err := s.getProcess(0).Heal.RecoverSet(ctx, 1, heal.RecoverOptions{})
 		s.expectError(err, context.Canceled)
-		s.expectGivenUpDiskIsRefused(func() { s.restore(machines[0], original) })
+		s.expectExcludedDiskIsRefused(func() { s.restore(machines[0], original) })
 	})
 }
 
@@ -87,7 +87,7 @@ func TestRecoveryIsRecordedInASetThatReturns(t *testing.T) {
 		s.crashMachines(returning...)
 		restoreMachines()
 		s.startAll()
-		s.expectGivenUpDiskIsRefused(func() { s.restore(machines[0], original) })
+		s.expectExcludedDiskIsRefused(func() { s.restore(machines[0], original) })
 	})
 }
 

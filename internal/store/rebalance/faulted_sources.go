@@ -14,11 +14,11 @@ import (
 	"shardwalk/internal/system/timing"
 )
 
-// In a handoff, a copy waits for its source, and a withheld source for the quorum of its children. With more than P
+// In a handoff, a copy waits for its source, and a faulted source for the quorum of its children. With more than P
 // such sources only a recovery of the child ends that.
 
-// findWithheldCause returns "" unless the disk id answers that it is withheld.
-func (s *Service) findWithheldCause(ctx context.Context, id layout.DiskID) string {
+// findFaultedCause returns "" unless the disk id answers that it is faulted.
+func (s *Service) findFaultedCause(ctx context.Context, id layout.DiskID) string {
 	status, err := diskapi.InspectFaulted.Call(ctx, s.transport, s.layout.GetNode(id), &diskapi.DiskRequest{Disk: id})
 	if err != nil {
 		return ""
@@ -26,17 +26,17 @@ func (s *Service) findWithheldCause(ctx context.Context, id layout.DiskID) strin
 	return status.FaultCause
 }
 
-// checkWithheldSource returns fetchErr. If its cause is a withheld source, the copy answers as blank, so that a recovery can assess its set.
-func (p *copyPass) checkWithheldSource(ctx context.Context, fetchErr error) error {
-	if !errors.Is(fetchErr, diskapi.ErrOffline) || p.findWithheldCause(ctx, p.header.Disk) == "" {
+// checkFaultedSource returns fetchErr. If its cause is a faulted source, the copy answers as blank, so that a recovery can assess its set.
+func (p *copyPass) checkFaultedSource(ctx context.Context, fetchErr error) error {
+	if !errors.Is(fetchErr, diskapi.ErrOffline) || p.findFaultedCause(ctx, p.header.Disk) == "" {
 		return cmp.Or(fetchErr, p.targetDisk.ExpireProvisionalService())
 	}
 	p.targetDisk.ServeProvisionally(p.child.ID)
-	return fmt.Errorf("its source is withheld; end that fault, or see what \"shardwalk recover --set %d\" would lose: %w", p.child.ID, fetchErr)
+	return fmt.Errorf("its source is faulted; end that fault, or see what \"shardwalk recover --set %d\" would lose: %w", p.child.ID, fetchErr)
 }
 
-// findWithheldSources returns the withheld disks from which set is being copied, and their entries in a report.
-func (s *Service) findWithheldSources(ctx context.Context, placement *layout.Placement, set layout.SetIndex) (ids []layout.DiskID, reported []heal.WithheldDisk) {
+// findFaultedSources returns the faulted disks from which set is being copied, and their entries in a report.
+func (s *Service) findFaultedSources(ctx context.Context, placement *layout.Placement, set layout.SetIndex) (ids []layout.DiskID, reported []heal.FaultedDisk) {
 	parent := placement.FindCopiedParent(set)
 	if parent == nil {
 		return nil, nil
@@ -46,8 +46,8 @@ func (s *Service) findWithheldSources(ctx context.Context, placement *layout.Pla
 		if parent.Disks[index].Origin == placement.GetSet(set).Disks[index].Origin || s.transport.IsSuspect(parent.Disks[index].Node) {
 			continue
 		}
-		if cause := s.findWithheldCause(ctx, id); cause != "" {
-			ids, reported = append(ids, id), append(reported, heal.WithheldDisk{Index: int(index), Cause: fmt.Sprintf("its source in set %d: %s", parent.ID, cause)})
+		if cause := s.findFaultedCause(ctx, id); cause != "" {
+			ids, reported = append(ids, id), append(reported, heal.FaultedDisk{Index: int(index), Cause: fmt.Sprintf("its source in set %d: %s", parent.ID, cause)})
 		}
 	}
 	return ids, reported
@@ -62,7 +62,7 @@ func (s *Service) allowDiscards(ctx context.Context, ids []layout.DiskID) {
 	}
 }
 
-// unblockFinishedCopies returns once no disk of set waits to release one of the withheld sourceIDs. Such a copy
+// unblockFinishedCopies returns once no disk of set waits to release one of the faulted sourceIDs. Such a copy
 // answers only a dry run until that source has discarded its index.
 func (s *Service) unblockFinishedCopies(ctx context.Context, set layout.SetIndex, sourceIDs []layout.DiskID, options *RecoverOptions) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)

@@ -13,8 +13,8 @@ import (
 	"shardwalk/internal/testkit/slowtest"
 )
 
-// An exhausted disk cannot register a boot, so the withheld disk could not catch up after a discard.
-func TestWithheldDiskKeepsItsIndexUntilAnExhaustedOneHasSpace(t *testing.T) {
+// An exhausted disk cannot register a boot, so the faulted disk could not catch up after a discard.
+func TestFaultedDiskKeepsItsIndexUntilAnExhaustedOneHasSpace(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const nameSize, recordCount, indexPath = 2000, 4000, "/disk0/shardwalk-index/"
@@ -49,7 +49,7 @@ func TestWithheldDiskKeepsItsIndexUntilAnExhaustedOneHasSpace(t *testing.T) {
 		}
 		c.StartNode(0)
 		if time.Sleep(20 * time.Second); !c.Nodes[0].Host.IsDriveFaulted(0) {
-			c.t.Fatal("expected disk 0 to be withheld")
+			c.t.Fatal("expected disk 0 to be faulted")
 		}
 		c.check(limited.SetCapacity(2*smallDriveBytes, smallDriveBytes))
 		c.waitUntilReady()

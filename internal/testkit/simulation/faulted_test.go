@@ -37,7 +37,7 @@ func (s *moveScript) recoverWithoutLoss() {
 			report, err := s.getProcess(4).Moves.RecoverSet(context.Background(), set.ID, rebalance.RecoverOptions{
 				RecoverOptions: heal.RecoverOptions{DryRun: isDryRun}, GetName: func(node layout.NodeIndex) string { return s.machines[node].getEndpoint() },
 			})
-			// The shards of a withheld source count as failed reads.
+			// The shards of a faulted source count as failed reads.
 			if err != nil || slices.ContainsFunc(report.Lost, func(lost heal.LostObject) bool { return !lost.HasReadErrors }) || report.IntactCount+len(report.Lost) == 0 {
 				s.test.Fatalf("set %d, isDryRun=%t: expected only intact objects, actual error %v, report %+v%s", set.ID, isDryRun, err, report, s.describeDisks())
 			}
@@ -46,7 +46,7 @@ func (s *moveScript) recoverWithoutLoss() {
 	s.requireMovedData(s.machines[4:5])
 }
 
-func TestRecoveryOfWithheldDisksAfterAMove(t *testing.T) {
+func TestRecoveryOfFaultedDisksAfterAMove(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, pathPart := range map[string]string{"roots": "/disk0/shardwalk-index", "subdirectories": "shardwalk-set-", "both": ""} {
@@ -63,7 +63,7 @@ func TestRecoveryOfWithheldDisksAfterAMove(t *testing.T) {
 	}
 }
 
-func TestRecoveryOfWithheldDisksAtEachStepOfAMove(t *testing.T) {
+func TestRecoveryOfFaultedDisksAtEachStepOfAMove(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, step := range listMoveSteps() {
