@@ -13,7 +13,7 @@ The copy of a move verifies the checksums of committed writes, but of a prepare 
 reports the segment as missing, and the gateway or the healer handles it like any other. A copy no longer accepts a file that it has written in part.
 The payload log already had such a check.
 
-**Test.** `TestWritesThatAShardFileHasLostDoNotCount` fails without the fix. `simulation/1_hole_in_shard_file.py` shows both cases on d4fb3b9, passes there with `--control`, and passed three times with the fix.
+**Test.** `TestWritesThatAShardFileHasLostDoNotCount` fails without the fix. `test/reproductions/disks/simulation-1_hole_in_shard_file.py` shows both cases on d4fb3b9, passes there with `--control`, and passed three times with the fix.
 
 **Cost.** One `fstat` for each block of a shard file, not measured. A truncation between that call and its write, or an overwrite that keeps the size, is still
 found only by a read or the scrub, like bit rot.

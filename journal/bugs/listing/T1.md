@@ -2,7 +2,7 @@
 
 Found by a model that reviewed the journal. The [series](../../decisions/overload/admission.md) on 48 servers had blamed a loader that a timeout stopped, and its burst, slow drive and partition were never repeated.
 
-`internal/testkit/reproductions/testdata/stress/8_verified_load.py` repeats them on one busy machine: 32 nodes in two sets of 12+4, 80,000 objects from four loaders, 16 listers and 300 writes a second.
+`test/reproductions/overload/stress-8_verified_load.py` repeats them on one busy machine: 32 nodes in two sets of 12+4, 80,000 objects from four loaders, 16 listers and 300 writes a second.
 It ran on commit 12184ac, once with each design of [suspects-12](suspects-12.md).
 
 | wave | checked pages, both runs | violations |

@@ -33,7 +33,7 @@ The notices state conditions, because they do not tell a restore from destroyed 
 ## Tests
 
 `TestSupersededNodeWarnsBeforeItAdvisesEmptyingItsDisks`, `TestNoticeNamesTheCausesOfBlankSetsAndLostObjects` and `TestRefusedRestoreNamesItsCause` fail without the fixes.
-`runbooks/3_advice_after_omitted_steps.py` makes each mistake on real processes, reads the advice, follows it and checks the objects. Each case failed in 1 of 1 runs before, and all held in 3 of 3 afterwards.
+`test/reproductions/restore/runbooks-3_advice_after_omitted_steps.py` makes each mistake on real processes, reads the advice, follows it and checks the objects. Each case failed in 1 of 1 runs before, and all held in 3 of 3 afterwards.
 In one more run of the finder's case c on two sets, `recover` of each gave the right data.
 
 ## What remains
