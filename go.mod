@@ -2,7 +2,7 @@ module shardwalk
 
 go 1.26.0
 
-// The checks of a client's presence (I10) read the state of one TCP connection, and a Multipath TCP socket has several.
+// The checks of a client's liveness (I10) read the state of one TCP connection, and a Multipath TCP socket has several.
 godebug multipathtcp=0
 
 require (

@@ -67,7 +67,7 @@ func tryCreation(ctx context.Context, cluster *config.Cluster, clients []*s3clie
 	for index, node := range cluster.Nodes {
 		switch table := tables[index]; {
 		case len(node.Disks) == 0:
-		case table != nil && len(table.History) > 0:
+		case table != nil && len(table.Branches) > 0:
 			return nil, fmt.Errorf("%s: %w", node.Name, rebalance.ErrClusterExists)
 		case node.IsAdded:
 			if table == nil {

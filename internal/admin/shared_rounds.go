@@ -8,7 +8,7 @@ import (
 
 // sharedRounds lets concurrent requests share one round of status calls.
 type sharedRounds struct {
-	flights singleflight.Group
+	singleFlight singleflight.Group
 	// wasUnavailable describes the previous round. Rounds do not overlap.
 	wasUnavailable bool
 }
@@ -31,7 +31,7 @@ func (s *sharedRounds) joinRound(collect func() *Status) *Status {
 		status    *Status
 	}
 	for requestTime := time.Now(); ; {
-		result, _, _ := s.flights.Do("", func() (any, error) { return round{time.Now(), s.runRound(collect)}, nil })
+		result, _, _ := s.singleFlight.Do("", func() (any, error) { return round{time.Now(), s.runRound(collect)}, nil })
 		if joined := result.(round); requestTime.Sub(joined.startTime) <= statusMethod.Timeout {
 			return joined.status
 		}

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 	"shardwalk/internal/testkit/knownbug"
@@ -66,7 +66,7 @@ func TestKnownBugBusySetReportsANewKeyAsWrittenDuringALongForwardingDelay(t *tes
 	t.Parallel()
 	reproduceBug(t, "transfers-3", func(*testing.T) error {
 		const delay, keysPerSecond = 3 * time.Minute, 6000
-		if idleTime := measureNewKeyIdleTime(delay, keysPerSecond); presence.SilenceLimit+idleTime <= delay {
+		if idleTime := measureNewKeyIdleTime(delay, keysPerSecond); liveness.MinClientTimeout+idleTime <= delay {
 			return fmt.Errorf("a key that was never written has idleTime=%v after delay=%v at keysPerSecond=%d", idleTime, delay, keysPerSecond)
 		}
 		return nil

@@ -76,7 +76,7 @@ func TestScanAndSumMatchReference(t *testing.T) {
 	})
 }
 
-func TestAlteredGrantsAndProofsAreRefusedAndHarmNoListing(t *testing.T) {
+func TestAlteredGrantsAndSignedPositionsAreRefusedAndHarmNoListing(t *testing.T) {
 	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
 		ctx, client := t.Context(), f.frontend.newBlockClient(adminKey)
 		requireNoError(t, f.cluster.nodes[0].client.CreateBucket(ctx, "other"))
@@ -106,16 +106,16 @@ func TestAlteredGrantsAndProofsAreRefusedAndHarmNoListing(t *testing.T) {
 			_, err := client.FetchChanges(ctx, scope, &blockapi.ChangesRequest{Bucket: uint64(bucket.Bucket), Queries: []blockapi.ChangesQuery{query}})
 			return err
 		}
-		valid := blockapi.ChangesQuery{End: held.End, Proof: held.Proof}
+		valid := blockapi.ChangesQuery{End: held.End, SignedPosition: held.SignedPosition}
 		requireNoError(t, fetchChanges(wholeBucket, grant, valid))
-		requireStatus(t, "proof of another bucket", http.StatusBadRequest, fetchChanges(otherBucket, otherGrant, valid))
-		queries := []blockapi.ChangesQuery{{End: block.EndOfBucket, Proof: held.Proof}, {Start: "a", End: held.End, Proof: held.Proof}, {End: held.End}}
-		for index := range held.Proof {
-			queries = append(queries, blockapi.ChangesQuery{End: held.End, Proof: slices.Clone(held.Proof)})
-			queries[len(queries)-1].Proof[index]++
+		requireStatus(t, "signed position of another bucket", http.StatusBadRequest, fetchChanges(otherBucket, otherGrant, valid))
+		queries := []blockapi.ChangesQuery{{End: block.EndOfBucket, SignedPosition: held.SignedPosition}, {Start: "a", End: held.End, SignedPosition: held.SignedPosition}, {End: held.End}}
+		for index := range held.SignedPosition {
+			queries = append(queries, blockapi.ChangesQuery{End: held.End, SignedPosition: slices.Clone(held.SignedPosition)})
+			queries[len(queries)-1].SignedPosition[index]++
 		}
 		for _, query := range queries {
-			requireStatus(t, "altered proof or range", http.StatusBadRequest, fetchChanges(wholeBucket, grant, query))
+			requireStatus(t, "altered signed position or range", http.StatusBadRequest, fetchChanges(wholeBucket, grant, query))
 		}
 
 		f.requireExactPass(s3client.ListRequest{MaxKeys: 2}, selectFirstNode)
@@ -155,9 +155,9 @@ func TestBlockAPIRevealsNothingOutsideThePermittedPrefix(t *testing.T) {
 		}
 		foreign, err := f.frontend.newBlockClient(adminKey).FetchBlock(ctx, wholeBucket, grant, wholeRange)
 		requireNoError(t, err)
-		request := &blockapi.ChangesRequest{Bucket: uint64(grant.Bucket), Queries: []blockapi.ChangesQuery{{End: foreign.End, Proof: foreign.Proof}}}
+		request := &blockapi.ChangesRequest{Bucket: uint64(grant.Bucket), Queries: []blockapi.ChangesQuery{{End: foreign.End, SignedPosition: foreign.SignedPosition}}}
 		_, err = client.FetchChanges(ctx, scope, request)
-		requireStatus(t, "another key's proof", http.StatusBadRequest, err)
+		requireStatus(t, "another key's signed position", http.StatusBadRequest, err)
 
 		ranges, err := client.FetchRanges(ctx, scope, grant, readablePrefix, end)
 		requireNoError(t, err)

@@ -26,7 +26,7 @@ func TestPatchedBlockDoesNotGrowWithTheBucket(t *testing.T) {
 		requireNoError(t, err)
 		for key := range reference.objects {
 			objects, err := core.Cache.Get(t.Context(), &listcache.Query{
-				Range: walk.Range{Bucket: current.ID, Start: key, End: "z"}, EntryCount: 1, Epoch: epoch, History: listcache.History{IsSticky: true},
+				Range: walk.Range{Bucket: current.ID, Start: key, End: "z"}, EntryCount: 1, Epoch: epoch, PassProgress: listcache.PassProgress{IsSticky: true},
 			})
 			requireNoError(t, err)
 			if count := objects.Block.Count(); count > 200 {

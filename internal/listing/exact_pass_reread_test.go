@@ -21,7 +21,7 @@ func (r *rereadTransport) RoundTrip(request *http.Request) (*http.Response, erro
 }
 
 // newSourceThatLosesWatches calls write behind the first block of each read of the prefix. In the first lossCount
-// reads, it then restarts a holder and its standby.
+// reads, it then restarts a feed server and its standby.
 func (f *proxyFixture) newSourceThatLosesWatches(lossCount int, write func(readIndex int)) (source *inventory.Source, readCount *atomic.Int32) {
 	transport, readCount := new(rereadTransport), new(atomic.Int32)
 	var installHooks func()

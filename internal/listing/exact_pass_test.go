@@ -278,7 +278,7 @@ func TestChangesObeyThePrefixAndTheFilter(t *testing.T) {
 	})
 }
 
-// getFeedNodes returns the nodes of the last group: its holder, its standby, and the others. None is node 0.
+// getFeedNodes returns the nodes of the last group: its feed server, its standby, and the others. None is node 0.
 func (c *testCluster) getFeedNodes() []layout.NodeIndex {
 	group := c.layout.GetPlacement().Groups()[1]
 	return layout.RankNodes(group.Nodes, group.ID, len(group.Nodes))
@@ -353,7 +353,7 @@ func TestPassStaysExactThroughARollingRestart(t *testing.T) {
 	})
 }
 
-func TestPassStaysExactIfTheHolderStopsAtItsEnd(t *testing.T) {
+func TestPassStaysExactIfTheFeedServerStopsAtItsEnd(t *testing.T) {
 	runProxyTest(t, func(_ *testing.T, f *proxyFixture) {
 		f.requirePassEnd(f.newFirstGroupSource(passHooks{afterFirstBlock: f.changeBehindThePass, afterFinalInstant: func() {
 			f.cluster.stopNode(int(f.cluster.getFeedNodes()[0]))
@@ -397,7 +397,7 @@ func TestWatchRevealsNothingOutsideThePermittedPrefix(t *testing.T) {
 		f.put("d3/visible")
 		altered := slices.Clone(opened.Cursor.Renewal)
 		altered[0]++
-		for _, request.Cursor = range []blockapi.WatchCursor{foreign.Cursor, {Proof: opened.Cursor.Proof, Renewal: altered}, {Proof: altered, Renewal: opened.Cursor.Renewal}} {
+		for _, request.Cursor = range []blockapi.WatchCursor{foreign.Cursor, {SignedPosition: opened.Cursor.SignedPosition, Renewal: altered}, {SignedPosition: altered, Renewal: opened.Cursor.Renewal}} {
 			_, err = client.FetchWatch(ctx, scope, &request)
 			requireStatus(t, "foreign or altered cursor", http.StatusBadRequest, err)
 		}

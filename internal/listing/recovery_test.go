@@ -30,7 +30,7 @@ func (c *testCluster) createBucketOutsideHomeSet() bucket.Bucket {
 	}
 }
 
-// The stamps of cached blocks outlive the set that issued them, and a clock that was ahead has raised them.
+// The epochs of cached blocks outlive the set that issued them, and a clock that was ahead has raised them.
 func TestPassAfterRecoveryOfHomeSetIsFresh(t *testing.T) {
 	runWithObjects(t, 0, func(t *testing.T, cluster *testCluster, reference *referenceBucket) {
 		current := cluster.createBucketOutsideHomeSet()

@@ -18,8 +18,8 @@ const (
 // keepGridConnected opens both lanes to the node's row and column in a wide cluster, one at a time, and keeps them open
 // until Close. The first requests of a wave would otherwise wait for the handshakes of all nodes.
 func (c *Core) keepGridConnected() {
-	// The fence refuses calls during a start.
-	router := grid.Router{Layout: c.Client.Layout, Transport: c.Fence.Transport, Self: c.node}
+	// The LineageTransport refuses calls during a start.
+	router := grid.Router{Layout: c.Client.Layout, Transport: c.LineageTransport.Transport, Self: c.node}
 	for pause := minGridPause; timing.Sleep(c.lifetime, pause); pause = min(2*pause, maxGridPause) {
 		placement := router.Layout.GetPlacement()
 		if !placement.IsWide() {

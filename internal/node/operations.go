@@ -15,7 +15,7 @@ import (
 
 // CheckReady implements admin.Node. Its error is shown without credentials, so it names no path or key.
 func (s *server) CheckReady() error {
-	if err := cmp.Or(s.CheckRunning(), s.core.Fence.CheckOpen(), s.core.Moves.CheckCreated()); err != nil {
+	if err := cmp.Or(s.CheckRunning(), s.core.LineageTransport.CheckOpen(), s.core.Moves.CheckCreated()); err != nil {
 		return err
 	}
 	// A caller that has just emptied a directory must not take the old boot's state for the end of healing.
@@ -23,7 +23,7 @@ func (s *server) CheckReady() error {
 	var reasons []string
 	if !s.core.Moves.IsTableKnown() {
 		reasons = append(reasons, "the node has not read the placement table yet")
-		if s.core.Moves.HasHistoryConflict() {
+		if s.core.Moves.HasLineageConflict() {
 			reasons = append(reasons, "its peers belong to another incarnation or placement history")
 		}
 	}

@@ -41,7 +41,7 @@ func (c *Core) runSetTasks(ctx context.Context) {
 }
 
 // followSetChanges repairs the copies of bucket records after each switch of a move, which changes the sets that must hold them.
-// It also does so after each cold start and recovery, since an upgrade or a recovered set may lack some.
+// It also does so after each cluster restart and recovery, since an upgrade or a recovered set may lack some.
 func (c *Core) followSetChanges(ctx context.Context) {
 	placement := c.Client.Layout.GetPlacement()
 	for {
@@ -52,7 +52,7 @@ func (c *Core) followSetChanges(ctx context.Context) {
 		}
 		previous := placement
 		placement = c.Client.Layout.GetPlacement()
-		isRepaired := previous.GetHistoryID() == placement.GetHistoryID() && slices.EqualFunc(previous.Sets, placement.Sets, func(a, b layout.Set) bool { return a.ID == b.ID })
+		isRepaired := previous.GetLineageID() == placement.GetLineageID() && slices.EqualFunc(previous.Sets, placement.Sets, func(a, b layout.Set) bool { return a.ID == b.ID })
 		for delay := copyRepairDelay; !isRepaired && timing.Sleep(ctx, delay); delay = min(2*delay, firstSetTaskDelay) {
 			isRepaired = c.repairBucketCopies(ctx) == nil
 		}

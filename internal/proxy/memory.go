@@ -12,7 +12,7 @@ import (
 const (
 	// The proxy uses one core for every coreBytes of memory, because each core keeps pooled buffers of its own.
 	coreBytes = 14 << 20
-	// 1/sendMemoryShare of the memory is outside the runtime, for the part of the expansions that is sent without a copy.
+	// 1/sendMemoryShare of the memory is outside the runtime, for the part of the decoded blocks that is sent without a copy.
 	sendMemoryShare = 12
 	// The runtime's limit leaves room for what is allocated in collectionTime, up to 1/maxMarginShare of the memory.
 	collectionTime = 60 * time.Millisecond

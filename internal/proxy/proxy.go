@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/listing"
 	"shardwalk/internal/listing/blockclient"
 	"shardwalk/internal/proxy/forward"
@@ -44,10 +44,10 @@ const (
 )
 
 const (
-	// The held blocks, their expansions and the pages in progress get these percentages of the memory. The rest
+	// The held blocks, their decoded blocks and the pages in progress get these percentages of the memory. The rest
 	// is for the connections, and for the garbage between two collections.
-	blockPercent, expansionPercent, pagePercent = 52, 18, 12
-	minPageBytes                                = 8 << 20
+	blockPercent, decodedPercent, pagePercent = 52, 18, 12
+	minPageBytes                              = 8 << 20
 )
 
 // Key is an access key.
@@ -109,7 +109,7 @@ func New(options Options) (*Proxy, error) {
 	p.cluster = &clusterSettings{lifetime: lifetime, keys: options.Keys, clients: clients}
 	p.listings = lister.New(lifetime, lister.Options{
 		Clients: clients, Registerer: options.Registry,
-		BlockBytes: options.MemoryBytes * blockPercent / 100, ExpansionBytes: options.MemoryBytes * expansionPercent / 100,
+		BlockBytes: options.MemoryBytes * blockPercent / 100, DecodedBytes: options.MemoryBytes * decodedPercent / 100,
 		PageBytes: max(options.MemoryBytes*pagePercent/100, minPageBytes),
 	})
 	return p, nil
@@ -196,7 +196,7 @@ func (p *Proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			StatusCode: http.StatusServiceUnavailable, Code: "ServiceUnavailable",
 			Message: fmt.Sprintf("The proxy received no answer from a node (%v). Send the request again.", err),
 		}
-		if request.Context().Err() == nil && !presence.Observe(request.Context()).IsClosed {
+		if request.Context().Err() == nil && !liveness.Observe(request.Context()).IsClosed {
 			p.metrics.failures.Inc()
 			p.logFailure(request, slog.LevelWarn, "no node answered a request", err)
 		}

@@ -33,7 +33,7 @@ func (id WriteID) GetUnixMillis() int64 { return int64(binary.BigEndian.Uint64(i
 
 func (id WriteID) String() string { return hex.EncodeToString(id[:]) }
 
-// Version orders the writes of a key. Floors, commit cutoffs, epochs and stamps are values of Counter.
+// Version orders the writes of a key. Floors, commit cutoffs and epochs are values of Counter.
 type Version struct {
 	Counter uint64
 	WriteID WriteID

@@ -20,7 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/listing"
 	"shardwalk/internal/listing/blockserver"
@@ -107,7 +107,7 @@ type Handler struct {
 	tickets *admission.Pool
 	// responseSizes maps the hash of a responseClass to its expected size, or to zero if that is at most slotBytes.
 	responseSizes *lru.Cache[uint64, int]
-	clientClocks  *presence.ClientClocks
+	clientClocks  *liveness.ClientClocks
 	// parsedCORSRules maps a stored CORS document to its rules.
 	parsedCORSRules *lru.Cache[string, []corsRule]
 }
@@ -127,7 +127,7 @@ func NewHandler(options Options) *Handler {
 	handler := &Handler{
 		options:      options,
 		metrics:      metrics,
-		clientClocks: presence.NewClientClocks(),
+		clientClocks: liveness.NewClientClocks(),
 		logLimiter:   rate.NewLimiter(10, 100),
 		compressor:   listxml.NewCompressor(),
 		renderings:   listxml.NewRenderingCache(GetRenderingBytes(options.MemoryLimitBytes)),
@@ -313,7 +313,7 @@ func (h *Handler) logError(r *request, failure *apiError, cause error) {
 // takes long by itself, and would be refused whenever another client writes its key meanwhile. The date of a request
 // of a multipart upload says nothing, because htslib reuses one for a minute.
 func (h *Handler) recordClientClock(r *request) {
-	signingTime := presence.GetSigningTime(r.ctx)
+	signingTime := liveness.GetSigningTime(r.ctx)
 	if signingTime.IsZero() {
 		return
 	}
@@ -326,6 +326,6 @@ func (h *Handler) recordClientClock(r *request) {
 		size = decodedSize // Over TLS, boto3 sends no Content-Length.
 	}
 	if size >= 0 && size <= object.MaxInlineSize && r.getUploadID() == "" {
-		r.ctx = presence.WithLatestSigningTime(r.ctx, latestSigningTime)
+		r.ctx = liveness.WithLatestSigningTime(r.ctx, latestSigningTime)
 	}
 }

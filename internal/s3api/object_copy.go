@@ -149,7 +149,7 @@ func (h *Handler) copyObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	info, err := h.options.Objects.Copy(r.ctx, r.bucket, r.key, object.Copy{
+	info, err := h.options.Objects.Copy(r.ctx, r.bucket, r.key, object.CopyRequest{
 		SourceBucket: source.bucket, SourceKey: source.key, SourceVersion: source.version,
 		SelectRange: h.newCopyRangeSelector(r, nil), Condition: r.getWriteCondition(),
 		Transfer: func(reader *object.Reader, put func(object.Metadata, object.Body) error) error {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/s3api/admission"
@@ -23,7 +23,7 @@ const (
 // reservingOperations have no effect before a write of the register has reserved its counter, and has then asked for a ticket.
 var reservingOperations = []string{"PutObject", "CopyObject", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "DeleteObject", deleteObjectsName}
 
-// proxiedClient is the presence.Relay of an authenticated request.
+// proxiedClient is the liveness.Relay of an authenticated request.
 type proxiedClient struct {
 	*ticket.Session
 	identity *sigv4.Identity
@@ -43,8 +43,8 @@ func (c *proxiedClient) stopCounting() {
 	}
 }
 
-// QueryClient implements presence.Relay. A ticket is valid only while the access key of its write is (I14).
-func (c *proxiedClient) QueryClient(ctx context.Context, maxUnconfirmedTime time.Duration) (presence.Status, error) {
+// QueryClient implements liveness.Relay. A ticket is valid only while the access key of its write is (I14).
+func (c *proxiedClient) QueryClient(ctx context.Context, maxUnconfirmedTime time.Duration) (liveness.Status, error) {
 	c.stopCounting()
 	c.exchangeSlot()
 	status, err := c.Session.QueryClient(ctx, maxUnconfirmedTime)
@@ -63,7 +63,7 @@ func (h *Handler) newProxiedContext(ctx context.Context, r *request, exchangeSlo
 		return ctx, nil
 	}
 	client := &proxiedClient{Session: r.stream.session, identity: &r.identity, exchangeSlot: exchangeSlot, writes: h.smallWrites}
-	return presence.NewContext(ctx, client), client
+	return liveness.NewContext(ctx, client), client
 }
 
 // exchangeSlot releases held and returns a slot of Handler.tickets for byteCount bytes. It returns held if that pool is full.
@@ -111,7 +111,7 @@ func (h *Handler) beginProxiedWrite(r *request) error {
 	if size := r.http.ContentLength; slices.Contains(reservingOperations, r.operation.name) || size < 0 || size > ticket.MaxRepeatableBytes {
 		return nil
 	}
-	status, err := presence.QueryClient(r.ctx, ticket.NoProbe)
+	status, err := liveness.QueryClient(r.ctx, ticket.NoProbe)
 	if status.IsClosed {
 		return errClientClosed
 	} else if err != nil || !r.holdsSlot(h.tickets) {

@@ -14,7 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3/sigv4"
@@ -38,14 +38,14 @@ func startProxiedWrite(t *testing.T, node http.Handler, write *http.Request) (re
 	}
 	return func() *httptest.ResponseRecorder {
 		request, response := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
-		request.Header = next.NewReturnHeader(write, presence.Status{})
+		request.Header = next.NewReturnHeader(write, liveness.Status{})
 		node.ServeHTTP(response, request)
 		return response
 	}
 }
 
 func commitAfterTicket(r *request) error {
-	if status, err := presence.QueryClient(r.ctx, ticket.NoProbe); err != nil {
+	if status, err := liveness.QueryClient(r.ctx, ticket.NoProbe); err != nil {
 		return err
 	} else if status.IsClosed {
 		return errClientClosed
@@ -152,7 +152,7 @@ func TestOperationWithoutAReservationRunsInItsOwnPool(t *testing.T) {
 // The proxy's probes do not pass a load balancer before it, and one behind it hides nothing.
 func TestOnlyALoadBalancerBeforeTheProxyMakesAWriteForwarded(t *testing.T) {
 	node := wrapWithTickets(t, newTestHandler(1, func(r *request) error {
-		return r.writeBody(http.StatusOK, fmt.Append(nil, !presence.GetSigningTime(r.ctx).IsZero()))
+		return r.writeBody(http.StatusOK, fmt.Append(nil, !liveness.GetSigningTime(r.ctx).IsZero()))
 	}))
 	for _, isBeforeProxy := range []bool{false, true} {
 		write, response := signRequest(t, httptest.NewRequest(http.MethodDelete, "/bucket/key", nil), "admin"), httptest.NewRecorder()
@@ -190,7 +190,7 @@ func TestProxiedCommitCountsTowardTheLimit(t *testing.T) {
 		}
 		isAdmittedDuringCommit := true
 		handler = newTestHandler(512, func(r *request) error {
-			_, err := presence.QueryClient(r.ctx, ticket.NoProbe)
+			_, err := liveness.QueryClient(r.ctx, ticket.NoProbe)
 			isAdmittedDuringCommit = isAdmitted()
 			return cmp.Or(err, r.writeBody(http.StatusOK, nil))
 		})

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/record"
 	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/sigv4"
@@ -72,7 +72,7 @@ func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request 
 	}
 	r.stream.initialize(writer, httpRequest)
 	if session := r.stream.session; httpRequest.Header["X-Forwarded-For"] != nil && (session == nil || session.IsClientForwarded) {
-		r.ctx = presence.WithSigningTime(r.ctx, sigv4.GetSigningTime(httpRequest.Header))
+		r.ctx = liveness.WithSigningTime(r.ctx, sigv4.GetSigningTime(httpRequest.Header))
 	}
 	r.header["X-Amz-Request-Id"] = []string{r.id}
 	return r

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rawsocket"
 )
 
@@ -26,7 +26,7 @@ func NewServer(handler http.Handler) *http.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	return &http.Server{
-		Handler: presence.TrackRequests(removeImpliedHeaders(truncateHTSlibAborts(handler))), Protocols: protocols,
+		Handler: liveness.TrackRequests(removeImpliedHeaders(truncateHTSlibAborts(handler))), Protocols: protocols,
 		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, ConnContext: addConnection,
 	}
 }
@@ -47,8 +47,8 @@ func setConnectionOwner(ctx context.Context, accessKeyID string) {
 func addConnection(ctx context.Context, connection net.Conn) context.Context {
 	ctx = context.WithValue(ctx, ownerKey{}, connection)
 	connection = rawsocket.UnwrapConnection(connection)
-	observer, _ := connection.(presence.Observer)
-	return context.WithValue(presence.NewContext(ctx, observer), socketKey{}, connection)
+	observer, _ := connection.(liveness.Observer)
+	return context.WithValue(liveness.NewContext(ctx, observer), socketKey{}, connection)
 }
 
 // GetSocket returns the TCP connection of a request to a server from NewServer, or nil.

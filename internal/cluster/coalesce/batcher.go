@@ -15,7 +15,7 @@ const (
 	maxBackoffDoublings = 7
 )
 
-// Batcher passes each item to an execution that starts after the item was added. Unlike with a Gate,
+// Batcher passes each item to an execution that starts after the item was added. Unlike with a SerialCoalescer,
 // executions overlap, so an item never waits for one in flight to end. Their starts are spread evenly over
 // the mean duration of an execution, so batches grow and become rarer when the system slows down.
 type Batcher[Item any] struct {

@@ -45,8 +45,8 @@ type MergedCall[Request comparable, Reply any] struct {
 	procedure                       Procedure[Request, Reply]
 	forwardMethod                   rpc.Method[Request, Reply]
 	intermediaryPolicy, ownerPolicy *hedge.Policy
-	// Each role has its own gates, because it may wait for the next role on the same node.
-	asGateway, asIntermediary, asOwner coalesce.KeyedGate[Request, *Reply]
+	// Each role has its own coalescers, because it may wait for the next role on the same node.
+	asGateway, asIntermediary, asOwner coalesce.KeyedSerialCoalescer[Request, *Reply]
 }
 
 // NewMergedCall returns a call whose executions end with lifetime.

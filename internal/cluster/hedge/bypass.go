@@ -19,7 +19,7 @@ type Bypasses struct {
 // RecordFallback notes a fallback that began after waitTime and succeeded within fallbackTime. One that is slow
 // too means load, and starts no bypass (I19).
 func (b *Bypasses) RecordFallback(groupID uint64, waitTime, fallbackTime time.Duration) {
-	if waitTime <= ComputeLateTime(fallbackTime, 0) {
+	if waitTime <= ComputeSlowThreshold(fallbackTime, 0) {
 		return
 	}
 	b.mutex.Lock()

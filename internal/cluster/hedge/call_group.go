@@ -186,7 +186,7 @@ func (g *callGroup[Reply]) findResponsiveRank(call *hedgedCall) int {
 // isBypassed reports whether the last node asked is suspect while an alternative is not. A silence that is short compared
 // with roundTrip says nothing about the node.
 func (g *callGroup[Reply]) isBypassed(call *hedgedCall, now time.Time, roundTrip time.Duration) bool {
-	return g.policy.Transport.IsSuspect(call.lastNode) && now.Sub(call.sendTime) >= ComputeLateTime(roundTrip, 0) &&
+	return g.policy.Transport.IsSuspect(call.lastNode) && now.Sub(call.sendTime) >= ComputeSlowThreshold(roundTrip, 0) &&
 		g.policy.Transport.GetRepeatBudget().IsAvailable() &&
 		(g.findResponsiveRank(call) >= 0 || g.hasFallback && len(call.remainingRanks) == 0)
 }

@@ -16,16 +16,16 @@ import (
 const (
 	// CheckInterval is how often a waiting request is compared with its policy.
 	CheckInterval = 40 * time.Millisecond
-	// lateFactor times the latency of comparable calls is the latency at which a call is late.
-	lateFactor = 3
+	// slowFactor times the latency of comparable calls is the latency at which a call is slow.
+	slowFactor = 3
 	// nominalRoundTrip is the highest round trip for which Policy.MinDelay suffices. Above it all delays grow in
 	// proportion, so a call that contains hedged calls still waits for longer than they do.
 	nominalRoundTrip = 25 * time.Millisecond
 )
 
-// ComputeLateTime returns the latency at which a call is late, if comparable calls take reference.
-func ComputeLateTime(reference, slack time.Duration) time.Duration {
-	return lateFactor*reference + slack
+// ComputeSlowThreshold returns the latency at which a call is slow, if comparable calls take reference.
+func ComputeSlowThreshold(reference, slack time.Duration) time.Duration {
+	return slowFactor*reference + slack
 }
 
 // Policy decides when a request of one kind is sent to the next node. It is safe for concurrent use.
@@ -57,7 +57,7 @@ type answer struct {
 
 // GetDelay returns the least time for which a request waits for one node.
 func (p *Policy) GetDelay() time.Duration {
-	return max(p.MinDelay, ComputeLateTime(time.Duration(p.meanLatency.Load()), 0))
+	return max(p.MinDelay, ComputeSlowThreshold(time.Duration(p.meanLatency.Load()), 0))
 }
 
 // RecordLatency notes a successful call. One paused node must not raise the delay for long, so a sample is capped.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/system/timing"
 )
 
@@ -65,7 +65,7 @@ func (p *probeState) confirmLocked(instant time.Time) {
 	}
 }
 
-// getUnconfirmedTime returns the value of presence.Status.UnconfirmedTime.
+// getUnconfirmedTime returns the value of liveness.Status.UnconfirmedTime.
 func (p *probeState) getUnconfirmedTime() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -99,17 +99,17 @@ func (p *probeState) beginWrite(data []byte) (sentSize int, err error) {
 
 // A Connection with other signatures would silently get no probes.
 var _ interface {
-	presence.Prober
-	presence.ProbeRepeater
+	liveness.Prober
+	liveness.ProbeRepeater
 } = (*Connection)(nil)
 
-// ProbeClient implements presence.Prober. Once the response has begun, if only by an earlier probe, it sends nothing,
+// ProbeClient implements liveness.Prober. Once the response has begun, if only by an earlier probe, it sends nothing,
 // and waits for the acknowledgement of that data.
 func (c *Connection) ProbeClient(ctx context.Context) (sendTime time.Time, isOpen bool) {
 	return c.runProbe(ctx, time.Time{})
 }
 
-// RepeatProbe implements presence.ProbeRepeater. The response prefix suffices for three probes, and for two with TLS.
+// RepeatProbe implements liveness.ProbeRepeater. The response prefix suffices for three probes, and for two with TLS.
 func (c *Connection) RepeatProbe(ctx context.Context, minSendTime time.Time) (isOpen bool) {
 	sendTime, isOpen := c.runProbe(ctx, minSendTime)
 	return isOpen && !sendTime.Before(minSendTime)

@@ -16,16 +16,16 @@ import (
 	"net/http"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 )
 
 const (
-	// WriteHeader asks for tickets. It holds the presence.Status.Age of the proxy's client in nanoseconds, and whether that
+	// WriteHeader asks for tickets. It holds the liveness.Status.Age of the proxy's client in nanoseconds, and whether that
 	// client is a load balancer. A node without tickets would commit at once, but it refuses any unsigned x-amz-* header.
 	WriteHeader = "X-Amz-Shardwalk-Write"
 	// StepHeader marks each response of a node to a write or a ticket, except the 503 of one that has failed to forward a
 	// ticket, which the proxy then repeats. It is FinalStep, RefusedStep, or a ticket followed
-	// by the presence.Status.UnconfirmedTime, in nanoseconds, above which the proxy probes its client.
+	// by the liveness.Status.UnconfirmedTime, in nanoseconds, above which the proxy probes its client.
 	StepHeader = "X-Shardwalk-Step"
 	// FinalStep marks the end of the handler's response.
 	FinalStep = "final"
@@ -46,14 +46,14 @@ const (
 	MaxRepeatableBytes = 64 << 10
 	// StepInterval bounds the time until the next step, once the gateway has read the body.
 	StepInterval = 5 * time.Second
-	// NoProbe is the limit on presence.Status.UnconfirmedTime that needs no probe.
+	// NoProbe is the limit on liveness.Status.UnconfirmedTime that needs no probe.
 	NoProbe = time.Duration(math.MaxInt64)
 )
 
 // Ticket is a gateway's request for the status of the proxy's client.
 type Ticket struct {
 	Token string
-	// MaxUnconfirmedTime is the argument of presence.ObserveAndProbe.
+	// MaxUnconfirmedTime is the argument of liveness.ObserveAndProbe.
 	MaxUnconfirmedTime time.Duration
 }
 
@@ -74,8 +74,8 @@ func ParseStep(header http.Header) (next Ticket, hasTicket bool) {
 
 // NewReturnHeader returns the header of the request that returns t, which is a ticket of write. The proxy must have
 // observed status after it received t.
-func (t Ticket) NewReturnHeader(write *http.Request, status presence.Status) http.Header {
-	return http.Header{ReturnHeader: {fmt.Sprintf("%s %s %t %d %d", t.Token, digestSignature(write), status.IsClosed, status.Silence, status.UnconfirmedTime)}}
+func (t Ticket) NewReturnHeader(write *http.Request, status liveness.Status) http.Header {
+	return http.Header{ReturnHeader: {fmt.Sprintf("%s %s %t %d %d", t.Token, digestSignature(write), status.IsClosed, status.ClientWaitTime, status.UnconfirmedTime)}}
 }
 
 // digestSignature identifies the signature of write, and with it the access key and the request that it has authorized.

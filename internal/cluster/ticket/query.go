@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 )
 
-// This file implements presence.Relay.
+// This file implements liveness.Relay.
 
 // query is shared by all calls of QueryClient that precede its ticket, such as those of the keys of a batch delete.
 type query struct {
@@ -16,23 +16,23 @@ type query struct {
 	sendTime time.Time
 	// answered is closed once status is set.
 	answered chan struct{}
-	status   presence.Status
+	status   liveness.Status
 }
 
-// Observe implements presence.Observer. Its Silence is only an estimate, which its UnconfirmedTime keeps from permitting a commit.
-func (s *Session) Observe() presence.Status {
+// Observe implements liveness.Observer. Its ClientWaitTime is only an estimate, which its UnconfirmedTime keeps from permitting a commit.
+func (s *Session) Observe() liveness.Status {
 	s.mutex.Lock()
 	firstContext := s.firstContext
 	s.mutex.Unlock()
 	age := time.Since(s.clientStart)
-	isClosed := s.ctx.Err() != nil || firstContext != nil && presence.Observe(firstContext).IsClosed
-	return presence.Status{IsClosed: isClosed, Silence: age, Age: age, UnconfirmedTime: NoProbe}
+	isClosed := s.ctx.Err() != nil || firstContext != nil && liveness.Observe(firstContext).IsClosed
+	return liveness.Status{IsClosed: isClosed, ClientWaitTime: age, Age: age, UnconfirmedTime: NoProbe}
 }
 
-// QueryClient implements presence.Relay. It first reads the rest of the request's body into memory, up to MaxRepeatableBytes.
-func (s *Session) QueryClient(ctx context.Context, maxUnconfirmedTime time.Duration) (presence.Status, error) {
+// QueryClient implements liveness.Relay. It first reads the rest of the request's body into memory, up to MaxRepeatableBytes.
+func (s *Session) QueryClient(ctx context.Context, maxUnconfirmedTime time.Duration) (liveness.Status, error) {
 	if err := s.body.bufferRest(); err != nil {
-		return presence.Status{}, err
+		return liveness.Status{}, err
 	}
 	s.mutex.Lock()
 	if s.nextQuery == nil {
@@ -49,12 +49,12 @@ func (s *Session) QueryClient(ctx context.Context, maxUnconfirmedTime time.Durat
 	case <-ctx.Done():
 	}
 	if s.ctx.Err() != nil {
-		return presence.Status{IsClosed: true}, nil
+		return liveness.Status{IsClosed: true}, nil
 	}
-	return presence.Status{}, ctx.Err()
+	return liveness.Status{}, ctx.Err()
 }
 
-func (s *Session) answerQueryLocked(status presence.Status) {
+func (s *Session) answerQueryLocked(status liveness.Status) {
 	if status.IsClosed {
 		s.cancel()
 	} else if s.sentQuery != nil {
@@ -64,20 +64,20 @@ func (s *Session) answerQueryLocked(status presence.Status) {
 	}
 }
 
-// ExtrapolateStatus implements presence.Relay.
-func (s *Session) ExtrapolateStatus() presence.Status {
+// ExtrapolateStatus implements liveness.Relay.
+func (s *Session) ExtrapolateStatus() liveness.Status {
 	status := s.Observe()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if answered := s.answeredQuery; answered != nil {
 		elapsed := time.Since(answered.sendTime)
-		status.Silence = min(answered.status.Silence, NoProbe-elapsed) + elapsed
+		status.ClientWaitTime = min(answered.status.ClientWaitTime, NoProbe-elapsed) + elapsed
 		status.UnconfirmedTime = min(answered.status.UnconfirmedTime, NoProbe-elapsed) + elapsed
 	}
 	return status
 }
 
-// SwapDeferredCheck implements presence.Relay.
+// SwapDeferredCheck implements liveness.Relay.
 func (s *Session) SwapDeferredCheck(check func(context.Context) error) (previous func(context.Context) error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

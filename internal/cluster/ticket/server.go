@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/system/timing"
 )
@@ -51,7 +51,7 @@ type ticketID struct {
 // returnedTicket is the request of forwardMethod.
 type returnedTicket struct {
 	ID     ticketID
-	Status presence.Status
+	Status liveness.Status
 }
 
 var forwardMethod = rpc.Method[rpc.JSONMessage[returnedTicket], rpc.JSONMessage[step]]{ID: 140, Lane: rpc.LaneBulk, Timeout: 2 * StepInterval}
@@ -133,7 +133,7 @@ func (s *Server) formatToken(id ticketID, signatureDigest string) string {
 func (s *Server) parseTicket(value string) (returned returnedTicket, err error) {
 	var token, signatureDigest string
 	status := &returned.Status
-	_, scanErr := fmt.Sscan(value, &token, &signatureDigest, &status.IsClosed, &status.Silence, &status.UnconfirmedTime)
+	_, scanErr := fmt.Sscan(value, &token, &signatureDigest, &status.IsClosed, &status.ClientWaitTime, &status.UnconfirmedTime)
 	encoded, tokenErr := base64.RawURLEncoding.DecodeString(token)
 	_, idErr := binary.Decode(encoded, binary.BigEndian, &returned.ID)
 	if errors.Join(scanErr, tokenErr, idErr) != nil || !hmac.Equal([]byte(token), []byte(s.formatToken(returned.ID, signatureDigest))) {

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 )
 
-// Session is one proxied write, whose handler outlasts the request that began it. It is the presence.Relay of that handler.
+// Session is one proxied write, whose handler outlasts the request that began it. It is the liveness.Relay of that handler.
 type Session struct {
 	// IsClientForwarded is set if a load balancer lies before the proxy. One behind the proxy needs no attention.
 	IsClientForwarded bool
@@ -64,10 +64,10 @@ func (s *Server) startSession(handler http.Handler, writer http.ResponseWriter, 
 	if _, err := fmt.Sscan(request.Header.Get(WriteHeader), &clientAge, &session.IsClientForwarded); err != nil || clientAge < 0 {
 		return step{}, fmt.Errorf("%w: %s is %.80q", errInvalid, WriteHeader, request.Header.Get(WriteHeader))
 	}
-	session.clientStart = time.Now().Add(-presence.Observe(request.Context()).Age).Add(-clientAge)
+	session.clientStart = time.Now().Add(-liveness.Observe(request.Context()).Age).Add(-clientAge)
 	session.body.initialize(writer, request)
 	ctx := context.WithValue(context.WithoutCancel(request.Context()), sessionKey{}, session)
-	session.ctx, session.cancel = context.WithCancel(presence.NewContext(ctx, session))
+	session.ctx, session.cancel = context.WithCancel(liveness.NewContext(ctx, session))
 	write := request.WithContext(session.ctx)
 	write.Header, write.Body = request.Header.Clone(), &session.body
 	delete(write.Header, WriteHeader)

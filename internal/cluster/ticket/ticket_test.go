@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 )
@@ -45,7 +45,7 @@ func runCluster(t *testing.T, body func(*testing.T, *testCluster)) {
 }
 
 func (c *testCluster) commitAfterTicket(_ http.ResponseWriter, request *http.Request) {
-	if status, err := presence.QueryClient(request.Context(), NoProbe); err == nil && !status.IsClosed {
+	if status, err := liveness.QueryClient(request.Context(), NoProbe); err == nil && !status.IsClosed {
 		c.commitCount.Add(1)
 	}
 }
@@ -77,7 +77,7 @@ func (c *testCluster) startWrite(write *http.Request) Ticket {
 	return c.requireTicket(c.sendRequest(0, write))
 }
 
-func (c *testCluster) returnTicket(node int, next Ticket, write *http.Request, status presence.Status) *httptest.ResponseRecorder {
+func (c *testCluster) returnTicket(node int, next Ticket, write *http.Request, status liveness.Status) *httptest.ResponseRecorder {
 	request := httptest.NewRequest(http.MethodPost, "/bucket/key", nil)
 	request.Header = next.NewReturnHeader(write, status)
 	return c.sendRequest(node, request)
@@ -94,14 +94,14 @@ func TestWriteCommitsOnceAndOnlyForAWaitingClient(t *testing.T) {
 	for node := range 2 {
 		runCluster(t, func(_ *testing.T, c *testCluster) {
 			write := newWrite("key")
-			c.expectOutcome(c.returnTicket(node, c.startWrite(write), write, presence.Status{IsClosed: true}), http.StatusOK, 0)
+			c.expectOutcome(c.returnTicket(node, c.startWrite(write), write, liveness.Status{IsClosed: true}), http.StatusOK, 0)
 			next := c.startWrite(write)
 			time.Sleep(Lifetime - time.Second)
-			c.expectOutcome(c.returnTicket(node, next, write, presence.Status{}), http.StatusOK, 1)
-			c.expectOutcome(c.returnTicket(node, next, write, presence.Status{}), http.StatusServiceUnavailable, 1)
+			c.expectOutcome(c.returnTicket(node, next, write, liveness.Status{}), http.StatusOK, 1)
+			c.expectOutcome(c.returnTicket(node, next, write, liveness.Status{}), http.StatusServiceUnavailable, 1)
 			next = c.startWrite(write)
 			time.Sleep(Lifetime + time.Second)
-			c.expectOutcome(c.returnTicket(node, next, write, presence.Status{}), http.StatusServiceUnavailable, 1)
+			c.expectOutcome(c.returnTicket(node, next, write, liveness.Status{}), http.StatusServiceUnavailable, 1)
 		})
 	}
 }
@@ -120,11 +120,11 @@ func TestTicketIsBoundToTheSignatureOfItsWrite(t *testing.T) {
 		runCluster(t, func(_ *testing.T, c *testCluster) {
 			write, other := writes[0].WithContext(context.Background()), writes[1]
 			next := c.startWrite(write)
-			c.expectOutcome(c.returnTicket(1, next, other, presence.Status{}), http.StatusForbidden, 0)
+			c.expectOutcome(c.returnTicket(1, next, other, liveness.Status{}), http.StatusForbidden, 0)
 			for _, token := range []string{"", "x", next.Token[:30], "B" + next.Token[1:], next.Token + "AAAA"} {
-				c.expectOutcome(c.returnTicket(1, Ticket{Token: token}, write, presence.Status{}), http.StatusForbidden, 0)
+				c.expectOutcome(c.returnTicket(1, Ticket{Token: token}, write, liveness.Status{}), http.StatusForbidden, 0)
 			}
-			c.expectOutcome(c.returnTicket(1, next, write, presence.Status{}), http.StatusOK, 1)
+			c.expectOutcome(c.returnTicket(1, next, write, liveness.Status{}), http.StatusOK, 1)
 		})
 	}
 }
@@ -137,7 +137,7 @@ func TestTicketAnswersOnlyTheQueriesThatPrecedeIt(t *testing.T) {
 			for index := range 4 {
 				keys.Go(func() {
 					time.Sleep(time.Duration(index) * time.Millisecond)
-					if status, _ := presence.QueryClient(request.Context(), time.Duration(10-index)*time.Second); status.Silence == time.Duration(min(index, 1))*time.Hour {
+					if status, _ := liveness.QueryClient(request.Context(), time.Duration(10-index)*time.Second); status.ClientWaitTime == time.Duration(min(index, 1))*time.Hour {
 						c.commitCount.Add(1)
 					}
 				})
@@ -147,28 +147,28 @@ func TestTicketAnswersOnlyTheQueriesThatPrecedeIt(t *testing.T) {
 		write := newWrite("key")
 		first := c.startWrite(write)
 		time.Sleep(time.Second)
-		second := c.requireTicket(c.returnTicket(0, first, write, presence.Status{}))
-		repeat := c.returnTicket(1, first, write, presence.Status{})
+		second := c.requireTicket(c.returnTicket(0, first, write, liveness.Status{}))
+		repeat := c.returnTicket(1, first, write, liveness.Status{})
 		c.expectOutcome(repeat, PendingStatusCode, 1)
 		if first.MaxUnconfirmedTime != 10*time.Second || second.MaxUnconfirmedTime != 7*time.Second || c.requireTicket(repeat) != second {
 			t.Errorf("unexpected tickets %v, %v and %v", first, second, c.requireTicket(repeat))
 		}
-		c.expectOutcome(c.returnTicket(1, second, write, presence.Status{Silence: time.Hour}), http.StatusOK, 4)
+		c.expectOutcome(c.returnTicket(1, second, write, liveness.Status{ClientWaitTime: time.Hour}), http.StatusOK, 4)
 	})
 }
 
 func TestExtrapolationCountsTheDelayOfATicket(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		c.serve = func(writer http.ResponseWriter, request *http.Request) {
-			before := presence.ExtrapolateStatus(request.Context())
+			before := liveness.ExtrapolateStatus(request.Context())
 			c.commitAfterTicket(writer, request)
-			after := presence.ExtrapolateStatus(request.Context())
-			fmt.Fprint(writer, before.UnconfirmedTime == NoProbe, after.Silence, after.UnconfirmedTime)
+			after := liveness.ExtrapolateStatus(request.Context())
+			fmt.Fprint(writer, before.UnconfirmedTime == NoProbe, after.ClientWaitTime, after.UnconfirmedTime)
 		}
 		write := newWrite("key")
 		next := c.startWrite(write)
 		time.Sleep(10 * time.Second)
-		if actual := c.returnTicket(0, next, write, presence.Status{Silence: time.Second, UnconfirmedTime: 2 * time.Second}).Body.String(); actual != "true 11s 12s" {
+		if actual := c.returnTicket(0, next, write, liveness.Status{ClientWaitTime: time.Second, UnconfirmedTime: 2 * time.Second}).Body.String(); actual != "true 11s 12s" {
 			t.Errorf("unexpected bounds %q", actual)
 		}
 	})
@@ -191,7 +191,7 @@ func TestResponsesOfUnreturnedTicketsHaveBoundedMemory(t *testing.T) {
 		if actual := len(c.servers[0].listSessions()); actual != expectedCount {
 			t.Errorf("expected %d sessions, actual %d", expectedCount, actual)
 		}
-		if response := c.returnTicket(1, first, write, presence.Status{}); response.Body.Len() != maxStepBytes {
+		if response := c.returnTicket(1, first, write, liveness.Status{}); response.Body.Len() != maxStepBytes {
 			t.Errorf("the retained response has status %d and %d bytes", response.Code, response.Body.Len())
 		}
 	})
@@ -202,7 +202,7 @@ func TestDrainWaitsForTicketsThatReturnInTime(t *testing.T) {
 		write, start := newWrite("key"), time.Now()
 		next := c.startWrite(write)
 		c.startWrite(write)
-		time.AfterFunc(MinLifetime/2, func() { c.returnTicket(1, next, write, presence.Status{}) })
+		time.AfterFunc(MinLifetime/2, func() { c.returnTicket(1, next, write, liveness.Status{}) })
 		c.servers[0].Drain(t.Context())
 		if duration := time.Since(start); c.commitCount.Load() != 1 || duration > MinLifetime+time.Second {
 			t.Errorf("%d commits after a drain of %v of simulated time", c.commitCount.Load(), duration)

@@ -22,7 +22,7 @@ var exampleMessages = []message{
 	&GrantRequest{Token: "a", Delimiter: "/"},
 	&RangeRequest{Start: "a", End: "\xff", Depth: 2},
 	&RangesReply{Ranges: []Range{{"a", []uint16{1, 2}}}},
-	&BlockReply{End: "a", Proof: []byte{1}, Entries: []byte{2}},
+	&BlockReply{End: "a", SignedPosition: []byte{1}, Entries: []byte{2}},
 	&SumReply{Sums: []Usage{{"a/", 1, 2}}},
 	&ChangesRequest{Queries: []ChangesQuery{{"a", "b", []byte{1}, []string{"a"}}}},
 	&ChangesReply{Results: []ChangesResult{{[]byte{1}, []Change{{Name: "a", Size: 3}}, []string{"b"}}}},
@@ -58,7 +58,7 @@ func TestEntriesMayExceedTheLimitOnArrays(t *testing.T) {
 }
 
 func TestLargestRequestOfAProxyIsDecoded(t *testing.T) {
-	query := ChangesQuery{Start: "a", End: "b", Proof: make([]byte, 40), Resolve: slices.Repeat([]string{"a/1"}, 128)}
+	query := ChangesQuery{Start: "a", End: "b", SignedPosition: make([]byte, 40), Resolve: slices.Repeat([]string{"a/1"}, 128)}
 	frame, err := AppendFrame(nil, &ChangesRequest{Queries: slices.Repeat([]ChangesQuery{query}, 256)})
 	if err := errors.Join(err, DecodeRequest(frame, new(ChangesRequest))); err != nil {
 		t.Fatal(err)

@@ -88,8 +88,8 @@ func (c *Client) FetchBlock(ctx context.Context, scope Scope, grant token.Grant,
 	if err != nil {
 		return nil, err
 	}
-	if reply.Stamp < grant.Epoch {
-		return nil, newMalformedReply("a block has the stamp %d, expected at least %d", reply.Stamp, grant.Epoch)
+	if reply.BlockEpoch < grant.Epoch {
+		return nil, newMalformedReply("a block has the epoch %d, expected at least %d", reply.BlockEpoch, grant.Epoch)
 	}
 	c.recordNode(reply.Node, endpointIndex)
 	return reply, blockRange.checkReplyEnd(reply.End)

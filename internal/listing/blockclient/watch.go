@@ -14,7 +14,7 @@ import (
 const (
 	// watchInterval is far below the time for which a feed keeps a change: 10 s at 10,000 writes a second in its group.
 	watchInterval = 500 * time.Millisecond
-	// A reply without a proof may only mean that a disk which the holder needs was slow in that round. So the
+	// A reply without a signed position may only mean that a disk which the feed server needs was slow in that round. So the
 	// call is repeated, after a delay that doubles, for about 3 s in all.
 	maxUncoveredAttempts = 8
 	minUncoveredDelay    = 25 * time.Millisecond
@@ -209,7 +209,7 @@ func (w *Watch) fetchReply(ctx context.Context, reportsRemoved bool) (reply *blo
 		}); err != nil {
 			return nil, fmt.Errorf("read the change feed: %w", err)
 		}
-		if len(reply.Cursor.Proof) > 0 {
+		if len(reply.Cursor.SignedPosition) > 0 {
 			w.cursor = reply.Cursor
 			return reply, nil
 		}

@@ -49,7 +49,7 @@ func (s *Server) decodeQueries(call *Call, request *blockapi.ChangesRequest) ([]
 		if !slices.IsSorted(query.Resolve) {
 			return nil, fmt.Errorf("%w: the names to resolve are not ascending", blockapi.ErrInvalidMessage)
 		}
-		positions, err := s.openPositions(record.BucketID(request.Bucket), query.Start, query.End, query.Proof)
+		positions, err := s.openPositions(record.BucketID(request.Bucket), query.Start, query.End, query.SignedPosition)
 		if err != nil {
 			return nil, err
 		}
@@ -63,7 +63,7 @@ func (s *Server) encodeResult(query *changefeed.Query, result *changefeed.Result
 		return encoded, nil
 	}
 	encoded.Unstable, encoded.Changes = result.Unstable, encodeChanges(result.Changes)
-	encoded.Proof, err = s.sealPositions(query.Bucket, query.Start, query.End, result.Positions)
+	encoded.SignedPosition, err = s.sealPositions(query.Bucket, query.Start, query.End, result.Positions)
 	return encoded, err
 }
 
@@ -75,21 +75,21 @@ func encodeChanges(changes []block.Change) []blockapi.Change {
 	return encoded
 }
 
-// sealPositions returns the proof of a range: its feed positions, and a MAC that also covers the bucket and the range.
-func (s *Server) sealPositions(id record.BucketID, start, end string, positions []changefeed.Position) (proof []byte, err error) {
+// sealPositions returns the signed position of a range: its feed positions, and a MAC that also covers the bucket and the range.
+func (s *Server) sealPositions(id record.BucketID, start, end string, positions []changefeed.Position) (signedPosition []byte, err error) {
 	for index := range positions {
-		if proof, err = positions[index].MarshalMsg(proof); err != nil {
+		if signedPosition, err = positions[index].MarshalMsg(signedPosition); err != nil {
 			return nil, err
 		}
 	}
-	return append(proof, s.computeProofMAC(id, start, end, proof)...), nil
+	return append(signedPosition, s.computePositionMAC(id, start, end, signedPosition)...), nil
 }
 
 // openPositions is the inverse of sealPositions.
-func (s *Server) openPositions(id record.BucketID, start, end string, proof []byte) (positions []changefeed.Position, err error) {
-	encoded := proof[:max(0, len(proof)-token.MACSize)]
-	if !hmac.Equal(proof[len(encoded):], s.computeProofMAC(id, start, end, encoded)) {
-		return nil, fmt.Errorf("%w: a proof was altered, or issued for another range", blockapi.ErrInvalidMessage)
+func (s *Server) openPositions(id record.BucketID, start, end string, signedPosition []byte) (positions []changefeed.Position, err error) {
+	encoded := signedPosition[:max(0, len(signedPosition)-token.MACSize)]
+	if !hmac.Equal(signedPosition[len(encoded):], s.computePositionMAC(id, start, end, encoded)) {
+		return nil, fmt.Errorf("%w: a signed position was altered, or issued for another range", blockapi.ErrInvalidMessage)
 	}
 	for len(encoded) > 0 && err == nil {
 		positions = append(positions, changefeed.Position{})
@@ -98,7 +98,7 @@ func (s *Server) openPositions(id record.BucketID, start, end string, proof []by
 	return positions, err
 }
 
-func (s *Server) computeProofMAC(id record.BucketID, start, end string, encodedPositions []byte) []byte {
+func (s *Server) computePositionMAC(id record.BucketID, start, end string, encodedPositions []byte) []byte {
 	content := msgp.AppendUint64(make([]byte, 0, 32+len(start)+len(end)+len(encodedPositions)), uint64(id))
-	return s.tokens.ComputeProofMAC(append(msgp.AppendString(msgp.AppendString(content, start), end), encodedPositions...))
+	return s.tokens.ComputePositionMAC(append(msgp.AppendString(msgp.AppendString(content, start), end), encodedPositions...))
 }

@@ -30,22 +30,22 @@ func (s *Server) serveWatch(ctx context.Context, call *Call, request *blockapi.W
 	if err != nil || !result.IsCovered {
 		return &blockapi.WatchReply{}, err
 	}
-	proof, proofErr := s.sealPositions(query.Bucket, query.Start, query.End, result.Next.Positions)
+	signedPosition, positionErr := s.sealPositions(query.Bucket, query.Start, query.End, result.Next.Positions)
 	renewal, renewalErr := s.sealPositions(query.Bucket, query.Start, query.End, result.Next.Renewal)
 	return &blockapi.WatchReply{
-		Cursor:  blockapi.WatchCursor{Proof: proof, Renewal: renewal, Unstable: result.Next.Unstable},
+		Cursor:  blockapi.WatchCursor{SignedPosition: signedPosition, Renewal: renewal, Unstable: result.Next.Unstable},
 		Changes: encodeChanges(result.Changes), Removed: encodeChanges(result.Removed), IsPartial: result.IsPartial, IsRepeated: result.IsRepeated,
-	}, cmp.Or(proofErr, renewalErr)
+	}, cmp.Or(positionErr, renewalErr)
 }
 
 func (s *Server) openCursor(query *changefeed.Query, cursor *blockapi.WatchCursor) (changefeed.Watch, error) {
-	if len(cursor.Proof) == 0 {
+	if len(cursor.SignedPosition) == 0 {
 		return changefeed.Watch{}, nil
 	}
 	if !slices.IsSorted(cursor.Unstable) {
 		return changefeed.Watch{}, fmt.Errorf("%w: the unstable names are not ascending", blockapi.ErrInvalidMessage)
 	}
-	positions, proofErr := s.openPositions(query.Bucket, query.Start, query.End, cursor.Proof)
+	positions, positionErr := s.openPositions(query.Bucket, query.Start, query.End, cursor.SignedPosition)
 	renewal, renewalErr := s.openPositions(query.Bucket, query.Start, query.End, cursor.Renewal)
-	return changefeed.Watch{Positions: positions, Renewal: renewal, Unstable: cursor.Unstable}, cmp.Or(proofErr, renewalErr)
+	return changefeed.Watch{Positions: positions, Renewal: renewal, Unstable: cursor.Unstable}, cmp.Or(positionErr, renewalErr)
 }

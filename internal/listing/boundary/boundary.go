@@ -67,7 +67,7 @@ type Index struct {
 	lifetime context.Context
 	client   *quorum.Client
 	policy   *hedge.Policy
-	fetches  coalesce.Flights[record.Key, *window]
+	fetches  coalesce.SingleFlight[record.Key, *window]
 
 	mutex sync.RWMutex // guards windows
 	// windows are ordered from oldest to newest.

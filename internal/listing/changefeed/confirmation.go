@@ -15,7 +15,7 @@ const confirmationIntervalFactor = 20
 // Confirmations shares the checks of quorum that must begin after their request arrived, and knows when every page
 // needs one: after a request has failed for lack of a quorum, no earlier report counts (I3). The zero value is ready.
 type Confirmations struct {
-	gate coalesce.Gate[struct{}]
+	coalescer coalesce.SerialCoalescer[struct{}]
 	// refutedCount is the value of failureCount at the start of the last successful check.
 	failureCount, refutedCount atomic.Uint64
 	dueTime                    atomic.Pointer[time.Time]
@@ -35,7 +35,7 @@ func (c *Confirmations) IsDue() bool {
 
 // ConfirmQuorum returns the result of a call of check, or of another caller's equivalent function, that starts after this one.
 func (c *Confirmations) ConfirmQuorum(ctx context.Context, check func() error) error {
-	_, err := c.gate.Do(ctx, func() (struct{}, error) {
+	_, err := c.coalescer.Do(ctx, func() (struct{}, error) {
 		failureCount, startTime := c.failureCount.Load(), time.Now()
 		err := check()
 		if err == nil {

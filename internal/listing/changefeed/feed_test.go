@@ -57,7 +57,7 @@ func TestPositionNeedsQuorumFollowedWithoutGap(t *testing.T) {
 	})
 }
 
-func TestRestartedHolderCoversNoEarlierPosition(t *testing.T) {
+func TestRestartedFeedServerCoversNoEarlierPosition(t *testing.T) {
 	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
 		positions := feed.getPositions()
 		feed.restartNode(0)
@@ -68,7 +68,7 @@ func TestRestartedHolderCoversNoEarlierPosition(t *testing.T) {
 	})
 }
 
-func TestStandbyCoversPositionOfUnresponsiveHolder(t *testing.T) {
+func TestStandbyCoversPositionOfUnresponsiveFeedServer(t *testing.T) {
 	runWithFeed(t, func(_ *testing.T, feed *testFeed) {
 		positions := feed.getPositions()
 		feed.commit(newObjectKey("first"), 1, 0, 1, 2, 3)
@@ -97,7 +97,7 @@ func TestMergedPositionsCoverTheOlderBlock(t *testing.T) {
 			feed.requireChanges(MergePositions(newer, older), map[string]uint64{"key": 1})
 		}
 		if merged := MergePositions(older, feed.getPositions()); merged != nil {
-			t.Fatalf("the positions of two holders were merged into %+v", merged)
+			t.Fatalf("the positions of two feed servers were merged into %+v", merged)
 		}
 	})
 }
@@ -193,21 +193,21 @@ func TestReportsFromBeforeGapMakeNoQuorum(t *testing.T) {
 }
 
 func TestEvictionEndsCoverageAndBoundsTheLog(t *testing.T) {
-	holder := &Holder{log: newChangeLog(1)}
-	first, reported := holder.getPositionLocked(), newRecord(1)
+	feedServer := &FeedServer{log: newChangeLog(1)}
+	first, reported := feedServer.getPositionLocked(), newRecord(1)
 	for index := range maxStableEntries + 1 {
-		if !holder.log.covers(diskapi.KeyRange{}, &first, 0) {
+		if !feedServer.log.covers(diskapi.KeyRange{}, &first, 0) {
 			t.Fatalf("the first position is not covered after %d entries", index)
 		}
-		holder.log.addReport(layout.DiskID{}, newObjectKey(strconv.Itoa(index)), &reported, 0, time.Time{})
+		feedServer.log.addReport(layout.DiskID{}, newObjectKey(strconv.Itoa(index)), &reported, 0, time.Time{})
 	}
-	if isCovered := holder.log.covers(diskapi.KeyRange{}, &first, 0); isCovered || len(holder.log.byKey) != maxStableEntries || holder.log.ordered.Len() != maxStableEntries {
-		t.Fatalf("isCovered=%v, keyCount=%d, orderedCount=%d", isCovered, len(holder.log.byKey), holder.log.ordered.Len())
+	if isCovered := feedServer.log.covers(diskapi.KeyRange{}, &first, 0); isCovered || len(feedServer.log.byKey) != maxStableEntries || feedServer.log.ordered.Len() != maxStableEntries {
+		t.Fatalf("isCovered=%v, keyCount=%d, orderedCount=%d", isCovered, len(feedServer.log.byKey), feedServer.log.ordered.Len())
 	}
 }
 
-// A recovery without survivors numbers the boots from the start again, while the holder's process keeps running.
-func TestHolderAcceptsRecoveredSet(t *testing.T) {
+// A recovery without survivors numbers the boots from the start again, while the feed server's process keeps running.
+func TestFeedServerAcceptsRecoveredSet(t *testing.T) {
 	runWithFeed(t, func(t *testing.T, feed *testFeed) {
 		for rank := 1; rank <= 3; rank++ {
 			feed.restartNode(rank)
@@ -221,8 +221,8 @@ func TestHolderAcceptsRecoveredSet(t *testing.T) {
 			feed.cluster.StartNode(node)
 		}
 		feed.requireNotCovered(positions)
-		if holder := feed.getPositions()[0].Node; holder != feed.ranked[0] {
-			t.Fatalf("node %d reported the quorum, expected node %d", holder, feed.ranked[0])
+		if feedServer := feed.getPositions()[0].Node; feedServer != feed.ranked[0] {
+			t.Fatalf("node %d reported the quorum, expected node %d", feedServer, feed.ranked[0])
 		}
 	})
 }
@@ -234,7 +234,7 @@ func TestOnlyCurrentVotingDisksMakeQuorum(t *testing.T) {
 			time.Sleep(10 * time.Second)
 		},
 		"superseded": func(feed *testFeed, id layout.DiskID) {
-			// The superseded disk answers last, after the holder has learned of its later boot.
+			// The superseded disk answers last, after the feed server has learned of its later boot.
 			feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 2))
 			time.AfterFunc(maxReuseAge+time.Millisecond, func() {
 				feed.cluster.Network.SetFilter(nil)
@@ -253,7 +253,7 @@ func TestOnlyCurrentVotingDisksMakeQuorum(t *testing.T) {
 				disqualify(feed, feed.cluster.Layout.GetDisks(feed.ranked[2])[0])
 				for range 2 {
 					time.Sleep(maxReuseAge)
-					// The revalidation is not covered, without a poll, once the holder has stopped following the disk.
+					// The revalidation is not covered, without a poll, once the feed server has stopped following the disk.
 					if result, err := feed.revalidate(positions); err == nil {
 						t.Fatalf("revalidation: expected an error, actual %+v", result)
 					}
@@ -305,15 +305,15 @@ func TestEachQueryOfACallHasItsOwnResult(t *testing.T) {
 func TestOverlappingPollsReportEachChangeOnce(t *testing.T) {
 	runWithFeed(t, func(t *testing.T, feed *testFeed) {
 		cluster := feed.cluster.Layout
-		holder := newHolder(t.Context(), quorum.NewClient(cluster, feed.cluster.Client, time.Now), 0, cluster.GetPlacement())
+		feedServer := newFeedServer(t.Context(), quorum.NewClient(cluster, feed.cluster.Client, time.Now), 0, cluster.GetPlacement())
 		id := cluster.GetDisks(0)[0]
-		disk := &holder.sets[id.Set].disks[id.Index]
+		disk := &feedServer.sets[id.Set].disks[id.Index]
 		applyReply := func(sent diskFeed, round uint64) {
 			result := &diskapi.ChangesResult{State: diskapi.State{KnownBoots: []uint32{1, 1, 1, 1}, IsVoting: true}, Next: diskapi.Cursor{BootID: 1, Sequence: round}}
 			for index := range int(round) {
 				result.Changes = append(result.Changes, diskapi.Change{Key: newObjectKey(strconv.Itoa(index)), Record: newRecord(1)})
 			}
-			if !holder.applyResultLocked(id, &sent, result, round) || disk.answeredRound < round {
+			if !feedServer.applyResultLocked(id, &sent, result, round) || disk.answeredRound < round {
 				t.Fatalf("the reply of round %d was not accepted: disk=%+v", round, disk)
 			}
 		}
@@ -323,7 +323,7 @@ func TestOverlappingPollsReportEachChangeOnce(t *testing.T) {
 			applyReply(sent, round)
 		}
 		for index := range 3 {
-			if reported := holder.log.byKey[newObjectKey(strconv.Itoa(index))]; reported == nil || reported.reportCount != 1 {
+			if reported := feedServer.log.byKey[newObjectKey(strconv.Itoa(index))]; reported == nil || reported.reportCount != 1 {
 				t.Fatalf("change %d has entry %+v, expected one report", index, reported)
 			}
 		}

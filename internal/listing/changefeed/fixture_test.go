@@ -21,7 +21,7 @@ import (
 
 const testBucket record.BucketID = 7
 
-// testFeed is one 3+1 set without a healer. Its methods name nodes by rank: rank 0 is the holder.
+// testFeed is one 3+1 set without a healer. Its methods name nodes by rank: rank 0 is the feed server.
 type testFeed struct {
 	t       *testing.T
 	cluster *disktest.Cluster
@@ -34,7 +34,7 @@ func runWithFeed(t *testing.T, test func(*testing.T, *testFeed)) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // Calls in flight reach their timeouts.
 		cluster := disktest.NewCluster(t, disktest.Options{SetSize: 4, Parity: 1, OnStart: func(node *disktest.Node) {
-			RegisterHolder(t.Context(), node.Mux, quorum.NewClient(node.Layout, node.Transport, time.Now), node.Index)
+			RegisterFeedServer(t.Context(), node.Mux, quorum.NewClient(node.Layout, node.Transport, time.Now), node.Index)
 		}})
 		group := cluster.Layout.GetPlacement().Groups()[0]
 		test(t, &testFeed{t, cluster, NewClient(t.Context(), cluster.Layout, cluster.Client, 0), layout.RankNodes(group.Nodes, group.ID, 4)})
@@ -96,11 +96,11 @@ func isReadReply(message rpctest.Envelope) bool {
 // startHeldRead starts a revalidation whose quorum read is executed, but not answered until the next setHolds.
 func (f *testFeed) startHeldRead(positions []Position) {
 	f.setHolds(isReadReply)
-	go func() { _, _ = f.revalidate(positions) }() // Only its effect on the holder matters.
+	go func() { _, _ = f.revalidate(positions) }() // Only its effect on the feed server matters.
 	synctest.Wait()
 }
 
-// commitInGap commits after a backlog that makes the holder skip the change.
+// commitInGap commits after a backlog that makes the feed server skip the change.
 func (f *testFeed) commitInGap(key record.Key, version uint64, ranks ...int) {
 	for index := range pollLimit {
 		f.commit(record.NewKey(record.SpaceUpload, testBucket, strconv.Itoa(index)), version, ranks...)
@@ -118,8 +118,8 @@ func (f *testFeed) getPositions() []Position {
 	f.t.Helper()
 	time.Sleep(maxReuseAge)
 	group := &f.cluster.Layout.GetPlacement().Groups()[0]
-	holders := selectHolders(f.cluster.Layout, f.cluster.Client, group)
-	position, err := hedge.Call(f.t.Context(), f.client.holderPolicy, PositionMethod, holders, &positionRequest{GroupID: group.ID})
+	feedServers := selectFeedServers(f.cluster.Layout, f.cluster.Client, group)
+	position, err := hedge.Call(f.t.Context(), f.client.feedServerPolicy, PositionMethod, feedServers, &positionRequest{GroupID: group.ID})
 	if err != nil {
 		f.t.Fatal(err)
 	}

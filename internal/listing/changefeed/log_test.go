@@ -13,8 +13,8 @@ import (
 // Each of the first long keys must evict many short ones.
 func TestEvictionBoundsTheBytesOfLongKeys(t *testing.T) {
 	const keysPerLength = 20_000
-	holder, reported := &Holder{log: newChangeLog(1)}, newRecord(1)
-	log, first := holder.log, holder.getPositionLocked()
+	feedServer, reported := &FeedServer{log: newChangeLog(1)}, newRecord(1)
+	log, first := feedServer.log, feedServer.getPositionLocked()
 	for _, keyLength := range []int{10, 1024} {
 		for index := range keysPerLength {
 			log.addReport(layout.DiskID{}, newObjectKey(fmt.Sprintf("%0*d", keyLength, index)), &reported, 0, time.Time{})

@@ -69,7 +69,7 @@ type pollCall struct {
 }
 
 // prepareCallLocked returns the call that the rounds in flight need of node, or nil.
-func (h *Holder) prepareCallLocked(node *nodeFeed) *pollCall {
+func (h *FeedServer) prepareCallLocked(node *nodeFeed) *pollCall {
 	if len(h.rounds) == 0 || node.sentRound == h.lastRound || node.callCount >= maxNodeCalls {
 		return nil
 	}
@@ -91,7 +91,7 @@ func (h *Holder) prepareCallLocked(node *nodeFeed) *pollCall {
 }
 
 // sendCall does nothing if call is nil.
-func (h *Holder) sendCall(call *pollCall) {
+func (h *FeedServer) sendCall(call *pollCall) {
 	if call == nil {
 		return
 	}
@@ -109,7 +109,7 @@ func (h *Holder) sendCall(call *pollCall) {
 }
 
 // applyReplyLocked returns false if the node must be asked again.
-func (h *Holder) applyReplyLocked(call *pollCall, reply *diskapi.ChangesReply, err error) bool {
+func (h *FeedServer) applyReplyLocked(call *pollCall, reply *diskapi.ChangesReply, err error) bool {
 	isComplete := true
 	for index, sent := range call.request.Cursors {
 		if err != nil || len(reply.Results) != len(call.request.Cursors) {
@@ -123,7 +123,7 @@ func (h *Holder) applyReplyLocked(call *pollCall, reply *diskapi.ChangesReply, e
 }
 
 // applyResultLocked returns false if the disk must be asked again, from its current position.
-func (h *Holder) applyResultLocked(id layout.DiskID, sent *diskFeed, result *diskapi.ChangesResult, round uint64) bool {
+func (h *FeedServer) applyResultLocked(id layout.DiskID, sent *diskFeed, result *diskapi.ChangesResult, round uint64) bool {
 	set := h.sets[id.Set]
 	disk := &set.disks[id.Index]
 	if sent.coveredClock != disk.coveredClock {
@@ -172,7 +172,7 @@ func (h *Holder) applyResultLocked(id layout.DiskID, sent *diskFeed, result *dis
 
 // mergeBootsLocked stops following the disks whose boots state supersedes. It reports whether disk id, which
 // sent state, votes in its latest known boot.
-func (h *Holder) mergeBootsLocked(id layout.DiskID, state *diskapi.State) bool {
+func (h *FeedServer) mergeBootsLocked(id layout.DiskID, state *diskapi.State) bool {
 	set := h.sets[id.Set]
 	if len(state.KnownBoots) != len(set.disks) {
 		return false
@@ -187,7 +187,7 @@ func (h *Holder) mergeBootsLocked(id layout.DiskID, state *diskapi.State) bool {
 	return state.IsVoting && state.KnownBoots[id.Index] == set.latestBoots[id.Index]
 }
 
-func (h *Holder) stopFollowingLocked(id layout.DiskID) {
+func (h *FeedServer) stopFollowingLocked(id layout.DiskID) {
 	set := h.sets[id.Set]
 	if disk := &set.disks[id.Index]; disk.coveredClock != 0 {
 		*disk = diskFeed{failedRound: disk.failedRound}

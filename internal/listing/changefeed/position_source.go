@@ -10,7 +10,7 @@ import (
 )
 
 // positionSource keeps a recent position of another node's feed, and thereby makes that node follow the disks.
-// A reporter has one for the holder. The holder has one for its standby, without which the loss of the holder would
+// A reporter has one for the feed server. The feed server has one for its standby, without which the loss of the feed server would
 // make all listers walk their blocks again at once (journal/decisions/listing/feed-standby.md).
 type positionSource struct {
 	lifetime context.Context

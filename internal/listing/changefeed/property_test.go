@@ -21,7 +21,7 @@ type cachedKey struct {
 	positions []Position
 }
 
-// Writes reach the disks one at a time, between gaps, late polls, unresponsive holders, walks and revalidations.
+// Writes reach the disks one at a time, between gaps, late polls, unresponsive feed servers, walks and revalidations.
 func TestRandomHistoriesKeepBlocksFresh(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	for seed := range *seedCount {

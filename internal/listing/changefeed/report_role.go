@@ -15,8 +15,8 @@ type reportRole struct {
 	// fetch asks the next level. With isFresh, the reply proves quorums after the call began.
 	fetch         func(isFresh bool) (*reportReply, error)
 	latest        atomic.Pointer[Report]
-	refreshes     coalesce.Flights[string, *Report]
-	confirmations coalesce.Gate[*reportReply]
+	refreshes     coalesce.SingleFlight[string, *Report]
+	confirmations coalesce.SerialCoalescer[*reportReply]
 }
 
 func (r *reportRole) serveReport(ctx context.Context, request *reportRequest) (*reportReply, error) {

@@ -40,7 +40,7 @@ func TestReportLacksOnlyItsPositionsWhileTheFeedIsUnresponsive(t *testing.T) {
 		feed.setHolds(feed.matchRequests(PositionMethod.ID, 0), feed.matchRequests(PositionMethod.ID, 1))
 		startTime := time.Now()
 		report, err := feed.client.CheckQuorum(t.Context())
-		if err != nil || report.positions != nil || time.Since(startTime) > holderWait {
+		if err != nil || report.positions != nil || time.Since(startTime) > feedServerWait {
 			t.Fatalf("report=%+v after %v, error %v", report, time.Since(startTime), err)
 		}
 		feed.setHolds()

@@ -22,20 +22,20 @@ type roundWaiter struct {
 }
 
 // round is one poll of the group. It succeeds once a quorum of every set has answered a call that was sent
-// after it began. Holder.mutex guards its fields.
+// after it began. FeedServer.mutex guards its fields.
 type round struct {
 	number uint64
 	// walkClock is the lowest of the waiters', or zero.
 	walkClock                  uint64
 	hasNewCursors, isLingering bool
 	timer                      *time.Timer
-	// finished is closed when the round leaves Holder.rounds, and err is then final.
+	// finished is closed when the round leaves FeedServer.rounds, and err is then final.
 	finished chan struct{}
 	err      error
 }
 
 // runRound polls the group for waiters. Rounds overlap.
-func (h *Holder) runRound(waiters []roundWaiter) {
+func (h *FeedServer) runRound(waiters []roundWaiter) {
 	current := &round{timer: time.NewTimer(pollTimeout), finished: make(chan struct{}), err: errRoundIncomplete}
 	defer current.timer.Stop()
 	for _, waiter := range waiters {
@@ -56,7 +56,7 @@ func (h *Holder) runRound(waiters []roundWaiter) {
 	}
 }
 
-func (h *Holder) beginRound(current *round) []*pollCall {
+func (h *FeedServer) beginRound(current *round) []*pollCall {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.log.isOverflowing() {
@@ -71,7 +71,7 @@ func (h *Holder) beginRound(current *round) []*pollCall {
 	return calls
 }
 
-func (h *Holder) endRound(current *round, startTime time.Time) error {
+func (h *FeedServer) endRound(current *round, startTime time.Time) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.rounds = slices.DeleteFunc(h.rounds, func(pending *round) bool { return pending == current })
@@ -96,7 +96,7 @@ func (h *Holder) endRound(current *round, startTime time.Time) error {
 }
 
 // finishRoundsLocked ends the rounds that have a quorum, or can no longer reach one.
-func (h *Holder) finishRoundsLocked() {
+func (h *FeedServer) finishRoundsLocked() {
 	// A lost quorum also ends the later rounds, so that endRound finds none in flight. A round that still lacks
 	// its quorum spares the check of the later ones, whose answers would count for it.
 	var failure error
@@ -128,13 +128,13 @@ func (h *Holder) finishRoundsLocked() {
 }
 
 // shouldLingerLocked reports whether more answers than the quorum that a round has would spare blocks a walk.
-func (h *Holder) shouldLingerLocked(pending *round) bool {
+func (h *FeedServer) shouldLingerLocked(pending *round) bool {
 	return pending.hasNewCursors && h.hasUnfollowedNodeLocked() ||
 		pending.walkClock < h.getFollowedClockLocked(pending.number) && pending.walkClock >= h.getFollowedClockLocked(0)
 }
 
 // hasUnfollowedNodeLocked reports whether a responsive node's first cursors are yet to arrive.
-func (h *Holder) hasUnfollowedNodeLocked() bool {
+func (h *FeedServer) hasUnfollowedNodeLocked() bool {
 	return slices.ContainsFunc(h.nodes, func(node nodeFeed) bool {
 		disk := h.placement.GetDisks(node.index)[0]
 		return node.callCount > 0 && h.sets[disk.Set].disks[disk.Index].coveredClock == 0 && !h.client.Transport.IsSuspect(node.index)
@@ -143,7 +143,7 @@ func (h *Holder) hasUnfollowedNodeLocked() bool {
 
 // checkRoundLocked returns an error unless every set has a quorum in round. pendingCount is the number of
 // disks yet to answer, or -1 if some set can no longer reach a quorum.
-func (h *Holder) checkRoundLocked(round uint64) (pendingCount int, err error) {
+func (h *FeedServer) checkRoundLocked(round uint64) (pendingCount int, err error) {
 	cluster := h.client.Layout
 	for _, set := range h.group.Sets {
 		answeredCount, failedCount, disks := 0, 0, h.sets[set].disks

@@ -21,19 +21,19 @@ type server struct {
 }
 
 type groupRoles struct {
-	holder   *Holder
-	reporter *reporter
+	feedServer *FeedServer
+	reporter   *reporter
 }
 
-// RegisterHolder makes the local node a possible holder and reporter of whichever group it is in.
+// RegisterFeedServer makes the local node a possible feed server and reporter of whichever group it is in.
 // Background work ends with lifetime.
-func RegisterHolder(lifetime context.Context, mux *rpc.Mux, client *quorum.Client, self layout.NodeIndex) {
+func RegisterFeedServer(lifetime context.Context, mux *rpc.Mux, client *quorum.Client, self layout.NodeIndex) {
 	s := &server{lifetime: lifetime, client: client, self: self}
 	ChangesMethod.HandleInline(mux, func(request *changesRequest, respond func(*changesReply, error)) {
 		if roles, err := s.getRoles(request.GroupID); err != nil {
 			respond(nil, err)
 		} else {
-			roles.holder.serveChanges(request, respond)
+			roles.feedServer.serveChanges(request, respond)
 		}
 	})
 	PositionMethod.Handle(mux, func(_ context.Context, request *positionRequest) (*Position, error) {
@@ -41,7 +41,7 @@ func RegisterHolder(lifetime context.Context, mux *rpc.Mux, client *quorum.Clien
 		if err != nil {
 			return nil, err
 		}
-		return roles.holder.servePosition(request)
+		return roles.feedServer.servePosition(request)
 	})
 	ReportMethod.Handle(mux, func(ctx context.Context, request *reportRequest) (*reportReply, error) {
 		roles, err := s.getRoles(request.GroupID)
@@ -64,8 +64,8 @@ func (s *server) getRoles(groupID uint64) (*groupRoles, error) {
 		s.client.Layout.RequestRefresh()
 		return nil, diskapi.ErrMoving
 	}
-	if s.roles == nil || s.roles.holder.group.ID != groupID || s.roles.holder.placement.GetHistoryID() != placement.GetHistoryID() {
-		s.roles = &groupRoles{newHolder(s.lifetime, s.client, s.self, placement), newReporter(s.lifetime, s.client, placement, group)}
+	if s.roles == nil || s.roles.feedServer.group.ID != groupID || s.roles.feedServer.placement.GetLineageID() != placement.GetLineageID() {
+		s.roles = &groupRoles{newFeedServer(s.lifetime, s.client, s.self, placement), newReporter(s.lifetime, s.client, placement, group)}
 	}
 	return s.roles, nil
 }

@@ -8,8 +8,8 @@ import (
 	"shardwalk/internal/record"
 )
 
-// A feed receives each write from every disk of its set, so a bulk import would saturate the holder, and delay the
-// revalidations of all other ranges. The holder therefore suspends the range of such a load: the disks
+// A feed receives each write from every disk of its set, so a bulk import would saturate the feed server, and delay the
+// revalidations of all other ranges. The feed server therefore suspends the range of such a load: the disks
 // omit its changes, and the blocks that overlap it are walked again (journal/decisions/listing/import-beside-wave.md).
 
 const (
@@ -122,7 +122,7 @@ func newPrefixRange(prefix record.Key) diskapi.KeyRange {
 }
 
 // updateSuspensionsLocked resumes the ranges that are due, and suspends the one that the policy selects.
-func (h *Holder) updateSuspensionsLocked(now time.Time) {
+func (h *FeedServer) updateSuspensionsLocked(now time.Time) {
 	for _, active := range h.log.suspensions {
 		isQueried := active.isUnused && !h.policy.queryTimes[active.keys.Start.Bucket()].IsZero()
 		if active.resumeClock == 0 && (isQueried || now.After(active.endTime)) {

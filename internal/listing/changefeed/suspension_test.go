@@ -136,18 +136,18 @@ func TestWatchedFeedSuspendsASustainedImport(t *testing.T) {
 func TestFailedRoundSuspends(t *testing.T) {
 	runWithFeed(t, func(t *testing.T, feed *testFeed) {
 		cluster := feed.cluster.Layout
-		holder := newHolder(t.Context(), quorum.NewClient(cluster, feed.cluster.Client, time.Now), 0, cluster.GetPlacement())
-		holder.runRound(nil)
+		feedServer := newFeedServer(t.Context(), quorum.NewClient(cluster, feed.cluster.Client, time.Now), 0, cluster.GetPlacement())
+		feedServer.runRound(nil)
 		feed.importKeys(newObjectKey("import/"), pollLimit)
 		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 2), feed.matchRequests(diskapi.Changes.ID, 3))
-		holder.mutex.Lock()
-		holder.policy.windowStart = time.Now().Add(pollTimeout - rateWindow)
-		holder.mutex.Unlock()
-		holder.runRound(nil)
-		holder.mutex.Lock()
-		defer holder.mutex.Unlock()
-		if len(holder.log.filter.omitted) != 1 || len(holder.policy.samples) != 0 {
-			t.Fatalf("expected one suspension and no samples, actual omitted=%q, sampleCount=%d", holder.log.filter.omitted, len(holder.policy.samples))
+		feedServer.mutex.Lock()
+		feedServer.policy.windowStart = time.Now().Add(pollTimeout - rateWindow)
+		feedServer.mutex.Unlock()
+		feedServer.runRound(nil)
+		feedServer.mutex.Lock()
+		defer feedServer.mutex.Unlock()
+		if len(feedServer.log.filter.omitted) != 1 || len(feedServer.policy.samples) != 0 {
+			t.Fatalf("expected one suspension and no samples, actual omitted=%q, sampleCount=%d", feedServer.log.filter.omitted, len(feedServer.policy.samples))
 		}
 	})
 }

@@ -22,12 +22,12 @@ type unstableRead struct {
 	result *quorum.ReadResult
 }
 
-func (h *Holder) newReadLocked(unstable *entry, target *Result) *unstableRead {
+func (h *FeedServer) newReadLocked(unstable *entry, target *Result) *unstableRead {
 	return &unstableRead{log: h.log, entry: unstable, reportCount: unstable.reportCount, gapCount: h.sets[unstable.set].gapCount, target: target}
 }
 
 // addReadResults performs reads and adds each record to the changes of its target.
-func (h *Holder) addReadResults(reads []*unstableRead, round uint64) error {
+func (h *FeedServer) addReadResults(reads []*unstableRead, round uint64) error {
 	if err := h.readUnstable(reads, round); err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (h *Holder) addReadResults(reads []*unstableRead, round uint64) error {
 }
 
 // readUnstable fills in each read's result. The requests that shared round share the reads, which start after it.
-func (h *Holder) readUnstable(reads []*unstableRead, round uint64) error {
+func (h *FeedServer) readUnstable(reads []*unstableRead, round uint64) error {
 	var tasks errgroup.Group
 	// A read may wait for a write-back's sync, so those of one request run together.
 	tasks.SetLimit(maxReads)
@@ -53,7 +53,7 @@ func (h *Holder) readUnstable(reads []*unstableRead, round uint64) error {
 }
 
 // readEntry reads an unstable entry by quorum. A result that raced with no report also settles the entry.
-func (h *Holder) readEntry(read *unstableRead) (*quorum.ReadResult, error) {
+func (h *FeedServer) readEntry(read *unstableRead) (*quorum.ReadResult, error) {
 	result, err := h.client.Read(h.lifetime, read.entry.set, read.entry.key, diskapi.DetailRecord)
 	if err != nil {
 		return nil, fmt.Errorf("resolve %v: %w", read.entry.key, err)
@@ -72,7 +72,7 @@ func (h *Holder) readEntry(read *unstableRead) (*quorum.ReadResult, error) {
 	return result, nil
 }
 
-func (h *Holder) startSweepLocked() {
+func (h *FeedServer) startSweepLocked() {
 	if h.isSweeping || time.Since(h.sweepTime) < sweepAge/2 {
 		return
 	}

@@ -38,7 +38,7 @@ func (c *Client) queryWatchedFeeds(ctx context.Context, queries []Query) ([]Resu
 }
 
 // callWatchedFeed returns the first reply that covers the only query of call. Without one, it fails unless both feeds have answered.
-func (c *Client) callWatchedFeed(ctx context.Context, call *holderCall) (*changesReply, error) {
+func (c *Client) callWatchedFeed(ctx context.Context, call *feedServerCall) (*changesReply, error) {
 	since := call.request.Queries[0].Positions[0]
 	nodes := []layout.NodeIndex{since.Node}
 	if since.StandbyFeedID != 0 {

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// delayHolder holds the queries to the holder for duration.
-func (f *testFeed) delayHolder(duration time.Duration) {
+// delayFeedServer holds the queries to the feed server for duration.
+func (f *testFeed) delayFeedServer(duration time.Duration) {
 	f.setHolds(f.matchRequests(ChangesMethod.ID, 0))
 	time.AfterFunc(duration, func() {
 		f.cluster.Network.SetFilter(nil)
@@ -14,11 +14,11 @@ func (f *testFeed) delayHolder(duration time.Duration) {
 	})
 }
 
-// A standby that cannot cover the watch answers without a round, so before any holder under load.
-func TestWatchWaitsForItsSlowHolder(t *testing.T) {
+// A standby that cannot cover the watch answers without a round, so before any feed server under load.
+func TestWatchWaitsForItsSlowFeedServer(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		holderDelay   time.Duration
-		changeStandby func(*Position)
+		feedServerDelay time.Duration
+		changeStandby   func(*Position)
 	}{
 		"no standby":               {watchFailoverDelay + time.Second, func(since *Position) { *since = since.withStandby(Position{}) }},
 		"standby that lost a feed": {watchFailoverDelay + time.Second, func(since *Position) { since.StandbyFeedID++ }},
@@ -29,16 +29,16 @@ func TestWatchWaitsForItsSlowHolder(t *testing.T) {
 				watch := feed.requireWatch(Watch{}).Next
 				testCase.changeStandby(&watch.Positions[0])
 				feed.commit(newObjectKey("key"), 1, 0, 1, 2, 3)
-				feed.delayHolder(testCase.holderDelay)
+				feed.delayFeedServer(testCase.feedServerDelay)
 				if result := feed.requireWatch(watch); len(result.Changes) != 1 || result.IsRepeated {
-					t.Errorf("expected one change from the holder, actual %d with IsRepeated=%t", len(result.Changes), result.IsRepeated)
+					t.Errorf("expected one change from the feed server, actual %d with IsRepeated=%t", len(result.Changes), result.IsRepeated)
 				}
 			})
 		})
 	}
 }
 
-func TestWatchIsNotLostWhileItsHolderDoesNotAnswer(t *testing.T) {
+func TestWatchIsNotLostWhileItsFeedServerDoesNotAnswer(t *testing.T) {
 	runWithFeed(t, func(t *testing.T, feed *testFeed) {
 		watch := feed.requireWatch(Watch{}).Next
 		watch.Positions[0].StandbyFeedID++

@@ -53,12 +53,12 @@ func TestWatchIsRenewedOnlyAfterItsUnstableNamesAreSettled(t *testing.T) {
 		feed.commit(newObjectKey("key"), 1, 1, 2, 3)
 		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 0))
 		time.Sleep(maxReuseAge)
-		_, err := PositionMethod.Call(t.Context(), feed.cluster.Client, feed.ranked[1], &positionRequest{GroupID: feed.cluster.Layout.GetPlacement().Groups()[0].ID, IsFromHolder: true})
+		_, err := PositionMethod.Call(t.Context(), feed.cluster.Client, feed.ranked[1], &positionRequest{GroupID: feed.cluster.Layout.GetPlacement().Groups()[0].ID, IsFromFeedServer: true})
 		if err != nil {
 			t.Fatal(err)
 		}
 		feed.setHolds(feed.matchRequests(diskapi.Changes.ID, 3))
-		_, _ = feed.query(opened.Positions) // The holder gets a later position of its standby.
+		_, _ = feed.query(opened.Positions) // The feed server gets a later position of its standby.
 		time.Sleep(100 * time.Millisecond)
 		first := feed.requireWatch(opened)
 		if len(first.Unstable) != 1 || first.Renewal[0].StandbyClock <= opened.Positions[0].StandbyClock {
@@ -72,7 +72,7 @@ func TestWatchIsRenewedOnlyAfterItsUnstableNamesAreSettled(t *testing.T) {
 }
 
 // A batch delete, or the backlog of a feed that was paused, exceeds every rate for one window.
-func TestWatchSurvivesABurstOnItsHolderAndItsStandby(t *testing.T) {
+func TestWatchSurvivesABurstOnItsFeedServerAndItsStandby(t *testing.T) {
 	runWithFeed(t, func(t *testing.T, feed *testFeed) {
 		watch := feed.requireWatch(Watch{}).Next
 		for step := range 6 {

@@ -26,11 +26,11 @@ func (r *walkRequest) isValid() bool {
 }
 
 func (r *walkRequest) getWindow() revalidation.Window {
-	return revalidation.Window{Start: r.Range.Start, End: r.Range.End, EntryCount: r.EntryCount, Rollup: r.getExcerptKind().getRollup()}
+	return revalidation.Window{Start: r.Range.Start, End: r.Range.End, EntryCount: r.EntryCount, Rollup: r.getCachedWalkKind().getRollup()}
 }
 
 func (r *walkRequest) startsInCommonPrefix() bool {
-	return r.getExcerptKind().getRollup().FindCommonPrefix([]byte(r.Range.Start)) != nil
+	return r.getCachedWalkKind().getRollup().FindCommonPrefix([]byte(r.Range.Start)) != nil
 }
 
 // WalkEntries walks from query.Start, on this node and without the cache, until it has the entries that the

@@ -17,12 +17,12 @@ import (
 func newTestEntry(start, end string) *entry {
 	var builder block.Builder
 	builder.Add([]byte(start), &record.Summary{Size: 1})
-	return &entry{Bucket: 1, Block: builder.Finish(start, end), Stamp: 5, Positions: []changefeed.Position{{Node: 1, FeedID: 2, Clock: 3}}}
+	return &entry{Bucket: 1, Block: builder.Finish(start, end), BlockEpoch: 5, Positions: []changefeed.Position{{Node: 1, FeedID: 2, Clock: 3}}}
 }
 
 func TestSavedFileRejectsEveryBitFlipAndTruncation(t *testing.T) {
 	content := encodeFile(newTestEntry("a", "b"), 1)
-	if loaded, err := decodeFile(content, 1); err != nil || loaded.Stamp != 5 || loaded.Block.Count() != 1 {
+	if loaded, err := decodeFile(content, 1); err != nil || loaded.BlockEpoch != 5 || loaded.Block.Count() != 1 {
 		t.Fatalf("entry=%+v, error=%v", loaded, err)
 	}
 	if _, err := decodeFile(content, 2); err == nil {

@@ -19,20 +19,20 @@ type blockKey struct {
 
 // scope identifies the entries that can stand in for each other.
 type scope struct {
-	bucket  record.BucketID
-	excerpt excerptKind
+	bucket     record.BucketID
+	cachedWalk cachedWalkKind
 }
 
 func (k *blockKey) isLess(other *blockKey) bool {
 	if k.scope == other.scope {
 		return k.start < other.start
 	}
-	return cmp.Or(cmp.Compare(k.bucket, other.bucket), k.excerpt.compare(other.excerpt)) < 0
+	return cmp.Or(cmp.Compare(k.bucket, other.bucket), k.cachedWalk.compare(other.cachedWalk)) < 0
 }
 
 func getSpanKey(span boundary.Span) blockKey { return blockKey{scope{bucket: span.Bucket}, span.Start} }
 
-func (e *entry) getKey() blockKey { return blockKey{scope{e.Bucket, e.excerpt}, e.Block.Start} }
+func (e *entry) getKey() blockKey { return blockKey{scope{e.Bucket, e.cachedWalk}, e.Block.Start} }
 
 // entryOverhead is the size of an entry and its index items, and positionSize that of a changefeed.Position.
 const entryOverhead, positionSize = 256, 56
@@ -108,7 +108,7 @@ func (m *memoryTier) update(refreshed *entry) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if item, exists := m.ordered.Get(memoryItem{key: refreshed.getKey()}); exists {
-		if current := item.element.Value.(*entry); current.Stamp <= refreshed.Stamp && !current.refreshTime.After(refreshed.refreshTime) {
+		if current := item.element.Value.(*entry); current.BlockEpoch <= refreshed.BlockEpoch && !current.refreshTime.After(refreshed.refreshTime) {
 			m.putLocked(refreshed)
 		}
 	}

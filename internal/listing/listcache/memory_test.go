@@ -26,12 +26,12 @@ func TestMemoryEvictsTheLeastRecentlyUsedEntry(t *testing.T) {
 	}
 }
 
-func TestExcerptIsFoundOnlyInItsScope(t *testing.T) {
-	memory, excerpt := newMemoryTier(1<<20), newEmptyEntry("a", "z")
-	excerpt.excerpt = excerptKind{1, "/"}
-	memory.put(excerpt)
-	for _, searched := range []scope{{1, excerpt.excerpt}, {2, excerpt.excerpt}, {bucket: 1}, {bucket: 2}, {1, excerptKind{2, "/"}}, {1, excerptKind{1, "x"}}} {
-		if isFound := memory.findInScope(searched, "b") != nil; isFound != (searched == excerpt.getKey().scope) {
+func TestCachedWalkIsFoundOnlyInItsScope(t *testing.T) {
+	memory, cachedWalk := newMemoryTier(1<<20), newEmptyEntry("a", "z")
+	cachedWalk.cachedWalk = cachedWalkKind{1, "/"}
+	memory.put(cachedWalk)
+	for _, searched := range []scope{{1, cachedWalk.cachedWalk}, {2, cachedWalk.cachedWalk}, {bucket: 1}, {bucket: 2}, {1, cachedWalkKind{2, "/"}}, {1, cachedWalkKind{1, "x"}}} {
+		if isFound := memory.findInScope(searched, "b") != nil; isFound != (searched == cachedWalk.getKey().scope) {
 			t.Errorf("scope=%+v: isFound=%t", searched, isFound)
 		}
 	}

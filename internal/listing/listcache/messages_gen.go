@@ -26,8 +26,8 @@ func (z *entry) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.Stamp)
-	o = msgp.AppendUint64(o, z.HistoryID)
+	o = msgp.AppendUint64(o, z.BlockEpoch)
+	o = msgp.AppendUint64(o, z.LineageID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
 	for za0001 := range z.Positions {
 		o, err = z.Positions[za0001].MarshalMsg(o)
@@ -77,14 +77,14 @@ func (z *entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+	z.BlockEpoch, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Stamp")
+		err = msgp.WrapError(err, "BlockEpoch")
 		return
 	}
-	z.HistoryID, bts, err = msgp.ReadUint64Bytes(bts)
+	z.LineageID, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "HistoryID")
+		err = msgp.WrapError(err, "LineageID")
 		return
 	}
 	var zb0003 uint32
@@ -223,7 +223,7 @@ func (z *fetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.End)
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.HighestEpoch)
-	o = msgp.AppendUint64(o, z.HistoryID)
+	o = msgp.AppendUint64(o, z.LineageID)
 	if z.Slice == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -284,9 +284,9 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HighestEpoch")
 		return
 	}
-	z.HistoryID, bts, err = msgp.ReadUint64Bytes(bts)
+	z.LineageID, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "HistoryID")
+		err = msgp.WrapError(err, "LineageID")
 		return
 	}
 	if msgp.IsNil(bts) {

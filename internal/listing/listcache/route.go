@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// maxPageBlocks bounds the blocks that a single page, or a page with a delimiter, passes through. Beyond it,
-	// a walk that seeks past common prefixes, or an excerpt that omits deleted keys, is cheaper.
+	// a walk that seeks past common prefixes, or a cached walk that omits deleted keys, is cheaper.
 	maxPageBlocks = 4
 	// maxEmptyPageBlocks is that bound for any page that has no entry yet. A walk skips a deleted prefix at once.
 	maxEmptyPageBlocks = 32

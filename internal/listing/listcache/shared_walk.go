@@ -54,8 +54,8 @@ func (w *sharedWalker) requestWalk(ctx context.Context, request *walkRequest) (*
 
 // walkQueue holds the requests that can share a walk. Evicting it costs only the sharing.
 type walkQueue struct {
-	gate coalesce.Gate[walkReply]
-	// isRepeated and hasManyTombstones describe the earlier executions of gate, and only its executions use them.
+	coalescer coalesce.SerialCoalescer[walkReply]
+	// isRepeated and hasManyTombstones describe the earlier executions of coalescer, and only its executions use them.
 	isRepeated, hasManyTombstones bool
 
 	mutex sync.Mutex // guards lowestStart
@@ -112,7 +112,7 @@ func (w *sharedWalker) serveWalk(ctx context.Context, request *walkRequest) (*wa
 	queue := getOrAdd(w.queues, request.getQueueKey(), func() *walkQueue { return &walkQueue{lowestStart: block.EndOfBucket} })
 	for range maxSharedAttempts {
 		queue.addStart(start)
-		reply, err := queue.gate.Do(ctx, func() (walkReply, error) { return w.runSharedWalk(queue, *request) })
+		reply, err := queue.coalescer.Do(ctx, func() (walkReply, error) { return w.runSharedWalk(queue, *request) })
 		if err != nil {
 			return nil, err
 		}
@@ -134,7 +134,7 @@ func (w *sharedWalker) runSharedWalk(queue *walkQueue, request walkRequest) (rep
 		if queue.hasManyTombstones {
 			timeout = maxWalkTime
 		}
-		reply, err = w.readExcerpt(ctx, request, timeout)
+		reply, err = w.readCachedWalk(ctx, request, timeout)
 	} else {
 		w.metrics.sharedWalks.Inc()
 		reply, err = w.walkEntries(ctx, request)

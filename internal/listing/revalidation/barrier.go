@@ -22,7 +22,7 @@ const (
 	MaxQueries = 256
 	// barrierOverlap is the number of barriers in flight under load (journal/decisions/listing/barrier.md).
 	barrierOverlap = 3
-	// MinTimeout is the least wait for a barrier. It leaves time to bypass a paused intermediary and a paused holder.
+	// MinTimeout is the least wait for a barrier. It leaves time to bypass a paused intermediary and a paused feed server.
 	MinTimeout = 500 * time.Millisecond
 	// failureLifetime is how long requests skip the feed after a failure that no probe has confirmed or refuted.
 	failureLifetime = 10 * time.Second
@@ -35,21 +35,21 @@ var (
 	ErrUnavailable = errors.New("the change feed did not answer in time")
 )
 
-// Copy is an immutable block with whatever an Exchange needs to learn its changes. The zero value is no copy.
-type Copy interface {
+// HeldBlock is an immutable block with whatever an Exchange needs to learn its changes. The zero value is no copy.
+type HeldBlock interface {
 	comparable
 	GetBlock() *block.Block
 }
 
 // Query asks what changed in a copy.
-type Query[C Copy] struct {
+type Query[C HeldBlock] struct {
 	Held C
 	// Resolve are ascending names that the Result must not report as unstable. They may cost a quorum read each.
 	Resolve []string
 }
 
 // Result answers a Query.
-type Result[C Copy] struct {
+type Result[C HeldBlock] struct {
 	// Refreshed is the held copy with the changes applied, or zero if those are not known. Its block has the
 	// same Start, and may end earlier.
 	Refreshed C
@@ -61,10 +61,10 @@ type Result[C Copy] struct {
 }
 
 // Exchange makes one call to the cluster, under its own timeout, and returns one result for each query.
-type Exchange[C Copy] func(queries []Query[C]) ([]Result[C], error)
+type Exchange[C HeldBlock] func(queries []Query[C]) ([]Result[C], error)
 
 // Barrier shares exchanges among concurrent requests. It is safe for concurrent use.
-type Barrier[C Copy] struct {
+type Barrier[C HeldBlock] struct {
 	// Queries that resolve names have their own calls, so that no other query waits for a quorum read.
 	barriers, resolutions *coalesce.Calls[Query[C], Result[C]]
 	getTimeout            func() time.Duration
@@ -76,7 +76,7 @@ type Barrier[C Copy] struct {
 // NewBarrier returns a barrier that calls exchange only while requests arrive. getTimeout returns how long one waits,
 // and is called only once it has waited for MinTimeout. It must grow with the time that replacing a copy takes, or else
 // a busy cluster would walk more blocks than an idle one (I19).
-func NewBarrier[C Copy](exchange Exchange[C], getTimeout func() time.Duration) *Barrier[C] {
+func NewBarrier[C HeldBlock](exchange Exchange[C], getTimeout func() time.Duration) *Barrier[C] {
 	return &Barrier[C]{
 		getTimeout:  getTimeout,
 		barriers:    coalesce.NewCalls(barrierOverlap, MaxQueries, exchange.callDistinct),

@@ -13,9 +13,9 @@ import (
 	"shardwalk/internal/record"
 )
 
-type testCopy struct{ block *block.Block }
+type testHeldBlock struct{ block *block.Block }
 
-func (c *testCopy) GetBlock() *block.Block { return c.block }
+func (c *testHeldBlock) GetBlock() *block.Block { return c.block }
 
 const namesPerCopy = 200
 
@@ -25,11 +25,11 @@ func formatName(index int) string { return fmt.Sprintf("%02d/%d", index/10, inde
 
 // testCluster holds consecutive copies, and answers their queries from changes and unstable.
 type testCluster struct {
-	copies    []*testCopy
+	copies    []*testHeldBlock
 	changes   []block.Change
 	unstable  []string
-	uncovered *testCopy
-	calls     [][]Query[*testCopy]
+	uncovered *testHeldBlock
+	calls     [][]Query[*testHeldBlock]
 }
 
 func newTestCluster(copyCount int) *testCluster {
@@ -39,21 +39,21 @@ func newTestCluster(copyCount int) *testCluster {
 		for index := range namesPerCopy {
 			builder.Add([]byte(formatName(first+index)), &record.Summary{})
 		}
-		cluster.copies = append(cluster.copies, &testCopy{builder.Finish(formatName(first), formatName(first+namesPerCopy))})
+		cluster.copies = append(cluster.copies, &testHeldBlock{builder.Finish(formatName(first), formatName(first+namesPerCopy))})
 	}
 	return cluster
 }
 
-func (c *testCluster) findCopy(name string) *testCopy {
-	if index := slices.IndexFunc(c.copies, func(held *testCopy) bool { return held.block.Contains(name) }); index >= 0 {
+func (c *testCluster) findCopy(name string) *testHeldBlock {
+	if index := slices.IndexFunc(c.copies, func(held *testHeldBlock) bool { return held.block.Contains(name) }); index >= 0 {
 		return c.copies[index]
 	}
 	return nil
 }
 
-func (c *testCluster) exchangeChanges(queries []Query[*testCopy]) ([]Result[*testCopy], error) {
+func (c *testCluster) exchangeChanges(queries []Query[*testHeldBlock]) ([]Result[*testHeldBlock], error) {
 	c.calls = append(c.calls, queries)
-	results := make([]Result[*testCopy], len(queries))
+	results := make([]Result[*testHeldBlock], len(queries))
 	for index, query := range queries {
 		if query.Held == c.uncovered {
 			continue
@@ -68,7 +68,7 @@ func (c *testCluster) exchangeChanges(queries []Query[*testCopy]) ([]Result[*tes
 				applied = append(applied, change)
 			}
 		}
-		results[index].Refreshed = &testCopy{block.Patch(query.Held.block, applied)}
+		results[index].Refreshed = &testHeldBlock{block.Patch(query.Held.block, applied)}
 	}
 	return results, nil
 }
@@ -128,10 +128,10 @@ func TestWindowEndsBeforeAnUncoveredCopy(t *testing.T) {
 
 func TestQueriesForOneCopyAreSentOnce(t *testing.T) {
 	cluster := newTestCluster(2)
-	queries := []Query[*testCopy]{{Held: cluster.copies[1]}, {Held: cluster.copies[0]}, {Held: cluster.copies[1]}}
-	results, err := Exchange[*testCopy](cluster.exchangeChanges).callDistinct(queries)
+	queries := []Query[*testHeldBlock]{{Held: cluster.copies[1]}, {Held: cluster.copies[0]}, {Held: cluster.copies[1]}}
+	results, err := Exchange[*testHeldBlock](cluster.exchangeChanges).callDistinct(queries)
 	if err != nil || len(cluster.calls[0]) != 2 ||
-		!slices.EqualFunc(queries, results, func(query Query[*testCopy], result Result[*testCopy]) bool {
+		!slices.EqualFunc(queries, results, func(query Query[*testHeldBlock], result Result[*testHeldBlock]) bool {
 			return query.Held.block == result.Refreshed.block
 		}) {
 		t.Fatalf("calls=%v, results=%v, error %v", cluster.calls, results, err)
@@ -143,10 +143,10 @@ func TestSlowFeedDelaysOneRequestAndReceivesOneProbeAtATime(t *testing.T) {
 		const slowLatency = 10 * MinTimeout
 		var callCount, latency atomic.Int64
 		held := newTestCluster(1).copies[0]
-		barrier := NewBarrier(func([]Query[*testCopy]) ([]Result[*testCopy], error) {
+		barrier := NewBarrier(func([]Query[*testHeldBlock]) ([]Result[*testHeldBlock], error) {
 			callCount.Add(1)
 			time.Sleep(time.Duration(latency.Load()))
-			return []Result[*testCopy]{{Refreshed: held}}, nil
+			return []Result[*testHeldBlock]{{Refreshed: held}}, nil
 		}, func() time.Duration { return MinTimeout })
 		requireRefresh := func(expectedErr error, expectedDuration time.Duration) {
 			t.Helper()
@@ -175,7 +175,7 @@ func TestFirstRequestLongAfterAnOutageUsesTheFeed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var hasRecovered atomic.Bool
 		cluster := newTestCluster(1)
-		barrier := NewBarrier(func(queries []Query[*testCopy]) ([]Result[*testCopy], error) {
+		barrier := NewBarrier(func(queries []Query[*testHeldBlock]) ([]Result[*testHeldBlock], error) {
 			if !hasRecovered.Load() {
 				return nil, errors.New("the feed is down")
 			}
@@ -196,15 +196,15 @@ func TestProbeWithAnUncoveredCopyEndsNoOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		copies := newTestCluster(2).copies
 		covered, uncovered := copies[0], copies[1]
-		barrier := NewBarrier(func(queries []Query[*testCopy]) ([]Result[*testCopy], error) {
+		barrier := NewBarrier(func(queries []Query[*testHeldBlock]) ([]Result[*testHeldBlock], error) {
 			if queries[0].Held == uncovered {
-				return make([]Result[*testCopy], 1), nil
+				return make([]Result[*testHeldBlock], 1), nil
 			}
 			time.Sleep(2 * MinTimeout)
 			return nil, errors.New("the feed is down")
 		}, func() time.Duration { return MinTimeout })
 		startTime := time.Now()
-		for _, held := range []*testCopy{covered, uncovered, covered} {
+		for _, held := range []*testHeldBlock{covered, uncovered, covered} {
 			if _, err := barrier.Refresh(t.Context(), held); !errors.Is(err, ErrUnavailable) {
 				t.Errorf("expected ErrUnavailable, actual %v", err)
 			}
@@ -220,11 +220,11 @@ func TestProbeWithAnUncoveredCopyEndsNoOutage(t *testing.T) {
 func TestAnswerOfARestartedFeedEndsTheOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var callCount atomic.Int32
-		barrier := NewBarrier(func([]Query[*testCopy]) ([]Result[*testCopy], error) {
+		barrier := NewBarrier(func([]Query[*testHeldBlock]) ([]Result[*testHeldBlock], error) {
 			if callCount.Add(1) == 1 {
 				return nil, errors.New("the feed is down")
 			}
-			return []Result[*testCopy]{{IsUncovered: true}}, nil
+			return []Result[*testHeldBlock]{{IsUncovered: true}}, nil
 		}, getLongTimeout)
 		held := newTestCluster(1).copies[0]
 		for index, expected := range []error{ErrUnavailable, ErrUnavailable, ErrNotCovered} {
@@ -239,7 +239,7 @@ func TestAnswerOfARestartedFeedEndsTheOutage(t *testing.T) {
 func TestTimeoutThatRisesDuringABarrierAppliesToIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, startTime := newTestCluster(1), time.Now()
-		barrier := NewBarrier(func(queries []Query[*testCopy]) ([]Result[*testCopy], error) {
+		barrier := NewBarrier(func(queries []Query[*testHeldBlock]) ([]Result[*testHeldBlock], error) {
 			time.Sleep(4 * MinTimeout)
 			return cluster.exchangeChanges(queries)
 		}, func() time.Duration { return min(MinTimeout+time.Since(startTime), 5*MinTimeout) })

@@ -51,7 +51,7 @@ func (w Window) IsEmpty() bool { return w.EntryCount <= 0 || w.Start >= w.End }
 
 // selectCopies returns the consecutive copies, from first on, that window is expected to need, and where it
 // is expected to end in them. The estimate affects only speed.
-func selectCopies[C Copy](first C, window Window, findNext func(name string) C) (held []C, end string) {
+func selectCopies[C HeldBlock](first C, window Window, findNext func(name string) C) (held []C, end string) {
 	var none C
 	held = []C{first}
 	window.EntryCount += entryMargin

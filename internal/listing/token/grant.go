@@ -12,8 +12,8 @@ import (
 
 // The first byte of the content under the cluster's key says what it is. Low values are token versions.
 const (
-	grantTag = 0xff
-	proofTag = 0xfe
+	grantTag    = 0xff
+	positionTag = 0xfe
 )
 
 // GrantID names an epoch of one incarnation of a bucket.
@@ -23,7 +23,7 @@ type GrantID struct {
 }
 
 // Grant proves that the cluster issued an epoch, and lets its holder sign and verify the tokens of that epoch.
-// Nodes raise their stamps to any epoch that they accept, so a forged one would make other clients' listings
+// Nodes raise their block epochs to any epoch that they accept, so a forged one would make other clients' listings
 // stale. The other fields of a token affect only the listing that uses it, and a token confers no permission (I14).
 type Grant struct {
 	GrantID
@@ -43,9 +43,9 @@ func (c *Codec) IsIssued(grant Grant) bool {
 	return hmac.Equal(expected.Key[:], grant.Key[:])
 }
 
-// ComputeProofMAC returns the cluster's MAC of other state that a client holds for the nodes. It is valid for no token or grant.
-func (c *Codec) ComputeProofMAC(content []byte) []byte {
-	return c.computeMAC(append([]byte{proofTag}, content...))
+// ComputePositionMAC returns the cluster's MAC of other state that a client holds for the nodes. It is valid for no token or grant.
+func (c *Codec) ComputePositionMAC(content []byte) []byte {
+	return c.computeMAC(append([]byte{positionTag}, content...))
 }
 
 func (g *Grant) computeMAC(content []byte) []byte {

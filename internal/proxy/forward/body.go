@@ -35,7 +35,7 @@ type requestBody struct {
 	readMutex sync.Mutex
 
 	mutex                sync.Mutex // guards the fields below
-	borrower             *bodyReader
+	activeReader         *bodyReader
 	hasStarted, hasEnded bool
 }
 
@@ -45,22 +45,22 @@ func (b *requestBody) bufferIfSmall(size int64) error {
 		return nil
 	}
 	b.buffered = make([]byte, size)
-	_, err := io.ReadFull(b.lend(), b.buffered)
+	_, err := io.ReadFull(b.newAttemptReader(), b.buffered)
 	return err
 }
 
-func (b *requestBody) lend() *bodyReader {
+func (b *requestBody) newAttemptReader() *bodyReader {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.borrower = &bodyReader{b}
-	return b.borrower
+	b.activeReader = &bodyReader{b}
+	return b.activeReader
 }
 
 // attach gives upstream the body of original.
 func (b *requestBody) attach(upstream, original *http.Request) {
 	upstream.ContentLength = original.ContentLength
 	if !b.isBuffered {
-		upstream.Body, upstream.TransferEncoding = b.lend(), original.TransferEncoding
+		upstream.Body, upstream.TransferEncoding = b.newAttemptReader(), original.TransferEncoding
 		return
 	}
 	delete(upstream.Header, "Expect") // A node restores it if it is signed.
@@ -76,7 +76,7 @@ func (b *requestBody) attach(upstream, original *http.Request) {
 func (b *requestBody) detach() (isUnread bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.borrower = nil
+	b.activeReader = nil
 	return !b.hasStarted
 }
 
@@ -133,7 +133,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	b.readMutex.Lock()
 	defer b.readMutex.Unlock()
 	b.mutex.Lock()
-	isBorrower := b.borrower == r
+	isBorrower := b.activeReader == r
 	b.hasStarted = b.hasStarted || isBorrower
 	b.mutex.Unlock()
 	if !isBorrower {

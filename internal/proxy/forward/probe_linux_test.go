@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rawsocket"
 	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3api"
@@ -52,7 +52,7 @@ func setPacketLoss(server *httptest.Server, loss faults.PacketLoss) error {
 
 // probeNow reports whether the client's socket was open after the call began.
 func probeNow(ctx context.Context) bool {
-	isOpen, err := presence.ProbeClientAfter(ctx, time.Now())
+	isOpen, err := liveness.ProbeClientAfter(ctx, time.Now())
 	return isOpen && err == nil
 }
 

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/s3/sigv4"
 )
@@ -44,9 +44,9 @@ func (w *write) returnTicket(next ticket.Ticket) (*http.Response, error) {
 	w.endUpstreamRequest()
 	ctx := w.request.Context()
 	if w.request.Header["X-Forwarded-For"] != nil {
-		ctx = presence.WithSigningTime(ctx, sigv4.GetSigningTime(w.request.Header))
+		ctx = liveness.WithSigningTime(ctx, sigv4.GetSigningTime(w.request.Header))
 	}
-	status := presence.ObserveAndProbe(ctx, next.MaxUnconfirmedTime)
+	status := liveness.ObserveAndProbe(ctx, next.MaxUnconfirmedTime)
 	if status.IsClosed {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), closeNoticeTimeout)

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/cluster/ticket"
@@ -44,7 +44,7 @@ func newTicketHandlersOn(t *testing.T, network *rpctest.Network, serve http.Hand
 func newCommittingHandler(commitCount *atomic.Int32) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		size, _ := io.Copy(io.Discard, request.Body) // The response shows a failure.
-		if status, err := presence.QueryClient(request.Context(), ticket.NoProbe); err == nil && !status.IsClosed {
+		if status, err := liveness.QueryClient(request.Context(), ticket.NoProbe); err == nil && !status.IsClosed {
 			commitCount.Add(1)
 			fmt.Fprint(writer, size)
 		}
@@ -147,7 +147,7 @@ func TestResponseArrivesWholeInSeveralSteps(t *testing.T) {
 				fmt.Fprint(writer, test.keepAlive)
 				_ = http.NewResponseController(writer).Flush() // The response shows a failure.
 			}
-			if _, err := presence.QueryClient(request.Context(), ticket.NoProbe); err == nil {
+			if _, err := liveness.QueryClient(request.Context(), ticket.NoProbe); err == nil {
 				fmt.Fprint(writer, test.rest)
 			}
 		})))
@@ -232,29 +232,29 @@ func TestTicketIsRepeatedIfANodeCannotReachItsGateway(t *testing.T) {
 	})
 }
 
-// changingClient is a presence.Observer whose status a test replaces.
+// changingClient is a liveness.Observer whose status a test replaces.
 type changingClient struct {
-	atomic.Pointer[presence.Status]
+	atomic.Pointer[liveness.Status]
 }
 
-func (c *changingClient) Observe() presence.Status { return *c.Load() }
+func (c *changingClient) Observe() liveness.Status { return *c.Load() }
 
 // The client changes after the gateway has received the whole write, as if the proxy had been paused.
 func TestGatewayLearnsTheStatusOfTheClientAtTheTimeOfItsTicket(t *testing.T) {
-	for _, expected := range []presence.Status{{IsClosed: true}, {Silence: 3 * time.Second, UnconfirmedTime: 4 * time.Second}} {
+	for _, expected := range []liveness.Status{{IsClosed: true}, {ClientWaitTime: 3 * time.Second, UnconfirmedTime: 4 * time.Second}} {
 		for _, size := range []int{0, 1, ticket.MaxRepeatableBytes + 1} {
-			client, statuses := new(changingClient), make(chan presence.Status, 1)
-			client.Store(new(presence.Status))
+			client, statuses := new(changingClient), make(chan liveness.Status, 1)
+			client.Store(new(liveness.Status))
 			node := newTicketHandlers(t, func(_ http.ResponseWriter, request *http.Request) {
 				_, readErr := io.Copy(io.Discard, request.Body)
 				client.Store(&expected)
-				status, err := presence.QueryClient(request.Context(), ticket.NoProbe)
+				status, err := liveness.QueryClient(request.Context(), ticket.NoProbe)
 				if readErr != nil || err != nil {
 					t.Errorf("size=%d: errors %v and %v", size, readErr, err)
 				}
 				statuses <- status
 			})[0]
-			request := httptest.NewRequestWithContext(presence.NewContext(t.Context(), client), http.MethodPut, "/bucket/key", strings.NewReader(strings.Repeat("x", size)))
+			request := httptest.NewRequestWithContext(liveness.NewContext(t.Context(), client), http.MethodPut, "/bucket/key", strings.NewReader(strings.Repeat("x", size)))
 			err := newTestForwarder(t, NewTransport(nil), startNode(t, node.ServeHTTP)).Forward(httptest.NewRecorder(), request)
 			if actual := <-statuses; actual != expected || (err != nil) != expected.IsClosed {
 				t.Errorf("size=%d: expected %+v, actual %+v, error %v", size, expected, actual, err)

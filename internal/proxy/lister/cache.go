@@ -114,11 +114,11 @@ func (c *blockCache) getLoadLimitLocked() int {
 	return min(maxLoads, 1+int(c.capacity/c.meanBlockBytes)/loadShare)
 }
 
-// getOrLoad returns the block of target if its stamp is at least epoch, and otherwise the slot's load, or neither if loads or pinned blocks take too much memory.
+// getOrLoad returns the block of target if its block epoch is at least epoch, and otherwise the slot's load, or neither if loads or pinned blocks take too much memory.
 func (c *blockCache) getOrLoad(target *slot, epoch uint64, loader blockLoader) (*heldBlock, *load) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if target.held != nil && target.held.stamp >= epoch {
+	if target.held != nil && target.held.blockEpoch >= epoch {
 		return target.held, nil
 	}
 	if target.load == nil && (c.loadCount >= 2*c.getLoadLimitLocked() || c.excessBytes.Load() > c.capacity/loadShare && len(c.resident) > 1) {
@@ -169,7 +169,7 @@ func (c *blockCache) loadAhead(key viewKey, plan *readahead, loader blockLoader)
 		}
 		expectedTime, plan.blockCount = expectedTime.Add(plan.blockInterval), plan.blockCount-1
 		next.expectedTime = expectedTime
-		if held := next.held; held == nil || held.stamp < plan.epoch || plan.epoch == 0 && time.Since(held.refreshTime) > maxBasisAge {
+		if held := next.held; held == nil || held.blockEpoch < plan.epoch || plan.epoch == 0 && time.Since(held.refreshTime) > maxBasisAge {
 			c.startLoadLocked(next, loader)
 		}
 		return true
@@ -177,8 +177,8 @@ func (c *blockCache) loadAhead(key viewKey, plan *readahead, loader blockLoader)
 	return plan.blockCount > 0 && plan.start < plan.end
 }
 
-// expect records when the block of target will be needed next. The zero time means never.
-func (c *blockCache) expect(target *slot, expectedTime time.Time) {
+// setNextUseTime records when the block of target will be needed next. The zero time means never.
+func (c *blockCache) setNextUseTime(target *slot, expectedTime time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	target.expectedTime = expectedTime
@@ -188,7 +188,7 @@ func (c *blockCache) expect(target *slot, expectedTime time.Time) {
 func (c *blockCache) update(successor *heldBlock) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if current := successor.slot.held; current != nil && current.stamp <= successor.stamp &&
+	if current := successor.slot.held; current != nil && current.blockEpoch <= successor.blockEpoch &&
 		!current.refreshTime.After(successor.refreshTime) && successor.slot.End == successor.GetBlock().End {
 		c.storeLocked(successor)
 	}

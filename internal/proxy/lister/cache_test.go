@@ -44,7 +44,7 @@ func TestEvictionKeepsTheBlocksThatAreNeededSoonest(t *testing.T) {
 			target := cache.addSlots(viewKey{}, []blockclient.Range{{Start: name, End: fmt.Sprint(index + 1)}}, name)
 			cache.getOrLoad(target, 0, loadTestBlock)
 			if slots = append(slots, target); delay > 0 {
-				cache.expect(target, time.Now().Add(delay))
+				cache.setNextUseTime(target, time.Now().Add(delay))
 			}
 			time.Sleep(time.Second)
 		}
@@ -62,7 +62,7 @@ func TestSelectRoute(t *testing.T) {
 		expected Reason
 	}{
 		"first page":                  {routeInputs{pageSize: 1000, bucketRequests: 1}, ReasonSinglePage},
-		"token":                       {routeInputs{pageSize: 1, hasToken: true, lacksRareBlock: true, blockCount: 50}, ReasonNone},
+		"token":                       {routeInputs{pageSize: 1, hasToken: true, isBelowFetchThreshold: true, blockCount: 50}, ReasonNone},
 		"small second page":           {routeInputs{pageSize: 1, hasToken: true, isSecondPage: true, bucketRequests: 2}, ReasonSinglePage},
 		"listing known to be sparse":  {routeInputs{pageSize: 1000, hasDelimiter: true, hasToken: true, wasSparse: true}, ReasonSparse},
 		"forced walk":                 {routeInputs{pageSize: 1000, hasToken: true, forcesWalk: true}, ReasonForced},
@@ -70,7 +70,7 @@ func TestSelectRoute(t *testing.T) {
 		"lone marker":                 {routeInputs{pageSize: 1000, hasMarker: true, bucketRequests: 1}, ReasonSinglePage},
 		"second page with a marker":   {routeInputs{pageSize: 1000, hasMarker: true, bucketRequests: 2}, ReasonNone},
 		"directory of a busy bucket":  {routeInputs{pageSize: 1000, hasDelimiter: true, bucketRequests: 50, blockCount: 2}, ReasonNone},
-		"directory in a rare block":   {routeInputs{pageSize: 1000, hasDelimiter: true, bucketRequests: 50, lacksRareBlock: true}, ReasonSinglePage},
+		"directory in a rare block":   {routeInputs{pageSize: 1000, hasDelimiter: true, bucketRequests: 50, isBelowFetchThreshold: true}, ReasonSinglePage},
 		"directory over many blocks":  {routeInputs{pageSize: 1000, hasDelimiter: true, hasToken: true, blockCount: 5}, ReasonSparse},
 		"overdue page of a pass":      {routeInputs{pageSize: 1000, isContinued: true, blockCount: 50, isOverdue: true}, ReasonSparse},
 		"poll behind many tombstones": {routeInputs{pageSize: 10, bucketRequests: 50, blockCount: 5}, ReasonSparse},
@@ -88,7 +88,7 @@ func TestViewsThatDifferInOneFieldShareNoSlot(t *testing.T) {
 	for index := range slotCount {
 		ranges = append(ranges, blockclient.Range{Start: fmt.Sprintf("%03d", index), End: fmt.Sprintf("%03d", index+1)})
 	}
-	cache, keys := newBlockCache(1<<30), []viewKey{{}, {bucket: 1}, {prefix: "0"}, {historyID: 1}}
+	cache, keys := newBlockCache(1<<30), []viewKey{{}, {bucket: 1}, {prefix: "0"}, {lineageID: 1}}
 	for _, key := range keys {
 		cache.addSlots(key, ranges, ranges[0].Start)
 	}

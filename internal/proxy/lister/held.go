@@ -21,19 +21,19 @@ const (
 type heldBlock struct {
 	slot    *slot
 	content *content
-	// stamp is an epoch that was complete before the block's walk, or a refresh of all its names, began.
-	stamp uint64
-	proof []byte
-	// refreshTime is when the call that returned proof began. It affects only speed.
+	// blockEpoch is an epoch that was complete before the block's walk, or a refresh of all its names, began.
+	blockEpoch     uint64
+	signedPosition []byte
+	// refreshTime is when the call that returned signedPosition began. It affects only speed.
 	refreshTime time.Time
 }
 
-// GetBlock implements revalidation.Copy. While the content is compact, the result has only the block's range,
+// GetBlock implements revalidation.HeldBlock. While the content is compact, the result has only the block's range,
 // which suffices for Barrier.Refresh but not for Barrier.Read.
 func (h *heldBlock) GetBlock() *block.Block { return h.content.block }
 
 func (h *heldBlock) getMemorySize() int64 {
-	return h.content.block.GetMemorySize() + int64(len(h.content.compact)+h.content.changeBytes+len(h.proof)+heldOverhead)
+	return h.content.block.GetMemorySize() + int64(len(h.content.compact)+h.content.changeBytes+len(h.signedPosition)+heldOverhead)
 }
 
 // content is the objects of a block. It is immutable. Passes with tokens keep it compact, at half the size,

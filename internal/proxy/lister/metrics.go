@@ -17,7 +17,7 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardwalk_proxy_block_cache_bytes", Help: "Size of the held blocks."},
 		func() float64 { return float64(s.blocks.getSize()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardwalk_proxy_expansion_cache_bytes", Help: "Size of the decoded blocks and of their shared XML."},
-		func() float64 { return float64(s.expansions.getSize()) })
+		func() float64 { return float64(s.decodedBlocks.getSize()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "shardwalk_proxy_upstream_received_bytes_total", Help: "Bytes of the bodies of block API replies."},
 		func() (byteCount float64) {
 			for _, client := range s.options.Clients {

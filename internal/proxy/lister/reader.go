@@ -22,8 +22,8 @@ const (
 	// traversalBlocks is the readahead of a job that lists one directory after another.
 	traversalBlocks = 2
 
-	// expandedEntryBytes is the typical size of an object in an expansion with XML. Two passes share expansions if
-	// the objects between them take at most 1/sharedGapShare of the capacity for expansions.
+	// expandedEntryBytes is the typical size of an object in a decoded block with XML. Two passes share decoded blocks if
+	// the objects between them take at most 1/sharedGapShare of the capacity for decoded blocks.
 	expandedEntryBytes = 400
 	sharedGapShare     = 2
 	// checkedObjectCount is the number of objects that a page renders between two checks of its memory.
@@ -55,10 +55,10 @@ type pageReader struct {
 
 type usedBlock struct {
 	held *heldBlock
-	// expansion is nil unless the page reads compact content.
-	expansion *expansion
-	// isShared is set if another pass will soon need the same XML, and isSpent if none will need the expansion.
-	isShared, isSpent bool
+	// decodedBlock is nil unless the page reads compact content.
+	decodedBlock *decodedBlock
+	// isShared is set if another pass will soon need the same XML, and shouldFreeOnRelease if none will need the decoded block.
+	isShared, shouldFreeOnRelease bool
 }
 
 func (r *pageReader) checkRoute() error {
@@ -95,17 +95,17 @@ func (r *pageReader) ReadBlock(ctx context.Context, demand page.Demand) (*block.
 	if !held.content.isCompact {
 		return held.content.block, nil
 	}
-	if used.expansion = r.service.expansions.acquire(held.content); r.service.lacksMemory() {
+	if used.decodedBlock = r.service.decodedBlocks.acquire(held.content); r.service.lacksMemory() {
 		return nil, errOverload
 	}
-	decoded, err := r.service.expansions.decodeBlock(used.expansion)
+	decoded, err := r.service.decodedBlocks.decodeBlock(used.decodedBlock)
 	if err != nil {
 		r.service.blocks.discard(held)
 	}
 	return decoded, err
 }
 
-// getBlock returns the block that contains demand.Start, with a stamp of at least the pass's epoch, if the route allows it.
+// getBlock returns the block that contains demand.Start, with a block epoch of at least the pass's epoch, if the route allows it.
 func (r *pageReader) getBlock(ctx context.Context, demand page.Demand) (*heldBlock, error) {
 	blocks := r.service.blocks
 	target, err := r.view.locate(ctx, demand.Start)
@@ -114,7 +114,7 @@ func (r *pageReader) getBlock(ctx context.Context, demand page.Demand) (*heldBlo
 	}
 	held, requestCount := blocks.countRequest(target, r.arrivalTime)
 	r.pinned = append(r.pinned, target)
-	r.route.lacksRareBlock = held == nil && demand.BlockCount == 0 && requestCount < minBlockRequests
+	r.route.isBelowFetchThreshold = held == nil && demand.BlockCount == 0 && requestCount < minBlockRequests
 	r.route.isOverdue = demand.EntryCount > r.route.pageSize && time.Since(r.arrivalTime) > maxEmptyPageTime
 	if r.route.blockCount = demand.BlockCount + 1; r.route.hasDelimiter && !r.route.isLongPass() {
 		r.route.blockCount = demand.BlockCount + blocks.countSlots(r.view.key, demand.Start, demand.End, maxPageBlocks+1)
@@ -122,7 +122,7 @@ func (r *pageReader) getBlock(ctx context.Context, demand page.Demand) (*heldBlo
 	if err := r.checkRoute(); err != nil {
 		return nil, err
 	}
-	if held == nil || held.stamp < r.grant.Epoch || !held.GetBlock().Contains(demand.Start) {
+	if held == nil || held.blockEpoch < r.grant.Epoch || !held.GetBlock().Contains(demand.Start) {
 		if r.route.isLongPass() && !r.route.hasDelimiter && r.route.pageSize >= minLargePageSize {
 			// A pass that starts here must not wait for its first block before it asks for the next ones.
 			r.view.loadAhead(readahead{start: demand.Start, end: demand.End, epoch: r.grant.Epoch, blockCount: minReadaheadBlocks})
@@ -171,7 +171,7 @@ func (r *pageReader) planReadahead(state *passState) readahead {
 }
 
 func (r *pageReader) isNear(next follower) bool {
-	return next.exists && int64(next.entryGap) <= r.service.expansions.capacity.Load()/(sharedGapShare*expandedEntryBytes)
+	return next.exists && int64(next.entryGap) <= r.service.decodedBlocks.capacity.Load()/(sharedGapShare*expandedEntryBytes)
 }
 
 func (r *pageReader) getProgress() progress {
@@ -195,8 +195,8 @@ func (r *pageReader) recordProgress() {
 			if next.exists {
 				expectedTime = r.arrivalTime.Add(next.delay)
 			}
-			r.service.blocks.expect(used.held.slot, expectedTime)
-			used.isSpent = !r.isNear(next)
+			r.service.blocks.setNextUseTime(used.held.slot, expectedTime)
+			used.shouldFreeOnRelease = !r.isNear(next)
 		}
 	}
 }
@@ -238,8 +238,8 @@ func (r *pageReader) useDecoded(held *heldBlock) (*heldBlock, error) {
 
 // AddObjects implements page.Sink. source is the result of the last ReadBlock.
 func (r *pageReader) AddObjects(source *block.Block, firstIndex, count int) {
-	if last := &r.used[len(r.used)-1]; last.expansion != nil {
-		rendering := r.service.expansions.getRendering(last.expansion, r.call.Format, last.isShared)
+	if last := &r.used[len(r.used)-1]; last.decodedBlock != nil {
+		rendering := r.service.decodedBlocks.getRendering(last.decodedBlock, r.call.Format, last.isShared)
 		if rendering != nil && r.document.AddRendered(rendering, firstIndex, count) {
 			r.service.metrics.sharedObjects.Add(float64(count))
 			return
@@ -278,8 +278,8 @@ func (r *pageReader) release() {
 		r.service.freePageBytes.Add(r.documentBytes)
 	}
 	for _, used := range r.used {
-		if used.expansion != nil {
-			r.service.expansions.release(used.expansion, used.isSpent)
+		if used.decodedBlock != nil {
+			r.service.decodedBlocks.release(used.decodedBlock, used.shouldFreeOnRelease)
 		}
 	}
 }

@@ -61,8 +61,8 @@ type routeInputs struct {
 	bucketRequests int
 	// blockCount is the number of blocks that the page is expected to need.
 	blockCount int
-	// lacksRareBlock is set if the next block is not held, and has had fewer than minBlockRequests.
-	lacksRareBlock bool
+	// isBelowFetchThreshold is set if the next block is not held, and has had fewer than minBlockRequests.
+	isBelowFetchThreshold bool
 	// isOverdue is set if the page has no entry after maxEmptyPageTime.
 	isOverdue bool
 }
@@ -93,7 +93,7 @@ func selectRoute(in *routeInputs) Reason {
 		return ReasonSinglePage
 	case in.wasSparse, in.blockCount > maxPageBlocks && (in.hasDelimiter || in.isOverdue || !in.isLongPass()):
 		return ReasonSparse
-	case !in.isLongPass() && (in.bucketRequests < minBucketRequests || in.lacksRareBlock):
+	case !in.isLongPass() && (in.bucketRequests < minBucketRequests || in.isBelowFetchThreshold):
 		return ReasonSinglePage
 	default:
 		return ReasonNone

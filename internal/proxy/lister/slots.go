@@ -39,7 +39,7 @@ func isSlotLess(a, b *slot) bool {
 	if a.key == b.key {
 		return a.Start < b.Start
 	}
-	return cmp.Or(cmp.Compare(a.key.bucket, b.key.bucket), cmp.Compare(a.key.prefix, b.key.prefix), cmp.Compare(a.key.historyID, b.key.historyID)) < 0
+	return cmp.Or(cmp.Compare(a.key.bucket, b.key.bucket), cmp.Compare(a.key.prefix, b.key.prefix), cmp.Compare(a.key.lineageID, b.key.lineageID)) < 0
 }
 
 func (s *slot) getMemorySize() int64 { return int64(slotOverhead + 2*len(s.Start)) }

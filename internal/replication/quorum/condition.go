@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
 	"shardwalk/internal/system/timing"
@@ -31,7 +31,7 @@ const (
 	// versionLockTimeout is longer, because every write of a versioned key is expected to succeed.
 	versionLockTimeout = 20 * time.Second
 	// unconditionalWaitTimeout outlasts the second probe, for which a write of a contended key may wait between its phases.
-	unconditionalWaitTimeout = presence.SilenceLimit * 3 / 2
+	unconditionalWaitTimeout = liveness.MinClientTimeout * 3 / 2
 )
 
 // Condition returns nil if a write may replace source, the confirmed record of its key, which may be absent or a

@@ -13,12 +13,12 @@ const (
 	firstTrialInterval = 100 * time.Millisecond
 	// maxPenalty caps the trial interval at firstTrialInterval << maxPenalty.
 	maxPenalty = 5
-	// toleratedPenalty has no effect: on a busy machine, any disk is late now and then.
+	// toleratedPenalty has no effect: on a busy machine, any disk is slow now and then.
 	toleratedPenalty = 1
 	setsPerPage      = 64
 )
 
-// Health remembers which disks recently failed or were late, from this node's own traffic.
+// Health remembers which disks recently failed or were slow, from this node's own traffic.
 // It affects only speed: an avoided disk is still asked when the others do not make a quorum.
 type Health struct {
 	layout    *layout.Layout
@@ -29,7 +29,7 @@ type Health struct {
 }
 
 type diskHealth struct {
-	// penalty rises with each late or failed call and falls with each timely one. Zero is healthy.
+	// penalty rises with each slow or failed call and falls with each timely one. Zero is healthy.
 	penalty atomic.Int32
 	// nextTrial is the time since origin after which a penalized disk is tried again.
 	nextTrial atomic.Int64
@@ -48,8 +48,8 @@ func (h *Health) getDisk(disk layout.DiskID) *diskHealth {
 	return &(*page.Load())[int(disk.Set%setsPerPage)*h.layout.SetSize()+int(disk.Index)]
 }
 
-// RecordLate notes a call that failed, or took much longer than on the set's other disks.
-func (h *Health) RecordLate(disk layout.DiskID) {
+// RecordSlow notes a call that failed, or took much longer than on the set's other disks.
+func (h *Health) RecordSlow(disk layout.DiskID) {
 	health := h.getDisk(disk)
 	penalty := min(health.penalty.Load()+1, maxPenalty)
 	health.penalty.Store(penalty)
@@ -64,7 +64,7 @@ func (h *Health) RecordTimely(disk layout.DiskID) {
 	}
 }
 
-// GetPenalty returns zero for a healthy disk, and more the longer it has been late or failing.
+// GetPenalty returns zero for a healthy disk, and more the longer it has been slow or failing.
 func (h *Health) GetPenalty(disk layout.DiskID) int {
 	if h.transport.IsSuspect(h.layout.GetNode(disk)) {
 		return maxPenalty + 1

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
@@ -19,13 +19,13 @@ import (
 // fakeClient sent its last byte at sendTime, and closes its connection at closeTime unless that is zero.
 type fakeClient struct{ sendTime, closeTime time.Time }
 
-func (c fakeClient) Observe() presence.Status {
+func (c fakeClient) Observe() liveness.Status {
 	age := time.Since(c.sendTime)
-	return presence.Status{IsClosed: !c.closeTime.IsZero() && !time.Now().Before(c.closeTime), Silence: age, Age: age}
+	return liveness.Status{IsClosed: !c.closeTime.IsZero() && !time.Now().Before(c.closeTime), ClientWaitTime: age, Age: age}
 }
 
 func newRequestContext(t *testing.T) context.Context {
-	return presence.NewContext(t.Context(), fakeClient{sendTime: time.Now()})
+	return liveness.NewContext(t.Context(), fakeClient{sendTime: time.Now()})
 }
 
 func requireWriteError(ctx context.Context, t *testing.T, client *quorum.Client, value string, expected error) {
@@ -53,13 +53,13 @@ func TestCloseDuringTheFirstPhasePreventsTheCommit(t *testing.T) {
 	runOnSet(t, func(t *testing.T, cluster *disktest.Cluster, client *quorum.Client) {
 		writeValue(t, client, "old")
 		delayReplies(cluster, 20*time.Millisecond)
-		ctx := presence.NewContext(t.Context(), fakeClient{time.Now(), time.Now().Add(10 * time.Millisecond)})
+		ctx := liveness.NewContext(t.Context(), fakeClient{time.Now(), time.Now().Add(10 * time.Millisecond)})
 		requireWriteError(ctx, t, client, "abandoned", quorum.ErrClientClosed)
 		requireValue(t, client, "old")
 	})
 }
 
-func TestSilentWriteOfAnIdleKeyCommits(t *testing.T) {
+func TestDelayedWriteOfAnIdleKeyCommits(t *testing.T) {
 	// The tick of the counter selects the quorum of the reservation.
 	for tickOffset := range 8 {
 		runOnSet(t, func(t *testing.T, cluster *disktest.Cluster, client *quorum.Client) {
@@ -78,11 +78,11 @@ func TestSilentWriteOfAnIdleKeyCommits(t *testing.T) {
 	}
 }
 
-func TestSilentWriteIsRefusedAfterALaterWrite(t *testing.T) {
+func TestDelayedWriteIsRefusedAfterALaterWrite(t *testing.T) {
 	for _, restartsDisks := range []bool{false, true} {
 		runOnSet(t, func(t *testing.T, cluster *disktest.Cluster, client *quorum.Client) {
 			ctx := newRequestContext(t)
-			time.Sleep(presence.SilenceLimit)
+			time.Sleep(liveness.MinClientTimeout)
 			writeValue(t, client, "later")
 			for _, node := range cluster.Nodes {
 				if restartsDisks {
@@ -96,14 +96,14 @@ func TestSilentWriteIsRefusedAfterALaterWrite(t *testing.T) {
 	}
 }
 
-// Half of the writers of one key wait in a queue for four times the silence limit, while the others do not.
+// Half of the writers of one key wait in a queue for four times MinClientTimeout, while the others do not.
 func TestQueuedWritesOfAContendedKeySucceed(t *testing.T) {
 	runOnSet(t, func(t *testing.T, cluster *disktest.Cluster, _ *quorum.Client) {
 		cluster.Network.SetConditions(rpctest.Conditions{MinDelay: time.Millisecond, MaxDelay: 30 * time.Millisecond})
 		var writers sync.WaitGroup
 		start := time.Now()
 		for node := range layout.NodeIndex(8) {
-			client, queueTime := quorum.NewClient(cluster.Layout, cluster.Client, time.Now), time.Duration(node%2)*4*presence.SilenceLimit
+			client, queueTime := quorum.NewClient(cluster.Layout, cluster.Client, time.Now), time.Duration(node%2)*4*liveness.MinClientTimeout
 			client.Node = node
 			writers.Go(func() {
 				for time.Since(start)+2*queueTime < 7*time.Second {
@@ -140,8 +140,8 @@ func TestUncontendedWriteTakesTwoRoundTrips(t *testing.T) {
 func TestForwardedWriteWaitsForItsCloseOnlyAfterALaterWrite(t *testing.T) {
 	runOnSet(t, func(t *testing.T, _ *disktest.Cluster, client *quorum.Client) {
 		newClosingContext := func(signingAge time.Duration) context.Context {
-			ctx := presence.NewContext(t.Context(), fakeClient{time.Now(), time.Now().Add(200 * time.Millisecond)})
-			return presence.WithSigningTime(ctx, time.Now().Add(-signingAge))
+			ctx := liveness.NewContext(t.Context(), fakeClient{time.Now(), time.Now().Add(200 * time.Millisecond)})
+			return liveness.WithSigningTime(ctx, time.Now().Add(-signingAge))
 		}
 		time.Sleep(2 * time.Second)
 		requireWriteError(newClosingContext(time.Minute), t, client, "new key from a slow clock", nil)
@@ -149,7 +149,7 @@ func TestForwardedWriteWaitsForItsCloseOnlyAfterALaterWrite(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		requireWriteError(newClosingContext(4*time.Second), t, client, "retransmitted", quorum.ErrClientClosed)
 		requireValue(t, client, "later")
-		requireWriteError(presence.WithSigningTime(newRequestContext(t), time.Now().Add(-time.Minute)), t, client, "slow clock", nil)
+		requireWriteError(liveness.WithSigningTime(newRequestContext(t), time.Now().Add(-time.Minute)), t, client, "slow clock", nil)
 		requireValue(t, client, "slow clock")
 	})
 }
@@ -175,8 +175,8 @@ func TestForwardedWriteWaitsForALateCloseAfterAPurge(t *testing.T) {
 		if current, readErr := client.Read(t.Context(), target.Set, target.Key, diskapi.DetailRecord); err != nil || readErr != nil || current.Record.Kind != record.KindAbsent {
 			t.Fatalf("expected the tombstone to be purged, actual %+v, errors %v and %v", current, err, readErr)
 		}
-		ctx := presence.NewContext(t.Context(), fakeClient{time.Now(), time.Now().Add(800 * time.Millisecond)})
-		requireWriteError(presence.WithSigningTime(ctx, signingTime), t, client, "retransmitted", quorum.ErrClientClosed)
+		ctx := liveness.NewContext(t.Context(), fakeClient{time.Now(), time.Now().Add(800 * time.Millisecond)})
+		requireWriteError(liveness.WithSigningTime(ctx, signingTime), t, client, "retransmitted", quorum.ErrClientClosed)
 	})
 }
 
@@ -189,16 +189,16 @@ func (resetLoadBalancer) ProbeClient(context.Context) (sendTime time.Time, isOpe
 
 func TestForwardedWriteProbesANewConnectionAfterALaterWrite(t *testing.T) {
 	// The second write has been at the node for too long to wait for its close.
-	for _, silence := range []time.Duration{0, 1200 * time.Millisecond} {
+	for _, waitTime := range []time.Duration{0, 1200 * time.Millisecond} {
 		runOnSet(t, func(t *testing.T, _ *disktest.Cluster, client *quorum.Client) {
-			newForwardedContext := func(signingTime time.Time, silence time.Duration) context.Context {
-				return presence.WithSigningTime(presence.NewContext(t.Context(), resetLoadBalancer{fakeClient{sendTime: time.Now().Add(-silence)}}), signingTime)
+			newForwardedContext := func(signingTime time.Time, waitTime time.Duration) context.Context {
+				return liveness.WithSigningTime(liveness.NewContext(t.Context(), resetLoadBalancer{fakeClient{sendTime: time.Now().Add(-waitTime)}}), signingTime)
 			}
 			signingTime := time.Now()
 			time.Sleep(2 * time.Second)
 			requireWriteError(newForwardedContext(time.Now(), 0), t, client, "later", nil)
 			time.Sleep(2 * time.Second)
-			requireWriteError(newForwardedContext(signingTime, silence), t, client, "abandoned", quorum.ErrOvertaken)
+			requireWriteError(newForwardedContext(signingTime, waitTime), t, client, "abandoned", quorum.ErrOvertaken)
 			requireValue(t, client, "later")
 		})
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
@@ -20,8 +20,8 @@ type probedClient struct {
 	probeCount                         int
 }
 
-func (c *probedClient) Observe() presence.Status {
-	return presence.Status{Silence: time.Since(c.sendTime), Age: time.Since(c.sendTime), UnconfirmedTime: time.Since(c.confirmedTime)}
+func (c *probedClient) Observe() liveness.Status {
+	return liveness.Status{ClientWaitTime: time.Since(c.sendTime), Age: time.Since(c.sendTime), UnconfirmedTime: time.Since(c.confirmedTime)}
 }
 
 func (c *probedClient) ProbeClient(ctx context.Context) (sendTime time.Time, isOpen bool) {
@@ -42,8 +42,8 @@ func (c *probedClient) RepeatProbe(_ context.Context, minSendTime time.Time) boo
 func TestProbeThatPrecedesALaterWriteDoesNotConfirmTheClient(t *testing.T) {
 	runOnSet(t, func(t *testing.T, _ *disktest.Cluster, client *quorum.Client) {
 		time.Sleep(time.Minute)
-		ctx := presence.NewContext(t.Context(), &probedClient{sendTime: time.Now(), closeTime: time.Now().Add(100 * time.Millisecond)})
-		presence.ProbeClient(ctx)
+		ctx := liveness.NewContext(t.Context(), &probedClient{sendTime: time.Now(), closeTime: time.Now().Add(100 * time.Millisecond)})
+		liveness.ProbeClient(ctx)
 		time.Sleep(200 * time.Millisecond)
 		writeValue(t, client, "later")
 		requireWriteError(ctx, t, client, "abandoned", quorum.ErrOvertaken)
@@ -58,21 +58,21 @@ func TestProbeThatPrecedesAForwardedCloseDoesNotConfirmTheClient(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		writeValue(t, client, "later")
 		time.Sleep(2 * time.Second)
-		ctx := presence.NewContext(t.Context(), &probedClient{sendTime: time.Now(), closeTime: time.Now().Add(800 * time.Millisecond)})
-		presence.ProbeClient(ctx)
-		requireWriteError(presence.WithSigningTime(ctx, signingTime), t, client, "abandoned", quorum.ErrOvertaken)
+		ctx := liveness.NewContext(t.Context(), &probedClient{sendTime: time.Now(), closeTime: time.Now().Add(800 * time.Millisecond)})
+		liveness.ProbeClient(ctx)
+		requireWriteError(liveness.WithSigningTime(ctx, signingTime), t, client, "abandoned", quorum.ErrOvertaken)
 		requireValue(t, client, "later")
 	})
 }
 
-// The writes of the request stand for the keys of a batch delete. Another client writes each just before its turn, or within the silence limit.
+// The writes of the request stand for the keys of a batch delete. Another client writes each just before its turn, or within MinClientTimeout.
 func TestTwoProbesServeEveryWriteThatIsNotOvertaken(t *testing.T) {
 	runOnSet(t, func(t *testing.T, _ *disktest.Cluster, client *quorum.Client) {
 		time.Sleep(time.Minute)
 		connection := &probedClient{sendTime: time.Now()}
-		ctx := presence.NewContext(t.Context(), connection)
+		ctx := liveness.NewContext(t.Context(), connection)
 		targets := make([]quorum.Target, 4)
-		presence.ProbeClient(ctx)
+		liveness.ProbeClient(ctx)
 		for index := range targets {
 			targets[index].Key = target.Key + record.Key(strconv.Itoa(index))
 			time.AfterFunc(time.Duration(index+1)*120*time.Millisecond, func() {
@@ -111,8 +111,8 @@ func TestForwardedWriteOfAnAbsentKeyWaitsForItsCloseDuringALaterDelete(t *testin
 		}()
 		time.Sleep(100 * time.Millisecond)
 		cluster.Network.SetFilter(nil)
-		ctx := presence.NewContext(t.Context(), fakeClient{time.Now(), time.Now().Add(200 * time.Millisecond)})
-		requireWriteError(presence.WithSigningTime(ctx, signingTime), t, client, "retransmitted", quorum.ErrClientClosed)
+		ctx := liveness.NewContext(t.Context(), fakeClient{time.Now(), time.Now().Add(200 * time.Millisecond)})
+		requireWriteError(liveness.WithSigningTime(ctx, signingTime), t, client, "retransmitted", quorum.ErrClientClosed)
 		if cluster.Network.ReleaseHeld(); <-deleted != nil {
 			t.Error("the later delete failed")
 		}

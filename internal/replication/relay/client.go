@@ -110,12 +110,12 @@ func (c *Client) selectRoute(set layout.SetIndex, isUrgent bool) *Route {
 	return &Route{client: c, policy: c.policy, set: set, nodes: nodes}
 }
 
-// orderRelays returns the nodes of group, with the holder and the standby of its change feed last. A relay is
+// orderRelays returns the nodes of group, with the feed server and the standby of its change feed last. A relay is
 // the busiest node of its group, and each barrier of a listing would wait behind the writes that it forwards.
 func orderRelays(group *layout.Group) []layout.NodeIndex {
-	holders := layout.RankNodes(group.Nodes, group.ID, 2)
-	others := slices.DeleteFunc(slices.Clone(group.Nodes), func(node layout.NodeIndex) bool { return slices.Contains(holders, node) })
-	return append(others, holders[1], holders[0])
+	feedServers := layout.RankNodes(group.Nodes, group.ID, 2)
+	others := slices.DeleteFunc(slices.Clone(group.Nodes), func(node layout.NodeIndex) bool { return slices.Contains(feedServers, node) })
+	return append(others, feedServers[1], feedServers[0])
 }
 
 // SelectReadRoute is SelectRoute for a request that waits for no sync. It returns nil unless direct calls would leave

@@ -21,7 +21,7 @@ const (
 	// isolationDelay is the least time after which every unanswered disk is asked, in a call of its own,
 	// in case it shares a call with a disk that hangs.
 	isolationDelay = 400 * time.Millisecond
-	// A disk is late if its service time exceeds slowFactor times its set's median plus slowSlack.
+	// A disk is slow if its service time exceeds slowFactor times its set's median plus slowSlack.
 	slowFactor = 4
 	slowSlack  = 300 * time.Microsecond
 )
@@ -37,8 +37,8 @@ type scanRound struct {
 	scans []*setScan
 	// untilHedgeTimer counts the replies after which half of the first calls are answered.
 	untilHedgeTimer int
-	lateAfter       time.Duration
-	// hedgeTimer is nil until lateAfter is set.
+	slowAfter       time.Duration
+	// hedgeTimer is nil until slowAfter is set.
 	hedgeTimer *time.Timer
 	isFinished bool
 	err        error
@@ -134,14 +134,14 @@ func (r *scanRound) sendCalls(calls []scanCall) {
 func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, callErr error, latency time.Duration) []scanCall {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// The node itself is late if the latency is long even without the time of its slowest disk.
+	// The node itself is slow if the latency is long even without the time of its slowest disk.
 	nodeLatency := latency
 	if callErr == nil {
 		for index := range reply.Results {
 			nodeLatency = min(nodeLatency, latency-reply.Results[index].Elapsed)
 		}
 	}
-	isNodeLate := r.lateAfter != 0 && nodeLatency > r.lateAfter
+	isNodeSlow := r.slowAfter != 0 && nodeLatency > r.slowAfter
 	replacements := callPlan{layout: r.walker.layout}
 	for resultIndex, disk := range disks {
 		scan := r.scans[slices.IndexFunc(r.scans, func(scan *setScan) bool { return scan.set == disk.Set })]
@@ -152,15 +152,15 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 		}
 		switch {
 		case err != nil:
-			r.walker.health.RecordLate(disk)
+			r.walker.health.RecordSlow(disk)
 			scan.failed = scan.failed.With(disk.Index)
 			if errors.Is(err, diskapi.ErrMoving) {
 				scan.moving, scan.cause = scan.moving.With(disk.Index), err
 			} else if scan.moving == 0 {
 				scan.cause = err
 			}
-		case isNodeLate && scan.hasQuorum:
-			r.walker.health.RecordLate(disk)
+		case isNodeSlow && scan.hasQuorum:
+			r.walker.health.RecordSlow(disk)
 		case scan.isRated:
 			r.rateDiskLocked(scan, disk.Index, &reply.Results[resultIndex])
 		case !r.isFinished && !scan.hasQuorum:
@@ -181,8 +181,8 @@ func (r *scanRound) receive(disks []layout.DiskID, reply *diskapi.ScanReply, cal
 	if callErr == nil {
 		if r.untilHedgeTimer--; r.untilHedgeTimer == 0 {
 			elapsed := time.Since(r.startTime)
-			if r.lateAfter = hedge.ComputeLateTime(elapsed, hedgeSlack); !r.isFinished {
-				r.hedgeTimer = time.AfterFunc(r.lateAfter-elapsed, r.askSpares)
+			if r.slowAfter = hedge.ComputeSlowThreshold(elapsed, hedgeSlack); !r.isFinished {
+				r.hedgeTimer = time.AfterFunc(r.slowAfter-elapsed, r.sendHedges)
 			}
 		}
 	}
@@ -225,7 +225,7 @@ func (r *scanRound) rateSetLocked(scan *setScan, durations []time.Duration) {
 
 func (r *scanRound) rateDiskLocked(scan *setScan, index layout.DiskIndex, result *diskapi.ScanResult) {
 	if disk := (layout.DiskID{Set: scan.set, Index: index}); result.Elapsed > slowFactor*scan.medianElapsed+slowSlack {
-		r.walker.health.RecordLate(disk)
+		r.walker.health.RecordSlow(disk)
 	} else {
 		r.walker.health.RecordTimely(disk)
 	}
@@ -271,29 +271,29 @@ func (r *scanRound) failLocked(scan *setScan) {
 	r.finishLocked(r.walker.client.NewNoQuorumError("scan", scan.set, scan.boots.GetCurrent().Count(), scan.cause))
 }
 
-// askSpares asks one more disk for each that a set still lacks. Asking all the others would add a third to
-// the load just when a saturated machine makes every call late (journal/decisions/listing/walk-hedging.md). For the same reason
-// the spares send digests, except for one that replaces a late source, or where digests have differed already.
-// A spare may be slow too, so this is repeated whenever the round's age has doubled.
-func (r *scanRound) askSpares() {
+// sendHedges asks one more disk for each that a set still lacks. Asking all the others would add a third to
+// the load just when a saturated machine makes every call slow (journal/decisions/listing/walk-hedging.md). For the same reason
+// the hedge targets send digests, except for one that replaces a slow source, or where digests have differed already.
+// A hedge target may be slow too, so this is repeated whenever the round's age has doubled.
+func (r *scanRound) sendHedges() {
 	hedges := callPlan{layout: r.walker.layout}
 	r.mutex.Lock()
 	for _, scan := range r.scans {
 		if !r.isFinished && !scan.hasQuorum {
 			for index := range (scan.getPending() &^ scan.digested).All() {
-				r.walker.health.RecordLate(layout.DiskID{Set: scan.set, Index: index})
+				r.walker.health.RecordSlow(layout.DiskID{Set: scan.set, Index: index})
 			}
-			spares, digestDisks := r.selectSpares(scan), layout.DiskMask(0)
+			hedgeTargets, digestDisks := r.selectHedgeTargets(scan), layout.DiskMask(0)
 			switch {
-			case spares == 0:
-				scan.isSourceLate = true
-				spares = scan.takeUnmatched()
+			case hedgeTargets == 0:
+				scan.isSourceSlow = true
+				hedgeTargets = scan.takeUnmatched()
 			case len(scan.runs) == 0:
-				digestDisks = spares.Without(selectSource(spares, 0))
+				digestDisks = hedgeTargets.Without(selectSource(hedgeTargets, 0))
 			case !scan.hasUnmatched:
-				digestDisks = spares
+				digestDisks = hedgeTargets
 			}
-			hedges.addBatched(scan, spares, digestDisks)
+			hedges.addBatched(scan, hedgeTargets, digestDisks)
 		}
 	}
 	if len(hedges.calls) > 0 {
@@ -304,18 +304,18 @@ func (r *scanRound) askSpares() {
 	r.sendCalls(hedges.calls)
 }
 
-// selectSpares returns as many of the disks not yet asked as the set lacks answers, healthy ones first.
-func (r *scanRound) selectSpares(scan *setScan) (spares layout.DiskMask) {
+// selectHedgeTargets returns as many of the disks not yet asked as the set lacks answers, healthy ones first.
+func (r *scanRound) selectHedgeTargets(scan *setScan) (hedgeTargets layout.DiskMask) {
 	cluster := r.walker.layout
 	missingCount, unasked := max(1, cluster.Quorum()-(scan.boots.GetCurrent()|scan.digested).Count()), cluster.AllDisks()&^scan.asked
 	for _, candidates := range [...]layout.DiskMask{unasked & r.walker.health.GetHealthy(scan.set), unasked} {
 		for index := range candidates.All() {
-			if spares.Count() < missingCount {
-				spares = spares.With(index)
+			if hedgeTargets.Count() < missingCount {
+				hedgeTargets = hedgeTargets.With(index)
 			}
 		}
 	}
-	return spares
+	return hedgeTargets
 }
 
 func (r *scanRound) isolateDisks() {

@@ -16,8 +16,8 @@ import (
 type setScan struct {
 	set    layout.SetIndex
 	source layout.DiskIndex
-	// isSourceLate is set if the source has not answered in time and no other disk is left to send a run.
-	isSourceLate bool
+	// isSourceSlow is set if the source has not answered in time and no other disk is left to send a run.
+	isSourceSlow bool
 	// hasUnmatched is set once a digest has matched no run.
 	hasUnmatched bool
 	// results are the answers whose run is known, and boots tallies them.
@@ -71,7 +71,7 @@ func (s *setScan) acceptResult(index layout.DiskIndex, result *diskapi.ScanResul
 // takeUnmatched returns the disks that must be asked for their runs, and discards their digests.
 // It returns none while the first run is still expected.
 func (s *setScan) takeUnmatched() (unmatched layout.DiskMask) {
-	if len(s.runs) > 0 || s.failed.Has(s.source) || s.isSourceLate {
+	if len(s.runs) > 0 || s.failed.Has(s.source) || s.isSourceSlow {
 		unmatched, s.digested = s.digested, 0
 		s.hasUnmatched = s.hasUnmatched || unmatched != 0
 	}

@@ -260,7 +260,7 @@ func TestWalkNeedsQuorumButNoSingleDisk(t *testing.T) {
 	})
 }
 
-// With all disks asked at once, no spare is left to replace the run of a source that hangs.
+// With all disks asked at once, no hedge target is left to replace the run of a source that hangs.
 func TestWalkOfAllDisksDoesNotWaitForItsSource(t *testing.T) {
 	runWithWalker(t, func(t *testing.T, walker *testWalker) {
 		walker.commit("key", record.KindValue, 0, 1, 2, 3)
@@ -276,20 +276,20 @@ func TestWalkOfAllDisksDoesNotWaitForItsSource(t *testing.T) {
 	})
 }
 
-// The source hangs and a second disk is late, so the hedge asks both spares. The one that is to send a run hangs too.
-func TestWalkDoesNotWaitForTheSpareOfItsSource(t *testing.T) {
+// The source hangs and a second disk is slow, so the hedge asks both hedge targets. The one that is to send a run hangs too.
+func TestWalkDoesNotWaitForTheHedgeTargetOfItsSource(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const source, lateNode, spareSource = 0, 1, 6
+		const source, slowNode, hedgeSource = 0, 1, 6
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // Calls in flight reach their timeouts.
 		cluster := disktest.NewCluster(t, disktest.Options{SetSize: 8, Parity: 2})
 		var wasDelayed atomic.Bool
 		cluster.Network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
 			switch {
 			case message.IsReply:
-			case message.To == source || message.To == spareSource:
+			case message.To == source || message.To == hedgeSource:
 				return rpctest.Drop
-			case message.To == lateNode && !wasDelayed.Swap(true):
+			case message.To == slowNode && !wasDelayed.Swap(true):
 				time.AfterFunc(50*time.Millisecond, cluster.Network.ReleaseHeld)
 				return rpctest.Hold
 			}

@@ -61,7 +61,7 @@ type Walker struct {
 	sharedScans             *grid.MergedCall[setScanRequest, setScanReply]
 	// startupEnd is nil unless Register has been called and no shared scan has succeeded since.
 	startupEnd atomic.Pointer[time.Time]
-	moveProbes coalesce.Flights[string, Objects]
+	moveProbes coalesce.SingleFlight[string, Objects]
 	progress   timing.Mark
 	metrics    struct{ unmatchedDigests, writeBacks prometheus.Counter }
 	// bypasses has the groups whose disks this node scans itself.

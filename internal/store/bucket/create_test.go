@@ -5,16 +5,16 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/disktest"
 )
 
-// silentClient is a client behind a load balancer, whose last byte arrived at the given time.
-type silentClient time.Time
+// waitingClient is a client behind a load balancer, whose last byte arrived at the given time.
+type waitingClient time.Time
 
-func (c silentClient) Observe() presence.Status {
-	return presence.Status{Silence: time.Since(time.Time(c)), Age: time.Since(time.Time(c))}
+func (c waitingClient) Observe() liveness.Status {
+	return liveness.Status{ClientWaitTime: time.Since(time.Time(c)), Age: time.Since(time.Time(c))}
 }
 
 // newPausableGateways creates the bucket "name" on a network with a fixed delay. A pause of node 0 stops the second gateway.
@@ -46,7 +46,7 @@ func TestAbandonedRequestDoesNotUndoALaterOne(t *testing.T) {
 				for pauseTime := time.Duration(0); pauseTime < 80*delay; pauseTime += 2 * delay {
 					finished := make(chan error)
 					go func() {
-						finished <- test.abandoned(paused, presence.NewContext(t.Context(), silentClient(time.Now())), "name")
+						finished <- test.abandoned(paused, liveness.NewContext(t.Context(), waitingClient(time.Now())), "name")
 					}()
 					time.Sleep(pauseTime)
 					cluster.Network.Pause(0)

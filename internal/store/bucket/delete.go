@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 )
@@ -136,7 +136,7 @@ func (s *Store) checkEmpty(ctx context.Context, bucket Bucket) error {
 func (s *Store) NoteUploadWrite(ctx context.Context, current Bucket, key string) error {
 	_, err := quorum.FollowMoves(ctx, s.client.Layout, s.client.Transport, func(*layout.Placement) (struct{}, error) {
 		check := s.newUploadCheck(record.LocateObject(s.client.Layout, current.ID, key), current.ID)
-		return struct{}{}, check.Confirm(presence.NewContext(ctx, nil))
+		return struct{}{}, check.Confirm(liveness.NewContext(ctx, nil))
 	})
 	return err
 }

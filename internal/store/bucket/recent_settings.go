@@ -30,7 +30,7 @@ var ErrTooManyLookups = errors.New("too many lookups of bucket settings")
 // settingsCache holds the latest read of each name, also if it has failed or found no bucket.
 type settingsCache struct {
 	reads                    *lru.Cache[string, settingsRead]
-	flights                  coalesce.Flights[string, settingsRead]
+	singleFlight             coalesce.SingleFlight[string, settingsRead]
 	knownNames, unknownNames *rate.Limiter
 }
 
@@ -65,7 +65,7 @@ func (s *Store) GetRecentSettings(ctx context.Context, name string, isAuthorized
 		if !isAuthorized && !limiter.Allow() {
 			return current.settings, ErrTooManyLookups
 		}
-		renewed, err := cache.flights.Do(ctx, name, func() (settingsRead, error) { return s.readSettings(context.WithoutCancel(ctx), name), nil })
+		renewed, err := cache.singleFlight.Do(ctx, name, func() (settingsRead, error) { return s.readSettings(context.WithoutCancel(ctx), name), nil })
 		if err != nil {
 			return current.settings, err
 		}

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/disktest"
 	"shardwalk/internal/record"
@@ -92,19 +92,19 @@ func TestConcurrentChangesOfASettingAllSucceed(t *testing.T) {
 	})
 }
 
-// silentProxiedClient is a silentClient behind a proxy that does not see its close.
-type silentProxiedClient struct {
-	silentClient
+// waitingProxiedClient is a waitingClient behind a proxy that does not see its close.
+type waitingProxiedClient struct {
+	waitingClient
 	deferredCheck func(context.Context) error
 }
 
-func (c *silentProxiedClient) QueryClient(context.Context, time.Duration) (presence.Status, error) {
+func (c *waitingProxiedClient) QueryClient(context.Context, time.Duration) (liveness.Status, error) {
 	return c.Observe(), nil
 }
 
-func (c *silentProxiedClient) ExtrapolateStatus() presence.Status { return c.Observe() }
+func (c *waitingProxiedClient) ExtrapolateStatus() liveness.Status { return c.Observe() }
 
-func (c *silentProxiedClient) SwapDeferredCheck(check func(context.Context) error) (previous func(context.Context) error) {
+func (c *waitingProxiedClient) SwapDeferredCheck(check func(context.Context) error) (previous func(context.Context) error) {
 	previous, c.deferredCheck = c.deferredCheck, check
 	return previous
 }
@@ -127,13 +127,13 @@ func TestAbandonedChangeOfASettingDoesNotUndoALaterRequest(t *testing.T) {
 				const delay = time.Millisecond
 				healthy, paused := newPausableGateways(t, cluster, delay)
 				for pauseTime := time.Duration(0); pauseTime < 50*delay; pauseTime += 2 * delay {
-					var client presence.Observer = silentClient(time.Now())
+					var client liveness.Observer = waitingClient(time.Now())
 					if test.isProxied {
-						client = &silentProxiedClient{silentClient: silentClient(time.Now())}
+						client = &waitingProxiedClient{waitingClient: waitingClient(time.Now())}
 					}
 					finished := make(chan error)
 					go func() {
-						finished <- paused.SetSetting(presence.NewContext(t.Context(), client), "name", SettingCORS, "abandoned")
+						finished <- paused.SetSetting(liveness.NewContext(t.Context(), client), "name", SettingCORS, "abandoned")
 					}()
 					time.Sleep(pauseTime)
 					cluster.Network.Pause(0)

@@ -39,7 +39,7 @@ func (b Bucket) listRecordBuckets() []record.BucketID {
 // EnableVersioning enables versioning, which cannot be undone. It aborts a deletion in progress.
 //
 // The unversioned generation is fenced in every set before the versioned one is decided, so no write that keeps no
-// history commits after one that does. The bucket's requests wait in between, as they do during a deletion.
+// lineage commits after one that does. The bucket's requests wait in between, as they do during a deletion.
 func (s *Store) EnableVersioning(ctx context.Context, name string, readClock func(context.Context) (time.Time, error)) error {
 	for range maxSettingAttemptCount {
 		latest, err := s.readExisting(ctx, name)

@@ -8,21 +8,21 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/testkit/slowtest"
 )
 
-// silentClient is a client behind a load balancer, whose last byte arrived at the given time.
-type silentClient time.Time
+// waitingClient is a client behind a load balancer, whose last byte arrived at the given time.
+type waitingClient time.Time
 
-func (c silentClient) Observe() presence.Status {
-	return presence.Status{Silence: time.Since(time.Time(c)), Age: time.Since(time.Time(c))}
+func (c waitingClient) Observe() liveness.Status {
+	return liveness.Status{ClientWaitTime: time.Since(time.Time(c)), Age: time.Since(time.Time(c))}
 }
 
 // newCopy returns a copy of sourceKey with one header, which calls beforePut once it has opened the source.
-func newCopy(sourceKey, headerValue string, beforePut func()) Copy {
-	return Copy{SourceBucket: testBucket, SourceKey: sourceKey, Transfer: func(source *Reader, put func(Metadata, Body) error) error {
+func newCopy(sourceKey, headerValue string, beforePut func()) CopyRequest {
+	return CopyRequest{SourceBucket: testBucket, SourceKey: sourceKey, Transfer: func(source *Reader, put func(Metadata, Body) error) error {
 		beforePut()
 		return put(Metadata{{Name: "x-amz-meta-mtime", Value: headerValue}}, Body{Reader: source, Size: source.Range.Length})
 	}}
@@ -58,7 +58,7 @@ func TestAbandonedCopyDoesNotReplaceALaterOne(t *testing.T) {
 		runDefaultFixture(t, func(f *fixture) {
 			f.put("key", newData(10))
 			f.put("other", newData(11))
-			abandoned := presence.NewContext(f.Context(), silentClient(time.Now()))
+			abandoned := liveness.NewContext(f.Context(), waitingClient(time.Now()))
 			time.Sleep(time.Second)
 			_, err := f.store.Copy(f.Context(), testBucket, "key", newCopy("key", "later", func() {}))
 			f.check(err)
@@ -76,7 +76,7 @@ func TestLongWriteSucceedsWhetherOrNotItIsOvertaken(t *testing.T) {
 		runDefaultFixture(t, func(f *fixture) {
 			f.put("key", newData(10))
 			expected := newData(1 << 20)
-			_, err := f.store.Put(presence.NewContext(f.Context(), silentClient(time.Now())), testBucket, "key", nil, newHookedBody(expected, func() error {
+			_, err := f.store.Put(liveness.NewContext(f.Context(), waitingClient(time.Now())), testBucket, "key", nil, newHookedBody(expected, func() error {
 				if time.Sleep(20 * time.Second); isOvertaken {
 					expected = newData(11)
 					f.put("key", expected)

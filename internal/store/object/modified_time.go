@@ -88,7 +88,7 @@ func (s *Store) readModifiedMillis(ctx context.Context, target quorum.Target, st
 
 // backdateStaleCopy returns startMillis, or a second before the source's present time if that is earlier and the source has
 // been replaced during the copy. The upload that replaced it may have begun first, and a sync must copy it again.
-func (s *Store) backdateStaleCopy(ctx context.Context, request *Copy, copied *Info, startMillis int64) int64 {
+func (s *Store) backdateStaleCopy(ctx context.Context, request *CopyRequest, copied *Info, startMillis int64) int64 {
 	ctx, cancel := context.WithTimeout(ctx, priorTimeTimeout)
 	defer cancel()
 	current, err := s.Head(ctx, request.SourceBucket, request.SourceKey)

@@ -21,7 +21,7 @@ func (f *fixture) readModifiedSeconds(key string) int64 {
 // copyWithHook copies "source" to "key", and runs hook after the last byte.
 func (f *fixture) copyWithHook(hook hookReader) {
 	f.Helper()
-	_, err := f.store.Copy(f.Context(), testBucket, "key", Copy{
+	_, err := f.store.Copy(f.Context(), testBucket, "key", CopyRequest{
 		SourceBucket: testBucket, SourceKey: "source", Transfer: func(source *Reader, put func(Metadata, Body) error) error {
 			return put(nil, Body{Reader: io.MultiReader(source, hook), Size: source.Range.Length})
 		},

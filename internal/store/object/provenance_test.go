@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
@@ -21,7 +21,7 @@ func isCommitOf(envelope rpctest.Envelope, key record.Key) bool {
 }
 
 func (f *fixture) copyOntoItself(headerValue string) error {
-	_, err := f.store.Copy(presence.NewContext(f.Context(), silentClient(time.Now())), testBucket, "key", newCopy("key", headerValue, func() {}))
+	_, err := f.store.Copy(liveness.NewContext(f.Context(), waitingClient(time.Now())), testBucket, "key", newCopy("key", headerValue, func() {}))
 	return err
 }
 
@@ -182,7 +182,7 @@ func TestRestartedSelfCopyWaitsForASlowWrite(t *testing.T) {
 		defer writers.Wait()
 		writers.Go(func() {
 			for range 2 * maxRewriteAttempts {
-				ctx := presence.WithSigningTime(presence.NewContext(f.Context(), silentClient(time.Now())), time.Now().Add(-time.Minute))
+				ctx := liveness.WithSigningTime(liveness.NewContext(f.Context(), waitingClient(time.Now())), time.Now().Add(-time.Minute))
 				if _, err := f.store.Put(ctx, testBucket, "key", nil, newBody(newData(2))); err != nil {
 					f.Error(err)
 				}

@@ -132,7 +132,7 @@ func TestUnconditionalCopyOntoItselfGetsNoConflict(t *testing.T) {
 	runDefaultFixture(t, func(f *fixture) {
 		f.enableVersioning()
 		f.putVersion(newData(1))
-		_, err := f.store.Copy(f.Context(), testBucket, "key", Copy{
+		_, err := f.store.Copy(f.Context(), testBucket, "key", CopyRequest{
 			SourceBucket: testBucket, SourceKey: "key",
 			Transfer: func(source *Reader, put func(Metadata, Body) error) error {
 				f.putVersion(newData(2))

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
@@ -59,7 +59,7 @@ func (s *Store) RemoveVersion(ctx context.Context, bucketName, key string, id re
 		removal := versionRemoval{store: s, options: options, bucket: current, head: s.locateObject(current, key), id: id}
 		removal.head.IsRemoval = true
 		// No id is ever reused, so a removal that its client has abandoned cannot undo a later write (I10).
-		return removal.run(presence.NewContext(ctx, nil))
+		return removal.run(liveness.NewContext(ctx, nil))
 	})
 }
 

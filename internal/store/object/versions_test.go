@@ -122,7 +122,7 @@ func TestCopyOntoItsOwnKeyAddsAVersion(t *testing.T) {
 		f.enableVersioning()
 		first, second := f.putVersion(newData(1)), f.putVersion(newData(2))
 		for index, source := range []*record.VersionID{nil, &first} {
-			info, err := f.store.Copy(f.Context(), testBucket, "key", Copy{
+			info, err := f.store.Copy(f.Context(), testBucket, "key", CopyRequest{
 				SourceBucket: testBucket, SourceKey: "key", SourceVersion: source,
 				Transfer: func(source *Reader, put func(Metadata, Body) error) error {
 					return put(nil, Body{Reader: source, Size: source.Info.Size})

@@ -39,7 +39,7 @@ func (s *Service) listRoots() iter.Seq2[int, *disk.Disk] {
 // inspectRoots reports whether a drive is a copy, and whether one may be a backup of an earlier release.
 func (s *Service) inspectRoots() (hasCopy, hasUpgrade bool) {
 	for _, root := range s.listRoots() {
-		hasCopy, hasUpgrade = hasCopy || root.IsCopy(), hasUpgrade || root.WasUpgraded() && !s.isColdStartConfirmed.Load()
+		hasCopy, hasUpgrade = hasCopy || root.IsCopy(), hasUpgrade || root.WasUpgraded() && !s.isClusterRestartConfirmed.Load()
 	}
 	return hasCopy, hasUpgrade
 }
@@ -47,7 +47,7 @@ func (s *Service) inspectRoots() (hasCopy, hasUpgrade bool) {
 // belongsToOtherRestore reports whether a restore separates the node from the cluster with table. Only a restore changes the
 // RestoreID of a node, unless it has no table or has copies, so a restored cluster and its original never exchange one.
 func (s *Service) belongsToOtherRestore(own, table *layout.Table) bool {
-	if own.RestoreID == table.RestoreID || len(own.History) == 0 {
+	if own.RestoreID == table.RestoreID || len(own.Branches) == 0 {
 		return false
 	}
 	hasCopy, _ := s.inspectRoots()
@@ -57,7 +57,7 @@ func (s *Service) belongsToOtherRestore(own, table *layout.Table) bool {
 // mayBeOriginalTable reports whether a node with copies must ignore the later table of offer. Gateways and emptied nodes
 // keep the table from after the backup until a restore replaces it. A tentative table belongs to an operator's recovery.
 func (s *Service) mayBeOriginalTable(own, table *layout.Table, offer *tableOffer) bool {
-	if offer.HasData || offer.IsAnnouncement || own.IsTentative || table.IsTentative || len(own.History) == 0 {
+	if offer.HasData || offer.IsAnnouncement || own.IsTentative || table.IsTentative || len(own.Branches) == 0 {
 		return false
 	}
 	hasCopy, hasUpgrade := s.inspectRoots()
@@ -86,7 +86,7 @@ func (s *Service) AwaitsRestore() bool {
 // CheckRestored fails if the whole cluster has been stopped, and cannot start because a set awaits a restore. Any other set may
 // have been left out of that restore, and its later state would pass for the backup's.
 func (s *Service) CheckRestored() error {
-	if !s.isColdStartConfirmed.Load() && s.getRestoreNoticeLifetime() > 0 {
+	if !s.isClusterRestartConfirmed.Load() && s.getRestoreNoticeLifetime() > 0 {
 		return fmt.Errorf("%w: a set awaits a restore", quorum.ErrNoQuorum)
 	}
 	return nil

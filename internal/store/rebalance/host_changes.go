@@ -26,8 +26,8 @@ func (s *Service) RecordHost(ctx context.Context, listed layout.Member) {
 			return
 		case host == "":
 			waitForChange(ctx, placement, idleDelay)
-		// A restored copy decides nothing before its cold start.
-		case (len(placement.GetDisks(s.options.Node)) == 0 || slices.ContainsFunc(s.options.Heal.GetStatus(), hasData)) && s.waitForColdStart(ctx) == nil:
+		// A restored copy decides nothing before its cluster restart.
+		case (len(placement.GetDisks(s.options.Node)) == 0 || slices.ContainsFunc(s.options.Heal.GetStatus(), hasData)) && s.waitForClusterRestart(ctx) == nil:
 			_ = s.updateTable(ctx, func(next *layout.Table) error { // The loop repeats it.
 				s.setAddress(next, listed)
 				return nil
@@ -60,7 +60,7 @@ func (s *Service) RestoreHost(ctx context.Context, former layout.Member, checkSt
 		} else if err := checkStopped(placement.Nodes[s.options.Node]); err != nil {
 			return err // Nodes with an outdated cluster file would dial this machine instead of that one.
 		}
-		err := s.waitForColdStart(ctx)
+		err := s.waitForClusterRestart(ctx)
 		for _, set := range listDependentSets(placement, s.options.Node) {
 			if err == nil {
 				err = s.options.Heal.CheckHealthyQuorum(ctx, set)

@@ -23,7 +23,7 @@ import (
 //  5. Adopt. The copies count as current. They catch up as after any stop, and heal the missing disks.
 //  6. Gateways and emptied nodes are prepared too, and restart if they had the table of the original.
 //
-// An absent disk may have writes from after the backup, and nothing shows that if no cold start has followed the backup.
+// An absent disk may have writes from after the backup, and nothing shows that if no cluster restart has followed the backup.
 // It lacks the recovery version, so it rejoins as if blank: it keeps its shards, and passes on no record.
 //
 // No copy votes before every surveyed node with data has the table, so an interrupted restore serves no disabled key.

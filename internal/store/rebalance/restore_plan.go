@@ -199,7 +199,7 @@ func (p *restorePlan) isPartial(table *layout.Table, waiting []*surveyedSet, new
 	} else if newest == nil || newest.IsRestoring {
 		return false
 	}
-	missedCount := table.GetColdStart().Number - newest.ColdStart.Number
+	missedCount := table.GetClusterRestart().Number - newest.ClusterRestart.Number
 	// A set that decides the tables and works has recorded the start that followed the move.
 	return missedCount > 1 || missedCount == 1 && p.needsBranch
 }
@@ -331,13 +331,13 @@ func (s *surveyedSet) checkSameStop(options *RestoreOptions) error {
 
 // selectNewer accepts nil tables.
 func selectNewer(a, b *copiedTable) *copiedTable {
-	if a == nil || b != nil && cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.ColdStart.Number, b.ColdStart.Number)) < 0 {
+	if a == nil || b != nil && cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.ClusterRestart.Number, b.ClusterRestart.Number)) < 0 {
 		return b
 	}
 	return a
 }
 
-// findCopiedTable returns the newest table of the waiting sets' copies, or nil. Each start of the cluster records a cold start,
+// findCopiedTable returns the newest table of the waiting sets' copies, or nil. Each start of the cluster records a cluster restart,
 // so it fails if those differ. It also fails if the copies have since adopted a table with other sets.
 func findCopiedTable(table *layout.Table, waiting []*surveyedSet, surveys []*nodeSurvey, options *RestoreOptions) (newest *copiedTable, _ error) {
 	var first *surveyedSet
@@ -345,7 +345,7 @@ func findCopiedTable(table *layout.Table, waiting []*surveyedSet, surveys []*nod
 		if set.copiedTable == nil {
 			continue
 		}
-		if first = cmp.Or(first, set); set.copiedTable.ColdStart != first.copiedTable.ColdStart {
+		if first = cmp.Or(first, set); set.copiedTable.ClusterRestart != first.copiedTable.ClusterRestart {
 			return nil, newRefusal("sets %d and %d are copies from different stops; %s; otherwise %s", first.ID, set.ID, repeatAdvice, recoverAdvice)
 		}
 		newest = selectNewer(newest, set.copiedTable)
@@ -356,7 +356,7 @@ func findCopiedTable(table *layout.Table, waiting []*surveyedSet, surveys []*nod
 		case survey == nil:
 		case survey.CopiedTable == nil && survey.HasData:
 			unrestored = append(unrestored, layout.NodeIndex(node))
-		case newest != nil && survey.CopiedTable != nil && survey.CopiedTable.ColdStart == newest.ColdStart:
+		case newest != nil && survey.CopiedTable != nil && survey.CopiedTable.ClusterRestart == newest.ClusterRestart:
 			newest = selectNewer(newest, survey.CopiedTable) // The node may hold only sets that have been replaced.
 		}
 	}

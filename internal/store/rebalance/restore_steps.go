@@ -71,15 +71,15 @@ type diskSurvey struct {
 
 // copiedTable describes the table that a drive had when it was copied.
 type copiedTable struct {
-	Version   uint64
-	ColdStart layout.ColdStart
+	Version        uint64
+	ClusterRestart layout.ClusterRestart `json:"ColdStart"`
 	// IsRestoring is set if stepPrepare has replaced it, so that an interrupted restore has accepted the copy.
 	IsRestoring bool
 }
 
 type restoreMessage = rpc.JSONMessage[restoreRequest]
 
-// restoreMethod passes the fence. Its timeout covers the sync of a whole backup.
+// restoreMethod passes the LineageTransport. Its timeout covers the sync of a whole backup.
 var restoreMethod = rpc.Method[restoreMessage, rpc.JSONMessage[nodeSurvey]]{ID: 134, Timeout: time.Hour}
 
 func (s *Service) serveRestore(ctx context.Context, message *restoreMessage) (*rpc.JSONMessage[nodeSurvey], error) {
@@ -106,7 +106,7 @@ func (s *Service) serveRestore(ctx context.Context, message *restoreMessage) (*r
 func (s *Service) hasData() bool {
 	for _, d := range s.options.Disks.ListOpenDirectories() {
 		if d.IsCopy() || d.GetState().WasComplete {
-			return len(s.layout.GetPlacement().History) > 0
+			return len(s.layout.GetPlacement().Branches) > 0
 		}
 	}
 	return false
@@ -114,7 +114,7 @@ func (s *Service) hasData() bool {
 
 func (s *Service) surveyNode(survey *nodeSurvey, needsTable bool) error {
 	if s.options.Disks.DriveCount() > 0 && s.isSuperseded() { // Its disks are closed.
-		return s.options.Fence.checkCurrent()
+		return s.options.LineageTransport.checkCurrent()
 	}
 	table, encoded := s.getEncodedTable()
 	survey.Lineage, survey.RestoreID, survey.HasData = table.Lineage, table.RestoreID, s.hasData()
@@ -134,7 +134,7 @@ func (s *Service) surveyNode(survey *nodeSurvey, needsTable bool) error {
 		// A drive of release 0.1.0 has no table.
 		if copied, err := s.decodeTable(encoded); err == nil {
 			branch := copied.GetBranch()
-			copiedTables[drive] = &copiedTable{copied.Version, copied.GetColdStart(), copied.RestoreID != 0 && copied.RestoreID == branch.ID && copied.GetColdStart().Version < branch.FirstVersion}
+			copiedTables[drive] = &copiedTable{copied.Version, copied.GetClusterRestart(), copied.RestoreID != 0 && copied.RestoreID == branch.ID && copied.GetClusterRestart().Version < branch.FirstVersion}
 			survey.CopiedTable = selectNewer(survey.CopiedTable, copiedTables[drive])
 		}
 	}
@@ -163,9 +163,9 @@ func (s *Service) decideRestoreTable(ctx context.Context, request *restoreReques
 	}
 	for deadline := time.Now().Add(quorumTimeout); !request.IsBranch; {
 		err := s.updateTable(ctx, func(next *layout.Table) error {
-			next.Version-- // A cold start takes the slot of the next version.
-			next.AddColdStart(drawID())
-			setRestoreID(next, next.GetColdStart().ID)
+			next.Version-- // A cluster restart takes the slot of the next version.
+			next.AddClusterRestart(drawID())
+			setRestoreID(next, next.GetClusterRestart().ID)
 			return nil
 		})
 		if _, encoded := s.getEncodedTable(); err == nil || time.Now().After(deadline) || !timing.Sleep(ctx, surveyInterval) {
@@ -177,7 +177,7 @@ func (s *Service) decideRestoreTable(ctx context.Context, request *restoreReques
 		return nil, err
 	}
 	next, generation := base.NewSuccessor(), max(base.GetBranch().Generation+1, uint64(max(request.UnixMillis, 0)))
-	next.History = append(slices.Clip(next.History), layout.Branch{Generation: generation, ID: drawID(), FirstVersion: next.Version, NodeCount: s.countKnownNodes()})
+	next.Branches = append(slices.Clip(next.Branches), layout.Branch{Generation: generation, ID: drawID(), FirstVersion: next.Version, NodeCount: s.countKnownNodes()})
 	setRestoreID(next, next.GetBranch().ID)
 	return encodeTable(next)
 }
@@ -225,9 +225,9 @@ func (s *Service) prepareRestore(ctx context.Context, request *restoreRequest) e
 		return err
 	case !s.isSuperseded() && (own.Equals(table.Lineage) || own.Precedes(table.Lineage)):
 		err = s.adoptRestoreTable(ctx, table, request.Table)
-		// A node that has run throughout would pass its cold start on, and a later backup needs one after the branch.
-		if request.IsBranch && s.isColdStartRecorded.Load() && slices.Contains(listTableNodes(s.layout.GetPlacement()), s.options.Node) {
-			s.needsColdStart.Store(true)
+		// A node that has run throughout would pass its cluster restart on, and a later backup needs one after the branch.
+		if request.IsBranch && s.isClusterRestartRecorded.Load() && slices.Contains(listTableNodes(s.layout.GetPlacement()), s.options.Node) {
+			s.needsClusterRestart.Store(true)
 			s.noteChangedDrive()
 		}
 		return err
@@ -252,7 +252,7 @@ func (s *Service) adoptRestoreTable(ctx context.Context, table *layout.Table, en
 	return nil
 }
 
-// replaceTable takes a node without data from another history, such as the original's, to that of encoded.
+// replaceTable takes a node without data from another lineage, such as the original's, to that of encoded.
 // Everything in its memory may stem from the other, so it must restart.
 func (s *Service) replaceTable(ctx context.Context, encoded []byte) (err error) {
 	if s.options.Disks.DriveCount() == 0 {

@@ -23,7 +23,7 @@ const (
 // earlier, so only the start of a whole cluster is delayed.
 func (s *Service) waitForNewerTable(ctx context.Context) {
 	if s.isNewCluster() || timing.Sleep(ctx, votingDelay) {
-		s.options.Fence.allowVoting()
+		s.options.LineageTransport.allowVoting()
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/testkit/devtest"
 	"shardwalk/internal/tools/devcluster"
 	"shardwalk/internal/tools/ports"
@@ -45,9 +45,9 @@ func TestClientsAbandonWritesBehindHAProxyDefaults(t *testing.T) {
 	setup.waitForStatusCode("http://"+address+"/-/ready", http.StatusOK)
 
 	testAbandonedWrites(newS3Fixture(t, replaceEndpoint(clusterInfo, "http://"+address)), func(requestCount int) {
-		// HAProxy may forward the requests late on a busy machine, and the silence counts from their arrival.
+		// HAProxy may forward the requests late on a busy machine, and the client wait time counts from their arrival.
 		setup.waitUntil("the requests have reached node 0", func() bool { return setup.countUnreadSockets(nodeAddress.Port()) >= requestCount })
-		time.Sleep(presence.SilenceLimit)
+		time.Sleep(liveness.MinClientTimeout)
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rawsocket"
 	"shardwalk/internal/proxy"
 	"shardwalk/internal/testkit/devtest"
@@ -74,7 +74,7 @@ func TestIdleProxyConnectionIsNoDelay(t *testing.T) {
 	clusterInfo := devtest.StartCluster(t, devcluster.Options{TLS: new(true)}).Info
 	direct := newS3Fixture(t, clusterInfo)
 	proxied := direct.withClusterInfo(devtest.StartProxy(t, clusterInfo).Info)
-	for _, idleTime := range []time.Duration{0, 6 * presence.SilenceLimit} {
+	for _, idleTime := range []time.Duration{0, 6 * liveness.MinClientTimeout} {
 		time.Sleep(idleTime)
 		for range 2 * len(clusterInfo.Nodes) {
 			direct.putObject("key", []byte("old"))
@@ -89,7 +89,7 @@ func TestWriteThatALoadBalancerDelaysDoesNotReplaceALaterOne(t *testing.T) {
 	t.Parallel()
 	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{}).Info)
 	abandoned := f.newRequest(http.MethodDelete, "/key", "")
-	time.Sleep(2 * presence.SilenceLimit)
+	time.Sleep(2 * liveness.MinClientTimeout)
 	f.putObject("key", []byte("new"))
 	var violation error
 	if f.sendRequest(abandoned); len(f.listObjects("")) == 0 {

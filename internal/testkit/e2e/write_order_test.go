@@ -21,7 +21,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/testkit/devtest"
 	"shardwalk/internal/tools/devcluster"
 )
@@ -82,7 +82,7 @@ func testAbandonedWrites(f *s3Fixture, waitForTimeout func(requestCount int)) {
 }
 
 // Each connection is opened long before a PUT of its key on another node.
-func TestIdleTLSConnectionIsNoSilence(t *testing.T) {
+func TestIdleTLSConnectionAddsNoClientWaitTime(t *testing.T) {
 	t.Parallel()
 	f := newS3Fixture(t, devtest.StartCluster(t, devcluster.Options{TLS: new(true)}).Info)
 	f.client = f.newClient(1, f.clusterInfo.AccessKey, f.clusterInfo.SecretKey)
@@ -95,7 +95,7 @@ func TestIdleTLSConnectionIsNoSilence(t *testing.T) {
 			f.exchangeOnConnection(connections[key], request)
 		}
 	}
-	time.Sleep(6 * presence.SilenceLimit)
+	time.Sleep(6 * liveness.MinClientTimeout)
 	for key, connection := range connections {
 		f.putObject(key, []byte("new"))
 		f.expectEqual("status of the DELETE of "+key, http.StatusNoContent, f.exchangeOnConnection(connection, f.newRequest(http.MethodDelete, "/"+key, "")))
@@ -166,7 +166,7 @@ func TestSelfCopyDoesNotUndoConcurrentWrites(t *testing.T) {
 		time.Sleep(time.Duration(size) * time.Nanosecond)
 		f.putObject("key", []byte("new"))
 		if copying.Wait(); copyErr != nil {
-			f.expectCode(copyErr, "SlowDown") // A busy machine can delay the copy beyond the silence limit.
+			f.expectCode(copyErr, "SlowDown") // A busy machine can delay the copy beyond MinClientTimeout.
 		}
 		f.expectContent("key", []byte("new"))
 	}

@@ -21,8 +21,8 @@ var _ = registerMutations([]mutation{
 	{"a page ignores unstable keys", "TestAcknowledgedWriteThatFewDisksReportedIsListed", []sourceEdit{
 		{"listing/revalidation/barrier.go", "if len(queries) == 0 {", "if true {"},
 	}},
-	{"an excerpt drops a prefix with its first key", "TestCommonPrefixOutlivesItsFirstKey", []sourceEdit{
-		{"listing/listcache/excerpt.go", "order == 0 && change.Record.Kind != record.KindObject", "false"},
+	{"a cached walk drops a prefix with its first key", "TestCommonPrefixOutlivesItsFirstKey", []sourceEdit{
+		{"listing/listcache/cached_walk.go", "order == 0 && change.Record.Kind != record.KindObject", "false"},
 	}},
 })
 
@@ -49,7 +49,7 @@ func runWithCachedKey(t *testing.T, body func(*script)) {
 	})
 }
 
-// The holder has answered the first listing's barrier before the write, and the reply is still on its way.
+// The feed server has answered the first listing's barrier before the write, and the reply is still on its way.
 func TestRequestDoesNotShareTheBarrierInFlight(t *testing.T) {
 	t.Parallel()
 	runWithCachedKey(t, func(s *script) {

@@ -10,7 +10,7 @@ import (
 )
 
 // The bucket has no copy, like one of release 0.1.0. Its set is lost soon after the other set has started.
-func TestMissingBucketCopiesAreWrittenSoonAfterAColdStart(t *testing.T) {
+func TestMissingBucketCopiesAreWrittenSoonAfterAClusterRestart(t *testing.T) {
 	t.Parallel()
 	for startDelay, lossDelay := range map[time.Duration]time.Duration{0: 5 * time.Second, time.Minute: 45 * time.Second} {
 		t.Run(startDelay.String(), func(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
@@ -247,7 +247,7 @@ func TestAbandonedConditionalWriteDoesNotReplaceALaterWrite(t *testing.T) {
 			if isConfirmed {
 				s.setRules(matchRequestsFrom(rpctest.Hold, diskapi.Read.ID, 0))
 			}
-			time.Sleep(presence.SilenceLimit)
+			time.Sleep(liveness.MinClientTimeout)
 			s.strict.deleteObject(scriptKey)
 			s.expectOutcome(resume(), http.StatusConflict)
 			s.readFromEveryQuorum()
@@ -337,7 +337,7 @@ func TestOvertakenWriteDoesNotPrecedeAConditionalWrite(t *testing.T) {
 		failing.deleteObject(scriptKey)
 		s.setRules(matchRequestsFrom(rpctest.Hold, diskapi.Reserve.ID, 0))
 		resume := s.startWrite(putUnconditionally)
-		time.Sleep(2 * presence.SilenceLimit)
+		time.Sleep(2 * liveness.MinClientTimeout)
 		s.expectOutcome(s.strict.putObjectIf(scriptKey, source), applied)
 		s.expectOutcome(resume(), outcomeUnknown)
 		s.readFromEveryQuorum()
@@ -495,7 +495,7 @@ func TestRejectedWriteLeavesNoOrphan(t *testing.T) {
 					runScript(t, newQuietScenario(hardware), func(s *script) {
 						s.strict.deleteObject(scriptKey)
 						resume := s.stallBeforeLock(func(c *client) history.Operation { return write(c, scriptKey, precondition{}) })
-						time.Sleep(presence.SilenceLimit)
+						time.Sleep(liveness.MinClientTimeout)
 						if s.strict.putObject(scriptKey); expected == http.StatusConflict {
 							s.strict.deleteObject(scriptKey)
 						}
@@ -564,7 +564,7 @@ func TestConditionalWriteWaitsForAnUnconditionalOneBelowAnotherReservation(t *te
 				return contender.putObjectIf(scriptKey, source).Rejection == http.StatusPreconditionFailed
 			}))
 		}
-		time.Sleep(presence.SilenceLimit)
+		time.Sleep(liveness.MinClientTimeout)
 		s.expectOutcome(resume(), applied)
 		for index, wait := range waits {
 			if !wait() {

@@ -115,7 +115,7 @@ func TestEveryWriteOfASlowGatewayStaysUntilDue(t *testing.T) {
 				return err
 			}
 			copyObject := func(source, key string) error {
-				_, err := s.getObjects().Copy(s.ctx, expiryBucket, key, object.Copy{
+				_, err := s.getObjects().Copy(s.ctx, expiryBucket, key, object.CopyRequest{
 					SourceBucket: expiryBucket, SourceKey: source,
 					Transfer: func(reader *object.Reader, put func(object.Metadata, object.Body) error) error {
 						return put(nil, object.Body{Reader: reader, Size: reader.Info.Size})

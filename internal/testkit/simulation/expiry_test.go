@@ -457,7 +457,7 @@ func TestRestorePausesExpiry(t *testing.T) {
 	})
 }
 
-// The recovery of set 0 starts a branch, and that of set 1 records a cold start.
+// The recovery of set 0 starts a branch, and that of set 1 records a cluster restart.
 func TestRecoveryPausesExpiry(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()

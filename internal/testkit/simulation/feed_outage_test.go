@@ -66,7 +66,7 @@ func deliverAll(rpctest.Envelope) rpctest.Action { return rpctest.Deliver }
 
 // compareFaultyPass requires a pass under a fault to take at most 1.3 times as long as one without (I20), through
 // the gateway and through the proxy. injectFault receives the nodes in the order in which they hold the feed.
-func compareFaultyPass(t *testing.T, hardware topology, injectFault func(s *proxyScript, holders []layout.NodeIndex) rule) {
+func compareFaultyPass(t *testing.T, hardware topology, injectFault func(s *proxyScript, feedServers []layout.NodeIndex) rule) {
 	for _, isProxied := range []bool{false, true} {
 		t.Run(fmt.Sprint("isProxied=", isProxied), func(t *testing.T) {
 			settings := newQuietScenario(hardware)
@@ -101,32 +101,32 @@ func TestTokenPassDoesNotWaitForTheFeed(t *testing.T) {
 	t.Parallel()
 	for name, action := range map[string]rpctest.Action{"dropped": rpctest.Drop, "held": rpctest.Hold} {
 		t.Run("calls "+name, func(t *testing.T) {
-			compareFaultyPass(t, topology3Plus1, func(_ *proxyScript, holders []layout.NodeIndex) rule {
+			compareFaultyPass(t, topology3Plus1, func(_ *proxyScript, feedServers []layout.NodeIndex) rule {
 				return combineFilters([]rule{
-					matchRequestsTo(action, changefeed.ChangesMethod.ID, holders...), matchRequestsTo(action, changefeed.PositionMethod.ID, holders...),
+					matchRequestsTo(action, changefeed.ChangesMethod.ID, feedServers...), matchRequestsTo(action, changefeed.PositionMethod.ID, feedServers...),
 				})
 			})
 		})
 		t.Run("polls "+name, func(t *testing.T) {
-			compareFaultyPass(t, topology3Plus1, func(_ *proxyScript, holders []layout.NodeIndex) rule {
-				return matchRequests(action, diskapi.Changes.ID, func(envelope rpctest.Envelope) bool { return slices.Contains(holders, envelope.From) })
+			compareFaultyPass(t, topology3Plus1, func(_ *proxyScript, feedServers []layout.NodeIndex) rule {
+				return matchRequests(action, diskapi.Changes.ID, func(envelope rpctest.Envelope) bool { return slices.Contains(feedServers, envelope.From) })
 			})
 		})
 	}
 }
 
-// The four nodes are the holder, its standby, and the first two reporters.
+// The four nodes are the feed server, its standby, and the first two reporters.
 func TestTokenPassSurvivesThePartitionOfFourFeedNodes(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	compareFaultyPass(t, topology{nodeCount: 16, disksPerNode: 1, setSize: 16, parity: 4}, func(s *proxyScript, holders []layout.NodeIndex) rule {
+	compareFaultyPass(t, topology{nodeCount: 16, disksPerNode: 1, setSize: 16, parity: 4}, func(s *proxyScript, feedServers []layout.NodeIndex) rule {
 		var others []layout.NodeIndex
 		for _, m := range s.machines {
-			if !slices.Contains(holders[:4], m.index) {
+			if !slices.Contains(feedServers[:4], m.index) {
 				others = append(others, m.index)
 			}
 		}
-		s.network.Partition(holders[:4], others)
+		s.network.Partition(feedServers[:4], others)
 		return deliverAll
 	})
 }

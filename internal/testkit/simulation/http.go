@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/proxy"
 )
 
@@ -34,7 +34,7 @@ type exchange struct {
 	server          *process
 	sendTime        time.Time
 	// hidesClose models a load balancer that keeps its connection to the server open. I10 then holds for a client
-	// that waits for presence.SilenceLimit.
+	// that waits for liveness.MinClientTimeout.
 	hidesClose bool
 
 	header    http.Header
@@ -56,7 +56,7 @@ func (p *process) RoundTrip(request *http.Request) (*http.Response, error) {
 	e := &exchange{server: p, header: http.Header{}, hasHeader: make(chan struct{}), chunks: make(chan []byte, socketBufferWrites)}
 	e.clientContext, e.closeConnection = context.WithCancel(request.Context())
 	deadline, _ := request.Context().Deadline()
-	e.sendTime, e.hidesClose = time.Now(), p.scenario.hidesCloses && time.Until(deadline) > presence.SilenceLimit
+	e.sendTime, e.hidesClose = time.Now(), p.scenario.hidesCloses && time.Until(deadline) > liveness.MinClientTimeout
 	e.response = &http.Response{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, ContentLength: -1, Body: e, Request: request}
 	go e.serve(newServerRequest(request))
 	select {
@@ -110,13 +110,13 @@ func (e *exchange) serve(request *http.Request) {
 		close(e.chunks)
 	}()
 	e.server.unpaused.waitUntilOpen(e.server.lifetime)
-	e.server.handler.ServeHTTP(e, request.WithContext(presence.NewContext(ctx, e)))
+	e.server.handler.ServeHTTP(e, request.WithContext(liveness.NewContext(ctx, e)))
 }
 
-// Observe implements presence.Observer.
-func (e *exchange) Observe() presence.Status {
+// Observe implements liveness.Observer.
+func (e *exchange) Observe() liveness.Status {
 	age := time.Since(e.sendTime)
-	return presence.Status{IsClosed: !e.hidesClose && e.clientContext.Err() != nil, Silence: age, Age: age}
+	return liveness.Status{IsClosed: !e.hidesClose && e.clientContext.Err() != nil, ClientWaitTime: age, Age: age}
 }
 
 func (e *exchange) Header() http.Header { return e.header }

@@ -74,7 +74,7 @@ func TestKnownBugEmptiedNodeAdoptsASupersededTable(t *testing.T) {
 		s.crashMachines(s.machines[4:]...)
 		s.setRules()
 		if time.Sleep(time.Minute); !s.machines[3].isReady() {
-			violation = errors.Join(errors.New("the emptied node has not rejoined"), s.getProcess(3).Fence.CheckOpen())
+			violation = errors.Join(errors.New("the emptied node has not rejoined"), s.getProcess(3).LineageTransport.CheckOpen())
 		}
 	})
 	knownbug.ReportOutcome(t, "C16", violation)

@@ -27,7 +27,7 @@ var _ = registerMutations([]mutation{
 	}},
 })
 
-// startLongPut begins a streamed PUT of key, and returns the function that ends it. A simulated connection counts the whole time as silence.
+// startLongPut begins a streamed PUT of key, and returns the function that ends it. A simulated connection counts the whole time as client wait time.
 func (s *script) startLongPut(gateway *machine, bucketName, key string) (finish func() error) {
 	const partSize = shardFileObjectSize
 	rest, restWriter := io.Pipe()

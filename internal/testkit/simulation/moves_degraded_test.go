@@ -78,7 +78,7 @@ func TestUploadThatBeginsInAHandoffSurvivesANode(t *testing.T) {
 	})
 }
 
-// Each node in turn is paused, so that it is once among the group's walkers, feed holders and sources of samples.
+// Each node in turn is paused, so that it is once among the group's walkers, feed servers and sources of samples.
 func TestListingsWaitForAHandoffAndNotForAPausedNode(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()

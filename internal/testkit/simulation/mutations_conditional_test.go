@@ -25,7 +25,7 @@ var _ = registerMutations([]mutation{
 	}},
 	{"an excluded write takes a new counter", "TestAppliedWriteIsNeitherRejectedNorRepeated", []sourceEdit{
 		{"replication/quorum/retry.go", "	next.failure = cause", "if next.failure = cause; w.target.Condition == nil && errors.Is(cause, diskapi.ErrCommitTooLate) { next.request.counter = 0 }"},
-		{"replication/quorum/abandonment.go", "status.Silence < presence.SilenceLimit+idleTime", "true"},
+		{"replication/quorum/abandonment.go", "status.ClientWaitTime < liveness.MinClientTimeout+idleTime", "true"},
 	}},
 	{"a conditional write recognizes itself by its ETag", "TestOneOfTwoCreatorsOfTheSameContentSucceeds", []sourceEdit{
 		{conditionFile, "version.Counter == counter && current.Record.Kind == record.KindTombstone", "current.Record.ETag == w.summary.ETag"},

@@ -14,16 +14,16 @@ var _ = registerMutations([]mutation{
 		{"replication/quorum/write.go", "case isFirstCommit:", "default:"},
 	}},
 	{"a close is ignored", "TestWriteOfAPausedGatewayStaysBelowLaterWrite", []sourceEdit{
-		{"cluster/presence/presence.go", "return observer.Observe()", "return Status{Silence: observer.Observe().Silence}"},
+		{"cluster/liveness/liveness.go", "return observer.Observe()", "return Status{ClientWaitTime: observer.Observe().ClientWaitTime}"},
 	}},
 	{"a proxied write takes no ticket", "TestWriteAbandonedAtAProxyStaysBelowLaterWrite", []sourceEdit{
-		{"replication/quorum/abandonment.go", "status, err = presence.QueryClient(ctx, idleTime)", "status = presence.Status{}"},
+		{"replication/quorum/abandonment.go", "status, err = liveness.QueryClient(ctx, idleTime)", "status = liveness.Status{}"},
 	}},
 	{"a proxied write ignores a new bucket", "TestProxiedPutStaysOutOfABucketThatWasCreatedAgain", []sourceEdit{
-		{"replication/quorum/abandonment.go", "return presence.RunDeferredCheck(ctx)", "return nil"},
+		{"replication/quorum/abandonment.go", "return liveness.RunDeferredCheck(ctx)", "return nil"},
 	}},
-	{"silence is ignored", "TestWriteOfAPausedGatewayStaysBelowLaterWrite", []sourceEdit{
-		{"replication/quorum/abandonment.go", "status.Silence < presence.SilenceLimit+idleTime", "true"},
+	{"client wait time is ignored", "TestWriteOfAPausedGatewayStaysBelowLaterWrite", []sourceEdit{
+		{"replication/quorum/abandonment.go", "status.ClientWaitTime < liveness.MinClientTimeout+idleTime", "true"},
 	}},
 	{"a restart loses reservations", "TestFailedWriteWithAFastClockStaysBelowLaterWrite", []sourceEdit{
 		{"disk/reservations.go", "if b.isNearCeiling(counter) {", "if false {"},

@@ -90,9 +90,9 @@ func TestCachedTableOfAGatewayBlocksNoNewCluster(t *testing.T) {
 	})
 }
 
-// raceBranchWithColdStart delays the branch of a recovery on node 4 until the set has regained its quorum and recorded a
-// cold start. The nodes from firstUnaware on receive the branch first. With isInterrupted, the command gets no reply.
-func (s *script) raceBranchWithColdStart(firstUnaware layout.NodeIndex, isInterrupted bool) {
+// raceBranchWithClusterRestart delays the branch of a recovery on node 4 until the set has regained its quorum and recorded a
+// cluster restart. The nodes from firstUnaware on receive the branch first. With isInterrupted, the command gets no reply.
+func (s *script) raceBranchWithClusterRestart(firstUnaware layout.NodeIndex, isInterrupted bool) {
 	s.crashMachines(s.machines...)
 	s.destroyDisks(s.machines[:2]...)
 	s.startAll()
@@ -112,10 +112,10 @@ func (s *script) raceBranchWithColdStart(firstUnaware layout.NodeIndex, isInterr
 	var command sync.WaitGroup
 	command.Go(func() { s.test.Log("the command returned", s.recoverWithout(4, 0)) })
 	s.waitUntil("the branch is sent", isBranchSent.Load)
-	coldStart := s.getPlacement(0).GetColdStart()
-	command.Go(func() { _, _ = s.getProcess(0).Heal.RecoverSet(context.Background(), 0, heal.RecoverOptions{}) }) // The cold start may fail its last call.
-	s.waitUntil("the cold start is recorded", func() bool {
-		return !slices.ContainsFunc([]int{0, 1, 2}, func(node int) bool { return s.getPlacement(node).GetColdStart() == coldStart })
+	clusterRestart := s.getPlacement(0).GetClusterRestart()
+	command.Go(func() { _, _ = s.getProcess(0).Heal.RecoverSet(context.Background(), 0, heal.RecoverOptions{}) }) // The cluster restart may fail its last call.
+	s.waitUntil("the cluster restart is recorded", func() bool {
+		return !slices.ContainsFunc([]int{0, 1, 2}, func(node int) bool { return s.getPlacement(node).GetClusterRestart() == clusterRestart })
 	})
 	s.setRules(func(envelope rpctest.Envelope) rpctest.Action {
 		if isInterrupted && envelope.To == 4 {
@@ -127,12 +127,12 @@ func (s *script) raceBranchWithColdStart(firstUnaware layout.NodeIndex, isInterr
 	s.setRules()
 }
 
-func TestBranchThatRacesWithAColdStartSplitsNoCluster(t *testing.T) {
+func TestBranchThatRacesWithAClusterRestartSplitsNoCluster(t *testing.T) {
 	t.Parallel()
 	for _, firstUnaware := range []layout.NodeIndex{3, 4} {
 		t.Run(fmt.Sprint("firstUnaware=", firstUnaware), func(t *testing.T) {
 			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
-				s.raceBranchWithColdStart(firstUnaware, false)
+				s.raceBranchWithClusterRestart(firstUnaware, false)
 				s.waitUntilReady(s.machines...)
 				s.expectProbes(4, s.putProbes(s.machines...))
 			})
@@ -192,7 +192,7 @@ func TestNodeThatRunsThroughARestoreForgetsItsBuckets(t *testing.T) {
 	}
 }
 
-// The peers vouch for the cold start, as they do if they have inherited it from the node before it noticed the restore.
+// The peers vouch for the cluster restart, as they do if they have inherited it from the node before it noticed the restore.
 func TestRestoredDriveOfARunningNodeChangesTheHistoryID(t *testing.T) {
 	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
@@ -200,9 +200,9 @@ func TestRestoredDriveOfARunningNodeChangesTheHistoryID(t *testing.T) {
 		backup := s.backUp(3)
 		s.startAll()
 		s.waitUntilReady(s.machines...)
-		previous := s.getPlacement(3).GetHistoryID()
+		previous := s.getPlacement(3).GetLineageID()
 		s.replaceDisk(3, backup)
-		s.waitUntil("the history id has changed", func() bool { return s.getPlacement(3).GetHistoryID() != previous })
+		s.waitUntil("the lineage id has changed", func() bool { return s.getPlacement(3).GetLineageID() != previous })
 	})
 }
 
@@ -215,11 +215,11 @@ func TestDriveThatMissedTheStartKeepsTheHistoryID(t *testing.T) {
 			s.requireNoError(late.storage.Rename(late.paths[0], "/unmounted"))
 			s.startAll()
 			time.Sleep(10 * time.Second)
-			expected := s.getPlacement(0).GetHistoryID()
+			expected := s.getPlacement(0).GetLineageID()
 			s.requireNoError(late.storage.Rename("/unmounted", late.paths[0]))
 			s.waitUntilReady(s.machines...)
-			if time.Sleep(time.Second); s.getPlacement(0).GetHistoryID() != expected {
-				t.Errorf("node %d: expected history id %d, actual %d", node, expected, s.getPlacement(0).GetHistoryID())
+			if time.Sleep(time.Second); s.getPlacement(0).GetLineageID() != expected {
+				t.Errorf("node %d: expected lineage id %d, actual %d", node, expected, s.getPlacement(0).GetLineageID())
 			}
 		})
 	}
@@ -228,13 +228,13 @@ func TestDriveThatMissedTheStartKeepsTheHistoryID(t *testing.T) {
 func TestReplacedDriveKeepsTheHistoryID(t *testing.T) {
 	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
-		expected := s.getPlacement(0).GetHistoryID()
+		expected := s.getPlacement(0).GetLineageID()
 		for node := range 4 {
 			s.replaceDisk(node, nil)
 			s.waitUntilReady(s.machines...)
 		}
-		if actual := s.getPlacement(0).GetHistoryID(); actual != expected {
-			t.Errorf("expected history id %d, actual %d", expected, actual)
+		if actual := s.getPlacement(0).GetLineageID(); actual != expected {
+			t.Errorf("expected lineage id %d, actual %d", expected, actual)
 		}
 	})
 }

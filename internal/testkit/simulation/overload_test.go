@@ -11,7 +11,7 @@ import (
 )
 
 // I19. Each barrier would otherwise wait behind the writes of all gateways.
-func TestHolderOfTheFeedRelaysNoWrites(t *testing.T) {
+func TestFeedServerRelaysNoWrites(t *testing.T) {
 	t.Parallel()
 	const nodeCount, relayMethod = 8, 74
 	runScript(t, newQuietScenario(topology{nodeCount: nodeCount, disksPerNode: 1, setSize: nodeCount, parity: 2}), func(s *script) {
@@ -30,17 +30,17 @@ func TestHolderOfTheFeedRelaysNoWrites(t *testing.T) {
 			s.strict.putContent(scriptKey, fmt.Append(nil, index))
 			s.strict.listObjects(newListing(1))
 		}
-		var relays, holders []int
+		var relays, feedServers []int
 		for node := range nodeCount {
 			if relayedCounts[node].Load() > 0 {
 				relays = append(relays, node)
 			}
 			if feedCallCounts[node].Load() > 0 {
-				holders = append(holders, node)
+				feedServers = append(feedServers, node)
 			}
 		}
-		if len(relays) != 1 || len(holders) != 2 || slices.Contains(holders, relays[0]) {
-			t.Errorf("expected one relay and two other holders, actual relays=%v, holders=%v", relays, holders)
+		if len(relays) != 1 || len(feedServers) != 2 || slices.Contains(feedServers, relays[0]) {
+			t.Errorf("expected one relay and two other feed servers, actual relays=%v, feed servers=%v", relays, feedServers)
 		}
 	})
 }
@@ -52,7 +52,7 @@ func TestMarkerAvoidsTheRelayOfTheWrites(t *testing.T) {
 	runScript(t, newQuietScenario(topology{nodeCount: nodeCount, disksPerNode: 1, setSize: nodeCount, parity: 2}), func(s *script) {
 		var relayedCount atomic.Int64
 		// Node 0 holds the feed, so it is the last to become a relay.
-		holder := s.newStrictClient(s.machines[0])
+		feedServer := s.newStrictClient(s.machines[0])
 		s.setRules(matchRequests(rpctest.Deliver, relayMethod, func(envelope rpctest.Envelope) bool {
 			if envelope.From != envelope.To {
 				relayedCount.Add(1)
@@ -60,10 +60,10 @@ func TestMarkerAvoidsTheRelayOfTheWrites(t *testing.T) {
 			return false
 		}))
 		for index := range 8 {
-			holder.putContent(fmt.Sprint(scriptKey, index), fmt.Append(nil, index))
+			feedServer.putContent(fmt.Sprint(scriptKey, index), fmt.Append(nil, index))
 		}
 		writeCallCount := relayedCount.Swap(0)
-		holder.listObjects(newListing(1))
+		feedServer.listObjects(newListing(1))
 		if writeCallCount == 0 || relayedCount.Load() != 0 {
 			t.Errorf("another node relayed %d calls of writes, and %d of the pass", writeCallCount, relayedCount.Load())
 		}

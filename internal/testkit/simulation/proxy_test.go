@@ -10,8 +10,8 @@ import (
 )
 
 var _ = registerMutations([]mutation{
-	{"a proxy ignores the stamp of a shared fetch", "TestBlockFetchedBeforeAPassDoesNotServeIt", []sourceEdit{
-		{"proxy/lister/view.go", "held.stamp >= epoch &&", ""},
+	{"a proxy ignores the block epoch of a shared fetch", "TestBlockFetchedBeforeAPassDoesNotServeIt", []sourceEdit{
+		{"proxy/lister/view.go", "held.blockEpoch >= epoch &&", ""},
 	}},
 	{"a proxy's lease never expires", "TestCutOffProxyRefusesARevokedKey", []sourceEdit{
 		{"proxy/lister/session.go", "current.expiryTime.Before(arrivalTime)", "false"},

@@ -10,7 +10,7 @@ import (
 )
 
 // runDelayedProxyScript runs body with a proxy whose requests reach the nodes only after body has returned. Its client
-// gives up well within presence.SilenceLimit, and the proxy is slow to pass on that close.
+// gives up well within liveness.MinClientTimeout, and the proxy is slow to pass on that close.
 func runDelayedProxyScript(t *testing.T, body func(s *script, abandoning *client, delayRequests func()), check func(*script)) {
 	settings := newQuietScenario(topology3Plus1)
 	settings.proxyCount, settings.cancelDelay = 1, 10*time.Second

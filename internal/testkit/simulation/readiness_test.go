@@ -9,7 +9,7 @@ import (
 	"shardwalk/internal/record"
 )
 
-// The scan with which restarted node 3 confirms the cold start is lost. Its disk catches up, and refuses commits until the next.
+// The scan with which restarted node 3 confirms the cluster restart is lost. Its disk catches up, and refuses commits until the next.
 func TestReadyNodeAcceptsCommits(t *testing.T) {
 	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {

@@ -25,7 +25,7 @@ func TestFirstRecoveryOfFaultedDrivesSucceeds(t *testing.T) {
 		t.Run(fmt.Sprint("offset=", offset), func(t *testing.T) {
 			runScript(t, newMarkingScenario(), func(s *script) {
 				s.requireNoError(s.getProcess(4).Moves.SetPaused(context.Background(), false))
-				incarnation := s.getPlacement(0).History[0]
+				incarnation := s.getPlacement(0).Branches[0]
 				s.damageLastWrite()
 				s.eraseMachines(s.machines[4])
 				s.dropHeldMessages()
@@ -35,7 +35,7 @@ func TestFirstRecoveryOfFaultedDrivesSucceeds(t *testing.T) {
 				}
 				s.recoverSet(0, heal.RecoverOptions{})
 				s.waitUntilReady(s.machines...)
-				if actual := s.getPlacement(0).History[0]; actual != incarnation {
+				if actual := s.getPlacement(0).Branches[0]; actual != incarnation {
 					t.Errorf("expected the incarnation %v, actual %v", incarnation, actual)
 				}
 				s.readFromEveryQuorum()
@@ -45,11 +45,11 @@ func TestFirstRecoveryOfFaultedDrivesSucceeds(t *testing.T) {
 }
 
 // The command's node loses the replies after node 3 has adopted its branch.
-func TestInterruptedBranchGivesWayToAColdStart(t *testing.T) {
+func TestInterruptedBranchGivesWayToAClusterRestart(t *testing.T) {
 	t.Parallel()
 	for _, firstUnaware := range []layout.NodeIndex{3, 4} {
 		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
-			s.raceBranchWithColdStart(firstUnaware, true)
+			s.raceBranchWithClusterRestart(firstUnaware, true)
 			s.waitUntilReady(s.machines...)
 			s.expectProbes(3, s.putProbes(s.machines...))
 		})
@@ -57,7 +57,7 @@ func TestInterruptedBranchGivesWayToAColdStart(t *testing.T) {
 }
 
 // The power fails when only node 3 has saved the branch. The operator finds the lost drives,
-// and the other nodes of the table set record a cold start before node 3 returns.
+// and the other nodes of the table set record a cluster restart before node 3 returns.
 func TestBranchOfAnAbandonedRecoveryGivesWayAfterARestart(t *testing.T) {
 	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
@@ -71,7 +71,7 @@ func TestBranchOfAnAbandonedRecoveryGivesWayAfterARestart(t *testing.T) {
 			}
 			return rpctest.Deliver
 		})
-		if s.recoverWithout(4, 0) == nil || len(s.getPlacement(3).History) != 2 {
+		if s.recoverWithout(4, 0) == nil || len(s.getPlacement(3).Branches) != 2 {
 			s.test.Fatal("expected a failed command whose branch node 3 has")
 		}
 		s.crashMachines(s.machines...)

@@ -33,7 +33,7 @@ var _ = registerMutations([]mutation{
 	}},
 })
 
-// copyRunningNodes copies the disks of idle nodes. No cold start follows, so the later disks have the same placement table.
+// copyRunningNodes copies the disks of idle nodes. No cluster restart follows, so the later disks have the same placement table.
 func (s *script) copyRunningNodes() diskBackup {
 	time.Sleep(5 * time.Second)
 	backup := diskBackup{}

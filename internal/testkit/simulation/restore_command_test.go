@@ -33,7 +33,7 @@ var _ = registerMutations([]mutation{
 		{"store/heal/catchup.go", "if c.recovery == nil && statuses.selectDisks(isCopy).Count()", "if false && statuses.selectDisks(isCopy).Count()"},
 	}},
 	{"a partly restored cluster serves its later sets", "TestPartlyRestoredClusterServesNoObject", []sourceEdit{
-		{"store/rebalance/copies.go", "if !s.isColdStartConfirmed.Load() && s.getRestore", "if false && s.getRestore"},
+		{"store/rebalance/copies.go", "if !s.isClusterRestartConfirmed.Load() && s.getRestore", "if false && s.getRestore"},
 	}},
 	{"copies adopt the table of a gateway", "TestRestoreReplacesTheTablesOfGatewaysAndEmptiedNodes", []sourceEdit{
 		{"store/rebalance/copies.go", "return hasCopy || hasUpgrade\n", "return false && (hasCopy || hasUpgrade)\n"},

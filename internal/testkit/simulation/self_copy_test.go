@@ -85,7 +85,7 @@ func TestAbandonedWriteDoesNotReplaceALaterSelfCopy(t *testing.T) {
 func TestOldCopyDoesNotReviveAbortedSelfCopy(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	// A restart of all nodes at once adds the writes that record a cold start.
+	// A restart of all nodes at once adds the writes that record a cluster restart.
 	for _, restarts := range [][][]int{{{0, 1, 2}, {3}}, {{0, 1, 2, 3}}} {
 		runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 			s.strict.putContent(scriptKey, []byte("acknowledged"))

@@ -23,7 +23,7 @@ import (
 
 // Without these edits, the history id would mask a variant that lacks the fence of a recovery.
 var (
-	keepCachedBuckets      = sourceEdit{"store/bucket/store.go", " && cached.historyID == placement.GetHistoryID()", ""}
+	keepCachedBuckets      = sourceEdit{"store/bucket/store.go", " && cached.lineageID == placement.GetLineageID()", ""}
 	skipBucketConfirmation = sourceEdit{"store/bucket/store.go", "return s.confirmBucket(ctx, current)", "return nil"}
 )
 
@@ -33,7 +33,7 @@ var skipRecordSpread = sourceEdit{"store/heal/coordinator.go", "c.spreadLastReco
 var _ = registerMutations([]mutation{
 	{"listings ignore the fence of a recovery", "TestRecoveryInvalidatesCachedListings", []sourceEdit{
 		{"disk/view.go", "v.bucketFences[record.AllBuckets]", "0"},
-		{"listing/changefeed/holder.go", "h.log.fences[record.AllBuckets]", "uint64(record.AllBuckets)"}, keepCachedBuckets, skipBucketConfirmation,
+		{"listing/changefeed/feed_server.go", "h.log.fences[record.AllBuckets]", "uint64(record.AllBuckets)"}, keepCachedBuckets, skipBucketConfirmation,
 	}},
 	{"a request outlasts the history of its bucket", "TestSetWithoutTheFenceAcceptsNoWriteIntoALostBucket", []sourceEdit{skipBucketConfirmation}},
 	{"a feed ignores the fence of a write-back", "TestCachedListingOfAnObjectPreventsBucketDeletion", []sourceEdit{

@@ -26,7 +26,7 @@ func (s *script) interruptRecovery(absent ...*machine) {
 	}
 }
 
-// Node 3 misses the switch of a move and keeps running, so the restored nodes 0 to 2 can inherit its cold start.
+// Node 3 misses the switch of a move and keeps running, so the restored nodes 0 to 2 can inherit its cluster restart.
 // The operator gives up all other nodes, interrupts the recovery, and finds the backups of nodes 0 and 1.
 func TestWritesAfterAnInterruptedRecoverySurviveTheReturnOfAbsentNodes(t *testing.T) {
 	slowtest.SkipIfShort(t)

@@ -103,7 +103,7 @@ func TestFirstRequestOfAGatewayFetchesTheHistory(t *testing.T) {
 		c.requireNoError(c.getProcess(0).Buckets.Create(t.Context(), mainBucket))
 		c.setFilter(nil)
 		running := gateway.process.Load()
-		if history := running.Client.Layout.GetPlacement().History; len(history) > 0 {
+		if history := running.Client.Layout.GetPlacement().Branches; len(history) > 0 {
 			t.Fatalf("the gateway has the history %v before its first request, expected none", history)
 		}
 		c.requireNoError(running.Buckets.WithBucket(t.Context(), mainBucket, func(bucket.Bucket) error { return nil }))

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/cluster/presence"
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 )
@@ -234,7 +234,7 @@ func TestAbandonedRotationKeepsTheLaterSecret(t *testing.T) {
 		rotated, err := gateway.Keys.RotateKey(context.Background(), id)
 		s.requireNoError(err)
 		// The node has not read the close yet, so the request's context is still active.
-		_, _ = s.getProcess(0).gateway.Keys.RotateKey(presence.NewContext(context.Background(), &exchange{clientContext: closed, sendTime: time.Now()}), id)
+		_, _ = s.getProcess(0).gateway.Keys.RotateKey(liveness.NewContext(context.Background(), &exchange{clientContext: closed, sendTime: time.Now()}), id)
 		if key, err := gateway.Credentials.LookupKey(context.Background(), id); err != nil || key.Secret != rotated.Secret {
 			s.test.Errorf("the acknowledged secret was replaced; error %v", err)
 		}

@@ -25,9 +25,9 @@ import (
 // timelineInterval is the length of the phases of a run without scenarios.
 const timelineInterval = 10 * time.Second
 
-// silenceLimit is the time after which an abandoned write cannot replace a newer one, even if its node never sees the
+// minClientTimeout is the time after which an abandoned write cannot replace a newer one, even if its node never sees the
 // close of the connection (docs/user/guarantees.md). Only a direct loopback connection delivers the close at once.
-const silenceLimit = 500 * time.Millisecond
+const minClientTimeout = 500 * time.Millisecond
 
 // Options configures a run.
 type Options struct {
@@ -66,7 +66,7 @@ func RunLoad(ctx context.Context, clients []*s3client.Client, duration time.Dura
 	if err := options.Load.Validate(); err != nil {
 		return nil, err
 	}
-	options.Load.CloseDelay = silenceLimit
+	options.Load.CloseDelay = minClientTimeout
 	run := newRecording(options, clients)
 	run.skewedClocks = skewedClocks
 	if err := run.startLoad(ctx); err != nil {
