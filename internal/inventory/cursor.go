@@ -3,8 +3,8 @@ package inventory
 import "context"
 
 const (
-	cursorBatchTextBytes = 256 << 10
-	cursorBatchCount     = 4
+	cursorBatchEntries = 2048
+	cursorBatchCount   = 4
 )
 
 // Cursor iterates over a stream that another goroutine reads ahead.
@@ -14,21 +14,20 @@ type Cursor struct {
 	// err is set before batches is closed.
 	err error
 
-	batch *entryBatch
-	// remainder is the part of batch after entry.
-	remainder entryBatch
-	entry     Entry
+	batch  *entryBatch
+	reader batchReader
+	entry  Entry
 }
 
 // StartCursor starts to read stream. The caller closes the cursor.
 func StartCursor(ctx context.Context, stream EntryStream) *Cursor {
 	ctx, cancel := context.WithCancel(ctx)
-	cursor := &Cursor{cancel: cancel, batches: make(chan *entryBatch, cursorBatchCount), batch: newEntryBatch()}
-	pending := newEntryBatch()
+	cursor := &Cursor{cancel: cancel, batches: make(chan *entryBatch, cursorBatchCount), batch: new(entryBatch)}
+	pending := new(entryBatch)
 	sendBatch := func() error {
 		select {
 		case cursor.batches <- pending:
-			pending = newEntryBatch()
+			pending = new(entryBatch)
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
@@ -37,7 +36,7 @@ func StartCursor(ctx context.Context, stream EntryStream) *Cursor {
 	go func() {
 		defer close(cursor.batches)
 		cursor.err = stream.VisitEntries(ctx, func(entry *Entry) error {
-			if pending.appendEntry(entry); len(pending.text) < cursorBatchTextBytes {
+			if pending.appendEntry(entry); pending.entryCount < cursorBatchEntries {
 				return nil
 			}
 			return sendBatch()
@@ -59,14 +58,13 @@ func (c *Cursor) Close() {
 
 // ReadEntry returns nil at the stream's end. The entry is valid until the next call.
 func (c *Cursor) ReadEntry() (*Entry, error) {
-	for len(c.remainder.rows) == 0 {
+	for !c.reader.readEntry(&c.entry) {
 		batch, isOpen := <-c.batches
 		if !isOpen {
 			return nil, c.err
 		}
 		c.batch.release()
-		c.batch, c.remainder = batch, *batch
+		c.batch, c.reader = batch, batchReader{following: batch.segments}
 	}
-	c.remainder.popEntry(&c.entry)
 	return &c.entry, nil
 }

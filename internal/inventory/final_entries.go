@@ -22,7 +22,7 @@ func scanFinalEntries[Value any](ctx context.Context, source *Source, startAfter
 	defer entries.file.Close()
 	deliverBatch := func(batch *entryBatch) error {
 		defer batch.release()
-		if len(batch.rows) == 0 {
+		if batch.entryCount == 0 {
 			return nil
 		}
 		if err := ctx.Err(); err != nil {
@@ -41,13 +41,13 @@ func scanFinalEntries[Value any](ctx context.Context, source *Source, startAfter
 	if err != nil {
 		return err
 	}
-	pending := newEntryBatch()
+	pending := new(entryBatch)
 	err = entries.visitWithChanges(source.end, func(entry *Entry) error {
-		if pending.appendEntry(entry); len(pending.rows) < finalRunEntries {
+		if pending.appendEntry(entry); pending.entryCount < finalRunEntries {
 			return nil
 		}
 		batch := pending
-		pending = newEntryBatch()
+		pending = new(entryBatch)
 		return deliverBatch(batch)
 	})
 	if err != nil {

@@ -26,7 +26,7 @@ func TestSpooledEntriesMergeWithEveryKindOfChange(t *testing.T) {
 		formatEntry := func(entry *Entry) string {
 			return fmt.Sprintf("%s %s %d %d", entry.Key, entry.ETag, entry.Size, entry.ModifiedMillis)
 		}
-		batch := newEntryBatch()
+		batch := new(entryBatch)
 		for index := range keyCount {
 			key := fmt.Appendf(nil, "%05d%s", index, strings.Repeat("é", random.IntN(100)))
 			var final *Entry
@@ -44,7 +44,7 @@ func TestSpooledEntriesMergeWithEveryKindOfChange(t *testing.T) {
 			}
 			if random.IntN(4) == 0 || index == keyCount-1 {
 				requireSuccess(t, entries.appendBatch(batch))
-				batch = newEntryBatch()
+				batch = new(entryBatch)
 			}
 		}
 		requireSuccess(t, entries.visitWithChanges(&end, func(entry *Entry) error {

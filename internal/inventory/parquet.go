@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// rowGroupTextBytes of buffers for keys and ETags end a row group: up to 250,000 rows with keys of 100 bytes. Tests lower it.
-var rowGroupTextBytes = 32 << 20
+// rowGroupTextBytes of buffers for keys and ETags end a row group: up to 125,000 rows with keys of 100 bytes. Tests lower it.
+var rowGroupTextBytes = 16 << 20
 
 const (
 	// maxConcurrentRowGroups bounds the memory of the encoders.
@@ -98,7 +98,7 @@ func writeParquet(ctx context.Context, source *Source, output io.Writer) (keys k
 			return nil
 		}
 		keys.addSummary(run.selected)
-		pending, pendingBytes = append(pending, run.value), pendingBytes+cap(run.value.text)
+		pending, pendingBytes = append(pending, run.value), pendingBytes+run.value.getTextCapacity()
 		if pendingBytes < rowGroupTextBytes {
 			return nil
 		}

@@ -114,5 +114,6 @@ func decodeBlock(objects *block.Block) entrySequence {
 
 // setFromBlock reuses the storage of the ETag. The key is valid until iterator moves.
 func (e *Entry) setFromBlock(iterator *block.Iterator) {
-	*e = Entry{iterator.Name, record.AppendETag(e.ETag[:0], iterator.ETag(), iterator.PartCount()), iterator.Size(), truncateToSecond(iterator.ModifiedMillis())}
+	e.Key, e.ETag = iterator.Name, record.AppendETag(e.ETag[:0], iterator.ETag(), iterator.PartCount())
+	e.Size, e.ModifiedMillis = iterator.Size(), truncateToSecond(iterator.ModifiedMillis())
 }

@@ -21,6 +21,8 @@ const (
 	sumWindow  = 192
 	// windowPerEndpoint keeps a small cluster from queueing more walks than it finishes within their timeout.
 	windowPerEndpoint = 32
+	// maxDecoderCount decoders are faster than a consumer, which is sequential. Each one more holds two converted blocks.
+	maxDecoderCount = 8
 )
 
 // Pass reads the objects under a prefix. It reflects every write that was acknowledged before OpenPass was
@@ -68,7 +70,7 @@ func (p *Pass) takeEpoch(ctx context.Context) error {
 // Scan calls convert, in parallel, for consecutive blocks that cover exactly the keys of pass after the
 // exclusive bound after, and passes the results to consume in order. A block is valid only during convert.
 func Scan[Value any](ctx context.Context, pass *Pass, after string, convert func(*block.Block) (Value, error), consume func(Value) error) error {
-	decoders := make(chan *block.Decoder, runtime.GOMAXPROCS(0))
+	decoders := make(chan *block.Decoder, min(runtime.GOMAXPROCS(0), maxDecoderCount))
 	for range cap(decoders) {
 		decoders <- new(block.Decoder)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"shardwalk/internal/block"
+	"shardwalk/internal/record"
 )
 
 // Format selects the variant of a page.
@@ -183,10 +184,10 @@ func (r *objectRenderer) appendObject(body []byte, source *block.Iterator) []byt
 	body = append(body, template...)
 	fields, etag := (*[len(template)]byte)(body[len(body)-len(template):]), source.ETag()
 	r.dates.putTime((*[23]byte)(fields[timeOffset:]), source.ModifiedMillis())
-	putHex((*[8]byte)(fields[etagOffset:]), (*[4]byte)(etag[:]))
-	putHex((*[8]byte)(fields[etagOffset+8:]), (*[4]byte)(etag[4:]))
-	putHex((*[8]byte)(fields[etagOffset+16:]), (*[4]byte)(etag[8:]))
-	putHex((*[8]byte)(fields[etagOffset+24:]), (*[4]byte)(etag[12:]))
+	record.PutHex((*[8]byte)(fields[etagOffset:]), (*[4]byte)(etag[:]))
+	record.PutHex((*[8]byte)(fields[etagOffset+8:]), (*[4]byte)(etag[4:]))
+	record.PutHex((*[8]byte)(fields[etagOffset+16:]), (*[4]byte)(etag[8:]))
+	record.PutHex((*[8]byte)(fields[etagOffset+24:]), (*[4]byte)(etag[12:]))
 	if partCount := source.PartCount(); partCount != 0 {
 		body = appendDecimal(append(body, '-'), uint64(partCount))
 	}

@@ -42,16 +42,6 @@ func appendURLEncoded[Text string | []byte](buffer []byte, text Text) []byte {
 	return buffer
 }
 
-// putHex writes the 8 lower-case hexadecimal digits of 4 bytes, using one 64-bit word as 8 lanes.
-func putHex(destination *[8]byte, source *[4]byte) {
-	word := uint64(binary.LittleEndian.Uint32(source[:]))
-	word = (word | word<<16) & 0x0000ffff0000ffff
-	word = (word | word<<8) & 0x00ff00ff00ff00ff
-	nibbles := (word>>4 | word<<8) & 0x0f0f0f0f0f0f0f0f
-	letters := (nibbles + 0x0606060606060606) >> 4 & 0x0101010101010101
-	binary.LittleEndian.PutUint64(destination[:], nibbles+0x3030303030303030+letters*('a'-'0'-10))
-}
-
 const (
 	millisPerDay = 24 * 60 * 60 * 1000
 	dateSlots    = 64
