@@ -15,3 +15,5 @@
 | [wave-time-wide-rig](wave-time-wide-rig.md) | The same for the grid, on 480 machines. |
 | [hundred-million-keys](hundred-million-keys.md) | `ls` and pages in a flat prefix of 100 million keys, and a `sync` of 40 million. |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 and 0.3.1 cost |
+| [full-rig-0.4.0](full-rig-0.4.0.md) | The wave and 200 real jobs on 40 million objects, with the code of 0.4.0. |
+| [targets-0.4.0](targets-0.4.0.md) | The targets of 0.4.0, met and missed. |
