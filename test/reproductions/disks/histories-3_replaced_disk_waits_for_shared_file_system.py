@@ -10,7 +10,7 @@ import sys
 from harness.growth_cluster import BINARY, Cluster, exit_with_result, print_log
 
 KEYS = [f"key{index:05}" for index in range(300)]
-REPEAT_COUNT = 40_000  # Each object has a shard file.
+REPEAT_COUNT = 75_000  # Each object has a shard file.
 SYNC_DELAY_MS = 1 if "--control" in sys.argv else 40_000
 
 

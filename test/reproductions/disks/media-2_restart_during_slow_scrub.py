@@ -2,7 +2,7 @@
 """Every shard file of one disk gets one flipped bit. Clients read the start of every object, and that node is then restarted with SIGTERM.
 
 Once the cluster is healthy, another drive is replaced. Each corrupt shard that a read has found must be rebuilt by then.
-The damaged drive has 8 ms for each flush, like an HDD, and its scrub takes 10 minutes. --control leaves the restart out.
+The damaged drive has 8 ms for each flush, like an HDD, and its scrub takes over 10 minutes. --control leaves the restart out.
 """
 
 import re
@@ -12,7 +12,7 @@ import urllib.request
 from harness.growth_cluster import exit_with_result, map_parallel, print_log
 from harness.volumes import IS_CONTROL, FaultyImage, describe_disk, open_cluster
 
-KEYS, REPEAT_COUNT = [f"key{number:04}" for number in range(1200)], 40_000
+KEYS, REPEAT_COUNT = [f"key{number:04}" for number in range(1200)], 75_000
 
 
 class SlowFlushImage(FaultyImage):
@@ -34,7 +34,7 @@ def run_test():
         cluster.start_service()
         cluster.put_objects(3, KEYS, REPEAT_COUNT)
         time.sleep(2)
-        for path in volume.path.glob("shardwalk-shards/*/*"):
+        for path in cluster.list_shard_files(0, 0):
             with path.open("r+b") as file:
                 first_byte = file.read(1)[0]
                 file.seek(0)

@@ -35,7 +35,7 @@ def run_test():
             for index, (kind, _) in enumerate(cases)
         ]
         cluster.start_service()
-        cluster.put_objects(1, [f"key{number}" for number in range(50)], 100_000)
+        cluster.put_objects(1, [f"key{number}" for number in range(50)], 150_000)
         cluster.kill_nodes(0, signal_number=15)
         for volume, (kind, pattern) in zip(volumes, cases):
             paths = list(volume.path.glob(pattern))

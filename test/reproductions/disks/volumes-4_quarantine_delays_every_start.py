@@ -9,7 +9,7 @@ import time
 from harness.growth_cluster import exit_with_result, print_log, wait_until
 from harness.volumes import IS_CONTROL, describe_disk, open_cluster
 
-KEYS, REPEAT_COUNT = [f"key{number}" for number in range(20)], 100_000
+KEYS, REPEAT_COUNT = [f"key{number}" for number in range(20)], 150_000
 
 
 def run_test():

@@ -11,7 +11,7 @@ import urllib.request
 from harness.growth_cluster import exit_with_result, map_parallel, print_log
 from harness.volumes import IS_CONTROL, open_cluster
 
-KEYS, REPEAT_COUNT = [f"key{number:04}" for number in range(1200)], 40_000
+KEYS, REPEAT_COUNT = [f"key{number:04}" for number in range(1200)], 75_000
 
 
 def sum_metric(cluster, name):
@@ -27,7 +27,7 @@ def run_test():
         cluster.start_service()
         cluster.put_objects(3, KEYS, REPEAT_COUNT)
         time.sleep(2)
-        damaged_paths = list(cluster.get_drive_path(0, 0).glob("shardwalk-shards/*/*"))[: 20 if IS_CONTROL else None]
+        damaged_paths = cluster.list_shard_files(0, 0)[: 20 if IS_CONTROL else None]
         for path in damaged_paths:
             content = bytearray(path.read_bytes())
             content[1000] ^= 1

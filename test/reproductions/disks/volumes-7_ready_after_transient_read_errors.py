@@ -9,7 +9,7 @@ import time
 from harness.growth_cluster import exit_with_result, print_log
 from harness.volumes import IS_CONTROL, FaultyImage, describe_disk, evict_pages, list_blocks, open_cluster
 
-KEYS, REPEAT_COUNT = [f"key{number:02}" for number in range(30)], 100_000
+KEYS, REPEAT_COUNT = [f"key{number:02}" for number in range(30)], 150_000
 
 
 def run_test():
@@ -25,7 +25,7 @@ def run_test():
         cluster.put_objects(3, KEYS, REPEAT_COUNT)
         time.sleep(2)
         blocks = set()
-        for path in volume.path.glob("shardwalk-shards/*/*"):
+        for path in cluster.list_shard_files(1, 0):
             blocks.update(list_blocks(path))
             evict_pages(path)
         volume.faulty_image.bad_blocks = set() if IS_CONTROL else blocks

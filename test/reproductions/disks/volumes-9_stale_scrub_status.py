@@ -17,7 +17,7 @@ def run_test():
             return get_disks(cluster, 3)[cluster.get_drive_path(0, 0)]
 
         cluster.start_service()
-        cluster.put_objects(3, [f"key{number:02}" for number in range(60)], 100_000)
+        cluster.put_objects(3, [f"key{number:02}" for number in range(60)], 150_000)
         assert cluster.run_command("disk", "scrub", "node0")[0] == 0
         assert get_disk()["scrub"]["is_running"]
         assert not IS_CONTROL or wait_until(lambda: not get_disk()["scrub"]["is_running"], 30)

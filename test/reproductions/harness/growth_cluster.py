@@ -91,6 +91,12 @@ class Cluster:
     def get_drive_path(self, index, drive):
         return self.directory / self.names[index] / f"disk{drive}"
 
+    def list_shard_files(self, index, drive):
+        """Fail if there is none: a script that damages them would then pass without a fault."""
+        paths = list(self.get_drive_path(index, drive).glob("shardwalk-shards/*/*"))
+        assert paths, "the drive has no shard file; the objects must exceed the inline limit of 512 KiB"
+        return paths
+
     def get_log_path(self, index):
         return self.directory / f"{index}.log"
 

@@ -1,4 +1,4 @@
-"""HAProxy connects to a node after its client has closed, and sends that client's PUT of 300 kB, which replaces a later one.
+"""HAProxy connects to a node after its client has closed, and sends that client's PUT of 300 or 600 kB, which replaces a later one.
 
 HAProxy's SYNs are dropped until the later PUTs are acknowledged. So are, throughout, its resets and TLS close notifications.
 --control drops only the SYNs.
@@ -10,7 +10,7 @@ import time
 from harness.isolated_cluster import IS_CONTROL, Cluster, map_parallel, run_main
 from harness.load_balancers import ENDPOINT, start_load_balancer
 
-CLIENT_COUNT, TIMEOUT_SECONDS, CLOSE_NOTIFICATION_PACKET_BYTES = 16, 1.5, 76
+CLIENT_COUNT, TIMEOUT_SECONDS, CLOSE_NOTIFICATION_PACKET_BYTES = 32, 1.5, 76
 CHAIN = "add table inet {0}; add chain inet {0} input {{ type filter hook input priority 0; }}"
 SYN_RULES = CHAIN.format("connect") + "; add rule inet connect input tcp dport 9000 tcp flags & syn != 0 drop"
 CLOSE_RULES = (
@@ -28,7 +28,8 @@ def main():
         paths = [f"/results/{index}" for index in range(CLIENT_COUNT)]
 
         def write_twice(path):
-            assert cluster.send_request(ENDPOINT, "PUT", path, body=b"old" * 100_000, timeout_seconds=TIMEOUT_SECONDS).status == 0
+            body = b"old" * (100_000, 200_000)[paths.index(path) % 2]  # One size is inline, and the other has shard files.
+            assert cluster.send_request(ENDPOINT, "PUT", path, body=body, timeout_seconds=TIMEOUT_SECONDS).status == 0
             assert cluster.send_request(node_endpoints[1], "PUT", path, body=b"new").status == 200
 
         subprocess.run(["nft", SYN_RULES if IS_CONTROL else f"{SYN_RULES}; {CLOSE_RULES}"], check=True)
