@@ -114,6 +114,20 @@ func TestSlowClosedLoopIsNotCut(t *testing.T) {
 	})
 }
 
+// Beyond a short credit, the handler answers a refusal after 1 s. The clients would otherwise get 100 refusals a second each.
+func TestHandlerBoundsTheRefusalsOfClientsThatRetryAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount, clientCount, secondCount, serviceTime = 16, 100, 3, 100 * time.Millisecond
+		node := newModelNode(t, slotCount, slotCount, 0, serviceTime)
+		node.startFlood(clientCount, http.MethodPut, "/bucket/key")
+		time.Sleep(secondCount * time.Second)
+		counts := node.handler.options.Usage.GetCounts()[usage.Account{AccessKeyID: "writer", Bucket: "bucket"}]
+		if limit := uint64(secondCount*clientCount + node.servedCount.Load()/2); counts.Refused == 0 || counts.Refused > limit {
+			t.Errorf("expected 1 to %d refusals in %d s, actual %d", limit, secondCount, counts.Refused)
+		}
+	})
+}
+
 func TestGrowingClosedLoopIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newModelNode(t, 64, 1, 11*time.Millisecond, 0)

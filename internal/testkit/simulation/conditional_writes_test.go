@@ -197,20 +197,26 @@ func TestOneOfTwoCreatorsOfTheSameContentSucceeds(t *testing.T) {
 	})
 }
 
-// The failed write has the higher counter, and is only on a disk that the acknowledged one does not reach.
-// The schedule is repeated, because only about a quarter of its runs show a missing promise.
-func TestFailedConditionalWriteDoesNotReplaceTheWinner(t *testing.T) {
-	t.Parallel()
-	for range 50 {
-		runFailedWriteBesideAWinner(t)
-	}
+// findLockNode returns the node that keeps the lock of scriptKey, which depends on the bucket's random id. It overwrites that key.
+func (s *script) findLockNode() layout.NodeIndex {
+	var lockNode atomic.Pointer[layout.NodeIndex]
+	s.setRules(matchRequests(rpctest.Deliver, diskapi.LockKey.ID, func(e rpctest.Envelope) bool { return lockNode.CompareAndSwap(nil, &e.To) }))
+	s.expectOutcome(s.strict.putObjectIf(scriptKey, s.strict.readPrecondition(scriptKey)), applied)
+	s.setRules()
+	s.strict.putObject(scriptKey)
+	time.Sleep(10 * time.Millisecond)
+	return *lockNode.Load()
 }
 
-func runFailedWriteBesideAWinner(t *testing.T) {
+// The failed write has the higher counter, and is only on a disk that the acknowledged one does not reach. That disk
+// must be the one with the key's lock, which would otherwise tell the acknowledged write to take a higher counter.
+func TestFailedConditionalWriteDoesNotReplaceTheWinner(t *testing.T) {
+	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+		lockNode := s.findLockNode()
 		source := s.strict.readPrecondition(scriptKey)
-		partition := []rule{dropWriteBacks(), matchObjectCommits(rpctest.Drop, 4, 3), func(e rpctest.Envelope) rpctest.Action {
-			if e.From == 0 && e.To == 3 && !e.IsReply {
+		partition := []rule{dropWriteBacks(), matchObjectCommits(rpctest.Drop, 4, lockNode), func(e rpctest.Envelope) rpctest.Action {
+			if e.From == 0 && e.To == lockNode && !e.IsReply {
 				return rpctest.Drop
 			}
 			return rpctest.Deliver

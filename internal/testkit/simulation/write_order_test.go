@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // The history's check enforces I10 after each of these scripts.
@@ -186,25 +187,31 @@ func TestStalledReadOutlastsAnOverwrite(t *testing.T) {
 }
 
 // Each node loses its links to two others, which leaves it exactly a quorum, and a different one than its relay's.
+// The gateway without disks loses each node in turn, so one case covers its first relay, whichever node that is.
 func TestRelayedWritesWithPartialLinks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const nodeCount = 8
-	runScript(t, newQuietScenario(topology{nodeCount: nodeCount, disksPerNode: 1, setSize: nodeCount, parity: 2}), func(s *script) {
-		for node := range layout.NodeIndex(nodeCount) {
-			s.network.Block(node, (node+1)%nodeCount)
-		}
-		s.network.Block(nodeCount, 1) // Node 1 is the first relay.
-		s.network.Block(4, nodeCount)
-		for range 5 {
-			for _, gateway := range s.machines {
-				writer := s.newStrictClient(gateway)
-				writer.timeout = time.Second
-				writer.putContent(scriptKey, fmt.Append(nil, time.Now(), gateway.index))
-				writer.deleteObject(scriptKey)
-			}
-			time.Sleep(300 * time.Millisecond)
-		}
-	})
+	for unreachable := range layout.NodeIndex(nodeCount) {
+		t.Run(fmt.Sprint("unreachable=", unreachable), func(t *testing.T) {
+			runScript(t, newQuietScenario(topology{nodeCount: nodeCount, disksPerNode: 1, setSize: nodeCount, parity: 2}), func(s *script) {
+				for node := range layout.NodeIndex(nodeCount) {
+					s.network.Block(node, (node+1)%nodeCount)
+				}
+				s.network.Block(nodeCount, unreachable)
+				s.network.Block((unreachable+3)%nodeCount, nodeCount)
+				for range 5 {
+					for _, gateway := range s.machines {
+						writer := s.newStrictClient(gateway)
+						writer.timeout = time.Second
+						writer.putContent(scriptKey, fmt.Append(nil, time.Now(), gateway.index))
+						writer.deleteObject(scriptKey)
+					}
+					time.Sleep(300 * time.Millisecond)
+				}
+			})
+		})
+	}
 }
 
 // The relay has prepared a write on a quorum that the gateway does not reach, and no relay answers any more.
