@@ -25,7 +25,9 @@ type drive struct {
 
 type fileSystem struct {
 	totalBytes, availableBytes float64
-	driveCount                 int
+	// storedBytes is the estimated size of the cluster's disks on the file system.
+	storedBytes float64
+	driveCount  int
 }
 
 // cluster is the part of the problem that all candidate plans share.
@@ -132,6 +134,7 @@ func (c *cluster) measureDrives() {
 	var loadedCapacity, load float64
 	for index := range c.drives {
 		if d := &c.drives[index]; d.fileSystem != nil {
+			d.fileSystem.storedBytes += d.initialLoad * (c.indexBytes + c.shardBytes)
 			// Drives of one nominal size differ a little, which must not cause moves.
 			exact := max(d.fileSystem.totalBytes, 1) / float64(d.fileSystem.driveCount)
 			if d.capacity = math.Exp(math.Round(50*math.Log(exact)) / 50); d.initialLoad > 0 {

@@ -12,7 +12,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 )
 
-// reservedFraction of a file system stays free for the disks' own reserves and for new objects.
+// reservedFraction of the space that the cluster can use on a file system stays free for new objects.
 const reservedFraction = 0.05
 
 // localCopyCost is the cost of a copy within a drive, which links shard files and needs no network, relative to any other.
@@ -159,13 +159,19 @@ func (b *balancer) measureCopies(plan *Plan) error {
 	table.PlannedBytes, table.PlannedRewrittenBytes, table.IsPlannedUpperBound = plan.MovedBytes+plan.RewrittenBytes, plan.RewrittenBytes, b.isUpperBound
 	for _, d := range b.drives {
 		if system := d.fileSystem; system != nil && system.totalBytes > 0 && addedBytes[system] > 0 {
-			if spare := max(system.availableBytes-reservedFraction*system.totalBytes, 0); addedBytes[system] > spare {
+			if spare := system.getSpareBytes(); addedBytes[system] > spare {
 				return fmt.Errorf("the file system of drive %d of node %s would receive %s, and %w %s",
 					d.Index, b.GetName(d.Node), FormatSize(int64(addedBytes[system]), b.isUpperBound), errNoSpace, humanize.IBytes(uint64(spare)))
 			}
 		}
 	}
 	return nil
+}
+
+// getSpareBytes returns how much a plan may add. The files of other programs do not count toward the reserve, or a
+// cluster that shares a large and nearly full file system with them could move nothing, however small it is.
+func (s *fileSystem) getSpareBytes() float64 {
+	return max(s.availableBytes-reservedFraction*min(s.availableBytes+s.storedBytes, s.totalBytes), 0)
 }
 
 // countDisks returns the number of disks of sets on each node.

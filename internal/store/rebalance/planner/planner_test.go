@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -21,6 +22,8 @@ type testCluster struct {
 	diskBytes  float64
 	// hasLargeObjects puts the bytes in shard files, which a split does not rewrite.
 	hasLargeObjects bool
+	// foreignBytes is the size of other programs' files on each drive.
+	foreignBytes uint64
 	// downNodes report no usage.
 	downNodes []layout.NodeIndex
 	// racks and the next fields go into the Input of each plan.
@@ -60,7 +63,7 @@ func (c *testCluster) applyPlan(table *layout.Table) (*Plan, error) {
 		Racks:   c.racks, AcceptsRackRisk: c.acceptsRackRisk, AllowsPartialRepair: c.allowsPartialRepair,
 	}
 	for node, member := range table.Nodes {
-		input.Usages[layout.NodeIndex(node)] = slices.Repeat([]DriveUsage{{TotalBytes: c.capacities[node], AvailableBytes: c.capacities[node]}}, len(member.Drives))
+		input.Usages[layout.NodeIndex(node)] = slices.Repeat([]DriveUsage{{TotalBytes: c.capacities[node], AvailableBytes: c.capacities[node] - c.foreignBytes}}, len(member.Drives))
 	}
 	for _, set := range table.Sets {
 		for _, location := range set.Disks {
@@ -191,6 +194,17 @@ func TestGrowthWithoutSpaceForARewriteNamesThatCause(t *testing.T) {
 	}
 	if _, err := c.applyPlan(table); err != nil {
 		t.Error(err)
+	}
+}
+
+// Other programs have filled 98% of each file system. The cluster uses a thousandth of the rest, and then 97% of it.
+func TestReserveIgnoresTheFilesOfOtherPrograms(t *testing.T) {
+	for usedFraction, expected := range map[float64]error{0.02 * 0.001: nil, 0.02 * 0.97: errNoSpace} {
+		c := newTestCluster(t, 4, 1, 4, usedFraction)
+		c.foreignBytes = terabyte / 100 * 98
+		if plan, err := c.addNodes(1, 1, terabyte); !errors.Is(err, expected) || err == nil && plan.MovedBytes == 0 {
+			t.Errorf("usedFraction=%v: expected error %v, actual plan %+v, error %v", usedFraction, expected, plan, err)
+		}
 	}
 }
 
