@@ -18,7 +18,7 @@ func (c *Client) observeExpiredWrite(unixMillis int64) {
 
 // newWriteID returns an id above every expired one that the client knows of, whatever its clock says.
 func (c *Client) newWriteID(target Target) record.WriteID {
-	now := time.UnixMilli(max(c.Now().UnixMilli(), c.expiredWriteMillis.Load()+expiredWriteMargin.Milliseconds()))
+	now := time.UnixMilli(max(c.Now().UnixMilli(), target.MinWriteMillis, c.expiredWriteMillis.Load()+expiredWriteMargin.Milliseconds()))
 	// The id of an entry is the time at which its version became noncurrent.
 	if target.succession != nil {
 		now = time.UnixMilli(max(now.UnixMilli(), target.succession.write.GetSetClockMillis()))

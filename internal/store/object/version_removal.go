@@ -241,6 +241,11 @@ func (r *versionRemoval) replaceHead(ctx context.Context, isLive bool, expected 
 	}
 	var counter uint64
 	target.BeforeCommit = func(ctx context.Context, succession *quorum.Succession) error {
+		// Lifecycle rules count the age of a promoted version from the time in its write id (I28).
+		if setClockMillis := succession.GetSetClockMillis(); setClockMillis != 0 && target.MinWriteMillis == 0 && expected.isObject() {
+			r.head.MinWriteMillis = setClockMillis
+			return errStepOutdated
+		}
 		counter = succession.Counter
 		return r.deleteEntryUnderPromise(ctx, succession, expected)
 	}

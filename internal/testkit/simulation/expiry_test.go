@@ -58,6 +58,9 @@ var _ = registerMutations([]mutation{
 	{"a slow gateway dates its objects", "TestOneWrongClockExpiresNothing", []sourceEdit{
 		{"replication/quorum/set_clock.go", "return medianMillis", "return 0"},
 	}},
+	{"a slow gateway dates its promotions", "TestVersionThatASlowGatewayPromotesIsNotDue", []sourceEdit{
+		{"replication/quorum/write_id.go", "target.MinWriteMillis, ", ""},
+	}},
 	{"a version is noncurrent from the start of its successor's upload", "TestAgeCountsFromTheLastWrite", []sourceEdit{
 		{expiryFile, "max(stored.ModifiedMillis, stored.Version.WriteID.GetUnixMillis())", "stored.ModifiedMillis"},
 	}},
@@ -309,6 +312,29 @@ func TestAgeCountsFromTheLastWrite(t *testing.T) {
 		s.expectObject("undeleted", true)
 		s.expectVersions("uploaded", []record.VersionID{replaced}, replaced)
 		s.expectVersions("promoted", []record.VersionID{promoted}, promoted)
+	})
+}
+
+func TestVersionThatASlowGatewayPromotesIsNotDue(t *testing.T) {
+	t.Parallel()
+	runExpiryScript(t, topology3Plus1, true, func(s *expiryScript) {
+		s.setLifecycle(currentRule)
+		s.putVersion("undeleted")
+		s.putVersion("promoted")
+		removed := map[string]record.VersionID{"undeleted": s.addMarker("undeleted"), "promoted": s.putVersion("promoted")}
+		s.advanceClocks(30 * day)
+		s.machines[0].clockOffset.Store(int64(-20 * day))
+		for key, id := range removed {
+			s.removeVersion(key, id)
+		}
+		s.machines[0].clockOffset.Store(0)
+		for _, isDue := range []bool{false, true} {
+			s.runScan()
+			for key := range removed {
+				s.expectObject(key, !isDue)
+			}
+			s.advanceClocks(dueAge + time.Hour)
+		}
 	})
 }
 
