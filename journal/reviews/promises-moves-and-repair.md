@@ -35,7 +35,7 @@ Two clients used the nodes and a proxy. `shardwalk verify` checked 219,118 opera
 | G1 | each read against the possible values of its key; at the end, every key with `P` disks of a set down | no violation; no error in 26 final reads |
 | G2 to G4 | each pass against the acknowledged keys, sizes and ETags, and its order | no violation |
 | G5 | `verify`; a token of the old release on another node after the upgrade | no violation; 6 of 6 |
-| A tolerated failure stops no request ([growth](../../docs/operator/growth.md)) | failed boto3 requests on a node that was not faulty, or restarted within 4 s | none |
+| A tolerated failure stops no request ([growth](../../docs/operator/grow.md)) | failed boto3 requests on a node that was not faulty, or restarted within 4 s | none |
 | It stops no command, and a move resumes after any crash or upgrade | `cluster wait` returns, and every node is ready | 49 of 50, see below |
 | A damaged disk heals ([drives](../../docs/operator/drives.md)) | the same, and the final reads | the same |
 

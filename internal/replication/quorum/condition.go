@@ -18,7 +18,7 @@ import (
 )
 
 // This file has the conditional write. No version between such a write and its source is ever confirmed, and a
-// rejected one never takes effect (I25). docs/user/conditional-writes.md has the protocol.
+// rejected one never takes effect (I25). docs/design/conditional-write-protocol.md has the protocol.
 
 // ErrConditionConflict rejects a conditional write because of concurrent writes, although its condition may hold.
 var ErrConditionConflict = errors.New("concurrent writes have preceded the conditional write")

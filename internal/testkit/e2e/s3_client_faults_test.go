@@ -14,7 +14,7 @@ import (
 	"shardwalk/internal/tools/devcluster"
 )
 
-// These tests show faults of the clients themselves, and the safe commands that docs/reference/s3-compatibility.md names.
+// These tests show faults of the clients themselves, and the safe commands that docs/user/clients.md names.
 
 func newMockSession(t *testing.T, serve http.HandlerFunc) *clientSession {
 	server := httptest.NewServer(serve)

@@ -11,6 +11,6 @@ Also clients-7 and clients-8. None is fixed; the first two are faults of the cli
 
 clients-8: `aws s3 sync` asks for its next page only after 1,000 transfers, and its token expires if those take over 15 minutes. The error is explicit.
 
-**Outcome.** [The client page](../../../docs/reference/s3-compatibility.md#faults-of-clients) names each risk and a safe way.
+**Outcome.** [The client page](../../../docs/user/clients.md#faults-of-clients) names each risk and a safe way.
 
 **Tests** (tag `clients`), as expected failures: `TestClientsReportALostConnection` and `TestClientsKeepTheirMirrorAfterAFailedListing`.

@@ -14,4 +14,4 @@ To see whether any answer avoids them, a mock failed the request in seven ways, 
 | syncs-8 | DuckDB ignores the failed upload of a compressed CSV file, and counts no row for a failed `read_text`. | 0 for all seven, in both cases. A query that selects the content exits with 1 for all. |
 | syncs-9 | `s5cmd cp` and pyarrow join two versions of an object that is overwritten. | Not run: each range is a request of its own without a condition, and must get the current version. |
 
-**Outcome.** [The client page](../../../docs/reference/s3-compatibility.md#faults-of-clients) names each risk and a safe way. Each script is an expected failure.
+**Outcome.** [The client page](../../../docs/user/clients.md#faults-of-clients) names each risk and a safe way. Each script is an expected failure.

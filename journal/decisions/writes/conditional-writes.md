@@ -2,7 +2,7 @@
 
 **Problem.** Delta Lake, OpenTofu's state lock and `aws s3 cp --no-overwrite` failed with 501. Each key is a quorum register, which has no compare-and-swap. Versioning and lifecycle expiry will need one too, on more than an ETag.
 
-**Decision.** A conditional write is an ordinary write that gets the promise of [rewrites](../../bugs/writes/rewrites-1.md) over its source, under an advisory lock. Its condition is a predicate on the source record (`quorum.Condition`). [The manual](../../../docs/user/conditional-writes.md#protocol) has the steps. Nothing on disk changes but one bit of the counter.
+**Decision.** A conditional write is an ordinary write that gets the promise of [rewrites](../../bugs/writes/rewrites-1.md) over its source, under an advisory lock. Its condition is a predicate on the source record (`quorum.Condition`). [The manual](../../../docs/design/conditional-write-protocol.md) has the steps. Nothing on disk changes but one bit of the counter.
 
 ## Safety: the options that lost
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Expiry is the only code that deletes data without a request. An earlier attempt was shown to delete early in six ways. So each input of "this is due" was examined for how it can be stale or wrong: the rules, the present time, the record's time, and the key's history. [The manual](../../../docs/user/lifecycle.md#protocol) has the result.
+Expiry is the only code that deletes data without a request. An earlier attempt was shown to delete early in six ways. So each input of "this is due" was examined for how it can be stale or wrong: the rules, the present time, the record's time, and the key's history. [The manual](../../../docs/design/lifecycle-protocol.md) has the result.
 
 ## Rules
 

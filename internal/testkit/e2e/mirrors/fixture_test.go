@@ -256,7 +256,7 @@ func (u *user) readProcedure(heading string, expectedCount int) (commands [][]st
 	requireSuccess(u.T, err)
 	_, section, _ := strings.Cut(string(manual), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	for _, match := range regexp.MustCompile(`(?m)^shardwalk sync (.*)$`).FindAllStringSubmatch(section, -1) {
+	for _, match := range regexp.MustCompile(`(?m)^ *\$ shardwalk sync (.*)$`).FindAllStringSubmatch(section, -1) {
 		commands = append(commands, strings.Fields(strings.ReplaceAll(match[1], "/backup", u.home+"/backup")))
 	}
 	if len(commands) != expectedCount {
