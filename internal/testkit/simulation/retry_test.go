@@ -82,3 +82,28 @@ func TestRetriedCommitStaysBelowLaterWrite(t *testing.T) {
 		s.readFromEveryQuorum()
 	})
 }
+
+var _ = registerMutations([]mutation{
+	{"an upload fails during an exchange of tables", "TestWriteWaitsForTheRecordOfAClusterRestart", []sourceEdit{
+		{"store/object/stripe_write.go", "s.isTransientRefusal(err)", "errors.Is(err, rpc.ErrOverloaded)"},
+	}},
+})
+
+// The storage nodes record a cluster restart, which the gateway learns only after its write has begun.
+func TestWriteWaitsForTheRecordOfAClusterRestart(t *testing.T) {
+	t.Parallel()
+	for name, write := range listWrites() {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+				s.setRules(matchRequests(rpctest.Hold, tableExchangeMethod, func(e rpctest.Envelope) bool { return e.From == 4 || e.To == 4 }))
+				s.restartTogether(0, 1, 2, 3)
+				s.waitUntil("the cluster restart is recorded", func() bool { return !s.getPlacement(0).Equals(s.getPlacement(4).Lineage) })
+				waitForWrite := startTask(func() bool { return write(s.strict) })
+				time.Sleep(200 * time.Millisecond)
+				s.setRules()
+				waitForWrite()
+				s.readFromEveryQuorum()
+			})
+		})
+	}
+}
