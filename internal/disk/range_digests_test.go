@@ -282,8 +282,14 @@ func TestDeletedSpanEndsBeforeEachKeyThatNeedsAMerge(t *testing.T) {
 	})
 	requireEnd := func(step string, minKey, maxKey record.Key) {
 		result, err := d.scan(&diskapi.ScanRequest{Start: getKey(0), End: getKey(4000), Limit: 1 << 20, FindsDeletedSpan: true}, nil)
-		if f.requireSuccess(err); result.Next < minKey || result.Next > maxKey {
-			t.Errorf("%s: the span ends at %v, expected %v to %v", step, result.Next, minKey, maxKey)
+		f.requireSuccess(err)
+		for _, end := range []record.Key{result.Next, result.DeletedEnd} {
+			for _, contested := range result.ContestedKeys {
+				end = min(end, contested.Key)
+			}
+			if end < minKey || end > maxKey {
+				t.Errorf("%s: the span ends at %v, expected %v to %v", step, end, minKey, maxKey)
+			}
 		}
 	}
 	requireEnd("only tombstones", getKey(4000), getKey(4000))

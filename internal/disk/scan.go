@@ -61,22 +61,6 @@ func (d *Disk) readRangeDigest(request *diskapi.ScanRequest) (result diskapi.Sca
 	return result, true
 }
 
-// findDeletedSpan answers a ScanRequest with FindsDeletedSpan. A disk without digests knows of no such span.
-func (d *Disk) findDeletedSpan(request *diskapi.ScanRequest) (diskapi.ScanResult, error) {
-	result, current := diskapi.ScanResult{Next: request.Start, IsFromMemory: true}, d.view.Load()
-	d.withRanges(request, func(ranges *rangedigest.Table, query rangedigest.Query, spanView *view) {
-		span := ranges.FindDeletedSpan(query, spanView.state.Floor)
-		result.Next, result.RangeDigest = min(max(span.End, request.Start), request.End), span.Encode()
-		result.DigestLevel, current = int8(ranges.GetLevel()), spanView
-	})
-	result.State, result.Cursor = current.getState(request.Start), current.getCursor()
-	// A promise may exclude a tombstone, so only a merge can decide such a key.
-	for _, contested := range d.getContestedKeys(current, request.Start, result.Next) {
-		result.Next = min(result.Next, contested.Key)
-	}
-	return result, d.containError(current.checkVoting())
-}
-
 // scan answers a ScanRequest from the index. The result's Run is appended to buffer[:0].
 func (d *Disk) scan(request *diskapi.ScanRequest, buffer []byte) (diskapi.ScanResult, error) {
 	if request.FindsDeletedSpan {

@@ -25,6 +25,17 @@ func (t *Table) FindSpan(query Query, maxKeyBytes int) Span {
 	return t.collectRanges(query, func(span, _ *Span) bool { return span.KeyBytes < maxKeyBytes })
 }
 
+// FindFirstEnd returns the end of the first range of query.
+func (t *Table) FindFirstEnd(query Query) record.Key {
+	rangeCount := 0
+	return t.collectRanges(query, func(_, _ *Span) bool { rangeCount++; return rangeCount == 1 }).End
+}
+
+// FindDeletedEnd returns the start of the first range of query that has a live record, or the end of its last range.
+func (t *Table) FindDeletedEnd(query Query) record.Key {
+	return t.collectRanges(query, func(_, next *Span) bool { return next.liveCount == 0 }).End
+}
+
 // FindDeletedSpan returns the ranges of query up to the first that has a live record, so its End may be less than
 // query.Start. Tombstones at or below floor mean the same as their absence, and disks drop them at different times.
 // So either all of the span's records are such tombstones, and its Sum is zero, or each of its ranges may have a later one.

@@ -29,6 +29,10 @@ func (w *testWalker) getDiskID(name string, node layout.NodeIndex) layout.DiskID
 
 // commitTombstones stores the same version of each of names on the given nodes.
 func (w *testWalker) commitTombstones(names []string, nodes ...layout.NodeIndex) {
+	w.commitRecords(names, record.KindTombstone, nodes...)
+}
+
+func (w *testWalker) commitRecords(names []string, kind record.Kind, nodes ...layout.NodeIndex) {
 	w.version++
 	for batch := range slices.Chunk(names, 200) {
 		var calls sync.WaitGroup
@@ -37,7 +41,7 @@ func (w *testWalker) commitTombstones(names []string, nodes ...layout.NodeIndex)
 				calls.Go(func() {
 					if _, err := diskapi.Commit.Call(w.t.Context(), w.cluster.Client, node, &diskapi.CommitRequest{
 						Disk: w.getDiskID(name, node), Key: record.NewKey(record.SpaceObject, testBucket, name),
-						Record: record.Record{Kind: record.KindTombstone, Version: record.Version{Counter: w.version}},
+						Record: record.Record{Kind: kind, Version: record.Version{Counter: w.version}},
 					}); err != nil {
 						w.t.Error(err)
 					}
@@ -48,12 +52,16 @@ func (w *testWalker) commitTombstones(names []string, nodes ...layout.NodeIndex)
 	}
 }
 
-func (w *testWalker) deleteManyNames() {
-	names := make([]string, deletedCount)
-	for index := range names {
-		names[index] = getDeletedName(index)
+// listDeletedNames returns the names of every step-th index in [startIndex, endIndex).
+func listDeletedNames(startIndex, endIndex, step int) (names []string) {
+	for index := startIndex; index < endIndex; index += step {
+		names = append(names, getDeletedName(index))
 	}
-	w.commitTombstones(names, []layout.NodeIndex{0, 1, 2, 3, 4, 5}[:w.cluster.Layout.SetSize()]...)
+	return names
+}
+
+func (w *testWalker) deleteManyNames() {
+	w.commitTombstones(listDeletedNames(0, deletedCount, 1), []layout.NodeIndex{0, 1, 2, 3, 4, 5}[:w.cluster.Layout.SetSize()]...)
 }
 
 func TestWalksSkipADeletedPrefix(t *testing.T) {
@@ -77,6 +85,99 @@ func TestWalksSkipADeletedPrefix(t *testing.T) {
 	})
 }
 
+// raiseFloors raises the floor of every disk, and drops the tombstones at or below it only on purgedNodes.
+func (w *testWalker) raiseFloors(floor uint64, purgedNodes ...layout.NodeIndex) {
+	for _, node := range w.cluster.Nodes {
+		for _, id := range w.cluster.Layout.GetDisks(node.Index) {
+			status, err := node.Host.Inspect(id)
+			if err == nil {
+				_, err = diskapi.Advance.Call(w.t.Context(), w.cluster.Client, node.Index, &diskapi.AdvanceRequest{
+					Disk: id, BootID: status.Head.BootID, KnownBoots: status.State.KnownBoots, CommitCutoff: floor, Floor: floor,
+				})
+			}
+			if err == nil && slices.Contains(purgedNodes, node.Index) {
+				err = node.Host.DropTombstones(w.t.Context(), id, 0)
+			}
+			if err != nil {
+				w.t.Fatal(err)
+			}
+		}
+	}
+}
+
+// Each case is a state of one set's disks during a mass delete. Scans alone need over 30 walks.
+func TestWalksSkipAPrefixDuringItsDeletion(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const half = deletedCount / 2
+	allNodes := []layout.NodeIndex{0, 1, 2, 3}
+	for name, prepareDisks := range map[string]func(*testWalker){
+		"two disks have purged all tombstones": func(walker *testWalker) {
+			walker.deleteManyNames()
+			walker.raiseFloors(walker.version, 0, 1)
+		},
+		"two disks have purged every second tombstone": func(walker *testWalker) {
+			walker.commitTombstones(listDeletedNames(0, deletedCount, 2), allNodes...)
+			walker.raiseFloors(walker.version, 0, 1)
+			walker.version++
+			walker.commitTombstones(listDeletedNames(1, deletedCount, 2), allNodes...)
+		},
+		"one disk has purged the first half and one is absent": func(walker *testWalker) {
+			walker.commitTombstones(listDeletedNames(0, half, 1), allNodes...)
+			walker.raiseFloors(walker.version, 0)
+			walker.version++
+			walker.commitTombstones(listDeletedNames(half, deletedCount, 1), allNodes...)
+			walker.excludeFromScans(3)
+		},
+		"one disk has missed the deletes": func(walker *testWalker) {
+			walker.commitRecords(listDeletedNames(0, deletedCount, 1), record.KindValue, allNodes...)
+			walker.commitTombstones(listDeletedNames(0, deletedCount, 1), 0, 1, 2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithWalker(t, func(t *testing.T, walker *testWalker) {
+				// A purge merges the ranges of these objects with those of the deleted keys.
+				expected := []string{"!1", "!2", "!3", "!4", "z1", "z2", "z3", "z4"}
+				walker.commitRecords(expected, record.KindValue, allNodes...)
+				prepareDisks(walker)
+				for _, delimiter := range []string{"", "/"} {
+					if actual, walkCount := walker.listNames(delimiter, 120); !slices.Equal(actual, expected) || walkCount > 5 {
+						t.Errorf("delimiter=%q: %d walks returned %q, expected at most 5 and %q", delimiter, walkCount, actual, expected)
+					}
+				}
+			})
+		})
+	}
+}
+
+// Only the disk with the object keeps the set from being unanimous, and the others have unequal digests.
+func TestWalksWriteBackATombstoneWhoseObjectOneDiskHas(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runWithWalker(t, func(t *testing.T, walker *testWalker) {
+		walker.deleteManyNames()
+		name := getDeletedName(deletedCount/2) + "x"
+		walker.commit(name, record.KindValue, 0, 1, 3)
+		walker.commit(name, record.KindTombstone, 0, 1)
+		walker.requireNames("", 120)
+		walker.requireStableTombstone(name)
+	})
+}
+
+func (w *testWalker) requireStableTombstone(name string) {
+	w.t.Helper()
+	synctest.Wait()
+	holderCount := 0
+	for node := range layout.NodeIndex(w.cluster.Layout.SetSize()) {
+		reply, err := diskapi.Read.Call(w.t.Context(), w.cluster.Client, node, &diskapi.ReadRequest{Disk: w.getDiskID(name, node), Key: record.NewKey(record.SpaceObject, testBucket, name)})
+		if err == nil && reply.Record.Kind == record.KindTombstone {
+			holderCount++
+		}
+	}
+	if holderCount < 3 {
+		w.t.Errorf("%d disks have the tombstone, expected at least 3", holderCount)
+	}
+}
+
 // No disk of the quorum has a live record, but the loss of a disk with the tombstone could bring the object back.
 func TestWalksWriteBackAnUnstableTombstoneInADeletedPrefix(t *testing.T) {
 	slowtest.SkipIfShort(t)
@@ -91,17 +192,7 @@ func TestWalksWriteBackAnUnstableTombstoneInADeletedPrefix(t *testing.T) {
 				walker.commit(name, record.KindTombstone, 0, 1)
 				walker.excludeFromScans(3)
 				walker.requireNames("", 120)
-				synctest.Wait()
-				holderCount := 0
-				for node := range layout.NodeIndex(nodeCount) {
-					reply, err := diskapi.Read.Call(t.Context(), walker.cluster.Client, node, &diskapi.ReadRequest{Disk: walker.getDiskID(name, node), Key: record.NewKey(record.SpaceObject, testBucket, name)})
-					if err == nil && reply.Record.Kind == record.KindTombstone {
-						holderCount++
-					}
-				}
-				if holderCount < 3 {
-					t.Errorf("%d disks have the tombstone, expected at least 3", holderCount)
-				}
+				walker.requireStableTombstone(name)
 			})
 		})
 	}

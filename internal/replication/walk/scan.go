@@ -118,9 +118,7 @@ func selectSource(selected layout.DiskMask, offset int) layout.DiskIndex {
 func (r *scanRound) sendCalls(calls []scanCall) {
 	for _, call := range calls {
 		request, sendTime := r.request, time.Now()
-		if request.Disks = call.disks; !request.FindsDeletedSpan {
-			request.SendsDigest = call.sendsDigest
-		}
+		request.Disks, request.SendsDigest = call.disks, call.sendsDigest
 		diskapi.Scan.Start(r.walker.client.Transport, call.node, &request, func(reply *diskapi.ScanReply, err error) {
 			if err == nil && len(reply.Results) != len(call.disks) {
 				err = diskapi.ErrOffline
