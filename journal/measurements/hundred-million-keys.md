@@ -37,7 +37,7 @@ The prefix was then deleted in ascending order, in batches, in 25 minutes. That 
 The round that spans the end of the deletion had the 51 s page, so the first 40 s after it have no figure of their own.
 
 Halfway through, the purge was overdue by up to 335 s on the slowest servers, and disks of one set had from 117,000 to 465,000 tombstones. A walk [skips](../decisions/listing/deleted-prefixes.md) a span only where three disks of a 3+1 set have equal digests.
-Our reading is that disks that purge at different paces seldom do, so that pages scanned. That is not confirmed, and 12+4 was not run.
+Our reading is that disks that purge at different paces seldom do, so that pages scanned. A smaller rig later confirmed that, and showed three more causes; the linked entry has them and the fix. 12+4 was not run.
 
 ## `sync`
 

@@ -29,7 +29,36 @@ Wrong guess: that this was all, and that a scan which meets many of Pebble's del
 
 With 4.2 million tombstones, pages that start in the prefix then took at most 2.7 s during the purge, in 16 rounds of five, and under 0.01 s afterwards. The two purges differ in size, so they do not isolate the change. This one took 160 s.
 
+## During the deletion
+
+With [100 million keys](../../measurements/hundred-million-keys.md), pages took up to 51 s while the deletes were running. The guess was that disks purge at different paces, and so have unequal digests.
+That is one of four causes. `TestWalksSkipAPrefixDuringItsDeletion` builds each state on two sets at 3+1, with 6,000 deleted keys and walks of 120 records.
+
+| state of the disks | why the walk scanned | walks before, without and with a delimiter | change |
+| --- | --- | --- | --- |
+| Two have purged every second tombstone, as after deletes by several clients or in random order. | A range has tombstones on both sides of the floor, so its digest depends on the purge. | 18, 36 | If no disk of the set has a live record, no digests are needed. |
+| Two have purged all. | A purge merges ranges. On those disks one range spanned the prefix and the live keys beside it, so they reported no span. | 18, 36 | A disk reads the first range from its index. |
+| One has purged the first half, and one is absent. | That disk's digest began with the later tombstones, while the others sent zero for the earlier ones. | 11, 20 | A second request ends where the shortest digest did. That also helps while deletes move the first live key. |
+| One has missed the deletes. | It was in the quorum, and had the objects. | 7, at most 5 | The walker asks all disks, and takes any quorum. |
+
+Each now takes at most 5 walks. The rule for all disks is safe for the reason that a write-back is: an object that was acknowledged or read is on `2P + 1` disks, and each of them has replaced it.
+
+| option | result |
+| --- | --- |
+| Skip if `Q + 1` disks have no live record | Wrong. An object that was read is on only `2P + 1` disks, so each disk that has not answered may be one of them. |
+| Ignore the disks outside the equal digests | Not built. It would tolerate 7 lagging disks of 16 instead of 4, but could miss an unconfirmed write that every quorum sees. |
+| Digests that a purge leaves unchanged | Not built. A restart computes them from the index, which lacks the purged records. |
+
+On real processes, one set at 3+1 had 2.5 million flat keys. Three clients deleted them at different paces, one node was paused for 30 of every 50 ms, and a first page was requested every 3 s.
+Both builds ran at once, for 420 s, on a machine with a load average of about 200, and deleted about 700,000 keys each. The table has the pages from 200 s on. Its counts include the scans of healing.
+
+| one run | pages | records scanned for a page: median, most | slowest page |
+| --- | --- | --- | --- |
+| before | 33 | 137,000 and 323,000, growing with the deletion | 3.9 s |
+| after | 42 | 28,000 and 78,000, as in the first minute | 1.6 s |
+
 ## Open
 
 - A disk without digests skips nothing. Directly after a restart of all nodes, one page with a token ended empty after 30 s.
+- If a disk is absent or still has the objects, and the others have purged different parts of ranges that also hold later tombstones, a walk scans those ranges.
 - Keys were deleted in ascending order. A purge in random order leaves markers between the remaining tombstones, and was not measured.
