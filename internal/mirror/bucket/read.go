@@ -23,8 +23,8 @@ import (
 	"shardwalk/internal/s3/s3client"
 )
 
-// fullChecksums are in order of their speed.
-var fullChecksums = []storage.Checksum{
+// checksumAlgorithms are in order of their speed.
+var checksumAlgorithms = []storage.Checksum{
 	{Name: "X-Amz-Checksum-Crc64nvme", NewHash: func() hash.Hash { return crc64nvme.New() }},
 	{Name: "X-Amz-Checksum-Crc32c", NewHash: func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }},
 	{Name: "X-Amz-Checksum-Crc32", NewHash: func() hash.Hash { return crc32.NewIEEE() }},
@@ -37,11 +37,14 @@ var invalidKeyCodes = []string{"KeyTooLongError", "XMinioInvalidObjectName", "XM
 
 var checksumModeEnabled = []string{"ENABLED"}
 
-// findChecksum ignores a composite checksum, whose "-N" is no base64.
-func findChecksum(header http.Header) *storage.Checksum {
-	for _, algorithm := range fullChecksums {
-		if values := header[algorithm.Name]; len(values) == 1 && header.Get("X-Amz-Checksum-Type") != "COMPOSITE" {
-			if sum, err := base64.StdEncoding.DecodeString(values[0]); err == nil && len(sum) == algorithm.NewHash().Size() {
+// findChecksum returns the checksum whose header ends in suffix: nothing for the whole content, or "-N" for a composite of N parts.
+func findChecksum(header http.Header, suffix string) *storage.Checksum {
+	if suffix == "" && header.Get("X-Amz-Checksum-Type") == "COMPOSITE" {
+		return nil
+	}
+	for _, algorithm := range checksumAlgorithms {
+		if values := header[algorithm.Name]; len(values) == 1 && strings.HasSuffix(values[0], suffix) {
+			if sum, err := base64.StdEncoding.DecodeString(strings.TrimSuffix(values[0], suffix)); err == nil && len(sum) == algorithm.NewHash().Size() {
 				return &storage.Checksum{Name: algorithm.Name, NewHash: algorithm.NewHash, Sum: sum}
 			}
 		}
@@ -69,8 +72,11 @@ func (b *Bucket) parseInfo(name string, response *http.Response) storage.Info {
 	parsed := s3client.ParseObjectInfo(response)
 	info := storage.Info{
 		Object: storage.Object{Name: name, Size: parsed.Size, ETag: parsed.ETag, ModifiedMillis: parsed.LastModified.UnixMilli()},
-		Header: parsed.Header, HasMD5ETag: b.isMD5ETag(parsed.ETag, parsed.Header), Checksum: findChecksum(parsed.Header),
+		Header: parsed.Header, HasMD5ETag: b.isMD5ETag(parsed.ETag, parsed.Header), Checksum: findChecksum(parsed.Header, ""),
 		IsSettled: getStoreTime(parsed.Header).After(parsed.LastModified),
+	}
+	if index := strings.LastIndexByte(parsed.ETag, '-'); index >= 0 && parsed.Header.Get("X-Amz-Checksum-Type") != "FULL_OBJECT" {
+		info.CompositeChecksum = findChecksum(parsed.Header, parsed.ETag[index:])
 	}
 	for name := range info.Header {
 		if !s3client.IsStoredHeader(name) {

@@ -66,6 +66,8 @@ type stagedFile struct {
 	source     storage.Object
 	id         uint64
 	descriptor int
+	// writeMutex orders the writes, which the kernel also does, but there the waiting threads spin.
+	writeMutex sync.Mutex
 }
 
 // BeginUpload implements storage.Destination.
@@ -115,6 +117,8 @@ func (f *stagedFile) WritePart(_ context.Context, part storage.Part, body storag
 }
 
 func (f *stagedFile) WriteAt(data []byte, offset int64) (total int, err error) {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
 	for total < len(data) && err == nil {
 		var byteCount int
 		byteCount, err = f.directory.system.WriteAt(f.descriptor, data[total:], offset+int64(total))

@@ -46,6 +46,8 @@ type Info struct {
 	HasMD5ETag bool
 	// Checksum, unless it is nil, covers the whole content.
 	Checksum *Checksum
+	// CompositeChecksum, unless it is nil, is the hash of the hashes of the object's original parts.
+	CompositeChecksum *Checksum
 	// IsSettled means that the object was old enough for any later write to get another time.
 	IsSettled bool
 }

@@ -40,21 +40,27 @@ type Copier struct {
 	serverCopier storage.ServerCopier
 	// isServerCopyRefused is set once the store has answered a copy with ErrUnsupported.
 	isServerCopyRefused atomic.Bool
-	retrier             *Retrier
-	meter               meter
-	hashers             hasherPool
+	// destinationComputesMD5 means that the destination's last ETag of a part was its MD5, or that all its ETags are.
+	destinationComputesMD5 atomic.Bool
+	retrier                *Retrier
+	meter                  meter
+	hashers                hasherPool
 	// uploadSlots bounds the objects that are copied in parts, so that they finish one after another, and a kill loses few.
 	uploadSlots *semaphore.Weighted
+	// uploadCount is the number of taken uploadSlots.
+	uploadCount atomic.Int32
 }
 
 // NewCopier returns a copier, which the caller closes.
 func NewCopier(config Config) *Copier {
 	const partsPerUpload, minUploadCount = 4, 4
-	return &Copier{
+	copier := &Copier{
 		source: config.Source, destination: config.Destination, serverCopier: config.ServerCopier, retrier: config.Retrier,
 		meter:       newMeter(config.BytesPerSecond, config.ByteCount),
 		uploadSlots: semaphore.NewWeighted(int64(max(config.Retrier.maxLimit/partsPerUpload, minUploadCount))),
 	}
+	copier.destinationComputesMD5.Store(config.Destination.HasOnlyMD5ETags())
+	return copier
 }
 
 // Close ends the copier, which must be idle.
@@ -111,11 +117,12 @@ func (c *Copier) copyWhole(ctx context.Context, object storage.Object) (result R
 		return c.copyThroughMemory(ctx, object)
 	}
 	err = c.streamPart(ctx, object, storage.Part{Size: object.Size}, func(info storage.Info, reader *checkedReader, body storage.Body) (err error) {
-		if reader.expected = getExpectedSum(info); reader.expected != nil {
-			reader.hash = reader.expected.NewHash()
-		}
 		if body.MD5 == nil {
 			body.MD5 = getPlainMD5(info)
+		}
+		// A store with the block API refuses a body that differs from its Content-MD5, which covers both transfers.
+		if expected := getExpectedSum(info); expected != nil && (body.MD5 == nil || !c.destination.HasOnlyMD5ETags()) {
+			reader.expected, reader.hash = expected, expected.NewHash()
 		}
 		result.Written, err = c.destination.Put(ctx, info, body)
 		result.IsSettled = info.IsSettled

@@ -88,12 +88,23 @@ func (c *Copier) fetchLayout(ctx context.Context, side storage.Side, object stor
 	return layout{parts, true}, err
 }
 
-// forEachIndex calls visit concurrently for the indexes below count, and stops at the first error.
+// forEachIndex calls visit concurrently for the indexes below count, and stops at the first error. The objects that are
+// copied in parts share the concurrency equally, because the kernel writes to a file with one core at a time.
 func (c *Copier) forEachIndex(ctx context.Context, count int, visit func(ctx context.Context, index int) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(c.retrier.maxLimit)
-	for index := 0; index < count && groupCtx.Err() == nil; index++ {
-		group.Go(func() error { return visit(groupCtx, index) })
+	finished := make(chan struct{}, count)
+	for index, finishedCount := 0, 0; index < count && groupCtx.Err() == nil; {
+		if share := c.retrier.maxLimit / max(int(c.uploadCount.Load()), 1); index-finishedCount >= max(share, 1) {
+			<-finished
+			finishedCount++
+			continue
+		}
+		started := index
+		group.Go(func() error {
+			defer func() { finished <- struct{}{} }()
+			return visit(groupCtx, started)
+		})
+		index++
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"crypto/md5"
 	"fmt"
@@ -26,6 +27,8 @@ type partCopy struct {
 	*Copier
 	object storage.Object
 	upload storage.Upload
+	// composite, unless it is nil, is the checksum that the parts' hashes must give.
+	composite *storage.Checksum
 }
 
 // copyInParts takes the part count of the object's ETag, which is zero for a plain one.
@@ -34,6 +37,8 @@ func (c *Copier) copyInParts(ctx context.Context, object storage.Object, partCou
 		return Result{}, context.Cause(ctx)
 	}
 	defer c.uploadSlots.Release(1)
+	c.uploadCount.Add(1)
+	defer c.uploadCount.Add(-1)
 	info, err := Fetch(ctx, c.retrier, func() (storage.Info, error) { return c.source.Stat(ctx, object.Name) })
 	if err != nil {
 		return Result{}, err
@@ -44,7 +49,7 @@ func (c *Copier) copyInParts(ctx context.Context, object storage.Object, partCou
 	if err != nil {
 		return Result{}, err
 	}
-	result, attempt := Result{IsSettled: info.IsSettled}, partCopy{c, object, upload}
+	result, attempt := Result{IsSettled: info.IsSettled}, partCopy{Copier: c, object: object, upload: upload}
 	if expected := getExpectedSum(info); c.destination.IsDirectory() && expected != nil {
 		_, err = attempt.downloadRanges(ctx, storage.Part{Size: object.Size}, expected)
 	} else {
@@ -61,7 +66,7 @@ func (c *Copier) copyInParts(ctx context.Context, object storage.Object, partCou
 	return result, err
 }
 
-// copyParts verifies the parts against the ETag, if they are the original ones.
+// copyParts verifies the parts, if they are the original ones.
 func (p partCopy) copyParts(ctx context.Context, info storage.Info, partCount int) (err error) {
 	layout := getDefaultLayout(info.Size)
 	if partCount > 0 {
@@ -72,84 +77,135 @@ func (p partCopy) copyParts(ctx context.Context, info storage.Info, partCount in
 			layout = original
 		}
 	}
-	isVerifiable := layout.isOriginal && info.HasMD5ETag
-	digests := make([]*storage.Digest, len(layout.parts))
-	err = p.forEachIndex(ctx, len(digests), func(ctx context.Context, index int) (err error) {
+	if layout.isOriginal {
+		p.composite = p.selectComposite(info)
+	}
+	sums := make([][]byte, len(layout.parts))
+	err = p.forEachIndex(ctx, len(sums), func(ctx context.Context, index int) (err error) {
 		if part := layout.parts[index]; p.destination.IsDirectory() && part.Size > maxStreamBytes {
-			digests[index], err = p.downloadRanges(ctx, part, nil)
+			sums[index], err = p.downloadRanges(ctx, part, nil)
 		} else {
-			digests[index], err = Fetch(ctx, p.retrier, func() (*storage.Digest, error) { return p.copyPart(ctx, part, isVerifiable) })
+			sums[index], err = Fetch(ctx, p.retrier, func() ([]byte, error) { return p.copyPart(ctx, part) })
 		}
 		return err
 	})
-	if err != nil || !isVerifiable {
+	if err != nil || p.composite == nil {
 		return err
 	}
-	return checkComposite(digests, info.ETag)
+	return checkComposite(sums, p.composite)
 }
 
-// checkComposite accepts unknown digests, which only a copy on the server has.
-func checkComposite(digests []*storage.Digest, expectedETag string) error {
-	known := make([]storage.Digest, len(digests))
-	for index, digest := range digests {
-		if digest == nil {
+// selectComposite prefers a checksum, which is faster than MD5, unless the destination computes each part's MD5 anyway.
+func (c *Copier) selectComposite(info storage.Info) *storage.Checksum {
+	if c.destination.IsDirectory() && info.CompositeChecksum != nil {
+		return info.CompositeChecksum
+	} else if !info.HasMD5ETag {
+		return nil
+	}
+	etag, _ := storage.ParseETag(info.ETag)
+	return &storage.Checksum{Name: etagName, NewHash: md5.New, Sum: etag.Digest[:]}
+}
+
+// checkComposite accepts unknown sums, which only a copy on the server has.
+func checkComposite(sums [][]byte, expected *storage.Checksum) error {
+	composite := expected.NewHash()
+	for _, sum := range sums {
+		if sum == nil {
 			return nil
 		}
-		known[index] = *digest
+		composite.Write(sum)
 	}
-	if actual := storage.ComposeETag(known).String(); !strings.EqualFold(actual, expectedETag) {
-		return newMismatchError(etagName, expectedETag, actual)
+	if actual := composite.Sum(nil); !bytes.Equal(actual, expected.Sum) {
+		return newMismatchError(expected.Name, fmt.Sprintf("%x-%d", expected.Sum, len(sums)), fmt.Sprintf("%x-%d", actual, len(sums)))
 	}
 	return nil
 }
 
-// copyPart makes one attempt. It returns the MD5 of the part if needsDigest is set, unless the server copies it.
-func (p partCopy) copyPart(ctx context.Context, part storage.Part, needsDigest bool) (stored *storage.Digest, err error) {
-	isHandled, err := p.tryServerCopy(ctx, part.Size, func() (err error) {
-		stored, err = p.serverCopier.CopyPart(ctx, p.upload, p.object, part)
+// copyPart makes one attempt. It returns the hash of the part that composite needs, unless the server copies it and reports none.
+func (p partCopy) copyPart(ctx context.Context, part storage.Part) (sum []byte, err error) {
+	isHandled, err := p.tryServerCopy(ctx, part.Size, func() error {
+		stored, err := p.serverCopier.CopyPart(ctx, p.upload, p.object, part)
+		if stored != nil {
+			sum = stored[:]
+		}
 		return err
 	})
-	if isHandled {
-		return stored, err
+	switch {
+	case isHandled:
+		return sum, err
+	case part.Size == 0: // No range can ask for it.
+		if _, err = p.upload.WritePart(ctx, part, storage.Body{}); p.composite != nil {
+			sum = p.composite.NewHash().Sum(nil)
+		}
+		return sum, err
 	}
-	var sent *storage.Digest
-	if part.Size == 0 { // No range can ask for it.
-		sent = new(md5.Sum(nil))
-		_, err = p.upload.WritePart(ctx, part, storage.Body{})
-		return sent, err
+	write := p.uploadPart
+	if p.destination.IsDirectory() {
+		write = p.downloadPart
 	}
 	err = p.streamPart(ctx, p.object, part, func(_ storage.Info, reader *checkedReader, body storage.Body) (err error) {
-		if sent = body.MD5; sent == nil && (needsDigest || !p.destination.IsDirectory()) {
-			defer p.hashers.attach(reader)()
-		}
-		if stored, err = p.upload.WritePart(ctx, part, body); err == nil && reader.hash != nil {
-			sent = new(reader.getDigest())
-		}
+		sum, err = write(ctx, part, reader, body)
 		return err
 	})
-	if err == nil && stored != nil && *stored != *sent {
-		err = storage.Classify(fmt.Errorf("part %d has the MD5 %x, but the destination's ETag is %x; if its ETags are no MD5 digests, pass --opaque-etags", part.Number, *sent, *stored), storage.ErrCorrupt)
+	return sum, err
+}
+
+// downloadPart returns nil without a composite.
+func (p partCopy) downloadPart(ctx context.Context, part storage.Part, reader *checkedReader, body storage.Body) ([]byte, error) {
+	if p.composite != nil && p.composite.Name == etagName {
+		defer p.hashers.attach(reader)()
+	} else if p.composite != nil {
+		reader.hash = p.composite.NewHash()
 	}
-	return sent, err
+	if _, err := p.upload.WritePart(ctx, part, body); err != nil || reader.hash == nil {
+		return nil, err
+	}
+	return reader.getSum(), nil
+}
+
+// uploadPart returns the part's MD5. If composite compares the destination's MD5 with the source's ETag, that covers
+// both transfers, and the part is not hashed here.
+func (p partCopy) uploadPart(ctx context.Context, part storage.Part, reader *checkedReader, body storage.Body) ([]byte, error) {
+	sent := body.MD5
+	if sent == nil && (p.composite == nil || !p.destinationComputesMD5.Load()) {
+		defer p.hashers.attach(reader)()
+	}
+	stored, err := p.upload.WritePart(ctx, part, body)
+	if err != nil {
+		return nil, err
+	} else if reader.hash != nil {
+		sent = new(reader.getDigest())
+	}
+	p.destinationComputesMD5.Store(stored != nil && (sent == nil || *sent == *stored))
+	switch {
+	case sent == nil && stored == nil:
+		return nil, storage.Classify(fmt.Errorf("the destination's ETag of part %d is no MD5", part.Number), storage.ErrTransient)
+	case sent == nil:
+		return stored[:], nil
+	case stored != nil && *stored != *sent:
+		return nil, storage.Classify(fmt.Errorf("part %d has the MD5 %x, but the destination's ETag is %x; if its ETags are no MD5 digests, pass --opaque-etags", part.Number, *sent, *stored), storage.ErrCorrupt)
+	}
+	return sent[:], nil
 }
 
 // downloadRanges writes part to a file in parallel, and hashes the file behind the writes. It verifies expected, or
-// if that is nil, returns the MD5.
-func (p partCopy) downloadRanges(ctx context.Context, part storage.Part, expected *storage.Checksum) (*storage.Digest, error) {
+// if that is nil, returns the hash that composite needs.
+func (p partCopy) downloadRanges(ctx context.Context, part storage.Part, expected *storage.Checksum) ([]byte, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	ranges := splitPart(part, defaultPartBytes)
 	written := make([]chan struct{}, len(ranges))
 	reader := newChecker(io.NewSectionReader(p.upload.(io.ReaderAt), part.Offset, part.Size), part.Size, expected)
-	if expected == nil {
-		reader.hash = md5.New()
+	if p.composite != nil {
+		reader.hash = p.composite.NewHash()
 	}
+	unhashed := partCopy{Copier: p.Copier, object: p.object, upload: p.upload}
 	group.Go(func() error {
 		for index, startedCount := 0, 0; index < len(ranges); index++ {
 			for ; startedCount < min(index+rangeWindow, len(ranges)); startedCount++ {
 				next, isWritten := ranges[startedCount], make(chan struct{})
 				written[startedCount] = isWritten
 				group.Go(func() error {
-					_, err := Fetch(ctx, p.retrier, func() (*storage.Digest, error) { return p.copyPart(ctx, next, false) })
+					_, err := Fetch(ctx, p.retrier, func() ([]byte, error) { return unhashed.copyPart(ctx, next) })
 					if err == nil {
 						close(isWritten)
 					}
@@ -167,8 +223,8 @@ func (p partCopy) downloadRanges(ctx context.Context, part storage.Part, expecte
 		}
 		return nil
 	})
-	if err := group.Wait(); err != nil || expected != nil {
+	if err := group.Wait(); err != nil || p.composite == nil {
 		return nil, err
 	}
-	return new(reader.getDigest()), nil
+	return reader.getSum(), nil
 }

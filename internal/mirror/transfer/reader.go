@@ -21,7 +21,7 @@ var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
 // checkedReader reads an exact number of bytes. It withholds the last of them unless all match the expected checksum, so
 // that a destination never receives corrupt content in full.
 type checkedReader struct {
-	// mutex orders the reads of an HTTP transport before getDigest.
+	// mutex orders the reads of an HTTP transport before getSum.
 	mutex     sync.Mutex
 	source    io.Reader
 	remaining int64
@@ -63,12 +63,14 @@ func (r *checkedReader) Read(buffer []byte) (int, error) {
 	return byteCount, nil
 }
 
-// getDigest needs hash to be an MD5.
-func (r *checkedReader) getDigest() storage.Digest {
+func (r *checkedReader) getSum() []byte {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return storage.Digest(r.hash.Sum(nil))
+	return r.hash.Sum(nil)
 }
+
+// getDigest needs hash to be an MD5.
+func (r *checkedReader) getDigest() storage.Digest { return storage.Digest(r.getSum()) }
 
 // stopReads waits for a read in progress, and fails all later ones.
 func (r *checkedReader) stopReads() {
