@@ -27,9 +27,10 @@ from botocore.config import Config
 
 MEBIBYTE = 1 << 20
 CHANGED_FRACTION = 0.001
+TIMEOUT_EXIT_STATUS = 124
 TOOLS = ("shardwalk", "rclone", "s5cmd", "mc")
 SCENARIOS = ("small", "large", "incremental")
-INCREMENTAL_ROUTES = {"within": "within a cluster", "download": "to a directory", "upload": "from a directory"}
+ROUTES = {"within": "within a cluster", "between": "between clusters", "download": "to a directory", "upload": "from a directory"}
 
 
 @dataclass
@@ -39,6 +40,11 @@ class Cluster:
     access_key: str
     secret_key: str
     client: Any
+    node_pids: list[int]
+
+    def read_cpu_seconds(self) -> float:
+        statistics = [Path(f"/proc/{pid}/stat").read_text(encoding="utf-8").rpartition(")")[2].split() for pid in self.node_pids]
+        return sum(int(fields[11]) + int(fields[12]) for fields in statistics) / os.sysconf("SC_CLK_TCK")
 
     def get_flags(self, side: str = "") -> list[str]:
         return [f"--{side}profile", self.name, f"--{side}endpoints", ",".join(self.endpoints)]
@@ -84,7 +90,7 @@ def start_cluster(name: str, directory: Path, base_port: int, node_count: int) -
             remote |= {"ACCESS_KEY_ID": info["access_key"], "SECRET_ACCESS_KEY": info["secret_key"], "LIST_VERSION": "2"}
             os.environ.update({f"RCLONE_CONFIG_{name.upper()}_{key}": value for key, value in remote.items()})
             os.environ[f"MC_HOST_{name}"] = endpoints[0].replace("//", f"//{info['access_key']}:{info['secret_key']}@")
-            yield Cluster(name, endpoints, info["access_key"], info["secret_key"], client)
+            yield Cluster(name, endpoints, info["access_key"], info["secret_key"], client, [node["pid"] for node in info["nodes"]])
         finally:
             process.terminate()
 
@@ -118,11 +124,11 @@ def build_command(tool: str, source: Location, destination: Location, is_large: 
     return ["s5cmd", "--log=error", "--numworkers=64", *connection, "sync", "--delete", pattern, destination_url]
 
 
-def measure_command(command: list[str], cores: list[int]) -> Usage:
+def measure_command(command: list[str], cores: list[int], timeout_seconds: int) -> Usage:
     # A child of this process would inherit its peak memory, so a small program starts the command.
     with tempfile.NamedTemporaryFile("r") as report:
         timed = ["taskset", "--cpu-list", ",".join(map(str, cores)), "time", "--quiet", "--format=%e %U %S %M", "--output", report.name]
-        exit_status = subprocess.run([*timed, *command], stdout=subprocess.DEVNULL, check=False).returncode
+        exit_status = subprocess.run([*timed, "timeout", str(timeout_seconds), *command], stdout=subprocess.DEVNULL, check=False).returncode
         wall_seconds, user_seconds, system_seconds, peak_kibibytes = map(float, report.read().split())
     return Usage(wall_seconds, user_seconds + system_seconds, peak_kibibytes / 1024, exit_status)
 
@@ -138,19 +144,32 @@ def list_bucket(bucket: Bucket) -> Iterator[dict[str, Any]]:
 def compute_digest(location: Location) -> tuple[int, int]:
     """Returns the number of objects and the sum of a hash of each one's name and MD5."""
 
+    def hash_object(key: str) -> tuple[str, str]:
+        digest = hashlib.md5()
+        with open(location / key, "rb") if isinstance(location, Path) else location.cluster.client.get_object(Bucket=location.name, Key=key)["Body"] as body:
+            while chunk := body.read(MEBIBYTE):
+                digest.update(chunk)
+        return key, digest.hexdigest()
+
     def list_checksums() -> Iterator[tuple[str, str]]:
+        large_keys = []
         if isinstance(location, Bucket):
             for row in list_bucket(location):
                 if "-" in row["etag"]:
-                    body = location.cluster.client.get_object(Bucket=location.name, Key=row["key"])["Body"]
-                    row["etag"] = hashlib.md5(body.read()).hexdigest()
-                yield row["key"], row["etag"]
-            return
-        for parent, _, names in os.walk(location):
-            if ".shardwalk" not in parent:
-                for path in (f"{parent}/{name}" for name in names):
+                    large_keys.append(row["key"])
+                else:
+                    yield row["key"], row["etag"]
+        else:
+            for parent, _, names in os.walk(location):
+                for path in (f"{parent}/{name}" for name in names if ".shardwalk" not in parent):
                     with open(path, "rb", buffering=0) as file:
-                        yield path.removeprefix(f"{location}/"), hashlib.md5(file.read()).hexdigest()
+                        key, content = path.removeprefix(f"{location}/"), file.read(1 << 16)
+                    if len(content) == 1 << 16:
+                        large_keys.append(key)
+                    else:
+                        yield key, hashlib.md5(content).hexdigest()
+        with ThreadPoolExecutor(8) as pool:
+            yield from pool.map(hash_object, large_keys)
 
     object_count, hash_sum = 0, 0
     for pair in list_checksums():
@@ -181,7 +200,7 @@ def change_objects(location: Location, rows: list[dict[str, Any]]) -> None:
 class Benchmark:
     def __init__(self, options: argparse.Namespace, directory: Path, client_cores: list[int], first: Cluster, second: Cluster) -> None:
         self.options, self.directory, self.client_cores, self.first, self.second = options, directory, client_cores, first, second
-        self.location_count = 0
+        self.location_count, self.seed = 0, random.getrandbits(32)
         self.is_correct = True
 
     def create_location(self, cluster: Cluster | None) -> Location:
@@ -202,54 +221,75 @@ class Benchmark:
     def run_sync(self, source: Location, destination: Location, *flags: str) -> None:
         subprocess.run([*build_command("shardwalk", source, destination, is_large=False), *flags], check=True)
 
-    def load_bucket(self, object_count: int) -> Bucket:
-        bucket = self.create_location(self.first)
-        run_shardwalk("bench", "load", "--bucket", bucket.name, "--objects", str(object_count), *self.first.get_flags())
+    def load_bucket(self, object_count: int, cluster: Cluster) -> Bucket:
+        """Every bucket of one size has the same objects."""
+        bucket = self.create_location(cluster)
+        run_shardwalk("bench", "load", "--bucket", bucket.name, "--objects", str(object_count), "--seed", str(self.seed), *cluster.get_flags())
         return bucket
 
     def measure_tool(self, title: str, tool: str, source: Location, destination: Location, expected: tuple[int, int]) -> None:
         command = build_command(tool, source, destination, is_large="large" in title)
         if command is None:
             return
-        usage = measure_command(command, self.client_cores)
+        earlier_node_seconds = self.first.read_cpu_seconds() + self.second.read_cpu_seconds()
+        usage = measure_command(command, self.client_cores, 0 if tool == "shardwalk" else self.options.peer_timeout)
+        node_seconds = self.first.read_cpu_seconds() + self.second.read_cpu_seconds() - earlier_node_seconds
         is_correct = usage.exit_status == 0 and compute_digest(destination) == expected
         self.is_correct = self.is_correct and (is_correct or tool != "shardwalk")
-        figures = f"{usage.wall_seconds:.2f} | {usage.cpu_seconds:.2f} | {usage.peak_mebibytes:.0f}"
-        print(f"| {title} | {expected[0]} | {tool} | {figures} | {'correct' if is_correct else 'WRONG'} |", flush=True)
+        figures = f"{usage.wall_seconds:.2f} | {usage.cpu_seconds:.2f} | {usage.peak_mebibytes:.0f} | {node_seconds:.1f}"
+        result = "correct" if is_correct else "timeout" if usage.exit_status == TIMEOUT_EXIT_STATUS else "WRONG"
+        print(f"| {title} | {expected[0]} | {tool} | {figures} | {result} |", flush=True)
+
+    def wait_for_free_space(self, free_bytes: int) -> None:
+        """The nodes remove deleted objects in the background, which would disturb the next run."""
+        deadline = time.monotonic() + 6
+        while shutil.disk_usage(self.directory).free < free_bytes - 512 * MEBIBYTE and time.monotonic() < deadline:
+            time.sleep(0.2)
 
     def measure_copies(self, size_name: str, bucket: Bucket, files: Path) -> None:
         expected = compute_digest(bucket)
-        routes = {"within a cluster": (bucket, self.first), "between clusters": (bucket, self.second)}
-        for route, (source, cluster) in (routes | {"to a directory": (bucket, None), "from a directory": (files, self.first)}).items():
+        sides = {"within": (bucket, self.first), "between": (bucket, self.second), "download": (bucket, None), "upload": (files, self.first)}
+        for route in self.options.routes:
+            source, cluster = sides[route]
             for tool in self.options.tools * self.options.repeats:
-                destination = self.create_location(cluster)
-                self.measure_tool(f"copy of {size_name} objects {route}", tool, source, destination, expected)
+                destination, free_bytes = self.create_location(cluster), shutil.disk_usage(self.directory).free
+                self.measure_tool(f"copy of {size_name} objects {ROUTES[route]}", tool, source, destination, expected)
                 self.discard_location(destination)
+                self.wait_for_free_space(free_bytes)
         self.discard_location(bucket)
         self.discard_location(files)
 
     def measure_small(self) -> None:
-        bucket, files = self.load_bucket(self.options.copy_objects), self.create_location(None)
+        bucket, files = self.load_bucket(self.options.copy_objects, self.first), self.create_location(None)
         self.run_sync(bucket, files)
         shutil.rmtree(files / ".shardwalk")
         self.measure_copies("small", bucket, files)
 
     def measure_large(self) -> None:
         bucket, files = self.create_location(self.first), self.create_location(None)
-        for index in range(self.options.large_objects):
+        cluster, checksums = self.first, "when_required" if self.options.no_checksums else "when_supported"
+        client = boto3.client(
+            "s3", endpoint_url=cluster.endpoints[0], aws_access_key_id=cluster.access_key, aws_secret_access_key=cluster.secret_key,
+            config=Config(max_pool_connections=80, request_checksum_calculation=checksums),
+        )
+
+        def create_object(index: int) -> None:
             path = files / f"sample-{index}.bam"
             path.write_bytes(os.urandom(self.options.large_mebibytes * MEBIBYTE))
-            self.first.client.upload_file(str(path), bucket.name, path.name)
+            client.upload_file(str(path), bucket.name, path.name)
+
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(create_object, range(self.options.large_objects)))
+        time.sleep(2)  # A sync waits until its source's objects are 1.25 s old.
         self.measure_copies("large", bucket, files)
 
     def measure_incremental(self) -> None:
-        bucket = self.load_bucket(self.options.objects)
-        mirror, files = self.create_location(self.first), self.create_location(None)
-        sides = {"within": (bucket, mirror), "download": (bucket, files), "upload": (files, bucket)}
-        for route_name, route in INCREMENTAL_ROUTES.items():
-            if route_name not in self.options.routes:
-                continue
-            source, destination = sides[route_name]
+        bucket, files = self.load_bucket(self.options.objects, self.first), self.create_location(None)
+        clusters = {"within": self.first, "between": self.second}
+        sides = {name: (bucket, self.load_bucket(self.options.objects, clusters[name])) for name in clusters if name in self.options.routes}
+        sides |= {"download": (bucket, files), "upload": (files, bucket)}
+        for route_name in self.options.routes:
+            route, (source, destination) = ROUTES[route_name], sides[route_name]
             if source is files:
                 self.run_sync(bucket, files)
                 shutil.rmtree(files / ".shardwalk")  # The peers would upload it.
@@ -265,14 +305,16 @@ def main() -> None:
     parser.add_argument("--objects", type=int, default=2_000_000, help="objects of the incremental syncs")
     parser.add_argument("--copy-objects", type=int, default=100_000, help="objects of the copies of small objects")
     parser.add_argument("--large-objects", type=int, default=8, help="objects of the copies of large objects")
-    parser.add_argument("--large-mebibytes", type=int, default=256, help="size of each large object")
+    parser.add_argument("--large-mebibytes", type=int, default=512, help="size of each large object")
+    parser.add_argument("--no-checksums", action="store_true", help="upload the large objects without boto3's default CRC32")
     parser.add_argument("--client-cores", type=int, default=4, help="cores of the measured program")
     parser.add_argument("--nodes", type=int, default=4, help="nodes of each cluster")
     parser.add_argument("--base-port", type=int, default=21000, help="first port of the clusters")
     parser.add_argument("--repeats", type=int, default=1, help="runs of each tool, which alternate")
     parser.add_argument("--tools", nargs="+", choices=TOOLS, default=list(TOOLS), help="programs to measure")
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="what to measure")
-    parser.add_argument("--routes", nargs="+", choices=INCREMENTAL_ROUTES, default=list(INCREMENTAL_ROUTES), help="of incremental syncs")
+    parser.add_argument("--routes", nargs="+", choices=ROUTES, default=list(ROUTES), help="what to copy between")
+    parser.add_argument("--peer-timeout", type=int, default=600, help="seconds after which a peer is stopped")
     options = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) <= options.client_cores:
@@ -289,7 +331,7 @@ def main() -> None:
             for index, name in enumerate(("first", "second"))
         )
         benchmark = Benchmark(options, directory, cores[: options.client_cores], first, second)
-        print("| scenario | objects | tool | wall, s | CPU, s | peak memory, MiB | result |\n" + "| --- " * 7 + "|", flush=True)
+        print("| scenario | objects | tool | wall, s | CPU, s | peak memory, MiB | CPU of the nodes, s | result |\n" + "| --- " * 8 + "|", flush=True)
         for scenario in options.scenarios:
             getattr(benchmark, f"measure_{scenario}")()
     sys.exit(0 if benchmark.is_correct else 1)
