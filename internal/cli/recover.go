@@ -94,8 +94,12 @@ func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletes
 		}
 		fmt.Fprintf(buffered, "disk %d: the recovery gives up %s; it may be intact, so first rule out a transient fault: %s\n", faulted.Index, loss, faulted.Cause)
 	}
+	consequence := "so a recovery needs --without"
+	if report.IsApplied {
+		consequence = "and the recovery ran without it"
+	}
 	for _, name := range report.AbsentNodes {
-		fmt.Fprintf(buffered, "node %s: did not confirm the placement table, so a recovery needs --without\n", name)
+		fmt.Fprintf(buffered, "node %s: did not confirm the placement table, %s\n", name, consequence)
 	}
 	fmt.Fprintf(buffered, "Set %d: surviving disks %v, blank disks %v; %d objects intact, %d lost.\n%s\n",
 		report.Set, report.Survivors, report.BlankDisks, report.IntactCount, len(report.Lost), report.Unknown)

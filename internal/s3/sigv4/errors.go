@@ -45,7 +45,7 @@ func (e *Error) WithArgument(name, value string) *Error {
 
 // Rejections whose message has no parameters.
 var (
-	ErrUnknownAccessKey    = newForbidden("InvalidAccessKeyId", "The access key ID does not exist or was revoked.")
+	ErrUnknownAccessKey    = newForbidden("InvalidAccessKeyId", "The access key ID does not exist, was revoked, or was disabled by a restore or a recovery.")
 	ErrSignatureMismatch   = newForbidden("SignatureDoesNotMatch", "The request signature does not match; check the secret key and the signing method.")
 	ErrAnonymous           = newForbidden("AccessDenied", "The request is not signed; anonymous access is not permitted.")
 	ErrExpired             = newForbidden("AccessDenied", "Request has expired.")
