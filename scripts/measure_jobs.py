@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs `shardwalk ls` and `shardwalk sync --check` jobs at once, under writes and renames, and checks every answer.
 
-`shardwalk bench load` must have filled --bucket and --mirror with the same --seed and --objects. Credentials are
+`shardwalk bench load` must have filled --bucket and --mirror with the same --seed and --objects. Each job must report what
+`shardwalk diff` finds between them after the writes, and the renamed objects as of one instant. Credentials are
 AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. On several machines, pass each its --client-index and the same --start-at.
 Manifests and the jobs' temporary files go to TMPDIR. It needs Linux, and no Python package.
 
@@ -37,7 +38,15 @@ RENAMED_OBJECT_COUNT = 2
 RENAME_INTERVAL_SECONDS = 0.25
 # The writer's keys and the renamed ones are a key of the dataset, this separator and a suffix. No other key changes its content.
 TRANSIENT_SEPARATOR = "~"
+SYNC_REASONS = {"missing": "added", "different": "changed", "extra": "deleted"}
 KEY_MARKER = f"{TRANSIENT_SEPARATOR}moved-{uuid.uuid4().hex[:8]}-"
+
+# A difference is the change that `shardwalk diff MIRROR BUCKET` prints, and its key.
+Difference = tuple[str, str]
+
+
+def omit_transient_keys(differences: list[Difference]) -> set[Difference]:
+    return {(change, key) for change, key in differences if change != "added" or TRANSIENT_SEPARATOR not in key}
 
 
 @dataclass
@@ -64,15 +73,6 @@ class Job:
     # inexact_reason is None for an exact job. errors describes its wrong answers.
     inexact_reason: str | None = None
     errors: list[str] = field(default_factory=list)
-
-    def check_answer(self, differences: list[tuple[str, str]], undecided_keys: set[str], lifetimes: dict[str, KeyLifetime]) -> None:
-        """Takes each key's difference from the mirror, which must be that a transient key is missing there."""
-        unexpected = [(kind, key) for kind, key in differences if kind not in ("missing", "added") or TRANSIENT_SEPARATOR not in key]
-        if unexpected:
-            self.errors.append(f"{self.kind} reported {len(unexpected)} wrong differences, such as {unexpected[0]}")
-        present_keys = {key for _, key in differences if KEY_MARKER in key}
-        if self.inexact_reason is None and not self.matches_history(present_keys, undecided_keys, lifetimes):
-            self.errors.append(f"no instant during {self.kind} has the renamed keys {sorted(present_keys)}")
 
     def matches_history(self, present_keys: set[str], undecided_keys: set[str], lifetimes: dict[str, KeyLifetime]) -> bool:
         calls = [instant for lifetime in lifetimes.values() for instant in (lifetime.put_call, lifetime.delete_call)]
@@ -113,6 +113,9 @@ class Benchmark:
         self.options, self.directory = options, directory
         self.lifetimes: dict[str, KeyLifetime] = {}
         self.is_stopped = threading.Event()
+        # Both describe the mirror, and are read after the writes.
+        self.object_count = 0
+        self.expected_differences: set[Difference] = set()
 
     def build_command(self, *arguments: object) -> list[str]:
         return [self.options.program, *map(str, arguments), "--endpoints", self.options.endpoints]
@@ -162,30 +165,48 @@ class Benchmark:
         process.returncode = os.waitstatus_to_exitcode(status)
         return Job(kind, output_path, start, time.monotonic(), usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024)
 
+    def find_differences(self, newer: str) -> list[Difference]:
+        command = self.build_command("diff", "--json", "--allow-other-location", f"s3://{self.options.mirror}", newer)
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if result.returncode != 0:
+            raise OSError(f"the diff of {newer} failed: {result.stderr}")
+        return [(row["change"], row["key"]) for row in map(json.loads, result.stdout.splitlines())]
+
+    def read_expected_answer(self) -> None:
+        command = self.build_command("du", "--json", "--depth=0", f"s3://{self.options.mirror}")
+        self.object_count = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)["objects"]
+        self.expected_differences = omit_transient_keys(self.find_differences(f"s3://{self.options.bucket}"))
+
+    def check_differences(self, job: Job, differences: list[Difference], undecided_keys: set[str]) -> None:
+        if mismatches := omit_transient_keys(differences) ^ self.expected_differences:
+            job.errors.append(f"{job.kind} has {len(mismatches)} wrong or omitted differences, such as {min(mismatches)}")
+        present_keys = {key for _, key in differences if KEY_MARKER in key}
+        if job.inexact_reason is None and not job.matches_history(present_keys, undecided_keys, self.lifetimes):
+            job.errors.append(f"no instant during {job.kind} has the renamed keys {sorted(present_keys)}")
+
     def check_listing(self, job: Job) -> None:
         scope = json.loads(Path(f"{job.output_path}.scope").read_text(encoding="utf-8"))
         job.inexact_reason = scope.get("reason")
-        command = self.build_command("diff", "--json", "--allow-other-location", f"s3://{self.options.mirror}", f"{job.output_path}.parquet")
-        rows = map(json.loads, subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout.splitlines())
-        undecided_keys = {change["key"] for change in scope.get("changes", []) if change.get("undecided")}
-        job.check_answer([(row["change"], row["key"]) for row in rows], undecided_keys, self.lifetimes)
+        undecided_keys = {change["key"] for change in scope.pop("changes", []) if change.get("undecided")}
+        self.check_differences(job, self.find_differences(f"{job.output_path}.parquet"), undecided_keys)
 
-    def check_sync(self, job: Job, object_count: int) -> None:
+    def check_sync(self, job: Job) -> None:
         *rows, summary = map(json.loads, job.output_path.read_text().splitlines())
         job.inexact_reason = None if summary["exact"] else summary.get("inexact_reason", "unknown")
-        if summary["failed"] or summary["unchanged"] != object_count or "differ in" not in summary["error"]:
-            job.errors.append(f"expected {object_count} unchanged objects and no failure, actual {summary}")
+        unchanged_count = self.object_count - sum(change != "added" for change, _ in self.expected_differences)
+        if summary["failed"] or summary["unchanged"] != unchanged_count or "differ in" not in summary["error"]:
+            job.errors.append(f"expected {unchanged_count} unchanged objects and no failure, actual {summary}")
         # sync does not say which keys are undecided, so any may be.
-        differences = [(row["reason"], row["key"]) for row in rows if "reason" in row]
-        job.check_answer(differences, {key for _, key in differences}, self.lifetimes)
+        differences = [(SYNC_REASONS[row["reason"]], row["key"]) for row in rows if "reason" in row]
+        self.check_differences(job, differences, {key for _, key in differences})
 
-    def check_job(self, job: Job, object_count: int) -> None:
+    def check_job(self, job: Job) -> None:
         try:
             if job.kind == "ls":
                 self.check_listing(job)
             else:
-                self.check_sync(job, object_count)
-        except (OSError, ValueError, KeyError, subprocess.CalledProcessError) as error:
+                self.check_sync(job)
+        except (OSError, ValueError, KeyError) as error:
             job.errors.append(f"{job.kind} has no result ({error}): {Path(f'{job.output_path}.log').read_text(encoding='utf-8')[-300:]}")
 
     def run_jobs(self) -> tuple[list[Job], dict[str, Any]]:
@@ -216,10 +237,6 @@ class Benchmark:
         figures = {name: round(writes.get(name, 0), 2) for name in ("offered_writes", "acknowledged_percent", "write_p99_ms", "violations")}
         return jobs, figures | {"writes_outlast_jobs": outlasts_jobs, "peak_tmpdir_mib": used_bytes.result() // MEBIBYTE}
 
-    def count_mirror_objects(self) -> int:
-        output = subprocess.run(self.build_command("du", "--json", "--depth=0", f"s3://{self.options.mirror}"), stdout=subprocess.PIPE, check=True).stdout
-        return int(json.loads(output.splitlines()[-1])["objects"])
-
 
 def summarize_jobs(jobs: list[Job]) -> dict[str, float]:
     seconds = [job.end - job.start for job in jobs]
@@ -248,12 +265,15 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as directory:
         benchmark = Benchmark(options, Path(directory))
         jobs, figures = benchmark.run_jobs()
-        object_count = benchmark.count_mirror_objects()
+        figures |= {kind: summarize_jobs([job for job in jobs if job.kind == kind]) for kind in options.kinds[: len(jobs)]}
+        print("checking the answers after", json.dumps(figures), file=sys.stderr)
+        benchmark.read_expected_answer()
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
-            list(executor.map(lambda job: benchmark.check_job(job, object_count), jobs))
+            list(executor.map(benchmark.check_job, jobs))
     exact_count, wrong_count = sum(job.inexact_reason is None and not job.errors for job in jobs), sum(bool(job.errors) for job in jobs)
-    result = {"jobs": len(jobs), "exact": exact_count, "wrong": wrong_count, "objects": object_count, "renames": len(benchmark.lifetimes)}
-    print(json.dumps(result | {kind: summarize_jobs([job for job in jobs if job.kind == kind]) for kind in options.kinds[: len(jobs)]} | figures))
+    result = {"jobs": len(jobs), "exact": exact_count, "wrong": wrong_count, "objects": benchmark.object_count}
+    result |= {"differences": len(benchmark.expected_differences), "renames": len(benchmark.lifetimes)}
+    print(json.dumps(result | figures))
     for reason in {job.inexact_reason for job in jobs} - {None}:
         print("not exact:", reason, file=sys.stderr)
     for error in [error for job in jobs for error in job.errors][:3]:
