@@ -9,7 +9,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
-	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/store/placement"
 	"shardwalk/internal/system/timing"
 	"shardwalk/internal/version"
 )
@@ -141,13 +141,13 @@ func (h *Handler) collectStatus(ctx context.Context, request reportRequest) *Sta
 		}
 	}
 	status := buildStatus(h.options.Cluster, reports)
-	if status.Health == HealthUnavailable && h.options.Moves.AwaitsRestore() {
-		status.Notice = rebalance.RestoreNotice
+	if status.Health == HealthUnavailable && h.options.Tables.AwaitsRestore() {
+		status.Notice = placement.RestoreNotice
 	}
 	status.IsLifecyclePaused = h.options.Cluster.Layout.GetPlacement().IsLifecyclePaused
 	status.Time, status.Accounts = startTime.UTC(), summarizeUsage(reports)
 	status.Overload, status.KeyTotals = summarizeOverload(status.Accounts), sumUsageByKey(status.Accounts)
-	if err := h.options.Moves.CheckCreated(); err != nil {
+	if err := h.options.Tables.CheckCreated(); err != nil {
 		status.Health, status.Notice = HealthUnavailable, err.Error()
 	}
 	return status

@@ -13,7 +13,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/store/placement"
 	"shardwalk/internal/system/timing"
 )
 
@@ -26,7 +26,7 @@ const (
 )
 
 func (h *Handler) createCluster(ctx context.Context, _ url.Values) (any, error) {
-	return struct{}{}, h.options.Moves.CreateCluster(ctx, h.options.Cluster.GetNodeName)
+	return struct{}{}, h.options.Tables.CreateCluster(ctx, h.options.Cluster.GetNodeName)
 }
 
 // RefuseRequest answers an S3 request with status 503 and the text of cause.
@@ -44,7 +44,7 @@ func CreateCluster(ctx context.Context, cluster *config.Cluster, clients []*s3cl
 	var cause error
 	for attempt := 0; ; attempt++ {
 		creation, err := tryCreation(ctx, cluster, clients, attempt)
-		if statusCode := s3client.GetStatusCode(err); err == nil || errors.Is(err, rebalance.ErrClusterExists) || statusCode >= 400 && statusCode < 500 {
+		if statusCode := s3client.GetStatusCode(err); err == nil || errors.Is(err, placement.ErrClusterExists) || statusCode >= 400 && statusCode < 500 {
 			return creation, err
 		}
 		if ctx.Err() == nil || cause == nil {
@@ -68,10 +68,10 @@ func tryCreation(ctx context.Context, cluster *config.Cluster, clients []*s3clie
 		switch table := tables[index]; {
 		case len(node.Disks) == 0:
 		case table != nil && len(table.Branches) > 0:
-			return nil, fmt.Errorf("%s: %w", node.Name, rebalance.ErrClusterExists)
+			return nil, fmt.Errorf("%s: %w", node.Name, placement.ErrClusterExists)
 		case node.IsAdded:
 			if table == nil {
-				obstacle = rebalance.NewAbsentAddedNodeError(node.Name)
+				obstacle = placement.NewAbsentAddedNodeError(node.Name)
 			}
 		case table != nil && table.FormatIDs != nil:
 			formatted = append(formatted, clients[index])

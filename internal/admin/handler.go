@@ -29,6 +29,7 @@ import (
 	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/store/placement"
 	"shardwalk/internal/store/rebalance"
 )
 
@@ -79,6 +80,8 @@ type Options struct {
 	Self      layout.NodeIndex
 	Node      Node
 	Heal      *heal.Service
+	Tables    *placement.Service
+	Restorer  *placement.Restorer
 	Moves     *rebalance.Service
 	Buckets   *bucket.Store
 	Transport rpc.Transport

@@ -14,7 +14,7 @@ type LifecycleResumption struct {
 }
 
 func (h *Handler) resumeLifecycle(ctx context.Context, _ url.Values) (any, error) {
-	wasPaused, err := h.options.Moves.ResumeLifecycle(ctx)
+	wasPaused, err := h.options.Tables.ResumeLifecycle(ctx)
 	if err == nil && wasPaused {
 		h.options.Logger.Info("lifecycle expiry resumed")
 	}

@@ -9,20 +9,20 @@ import (
 	"strconv"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/store/placement"
 )
 
 const restorePath, checkObjectsPath = "/-/admin/restore", "/-/admin/restore/objects"
 
 // RestoreReport says what a restore has found.
 type RestoreReport struct {
-	rebalance.RestoreReport
+	placement.RestoreReport
 	// Endpoint is that of a node with the placement table of the copies. A gateway may still have the original's.
 	Endpoint string `json:"endpoint"`
 }
 
 func (h *Handler) restoreCluster(ctx context.Context, query url.Values) (any, error) {
-	report, err := h.options.Moves.Restore(ctx, rebalance.RestoreOptions{
+	report, err := h.options.Restorer.Restore(ctx, placement.RestoreOptions{
 		DryRun: query.Get("confirm") != "true", KeepAccessKeys: query.Get("keep-access-keys") == "true", AssumeCopies: query.Get("assume-copies") == "true",
 		GetName: h.getNodeLabel,
 	})
@@ -33,7 +33,7 @@ func (h *Handler) restoreCluster(ctx context.Context, query url.Values) (any, er
 }
 
 // Restore reports the sets that consist of copies and, unless options say DryRun, makes them current.
-func (c *Client) Restore(ctx context.Context, options rebalance.RestoreOptions) (*RestoreReport, error) {
+func (c *Client) Restore(ctx context.Context, options placement.RestoreOptions) (*RestoreReport, error) {
 	return sendRequest[*RestoreReport](ctx, c, http.MethodPost, restorePath, url.Values{
 		"confirm": {strconv.FormatBool(!options.DryRun)}, "keep-access-keys": {strconv.FormatBool(options.KeepAccessKeys)},
 		"assume-copies": {strconv.FormatBool(options.AssumeCopies)},

@@ -17,7 +17,7 @@ import (
 	"shardwalk/internal/admin"
 	"shardwalk/internal/config"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/store/placement"
 	"shardwalk/internal/system/timing"
 	"shardwalk/internal/tools/devcluster"
 )
@@ -40,7 +40,7 @@ type restoreResult struct {
 
 func newRestoreCommand() *cobra.Command {
 	var flags adminFlags
-	var options rebalance.RestoreOptions
+	var options placement.RestoreOptions
 	var dataDir string
 	var isConfirmed bool
 	command := &cobra.Command{
@@ -96,7 +96,7 @@ func connectToStartingNodes(ctx context.Context, candidates []*s3client.Client) 
 	}
 }
 
-func runRestore(command *cobra.Command, flags *adminFlags, options rebalance.RestoreOptions) error {
+func runRestore(command *cobra.Command, flags *adminFlags, options placement.RestoreOptions) error {
 	ctx := command.Context()
 	candidates, err := flags.listCandidates(ctx)
 	if err != nil {

@@ -29,7 +29,7 @@ type availabilityCache struct {
 
 // CheckAvailable implements admin.Node. Its error is shown without credentials, so it names no node or path.
 func (s *server) CheckAvailable() error {
-	if err := cmp.Or(s.CheckRunning(), s.core.LineageTransport.CheckOpen(), s.core.Moves.CheckCreated()); err != nil {
+	if err := cmp.Or(s.CheckRunning(), s.core.LineageTransport.CheckOpen(), s.core.Tables.CheckCreated()); err != nil {
 		return err
 	}
 	cache := &s.availability

@@ -11,7 +11,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/config"
 	"shardwalk/internal/disk"
-	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/store/placement"
 )
 
 // formatConcurrency is high because formatting mostly waits for syncs.
@@ -19,7 +19,7 @@ const formatConcurrency = 32
 
 // FormatCluster formats all disks of a cluster whose file does not exist yet, under a new incarnation.
 func FormatCluster(cluster *config.Cluster) error {
-	table, err := rebalance.EncodeNewClusterTable(cluster.Layout)
+	table, err := placement.EncodeNewClusterTable(cluster.Layout)
 	if err != nil {
 		return err
 	}
@@ -28,7 +28,7 @@ func FormatCluster(cluster *config.Cluster) error {
 
 // FormatNode formats the disks of one node, which gets its incarnation from "shardwalk cluster create" or from an existing cluster.
 func FormatNode(cluster *config.Cluster, node layout.NodeIndex) error {
-	table, err := rebalance.EncodeFormattedNodeTable(cluster.Layout, node)
+	table, err := placement.EncodeFormattedNodeTable(cluster.Layout, node)
 	if err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func restoreFormerHost(ctx context.Context, options Options) error {
 	defer s.core.Close()
 	s.endpoint.Serve(listener, mux)
 	s.core.tasks.Go(func() { _ = s.followMembership(s.core.lifetime) }) // The next start reports a contradiction.
-	return s.core.Moves.RestoreHost(ctx, member.GetMember(), func(current layout.Member) error { return s.checkSuccessorStopped(ctx, current) })
+	return s.core.Tables.RestoreHost(ctx, member.GetMember(), func(current layout.Member) error { return s.checkSuccessorStopped(ctx, current) })
 }
 
 // checkSuccessorStopped fails if current, the node's entry in the placement table, may be the program that listens at its address.

@@ -67,7 +67,7 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 	gateway.Handler = s3api.NewHandler(s3api.Options{
 		Verifier: gateway.Verifier, Hosts: gateway.Hosts, Objects: c.Objects, Buckets: c.Buckets, Listing: c.Listing, Blocks: c.Blocks,
 		CheckLifecycleSupport: c.Lifecycle.CheckClockCount,
-		CheckService:          c.Moves.CheckRestored, ExplainOutage: c.explainOutage, Usage: gateway.Usage, RequestLog: requestLog, LogsAllRequests: options.Settings.S3.RequestLog == config.LogAll,
+		CheckService:          c.Tables.CheckRestored, ExplainOutage: c.explainOutage, Usage: gateway.Usage, RequestLog: requestLog, LogsAllRequests: options.Settings.S3.RequestLog == config.LogAll,
 		MaxConcurrentRequests: options.Settings.S3.MaxRequests, MemoryLimitBytes: int64(options.Settings.Runtime.MemoryLimitBytes),
 		TrustedLoadBalancers: options.Settings.S3.TrustedLoadBalancers, ListNodeEndpoints: options.ListNodeEndpoints, Logger: options.Logger, Registerer: options.Registerer,
 	})

@@ -15,15 +15,15 @@ import (
 
 // CheckReady implements admin.Node. Its error is shown without credentials, so it names no path or key.
 func (s *server) CheckReady() error {
-	if err := cmp.Or(s.CheckRunning(), s.core.LineageTransport.CheckOpen(), s.core.Moves.CheckCreated()); err != nil {
+	if err := cmp.Or(s.CheckRunning(), s.core.LineageTransport.CheckOpen(), s.core.Tables.CheckCreated()); err != nil {
 		return err
 	}
 	// A caller that has just emptied a directory must not take the old boot's state for the end of healing.
 	s.core.Disks.VerifyDirectories()
 	var reasons []string
-	if !s.core.Moves.IsTableKnown() {
+	if !s.core.Tables.IsTableKnown() {
 		reasons = append(reasons, "the node has not read the placement table yet")
-		if s.core.Moves.HasLineageConflict() {
+		if s.core.Tables.HasLineageConflict() {
 			reasons = append(reasons, "its peers belong to another incarnation or placement history")
 		}
 	}
@@ -52,7 +52,7 @@ func (s *server) GetDiskStatuses() []admin.DiskStatus {
 	for _, healing := range s.core.Heal.GetStatus() {
 		directory := s.core.Disks.DescribeDisk(healing.Disk)
 		status := describeDisk(&directory, &healing)
-		status.RefusesCommits = status.State.IsVoting() && s.core.Moves.RefusesCommits()
+		status.RefusesCommits = status.State.IsVoting() && s.core.Tables.RefusesCommits()
 		statuses = append(statuses, status)
 	}
 	return statuses

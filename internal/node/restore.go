@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/store/placement"
 	"shardwalk/internal/system/timing"
 )
 
@@ -19,7 +19,7 @@ var errRestartRequested = errors.New("a restore has replaced the node's placemen
 // waitForRestartRequest returns errRestartRequested, or nil if ctx ends first.
 func (s *server) waitForRestartRequest(ctx context.Context) error {
 	select {
-	case <-s.core.Moves.RestartRequests():
+	case <-s.core.Restorer.RestartRequests():
 		if timing.Sleep(ctx, restartDelay) {
 			return errRestartRequested
 		}
@@ -30,8 +30,8 @@ func (s *server) waitForRestartRequest(ctx context.Context) error {
 
 // explainOutage is that of s3api.Options.
 func (c *Core) explainOutage() string {
-	if c.Moves.AwaitsRestore() {
-		return rebalance.RestoreNotice
+	if c.Tables.AwaitsRestore() {
+		return placement.RestoreNotice
 	}
 	return ""
 }

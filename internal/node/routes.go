@@ -12,7 +12,7 @@ import (
 type router struct {
 	hosts                   *addressing.Resolver
 	s3Handler, adminHandler http.Handler
-	// checkCreated is rebalance.Service.CheckCreated.
+	// checkCreated is placement.Service.CheckCreated.
 	checkCreated func() error
 	load         *loadMeter
 }

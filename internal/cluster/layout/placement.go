@@ -1,8 +1,10 @@
 package layout
 
 import (
+	"context"
 	"slices"
 	"sort"
+	"time"
 )
 
 // Group lists nodes that sets connect, and those sets. A node is in at most one group.
@@ -163,4 +165,35 @@ func computeColumnCount(groups []Group) int {
 	}
 	slices.Sort(sizes)
 	return sizes[len(sizes)/2]
+}
+
+// WaitForChange waits for duration, or until p is superseded. It reports whether ctx is still active.
+func (p *Placement) WaitForChange(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-p.Superseded():
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// ListTableNodes returns the nodes of the set that holds the tables, in ascending order.
+func (p *Placement) ListTableNodes() []NodeIndex {
+	var nodes []NodeIndex
+	for _, location := range p.Sets[0].Disks {
+		nodes = append(nodes, location.Node)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// GetDriveIndex returns the position among its node's drives of a disk that p stores.
+func (p *Placement) GetDriveIndex(id DiskID) int {
+	sets := p.ListStoredSets()
+	for index := range sets {
+		if sets[index].ID == id.Set {
+			return sets[index].Disks[id.Index].Index
+		}
+	}
+	return 0
 }

@@ -138,7 +138,7 @@ func (s *bucketScan) expirePage(ctx context.Context, kind object.ExaminedKind, p
 	// A recovery pauses expiry before it can bring back earlier rules, so the pause is read last.
 	if err := s.confirmRules(ctx); err != nil {
 		return err
-	} else if isPaused, err := s.options.Moves.ReadLifecyclePause(ctx); err != nil {
+	} else if isPaused, err := s.options.Tables.ReadLifecyclePause(ctx); err != nil {
 		return err
 	} else if isPaused {
 		return ErrPaused

@@ -19,7 +19,7 @@ import (
 	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/object"
-	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/store/placement"
 	"shardwalk/internal/system/timing"
 )
 
@@ -35,7 +35,7 @@ type Options struct {
 	Buckets    *bucket.Store
 	Objects    *object.Store
 	Heal       *heal.Service
-	Moves      *rebalance.Service
+	Tables     *placement.Service
 	Background *background.Scheduler
 	Interval   time.Duration
 	// ListSets returns the sets that this node scans. It is harmless if two nodes scan the same set.

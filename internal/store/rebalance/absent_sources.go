@@ -29,6 +29,8 @@ type sourceWaiver struct {
 	arrivalTime time.Time
 }
 
+type emptyMessage = rpc.JSONMessage[struct{}]
+
 var waiverMethod = rpc.Method[rpc.JSONMessage[sourceWaiver], emptyMessage]{ID: 133, Timeout: sourceWaiverLifetime}
 
 // serveWaiver succeeds once the copy answers a recovery.

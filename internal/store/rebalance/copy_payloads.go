@@ -133,7 +133,7 @@ func (p *copyPass) transferSegment(ctx context.Context, file diskapi.SegmentID, 
 
 // waitWhilePaused suspends a pass, which lasts at least as long as its largest object. Requests wait for a handoff, so that goes on.
 func (p *copyPass) waitWhilePaused(ctx context.Context) {
-	for placement := p.layout.GetPlacement(); placement.IsPaused && !placement.IsServing(p.child.ID) && waitForChange(ctx, placement, idleDelay); {
+	for placement := p.layout.GetPlacement(); placement.IsPaused && !placement.IsServing(p.child.ID) && placement.WaitForChange(ctx, idleDelay); {
 		placement = p.layout.GetPlacement()
 	}
 }

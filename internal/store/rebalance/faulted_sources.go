@@ -84,7 +84,7 @@ func (s *Service) unblockFinishedCopies(ctx context.Context, set layout.SetIndex
 		return cmp.Or(options.Refusal, ctx.Err())
 	}
 	go s.allowDiscards(ctx, slices.Clone(blocking))
-	for len(blocking) > 0 && timing.Sleep(ctx, maxRetryDelay) {
+	for len(blocking) > 0 && timing.Sleep(ctx, timing.MaxRetryDelay) {
 		blocking = slices.DeleteFunc(blocking, isUnblocked)
 	}
 	return ctx.Err()

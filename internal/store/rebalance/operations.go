@@ -12,9 +12,6 @@ import (
 	"shardwalk/internal/store/rebalance/planner"
 )
 
-// maxProposalCount bounds the attempts of a command whose table keeps losing to those of the coordinator.
-const maxProposalCount = 8
-
 // Change is an operator's change of the cluster's nodes. The zero value only balances the drives.
 type Change struct {
 	// Added has the nodes that are to hold disks. The description of one that the table has with drives is ignored.
@@ -29,7 +26,7 @@ type Change struct {
 
 // PlanChange returns what ApplyChange would do now. An error that wraps heal.ErrRefused says what to do instead.
 func (s *Service) PlanChange(ctx context.Context, change Change) (*planner.Plan, error) {
-	placement, err := s.fetchDecidedTable(ctx)
+	placement, err := s.tables.FetchDecidedTable(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +35,7 @@ func (s *Service) PlanChange(ctx context.Context, change Change) (*planner.Plan,
 
 // ApplyChange starts the moves for change. They replace those of an earlier change that are not switched yet.
 func (s *Service) ApplyChange(ctx context.Context, change Change) (plan *planner.Plan, err error) {
-	err = s.updateTable(ctx, func(next *layout.Table) error {
+	err = s.tables.UpdateTable(ctx, func(next *layout.Table) error {
 		if plan, err = s.planChange(ctx, next, change); err == nil {
 			*next = *plan.Table
 		}
@@ -49,7 +46,7 @@ func (s *Service) ApplyChange(ctx context.Context, change Change) (plan *planner
 
 // SetPaused stops or resumes copies, switches and the deletion of moved keys. Handoffs always finish.
 func (s *Service) SetPaused(ctx context.Context, isPaused bool) error {
-	return s.updateTable(ctx, func(next *layout.Table) error {
+	return s.tables.UpdateTable(ctx, func(next *layout.Table) error {
 		next.IsPaused = isPaused
 		return nil
 	})
@@ -57,7 +54,7 @@ func (s *Service) SetPaused(ctx context.Context, isPaused bool) error {
 
 // CancelMoves abandons the moves that are not switched yet. Sets that have moved stay where they are, and draining nodes stay in the cluster.
 func (s *Service) CancelMoves(ctx context.Context) error {
-	return s.updateTable(ctx, func(next *layout.Table) error {
+	return s.tables.UpdateTable(ctx, func(next *layout.Table) error {
 		if len(next.Moves) == 0 {
 			return fmt.Errorf("%w: no set is being copied, so there is nothing to cancel", heal.ErrRefused)
 		}
@@ -69,24 +66,6 @@ func (s *Service) CancelMoves(ctx context.Context) error {
 		}
 		return nil
 	})
-}
-
-// updateTable decides a successor of the newest table, which edit has changed.
-func (s *Service) updateTable(ctx context.Context, edit func(next *layout.Table) error) error {
-	for range maxProposalCount {
-		placement, err := s.fetchDecidedTable(ctx)
-		if err != nil {
-			return err
-		}
-		next := placement.NewSuccessor()
-		if err := edit(next); err != nil {
-			return err
-		}
-		if isApplied, err := s.proposeTable(ctx, next); isApplied || err != nil {
-			return err
-		}
-	}
-	return errors.New("the placement table keeps changing: run the command again")
 }
 
 func listNodesWithDrives(table *layout.Table) []layout.NodeIndex {

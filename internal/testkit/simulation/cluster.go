@@ -24,7 +24,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/node"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/store/placement"
 	"shardwalk/internal/system/timing"
 )
 
@@ -113,7 +113,7 @@ func newCluster(test testing.TB, s *scenario, recorded *trace) *cluster {
 	c.requireNoError(err)
 	// Odd seeds have the default incarnation of an upgraded cluster.
 	if s.seed%2 == 0 {
-		c.initialTable, err = rebalance.EncodeNewClusterTable(c.layout)
+		c.initialTable, err = placement.EncodeNewClusterTable(c.layout)
 		c.requireNoError(err)
 	}
 	c.setFilter(nil)
@@ -221,7 +221,7 @@ func (c *cluster) startNode(m *machine, started *process) {
 // createCluster returns once the node has an incarnation, or has stopped.
 func (p *process) createCluster(index layout.NodeIndex) {
 	for delay := 5*time.Second + time.Duration(index)*100*time.Millisecond + time.Millisecond; timing.Sleep(p.lifetime, delay); delay = 2 * time.Second {
-		if err := p.Moves.CreateCluster(p.lifetime, func(node layout.NodeIndex) string { return fmt.Sprint(node) }); err == nil || errors.Is(err, rebalance.ErrClusterExists) {
+		if err := p.Tables.CreateCluster(p.lifetime, func(node layout.NodeIndex) string { return fmt.Sprint(node) }); err == nil || errors.Is(err, placement.ErrClusterExists) {
 			return
 		}
 	}
@@ -356,7 +356,7 @@ func (c *cluster) corruptFiles(m *machine, directory string, count int) {
 
 func (m *machine) isReady() bool {
 	running := m.process.Load()
-	return running != nil && running.Moves.IsTableKnown() && running.Heal.IsReady()
+	return running != nil && running.Tables.IsTableKnown() && running.Heal.IsReady()
 }
 
 // inspect returns nil while the disk is offline or its node is down.

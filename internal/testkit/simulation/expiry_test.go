@@ -51,7 +51,7 @@ var _ = registerMutations([]mutation{
 		{expiryFile, "runForParts(ctx, len(witnesses),", "runForParts(ctx, 0,"},
 	}},
 	{"expiry reads its own clock", "TestOneWrongClockExpiresNothing", []sourceEdit{
-		{"node/core.go", "Heal: core.Heal, Moves: core.Moves,", "Heal: core.Heal, Moves: core.Moves, Now: options.Now,"},
+		{"node/core.go", "Heal: core.Heal, Tables: core.Tables,", "Heal: core.Heal, Tables: core.Tables, Now: options.Now,"},
 		{"store/lifecycle/service.go", "type Options struct {", "type Options struct {\nNow func() time.Time"},
 		{"store/lifecycle/service.go", "return lower, err", "return s.options.Now(), err"},
 	}},
@@ -65,10 +65,10 @@ var _ = registerMutations([]mutation{
 		{expiryFile, "max(stored.ModifiedMillis, stored.Version.WriteID.GetUnixMillis())", "stored.ModifiedMillis"},
 	}},
 	{"a recovery does not pause expiry", "TestRecoveryPausesExpiry", []sourceEdit{
-		{"store/rebalance/recovery.go", "		next.IsLifecyclePaused = true\n", ""},
+		{"store/placement/recovery.go", "		next.IsLifecyclePaused = true\n", ""},
 	}},
 	{"a restore does not pause expiry", "TestRestorePausesExpiry", []sourceEdit{
-		{"store/rebalance/restore_steps.go", "next.IsLifecyclePaused = true", ""},
+		{"store/placement/restore_steps.go", "next.IsLifecyclePaused = true", ""},
 	}},
 })
 
@@ -458,7 +458,7 @@ func TestExpiryYieldsToADecidedCompletion(t *testing.T) {
 func (s *expiryScript) expectPauseUntilResumed(key string) {
 	s.expectError(s.scanOn(0), lifecycle.ErrPaused)
 	s.expectObject(key, true)
-	wasPaused, err := s.getProcess(0).Moves.ResumeLifecycle(s.ctx)
+	wasPaused, err := s.getProcess(0).Tables.ResumeLifecycle(s.ctx)
 	if s.requireNoError(err); !wasPaused {
 		s.test.Error("expected a pause to end")
 	}

@@ -20,7 +20,7 @@ func (s *moveScript) changeHostAfterSplit(beforeChange func()) layout.Member {
 	s.waitUntilMoved()
 	beforeChange()
 	former := s.getPlacement(0).Nodes[movedNode]
-	s.getProcess(movedNode).Moves.RecordHost(context.Background(), layout.Member{Host: "successor"})
+	s.getProcess(movedNode).Tables.RecordHost(context.Background(), layout.Member{Host: "successor"})
 	time.Sleep(time.Second)
 	return former
 }
@@ -60,7 +60,7 @@ func TestFormerHostNeedsAStoppedSuccessorAndHealthyQuorums(t *testing.T) {
 			s.test.Helper()
 			ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 			defer cancel()
-			err := s.getProcess(movedNode).Moves.RestoreHost(ctx, former, func(layout.Member) error { return successorErr })
+			err := s.getProcess(movedNode).Tables.RestoreHost(ctx, former, func(layout.Member) error { return successorErr })
 			if actual := s.getPlacement(movedNode).Nodes[movedNode].Host; actual != expected || (err == nil) != (expected == former.Host) {
 				s.test.Fatalf("expected the host %q, actual %q and error %v", expected, actual, err)
 			}
@@ -100,7 +100,7 @@ func TestFormerHostNeedsHealthyQuorumsAfterASwitch(t *testing.T) {
 		restoreHost := func() error {
 			ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 			defer cancel()
-			return s.getProcess(movedNode).Moves.RestoreHost(ctx, former, func(layout.Member) error { return nil })
+			return s.getProcess(movedNode).Tables.RestoreHost(ctx, former, func(layout.Member) error { return nil })
 		}
 		if restoreHost() == nil {
 			t.Error("the former host was restored while a set needed the successor's disk")
@@ -135,7 +135,7 @@ func TestMachinesWithBlankDrivesRecordNoHost(t *testing.T) {
 		s.startAll()
 		ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 		defer cancel()
-		s.getProcess(movedNode).Moves.RecordHost(ctx, layout.Member{Host: "successor"})
+		s.getProcess(movedNode).Tables.RecordHost(ctx, layout.Member{Host: "successor"})
 		if actual := s.getPlacement(0); actual.Version != version {
 			t.Errorf("expected table version %d, actual %d with the entry %+v", version, actual.Version, actual.Nodes[movedNode])
 		}
@@ -154,7 +154,7 @@ func TestHostIsRecordedOnceALateDriveIsMounted(t *testing.T) {
 		s.requireNoError(m.storage.Rename(m.paths[0], "/unmounted"))
 		s.startAll()
 		running := s.getProcess(movedNode)
-		go running.Moves.RecordHost(running.lifetime, layout.Member{Host: m.host})
+		go running.Tables.RecordHost(running.lifetime, layout.Member{Host: m.host})
 		time.Sleep(10 * time.Second)
 		if s.getPlacement(0).Nodes[movedNode].Host == m.host {
 			t.Error("a machine without a drive has recorded its host")
@@ -170,13 +170,13 @@ func TestFormerHostNeedsNoUnrelatedSet(t *testing.T) {
 		const addedNode = 9
 		s.changeNodes(s.machines[addedNode:addedNode+4], nil)
 		s.waitUntilMoved()
-		former, moves := s.getPlacement(0).Nodes[addedNode], s.getProcess(addedNode).Moves
-		moves.RecordHost(context.Background(), layout.Member{Host: "successor"})
+		former, tables := s.getPlacement(0).Nodes[addedNode], s.getProcess(addedNode).Tables
+		tables.RecordHost(context.Background(), layout.Member{Host: "successor"})
 		// The second group has neither the tables nor a set of the added nodes.
 		s.crashMachines(s.machines[4:8]...)
 		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 		defer cancel()
-		s.requireNoError(moves.RestoreHost(ctx, former, func(layout.Member) error { return nil }))
+		s.requireNoError(tables.RestoreHost(ctx, former, func(layout.Member) error { return nil }))
 	})
 }
 
@@ -192,7 +192,7 @@ func TestDriveThatMissedAMoveServesOnceTheNodeHasItsFirstHostAgain(t *testing.T)
 		m.host = "successor"
 		s.requireNoError(m.storage.Rename(m.paths[1], "/unmounted"))
 		s.startAll()
-		s.getProcess(movedNode).Moves.RecordHost(context.Background(), layout.Member{Host: m.host})
+		s.getProcess(movedNode).Tables.RecordHost(context.Background(), layout.Member{Host: m.host})
 		time.Sleep(20 * time.Second)
 
 		s.kill(m) // A crash would undo the rename of the directory.
@@ -201,7 +201,7 @@ func TestDriveThatMissedAMoveServesOnceTheNodeHasItsFirstHostAgain(t *testing.T)
 		s.startAll()
 		time.Sleep(20 * time.Second)
 		s.expectError(s.getProcess(movedNode).Disks.DescribeDrive(1).Err, disk.ErrRefused)
-		s.getProcess(movedNode).Moves.RecordHost(context.Background(), former)
+		s.getProcess(movedNode).Tables.RecordHost(context.Background(), former)
 		time.Sleep(30 * time.Second)
 		s.requireNoError(s.getProcess(movedNode).Disks.DescribeDrive(1).Err)
 		s.waitUntilReady(m)

@@ -12,7 +12,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/heal"
-	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/store/placement"
 	"shardwalk/internal/testkit/knownbug"
 )
 
@@ -147,7 +147,7 @@ func TestKnownBugPartialRestoreIsAcceptedAsAMove(t *testing.T) {
 	runScript(t, newCopyScenario(topologyTwoGroups), func(s *script) {
 		s.putNumberedProbes(0, "key", 8)
 		laterKeys := s.restoreSecondSet(s.takeBackup())
-		_, err := s.runRestore(0, rebalance.RestoreOptions{KeepAccessKeys: true})
+		_, err := s.runRestore(0, placement.RestoreOptions{KeepAccessKeys: true})
 		if errors.Is(err, heal.ErrRefused) {
 			return
 		}

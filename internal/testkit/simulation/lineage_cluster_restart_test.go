@@ -17,10 +17,10 @@ import (
 
 var _ = registerMutations([]mutation{
 	{"a cluster restart is not recorded", "TestRestoredClusterOutlastsTheReturnOfAllAddedNodes", []sourceEdit{
-		{"store/rebalance/service.go", "Store(s.isNewCluster())", "Store(true)"},
+		{"store/placement/service.go", "Store(s.isNewCluster())", "Store(true)"},
 	}},
 	{"the lineage id ignores cluster restarts", "TestRestoredClusterRefusesCallsUnderALaterTable", []sourceEdit{
-		{"store/rebalance/tables.go", "return table.GetLineageID()", "return table.GetBranch().ID"}, skipTableConfirmation,
+		{"store/placement/tables.go", "return table.GetLineageID()", "return table.GetBranch().ID"}, skipTableConfirmation,
 	}},
 })
 

@@ -11,7 +11,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/s3/s3client"
-	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/store/placement"
 	"shardwalk/internal/testkit/slowtest"
 )
 
@@ -23,7 +23,7 @@ func (c *cluster) reinstallMachines(machines ...*machine) {
 	c.eraseMachines(machines...)
 	for _, m := range machines {
 		m.hasFirstClusterFile, m.createsCluster = true, true
-		table, err := rebalance.EncodeFormattedNodeTable(c.readClusterFile(m), m.index)
+		table, err := placement.EncodeFormattedNodeTable(c.readClusterFile(m), m.index)
 		c.requireNoError(err)
 		c.formatDisks(m, table)
 	}
@@ -56,14 +56,14 @@ func TestFormattingCreatesNoCluster(t *testing.T) {
 		if _, _, err := s.getProcess(0).s3.GetObject(context.Background(), probeBucket, keys[0]); s3client.GetStatusCode(err) != http.StatusServiceUnavailable {
 			t.Errorf("expected status 503, actual %v", err)
 		}
-		if err := s.getProcess(0).Moves.CheckCreated(); !errors.Is(err, rebalance.ErrNoCluster) || len(s.putProbes(s.machines[0])) > 0 {
-			t.Errorf("expected %v and no acknowledged write, actual %v", rebalance.ErrNoCluster, err)
+		if err := s.getProcess(0).Tables.CheckCreated(); !errors.Is(err, placement.ErrNoCluster) || len(s.putProbes(s.machines[0])) > 0 {
+			t.Errorf("expected %v and no acknowledged write, actual %v", placement.ErrNoCluster, err)
 		}
 		s.startMachines(s.machines...)
 		time.Sleep(10 * time.Second)
 		s.expectSuperseded(false, s.machines...)
-		if err := s.getProcess(0).Moves.CreateCluster(context.Background(), nil); !errors.Is(err, rebalance.ErrClusterExists) {
-			t.Errorf("expected %v, actual %v", rebalance.ErrClusterExists, err)
+		if err := s.getProcess(0).Tables.CreateCluster(context.Background(), nil); !errors.Is(err, placement.ErrClusterExists) {
+			t.Errorf("expected %v, actual %v", placement.ErrClusterExists, err)
 		}
 	})
 }

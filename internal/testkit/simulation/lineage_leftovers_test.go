@@ -16,7 +16,7 @@ import (
 
 var _ = registerMutations([]mutation{
 	{"a table proves that its sets have the data", "TestAdoptedTableDeletesNoRestoredData", []sourceEdit{
-		{"store/rebalance/disk_tasks.go", "Key+\"\\x00\", 1)\n\treturn err", "Key+\"\\x00\", 1)\n\t_ = err\n\treturn nil"},
+		{"store/placement/service.go", "Key+\"\\x00\", 1)\n\treturn err", "Key+\"\\x00\", 1)\n\t_ = err\n\treturn nil"},
 	}},
 })
 

@@ -31,13 +31,13 @@ import (
 
 var _ = registerMutations([]mutation{
 	{"a recovery continues the history", "TestSupersededNodesStayOutOfServiceUntilTheyAreEmptied", []sourceEdit{
-		{"store/rebalance/recovery.go", "current, err = s.startBranch(ctx, current, set, &options)", ""},
+		{"store/placement/recovery.go", "current, err = r.startBranch(ctx, current, set)", ""},
 	}},
 	{"nodes serve calls of any history", "TestFenceNeedsNoExchangeOfTables", []sourceEdit{
-		{"store/rebalance/lineage_transport.go", " || binary.LittleEndian.Uint64(payload[size:]) != t.lineageID.Load()", ""},
+		{"store/placement/lineage_transport.go", " || binary.LittleEndian.Uint64(payload[size:]) != t.lineageID.Load()", ""},
 	}},
 	{"a late formatting counts as complete", "TestFormattedNodesStartInAnyOrderAndOnlyOnce", []sourceEdit{
-		{"store/rebalance/saved_tables.go", "case s.isLateFormat(saved, table):", "case false:"},
+		{"store/placement/saved_tables.go", "case s.self.isLateFormat(saved, table):", "case false:"},
 	}},
 })
 

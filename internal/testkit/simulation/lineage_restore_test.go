@@ -16,11 +16,11 @@ import (
 
 // The tests in this file check that nodes with an old table of the right lineage serve no copy of the cluster (I17).
 
-var skipTableConfirmation = sourceEdit{"store/rebalance/service.go", "options.Client.WaitUntilWritable = s.waitForClusterRestart\n\toptions.Disks.SetCommitCheck(s.checkClusterRestart)", ""}
+var skipTableConfirmation = sourceEdit{"store/placement/service.go", "options.Client.WaitUntilWritable = s.restart.waitUntilWritable\n\toptions.Disks.SetCommitCheck(s.restart.checkCommit)", ""}
 
 var _ = registerMutations([]mutation{
 	{"disks vote before a newer table can arrive", "TestRemovedNodesWithAnOldTableAcknowledgeNothingOfTheirOwn", []sourceEdit{
-		{"store/rebalance/startup.go", "timing.Sleep(ctx, votingDelay)", "timing.Sleep(ctx, 0)"}, skipTableConfirmation,
+		{"store/placement/startup.go", "timing.Sleep(ctx, votingDelay)", "timing.Sleep(ctx, 0)"}, skipTableConfirmation,
 	}},
 	{"writes need no confirmed table", "TestRestoredNodesAcknowledgeNoWriteUnderAnUnconfirmedTable", []sourceEdit{skipTableConfirmation}},
 })

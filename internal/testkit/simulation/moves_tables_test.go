@@ -16,7 +16,7 @@ import (
 
 var _ = registerMutations([]mutation{
 	{"nodes exchange tables only with their usual peers", "TestEverySubsetOfNodesLearnsAMissedTable", []sourceEdit{
-		{"store/rebalance/exchange.go", "count, interval := 1, distantPeerInterval", "count, interval := 0, distantPeerInterval"},
+		{"store/placement/peers.go", "count, interval := 1, distantPeerInterval", "count, interval := 0, distantPeerInterval"},
 	}},
 })
 

@@ -270,7 +270,7 @@ func TestNewHostsOfAddedNodesReachEveryTable(t *testing.T) {
 		var changes sync.WaitGroup
 		for node := 5; node < len(s.machines); node++ {
 			changes.Go(func() {
-				s.getProcess(node).Moves.RecordHost(context.Background(), layout.Member{Host: fmt.Sprint("moved", node)})
+				s.getProcess(node).Tables.RecordHost(context.Background(), layout.Member{Host: fmt.Sprint("moved", node)})
 			})
 		}
 		changes.Wait()

@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/store/heal"
+	"shardwalk/internal/store/placement"
 	"shardwalk/internal/store/rebalance"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -23,13 +24,13 @@ var _ = registerMutations([]mutation{
 		{"disk/adoption.go", "if recovery > b.state.FinishedRecovery {", "if false {"},
 	}},
 	{"a restore repeats the version of an earlier one", "TestRestoreOutranksTheVersionsAfterItsBackup", []sourceEdit{
-		{"store/rebalance/restore_plan.go", "max(joined+1, heal.GetRecoveryVersionAt(now))", "joined + 1"},
+		{"store/placement/restore_plan.go", "max(joined+1, heal.GetRecoveryVersionAt(now))", "joined + 1"},
 	}},
 	{"a recovery ignores the version of a restore", "TestRecoveryOutranksARestoreWithAFastClock", []sourceEdit{
 		{"store/heal/recover_metadata.go", ", statuses.byDisk[index].JoinedRecovery)", ")"},
 	}},
 	{"a repeated restore accepts a disk that missed the first", "TestDiskThatMissedARestoreAddsNoLaterRecord", []sourceEdit{
-		{"store/rebalance/restore_plan.go", "if surveyed.JoinedRecovery >= finished || !surveyed.State.WasComplete {", "if true || finished == 0 {"},
+		{"store/placement/restore_plan.go", "if surveyed.JoinedRecovery >= finished || !surveyed.State.WasComplete {", "if true || finished == 0 {"},
 	}},
 })
 
@@ -68,7 +69,7 @@ func TestDiskThatMissedARestoreAddsNoLaterRecord(t *testing.T) {
 	t.Parallel()
 	for _, variant := range []string{"original", "restarted original", "later copy", "snapshots"} {
 		t.Run(variant, func(t *testing.T) {
-			settings, options := newCopyScenario(topology3Plus1), rebalance.RestoreOptions{AssumeCopies: variant == "snapshots"}
+			settings, options := newCopyScenario(topology3Plus1), placement.RestoreOptions{AssumeCopies: variant == "snapshots"}
 			settings.hasCreationTimes = !options.AssumeCopies
 			runScript(t, settings, func(s *script) {
 				keys, absent := s.putNumberedProbes(0, "key", 8), s.machines[3]
@@ -117,7 +118,7 @@ func TestMovedDiskThatMissedARestoreKeepsItsShards(t *testing.T) {
 				for _, started := range [][]*machine{slices.Delete(slices.Clone(s.machines), 3, 4), s.machines[3:4]} {
 					s.startMachines(started...)
 					time.Sleep(10 * time.Second)
-					_, err := s.runRestore(0, rebalance.RestoreOptions{KeepAccessKeys: true})
+					_, err := s.runRestore(0, placement.RestoreOptions{KeepAccessKeys: true})
 					s.requireNoError(err)
 					time.Sleep(3 * time.Minute)
 				}
@@ -143,7 +144,7 @@ func TestRecoveryUsesTheShardsOfADiskThatMissedARestore(t *testing.T) {
 		s.eraseMachines(s.machines[1])
 		s.startAllAndWait()
 		// The emptied node adopts the first table that it gets. If that is node 3's, the repeated command replaces it.
-		_, err := s.runRestore(0, rebalance.RestoreOptions{})
+		_, err := s.runRestore(0, placement.RestoreOptions{})
 		s.requireNoError(err)
 		time.Sleep(10 * time.Second)
 		s.recoverSet(0, heal.RecoverOptions{})
@@ -177,7 +178,7 @@ func TestRestoreDisablesCachedAccessKeysBeforeItReturns(t *testing.T) {
 	runScript(t, newCopyScenario(topology3Plus1), func(s *script) {
 		key := s.addAccessKey()
 		s.expectValidKey(key, true)
-		_, err := s.runRestore(0, rebalance.RestoreOptions{AssumeCopies: true})
+		_, err := s.runRestore(0, placement.RestoreOptions{AssumeCopies: true})
 		s.requireNoError(err)
 		s.expectValidKey(key, false)
 	})
@@ -191,10 +192,10 @@ func TestConcurrentRestoresThroughOneNodeAllSucceed(t *testing.T) {
 		s.copyBack(s.takeBackup(), s.getStorageMachines()...)
 		s.startAllAndWait()
 		var commands sync.WaitGroup
-		moves, failures := s.getProcess(7).Moves, make([]error, 4)
+		restorer, failures := s.getProcess(7).Restorer, make([]error, 4)
 		for index := range failures {
 			commands.Go(func() {
-				_, failures[index] = moves.Restore(context.Background(), rebalance.RestoreOptions{GetName: getNodeName})
+				_, failures[index] = restorer.Restore(context.Background(), placement.RestoreOptions{GetName: getNodeName})
 			})
 		}
 		commands.Wait()
@@ -236,7 +237,7 @@ func TestRestoreOutranksTheVersionsAfterItsBackup(t *testing.T) {
 				s.crashMachines(s.machines[2])
 				s.startMachines(absent)
 				time.Sleep(10 * time.Second)
-				_, err := s.runRestore(0, rebalance.RestoreOptions{})
+				_, err := s.runRestore(0, placement.RestoreOptions{})
 				s.requireNoError(err)
 				time.Sleep(10 * time.Second)
 				s.startAll()
@@ -298,7 +299,7 @@ func TestRefusedRecoveryNamesTheRestoreThatAnEmptiedNodeHasMissed(t *testing.T) 
 		if !errors.Is(err, heal.ErrRefused) || !strings.Contains(err.Error(), "shardwalk restore --confirm") {
 			t.Fatalf("expected a refusal that names the restore command, actual %v", err)
 		}
-		_, err = s.runRestore(0, rebalance.RestoreOptions{})
+		_, err = s.runRestore(0, placement.RestoreOptions{})
 		s.requireNoError(err)
 		time.Sleep(10 * time.Second)
 		s.recoverSet(0, heal.RecoverOptions{})

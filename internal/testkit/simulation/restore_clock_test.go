@@ -6,16 +6,16 @@ import (
 	"testing"
 	"time"
 
-	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/store/placement"
 	"shardwalk/internal/testkit/slowtest"
 )
 
 var _ = registerMutations([]mutation{
 	{"one clock decides the version of a restore", "TestOneWrongClockDoesNotReorderRestores", []sourceEdit{
-		{"store/rebalance/restore_plan.go", "set.assignRecovery(plan.recoveries, plan.medianTime)", "set.assignRecovery(plan.recoveries, time.UnixMicro(surveys[0].UnixMicros))"},
+		{"store/placement/restore_plan.go", "set.assignRecovery(plan.recoveries, plan.medianTime)", "set.assignRecovery(plan.recoveries, time.UnixMicro(surveys[0].UnixMicros))"},
 	}},
 	{"one clock decides the generation of a restore", "TestOneWrongClockDoesNotReorderRestores", []sourceEdit{
-		{"store/rebalance/restore_steps.go", "max(request.UnixMillis, 0)", "max(s.options.Client.Now().UnixMilli(), 0)"},
+		{"store/placement/restore_steps.go", "max(request.UnixMillis, 0)", "max(r.tables.options.Client.Now().UnixMilli(), 0)"},
 	}},
 })
 
@@ -45,7 +45,7 @@ func TestOneWrongClockDoesNotReorderRestores(t *testing.T) {
 				s.crashMachines(s.machines[2])
 				s.startMachines(absent)
 				time.Sleep(10 * time.Second)
-				_, err := s.runRestore(0, rebalance.RestoreOptions{})
+				_, err := s.runRestore(0, placement.RestoreOptions{})
 				s.requireNoError(err)
 				s.startAllAndWait()
 				s.waitUntilReady(s.machines...)

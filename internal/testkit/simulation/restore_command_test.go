@@ -20,7 +20,7 @@ import (
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/store/accesskey"
 	"shardwalk/internal/store/heal"
-	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/store/placement"
 	"shardwalk/internal/testkit/slowtest"
 )
 
@@ -33,19 +33,19 @@ var _ = registerMutations([]mutation{
 		{"store/heal/catchup.go", "if c.recovery == nil && statuses.selectDisks(isCopy).Count()", "if false && statuses.selectDisks(isCopy).Count()"},
 	}},
 	{"a partly restored cluster serves its later sets", "TestPartlyRestoredClusterServesNoObject", []sourceEdit{
-		{"store/rebalance/copies.go", "if !s.isClusterRestartConfirmed.Load() && s.getRestore", "if false && s.getRestore"},
+		{"store/placement/copies.go", "if !s.restart.isConfirmed.Load() && s.restoreNotice", "if false && s.restoreNotice"},
 	}},
 	{"copies adopt the table of a gateway", "TestRestoreReplacesTheTablesOfGatewaysAndEmptiedNodes", []sourceEdit{
-		{"store/rebalance/copies.go", "return hasCopy || hasUpgrade\n", "return false && (hasCopy || hasUpgrade)\n"},
+		{"store/placement/copies.go", "return hasCopy || hasUpgrade\n", "return false && (hasCopy || hasUpgrade)\n"},
 	}},
 	{"a restored cluster exchanges tables with its original", "TestRestoredClusterAndItsOriginalRefuseEachOther", []sourceEdit{
-		{"store/rebalance/copies.go", "own.RestoreID == table.RestoreID || ", "true || "},
+		{"store/placement/copies.go", "own.RestoreID == table.RestoreID || ", "true || "},
 	}},
 	{"a restore keeps the access keys", "TestRestoreServesTheBackupAndDisablesAccessKeys", []sourceEdit{
 		{"store/accesskey/store.go", "key.IsDisabled || key.epoch != epoch", "key.IsDisabled || false && key.epoch != epoch"},
 	}},
 	{"a restore accepts disks from different stops", "TestRestoreRefusesAnIncompleteBackup", []sourceEdit{
-		{"store/rebalance/restore_plan.go", "!s.isWaiting || len(earlier) == 0", "true"},
+		{"store/placement/restore_plan.go", "!s.isWaiting || len(earlier) == 0", "true"},
 	}},
 })
 
@@ -92,27 +92,27 @@ func (s *script) startAllAndWait() {
 }
 
 // runRestore also restarts the nodes that ask for it, as package node does.
-func (s *script) runRestore(node int, options rebalance.RestoreOptions) (*rebalance.RestoreReport, error) {
+func (s *script) runRestore(node int, options placement.RestoreOptions) (*placement.RestoreReport, error) {
 	options.GetName = getNodeName
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	report, err := s.getProcess(node).Moves.Restore(ctx, options)
+	report, err := s.getProcess(node).Restorer.Restore(ctx, options)
 	s.restartOnRequest()
 	return report, err
 }
 
 func (s *script) restartOnRequest() {
 	for _, m := range s.machines {
-		if running := m.process.Load(); running != nil && len(running.Moves.RestartRequests()) > 0 {
+		if running := m.process.Load(); running != nil && len(running.Restorer.RestartRequests()) > 0 {
 			s.stopProcess(m)
 			s.start(m)
 		}
 	}
 }
 
-func (s *script) confirmRestore(node int) *rebalance.RestoreReport {
+func (s *script) confirmRestore(node int) *placement.RestoreReport {
 	s.test.Helper()
-	report, err := s.runRestore(node, rebalance.RestoreOptions{})
+	report, err := s.runRestore(node, placement.RestoreOptions{})
 	s.requireNoError(err)
 	s.waitUntilReady(s.listRunningMachines()...)
 	return report
@@ -124,7 +124,7 @@ func (s *script) listRunningMachines() []*machine {
 
 func (s *script) expectRefusedRestore(expectedCause string) {
 	s.test.Helper()
-	if _, err := s.runRestore(0, rebalance.RestoreOptions{}); !errors.Is(err, heal.ErrRefused) || !strings.Contains(err.Error(), expectedCause) {
+	if _, err := s.runRestore(0, placement.RestoreOptions{}); !errors.Is(err, heal.ErrRefused) || !strings.Contains(err.Error(), expectedCause) {
 		s.test.Fatalf("expected a refusal with %q, actual %v", expectedCause, err)
 	}
 }
@@ -225,7 +225,7 @@ func TestRestoreServesTheBackupAndDisablesAccessKeys(t *testing.T) {
 				s.requireNoError(s.getProcess(0).gateway.Keys.RevokeKey(context.Background(), revoked.ID))
 				s.copyBack(backup, s.getStorageMachines()...)
 				s.startAllAndWait()
-				report, err := s.runRestore(8, rebalance.RestoreOptions{DryRun: true})
+				report, err := s.runRestore(8, placement.RestoreOptions{DryRun: true})
 				if s.requireNoError(err); len(report.Sets) != 2 || report.IsApplied || !report.DisablesAccessKeys {
 					t.Fatalf("unexpected report of the dry run: %+v", report)
 				}
@@ -277,7 +277,7 @@ func TestRestoreOfSnapshotsNeedsTheirAssumption(t *testing.T) {
 		if report := s.confirmRestore(0); len(report.Sets) > 0 {
 			t.Fatalf("expected no visible copy, actual %+v", report)
 		}
-		_, err := s.runRestore(4, rebalance.RestoreOptions{AssumeCopies: true}) // Only its cluster file has the gateway.
+		_, err := s.runRestore(4, placement.RestoreOptions{AssumeCopies: true}) // Only its cluster file has the gateway.
 		s.requireNoError(err)
 		s.waitUntilReady(s.machines...)
 		s.expectExactProbes(keys)
@@ -424,7 +424,7 @@ func TestMovedDisksLoseNothing(t *testing.T) {
 					s.startAllAndWait()
 					s.expectRestoreNotice(s.machines...)
 					if command == "restore" {
-						_, err := s.runRestore(0, rebalance.RestoreOptions{KeepAccessKeys: true})
+						_, err := s.runRestore(0, placement.RestoreOptions{KeepAccessKeys: true})
 						s.requireNoError(err)
 					} else {
 						for _, set := range s.getPlacement(0).Sets {
@@ -462,7 +462,7 @@ func TestInterruptedRestoreServesNoRevokedKeyAndCanBeRepeated(t *testing.T) {
 						remainingCount--
 						return remainingCount < 0
 					}))
-					_, _ = s.runRestore(0, rebalance.RestoreOptions{}) // Only the last case completes.
+					_, _ = s.runRestore(0, placement.RestoreOptions{}) // Only the last case completes.
 					if s.setRules(); losesPower {
 						s.crashMachines(s.machines...)
 						s.startAllAndWait()
@@ -492,9 +492,9 @@ func TestConcurrentRestoresLeaveOneHistory(t *testing.T) {
 				s.startAllAndWait()
 				var commands sync.WaitGroup
 				for _, node := range []int{0, 5} {
-					moves := s.getProcess(node).Moves
+					restorer := s.getProcess(node).Restorer
 					// Either may ask to be repeated.
-					commands.Go(func() { _, _ = moves.Restore(context.Background(), rebalance.RestoreOptions{GetName: getNodeName}) })
+					commands.Go(func() { _, _ = restorer.Restore(context.Background(), placement.RestoreOptions{GetName: getNodeName}) })
 					time.Sleep(delay)
 				}
 				commands.Wait()
@@ -617,7 +617,7 @@ func TestRestoredClusterAndItsOriginalRefuseEachOther(t *testing.T) {
 		s.copyBack(s.stopAndCopy(), restored...)
 		s.setRules(separateNodesBelow(4))
 		s.startAllAndWait()
-		_, err := s.runRestore(0, rebalance.RestoreOptions{})
+		_, err := s.runRestore(0, placement.RestoreOptions{})
 		s.requireNoError(err)
 		s.waitUntilReady(restored...)
 		s.setRules()

@@ -8,7 +8,7 @@ import (
 
 var _ = registerMutations([]mutation{
 	{"a restore assumes that sets without hash 0 were moved", "TestRestoreOfOnlySetsWithoutHashZeroIsRefused", []sourceEdit{
-		{"store/rebalance/restore_plan.go", "if !plan.needsRestoreID && newest != nil", "if false && newest != nil"},
+		{"store/placement/restore_plan.go", "if !plan.needsRestoreID && newest != nil", "if false && newest != nil"},
 	}},
 })
 

@@ -20,7 +20,7 @@ func TestFormerHostIsRefusedWhileTheSuccessorCallsItsPeers(t *testing.T) {
 			s.startAll()
 			ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 			defer cancel()
-			return s.getProcess(movedNode).Moves.RestoreHost(ctx, former, func(layout.Member) error { return nil })
+			return s.getProcess(movedNode).Tables.RestoreHost(ctx, former, func(layout.Member) error { return nil })
 		}
 		if err, actual := restoreHostAs("successor"), s.getPlacement(movedNode).Nodes[movedNode].Host; err == nil || actual != "successor" {
 			t.Fatalf("expected an error and the host of the running successor, actual %v and %q", err, actual)
@@ -40,8 +40,8 @@ func TestFormerHostIsRefusedAfterABriefSilenceOfTheSuccessor(t *testing.T) {
 		s.startAll()
 		ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 		defer cancel()
-		moves, result := s.getProcess(movedNode).Moves, make(chan error, 1)
-		go func() { result <- moves.RestoreHost(ctx, former, func(layout.Member) error { return nil }) }()
+		tables, result := s.getProcess(movedNode).Tables, make(chan error, 1)
+		go func() { result <- tables.RestoreHost(ctx, former, func(layout.Member) error { return nil }) }()
 		time.Sleep(15 * time.Second)
 		s.setRules(matchAll(rpctest.Drop, exchangeMethodID))
 		time.Sleep(2 * time.Second)

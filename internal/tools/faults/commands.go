@@ -6,7 +6,7 @@ import (
 	"shardwalk/internal/admin"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/store/accesskey"
-	"shardwalk/internal/store/rebalance"
+	"shardwalk/internal/store/placement"
 )
 
 // RunDiskCommand sends an operator's command, such as "replace", for one disk of owner to receiver. It reports whether
@@ -26,7 +26,7 @@ func (i *Injector) AdoptMovedDisks() {
 	if i.WaitUntilListening(i.GetNodesExcept()); i.ctx.Err() != nil {
 		return
 	}
-	_, err := (&admin.Client{S3: i.Clients[0]}).Restore(i.ctx, rebalance.RestoreOptions{KeepAccessKeys: true})
+	_, err := (&admin.Client{S3: i.Clients[0]}).Restore(i.ctx, placement.RestoreOptions{KeepAccessKeys: true})
 	i.Abort(err)
 }
 

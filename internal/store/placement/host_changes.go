@@ -1,4 +1,4 @@
-package rebalance
+package placement
 
 import (
 	"cmp"
@@ -21,24 +21,19 @@ func (s *Service) RecordHost(ctx context.Context, listed layout.Member) {
 	hasData := func(status heal.DiskStatus) bool { return status.WasComplete }
 	for ; ctx.Err() == nil; timing.Sleep(ctx, minExchangeInterval) {
 		placement := s.layout.GetPlacement()
-		switch host := s.getOwnHost(placement.Table); {
+		switch host := s.self.getOwnHost(placement.Table); {
 		case host == listed.Host:
 			return
 		case host == "":
-			waitForChange(ctx, placement, idleDelay)
+			placement.WaitForChange(ctx, idleDelay)
 		// A restored copy decides nothing before its cluster restart.
-		case (len(placement.GetDisks(s.options.Node)) == 0 || slices.ContainsFunc(s.options.Heal.GetStatus(), hasData)) && s.waitForClusterRestart(ctx) == nil:
-			_ = s.updateTable(ctx, func(next *layout.Table) error { // The loop repeats it.
-				s.setAddress(next, listed)
+		case (len(placement.GetDisks(s.options.Node)) == 0 || slices.ContainsFunc(s.options.Heal.GetStatus(), hasData)) && s.restart.waitUntilWritable(ctx) == nil:
+			_ = s.UpdateTable(ctx, func(next *layout.Table) error { // The loop repeats it.
+				s.self.setAddress(next, listed)
 				return nil
 			})
 		}
 	}
-}
-
-func (s *Service) setAddress(next *layout.Table, listed layout.Member) {
-	member := &next.Nodes[s.options.Node]
-	member.Host, member.S3Port, member.RPCPort = listed.Host, listed.S3Port, listed.RPCPort
 }
 
 // RestoreHost replaces Run on a former machine of the node, whose drives are closed. It returns nil once the table has
@@ -53,14 +48,14 @@ func (s *Service) RestoreHost(ctx context.Context, former layout.Member, checkSt
 	var silenceStartTime time.Time
 	for ; ctx.Err() == nil; timing.Sleep(ctx, exchangeInterval/4) {
 		placement := s.layout.GetPlacement()
-		if host := s.getOwnHost(placement.Table); host == "" {
+		if host := s.self.getOwnHost(placement.Table); host == "" {
 			continue
 		} else if host == former.Host {
 			return nil
 		} else if err := checkStopped(placement.Nodes[s.options.Node]); err != nil {
 			return err // Nodes with an outdated cluster file would dial this machine instead of that one.
 		}
-		err := s.waitForClusterRestart(ctx)
+		err := s.restart.waitUntilWritable(ctx)
 		for _, set := range listDependentSets(placement, s.options.Node) {
 			if err == nil {
 				err = s.options.Heal.CheckHealthyQuorum(ctx, set)
@@ -76,11 +71,11 @@ func (s *Service) RestoreHost(ctx context.Context, former layout.Member, checkSt
 			}
 		}
 		if err == nil {
-			err = s.updateTable(ctx, func(next *layout.Table) error {
+			err = s.UpdateTable(ctx, func(next *layout.Table) error {
 				if next.Version != placement.Version+1 {
 					return errTableChanged // The checks may be outdated.
 				}
-				s.setAddress(next, former)
+				s.self.setAddress(next, former)
 				return nil
 			})
 		}

@@ -1,10 +1,11 @@
-package rebalance
+package placement
 
 import (
 	"context"
 	"fmt"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
@@ -26,10 +27,10 @@ const (
 const RestoreNotice = `disks of the cluster are copies, which may be outdated; if it was restored from a backup or moved, run "shardwalk restore --confirm"`
 
 // listRoots yields the online root directories by drive.
-func (s *Service) listRoots() iter.Seq2[int, *disk.Disk] {
+func listRoots(disks *disk.Host) iter.Seq2[int, *disk.Disk] {
 	return func(yield func(int, *disk.Disk) bool) {
-		for drive := range s.options.Disks.DriveCount() {
-			if root, err := s.options.Disks.GetRootDisk(drive); err == nil && !yield(drive, root) {
+		for drive := range disks.DriveCount() {
+			if root, err := disks.GetRootDisk(drive); err == nil && !yield(drive, root) {
 				return
 			}
 		}
@@ -38,8 +39,8 @@ func (s *Service) listRoots() iter.Seq2[int, *disk.Disk] {
 
 // inspectRoots reports whether a drive is a copy, and whether one may be a backup of an earlier release.
 func (s *Service) inspectRoots() (hasCopy, hasUpgrade bool) {
-	for _, root := range s.listRoots() {
-		hasCopy, hasUpgrade = hasCopy || root.IsCopy(), hasUpgrade || root.WasUpgraded() && !s.isClusterRestartConfirmed.Load()
+	for _, root := range listRoots(s.options.Disks) {
+		hasCopy, hasUpgrade = hasCopy || root.IsCopy(), hasUpgrade || root.WasUpgraded() && !s.restart.isConfirmed.Load()
 	}
 	return hasCopy, hasUpgrade
 }
@@ -70,7 +71,7 @@ func (s *Service) adoptEmptyRoots(ctx context.Context) {
 		if !s.IsTableKnown() || !s.options.Heal.IsReady() {
 			continue
 		}
-		for _, root := range s.listRoots() {
+		for _, root := range listRoots(s.options.Disks) {
 			if root.IsCopy() && !root.GetState().WasComplete {
 				_ = root.AdoptCopy(ctx, 0) // The next check repeats it.
 			}
@@ -80,32 +81,49 @@ func (s *Service) adoptEmptyRoots(ctx context.Context) {
 
 // AwaitsRestore reports whether copied disks may be why a set has no quorum.
 func (s *Service) AwaitsRestore() bool {
-	return s.getRestoreNoticeLifetime() > 0 || slices.ContainsFunc(s.options.Heal.GetStatus(), func(status heal.DiskStatus) bool { return status.IsCopy })
+	return s.restoreNotice.getLifetime() > 0 || slices.ContainsFunc(s.options.Heal.GetStatus(), func(status heal.DiskStatus) bool { return status.IsCopy })
 }
 
 // CheckRestored fails if the whole cluster has been stopped, and cannot start because a set awaits a restore. Any other set may
 // have been left out of that restore, and its later state would pass for the backup's.
 func (s *Service) CheckRestored() error {
-	if !s.isClusterRestartConfirmed.Load() && s.getRestoreNoticeLifetime() > 0 {
+	if !s.restart.isConfirmed.Load() && s.restoreNotice.getLifetime() > 0 {
 		return fmt.Errorf("%w: a set awaits a restore", quorum.ErrNoQuorum)
 	}
 	return nil
 }
 
-// getRestoreNoticeLifetime returns tableOffer.RestoreNoticeLifetime.
-func (s *Service) getRestoreNoticeLifetime() time.Duration {
-	if slices.ContainsFunc(s.options.Heal.GetStatus(), func(status heal.DiskStatus) bool { return status.AwaitsRestore }) {
+// restoreNotice passes on from node to node that a set awaits a restore.
+type restoreNotice struct {
+	heal *heal.Service
+	// endTime is the time until which a peer has reported such a set.
+	endTime atomic.Pointer[time.Time]
+}
+
+// getLifetime returns tableOffer.RestoreNoticeLifetime.
+func (n *restoreNotice) getLifetime() time.Duration {
+	if slices.ContainsFunc(n.heal.GetStatus(), func(status heal.DiskStatus) bool { return status.AwaitsRestore }) {
 		return restoreNoticeLifetime
-	} else if end := s.restoreNoticeEnd.Load(); end != nil {
+	} else if end := n.endTime.Load(); end != nil {
 		return max(time.Until(*end), 0)
 	}
 	return 0
 }
 
-func (s *Service) recordRestoreNotice(offer *tableOffer) {
+func (n *restoreNotice) recordOffer(offer *tableOffer) {
 	if end := time.Now().Add(offer.RestoreNoticeLifetime - restoreNoticeCost); offer.RestoreNoticeLifetime > 0 {
-		if previous := s.restoreNoticeEnd.Load(); previous == nil || previous.Before(end) {
-			s.restoreNoticeEnd.Store(&end)
+		if previous := n.endTime.Load(); previous == nil || previous.Before(end) {
+			n.endTime.Store(&end)
 		}
 	}
+}
+
+// hasData is false on a newly formatted node, whose disks are complete and empty.
+func (s *Service) hasData() bool {
+	for _, d := range s.options.Disks.ListOpenDirectories() {
+		if d.IsCopy() || d.GetState().WasComplete {
+			return len(s.layout.GetPlacement().Branches) > 0
+		}
+	}
+	return false
 }

@@ -1,4 +1,4 @@
-package rebalance
+package placement
 
 import (
 	"context"
@@ -24,20 +24,19 @@ type exchangeTimes struct {
 }
 
 // recordCaller reports whether the machine with the table's host for the sender's node has called within successorTimeout.
-func (s *Service) recordCaller(offer *tableOffer) (isRunning bool) {
-	members, times := s.layout.GetPlacement().Nodes, &s.exchangeTimes
+func (e *exchangeTimes) recordCaller(members []layout.Member, offer *tableOffer) (isRunning bool) {
 	if int(offer.Node) >= len(members) || members[offer.Node].Name == "" {
 		return false
 	}
-	times.mutex.Lock()
-	defer times.mutex.Unlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	if offer.Host == members[offer.Node].Host {
-		if times.byNode == nil {
-			times.byNode = map[layout.NodeIndex]time.Time{}
+		if e.byNode == nil {
+			e.byNode = map[layout.NodeIndex]time.Time{}
 		}
-		times.byNode[offer.Node] = time.Now()
+		e.byNode[offer.Node] = time.Now()
 	}
-	return time.Since(times.byNode[offer.Node]) < successorTimeout
+	return time.Since(e.byNode[offer.Node]) < successorTimeout
 }
 
 // checkSuccessorSilent fails if any node that answers has had a recent call from the table's machine for this node.

@@ -1,4 +1,4 @@
-package rebalance
+package placement
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/system/timing"
 )
 
@@ -33,17 +32,6 @@ func (s *Service) isNewCluster() bool {
 	return err == nil && root.WasFormatted() && root.IsFirstBoot() && s.layout.GetPlacement().GetBranch().ID != 0
 }
 
-// listFormerNodes returns the removed nodes, and those that held the tables in version 0 and no longer do.
-func (s *Service) listFormerNodes(placement *layout.Placement) (nodes []layout.NodeIndex) {
-	initial, current := listTableNodes(s.layout.GetInitialPlacement()), listTableNodes(placement)
-	for index, member := range placement.Nodes {
-		if node := layout.NodeIndex(index); member.State == layout.NodeRemoved || slices.Contains(initial, node) && !slices.Contains(current, node) {
-			nodes = append(nodes, node)
-		}
-	}
-	return nodes
-}
-
 // callFormerNodes rotates through the former nodes. Each node that holds the tables has its own offset, so that
 // together they call all in every interval, and one alone calls all in turn.
 func (s *Service) callFormerNodes(ctx context.Context) {
@@ -51,15 +39,15 @@ func (s *Service) callFormerNodes(ctx context.Context) {
 	defer calls.Wait()
 	for ctx.Err() == nil {
 		placement, delay := s.layout.GetPlacement(), idleDelay
-		callers := listTableNodes(placement)
+		callers := placement.ListTableNodes()
 		if rank := slices.Index(callers, s.options.Node); rank >= 0 {
 			offset := rank + int(s.options.Client.Now().UnixNano()/int64(formerNodeInterval)%int64(len(callers)))
-			for index, node := range s.listFormerNodes(placement) {
+			for index, node := range s.peers.listFormerNodes(placement) {
 				if delay = formerNodeInterval; (index+offset)%len(callers) == 0 {
 					calls.Go(func() { _ = s.exchangeTables(ctx, node) }) // Most former nodes are switched off.
 				}
 			}
 		}
-		waitForChange(ctx, placement, delay)
+		placement.WaitForChange(ctx, delay)
 	}
 }

@@ -1,4 +1,4 @@
-package rebalance
+package placement
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/system/timing"
 )
@@ -36,6 +37,21 @@ const (
 	// quorumTimeout is how long it waits for copies that are not recognized, and so catch up by themselves.
 	quorumTimeout = time.Minute
 )
+
+// Restorer runs a restore, and this node's steps of one that another node runs. It is safe for concurrent use.
+type Restorer struct {
+	tables *Service
+	// restoreSlot holds a token while the node runs a restore.
+	restoreSlot     chan struct{}
+	restartRequests chan struct{}
+}
+
+// NewRestorer adds the steps of a restore to mux.
+func NewRestorer(tables *Service, mux *rpc.Mux) *Restorer {
+	r := &Restorer{tables: tables, restoreSlot: make(chan struct{}, 1), restartRequests: make(chan struct{}, 1)}
+	restoreMethod.Handle(mux, r.serveRestore)
+	return r
+}
 
 // RestoreOptions configure Restore.
 type RestoreOptions struct {
@@ -82,15 +98,15 @@ type MissingDisk struct {
 }
 
 // Restore returns the sets that consist of copies to service. It also gives the cluster's table to the nodes that an earlier restore has missed.
-func (s *Service) Restore(ctx context.Context, options RestoreOptions) (*RestoreReport, error) {
+func (r *Restorer) Restore(ctx context.Context, options RestoreOptions) (*RestoreReport, error) {
 	// Concurrent restores would decide conflicting tables. The command sends them all to one node.
 	select {
-	case s.restoreSlot <- struct{}{}:
-		defer func() { <-s.restoreSlot }()
+	case r.restoreSlot <- struct{}{}:
+		defer func() { <-r.restoreSlot }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	plan, err := s.surveyUntilComplete(ctx, &options)
+	plan, err := r.surveyUntilComplete(ctx, &options)
 	if err != nil {
 		return nil, err
 	} else if options.DryRun {
@@ -99,27 +115,27 @@ func (s *Service) Restore(ctx context.Context, options RestoreOptions) (*Restore
 	prepare := restoreRequest{Step: stepPrepare, Table: plan.encodedTable}
 	// Consensus needs one table on all nodes, and an interrupted restore may have left two.
 	if !plan.needsBranch {
-		err = s.runRestoreStep(ctx, plan, &options, prepare, true)
+		err = r.runRestoreStep(ctx, plan, &options, prepare, true)
 	}
 	if err == nil && plan.needsRestoreID {
 		decide := restoreRequest{Step: stepDecide, Table: plan.encodedTable, IsBranch: plan.needsBranch, KeepsAccessKeys: options.KeepAccessKeys, UnixMillis: plan.medianTime.UnixMilli()}
 		var decided *nodeSurvey
-		if decided, err = s.callRestoreStep(ctx, plan.report.TableNode, &decide); err == nil {
+		if decided, err = r.callRestoreStep(ctx, plan.report.TableNode, &decide); err == nil {
 			prepare.Table, prepare.IsNewTable, prepare.IsBranch = decided.Table, true, plan.needsBranch
-			err = s.runRestoreStep(ctx, plan, &options, prepare, true)
+			err = r.runRestoreStep(ctx, plan, &options, prepare, true)
 		}
 	}
 	if err == nil && len(plan.report.Sets) > 0 {
-		s.logger.Warn("restoring the cluster from copies", "set_count", len(plan.report.Sets), "absent_nodes", plan.report.AbsentNodes, "disables_access_keys", plan.report.DisablesAccessKeys)
+		r.tables.logger.Warn("restoring the cluster from copies", "set_count", len(plan.report.Sets), "absent_nodes", plan.report.AbsentNodes, "disables_access_keys", plan.report.DisablesAccessKeys)
 		// An emptied node joins too, because it may have caught up since the survey.
 		join := restoreRequest{Step: stepJoin}
-		if err = cmp.Or(s.runRestoreStep(ctx, plan, &options, join, true), s.runRestoreStep(ctx, plan, &options, join, false)); err == nil {
-			err = s.runRestoreStep(ctx, plan, &options, restoreRequest{Step: stepAdopt}, true)
+		if err = cmp.Or(r.runRestoreStep(ctx, plan, &options, join, true), r.runRestoreStep(ctx, plan, &options, join, false)); err == nil {
+			err = r.runRestoreStep(ctx, plan, &options, restoreRequest{Step: stepAdopt}, true)
 		}
 	}
 	// A node without data may have to restart, and this node may be one.
 	if err == nil {
-		err = s.runRestoreStep(ctx, plan, &options, prepare, false)
+		err = r.runRestoreStep(ctx, plan, &options, prepare, false)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the restore is unfinished, so run it again: %w", err)
@@ -128,22 +144,22 @@ func (s *Service) Restore(ctx context.Context, options RestoreOptions) (*Restore
 	return &plan.report, nil
 }
 
-func (s *Service) surveyUntilComplete(ctx context.Context, options *RestoreOptions) (*restorePlan, error) {
+func (r *Restorer) surveyUntilComplete(ctx context.Context, options *RestoreOptions) (*restorePlan, error) {
 	for deadline := time.Now().Add(surveyTimeout); ; {
-		plan, err := s.surveyNodes(ctx, options)
+		plan, err := r.surveyNodes(ctx, options)
 		if err == nil && plan.isComplete || time.Now().After(deadline) || !timing.Sleep(ctx, surveyInterval) {
 			return plan, cmp.Or(ctx.Err(), err)
 		}
 	}
 }
 
-func (s *Service) surveyNodes(ctx context.Context, options *RestoreOptions) (*restorePlan, error) {
-	surveys := make([]*nodeSurvey, s.countKnownNodes())
+func (r *Restorer) surveyNodes(ctx context.Context, options *RestoreOptions) (*restorePlan, error) {
+	surveys := make([]*nodeSurvey, r.tables.peers.countKnownNodes())
 	var calls errgroup.Group
-	calls.SetLimit(reportConcurrency)
+	calls.SetLimit(callConcurrency)
 	for node := range surveys {
 		calls.Go(func() error {
-			surveys[node], _ = s.callRestoreStep(ctx, layout.NodeIndex(node), &restoreRequest{Step: stepSurvey}) // The node is then absent.
+			surveys[node], _ = r.callRestoreStep(ctx, layout.NodeIndex(node), &restoreRequest{Step: stepSurvey}) // The node is then absent.
 			return nil
 		})
 	}
@@ -152,11 +168,11 @@ func (s *Service) surveyNodes(ctx context.Context, options *RestoreOptions) (*re
 	if err != nil {
 		return nil, err
 	}
-	source, err := s.callRestoreStep(ctx, tableNode, &restoreRequest{Step: stepSurvey, NeedsTable: true})
+	source, err := r.callRestoreStep(ctx, tableNode, &restoreRequest{Step: stepSurvey, NeedsTable: true})
 	if err != nil {
 		return nil, fmt.Errorf("read the placement table of node %s: %w", options.GetName(tableNode), err)
 	}
-	table, err := s.decodeTable(source.Table)
+	table, err := decodeTable(r.tables.layout, source.Table)
 	switch {
 	case err != nil:
 		return nil, err
@@ -164,9 +180,9 @@ func (s *Service) surveyNodes(ctx context.Context, options *RestoreOptions) (*re
 		return nil, errTableChanged
 	case len(table.Nodes) > len(surveys):
 		return nil, fmt.Errorf("%w: node %s knows %d nodes, and the placement table has %d; run the command against a node with the newest cluster file",
-			heal.ErrRefused, options.GetName(s.options.Node), len(surveys), len(table.Nodes))
+			heal.ErrRefused, options.GetName(r.tables.options.Node), len(surveys), len(table.Nodes))
 	}
-	plan, err := planRestore(table, surveys, s.layout.Parity(), options)
+	plan, err := planRestore(table, surveys, r.tables.layout.Parity(), options)
 	if err != nil {
 		return nil, fmt.Errorf("%w%s", err, describeOriginalTables(table, surveys, options))
 	}
@@ -175,9 +191,9 @@ func (s *Service) surveyNodes(ctx context.Context, options *RestoreOptions) (*re
 }
 
 // runRestoreStep sends template to the surveyed nodes with data if hasData is set, and otherwise to the others.
-func (s *Service) runRestoreStep(ctx context.Context, plan *restorePlan, options *RestoreOptions, template restoreRequest, hasData bool) error {
+func (r *Restorer) runRestoreStep(ctx context.Context, plan *restorePlan, options *RestoreOptions, template restoreRequest, hasData bool) error {
 	var calls errgroup.Group
-	calls.SetLimit(reportConcurrency)
+	calls.SetLimit(callConcurrency)
 	failures := make([]error, len(plan.surveys))
 	for node, survey := range plan.surveys {
 		if survey == nil || survey.HasData != hasData {
@@ -194,7 +210,7 @@ func (s *Service) runRestoreStep(ctx context.Context, plan *restorePlan, options
 			continue
 		}
 		calls.Go(func() error {
-			if _, err := s.callRestoreStep(ctx, layout.NodeIndex(node), &request); err != nil {
+			if _, err := r.callRestoreStep(ctx, layout.NodeIndex(node), &request); err != nil {
 				failures[node] = fmt.Errorf("node %s: %w", options.GetName(layout.NodeIndex(node)), err)
 			}
 			return nil
@@ -204,12 +220,12 @@ func (s *Service) runRestoreStep(ctx context.Context, plan *restorePlan, options
 	return errors.Join(failures...)
 }
 
-func (s *Service) callRestoreStep(ctx context.Context, node layout.NodeIndex, request *restoreRequest) (*nodeSurvey, error) {
+func (r *Restorer) callRestoreStep(ctx context.Context, node layout.NodeIndex, request *restoreRequest) (*nodeSurvey, error) {
 	method := restoreMethod
 	if request.Step == stepSurvey {
 		method.Timeout = exchangeMethod.Timeout
 	}
-	reply, err := method.Call(ctx, s.transport, node, &restoreMessage{Value: *request})
+	reply, err := method.Call(ctx, r.tables.transport, node, &restoreMessage{Value: *request})
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package rebalance
+package placement
 
 import (
 	"bytes"
@@ -34,7 +34,7 @@ func encodeTable(table *layout.Table) ([]byte, error) {
 	return encoded.Bytes(), err
 }
 
-func (s *Service) decodeTable(encoded []byte) (*layout.Table, error) {
+func decodeTable(cluster *layout.Layout, encoded []byte) (*layout.Table, error) {
 	reader, err := gzip.NewReader(bytes.NewReader(encoded))
 	if err != nil {
 		return nil, fmt.Errorf("decode the placement table: %w", err)
@@ -51,9 +51,9 @@ func (s *Service) decodeTable(encoded []byte) (*layout.Table, error) {
 		saved.Branches = []layout.Branch{{}} // the default incarnation
 	}
 	if saved.Version == 0 {
-		saved.Nodes = s.layout.GetInitialPlacement().Nodes // The gateways in the cluster file may have changed.
+		saved.Nodes = cluster.GetInitialPlacement().Nodes // The gateways in the cluster file may have changed.
 	}
-	return &saved.Table, s.layout.ValidateTable(&saved.Table)
+	return &saved.Table, cluster.ValidateTable(&saved.Table)
 }
 
 func getLineageID(table *layout.Table) uint64 {
@@ -77,14 +77,14 @@ func (s *Service) getSequence(table *layout.Table) consensus.Sequence {
 	}
 }
 
-// fetchDecidedTable adopts the newest decided table, and returns the placement afterwards. It also finds a
+// FetchDecidedTable adopts the newest decided table, and returns the placement afterwards. It also finds a
 // table whose proposer failed before it told any node.
-func (s *Service) fetchDecidedTable(ctx context.Context) (*layout.Placement, error) {
+func (s *Service) FetchDecidedTable(ctx context.Context) (*layout.Placement, error) {
 	table, encoded := s.getEncodedTable()
 	sequence := s.getSequence(table)
 	latest, err := sequence.ReadLatest(ctx)
 	if len(latest.Entries) > 0 && latest.Entries[0].Key <= consensus.NewDecisionKey(sequence.Decisions, table.GetSlot()) {
-		err = s.adoptDecidedTable(ctx, latest.Entries[0].Record.Value, s.announceAtStart)
+		err = s.adoptDecidedTable(ctx, latest.Entries[0].Record.Value, s.peers.announceAtStart)
 	} else if err == nil && table.GetSlot() > 0 {
 		// The set was recovered beyond its parity. A node with emptied drives must find the table there again.
 		_, err = sequence.Decide(ctx, table.GetSlot(), rand.Uint64(), encoded)
@@ -92,9 +92,9 @@ func (s *Service) fetchDecidedTable(ctx context.Context) (*layout.Placement, err
 	return s.layout.GetPlacement(), err
 }
 
-// proposeTable proposes the successor of a decided table, adopts whichever successor is decided, and reports whether that is next.
-func (s *Service) proposeTable(ctx context.Context, next *layout.Table) (isApplied bool, err error) {
-	return s.proposeAndAnnounce(ctx, next, s.announceOffer)
+// ProposeTable proposes the successor of a decided table, adopts whichever successor is decided, and reports whether that is next.
+func (s *Service) ProposeTable(ctx context.Context, next *layout.Table) (isApplied bool, err error) {
+	return s.proposeAndAnnounce(ctx, next, s.peers.announceOffer)
 }
 
 func (s *Service) proposeAndAnnounce(ctx context.Context, next *layout.Table, announce func(*offerMessage)) (isApplied bool, err error) {
@@ -155,7 +155,7 @@ func (s *Service) publishTable(table *layout.Table, encoded []byte) {
 	if !s.isSuperseded() {
 		_ = s.layout.AdoptTable(table) // The table is valid.
 		if id := getLineageID(table); s.options.LineageTransport.lineageID.Swap(id) != id {
-			s.needsClusterRestart.Store(false)
+			s.restart.needsRestartRecord.Store(false)
 		}
 	}
 }
@@ -182,4 +182,25 @@ func (s *Service) abandonLineage(successor *layout.Table, encoded []byte) {
 	s.publishTable(successor, encoded)
 	s.logger.Error("the node stops voting, and keeps its data", "version", own.Version, "history", own.Branches,
 		"current_version", successor.Version, "current_history", successor.Branches, "error", errors.Join(s.options.LineageTransport.CheckOpen(), s.saveTable(successor, encoded)))
+}
+
+// maxProposalCount bounds the attempts of UpdateTable, whose table may keep losing to those of the coordinator of the moves.
+const maxProposalCount = 8
+
+// UpdateTable decides a successor of the newest table, which edit has changed.
+func (s *Service) UpdateTable(ctx context.Context, edit func(next *layout.Table) error) error {
+	for range maxProposalCount {
+		placement, err := s.FetchDecidedTable(ctx)
+		if err != nil {
+			return err
+		}
+		next := placement.NewSuccessor()
+		if err := edit(next); err != nil {
+			return err
+		}
+		if isApplied, err := s.ProposeTable(ctx, next); isApplied || err != nil {
+			return err
+		}
+	}
+	return errors.New("the placement table keeps changing: run the command again")
 }

@@ -1,4 +1,4 @@
-package rebalance
+package placement
 
 import (
 	"cmp"
@@ -82,67 +82,57 @@ type restoreMessage = rpc.JSONMessage[restoreRequest]
 // restoreMethod passes the LineageTransport. Its timeout covers the sync of a whole backup.
 var restoreMethod = rpc.Method[restoreMessage, rpc.JSONMessage[nodeSurvey]]{ID: 134, Timeout: time.Hour}
 
-func (s *Service) serveRestore(ctx context.Context, message *restoreMessage) (*rpc.JSONMessage[nodeSurvey], error) {
+func (r *Restorer) serveRestore(ctx context.Context, message *restoreMessage) (*rpc.JSONMessage[nodeSurvey], error) {
 	reply, request := new(rpc.JSONMessage[nodeSurvey]), &message.Value
 	var err error
 	switch request.Step {
 	case stepSurvey:
-		err = s.surveyNode(&reply.Value, request.NeedsTable)
+		err = r.surveyNode(&reply.Value, request.NeedsTable)
 	case stepDecide:
-		reply.Value.Table, err = s.decideRestoreTable(ctx, request)
+		reply.Value.Table, err = r.decideRestoreTable(ctx, request)
 	case stepPrepare:
-		err = s.prepareRestore(ctx, request)
+		err = r.prepareRestore(ctx, request)
 	case stepJoin:
-		err = s.visitBoots(request.BootIDs, func(d *disk.Disk, bootID uint64) error { return d.JoinRestore(ctx, request.Recoveries[bootID]) })
+		err = r.visitBoots(request.BootIDs, func(d *disk.Disk, bootID uint64) error { return d.JoinRestore(ctx, request.Recoveries[bootID]) })
 	case stepAdopt:
-		err = s.visitBoots(request.BootIDs, func(d *disk.Disk, bootID uint64) error { return d.AdoptCopy(ctx, request.Recoveries[bootID]) })
+		err = r.visitBoots(request.BootIDs, func(d *disk.Disk, bootID uint64) error { return d.AdoptCopy(ctx, request.Recoveries[bootID]) })
 	default:
 		err = fmt.Errorf("%w: unknown step %q of a restore", rpc.ErrBadRequest, request.Step)
 	}
 	return reply, err
 }
 
-// hasData is false on a newly formatted node, whose disks are complete and empty.
-func (s *Service) hasData() bool {
-	for _, d := range s.options.Disks.ListOpenDirectories() {
-		if d.IsCopy() || d.GetState().WasComplete {
-			return len(s.layout.GetPlacement().Branches) > 0
-		}
+func (r *Restorer) surveyNode(survey *nodeSurvey, needsTable bool) error {
+	if r.tables.options.Disks.DriveCount() > 0 && r.tables.isSuperseded() { // Its disks are closed.
+		return r.tables.options.LineageTransport.checkCurrent()
 	}
-	return false
-}
-
-func (s *Service) surveyNode(survey *nodeSurvey, needsTable bool) error {
-	if s.options.Disks.DriveCount() > 0 && s.isSuperseded() { // Its disks are closed.
-		return s.options.LineageTransport.checkCurrent()
-	}
-	table, encoded := s.getEncodedTable()
-	survey.Lineage, survey.RestoreID, survey.HasData = table.Lineage, table.RestoreID, s.hasData()
-	survey.UnixMicros = s.options.Client.Now().UnixMicro()
+	table, encoded := r.tables.getEncodedTable()
+	survey.Lineage, survey.RestoreID, survey.HasData = table.Lineage, table.RestoreID, r.tables.hasData()
+	survey.UnixMicros = r.tables.options.Client.Now().UnixMicro()
 	if needsTable {
 		survey.Table = encoded
 	}
-	for _, d := range s.options.Disks.ListOpenDirectories() {
+	for _, d := range r.tables.options.Disks.ListOpenDirectories() {
 		survey.BootIDs = append(survey.BootIDs, d.GetCopyStatus().Head.BootID)
 	}
 	copiedTables := map[int]*copiedTable{}
-	for drive, root := range s.listRoots() {
+	for drive, root := range listRoots(r.tables.options.Disks) {
 		encoded, err := root.LoadCopiedTable()
 		if err != nil {
 			return err
 		}
 		// A drive of release 0.1.0 has no table.
-		if copied, err := s.decodeTable(encoded); err == nil {
+		if copied, err := decodeTable(r.tables.layout, encoded); err == nil {
 			branch := copied.GetBranch()
 			copiedTables[drive] = &copiedTable{copied.Version, copied.GetClusterRestart(), copied.RestoreID != 0 && copied.RestoreID == branch.ID && copied.GetClusterRestart().Version < branch.FirstVersion}
 			survey.CopiedTable = selectNewer(survey.CopiedTable, copiedTables[drive])
 		}
 	}
-	placement := s.layout.GetPlacement()
-	for _, id := range placement.GetDisks(s.options.Node) {
-		surveyed := &diskSurvey{ID: id, CopiedTable: copiedTables[getDriveIndex(placement, id)]}
-		if d, err := s.options.Disks.GetDisk(id); err != nil {
-			surveyed.Error = cmp.Or(s.options.Disks.DescribeDisk(id).Err, err).Error()
+	placement := r.tables.layout.GetPlacement()
+	for _, id := range placement.GetDisks(r.tables.options.Node) {
+		surveyed := &diskSurvey{ID: id, CopiedTable: copiedTables[placement.GetDriveIndex(id)]}
+		if d, err := r.tables.options.Disks.GetDisk(id); err != nil {
+			surveyed.Error = cmp.Or(r.tables.options.Disks.DescribeDisk(id).Err, err).Error()
 		} else if survey.HasData || !d.GetState().WasComplete {
 			surveyed.CopyStatus = d.GetCopyStatus()
 		} else {
@@ -154,7 +144,7 @@ func (s *Service) surveyNode(survey *nodeSurvey, needsTable bool) error {
 }
 
 // decideRestoreTable returns the table of the restored cluster. Without a quorum to decide it, it begins a branch, which no node has adopted yet.
-func (s *Service) decideRestoreTable(ctx context.Context, request *restoreRequest) ([]byte, error) {
+func (r *Restorer) decideRestoreTable(ctx context.Context, request *restoreRequest) ([]byte, error) {
 	setRestoreID := func(next *layout.Table, id uint64) {
 		next.IsLifecyclePaused = true
 		if next.RestoreID = id; !request.KeepsAccessKeys {
@@ -162,30 +152,30 @@ func (s *Service) decideRestoreTable(ctx context.Context, request *restoreReques
 		}
 	}
 	for deadline := time.Now().Add(quorumTimeout); !request.IsBranch; {
-		err := s.updateTable(ctx, func(next *layout.Table) error {
+		err := r.tables.UpdateTable(ctx, func(next *layout.Table) error {
 			next.Version-- // A cluster restart takes the slot of the next version.
 			next.AddClusterRestart(drawID())
 			setRestoreID(next, next.GetClusterRestart().ID)
 			return nil
 		})
-		if _, encoded := s.getEncodedTable(); err == nil || time.Now().After(deadline) || !timing.Sleep(ctx, surveyInterval) {
+		if _, encoded := r.tables.getEncodedTable(); err == nil || time.Now().After(deadline) || !timing.Sleep(ctx, surveyInterval) {
 			return encoded, err
 		}
 	}
-	base, err := s.decodeTable(request.Table)
+	base, err := decodeTable(r.tables.layout, request.Table)
 	if err != nil {
 		return nil, err
 	}
 	next, generation := base.NewSuccessor(), max(base.GetBranch().Generation+1, uint64(max(request.UnixMillis, 0)))
-	next.Branches = append(slices.Clip(next.Branches), layout.Branch{Generation: generation, ID: drawID(), FirstVersion: next.Version, NodeCount: s.countKnownNodes()})
+	next.Branches = append(slices.Clip(next.Branches), layout.Branch{Generation: generation, ID: drawID(), FirstVersion: next.Version, NodeCount: r.tables.peers.countKnownNodes()})
 	setRestoreID(next, next.GetBranch().ID)
 	return encodeTable(next)
 }
 
 // visitBoots fails unless all of bootIDs are still open.
-func (s *Service) visitBoots(bootIDs []uint64, visit func(d *disk.Disk, bootID uint64) error) error {
+func (r *Restorer) visitBoots(bootIDs []uint64, visit func(d *disk.Disk, bootID uint64) error) error {
 	visitCount := 0
-	for _, d := range s.options.Disks.ListOpenDirectories() {
+	for _, d := range r.tables.options.Disks.ListOpenDirectories() {
 		if bootID := d.GetCopyStatus().Head.BootID; slices.Contains(bootIDs, bootID) {
 			if err := visit(d, bootID); err != nil {
 				return err
@@ -199,14 +189,14 @@ func (s *Service) visitBoots(bootIDs []uint64, visit func(d *disk.Disk, bootID u
 	return nil
 }
 
-func (s *Service) prepareRestore(ctx context.Context, request *restoreRequest) error {
-	table, err := s.decodeTable(request.Table)
+func (r *Restorer) prepareRestore(ctx context.Context, request *restoreRequest) error {
+	table, err := decodeTable(r.tables.layout, request.Table)
 	if err != nil {
 		return err
 	}
-	hasData := s.hasData()
+	hasData := r.tables.hasData()
 	if hasData {
-		err = s.visitBoots(request.BootIDs, func(d *disk.Disk, _ uint64) error {
+		err = r.visitBoots(request.BootIDs, func(d *disk.Disk, _ uint64) error {
 			var copied []byte
 			if request.IsBranch {
 				copied = request.Table
@@ -218,34 +208,34 @@ func (s *Service) prepareRestore(ctx context.Context, request *restoreRequest) e
 		})
 	}
 	if err == nil && request.IsNewTable {
-		err = s.options.Disks.RemoveSyncMarks()
+		err = r.tables.options.Disks.RemoveSyncMarks()
 	}
-	switch own, _ := s.getEncodedTable(); {
+	switch own, _ := r.tables.getEncodedTable(); {
 	case err != nil:
 		return err
-	case !s.isSuperseded() && (own.Equals(table.Lineage) || own.Precedes(table.Lineage)):
-		err = s.adoptRestoreTable(ctx, table, request.Table)
+	case !r.tables.isSuperseded() && (own.Equals(table.Lineage) || own.Precedes(table.Lineage)):
+		err = r.adoptRestoreTable(ctx, table, request.Table)
 		// A node that has run throughout would pass its cluster restart on, and a later backup needs one after the branch.
-		if request.IsBranch && s.isClusterRestartRecorded.Load() && slices.Contains(listTableNodes(s.layout.GetPlacement()), s.options.Node) {
-			s.needsClusterRestart.Store(true)
-			s.noteChangedDrive()
+		if request.IsBranch && r.tables.restart.isRecorded.Load() && slices.Contains(r.tables.layout.GetPlacement().ListTableNodes(), r.tables.options.Node) {
+			r.tables.restart.needsRestartRecord.Store(true)
+			r.tables.restart.noteChangedDrive()
 		}
 		return err
-	case !s.isSuperseded() && table.Precedes(own.Lineage) && table.RestoreID == own.RestoreID:
+	case !r.tables.isSuperseded() && table.Precedes(own.Lineage) && table.RestoreID == own.RestoreID:
 		return nil
 	case hasData:
 		return errTableChanged
 	}
-	return s.replaceTable(ctx, request.Table)
+	return r.replaceTable(ctx, request.Table)
 }
 
 // adoptRestoreTable is adoptTable, and fails unless every online drive has synced table or a later one.
-func (s *Service) adoptRestoreTable(ctx context.Context, table *layout.Table, encoded []byte) error {
-	if err := s.adoptTable(ctx, table, encoded, true); err != nil || !s.hasData() {
+func (r *Restorer) adoptRestoreTable(ctx context.Context, table *layout.Table, encoded []byte) error {
+	if err := r.tables.adoptTable(ctx, table, encoded, true); err != nil || !r.tables.hasData() {
 		return err
 	}
-	for _, root := range s.listRoots() {
-		if err := s.syncDriveTable(ctx, root); err != nil {
+	for _, root := range listRoots(r.tables.options.Disks) {
+		if err := r.tables.SyncDriveTable(ctx, root); err != nil {
 			return fmt.Errorf("save the placement table: %w", err)
 		}
 	}
@@ -254,23 +244,23 @@ func (s *Service) adoptRestoreTable(ctx context.Context, table *layout.Table, en
 
 // replaceTable takes a node without data from another lineage, such as the original's, to that of encoded.
 // Everything in its memory may stem from the other, so it must restart.
-func (s *Service) replaceTable(ctx context.Context, encoded []byte) (err error) {
-	if s.options.Disks.DriveCount() == 0 {
-		err = s.writeTableFile(s.getTablePath(""), encoded)
+func (r *Restorer) replaceTable(ctx context.Context, encoded []byte) (err error) {
+	if r.tables.options.Disks.DriveCount() == 0 {
+		err = r.tables.files.writeTable(r.tables.files.getPath(""), encoded)
 	}
-	for _, d := range s.options.Disks.ListOpenDirectories() {
+	for _, d := range r.tables.options.Disks.ListOpenDirectories() {
 		err = errors.Join(err, d.ReplaceHistory(ctx, encoded))
 	}
-	if err = errors.Join(err, s.options.Disks.RemoveSyncMarks()); err != nil {
+	if err = errors.Join(err, r.tables.options.Disks.RemoveSyncMarks()); err != nil {
 		return fmt.Errorf("replace the placement table: %w", err)
 	}
-	s.logger.Warn("restarting under the placement table of a restore")
+	r.tables.logger.Warn("restarting under the placement table of a restore")
 	select {
-	case s.restartRequests <- struct{}{}:
+	case r.restartRequests <- struct{}{}:
 	default:
 	}
 	return nil
 }
 
 // RestartRequests receives a value when the node must load its saved tables again, in a new Service.
-func (s *Service) RestartRequests() <-chan struct{} { return s.restartRequests }
+func (r *Restorer) RestartRequests() <-chan struct{} { return r.restartRequests }

@@ -1,4 +1,4 @@
-package rebalance
+package placement
 
 import (
 	"cmp"
@@ -85,7 +85,7 @@ func (s *Service) awaitIncarnation(ctx context.Context) {
 		if len(placement.Branches) > 0 {
 			return
 		}
-		if waitForChange(ctx, placement, delay) && s.layout.GetPlacement() == placement && s.CheckCreated() != nil {
+		if placement.WaitForChange(ctx, delay) && s.layout.GetPlacement() == placement && s.CheckCreated() != nil {
 			s.logger.Warn(ErrNoCluster.Message)
 			if awaitsIncarnation(placement.Table) {
 				s.hasAwaitedExistingCluster.Store(true)
@@ -155,5 +155,5 @@ func (s *Service) proposeIncarnation(ctx context.Context, placement *layout.Plac
 	if encoded, err = sequence.Decide(ctx, 0, rand.Uint64(), encoded); err != nil {
 		return err
 	}
-	return s.adoptAndAnnounce(ctx, encoded)
+	return s.adoptDecidedTable(ctx, encoded, s.peers.announceOffer)
 }

@@ -1,4 +1,4 @@
-package rebalance
+package placement
 
 import (
 	"context"
@@ -11,7 +11,7 @@ func (s *Service) ReadLifecyclePause(ctx context.Context) (isPaused bool, err er
 	if err := s.CheckRestored(); err != nil {
 		return false, err
 	}
-	placement, err := s.fetchDecidedTable(ctx)
+	placement, err := s.FetchDecidedTable(ctx)
 	return err == nil && placement.IsLifecyclePaused, err
 }
 
@@ -20,7 +20,7 @@ func (s *Service) ResumeLifecycle(ctx context.Context) (wasPaused bool, err erro
 	if isPaused, err := s.ReadLifecyclePause(ctx); !isPaused {
 		return false, err
 	}
-	return true, s.updateTable(ctx, func(next *layout.Table) error {
+	return true, s.UpdateTable(ctx, func(next *layout.Table) error {
 		next.IsLifecyclePaused = false
 		return nil
 	})

@@ -1,10 +1,9 @@
-package rebalance
+package placement
 
 import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,8 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"shardwalk/internal/cluster/grid"
-	"shardwalk/internal/cluster/hedge"
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/replication/quorum"
@@ -53,7 +50,7 @@ type tableOffer struct {
 	HasQuorum bool `json:",omitempty"`
 	// HasVotingDisk implies that the sender has finished waitForNewerTable.
 	HasVotingDisk bool `json:",omitempty"`
-	// IsClusterRestartRecorded is the sender's Service.hasLastClusterRestart.
+	// IsClusterRestartRecorded is the sender's restartState.hasLastRestart.
 	IsClusterRestartRecorded bool `json:"IsColdStartRecorded,omitempty"`
 	// HasOfflineDrives is set if the sender has drives and can read none. They may have a later table.
 	HasOfflineDrives bool `json:",omitempty"`
@@ -76,9 +73,9 @@ var exchangeMethod = rpc.Method[offerMessage, offerMessage]{ID: 130, Timeout: 2 
 
 // newOffer includes the node's table if peer, which may be nil, lacks it.
 func (s *Service) newOffer(peer *layout.Lineage) *offerMessage {
-	offer := tableOffer{Node: s.options.Node, Host: s.options.Host, IsClusterRestartRecorded: s.hasLastClusterRestart()} // The flag must not be newer than the table.
+	offer := tableOffer{Node: s.options.Node, Host: s.options.Host, IsClusterRestartRecorded: s.restart.hasLastRestart()} // The flag must not be newer than the table.
 	table, encoded := s.getEncodedTable()
-	offer.Lineage, offer.RestoreNoticeLifetime = table.Lineage, s.getRestoreNoticeLifetime()
+	offer.Lineage, offer.RestoreNoticeLifetime = table.Lineage, s.restoreNotice.getLifetime()
 	placement := s.layout.GetPlacement()
 	var workingSets []layout.SetIndex
 	for drive := range s.options.Disks.DriveCount() {
@@ -133,22 +130,22 @@ func (s *Service) serveExchange(ctx context.Context, request *offerMessage) (*of
 		return nil, err
 	}
 	reply := s.newOffer(&request.Value.Lineage)
-	reply.Value.IsTableMachineRunning = s.recordCaller(&request.Value)
+	reply.Value.IsTableMachineRunning = s.exchangeTimes.recordCaller(s.layout.GetPlacement().Nodes, &request.Value)
 	return reply, nil
 }
 
 func (s *Service) acceptOffer(ctx context.Context, offer tableOffer) error {
-	defer s.inheritClusterRestart(&offer)
+	defer s.restart.inherit(&offer)
 	if offer.FormatID != 0 {
 		s.hasFormattedPeer.Store(true)
 	}
-	s.recordRestoreNotice(&offer)
+	s.restoreNotice.recordOffer(&offer)
 	own, _ := s.getEncodedTable()
 	isConflict := own.ConflictsWith(offer.Lineage)
 	if len(offer.Table) == 0 || !isConflict && !own.Precedes(offer.Lineage) {
 		return nil
 	}
-	table, err := s.decodeTable(offer.Table)
+	table, err := decodeTable(s.layout, offer.Table)
 	switch {
 	case err != nil:
 		return err
@@ -160,14 +157,14 @@ func (s *Service) acceptOffer(ctx context.Context, offer tableOffer) error {
 		if err := s.checkOfferedTable(table); err != nil {
 			return err
 		}
-		if s.isLateFormat(own, table) {
+		if s.self.isLateFormat(own, table) {
 			s.logger.Warn("joining an existing cluster with blank disks, because a peer has its placement table; "+
 				"for a new cluster, empty that peer's disk and state directories and format again", "peer", offer.Node)
 		}
 		return s.adoptTable(ctx, table, offer.Table, !offer.IsAnnouncement)
 	case own.IsSupersededBy(table, offer.HasQuorum || offer.Superseded != nil && *offer.Superseded == own.GetBranch(), s.layout.Parity()):
 		s.abandonLineage(table, offer.Table)
-		s.announceOffer(s.newOffer(&own.Lineage))
+		s.peers.announceOffer(s.newOffer(&own.Lineage))
 	default:
 		s.recordConflict(own, table, offer.Node, "they belong to different incarnations or placement histories of the cluster")
 	}
@@ -224,8 +221,8 @@ func (s *Service) exchangeOffers(ctx context.Context, peer layout.NodeIndex) (ta
 func (s *Service) exchangeWithAll(ctx context.Context) (offers []tableOffer, absent []layout.NodeIndex) {
 	var mutex sync.Mutex
 	var calls errgroup.Group
-	calls.SetLimit(reportConcurrency)
-	for node := range layout.NodeIndex(s.countKnownNodes()) {
+	calls.SetLimit(callConcurrency)
+	for node := range layout.NodeIndex(s.peers.countKnownNodes()) {
 		calls.Go(func() error {
 			offer, err := s.exchangeOffers(ctx, node)
 			own, _ := s.getEncodedTable()
@@ -244,105 +241,17 @@ func (s *Service) exchangeWithAll(ctx context.Context) (offers []tableOffer, abs
 	return offers, absent
 }
 
-// countKnownNodes includes the nodes of the cluster file that the table does not have yet.
-func (s *Service) countKnownNodes() int {
-	return max(s.layout.NodeCount(), len(s.layout.GetInitialPlacement().Nodes))
-}
-
-// adoptAndAnnounce adopts a decided table. If that is news to this node, it also sends the table to all others.
-func (s *Service) adoptAndAnnounce(ctx context.Context, encoded []byte) error {
-	return s.adoptDecidedTable(ctx, encoded, s.announceOffer)
-}
-
-// announceAtStart spreads a table during the start of a cluster. In a wide cluster it tells only nodes of the set that
-// holds the tables, which all others keep asking, so that a restart opens no connection outside the grid (I21).
-func (s *Service) announceAtStart(offer *offerMessage) {
-	placement := s.layout.GetPlacement()
-	if !placement.IsWide() {
-		s.announceOffer(offer)
-		return
-	}
-	peers := listTableNodes(placement)
-	if !slices.Contains(peers, s.options.Node) {
-		peers = s.selectUsualPeer(placement)
-	}
-	for _, peer := range peers {
-		if peer != s.options.Node {
-			exchangeMethod.Start(s.transport, peer, offer, func(*offerMessage, error) {})
-		}
-	}
-}
-
+// adoptDecidedTable adopts encoded. If that table is news to this node, it first passes it to announce.
 func (s *Service) adoptDecidedTable(ctx context.Context, encoded []byte, announce func(*offerMessage)) error {
-	table, err := s.decodeTable(encoded)
+	table, err := decodeTable(s.layout, encoded)
 	if own, _ := s.getEncodedTable(); err != nil || !own.Precedes(table.Lineage) || own.YieldsTo(table.Lineage) {
 		return err
 	}
-	announce(s.newAnnouncement(table, encoded))
+	announce(s.peers.newAnnouncement(table, encoded))
 	if err := s.checkOfferedTable(table); err != nil {
 		return err
 	}
 	return s.adoptTable(ctx, table, encoded, false)
-}
-
-func (s *Service) newAnnouncement(table *layout.Table, encoded []byte) *offerMessage {
-	return &offerMessage{Value: tableOffer{Lineage: table.Lineage, Node: s.options.Node, Table: encoded, IsAnnouncement: true}}
-}
-
-func (s *Service) announceOffer(offer *offerMessage) {
-	for node := range layout.NodeIndex(s.countKnownNodes()) {
-		if node != s.options.Node {
-			exchangeMethod.Start(s.transport, node, offer, func(*offerMessage, error) {})
-		}
-	}
-}
-
-// listTableNodes returns the nodes of the set that holds the tables.
-func listTableNodes(placement *layout.Placement) []layout.NodeIndex {
-	var nodes []layout.NodeIndex
-	for _, location := range placement.Sets[0].Disks {
-		nodes = append(nodes, location.Node)
-	}
-	slices.Sort(nodes)
-	return slices.Compact(nodes)
-}
-
-func (s *Service) getRouter() grid.Router {
-	return grid.Router{Layout: s.layout, Transport: s.transport, Self: s.options.Node}
-}
-
-// selectUsualPeer returns one other node of the set that holds the tables, or none if it has no other. In a wide
-// cluster that is the node in this one's column, unless it is suspect.
-func (s *Service) selectUsualPeer(placement *layout.Placement) []layout.NodeIndex {
-	peers := slices.DeleteFunc(listTableNodes(placement), func(node layout.NodeIndex) bool { return node == s.options.Node })
-	if placement.IsWide() && len(peers) > 0 {
-		peers = s.getRouter().SelectInGroup(&layout.Group{Nodes: peers}, s.getRouter().GetColumn(placement))
-	} else {
-		peers = hedge.SelectNodes(s.transport, peers, uint64(s.options.Node), s.layout.Parity()+1)
-	}
-	return peers[:min(len(peers), 1)]
-}
-
-// selectRandomPeers returns the further peers of one exchange. distantPeerTime is when a wide cluster's last included a
-// node outside the row and column.
-func (s *Service) selectRandomPeers(placement *layout.Placement, hasUsualPeerFailed bool, distantPeerTime *time.Time) (peers []layout.NodeIndex) {
-	count, interval := 1, distantPeerInterval
-	if hasUsualPeerFailed {
-		count, interval = randomPeerCount, urgentDistantPeerInterval
-	}
-	if placement.IsWide() {
-		for gridPeers := s.getRouter().ListPeers(placement); hasUsualPeerFailed && len(gridPeers) > 0 && len(peers) < count; {
-			peers = append(peers, gridPeers[rand.IntN(len(gridPeers))])
-		}
-		if time.Since(*distantPeerTime) < interval {
-			return peers
-		}
-		count, *distantPeerTime = 1, time.Now()
-	}
-	for range count {
-		peers = append(peers, layout.NodeIndex(rand.IntN(s.countKnownNodes())))
-	}
-	return peers
 }
 
 // runExchanges compares tables with one node of the set that holds them, at intervals and on request. Each node
@@ -358,9 +267,9 @@ func (s *Service) runExchanges(ctx context.Context) {
 	}
 	for distantPeerTime := time.Now(); ; {
 		placement := s.layout.GetPlacement()
-		peers := s.selectUsualPeer(placement)
+		peers := s.peers.selectUsualPeer(placement)
 		usualCount := len(peers)
-		peers = append(peers, s.selectRandomPeers(placement, !hasUsualPeerAnswered.Swap(false), &distantPeerTime)...)
+		peers = append(peers, s.peers.selectRandomPeers(placement, !hasUsualPeerAnswered.Swap(false), &distantPeerTime)...)
 		for rank, peer := range peers {
 			calls.Go(func() {
 				if peer != s.options.Node && s.exchangeTables(ctx, peer) == nil {
@@ -368,7 +277,7 @@ func (s *Service) runExchanges(ctx context.Context) {
 				}
 			})
 		}
-		if !waitForChange(ctx, placement, minExchangeInterval) {
+		if !placement.WaitForChange(ctx, minExchangeInterval) {
 			return
 		}
 		select {
@@ -380,8 +289,8 @@ func (s *Service) runExchanges(ctx context.Context) {
 	}
 }
 
-// exchangeWithQuorum returns nil once exchangeTables has succeeded with the nodes of Q disks of set.
-func (s *Service) exchangeWithQuorum(ctx context.Context, set *layout.Set) error {
+// ExchangeWithQuorum returns nil once exchangeTables has succeeded with the nodes of Q disks of set.
+func (s *Service) ExchangeWithQuorum(ctx context.Context, set *layout.Set) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan error, len(set.Disks))
@@ -398,4 +307,13 @@ func (s *Service) exchangeWithQuorum(ctx context.Context, set *layout.Set) error
 		}
 	}
 	return fmt.Errorf("%w: only %d disks of set %d have the placement table: %w", quorum.ErrNoQuorum, informedCount, set.ID, cause)
+}
+
+// agreeOnTable gives every known node the newest of their tables. It returns that, and the nodes that did not confirm it.
+func (s *Service) agreeOnTable(ctx context.Context) (placement *layout.Placement, absent []layout.NodeIndex) {
+	for placement != s.layout.GetPlacement() {
+		placement = s.layout.GetPlacement()
+		_, absent = s.exchangeWithAll(ctx)
+	}
+	return placement, absent
 }
