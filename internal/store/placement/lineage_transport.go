@@ -114,7 +114,7 @@ func (t *LineageTransport) admitRequest(method rpc.MethodID, payload []byte) ([]
 const supersededAdvice = `its disks keep their data, which may be the only copy; ` +
 	`only if the other side has the data to keep, and "shardwalk status" there shows a quorum in every set, stop this node, ` +
 	`move the content of its disk directories and the files synced-* and placement-* of its state directory elsewhere, and start it without formatting; ` +
-	`otherwise leave its disks as they are, and follow all steps of "Keep the superseded side" in the operations manual, ` +
+	`otherwise leave its disks as they are, and follow all steps of "Keep the superseded side" in docs/operator/recover.md, ` +
 	`since the file placement-*-supersedes-* in its state directory keeps it out of service after a restart`
 
 // markSuperseded makes every later call fail with the reason.
