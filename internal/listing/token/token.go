@@ -27,9 +27,7 @@ const (
 
 	formatVersion = 2
 	// The fields are version, page count, bucket id, listing hash, epoch, issue time, pass id, position and MAC.
-	headerSize = version1HeaderSize + 4
-	// Version 1 has no pass id, and its MAC is under the cluster's key instead of a grant's.
-	version1HeaderSize = 1 + 4 + 8 + 8 + 8 + 8
+	headerSize = 1 + 4 + 8 + 8 + 8 + 8 + 4
 
 	// MACSize is the size of a truncated HMAC-SHA256.
 	MACSize = 16
@@ -101,15 +99,11 @@ func (c *Codec) Decode(listing Listing, text string, now time.Time) (Token, erro
 		grant := c.IssueGrant(id)
 		return grant.Verify(listing, signed, now, c.lifetime)
 	}
-	switch content := signed.content; {
-	case !hmac.Equal(signed.mac, c.computeMAC(content)):
-		return Token{}, ErrCorrupted
-	case content[0] != 1:
-		return Token{}, fmt.Errorf("%w: version=%d, expected at most %d", ErrUnknownVersion, content[0], formatVersion)
-	case len(content) < version1HeaderSize:
-		return Token{}, ErrCorrupted
+	// A token of version 1 is signed directly with the cluster's key.
+	if version := signed.content[0]; version != formatVersion && hmac.Equal(signed.mac, c.computeMAC(signed.content)) {
+		return Token{}, fmt.Errorf("%w: version=%d, expected %d", ErrUnknownVersion, version, formatVersion)
 	}
-	return decodeFields(listing, signed.content, now, c.lifetime)
+	return Token{}, ErrCorrupted
 }
 
 // DecodeByClock is Decode at the time now. In place of ErrExpired it returns any error of checkClock, which may be nil.
@@ -159,13 +153,10 @@ func decodeFields(listing Listing, content []byte, now time.Time, lifetime time.
 	if age := now.Sub(time.UnixMilli(int64(binary.BigEndian.Uint64(content[29:])))); age > lifetime && age-lifetime > clockTolerance {
 		return Token{}, fmt.Errorf("%w: age=%v, listing.token_lifetime=%v", ErrExpired, age.Round(time.Second), lifetime)
 	}
-	id, rest := decodeGrantID(content), content[version1HeaderSize:]
-	token := Token{PageCount: binary.BigEndian.Uint32(content[1:]), Bucket: id.Bucket, Epoch: id.Epoch}
-	if content[0] == formatVersion {
-		token.PassID, rest = binary.BigEndian.Uint32(rest), content[headerSize:]
-	}
+	id := decodeGrantID(content)
+	token := Token{PageCount: binary.BigEndian.Uint32(content[1:]), Bucket: id.Bucket, Epoch: id.Epoch, PassID: binary.BigEndian.Uint32(content[37:])}
 	// The holder of a grant can sign any position, and its access key is authorized only for the prefix (I14).
-	if token.Position = string(rest); token.Position < listing.Prefix {
+	if token.Position = string(content[headerSize:]); token.Position < listing.Prefix {
 		return Token{}, ErrWrongListing
 	}
 	return token, nil

@@ -45,9 +45,16 @@ func TestDecode(t *testing.T) {
 	}
 }
 
-func TestVersion1TokenIsAccepted(t *testing.T) {
+func TestVersion1TokenIsRefused(t *testing.T) {
 	const text = "AQAAAAMAAAAAAAAAB3ANPeQKmB6CAAAAAAAAAGMAAAGjGFxQAGEvYgBVEbvGYBQp2usKpvn9s_8c" // From release 0.1.0.
-	expected := Token{Bucket: 7, Position: "a/b\x00", Epoch: 99, PageCount: 3}
+	if actual, err := NewCodec([]byte("key"), MinLifetime).Decode(testListing, text, issueTime); !errors.Is(err, ErrUnknownVersion) {
+		t.Fatalf("expected %v, actual %+v, %v", ErrUnknownVersion, actual, err)
+	}
+}
+
+func TestVersion2TokenIsAccepted(t *testing.T) {
+	const text = "AgAAAAMAAAAAAAAAB3ANPeQKmB6CAAAAAAAAAGMAAAGjGFxQAAAAAAVhL2IAmzvUnBkWMZLzjX3bZ8k5cQ" // From release 0.3.2.
+	expected := Token{Bucket: 7, Position: "a/b\x00", Epoch: 99, PageCount: 3, PassID: 5}
 	if actual, err := NewCodec([]byte("key"), MinLifetime).Decode(testListing, text, issueTime); err != nil || actual != expected {
 		t.Fatalf("expected %+v, actual %+v, %v", expected, actual, err)
 	}

@@ -33,15 +33,12 @@ const (
 	addLockFileName    = "add.pid"
 )
 
-// CheckChangeable fails unless a supervisor that follows changes runs in dataDir.
+// CheckChangeable fails unless a supervisor runs in dataDir, and has written its info file.
 func CheckChangeable(dataDir string) error {
 	if _, isRunning := pidfile.FindHolder(filepath.Join(dataDir, lockFileName)); !isRunning {
 		return fmt.Errorf("no \"shardwalk dev\" runs in %s: start it, or pass its --data-dir", dataDir)
 	}
-	clusterInfo, err := ReadInfo(filepath.Join(dataDir, InfoFileName))
-	if err == nil && clusterInfo.TableVersion == nil {
-		return fmt.Errorf("%s runs under release 0.1.0, which cannot add or remove nodes: stop it, and run \"shardwalk dev\" of this release on the directory", dataDir)
-	}
+	_, err := ReadInfo(filepath.Join(dataDir, InfoFileName))
 	return err
 }
 
@@ -197,7 +194,7 @@ func (c *Cluster) writeInfo() error {
 
 // ApplyTable sets the fields that follow the placement table.
 func (c *Info) ApplyTable(table *layout.Table) {
-	c.TableVersion = &table.Version
+	c.TableVersion = table.Version
 	sets, labels := table.ListStoredSets(), map[layout.Drive]int{}
 	for _, set := range sets {
 		for _, location := range set.Disks {

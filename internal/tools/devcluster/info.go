@@ -20,9 +20,9 @@ type Info struct {
 	Parity    int    `json:"parity"`
 	// CACertificate is the path of the PEM certificate that clients must trust. It is empty without TLS.
 	CACertificate string `json:"ca_certificate,omitempty"`
-	// TableVersion is that of the placement table that the disks' sets follow. Release 0.1.0 omits it.
-	TableVersion *uint64 `json:"table_version"`
-	Nodes        []Node  `json:"nodes"`
+	// TableVersion is that of the placement table that the disks' sets follow.
+	TableVersion uint64 `json:"table_version"`
+	Nodes        []Node `json:"nodes"`
 }
 
 // Node describes one node process. Its index in Info.Nodes is its layout.NodeIndex.
