@@ -28,11 +28,7 @@ func HasOrigin(request *http.Request) bool {
 }
 
 func (h *Handler) putBucketCORS(r *request) error {
-	claim, err := parseChecksumClaim(r.http.Header)
-	if err != nil {
-		return err
-	}
-	content, err := h.readDocument(r, claim, 0)
+	content, err := h.readSettingDocument(r)
 	if err != nil {
 		return err
 	}

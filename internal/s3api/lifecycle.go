@@ -15,11 +15,7 @@ import (
 const transitionSizeHeader, defaultTransitionSize = "X-Amz-Transition-Default-Minimum-Object-Size", "all_storage_classes_128K"
 
 func (h *Handler) putBucketLifecycle(r *request) error {
-	claim, err := parseChecksumClaim(r.http.Header)
-	if err != nil {
-		return err
-	}
-	content, err := h.readDocument(r, claim, 0)
+	content, err := h.readSettingDocument(r)
 	if err != nil {
 		return err
 	}

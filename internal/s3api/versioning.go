@@ -35,11 +35,7 @@ func (h *Handler) getBucketVersioning(r *request) error {
 }
 
 func (h *Handler) putBucketVersioning(r *request) error {
-	claim, err := parseChecksumClaim(r.http.Header)
-	if err != nil {
-		return err
-	}
-	content, err := h.readDocument(r, claim, 0)
+	content, err := h.readSettingDocument(r)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,15 @@ const (
 	documentFactor = 8
 )
 
+// readSettingDocument is readDocument for a setting of a bucket, whose request may have a checksum of its body.
+func (h *Handler) readSettingDocument(r *request) ([]byte, error) {
+	claim, err := parseChecksumClaim(r.http.Header)
+	if err != nil {
+		return nil, err
+	}
+	return h.readDocument(r, claim, 0)
+}
+
 // readDocument returns the verified body of a request, which is XML or a frame. workBytes is the memory that the request needs besides.
 func (h *Handler) readDocument(r *request, claim checksumClaim, workBytes int64) ([]byte, error) {
 	body, err := r.openBody(claim)
