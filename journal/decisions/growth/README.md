@@ -7,3 +7,4 @@
 | [growth](growth.md) | Decide a move's switch first, and let each disk hand off by itself. |
 | [handoff-tolerance](handoff-tolerance.md) | A disk in a handoff depends only on its source and its target; why the simulation missed that. |
 | [racks](racks.md) | Where racks are stored, how plans keep them safe, and how a layout is repaired. |
+| [placement-package](placement-package.md) | Split the placement tables from the moves, and the old and new terms. |
