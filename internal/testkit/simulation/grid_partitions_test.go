@@ -15,14 +15,26 @@ import (
 	"shardwalk/internal/testkit/slowtest"
 )
 
-var (
-	gridPartitionSeedCount = flag.Uint64("grid-partition-seeds", 5, "number of partitions of TestNodeWithAllLinksServesDuringPartitionsOfTheGrid")
-	// Pages are off by default because of a known issue: while every group is split, one can exceed clientTimeout (journal/reviews/review-grid-0.4.0.md).
-	listsDuringGridPartitions = flag.Bool("grid-partition-listings", false, "also list objects in TestNodeWithAllLinksServesDuringPartitionsOfTheGrid")
+var gridPartitionSeedCount = flag.Uint64("grid-partition-seeds", uint64(partitionPatternCount), "number of partitions of TestNodeWithAllLinksServesDuringPartitionsOfTheGrid")
+
+// partitionPattern selects the links that partitionGrid blocks.
+type partitionPattern uint64
+
+const (
+	cutRows partitionPattern = iota
+	cutColumns
+	cutAllLinks
+	cutQuarterOfLinks
+	cutHalfOfLinks
+	partitionPatternCount
 )
 
 // clientTimeout is the default of shardwalk verify.
 const clientTimeout = 30 * time.Second
+
+// splitGroupPageTimeout replaces clientTimeout for pages while groups are split. Because of the open bug grid-split-groups,
+// such a page can wait for 15 s for its block, and as long for a shared walk, before its gateway walks.
+const splitGroupPageTimeout = 3 * clientTimeout
 
 // One node keeps all its links, so each of its requests must succeed, whichever of its intermediaries, owners and relays are cut off.
 func TestNodeWithAllLinksServesDuringPartitionsOfTheGrid(t *testing.T) {
@@ -40,18 +52,19 @@ func TestNodeWithAllLinksServesDuringPartitionsOfTheGrid(t *testing.T) {
 				_, err := gateway.process.Load().Buckets.Get(context.Background(), mainBucket)
 				c.requireNoError(err)
 				w.busyGateway = gateway
-				c.partitionGrid(seed, random, gateway.index)
-				sender := w.newStrictClient(gateway)
-				sender.timeout = clientTimeout
+				pattern := partitionPattern(seed) % partitionPatternCount
+				c.partitionGrid(pattern, random, gateway.index)
+				sender, lister := w.newStrictClient(gateway), w.newStrictClient(gateway)
+				if sender.timeout, lister.timeout = clientTimeout, clientTimeout; pattern != cutColumns {
+					lister.timeout = splitGroupPageTimeout
+				}
 				for _, key := range w.keys[:2] {
 					sender.putObject(key)
 					sender.putObjectIf(key, sender.readPrecondition(key))
 					sender.getObject(key)
 					sender.deleteObject(key)
-					if *listsDuringGridPartitions {
-						sender.listObjects(newListing(4))
-						sender.pollAfterWrite(key)
-					}
+					lister.listObjects(newListing(4))
+					lister.pollAfterWrite(key)
 				}
 				requireBucketAndKeyCommands(t, gateway.process.Load())
 			})
@@ -59,15 +72,15 @@ func TestNodeWithAllLinksServesDuringPartitionsOfTheGrid(t *testing.T) {
 	}
 }
 
-// partitionGrid blocks links, but none of sparedNode. The seeds cycle through the patterns.
-func (c *cluster) partitionGrid(seed uint64, random *rand.Rand, sparedNode layout.NodeIndex) {
+// partitionGrid blocks links, but none of sparedNode.
+func (c *cluster) partitionGrid(pattern partitionPattern, random *rand.Rand, sparedNode layout.NodeIndex) {
 	placement := c.layout.GetPlacement()
 	for _, from := range c.machines {
 		for _, to := range c.machines[:from.index] {
 			a, b := grid.Router{Self: from.index}, grid.Router{Self: to.index}
 			isInRow, isInColumn := a.GetRow(placement) == b.GetRow(placement), a.GetColumn(placement) == b.GetColumn(placement)
-			patterns := []bool{isInRow, isInColumn, true, random.IntN(100) < 25, random.IntN(100) < 50}
-			if patterns[seed%uint64(len(patterns))] && from.index != sparedNode && to.index != sparedNode {
+			isCut := []bool{cutRows: isInRow, cutColumns: isInColumn, cutAllLinks: true, cutQuarterOfLinks: random.IntN(100) < 25, cutHalfOfLinks: random.IntN(100) < 50}
+			if isCut[pattern] && from.index != sparedNode && to.index != sparedNode {
 				c.network.Partition([]layout.NodeIndex{from.index}, []layout.NodeIndex{to.index})
 			}
 		}

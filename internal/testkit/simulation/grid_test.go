@@ -22,6 +22,12 @@ import (
 	"shardwalk/internal/testkit/slowtest"
 )
 
+var _ = registerMutations([]mutation{
+	{"an intermediary merges nothing", "TestGridSurvivesTheLossOfEachRack", []sourceEdit{
+		{"cluster/grid/merged_call.go", "c.asIntermediary.Do(ctx, *request, func() (*Reply, error) { return c.callOwner(request) })", "c.callOwner(request)"},
+	}},
+})
+
 // groupWalkMethodID is that of a call to a group walker. One walk makes one for each other group.
 const groupWalkMethodID rpc.MethodID = 70
 
@@ -37,6 +43,9 @@ type callCounter struct {
 	// offGridMethods has the methods of each pair of nodes that share no row or column.
 	offGridMethods map[[2]layout.NodeIndex]map[rpc.MethodID]bool
 	servedCounts   map[rpc.MethodID]map[layout.NodeIndex]int
+	// pendingWalks counts the unanswered shared walks from one node to another, and maxPendingWalks has each callee's highest count.
+	pendingWalks    map[[2]layout.NodeIndex]int
+	maxPendingWalks map[layout.NodeIndex]int
 }
 
 func (c *callCounter) isOnGrid(first, second layout.NodeIndex) bool {
@@ -44,7 +53,22 @@ func (c *callCounter) isOnGrid(first, second layout.NodeIndex) bool {
 	return a.GetRow(c.placement) == b.GetRow(c.placement) || a.GetColumn(c.placement) == b.GetColumn(c.placement)
 }
 
+func (c *callCounter) countPendingWalk(envelope rpctest.Envelope) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if envelope.IsReply {
+		c.pendingWalks[[2]layout.NodeIndex{envelope.To, envelope.From}]--
+		return
+	}
+	link := [2]layout.NodeIndex{envelope.From, envelope.To}
+	c.pendingWalks[link]++
+	c.maxPendingWalks[envelope.To] = max(c.maxPendingWalks[envelope.To], c.pendingWalks[link])
+}
+
 func (c *callCounter) countRequest(envelope rpctest.Envelope) rpctest.Action {
+	if envelope.Method == listcache.WalkMethod.ID {
+		c.countPendingWalk(envelope)
+	}
 	if envelope.IsReply || envelope.From == envelope.To || envelope.Method == rpc.PingMethod.ID {
 		return rpctest.Deliver
 	}
@@ -67,7 +91,8 @@ func (c *callCounter) countRequest(envelope rpctest.Envelope) rpctest.Action {
 func (c *callCounter) takeCounts() *callCounter {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	taken := &callCounter{placement: c.placement, offGridMethods: c.offGridMethods, servedCounts: c.servedCounts}
+	taken := &callCounter{placement: c.placement, offGridMethods: c.offGridMethods, servedCounts: c.servedCounts, maxPendingWalks: c.maxPendingWalks}
+	c.pendingWalks, c.maxPendingWalks = map[[2]layout.NodeIndex]int{}, map[layout.NodeIndex]int{}
 	c.offGridMethods, c.servedCounts = map[[2]layout.NodeIndex]map[rpc.MethodID]bool{}, map[rpc.MethodID]map[layout.NodeIndex]int{}
 	return taken
 }
@@ -200,7 +225,25 @@ func (w *gridWorkload) checkPeers(name string) *callCounter {
 	return counter
 }
 
-// requireWaveBounds checks that no node answers a request of the wave more than a few times for each row or column peer.
+func (w *gridWorkload) requireServedBound(counter *callCounter, method rpc.MethodID, limit int) {
+	w.test.Helper()
+	if _, busiest := counter.getServedCounts(method); busiest > limit {
+		w.test.Errorf("method=%d: one node served %d calls, expected at most %d", method, busiest, limit)
+	}
+}
+
+// requireMergedWalks checks that each intermediary has sent the first pages of its row to owners one at a time (I22). A second call
+// may follow one that a hedge has answered. The total is no bound after a failure, because the gateways notice that at different times.
+func (w *gridWorkload) requireMergedWalks(counter *callCounter, owners []*machine) {
+	w.test.Helper()
+	for _, m := range owners {
+		if actual := counter.maxPendingWalks[m.index]; actual > 2 {
+			w.test.Errorf("node=%d had %d concurrent shared walks from one intermediary, expected at most 2", m.index, actual)
+		}
+	}
+}
+
+// requireWaveBounds checks that no node sends a block more than a few times to each row or column peer, and bounds the walks.
 func (w *gridWorkload) requireWaveBounds(gateway *process, counter *callCounter) {
 	w.test.Helper()
 	groupCount, columnCount := len(counter.placement.Groups()), counter.placement.ColumnCount()
@@ -212,11 +255,7 @@ func (w *gridWorkload) requireWaveBounds(gateway *process, counter *callCounter)
 	spans, err := gateway.Cache.ListSpans(ctx, current.ID, "", block.EndOfBucket, len(w.keys))
 	w.requireNoError(err)
 	maxWalkCount := 12 + 4*len(spans)
-	for method, limit := range map[rpc.MethodID]int{listcache.WalkMethod.ID: 3 * groupCount, listcache.FetchMethod.ID: 4 * len(spans) * (groupCount + columnCount)} {
-		if _, busiest := counter.getServedCounts(method); busiest > limit {
-			w.test.Errorf("method=%d: one node served %d calls, expected at most %d", method, busiest, limit)
-		}
-	}
+	w.requireServedBound(counter, listcache.FetchMethod.ID, 4*len(spans)*(groupCount+columnCount))
 	if total, _ := counter.getServedCounts(groupWalkMethodID); total > maxWalkCount*(groupCount-1) {
 		w.test.Errorf("group walkers served %d calls, expected those of at most %d walks", total, maxWalkCount)
 	}
@@ -255,7 +294,9 @@ func TestPeersAndCallsStayBoundedAmong992Nodes(t *testing.T) {
 	runGridWorkload(t, topology{nodeCount: 992, disksPerNode: 1, setSize: 16, parity: 4}, func(w *gridWorkload) {
 		w.checkPeers("start")
 		w.requireBounds("first writes", func() { w.putObjects(w.machines) })
-		w.requireWaveBounds(w.getProcess(0), w.requireBounds("wave", func() { w.runWave(w.machines) }))
+		counter := w.requireBounds("wave", func() { w.runWave(w.machines) })
+		w.requireWaveBounds(w.getProcess(0), counter)
+		w.requireServedBound(counter, listcache.WalkMethod.ID, 3*len(counter.placement.Groups()))
 		w.requireBounds("HEAD and GET", func() { w.readObjects(w.machines) })
 		w.requireBounds("ListBuckets", func() {
 			w.runOnNodes(w.machines[100:104], func(ctx context.Context, _ layout.NodeIndex, gateway *process) error {
@@ -288,6 +329,7 @@ func TestGridSurvivesTheLossOfEachRack(t *testing.T) {
 			}
 			counter := w.requireBounds(fmt.Sprint("wave without rack ", rack), func() { w.runWave(survivors) })
 			w.requireWaveBounds(survivors[0].process.Load(), counter)
+			w.requireMergedWalks(counter, survivors)
 			// A barrier must reach the feed that its positions name, which an earlier failure may have moved to another column.
 			_, pairCounts := counter.getMaxOffGridPeers()
 			for method := range pairCounts {
