@@ -18,6 +18,7 @@ const internalDirectory = "../.."
 
 var (
 	runsMutations     = flag.Bool("mutations", false, "build broken variants of the protocol, and check that the tests catch each")
+	mutationRunCount  = flag.Int("mutation-runs", 1, "number of runs of each test in TestMutations, all of which must catch its variant")
 	mutationSeedCount = flag.Int("mutation-seeds", 0, "number of random schedules that TestMutations also runs against each variant")
 )
 
@@ -70,9 +71,9 @@ func TestMutations(t *testing.T) {
 				t.Fatal(err)
 			}
 			executable := buildVariant(t, applyEdits(t, variant.edits), cacheDirectory)
-			output := runVariant(t, executable, "-test.run=^"+variant.caughtBy+"$")
-			if !strings.Contains(output, "--- FAIL: "+variant.caughtBy) || strings.Contains(output, "panic:") {
-				t.Errorf("%s does not catch the variant:\n%s", variant.caughtBy, output)
+			output := runVariant(t, executable, "-test.run=^"+variant.caughtBy+"$", fmt.Sprint("-test.count=", *mutationRunCount))
+			if caughtCount := strings.Count(output, "--- FAIL: "+variant.caughtBy+" ("); caughtCount != *mutationRunCount || strings.Contains(output, "panic:") {
+				t.Errorf("%s catches the variant in %d of %d runs:\n%s", variant.caughtBy, caughtCount, *mutationRunCount, output)
 			}
 			t.Log(regexp.MustCompile(`\w+\.go:\d+: .{0,150}`).FindString(output))
 			if *mutationSeedCount > 0 {
