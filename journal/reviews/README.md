@@ -36,3 +36,4 @@
 | [review-testers-0.4.0](review-testers-0.4.0.md) | Review of the reviews' fixes and changed tests. |
 | [review-ranges-0.4.0](review-ranges-0.4.0.md) | Review of ranges, downloads and inline objects. |
 | [review-changed-tests](review-changed-tests.md) | Review of the tests that changed after e9d423d |
+| [review-loosened-tests-0.4.0](review-loosened-tests-0.4.0.md) | Review of the loosened and unreliable tests, three rare 503s, and hidden markers. |

@@ -62,3 +62,4 @@
 | [transfers-3](transfers-3.md) | queued PUTs of new keys get 503 behind a load balancer |
 | [transfers-5](transfers-5.md) | `100 Continue` passes for the probe of a client |
 | [version-leftovers](version-leftovers.md) | interrupted requests left wrong entries in a key's history |
+| [promotion-clock](promotion-clock.md) | lifecycle expiry hides a version that a slow gateway has just made current |

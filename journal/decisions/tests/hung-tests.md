@@ -29,4 +29,4 @@ The slow tests in bubbles were not repeated, and only the simulation has a watch
 
 - `TestDisksWithoutTheirLogsFormNoQuorum` failed whenever a heartbeat fell between its PUTs and its kill. That wrote the shards to the payload log, and the recovery rightly found the objects intact. It now deletes those files too.
 - `TestFailedConditionalWriteDoesNotReplaceTheWinner` caught its broken variant in 27 of 100 runs. Wrong guess: that the new order of relays let the winner reach the hidden disk; cutting every relay off from it changed nothing.
-  The cause is unknown. The test now runs its schedule 50 times.
+  The cause was [the disk of the key's lock](../../reviews/review-loosened-tests-0.4.0.md#changed-tests).
