@@ -74,10 +74,10 @@ func (r *run) waitUntilSettled(ctx context.Context, object storage.Object) {
 }
 
 // recordLocked gives an object that is not settled a record that matches nothing, so the next run compares it.
-func (r *run) recordLocked(source, destination storage.Object, isSettled bool) {
+func (r *run) recordLocked(source, destination storage.Object, timeSpread time.Duration, isSettled bool) {
 	var record state.Record
 	if isSettled {
-		record = state.NewRecord(toEntry(source), toEntry(destination))
+		record = state.NewRecord(toEntry(source), toEntry(destination), timeSpread)
 	}
 	r.state.Put([]byte(source.Name), record)
 	r.state.FlushIfDue()
@@ -91,7 +91,7 @@ func (r *run) compareObjects(ctx context.Context, next task) (bool, error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.recordLocked(next.object, next.other, result.IsSettled)
+	r.recordLocked(next.object, next.other, 0, result.IsSettled)
 	r.countUnchangedLocked()
 	return true, nil
 }

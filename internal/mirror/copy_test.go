@@ -179,6 +179,25 @@ func TestChangeOfHeadersAloneIsCopied(t *testing.T) {
 	})
 }
 
+// The removal of a version makes the one before it current, with its own time.
+func TestOlderVersionThatReturnsInTheDestinationGetsTheSourcesHeaders(t *testing.T) {
+	runInDirections(t, bucketDirections, func(f *fixture) {
+		f.source.writeWithOwner("first")
+		f.sync()
+		older := f.destination.store.GetObjects("destination")[0]
+		time.Sleep(5 * time.Second)
+		f.source.writeWithOwner("second")
+		f.sync()
+		f.expectIdleSync()
+		f.destination.store.SetHooks(s3test.Hooks{ChangeObject: func(object *s3test.Object) { object.Modified = older.Modified }})
+		f.destination.writeWithOwner("first")
+		f.destination.store.SetHooks(s3test.Hooks{HasClock: true})
+		f.sync()
+		f.expectSameObjects()
+		f.expectIdleSync()
+	})
+}
+
 func TestChangeOfHeadersIsCopiedAfterAKillLostTheRecord(t *testing.T) {
 	runInDirection(t, betweenStores, func(f *fixture) {
 		f.source.writeWithOwner("first")

@@ -31,7 +31,8 @@ func (e equality) selectAction(name []byte, source, destination *inventory.Entry
 	case source.Size != destination.Size:
 		return actionReplace
 	case record.Matches(source, destination):
-		if e.comparesHeaders {
+		// An older version with the same content may have other headers.
+		if e.comparesHeaders || !e.hasDirectory && record.IsNewerThan(destination) {
 			return actionCompare
 		}
 		return actionNone

@@ -371,6 +371,29 @@ func TestSlowDownLowersTheConcurrency(t *testing.T) {
 	})
 }
 
+// The response to a HEAD has no body, so its SlowDown is a bare 503.
+func TestRefusedHeadsLowerTheConcurrency(t *testing.T) {
+	runInDirection(t, betweenStores, func(f *fixture) {
+		const capacity, objectCount = 5, 500
+		var activeCount, refusalCount atomic.Int64
+		f.source.write(generateObjects("", objectCount))
+		f.destination.write(generateObjects("", objectCount))
+		f.options.Concurrency, f.options.ComparesHeaders = 64, true
+		f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
+			defer activeCount.Add(-1)
+			if activeCount.Add(1) > capacity && request.Method == http.MethodHead {
+				refusalCount.Add(1)
+				return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+			}
+			time.Sleep(time.Second)
+			return send()
+		}
+		if f.sync(); refusalCount.Load() > 2*objectCount {
+			f.Fatalf("%d requests were refused for %d objects", refusalCount.Load(), objectCount)
+		}
+	})
+}
+
 func TestOutageEndsTheRunEarly(t *testing.T) {
 	for status, expectedMessage := range map[int]string{http.StatusServiceUnavailable: "no request has succeeded", http.StatusInsufficientStorage: "507"} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {

@@ -107,7 +107,7 @@ func (p *planner) visitName(name []byte, destination, source *inventory.Entry) e
 	}
 	switch action := p.equality.selectAction(name, source, destination, record, hasRecord); action {
 	case actionRecord:
-		p.state.Put(name, state.NewRecord(source, destination))
+		p.state.Put(name, state.NewRecord(source, destination, 0))
 		fallthrough
 	case actionNone:
 		p.plan.unchangedCount++

@@ -82,7 +82,7 @@ func (p *publisher) publishBatch(batch []*pendingCopy) {
 			blocker, isBlocked := errors.AsType[*storage.BlockedError](pending.Err)
 			switch {
 			case pending.Err == nil:
-				p.recordLocked(pending.object, pending.Object, pending.IsSettled)
+				p.recordLocked(pending.object, pending.Object, pending.TimeSpread, pending.IsSettled)
 				p.reportLocked(pending.toEvent())
 			case isBlocked && p.options.Deletes && p.blocked.hasRoom():
 				if err := p.blocked.add(pending, blocker); err != nil {

@@ -116,6 +116,10 @@ func getErrorClass(err error) error {
 		return storage.ErrUnsupported
 	case http.StatusInternalServerError:
 		return storage.ErrTransient
+	case http.StatusServiceUnavailable:
+		if s3client.GetErrorCode(err) == "" {
+			return storage.ErrAmbiguousRefusal
+		}
 	}
 	if s3client.IsTransient(err) {
 		return storage.ErrUnavailable

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"testing"
+	"time"
 
 	"shardwalk/internal/inventory"
 )
@@ -46,7 +47,7 @@ func TestRecordsAgreeWithAMapThroughMergesAndKills(t *testing.T) {
 				t.Fatalf("round=%d name=%s: expected %v %t, actual %v %t", round, name, expected, isExpected, actual, isFound)
 			}
 			if random.IntN(3) == 0 {
-				model[name] = NewRecord(&inventory.Entry{Size: random.Int64()}, new(inventory.Entry))
+				model[name] = NewRecord(&inventory.Entry{Size: random.Int64()}, &inventory.Entry{ModifiedMillis: random.Int64()}, time.Duration(random.Int32()))
 				store.Put([]byte(name), model[name])
 			}
 			if index%15 == 0 { // Runs are merged while the cursor reads them.

@@ -19,6 +19,8 @@ var (
 	ErrTransient   = errors.New("the request failed")
 	ErrUnavailable = errors.New("the store is unavailable")
 	ErrSlowDown    = errors.New("the store is overloaded")
+	// ErrAmbiguousRefusal is an ErrUnavailable that may be an ErrSlowDown, because the response has no error code, as for a HEAD.
+	ErrAmbiguousRefusal = Classify(errors.New("the store is unavailable or overloaded"), ErrUnavailable)
 	// ErrCorrupt means that content does not match its digest.
 	ErrCorrupt = errors.New("the content is corrupt")
 	ErrNoSpace = errors.New("the destination is full")

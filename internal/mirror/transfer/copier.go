@@ -11,14 +11,19 @@ import (
 	"io"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"shardwalk/internal/mirror/storage"
 )
 
-// maxCorruptAttempts tell damage in transit from damage at rest.
-const maxCorruptAttempts = 3
+const (
+	// maxCorruptAttempts tell damage in transit from damage at rest.
+	maxCorruptAttempts = 3
+	// timeTolerance covers the second by which Written rounds its time up, and one between the clocks of a store.
+	timeTolerance = 2 * time.Second
+)
 
 // Config is what a Copier works with.
 type Config struct {
@@ -71,6 +76,8 @@ type Result struct {
 	storage.Written
 	// IsSettled is that of the source when it was read.
 	IsSettled bool
+	// TimeSpread is how far the copy's time may be before ModifiedMillis, because a store may date an object by the start of its upload.
+	TimeSpread time.Duration
 }
 
 // Copy copies exactly this version of an object, or fails with ErrChanged or ErrNotFound if that is gone.
@@ -80,12 +87,14 @@ func (c *Copier) Copy(ctx context.Context, object storage.Object) (result Result
 	isWhole := etag.PartCount == 0 && (object.Size <= defaultPartBytes || object.Size <= storage.MaxPutBytes && !c.source.IsDirectory() && !c.destination.IsDirectory())
 	isWhole = isWhole || c.destination.IsDirectory() && strings.HasSuffix(object.Name, "/") // A directory has no parts.
 	for attemptCount := 1; ; attemptCount++ {
+		startTime := time.Now()
 		if isWhole {
 			result, err = Fetch(ctx, c.retrier, func() (Result, error) { return c.copyWhole(ctx, object) })
 		} else {
 			result, err = c.copyInParts(ctx, object, etag.PartCount)
 		}
 		if !errors.Is(err, storage.ErrCorrupt) || attemptCount == maxCorruptAttempts {
+			result.TimeSpread = time.Since(startTime) + timeTolerance
 			return result, err
 		}
 	}
@@ -155,7 +164,7 @@ func (c *Copier) copyThroughMemory(ctx context.Context, object storage.Object) (
 	if err == nil { // After a failure, the transport may still read the buffer.
 		buffers.Put(buffer)
 	}
-	return Result{written, info.IsSettled}, err
+	return Result{Written: written, IsSettled: info.IsSettled}, err
 }
 
 // streamPart opens a part of object for write, which may set the hash and the expected sum of reader. body reads from reader.

@@ -72,7 +72,9 @@ func (r *Retrier) Do(ctx context.Context, operation func() error) error {
 		}
 		delay := min(minRetryDelay<<min(attemptCount-1, maxTransientAttempts), maxRetryDelay)
 		delay -= rand.N(delay / 2)
-		if isOverloaded { // The slot stays taken, so that no other operation replaces the refused one at once.
+		// Only the first ambiguous refusal counts, so that a key that is always unavailable does not slow the others for good.
+		if isOverloaded || attemptCount == 1 && errors.Is(err, storage.ErrAmbiguousRefusal) {
+			// The slot stays taken, so that no other operation replaces the refused one at once.
 			r.decreaseLimit(decreaseCount)
 			timing.Sleep(ctx, delay)
 			delay = 0
