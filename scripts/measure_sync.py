@@ -17,7 +17,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -28,6 +28,7 @@ from botocore.config import Config
 MEBIBYTE = 1 << 20
 CHANGED_FRACTION = 0.001
 TIMEOUT_EXIT_STATUS = 124
+STATE_NAME = ".shardwalk"
 TOOLS = ("shardwalk", "rclone", "s5cmd", "mc")
 SCENARIOS = ("small", "large", "incremental")
 ROUTES = {"within": "within a cluster", "between": "between clusters", "download": "to a directory", "upload": "from a directory"}
@@ -133,56 +134,57 @@ def measure_command(command: list[str], cores: list[int], timeout_seconds: int) 
     return Usage(wall_seconds, user_seconds + system_seconds, peak_kibibytes / 1024, exit_status)
 
 
-def list_bucket(bucket: Bucket) -> Iterator[dict[str, Any]]:
-    command = ["shardwalk", "ls", f"s3://{bucket.name}", "--format=jsonl", *bucket.cluster.get_flags()]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-        yield from map(json.loads, process.stdout)
+def list_bucket(bucket: Bucket) -> Iterator[tuple[str, int, str]]:
+    """Yields each key, which must need no quotes, with its size and ETag."""
+    with subprocess.Popen(["shardwalk", "ls", f"s3://{bucket.name}", *bucket.cluster.get_flags()], stdout=subprocess.PIPE, text=True) as process:
+        for line in process.stdout:
+            key, size, etag, _ = line.split("\t")
+            yield key, int(size), etag
     if process.returncode != 0:
         sys.exit(f"the listing of {bucket.name} failed")
 
 
+def hash_object(key: str, etag: str) -> int:
+    return int.from_bytes(hashlib.md5(f"{key} {etag}".encode()).digest())
+
+
+def hash_content(key: str, content: Any) -> int:
+    digest = hashlib.md5()
+    with content:
+        while chunk := content.read(1 << 16):
+            digest.update(chunk)
+    return hash_object(key, digest.hexdigest())
+
+
+def hash_files(root: Path, name: str) -> list[int]:
+    paths = [f"{parent}/{file}" for parent, _, files in os.walk(root / name) for file in files] if (root / name).is_dir() else [f"{root}/{name}"]
+    return [hash_content(path.removeprefix(f"{root}/"), open(path, "rb", buffering=0)) for path in paths]  # noqa: SIM115
+
+
 def compute_digest(location: Location) -> tuple[int, int]:
     """Returns the number of objects and the sum of a hash of each one's name and MD5."""
-
-    def hash_object(key: str) -> tuple[str, str]:
-        digest = hashlib.md5()
-        with open(location / key, "rb") if isinstance(location, Path) else location.cluster.client.get_object(Bucket=location.name, Key=key)["Body"] as body:
-            while chunk := body.read(MEBIBYTE):
-                digest.update(chunk)
-        return key, digest.hexdigest()
-
-    def list_checksums() -> Iterator[tuple[str, str]]:
-        large_keys = []
-        if isinstance(location, Bucket):
-            for row in list_bucket(location):
-                if "-" in row["etag"]:
-                    large_keys.append(row["key"])
-                else:
-                    yield row["key"], row["etag"]
+    if isinstance(location, Path):
+        names = [name for name in os.listdir(location) if name != STATE_NAME]
+        with ProcessPoolExecutor(8) as processes:
+            hashes = [value for values in processes.map(hash_files, [location] * len(names), names) for value in values]
+        return len(hashes), sum(hashes)
+    hashes, multipart_keys = [], []
+    for key, _, etag in list_bucket(location):
+        if "-" in etag:
+            multipart_keys.append(key)
         else:
-            for parent, _, names in os.walk(location):
-                for path in (f"{parent}/{name}" for name in names if ".shardwalk" not in parent):
-                    with open(path, "rb", buffering=0) as file:
-                        key, content = path.removeprefix(f"{location}/"), file.read(1 << 16)
-                    if len(content) == 1 << 16:
-                        large_keys.append(key)
-                    else:
-                        yield key, hashlib.md5(content).hexdigest()
-        with ThreadPoolExecutor(8) as pool:
-            yield from pool.map(hash_object, large_keys)
-
-    object_count, hash_sum = 0, 0
-    for pair in list_checksums():
-        object_count, hash_sum = object_count + 1, hash_sum + hash(pair)
-    return object_count, hash_sum
+            hashes.append(hash_object(key, etag))
+    with ThreadPoolExecutor(8) as threads:
+        hashes += threads.map(lambda key: hash_content(key, location.cluster.client.get_object(Bucket=location.name, Key=key)["Body"]), multipart_keys)
+    return len(hashes), sum(hashes)
 
 
-def change_objects(location: Location, rows: list[dict[str, Any]]) -> None:
+def change_objects(location: Location, rows: list[tuple[str, int, str]]) -> None:
     """Adds, overwrites and deletes equally many objects. An overwrite has another size, so that no peer misses it."""
 
     def change_object(index: int) -> None:
-        key = rows[index]["key"] + (".new" if index % 3 == 0 else "")
-        content = None if index % 3 == 2 else os.urandom(rows[index]["size"] + 1)
+        key = rows[index][0] + (".new" if index % 3 == 0 else "")
+        content = None if index % 3 == 2 else os.urandom(rows[index][1] + 1)
         if isinstance(location, Path) and content is None:
             (location / key).unlink()
         elif isinstance(location, Path):
@@ -262,7 +264,7 @@ class Benchmark:
     def measure_small(self) -> None:
         bucket, files = self.load_bucket(self.options.copy_objects, self.first), self.create_location(None)
         self.run_sync(bucket, files)
-        shutil.rmtree(files / ".shardwalk")
+        shutil.rmtree(files / STATE_NAME)
         self.measure_copies("small", bucket, files)
 
     def measure_large(self) -> None:
@@ -290,13 +292,18 @@ class Benchmark:
         sides |= {"download": (bucket, files), "upload": (files, bucket)}
         for route_name in self.options.routes:
             route, (source, destination) = ROUTES[route_name], sides[route_name]
-            if source is files:
-                self.run_sync(bucket, files)
-                shutil.rmtree(files / ".shardwalk")  # The peers would upload it.
-            self.measure_tool(f"first sync {route}", "shardwalk", source, destination, compute_digest(source))
+            if files in (source, destination):
+                self.run_sync(bucket, files, "--concurrency=256")
+                shutil.rmtree(files / STATE_NAME)
+            self.measure_tool(f"sync of equal sides without state {route}", "shardwalk", source, destination, compute_digest(source))
             for tool in self.options.tools * self.options.repeats:
                 change_objects(source, [row for row in list_bucket(bucket) if random.random() < CHANGED_FRACTION])
+                hides_state = destination is files and tool != "shardwalk"  # A peer would delete it.
+                if hides_state:
+                    (files / STATE_NAME).rename(self.directory / STATE_NAME)
                 self.measure_tool(f"sync of 0.1% {route}", tool, source, destination, compute_digest(source))
+                if hides_state:
+                    (self.directory / STATE_NAME).rename(files / STATE_NAME)
                 self.run_sync(source, destination)  # It records what a peer has copied.
 
 
