@@ -97,7 +97,7 @@ func (f *tableFiles) writeTable(path string, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(encoded)
+	_, err = file.Write(slices.Clone(encoded)) // A vfs.File may modify its argument.
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
