@@ -8,6 +8,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 )
 
 func TestUnopenedCopyLacksPayloadsOnlyWithoutItsDirectory(t *testing.T) {
@@ -28,7 +29,7 @@ func TestUnopenedCopyLacksPayloadsOnlyWithoutItsDirectory(t *testing.T) {
 			}
 		}
 		requireExportError(diskapi.ErrNoPayload)
-		f.requireSuccess(memory.MkdirAll("/disk/"+subdirectoryPrefix+"1-0", directoryMode))
+		f.requireSuccess(memory.MkdirAll("/disk/"+subdirectoryPrefix+"1-0", drive.DirectoryMode))
 		requireExportError(diskapi.ErrOffline)
 	})
 }

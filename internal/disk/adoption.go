@@ -179,11 +179,11 @@ func (h *Host) RemoveSyncMarks() error {
 	}
 	names, err := marks.FS.List(marks.Path)
 	if err != nil {
-		return ignoreNotExist(err)
+		return drive.IgnoreNotExist(err)
 	}
 	for _, name := range names {
 		if strings.HasPrefix(name, fmt.Sprintf("synced-%x-", h.options.ClusterID)) {
-			err = errors.Join(err, ignoreNotExist(removeFile(marks.FS, marks.FS.PathJoin(marks.Path, name))))
+			err = errors.Join(err, drive.IgnoreNotExist(drive.RemoveFile(marks.FS, marks.FS.PathJoin(marks.Path, name))))
 		}
 	}
 	return errors.Join(err, drive.SyncDirectory(marks.FS, marks.Path))

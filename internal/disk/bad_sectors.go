@@ -7,6 +7,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 )
 
@@ -81,7 +82,7 @@ func (b *badSectors) runRead(target payloadRead, read func() error) error {
 	if len(reread) > 0 {
 		defer b.finishReread(reread, err)
 	}
-	if duration := time.Since(startTime); err != nil && !isAbsence(err) && duration >= slowFailureThreshold {
+	if duration := time.Since(startTime); err != nil && !drive.IsAbsence(err) && duration >= slowFailureThreshold {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		previous := b.slowFailures[target]

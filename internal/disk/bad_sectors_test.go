@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 )
 
@@ -64,7 +65,7 @@ func TestSlowFailuresOutlastABootButNotTheirDrive(t *testing.T) {
 		f.requireError(readTarget(), syscall.EIO)
 
 		f.requireSuccess(memory.RemoveAll("/disk"))
-		f.requireSuccess(memory.MkdirAll("/disk", directoryMode))
+		f.requireSuccess(memory.MkdirAll("/disk", drive.DirectoryMode))
 		time.Sleep(10 * time.Second)
 		f.startVoting()
 		f.requireStored(f.write("a", record.KindObject, 1))

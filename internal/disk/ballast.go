@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"shardwalk/internal/disk/drive"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -57,7 +59,7 @@ func (b *ballast) addFile(number int) error {
 		return err
 	}
 	// Without support for preallocation, only the reserve protects the disk.
-	if err := file.Preallocate(0, b.fileSize); isOutOfSpace(err) {
+	if err := file.Preallocate(0, b.fileSize); drive.IsOutOfSpace(err) {
 		return errors.Join(err, file.Close(), b.fileSystem.Remove(b.getPath(number)))
 	}
 	b.mutex.Lock()
@@ -86,7 +88,7 @@ func (b *ballast) refill(targetCount int, spareBytes int64) (int64, error) {
 				continue
 			}
 			b.nextNumber = max(b.nextNumber, number+1)
-			if err := b.addFile(number); err != nil && !isOutOfSpace(err) && !hasDamagedInode(b.fileSystem, b.getPath(number)) {
+			if err := b.addFile(number); err != nil && !drive.IsOutOfSpace(err) && !drive.HasDamagedInode(b.fileSystem, b.getPath(number)) {
 				return 0, err
 			}
 		}

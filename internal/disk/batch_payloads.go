@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 )
 
@@ -70,7 +71,7 @@ func (b *batch) sealPayloads() (err error) {
 	case b.maxPayloadBytes >= minSyncedPayloadSize || b.appendedBytes >= minSyncedBatchSize:
 		err = b.syncPayloadLog()
 	}
-	if err != nil && !isOutOfSpace(err) {
+	if err != nil && !drive.IsOutOfSpace(err) {
 		return err
 	}
 	if b.appendedBytes > 0 {
@@ -81,7 +82,7 @@ func (b *batch) sealPayloads() (err error) {
 	if err == nil && (len(log.buffer) >= payloadWriteSize || b.isHeartbeat || b.isPayloadLogFull || b.disk.space.isFull()) {
 		err = log.flush()
 	}
-	if b.isPayloadLogFull = isOutOfSpace(err); b.isPayloadLogFull {
+	if b.isPayloadLogFull = drive.IsOutOfSpace(err); b.isPayloadLogFull {
 		return nil
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 )
 
@@ -215,13 +216,13 @@ func (d *Disk) readDirectoryStamp() int64 { return d.directory.readStamp() }
 
 func (d *directory) readStamp() int64 {
 	info, err := d.fileSystem.Stat(d.fileSystem.PathJoin(d.path, identityFile))
-	if ignoreNotExist(err) != nil { // Its inode may be damaged for good.
+	if drive.IgnoreNotExist(err) != nil { // Its inode may be damaged for good.
 		info, err = d.fileSystem.Stat(d.fileSystem.PathJoin(d.path, identityBackupFile))
 	}
 	if err != nil {
 		return 0
 	}
-	return getChangeTime(info).UnixNano()
+	return drive.GetChangeTime(info).UnixNano()
 }
 
 // isBeyondLog reports whether a peer has read entries that this log never had, so that the disk is an old copy.

@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 )
 
@@ -144,7 +145,7 @@ func (c ChildCopy) LinkSegment(h *Host, parent layout.DiskID, segment diskapi.Se
 	shards.pinAndWait(id, []diskapi.Segment{{Index: segment.Index}})
 	defer shards.unpin(id, unpreparedTimeout)
 	path := shards.getPath(shards.generation, id, segment.Index)
-	return errors.Join(c.disk.verifyDirectory(), shards.createDirectory(id)) == nil && ignoreNotExist(shards.fileSystem.Remove(path)) == nil &&
+	return errors.Join(c.disk.verifyDirectory(), shards.createDirectory(id)) == nil && drive.IgnoreNotExist(shards.fileSystem.Remove(path)) == nil &&
 		shards.fileSystem.Link(source.shards.findPath(id, segment.Index), path) == nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 )
 
@@ -60,7 +61,7 @@ func TestCleanStopLeavesAnEmptiedOrReplacedDirectoryAlone(t *testing.T) {
 			f.write("a", record.KindObject, 1)
 			synctest.Wait()
 			f.requireSuccess(memory.RemoveAll("/disk"))
-			if f.requireSuccess(memory.MkdirAll("/disk", directoryMode)); isReplaced {
+			if f.requireSuccess(memory.MkdirAll("/disk", drive.DirectoryMode)); isReplaced {
 				f.requireSuccess(Format(memory, "/disk", testClusterID, layout.DiskID{}))
 				f.writeFile("/disk/"+indexDirectory+"/LOCK", []byte{0}) // In memory, only its modification time identifies a file.
 			}

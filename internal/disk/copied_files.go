@@ -44,7 +44,7 @@ func (d *Disk) listChangedPaths(indexNames []string) (paths []string) {
 	// The users of an entry report its errors.
 	addIfChanged := func(path string) bool {
 		info, err := d.fileSystem.Stat(path)
-		isChanged := err == nil && !getChangeTime(info).Before(lastWriteTime)
+		isChanged := err == nil && !drive.GetChangeTime(info).Before(lastWriteTime)
 		if isChanged {
 			paths = append(paths, path)
 		}

@@ -51,7 +51,7 @@ func (d *Disk) readStampTime(path string) uint64 {
 
 // readCreationStamps takes the names in the index directory.
 func (d *Disk) readCreationStamps(names []string) (stamps creationStamps) {
-	for _, number := range parseFileNumbers(names, creationStampPrefix) {
+	for _, number := range drive.ParseFileNumbers(names, creationStampPrefix) {
 		switch actual := d.readStampTime(getStampPath(d.fileSystem, d.getIndexPath(), number)); {
 		case number == copyStampNumber || actual != 0 && actual != number:
 			stamps.foreign = append(stamps.foreign, number)
@@ -67,12 +67,12 @@ func (d *Disk) readCreationStamps(names []string) (stamps creationStamps) {
 // renewCreationStamp replaces the stamps that the open has found, except the foreign ones.
 func (d *Disk) renewCreationStamp() error {
 	pendingPath := d.fileSystem.PathJoin(d.getIndexPath(), pendingStampName)
-	if err := cmp.Or(ignoreNotExist(removeFile(d.fileSystem, pendingPath)), createEmptyFile(d.fileSystem, pendingPath)); err != nil {
+	if err := cmp.Or(drive.IgnoreNotExist(drive.RemoveFile(d.fileSystem, pendingPath)), drive.CreateEmptyFile(d.fileSystem, pendingPath)); err != nil {
 		return err
 	}
 	number := d.readStampTime(pendingPath)
 	if number == 0 {
-		return removeFile(d.fileSystem, pendingPath)
+		return drive.RemoveFile(d.fileSystem, pendingPath)
 	}
 	if err := cmp.Or(d.fileSystem.Rename(pendingPath, getStampPath(d.fileSystem, d.getIndexPath(), number)), drive.SyncDirectory(d.fileSystem, d.getIndexPath())); err != nil {
 		return err
@@ -83,7 +83,7 @@ func (d *Disk) renewCreationStamp() error {
 
 func (d *Disk) removeStamps(numbers []uint64) (err error) {
 	for _, number := range numbers {
-		err = errors.Join(err, ignoreNotExist(removeFile(d.fileSystem, getStampPath(d.fileSystem, d.getIndexPath(), number))))
+		err = errors.Join(err, drive.IgnoreNotExist(drive.RemoveFile(d.fileSystem, getStampPath(d.fileSystem, d.getIndexPath(), number))))
 	}
 	return err
 }
@@ -95,15 +95,7 @@ func (d *Disk) removeForeignStamps() error {
 
 // stampAsCopy durably makes the index in indexPath a copy for its next open.
 func stampAsCopy(fileSystem vfs.FS, indexPath string) error {
-	return cmp.Or(createEmptyFile(fileSystem, getStampPath(fileSystem, indexPath, copyStampNumber)), drive.SyncDirectory(fileSystem, indexPath))
-}
-
-func createEmptyFile(fileSystem vfs.FS, path string) error {
-	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return file.Close()
+	return cmp.Or(drive.CreateEmptyFile(fileSystem, getStampPath(fileSystem, indexPath, copyStampNumber)), drive.SyncDirectory(fileSystem, indexPath))
 }
 
 // hasCreationStamp reports whether the open has found a stamp that tells the original from a copy.

@@ -73,7 +73,7 @@ func (f *stampFixture) removeStopFiles() {
 func (f *stampFixture) rotateManifestMarker() {
 	paths, err := filepath.Glob(filepath.Join(f.path, indexDirectory, manifestMarkerPrefix+"*"))
 	f.requireSuccess(err)
-	number := parseFileNumbers([]string{filepath.Base(paths[0])}, manifestMarkerPrefix)[0]
+	number := drive.ParseFileNumbers([]string{filepath.Base(paths[0])}, manifestMarkerPrefix)[0]
 	time.Sleep(20 * time.Millisecond)
 	f.requireSuccess(errors.Join(os.WriteFile(strings.Replace(paths[0], fmt.Sprintf("%06d", number), fmt.Sprintf("%06d", number+1), 1), nil, 0o600), os.Remove(paths[0])))
 	f.removeStopFiles()
@@ -87,7 +87,7 @@ func TestCopiedDirectoryIsACopyUntilItIsAdopted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newStampFixture(t, filepath.Join(t.TempDir(), "disk"))
-			f.requireSuccess(os.MkdirAll(filepath.Join(f.path, shardDirectory), directoryMode))
+			f.requireSuccess(os.MkdirAll(filepath.Join(f.path, shardDirectory), drive.DirectoryMode))
 			f.runProgram("cp", "-a", f.path, f.backupPath)
 			restore(f.hostFixture, f.backupPath, f.path)
 			f.requireCopy(true)

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 )
 
@@ -98,9 +99,9 @@ func TestHungDriveGoesOfflineAloneAndHoldsLittle(t *testing.T) {
 func TestHostStartsHealsAndStopsWithAHungDrive(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f, drive := newHangingFixture(t)
-		f.requireSuccess(errors.Join(f.options.FS.RemoveAll("/b"), f.options.FS.MkdirAll("/b", directoryMode)))
-		drive.isHung.Store(true)
+		f, hanging := newHangingFixture(t)
+		f.requireSuccess(errors.Join(f.options.FS.RemoveAll("/b"), f.options.FS.MkdirAll("/b", drive.DirectoryMode)))
+		hanging.isHung.Store(true)
 		start := time.Now()
 		host, err := OpenHost(f.options)
 		f.requireSuccess(err)

@@ -73,7 +73,7 @@ func (d *Disk) removeUnlistedFiles(names, listedNames []string) error {
 			if err := d.verifyOpeningStamp(); err != nil {
 				return err
 			}
-			if err := removeFile(d.fileSystem, d.fileSystem.PathJoin(d.getIndexPath(), name)); err != nil {
+			if err := drive.RemoveFile(d.fileSystem, d.fileSystem.PathJoin(d.getIndexPath(), name)); err != nil {
 				return err
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/mounttest"
 )
@@ -48,7 +49,7 @@ func TestNewDriveIsOpenedInPlaceOfAHungOne(t *testing.T) {
 func TestSymbolicLinkIsFollowedFromAHungDriveToANewOne(t *testing.T) {
 	mounttest.RunInNamespace(t, func(t *testing.T) {
 		hungPath, newPath, link := filepath.Join(t.TempDir(), "hung"), t.TempDir(), filepath.Join(t.TempDir(), "disk")
-		if err := errors.Join(os.Mkdir(hungPath, directoryMode), os.Symlink(hungPath, link)); err != nil {
+		if err := errors.Join(os.Mkdir(hungPath, drive.DirectoryMode), os.Symlink(hungPath, link)); err != nil {
 			t.Fatal(err)
 		}
 		volume := mounttest.MountExt4(t, hungPath, testVolumeBytes, 1024)

@@ -123,13 +123,13 @@ func isIdentityLost(err error) bool {
 
 // isReplaceable reports whether readIdentity has failed for a cause that a new file may not have.
 func isReplaceable(err error) bool {
-	return isIdentityLost(err) || findFailedRead(err) != nil && isDriveError(err)
+	return isIdentityLost(err) || drive.FindFailedRead(err) != nil && drive.IsDeviceError(err)
 }
 
 // listIdentityPaths returns the copies of the identity file, without one whose inode is damaged if the other's is not.
 func listIdentityPaths(fileSystem vfs.FS, path string) []string {
 	paths := []string{fileSystem.PathJoin(path, identityFile), fileSystem.PathJoin(path, identityBackupFile)}
-	if usablePaths := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return hasDamagedInode(fileSystem, path) }); len(usablePaths) > 0 {
+	if usablePaths := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return drive.HasDamagedInode(fileSystem, path) }); len(usablePaths) > 0 {
 		return usablePaths
 	}
 	return paths

@@ -182,7 +182,7 @@ func (x *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 			}
 		}
 		created, err := x.FS.Create(name, category)
-		for isOutOfSpace(err) && file.releaseBallast() {
+		for drive.IsOutOfSpace(err) && file.releaseBallast() {
 			created, err = x.FS.Create(name, category)
 		}
 		return created, err
@@ -220,12 +220,12 @@ func (x *indexFS) Remove(name string) error {
 	if err := x.beginChange(name); err != nil {
 		return err
 	}
-	err := removeFile(x.FS, name)
+	err := drive.RemoveFile(x.FS, name)
 	// What an open has taken from the ballast must return to it before a waiting flush takes the space.
 	if err == nil && isOpeningFile(x.PathBase(name)) {
 		x.space.restoreSmallBallast()
 	}
-	return ignoreNotExist(err)
+	return drive.IgnoreNotExist(err)
 }
 
 // isOpeningFile reports whether each open of the index replaces the file with the given name.
@@ -236,7 +236,7 @@ func isOpeningFile(name string) bool {
 // removePreviousManifest removes a MANIFEST that Pebble keeps only for debugging, and reports whether there was one.
 func (x *indexFS) removePreviousManifest(directory string) bool {
 	names, _ := x.List(directory) // The caller reports the lack of space.
-	manifests, selected := parseFileNumbers(names, manifestPrefix), parseFileNumbers(listSelectedManifests(names), manifestPrefix)
+	manifests, selected := drive.ParseFileNumbers(names, manifestPrefix), drive.ParseFileNumbers(listSelectedManifests(names), manifestPrefix)
 	if len(manifests) == 0 || len(selected) == 0 || manifests[0] >= selected[0] {
 		return false
 	}
@@ -282,7 +282,7 @@ func (f *indexFile) releaseBallast() bool {
 func writeAll(data []byte, write func(rest []byte) (int, error), makeSpace func() bool) (writtenSize int, _ error) {
 	for {
 		size, err := write(data[writtenSize:])
-		if writtenSize += size; !isOutOfSpace(err) || !makeSpace() {
+		if writtenSize += size; !drive.IsOutOfSpace(err) || !makeSpace() {
 			return writtenSize, err
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"shardwalk/internal/disk/drive"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -18,7 +20,7 @@ import (
 func readIndexIdentity(fileSystem vfs.FS, path string, clusterID [16]byte) (*identity, error) {
 	indexPath := fileSystem.PathJoin(path, indexDirectory)
 	if _, err := fileSystem.Stat(indexPath); err != nil {
-		return nil, ignoreNotExist(err)
+		return nil, drive.IgnoreNotExist(err)
 	}
 	state, err := readFlushedState(fileSystem, indexPath)
 	switch {
@@ -68,7 +70,7 @@ func wasIndexOpened(fileSystem vfs.FS, path string) bool {
 	indexPath := fileSystem.PathJoin(path, indexDirectory)
 	names, err := fileSystem.List(indexPath)
 	if err != nil {
-		return ignoreNotExist(err) != nil
+		return drive.IgnoreNotExist(err) != nil
 	}
 	// The first boot creates a payload file, and its id may be only in the journal.
 	state, err := readFlushedState(fileSystem, indexPath)

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 	"shardwalk/internal/testkit/slowtest"
@@ -209,7 +210,7 @@ func TestMarkerTimesShowABackupOfAnEarlierReleaseOverItsOriginal(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, directory := &hostFixture{TB: t}, t.TempDir()
 			indexPath := filepath.Join(directory, indexDirectory)
-			f.requireSuccess(os.Mkdir(indexPath, directoryMode))
+			f.requireSuccess(os.Mkdir(indexPath, drive.DirectoryMode))
 			var previous fileTimes
 			for _, created := range testCase.creations {
 				path := filepath.Join(indexPath, created.name)

@@ -10,6 +10,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 	"shardwalk/internal/testkit/slowtest"
@@ -77,7 +78,7 @@ func TestExhaustedDiskOfVersion3MigratesWithItsLastBallastFiles(t *testing.T) {
 	actual := openExhaustedDisk(cloneBeforeEachWrite(memory, survivors), func(f *hostFixture) {
 		limited := f.options.FS.(*damagefs.FS)
 		files := ballast{fileSystem: limited, directory: "/disk/" + ballastDirectory, fileSize: smallBallastSize}
-		f.requireSuccess(errors.Join(limited.RemoveAll(files.directory), limited.MkdirAll(files.directory, directoryMode)))
+		f.requireSuccess(errors.Join(limited.RemoveAll(files.directory), limited.MkdirAll(files.directory, drive.DirectoryMode)))
 		_, err := files.refill(smallBallastCount/4, smallDriveBytes)
 		f.requireSuccess(errors.Join(err, limited.SetCapacity(smallDriveBytes, -smallDriveBytes)))
 	})

@@ -23,17 +23,17 @@ func replaceIdentity(fileSystem *drive.FS, path string, previous *identity, writ
 	space := newSpaceMonitor(fileSystem, path)
 	if previous != nil && previous.FormatVersion == 1 && space.isExhausted(maxVersion1FlushBytes) {
 		// The open that follows reports any other error.
-		if err := errors.Join(space.createBallastDirectory(), flushVersion1Logs(fileSystem, fileSystem.PathJoin(path, indexDirectory))); isOutOfSpace(err) {
+		if err := errors.Join(space.createBallastDirectory(), flushVersion1Logs(fileSystem, fileSystem.PathJoin(path, indexDirectory))); drive.IsOutOfSpace(err) {
 			return err
 		}
-	} else if err := writeIdentity(fileSystem, path, written); !isOutOfSpace(err) {
+	} else if err := writeIdentity(fileSystem, path, written); !drive.IsOutOfSpace(err) {
 		return err
 	}
 	// The open that follows may need the last ballast files.
 	if previous != nil && overwriteIdentity(fileSystem, path, written) == nil {
 		return nil
 	}
-	if err := space.refresh(minPayloadFileSize, 0); err != nil && !isOutOfSpace(err) {
+	if err := space.refresh(minPayloadFileSize, 0); err != nil && !drive.IsOutOfSpace(err) {
 		return err
 	}
 	return writeIdentity(&indexFS{FS: fileSystem, space: space, files: map[string]*trackedFile{}}, path, written)

@@ -27,18 +27,6 @@ const (
 	openMarkerPrefix = "opened-"
 )
 
-// parseFileNumbers returns the numbers that follow prefix in names, in ascending order.
-func parseFileNumbers(names []string, prefix string) (numbers []uint64) {
-	for _, name := range names {
-		var number uint64
-		if _, err := fmt.Sscanf(name, prefix+"%d", &number); err == nil {
-			numbers = append(numbers, number)
-		}
-	}
-	slices.Sort(numbers)
-	return numbers
-}
-
 // listManifestMarkers returns the markers among names, oldest first. Pebble pads their numbers.
 func listManifestMarkers(names []string) []string {
 	return slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !strings.HasPrefix(name, manifestMarkerPrefix) })
@@ -82,8 +70,8 @@ func checkIdentityVersion(fileSystem vfs.FS, path string, found *identity) error
 
 // selectSingleCopy takes the names in the index directory, and returns those that remain. It changes nothing if it refuses the directory.
 func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
-	markers, bounds := parseFileNumbers(names, manifestMarkerPrefix), parseFileNumbers(names, markerBoundPrefix)
-	openTimes := parseFileNumbers(names, openMarkerPrefix)
+	markers, bounds := drive.ParseFileNumbers(names, manifestMarkerPrefix), drive.ParseFileNumbers(names, markerBoundPrefix)
+	openTimes := drive.ParseFileNumbers(names, openMarkerPrefix)
 	if max(len(markers), len(openTimes), journal.CountStopMarkers(names)) < 2 {
 		return names, nil
 	}
@@ -95,7 +83,7 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 	if tailName == "" {
 		if _, tailErr = d.guard.readUnguarded(d.fileSystem.PathJoin(d.getIndexPath(), manifestTailName), manifestTailSize); tailErr == nil {
 			_, tailName, _ = d.guard.readManifestTail(d.getIndexPath())
-		} else if isAbsence(tailErr) {
+		} else if drive.IsAbsence(tailErr) {
 			tailErr = nil
 		}
 	}
@@ -103,7 +91,7 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 	switch listedNames := d.readFileList(names); {
 	case listedNames != nil && !wasOpenedHere:
 		return listedNames, d.removeUnlistedFiles(names, listedNames)
-	case listedNames != nil && len(openTimes) > max(len(parseFileNumbers(listedNames, openMarkerPrefix)), 1),
+	case listedNames != nil && len(openTimes) > max(len(drive.ParseFileNumbers(listedNames, openMarkerPrefix)), 1),
 		wasOpenedHere && (isTailOutdated || len(bounds) > 0 && markers[0] < slices.Max(bounds)):
 		return nil, newTwoCopiesError(d.path)
 	case hasTwoIndexes && tailErr != nil:
@@ -123,7 +111,7 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 			return ownNames, d.removeUnlistedFiles(names, ownNames)
 		case errors.Is(err, journal.ErrAmbiguous):
 			return nil, newTwoCopiesError(d.path)
-		case hasTwoIndexes && findFailedRead(err) != nil:
+		case hasTwoIndexes && drive.FindFailedRead(err) != nil:
 			return nil, err
 		}
 	}
@@ -136,7 +124,7 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 // wasOpenedHere reports whether one of names is a file that an open created, and no copy of it. The manifest marker serves
 // without a creation stamp, but only until Pebble replaces it while the disk runs.
 func (d *Disk) wasOpenedHere(names []string) bool {
-	openTimes := parseFileNumbers(names, openMarkerPrefix)
+	openTimes := drive.ParseFileNumbers(names, openMarkerPrefix)
 	return len(d.readCreationStamps(names).own) > 0 || slices.ContainsFunc(listManifestMarkers(names), func(name string) bool {
 		creationTime, err := d.readCreationTime(name)
 		return err == nil && slices.Contains(openTimes, creationTime)
@@ -170,7 +158,7 @@ func readFileTimes(fileSystem vfs.FS, path string) (fileTimes, error) {
 		return fileTimes{}, err
 	}
 	creationTime, err := drive.GetCreationTime(file)
-	return fileTimes{cmp.Or(creationTime, getChangeTime(info)), info.ModTime()}, err
+	return fileTimes{cmp.Or(creationTime, drive.GetChangeTime(info)), info.ModTime()}, err
 }
 
 // hasMarkerFromBackup reports whether Pebble created the last manifest marker in this directory, and an earlier one arrived
@@ -190,7 +178,7 @@ func hasMarkerFromBackup(fileSystem vfs.FS, indexPath string, names []string) bo
 // markOpen follows each open of the database.
 func (d *Disk) markOpen() error {
 	names, err := d.fileSystem.List(d.getIndexPath())
-	markers := parseFileNumbers(names, manifestMarkerPrefix)
+	markers := drive.ParseFileNumbers(names, manifestMarkerPrefix)
 	if err != nil || len(markers) == 0 {
 		return err
 	}
@@ -204,7 +192,7 @@ func (d *Disk) markOpen() error {
 // setFileNumber renames all empty files among names that start with prefix to the one with number, or creates that.
 func (d *Disk) setFileNumber(names []string, prefix string, number uint64) (err error) {
 	getPath := func(number uint64) string { return d.fileSystem.PathJoin(d.getIndexPath(), fmt.Sprint(prefix, number)) }
-	oldNumbers := parseFileNumbers(names, prefix)
+	oldNumbers := drive.ParseFileNumbers(names, prefix)
 	for _, old := range oldNumbers {
 		if old != number {
 			err = errors.Join(err, d.fileSystem.Rename(getPath(old), getPath(number)))
@@ -213,5 +201,5 @@ func (d *Disk) setFileNumber(names []string, prefix string, number uint64) (err 
 	if len(oldNumbers) > 0 {
 		return err
 	}
-	return createEmptyFile(d.fileSystem, getPath(number))
+	return drive.CreateEmptyFile(d.fileSystem, getPath(number))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/journal"
 	"shardwalk/internal/record"
 )
@@ -118,7 +119,7 @@ func (f *backupFixture) copyTree(source, target vfs.FS, options ...vfs.CloneOpti
 }
 
 func (f *backupFixture) emptyDirectory() {
-	f.requireSuccess(errors.Join(f.memory.RemoveAll(f.path), f.memory.MkdirAll(f.path, directoryMode)))
+	f.requireSuccess(errors.Join(f.memory.RemoveAll(f.path), f.memory.MkdirAll(f.path, drive.DirectoryMode)))
 }
 
 func (f *backupFixture) removeIndexFiles(fileSystem vfs.FS, prefixes ...string) {

@@ -18,6 +18,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 )
 
@@ -243,7 +244,7 @@ func TestInaccessibleShardFilesDoNotBlockTheEndOfAMove(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		f.closeHost()
 		for _, directory := range []string{"", fmt.Sprintf(subdirectoryFormat, 1, 0)} {
-			f.requireSuccess(memory.MkdirAll(memory.PathJoin("/disk", directory, shardDirectory, "ab", "inaccessible"), directoryMode))
+			f.requireSuccess(memory.MkdirAll(memory.PathJoin("/disk", directory, shardDirectory, "ab", "inaccessible"), drive.DirectoryMode))
 		}
 		f.injectErrors(syscall.EACCES, func(operation errorfs.Op) bool { return strings.HasSuffix(operation.Path, "inaccessible") })
 		f.openHost()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 )
 
@@ -119,7 +120,7 @@ func (b *batch) moveSyncedPayloads(relocations []relocation) error {
 		err = b.syncPayloadLog()
 	}
 	// After the flush, only the creation of the next file can lack space, and that follows the sync.
-	if err != nil && !isOutOfSpace(err) {
+	if err != nil && !drive.IsOutOfSpace(err) {
 		return err
 	}
 	for index, moved := range relocations {

@@ -83,13 +83,13 @@ func (d *Disk) readIntactSectors(files *fileCache, fileNumber uint64, content []
 	files.evict(fileNumber)
 	file, err := files.acquire(fileNumber)
 	if err != nil {
-		return cmp.Or(ignoreNotExist(err), d.verifyOpeningStamp()) // The files of an unmounted drive are not lost.
+		return cmp.Or(drive.IgnoreNotExist(err), d.verifyOpeningStamp()) // The files of an unmounted drive are not lost.
 	}
 	defer file.release()
 	for len(content) > 0 && d.guard.ctx.Err() == nil {
 		size := min(len(content), int(payloadSectorSize-offset%payloadSectorSize))
 		unreadErr = cmp.Or(runRead(size, func() error {
-			if readSize, err := file.ReadAt(content[:size], int64(offset)); readSize < size && !isAbsence(err) {
+			if readSize, err := file.ReadAt(content[:size], int64(offset)); readSize < size && !drive.IsAbsence(err) {
 				return err
 			}
 			return nil

@@ -15,7 +15,7 @@ func quarantineIndex(fileSystem vfs.FS, path string) error {
 	indexPath := fileSystem.PathJoin(path, indexDirectory)
 	_, err := fileSystem.Stat(indexPath)
 	if err != nil {
-		return ignoreNotExist(err)
+		return drive.IgnoreNotExist(err)
 	}
 	// An earlier quarantined index may still have payloads too, so this one moves into it.
 	for err == nil {
@@ -40,10 +40,10 @@ func (d *Disk) trimQuarantine(parent string) (payloadFiles []quarantinedFile, _ 
 	directory := d.fileSystem.PathJoin(parent, quarantineDirectory)
 	names, err := d.fileSystem.List(directory)
 	if err != nil {
-		if ignoreNotExist(err) != nil && isUnlistable(d.fileSystem, directory) {
+		if drive.IgnoreNotExist(err) != nil && drive.IsUnlistable(d.fileSystem, directory) {
 			return nil, d.checkInaccessibleEntry(err)
 		}
-		return nil, ignoreNotExist(err)
+		return nil, drive.IgnoreNotExist(err)
 	}
 	var otherPaths []string
 	var otherBytes uint64

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/journal"
 	"shardwalk/internal/record"
 )
@@ -40,7 +41,7 @@ func (d *Disk) convertQuarantinedFile(file *quarantinedFile) (hasPayloads bool, 
 	case strings.HasSuffix(name, tableSuffix):
 		var err error
 		converted, err = d.extractFromTable(file.path)
-		if hasPayloads = err != nil; findFailedRead(err) != nil || errors.Is(err, fs.ErrNotExist) {
+		if hasPayloads = err != nil; drive.FindFailedRead(err) != nil || errors.Is(err, fs.ErrNotExist) {
 			readErr = err
 		}
 	default:
@@ -50,7 +51,7 @@ func (d *Disk) convertQuarantinedFile(file *quarantinedFile) (hasPayloads bool, 
 		return hasPayloads, err
 	}
 	// Without space, the scan still finds the payloads that are not compressed and do not span two blocks.
-	if err := d.replaceQuarantinedFile(file, converted); !isOutOfSpace(err) {
+	if err := d.replaceQuarantinedFile(file, converted); !drive.IsOutOfSpace(err) {
 		return true, err
 	}
 	return true, nil

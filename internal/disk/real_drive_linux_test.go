@@ -17,6 +17,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/mounttest"
 )
@@ -250,7 +251,7 @@ func TestUnmountedDriveWithoutARecordStaysOffline(t *testing.T) {
 		f := newHostFixture(t, vfs.NewMem(), path)
 		f.options.FS, f.options.StateDirectory = vfs.Default, filepath.Join(root, "state")
 		content := fmt.Sprintf("#/dev/sdb %s ext4\n/dev/sdc %[1]s/drive\\0401/ ext4 nofail 0 2\n", root)
-		f.requireSuccess(errors.Join(err, os.Mkdir(path, directoryMode), os.WriteFile(fstab, []byte(content), 0o600)))
+		f.requireSuccess(errors.Join(err, os.Mkdir(path, drive.DirectoryMode), os.WriteFile(fstab, []byte(content), 0o600)))
 		if err := syscall.Mount(fstab, fstabPath, "", syscall.MS_BIND, ""); err != nil {
 			t.Skip(err)
 		}

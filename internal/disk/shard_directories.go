@@ -32,7 +32,7 @@ func (s *shardStore) loadGeneration() error {
 			s.generation = generation
 		}
 	}
-	return ignoreNotExist(err)
+	return drive.IgnoreNotExist(err)
 }
 
 // getDirectory returns the directory of a write's shard files. The last byte of a write id is random.
@@ -52,7 +52,7 @@ func (s *shardStore) findPath(id record.WriteID, index uint32) string {
 		path := s.getPath(generation, id, index)
 		if _, err := s.fileSystem.Stat(path); err == nil {
 			return path
-		} else if !isAbsence(err) {
+		} else if !drive.IsAbsence(err) {
 			fallback = path
 		}
 	}
@@ -63,7 +63,7 @@ func (s *shardStore) findPath(id record.WriteID, index uint32) string {
 func (s *shardStore) visitDirectories(visit func(directory string, names []string) error) error {
 	listNames := func(directory string) []string {
 		names, err := s.fileSystem.List(directory)
-		if ignoreNotExist(err) != nil {
+		if drive.IgnoreNotExist(err) != nil {
 			s.disk.countReadError(err)
 		}
 		return names
@@ -92,7 +92,7 @@ func (s *shardStore) createDirectory(id record.WriteID) error {
 	if err := s.disk.verifyDirectory(); err != nil {
 		return err
 	}
-	if err := s.fileSystem.MkdirAll(s.getDirectory(s.generation, id), directoryMode); err != nil {
+	if err := s.fileSystem.MkdirAll(s.getDirectory(s.generation, id), drive.DirectoryMode); err != nil {
 		return err
 	}
 	var err error
@@ -119,15 +119,15 @@ func (s *shardStore) isDirectoryUsable(id record.WriteID) bool {
 	path := s.fileSystem.PathJoin(directory, "probe")
 	file, err := s.fileSystem.OpenReadWrite(path, drive.BulkWriteCategory)
 	if err != nil {
-		return ignoreNotExist(err) == nil || isOutOfSpace(err)
+		return drive.IgnoreNotExist(err) == nil || drive.IsOutOfSpace(err)
 	}
 	_, err = s.fileSystem.List(directory)
-	return errors.Join(err, file.Close(), ignoreNotExist(s.fileSystem.Remove(path))) == nil
+	return errors.Join(err, file.Close(), drive.IgnoreNotExist(s.fileSystem.Remove(path))) == nil
 }
 
 // createNextGeneration makes the next boot write to new directories.
 func (s *shardStore) createNextGeneration() {
 	if s.generation+1 < maxGenerationCount && s.disk.verifyDirectory() == nil {
-		_ = s.fileSystem.MkdirAll(s.getGenerationPath(s.generation+1), directoryMode) // It fails if the whole drive does.
+		_ = s.fileSystem.MkdirAll(s.getGenerationPath(s.generation+1), drive.DirectoryMode) // It fails if the whole drive does.
 	}
 }

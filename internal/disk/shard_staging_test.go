@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 )
 
@@ -39,7 +40,7 @@ func TestPartialRebuildDoesNotHideAnEarlierGeneration(t *testing.T) {
 	f, memory := startVotingFixture(t)
 	written := newWrite("a", record.KindObject, 1)
 	f.requireSuccess(f.tryWriteLargeObject(written))
-	f.requireSuccess(memory.MkdirAll(f.getDisk().shards.getGenerationPath(1), directoryMode))
+	f.requireSuccess(memory.MkdirAll(f.getDisk().shards.getGenerationPath(1), drive.DirectoryMode))
 	f.restart()
 	mustCall(f, diskapi.WriteSegment, diskapi.WriteSegmentRequest{Key: written.key, Segment: diskapi.SegmentID{WriteID: written.getID()}, Offset: 2, Data: []byte("TA"), IsRebuild: true})
 	requireEqual(t, "segment during the rebuild", f.readSegment(written, 0), "data")

@@ -1,7 +1,9 @@
 package drive
 
 import (
+	"io/fs"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,4 +68,12 @@ func GetCreationTime(file vfs.File) (time.Time, error) {
 
 func syncFileSystem(opened *os.File) error {
 	return os.NewSyscallError("syncfs", unix.Syncfs(int(opened.Fd())))
+}
+
+// GetChangeTime returns a file's ctime, or its modification time on a file system without one.
+func GetChangeTime(info fs.FileInfo) time.Time {
+	if status, hasInode := info.Sys().(*syscall.Stat_t); hasInode {
+		return time.Unix(status.Ctim.Unix())
+	}
+	return info.ModTime()
 }

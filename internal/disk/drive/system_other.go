@@ -3,6 +3,7 @@
 package drive
 
 import (
+	"io/fs"
 	"os"
 	"syscall"
 	"time"
@@ -30,3 +31,6 @@ func syncFileSystem(*os.File) error {
 	syscall.Sync() //nolint:errcheck // Its signature differs between systems.
 	return nil
 }
+
+// GetChangeTime returns a file's modification time.
+func GetChangeTime(info fs.FileInfo) time.Time { return info.ModTime() }
